@@ -71,8 +71,17 @@ class ConveyorBase {
   // Compilers stop inlining in a large source file, and a call an item halves the speed.
   [[gnu::always_inline]] bool push_item(Rank target, const void* item, std::size_t item_bytes) {
     const auto index = static_cast<unsigned>(target);
-    if (index >= push_.targets) [[unlikely]] {
-      if (!admit_push(target)) return false;
+    if (index >= push_.routed_targets) {
+      if (index >= push_.targets) [[unlikely]] {
+        if (!admit_push(target)) return false;
+      } else if (detail::WriteWindow& window = push_.windows[index]; window.next < window.end)
+          [[likely]] {
+        std::byte* const record = window.next;
+        window.next = record + item_bytes;
+        __builtin_prefetch(record + detail::write_ahead_bytes, 1);
+        std::memcpy(record, item, item_bytes);
+        return true;
+      }
     }
     return push_admitted(index, item, item_bytes);
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include "os/knob.hpp"
 
 #include "os/text.hpp"
 #include "relay/base/error.hpp"
@@ -79,7 +80,8 @@ void Engine::open_links(std::size_t item_bytes) {
   *push_ = {.turns = first_turns_.data(),
             .windows = shut_windows_.data(),
             .record_bytes = porters_.front().record_bytes(),
-            .targets = static_cast<unsigned>(first_turns_.size())};
+            .targets = static_cast<unsigned>(first_turns_.size()),
+            .routed_targets = static_cast<unsigned>(first_turns_.size())};
 }
 
 void Engine::shut_windows() {
@@ -283,6 +285,7 @@ std::uint64_t Engine::carried() const {
 void Engine::set_phase(Phase phase) {
   phase_ = phase;
   push_->targets = phase == Phase::open ? static_cast<unsigned>(first_turns_.size()) : 0;
+  push_->routed_targets = KNOB(DIRECT, 0) ? 0 : push_->targets;
 }
 
 void Engine::note_closing(bool no_more_pushes) {

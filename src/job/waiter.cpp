@@ -1,8 +1,10 @@
 #include "job/waiter.hpp"
 
+#include <sched.h>
 #include <algorithm>
 #include <thread>
 #include <utility>
+#include "os/knob.hpp"
 
 namespace relay {
 namespace {
@@ -36,7 +38,9 @@ Waiter::Waiter(Doorbell& doorbell, Attendance& attendance, int crowding)
     : doorbell_(doorbell),
       attendance_(attendance),
       crowding_(crowding),
-      bell_readiness_(poller_, doorbell.bell(), os::Readiness::Interest::reading) {}
+      bell_readiness_(poller_, doorbell.bell(), os::Readiness::Interest::reading) {
+  if (const sched_param none{}; KNOB(BATCH, 0)) sched_setscheduler(0, SCHED_BATCH, &none);
+}
 
 void Waiter::poll() {
   // The event may be for a conveyor that has already had its look in this turn.
@@ -55,12 +59,22 @@ bool Waiter::rest(Client& client, const Call& call) {
   const bool is_idle = !has_moved(client);
   if (!is_idle || was_absent || call.max_nap == 0s) {
     stay_awake(call.now);
-  } else if (call.now >= idle_since_ + (is_crowded ? manner.crowded_spin : manner.spin)) {
-    has_napped_ = prepare_or_nap(client, call, length_of_nap(call, manner.shortest_nap));
+  } else if (KNOB(OUT, 0) && is_crowded && call.now < idle_since_ + manner.crowded_spin) {
+    std::this_thread::yield();
+  } else if (is_crowded || call.now >= idle_since_ + manner.spin) {
+    const Duration spin = !is_crowded         ? 0us
+                          : call.is_ending    ? 1us * KNOB(END, 1000)
+                          : !call.is_held_up  ? 0us
+                          : short_waits_ >= 4 ? 1us * KNOB(ADAPT, 0)
+                                              : 1us * KNOB(SPIN, 0);
+    has_napped_ = prepare_or_nap(client, call, length_of_nap(call, manner.shortest_nap), spin);
   } else if (is_crowded || call.now >= idle_since_ + selfish_spin) {
     std::this_thread::yield();
   }
   last_return_ = Clock::now();
+  if (has_napped_)
+    short_waits_ =
+        std::clamp(short_waits_ + (last_return_ - call.now < 1us * KNOB(ADAPT, 0) ? 1 : -1), 0, 8);
   return has_napped_;
 }
 
@@ -71,7 +85,7 @@ Duration Waiter::length_of_nap(const Call& call, Duration shortest) const {
   return std::max(waited, call.is_held_up ? shortest * crowding_ : shortest);
 }
 
-bool Waiter::prepare_or_nap(Client& client, const Call& call, Duration length) {
+bool Waiter::prepare_or_nap(Client& client, const Call& call, Duration length, Duration spin) {
   if (!is_armed_ || !doorbell_.is_armed()) {
     doorbell_.arm();
     is_armed_ = true;
@@ -80,7 +94,7 @@ bool Waiter::prepare_or_nap(Client& client, const Call& call, Duration length) {
     shortest_nap_ = Duration::max();
   }
   shortest_nap_ = std::min(shortest_nap_, length);
-  return std::exchange(client.arming_seen_, arming_) == arming_ && nap(call);
+  return std::exchange(client.arming_seen_, arming_) == arming_ && nap(call, spin);
 }
 
 bool Waiter::has_moved(Client& client) {
@@ -97,7 +111,7 @@ void Waiter::disarm() {
   if (std::exchange(is_armed_, false)) doorbell_.disarm();
 }
 
-bool Waiter::nap(const Call& call) {
+bool Waiter::nap(const Call& call, Duration spin) {
   Time until = call.now + std::min(shortest_nap_, call.max_nap);
   for (Client* const client : clients_) {
     if (has_moved(*client)) {
@@ -113,10 +127,18 @@ bool Waiter::nap(const Call& call) {
   }
   // A nap is not an absence, however long the user allows it to be.
   attendance_.last_call.store(until, std::memory_order_relaxed);
-  poller_.wait(until - call.now);
+  await_news(call.now, std::min(idle_since_ + spin, until), until);
   attendance_.last_call.store(Clock::now(), std::memory_order_relaxed);
   disarm();
   return true;
+}
+
+void Waiter::await_news(Time now, Time sleep_at, Time until) {
+  for (; now < sleep_at; now = Clock::now()) {
+    std::this_thread::yield();
+    if (!doorbell_.is_armed() || poller_.wait(0s)) return;
+  }
+  if (now < until && doorbell_.fall_asleep()) poller_.wait(until - now);
 }
 
 }  // namespace relay

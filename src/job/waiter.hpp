@@ -72,8 +72,9 @@ class Waiter {
   bool has_moved(Client& client);
   void stay_awake(Time now);
   Duration length_of_nap(const Call& call, Duration shortest) const;
-  bool prepare_or_nap(Client& client, const Call& call, Duration length);
-  bool nap(const Call& call);
+  bool prepare_or_nap(Client& client, const Call& call, Duration length, Duration spin);
+  bool nap(const Call& call, Duration spin);
+  void await_news(Time now, Time sleep_at, Time until);
 
   Doorbell& doorbell_;
   Attendance& attendance_;
@@ -84,6 +85,7 @@ class Waiter {
 
   Time idle_since_{};
   Time last_return_{};
+  int short_waits_ = 0;
   /// In the last call.
   bool has_napped_ = false;
   bool is_armed_ = false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include "os/knob.hpp"
 
 #include "link/footprint.hpp"
 #include "os/text.hpp"
@@ -153,7 +154,7 @@ void SharedPool::free_block(std::size_t place) {
     free_[bit / bits_per_word] |= std::uint64_t{1} << bit % bits_per_word;
   }
   freed.store(nth + 1);
-  if (++freed_since_waking_ > shared_blocks_ / 4) wake_writers();
+  if (++freed_since_waking_ > shared_blocks_ / KNOB(QUARTER, 4)) wake_writers();
 }
 
 void SharedPool::wake_writers() {
@@ -161,6 +162,7 @@ void SharedPool::wake_writers() {
   // Each writer may be in the middle of a block.
   const bool is_empty = free_blocks() + queues_.size() >= shared_blocks_;
   wake_waiters(/*wakes_all=*/is_empty);
+  for (int more = 1; more < KNOB(WAKE, 1) && has_passed_over_; ++more) wake_waiters(false);
 }
 
 void SharedPool::wake_passed_over() {

@@ -15,6 +15,7 @@
 #include <optional>
 #include <span>
 #include <vector>
+#include "os/knob.hpp"
 
 #include "link/doorbell.hpp"
 #include "os/mapping.hpp"
@@ -87,7 +88,7 @@ class SharedPool {
     entry(place, nth) = static_cast<BlockNumber>(place);
   }
   bool take_shared_block(std::size_t place, std::uint64_t nth);
-  bool is_nearly_full() const { return free_blocks() <= shared_blocks_ / 8; }
+  bool is_nearly_full() const { return free_blocks() <= shared_blocks_ / KNOB(NEAR, 8); }
   /// Has the reader look at all its queues, once it has been woken.
   void press();
   /// Changes the number of writers that have more to send in batches, and returns it.

@@ -62,6 +62,8 @@ struct PushState {
   WriteWindow* windows = nullptr;  ///< By Turn::link. Any call of the library may change it.
   std::size_t record_bytes = 0;    ///< Of a wide record.
   unsigned targets = 0;            ///< The job's size while pushes are allowed, and zero otherwise.
+  /// The same, but zero if each target has the window of its own number, and records have no tags.
+  unsigned routed_targets = 0;
 };
 
 /// What pull() needs: records that arrived on one link of the last hop.
