@@ -10,25 +10,34 @@ namespace {
 struct Manner {
   /// A caller that stays away for longer than this between two calls has work of its own.
   Duration absence;
-  /// How long to keep looking for work before sleeping: with a core to itself, and on a shared one.
-  /// Waking a sleeper costs its waker microseconds, and the waker is the busy one.
+  /// How long a process with a core to itself keeps looking for work before it sleeps. Waking a
+  /// sleeper costs its waker microseconds, and the waker is the busy one.
   Duration spin;
-  Duration crowded_spin;
   /// Naps start this short and grow with the wait. The doorbell ends them when Relay has something
   /// to do, so this matters only to a caller that waits for something else.
   Duration shortest_nap;
 };
 
 /// The next wave of the endgame is usually moments away.
-constexpr Manner when_ending{100us, 2ms, 1ms, 100ms};
-constexpr Manner when_held_up{100us, 2ms, 0ms, 100ms};
-constexpr Manner when_free_to_push{10us, 1ms, 0ms, 1ms};
+constexpr Manner when_ending{100us, 2ms, 100ms};
+constexpr Manner when_held_up{100us, 2ms, 100ms};
+constexpr Manner when_free_to_push{10us, 1ms, 1ms};
 
 /// After this, even a process that should have a core to itself offers it to others as it spins:
 /// the scheduler may have put the very process that it waits for on the same one.
 constexpr Duration selfish_spin = 20us;
 /// After a nap the caches are cold, and even a loop with no work of its own may take this long.
 constexpr Duration cold_turn = 200us;
+
+// On a shared core. See journal/171-yielding-or-sleeping.md.
+
+/// A wave of the endgame takes longer, the more processes must have the core for it.
+constexpr Duration wave_time_per_process = 500us;
+constexpr Duration longest_wave_time = 16ms;
+/// If most naps are shorter than this, the process waits for one that is running, such as a hot
+/// target. The whole job then goes at that one's pace, so it must not be made to wake anybody.
+constexpr Duration short_nap = 1ms;
+constexpr int naps_remembered = 8;
 
 }  // namespace
 
@@ -47,7 +56,6 @@ bool Waiter::rest(Client& client, const Call& call) {
   const Manner manner = call.is_ending    ? when_ending
                         : call.is_held_up ? when_held_up
                                           : when_free_to_push;
-  const bool is_crowded = crowding_ > 1;
   attendance_.last_call.store(call.now, std::memory_order_relaxed);
 
   const Duration allowance = std::exchange(has_napped_, false) ? cold_turn : 0us;
@@ -55,9 +63,9 @@ bool Waiter::rest(Client& client, const Call& call) {
   const bool is_idle = !has_moved(client);
   if (!is_idle || was_absent || call.max_nap == 0s) {
     stay_awake(call.now);
-  } else if (call.now >= idle_since_ + (is_crowded ? manner.crowded_spin : manner.spin)) {
+  } else if (crowding_ > 1 || call.now >= idle_since_ + manner.spin) {
     has_napped_ = prepare_or_nap(client, call, length_of_nap(call, manner.shortest_nap));
-  } else if (is_crowded || call.now >= idle_since_ + selfish_spin) {
+  } else if (call.now >= idle_since_ + selfish_spin) {
     std::this_thread::yield();
   }
   last_return_ = Clock::now();
@@ -113,10 +121,28 @@ bool Waiter::nap(const Call& call) {
   }
   // A nap is not an absence, however long the user allows it to be.
   attendance_.last_call.store(until, std::memory_order_relaxed);
-  poller_.wait(until - call.now);
-  attendance_.last_call.store(Clock::now(), std::memory_order_relaxed);
+  await_news(call.now, std::min(idle_since_ + time_to_yield(call), until), until);
+  const Time woken_at = Clock::now();
+  attendance_.last_call.store(woken_at, std::memory_order_relaxed);
+  short_naps_ =
+      std::clamp(short_naps_ + (woken_at < call.now + short_nap ? 1 : -1), 0, naps_remembered);
   disarm();
   return true;
+}
+
+Duration Waiter::time_to_yield(const Call& call) const {
+  if (crowding_ == 1) return {};
+  if (call.is_ending) return std::min(crowding_ * wave_time_per_process, longest_wave_time);
+  return call.is_held_up && short_naps_ >= naps_remembered / 2 ? short_nap : Duration{};
+}
+
+/// Each return of the core finds the caches cold, so this looks at far less than a turn would.
+void Waiter::await_news(Time now, Time sleep_at, Time until) {
+  for (; now < sleep_at; now = Clock::now()) {
+    std::this_thread::yield();
+    if (!doorbell_.is_armed() || poller_.wait(0s)) return;
+  }
+  if (now < until && doorbell_.fall_asleep()) poller_.wait(until - now);
 }
 
 }  // namespace relay

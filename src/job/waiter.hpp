@@ -74,6 +74,9 @@ class Waiter {
   Duration length_of_nap(const Call& call, Duration shortest) const;
   bool prepare_or_nap(Client& client, const Call& call, Duration length);
   bool nap(const Call& call);
+  /// How much of a wait on a shared core is spent in offering the core to others, and not asleep.
+  Duration time_to_yield(const Call& call) const;
+  void await_news(Time now, Time sleep_at, Time until);
 
   Doorbell& doorbell_;
   Attendance& attendance_;
@@ -86,6 +89,8 @@ class Waiter {
   Time last_return_{};
   /// In the last call.
   bool has_napped_ = false;
+  /// Goes up with each short nap, and down with each long one.
+  int short_naps_ = 0;
   bool is_armed_ = false;
   std::uint64_t arming_ = 0;
   Time armed_at_{};

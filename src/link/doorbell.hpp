@@ -21,22 +21,30 @@ class Doorbell {
   Doorbell(const os::Descriptor& memory, os::Descriptor bell);
 
   void ring() const {
-    if (is_armed() && armed().exchange(false)) bell_.ring();
+    if (is_armed() && state().exchange(State::awake) == State::asleep) bell_.ring();
   }
 
   // The rest is for the owner.
 
-  void arm() { armed().store(true); }
-  void disarm() { armed().store(false, std::memory_order_relaxed); }
+  /// A ring is noted from now on, but costs no system call yet.
+  void arm() { state().store(State::armed); }
+  /// From now on a ring sounds the bell. False if there has been one since arm().
+  bool fall_asleep() {
+    State expected = State::armed;
+    return state().compare_exchange_strong(expected, State::asleep);
+  }
+  void disarm() { state().store(State::awake, std::memory_order_relaxed); }
   /// False once it has been rung.
-  bool is_armed() const { return armed().load(); }
+  bool is_armed() const { return state().load() != State::awake; }
 
   std::vector<int> descriptors() const { return {memory_.number(), bell().number()}; }
   const os::Descriptor& bell() const { return bell_.descriptor(); }
 
  private:
-  std::atomic<bool>& armed() const {
-    return *reinterpret_cast<std::atomic<bool>*>(mapping_.bytes().data());
+  enum class State : unsigned char { awake, armed, asleep };
+
+  std::atomic<State>& state() const {
+    return *reinterpret_cast<std::atomic<State>*>(mapping_.bytes().data());
   }
 
   os::Descriptor memory_;
