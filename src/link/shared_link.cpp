@@ -31,6 +31,7 @@ SharedLink::SharedLink(const End& self, const End& peer,
 
 SharedLink::~SharedLink() {
   out_.queue->is_closed.store(true);
+  out_.pool->stir();
   press_peer();
 }
 
@@ -111,6 +112,7 @@ Holding SharedLink::send(std::size_t bytes, SendReason reason) {
   // all its records. The second also orders them before the look at the peer's flag and doorbell.
   queue.written_records.store(out_.records, std::memory_order_release);
   queue.has_more.store(reason != SendReason::last);
+  out_.pool->stir();
 
   const bool is_streaming = settings_.sends_in_batches && reason != SendReason::last;
   if (std::exchange(is_streaming_, is_streaming) != is_streaming) {
@@ -150,7 +152,9 @@ std::span<const std::byte> SharedLink::peek() {
 }
 
 void SharedLink::release(std::size_t bytes) {
-  if (move_on(in_, bytes)) in_.pool->free_block(in_.place);
+  const bool has_ended_block = move_on(in_, bytes);
+  in_.queue->read_records = in_.records;
+  if (has_ended_block) in_.pool->free_block(in_.place);
 }
 
 bool SharedLink::move_on(Cursor& cursor, std::size_t bytes) const {

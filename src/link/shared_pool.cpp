@@ -21,6 +21,7 @@ static_assert(std::atomic<std::uint64_t>::is_always_lock_free);
 struct SharedPool::Header {
   alignas(line_pair_bytes) std::uint64_t writers;
   Blocks blocks;
+  std::atomic<bool> is_stirred;
   std::atomic<bool> is_pressed;
   std::atomic<int> streams;
   alignas(line_pair_bytes) std::atomic<bool> has_waiters;
@@ -113,6 +114,27 @@ std::size_t SharedPool::free_blocks() const {
   std::size_t count = 0;
   for (const auto& word : free_) count += std::popcount(word.load(std::memory_order_relaxed));
   return count;
+}
+
+/// The writer changes its queue and then looks at the flag, and settle() does the reverse. So one
+/// of them sees what the other did.
+void SharedPool::stir() {
+  if (!is_stirred()) header_->is_stirred.store(true);
+}
+
+bool SharedPool::is_stirred() const {
+  return header_->is_stirred.load();
+}
+
+void SharedPool::settle() {
+  if (!is_stirred()) return;
+  header_->is_stirred.store(false);
+  // In this order, since the store of has_more publishes the records.
+  const auto has_news = [](const Queue& queue) {
+    return queue.is_closed.load() || queue.has_more.load() ||
+           queue.written_records.load() != queue.read_records;
+  };
+  if (std::ranges::any_of(queues_, has_news)) stir();
 }
 
 void SharedPool::press() {

@@ -41,6 +41,7 @@ class SharedPool {
     std::atomic<bool> is_closed;
     // The reader's.
     alignas(128) std::atomic<std::uint64_t> freed_blocks;
+    std::uint64_t read_records;
     Rank writer;
     /// The writer sets this to how many blocks it has ever taken, plus one, when it can't have
     /// another. The reader clears it as it wakes the writer.
@@ -88,6 +89,8 @@ class SharedPool {
   }
   bool take_shared_block(std::size_t place, std::uint64_t nth);
   bool is_nearly_full() const { return free_blocks() <= shared_blocks_ / 8; }
+  /// Call after any change to a queue, and before ringing.
+  void stir();
   /// Has the reader look at all its queues, once it has been woken.
   void press();
   /// Changes the number of writers that have more to send in batches, and returns it.
@@ -97,6 +100,10 @@ class SharedPool {
   // For the reader.
 
   void set_doorbell(std::size_t place, std::shared_ptr<const Doorbell> doorbell);
+  /// While this is false, no queue has records, a promise of more or a writer that has let go.
+  bool is_stirred() const;
+  /// Makes it false, if it may be. Nothing else does, so in a stream its line stays in every cache.
+  void settle();
   /// Whether any writer has pressed since the last call.
   bool take_pressing();
   /// Frees the first block of that queue.

@@ -71,11 +71,24 @@ void Porter::begin(std::uint64_t epoch, std::size_t item_bytes) {
     if (!outgoing_[link].has_promised_more) busy_links_.erase(link);
   });
   // There may be hundreds of lanes, so each begins only when it is asked for room.
-  if (!has_lanes()) {
-    for (const auto& link : links_) link->begin(cargo_);
-  } else if (intake_) {
-    intake_->begin(cargo_);
+  if (has_lanes()) {
+    if (intake_) intake_->begin(cargo_);
+  } else if (pool_ && !gateway_ && is_flushed_ && links_with_more_ == 0) {
+    have_links_begun_ = false;
+    pool_->settle();
+  } else {
+    begin_links();
   }
+}
+
+void Porter::begin_links() {
+  have_links_begun_ = true;
+  for (const auto& link : links_) link->begin(cargo_);
+}
+
+bool Porter::is_dormant() {
+  if (!have_links_begun_ && pool_->is_stirred()) begin_links();
+  return !have_links_begun_;
 }
 
 void Porter::take_windows_back() {
@@ -92,6 +105,7 @@ bool Porter::renew_window(std::size_t link) {
   if (refill_window(link)) return true;
   if (outgoing_[link].window_start != nullptr) send_window(link, SendReason::full);
   if (has_lanes()) links_[link]->begin(cargo_);
+  if (!have_links_begun_) begin_links();
   links_[link]->prefer(chooser_.form());
   const std::span<std::byte> room = links_[link]->reserve();
   load_of(link).is_full = room.empty();
@@ -253,7 +267,7 @@ void Porter::forward_to(Porter& next) {
 void Porter::forward_now(Porter& next, Rank self) {
   if (has_lanes()) return forward_blocks(next);
   const auto own = std::ranges::find(routes_.peers, self);
-  if (own == routes_.peers.end()) return;
+  if (own == routes_.peers.end() || is_dormant()) return;
   const auto link = static_cast<std::size_t>(own - routes_.peers.begin());
   if (peek(link).empty()) return;
   // In the usual order first, or a caller that keeps flushing would starve those who wait for room.
@@ -308,6 +322,8 @@ void Porter::release_arrivals(detail::PullState& pull) {
 }
 
 std::size_t Porter::pulled_from(const detail::PullState& pull) const {
+  // An idle turn asks several times, and a division is slow.
+  if (pull.next == arrivals_start_) return 0;
   return static_cast<std::size_t>(pull.next - arrivals_start_) / cargo_.record_bytes;
 }
 
@@ -318,6 +334,7 @@ Time Porter::expects_more_until() const {
 
 bool Porter::has_arrivals() {
   if (has_lanes()) return intake_ && intake_->has_arrivals();
+  if (is_dormant()) return false;
   has_peeked_ = true;
   return !widened_.empty() ||
          std::ranges::any_of(links_, [](const auto& link) { return !link->peek().empty(); });
@@ -325,6 +342,7 @@ bool Porter::has_arrivals() {
 
 bool Porter::holds_items() {
   if (taken() != sent_items_) return true;
+  if (is_dormant()) return false;
   // What a lane has sent is with its gateway.
   return (!has_lanes() && !std::ranges::all_of(links_, &Link::drain)) || has_arrivals();
 }
@@ -347,10 +365,11 @@ std::optional<FaultyLink> Porter::find_fault() {
 
 /// On a shared core each turn starts with cold caches, so items are left to pile up for a long one.
 bool Porter::is_time_to_read() {
+  if (is_dormant()) return false;
   if (is_reading_ || !policy_.moves_in_batches) return true;
   // The links of a pool all give the same answer.
-  const std::size_t to_ask = pool_ && !gateway_ ? 1 : links_.size();
-  is_reading_ = std::ranges::any_of(std::span{links_}.first(to_ask), &Link::is_pressing);
+  is_reading_ =
+      pool_ && !gateway_ ? pool_->take_pressing() : std::ranges::any_of(links_, &Link::is_pressing);
   return is_reading_;
 }
 

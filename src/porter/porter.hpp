@@ -151,6 +151,9 @@ class Porter {
   Time wake_writers();
   /// Also notes whether the peer has more.
   std::span<const std::byte> peek(std::size_t link);
+  void begin_links();
+  /// Whether nothing has been sent either way in this epoch, so that no link needs a look.
+  bool is_dormant();
   bool is_time_to_read();
   std::span<const std::byte> find_arrivals();
   /// Takes records from the link whose turn it is, and leaves them in widened_.
@@ -184,6 +187,8 @@ class Porter {
   std::vector<LinkLoad> loads_;
   /// By link, and null for those that are written directly.
   std::vector<std::unique_ptr<Stage>> stages_;
+  /// Links within the node begin an epoch only once it has a use for them.
+  bool have_links_begun_ = true;
   bool are_windows_lent_ = false;
   /// Valid unless the windows are lent.
   std::uint64_t taken_ = 0;
