@@ -207,7 +207,9 @@ class History:
             process.stints.append(Stint(process, time, int(words[1]), lineup))
         elif kind == "failed":
             stint = process.stints[-1]
-            heard = [account.time for account in stint.accounts.values() if not account.done]
+            # An epoch that is failed on purpose ends before there is a list.
+            heard = [account.time for account in stint.accounts.values()
+                     if not account.done and not stint.provoked]
             stint.failure = Failure(min(heard, default=time), words[0], parse_ranges(words[1]),
                                     " ".join(words[2:]))
         elif kind == "provoking":

@@ -91,6 +91,28 @@ class HealedCuts(Story):
             self.assertRegex(self.findings(cut([4], 10, 12.9)), expected)
 
 
+class FailuresOnPurpose(Story):
+    """Rank 0's epoch fails at 10 s, and everyone gets a list that names rank 3 at 10.4 s."""
+
+    def findings_with_a_kill_at(self, time, on_purpose=True):
+        if on_purpose:
+            self.note(9.9, EVERYONE, "provoking misuse")
+        self.note(10, [0], "epoch 2 0 failed 0 0 - 0 0 0")
+        self.note(time, [3], "killed")
+        self.go_on_without(10.4, [3])
+        return self.findings()
+
+    def test_the_list_may_name_one_that_died_before_it_came(self):
+        self.assertEqual(self.findings_with_a_kill_at(10.1), "")
+
+    def test_it_may_not_name_one_that_was_still_alive(self):
+        self.assertRegex(self.findings_with_a_kill_at(10.6), r"\[3\] were not lost")
+
+    def test_any_other_failed_epoch_dates_the_list(self):
+        self.assertRegex(self.findings_with_a_kill_at(10.1, on_purpose=False),
+                         r"\[3\] were not lost")
+
+
 class Refusals(Story):
     def destroy_later(self, host):
         del self.records[host]
