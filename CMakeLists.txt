@@ -67,6 +67,9 @@ endif()
 
 if(RELAY_INSTALL)
   include(cmake/Install.cmake)
+  if(relay_is_top_level)
+    include(cmake/Package.cmake)
+  endif()
 endif()
 
 if(RELAY_BUILD_TESTS)

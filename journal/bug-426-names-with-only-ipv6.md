@@ -1,4 +1,4 @@
-# Bug 426: No job starts if host names have only IPv6 addresses (open)
+# Bug 426: No job starts if host names have only IPv6 addresses
 
 **Found by** a tester of the clients.
 
@@ -6,6 +6,8 @@
 
 **Cause.** By default rank 0 listens on `0.0.0.0`, and invites the others to its host name.
 
-**Why it is open.** No fix was tried. Listening on both families would change how every job starts, and this failure is loud and loses nothing.
+**Why it stayed open.** No fix was tried. Listening on both families would change how every job starts, and this failure is loud and loses nothing.
 
-**Test.** `known_bugs.426-names_have_only_ipv6`, expected to fail.
+**How it ended.** See [faults at real sites](220-faults-at-real-sites.md).
+
+**Test.** `site.ipv6`.

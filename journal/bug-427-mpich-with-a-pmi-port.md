@@ -1,4 +1,4 @@
-# Bug 427: No job starts under `mpiexec -pmi-port` (open)
+# Bug 427: No job starts under `mpiexec -pmi-port`
 
 **Found by** a tester of the clients.
 
@@ -6,6 +6,8 @@
 
 **Cause.** With that flag MPICH does not set those variables, and Relay does not speak PMI.
 
-**Why it is open.** No fix was tried. The failure is loud and loses nothing.
+**Why it stayed open.** No fix was tried. The failure is loud and loses nothing.
 
-**Test.** `known_bugs.427-mpich_with_a_pmi_port`, expected to fail.
+**How it ended.** See [faults at real sites](220-faults-at-real-sites.md).
+
+**Test.** `site.mpi`.

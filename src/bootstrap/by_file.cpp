@@ -14,6 +14,7 @@
 #include "os/address.hpp"
 #include "os/descriptor.hpp"
 #include "os/environment.hpp"
+#include "os/file.hpp"
 #include "os/text.hpp"
 
 namespace relay::bootstrap {
@@ -44,6 +45,7 @@ void write_privately(const fs::path& path, const std::string& text) {
 
 std::string read_if_private(const fs::path& path) {
   const std::string action = concat("read ", path.string());
+  if (::access(path.parent_path().c_str(), F_OK) != 0) os::forget_missing_name(path);
   // Opening the folder makes an NFS client check its memory that the file was not there.
   const auto folder = os::Descriptor::checked(
       ::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), action.c_str());

@@ -142,9 +142,19 @@ void refuse_disagreement(const Launcher& one, const Launcher& other) {
   }
 }
 
+/// `srun -n 3 --pty bash` gives only task 0 a terminal, so what is typed there runs once, and not
+/// in each task. A shell with a prompt puts each command in a process group of its own.
+bool was_typed_at_slurms_prompt() {
+  if (!is_set("SLURM_PTY_PORT") || os::text_from_environment("SLURM_PROCID") != "0") return false;
+  const auto task = os::count_from_environment("SLURM_TASK_PID");
+  const pid_t tasks_group = task ? ::getpgid(*task) : -1;
+  return tasks_group > 0 && tasks_group != ::getpgrp();
+}
+
 const Launcher* detect_launcher() {
   Launchers present;
   for (const Launcher& launcher : launchers) {
+    if (launcher.step == slurm_step && was_typed_at_slurms_prompt()) continue;
     if (is_set(launcher.sign) && (!launcher.is_generic || present.empty()))
       present.push_back(&launcher);
   }
@@ -209,6 +219,11 @@ std::optional<Launch> Launch::from_environment() {
   if (launcher == nullptr) return std::nullopt;
   const auto rank = os::count_from_environment(launcher->rank);
   const auto size = os::count_from_environment(launcher->size);
+  if (!size && is_set("PMI_PORT")) {
+    throw MisuseError(
+        "with -pmi-port, mpiexec does not put the job's size in the environment. Leave that flag "
+        "out, or join with Job::join(MPI_COMM_WORLD)");
+  }
   if (!rank || !size || *rank >= *size) {
     throw MisuseError(concat("the launcher seems to be ", launcher->name, ", but ", launcher->rank,
                              " and ", launcher->size, " are not a rank and a size. Set them, or ",

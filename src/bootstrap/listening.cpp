@@ -6,6 +6,18 @@
 #include "os/text.hpp"
 
 namespace relay::bootstrap {
+namespace {
+
+bool has_only_ipv6(const std::string& host) {
+  try {
+    return os::Address::resolve(host, 0).family() == AF_INET6;
+  } catch (const Error&) {
+    // A job on one host does not need that host's name to resolve.
+    return false;
+  }
+}
+
+}  // namespace
 
 std::optional<os::Address> chosen_address(const JobOptions& options) {
   auto host = options.listen_address;
@@ -17,6 +29,11 @@ std::optional<os::Address> chosen_address(const JobOptions& options) {
   if (host) return os::Address::resolve(*host, 0);
   if (interface) return os::choose_interface(*interface, os::interfaces());
   return std::nullopt;
+}
+
+os::Address address_for_invitations(const JobOptions& options) {
+  if (const auto chosen = chosen_address(options)) return *chosen;
+  return os::Address::resolve(has_only_ipv6(os::host_name()) ? "::" : "0.0.0.0", 0);
 }
 
 os::Socket listen_at(const os::Address& address, const JobOptions& options) {

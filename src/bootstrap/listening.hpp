@@ -11,6 +11,8 @@ namespace relay::bootstrap {
 
 /// Nothing if the user has named neither an address nor an interface.
 std::optional<os::Address> chosen_address(const JobOptions& options);
+/// Where rank 0 listens: the chosen address, or else all of the kind that this host's name has.
+os::Address address_for_invitations(const JobOptions& options);
 
 /// On any free port that the options allow. Throws StartupError if there is none.
 os::Socket listen_at(const os::Address& address, const JobOptions& options);

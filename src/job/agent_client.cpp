@@ -59,7 +59,7 @@ int AgentClient::crowding() const {
 Invitation AgentClient::host_rendezvous(int job_size, Courier& courier, const JobOptions& options) {
   Invitation invitation{.secret = random_secret()};
   try {
-    const os::Address address = chosen_address(options).value_or(*os::Address::parse("0.0.0.0", 0));
+    const os::Address address = address_for_invitations(options);
     const HostedRendezvous rendezvous{listen_at(address, options), job_size, min_nodes_};
     invitation.host = address.is_wildcard() ? os::host_name() : address.ip();
     invitation.port = rendezvous.listener.own_address().port();

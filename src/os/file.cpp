@@ -45,9 +45,17 @@ int uninterrupted(auto call) {
 constexpr mode_t file_mode = 0644;
 constexpr mode_t folder_mode = 0755;
 
+/// Believes that the path is missing only if it hears so twice.
+int with_a_second_look(const fs::path& path, auto call) {
+  const int result = uninterrupted(call);
+  if (result >= 0 || errno != ENOENT) return result;
+  forget_missing_name(path);
+  return uninterrupted(call);
+}
+
 Descriptor try_open(const fs::path& path, int flags) {
   return Descriptor{
-      uninterrupted([&] { return ::open(path.c_str(), flags | O_CLOEXEC, file_mode); })};
+      with_a_second_look(path, [&] { return ::open(path.c_str(), flags | O_CLOEXEC, file_mode); })};
 }
 
 Descriptor open_path(const fs::path& path, int flags) {
@@ -108,6 +116,14 @@ bool is_read_only_without_sync(const fs::path& path) {
 
 }  // namespace
 
+void forget_missing_name(const fs::path& path) {
+  // Opening a folder makes the client check what it remembers of the names in it.
+  for (fs::path folder = "." / path; folder.has_relative_path();) {
+    folder = folder.parent_path();
+    if (Descriptor{::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)}) return;
+  }
+}
+
 void sync_folder(const fs::path& path) {
   sync(open_path(path, O_RDONLY | O_DIRECTORY), path);
 }
@@ -120,7 +136,7 @@ void make_folder(const fs::path& path) {
 
 std::vector<std::string> list_folder(const fs::path& path) {
   DIR* opened = nullptr;
-  uninterrupted([&] { return (opened = ::opendir(path.c_str())) == nullptr ? -1 : 0; });
+  with_a_second_look(path, [&] { return (opened = ::opendir(path.c_str())) == nullptr ? -1 : 0; });
   if (opened == nullptr && errno == ENOENT) return {};
   if (opened == nullptr) fail_to("open", path);
   const std::unique_ptr<DIR, int (*)(DIR*)> folder{opened, ::closedir};
@@ -173,6 +189,7 @@ std::optional<std::uint64_t> size_of_file(const fs::path& path) {
 }
 
 void make_synced_folders(const fs::path& path) {
+  forget_missing_name(path);
   fs::create_directories(path);
   fs::path folder = fs::canonical(path);
   if (is_read_only_without_sync(folder)) return;

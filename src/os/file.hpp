@@ -12,6 +12,11 @@
 
 namespace relay::os {
 
+/// An NFS client remembers for up to a minute that a name was missing, though another host may have
+/// made it since. This has it ask again for the first name of the path that it can't find. It does
+/// not throw.
+void forget_missing_name(const std::filesystem::path& path);
+
 /// Makes the names in it durable.
 void sync_folder(const std::filesystem::path& path);
 

@@ -1,4 +1,4 @@
-"""pip installs the Python package and the launcher from a checkout, with no package index.
+"""pip installs the Python package and the launcher from the sdist, with no package index.
 
 It builds with Clang and warnings as errors, since the other tests of the package are GCC's build.
 """
@@ -17,10 +17,13 @@ class Pip(unittest.TestCase):
         checkout = user.copy(SOURCE, "checkout")
         venv = user.home / "venv"
         user.run(sys.executable, "-m", "venv", "--system-site-packages", venv)
-        user.run(venv / "bin/pip", "install", "--no-build-isolation", "--no-index", checkout,
-                 CXX="clang++", CMAKE_ARGS="-DRELAY_WARNINGS_AS_ERRORS=ON")
+        user.run("env", "-C", checkout, venv / "bin/python", "-c",
+                 f"from setuptools import build_meta; build_meta.build_sdist('{user.home}')")
         example = shutil.copy(checkout / "examples/histogram.py", user.home)
         shutil.rmtree(checkout)
+        [sdist] = user.home.glob("*.tar.gz")
+        user.run(venv / "bin/pip", "install", "--no-build-isolation", "--no-index", sdist,
+                 CXX="clang++", CMAKE_ARGS="-DRELAY_WARNINGS_AS_ERRORS=ON")
 
         output = user.run("relay", "run", "-n", "4", "--emulate-nodes", "2", "python", example,
                           PATH=str(venv / "bin"))

@@ -18,7 +18,7 @@ if(RELAY_BUILD_C)
 endif()
 list(JOIN programs ":" programs)
 
-foreach(name slurm slurm_losses mpi mpi_losses start_faults)
+foreach(name slurm slurm_losses mpi mpi_losses start_faults ipv6)
   add_python_test(site.${name} ${name}_test.py LABELS site TIMEOUT 900 PROCESSORS 4
                   ENVIRONMENT SITE_PROGRAMS=${programs})
 endforeach()

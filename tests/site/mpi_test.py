@@ -86,6 +86,12 @@ class Mpich(EitherMpi, SiteTest):
         rank_zero_is_late = ["sh", "-c", '[ $PMI_RANK != 0 ] || sleep 1; exec "$@"', "-"]
         self.check_verified(self.start(*MPIEXEC, *rank_zero_is_late, *BRIEFLY, **port), (6, 3))
 
+    def test_a_pmi_port_is_refused_by_its_name(self):
+        logged = ["sh", "-c", 'exec "$@" 2>>errors', "-", *BRIEFLY]
+        run = self.start(*self.local_launcher, "-pmi-port", "-n", 2, *logged).finish()
+        self.assertIn("-pmi-port", (self.home / "errors").read_text(), run.output)
+        self.assertNotEqual(run.code, 0)
+
     def test_a_c_program_joins_a_communicator(self):
         if not (BIN / "mpi-join-c").exists():
             skip_case(self, "the C interface is not built")

@@ -65,6 +65,20 @@ class Starting(AsSlurmUser, SiteTest):
         self.succeed(run)
         self.assertIn('"processes":1,', (self.home / "out").read_text())
 
+    def test_what_is_typed_at_the_prompt_of_a_step_does_not_wait_for_its_other_tasks(self):
+        def at_a_terminal(*task):
+            """srun needs one for --pty."""
+            command = shlex.join(map(str, ["srun", "-N3", "-n3", "--wait=0", "--pty", *task]))
+            return self.start("script", "--quiet", "--return", "--command", command, "/dev/null")
+
+        def typed(line):
+            return at_a_terminal("bash", "--norc", "-ic", f"test -t 0 || exit 0; {line}; exit")
+
+        self.check_verified(typed(BRIEFLY_IN_SHELL), (1, 1))
+        self.check_verified(typed(f"relay run -n 2 {BRIEFLY_IN_SHELL}"), (2, 1))
+        self.check_verified(typed(f"srun --overlap {BRIEFLY_IN_SHELL}"), (3, 3))
+        self.check_verified(at_a_terminal(*BRIEFLY), (3, 3))
+
     def test_relay_run_keeps_its_own_job_inside_a_step_if_it_is_told_to(self):
         launchers = ["srun", "-N2", "-n2", "--kill-on-bad-exit=0", "--wait=0", "relay", "run", "-n", 3]
         run = self.start(*launchers, *BRIEFLY).finish()

@@ -1,5 +1,9 @@
 #include "link/ucx/context.hpp"
 
+#include <sys/mman.h>
+#include <sys/resource.h>
+
+#include <atomic>
 #include <string>
 #include <utility>
 
@@ -33,6 +37,10 @@ class Configuration {
   void set(const std::string& name, const std::string& value) {
     ucx_.check(ucx_.ucp_config_modify(values_, name.c_str(), value.c_str()),
                concat("set UCX_", name).c_str());
+  }
+
+  void set_default(const std::string& name, const std::string& value) {
+    if (!os::text_from_environment(("UCX_" + name).c_str())) set(name, value);
   }
 
   /// Before 1.17, UCX knows these only without their prefix.
@@ -79,6 +87,41 @@ void configure_rdma(Configuration& configuration, const Adapter::Settings& setti
   configuration.set("RC_TIMEOUT", concat(retry_interval.count(), "ms"));
   // Connections are set up with datagrams, which only a running process acknowledges.
   configuration.set("UD_TIMEOUT", "100000000s");
+  // UCX's own sizes pin ten times as much for each conveyor.
+  configuration.set_default("IB_RX_QUEUE_LEN", "256");
+  configuration.set_default("IB_RX_BUFS_GROW", "64");
+  configuration.set_default("IB_TX_BUFS_GROW", "64");
+}
+
+/// UCX takes a buffer that it can't pin for a passing shortage, and waits for ever. Whether this
+/// process is exempt from the limit shows only if it tries to lock that much.
+void require_room_to_pin(std::size_t conveyors) {
+  constexpr std::size_t kib_for_each = std::size_t{16} * 1024;
+  const std::size_t bytes = conveyors * kib_for_each * 1024;
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_MEMLOCK, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  if (::setrlimit(RLIMIT_MEMLOCK, &limit) == 0 && limit.rlim_max >= bytes) return;
+  constexpr int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_LOCKED;
+  if (void* const trial = ::mmap(nullptr, bytes, PROT_NONE, flags, -1, 0); trial != MAP_FAILED) {
+    ::munmap(trial, bytes);
+    return;
+  }
+  throw Error(concat("could not start UCX on ", os::host_name(), ": `ulimit -l` is ",
+                     limit.rlim_max / 1024, ", and RDMA needs ", kib_for_each,
+                     " KiB of locked memory for each conveyor, so ", bytes / 1024,
+                     " here. Set memlock to unlimited in /etc/security/limits.conf or the "
+                     "scheduler's service, or set the option fabric (RELAY_FABRIC) to tcp"));
+}
+
+std::atomic<std::size_t>& open_contexts() {
+  static std::atomic<std::size_t> count = 0;
+  return count;
+}
+
+void close_context(ucp_context_h context) {
+  Library::get().ucp_cleanup(context);
+  --open_contexts();
 }
 
 void configure_tcp(Configuration& configuration, const Adapter::Settings& settings) {
@@ -127,7 +170,10 @@ Context make_context(const Adapter::Settings& settings, bool may_lack_device) {
         "and UCX_NET_DEVICES allows, or set the option fabric (RELAY_FABRIC) to tcp");
   }
   ucx.check(status, "start UCX");
-  return {context, ucx.ucp_cleanup};
+  Context opened{context, close_context};
+  const std::size_t conveyors = ++open_contexts();
+  if (settings.fabric == Fabric::ucx) require_room_to_pin(conveyors);
+  return opened;
 }
 
 }  // namespace relay::ucx
