@@ -243,6 +243,7 @@ Agent::Program Agent::program(int serial) const {
           .has_chosen_to_end = conduct.has_chosen_to_end,
           .exit_code = conduct.exit_code,
           .has_seen_progress = conduct.has_seen_progress,
+          .has_left_work_undone = conduct.has_left_work_undone,
           .caller = guest.caller};
 }
 

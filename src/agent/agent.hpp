@@ -46,6 +46,7 @@ class Agent {
     bool has_chosen_to_end = false;
     int exit_code = 0;
     bool has_seen_progress = false;
+    bool has_left_work_undone = false;
     /// Its process id as it is seen from here, or zero.
     int caller = 0;
   };

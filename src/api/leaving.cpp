@@ -27,7 +27,8 @@ void Job::hand_over() {
     return Job{process_, latest};
   };
   try {
-    state::hand_over({process_, latest}, custody(), regroup_with_the_rest);
+    state::hand_over({process_, latest}, custody(), process_->has_finished(),
+                     regroup_with_the_rest);
   } catch (const std::exception&) {
     // That is not in good order, so any that go on must get it in a list.
     process_->note_failure(*latest);

@@ -31,7 +31,7 @@
 namespace relay {
 
 /// The digits are the version of everything on the wire.
-inline constexpr std::string_view protocol_name = "RELAY016";
+inline constexpr std::string_view protocol_name = "RELAY017";
 
 class Handshake {
  public:

@@ -128,6 +128,9 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation, const Regro
     note_failure(generation);
     throw RegroupRefused(concat("rank ", generation.self, " can't regroup: ", *refusal));
   }
+  if (next->roster.has_only_leavers && !generation.roster.has_only_leavers) {
+    conduct().has_left_work_undone = !has_finished();
+  }
   latest_generation_ = next->roster.generation;
   conduct().unfinished = 0;
   observer_.enter(next);
@@ -144,13 +147,16 @@ std::shared_ptr<Generation> Process::latest_generation() {
   return latest;
 }
 
+bool Process::has_finished() {
+  return conduct().unfinished == 0 && last_failure_reported_ < latest_generation_ &&
+         !conduct().has_left_work_undone;
+}
+
 void Process::leave(Leave notice) {
   if (!control_ || is_inherited()) return;
-  const bool has_finished =
-      conduct().unfinished == 0 && last_failure_reported_ < latest_generation_;
   conduct().has_chosen_to_end = true;
   logbook().catch_up();
-  observer_.close(has_finished);
+  observer_.close(has_finished());
   control_->set_notice(notice);
   control_.reset();
   observer_.write_figures();

@@ -45,6 +45,8 @@ class Process {
   void count_unfinished(const Generation& generation, int change);
   /// The application has been told that this generation failed.
   void note_failure(const Generation& generation);
+  /// Whether it has no open epoch, and no failure that the job has yet to make up for.
+  bool has_finished();
   /// Tells the launcher.
   void note_progress() { conduct().has_seen_progress = true; }
 

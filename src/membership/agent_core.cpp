@@ -498,6 +498,9 @@ void AgentCore::admit(const RanksByIncarnation& ranks) {
     process.rank = found->second;
     process.standing = {.member = process.standing.member,
                         .generation = roster_->generation,
+                        .working_generation = roster_->has_only_leavers
+                                                  ? process.standing.working_generation
+                                                  : roster_->generation,
                         .is_carrying_on = is_waiting};
     process.is_new = false;
     process.was_refused &= !is_waiting;

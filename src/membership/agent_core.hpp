@@ -20,6 +20,8 @@ struct Standing {
   bool is_applicant = false;
   /// The last that it was a member of.
   int generation = 0;
+  /// The last of those in which any process went on with the job.
+  int working_generation = 0;
   /// The application has been told that this generation failed.
   bool has_failed = false;
   /// Not once it has gone, nor from a failure until it asks to regroup.

@@ -652,7 +652,7 @@ Succession Membership::draw_succession(const Wishes& wishes) const {
     succession.applicants.insert(succession.applicants.end(), applicants.begin(), applicants.end());
   }
   // If only leavers ask, the job is ending, and a newcomer would be left to begin it again.
-  if (succession.news.asks_for_hand_over && !succession.news.goes_on) succession.applicants.clear();
+  if (succession.news.is_only_of_leavers()) succession.applicants.clear();
   if (model == nullptr) model = judging_.decision() ? &*judging_.decision() : &*told_;
   // To call leave() instead of regrouping is how a job shrinks. Any other end is in a list.
   succession.unlisted = succession.lost - own_.withdrawn;

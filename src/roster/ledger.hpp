@@ -64,6 +64,8 @@ struct Conduct {
   std::atomic<int> exit_code = 0;
   /// In any generation. See RegroupNews::has_progressed.
   std::atomic<bool> has_seen_progress = false;
+  /// It did not finish a generation, and only leavers came to the next.
+  std::atomic<bool> has_left_work_undone = false;
 };
 
 /// What a process shares with its agent, through all generations. There is no lock, which a stopped

@@ -15,7 +15,8 @@ PackedRoster::PackedRoster(const Roster& roster)
                .agents = roster.agents,
                .interim = roster.interim,
                .fruitless_regroups = roster.fruitless_regroups,
-               .begins_with_hand_over = roster.begins_with_hand_over} {
+               .begins_with_hand_over = roster.begins_with_hand_over,
+               .has_only_leavers = roster.has_only_leavers} {
   for (Rank rank = 0; rank < roster.size(); ++rank) {
     const Member& member = roster.members[rank];
     if (runs_.empty() || !runs_.back().can_hold(member)) {

@@ -81,6 +81,7 @@ Roster Roster::after(const Succession& succession) const {
   next.fruitless_regroups =
       (succession.news.has_progressed ? 0 : fruitless_regroups) + (next.interim ? 0 : 1);
   next.begins_with_hand_over = succession.news.asks_for_hand_over;
+  next.has_only_leavers = succession.news.is_only_of_leavers();
   next.id = checksum(std::as_bytes(std::span{incarnations}), id);
   for (const auto* const known : {&agents, &succession.agents}) {
     for (const AgentAddress& agent : *known) {

@@ -58,6 +58,7 @@ struct RegroupNews {
   /// A process means to go on with the job.
   bool goes_on = false;
 
+  bool is_only_of_leavers() const { return asks_for_hand_over && !goes_on; }
   void merge(const RegroupNews& other) {
     has_progressed |= other.has_progressed;
     asks_for_hand_over |= other.asks_for_hand_over;
@@ -129,6 +130,8 @@ struct Roster {
   /// Since the last progress. One that was needed only to name more of the lost does not count.
   int fruitless_regroups = 0;
   bool begins_with_hand_over = false;
+  /// Nobody goes on with the job in it, so it makes up for no failure.
+  bool has_only_leavers = false;
 
   static constexpr Rank newcomer = -1;
 
@@ -154,7 +157,7 @@ struct Roster {
   static auto fields(auto& self) {
     return std::tie(self.id, self.generation, self.launch_size, self.members, self.previous_id,
                     self.previous_ranks, self.agents, self.interim, self.fruitless_regroups,
-                    self.begins_with_hand_over);
+                    self.begins_with_hand_over, self.has_only_leavers);
   }
 };
 

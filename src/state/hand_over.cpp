@@ -153,10 +153,14 @@ bool take_part_in_hand_over(const Job& job, const Custody& custody) {
   return try_epochs(job, custody, /*is_leaving=*/false).has_value();
 }
 
-void hand_over(const Job& job, const Custody& custody, const std::function<Job()>& regroup) {
+void hand_over(const Job& job, const Custody& custody, bool has_finished,
+               const std::function<Job()>& regroup) {
   const Stores stores = held_only_in_memory(custody);
   const auto is_empty = [](const auto& entry) { return entry.second->commits.empty(); };
-  if (std::ranges::all_of(stores, is_empty) || has_ended(job)) return;
+  const bool leaves_a_phase_to_others =
+      !has_finished && !std::ranges::all_of(custody.stores, &std::weak_ptr<Store>::expired);
+  if (std::ranges::all_of(stores, is_empty) && !leaves_a_phase_to_others) return;
+  if (has_ended(job)) return;
   const std::optional<std::string> why_not = try_until_settled(custody, regroup);
   const auto is_missed = [](const auto& entry) { return is_needed(*entry.second); };
   // An abort may have been on its way when this began.

@@ -130,6 +130,44 @@ class Leaving(EventTest):
         self.assertIn("needs one more regroup", result.stderr)
 
 
+class LeaversExitCode(EventTest):
+    """A failure is made up for if the job goes on, and not by the regroup inside leave()."""
+
+    SCRIPT = """ip link set lo up; relay=$1; shift
+        for host in 0 1 2; do
+          ("$relay" run -n 1 --nodes 3 --node-rank $host --rendezvous 127.0.0.1:7000 "$@" >&2
+           echo $host $?) &
+        done
+        wait"""
+
+    def assert_codes(self, codes, *events, **variables):
+        if run(["unshare", "-rn", "ip", "link", "set", "lo", "up"]).returncode != 0:
+            skip_case(self, "it can't make namespaces of its own")
+        result = run(["unshare", "-rn", "sh", "-c", self.SCRIPT, "sh", program("relay"),
+                      program("state-events"), 2, *events],
+                     {**new_job(), "RELAY_SECRET": "a leaver's exit code", **variables})
+        self.assertCountEqual(result.stdout.splitlines(),
+                              [f"{host} {code}" for host, code in enumerate(codes)], result)
+
+    def test_a_crash_after_the_last_epoch_shows_though_the_rest_leave(self):
+        result = self.run_job(3, 1, 2, "kill ended 2 1", LEAVE_AT_END="3")
+        self.assertEqual((result.returncode, result.stdout.count("left\n")), (137, 2), result)
+
+    def test_so_does_one_after_which_all_give_up(self):
+        result = self.run_job(3, 1, 2, "kill making 0 1", "leave failed 0 0 2")
+        self.assertEqual((result.returncode, result.stdout.count("left\n")), (137, 2), result)
+
+    def test_then_every_host_fails(self):
+        for directory in ["", str(temporary_folder(self) / "saved")]:
+            self.assert_codes([1, 137, 1], "kill making 0 1", "leave failed 0 0 2",
+                              DIRECTORY=directory)
+
+    def test_but_not_a_leavers_if_another_goes_on(self):
+        for directory in ["", str(temporary_folder(self) / "saved")]:
+            self.assert_codes([0, 137, 0], "kill making 1 1", "leave failed 1 2",
+                              DIRECTORY=directory)
+
+
 class CopiesOfChanges(EventTest):
     """Four hosts of two processes, with a table of which each phase changes 6%."""
 

@@ -174,7 +174,8 @@ void World::leave(Job job, bool holds_phases) {
   bool was_refused = false;
   try {
     const InLibrary in_library{true};
-    if (!has_plant(Plant::no_hand_over)) state::hand_over(first, self.custody, regroup);
+    if (!has_plant(Plant::no_hand_over))
+      state::hand_over(first, self.custody, /*has_finished=*/true, regroup);
   } catch (const std::exception& error) {
     trace("p{} was told: {}", self.id, error.what());
     was_refused = true;

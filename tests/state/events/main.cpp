@@ -9,6 +9,7 @@
 //         slice      At a slice of that number or a higher one, in any phase.
 //         failed     That phase has failed, and the process has not regrouped.
 //         restored   The restore of the generation of that number is done.
+//         ended      The job has run that many phases, and its last epoch.
 //         dealing    In the restore of that many phases, before any entry is dealt out.
 //         copying    In the same, when all are dealt out and the new copies are yet to be made.
 // Variables: DIRECTORY, ENTRIES, MAX_REGROUPS, AFRESH (no copies, and may start afresh),
@@ -106,6 +107,7 @@ class Program {
       fmt::print("failed: {}\n", failure->message);
       return 1;
     }
+    if (!is_leaving_) pass("ended");
     const bool leaves_at_end = job_.rank() < std::stoi(variable("LEAVE_AT_END", "0"));
     if (!is_leaving_ && !leaves_at_end) return 0;
     job_.leave();

@@ -451,6 +451,8 @@ const char* Launcher::shortcoming_of(const Exit& exit) const {
   }
   if (agent_.standing(exit.serial).has_failed) return "it had been told of a failure";
   if (program.has_unfinished_epoch) return "its program did not finish an epoch that it began";
+  if (program.has_left_work_undone)
+    return "its program left after a failure or within an epoch, and no process went on";
   if (program.process_id != exit.pid && !program.has_chosen_to_end)
     return "that was a wrapper, and its program neither left the job nor called exit()";
   if (program.has_called_in_vain)
@@ -469,7 +471,7 @@ const char* Launcher::shortcoming_of(const Exit& exit) const {
 bool Launcher::is_forgiven(int serial) const {
   const int generation = agent_.standing(serial).generation;
   for (int other = 0; other < std::ssize(posts_); ++other) {
-    if (agent_.standing(other).generation > generation) return true;
+    if (agent_.standing(other).working_generation > generation) return true;
   }
   return false;
 }
