@@ -59,6 +59,7 @@ bool Formation::hear(Seat& seat, ToServer message) {
   if (seat.trouble == Trouble::late_to_join) return true;
   if (auto* const enrolments = std::get_if<Enrolments>(&message)) {
     if (!enrolled_command_) enrolled_command_ = {enrolments->command, seat.node.host};
+    layout_.command = enrolled_command_->first;
     if (enrolments->command == enrolled_command_->first)
       return enrol(seat, std::move(enrolments->members));
     abandon({concat("the processes on ", seat.node.host, " have another command or RELAY_JOB_NAME ",

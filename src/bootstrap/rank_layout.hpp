@@ -63,13 +63,17 @@ struct RankLayout {
   std::string server_ip;
   /// By node rank.
   std::vector<Share> shares;
+  /// That of all the job's enrolments, once it has formed.
+  std::string command{};
 
   /// Check this before asking for the placements.
   bool is_well_formed() const;
   /// By node rank.
   std::vector<Placement> placements() const;
 
-  static auto fields(auto& self) { return std::tie(self.run_id, self.server_ip, self.shares); }
+  static auto fields(auto& self) {
+    return std::tie(self.run_id, self.server_ip, self.shares, self.command);
+  }
 };
 
 }  // namespace relay::bootstrap

@@ -154,6 +154,24 @@ class RealProgram(LauncherTest):
         self.wait_for_lines(3, " member 1 ")
 
 
+class Wrappers(ThreePairs):
+    """The launchers have one command, and a script chooses the sample."""
+
+    def launch(self, node, sample="a"):
+        return self.start_node(node, 3, "-n", 2, "sh", "-c", 'RELAY_JOB_NAME=$SAMPLE exec "$@"',
+                               "sh", *self.obedient_puppet, SAMPLE=sample)
+
+    def test_one_that_has_moved_on_to_the_next_sample_does_not_get_back_in(self):
+        self.start_job()
+        for node in (0, 2):
+            self.kill_launcher(node)
+            mistaken = self.launch(node, sample="b")
+            self.assertEqual(mistaken.finish(), 1)
+            self.assertEqual(["another command or RELAY_JOB_NAME" in line
+                              for line in mistaken.remaining_lines()], [True, True])
+            self.assert_applies(self.launch(node), node, generation=0)
+
+
 class TheNextJob(ThreePairs):
     """The old job's processes on nodes 1 and 2 are still there when it starts."""
 
