@@ -61,6 +61,7 @@ class Stint:
     progress: list = dataclasses.field(default_factory=list)  # When a long phase delivered to it.
     failure: Failure = None
     provoked: str = None  # The reason for which its last round failed the job on purpose.
+    has_given_up: bool = False  # It was the one that dropped an open epoch.
     view: "View" = None
     next_view: "View" = None
 
@@ -207,13 +208,15 @@ class History:
             process.stints.append(Stint(process, time, int(words[1]), lineup))
         elif kind == "failed":
             stint = process.stints[-1]
-            # An epoch that is failed on purpose ends before there is a list.
+            # An epoch that is given up ends before there is a list.
             heard = [account.time for account in stint.accounts.values()
-                     if not account.done and not stint.provoked]
+                     if not account.done and not stint.has_given_up]
             stint.failure = Failure(min(heard, default=time), words[0], parse_ranges(words[1]),
                                     " ".join(words[2:]))
         elif kind == "provoking":
             process.stints[-1].provoked = words[0]
+        elif kind == "giving-up":
+            process.stints[-1].has_given_up = True
         elif kind == "progress":
             process.stints[-1].progress.append(time)
         elif kind == "complaint":

@@ -95,8 +95,9 @@ class FailuresOnPurpose(Story):
     """Rank 0's epoch fails at 10 s, and everyone gets a list that names rank 3 at 10.4 s."""
 
     def findings_with_a_kill_at(self, time, on_purpose=True):
+        self.note(9.9, EVERYONE, "provoking misuse")
         if on_purpose:
-            self.note(9.9, EVERYONE, "provoking misuse")
+            self.note(9.95, [0], "giving-up")
         self.note(10, [0], "epoch 2 0 failed 0 0 - 0 0 0")
         self.note(time, [3], "killed")
         self.go_on_without(10.4, [3])

@@ -157,6 +157,7 @@ void abort_job(Round& round) {
 
 void give_up(Round& round) {
   fail_on_purpose(round, "misuse", [&](Word lane) {
+    round.diary.note("giving-up");
     round.lanes[lane].reset();
     throw Round::CutShort{};
   });
