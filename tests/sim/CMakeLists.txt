@@ -90,6 +90,12 @@ foreach(timeout 2 10 30)
   add_sim_test(timeout_${timeout} sim --seed 1 --runs 4000 --scale mixed --timeout ${timeout})
 endforeach()
 add_sim_test(named_node_leaves sim --seed 27170 --story troubled-ballots)
+# Early votes take the place of half the full waves in the runs above, and change that seed's story.
+add_sim_test(named_node_leaves_after_full_waves sim
+             --seed 27170 --story troubled-ballots --no-early-votes)
+add_sim_test(troubled_full_waves sim --seed 1 --runs 15000 --story troubled-ballots --no-early-votes)
+add_sim_test(full_waves_at_every_step sim
+             --seed 1 --runs 100 --story ballots --exhaustive --no-early-votes)
 add_sim_test(blocked_ports sim --seed 1 --runs 4000 --scale mixed --blocked-ports)
 add_sim_test(long_round_trips sim --seed 1 --runs 2000 --scale mixed --round-trip 0.1)
 add_sim_test(doubts_on_a_slow_link sim --seed 88202763 --scale small --round-trip 0.1 --timeout 30)

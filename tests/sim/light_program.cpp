@@ -17,6 +17,7 @@ Status LightProgram::step() {
     // Half the epochs end as those with items do.
     const bool has_items = (post_.stage.scenario.seed + epoch_.epoch) % 2 == 0;
     if (has_items && post_.rank == post_.cohort.shape.size() / 2) endgame_.note_items();
+    if (post_.stage.scenario.has_no_early_votes) endgame_.note_items();
     post_.checker_of(epoch_).note_advance(post_.rank, /*no_more_pushes=*/true);
     begun_at_ = post_.stage.now();
   }

@@ -47,6 +47,9 @@ struct Settings {
   /// --lanes: three hops, and lanes wherever the grid suits them. Use it after a change to what
   /// journal/120-lanes.md describes.
   bool has_lanes = false;
+  /// --no-early-votes: all of the light program's faults strike the full waves. Use it after a
+  /// change to the endgame. See journal/verification/the-ten-rules-again.md.
+  bool has_no_early_votes = false;
   /// --silent-cuts: no firewall answers. Use it after a change to the detector. No journal entry.
   bool has_silent_cuts = false;
   /// --taken-ports: strangers at the ports of the dead. Use it after a change to the detector. See
@@ -149,6 +152,7 @@ class Sweep {
     scenario.makes_promises = settings_.has_batches;
     if (settings_.has_batches) scenario.crowding = Random{seed}.pick({1, 2, 16});
     scenario.always_sorts = settings_.always_sorts;
+    scenario.has_no_early_votes = settings_.has_no_early_votes;
     scenario.has_lanes = settings_.has_lanes;
     if (settings_.has_lanes) scenario.hops = 3;
     if (settings_.has_taken_ports) add_taken_ports(scenario);
@@ -195,6 +199,8 @@ void add_options(CLI::App& app, Settings& settings) {
                "Gateways sort their blocks even if the network is not congested");
   app.add_flag("--lanes", settings.has_lanes,
                "Three hops, with lanes wherever the grid suits them");
+  app.add_flag("--no-early-votes", settings.has_no_early_votes,
+               "The light program ends every epoch as if all had pushed");
   app.add_flag("--silent-cuts", settings.has_silent_cuts, "No cut is a firewall that answers");
   app.add_flag("--taken-ports", settings.has_taken_ports,
                "Others take the ports of the dead, and each seed gets one fault more");

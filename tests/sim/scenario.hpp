@@ -149,6 +149,8 @@ struct Scenario {
 
   /// Its epochs have no items, and what the lines below say of those does not apply.
   bool is_light = false;
+  /// The light program then ends every epoch as if every process had pushed.
+  bool has_no_early_votes = false;
   Workload workload = Workload::scatter;
   int epochs = 1;
   int most_items = 0;

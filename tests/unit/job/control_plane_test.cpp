@@ -54,9 +54,12 @@ class ControlPlaneTest : public testing::Test {
       if (auto message = caller ? caller->receive_as<Message>() : std::nullopt) answer = message;
       while (const auto said = agent ? agent->receive_as<bootstrap::ToAgent>() : std::nullopt) {
         const auto& message = std::get<FromProcess>(*said);
-        if (std::holds_alternative<UnansweredCall>(message)) continue;
         const auto* const query = std::get_if<QueueQuery>(&message);
-        if (query == nullptr) {
+        if (const auto* const unanswered = std::get_if<UnansweredCall>(&message)) {
+          EXPECT_TRUE(has_ordered_link);
+          EXPECT_EQ(unanswered->peer, 1);
+          ++unanswered_calls;
+        } else if (query == nullptr) {
           told_to_agent.push_back(message);
         } else if (is_queue_full) {
           const QueueState state{query->rank, *is_queue_full, times_emptied};
@@ -80,7 +83,10 @@ class ControlPlaneTest : public testing::Test {
     return caller;
   }
 
-  void order_link() { plane.link_broker().order(0, 0, {{.id = {0, 1}}}, now); }
+  void order_link() {
+    has_ordered_link = true;
+    plane.link_broker().order(0, 0, {{.id = {0, 1}}}, now);
+  }
 
   Roster roster = Roster::first(1, {member(0), member(1)});
   const os::Address address = local_address_of(roster.members[0].incarnation);
@@ -91,6 +97,9 @@ class ControlPlaneTest : public testing::Test {
   Observer observer{memory->header().attendance};
   std::unique_ptr<Channel> agent;
   std::vector<FromProcess> told_to_agent;
+  bool has_ordered_link = false;
+  /// Each mention of one holds back the agents' ruling.
+  int unanswered_calls = 0;
   /// What the agent says if it is asked. Nothing, if rank 1's is paused.
   std::optional<bool> is_queue_full = false;
   /// Whether rank 1 answers that agent.
@@ -132,9 +141,13 @@ TEST_F(ControlPlaneTest, AMemberWithNoUsableAddressIsReportedOnceAfterTheTimeout
   order_link();
   for (const Time end = now + timeout; now < end;) run();
   EXPECT_TRUE(told_to_agent.empty());
+  EXPECT_GT(unanswered_calls, 1);
   for (const Time end = now + timeout; now < end;) run();
   ASSERT_EQ(told_to_agent.size(), 1U);
   EXPECT_EQ(std::get<DeadLink>(told_to_agent[0]).peer, 1);
+  unanswered_calls = 0;
+  run();
+  EXPECT_EQ(unanswered_calls, 0);
 }
 
 TEST_F(ControlPlaneTest, ACallThatMayHaveMetAFullQueueIsNoDeadLink) {
@@ -144,8 +157,12 @@ TEST_F(ControlPlaneTest, ACallThatMayHaveMetAFullQueueIsNoDeadLink) {
   order_link();
   for (const std::optional<bool> answer : {std::optional{true}, std::optional<bool>{}}) {
     is_queue_full = answer;
-    for (const Time end = now + 4 * timeout; now < end;) run();
+    for (const Time end = now + 4 * timeout; now < end;) {
+      unanswered_calls = 0;
+      run();
+    }
     EXPECT_TRUE(told_to_agent.empty());
+    EXPECT_EQ(unanswered_calls, 0);
   }
   // Both have woken, and the queue has only just been emptied.
   is_queue_full = false;
@@ -234,8 +251,12 @@ TEST_F(TurnedAway, ForAWhileAndThenHeldByAPausedPeerIsNoDeadLink) {
 
 TEST_F(TurnedAway, ForAWhileInTheMiddleOfAPauseIsNoDeadLink) {
   EXPECT_FALSE(is_reported_within(2 * timeout, [] {}));
+  EXPECT_EQ(unanswered_calls, 0);
   EXPECT_FALSE(is_reported_while_reset_for(timeout - 500ms));
-  EXPECT_FALSE(is_reported_within(2 * timeout, [] {}));
+  EXPECT_FALSE(is_reported_within(timeout, [] {}));
+  unanswered_calls = 0;
+  EXPECT_FALSE(is_reported_within(timeout, [] {}));
+  EXPECT_EQ(unanswered_calls, 0);
   // The pause is no excuse for a fault that lasts.
   EXPECT_FALSE(is_reported_while_reset_for(timeout));
   EXPECT_TRUE(is_reported_while_reset_for(2s));

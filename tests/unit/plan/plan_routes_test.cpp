@@ -292,6 +292,16 @@ TEST(PlanRoutes, GoByLanesWhereEachProcessIsAGatewayAndHasRoomForThem) {
   EXPECT_FALSE(has_lanes(largest_shape, 4096));
 }
 
+TEST(PlanRoutes, HoldWithLanesSwitchedOff) {
+  for (const Shape& shape : samples::small_shapes()) {
+    for (const ConveyorOptions& options :
+         {ConveyorOptions{}, ConveyorOptions{.memory_bytes = 2 * tuning::mib}}) {
+      ASSERT_NO_FATAL_FAILURE(PlanChecker(shape, options, /*may_have_lanes=*/false).check_all())
+          << samples::describe(shape);
+    }
+  }
+}
+
 // With little memory, plans turn to groups that split and mix nodes.
 TEST(PlanRoutes, HoldUnderTightBounds) {
   for (const Shape& shape : samples::small_shapes()) {
