@@ -57,6 +57,21 @@ template <KeyType Key>
   return hash ^ (hash >> 32);
 }
 
+template <typename Key>
+concept ChoosesPlace = requires(Key key) {
+  key.placed_by();
+};
+
+/// What decides a key's owner. Keys whose placed_by() is the same, say a minimizer, stay together.
+template <KeyType Key>
+[[gnu::always_inline]] inline std::uint64_t placement_hash(const Key& key) {
+  if constexpr (ChoosesPlace<Key>) {
+    return hash_key(key.placed_by());
+  } else {
+    return hash_key(key);
+  }
+}
+
 /// Undoes hash_key() with its default multiplier, for a key of one word at most.
 constexpr std::uint64_t word_with_hash(std::uint64_t hash) {
   const std::uint64_t folded = (hash ^ (hash >> 32)) * 0xcfee444d8b59a89b;
