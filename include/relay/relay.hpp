@@ -11,5 +11,6 @@
 #include "relay/updates/fields.hpp"
 #include "relay/updates/gather.hpp"
 #include "relay/updates/hash_map.hpp"
+#include "relay/updates/hash_set.hpp"
 #include "relay/updates/mailbox.hpp"
 #include "relay/updates/updates.hpp"

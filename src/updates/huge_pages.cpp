@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cstdint>
+#include <memory>
 #include <new>
 
 namespace relay::detail {
@@ -31,6 +32,11 @@ void* map_huge_pages(std::size_t bytes) {
   // If this is refused, small pages do.
   ::madvise(start, kept_bytes, MADV_HUGEPAGE);
   return start;
+}
+
+void ask_for_huge_pages(void* start, std::size_t bytes) noexcept {
+  if (std::align(huge_page_bytes, huge_page_bytes, start, bytes) == nullptr) return;
+  ::madvise(start, bytes - bytes % huge_page_bytes, MADV_HUGEPAGE);
 }
 
 void unmap_huge_pages(void* start, std::size_t bytes) noexcept {

@@ -83,6 +83,18 @@ const std::byte* KeyLog::second_block(std::size_t lane) const {
   return next_of(block_of(chains_[lane].first_key));
 }
 
+std::vector<std::span<const std::byte>> KeyLog::blocks_of(std::size_t lane,
+                                                          std::size_t most) const {
+  const Chain& chain = chains_[lane];
+  std::vector<std::span<const std::byte>> blocks{front(lane)};
+  for (std::byte* block = next_of(block_of(chain.first_key));
+       block != nullptr && blocks.size() < most; block = next_of(block)) {
+    const bool is_last = blocks.size() + 1 == chain.blocks;
+    blocks.emplace_back(block + header_bytes_, is_last ? ends_[lane] : block + block_bytes);
+  }
+  return blocks;
+}
+
 void KeyLog::pop(std::size_t lane, std::size_t bytes) {
   Chain& chain = chains_[lane];
   if (bytes < front(lane).size()) {

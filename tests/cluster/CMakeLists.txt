@@ -189,9 +189,6 @@ add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Containers.ProgressServesForAProcessThatMakesNoUpdate
   Containers.MisuseIsRejectedAndThePhaseGoesOn
   Containers.TryUpdateOfASecondUpdatesTakesNothing
-  Containers.ACombiningMapRejectsAnUpdateInsideItsOwnForEach
-  Containers.AnUpdateInsideItsOwnForEachIsRejectedAndThePhaseGoesOn
-  Containers.AnUpdateThatArrivesInsideForEachFailsThePhase
   Containers.ACopyOfAMapAndAPlainArrayMayBeWalkedWhileTheyAreUpdated
   Combining.IsExactWhileHotKeysComeAndGo
   Combining.HotKeysHardlyTravel
@@ -210,6 +207,26 @@ add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Handlers.NoSendOvertakesOverflowMemoryWhenRoomAppears
   Handlers.ProgressAfterAFinishThatThrewReportsOnlyThatFailure
   Handlers.SendingToALaterContainerFailsThePhase)
+
+add_scenarios(light SHAPES 1:1:1 4:2:2 SCENARIOS
+  Maps.ARemoteEraseKeepsItsPlaceAmongUpdates
+  Maps.APartMayBeChangedErasedFromAndCleared
+  Maps.ValuesStartAsTheOperationOrTheProgramSays
+  Maps.AnOperationSeesItsKeyAndMayDropTheEntry
+  Maps.KeysThatArePlacedAlikeHaveOneOwner
+  Maps.ASetHasWhatWasInsertedAndNotErased
+  Maps.AGatherTellsAbsentFromZero
+  Maps.AGatherBringsWholeLists
+  Maps.UpdatesWaitForTheEndOfAWalk
+  Maps.ListsAndACombiningMapMayBeUpdatedInTheirOwnWalks
+  Maps.NothingMayMoveEntriesUnderAWalkOrAnOperation
+  Maps.AFinishInAWalkThatHoldsUpdatesFailsThePhase
+  Maps.AWalkHoldsNoMoreThanTheCap
+  Maps.AResumablePhaseRefusesAPartThatWasErasedFrom)
+add_scenarios(light SHAPES 1:1:1 2:2:1 SCENARIOS
+  Maps.CountsThatWaitNeitherOvertakeAnEraseNorForgetTheInitialValue
+  Maps.AppendsThatWaitKeepTheirOrderThroughReadsAndCaps)
+add_scenarios(light SHAPES 6:3:2 SCENARIOS Maps.AllOfItOutlivesLosses)
 
 add_scenarios(light SHAPES 2:1:1 5:2:2 SCENARIOS
   LargeTables.ApplyEachUpdateOnceAndInOrderWhileTheyGrow

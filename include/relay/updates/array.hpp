@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <string>
 #include <type_traits>
@@ -12,6 +11,9 @@
 #include <vector>
 
 #include "relay/updates/container.hpp"
+#include "relay/updates/detail/array_table.hpp"
+#include "relay/updates/detail/buffered_table.hpp"
+#include "relay/updates/detail/bulk_append.hpp"
 #include "relay/updates/detail/divisor.hpp"
 #include "relay/updates/detail/huge_pages.hpp"
 #include "relay/updates/detail/walk_guard.hpp"
@@ -27,8 +29,9 @@ class ArrayPart {
 
   static_assert(!std::same_as<T, bool>, "use std::uint8_t: a vector of bool has no references");
 
-  ArrayPart(const Job& job, std::uint64_t array_size)
-      : walk_guard_(job.size()),
+  ArrayPart(const Job& job, std::uint64_t array_size,
+            const detail::InitialValue<Value>& initial = {})
+      : walk_guard_(job),
         array_size_(array_size),
         ranks_(job.size()),
         rank_(job.rank()),
@@ -36,31 +39,28 @@ class ArrayPart {
         shifted_indices_(std::has_single_bit(ranks_) ? array_size : 0),
         by_ranks_(ranks_),
         quick_indices_(std::min(array_size, by_ranks_.dividend_limit())),
-        values_(array_size / ranks_ + (rank_ < array_size % ranks_ ? 1 : 0)) {}
+        table_(std::in_place, array_size / ranks_ + (rank_ < array_size % ranks_ ? 1 : 0),
+               initial) {}
 
-  std::span<Value> values() { return values_; }
-  std::span<const Value> values() const { return values_; }
-  std::size_t size() const { return values_.size(); }
+  std::span<Value> values() { return table_.settled().values(); }
+  std::span<const Value> values() const { return table_.settled().values(); }
+  std::size_t size() const { return table_.unsettled().values().size(); }
   /// Without what the values themselves allocate.
   std::size_t memory_bytes() const { return size() * sizeof(Value); }
   /// Counts the elements of the whole job.
   std::uint64_t array_size() const { return array_size_; }
+  /// The most that appends have taken so far while they waited: see UpdateOptions::buffer_bytes.
+  std::size_t peak_buffer_bytes() const { return table_.peak_log_bytes(); }
 
-  /// Calls visit(index, value) for each element, with its index in the whole array. Plain values
-  /// may be updated meanwhile. For others, such as lists, the rule is that of a hash map.
-  void for_each(std::invocable<Key, const Value&> auto visit) const {
-    std::optional<detail::WalkGuard::Walk> walk;
-    if constexpr (!std::is_trivially_copyable_v<Value>) walk.emplace(walk_guard_);
-    for (std::size_t local = 0; local < values_.size(); ++local) {
-      visit(local * ranks_ + rank_, values_[local]);
-    }
-  }
+  /// Calls visit(index, value) for each element, with its index in the whole array. It may change
+  /// the value, and update any container. Plain values get their updates meanwhile. Those of
+  /// others, such as lists, wait for the walk's end.
+  void for_each(std::invocable<Key, Value&> auto visit) { walk(values(), visit); }
+  void for_each(auto visit) const { walk(values(), visit); }
 
   /// Sets each element to make(index).
   void fill(std::invocable<Key> auto make) {
-    for (std::size_t local = 0; local < values_.size(); ++local) {
-      values_[local] = make(local * ranks_ + rank_);
-    }
+    for_each([&](Key index, Value& value) { value = make(index); });
   }
 
   // For Container and Gather. The sender checks an index: the label says that sizes are the same.
@@ -79,14 +79,22 @@ class ArrayPart {
     return static_cast<Rank>(ranks.remainder_of(index));
   }
   bool is_large() const { return memory_bytes() >= detail::huge_page_bytes; }
-  detail::Whereabouts whereabouts_of(Key local) const { return {&values_[local], 0}; }
+  detail::Whereabouts whereabouts_of(Key local) const {
+    return {&table_.unsettled().values()[local], 0};
+  }
   [[gnu::always_inline]] static void prefetch(const void* address) {
     __builtin_prefetch(address, /*for writing*/ 1);
   }
   static void narrow_down(Key /*local*/, detail::Whereabouts& /*exact*/) {}
-  Value& value_at(Key local, const detail::Whereabouts& /*unused*/ = {}) { return values_[local]; }
-  const Value& answer_at(Key local) const { return values_[local]; }
+  Value& value_at(Key local, const detail::Whereabouts& /*unused*/ = {}) {
+    return table_.unsettled().values()[local];
+  }
+  const Value* answer_at(Key local) const { return &values()[local]; }
   detail::WalkGuard& walk_guard() { return walk_guard_; }
+  using Buffered =
+      detail::BufferedTable<detail::ArrayTable<Value>,
+                            detail::BulkAppendFor<detail::ArrayTable<Value>, Key, Value>>;
+  Buffered& buffered_table() { return table_; }
 
   // For a State.
   Key key_of(Key local) const { return local * ranks_ + rank_; }
@@ -109,20 +117,12 @@ class ArrayPart {
   }
 
  private:
-  /// When moved from, they are as they were made, since updates may still come for them.
-  struct Elements : detail::LargeVector<Value> {
-    using Vector = detail::LargeVector<Value>;
-
-    explicit Elements(std::size_t count) : Vector(count) {}
-    Elements(const Elements&) = default;
-    Elements& operator=(const Elements&) = default;
-    Elements(Elements&& other) : Vector(other.size()) { this->swap(other); }
-    Elements& operator=(Elements&& other) {
-      Elements taken{std::move(other)};
-      this->swap(taken);
-      return *this;
+  void walk(auto elements, auto& visit) const {
+    const auto walk = std::is_trivially_copyable_v<Value> ? nullptr : walk_guard_.walk();
+    for (std::size_t local = 0; local < elements.size(); ++local) {
+      visit(local * ranks_ + rank_, elements[local]);
     }
-  };
+  }
 
   [[noreturn, gnu::noinline]] void reject(Key index) const {
     throw MisuseError("rank " + std::to_string(rank_) + " used index " + std::to_string(index) +
@@ -139,7 +139,7 @@ class ArrayPart {
   detail::Divisor by_ranks_;
   /// All of them, unless the array's size times the job's exceeds 64 bits.
   std::uint64_t quick_indices_;
-  Elements values_;
+  Buffered table_;
 };
 
 template <typename Value, typename Operation = Add, Item Argument = Value>
@@ -148,7 +148,15 @@ class Array : public Container<ArrayPart<Value>, Operation, Argument> {
   /// `size` counts the elements of the whole job.
   Array(Updates& updates, std::uint64_t size, const UpdateOptions& options = {},
         Operation operation = {})
-      : Array::Container(updates, std::move(operation), options, size) {}
+      : Array::Container(updates, std::move(operation), options,
+                         detail::InitialValue<Value>::template default_for<Operation>(), size) {}
+
+  /// Each value starts as `initial`, which must be the same in every process.
+  template <typename Given>
+  Array(Updates& updates, std::uint64_t size, const Initial<Given>& initial,
+        const UpdateOptions& options = {}, Operation operation = {})
+      : Array::Container(updates, std::move(operation), options,
+                         detail::InitialValue<Value>{initial}, size) {}
 };
 
 /// append(index, element) adds to the end of a list, in each sender's order.

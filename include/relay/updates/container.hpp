@@ -11,12 +11,14 @@
 #include <vector>
 
 #include "relay/updates/combiner.hpp"
+#include "relay/updates/detail/held_arrivals.hpp"
 #include "relay/updates/detail/kept_part.hpp"
 #include "relay/updates/detail/label.hpp"
 #include "relay/updates/detail/lookahead.hpp"
 #include "relay/updates/detail/registration.hpp"
 #include "relay/updates/detail/tally.hpp"
 #include "relay/updates/detail/typed_chute.hpp"
+#include "relay/updates/detail/update_record.hpp"
 #include "relay/updates/operations.hpp"
 
 namespace relay {
@@ -31,6 +33,14 @@ struct Place {
   Rank owner;
   Key local_key;
 };
+
+template <typename Part>
+concept CanErase = requires(Part part, typename Part::Key key) {
+  part.erase_at(key);
+};
+
+template <typename Part>
+concept Gatherable = Item<typename Part::Value> || ListOfItems<typename Part::Value>;
 
 template <typename Operation, typename Key, typename Value>
 struct CombinerFor {
@@ -50,13 +60,18 @@ class Container {
   using Key = typename Part::Key;
   using Value = typename Part::Value;
 
-  static_assert(OperationOn<Operation, Value, Argument>,
-                "an operation has the form void(Value&, const Argument&)");
+  static_assert(detail::OperationReturns<Operation, void, Key, Value, Argument> ||
+                    (detail::OperationReturns<Operation, Fate, Key, Value, Argument> &&
+                     detail::CanErase<Part>),
+                "an operation has the form void(Value&, const Argument&), or takes a const Key& "
+                "first. That of a hash map may return a relay::Fate");
+  static_assert(!detail::is_combining<Operation> || !detail::is_erasable<Operation>,
+                "combined updates have no order, so one could undo a later erase(). Choose either");
   static_assert(!detail::is_combining<Operation> || std::same_as<Value, Argument>,
                 "only an operation whose argument is a value can be combined");
 
-  /// Has the key's owner call operation(value, argument). A value starts as Value{}. Unless the
-  /// operation is Combining, one process's updates of one key are applied in the order made.
+  /// Has the key's owner call operation(value, argument). Unless the operation is
+  /// Combining, one process's updates of one key are applied in the order made.
   [[gnu::always_inline]] void update(const Key& key, const Argument& argument) {
     // First, so that a bad key is rejected here and not when the combiner lets go of it.
     const detail::Place<Key> place = part_.place_of(key);
@@ -81,8 +96,17 @@ class Container {
   }
 
   [[gnu::always_inline]] void append(
-      const Key& key, const Argument& element) requires std::same_as<Operation, Append> {
+      const Key& key, const Argument& element) requires detail::is_appending<Operation> {
     update(key, element);
+  }
+
+  /// Has the key's owner erase its entry, if there is one, in order with this process's updates.
+  void erase(const Key& key) requires detail::CanErase<Part> {
+    static_assert(detail::is_erasable<Operation>,
+                  "to erase from any process, give the map an operation such as "
+                  "relay::Erasable<relay::Add>. Any map has local().erase() and erase_if()");
+    const detail::Place<Key> place = part_.place_of(key);
+    chute_.template send<detail::Target::owner>(place.owner, {place.local_key, Argument{}, 1});
   }
 
   Rank owner(const Key& key) const { return part_.place_of(key).owner; }
@@ -103,23 +127,24 @@ class Container {
 
  protected:
   /// `extent` is an array's size, and nothing for a hash map.
-  Container(Updates& updates, Operation operation, const UpdateOptions& options, auto... extent)
+  Container(Updates& updates, Operation operation, const UpdateOptions& options,
+            const detail::InitialValue<Value>& initial, auto... extent)
       : registration_(updates, typeid(Container), options),
-        part_(updates.job(), extent...),
-        chute_(updates, detail::Reach::nowhere, detail::labelled<Container>(options, {extent...}),
+        part_(updates.job(), extent..., initial),
+        held_(updates.job(), part_.walk_guard(), options.overflow_bytes,
+              may_defer ? &part_.buffered_table() : nullptr),
+        chute_(updates, detail::Reach::nowhere,
+               detail::labelled<Container>(options, {extent..., digest_of(initial)}),
                detail::Puller{[this, operation](Conveyor<Update>& conveyor) mutable {
                  const Arrivals<Update> batch = conveyor.pull_batch();
-                 if (!applied_by_sender_.empty()) {
-                   apply_and_count(batch, operation);
-                 } else if (!defer_or_apply(batch, operation)) {
-                   apply_at_once(batch, operation);
-                 }
+                 receive(batch, operation);
                  return !batch.empty();
                }}) {
-    part_.walk_guard().attach(chute_);
-    if constexpr (may_defer) {
-      part_.counting_table().allow_log(options.buffer_bytes, chute_.work_flag());
-      chute_.set_deferred_work(&part_.counting_table());
+    part_.walk_guard().attach();
+    chute_.set_deferred_work(&held_);
+    // A count that has waited starts at 0.
+    if (may_defer && !initial.is_given()) {
+      part_.buffered_table().allow_log(options.buffer_bytes, chute_.work_flag());
     }
     kept_.name = options.conveyor.label;
     if (!options.is_scratch) chute_.set_kept_part(&kept_);
@@ -132,20 +157,24 @@ class Container {
   }
 
  private:
-  template <typename Source>
-  requires Item<typename Source::Value>
+  template <detail::Gatherable Source>
   friend class Gather;
   friend class State;
 
   static constexpr bool may_defer =
-      detail::is_addition<Operation> && std::same_as<Value, Argument> && requires(Part & part) {
-    part.counting_table();
-  };
+      Part::Buffered::has_log &&
+      (detail::is_appending<Operation> ||
+       (detail::is_addition<Operation> && std::integral<Value> && std::same_as<Value, Argument>));
 
-  struct Update {
-    Key local_key;
-    Argument argument;
-  };
+  using Update = detail::UpdateRecord<Key, Argument, detail::is_erasable<Operation>>;
+
+  static std::uint64_t digest_of(const detail::InitialValue<Value>& initial) {
+    std::uint64_t digest = 0;
+    if constexpr (Item<Value>) {
+      if (initial.is_given()) detail::digest_value(digest, initial.given());
+    }
+    return digest;
+  }
 
   [[gnu::always_inline]] void send(const detail::Place<Key>& place, const Argument& argument) {
     chute_.template send<detail::Target::owner>(place.owner, {place.local_key, argument});
@@ -168,20 +197,57 @@ class Container {
         }
       }
     }
-    // In a walk it must get as far as the chute, which rejects it.
-    if (verdict == Verdict::undecided && !chute_.is_walked() &&
-        combiner_->absorb_slowly(key, argument)) {
-      return;
-    }
+    if (verdict == Verdict::undecided && combiner_->absorb_slowly(key, argument)) return;
     send(place, argument);
+  }
+
+  void receive(const Arrivals<Update> batch, Operation& operation) {
+    if (part_.walk_guard().is_walked()) [[unlikely]] {
+      if (!batch.empty() && chute_.is_closed()) held_.fail_for_finish_in_walk();
+      return held_.hold(batch);
+    }
+    if (!held_.empty()) [[unlikely]] {
+      held_.release([&](const detail::Records& run) { take_in(Arrivals<Update>{run}, operation); });
+    }
+    if (!batch.empty()) take_in(batch, operation);
+  }
+
+  [[gnu::noinline, gnu::flatten]] void take_in(const Arrivals<Update> batch, Operation& operation) {
+    const detail::WalkGuard::Applying applying{part_.walk_guard()};
+    chute_.work_flag().raise();
+    if (!applied_by_sender_.empty()) {
+      apply_and_count(batch, operation);
+    } else if (!defer_or_apply(batch, operation)) {
+      apply_at_once(batch, operation);
+    }
+  }
+
+  /// `whereabouts` are those from look_ahead(), or none.
+  [[gnu::always_inline]] void apply_one(const Update& update, Operation& operation,
+                                        const auto&... whereabouts) {
+    if constexpr (detail::is_erasable<Operation>) {
+      if (update.erases != 0) return part_.erase_at(update.local_key);
+    }
+    Value& value = part_.value_at(update.local_key, whereabouts...);
+    const Key& key = part_.key_of(update.local_key);
+    if constexpr (detail::OperationReturns<Operation, void, Key, Value, Argument>) {
+      detail::operate(operation, key, value, update.argument);
+    } else if (detail::operate(operation, key, value, update.argument) == Fate::drop) {
+      part_.erase_at(update.local_key);
+    }
+  }
+
+  /// Call it before an update is applied at once. Only an addition may overtake those that wait.
+  void keep_order() {
+    if constexpr (may_defer && !detail::is_addition<Operation>) part_.buffered_table().settled();
   }
 
   /// Has the part apply the first updates later. False if it takes none, and none has been applied.
   bool defer_or_apply([[maybe_unused]] const Arrivals<Update> batch,
                       [[maybe_unused]] Operation& operation) {
     if constexpr (may_defer) {
-      if (!part_.is_large() || batch.empty() || chute_.is_closed()) return false;
-      const std::size_t deferred = part_.counting_table().defer(batch);
+      if (!part_.is_large() || chute_.is_closed()) return false;
+      const std::size_t deferred = part_.buffered_table().defer(batch);
       if (deferred > 0 && deferred < batch.size()) apply_rest(batch, deferred, operation);
       return deferred > 0;
     } else {
@@ -196,24 +262,26 @@ class Container {
 
   [[gnu::noinline, gnu::flatten]] void apply_rest(const Arrivals<Update> batch, std::size_t first,
                                                   Operation& operation) {
-    const auto apply_one = [&](const Arrival<Update>& arrival, const auto& whereabouts) {
-      operation(part_.value_at(arrival.item.local_key, whereabouts), arrival.item.argument);
+    const auto use = [&](const Arrival<Update>& arrival, const auto& whereabouts) {
+      apply_one(arrival.item, operation, whereabouts);
       return true;
     };
-    detail::look_ahead(part_, batch, apply_one, first);
+    keep_order();
+    detail::look_ahead(part_, batch, use, first);
   }
 
   void apply(const Arrivals<Update> batch, Operation& operation, auto note_sender) {
+    keep_order();
     // A small part stays in the cache, where looking ahead only costs.
     if (!part_.is_large()) {
       for (const auto& [update, from] : batch) {
-        operation(part_.value_at(update.local_key), update.argument);
+        apply_one(update, operation);
         note_sender(update, from);
       }
       return;
     }
     detail::look_ahead(part_, batch, [&](const Arrival<Update>& arrival, const auto& whereabouts) {
-      operation(part_.value_at(arrival.item.local_key, whereabouts), arrival.item.argument);
+      apply_one(arrival.item, operation, whereabouts);
       note_sender(arrival.item, arrival.from);
       return true;
     });
@@ -239,6 +307,7 @@ class Container {
 
   detail::Registration registration_;
   Part part_;
+  detail::HeldArrivals held_;
   /// Empty, except in a phase that a State can resume.
   std::vector<detail::Tally> applied_by_sender_;
   detail::TypedChute<Update> chute_;

@@ -1,4 +1,4 @@
-// Reads values of an Array or a HashMap from their owners, and returns them in the order asked.
+// Reads values of a container from their owners, and returns them in the order asked.
 //
 //   relay::Gather gather{updates, table};
 //   gather.ask(indices);
@@ -7,18 +7,17 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <functional>
-#include <map>
+#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
 
 #include "relay/updates/container.hpp"
+#include "relay/updates/detail/answer_sheet.hpp"
 
 namespace relay {
 
-template <typename Part>
-requires Item<typename Part::Value>
+template <detail::Gatherable Part>
 class Gather {
  public:
   using Key = typename Part::Key;
@@ -32,23 +31,34 @@ class Gather {
         part_(source.local()),
         replies_(updates, detail::Reach::nowhere,
                  detail::labelled<Reply>(options, {source.chute_.number()}),
-                 [this](const Reply& reply, Rank /*from*/) {
-                   answers_[reply.number] = reply.value;
-                   ++answered_;
-                 }),
+                 detail::Puller{[this](Conveyor<Reply>& replied) {
+                   const Arrivals<Reply> batch = replied.pull_batch();
+                   if (!batch.empty()) sheet_.enter(batch);
+                   return !batch.empty();
+                 }}),
         questions_(updates, detail::Reach::earlier, detail::labelled<Question>(options),
                    detail::Puller{[this](Conveyor<Question>& asked) { return answer(asked); }}) {}
 
-  /// A key that a hash map lacks is answered with Value{}. An answer may or may not reflect updates
-  /// of the same phase.
-  void ask(const Key& key) { ask(std::span{&key, 1}); }
+  /// An answer may or may not reflect updates of the same phase. A list is read all at once.
+  [[gnu::always_inline]] void ask(const Key& key) {
+    const detail::Place<Key> place = part_.place_of(key);
+    {
+      const detail::ThreadGuard::Gate::Pass pass;
+      if (questions_.may_pass_gate() && questions_.template push<detail::Target::owner>(
+                                            place.owner, {sheet_.next_number(), place.local_key}))
+          [[likely]] {
+        return sheet_.note_asked(1);
+      }
+    }
+    ask_slowly(key);
+  }
 
   /// If this throws, say for an index out of range, none of the keys counts as asked.
   void ask(std::span<const Key> keys) {
     const detail::ThreadGuard::Entry entry{questions_.thread_guard()};
     if (!entry) return;
-    const std::uint64_t first = answers_.size();
-    answers_.resize(first + keys.size());
+    const std::uint64_t first = sheet_.next_number();
+    sheet_.note_asked(keys.size());
     std::uint64_t number = first;
     try {
       for (const Key& key : keys) {
@@ -57,24 +67,23 @@ class Gather {
         ++number;
       }
     } catch (...) {
-      withdrawn_.emplace(first, keys.size());
-      answered_ += first + keys.size() - number;
+      sheet_.withdraw(first, keys.size(), first + keys.size() - number);
       throw;
     }
   }
 
   /// After Updates::finish() has returned `done`: one answer for each key that was asked since the
-  /// last call of this.
-  [[nodiscard]] std::vector<Value> take_answers() {
-    if (answered_ != answers_.size()) {
-      throw MisuseError(updates_.failure() ? "take_answers: the phase failed, so some are missing"
-                                           : "take_answers: some are missing. Call finish() first");
+  /// last take. A key that a hash map lacks is answered with the value that it would start as.
+  [[nodiscard]] std::vector<Value> take_answers() { return take().values; }
+
+  /// The same, but nothing for a key that a hash map or a set lacks.
+  [[nodiscard]] std::vector<std::optional<Value>> take_optional_answers() {
+    auto [values, is_absent] = take();
+    std::vector<std::optional<Value>> answers(values.size());
+    for (std::size_t index = 0; index < values.size(); ++index) {
+      if (is_absent.empty() || !is_absent[index]) answers[index].emplace(std::move(values[index]));
     }
-    for (const auto& [first, count] : std::exchange(withdrawn_, {})) {
-      answers_.erase(answers_.begin() + first, answers_.begin() + first + count);
-    }
-    answered_ = 0;
-    return std::exchange(answers_, {});
+    return answers;
   }
 
   /// The answers themselves come on top.
@@ -88,20 +97,42 @@ class Gather {
     Key local_key;
   };
 
-  struct Reply {
-    std::uint64_t number;
-    Value value;
-  };
+  using Sheet = detail::AnswerSheet<Value>;
+  using Reply = typename Sheet::Reply;
+
+  /// By value, so that the key need not be in memory on the fast path.
+  [[gnu::noinline]] void ask_slowly(const Key key) { ask(std::span{&key, 1}); }
+
+  typename Sheet::Answers take() {
+    if (!sheet_.is_complete()) {
+      throw MisuseError(updates_.failure() ? "take_answers: the phase failed, so some are missing"
+                                           : "take_answers: some are missing. Call finish() first");
+    }
+    return sheet_.take();
+  }
+
+  [[gnu::always_inline]] void reply_to(const Question& question, Rank asker) {
+    const auto send = [&](const Reply& reply) {
+      replies_.template send<detail::Target::owner>(asker, reply);
+    };
+    const Value* const value = part_.answer_at(question.local_key);
+    if constexpr (detail::CanErase<Part>) {
+      if (value == nullptr) {
+        Value fresh{};
+        part_.initial().start(fresh);
+        return Sheet::reply(question.number, fresh, /*is_absent=*/true, send);
+      }
+    }
+    Sheet::reply(question.number, *value, /*is_absent=*/false, send);
+  }
 
   /// Questions are pulled one at a time, since those behind a reply that has to wait must stay.
   bool answer(Conveyor<Question>& asked) {
     static_cast<void>(asked.pull_batch(0));  // Moves on from the last batch.
     const Arrivals<Question> batch = asked.peek_batch();
     const auto reply = [&](const Arrival<Question>& arrival, detail::Whereabouts /*unused*/) {
-      const auto& [question, from] = arrival;
       static_cast<void>(asked.pull());
-      replies_.template send<detail::Target::owner>(
-          from, {question.number, part_.answer_at(question.local_key)});
+      reply_to(arrival.item, arrival.from);
       return !questions_.should_yield();
     };
     if (part_.is_large()) {
@@ -114,12 +145,7 @@ class Gather {
 
   const Updates& updates_;
   const Part& part_;
-  std::vector<Value> answers_;
-  /// Includes the questions that were never sent.
-  std::size_t answered_ = 0;
-  /// The first number and the size of each ask() that threw, last first. Its room has to stay until
-  /// take_answers(), since some replies are on their way.
-  std::map<std::uint64_t, std::size_t, std::greater<>> withdrawn_;
+  Sheet sheet_;
   // In this order, because a handler may send only to what was made before it.
   detail::TypedChute<Reply> replies_;
   detail::TypedChute<Question> questions_;

@@ -2,9 +2,15 @@
 #pragma once
 
 #include <concepts>
+#include <limits>
+#include <memory>
+#include <type_traits>
 #include <vector>
 
 namespace relay {
+
+/// What the operation of a hash map may return, to say what becomes of the entry.
+enum class Fate : bool { keep, drop };
 
 /// It returns nothing, so that std::plus, whose result would be thrown away, does not compile.
 template <typename Operation, typename Value, typename Argument>
@@ -16,6 +22,29 @@ struct Add {
   template <typename Value>
   void operator()(Value& value, const Value& amount) const {
     value += amount;
+  }
+};
+
+/// A number starts as the greatest of its type, or infinity. Other values need an Initial.
+struct Min {
+  template <typename Value>
+  void operator()(Value& least, const Value& offered) const {
+    if (offered < least) least = offered;
+  }
+};
+
+/// A number starts as the lowest of its type, or minus infinity. Other values need an Initial.
+struct Max {
+  template <typename Value>
+  void operator()(Value& greatest, const Value& offered) const {
+    if (greatest < offered) greatest = offered;
+  }
+};
+
+struct Assign {
+  template <typename Value>
+  void operator()(Value& value, const Value& replacement) const {
+    value = replacement;
   }
 };
 
@@ -34,12 +63,35 @@ struct Append {
 template <typename Operation>
 struct Combining : Operation {};
 
+/// Gives a hash map erase(key), from any process and in order with that process's updates. It is
+/// off because every update then carries a flag, so {key, 1} takes 17 bytes and not 8. Use it if a
+/// process erases keys that it does not own. See journal/143-erasing-and-operations.md.
+template <typename Operation>
+struct Erasable : Operation {};
+
+/// For a container's constructor: what each value is before its first update.
+template <typename Value>
+struct Initial {
+  Value value;
+};
+template <typename Value>
+Initial(Value) -> Initial<Value>;
+
 namespace detail {
 
 template <typename Operation>
 inline constexpr bool is_combining = false;
 template <typename Operation>
 inline constexpr bool is_combining<Combining<Operation>> = true;
+template <typename Operation>
+inline constexpr bool is_combining<Erasable<Operation>> = is_combining<Operation>;
+
+template <typename Operation>
+inline constexpr bool is_erasable = false;
+template <typename Operation>
+inline constexpr bool is_erasable<Erasable<Operation>> = true;
+template <typename Operation>
+inline constexpr bool is_erasable<Combining<Operation>> = is_erasable<Operation>;
 
 /// Whether on integers it only adds, so that nobody can tell the order of its updates. Not by
 /// inheritance, since a derived operation may do more.
@@ -47,6 +99,90 @@ template <typename Operation>
 inline constexpr bool is_addition = std::same_as<Operation, Add>;
 template <typename Operation>
 inline constexpr bool is_addition<Combining<Operation>> = is_addition<Operation>;
+template <typename Operation>
+inline constexpr bool is_addition<Erasable<Operation>> = is_addition<Operation>;
+
+template <typename Operation>
+inline constexpr bool is_appending =
+    std::same_as<Operation, Append> || std::same_as<Operation, Erasable<Append>>;
+
+template <typename Operation, typename Result, typename... Parameters>
+concept Returns = std::same_as<std::invoke_result_t<Operation&, Parameters...>, Result>;
+
+/// In either form, with the key or without.
+template <typename Operation, typename Result, typename Key, typename Value, typename Argument>
+concept OperationReturns = Returns<Operation, Result, Value&, const Argument&> ||
+    (!std::invocable<Operation&, Value&, const Argument&> &&
+     Returns<Operation, Result, const Key&, Value&, const Argument&>);
+
+template <typename Operation, typename Key, typename Value, typename Argument>
+[[gnu::always_inline]] inline auto operate(Operation& operation, const Key& key, Value& value,
+                                           const Argument& argument) {
+  if constexpr (std::invocable<Operation&, Value&, const Argument&>) {
+    return operation(value, argument);
+  } else {
+    return operation(key, value, argument);
+  }
+}
+
+/// What the values of a container start as.
+template <typename Value>
+class InitialValue {
+ public:
+  /// Value{}.
+  InitialValue() = default;
+
+  template <typename Given>
+  explicit InitialValue(const Initial<Given>& initial)
+      : value_(std::make_shared<const Value>(initial.value)) {
+    static_assert(is_plain, "only a value that can be copied as bytes can have an Initial");
+    static_assert(
+        std::convertible_to<Given, Value> && !(std::floating_point<Given> && std::integral<Value>),
+        "give an Initial of the values' own type");
+  }
+
+  InitialValue(const InitialValue&) = default;
+  /// A part that is given another's entries goes on starting values in its own way.
+  InitialValue& operator=(const InitialValue& /*other*/) {
+    return *this;
+  }  // NOLINT(cert-oop54-cpp)
+  ~InitialValue() = default;
+
+  /// Where the program gives none.
+  template <typename Operation>
+  static InitialValue default_for() {
+    constexpr bool is_min = std::derived_from<Operation, Min>;
+    if constexpr (is_min || std::derived_from<Operation, Max>) {
+      using Limits = std::numeric_limits<Value>;
+      static_assert(Limits::is_specialized,
+                    "Min and Max of anything but numbers need a relay::Initial{value} that every "
+                    "update beats. Give one to the constructor");
+      if constexpr (Limits::has_infinity) {
+        return InitialValue{Initial{is_min ? Limits::infinity() : -Limits::infinity()}};
+      } else {
+        return InitialValue{Initial{is_min ? Limits::max() : Limits::lowest()}};
+      }
+    } else {
+      return {};
+    }
+  }
+
+  bool is_given() const { return value_ != nullptr; }
+  const Value& given() const { return *value_; }
+
+  /// `fresh` is Value{}.
+  [[gnu::always_inline]] void start([[maybe_unused]] Value& fresh) const {
+    if constexpr (is_plain) {
+      if (is_given()) fresh = *value_;
+    }
+  }
+
+ private:
+  static constexpr bool is_plain =
+      std::is_trivially_copyable_v<Value> && std::is_copy_assignable_v<Value>;
+
+  std::shared_ptr<const Value> value_;
+};
 
 }  // namespace detail
 }  // namespace relay

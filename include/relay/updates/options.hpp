@@ -28,8 +28,9 @@ struct UpdateOptions {
   /// that is left out by mistake gives a wrong answer in silence. Turn it on for one whose contents
   /// need not outlive a loss. See journal/67-what-a-commit-is.md.
   bool is_scratch = false;
-  /// For a hash map that adds integers: the cap on the memory in which counts wait during a phase,
-  /// which is otherwise half of the table's size. Below 4 MiB they don't wait.
+  /// For lists, and a hash map that adds integers: the cap on the memory in which updates wait
+  /// during a phase. That is otherwise half of local().memory_bytes(), or twice it for lists. Below
+  /// 4 MiB they don't wait.
   std::size_t buffer_bytes = std::numeric_limits<std::size_t>::max();
 };
 

@@ -176,17 +176,6 @@ TEST_F(Containers, TryUpdateOfASecondUpdatesTakesNothing) {
   EXPECT_THAT(second.local().values(), testing::ElementsAre(0));
 }
 
-TEST_F(Containers, ACombiningMapRejectsAnUpdateInsideItsOwnForEach) {
-  relay::HashMap<Word, Word, relay::Combining<relay::Add>> map{updates};
-  for (Word key = self; key < 1000; key += ranks) map.add(key, 1);
-  finish();
-  updates.progress();
-  const auto add = [&](Word key, Word /*count*/) { map.add(key, 1); };
-  EXPECT_THROW(map.local().for_each(add), relay::MisuseError);
-  finish();
-  map.local().for_each([](Word /*key*/, Word count) { EXPECT_EQ(count, 1); });
-}
-
 TEST_F(Containers, MisuseIsRejectedAndThePhaseGoesOn) {
   relay::Array<Word> array{updates, 10};
   relay::Array<Word, relay::Combining<relay::Add>> combined{updates, 10};
@@ -206,29 +195,6 @@ TEST_F(Containers, MisuseIsRejectedAndThePhaseGoesOn) {
   EXPECT_EQ(gather.take_answers().size(), 1);
 }
 
-TEST_F(Containers, AnUpdateInsideItsOwnForEachIsRejectedAndThePhaseGoesOn) {
-  relay::HashMap<Word, Word> map{updates, tight};
-  relay::Lists<Word> lists{updates, ranks, tight};
-  for (Word key = self; key < 1000; key += ranks) map.add(key, 1);
-  lists.append(self, 1);
-  finish();
-
-  // Both before the phase has begun, and once updates take the fast path.
-  for (const bool has_begun : {false, true}) {
-    if (has_begun) updates.progress();
-    const auto add = [&](Word key, Word /*count*/) { map.add(key + 1000, 1); };
-    const auto try_to_add = [&](Word key, Word /*count*/) { (void)map.try_update(key, 1); };
-    const auto append = [&](Word list, const std::vector<Word>& /*all*/) { lists.append(list, 2); };
-    EXPECT_THROW(map.local().for_each(add), relay::MisuseError);
-    EXPECT_THROW(map.local().for_each(try_to_add), relay::MisuseError);
-    EXPECT_THROW(lists.local().for_each(append), relay::MisuseError);
-  }
-  lists.append(self, 3);
-  finish();
-  EXPECT_EQ(map.local().size(), count_own(map, Word{1000}));
-  EXPECT_THAT(lists.local().values()[0], testing::ElementsAre(1, 3));
-}
-
 TEST_F(Containers, ACopyOfAMapAndAPlainArrayMayBeWalkedWhileTheyAreUpdated) {
   constexpr Word keys = 20'000;
   relay::HashMap<Word, Word> map{updates, tight};
@@ -241,25 +207,6 @@ TEST_F(Containers, ACopyOfAMapAndAPlainArrayMayBeWalkedWhileTheyAreUpdated) {
   finish();
   EXPECT_EQ(map.local().size(), count_own(map, 2 * keys));
   EXPECT_THAT(array.local().values(), testing::Each(1));
-}
-
-TEST_F(Containers, AnUpdateThatArrivesInsideForEachFailsThePhase) {
-  relay::HashMap<Word, Word> map{updates};
-  for (Word key = self; key < 100; key += ranks) map.add(key, 1);
-  finish();
-  const std::size_t size = map.local().size();
-  if (self == 0) {
-    map.local().for_each([&](Word /*key*/, Word /*count*/) {
-      while (!updates.failure() && map.local().size() == size) updates.progress();
-    });
-    EXPECT_EQ(map.local().size(), size);
-  } else {
-    for (Word key = 100; key < 10'000; ++key) map.add(key, 1);
-  }
-  ASSERT_EQ(updates.finish(), relay::Status::failed);
-  EXPECT_EQ(updates.failure()->reason, relay::Reason::misuse);
-  EXPECT_THAT(updates.failure()->message, testing::HasSubstr("for_each"));
-  expect_recovery(ranks);
 }
 
 TEST_F(Containers, APartThatWasMovedOutStartsAfresh) {

@@ -6,7 +6,9 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <random>
 #include <set>
 #include <vector>
 
@@ -44,6 +46,50 @@ TEST(HashTable, KeepsEveryEntryThroughManySplits) {
   std::vector<int> visits(keys);
   table.for_each([&](Word key, const Bulky& /*value*/) { ++visits.at(key); });
   EXPECT_EQ(visits, std::vector(keys, 1));
+}
+
+void expect_erasing_as_in_a_map(Word keys) {
+  HashTable<Word, Word> table;
+  std::map<Word, Word> model;
+  std::mt19937_64 random{keys};
+  for (Word round = 0; round < 3; ++round) {
+    for (Word step = 0; step < 3 * keys; ++step) {
+      const Word key = random() % keys;
+      if (step % 8 == 0) {
+        ASSERT_EQ(table.erase(key), model.erase(key) == 1);
+      } else {
+        ASSERT_EQ(++at(table, key), ++model[key]);
+      }
+    }
+    const auto is_doomed = [&](Word key, Word& visits) { return (key + visits++) % 3 == round; };
+    ASSERT_EQ(table.erase_if(is_doomed), std::erase_if(model, [&](auto& entry) {
+                return is_doomed(entry.first, model[entry.first]);
+              }));
+    ASSERT_EQ(table.size(), model.size());
+    std::map<Word, Word> walked;
+    for (auto entry = table.first_entry(); entry.key != nullptr; entry = table.entry_after(entry)) {
+      ASSERT_EQ(table.find(*entry.key), entry.value);
+      walked[*entry.key] += *entry.value;
+    }
+    ASSERT_EQ(walked, model);
+  }
+}
+
+TEST(HashTable, ErasesAsAMapDoes) {
+  // Each table has its own hash. In a small one that is full, runs often wrap round its end.
+  for (int table = 0; table < 300; ++table) expect_erasing_as_in_a_map(215);
+  expect_erasing_as_in_a_map(40'000);
+}
+
+TEST(HashTable, DoesNotGrowWhileKeysComeAndGo) {
+  HashTable<Word, Word> table;
+  const std::size_t bytes = table.memory_bytes();
+  for (Word key = 100; key < 100'000; ++key) {
+    at(table, key) = 1;
+    table.erase(key - 100);
+  }
+  EXPECT_EQ(table.size(), 100);
+  EXPECT_EQ(table.memory_bytes(), bytes);
 }
 
 TEST(HashTable, GrowsByOneHugePageAtATimeAndNotAllAtOnce) {

@@ -15,6 +15,10 @@ struct Padded {
   Word large;
 };
 
+struct IgnoreNames {
+  void operator()(std::vector<std::string>& /*names*/, Word /*argument*/) const {}
+};
+
 template <typename Container>
 concept CanAdd = requires(Container container) {
   container.add(0, 1);
@@ -36,7 +40,12 @@ static_assert(CanAdd<Array<Word>> && CanAdd<Array<Word, Combining<Add>>> && !Can
 static_assert(CanAppend<Lists<Word>> && !CanAppend<HashMap<Word, Word>>);
 static_assert(CanBeAKey<Word> && !CanBeAKey<Padded> && !CanBeAKey<double> && !CanBeAKey<int*>);
 static_assert(!CanBeAKey<std::string>);
-static_assert(CanGather<Array<Word>> && !CanGather<Lists<Word>>);
+static_assert(CanGather<Array<Word>> && CanGather<Lists<Word>>);
+static_assert(!CanGather<Array<std::vector<std::string>, IgnoreNames, Word>>);
+static_assert(std::ranges::forward_range<HashMapPart<Word, Word>> &&
+              std::ranges::forward_range<const HashSetPart<Word>>);
+static_assert(!std::assignable_from<
+              decltype(std::declval<const HashMapPart<Word, Word>&>().begin()->value), Word>);
 static_assert(!OperationOn<std::plus<>, Word, Word>);
 static_assert(!std::constructible_from<Mailbox<Word>, Updates&, void (*)(std::string, Rank)>);
 // Updates and handlers refer to a container by its address.

@@ -16,8 +16,15 @@
 #endif
 
 #include "relay/updates/detail/hash_table.hpp"
+#include "relay/updates/detail/key_log.hpp"
+#include "relay/updates/detail/work_flag.hpp"
 
 namespace relay::detail {
+
+/// A longer key takes more room in the log than waiting saves.
+template <typename Key, typename Value>
+inline constexpr bool is_countable =
+    std::integral<Value> && !std::same_as<Value, bool> && sizeof(Value) <= 8 && sizeof(Key) <= 32;
 
 /// Signed counts wrap too.
 template <typename Value>
@@ -30,15 +37,30 @@ class BulkCount {
  public:
   using Table = HashTable<Key, Value>;
 
+  // What a BufferedTable asks for.
+  static constexpr std::size_t record_bytes = sizeof(Key);
+  static std::size_t most_log_bytes(const Table& table) { return table.memory_bytes() / 2; }
+  /// One for every other line of the table.
+  static std::size_t least_arrivals(const Table& table) { return table.memory_bytes() / 128; }
+  [[gnu::always_inline]] static bool accepts(Value amount) { return amount == 1; }
+  static auto lanes_in(const Table& table) {
+    return
+        [prefix_of = table.prefixes()](const Key& key) { return prefix_of(key) % KeyLog::lanes; };
+  }
+  [[gnu::always_inline]] static void write(std::byte* record, const Key& key, Value /*one*/) {
+    std::memcpy(record, &key, sizeof key);
+  }
+  /// If the table gets no memory, the log keeps just the keys that were not counted.
+  static void apply_lane(Table& table, KeyLog& log, std::size_t lane, WorkFlag flag) {
+    BulkCount count{table, std::countr_zero(KeyLog::lanes)};
+    while (log.has_keys_in(lane)) {
+      log.pop(lane, count.add(log.front(lane), log.second_block(lane)));
+      flag.raise();
+    }
+  }
+
   /// For keys whose prefixes are alike in the lowest `common_bits`.
   BulkCount(Table& table, int common_bits) : table_(table), common_bits_(common_bits) {}
-
-  /// Returns a function of a key, whose lowest bits choose the key's segment.
-  static auto prefixes_in(const Table& table) {
-    return [multiplier = table.multiplier_](const Key& key) {
-      return hash_key_secretly(key, multiplier) >> 32;
-    };
-  }
 
   /// Counts the first of these keys and returns their size, or splits a segment and returns 0.
   /// If it throws, it has counted none. `upcoming` is null, or where a later call's keys start.

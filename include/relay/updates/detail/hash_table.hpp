@@ -28,6 +28,10 @@
 
 namespace relay::detail {
 
+struct LeaveAsItIs {
+  void operator()(const auto& /*value*/) const {}
+};
+
 template <KeyType Key, typename Value>
 class HashTable {
  public:
@@ -45,6 +49,8 @@ class HashTable {
   HashTable& operator=(const HashTable& other) { return *this = HashTable{other}; }
   HashTable(HashTable&&) = default;
   HashTable& operator=(HashTable&&) = default;
+
+  static HashTable as_made() { return {}; }
 
   std::size_t size() const {
     std::size_t entries = value_of_free_key_ ? 1 : 0;
@@ -108,33 +114,108 @@ class HashTable {
     __builtin_prefetch(whereabouts.address, /*for writing*/ 1);
   }
 
-  /// A new value is Value{}. If there is no memory for it, the entries stay as they were.
-  [[gnu::always_inline]] Value& find_or_insert(const Key& key) {
+  /// A new value is Value{}, and is then given to start(value). If there is no memory for it, the
+  /// entries stay as they were.
+  template <std::invocable<Value&> Start = LeaveAsItIs>
+  [[gnu::always_inline]] Value& find_or_insert(const Key& key, Start start = {}) {
     Whereabouts whereabouts = whereabouts_of(key);
     narrow_down(key, whereabouts);
-    return find_or_insert(key, whereabouts);
+    return find_or_insert(key, whereabouts, start);
   }
 
-  /// Whereabouts in a large table may be from before other insertions. If the entry has moved
-  /// since, it is not found there, and the search starts afresh.
-  [[gnu::always_inline]] Value& find_or_insert(const Key& key, const Whereabouts& whereabouts) {
+  /// Whereabouts in a large table may be from before other insertions and erasures. If the entry
+  /// has moved since, it is not found there, and the search starts afresh.
+  template <std::invocable<Value&> Start = LeaveAsItIs>
+  [[gnu::always_inline]] Value& find_or_insert(const Key& key, const Whereabouts& whereabouts,
+                                               Start start = {}) {
     if (is_free(key)) [[unlikely]] {
-      return value_of_free_key_ ? *value_of_free_key_ : value_of_free_key_.emplace();
+      if (!value_of_free_key_) start(value_of_free_key_.emplace());
+      return *value_of_free_key_;
     }
     auto* const slot = static_cast<Slot*>(const_cast<void*>(whereabouts.address));
     if (is_same_key(slot->key, key)) [[likely]] {
       return slot->value;
     }
-    return search_or_insert(key, whereabouts.hash);
+    return search_or_insert(key, whereabouts.hash, start);
   }
 
-  void for_each(auto&& visit) const {
-    if (value_of_free_key_) visit(free_key(), *value_of_free_key_);
-    for (const Segment& segment : segments_) {
-      for (const Slot& slot : slots_of(segment)) {
-        if (!is_free(slot.key)) visit(slot.key, slot.value);
+  /// Returns whether the key was there. Its slot is free again, but the table does not shrink.
+  bool erase(const Key& key) {
+    if (is_free(key)) return std::exchange(value_of_free_key_, std::nullopt).has_value();
+    const Hash hash = hash_of(key);
+    Segment& segment = segments_[segment_of(hash)];
+    const Slot& slot = probe(segment, key, hash);
+    if (is_free(slot.key)) return false;
+    erase_slot(segment, &slot - segment.slots);
+    return true;
+  }
+
+  /// Asks is_doomed(key, value) once for each entry, and returns how many it erased. The table can
+  /// be searched meanwhile.
+  std::size_t erase_if(auto&& is_doomed) {
+    const std::size_t size_before = size();
+    if (value_of_free_key_ && is_doomed(lasting_free_key(), *value_of_free_key_)) {
+      value_of_free_key_.reset();
+    }
+    for (Segment& segment : segments_) {
+      // No entry moves across a free slot, so from there on none is met twice.
+      const std::span<Slot> slots = slots_of(segment);
+      const std::size_t start = std::ranges::find_if(slots, is_free, &Slot::key) - slots.begin();
+      for (std::size_t index = slot_after(start); index != start; index = slot_after(index)) {
+        Slot& slot = slots[index];
+        while (!is_free(slot.key) && is_doomed(std::as_const(slot.key), slot.value)) {
+          erase_slot(segment, index);
+        }
       }
     }
+    return size_before - size();
+  }
+
+  void for_each(auto&& visit) {
+    if (value_of_free_key_) visit(lasting_free_key(), *value_of_free_key_);
+    for (const Segment& segment : segments_) {
+      for (Slot& slot : slots_of(segment)) {
+        if (!is_free(slot.key)) visit(std::as_const(slot.key), slot.value);
+      }
+    }
+  }
+  void for_each(auto&& visit) const {
+    const_cast<HashTable&>(*this).for_each(
+        [&](const Key& key, const Value& value) { visit(key, value); });
+  }
+
+  /// An entry, in the order of for_each(). Past the last, it has no key.
+  struct Cursor {
+    const Key* key = nullptr;
+    const Value* value = nullptr;
+    /// Where the search for the next entry starts.
+    std::size_t segment = 0;
+    std::size_t slot = 0;
+  };
+
+  Cursor first_entry() const {
+    if (value_of_free_key_) return {&lasting_free_key(), &*value_of_free_key_};
+    return entry_after({});
+  }
+  Cursor entry_after(Cursor cursor) const {
+    for (; cursor.segment < segments_.size(); ++cursor.segment, cursor.slot = 0) {
+      while (cursor.slot < segment_slots_) {
+        const Slot& slot = segments_[cursor.segment].slots[cursor.slot++];
+        if (!is_free(slot.key)) return {&slot.key, &slot.value, cursor.segment, cursor.slot};
+      }
+    }
+    return {};
+  }
+
+  /// Returns a function of a key, whose lowest bits choose the key's segment.
+  auto prefixes() const {
+    return [multiplier = multiplier_](const Key& key) {
+      return hash_key_secretly(key, multiplier) >> 32;
+    };
+  }
+  /// In a large table, an insertion moves entries only if it changes this.
+  std::size_t segment_count() const {
+    return segments_.size();
   }
 
   /// The keys and values, in turn, of one of several equal runs of slots.
@@ -168,10 +249,15 @@ class HashTable {
 
   using Hash = std::uint64_t;
 
-  struct Slot {
+  struct SlotWithValue {
     Key key = free_key();
     Value value{};
   };
+  struct SlotOfASet {
+    Key key = free_key();
+    static inline Value value{};
+  };
+  using Slot = std::conditional_t<std::is_empty_v<Value> && Item<Value>, SlotOfASet, SlotWithValue>;
 
   struct Segment {
     Slot* slots;
@@ -202,6 +288,10 @@ class HashTable {
   /// constructor may leave the bytes unset, or set them differently each time.
   static Key free_key() {
     return std::bit_cast<Key>(std::array<std::byte, sizeof(Key)>{});
+  }
+  static const Key& lasting_free_key() {
+    static const Key key = free_key();
+    return key;
   }
   static bool is_free(const Key& key) {
     return is_same_key(key, free_key());
@@ -234,16 +324,39 @@ class HashTable {
     return *slot;
   }
 
-  [[gnu::always_inline]] Value& search_or_insert(const Key& key, Hash hash) {
+  [[gnu::always_inline]] Value& search_or_insert(const Key& key, Hash hash, auto start) {
     Segment& segment = segments_[segment_of(hash)];
     Slot& slot = probe(segment, key, hash);
     if (!is_free(slot.key)) return slot.value;
     if (segment.used >= segment.limit) [[unlikely]] {
-      return grow_and_insert(key, hash);
+      Value& value = grow_and_insert(key, hash);
+      start(value);
+      return value;
     }
     ++segment.used;
     slot.key = key;
+    start(slot.value);
     return slot.value;
+  }
+
+  std::size_t slot_after(std::size_t index) const {
+    return index + 1 == segment_slots_ ? 0 : index + 1;
+  }
+
+  /// It leaves no tombstone: each later entry whose search would now end too soon moves back.
+  void erase_slot(Segment& segment, std::size_t hole) {
+    const auto distance = [&](std::size_t from, std::size_t to) {
+      return to >= from ? to - from : to + segment_slots_ - from;
+    };
+    for (std::size_t next = slot_after(hole); !is_free(segment.slots[next].key);
+         next = slot_after(next)) {
+      const std::size_t home = first_slot_of(hash_of(segment.slots[next].key));
+      if (distance(home, next) < distance(hole, next)) continue;
+      segment.slots[hole] = std::move(segment.slots[next]);
+      hole = next;
+    }
+    segment.slots[hole] = Slot{};
+    --segment.used;
   }
 
   /// An estimate, if the values are plain and the slots are only some of the segment's.

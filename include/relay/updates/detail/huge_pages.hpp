@@ -13,6 +13,8 @@ inline constexpr std::size_t huge_page_bytes = std::size_t{2} << 20;
 /// Aligned to a huge page, and on such pages if the system gives them. Throws std::bad_alloc.
 void* map_huge_pages(std::size_t bytes);
 void unmap_huge_pages(void* start, std::size_t bytes) noexcept;
+/// For memory from the heap that has not been touched yet. The system may refuse.
+void ask_for_huge_pages(void* start, std::size_t bytes) noexcept;
 
 /// Anything smaller than a huge page comes from the heap.
 template <typename T>

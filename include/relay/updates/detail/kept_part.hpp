@@ -54,7 +54,7 @@ KeptPart describe_part(Part& part, const auto& chute) {
     if constexpr (requires { part.drop_entries(); }) kept.clear = [&part] { part.drop_entries(); };
     kept.stored_type = [&part] { return stored_type_of<Operation>(part); };
   }
-  kept.updates_sent = [&chute] { return chute.statistics().pushed; };
+  kept.updates_sent = [&] { return chute.statistics().pushed + part.walk_guard().erasures(); };
   return kept;
 }
 

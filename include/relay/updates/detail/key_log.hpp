@@ -40,6 +40,8 @@ class KeyLog {
   /// The keys of a lane's oldest block, and the block after it or null.
   std::span<const std::byte> front(std::size_t lane) const;
   const std::byte* second_block(std::size_t lane) const;
+  /// The keys of each of a lane's blocks, oldest first, but of no more than that many.
+  std::vector<std::span<const std::byte>> blocks_of(std::size_t lane, std::size_t most) const;
   /// Removes that many bytes of front().
   void pop(std::size_t lane, std::size_t bytes);
 

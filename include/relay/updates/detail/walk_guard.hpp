@@ -1,53 +1,69 @@
-// Tells a container's chute while for_each() walks the local part, in which an update could move
-// entries. The chute then takes its slow path, so the fast one needs no test of its own. Nor does
-// that test an owner's rank, so the guard refuses to become the part of a job of another size.
+// Knows whether anything refers to a part's entries, which must then stay where they are. A
+// container does not test an owner's rank, so the guard also refuses to become the part of a job
+// of another size.
 #pragma once
 
-#include "relay/updates/detail/chute.hpp"
+#include <cstdint>
+#include <memory>
+
+#include "relay/job.hpp"
 
 namespace relay::detail {
 
 class WalkGuard {
  public:
-  /// Lasts for one walk.
-  class Walk {
+  /// The part is walked while any copy of one exists. It may outlive the part.
+  using Walk = std::shared_ptr<const void>;
+
+  /// Lasts while the container's operation may run.
+  class Applying {
    public:
-    explicit Walk(const WalkGuard& guard) : chute_(guard.chute_) {
-      if (chute_ != nullptr) chute_->begin_walk();
-    }
-    Walk(const Walk&) = delete;
-    Walk& operator=(const Walk&) = delete;
-    ~Walk() {
-      if (chute_ != nullptr) chute_->end_walk();
-    }
+    explicit Applying(WalkGuard& guard) : guard_(guard) { guard_.is_applying_ = true; }
+    Applying(const Applying&) = delete;
+    Applying& operator=(const Applying&) = delete;
+    ~Applying() { guard_.is_applying_ = false; }
 
    private:
-    Chute* chute_;
+    WalkGuard& guard_;
   };
 
-  explicit WalkGuard(int ranks) : ranks_(ranks) {}
-  /// No update reaches a copy of a part, so a copy is not guarded.
-  WalkGuard(const WalkGuard& other) noexcept : ranks_(other.ranks_) {}
+  explicit WalkGuard(const Job& job) : rank_(job.rank()), ranks_(job.size()) {}
+  WalkGuard(const WalkGuard& other) : rank_(other.rank_), ranks_(other.ranks_) {}
   /// Assign this before the rest of a part.
-  WalkGuard& operator=(const WalkGuard& other) {
-    if (chute_ != nullptr && other.ranks_ != ranks_) {
-      throw MisuseError(
-          "local() was given the part of a job of another size, whose keys have other owners. Send "
-          "its entries as updates, or keep them in a State");
+  WalkGuard& operator=(const WalkGuard& other);
+  // They refuse a part that is in use. NOLINTBEGIN(performance-noexcept-move-constructor)
+  WalkGuard(WalkGuard&& other);
+  WalkGuard& operator=(WalkGuard&& other);
+  // NOLINTEND(performance-noexcept-move-constructor)
+  ~WalkGuard() = default;
+
+  /// The part is a container's own, and no copy.
+  void attach() { is_attached_ = true; }
+
+  /// Several threads may call this at once.
+  [[nodiscard]] Walk walk() const { return token_; }
+  bool is_walked() const { return token_.use_count() > 1; }
+
+  /// For a call that moves entries. Throws MisuseError during a walk or the operation.
+  void reject_if_in_use(const char* call) const {
+    if (is_walked() || is_applying_) [[unlikely]] {
+      reject(call);
     }
-    ranks_ = other.ranks_;
-    return *this;
   }
 
-  void attach(Chute& chute) { chute_ = &chute; }
-
-  void reject_reserve_if_in_use() const {
-    if (chute_ != nullptr) chute_->reject_reserve_if_in_use();
-  }
+  /// Counts what the program has erased through local(), which a resumable phase can't make again.
+  void note_erasure() { ++erasures_; }
+  std::uint64_t erasures() const { return erasures_; }
 
  private:
-  Chute* chute_ = nullptr;
-  int ranks_;
+  [[noreturn]] void reject(const char* call) const;
+
+  Walk token_ = std::make_shared<char>();
+  std::uint64_t erasures_ = 0;
+  Rank rank_;
+  Rank ranks_;
+  bool is_attached_ = false;
+  bool is_applying_ = false;
 };
 
 }  // namespace relay::detail

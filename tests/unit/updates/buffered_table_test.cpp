@@ -1,5 +1,5 @@
 // Counts that wait in a table's log are applied exactly once, whoever asks for them and whenever.
-#include "relay/updates/detail/counting_table.hpp"
+#include "relay/updates/detail/buffered_table.hpp"
 
 #include <gtest/gtest.h>
 
@@ -11,10 +11,14 @@
 #include <utility>
 #include <vector>
 
+#include "relay/updates/detail/bulk_count.hpp"
+
 namespace relay::detail {
 namespace {
 
 using Word = std::uint64_t;
+template <typename Key, typename Value>
+using CountingTable = BufferedTable<HashTable<Key, Value>, BulkCount<Key, Value>>;
 using Table = CountingTable<Word, Word>;
 
 /// A table of 8 MiB, which is the least that has a log.
@@ -83,7 +87,7 @@ TEST(CountingTable, ALaneMayHaveKeysOfSeveralSegmentsThatSplit) {
   // Only the keys of one lane come, so that its segment splits further than there are lanes.
   HashTable<Word, Word> table;
   table.reserve(keys);
-  const auto prefix_of = BulkCount<Word, Word>::prefixes_in(table);
+  const auto prefix_of = table.prefixes();
   constexpr int lane_bits = 5;
   std::vector<Word> lane;
   for (Word key = 0; lane.size() < 100'000; ++key) {

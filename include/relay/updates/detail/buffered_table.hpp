@@ -1,59 +1,52 @@
-// A hash map's table, and the counts that it still owes.
+// A part's table, and the updates that it still owes.
 //
-// Adding 1 in a table far larger than the cache costs a line read and a line written, for 8 bytes
-// of use. So such keys wait in a log, sorted by segment, and a segment then gets several for each
-// of its lines at once. Every read sees them applied. See
-// journal/142-counts-wait-for-their-segment.md.
+// An update of a table far larger than the cache costs a line read and a line written, for a few
+// bytes of use. So updates wait in a log, sorted by their place in the table, and a piece of that
+// then gets many at once. Every read sees them applied. See
+// journal/142-counts-wait-for-their-segment.md and journal/145-lists-grow-once.md.
 #pragma once
 
 #include <algorithm>
 #include <atomic>
-#include <bit>
-#include <concepts>
 #include <cstddef>
-#include <cstdint>
-#include <cstring>
 #include <mutex>
 #include <optional>
+#include <type_traits>
 #include <utility>
 
-#include "relay/updates/detail/bulk_count.hpp"
 #include "relay/updates/detail/deferred_work.hpp"
-#include "relay/updates/detail/hash_table.hpp"
 #include "relay/updates/detail/key_log.hpp"
 #include "relay/updates/detail/work_flag.hpp"
 
 namespace relay::detail {
 
-/// A longer key takes more room in the log than waiting saves.
-template <typename Key, typename Value>
-inline constexpr bool is_countable =
-    std::integral<Value> && !std::same_as<Value, bool> && sizeof(Value) <= 8 && sizeof(Key) <= 32;
-
-template <KeyType Key, typename Value>
-class CountingTable final : public DeferredWork {
+/// `Bulk` says which updates can wait and applies them: BulkCount, BulkAppend, or void for none.
+template <typename Table, typename Bulk>
+class BufferedTable final : public DeferredWork {
  public:
-  using Table = HashTable<Key, Value>;
+  static constexpr bool has_log = !std::is_void_v<Bulk>;
 
-  // Only the entries are copied or moved. A table that is moved from is left empty, which takes
-  // memory. NOLINTBEGIN(performance-noexcept-move-constructor)
-  CountingTable() = default;
-  CountingTable(const CountingTable& other) : table_(other.settled()) {}
-  CountingTable(CountingTable&& other) : table_(std::exchange(other.settled(), {})) {}
-  CountingTable& operator=(const CountingTable& other) {
+  // Only the entries are copied or moved. A table that is moved from is left as it was made, which
+  // takes memory. NOLINTBEGIN(performance-noexcept-move-constructor)
+  BufferedTable() = default;
+  explicit BufferedTable(std::in_place_t /*tag*/, const auto&... arguments)
+      : table_(arguments...) {}
+  BufferedTable(const BufferedTable& other) : table_(other.settled()) {}
+  BufferedTable(BufferedTable&& other) : table_(other.take()) {}
+  BufferedTable& operator=(const BufferedTable& other) {
     if (this != &other) settled() = other.settled();
     return *this;
   }
-  CountingTable& operator=(CountingTable&& other) {
-    settled() = std::exchange(other.settled(), {});
+  BufferedTable& operator=(BufferedTable&& other) {
+    settled() = other.take();
     return *this;
   }
   // NOLINTEND(performance-noexcept-move-constructor)
-  ~CountingTable() = default;
+  ~BufferedTable() = default;
 
   /// With all counts applied. Several threads may call this at once.
   const Table& settled() const {
-    if constexpr (is_countable<Key, Value>) {
+    if constexpr (has_log) {
       if (is_pending()) [[unlikely]]
         settle();
     }
@@ -63,7 +56,7 @@ class CountingTable final : public DeferredWork {
     std::as_const(*this).settled();
     return table_;
   }
-  /// For an addition, which need not wait for the others.
+  /// For an update that need not wait for the others.
   Table& unsettled() { return table_; }
   const Table& unsettled() const { return table_; }
 
@@ -73,17 +66,17 @@ class CountingTable final : public DeferredWork {
   }
   std::size_t peak_log_bytes() const { return peak_log_bytes_; }
 
-  /// Takes as many of the first updates as add 1 and are worth the wait, and returns how many.
+  /// Takes as many of the first updates as can wait and are worth the wait, and returns how many.
   /// The batch is not empty.
   [[gnu::noinline]] std::size_t defer(const auto& batch) {
-    if (batch[0].item.argument != 1) return 0;
+    if (!can_wait(batch[0].item)) return 0;
     arrivals_ += batch.size();
     if (!log_ && !start_log()) return 0;
-    const auto prefix_of = BulkCount<Key, Value>::prefixes_in(table_);
+    const auto lane_of = Bulk::lanes_in(table_);
     for (std::size_t taken = 0;;) {
       taken = append(batch, taken);
-      if (taken == batch.size() || batch[taken].item.argument != 1) return taken;
-      if (!make_room_in(prefix_of(batch[taken].item.local_key) % KeyLog::lanes)) return taken;
+      if (taken == batch.size() || !can_wait(batch[taken].item)) return taken;
+      if (!make_room_in(lane_of(batch[taken].item.local_key))) return taken;
     }
   }
 
@@ -91,7 +84,7 @@ class CountingTable final : public DeferredWork {
   bool is_pending() const override { return is_pending_.load(std::memory_order_acquire); }
 
   void catch_up() override {
-    if constexpr (is_countable<Key, Value>) {
+    if constexpr (has_log) {
       // While others still send, it pays to go on waiting.
       if (std::exchange(arrivals_at_last_turn_, arrivals_) != arrivals_) return;
       if (!log_->empty()) apply_next_lane();
@@ -100,16 +93,26 @@ class CountingTable final : public DeferredWork {
   }
 
  private:
-  /// The lanes' part-filled blocks take this much. So a table of less than twice that has no log.
+  /// The lanes' part-filled blocks take this much.
   static constexpr std::size_t least_log_bytes = KeyLog::lanes * KeyLog::block_bytes;
 
-  std::size_t most_log_bytes() const { return std::min(cap_bytes_, table_.memory_bytes() / 2); }
+  std::size_t most_log_bytes() const { return std::min(cap_bytes_, Bulk::most_log_bytes(table_)); }
 
-  /// Waiting pays only if many more come. So first there must have been one for every other line of
-  /// the table, since the phase began or the table was last read.
+  Table take() { return std::exchange(settled(), table_.as_made()); }
+
+  [[gnu::always_inline]] static bool can_wait(const auto& update) {
+    if constexpr (requires { update.erases; }) {
+      if (update.erases != 0) return false;
+    }
+    return Bulk::accepts(update.argument);
+  }
+
+  /// Waiting pays only if many more come. So first there must have been some, since the phase began
+  /// or the table was last read.
   bool start_log() {
-    if (most_log_bytes() < least_log_bytes || arrivals_ < table_.memory_bytes() / 128) return false;
-    log_.emplace(sizeof(Key));
+    if (most_log_bytes() < least_log_bytes || arrivals_ < Bulk::least_arrivals(table_))
+      return false;
+    log_.emplace(Bulk::record_bytes);
     is_pending_.store(true, std::memory_order_relaxed);
     return true;
   }
@@ -121,20 +124,20 @@ class CountingTable final : public DeferredWork {
     is_pending_.store(false, std::memory_order_release);
   }
 
-  /// Stops at an update that adds another amount or whose lane has no room, and returns its index.
+  /// Stops at an update that can't wait or whose lane has no room, and returns its index.
   [[gnu::noinline]] std::size_t append(const auto& arrivals, std::size_t index) {
     // A copy, which the stores below can't alias.
     const auto batch = arrivals;
-    const auto prefix_of = BulkCount<Key, Value>::prefixes_in(table_);
+    const auto lane_of = Bulk::lanes_in(table_);
     std::byte** const ends = log_->ends();
     for (; index < batch.size(); ++index) {
       const auto update = batch[index].item;
-      std::byte*& end = ends[prefix_of(update.local_key) % KeyLog::lanes];
+      std::byte*& end = ends[lane_of(update.local_key)];
       std::byte* const place = end;
-      if (update.argument != 1 || !KeyLog::has_room(place)) [[unlikely]]
+      if (!can_wait(update) || !KeyLog::has_room(place)) [[unlikely]]
         break;
-      end = place + sizeof(Key);
-      std::memcpy(place, &update.local_key, sizeof(Key));
+      end = place + Bulk::record_bytes;
+      Bulk::write(place, update.local_key, update.argument);
       __builtin_prefetch(place + 64, /*for writing*/ 1, 2);
     }
     return index;
@@ -149,14 +152,8 @@ class CountingTable final : public DeferredWork {
     return true;
   }
 
-  /// If the table gets no memory, the log keeps just the keys that were not counted.
   [[gnu::noinline]] void apply_next_lane() const {
-    const std::size_t lane = log_->next_turn();
-    BulkCount<Key, Value> count{table_, std::countr_zero(KeyLog::lanes)};
-    while (log_->has_keys_in(lane)) {
-      log_->pop(lane, count.add(log_->front(lane), log_->second_block(lane)));
-      flag_.raise();
-    }
+    Bulk::apply_lane(table_, *log_, log_->next_turn(), flag_);
   }
 
   [[gnu::noinline]] void settle() const {

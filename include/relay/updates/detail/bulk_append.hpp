@@ -1,0 +1,152 @@
+// Appends many elements to lists that lie close together. It counts them first, so that a list gets
+// its memory once, and not each time that it doubles. See journal/145-lists-grow-once.md.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <span>
+#include <type_traits>
+#include <utility>
+#include <vector>
+
+#include "relay/updates/detail/key_log.hpp"
+#include "relay/updates/detail/update_record.hpp"
+#include "relay/updates/detail/work_flag.hpp"
+
+namespace relay::detail {
+
+/// `Table` is an ArrayTable or a HashTable.
+template <typename Table, typename Key, typename List>
+class BulkAppend {
+  using Element = typename List::value_type;
+  using Blocks = std::vector<std::span<const std::byte>>;
+
+  static constexpr bool is_array = requires(Table table) { table.values(); };
+  /// The lane has the upper bits of an index.
+  using LoggedKey = std::conditional_t<is_array, std::uint32_t, Key>;
+
+ public:
+  // What a BufferedTable asks for.
+  static constexpr std::size_t record_bytes = sizeof(LoggedKey) + sizeof(Element);
+  static std::size_t most_log_bytes(const Table& table) { return 2 * table.memory_bytes(); }
+  /// These cost more than starting a log does.
+  static std::size_t least_arrivals(const Table& /*table*/) { return 16384; }
+  static bool accepts(const Element& /*any*/) { return true; }
+
+  static auto lanes_in(const Table& table) {
+    if constexpr (is_array) {
+      return [bits = bits_within_a_lane(table)](Key index) { return index >> bits; };
+    } else {
+      return
+          [prefix_of = table.prefixes()](const Key& key) { return prefix_of(key) % KeyLog::lanes; };
+    }
+  }
+
+  [[gnu::always_inline]] static void write(std::byte* record, const Key& key,
+                                           const Element& element) {
+    std::memcpy(record, &key, sizeof(LoggedKey));
+    std::memcpy(record + sizeof(LoggedKey), &element, sizeof element);
+  }
+
+  /// If there is no memory, the log keeps just the elements that were not appended.
+  static void apply_lane(Table& table, KeyLog& log, std::size_t lane, WorkFlag flag) {
+    while (log.has_keys_in(lane)) {
+      const Blocks blocks = log.blocks_of(lane, most_blocks);
+      std::size_t appended = 0;
+      try {
+        append(blocks, find_lists(table, lane, blocks), appended);
+      } catch (...) {
+        pop(log, lane, appended);
+        throw;
+      }
+      pop(log, lane, appended);
+      flag.raise();
+    }
+  }
+
+ private:
+  /// They are read twice, so they should stay in the cache.
+  static constexpr std::size_t most_blocks = 128;
+
+  static int bits_within_a_lane(const Table& table) {
+    return std::bit_width((table.values().size() - 1) / KeyLog::lanes);
+  }
+
+  template <typename T>
+  [[gnu::always_inline]] static T read(const std::byte* bytes) {
+    T value;
+    std::memcpy(&value, bytes, sizeof value);
+    return value;
+  }
+
+  [[gnu::always_inline]] static void for_each_record(const Blocks& blocks, auto visit) {
+    for (const std::span<const std::byte> block : blocks) {
+      for (std::size_t offset = 0; offset < block.size(); offset += record_bytes) {
+        visit(&block[offset]);
+      }
+    }
+  }
+
+  /// That of each record.
+  static std::vector<List*> find_lists(Table& table, std::size_t lane, const Blocks& blocks) {
+    std::vector<List*> lists(blocks.size() * (KeyLog::block_bytes / record_bytes));
+    List** next = lists.data();
+    if constexpr (is_array) {
+      const std::uint64_t upper_half = lane << bits_within_a_lane(table) >> 32 << 32;
+      for_each_record(blocks, [&, first = &table.values()[upper_half]](const std::byte* record) {
+        *next = first + read<LoggedKey>(record);
+        __builtin_prefetch(*next++, /*for writing*/ 1, 2);
+      });
+    } else {
+      // A split moves lists. The second time round, none is new.
+      for (std::size_t segments = 0; segments != table.segment_count();) {
+        segments = table.segment_count();
+        next = lists.data();
+        for_each_record(blocks, [&](const std::byte* record) {
+          *next++ = &table.find_or_insert(read<Key>(record));
+        });
+      }
+    }
+    lists.resize(next - lists.data());
+    return lists;
+  }
+
+  static void append(const Blocks& blocks, const std::vector<List*>& lists, std::size_t& appended) {
+    // By address. If two lists share a count, one gets too much room and the other grows as usual.
+    std::vector<std::uint32_t> counts(2 * std::bit_ceil(lists.size()));
+    const auto count_of = [counts = counts.data(),
+                           mask = counts.size() - 1](const List* list) -> std::uint32_t& {
+      constexpr std::size_t step = is_array ? sizeof(List) : sizeof(Key) + sizeof(List);
+      return counts[reinterpret_cast<std::uintptr_t>(list) / step & mask];
+    };
+    for (const List* const list : lists) ++count_of(list);
+    for_each_record(blocks, [&](const std::byte* record) {
+      List& list = *lists[appended];
+      const std::size_t needed = list.size() + std::exchange(count_of(&list), 0);
+      if (needed > list.capacity()) list.reserve(std::max(needed, 2 * list.capacity()));
+      list.push_back(read<Element>(record + sizeof(LoggedKey)));
+      ++appended;
+    });
+  }
+
+  static void pop(KeyLog& log, std::size_t lane, std::size_t records) {
+    for (std::size_t left = records * record_bytes; left > 0;) {
+      const std::size_t bytes = std::min(left, log.front(lane).size());
+      log.pop(lane, bytes);
+      left -= bytes;
+    }
+  }
+};
+
+/// Copying a longer element twice costs more than waiting saves.
+template <typename Value>
+concept ListOfShortItems = ListOfItems<Value> && sizeof(typename Value::value_type) <= 64;
+
+template <typename Table, typename Key, typename Value>
+using BulkAppendFor = std::conditional_t<ListOfShortItems<Value> && sizeof(Key) <= 32,
+                                         BulkAppend<Table, Key, Value>, void>;
+
+}  // namespace relay::detail
