@@ -313,7 +313,7 @@ std::uint64_t Keeper::run_rounds(const detail::Feed& feed, Progress& progress) {
       SkipCounts counts = receipts_.skips_for(slice, last_commit_->manifest.attempts);
       std::vector<detail::Skips> skips;
       for (auto& by_owner : counts) {
-        skips.push_back({detail::Divisor{by_owner.size()}, by_owner.data()});
+        skips.push_back({detail::fresh_map(static_cast<Rank>(by_owner.size())), by_owner.data()});
       }
       sent += feed.send_slice(slice, skips);
       if (!job_.failure() && is_any_left(counts)) {
@@ -395,7 +395,7 @@ void Keeper::note_progress() {
 void Keeper::deal_out(const RestorePlan::Choice& choice, std::span<const RestorePlan::Task> tasks) {
   const Manifest& manifest = choice.manifest;
   types_.require_label_of(manifest);
-  for (const detail::KeptPart* const part : parts_) part->clear();
+  for (const detail::KeptPart* const part : parts_) part->clear(0);
   values_.load(Reader{manifest.values});
   const bool is_known =
       store_.dealt.serial == manifest.serial && store_.dealt.writer == choice.writer;
@@ -414,7 +414,7 @@ void Keeper::deal_out(const RestorePlan::Choice& choice, std::span<const Restore
     const Bytes& shard = is_on_disk != 0 ? read_once(choice, id, extent)
                                          : store_.commits.at(manifest.serial).shards.at(id);
     const std::size_t container = manifest.container_of(id);
-    if (!shard.empty()) parts_[container]->deal(Reader{shard}, by_owner);
+    if (!shard.empty()) parts_[container]->deal(Reader{shard}, {job_.rank(), by_owner});
     batched_bytes += shard.size();
 
     const bool has_more =
@@ -479,14 +479,15 @@ std::size_t Keeper::index_of(const detail::KeptPart& part) const {
 
 void Keeper::save_part(const Manifest& manifest, const detail::KeptPart& part,
                        std::map<ShardId, Bytes>& shards) const {
-  std::vector<Bytes> saved(shards_per_part);
-  part.save(saved, [this](std::size_t bytes) {
+  const auto allocate = [this](std::size_t bytes) {
     Bytes buffer = store_.spares.take(bytes);
     buffer.clear();
     return buffer;
-  });
-  ShardId id = manifest.first_shard(job_.rank(), index_of(part));
-  for (Bytes& shard : saved) shards[id++] = std::move(shard);
+  };
+  const ShardId first = manifest.first_shard(job_.rank(), index_of(part));
+  for (std::size_t shard = 0; shard < shards_per_part; ++shard) {
+    shards[first + shard] = part.save(shard, shards_per_part, allocate);
+  }
 }
 
 void Keeper::send_copies(HeldCommit& commit, Base base) {

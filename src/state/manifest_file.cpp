@@ -11,16 +11,13 @@
 namespace relay::state {
 namespace {
 
+using detail::put_all;
 using detail::Reader;
 
 constexpr std::string_view format_words = "Relay commit, format ";
 
 Bytes first_line(int format) {
   return Bytes{concat(format_words, format, "\n")};
-}
-
-void put_all(Bytes& bytes, const auto&... values) {
-  (detail::put(bytes, values), ...);
 }
 
 template <typename... Values>

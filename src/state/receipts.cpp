@@ -31,13 +31,16 @@ std::uint64_t term_of(std::uint64_t slice, const detail::Tally& tally) {
 }  // namespace
 
 Receipts::Receipts(std::span<const Rank> makers) : makers_(makers) {
-  part_.save = [this](std::span<Bytes> shards, const detail::Allocate& /*allocate*/) {
-    detail::put_each<Receipt>(shards.front(), receipts_);
+  part_.save = [this](std::size_t shard, std::size_t /*shards*/,
+                      const detail::Allocate& /*unused*/) {
+    Bytes bytes;
+    if (shard == 0) detail::put_each<Receipt>(bytes, receipts_);
+    return bytes;
   };
-  part_.deal = [this](Reader shard, std::span<Bytes> by_maker) {
+  part_.deal = [this](Reader shard, const detail::Dealing& dealing) {
     while (!shard.empty()) {
       const auto receipt = shard.take<Receipt>();
-      detail::put(by_maker[makers_[receipt.slice % makers_.size()]], receipt);
+      detail::put(dealing.by_owner[makers_[receipt.slice % makers_.size()]], receipt);
     }
   };
   part_.load = [this](Reader dealt) {

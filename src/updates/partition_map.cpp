@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <functional>
+#include <iterator>
 #include <stdexcept>
+#include <utility>
 
 namespace relay::detail {
 namespace {
@@ -12,6 +14,8 @@ using Member = PartitionMap::Member;
 constexpr Rank nobody = -1;
 /// So one partition more or less is at most about 3% of an equal share.
 constexpr std::uint64_t fewest_partitions_a_rank = 32;
+/// Enough for most_ranks.
+constexpr int most_partition_bits = 26;
 
 void require_job_size(std::size_t ranks) {
   if (ranks == 0 || ranks > PartitionMap::most_ranks) {
@@ -118,6 +122,58 @@ void PartitionMap::assign(std::span<const Rank> owners) {
       by_partition_.insert(by_partition_.end(), own.begin(), own.end());
     }
   }
+  Rank home = 0;
+  const auto is_at_home = [&home](Rank owner) { return owner == home++; };
+  if (std::cmp_equal(homes_, ranks_) && std::ranges::all_of(by_home_, is_at_home)) {
+    *this = PartitionMap{ranks_};
+  }
+}
+
+/// The bits of a partition's place in its home, and then the homes in order. A shared one is a 0
+/// and its partitions' owners. Whole ones whose owners count up are their number and the first
+/// owner.
+std::vector<Rank> PartitionMap::to_numbers() const {
+  if (is_fresh()) return {};
+  std::vector<Rank> numbers{partition_bits_};
+  for (auto home = by_home_.begin(); home != by_home_.end();) {
+    const Rank entry = *home++;
+    if (entry < 0) {
+      numbers.push_back(0);
+      std::copy_n(&by_partition_[~entry], 1 << partition_bits_, std::back_inserter(numbers));
+      continue;
+    }
+    Rank count = 1;
+    for (; home != by_home_.end() && *home == entry + count; ++home) ++count;
+    numbers.insert(numbers.end(), {count, entry});
+  }
+  return numbers;
+}
+
+std::optional<PartitionMap> PartitionMap::from_numbers(std::span<const Rank> numbers, Rank ranks) {
+  if (ranks < 1 || std::cmp_greater(ranks, most_ranks)) return std::nullopt;
+  PartitionMap map{ranks};
+  if (numbers.empty()) return map;
+  if (numbers[0] < map.partition_bits_ || numbers[0] > most_partition_bits) return std::nullopt;
+  map.partition_bits_ = numbers[0];
+
+  const auto is_rank = [ranks](Rank rank) { return rank >= 0 && rank < ranks; };
+  for (numbers = numbers.subspan(1); !numbers.empty() && map.by_home_.size() <= most_ranks;) {
+    const Rank count = numbers[0];
+    const std::size_t listed = count == 0 ? std::size_t{1} << map.partition_bits_ : 1;
+    if (count < 0 || numbers.size() <= listed) return std::nullopt;
+    const std::span<const Rank> owners = numbers.subspan(1, listed);
+    if (!std::ranges::all_of(owners, is_rank) || count > ranks - owners[0]) return std::nullopt;
+    if (count == 0) {
+      map.by_home_.push_back(~static_cast<Rank>(map.by_partition_.size()));
+      map.by_partition_.insert(map.by_partition_.end(), owners.begin(), owners.end());
+    }
+    for (Rank step = 0; step < count; ++step) map.by_home_.push_back(owners[0] + step);
+    numbers = numbers.subspan(1 + listed);
+  }
+  map.homes_ = map.by_home_.size();
+  const bool fits = map.homes_ <= most_ranks && map.partitions() <= 1U << most_partition_bits;
+  if (map.homes_ == 0 || !fits) return std::nullopt;
+  return map;
 }
 
 }  // namespace relay::detail

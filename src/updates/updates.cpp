@@ -10,6 +10,7 @@
 #include "relay/conveyor_base.hpp"
 #include "relay/updates/detail/chute.hpp"
 #include "relay/updates/detail/holder.hpp"
+#include "relay/updates/detail/kept_part.hpp"
 
 namespace relay {
 
@@ -80,10 +81,11 @@ std::size_t Updates::backlog_bytes() const {
   return bytes;
 }
 
-std::map<std::size_t, const detail::KeptPart*> Updates::kept_parts() const {
+std::map<std::size_t, const detail::KeptPart*> Updates::kept_parts(bool is_scratch) const {
   std::map<std::size_t, const detail::KeptPart*> parts;
   for (const Chute* const chute : chutes_) {
-    if (chute->kept_part_ != nullptr) parts[chute->number_] = chute->kept_part_;
+    const detail::KeptPart* const part = chute->kept_part_;
+    if (part != nullptr && part->is_scratch == is_scratch) parts[chute->number_] = part;
   }
   return parts;
 }

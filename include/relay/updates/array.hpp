@@ -2,23 +2,22 @@
 #pragma once
 
 #include <algorithm>
-#include <bit>
 #include <cstdint>
 #include <optional>
 #include <span>
-#include <string>
 #include <type_traits>
 #include <utility>
 #include <vector>
 
 #include "relay/updates/container.hpp"
-#include "relay/updates/detail/divisor.hpp"
+#include "relay/updates/detail/array_layout.hpp"
 #include "relay/updates/detail/huge_pages.hpp"
 #include "relay/updates/detail/walk_guard.hpp"
 
 namespace relay {
 
 /// One process's elements. They are dealt out like cards: rank r of n has r, r + n, r + 2n...
+/// For the exception, see UpdateOptions::keeps_owners.
 template <typename T>
 class ArrayPart {
  public:
@@ -29,14 +28,8 @@ class ArrayPart {
 
   ArrayPart(const Job& job, std::uint64_t array_size)
       : walk_guard_(job.size()),
-        array_size_(array_size),
-        ranks_(job.size()),
-        rank_(job.rank()),
-        rank_bits_(std::countr_zero(ranks_)),
-        shifted_indices_(std::has_single_bit(ranks_) ? array_size : 0),
-        by_ranks_(ranks_),
-        quick_indices_(std::min(array_size, by_ranks_.dividend_limit())),
-        values_(array_size / ranks_ + (rank_ < array_size % ranks_ ? 1 : 0)) {}
+        layout_(detail::fresh_map(job.size()), job.rank(), array_size),
+        values_(layout_.local_size()) {}
 
   std::span<Value> values() { return values_; }
   std::span<const Value> values() const { return values_; }
@@ -44,7 +37,7 @@ class ArrayPart {
   /// Without what the values themselves allocate.
   std::size_t memory_bytes() const { return size() * sizeof(Value); }
   /// Counts the elements of the whole job.
-  std::uint64_t array_size() const { return array_size_; }
+  std::uint64_t array_size() const { return layout_.array_size(); }
 
   /// Calls visit(index, value) for each element, with its index in the whole array. Plain values
   /// may be updated meanwhile. For others, such as lists, the rule is that of a hash map.
@@ -52,32 +45,19 @@ class ArrayPart {
     std::optional<detail::WalkGuard::Walk> walk;
     if constexpr (!std::is_trivially_copyable_v<Value>) walk.emplace(walk_guard_);
     for (std::size_t local = 0; local < values_.size(); ++local) {
-      visit(local * ranks_ + rank_, values_[local]);
+      visit(key_of(local), values_[local]);
     }
   }
 
   /// Sets each element to make(index).
   void fill(std::invocable<Key> auto make) {
     for (std::size_t local = 0; local < values_.size(); ++local) {
-      values_[local] = make(local * ranks_ + rank_);
+      values_[local] = make(key_of(local));
     }
   }
 
   // For Container and Gather. The sender checks an index: the label says that sizes are the same.
-  detail::Place<Key> place_of(Key index) const {
-    if (index < shifted_indices_) {
-      return {static_cast<Rank>(index & (ranks_ - 1)), index >> rank_bits_};
-    }
-    if (index >= quick_indices_) [[unlikely]] {
-      if (index >= array_size_) reject(index);
-      return {owner_among(by_ranks_, index), index / ranks_};
-    }
-    const Key local = by_ranks_.quotient_of(index);
-    return {static_cast<Rank>(index - local * ranks_), local};
-  }
-  static Rank owner_among(const detail::Divisor& ranks, Key index) {
-    return static_cast<Rank>(ranks.remainder_of(index));
-  }
+  detail::Place<Key> place_of(Key index) const { return layout_.place_of(index); }
   bool is_large() const { return memory_bytes() >= detail::huge_page_bytes; }
   detail::Whereabouts whereabouts_of(Key local) const { return {&values_[local], 0}; }
   [[gnu::always_inline]] static void prefetch(const void* address) {
@@ -89,23 +69,15 @@ class ArrayPart {
   detail::WalkGuard& walk_guard() { return walk_guard_; }
 
   // For a State.
-  Key key_of(Key local) const { return local * ranks_ + rank_; }
-  /// A shard has its first index and the step to the next, and then only values.
-  void save(std::span<detail::Bytes> shards, const detail::Allocate& allocate) const {
-    for (std::size_t shard = 0; shard < shards.size(); ++shard) {
-      const std::uint64_t first = size() * shard / shards.size();
-      const std::uint64_t end = size() * (shard + 1) / shards.size();
-      const std::span<const Value> own = values().subspan(first, end - first);
-      shards[shard] = allocate(2 * sizeof(Key) + detail::encoded_size_of_each(own));
-      detail::put(shards[shard], first * ranks_ + rank_);
-      detail::put(shards[shard], ranks_);
-      detail::put_each(shards[shard], own);
+  Key key_of(Key local) const { return layout_.index_of(local); }
+  const detail::ArrayLayout& layout() const { return layout_; }
+  void follow(const detail::SharedPartitionMap& map) {
+    if (*map != *layout_.owners().map()) {
+      const detail::ArrayLayout layout{map, layout_.rank(), array_size()};
+      Elements{layout.local_size()}.swap(values_);
+      layout_ = layout;
     }
-  }
-  static void read_shard(detail::Reader shard, auto visit) {
-    auto index = shard.take<std::uint64_t>();
-    const auto step = shard.take<std::uint64_t>();
-    for (; !shard.empty(); index += step) visit(index, shard.take<Value>());
+    owners_guard_.attach(map);
   }
 
  private:
@@ -124,21 +96,9 @@ class ArrayPart {
     }
   };
 
-  [[noreturn, gnu::noinline]] void reject(Key index) const {
-    throw MisuseError("rank " + std::to_string(rank_) + " used index " + std::to_string(index) +
-                      " of an array of " + std::to_string(array_size_));
-  }
-
   detail::WalkGuard walk_guard_;
-  std::uint64_t array_size_;
-  std::uint64_t ranks_;
-  std::uint64_t rank_;
-  int rank_bits_;
-  /// All of them if the job's size is a power of two, and otherwise none.
-  std::uint64_t shifted_indices_;
-  detail::Divisor by_ranks_;
-  /// All of them, unless the array's size times the job's exceeds 64 bits.
-  std::uint64_t quick_indices_;
+  detail::OwnersGuard owners_guard_;
+  detail::ArrayLayout layout_;
   Elements values_;
 };
 

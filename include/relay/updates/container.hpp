@@ -25,13 +25,6 @@ class State;
 
 namespace detail {
 
-/// Where a key lives: in which process, and under which name in that one's part.
-template <typename Key>
-struct Place {
-  Rank owner;
-  Key local_key;
-};
-
 template <typename Operation, typename Key, typename Value>
 struct CombinerFor {
   using Type = std::monostate;
@@ -121,8 +114,8 @@ class Container {
       part_.counting_table().allow_log(options.buffer_bytes, chute_.work_flag());
       chute_.set_deferred_work(&part_.counting_table());
     }
-    kept_.name = options.conveyor.label;
-    if (!options.is_scratch) chute_.set_kept_part(&kept_);
+    kept_.enter(options, updates.partition_map());
+    chute_.set_kept_part(&kept_);
     if constexpr (detail::is_combining<Operation>) {
       const auto send_merged = [this](const Key& key, const Value& merged) {
         send(part_.place_of(key), merged);

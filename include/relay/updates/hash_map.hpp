@@ -10,9 +10,8 @@
 
 #include "relay/updates/container.hpp"
 #include "relay/updates/detail/counting_table.hpp"
-#include "relay/updates/detail/divisor.hpp"
 #include "relay/updates/detail/hash_table.hpp"
-#include "relay/updates/detail/partition_map.hpp"
+#include "relay/updates/detail/key_owners.hpp"
 #include "relay/updates/detail/walk_guard.hpp"
 #include "relay/updates/key.hpp"
 
@@ -26,7 +25,8 @@ class HashMapPart {
   using Key = K;
   using Value = T;
 
-  explicit HashMapPart(const Job& job) : walk_guard_(job.size()), ranks_(job.size()) {}
+  explicit HashMapPart(const Job& job)
+      : walk_guard_(job.size()), owners_(detail::fresh_map(job.size())) {}
 
   std::size_t size() const { return table_.settled().size(); }
 
@@ -59,10 +59,7 @@ class HashMapPart {
   auto& counting_table() requires detail::is_countable<Key, Value> { return table_; }
 
   [[gnu::always_inline]] detail::Place<Key> place_of(const Key& key) const {
-    return {owner_among(ranks_, key), key};
-  }
-  [[gnu::always_inline]] static Rank owner_among(const detail::Divisor& ranks, const Key& key) {
-    return static_cast<Rank>(detail::range_of(detail::hash_key(key), ranks.value()));
+    return {owners_.owner_of(key), key};
   }
 
   bool is_large() const { return table_.unsettled().is_large(); }
@@ -94,22 +91,19 @@ class HashMapPart {
   void drop_entries() {
     if (size() > 0) table_.settled() = {};
   }
-  /// A shard has keys and values in turn.
-  void save(std::span<detail::Bytes> shards, const detail::Allocate& allocate) const {
-    for (std::size_t index = 0; index < shards.size(); ++index) {
-      shards[index] = table_.settled().pack(index, shards.size(), allocate);
-    }
+  void follow(const detail::SharedPartitionMap& map) {
+    owners_guard_.attach(map);
+    owners_ = detail::HashOwners{map};
   }
-  static void read_shard(detail::Reader shard, auto visit) {
-    while (!shard.empty()) {
-      const auto key = shard.take<Key>();
-      visit(key, shard.take<Value>());
-    }
+  detail::Bytes save(std::size_t shard, std::size_t shards,
+                     const detail::Allocate& allocate) const {
+    return table_.settled().pack(shard, shards, allocate);
   }
 
  private:
   detail::WalkGuard walk_guard_;
-  detail::Divisor ranks_;
+  detail::OwnersGuard owners_guard_;
+  detail::HashOwners owners_;
   detail::CountingTable<Key, Value> table_;
 };
 

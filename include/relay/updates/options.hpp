@@ -31,6 +31,12 @@ struct UpdateOptions {
   /// For a hash map that adds integers: the cap on the memory in which counts wait during a phase,
   /// which is otherwise half of the table's size. Below 4 MiB they don't wait.
   std::size_t buffer_bytes = std::numeric_limits<std::size_t>::max();
+  /// For an array: after a regroup, a State leaves the survivors their elements, as it leaves them
+  /// the keys of a hash map. A restore then moves only the share of those that went or came, and
+  /// not the whole array. It is off because rank r of n then no longer has r, r + n, r + 2n... Turn
+  /// it on if the program learns its indices from owner(), for_each() and fill(). See
+  /// journal/132-moving-only-what-was-lost.md.
+  bool keeps_owners = false;
 };
 
 }  // namespace relay

@@ -20,6 +20,7 @@
 
 #include "relay/base/detail/thread_guard.hpp"
 #include "relay/job.hpp"
+#include "relay/updates/detail/partition_map.hpp"
 #include "relay/updates/detail/work_flag.hpp"
 
 namespace relay {
@@ -66,6 +67,9 @@ class Updates {
 
   const Job& job() const { return job_; }
 
+  /// For containers: who owns which keys. Only a State's restore changes it.
+  const detail::SharedPartitionMap& partition_map() const { return partition_map_; }
+
  private:
   friend class detail::Chute;
   friend class detail::Holder;
@@ -74,8 +78,8 @@ class Updates {
 
   enum class State { between_phases, in_phase, in_handler };
 
-  /// Of the containers that are not scratch, by the numbers of their chutes.
-  std::map<std::size_t, const detail::KeptPart*> kept_parts() const;
+  /// Of the containers that are scratch, or are not, by the numbers of their chutes.
+  std::map<std::size_t, const detail::KeptPart*> kept_parts(bool is_scratch = false) const;
 
   void add(detail::Chute& chute);
   void remove(detail::Chute& chute);
@@ -96,6 +100,7 @@ class Updates {
   void give_up(Reason reason, const std::string& what);
 
   Job job_;
+  detail::SharedPartitionMap partition_map_ = detail::fresh_map(job_.size());
   detail::ThreadGuard& thread_guard_;
   detail::WorkFlag work_flag_;
   /// In the order in which they were made.

@@ -6,7 +6,6 @@
 #include <span>
 #include <vector>
 
-#include "relay/updates/detail/divisor.hpp"
 #include "relay/updates/detail/kept_part.hpp"
 #include "relay/updates/detail/tally.hpp"
 #include "relay/updates/detail/work_flag.hpp"
@@ -16,12 +15,18 @@ namespace relay::detail {
 /// For one slice and one attempt that failed: how many of the slice's next updates for each owner
 /// of that attempt are in the state already.
 struct Skips {
-  Divisor ranks;
+  SharedPartitionMap owners;
+  Tally* left_by_owner;
+};
+
+/// Skips, with the container's rule for owners.
+template <typename Owners>
+struct TypedSkips {
+  Owners owners;
   Tally* left_by_owner;
 
-  template <typename Part>
-  [[gnu::always_inline]] bool take(const typename Part::Key& key, const auto& argument) const {
-    Tally& left = left_by_owner[Part::owner_among(ranks, key)];
+  [[gnu::always_inline]] bool take(const auto& key, const auto& argument) const {
+    Tally& left = left_by_owner[owners.owner_of(key)];
     if (left.count == 0) return false;
     --left.count;
     left.mix_in(key, argument);
@@ -53,13 +58,18 @@ std::uint64_t send_slice(auto& container, auto& make, std::uint64_t slice,
     make(slice, send);
     return sent;
   }
+  using Shards = ShardsOf<Part>;
+  std::vector<TypedSkips<decltype(Shards::owners_under(container.local(), {}))>> typed;
+  for (const Skips& skips : attempts) {
+    typed.push_back({Shards::owners_under(container.local(), skips.owners), skips.left_by_owner});
+  }
   // The first attempt is copied, so that a replay can keep it in registers.
-  make(slice, [send, flag, first = attempts.front(), later = attempts.subspan(1)](
+  make(slice, [send, flag, first = typed.front(), later = std::span{typed}.subspan(1)](
                   const Key& key, const Argument& argument) {
     flag.raise();
-    if (first.template take<Part>(key, argument)) return;
-    for (const Skips& skips : later) {
-      if (skips.take<Part>(key, argument)) return;
+    if (first.take(key, argument)) return;
+    for (const auto& skips : later) {
+      if (skips.take(key, argument)) return;
     }
     send(key, argument);
   });

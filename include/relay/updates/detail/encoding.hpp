@@ -1,6 +1,7 @@
 // Values as bytes, for commits. Numbers keep the machine's byte order, as items do.
 #pragma once
 
+#include <algorithm>
 #include <concepts>
 #include <cstdint>
 #include <cstring>
@@ -59,6 +60,10 @@ void put(Bytes& bytes, const T& value) {
   }
 }
 
+void put_all(Bytes& bytes, const auto&... values) {
+  (put(bytes, values), ...);
+}
+
 /// How many bytes put() appends for an Item or a Sequence.
 template <typename T>
 std::size_t encoded_size(const T& value);
@@ -90,25 +95,77 @@ class Reader {
   template <typename T>
   T take() {
     T value{};
+    take_into(value);
+    return value;
+  }
+
+  template <typename T>
+  void take_into(T& value) {
     if constexpr (Item<T>) {
-      require(sizeof value);
-      std::memcpy(&value, rest_.data(), sizeof value);
-      rest_.remove_prefix(sizeof value);
+      const std::string_view bytes = take_bytes(sizeof value);
+      // An empty one may share its address with a neighbour.
+      if constexpr (!std::is_empty_v<T>) std::memcpy(&value, bytes.data(), sizeof value);
     } else if constexpr (Sequence<T>) {
       const auto count = take<std::uint64_t>();
       require(count);
       value.resize(count);
-      for (auto& element : value) element = take<typename T::value_type>();
+      take_each(std::span{value});
     } else {
-      const auto take_into = [this]<typename Field>(Field& field) { field = this->take<Field>(); };
-      std::apply([&](auto&... field) { (take_into(field), ...); }, T::fields(value));
+      std::apply([this](auto&... field) { (this->take_into(field), ...); }, T::fields(value));
     }
-    return value;
+  }
+
+  template <typename T>
+  void take_each(std::span<T> values) {
+    if constexpr (Item<T>) {
+      take_bytes(values.size_bytes())
+          .copy(reinterpret_cast<char*>(values.data()), values.size_bytes());
+    } else {
+      for (T& value : values) take_into(value);
+    }
+  }
+
+  std::string_view take_bytes(std::uint64_t count) {
+    require(count);
+    const std::string_view bytes{rest_.data(), count};
+    rest_.remove_prefix(count);
+    return bytes;
+  }
+
+  /// Passes over an Item or a Sequence, and returns how many bytes it took.
+  template <typename T>
+  std::size_t skip() {
+    if constexpr (Item<T>) {
+      return take_bytes(sizeof(T)).size();
+    } else {
+      const auto count = take<std::uint64_t>();
+      std::uint64_t found = count;
+      const std::size_t bytes = take_encoded<typename T::value_type>(found).size();
+      if (found < count) report_end();
+      return sizeof count + bytes;
+    }
+  }
+
+  /// The bytes of the next `count` values. If fewer are left, `count` is lowered.
+  template <typename T>
+  std::string_view take_encoded(std::uint64_t& count) {
+    if constexpr (Item<T>) {
+      count = std::min<std::uint64_t>(count, (rest_.size() + sizeof(T) - 1) / sizeof(T));
+      return take_bytes(count * sizeof(T));
+    } else {
+      const std::string_view all = rest_;
+      const std::uint64_t most = count;
+      for (count = 0; count < most && !empty(); ++count) skip<T>();
+      return all.substr(0, all.size() - rest_.size());
+    }
   }
 
  private:
   void require(std::uint64_t bytes) const {
-    if (bytes > rest_.size()) throw Error("a record of a commit ends too soon");
+    if (bytes > rest_.size()) report_end();
+  }
+  [[noreturn, gnu::noinline]] static void report_end() {
+    throw Error("a record of a commit ends too soon");
   }
 
   std::string_view rest_;

@@ -4,54 +4,73 @@
 // container, so any process of a job of any size can deal them out to their owners.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <span>
 
+#include "relay/updates/detail/array_shards.hpp"
+#include "relay/updates/detail/dealing.hpp"
 #include "relay/updates/detail/encoding.hpp"
+#include "relay/updates/detail/map_shards.hpp"
 #include "relay/updates/detail/stored_type.hpp"
+#include "relay/updates/options.hpp"
 
 namespace relay::detail {
 
 struct KeptPart {
-  /// Fills the shards about evenly. It is empty if the values can't be saved.
-  std::function<void(std::span<Bytes> shards, const Allocate& allocate)> save;
-  /// Appends each entry of a shard to the bytes for its owner.
-  std::function<void(Reader shard, std::span<Bytes> by_owner)> deal;
-  /// Drops the entries that load() might not replace.
-  std::function<void()> clear = [] {};
+  /// Takes the container's options, and places its keys as those of the others of its Updates are.
+  void enter(const UpdateOptions& options, const SharedPartitionMap& map) {
+    name = options.conveyor.label;
+    is_scratch = options.is_scratch;
+    follows_map = follows_map || options.keeps_owners;
+    if (follows_map) follow(map);
+  }
+
+  /// Returns one of that many about equal shards, with the same bytes as long as the part is not
+  /// changed. It is empty if the values can't be saved.
+  std::function<Bytes(std::size_t shard, std::size_t shards, const Allocate& allocate)> save;
+  /// Takes in this process's entries of a shard, and appends the others to their owners' bytes.
+  std::function<void(Reader shard, const Dealing& dealing)> deal;
   /// Takes in what was dealt to this process.
   std::function<void(Reader entries)> load;
+  /// Drops the entries that load() might not replace, and makes room for about that many.
+  std::function<void(std::uint64_t entries)> clear = [](std::uint64_t /*entries*/) {};
+  /// How many this process has.
+  std::function<std::uint64_t()> entries = [] { return 0; };
+  /// Places keys by that map from now on. If that changes an owner, what the part holds is void.
+  std::function<void(const SharedPartitionMap& map)> follow;
   std::function<StoredType()> stored_type;
   /// The program's own label for the container, or 0.
   std::uint64_t name = 0;
+  bool is_scratch = false;
+  /// Otherwise its owners follow from the job's size alone.
+  bool follows_map = false;
   /// Of all time, from this process.
   std::function<std::uint64_t()> updates_sent = [] { return 0; };
 };
 
+template <typename Part>
+concept IsArrayPart = requires(const Part& part) {
+  part.array_size();
+};
+
+template <typename Part>
+using ShardsOf = std::conditional_t<IsArrayPart<Part>, ArrayShards<Part>, MapShards<Part>>;
+
 template <typename Operation, typename Part>
 KeptPart describe_part(Part& part, const auto& chute) {
-  using Key = typename Part::Key;
-  using Value = typename Part::Value;
+  using Shards = ShardsOf<Part>;
   KeptPart kept;
-  if constexpr (is_savable<Value>()) {
-    kept.save = [&part](std::span<Bytes> shards, const Allocate& allocate) {
-      part.save(shards, allocate);
+  kept.follows_map = !IsArrayPart<Part>;
+  kept.follow = [&part](const SharedPartitionMap& map) { part.follow(map); };
+  kept.entries = [&part] { return part.size(); };
+  if constexpr (is_savable<typename Part::Value>()) {
+    kept.save = [&part](std::size_t shard, std::size_t shards, const Allocate& allocate) {
+      return Shards::save(part, shard, shards, allocate);
     };
-    kept.deal = [&part](Reader shard, std::span<Bytes> by_owner) {
-      Part::read_shard(shard, [&](const Key& key, const Value& value) {
-        const auto place = part.place_of(key);
-        put(by_owner[place.owner], place.local_key);
-        put(by_owner[place.owner], value);
-      });
-    };
-    kept.load = [&part](Reader entries) {
-      while (!entries.empty()) {
-        Value& value = part.value_at(entries.take<Key>());
-        value = entries.take<Value>();
-      }
-    };
-    if constexpr (requires { part.drop_entries(); }) kept.clear = [&part] { part.drop_entries(); };
+    kept.deal = [&part](Reader shard, const Dealing& how) { Shards::deal(part, shard, how); };
+    kept.load = [&part](Reader entries) { Shards::load(part, entries); };
+    kept.clear = [&part](std::uint64_t entries) { Shards::clear(part, entries); };
     kept.stored_type = [&part] { return stored_type_of<Operation>(part); };
   }
   kept.updates_sent = [&chute] { return chute.statistics().pushed; };

@@ -21,6 +21,7 @@ UpdateOptions labelled(UpdateOptions options, std::initializer_list<std::uint64_
     for (const char letter : name) mix_in(static_cast<unsigned char>(letter));
   }
   for (const std::uint64_t number : numbers) mix_in(number);
+  if (options.keeps_owners) mix_in(1);
   return options;
 }
 

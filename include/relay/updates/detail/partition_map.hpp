@@ -7,6 +7,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -41,6 +42,19 @@ class PartitionMap {
   /// Rank r owns home r. Throws std::invalid_argument unless there are 1 to most_ranks.
   explicit PartitionMap(Rank ranks);
 
+  /// Nothing unless the numbers are from to_numbers() of a map for that many ranks.
+  static std::optional<PartitionMap> from_numbers(std::span<const Rank> numbers, Rank ranks);
+  /// A fresh map has none.
+  std::vector<Rank> to_numbers() const;
+
+  bool operator==(const PartitionMap&) const = default;
+
+  /// Whether rank r owns home r, and nothing else.
+  bool is_fresh() const { return by_home_.empty(); }
+  Rank ranks() const { return ranks_; }
+  std::uint64_t homes() const { return homes_; }
+  /// A home has two to the power of this many partitions.
+  int partition_bits() const { return partition_bits_; }
   std::uint64_t partitions() const { return homes_ << partition_bits_; }
   std::uint64_t partition_of(std::uint64_t hash) const { return range_of(hash, partitions()); }
 
@@ -52,6 +66,16 @@ class PartitionMap {
   }
   [[gnu::always_inline]] Rank owner_of(std::uint64_t hash) const {
     return owner_of_partition(partition_of(hash));
+  }
+
+  // For a map that is not fresh. A cell is a home that has one owner, or a partition of a shared
+  // one.
+  bool is_shared(std::uint64_t home) const { return by_home_[home] < 0; }
+  std::size_t cells() const { return by_home_.size() + by_partition_.size(); }
+  [[gnu::always_inline]] std::size_t cell_of(std::uint64_t partition) const {
+    const std::uint64_t home = partition >> partition_bits_;
+    const Rank entry = by_home_[home];
+    return entry >= 0 ? home : homes_ + ~entry + (partition - (home << partition_bits_));
   }
 
   /// The map for these members, by their new ranks. Each gets its share to within one partition,
@@ -72,9 +96,15 @@ class PartitionMap {
   Rank ranks_;
   int partition_bits_ = 6;
   /// A home's only owner, or the complement of where its partitions start in by_partition_.
-  /// Empty until the first change.
+  /// Empty while the map is fresh.
   std::vector<Rank> by_home_;
   std::vector<Rank> by_partition_;
 };
+
+using SharedPartitionMap = std::shared_ptr<const PartitionMap>;
+
+inline SharedPartitionMap fresh_map(Rank ranks) {
+  return std::make_shared<const PartitionMap>(ranks);
+}
 
 }  // namespace relay::detail
