@@ -27,13 +27,6 @@ class State;
 
 namespace detail {
 
-/// Where a key lives: in which process, and under which name in that one's part.
-template <typename Key>
-struct Place {
-  Rank owner;
-  Key local_key;
-};
-
 template <typename Part>
 concept CanErase = requires(Part part, typename Part::Key key) {
   part.erase_at(key);
@@ -146,8 +139,8 @@ class Container {
     if (may_defer && !initial.is_given()) {
       part_.buffered_table().allow_log(options.buffer_bytes, chute_.work_flag());
     }
-    kept_.name = options.conveyor.label;
-    if (!options.is_scratch) chute_.set_kept_part(&kept_);
+    kept_.enter(options, updates.partition_map());
+    chute_.set_kept_part(&kept_);
     if constexpr (detail::is_combining<Operation>) {
       const auto send_merged = [this](const Key& key, const Value& merged) {
         send(part_.place_of(key), merged);

@@ -12,10 +12,9 @@
 #include "relay/updates/detail/buffered_table.hpp"
 #include "relay/updates/detail/bulk_append.hpp"
 #include "relay/updates/detail/bulk_count.hpp"
-#include "relay/updates/detail/divisor.hpp"
 #include "relay/updates/detail/entry_iterator.hpp"
 #include "relay/updates/detail/hash_table.hpp"
-#include "relay/updates/detail/partition_map.hpp"
+#include "relay/updates/detail/key_owners.hpp"
 #include "relay/updates/detail/walk_guard.hpp"
 #include "relay/updates/key.hpp"
 
@@ -32,7 +31,7 @@ class HashMapPart {
   using const_iterator = detail::EntryIterator<Key, const Value>;
 
   explicit HashMapPart(const Job& job, const detail::InitialValue<Value>& initial = {})
-      : walk_guard_(job), initial_(initial), ranks_(job.size()) {}
+      : walk_guard_(job), owners_(detail::fresh_map(job.size())), initial_(initial) {}
 
   std::size_t size() const { return table_.settled().size(); }
 
@@ -108,15 +107,12 @@ class HashMapPart {
   const detail::InitialValue<Value>& initial() const { return initial_; }
   void reserve_share_of(std::uint64_t keys) {
     // Chance gives some processes more than the mean.
-    const std::uint64_t mean = keys / ranks_.value() + 1;
+    const std::uint64_t mean = keys / owners_.map()->ranks() + 1;
     reserve(mean + 5 * static_cast<std::uint64_t>(std::sqrt(mean)));
   }
 
   [[gnu::always_inline]] detail::Place<Key> place_of(const Key& key) const {
-    return {owner_among(ranks_, key), key};
-  }
-  [[gnu::always_inline]] static Rank owner_among(const detail::Divisor& ranks, const Key& key) {
-    return static_cast<Rank>(detail::range_of(detail::placement_hash(key), ranks.value()));
+    return {owners_.owner_of(key), key};
   }
 
   bool is_large() const { return table_.unsettled().is_large(); }
@@ -146,17 +142,13 @@ class HashMapPart {
   void drop_entries() {
     if (size() > 0) table_.settled() = {};
   }
-  /// A shard has keys and values in turn.
-  void save(std::span<detail::Bytes> shards, const detail::Allocate& allocate) const {
-    for (std::size_t index = 0; index < shards.size(); ++index) {
-      shards[index] = table_.settled().pack(index, shards.size(), allocate);
-    }
+  void follow(const detail::SharedPartitionMap& map) {
+    owners_guard_.attach(map);
+    owners_ = detail::HashOwners{map};
   }
-  static void read_shard(detail::Reader shard, auto visit) {
-    while (!shard.empty()) {
-      const auto key = shard.take<Key>();
-      visit(key, shard.take<Value>());
-    }
+  detail::Bytes save(std::size_t shard, std::size_t shards,
+                     const detail::Allocate& allocate) const {
+    return table_.settled().pack(shard, shards, allocate);
   }
 
  protected:
@@ -171,8 +163,9 @@ class HashMapPart {
   }
 
   detail::WalkGuard walk_guard_;
+  detail::OwnersGuard owners_guard_;
+  detail::HashOwners owners_;
   detail::InitialValue<Value> initial_;
-  detail::Divisor ranks_;
   Buffered table_;
 };
 

@@ -18,7 +18,8 @@ class ArrayTable {
     for (Value& value : values_) initial.start(value);
   }
 
-  ArrayTable as_made() const { return {values_.size(), initial_}; }
+  ArrayTable as_made() const { return as_made(values_.size()); }
+  ArrayTable as_made(std::size_t count) const { return {count, initial_}; }
 
   std::span<Value> values() { return values_; }
   std::span<const Value> values() const { return values_; }
