@@ -22,7 +22,7 @@ The first whole version is commit d4a1f91, tagged `baseline`. Later versions are
 
 ## Independent checks
 
-Each record is by a model that had written none of the code: [commits](verification/commits.md), [exit codes](verification/exit-codes.md), [job names](verification/job-names.md), [kmer refusals](verification/kmer-refusals.md), [lists](verification/lists.md), [the promises](verification/promises.md), [python and threads](verification/python-and-threads.md), [statistics](verification/statistics.md), [stored types and formats](verification/stored-types-and-formats.md).
+Each record is by a model that had written none of the code: [commits](verification/commits.md), [exit codes](verification/exit-codes.md), [job names](verification/job-names.md), [kmer refusals](verification/kmer-refusals.md), [lists](verification/lists.md), [the promises](verification/promises.md), [python and threads](verification/python-and-threads.md), [statistics](verification/statistics.md), [stored types and formats](verification/stored-types-and-formats.md), [the ten rules again](verification/the-ten-rules-again.md).
 
 ## Bugs
 
