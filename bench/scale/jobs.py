@@ -82,10 +82,11 @@ class Job:
     def command(self, node, port):
         site = self.site
         program, *flags = self.step.command
-        command = [site.bin / "relay", "run", "-n", self.step.settings["per"],
+        programs = self.step.other_bin or site.bin
+        command = [programs / "relay", "run", "-n", self.step.settings["per"],
                    "--nodes", self.node_count(), "--node-rank", node,
                    "--rendezvous", f"{site.host(self.members[0])}:{port}",
-                   site.bin / program, *flags, *self.arguments()]
+                   programs / program, *flags, *self.arguments()]
         return list(map(str, command))
 
     def launch(self, port):

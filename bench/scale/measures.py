@@ -23,7 +23,8 @@ def read_runs(path):
 def is_standard(run):
     """Nodes that share a machine are an emulation, and say nothing of that many machines."""
     step = steps.parse_step(run["step"])
-    return run["result"]["verified"] and not step.environment and step.settings["launchers"] == 1
+    is_unusual = step.environment or step.other_bin or step.settings["launchers"] > 1
+    return run["result"]["verified"] and not is_unusual
 
 
 def payload_of(run):

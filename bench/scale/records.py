@@ -94,6 +94,8 @@ def describe(record):
             parts.append(f"{label} {record[name]:.2f} s")
     if "regroup_s" in record:
         parts.append(f"regroup {record['regroup_s']:.1f} s")
+    if record.get("left_out"):
+        parts.append(f"{len(record['left_out'])} LEFT OUT: {record['left_out']}")
     if record["absent"]:
         parts.append(f"{len(record['absent'])} ABSENT: {record['absent'][:20]}")
     for words in list(record["last_words"].values())[:1]:

@@ -61,6 +61,7 @@ class Series:
         machines = [index for index in range(site.machines) if index not in site.skip]
         self.first = machines[0]
         self.clock = {}
+        self.left_out = []
         echo.start_answering(site.echo_address(site.index)[1])
         if site.index == self.first:
             self.venue = meetings.Host(site.port, site.series, site.index, machines, site.grace)
@@ -86,8 +87,9 @@ class Series:
         figures = dict(self.clock)
         with errors_noted_in(figures):
             job.prepare()
-        present = list(venue.meet(f"start {name}", None, PREPARATION_S, working=present))
-        members = present[:step.settings["nodes"]]
+        notes = venue.meet(f"start {name}", self.left_out, PREPARATION_S, working=present)
+        usable = [index for index in notes if index not in notes[self.first]]
+        members = usable[:step.settings["nodes"]]
         is_member = site.index in members
         if step.kind == "empty":
             figures |= self.measure_round_trips(name, members)
@@ -129,6 +131,10 @@ class Series:
         record |= {"nodes": job.node_count(), "per": job.step.settings["per"],
                    "cores": len(os.sched_getaffinity(0)),
                    "absent": [index for index in range(self.site.machines) if index not in reports]}
+        if job.step.kind == "start" and record["result"].get("verified"):
+            record["left_out"] = [index for index in job.members
+                                  if reports.get(index, {}).get("exit_code") != 0]
+            self.left_out += record["left_out"]
         record |= records.summarize({index: reports[index] for index in job.members
                                      if index in reports})
         with errors_noted_in(record):

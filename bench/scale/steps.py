@@ -1,6 +1,7 @@
 """The steps of a series, as written on the command line: KIND[:NAME=VALUE,...]. See README.md."""
 
 import dataclasses
+import pathlib
 
 BENCH = ["relay-bench", "--json"]
 RAW_TCP = ["yardstick-tcp", "--json"]
@@ -11,6 +12,7 @@ COMMANDS = {
     "hot": [*BENCH, "--pattern", "hot"],
     "hot-keys": [*BENCH, "--pattern", "hot-keys", "--combine"],
     "empty": [*BENCH, "--items", "0"],
+    "start": [*BENCH, "--items", "1000"],
     "resume": [*BENCH, "--resume"],
     "tcp": RAW_TCP,
     "tcp-into-one": [*RAW_TCP, "--pattern", "hot", "--into-one"],
@@ -32,6 +34,7 @@ class Step:
     settings: dict
     flags: list
     environment: dict
+    other_bin: pathlib.Path | None = None
 
     @property
     def command(self):
@@ -55,6 +58,8 @@ def parse_step(text):
             step.settings[name] = parse_count(value)
         elif name.isupper():
             step.environment[name] = value
+        elif name == "bin":
+            step.other_bin = pathlib.Path(value)
         elif name == "items":
             step.flags += ["--items", str(parse_count(value))]
         else:

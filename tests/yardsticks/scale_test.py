@@ -56,6 +56,18 @@ class Scale(unittest.TestCase):
         last = self.collect(machines)[-1]
         self.assertEqual((last["result"]["verified"], last["nodes"], last["absent"]), (True, 3, [3]))
 
+    def test_a_machine_that_relay_starts_without_is_in_no_later_step(self):
+        faulty = self.out / "faulty"
+        faulty.mkdir()
+        (faulty / "relay-bench").symlink_to(BIN / "relay-bench")
+        (faulty / "relay").write_text(
+            f'#!/bin/sh\ncase "$*" in *"--node-rank 2 "*) exit 1; esac\nexec {BIN}/relay "$@"\n')
+        (faulty / "relay").chmod(0o755)
+        start, later = self.collect(self.start(
+            f"start:per=2,bin={faulty},RELAY_MIN_NODES=3,RELAY_STARTUP_TIMEOUT_S=20", f"tcp:{SMALL}"))
+        self.assertEqual(start["left_out"], [2])
+        self.assertEqual((later["result"]["verified"], later["nodes"]), (True, 3))
+
     def test_a_kill_is_recorded_and_checked(self):
         [run] = self.collect(self.start("kill:per=2,after=1,then=1,targets=3"))
         self.assertTrue(run["result"]["verified"], run["result"])
