@@ -9,19 +9,26 @@ namespace {
 
 using insight::Phase;
 
-constexpr Duration sample_interval = 10ms;
+constexpr Duration shortest_interval = 10ms;
 /// On top of the longest nap, for a crowded core.
 constexpr Duration scheduling_allowance = 250ms;
 /// An epoch that is shorter would feel a sample at its end, and gets one only for the history.
 constexpr Duration short_epoch = 1ms;
 
+/// The processes of a core share one budget for samples, each of which meets cold caches.
+Duration interval_for(int crowding) {
+  return std::clamp<Duration>(crowding * 4ms, shortest_interval, 250ms);
+}
+
 }  // namespace
 
-Probe::Probe(insight::Logbook& logbook, const Roster& roster, ConveyorId conveyor, Duration max_nap)
+Probe::Probe(insight::Logbook& logbook, const Roster& roster, ConveyorId conveyor, Duration max_nap,
+             int crowding)
     : logbook_(logbook),
       page_(logbook.open_page(roster.generation, conveyor, [this] { catch_up(); })),
       roster_(roster),
-      absence_(max_nap + scheduling_allowance) {}
+      sample_interval_(logbook.keeps_history() ? shortest_interval : interval_for(crowding)),
+      absence_(max_nap + scheduling_allowance + sample_interval_ - shortest_interval) {}
 
 Probe::~Probe() {
   catch_up();
@@ -65,7 +72,7 @@ void Probe::look(const Call& call) {
 
 void Probe::sample(const Call& call) {
   record(call.now, logbook_.idle_meter().take());
-  next_sample_ = call.now + sample_interval;
+  next_sample_ = call.now + sample_interval_;
 }
 
 void Probe::catch_up() noexcept {

@@ -60,7 +60,8 @@ void Station::connect(const ConveyorOptions& options) {
   generation.lookout->note_made(conveyor);
   const auto meanwhile = [&] { return generation.lookout->while_connecting(Clock::now()); };
   try {
-    probe_.emplace(process_->logbook(), generation.roster, conveyor, max_nap_);
+    probe_.emplace(process_->logbook(), generation.roster, conveyor, max_nap_,
+                   process_->waiter().crowding());
     Routes routes = plan.routes_of(generation.self);
     const TreePosition tree = tree_position(generation.shape, generation.self);
     Wiring wiring{*process_, generation, conveyor, plan, routes, tree, adapter_, meanwhile};
@@ -95,7 +96,7 @@ void Station::begin(std::size_t item_bytes, Ending ending) {
 void Station::poll_sockets(Time now) {
   Waiter& waiter = process_->waiter();
   if (has_sockets_) {
-    waiter.poll();
+    waiter.poll_for_turn(now);
     if (adapter_ && adapter_->poll()) waiter.disarm();
     if (now >= next_examination_) {
       for (Link* const link : engine_->links())

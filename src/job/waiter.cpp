@@ -38,6 +38,7 @@ constexpr Duration longest_wave_time = 16ms;
 /// target. The whole job then goes at that one's pace, so it must not be made to wake anybody.
 constexpr Duration short_nap = 1ms;
 constexpr int naps_remembered = 8;
+constexpr Duration crowded_poll_interval = 100us;
 
 }  // namespace
 
@@ -50,6 +51,13 @@ Waiter::Waiter(Doorbell& doorbell, Attendance& attendance, int crowding)
 void Waiter::poll() {
   // The event may be for a conveyor that has already had its look in this turn.
   if (poller_.wait(0s)) disarm();
+}
+
+/// Nothing is missed, since a nap ends at once for an event that came before it.
+void Waiter::poll_for_turn(Time now) {
+  if (crowding_ > 1 && now < polled_at_ + crowded_poll_interval) return;
+  polled_at_ = now;
+  poll();
 }
 
 bool Waiter::rest(Client& client, const Call& call) {
@@ -124,6 +132,7 @@ bool Waiter::nap(const Call& call) {
   await_news(call.now, std::min(idle_since_ + time_to_yield(call), until), until);
   const Time woken_at = Clock::now();
   attendance_.last_call.store(woken_at, std::memory_order_relaxed);
+  polled_at_ = woken_at;
   short_naps_ =
       std::clamp(short_naps_ + (woken_at < call.now + short_nap ? 1 : -1), 0, naps_remembered);
   disarm();
@@ -140,9 +149,9 @@ Duration Waiter::time_to_yield(const Call& call) const {
 void Waiter::await_news(Time now, Time sleep_at, Time until) {
   for (; now < sleep_at; now = Clock::now()) {
     std::this_thread::yield();
-    if (!doorbell_.is_armed() || poller_.wait(0s)) return;
+    if (poller_.wait(0s) || !doorbell_.is_armed()) return;
   }
-  if (now < until && doorbell_.fall_asleep()) poller_.wait(until - now);
+  poller_.wait(now < until && doorbell_.fall_asleep() ? until - now : Duration{});
 }
 
 }  // namespace relay

@@ -59,6 +59,8 @@ class Waiter {
   os::Poller& poller() { return poller_; }
   /// Brings the sockets' readiness up to date, without sleeping.
   void poll();
+  /// The same for a turn that ends in rest(). On a shared core one look serves several turns.
+  void poll_for_turn(Time now);
   /// Whether a nap may follow this turn.
   bool is_armed() const { return is_armed_; }
   /// Something has happened that the next turn must see, so no nap may follow this one.
@@ -87,6 +89,7 @@ class Waiter {
 
   Time idle_since_{};
   Time last_return_{};
+  Time polled_at_{};
   /// In the last call.
   bool has_napped_ = false;
   /// Goes up with each short nap, and down with each long one.

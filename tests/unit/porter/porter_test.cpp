@@ -250,6 +250,60 @@ TEST_F(TwoStreams, AFlushOnDemandWaitsForNeitherTheOtherNorATimer) {
   EXPECT_TRUE(pool->take_pressing());
 }
 
+/// A reader that has had an epoch without items, and a writer that is another process.
+struct IdleReader : testing::Test {
+  static constexpr BufferSizes sizes{.ring_bytes = 64, .block_bytes = 16};
+
+  static Porter make_end(const SharedLink::End& self, const SharedLink::End& peer) {
+    LinkSet set{.pool = self.pool};
+    set.links.push_back(std::make_unique<SharedLink>(
+        self, peer, nullptr, SharedLink::Settings{.block_bytes = sizes.block_bytes}));
+    Porter porter{{.peers = {peer.rank}, .senders = {{peer.rank}}}, std::move(set), FlushPolicy{}};
+    porter.begin(1, sizeof(int));
+    return porter;
+  }
+
+  void send(int item) {
+    ASSERT_TRUE(push(*writer, 0, item));
+    writer->flush_now();
+  }
+
+  SharedLink::End readers_end{0, test::make_pool({1}, sizes)};
+  SharedLink::End writers_end{1, test::make_pool({0}, sizes)};
+  Porter reader = make_end(readers_end, writers_end);
+  std::optional<Porter> writer = make_end(writers_end, readers_end);
+  detail::PullState state;
+};
+
+TEST_F(IdleReader, NoticesTheFirstItem) {
+  ASSERT_FALSE(reader.has_arrivals());
+  send(7);
+  EXPECT_EQ(pull(reader, state), 7);
+}
+
+TEST_F(IdleReader, FindsAnItemThatWasSentBeforeItBeganTheEpoch) {
+  writer->begin(2, sizeof(int));
+  send(7);
+  ASSERT_EQ(pull(reader, state), std::nullopt);
+  reader.begin(2, sizeof(int));
+  EXPECT_EQ(pull(reader, state), 7);
+}
+
+TEST_F(IdleReader, FindsThatItsWriterLetGoInTheEpochBefore) {
+  writer.reset();
+  reader.begin(2, sizeof(int));
+  ASSERT_FALSE(reader.has_arrivals());
+  EXPECT_EQ(reader.find_fault().value_or(FaultyLink{}).fault, LinkFault::closed);
+}
+
+TEST_F(IdleReader, LeavesItsQueuesAloneAgainAfterAnEpochWithItems) {
+  send(7);
+  ASSERT_EQ(pull(reader, state), 7);
+  reader.release_arrivals(state);
+  reader.begin(2, sizeof(int));
+  EXPECT_FALSE(readers_end.pool->is_stirred());
+}
+
 /// Writers 0 and 1 were refused by a pool that 2 and 3 have filled. The reader can't pass on what
 /// is from those, as if its target were paused, but takes all from the first two.
 struct TwoWaiters : testing::Test {
