@@ -365,7 +365,10 @@ std::optional<FaultyLink> Porter::find_fault() {
 
 /// On a shared core each turn starts with cold caches, so items are left to pile up for a long one.
 bool Porter::is_time_to_read() {
-  if (is_dormant()) return false;
+  if (is_dormant()) {
+    is_reading_ = false;
+    return false;
+  }
   if (is_reading_ || !policy_.moves_in_batches) return true;
   // The links of a pool all give the same answer.
   is_reading_ =

@@ -299,7 +299,7 @@ TEST_F(IdleReader, FindsThatItsWriterLetGoInTheEpochBefore) {
 TEST_F(IdleReader, LeavesItsQueuesAloneAgainAfterAnEpochWithItems) {
   send(7);
   ASSERT_EQ(pull(reader, state), 7);
-  reader.release_arrivals(state);
+  ASSERT_EQ(pull(reader, state), std::nullopt);
   reader.begin(2, sizeof(int));
   EXPECT_FALSE(readers_end.pool->is_stirred());
 }
