@@ -129,11 +129,14 @@ class ConveyorBase {
     return records;
   }
 
-  /// As push_item(), but it gives up where that would make a call.
+  /// As push_item() or push_admitted(), but it gives up where that would make a call.
+  template <bool IsAdmitted = false>
   [[gnu::always_inline]] bool push_without_call(Rank target, const void* item,
                                                 std::size_t item_bytes) {
-    if (static_cast<unsigned>(target) >= push_.targets) return false;
-    const detail::Turn turn = push_.turns[target];
+    if (!IsAdmitted && static_cast<unsigned>(target) >= push_.targets) [[unlikely]] {
+      return false;
+    }
+    const detail::Turn turn = push_.turns[static_cast<unsigned>(target)];
     return detail::try_write(push_.windows[turn.link], item, item_bytes, turn.tag,
                              push_.record_bytes);
   }

@@ -76,6 +76,12 @@ class Chute {
                                                      const void* item, std::size_t item_bytes) {
     return conveyor.push_admitted(static_cast<unsigned>(target), item, item_bytes);
   }
+  /// Makes no call, so that the caller's loop has only one for which to save its registers.
+  template <bool IsAdmitted>
+  [[gnu::always_inline]] static bool push_if_room(ConveyorBase& conveyor, Rank target,
+                                                  const void* item, std::size_t item_bytes) {
+    return conveyor.push_without_call<IsAdmitted>(target, item, item_bytes);
+  }
   /// For an item that arrives while is_walked().
   void fail_for_arrival_in_walk();
   /// Ask between two deliveries, and stop delivering if so.

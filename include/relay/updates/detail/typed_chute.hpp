@@ -39,7 +39,8 @@ class TypedChute final : public Chute {
   [[gnu::always_inline]] void send(Rank target, const T& item) {
     {
       const ThreadGuard::Gate::Pass pass;
-      if (may_pass_gate() && push<Kind>(target, item)) [[likely]] {
+      if (may_pass_gate() &&
+          push_if_room<Kind == Target::owner>(conveyor_, target, &item, sizeof item)) [[likely]] {
         return;
       }
     }
@@ -111,6 +112,10 @@ class TypedChute final : public Chute {
 
   /// By value, so that the item need not be in memory on the fast path.
   [[gnu::noinline]] void send_copy(Rank target, T item) {
+    {
+      const ThreadGuard::Gate::Pass pass;
+      if (may_pass_gate() && push<Target::any>(target, item)) return;
+    }
     send_bytes(target, std::as_bytes(std::span{&item, 1}));
   }
 
