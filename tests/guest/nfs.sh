@@ -25,23 +25,23 @@ start_server() {
 
 # A folder that has been quiet for a while is trusted for 60 s. acdirmin gets there at once.
 start_host() {
-  ip netns add "node$1"
-  echo "10.1.0.1$1 node$1" >>/etc/hosts
-  ip link add "port$1" up master switch type veth peer name eth0 netns "node$1"
-  ip -n "node$1" address add "10.1.0.1$1/24" dev eth0
-  ip -n "node$1" link set eth0 up
-  ip -n "node$1" link set lo up
-  nsenter "--net=/run/netns/node$1" unshare --uts --mount sleep infinity &
+  ip netns add "host$1"
+  echo "10.1.0.1$1 host$1" >>/etc/hosts
+  ip link add "port$1" up master switch type veth peer name eth0 netns "host$1"
+  ip -n "host$1" address add "10.1.0.1$1/24" dev eth0
+  ip -n "host$1" link set eth0 up
+  ip -n "host$1" link set lo up
+  nsenter "--net=/run/netns/host$1" unshare --uts --mount sleep infinity &
   hosts[$1]=$!
   until [[ $(<"/proc/$!/comm") == sleep ]]; do sleep 0.1; done
-  on "$1" hostname "node$1"
+  on "$1" hostname "host$1"
   on "$1" mount.nfs 10.1.0.100:/export /home -o vers=3,nolock,acdirmin=60
 }
 
 a_program_looks_for_its_directory() {
   launch() {
     on "$1" env RELAY_SECRET=0123456789abcdef relay run -n 1 --nodes 2 --node-rank "$1" --name look \
-      --rendezvous node0:7000 python3 "$PWD/look_and_commit.py" /home/bob/state
+      --rendezvous host0:7000 python3 "$PWD/look_and_commit.py" /home/bob/state
   }
   launch 1 &
   launch 0 && wait $!
