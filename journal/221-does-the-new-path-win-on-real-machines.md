@@ -23,7 +23,7 @@ It does not lose there, and it gains little. This is 040be01b on 64 virtual mach
 The ranges overlap, so only the empty epoch may be a real gain. Both versions reach about 0.52 of raw TCP.
 
 - **Relay is about a fifth of the median machine's core** (11% in user space, 9% in the kernel), and the tunnel and stolen time about half. So saving Relay's own cycles can give little here.
-- **The median machine is idle for 19 to 36% of the phase,** and the fastest runs are the least idle. The phase goes at the pace of whichever machine is slowest at each moment, since 8 MiB of buffers cover only about two seconds of a machine's traffic. That is our reading, and was not tested.
+- **The median machine is idle for 19 to 36% of the phase,** and the busiest for under 4%, as it is under raw TCP. So the slowest machine's core sets the pace. Up to half of a machine's time is stolen.
 - The new path retransmits half as much on uniform traffic, and three times as much with a hot target.
 - With a hot target, and in empty epochs, the others use more processor than before, since they yield where they slept.
 - The one run without lanes was the fastest. A series that times both ways is owed before lanes are credited with anything on real machines.
