@@ -291,6 +291,32 @@ void relay_conveyor_lend_windows(relay_conveyor* conveyor, struct relay_windows*
 int relay_conveyor_new_by_wish(const relay_job* job, size_t max_item_bytes, bool is_elastic,
                                const relay_conveyor_options* options, relay_conveyor** conveyor);
 
+/* ---- Collectives ----
+ * Every process makes the same calls in the same order, with the same sizes. Each is an epoch, and
+ * returns RELAY_DONE, RELAY_FAILED or another error. Only RELAY_DONE changes the caller's memory.
+ */
+
+typedef struct relay_collectives relay_collectives;
+typedef enum relay_type { RELAY_INT64, RELAY_UINT64, RELAY_DOUBLE } relay_type;
+typedef enum relay_operation { RELAY_ADD = 4, RELAY_MIN, RELAY_MAX } relay_operation;
+
+/* This makes a conveyor, so make it once, and in the same order among the others everywhere. */
+int relay_collectives_new(const relay_job* job, const relay_conveyor_options* options,
+                          relay_collectives** all);
+/* NULL is ignored. */
+void relay_collectives_free(relay_collectives* all);
+
+int relay_barrier(relay_collectives* all);
+/* Copies the root's data over that of every other rank. */
+int relay_broadcast(relay_collectives* all, void* data, size_t bytes, int root);
+/* by_rank must have room for `bytes` from every rank. */
+int relay_all_gather(relay_collectives* all, const void* data, size_t bytes, void* by_rank);
+/* Replaces each value by its sum, minimum or maximum over all ranks. */
+int relay_all_reduce(relay_collectives* all, void* values, size_t count, relay_type type,
+                     relay_operation operation);
+/* Replaces each value by its sum over the lower ranks. */
+int relay_prefix_sum(relay_collectives* all, void* values, size_t count, relay_type type);
+
 #ifdef __cplusplus
 }
 #endif

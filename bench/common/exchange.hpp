@@ -1,4 +1,4 @@
-// The collective steps around the timed epochs, each an epoch on a conveyor of their own.
+// Messages between any two processes around the timed epochs, on a conveyor of their own.
 // Every process makes the same calls in the same order. All throw JobFailed.
 #pragma once
 
@@ -32,28 +32,15 @@ class Exchange {
     return sum;
   }
 
-  /// Returns everyone's messages in rank 0, and none elsewhere.
-  template <typename Message>
-  std::vector<Message> gather(const std::vector<Message>& messages) {
-    return collect<Message>(messages.size(),
-                            [&](std::size_t step) { return push(0, messages[step]); });
-  }
-
   /// Sends each message to the rank in its member `target`, and returns those that came here.
   template <typename Message>
   std::vector<Message> deliver(const std::vector<Message>& messages) {
-    return collect<Message>(messages.size(), [&](std::size_t step) {
-      return push(messages[step].target, messages[step]);
-    });
-  }
-
-  /// Returns rank 0's messages everywhere.
-  template <typename Message>
-  std::vector<Message> broadcast(const std::vector<Message>& messages) {
-    const auto size = static_cast<std::size_t>(job().size());
-    return collect<Message>(job().rank() == 0 ? messages.size() * size : 0, [&](std::size_t step) {
-      return push(static_cast<relay::Rank>(step % size), messages[step / size]);
-    });
+    std::vector<Message> arrived;
+    run<Message>(
+        messages.size(),
+        [&](std::size_t step) { return push(messages[step].target, messages[step]); },
+        [&](const Message& message) { arrived.push_back(message); });
+    return arrived;
   }
 
  private:
@@ -62,13 +49,6 @@ class Exchange {
   template <typename Message>
   bool push(relay::Rank target, const Message& message) {
     return conveyor_.push(target, std::as_bytes(std::span(&message, 1)));
-  }
-
-  template <typename Message>
-  std::vector<Message> collect(std::size_t steps, auto send) {
-    std::vector<Message> arrived;
-    run<Message>(steps, send, [&](const Message& message) { arrived.push_back(message); });
-    return arrived;
   }
 
   /// Calls send(0), send(1) and so on, each until it returns true.

@@ -6,6 +6,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "relay/collectives/collectives.hpp"
 #include "relay/conveyor_base.hpp"
 
 namespace bench {
@@ -23,6 +24,13 @@ inline bool still_working(relay::ConveyorBase& conveyor, bool no_more_pushes) {
   const relay::Status status = conveyor.advance(no_more_pushes);
   if (status == relay::Status::failed) throw JobFailed(conveyor.failure().value());
   return status == relay::Status::working;
+}
+
+/// The result of a collective. Throws JobFailed if there is none.
+template <typename Value>
+Value result_of(const relay::Collectives& all, std::optional<Value> result) {
+  if (!result) throw JobFailed(all.failure().value());
+  return std::move(*result);
 }
 
 }  // namespace bench

@@ -6,7 +6,6 @@
 #include <utility>
 #include <vector>
 
-#include "common/exchange.hpp"
 #include "common/job_failed.hpp"
 #include "relay_bench/figures.hpp"
 #include "relay_bench/output.hpp"
@@ -68,9 +67,10 @@ class Attempts {
     try {
       const TimedRun run = settings_.resume ? resumable_.attempt(job_, outcome_.seed)
                                             : run_timed_epochs(job_, settings_, outcome_.seed);
-      Exchange exchange{job_, settings_.conveyor};
-      if (job_.generation() > 0) share_losses(exchange);
-      outcome_.figures = verify_and_add_up(exchange, settings_, run);
+      const bool is_right = got_exactly_its_items(job_, settings_, run);
+      relay::Collectives all{job_, settings_.conveyor};
+      if (job_.generation() > 0) share_losses(all);
+      outcome_.figures = verify_and_add_up(all, settings_, run, is_right);
       outcome_.speaks_for_job = job_.rank() == 0;
       outcome_.time = std::chrono::system_clock::now();
       return relay::Status::done;
@@ -104,10 +104,12 @@ class Attempts {
   }
 
   /// Tells replacements and spares who was lost before their time.
-  void share_losses(Exchange& exchange) {
+  void share_losses(relay::Collectives& all) {
     const auto own = [this] { return std::vector(outcome_.lost.begin(), outcome_.lost.end()); };
-    for (const relay::Rank rank : exchange.gather(own())) outcome_.lost.insert(rank);
-    for (const relay::Rank rank : exchange.broadcast(own())) outcome_.lost.insert(rank);
+    for (const auto& ranks : result_of(all, all.gather(own()))) {
+      outcome_.lost.insert(ranks.begin(), ranks.end());
+    }
+    for (const relay::Rank rank : result_of(all, all.broadcast(own()))) outcome_.lost.insert(rank);
   }
 
   relay::Job& job_;

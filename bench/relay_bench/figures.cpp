@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "common/exchange.hpp"
 #include "relay_bench/output.hpp"
 
 namespace bench {
@@ -65,22 +66,6 @@ std::vector<Seconds> durations_by_clock(const std::vector<Account>& accounts) {
   return durations;
 }
 
-bool got_exactly_its_items(Exchange& exchange, const TimedRun& run) {
-  const Tally expected =
-      exchange.scatter_and_add(run.sent, [](const Tally& tally) { return tally.count > 0; });
-  auto mismatch = find_mismatch(run.got, expected);
-  if (!mismatch && find_mismatch(run.replies, run.replies_due)) {
-    mismatch = fmt::format("got {} replies, which are not those to its {} requests",
-                           run.replies.count, run.replies_due.count);
-  }
-  if (mismatch) {
-    const relay::Job& job = exchange.job();
-    print_notice(fmt::format("verification failed: rank {} on {} {}", job.launch_rank(job.rank()),
-                             job.host_of(job.rank()), *mismatch));
-  }
-  return !mismatch;
-}
-
 /// Whether every process was heard from and is right, and no update is missing from the total.
 bool is_job_right(const std::vector<Account>& accounts, std::uint64_t pulled, std::uint64_t pushed,
                   int job_size) {
@@ -109,18 +94,37 @@ Figures add_up(const std::vector<Account>& accounts) {
   return figures;
 }
 
-WaitHistogram gather_waits(Exchange& exchange, const WaitHistogram& own) {
+WaitHistogram gather_waits(relay::Collectives& all, const WaitHistogram& own) {
   std::vector<WaitHistogram::Bucket> buckets = own.buckets();
   std::erase_if(buckets, [](const WaitHistogram::Bucket& bucket) { return bucket.count == 0; });
-  WaitHistogram all;
-  for (const WaitHistogram::Bucket& bucket : exchange.gather(buckets)) all.add(bucket);
-  return all;
+  WaitHistogram waits;
+  for (const auto& of_one_rank : result_of(all, all.gather(buckets))) {
+    for (const WaitHistogram::Bucket& bucket : of_one_rank) waits.add(bucket);
+  }
+  return waits;
 }
 
 }  // namespace
 
-Figures verify_and_add_up(Exchange& exchange, const Settings& settings, const TimedRun& run) {
-  const relay::Job& job = exchange.job();
+bool got_exactly_its_items(const relay::Job& job, const Settings& settings, const TimedRun& run) {
+  Exchange exchange{job, settings.conveyor};
+  const Tally expected =
+      exchange.scatter_and_add(run.sent, [](const Tally& tally) { return tally.count > 0; });
+  auto mismatch = find_mismatch(run.got, expected);
+  if (!mismatch && find_mismatch(run.replies, run.replies_due)) {
+    mismatch = fmt::format("got {} replies, which are not those to its {} requests",
+                           run.replies.count, run.replies_due.count);
+  }
+  if (mismatch) {
+    print_notice(fmt::format("verification failed: rank {} on {} {}", job.launch_rank(job.rank()),
+                             job.host_of(job.rank()), *mismatch));
+  }
+  return !mismatch;
+}
+
+Figures verify_and_add_up(relay::Collectives& all, const Settings& settings, const TimedRun& run,
+                          bool is_right) {
+  const relay::Job& job = all.job();
   const Account own{.clock_identity = clock_identity(),
                     .first_push = run.first_push,
                     .last_done = run.last_done,
@@ -129,21 +133,21 @@ Figures verify_and_add_up(Exchange& exchange, const Settings& settings, const Ti
                     .wire_bytes = run.statistics.wire_bytes,
                     .memory_bound_bytes = run.statistics.memory_bound_bytes,
                     .neighbours = run.statistics.neighbours,
-                    .is_right = got_exactly_its_items(exchange, run)};
-  const std::vector<Account> accounts = exchange.gather(std::vector{own});
+                    .is_right = is_right};
+  const std::vector<Account> accounts = result_of(all, all.gather(own));
 
   Figures figures = add_up(accounts);
   figures.first_push = run.first_push;
   figures.hops = run.statistics.hops;
   if (settings.kmers > 0) {
-    const std::vector<TableAccount> own_table{{run.table_keys, run.table_bytes}};
-    for (const TableAccount& table : exchange.gather(own_table)) {
+    const TableAccount own_table{run.table_keys, run.table_bytes};
+    for (const TableAccount& table : result_of(all, all.gather(own_table))) {
       figures.table_keys += table.keys;
       figures.max_table_bytes = std::max(figures.max_table_bytes, table.bytes);
     }
   }
   if (settings.latency) {
-    figures.waits = gather_waits(exchange, run.waits);
+    figures.waits = gather_waits(all, run.waits);
     if (durations_by_clock(accounts).size() > 1) {
       print_notice("no waits are shown: --latency needs one clock, so run it on one host");
       figures.waits = {};
@@ -151,9 +155,8 @@ Figures verify_and_add_up(Exchange& exchange, const Settings& settings, const Ti
   }
 
   const std::uint64_t pushed = settings.items * settings.epochs * run.senders;
-  const std::vector<int> verdict{job.rank() == 0 &&
-                                 is_job_right(accounts, figures.updates, pushed, job.size())};
-  figures.verified = exchange.broadcast(verdict) == std::vector{1} && own.is_right;
+  const int verdict{job.rank() == 0 && is_job_right(accounts, figures.updates, pushed, job.size())};
+  figures.verified = result_of(all, all.broadcast(verdict)) == 1 && own.is_right;
   return figures;
 }
 

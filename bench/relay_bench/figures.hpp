@@ -5,7 +5,7 @@
 #include <cstdint>
 
 #include "common/clock.hpp"
-#include "common/exchange.hpp"
+#include "common/job_failed.hpp"
 #include "relay_bench/settings.hpp"
 #include "relay_bench/timed_run.hpp"
 #include "workload/wait_histogram.hpp"
@@ -30,6 +30,11 @@ struct Figures {
 };
 
 /// Says on standard error what is wrong, if anything is. Throws JobFailed.
-Figures verify_and_add_up(Exchange& exchange, const Settings& settings, const TimedRun& run);
+Figures verify_and_add_up(relay::Collectives& all, const Settings& settings, const TimedRun& run,
+                          bool is_right);
+
+/// Gives `is_right`. Call it before the collectives are made, so that one conveyor exists at a
+/// time.
+bool got_exactly_its_items(const relay::Job& job, const Settings& settings, const TimedRun& run);
 
 }  // namespace bench

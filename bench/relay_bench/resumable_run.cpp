@@ -3,7 +3,7 @@
 #include <random>
 #include <variant>
 
-#include "common/exchange.hpp"
+#include "common/job_failed.hpp"
 #include "relay/state/state.hpp"
 #include "relay/updates/array.hpp"
 #include "relay_bench/output.hpp"
@@ -112,11 +112,11 @@ TimedRun ResumableRun::attempt(const relay::Job& job, std::optional<std::uint64_
 
 /// The array's size follows from it, so a newcomer must have it before the restore.
 ResumableRun::Launch ResumableRun::agree_on_launch(const relay::Job& job) const {
-  Exchange exchange{job, settings_.conveyor};
-  std::vector<Launch> known =
-      exchange.gather(launch_ ? std::vector{*launch_} : std::vector<Launch>{});
-  known.push_back({settings_.seed.value_or(std::random_device{}()), job.size()});
-  return exchange.broadcast(std::vector{known.front()}).front();
+  relay::Collectives all{job, settings_.conveyor};
+  const relay::Rank own = launch_ ? job.rank() : job.size();
+  const relay::Rank first_to_know = result_of(all, all.all_reduce(own, relay::Min{}));
+  const Launch fresh{settings_.seed.value_or(std::random_device{}()), job.size()};
+  return result_of(all, all.broadcast(launch_.value_or(fresh), first_to_know % job.size()));
 }
 
 }  // namespace bench

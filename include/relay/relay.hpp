@@ -2,6 +2,7 @@
 #pragma once
 
 #include "relay/byte_conveyor.hpp"
+#include "relay/collectives/collectives.hpp"
 #include "relay/conveyor.hpp"
 #include "relay/job.hpp"
 #include "relay/state/state.hpp"

@@ -16,6 +16,7 @@ struct JobFailed {
 
 void bind_job(pybind11::module_& module);
 void bind_conveyor(pybind11::module_& module);
+void bind_collectives(pybind11::module_& module);
 void bind_counters(pybind11::module_& module);
 void bind_state(pybind11::module_& module);
 

@@ -53,6 +53,7 @@ PYBIND11_MODULE(_native, module) {
   module.def("may_be_entered_otherwise", may_be_entered_otherwise);
   bind_job(module);
   bind_conveyor(module);
+  bind_collectives(module);
   bind_counters(module);
   bind_state(module);
 }

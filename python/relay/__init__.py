@@ -8,6 +8,7 @@ Start such a script with `relay run -n 4 python SCRIPT`. docs/python.md has the 
 """
 
 from relay._native import version as __version__
+from relay.collectives import Collectives
 from relay.conveyor import Arrivals, Conveyor, Statistics
 from relay.counters import Array, Entries, HashMap, Updates
 from relay.errors import Error, JobFailed, MisuseError, NotAdmitted, RegroupRefused, StartupError
@@ -18,4 +19,5 @@ __all__ = [
     "Array", "Arrivals", "Checkpoints", "Conveyor", "Entries", "Error", "HashMap", "Job",
     "JobFailed", "MisuseError", "NotAdmitted", "RegroupRefused", "StartupError", "State",
     "Statistics", "Updates", "__version__",
+    "Collectives",
 ]

@@ -7,6 +7,7 @@
 #include <new>
 
 #include "os/text.hpp"
+#include "relay/collectives/collectives.hpp"
 #include "relay/conveyor_base.hpp"
 #include "relay/updates/detail/chute.hpp"
 #include "relay/updates/detail/holder.hpp"
@@ -19,6 +20,9 @@ using detail::Holder;
 using detail::Reach;
 
 namespace {
+
+/// Tells the barrier of finish() from one of the program's own.
+constexpr std::uint64_t barrier_label = UINT64_MAX;
 
 /// A waiting call serves only its own Updates, so two phases at once could wait for each other.
 std::atomic<const Updates*> owner_of_open_phase = nullptr;
@@ -53,9 +57,14 @@ Status Updates::finish() {
   while (take_turn(/*is_finishing=*/true)) {
   }
   end_phase();
-  // Without a container there is no epoch to bring the news.
-  if (!failure_ && chutes_.empty()) failure_ = job_.failure();
+  if (!failure_ && chutes_.empty()) await_the_others();
   return failure_ ? Status::failed : Status::done;
+}
+
+void Updates::await_the_others() {
+  if (!barrier_)
+    barrier_ = std::make_unique<Collectives>(job_, ConveyorOptions{.label = barrier_label});
+  if (barrier_->barrier() == Status::failed) failure_ = barrier_->failure();
 }
 
 void Updates::progress() {

@@ -38,6 +38,7 @@ add_c_scenarios(relay SHAPES 1:1 6:3 SCENARIOS
   items_arrive_once_and_in_order
   sized_items_arrive_whole_though_some_are_put_back
   batches_are_lent_in_order
+  collectives_agree_with_serial_answers
   an_item_put_back_holds_back_done
   a_quiet_ending_waits_for_what_deliveries_push
   misuse_is_an_error_code_and_changes_nothing)
@@ -48,6 +49,7 @@ add_c_scenarios(relay SHAPES 6:3 SCENARIOS
   recovery_redoes_a_phase_up_to_its_bound
   a_group_keeps_its_ranks
   an_abort_reaches_everyone
+  a_broadcast_of_differing_sizes_is_misuse
   large_bounds_that_differ_are_misuse
   a_plain_conveyor_beside_elastic_ones_is_misuse
   assembly_sizes_that_differ_are_misuse

@@ -466,6 +466,44 @@ static void a_group_keeps_its_ranks(void) {
   relay_job_free(whole);
 }
 
+static void collectives_agree_with_serial_answers(void) {
+  relay_collectives* all = NULL;
+  CHECK(relay_collectives_new(job, NULL, &all) == RELAY_OK);
+  CHECK(relay_barrier(NULL) == RELAY_ERROR_MISUSE);
+  CHECK(relay_broadcast(all, NULL, 1, 0) == RELAY_ERROR_MISUSE);
+  CHECK(relay_barrier(all) == RELAY_DONE);
+
+  int last = rank;
+  CHECK(relay_broadcast(all, &last, sizeof last, size - 1) == RELAY_DONE && last == size - 1);
+  int ranks[most_ranks];
+  CHECK(relay_all_gather(all, &rank, sizeof rank, ranks) == RELAY_DONE);
+  for (int other = 0; other < size; ++other) CHECK(ranks[other] == other);
+
+  int64_t sums[] = {-1, rank};
+  CHECK(relay_all_reduce(all, sums, 2, RELAY_INT64, RELAY_ADD) == RELAY_DONE);
+  CHECK(sums[0] == -size && sums[1] == size * (size - 1) / 2);
+  double least = 0.5 - rank;
+  CHECK(relay_all_reduce(all, &least, 1, RELAY_DOUBLE, RELAY_MIN) == RELAY_DONE);
+  CHECK(least == 1.5 - size);
+  uint64_t greatest = rank == 0 ? UINT64_MAX : 1;
+  CHECK(relay_all_reduce(all, &greatest, 1, RELAY_UINT64, RELAY_MAX) == RELAY_DONE);
+  CHECK(greatest == UINT64_MAX);
+  uint64_t offset = 3;
+  CHECK(relay_prefix_sum(all, &offset, 1, RELAY_UINT64) == RELAY_DONE && offset == 3U * rank);
+  relay_collectives_free(all);
+}
+
+static void a_broadcast_of_differing_sizes_is_misuse(void) {
+  relay_collectives* all = NULL;
+  CHECK(relay_collectives_new(job, NULL, &all) == RELAY_OK);
+  int data[] = {rank, rank};
+  CHECK(relay_broadcast(all, data, rank == 1 ? sizeof(int) : sizeof data, 0) == RELAY_FAILED);
+  CHECK(error_mentions("length") && data[0] == rank && data[1] == rank);
+  relay_collectives_free(all);
+  CHECK(relay_job_regroup(job, NULL) == RELAY_OK);
+  collectives_agree_with_serial_answers();
+}
+
 int main(int argc, char** argv) {
   const scenario scenarios[] = {
       SCENARIO(items_arrive_once_and_in_order),
@@ -478,6 +516,8 @@ int main(int argc, char** argv) {
       SCENARIO(survivors_learn_who_was_killed_and_regroup),
       SCENARIO(a_group_keeps_its_ranks),
       SCENARIO(recovery_redoes_a_phase_up_to_its_bound),
+      SCENARIO(collectives_agree_with_serial_answers),
+      SCENARIO(a_broadcast_of_differing_sizes_is_misuse),
       SCENARIO(an_abort_reaches_everyone),
       SCENARIO(an_item_beyond_the_targets_bound_fails_the_epoch),
       SCENARIO(large_bounds_that_differ_are_misuse),

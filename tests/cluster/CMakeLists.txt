@@ -162,6 +162,19 @@ add_drivers(heavy bench Shapes.test_many_processes)
 
 add_cluster_test(example.histogram light ${bin}/relay run -n 6 --emulate-nodes 3 ${bin}/histogram)
 
+add_scenarios(light SHAPES 1:1:1 5:2:2 SCENARIOS
+  Collectives.AgreeWithSerialAnswers Collectives.CarryValuesLargerThanTheBuffers)
+add_scenarios(heavy SHAPES 35:5:3 SCENARIOS Collectives.AgreeWithSerialAnswers)
+add_scenarios(light SHAPES 4:2:2 SCENARIOS
+  Collectives.ABarrierAndAFinishWithoutContainersWaitForAll
+  Collectives.MayBeCalledInAPhase
+  Collectives.DifferentCallsAreMisuse
+  Collectives.DifferentLengthsAreMisuse
+  Collectives.DifferentRootsAreMisuse
+  Collectives.AFirstContainerInOneProcessIsMisuse
+  Collectives.AnOperationThatThrowsFailsAll
+  Collectives.SurvivorsAgreeOnWhichCallALossFailed)
+
 # The updates layer.
 set(container_scenarios
   Containers.ArrayIsExactAfterEachPhase

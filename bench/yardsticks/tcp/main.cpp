@@ -50,11 +50,6 @@ void add_options(CLI::App& app, TcpOptions& options) {
   app.option_defaults()->always_capture_default(false);
 }
 
-/// An empty epoch, since nobody is done before everyone has closed.
-void barrier(Exchange& exchange) {
-  exchange.gather(std::vector<int>{});
-}
-
 /// A node's first start, its last end and its bytes. Nodes need not share a clock.
 std::vector<Report> merge_by_node(const std::vector<Report>& reports, int node_count) {
   std::vector<Report> nodes(node_count, {0, Clock::time_point::max(), Clock::time_point::min()});
@@ -104,6 +99,7 @@ int run(const YardstickSettings& settings, const TcpOptions& options) {
     throw std::runtime_error("one node has no network. Give relay run --emulate-nodes or --nodes");
   }
   Exchange exchange{job, {}};
+  relay::Collectives all{job};
   const Traffic traffic{job, settings, options.connections, options.into_one};
   const std::uint64_t seed = settings.seed.value_or(std::random_device{}());
   relay::os::Poller poller;
@@ -111,12 +107,12 @@ int run(const YardstickSettings& settings, const TcpOptions& options) {
       connect_flows(exchange, poller, traffic.flows_of(job.rank()), options.socket_bytes);
   Pump pump{job, poller, connections, options.pump, seed};
 
-  barrier(exchange);
+  if (all.barrier() == relay::Status::failed) throw JobFailed(all.failure().value());
   const Clock::time_point start = Clock::now();
   const Moved moved = pump.run();
   const Report report{job.node_of(job.rank()), start, Clock::now(), moved};
 
-  const std::vector<Report> reports = exchange.gather(std::vector{report});
+  const std::vector<Report> reports = result_of(all, all.gather(report));
   if (job.rank() != 0) return EXIT_SUCCESS;
   return print_reports(job, settings, traffic, seed, start, reports) ? EXIT_SUCCESS : EXIT_FAILURE;
 }

@@ -12,6 +12,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -24,6 +25,8 @@
 #include "relay/updates/detail/work_flag.hpp"
 
 namespace relay {
+
+class Collectives;
 
 namespace detail {
 class Chute;
@@ -86,6 +89,7 @@ class Updates {
   void begin_phase_if_needed();
   void release_holders();
   void end_phase();
+  void await_the_others();
   void reject_if_in_handler(const char* call) const;
 
   /// Serves every chute once, and returns whether any is still working.
@@ -106,6 +110,8 @@ class Updates {
   /// In the order in which they were made.
   std::vector<detail::Chute*> chutes_;
   std::vector<detail::Holder*> holders_;
+  /// Made by the first finish() that has no container, and so no epoch to wait for.
+  std::unique_ptr<Collectives> barrier_;
   /// Of the containers that exist. No two have the same.
   std::set<std::pair<std::string, std::uint64_t>> types_and_labels_;
   std::size_t chutes_made_ = 0;

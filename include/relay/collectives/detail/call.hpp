@@ -1,0 +1,98 @@
+// A collective with its types erased: bytes, and a way to combine them.
+#pragma once
+
+#include <concepts>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <functional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "relay/conveyor.hpp"
+#include "relay/updates/operations.hpp"
+
+namespace relay::detail {
+
+enum class CollectiveKind : std::uint8_t {
+  barrier,
+  broadcast,
+  all_reduce,
+  prefix_sum,
+  gather,
+  all_gather,
+};
+
+struct CollectiveCall {
+  // Every process must give these alike.
+  CollectiveKind kind = CollectiveKind::barrier;
+  Rank root = 0;
+  std::string_view type_name;
+  std::string_view operation_name;
+  /// Otherwise the sizes of `own` must be alike too.
+  bool sizes_may_differ = false;
+
+  std::span<const std::byte> own;
+  /// For the two that reduce. `next` is from higher ranks than `sum`.
+  std::function<void(std::span<std::byte> sum, std::span<const std::byte> next)> combine;
+};
+
+template <typename Value>
+struct ElementsOf {
+  using Element = Value;
+  static constexpr bool is_sequence = false;
+};
+template <typename T>
+struct ElementsOf<std::vector<T>> {
+  using Element = T;
+  static constexpr bool is_sequence = true;
+};
+template <>
+struct ElementsOf<std::string> : ElementsOf<std::vector<char>> {};
+
+template <typename Value>
+std::span<const std::byte> bytes_of_value(const Value& value) {
+  if constexpr (ElementsOf<Value>::is_sequence) {
+    return std::as_bytes(std::span{value});
+  } else {
+    return std::as_bytes(std::span{&value, 1});
+  }
+}
+
+template <typename Value>
+Value value_of_bytes(std::span<const std::byte> bytes) {
+  Value value{};
+  if constexpr (ElementsOf<Value>::is_sequence) {
+    value.resize(bytes.size() / sizeof(typename Value::value_type));
+    if (!bytes.empty()) std::memcpy(static_cast<void*>(value.data()), bytes.data(), bytes.size());
+  } else {
+    std::memcpy(static_cast<void*>(&value), bytes.data(), sizeof value);
+  }
+  return value;
+}
+
+template <typename Element, typename Operation>
+void combine_elements(Operation& operation, std::span<std::byte> sum,
+                      std::span<const std::byte> next) {
+  for (std::size_t offset = 0; offset < sum.size(); offset += sizeof(Element)) {
+    auto element = value_of_bytes<Element>(sum.subspan(offset));
+    operation(element, value_of_bytes<Element>(next.subspan(offset)));
+    std::memcpy(&sum[offset], &element, sizeof element);
+  }
+}
+
+/// A program's own operations count as one, since two lambdas may well do the same.
+template <typename Operation>
+constexpr std::string_view name_of_operation() {
+  if (std::same_as<Operation, Add>) return "Add";
+  if (std::same_as<Operation, Min>) return "Min";
+  return std::same_as<Operation, Max> ? "Max" : "";
+}
+
+/// Cuts the result of a gather into each rank's bytes.
+std::vector<std::span<const std::byte>> split_by_rank(std::span<const std::byte> gathered,
+                                                      int ranks, bool sizes_may_differ);
+
+}  // namespace relay::detail

@@ -1,0 +1,69 @@
+// One epoch in which each edge of the tree carries at most one message each way. Messages of any
+// size travel as cells, and each says which call its sender is in.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "collectives/rank_tree.hpp"
+#include "relay/byte_conveyor.hpp"
+#include "relay/collectives/detail/call.hpp"
+
+namespace relay::collectives {
+
+using Bytes = std::vector<std::byte>;
+
+/// Thrown by receive(), send() and finish().
+struct EpochFailed {};
+
+class TreeExchange : private ByteConveyor {
+ public:
+  TreeExchange(const Job& job, const ConveyorOptions& options);
+
+  using ByteConveyor::failure;
+  using ByteConveyor::job;
+  using ByteConveyor::statistics;
+
+  const RankTree& tree() const { return tree_; }
+
+  void begin(const detail::CollectiveCall& call);
+  Bytes receive(Rank neighbour);
+  void send(std::span<const Rank> neighbours, std::span<const std::byte> bytes);
+  void finish();
+  /// Fails the job, and waits until the epoch has failed.
+  void abandon(const char* why);
+
+ private:
+  static constexpr std::size_t cell_bytes = 64;
+
+  /// A message's first cell starts with this.
+  struct Header {
+    /// The lowest byte is the kind of call, and the rest a hash of what must be alike in it.
+    std::uint64_t signature = 0;
+    std::uint64_t size = 0;
+  };
+
+  struct Inbox {
+    Rank from = 0;
+    /// Nothing until the first cell has come.
+    std::optional<std::size_t> size;
+    Bytes bytes;
+  };
+
+  Inbox& inbox_of(Rank neighbour);
+  /// Returns whether the epoch goes on.
+  bool take_turn(bool no_more_pushes);
+  void take_cell(Rank from, std::span<const std::byte> cell);
+  void reject(Rank from, std::uint64_t signature);
+
+  Job job_to_abort_;
+  RankTree tree_;
+  /// By ascending rank.
+  std::vector<Inbox> inboxes_;
+  std::uint64_t signature_ = 0;
+  bool has_aborted_ = false;
+};
+
+}  // namespace relay::collectives

@@ -1,0 +1,161 @@
+// The collectives against serial answers, with calls that differ, and through a loss.
+#include <gmock/gmock.h>
+
+#include <chrono>
+#include <csignal>
+#include <numeric>
+#include <string>
+#include <thread>
+
+#include "board.hpp"
+#include "updates_fixture.hpp"
+
+namespace cluster {
+namespace {
+
+using relay::Status;
+using testing::HasSubstr;
+using Word = std::uint64_t;
+using Words = std::vector<Word>;
+
+static_assert(!relay::CollectiveValue<std::string_view> && !relay::CollectiveValue<std::span<int>>);
+
+class Collectives : public UpdatesScenario {
+ protected:
+  void expect_failure(relay::Reason reason, const std::string& words) {
+    ASSERT_TRUE(all.failure());
+    EXPECT_EQ(all.failure()->reason, reason);
+    EXPECT_THAT(all.failure()->message, HasSubstr(words));
+    EXPECT_EQ(all.barrier(), Status::failed);
+    expect_recovery(ranks);
+  }
+
+  relay::Collectives all{job, tiny_buffers};
+};
+
+/// Composing these is associative, but not commutative.
+struct Line {
+  Word slope;
+  Word offset;
+
+  bool operator==(const Line&) const = default;
+};
+
+void compose(Line& line, const Line& next) {
+  line = {line.slope * next.slope, line.offset * next.slope + next.offset};
+}
+
+TEST_F(Collectives, AgreeWithSerialAnswers) {
+  Line composed{3, 0};
+  for (Word rank = 1; rank < ranks; ++rank) compose(composed, {2 * rank + 3, rank});
+  EXPECT_EQ(all.all_reduce(Line{2 * self + 3, self}, compose), composed);
+
+  for (Word round = 0; round < 5; ++round) {
+    const Word own = self + round;
+    Words values(ranks);
+    std::iota(values.begin(), values.end(), round);
+    const Word total = std::reduce(values.begin(), values.end());
+    const Word below = std::reduce(values.begin(), values.begin() + job.rank());
+    EXPECT_EQ(all.all_reduce(own), total);
+    EXPECT_EQ(all.all_reduce(own, relay::Min{}), round);
+    EXPECT_EQ(all.all_reduce(Words{own, 99 - self}, relay::Max{}), (Words{values.back(), 99}));
+    EXPECT_EQ(all.all_reduce(Words{}), Words{});
+    EXPECT_EQ(all.prefix_sum(own), below);
+    EXPECT_EQ(all.prefix_sum(Words{1, own}), (Words{self, below}));
+    EXPECT_EQ(all.all_gather(own), values);
+    EXPECT_EQ(all.gather(own), self == 0 ? values : Words{});
+
+    std::vector<std::string> texts;
+    for (Word rank = 0; rank < ranks; ++rank) texts.emplace_back(rank * round * 4, 'a' + rank);
+    EXPECT_EQ(all.all_gather(texts[self]), texts);
+    const auto root = static_cast<relay::Rank>(round * 17 % ranks);
+    EXPECT_EQ(all.broadcast(own, root), values[root]);
+    EXPECT_EQ(all.broadcast(texts[self], root), texts[root]);
+  }
+  EXPECT_THROW((void)all.broadcast(1, job.size()), relay::MisuseError);
+  EXPECT_EQ(all.barrier(), Status::done);
+}
+
+TEST_F(Collectives, CarryValuesLargerThanTheBuffers) {
+  const auto bytes_of = [](Word rank) { return labelled_bytes(100'003 + rank, rank); };
+  EXPECT_TRUE(all.broadcast(bytes_of(self), job.size() - 1) == bytes_of(ranks - 1));
+  const auto gathered = all.all_gather(bytes_of(self)).value();
+  ASSERT_EQ(gathered.size(), ranks);
+  for (Word rank = 0; rank < ranks; ++rank) EXPECT_TRUE(gathered[rank] == bytes_of(rank));
+  EXPECT_TRUE(all.all_reduce(Words(10'000, 2)) == Words(10'000, 2 * ranks));
+  EXPECT_TRUE(all.prefix_sum(Words(10'000, 2)) == Words(10'000, 2 * self));
+}
+
+TEST_F(Collectives, ABarrierAndAFinishWithoutContainersWaitForAll) {
+  for (Word round = 0; round < 2 * ranks; ++round) {
+    Milestone call{job};
+    if (self == round / 2) std::this_thread::sleep_for(std::chrono::milliseconds{30});
+    call.reach();
+    EXPECT_EQ(round % 2 == 0 ? all.barrier() : updates.finish(), Status::done);
+    EXPECT_TRUE(call.is_reached_by_all());
+  }
+}
+
+TEST_F(Collectives, MayBeCalledInAPhase) {
+  constexpr Word steps = 20'000;
+  relay::Array<Word> counts{updates, 1, tight};
+  for (Word step = 0; step < steps * self; ++step) counts.add(0, 1);
+  const auto total = all.all_reduce(steps * self);
+  finish();
+  for (const Word count : counts.local().values()) EXPECT_EQ(total, count);
+}
+
+TEST_F(Collectives, DifferentCallsAreMisuse) {
+  EXPECT_FALSE(self == 0 ? all.all_reduce(1).has_value() : all.barrier() == Status::done);
+  expect_failure(relay::Reason::misuse, "called all_reduce, but rank");
+}
+
+TEST_F(Collectives, DifferentLengthsAreMisuse) {
+  EXPECT_FALSE(all.all_reduce(Words(self == 2 ? 3 : 4)));
+  expect_failure(relay::Reason::misuse, "another type, length, operation or root");
+}
+
+TEST_F(Collectives, DifferentRootsAreMisuse) {
+  EXPECT_FALSE(all.broadcast(1, job.rank()));
+  expect_failure(relay::Reason::misuse, "another type, length, operation or root");
+}
+
+TEST_F(Collectives, AFirstContainerInOneProcessIsMisuse) {
+  std::optional<relay::Array<Word>> extra;
+  if (self == 1) extra.emplace(updates, 1);
+  ASSERT_EQ(updates.finish(), Status::failed);
+  EXPECT_EQ(updates.failure()->reason, relay::Reason::misuse);
+  expect_recovery(ranks);
+}
+
+TEST_F(Collectives, AnOperationThatThrowsFailsAll) {
+  const auto reduce = [&] {
+    return all.all_reduce(1, [](int&, const int&) { throw std::range_error{"too large"}; });
+  };
+  if (self == 0) {
+    EXPECT_THROW(reduce(), std::range_error);
+  } else {
+    EXPECT_FALSE(reduce());
+  }
+  expect_failure(relay::Reason::aborted, "too large");
+}
+
+TEST_F(Collectives, SurvivorsAgreeOnWhichCallALossFailed) {
+  ASSERT_EQ(all.barrier(), Status::done);
+  if (self == 0) {
+    std::thread{[] {
+      std::this_thread::sleep_for(std::chrono::milliseconds{100});
+      std::raise(SIGKILL);
+    }}.detach();
+  }
+  Word calls = 0;
+  while (const auto sum = all.all_reduce(calls)) ASSERT_EQ(sum, ranks * calls++);
+  EXPECT_EQ(all.failure()->reason, relay::Reason::lost);
+  EXPECT_THAT(all.failure()->lost, testing::ElementsAre(0));
+
+  relay::Collectives survivors{job.regroup()};
+  EXPECT_EQ(survivors.all_gather(calls), Words(ranks - 1, calls));
+}
+
+}  // namespace
+}  // namespace cluster
