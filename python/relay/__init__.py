@@ -11,10 +11,13 @@ from relay._native import version as __version__
 from relay.conveyor import Arrivals, Conveyor, Statistics
 from relay.counters import Array, Entries, HashMap, Updates
 from relay.errors import Error, JobFailed, MisuseError, NotAdmitted, RegroupRefused, StartupError
+from relay.gather import Answers, Gather, ListAnswers
 from relay.job import Job
+from relay.lists import KeyedLists, ListEntries, Lists
 from relay.state import Checkpoints, State
 
 __all__ = [
+    "Answers", "Gather", "KeyedLists", "ListAnswers", "ListEntries", "Lists",
     "Array", "Arrivals", "Checkpoints", "Conveyor", "Entries", "Error", "HashMap", "Job",
     "JobFailed", "MisuseError", "NotAdmitted", "RegroupRefused", "StartupError", "State",
     "Statistics", "Updates", "__version__",

@@ -1,22 +1,13 @@
 """Counters that are spread over the job: add to any of them from any process, and then finish."""
 
 import copy
+import operator
 from typing import NamedTuple
 
 import numpy as np
 
 from relay import _arguments, _native
-from relay.conveyor import Statistics
-
-# The type that the native half adds each dtype as.
-_NATIVE_TYPES = {
-    np.dtype(np.int32): "int32",
-    np.dtype(np.uint32): "uint32",
-    np.dtype(np.int64): "int64",
-    np.dtype(np.uint64): "uint64",
-    np.dtype(np.float32): "float32",
-    np.dtype(np.float64): "float64",
-}
+from relay._containers import Container, Keyed, exact_values, view
 
 
 class Entries(NamedTuple):
@@ -46,51 +37,45 @@ class Updates:
         self._native.progress()
 
 
-class _Counters:
-    def __init__(self, kind, updates, dtype, is_scratch, options, *extent, buffer_bytes=None):
-        self.updates = updates
-        self.dtype = np.dtype(dtype)
-        if self.dtype not in _NATIVE_TYPES:
-            names = ", ".join(map(str, _NATIVE_TYPES))
-            raise TypeError(f"counters can't be of dtype {self.dtype}. Use one of {names}")
-        native_class = getattr(_native, f"{kind}_{_NATIVE_TYPES[self.dtype]}")
-        self._native = native_class(updates._native, _arguments.conveyor_options(**options),
-                                    is_scratch, buffer_bytes, *extent)
+class _Counters(Container):
+    OPERATIONS = ("add", "min", "max", "assign")
 
     def add(self, keys, amounts=1):
         """Adds amounts[i], or one amount, to the counter of each keys[i]. Raises JobFailed.
 
         A key may come more than once. This may wait for other processes to take their updates.
         """
-        keys = _arguments.steady(_as_keys(keys))
-        amounts = _arguments.steady(_arguments.amounts(amounts, self.dtype))
-        self._native.add(keys, _arguments.one_for_each(amounts, len(keys), "amounts"))
+        if self.operation != "add":
+            raise TypeError(f"this container's operation is {self.operation}. Call update()")
+        self._send(keys, _arguments.amounts(amounts, self.dtype), "amounts")
 
-    def owners(self, keys):
-        """The rank that holds the counter of each key."""
-        return np.asarray(self._native.owners(_as_keys(keys)))
-
-    def statistics(self):
-        """Of the conveyor underneath."""
-        return Statistics.of(self._native)
+    def update(self, keys, values):
+        """As add(), for whichever operation the container has."""
+        if self.operation == "add":
+            self.add(keys, values)
+        else:
+            self._send(keys, exact_values(values, self.dtype), "values")
 
 
 class Array(_Counters):
-    """`size` counters that start at zero. Rank r of n holds those at r, r + n, r + 2n and so on.
+    """`size` counters. Rank r of n holds those at r, r + n, r + 2n and so on.
 
+    `operation` is "add", "min", "max" or "assign". A value starts at zero, or for "min" and "max"
+    as the number that every other beats.
     A State keeps them, unless `is_scratch`. The other options are those of Conveyor.
     """
 
     # is_scratch: see include/relay/updates/options.hpp and journal/67-what-a-commit-is.md.
-    def __init__(self, updates, size, dtype=np.int64, *, is_scratch=False, **options):
-        super().__init__("Array", updates, dtype, is_scratch, options, size)
-        self.size = size
+    def __init__(self, updates, size, dtype=np.int64, *, operation="add", is_scratch=False,
+                 **options):
+        super().__init__(updates, dtype, operation, options, is_scratch=is_scratch,
+                         size=operator.index(size))
         updates._local_parts.parts.append(self.local)
 
     @property
     def local(self):
         """This process's counters themselves. They change only inside its own calls."""
-        return np.asarray(self._native.local_values()).view(self.dtype)
+        return view(self._native.local_values(), self.dtype)
 
     @property
     def local_indices(self):
@@ -99,29 +84,21 @@ class Array(_Counters):
         return np.arange(job.rank, self.size, job.size)
 
 
-class HashMap(_Counters):
-    """A counter for each 64-bit key that has been added to.
+class HashMap(_Counters, Keyed):
+    """A counter for each key that has been updated.
 
+    With `key_bits=128`, a key is a row of two 64-bit integers. `is_erasable` allows erase().
     `buffer_bytes` caps the memory in which counts wait in a phase. The other options are Array's.
     """
 
     # is_scratch: see include/relay/updates/options.hpp and journal/67-what-a-commit-is.md.
-    def __init__(self, updates, dtype=np.int64, *, is_scratch=False, buffer_bytes=None, **options):
-        super().__init__("HashMap", updates, dtype, is_scratch, options, buffer_bytes=buffer_bytes)
-
-    def peak_buffer_bytes(self):
-        """The most memory that counts have taken in this process while they waited."""
-        return self._native.peak_buffer_bytes()
-
-    def reserve(self, keys):
-        """Makes room for this process's share of that many distinct keys in the whole job."""
-        self._native.reserve(keys)
+    # is_erasable: see Erasable in include/relay/updates/operations.hpp.
+    def __init__(self, updates, dtype=np.int64, *, operation="add", key_bits=64, is_erasable=False,
+                 is_scratch=False, buffer_bytes=None, **options):
+        super().__init__(updates, dtype, operation, options, is_scratch=is_scratch,
+                         buffer_bytes=buffer_bytes, key_bits=key_bits, is_erasable=is_erasable)
 
     def local_entries(self):
         """A copy of this process's Entries, in no particular order. The keys are uint64."""
-        keys, values = self._native.local_entries()
-        return Entries(np.asarray(keys), np.asarray(values).view(self.dtype))
-
-
-def _as_keys(keys):
-    return np.atleast_1d(_arguments.integers(keys, "keys", widths=(8,)))
+        table = self._native.local_entries()
+        return Entries(self._keys_of(table), view(table.values, self.dtype))

@@ -95,11 +95,13 @@ class Container {
 
   /// Has the key's owner erase its entry, if there is one, in order with this process's updates.
   void erase(const Key& key) requires detail::CanErase<Part> {
-    static_assert(detail::is_erasable<Operation>,
-                  "to erase from any process, give the map an operation such as "
-                  "relay::Erasable<relay::Add>. Any map has local().erase() and erase_if()");
     const detail::Place<Key> place = part_.place_of(key);
-    chute_.template send<detail::Target::owner>(place.owner, {place.local_key, Argument{}, 1});
+    chute_.template send<detail::Target::owner>(place.owner, erasure_of(place));
+  }
+  /// As try_update() is to update().
+  [[nodiscard]] bool try_erase(const Key& key) requires detail::CanErase<Part> {
+    const detail::Place<Key> place = part_.place_of(key);
+    return chute_.template try_send<detail::Target::owner>(place.owner, erasure_of(place));
   }
 
   Rank owner(const Key& key) const { return part_.place_of(key).owner; }
@@ -149,6 +151,8 @@ class Container {
     }
   }
 
+  detail::KeptPart& kept_part() { return kept_; }
+
  private:
   template <detail::Gatherable Source>
   friend class Gather;
@@ -160,6 +164,13 @@ class Container {
        (detail::is_addition<Operation> && std::integral<Value> && std::same_as<Value, Argument>));
 
   using Update = detail::UpdateRecord<Key, Argument, detail::is_erasable<Operation>>;
+
+  static Update erasure_of(const detail::Place<Key>& place) {
+    static_assert(detail::is_erasable<Operation>,
+                  "to erase from any process, give the map an operation such as "
+                  "relay::Erasable<relay::Add>. Any map has local().erase() and erase_if()");
+    return {place.local_key, Argument{}, 1};
+  }
 
   static std::uint64_t digest_of(const detail::InitialValue<Value>& initial) {
     std::uint64_t digest = 0;

@@ -53,6 +53,17 @@ class Gather {
     ask_slowly(key);
   }
 
+  /// As Container::try_update() is to update().
+  [[nodiscard, gnu::always_inline]] bool try_ask(const Key& key) {
+    const detail::ThreadGuard::Entry entry{questions_.thread_guard()};
+    if (!entry) return true;
+    const detail::Place<Key> place = part_.place_of(key);
+    const bool is_taken = questions_.template try_send<detail::Target::owner>(
+        place.owner, {sheet_.next_number(), place.local_key});
+    if (is_taken) sheet_.note_asked(1);
+    return is_taken;
+  }
+
   /// If this throws, say for an index out of range, none of the keys counts as asked.
   void ask(std::span<const Key> keys) {
     const detail::ThreadGuard::Entry entry{questions_.thread_guard()};

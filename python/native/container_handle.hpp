@@ -1,0 +1,90 @@
+// What Python holds of any container or gather. The types are erased here, so that each of the many
+// instantiations needs no Python class of its own. The Python half knows the dtypes.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "bindings.hpp"
+#include "phases.hpp"
+#include "relay/base/statistics.hpp"
+#include "relay/updates/options.hpp"
+
+namespace relay::python {
+
+/// An array that can be handed to Python whole, as bytes, without a turn or a copy.
+struct Elements {
+  std::span<std::byte> bytes;
+  std::shared_ptr<void> owner;
+};
+
+template <typename T>
+Elements elements_of(std::vector<T> values) {
+  const auto owner = std::make_shared<std::vector<T>>(std::move(values));
+  return {std::as_writable_bytes(std::span{*owner}), owner};
+}
+
+/// Entries or answers, as arrays. Those that don't apply are empty.
+struct Table {
+  Elements keys;
+  /// Of lists, all elements in turn. List i has those from offsets[i] to offsets[i + 1].
+  Elements values;
+  Elements offsets;
+  Elements found;
+};
+
+class GatherHandle {
+ public:
+  virtual ~GatherHandle() = default;
+
+  virtual void ask(const pybind11::buffer& keys) = 0;
+  virtual Table take_answers() = 0;
+};
+
+/// A call that a container lacks throws TypeError.
+class ContainerHandle {
+ public:
+  virtual ~ContainerHandle() = default;
+
+  virtual void update(const pybind11::buffer& keys, const pybind11::buffer& arguments) = 0;
+  virtual void erase(const pybind11::buffer& keys) = 0;
+  virtual Elements owners(const pybind11::buffer& keys) const = 0;
+  virtual std::unique_ptr<GatherHandle> gather(const ConveyorOptions& options) const = 0;
+  virtual Statistics statistics() const = 0;
+  virtual void reserve(std::uint64_t keys) = 0;
+
+  // Of this process's part.
+  virtual Elements local_values() const = 0;
+  virtual Table local_entries() const = 0;
+  virtual std::size_t erase_local(const pybind11::buffer& keys) = 0;
+  virtual void clear_local() = 0;
+  virtual std::size_t peak_buffer_bytes() const = 0;
+};
+
+/// What the Python half asks for. It has checked all of it.
+struct Recipe {
+  UpdatesHandle updates;
+  UpdateOptions options;
+  /// NumPy's letter: i, u or f.
+  char kind;
+  int value_bytes;
+  /// That of an array, and nothing for a hash map.
+  std::optional<std::uint64_t> size;
+  bool has_wide_keys;
+  std::string operation;
+  bool is_erasable;
+};
+
+/// Arrays, and maps of 64-bit keys, that only add.
+std::unique_ptr<ContainerHandle> make_counters(const Recipe& recipe);
+/// Any other of numbers.
+std::unique_ptr<ContainerHandle> make_reduction(const Recipe& recipe);
+std::unique_ptr<ContainerHandle> make_lists(const Recipe& recipe);
+
+}  // namespace relay::python

@@ -1,0 +1,245 @@
+// The handles of container_handle.hpp, for one type of container.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "buffers.hpp"
+#include "container_handle.hpp"
+#include "relay/updates/array.hpp"
+#include "relay/updates/gather.hpp"
+#include "relay/updates/hash_map.hpp"
+#include "session.hpp"
+
+namespace relay::python {
+
+using WideKey = std::array<std::uint64_t, 2>;
+
+/// Returns how many rows were taken. A function of its own, or the loop's variables would not all
+/// get registers.
+template <typename... Types>
+[[gnu::noinline]] std::size_t offer_until_refused(auto try_one, std::size_t count,
+                                                  Column<Types>... columns) {
+  std::size_t left = count;
+  for (; left > 0 && try_one(columns[0]...); --left) ((columns = columns.from(1)), ...);
+  return count - left;
+}
+
+/// Offers each row of the columns to try_one() until that takes it.
+template <typename... Types>
+void offer_all(const UpdatesHandle& updates, auto try_one, std::size_t count,
+               Column<Types>... columns) {
+  for (std::size_t next = 0; next < count; check_signals()) {
+    updates.session->call([&] {
+      const Stint stint{*updates.session};
+      do {
+        next += offer_until_refused(try_one, count - next, columns.from(next)...);
+        // After the last row too, so that the others have room while this process is in Python.
+        updates.phases->progress();
+      } while (next < count && !stint.is_over());
+    });
+  }
+}
+
+/// Makes something that takes part in every phase, and so lives as long as the Updates.
+template <typename Member>
+Member& make_member(const UpdatesHandle& updates, auto make) {
+  return *updates.session->wait_for([phases = updates.phases, make] {
+    const std::shared_ptr<Member> member = make(phases->updates);
+    phases->containers.push_back(member);
+    return member.get();
+  });
+}
+
+/// Lays numbers or lists out as a Table has them.
+template <typename Value>
+class ValueColumns {
+ public:
+  explicit ValueColumns(std::size_t count) { values_.reserve(count); }
+
+  void add(const Value& value) {
+    if constexpr (Item<Value>) {
+      values_.push_back(value);
+    } else {
+      values_.insert(values_.end(), value.begin(), value.end());
+      offsets_.push_back(std::ssize(values_));
+    }
+  }
+
+  Table take() {
+    return {.values = elements_of(std::move(values_)), .offsets = elements_of(std::move(offsets_))};
+  }
+
+ private:
+  std::vector<typename detail::PayloadOf<Value>::Type> values_;
+  std::vector<std::int64_t> offsets_{0};
+};
+
+template <typename Part>
+class TypedGather final : public GatherHandle {
+ public:
+  using Key = typename Part::Key;
+  using Value = typename Part::Value;
+
+  TypedGather(const UpdatesHandle& updates, const auto& source, const UpdateOptions& options)
+      : updates_(updates),
+        gather_(make_member<Gather<Part>>(updates, [source = &source, options](Updates& phases) {
+          return std::make_shared<Gather<Part>>(phases, *source, options);
+        })) {
+    if constexpr (detail::CanErase<Part>) source.local().initial().start(if_absent_);
+  }
+
+  void ask(const pybind11::buffer& key_array) override {
+    const Buffer keys{key_array};
+    const auto try_one = [&gather = gather_](const Key& key) { return gather.try_ask(key); };
+    offer_all(updates_, try_one, keys.size(), keys.column<Key>());
+  }
+
+  Table take_answers() override {
+    return updates_.session->call([&] {
+      const auto answers = gather_.take_optional_answers();
+      ValueColumns<Value> values{answers.size()};
+      std::vector<std::uint8_t> found(answers.size());
+      for (std::size_t index = 0; index < answers.size(); ++index) {
+        found[index] = answers[index].has_value();
+        values.add(answers[index] ? *answers[index] : if_absent_);
+      }
+      Table table = values.take();
+      table.found = elements_of(std::move(found));
+      return table;
+    });
+  }
+
+ private:
+  UpdatesHandle updates_;
+  Gather<Part>& gather_;
+  Value if_absent_{};
+};
+
+template <typename Container, bool IsErasable = false>
+class TypedHandle final : public ContainerHandle {
+ public:
+  using Key = typename Container::Key;
+  using Value = typename Container::Value;
+
+  /// The container's constructor gets `arguments` before its options.
+  TypedHandle(const Recipe& recipe, auto operation, auto... arguments)
+      : updates_(recipe.updates),
+        container_(make_member<Container>(
+            updates_, [options = recipe.options, operation, arguments...](Updates& phases) {
+              return std::make_shared<Container>(phases, arguments..., options, operation);
+            })) {}
+
+  void update(const pybind11::buffer& key_array, const pybind11::buffer& argument_array) override {
+    using Argument = typename detail::PayloadOf<Value>::Type;
+    const Buffer keys{key_array};
+    const Buffer arguments{argument_array};
+    if (keys.size() != arguments.size()) throw pybind11::value_error("give one value for each key");
+    const auto try_one = [&container = container_](const Key& key, Argument argument)
+        __attribute__((always_inline)) {
+      return container.try_update(key, argument);
+    };
+    offer_all(updates_, try_one, keys.size(), keys.column<Key>(), arguments.column<Argument>());
+  }
+
+  void erase([[maybe_unused]] const pybind11::buffer& key_array) override {
+    if constexpr (IsErasable) {
+      const Buffer keys{key_array};
+      const auto try_one = [&map = container_](const Key& key) { return map.try_erase(key); };
+      offer_all(updates_, try_one, keys.size(), keys.column<Key>());
+    } else {
+      refuse();
+    }
+  }
+
+  Elements owners(const pybind11::buffer& key_array) const override {
+    const Buffer keys{key_array};
+    const Column<Key> column = keys.column<Key>();
+    std::vector<Rank> ranks(keys.size());
+    call([&] {
+      for (std::size_t index = 0; index < ranks.size(); ++index) {
+        ranks[index] = container_.owner(column[index]);
+      }
+    });
+    return elements_of(std::move(ranks));
+  }
+
+  std::unique_ptr<GatherHandle> gather(const ConveyorOptions& options) const override {
+    return std::make_unique<TypedGather<Part>>(updates_, container_,
+                                               UpdateOptions{.conveyor = options});
+  }
+
+  Statistics statistics() const override {
+    return call([&] { return container_.statistics(); });
+  }
+
+  void reserve([[maybe_unused]] std::uint64_t keys) override {
+    if constexpr (is_map) return call([&] { container_.reserve(keys); });
+    refuse();
+  }
+
+  Elements local_values() const override {
+    if constexpr (!is_map && Item<Value>) {
+      return {std::as_writable_bytes(container_.local().values()), updates_.phases};
+    }
+    refuse();
+  }
+
+  Table local_entries() const override {
+    return call([&] {
+      const Part& part = container_.local();
+      std::vector<Key> keys;
+      keys.reserve(part.size());
+      ValueColumns<Value> values{part.size()};
+      part.for_each([&](const Key& key, const Value& value) {
+        keys.push_back(key);
+        values.add(value);
+      });
+      Table table = values.take();
+      table.keys = elements_of(std::move(keys));
+      return table;
+    });
+  }
+
+  std::size_t erase_local([[maybe_unused]] const pybind11::buffer& key_array) override {
+    if constexpr (is_map) {
+      const Buffer keys{key_array};
+      return call([&, column = keys.column<Key>()] {
+        std::size_t erased = 0;
+        for (std::size_t index = 0; index < keys.size(); ++index) {
+          erased += container_.local().erase(column[index]) ? 1 : 0;
+        }
+        return erased;
+      });
+    }
+    refuse();
+  }
+
+  void clear_local() override {
+    if constexpr (is_map) return call([&] { container_.local().clear(); });
+    refuse();
+  }
+
+  std::size_t peak_buffer_bytes() const override {
+    return call([&] { return container_.local().peak_buffer_bytes(); });
+  }
+
+ private:
+  using Part = std::remove_reference_t<decltype(std::declval<Container&>().local())>;
+  static constexpr bool is_map = detail::CanErase<Part>;
+
+  [[noreturn]] static void refuse() {
+    throw pybind11::type_error("this container lacks that call");
+  }
+  template <typename Work>
+  std::invoke_result_t<Work> call(Work work) const {
+    return updates_.session->call(work);
+  }
+
+  UpdatesHandle updates_;
+  Container& container_;
+};
+
+}  // namespace relay::python
