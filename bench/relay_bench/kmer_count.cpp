@@ -13,8 +13,6 @@
 namespace bench {
 namespace {
 
-using Counts = relay::HashMap<std::uint64_t, std::uint64_t>;
-
 /// Turns draws into k-mers. If there are hot ones, they take 30% of the draws, each in its turn.
 class KmerSource {
  public:
@@ -44,7 +42,7 @@ class KmerSource {
 };
 
 /// Rank 0's k-mers in a stretch of the genome, which starts elsewhere for each process.
-std::vector<std::uint64_t> find_hot_kmers(const relay::Job& job, const Counts& counts,
+std::vector<std::uint64_t> find_hot_kmers(const relay::Job& job, const auto& counts,
                                           std::uint64_t genome_size) {
   constexpr std::uint64_t longest_stretch = 1 << 27;
   std::vector<std::uint64_t> kmers;
@@ -64,7 +62,7 @@ void note(Tally& tally, std::uint64_t kmer, std::uint64_t count) {
 }
 
 /// An entry that a search does not find, such as a key's second, is left out, and spoils the tally.
-Tally tally_of(const Counts& counts) {
+Tally tally_of(const auto& counts) {
   Tally tally;
   counts.local().for_each([&](std::uint64_t kmer, const std::uint64_t& count) {
     if (counts.local().find(kmer) == &count) note(tally, kmer, count);
@@ -72,7 +70,7 @@ Tally tally_of(const Counts& counts) {
   return tally;
 }
 
-[[gnu::noinline]] void count_all(Counts& counts, KmerSource& source, KeyStream draws) {
+[[gnu::noinline]] void count_all(auto& counts, KmerSource& source, KeyStream draws) {
   source.for_each(draws, [&counts](std::uint64_t kmer) { counts.add(kmer, 1); });
 }
 
@@ -80,16 +78,16 @@ void finish(relay::Updates& updates) {
   if (updates.finish() == relay::Status::failed) throw JobFailed(updates.failure().value());
 }
 
-}  // namespace
-
-TimedRun run_kmer_count(const relay::Job& job, const Settings& settings,
-                        std::optional<std::uint64_t>& seed) {
+template <typename Operation>
+TimedRun run_with(const relay::Job& job, const Settings& settings,
+                  std::optional<std::uint64_t>& seed) {
   {
     relay::Conveyor<Update<16>> conveyor{job, settings.conveyor};
     agree_on_seed(conveyor, settings, seed);
   }
   relay::Updates updates{job};
-  Counts counts{updates, {.conveyor = settings.conveyor}};
+  relay::HashMap<std::uint64_t, std::uint64_t, Operation> counts{updates,
+                                                                 {.conveyor = settings.conveyor}};
   const KeyStream draws{seed.value(), job.rank(), settings.items * settings.epochs};
   const bool has_hot_process = settings.pattern == PatternKind::hot;
   const std::uint64_t even_draws = has_hot_process ? draws.size() * 7 / 10 : draws.size();
@@ -124,6 +122,14 @@ TimedRun run_kmer_count(const relay::Job& job, const Settings& settings,
                    [&](std::uint64_t kmer) { note(result.sent[counts.owner(kmer)], kmer, 1); });
   });
   return result;
+}
+
+}  // namespace
+
+TimedRun run_kmer_count(const relay::Job& job, const Settings& settings,
+                        std::optional<std::uint64_t>& seed) {
+  return settings.spread ? run_with<relay::Spreading<relay::Add>>(job, settings, seed)
+                         : run_with<relay::Add>(job, settings, seed);
 }
 
 }  // namespace bench

@@ -227,6 +227,10 @@ add_scenarios(light SHAPES 1:1:1 2:2:1 SCENARIOS
   Maps.CountsThatWaitNeitherOvertakeAnEraseNorForgetTheInitialValue
   Maps.AppendsThatWaitKeepTheirOrderThroughReadsAndCaps)
 add_scenarios(light SHAPES 6:3:2 SCENARIOS Maps.AllOfItOutlivesLosses)
+add_scenarios(light SHAPES 4:2:2 SCENARIOS
+  Spreading.AHotOwnerGetsFewUpdatesAndExactValues
+  Spreading.IsExactWhereHelpersHaveFinishedAndHandlersSend
+  Spreading.AResumablePhaseIsExactThroughALoss)
 
 add_scenarios(light SHAPES 2:1:1 5:2:2 SCENARIOS
   LargeTables.ApplyEachUpdateOnceAndInOrderWhileTheyGrow

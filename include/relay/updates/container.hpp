@@ -16,6 +16,7 @@
 #include "relay/updates/detail/label.hpp"
 #include "relay/updates/detail/lookahead.hpp"
 #include "relay/updates/detail/registration.hpp"
+#include "relay/updates/detail/replicas.hpp"
 #include "relay/updates/detail/tally.hpp"
 #include "relay/updates/detail/typed_chute.hpp"
 #include "relay/updates/detail/update_record.hpp"
@@ -58,18 +59,23 @@ class Container {
                      detail::CanErase<Part>),
                 "an operation has the form void(Value&, const Argument&), or takes a const Key& "
                 "first. That of a hash map may return a relay::Fate");
-  static_assert(!detail::is_combining<Operation> || !detail::is_erasable<Operation>,
-                "combined updates have no order, so one could undo a later erase(). Choose either");
-  static_assert(!detail::is_combining<Operation> || std::same_as<Value, Argument>,
+  static_assert(!detail::is_wrapped_twice<Operation>,
+                "choose one of Combining, Spreading and Erasable");
+  static_assert((!detail::is_combining<Operation> && !detail::is_spreading<Operation>) ||
+                    std::same_as<Value, Argument>,
                 "only an operation whose argument is a value can be combined");
 
   /// Has the key's owner call operation(value, argument). Unless the operation is
-  /// Combining, one process's updates of one key are applied in the order made.
+  /// Combining or Spreading, one process's updates of one key are applied in the order made.
   [[gnu::always_inline]] void update(const Key& key, const Argument& argument) {
     // First, so that a bad key is rejected here and not when the combiner lets go of it.
     const detail::Place<Key> place = part_.place_of(key);
     if constexpr (detail::is_combining<Operation>) {
       combine_or_send(key, place, argument);
+    } else if constexpr (has_detour) {
+      // A resumable phase counts each sender's updates at their owner.
+      if (applied_by_sender_.empty()) return detour_->send(key, argument);
+      send(place, argument);
     } else {
       send(place, argument);
     }
@@ -114,11 +120,16 @@ class Container {
   std::size_t memory_bound_bytes() const {
     std::size_t bytes = chute_.memory_bound_bytes();
     if constexpr (detail::is_combining<Operation>) bytes += combiner_->memory_bound_bytes();
+    if constexpr (has_detour) bytes += detour_->memory_bound_bytes();
     return bytes;
   }
 
-  /// Of the conveyor underneath.
-  Statistics statistics() const { return chute_.statistics(); }
+  /// Of the conveyor underneath. The bytes on the wire include those of any second one.
+  Statistics statistics() const {
+    Statistics statistics = chute_.statistics();
+    if constexpr (has_detour) statistics.wire_bytes += detour_->wire_bytes();
+    return statistics;
+  }
 
  protected:
   /// `extent` is an array's size, and nothing for a hash map.
@@ -148,6 +159,8 @@ class Container {
         send(part_.place_of(key), merged);
       };
       combiner_.emplace(updates, send_merged, operation);
+    } else if constexpr (has_detour) {
+      detour_.emplace(updates, options, part_, chute_, operation);
     }
   }
 
@@ -162,6 +175,9 @@ class Container {
       Part::Buffered::has_log &&
       (detail::is_appending<Operation> ||
        (detail::is_addition<Operation> && std::integral<Value> && std::same_as<Value, Argument>));
+
+  /// Whether some updates take another way, over a second conveyor.
+  static constexpr bool has_detour = detail::is_spreading<Operation>;
 
   using Update = detail::UpdateRecord<Key, Argument, detail::is_erasable<Operation>>;
 
@@ -317,6 +333,9 @@ class Container {
   detail::TypedChute<Update> chute_;
   detail::KeptPart kept_ = detail::describe_part<Operation>(part_, chute_);
   typename detail::CombinerFor<Operation, Key, Value>::Type combiner_;
+  std::conditional_t<detail::is_spreading<Operation>,
+                     std::optional<detail::Replicas<Part, Operation>>, std::monostate>
+      detour_;
 };
 
 }  // namespace relay

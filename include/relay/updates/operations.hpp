@@ -63,6 +63,14 @@ struct Append {
 template <typename Operation>
 struct Combining : Operation {};
 
+/// Declares the same, for many warm keys of one owner. All processes then share the work of merging
+/// that owner's updates, which arrive in finish().
+/// GAIN It is off because it
+/// takes a second conveyor, and COST Use it if one process may get several times its
+/// share, of keys that repeat. See journal/147-helpers-for-a-hot-owner.md.
+template <typename Operation>
+struct Spreading : Operation {};
+
 /// Gives a hash map erase(key), from any process and in order with that process's updates. It is
 /// off because every update then carries a flag, so {key, 1} takes 17 bytes and not 8. Use it if a
 /// process erases keys that it does not own. See journal/143-erasing-and-operations.md.
@@ -83,15 +91,25 @@ template <typename Operation>
 inline constexpr bool is_combining = false;
 template <typename Operation>
 inline constexpr bool is_combining<Combining<Operation>> = true;
+
 template <typename Operation>
-inline constexpr bool is_combining<Erasable<Operation>> = is_combining<Operation>;
+inline constexpr bool is_spreading = false;
+template <typename Operation>
+inline constexpr bool is_spreading<Spreading<Operation>> = true;
 
 template <typename Operation>
 inline constexpr bool is_erasable = false;
 template <typename Operation>
 inline constexpr bool is_erasable<Erasable<Operation>> = true;
+
 template <typename Operation>
-inline constexpr bool is_erasable<Combining<Operation>> = is_erasable<Operation>;
+inline constexpr bool is_wrapped =
+    is_combining<Operation> || is_spreading<Operation> || is_erasable<Operation>;
+template <typename Operation>
+inline constexpr bool is_wrapped_twice = false;
+template <template <typename> typename Wrapper, typename Inner>
+inline constexpr bool is_wrapped_twice<Wrapper<Inner>> = (is_wrapped<Wrapper<Inner>> &&
+                                                          is_wrapped<Inner>);
 
 /// Whether on integers it only adds, so that nobody can tell the order of its updates. Not by
 /// inheritance, since a derived operation may do more.
@@ -101,6 +119,8 @@ template <typename Operation>
 inline constexpr bool is_addition<Combining<Operation>> = is_addition<Operation>;
 template <typename Operation>
 inline constexpr bool is_addition<Erasable<Operation>> = is_addition<Operation>;
+template <typename Operation>
+inline constexpr bool is_addition<Spreading<Operation>> = is_addition<Operation>;
 
 template <typename Operation>
 inline constexpr bool is_appending =
