@@ -128,6 +128,7 @@ TimedRun run_with(const relay::Job& job, const Settings& settings,
 
 TimedRun run_kmer_count(const relay::Job& job, const Settings& settings,
                         std::optional<std::uint64_t>& seed) {
+  if (settings.bundle) return run_with<relay::Bundling<relay::Add>>(job, settings, seed);
   return settings.spread ? run_with<relay::Spreading<relay::Add>>(job, settings, seed)
                          : run_with<relay::Add>(job, settings, seed);
 }

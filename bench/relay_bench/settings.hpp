@@ -63,6 +63,8 @@ struct Settings : Workload {
   /// --spread: relay::Spreading says what it gains and costs, and so does
   /// journal/147-helpers-for-a-hot-owner.md. It is off as it is in a HashMap.
   bool spread = false;
+  /// --bundle: likewise relay::Bundling, and journal/148-counts-in-bundles.md.
+  bool bundle = false;
 
   /// --batch and --close-early measure when a part-filled block leaves, and gain nothing. They are
   /// off because the main job is a stream. Turn them on after a change to flushing. See

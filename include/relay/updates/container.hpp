@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "relay/updates/combiner.hpp"
+#include "relay/updates/detail/bundles.hpp"
 #include "relay/updates/detail/held_arrivals.hpp"
 #include "relay/updates/detail/kept_part.hpp"
 #include "relay/updates/detail/label.hpp"
@@ -60,13 +61,20 @@ class Container {
                 "an operation has the form void(Value&, const Argument&), or takes a const Key& "
                 "first. That of a hash map may return a relay::Fate");
   static_assert(!detail::is_wrapped_twice<Operation>,
-                "choose one of Combining, Spreading and Erasable");
+                "choose one of Combining, Spreading, Bundling and Erasable");
+  static_assert(
+      !detail::is_bundling<Operation> ||
+          (detail::is_addition<Operation> && detail::CanErase<Part> && std::integral<Value> &&
+           std::same_as<Value, Argument> && sizeof(Key) == sizeof(std::uint64_t) &&
+           !detail::ChoosesPlace<Key>),
+      "Bundling is for a hash map that adds integers, under keys of 8 bytes without placed_by()");
   static_assert((!detail::is_combining<Operation> && !detail::is_spreading<Operation>) ||
                     std::same_as<Value, Argument>,
                 "only an operation whose argument is a value can be combined");
 
   /// Has the key's owner call operation(value, argument). Unless the operation is
-  /// Combining or Spreading, one process's updates of one key are applied in the order made.
+  /// Combining, Spreading or Bundling, one process's updates of one key are applied in the order
+  /// made.
   [[gnu::always_inline]] void update(const Key& key, const Argument& argument) {
     // First, so that a bad key is rejected here and not when the combiner lets go of it.
     const detail::Place<Key> place = part_.place_of(key);
@@ -127,7 +135,7 @@ class Container {
   /// Of the conveyor underneath. The bytes on the wire include those of any second one.
   Statistics statistics() const {
     Statistics statistics = chute_.statistics();
-    if constexpr (has_detour) statistics.wire_bytes += detour_->wire_bytes();
+    if constexpr (has_detour) statistics.wire_bytes += detour_->statistics().wire_bytes;
     return statistics;
   }
 
@@ -159,8 +167,17 @@ class Container {
         send(part_.place_of(key), merged);
       };
       combiner_.emplace(updates, send_merged, operation);
-    } else if constexpr (has_detour) {
+    } else if constexpr (detail::is_spreading<Operation>) {
       detour_.emplace(updates, options, part_, chute_, operation);
+    } else if constexpr (detail::is_bundling<Operation>) {
+      detour_.emplace(
+          updates, options, part_, chute_,
+          [this, operation](Arrivals<Update> batch) mutable { receive(batch, operation); });
+    }
+    if constexpr (has_detour) {
+      kept_.updates_sent = [this, directly = kept_.updates_sent] {
+        return directly() + detour_->statistics().pushed;
+      };
     }
   }
 
@@ -177,7 +194,10 @@ class Container {
        (detail::is_addition<Operation> && std::integral<Value> && std::same_as<Value, Argument>));
 
   /// Whether some updates take another way, over a second conveyor.
-  static constexpr bool has_detour = detail::is_spreading<Operation>;
+  static constexpr bool has_detour =
+      detail::is_spreading<Operation> || detail::is_bundling<Operation>;
+  using Detour = std::conditional_t<detail::is_bundling<Operation>, detail::Bundles<Part>,
+                                    detail::Replicas<Part, Operation>>;
 
   using Update = detail::UpdateRecord<Key, Argument, detail::is_erasable<Operation>>;
 
@@ -333,9 +353,7 @@ class Container {
   detail::TypedChute<Update> chute_;
   detail::KeptPart kept_ = detail::describe_part<Operation>(part_, chute_);
   typename detail::CombinerFor<Operation, Key, Value>::Type combiner_;
-  std::conditional_t<detail::is_spreading<Operation>,
-                     std::optional<detail::Replicas<Part, Operation>>, std::monostate>
-      detour_;
+  std::conditional_t<has_detour, std::optional<Detour>, std::monostate> detour_;
 };
 
 }  // namespace relay

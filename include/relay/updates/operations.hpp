@@ -71,6 +71,12 @@ struct Combining : Operation {};
 template <typename Operation>
 struct Spreading : Operation {};
 
+/// For a hash map that adds integers under keys of 8 bytes. Keys that get 1 wait until there are
+/// about 32 for their owner, or until finish(), and then travel together.
+/// GAIN2 See journal/148-counts-in-bundles.md.
+template <typename Operation>
+struct Bundling : Operation {};
+
 /// Gives a hash map erase(key), from any process and in order with that process's updates. It is
 /// off because every update then carries a flag, so {key, 1} takes 17 bytes and not 8. Use it if a
 /// process erases keys that it does not own. See journal/143-erasing-and-operations.md.
@@ -98,13 +104,18 @@ template <typename Operation>
 inline constexpr bool is_spreading<Spreading<Operation>> = true;
 
 template <typename Operation>
+inline constexpr bool is_bundling = false;
+template <typename Operation>
+inline constexpr bool is_bundling<Bundling<Operation>> = true;
+
+template <typename Operation>
 inline constexpr bool is_erasable = false;
 template <typename Operation>
 inline constexpr bool is_erasable<Erasable<Operation>> = true;
 
 template <typename Operation>
-inline constexpr bool is_wrapped =
-    is_combining<Operation> || is_spreading<Operation> || is_erasable<Operation>;
+inline constexpr bool is_wrapped = is_combining<Operation> || is_spreading<Operation> ||
+                                   is_bundling<Operation> || is_erasable<Operation>;
 template <typename Operation>
 inline constexpr bool is_wrapped_twice = false;
 template <template <typename> typename Wrapper, typename Inner>
@@ -115,12 +126,9 @@ inline constexpr bool is_wrapped_twice<Wrapper<Inner>> = (is_wrapped<Wrapper<Inn
 /// inheritance, since a derived operation may do more.
 template <typename Operation>
 inline constexpr bool is_addition = std::same_as<Operation, Add>;
-template <typename Operation>
-inline constexpr bool is_addition<Combining<Operation>> = is_addition<Operation>;
-template <typename Operation>
-inline constexpr bool is_addition<Erasable<Operation>> = is_addition<Operation>;
-template <typename Operation>
-inline constexpr bool is_addition<Spreading<Operation>> = is_addition<Operation>;
+template <template <typename> typename Wrapper, typename Inner>
+inline constexpr bool is_addition<Wrapper<Inner>> = (is_wrapped<Wrapper<Inner>> &&
+                                                     is_addition<Inner>);
 
 template <typename Operation>
 inline constexpr bool is_appending =

@@ -60,7 +60,7 @@ class Replicas final : public DeferredWork {
   std::size_t memory_bound_bytes() const {
     return to_helpers_.memory_bound_bytes() + hot_owners_.memory_bytes();
   }
-  std::uint64_t wire_bytes() const { return to_helpers_.statistics().wire_bytes; }
+  Statistics statistics() const { return to_helpers_.statistics(); }
 
   void begin_phase() override {}
   bool is_pending() const override { return merging_ || leaving_; }
