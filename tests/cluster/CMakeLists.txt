@@ -231,6 +231,8 @@ add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Spreading.AHotOwnerGetsFewUpdatesAndExactValues
   Spreading.IsExactWhereHelpersHaveFinishedAndHandlersSend
   Spreading.AResumablePhaseIsExactThroughALoss)
+add_scenarios(light SHAPES 1:1:1 5:2:2 SCENARIOS Bundling.IsExactAmongOtherAmountsHandlersAndWalks)
+add_scenarios(light SHAPES 5:2:2 SCENARIOS Bundling.IsExactThroughLossesInAPlainAndAResumablePhase)
 
 add_scenarios(light SHAPES 2:1:1 5:2:2 SCENARIOS
   LargeTables.ApplyEachUpdateOnceAndInOrderWhileTheyGrow

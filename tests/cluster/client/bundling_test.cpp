@@ -1,0 +1,77 @@
+// Counts that travel in bundles are exact, whatever else the phase does.
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "updates_fixture.hpp"
+
+namespace cluster {
+namespace {
+
+using Bundling = UpdatesScenario;
+using Word = std::uint64_t;
+using Counts = relay::HashMap<Word, std::uint32_t, relay::Bundling<relay::Add>>;
+
+constexpr Word keys = 30'011;
+
+void expect_each(const Counts& map, relay::Rank self, Word count) {
+  std::size_t own = 0;
+  for (Word key = 0; key < keys; ++key) {
+    if (map.owner(key) != self) continue;
+    ++own;
+    ASSERT_TRUE(map.local().contains(key));
+    ASSERT_EQ(*map.local().find(key), count);
+  }
+  EXPECT_EQ(map.local().size(), own);
+}
+
+TEST_F(Bundling, IsExactAmongOtherAmountsHandlersAndWalks) {
+  Counts map{updates};
+  relay::Mailbox<Word> add_for_me{updates, [&](Word key, relay::Rank) { map.add(key, 1); }, tight};
+  constexpr Word rounds = 50;
+  for (Word step = 0; step < rounds * keys; ++step) {
+    map.add(step % keys, 1);
+    if (step % rounds == 0) add_for_me.send(next_rank(), step / rounds);
+  }
+  finish();
+  expect_each(map, job.rank(), (rounds + 1) * ranks);
+  EXPECT_LT(map.statistics().pushed, rounds * keys / 10);
+
+  map.local().for_each([&](Word key, std::uint32_t& count) {
+    count = 0;
+    for (const std::uint32_t amount : {1, 5, 1}) map.add((key + 1) % keys, amount);
+  });
+  finish();
+  expect_each(map, job.rank(), 7);
+}
+
+/// After the first loss, one home has several owners.
+TEST_F(Bundling, IsExactThroughLossesInAPlainAndAResumablePhase) {
+  constexpr Word slices = 12;
+  relay::Checkpoints checkpoints;
+  const auto failure = job.run_with_recovery([&](relay::Job& now) {
+    relay::Updates phases{now};
+    Counts map{phases};
+    relay::State state{checkpoints, phases};
+    const auto make = [&](Word slice, auto update) {
+      for (Word key = 0; key < keys; ++key) update(key, 1);
+      if (self > 0 && self == state.phase() && slice >= slices / 2) {
+        static_cast<void>(std::raise(SIGKILL));
+      }
+    };
+    const relay::Status status = state.run(3, [&](Word phase) {
+      if (phase == 2) return static_cast<void>(state.run_resumable(map, slices, make));
+      for (Word slice = now.rank(); slice < slices; slice += now.size()) {
+        make(slice, [&](Word key, std::uint32_t amount) { map.add(key, amount); });
+      }
+    });
+    if (status == relay::Status::failed) return status;
+    expect_each(map, now.rank(), 3 * slices);
+    return phases.finish();
+  });
+  EXPECT_FALSE(failure);
+  EXPECT_EQ(job.size(), ranks - 2);
+}
+
+}  // namespace
+}  // namespace cluster
