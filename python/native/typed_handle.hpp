@@ -32,13 +32,14 @@ template <typename... Types>
 void offer_all(const UpdatesHandle& updates, auto try_one, std::size_t count,
                Column<Types>... columns) {
   for (std::size_t next = 0; next < count; check_signals()) {
-    updates.session->call([&] {
+    next = updates.session->call([&, row = next]() mutable {
       const Stint stint{*updates.session};
       do {
-        next += offer_until_refused(try_one, count - next, columns.from(next)...);
+        row += offer_until_refused(try_one, count - row, columns.from(row)...);
         // After the last row too, so that the others have room while this process is in Python.
         updates.phases->progress();
-      } while (next < count && !stint.is_over());
+      } while (row < count && !stint.is_over());
+      return row;
     });
   }
 }

@@ -69,6 +69,10 @@ std::optional<Value> only_if(bool is_there, Value value) {
   return is_there ? std::optional{value} : std::nullopt;
 }
 
+void expect_misuse(const std::function<void()>& call) {
+  EXPECT_THROW(call(), relay::MisuseError);
+}
+
 TEST_F(Maps, ARemoteEraseKeepsItsPlaceAmongUpdates) {
   constexpr Word keys = 9000;
   Counts map{updates, tight};
@@ -298,12 +302,12 @@ TEST_F(Maps, NothingMayMoveEntriesUnderAWalkOrAnOperation) {
   auto& part = map.local();
   auto other = part;
   expect_refusals = [&] {
-    EXPECT_THROW(part.erase(1), relay::MisuseError);
-    EXPECT_THROW(part.erase_if([](Word, Word) { return true; }), relay::MisuseError);
-    EXPECT_THROW(part.clear(), relay::MisuseError);
-    EXPECT_THROW(part.reserve(10'000), relay::MisuseError);
-    EXPECT_THROW(part = other, relay::MisuseError);
-    EXPECT_THROW(other = std::move(part), relay::MisuseError);
+    expect_misuse([&] { part.erase(1); });
+    expect_misuse([&] { part.erase_if([](Word, Word) { return true; }); });
+    expect_misuse([&] { part.clear(); });
+    expect_misuse([&] { part.reserve(10'000); });
+    expect_misuse([&] { part = other; });
+    expect_misuse([&] { other = std::move(part); });
   };
   for_share_of(100, [&](Word key) { map.update(key, 1 + key % 2); });
   finish();
