@@ -53,12 +53,13 @@ TEST_F(Spreading, AHotOwnerGetsFewUpdatesAndExactValues) {
 
 TEST_F(Spreading, IsExactWhereHelpersHaveFinishedAndHandlersSend) {
   Counts map{updates, tight};
-  relay::Mailbox<Word> add_for_me{updates, [&](Word key, relay::Rank) { map.add(key, 1); }};
   const std::vector<Word> keys = keys_of_rank_0(map, 200'000);
   if (self == 1) {
     for (const Word key : keys) map.add(key, 1);
   }
   finish();
+  // Only now, since it would keep the helpers from finishing.
+  relay::Mailbox<Word> add_for_me{updates, [&](Word key, relay::Rank) { map.add(key, 1); }};
   for (const Word key : keys) add_for_me.send(next_rank(), key);
   finish();
   expect_each(map, keys, 1 + ranks, job.rank());
