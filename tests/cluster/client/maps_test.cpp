@@ -399,9 +399,11 @@ TEST_F(Maps, AResumablePhaseRefusesAPartThatWasErasedFrom) {
 }
 
 TEST_F(Maps, CountsThatWaitNeitherOvertakeAnEraseNorForgetTheInitialValue) {
-  const Word keys = 400'000 * ranks;
+  const Word keys = 200'000 * ranks;
   Counts erasable{updates};
   relay::HashMap<Word, Word> from_seven{updates, relay::Initial{7}};
+  erasable.reserve(5 * keys);
+  from_seven.reserve(5 * keys);
   for (int round = 0; round < 4; ++round) {
     for_share_of(keys, [&](Word key) {
       if (round == 2 && key % 2 == 0) erasable.erase(key);

@@ -17,11 +17,17 @@ namespace relay::detail {
 namespace {
 
 using Word = std::uint64_t;
+/// It waits in a small table too, which keeps these tests short.
 template <typename Key, typename Value>
-using CountingTable = BufferedTable<HashTable<Key, Value>, BulkCount<Key, Value>>;
+struct EagerCount : BulkCount<Key, Value> {
+  static std::size_t least_arrivals(const auto& table) { return table.memory_bytes() / 128; }
+};
+
+template <typename Key, typename Value>
+using CountingTable = BufferedTable<HashTable<Key, Value>, EagerCount<Key, Value>>;
 using Table = CountingTable<Word, Word>;
 
-/// A table of 8 MiB, which is the least that has a log.
+/// A table of 8 MiB, which is the least that has room for a log.
 constexpr Word keys = 300'000;
 
 /// Stands for Arrivals.

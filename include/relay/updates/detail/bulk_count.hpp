@@ -40,8 +40,11 @@ class BulkCount {
   // What a BufferedTable asks for.
   static constexpr std::size_t record_bytes = sizeof(Key);
   static std::size_t most_log_bytes(const Table& table) { return table.memory_bytes() / 2; }
-  /// One for every other line of the table.
-  static std::size_t least_arrivals(const Table& table) { return table.memory_bytes() / 128; }
+  /// One for every other line of the table. A smaller table is too near the cache to gain.
+  static std::size_t least_arrivals(const Table& table) {
+    constexpr std::size_t least_table_bytes = std::size_t{24} << 20;
+    return table.memory_bytes() < least_table_bytes ? SIZE_MAX : table.memory_bytes() / 128;
+  }
   [[gnu::always_inline]] static bool accepts(Value amount) { return amount == 1; }
   static auto lanes_in(const Table& table) {
     return
