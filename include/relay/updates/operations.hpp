@@ -65,15 +65,17 @@ struct Combining : Operation {};
 
 /// Declares the same, for many warm keys of one owner. All processes then share the work of merging
 /// that owner's updates, which arrive in finish().
-/// GAIN It is off because it
-/// takes a second conveyor, and COST Use it if one process may get several times its
-/// share, of keys that repeat. See journal/147-helpers-for-a-hot-owner.md.
+/// The owner then gets one update for each key. It is off because it takes a second conveyor, and
+/// progress() no longer delivers everything. Use it if one process may get several times its share,
+/// of keys that repeat. See journal/147-helpers-for-a-hot-owner.md.
 template <typename Operation>
 struct Spreading : Operation {};
 
 /// For a hash map that adds integers under keys of 8 bytes. Keys that get 1 wait until there are
 /// about 32 for their owner, or until finish(), and then travel together.
-/// GAIN2 See journal/148-counts-in-bundles.md.
+/// That saves a fifth or more of the bytes between nodes. It is off because coding takes time, and
+/// needs a second conveyor. Use it if the network is the limit. See
+/// journal/148-counts-in-bundles.md.
 template <typename Operation>
 struct Bundling : Operation {};
 
