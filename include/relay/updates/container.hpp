@@ -11,11 +11,13 @@
 #include <vector>
 
 #include "relay/updates/combiner.hpp"
+#include "relay/updates/detail/bundles.hpp"
 #include "relay/updates/detail/held_arrivals.hpp"
 #include "relay/updates/detail/kept_part.hpp"
 #include "relay/updates/detail/label.hpp"
 #include "relay/updates/detail/lookahead.hpp"
 #include "relay/updates/detail/registration.hpp"
+#include "relay/updates/detail/replicas.hpp"
 #include "relay/updates/detail/tally.hpp"
 #include "relay/updates/detail/typed_chute.hpp"
 #include "relay/updates/detail/update_record.hpp"
@@ -58,18 +60,30 @@ class Container {
                      detail::CanErase<Part>),
                 "an operation has the form void(Value&, const Argument&), or takes a const Key& "
                 "first. That of a hash map may return a relay::Fate");
-  static_assert(!detail::is_combining<Operation> || !detail::is_erasable<Operation>,
-                "combined updates have no order, so one could undo a later erase(). Choose either");
-  static_assert(!detail::is_combining<Operation> || std::same_as<Value, Argument>,
+  static_assert(!detail::is_wrapped_twice<Operation>,
+                "choose one of Combining, Spreading, Bundling and Erasable");
+  static_assert(
+      !detail::is_bundling<Operation> ||
+          (detail::is_addition<Operation> && detail::CanErase<Part> && std::integral<Value> &&
+           std::same_as<Value, Argument> && sizeof(Key) == sizeof(std::uint64_t) &&
+           !detail::ChoosesPlace<Key>),
+      "Bundling is for a hash map that adds integers, under keys of 8 bytes without placed_by()");
+  static_assert((!detail::is_combining<Operation> && !detail::is_spreading<Operation>) ||
+                    std::same_as<Value, Argument>,
                 "only an operation whose argument is a value can be combined");
 
   /// Has the key's owner call operation(value, argument). Unless the operation is
-  /// Combining, one process's updates of one key are applied in the order made.
+  /// Combining, Spreading or Bundling, one process's updates of one key are applied in the order
+  /// made.
   [[gnu::always_inline]] void update(const Key& key, const Argument& argument) {
     // First, so that a bad key is rejected here and not when the combiner lets go of it.
     const detail::Place<Key> place = part_.place_of(key);
     if constexpr (detail::is_combining<Operation>) {
       combine_or_send(key, place, argument);
+    } else if constexpr (has_detour) {
+      // A resumable phase counts each sender's updates at their owner.
+      if (applied_by_sender_.empty()) return detour_->send(key, argument);
+      send(place, argument);
     } else {
       send(place, argument);
     }
@@ -95,11 +109,13 @@ class Container {
 
   /// Has the key's owner erase its entry, if there is one, in order with this process's updates.
   void erase(const Key& key) requires detail::CanErase<Part> {
-    static_assert(detail::is_erasable<Operation>,
-                  "to erase from any process, give the map an operation such as "
-                  "relay::Erasable<relay::Add>. Any map has local().erase() and erase_if()");
     const detail::Place<Key> place = part_.place_of(key);
-    chute_.template send<detail::Target::owner>(place.owner, {place.local_key, Argument{}, 1});
+    chute_.template send<detail::Target::owner>(place.owner, erasure_of(place));
+  }
+  /// As try_update() is to update().
+  [[nodiscard]] bool try_erase(const Key& key) requires detail::CanErase<Part> {
+    const detail::Place<Key> place = part_.place_of(key);
+    return chute_.template try_send<detail::Target::owner>(place.owner, erasure_of(place));
   }
 
   Rank owner(const Key& key) const { return part_.place_of(key).owner; }
@@ -112,11 +128,16 @@ class Container {
   std::size_t memory_bound_bytes() const {
     std::size_t bytes = chute_.memory_bound_bytes();
     if constexpr (detail::is_combining<Operation>) bytes += combiner_->memory_bound_bytes();
+    if constexpr (has_detour) bytes += detour_->memory_bound_bytes();
     return bytes;
   }
 
-  /// Of the conveyor underneath.
-  Statistics statistics() const { return chute_.statistics(); }
+  /// Of the conveyor underneath. The bytes on the wire include those of any second one.
+  Statistics statistics() const {
+    Statistics statistics = chute_.statistics();
+    if constexpr (has_detour) statistics.wire_bytes += detour_->statistics().wire_bytes;
+    return statistics;
+  }
 
  protected:
   /// `extent` is an array's size, and nothing for a hash map.
@@ -146,8 +167,21 @@ class Container {
         send(part_.place_of(key), merged);
       };
       combiner_.emplace(updates, send_merged, operation);
+    } else if constexpr (detail::is_spreading<Operation>) {
+      detour_.emplace(updates, options, part_, chute_, operation);
+    } else if constexpr (detail::is_bundling<Operation>) {
+      detour_.emplace(
+          updates, options, part_, chute_,
+          [this, operation](Arrivals<Update> batch) mutable { receive(batch, operation); });
+    }
+    if constexpr (has_detour) {
+      kept_.updates_sent = [this, directly = kept_.updates_sent] {
+        return directly() + detour_->statistics().pushed;
+      };
     }
   }
+
+  detail::KeptPart& kept_part() { return kept_; }
 
  private:
   template <detail::Gatherable Source>
@@ -159,7 +193,20 @@ class Container {
       (detail::is_appending<Operation> ||
        (detail::is_addition<Operation> && std::integral<Value> && std::same_as<Value, Argument>));
 
+  /// Whether some updates take another way, over a second conveyor.
+  static constexpr bool has_detour =
+      detail::is_spreading<Operation> || detail::is_bundling<Operation>;
+  using Detour = std::conditional_t<detail::is_bundling<Operation>, detail::Bundles<Part>,
+                                    detail::Replicas<Part, Operation>>;
+
   using Update = detail::UpdateRecord<Key, Argument, detail::is_erasable<Operation>>;
+
+  static Update erasure_of(const detail::Place<Key>& place) {
+    static_assert(detail::is_erasable<Operation>,
+                  "to erase from any process, give the map an operation such as "
+                  "relay::Erasable<relay::Add>. Any map has local().erase() and erase_if()");
+    return {place.local_key, Argument{}, 1};
+  }
 
   static std::uint64_t digest_of(const detail::InitialValue<Value>& initial) {
     std::uint64_t digest = 0;
@@ -306,6 +353,7 @@ class Container {
   detail::TypedChute<Update> chute_;
   detail::KeptPart kept_ = detail::describe_part<Operation>(part_, chute_);
   typename detail::CombinerFor<Operation, Key, Value>::Type combiner_;
+  std::conditional_t<has_detour, std::optional<Detour>, std::monostate> detour_;
 };
 
 }  // namespace relay
