@@ -45,7 +45,7 @@ CASES = [
     Case("32x16-few", 32, 16, 4, "--epochs 200", "seconds_per_epoch"),
     Case("4x16-empty", 4, 16, 0, "--epochs 2000", "seconds_per_epoch"),
     Case("4x16-few", 4, 16, 4, "--epochs 1000", "seconds_per_epoch"),
-    Case("256x16-empty", 256, 16, 0, "--epochs 100", "seconds_per_epoch"),
+    Case("256x16-empty", 256, 16, 0, "--epochs 60", "seconds_per_epoch"),
     Case("8x4-empty", 8, 4, 0, "--epochs 5000", "seconds_per_epoch"),
     Case("16x16-lone", 16, 16, 300, "--latency --lone", "wait_median_s"),
     Case("8x4-lone", 8, 4, 300, "--latency --lone", "wait_median_s"),

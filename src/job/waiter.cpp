@@ -1,8 +1,10 @@
 #include "job/waiter.hpp"
 
+#include <sched.h>
 #include <algorithm>
 #include <thread>
 #include <utility>
+#include "os/knob.hpp"
 
 namespace relay {
 namespace {
@@ -46,7 +48,9 @@ Waiter::Waiter(Doorbell& doorbell, Attendance& attendance, int crowding)
     : doorbell_(doorbell),
       attendance_(attendance),
       crowding_(crowding),
-      bell_readiness_(poller_, doorbell.bell(), os::Readiness::Interest::reading) {}
+      bell_readiness_(poller_, doorbell.bell(), os::Readiness::Interest::reading) {
+  if (const sched_param none{}; KNOB(BATCH, 0)) sched_setscheduler(0, SCHED_BATCH, &none);
+}
 
 void Waiter::poll() {
   // The event may be for a conveyor that has already had its look in this turn.
@@ -141,7 +145,8 @@ bool Waiter::nap(const Call& call) {
 
 Duration Waiter::time_to_yield(const Call& call) const {
   if (crowding_ == 1) return {};
-  if (call.is_ending) return std::min(crowding_ * wave_time_per_process, longest_wave_time);
+  if (call.is_ending)
+    return std::min(crowding_ * wave_time_per_process, longest_wave_time * KNOB(END, 16) / 16);
   return call.is_held_up && short_naps_ >= naps_remembered / 2 ? short_nap : Duration{};
 }
 

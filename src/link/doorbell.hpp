@@ -24,6 +24,8 @@ class Doorbell {
     if (is_armed() && state().exchange(State::awake) == State::asleep) bell_.ring();
   }
 
+  bool is_asleep() const { return state().load() == State::asleep; }
+
   // The rest is for the owner.
 
   /// A ring is noted from now on, but costs no system call yet.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include "os/knob.hpp"
 
 #include "link/footprint.hpp"
 #include "os/text.hpp"
@@ -175,7 +176,22 @@ void SharedPool::free_block(std::size_t place) {
     free_[bit / bits_per_word] |= std::uint64_t{1} << bit % bits_per_word;
   }
   freed.store(nth + 1);
-  if (++freed_since_waking_ > shared_blocks_ / 4) wake_writers();
+  if (++freed_since_waking_ > shared_blocks_ / KNOB(QUARTER, 4)) {
+    if (!KNOB(LATE, 0)) return wake_writers();
+    freed_since_waking_ = 1;
+    if (!header_->has_waiters.load()) return;
+    int woken = 0;
+    for (std::size_t step = 1, from = last_woken_; KNOB(FREE, 0) > woken && step <= queues_.size();
+         ++step) {
+      const std::size_t other = (from + step) % queues_.size();
+      if (length_if_waiting(other).value_or(longest_queue_) <= longest_queue_ / 2 &&
+          doorbells_[other] && !doorbells_[other]->is_asleep()) {
+        wake(last_woken_ = other);
+        ++woken;
+      }
+    }
+    if (woken == 0) wake_waiters(false);
+  }
 }
 
 void SharedPool::wake_writers() {

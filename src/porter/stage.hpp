@@ -44,6 +44,7 @@ class Stage {
   /// The first byte of the buffer that is yet to be copied.
   std::byte* waiting_ = nullptr;
   std::size_t whole_window_bytes_ = 0;
+  std::size_t last_window_bytes_ = 0;
 };
 
 }  // namespace relay
