@@ -1,4 +1,4 @@
-cd ../candidate; b=build/bin; o=../start/build/bin; f=$b,RELAY_FRAME_BYTES=4096,RELAY_LANES=on
+cd ../candidate; b=build/bin; o=../start/build/bin; f=$b,X_LANE=4096
 r() { c=$1; s=$2; shift 2; python3 bench/versions/run.py --rounds 1 --cases $c --scale $s "$@" | sed 's/ ([0-9.]*)//g'; }
 grep -m1 'cpu family' /proc/cpuinfo
 r 16x16-hot 0.8 $b $b,X_LATE=1 $b,X_LATE=1,X_FREE=2 $b,X_LATE=1,X_FREE=2,X_QUARTER=8 $b,X_QUARTER=2 $b,X_LATE=1,X_FREE=2,X_BATCH=1

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "gateway/block_pool.hpp"
+#include "os/knob.hpp"
 #include "gateway/gateway_sizes.hpp"
 #include "link/footprint.hpp"
 #include "plan/tuning.hpp"
@@ -44,7 +45,7 @@ std::optional<BufferSizes> choose_lanes(const Choice& choice,
   BufferSizes buffers = choice.buffers;
   const std::size_t stride =
       std::clamp(std::bit_floor(choice.bound_bytes / tuning::bound_per_open_byte / groups.count()),
-                 tuning::min_lane_block_bytes, tuning::max_frame_bytes);
+                 tuning::min_lane_block_bytes, static_cast<std::size_t>(KNOB(LANE, tuning::max_frame_bytes)));
   buffers.frame_bytes = stride - LanePool::margin_bytes;
   if (max_item_bytes > buffers.frame_bytes / tuning::min_items_in_a_lane_block) return std::nullopt;
 
