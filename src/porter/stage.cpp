@@ -22,7 +22,7 @@ std::span<std::byte> Stage::open(std::span<std::byte> room, std::size_t record_b
   waiting_ = buffer_.data() + reinterpret_cast<std::uintptr_t>(room.data()) % line_bytes;
   whole_window_bytes_ = KNOB(STAGE, 1024) / record_bytes * record_bytes;
   last_window_bytes_ = KNOB(TAIL, 0) / record_bytes * record_bytes;
-  if (KNOB(EDGE, 0) && waiting_ != buffer_.data()) __builtin_prefetch(room.data(), 1);
+  if (KNOB(EDGE, 0) > (waiting_ == buffer_.data())) __builtin_prefetch(room.data(), 1);
   return window_from(waiting_);
 }
 
@@ -57,7 +57,13 @@ void Stage::close(const std::byte* next) {
 
 std::span<std::byte> Stage::window_from(std::byte* next) const {
   const std::size_t left_bytes = room_.size() - filled_bytes(next);
-  if (left_bytes > whole_window_bytes_) return {next, whole_window_bytes_};
+  if (left_bytes > whole_window_bytes_) {
+    const std::byte* const end = room_.data() + filled_bytes(next) + whole_window_bytes_;
+    if (KNOB(EDGE, 0) > 1 && reinterpret_cast<std::uintptr_t>(end) % page_bytes < window_bytes) {
+      __builtin_prefetch(end);
+    }
+    return {next, whole_window_bytes_};
+  }
   if (KNOB(EDGE, 0)) __builtin_prefetch(room_.data() + room_.size(), 1);
   return {next, left_bytes > last_window_bytes_ + 2 * line_bytes ? left_bytes - last_window_bytes_
                                                                  : left_bytes};
