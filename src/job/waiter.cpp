@@ -34,6 +34,8 @@ constexpr Duration cold_turn = 200us;
 /// A wave of the endgame takes longer, the more processes must have the core for it.
 constexpr Duration wave_time_per_process = 500us;
 constexpr Duration longest_wave_time = 16ms;
+/// Among more, a message waits longer for the others' yields than it would for a wake-up.
+constexpr int most_yielders = 64;
 /// If most naps are shorter than this, the process waits for one that is running, such as a hot
 /// target. The whole job then goes at that one's pace, so it must not be made to wake anybody.
 constexpr Duration short_nap = 1ms;
@@ -141,6 +143,7 @@ bool Waiter::nap(const Call& call) {
 
 Duration Waiter::time_to_yield(const Call& call) const {
   if (crowding_ == 1) return {};
+  if (call.is_ending && crowding_ > most_yielders) return {};
   if (call.is_ending) return std::min(crowding_ * wave_time_per_process, longest_wave_time);
   return call.is_held_up && short_naps_ >= naps_remembered / 2 ? short_nap : Duration{};
 }
