@@ -28,6 +28,7 @@ class Session;
 namespace state {
 class Keeper;
 struct Custody;
+struct Store;
 }  // namespace state
 
 /// One thread at a time may use a job and its conveyors. Copies of a Job refer to the same job.
@@ -79,10 +80,14 @@ class Job {
   /// Fails the job in every process, with this message. Returns at once. The reason is `aborted`,
   /// `misuse` or `overflow`: the others are for Relay to find.
   void abort(const std::string& message, Reason reason = Reason::aborted);
+  /// For a process that has been refused memory. Inside run_with_recovery(), only this one is lost,
+  /// if most processes and every commit outlive that. Otherwise it is abort(message).
+  void abort_for_memory(const std::string& message);
 
   /// Returns a new job of the survivors, and of any replacements and spares that are waiting.
   /// Every survivor must call it or leave, and it waits for those that are paused. Conveyors stay
   /// with the old job, so make new ones. Throws RegroupRefused on a minority side.
+  /// On a host that has notice, it hands over and leaves instead, and then throws that too.
   [[nodiscard]] Job regroup(const RegroupOptions& options = {});
 
   /// Runs the phase until it returns `done`, and then returns nothing. After `lost`, `broken_link`
@@ -115,7 +120,16 @@ class Job {
   Failure await_failure();
   /// A generation may begin with a hand-over, which comes before all that the program does.
   static Job enter(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation);
-  void hand_over();
+  /// Returns false if a regroup was refused or the job has ended, so that nobody has taken over.
+  bool hand_over();
+  /// Hands over and leaves, because the host has notice. Returns what to tell the program.
+  Failure leave_on_notice();
+  /// Call before an abort. A newcomer that has yet to get through a restore is only lost.
+  void drop_out_if_new(const std::string& message);
+  /// See RecoveryTracker for these three.
+  std::optional<int> set_max_regroups(std::optional<int> max_regroups);
+  void note_secured(const state::Store& store);
+  void note_commit();
   state::Custody& custody();
   /// Resets the count of regroups. All that stay in the job must call it alike.
   void note_progress();

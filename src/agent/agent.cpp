@@ -52,6 +52,7 @@ bool is_queue_full(const Member& member) {
 Agent::Agent(os::Poller& poller, Config config, Time now)
     : poller_(poller),
       is_side_process_(config.local_listener.has_value()),
+      own_port_(config.own_port),
       socket_name_(is_side_process_ ? agents_socket_for(config.rendezvous.secret)
                                     : concat("relay-agent-", std::hex, id_)),
       server_(open_server(poller, config)),
@@ -94,6 +95,7 @@ void Agent::step(Time now) {
   if (watch_) watch_->step(now, may_carry_on() ? roster() : nullptr);
   if (server_ && roster() != nullptr) server_->note_roster(*roster());
   if (server_) server_->step(now);
+  answer_joiners(now);
   // Only `relay run` can be started again.
   if (is_side_process_ && roster() != nullptr && is_flushed()) server_.reset();
 }
@@ -134,6 +136,9 @@ void Agent::follow_start_up(Time now) {
   // A stranger's call must not end a running job.
   reception_->tolerate_shortage();
   if (is_side_process_) return;
+  entrance_.emplace(client_.config().node.identity, outcome->layout);
+  network_->expect_joiners(Secret{client_.config().secret});
+  if (client_.config().node.is_joining) return;
   watch_.emplace(poller_,
                  RendezvousWatch::Config{outcome->server_address, Secret{client_.config().secret},
                                          client_.config().node, outcome->layout},
@@ -165,8 +170,10 @@ void Agent::join_the_mesh(Time now) {
   std::optional<os::Socket> listener;
   std::optional<os::Socket> signed_listener;
   if (placement()->agent_count > 1) {
-    listener =
-        listen_at(chosen_address({}).value_or(os::Address::resolve(client_.own_ip(), 0)), {});
+    const os::Address host = chosen_address({}).value_or(os::Address::resolve(client_.own_ip(), 0));
+    listener = own_port_ == 0 ? listen_at(host, {}) : os::Socket::listen(host.with_port(own_port_));
+    if (!listener)
+      throw StartupError(concat("--join-port ", own_port_, " is in use on ", os::host_name()));
     const os::Address own = listener->own_address();
     address = {id_, own.is_wildcard() ? client_.own_ip() : own.ip(), own.port()};
     // Until a signed call has opened, there may be two connections each way with every agent.
@@ -180,6 +187,11 @@ void Agent::join_the_mesh(Time now) {
   core_.emplace(
       *network_, address, timeouts_from({}), is_queue_full,
       TrafficLimits{.checks_per_second = os::count_from_environment("RELAY_CHECKS_PER_SECOND")});
+  // Off by default, since a slow host should only delay, and the rest must have room for its state.
+  // With it, such a host leaves after about 10 s, where it cost 8 to 12 times a calm phase.
+  // Turn it on for a job that can recover, on many or shared machines. See
+  // journal/194-slow-hosts.md.
+  if (is_switched_on("RELAY_DRAIN_SLOW")) core_->drain_if_slow();
   client_.send(address);
   if (is_side_process_) return client_.enrol({}, now);
 
@@ -249,6 +261,8 @@ Agent::Program Agent::program(int serial) const {
           .has_chosen_to_end = conduct.has_chosen_to_end,
           .exit_code = conduct.exit_code,
           .has_seen_progress = conduct.has_seen_progress,
+          .is_drained = conduct.is_drained,
+          .has_checkpoints = guest.ledger->recovery().has_checkpoints,
           .has_left_work_undone = conduct.has_left_work_undone,
           .caller = guest.caller};
 }
@@ -312,6 +326,18 @@ void Agent::leave(bool ended_well, Time now) {
   if (!ended_well) return;
   if (server_) server_->say_ended_well();
   watch_ ? watch_->say_ended_well() : client_.send(EndedWell{});
+}
+
+void Agent::answer_joiners(Time now) {
+  std::vector<Caller> joiners;
+  if (server_) joiners = server_->take_joiners();
+  if (network_) std::ranges::move(network_->take_joiners(), std::back_inserter(joiners));
+  // Any that gets no answer calls again.
+  if (!entrance_) return;
+  for (Caller& joiner : joiners) {
+    if (may_carry_on()) entrance_->answer(std::move(joiner), *roster(), now);
+  }
+  entrance_->step(now);
 }
 
 void Agent::take_calls(Time now) {

@@ -8,6 +8,7 @@
 
 #include "agent/paced_calls.hpp"
 #include "agent/socket_network.hpp"
+#include "bootstrap/entrance.hpp"
 #include "bootstrap/rendezvous_client.hpp"
 #include "bootstrap/rendezvous_server.hpp"
 #include "bootstrap/rendezvous_watch.hpp"
@@ -31,6 +32,8 @@ class Agent {
     std::function<std::optional<int>(int)> serial_of_process;
     /// Whether a replacement is on its way, and has yet to join.
     std::function<bool()> expects_replacement;
+    /// Where other agents and joiners call it. Zero for any.
+    std::uint16_t own_port = 0;
   };
 
   /// What is known of the program that a ticket went to, whatever wrapper it runs in.
@@ -46,6 +49,9 @@ class Agent {
     bool has_chosen_to_end = false;
     int exit_code = 0;
     bool has_seen_progress = false;
+    bool is_drained = false;
+    /// As in RecoveryFlags.
+    bool has_checkpoints = false;
     bool has_left_work_undone = false;
     /// Its process id as it is seen from here, or zero.
     int caller = 0;
@@ -69,6 +75,7 @@ class Agent {
 
   /// Makes room for a process. Serials count up from 0.
   bootstrap::Ticket expect(Rank launch_rank, std::uint64_t node_key, bool is_applicant);
+  int count_tickets() const { return static_cast<int>(guests_.size()); }
   Standing standing(int serial) const;
   Program program(int serial) const;
   /// What it started has ended. `how` is such as "exited with code 3".
@@ -83,6 +90,9 @@ class Agent {
   }
   bool has_members_left() const { return roster() != nullptr && core_->has_members_left(); }
   bool is_regroup_overdue(Time now) const { return core_ && core_->is_regroup_overdue(now); }
+  void give_notice(Time now) { core_->give_notice(now); }
+  bool has_notice() const { return core_ && core_->has_notice(); }
+  bool has_heir() const { return core_ && core_->has_heir(); }
   bool have_all_gone() const { return core_->have_all_gone(); }
   bool is_hung(int serial, Time now) const;
   /// It is hung, and not just because it was named lost: nobody would have it named.
@@ -124,6 +134,7 @@ class Agent {
   void call_the_others(Time now);
   /// Whether a process here goes on with the job, or may yet ask to.
   bool may_carry_on() const;
+  void answer_joiners(Time now);
   void take_calls(Time now);
   void greet(Caller caller);
   /// Returns why not, if it can't be.
@@ -139,11 +150,13 @@ class Agent {
   os::Poller& poller_;
   const bool is_side_process_;
   const AgentId id_ = random_number();
+  const std::uint16_t own_port_;
   const std::string socket_name_;
   std::optional<bootstrap::RendezvousServer> server_;
   bootstrap::RendezvousClient client_;
   /// Takes over from the client once the job has formed, for launchers that return.
   std::optional<bootstrap::RendezvousWatch> watch_;
+  std::optional<bootstrap::Entrance> entrance_;
   std::optional<Reception> reception_;
   std::function<bool(int)> is_ending_with_zero_;
   std::function<std::optional<int>(int)> serial_of_process_;

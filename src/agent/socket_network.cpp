@@ -167,6 +167,10 @@ std::vector<Network::Call> SocketNetwork::accept(Time now) {
   for (const bool is_signed : {false, true}) {
     std::optional<Reception>& reception = is_signed ? signed_reception_ : reception_;
     for (Caller& caller : reception ? reception->step(now) : std::vector<Caller>{}) {
+      if (caller.channel->callee().purpose == Purpose::rendezvous) {
+        joiners_.push_back(std::move(caller));
+        continue;
+      }
       calls.push_back(
           {std::make_unique<SocketConnection>(std::move(caller.channel), is_signed, is_dying_),
            std::move(caller.introduction)});

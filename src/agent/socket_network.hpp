@@ -15,6 +15,13 @@ class SocketNetwork final : public Network {
   /// Takes signed calls at that listener. Returns its port, or zero if the kernel can't sign.
   std::uint16_t take_signed_calls(os::Socket listener);
 
+  /// Has the plain port also answer launchers that want to join, which know only that secret.
+  void expect_joiners(const Secret& secret) {
+    if (reception_) reception_->take_rendezvous_calls(secret);
+  }
+  /// Those that accept() has come across.
+  std::vector<Caller> take_joiners() { return std::exchange(joiners_, {}); }
+
   std::unique_ptr<Connection> dial(const AgentAddress& agent) override;
   std::unique_ptr<Connection> dial_signed(const AgentAddress& agent) override;
   std::vector<Call> accept(Time now) override;
@@ -34,6 +41,7 @@ class SocketNetwork final : public Network {
   AgentId self_;
   std::optional<Reception> reception_;
   std::optional<Reception> signed_reception_;
+  std::vector<Caller> joiners_;
   bool is_dying_ = false;
   bool has_warned_ = false;
 };

@@ -138,14 +138,19 @@ void Job::abort(const std::string& message, Reason reason) {
     throw MisuseError(
         concat("abort: give aborted, misuse or overflow as the reason, not ", to_string(reason)));
   }
-  if (process_->is_inherited()) return;
+  if (process_->is_inherited() || generation_->is_starved) return;
   generation_->ledger.raise_alarm({reason, message});
   process_->note_failure(*generation_);
 }
 
-Job Job::regroup(const RegroupOptions& options) {
-  const RegroupNews news{.is_unaware = !generation_->has_told_failure};
-  return enter(process_, process_->regroup(*generation_, options, news));
+void Job::abort_for_memory(const std::string& message) {
+  if (!process_->report_lack_of_memory(*generation_, message)) abort(message);
+}
+
+void Job::drop_out_if_new(const std::string& message) {
+  if (!process_->recovery().is_fresh_newcomer()) return;
+  const Cause cause{Reason::lost, concat("could not join the state: ", message)};
+  process_->report_for_good(*generation_, {cause, message, RecoveryFlags::any_number});
 }
 
 void Job::leave() {

@@ -4,6 +4,7 @@
 
 #include "job/generation.hpp"
 #include "job/process.hpp"
+#include "os/environment.hpp"
 #include "os/log.hpp"
 #include "relay/job.hpp"
 #include "roster/verdict.hpp"
@@ -34,6 +35,12 @@ bool speaks_of(const Failure& failure, Rank rank) {
   return rank == lowest || failure.reason == Reason::excluded;
 }
 
+/// The launcher's limit counts where the program has left the default.
+int limit_in_force(int max_regroups) {
+  if (max_regroups != RecoveryOptions{}.max_regroups) return max_regroups;
+  return os::count_from_environment("RELAY_MAX_REGROUPS").value_or(max_regroups);
+}
+
 void report(const RecoveryOptions& options, const std::string& line) {
   if (options.report) {
     options.report(line);
@@ -46,11 +53,18 @@ void report(const RecoveryOptions& options, const std::string& line) {
 
 std::optional<Failure> Job::run_with_recovery(const std::function<Status(Job&)>& phase,
                                               const RecoveryOptions& options) {
+  struct Scope {
+    Job& job;
+    std::optional<int> outer_limit;
+    ~Scope() { job.set_max_regroups(outer_limit); }
+  };
+  const Scope scope{*this, set_max_regroups(options.max_regroups)};
   while (phase(*this) != Status::done) {
     Failure failure = await_failure();
     const bool speaks = speaks_of(failure, rank());
     const int regroups = generation_->has_progressed ? 0 : generation_->roster.fruitless_regroups;
-    auto ending = why_not_retry(failure.reason, regroups, options.max_regroups);
+    auto ending = why_not_retry(failure.reason, regroups, limit_in_force(options.max_regroups));
+    if (!ending && process_->recovery().flags().has_notice) return leave_on_notice();
     if (!ending) {
       if (speaks) report(options, failure.message + ". Regrouping to start again");
       try {
@@ -66,6 +80,11 @@ std::optional<Failure> Job::run_with_recovery(const std::function<Status(Job&)>&
   }
   note_progress();
   return std::nullopt;
+}
+
+std::optional<int> Job::set_max_regroups(std::optional<int> max_regroups) {
+  if (max_regroups) max_regroups = limit_in_force(*max_regroups);
+  return process_->recovery().set_max_regroups(max_regroups);
 }
 
 void Job::note_progress() {

@@ -366,6 +366,7 @@ void Formation::form_job(const LeftOut& left_out) {
   }
   roster_ = Roster::first(random_number(), std::move(members), std::move(agents));
   roster_.launch_size = static_cast<int>(std::exchange(members_, {}).size());
+  if (!takes_arrivals_) roster_.first_added_rank = layout_.count_ranks();
   phase_ = Phase::formed;
   const wire::Bytes encoded =
       wire::encode(FromServer{JobDescriptor{layout_, PackedRoster{roster_}}});

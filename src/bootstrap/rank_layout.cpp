@@ -27,6 +27,12 @@ bool RankLayout::is_well_formed() const {
          (server_ip.empty() || os::Address::parse(server_ip, 0));
 }
 
+int RankLayout::count_ranks() const {
+  int count = 0;
+  for (const Share& share : shares) count += share.process_count + share.spare_count;
+  return count;
+}
+
 std::vector<Placement> RankLayout::placements() const {
   Placement next{.run_id = run_id,
                  .agent_count = static_cast<int>(shares.size()),

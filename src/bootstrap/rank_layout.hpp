@@ -70,6 +70,8 @@ struct RankLayout {
   bool is_well_formed() const;
   /// By node rank.
   std::vector<Placement> placements() const;
+  /// Processes and spares.
+  int count_ranks() const;
 
   static auto fields(auto& self) {
     return std::tie(self.run_id, self.server_ip, self.shares, self.command);

@@ -20,7 +20,8 @@ constexpr Duration patience_for_the_names = 2s;
 bool fits(const Placement& placement, const Announcement& node) {
   const auto is_within = [](int value, int low, int high) { return value >= low && value <= high; };
   return is_within(placement.job_size, node.process_count, max_processes) &&
-         is_within(placement.first_rank, 0, placement.job_size - node.process_count) &&
+         is_within(placement.first_rank, 0,
+                   (node.is_joining ? max_processes : placement.job_size) - node.process_count) &&
          is_within(placement.first_spare_rank, placement.job_size, max_processes) &&
          is_within(placement.ranks_on_node_zero, 1, placement.job_size) &&
          is_within(placement.core_sharers, 1, placement.job_size) &&
@@ -203,6 +204,11 @@ void RendezvousClient::watch_the_clock(Time now) {
                config_.address.to_string(), " (", last_obstacle_,
                "). If rank 0 is in Job::join(), set RELAY_INTERFACE to a network that all hosts "
                "share. If it is only slow, raise RELAY_STARTUP_TIMEOUT_S"));
+  }
+  if (config_.node.is_joining) {
+    return fail({concat("timed out with no running job at ", config_.address.to_string(), " (",
+                        last_obstacle_,
+                        "). `relay status` on any of its hosts gives an address for --join")});
   }
   if (!other_job_.empty() && !placement_) {
     return blame_node_zero(concat("timed out with this job's node rank 0 missing: ", other_job_,

@@ -68,6 +68,7 @@ bool RendezvousServer::is_flushed() const {
 void RendezvousServer::greet(Caller caller, Time now) {
   const auto message = wire::decode<ToServer>(caller.introduction);
   const Announcement* const node = message ? std::get_if<Announcement>(&*message) : nullptr;
+  if (node != nullptr && node->is_joining) return joiners_.push_back(std::move(caller));
   if (node == nullptr || !is_well_formed(*node)) return;
   caller.channel->socket().keep_alive(probe_interval);
   if (!takes_arrivals_) {

@@ -43,6 +43,8 @@ class RendezvousServer {
   const std::string& shortfall() const { return formation_.shortfall(); }
   /// Keeps it for restarted launchers, if it is of a later generation than the one it has.
   void note_roster(const Roster& roster);
+  /// Launchers with --join, which are for an Entrance to answer.
+  std::vector<Caller> take_joiners() { return std::exchange(joiners_, {}); }
   /// The job ended well on this node, so the others must not look for this rendezvous again.
   void say_ended_well();
   /// Whether all that it has said has reached the other hosts.
@@ -87,6 +89,7 @@ class RendezvousServer {
   Formation formation_;
   bool has_formed_ = false;
   std::list<Claim> claims_;
+  std::vector<Caller> joiners_;
   Time next_review_ = never;
   /// Empty until the job has formed, or a survivor has told of it.
   std::optional<RankLayout> layout_;

@@ -35,6 +35,7 @@ class SharedLedger final : public LedgerMemory {
   int descriptor() const { return memory_.number(); }
   Header& header() override { return front().header; }
   const Conduct& conduct() const { return front().header.conduct; }
+  const RecoveryFlags& recovery() const { return front().header.recovery; }
   const Attendance& attendance() const { return front().header.attendance; }
   Row& row(ConveyorId conveyor) override;
   /// A view that outlasts this object, until the process ends.

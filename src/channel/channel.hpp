@@ -40,6 +40,8 @@ class Channel {
                                        Callee callee);
   static std::unique_ptr<Channel> accept(os::Poller& poller, os::Socket socket,
                                          const Secret& secret, Callees answers_to);
+  /// Right after accept(). See Handshake.
+  void take_rendezvous_calls(const Secret& secret) { handshake_.take_rendezvous_calls(secret); }
 
   /// Resets a TCP connection unless bytes are still on their way. An orderly close is thus left to
   /// the kernel and shows an exit, and no port is held for a minute afterwards.

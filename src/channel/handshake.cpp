@@ -120,6 +120,10 @@ void Handshake::answer_challenge(std::span<const std::byte> challenge) {
 
 void Handshake::judge_answer(std::span<const std::byte> answer) {
   transcript_.request = from_front_of<Request>(answer);
+  if (rendezvous_secret_ && callee() == Callee{Purpose::rendezvous}) {
+    secret_ = *rendezvous_secret_;
+    answers_to_ = {callee()};
+  }
   if (!secret_.has_signed(diallers_proof, transcript(), answer.subspan(sizeof(Request)))) {
     state_ = State::failed;
     emit(Secret::Digest{});

@@ -17,6 +17,7 @@
 
 #include <array>
 #include <cstddef>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <utility>
@@ -48,6 +49,9 @@ class Handshake {
 
   static Handshake of_dialler(const Secret& secret, Callee callee, const os::Address& dialled);
   static Handshake of_acceptor(const Secret& secret, Callees answers_to, const os::Address& own);
+
+  /// For an acceptor: it is a rendezvous too, whose callers know that secret in place of the other.
+  void take_rendezvous_calls(const Secret& secret) { rendezvous_secret_ = secret; }
 
   State state() const { return state_; }
   /// What to send now. Each call returns only what earlier ones have not.
@@ -94,6 +98,7 @@ class Handshake {
 
   Role role_;
   Secret secret_;
+  std::optional<Secret> rendezvous_secret_;
   os::Address acceptors_address_;
   Callees answers_to_;
   State state_ = State::in_progress;

@@ -32,6 +32,8 @@ class Reception {
   /// From now on, a caller that there is no descriptor for just waits. Until then, step() throws
   /// os::Exhausted.
   void tolerate_shortage() { tolerates_shortage_ = true; }
+  /// See Handshake.
+  void take_rendezvous_calls(const Secret& secret) { rendezvous_secret_ = secret; }
   /// Has `watcher` see each call before anything is said on it.
   void watch_calls(std::function<void(const os::Socket&)> watcher) {
     watcher_ = std::move(watcher);
@@ -69,6 +71,7 @@ class Reception {
   os::Socket listener_;
   os::Readiness readiness_;
   Secret secret_;
+  std::optional<Secret> rendezvous_secret_;
   Callees answers_to_;
   std::function<void(const os::Socket&)> watcher_;
   std::size_t max_strangers_;

@@ -40,6 +40,7 @@ void ControlPlane::step(Time now) {
       }
       deadlock_watch_->step(now);
       report_trouble();
+      report_pace(now);
       if (generation_->ledger.has_news()) parts_.doorbell.ring();
     }
     answer_callers(now);
@@ -72,6 +73,10 @@ void ControlPlane::hear(const ToProcess& message) {
     refusal_ = refusal->why;
   } else if (const auto* const warning = std::get_if<Warning>(&message)) {
     os::log(os::LogLevel::warn, warning->line);
+  } else if (const auto* const reply = std::get_if<OrderReply>(&message)) {
+    const auto found = operators_.find(reply->id);
+    if (found == operators_.end()) return;
+    if (!found->second.awaits_drain || !reply->objection.empty()) answer_order(*reply);
   } else if (const auto* const queue = std::get_if<QueueState>(&message)) {
     if (link_broker_) link_broker_->hear(*queue);
   } else if (std::holds_alternative<QueueQuery>(message)) {
@@ -110,6 +115,10 @@ void ControlPlane::enter(Roster roster) {
   // The agents know of no loss in it, and would look for one if they were given that as the reason.
   if (interim_roster_)
     generation_->ledger.raise_alarm({Reason::regrouping, interim_cause().detail});
+  const auto is_elsewhere = [&](const Member& member) { return member.agent != parts_.self.agent; };
+  next_pace_ = std::ranges::any_of(generation_->roster.members, is_elsewhere)
+                   ? Clock::now() + Pace::interval / 4
+                   : never;
   link_broker_.emplace(switchboard_, *generation_, parts_.doorbell);
   deadlock_watch_.emplace(switchboard_, *generation_, *link_broker_,
                           parts_.ledger_memory->header().attendance);
@@ -141,6 +150,15 @@ void ControlPlane::report_trouble() {
   tell_agent(*cause);
 }
 
+void ControlPlane::report_pace(Time now) {
+  if (now >= next_pace_) {
+    next_pace_ = now + Pace::interval;
+    const std::optional<Pace> pace = parts_.observer.take_pace(now);
+    if (pace && (pace->delivered > 0 || !pace->paths.empty())) tell_agent(*pace);
+  }
+  switchboard_.wake_by(next_pace_);
+}
+
 void ControlPlane::ask_to_regroup(const RegroupRequest& request) {
   refusal_.reset();
   if (parts_.agent.channel) return tell_agent(request);
@@ -158,6 +176,12 @@ void ControlPlane::leave(Time now, Leave notice) {
   switchboard_.wake_by(now);
   if (generation_) report_trouble();
   tell_agent(notice);
+  const bool is_drained = parts_.ledger_memory->header().conduct.is_drained;
+  while (!operators_.empty()) {
+    const auto& [id, waiting] = *operators_.begin();
+    const bool is_done = is_drained && waiting.awaits_drain;
+    answer_order({id, is_done ? "" : "the program ended or failed first. See its log"});
+  }
   if (generation_)
     generation_->ledger.rule({{Reason::misuse, "this process has left the job"}}, {});
   deadlock_watch_.reset();
@@ -188,8 +212,23 @@ void ControlPlane::answer_callers(Time now) {
   }
 }
 
+void ControlPlane::take_order(const Order& order, std::unique_ptr<Channel> channel) {
+  operators_[order.id] = {std::move(channel), order.is_drain()};
+  if (parts_.agent.channel) return tell_agent(order);
+  answer_order({order.id, "the job has only one process"});
+}
+
+void ControlPlane::answer_order(const OrderReply& reply) {
+  std::unique_ptr<Channel> channel = std::move(operators_.extract(reply.id).mapped().channel);
+  channel->send(wire::encode(insight::Reply{reply}));
+  switchboard_.hang_up(std::move(channel), Clock::now());
+}
+
 void ControlPlane::answer(Caller caller, Time now) {
   if (caller.channel->callee().purpose == Purpose::status) {
+    const auto question = wire::decode<insight::Question>(caller.introduction);
+    if (const Order* const order = question ? std::get_if<Order>(&*question) : nullptr)
+      return take_order(*order, std::move(caller.channel));
     const auto reply = parts_.observer.answer(caller.introduction, now);
     if (!reply) return;
     caller.channel->send(*reply);

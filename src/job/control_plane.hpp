@@ -3,6 +3,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -44,13 +45,21 @@ class ControlPlane {
   bool has_left(Time now) const;
 
  private:
+  struct Operator {
+    std::unique_ptr<Channel> channel;
+    bool awaits_drain = false;
+  };
+
   void hear_agent();
   void hear(const ToProcess& message);
   void enter(Roster roster);
   void take_ruling(Ruling ruling);
   void report_trouble();
+  void report_pace(Time now);
   void answer_callers(Time now);
   void answer(Caller caller, Time now);
+  void take_order(const Order& order, std::unique_ptr<Channel> channel);
+  void answer_order(const OrderReply& reply);
 
   Switchboard& switchboard_;
   Parts parts_;
@@ -64,6 +73,11 @@ class ControlPlane {
   std::optional<DeadlockWatch> deadlock_watch_;
   std::optional<std::string> refusal_;
   bool is_asked_about_queue_ = false;
+  /// Never in a job of one host.
+  Time next_pace_ = never;
+  /// Operators that wait for an answer, by their orders' ids. A drain gets it as the process
+  /// leaves.
+  std::map<std::uint64_t, Operator> operators_;
   /// Once it leaves: how long it may wait for its agent.
   std::optional<Time> leave_by_;
 };

@@ -8,6 +8,7 @@
 #include "os/environment.hpp"
 #include "os/log.hpp"
 #include "stats/card.hpp"
+#include "stats/pace_reading.hpp"
 
 namespace relay {
 namespace {
@@ -84,6 +85,13 @@ void Observer::enter(std::shared_ptr<const Generation> next) {
   current_ = std::move(next);
 }
 
+void Observer::watch_connections(std::vector<std::pair<Rank, os::SocketGauge>> connections) {
+  const std::scoped_lock lock{mutex_};
+  std::ranges::copy_if(connections_, std::back_inserter(connections),
+                       [](const auto& entry) { return entry.second.is_open(); });
+  connections_ = std::move(connections);
+}
+
 void Observer::look_for_failure() {
   const std::scoped_lock lock{mutex_};
   record_failure(Clock::now());
@@ -121,9 +129,29 @@ std::optional<wire::Bytes> Observer::answer(std::span<const std::byte> bytes, Ti
 Reply Observer::reply_to(const Question& question, Time now) {
   record_failure(now, /*overlooks_exits=*/true);
   if (std::holds_alternative<AskRoster>(question)) return current_->roster;
+  return read(now);
+}
+
+std::optional<Pace> Observer::take_pace(Time now) {
+  const std::scoped_lock lock{mutex_};
+  if (!current_) return std::nullopt;
+  const std::optional<Reading> before = std::exchange(last_for_pace_, read(now));
+  if (!before || current_->ledger.is_halted()) return std::nullopt;
+  Pace pace = pace_between(*before, *last_for_pace_, current_->roster, current_->self);
+  return pace.processes > 0 ? std::optional{std::move(pace)} : std::nullopt;
+}
+
+Reading Observer::read(Time now) const {
   Reading reading = logbook_.reading(current_->roster.generation, now);
   reading.away =
       in_microseconds(now - std::min(now, attendance_.last_call.load(std::memory_order_relaxed)));
+  reading.napped = in_microseconds(attendance_.napped.load(std::memory_order_relaxed));
+  reading.processor_time = in_microseconds(os::processor_time());
+  reading.denied = in_microseconds(os::time_denied_a_processor());
+  for (const auto& [peer, gauge] : connections_) {
+    if (const auto time = gauge.time_in_transit())
+      reading.transits.push_back({gauge.cookie(), peer, in_microseconds(*time)});
+  }
   return reading;
 }
 

@@ -10,6 +10,8 @@
 #include "channel/wire.hpp"
 #include "job/generation.hpp"
 #include "os/descriptor.hpp"
+#include "os/usage.hpp"
+#include "roster/pace.hpp"
 #include "stats/enquiry.hpp"
 #include "stats/logbook.hpp"
 #include "stats/stats_writer.hpp"
@@ -32,6 +34,8 @@ class Observer {
   void open(const Secret& secret, std::shared_ptr<const Generation> first);
   /// The process has regrouped.
   void enter(std::shared_ptr<const Generation> next);
+  /// Those of a new conveyor, with their peers.
+  void watch_connections(std::vector<std::pair<Rank, os::SocketGauge>> connections);
   /// Notes the time of the current generation's failure, if it has failed.
   void look_for_failure();
   /// The process is about to leave. It `has_finished` if it has no epoch under way, and has been
@@ -42,9 +46,12 @@ class Observer {
 
   /// For the control thread. Nothing if the bytes are not an enquiry.
   std::optional<wire::Bytes> answer(std::span<const std::byte> bytes, Time now);
+  /// For the control thread: the pace since the last call, if the job has not failed or regrouped.
+  std::optional<Pace> take_pace(Time now);
 
  private:
-  // These two need the lock.
+  // These three need the lock.
+  insight::Reading read(Time now) const;
   insight::Reply reply_to(const insight::Question& question, Time now);
   /// A program may end with exit(). That is no failure until a process needs the job again.
   void record_failure(Time now, bool overlooks_exits = false);
@@ -63,6 +70,8 @@ class Observer {
   /// The application's thread alone changes the generation, and reads it without the lock.
   std::mutex mutex_;
   std::shared_ptr<const Generation> current_;
+  std::optional<insight::Reading> last_for_pace_;
+  std::vector<std::pair<Rank, os::SocketGauge>> connections_;
 };
 
 }  // namespace relay

@@ -92,6 +92,7 @@ std::shared_ptr<Generation> Process::await_admission(const bootstrap::Enrolled& 
     throw NotAdmitted(concat("rank ", self.launch_rank, " was not admitted: ", *plane.refusal()));
   });
   latest_generation_ = generation->roster.generation;
+  recovery_.enter(generation);
   observer_.open(agent_.secret(), generation);
   return generation;
 }
@@ -133,7 +134,9 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation, const Regro
   }
   latest_generation_ = next->roster.generation;
   conduct().unfinished = 0;
+  recovery_.enter(next);
   observer_.enter(next);
+  if (lasting_shortage_) report_shortage(*next, *lasting_shortage_);
   return next;
 }
 
@@ -181,6 +184,14 @@ std::optional<std::map<LinkId, LinkParts>> Process::connect_links(
   };
   control_->run(collect, meanwhile);
   generation.ledger.finish_connecting(conveyor);
+  if (!parts) return parts;
+  std::vector<std::pair<Rank, os::SocketGauge>> connections;
+  for (const auto& [link, own] : *parts) {
+    if (own.connection &&
+        generation.roster.members[link.peer].agent != generation.own_entry().agent)
+      connections.emplace_back(link.peer, own.connection->socket().descriptor());
+  }
+  observer_.watch_connections(std::move(connections));
   return parts;
 }
 
@@ -194,8 +205,42 @@ std::shared_ptr<const Doorbell> Process::doorbell_of(const Member& neighbour, Li
   return doorbell;
 }
 
-void Process::count_unfinished(const Generation& generation, int change) {
+void Process::count_unfinished(Generation& generation, int change) {
+  // Every other process is bound to come to this epoch, so none can end its phase unaware.
+  if (change > 0 && recovery_.should_admit())
+    generation.ledger.raise_alarm({Reason::regrouping, "new processes wait to be admitted"});
   if (generation.roster.generation == latest_generation_) conduct().unfinished += change;
+}
+
+void Process::note_progress() {
+  conduct().has_seen_progress = true;
+  recovery_.publish();
+}
+
+bool Process::report_shortage(Generation& generation, const Shortage& shortage) {
+  if (generation.is_starved) return true;
+  // In a hand-over, the leavers must hear that there is no room for their state.
+  if (shortage.cause == shortage_cause() && recovery_.flags().is_regrouping) return false;
+  if (!control_ || is_inherited() || generation.roster.size() == 1 ||
+      !recovery_.flags().will_recover)
+    return false;
+  control_->run([&](ControlPlane& plane, Time) {
+    if (plane.generation().get() == &generation) plane.tell_agent(shortage);
+    return true;
+  });
+  generation.ledger.raise_alarm(shortage.cause);
+  generation.is_starved = true;
+  note_failure(generation);
+  return true;
+}
+
+void Process::abort_for(Generation& generation, const std::exception& error) {
+  const std::string message =
+      concat(name_ranks(generation.roster, {generation.self}), ' ', error.what());
+  const bool is_shortage = dynamic_cast<const os::OutOfMemory*>(&error) != nullptr ||
+                           dynamic_cast<const std::bad_alloc*>(&error) != nullptr;
+  if (is_shortage && report_lack_of_memory(generation, message)) return;
+  generation.ledger.raise_alarm({Reason::aborted, message});
 }
 
 void Process::note_failure(const Generation& generation) {

@@ -9,6 +9,7 @@
 
 #include "job/control_thread.hpp"
 #include "job/custody.hpp"
+#include "job/recovery_tracker.hpp"
 #include "job/waiter.hpp"
 #include "relay/base/options.hpp"
 
@@ -42,13 +43,27 @@ class Process {
   std::shared_ptr<const Doorbell> doorbell_of(const Member& neighbour, LinkParts& parts);
 
   /// An epoch has begun (1), or the application has been told that it is done (-1).
-  void count_unfinished(const Generation& generation, int change);
+  void count_unfinished(Generation& generation, int change);
   /// The application has been told that this generation failed.
   void note_failure(const Generation& generation);
   /// Whether it has no open epoch, and no failure that the job has yet to make up for.
   bool has_finished();
   /// Tells the launcher.
-  void note_progress() { conduct().has_seen_progress = true; }
+  void note_progress();
+  void note_drained() { conduct().is_drained = true; }
+  /// Fails the generation, and leaves it to the agents whether this process is lost or aborts it.
+  /// Returns false, and does nothing, if the job would not go on in either case.
+  bool report_shortage(Generation& generation, const Shortage& shortage);
+  /// Again in each generation, in case the ruling was made without it.
+  void report_for_good(Generation& generation, const Shortage& shortage) {
+    if (report_shortage(generation, shortage)) lasting_shortage_ = shortage;
+  }
+  bool report_lack_of_memory(Generation& generation, const std::string& message) {
+    return report_shortage(generation,
+                           {shortage_cause(), message, recovery_.spare_nodes_with_own()});
+  }
+  /// The same for an error that is a shortage of memory. Any other aborts the generation.
+  void abort_for(Generation& generation, const std::exception& error);
 
   void show_life();
   void show_life_during(const std::function<void()>& work);
@@ -58,6 +73,7 @@ class Process {
   int first_generation() const { return first_generation_; }
   std::vector<std::uint64_t>& claims_heard() { return claims_heard_; }
   state::Custody& custody() { return custody_; }
+  RecoveryTracker& recovery() { return recovery_; }
   const AgentClient& agent() const { return agent_; }
   int core_sharers() const { return agent_.core_sharers(); }
   Waiter& waiter() { return waiter_; }
@@ -88,6 +104,8 @@ class Process {
   int first_generation_ = 0;
   std::vector<std::uint64_t> claims_heard_;
   state::Custody custody_;
+  RecoveryTracker recovery_{ledger_memory_->header().recovery, options_};
+  std::optional<Shortage> lasting_shortage_;
   std::atomic<bool> has_worked_ = false;
   /// Null before joining and after leaving.
   std::unique_ptr<ControlThread> control_;

@@ -14,6 +14,9 @@ constexpr const char* excluded =
 /// A request goes to everyone, so changes are gathered for this long.
 constexpr Duration request_delay = 50ms;
 
+/// Notices come in groups, and one to all hosts must not fail an epoch. The job runs on meanwhile.
+constexpr Duration time_to_gather_notices = 500ms;
+
 bool is_absent(const PeerStatus& status) {
   return status.is_gone || status.is_unreachable();
 }
@@ -91,6 +94,20 @@ void AgentCore::hear(std::uint64_t incarnation, const FromProcess& message, Time
                                 ? "a process is leaving, and hands over its state first"
                                 : "a process called regroup()";
     if (!has_told_ruling_) raise_alarm({Reason::regrouping, why});
+  } else if (const auto* const shortage = std::get_if<Shortage>(&message)) {
+    if (!process.rank) return;
+    Report& report = membership_->own_report();
+    if (report.starved.empty()) report.shortage = *shortage;
+    report.starved.insert(*process.rank);
+    raise_alarm(shortage->cause);
+  } else if (const auto* const pace = std::get_if<Pace>(&message)) {
+    if (auto own = process.rank ? paces_.hear_process(*pace, now) : std::nullopt)
+      hear_pace(mesh_.self().id, std::move(*own), now);
+  } else if (const auto* const order = std::get_if<Order>(&message)) {
+    std::optional<std::string> objection = "the process that was asked is no longer in the job";
+    if (process.rank)
+      objection = order->is_drain() ? drain(now) : evict(order->to_evict, spare_nodes());
+    notices_.push_back({{incarnation}, OrderReply{order->id, objection.value_or("")}});
   } else if (std::holds_alternative<FailureSeen>(message)) {
     process.standing.has_failed = true;
     process.standing.is_carrying_on = false;
@@ -241,6 +258,9 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
   while (membership_) {
     if (const auto cause = membership_->look_for_trouble(now)) raise_alarm(*cause);
     watch_for_pauses(now);
+    apply_short_timeout(now);
+    follow_notice(now);
+    announce_applicants();
     judge_silent_links(now);
     // Nobody needs to know of them until there is a regroup.
     if (Report& report = membership_->own_report(); report.cause) {
@@ -248,6 +268,8 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
       report.expects_applicant = expects_applicant_;
     }
     membership_->step(wishes(), now);
+    // The ruling may have taken the last heir, and the processes are about to act on it.
+    if (membership_->ruling()) follow_notice(now);
     tell_processes();
     if (!membership_->succession()) break;
     succeed(*membership_->succession(), now);
@@ -259,7 +281,8 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
 Time AgentCore::deadline() const {
   if (farewell_) return mesh_.deadline();
   if (!membership_) return std::min(mesh_.deadline(), request_due_);
-  return std::min({mesh_.deadline(), membership_->deadline(), pauses_->deadline()});
+  return std::min({mesh_.deadline(), membership_->deadline(), pauses_->deadline(),
+                   short_timeout_.deadline(), notice_due_});
 }
 
 void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
@@ -297,6 +320,8 @@ void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
     if (const auto* const theirs = std::get_if<Presence>(&body))
       pauses_->hear(*agent, *theirs, now);
     hear_about_queue(from, body, now);
+    if (const auto* const pace = std::get_if<Pace>(&body)) hear_pace(from, *pace, now);
+    if (std::holds_alternative<TooSlow>(body)) hear_too_slow(now);
     membership_->hear(*agent, body, now);
   }
 }
@@ -424,6 +449,8 @@ void AgentCore::enter(Roster roster, Time now, std::optional<Succession> success
   std::vector<AgentId> dead;
   if (membership_) {
     for (const int agent : membership_->dead().ranks()) dead.push_back(electorate_->id_of(agent));
+    for (const int agent : membership_->written_off().ranks())
+      dropped_[electorate_->id_of(agent)] = now;
     close_generation(ranks);
   }
   roster_ = std::move(roster);
@@ -435,6 +462,8 @@ void AgentCore::enter(Roster roster, Time now, std::optional<Succession> success
     connect_to({{electorate_->id_of(agent)}}, now);
   std::erase_if(join_requests_,
                 [&](const auto& entry) { return electorate_->number_of(entry.first).has_value(); });
+  std::erase_if(dropped_,
+                [&](const auto& entry) { return electorate_->number_of(entry.first).has_value(); });
   own_request_ = {};
   informed_.clear();
   rivals_.clear();
@@ -443,6 +472,8 @@ void AgentCore::enter(Roster roster, Time now, std::optional<Succession> success
     membership_.emplace(*roster_, *electorate_, mesh_, most_to_broadcast_);
     pauses_.emplace(*roster_, *membership_, timeouts_);
     admit(ranks);
+    // A succession may have overtaken the order. Nothing has been committed since it was judged.
+    evict(std::exchange(evicted_, {}), RecoveryFlags::any_number);
     for (const AgentId id : dead) {
       const std::optional<int> agent = electorate_->number_of(id);
       if (!agent || id == mesh_.self().id) continue;
@@ -469,6 +500,9 @@ void AgentCore::close_generation(const RanksByIncarnation& staying) {
   if (membership_->has_blamed_alone()) deaf_links_.note_doubtful_blame(roster_->generation);
   has_judged_links_ = false;
   pauses_.reset();
+  short_timeout_ = {};
+  paces_ = {};
+  notice_due_ = never;
   membership_.reset();
   leavers_.reset();
   queue_askers_.clear();
@@ -509,6 +543,117 @@ void AgentCore::admit(const RanksByIncarnation& ranks) {
   }
   for (const Process* const process : absent) report_exit(*process);
   tell_members(PackedRoster{*roster_});
+}
+
+std::optional<std::string> AgentCore::drain(Time now) {
+  const auto regroups = [](const auto& entry) {
+    const Process& process = entry.second;
+    return process.is_member() && (process.flags().has_checkpoints || process.flags().will_recover);
+  };
+  if (std::ranges::none_of(processes_, regroups))
+    return "the program has no Checkpoints and is not in run_with_recovery(), so the job would end";
+  if (!has_heir()) return "no other host stays in the job that could take over";
+  give_notice(now);
+  return std::nullopt;
+}
+
+std::optional<std::string> AgentCore::evict(const std::vector<AgentId>& ids, int spare_nodes) {
+  AgentSet agents;
+  for (const AgentId id : ids) {
+    if (const std::optional<int> agent = electorate_->number_of(id)) agents.insert(*agent);
+  }
+  if (agents.empty()) return std::nullopt;
+  if (agents.contains(membership_->self())) return "a host can't evict itself";
+  if (auto objection = objection_to_losing(agents, *membership_, *roster_, spare_nodes))
+    return objection;
+  membership_->own_report().given_up.merge(agents);
+  evicted_.insert(evicted_.end(), ids.begin(), ids.end());
+  raise_alarm({Reason::lost, "was evicted"});
+  return std::nullopt;
+}
+
+void AgentCore::follow_notice(Time now) {
+  if (!has_notice()) return;
+  Report& report = membership_->own_report();
+  // Each generation must hear afresh who else has notice.
+  if (!std::exchange(report.has_notice, true)) notice_due_ = now + time_to_gather_notices;
+  if (now >= notice_due_) notice_due_ = never;
+  const bool is_due = report.cause || now >= notice_at_ + time_to_gather_notices;
+  const bool is_leaving = is_due && has_heir();
+  if (is_leaving) refuse_applicants("this host is leaving the job");
+  for (auto& [incarnation, process] : processes_) {
+    if (!process.is_member()) continue;
+    process.flags().has_notice = is_leaving;
+    if (!is_leaving || report.cause || notice_due_ != never) continue;
+    // An alarm would fail the very hand-over that it asks for.
+    if (process.flags().is_regrouping) continue;
+    raise_alarm({Reason::regrouping, concat(process.standing.member.host,
+                                            " has notice, and hands over before it leaves")});
+  }
+}
+
+void AgentCore::apply_short_timeout(Time now) {
+  std::optional<Duration> limit;
+  for (const auto& [incarnation, process] : processes_) {
+    const Duration own =
+        process.flags().has_checkpoints ? process.flags().short_timeout.load() : 0s;
+    if (process.is_member()) limit = std::min(own, limit.value_or(own));
+  }
+  const AgentSet overdue =
+      short_timeout_.review(*membership_, *roster_, limit.value_or(0s), spare_nodes(), now);
+  for (const int agent : overdue.ranks()) {
+    if (membership_->lost().includes(electorate_->ranks_of(agent)) ||
+        !membership_->complain_of(agent, now))
+      continue;
+    raise_alarm({Reason::lost, concat("did not answer the network for ", to_seconds(limit.value()),
+                                      " s, and the job can recover without it")});
+  }
+}
+
+void AgentCore::announce_applicants() {
+  const auto has_seat = [&](const Member& member) { return roster_->has_seat_for(member); };
+  const auto asks_for_seat = [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.applicants, has_seat);
+  };
+  const bool is_any = std::ranges::any_of(applicants(), has_seat) ||
+                      (std::ranges::any_of(join_requests_, asks_for_seat) &&
+                       std::ranges::any_of(outsiders().applicants, has_seat));
+  for (auto& [incarnation, process] : processes_) {
+    if (process.is_member()) process.flags().has_applicant = is_any;
+  }
+}
+
+void AgentCore::hear_pace(AgentId from, Pace pace, Time now) {
+  if (membership_->own_report().cause) return;
+  if (membership_->self() != 0) {
+    // None must pile up in front of one that is paused.
+    if (from == mesh_.self().id && !membership_->status_of(0).is_jammed)
+      send(electorate_->id_of(0), std::move(pace), now);
+    return;
+  }
+  const auto speaker =
+      std::ranges::find_if(processes_, [](const auto& entry) { return entry.second.is_member(); });
+  for (const SlowHost& slow : paces_.hear_host(from, std::move(pace), electorate_->size(), now)) {
+    const RankSet& ranks = electorate_->ranks_of(electorate_->number_of(slow.agent).value());
+    const Warning warning{concat("the host of ", name_ranks(*roster_, ranks.ranks()),
+                                 " sets the job's pace: ", slow.evidence)};
+    if (speaker != processes_.end()) notices_.push_back({{speaker->first}, warning});
+    slow.agent == mesh_.self().id ? hear_too_slow(now) : send(slow.agent, TooSlow{}, now);
+  }
+}
+
+void AgentCore::hear_too_slow(Time now) {
+  // If host after host is the slowest, the cause is not in them.
+  const int rest = roster_->size() - electorate_->ranks_of(membership_->self()).count();
+  if (drains_if_slow_ && 2 * rest >= roster_->launch_size) drain(now);
+}
+
+int AgentCore::spare_nodes() const {
+  int most = 0;
+  for (const auto& [incarnation, process] : processes_) {
+    if (process.is_member()) most = std::max<int>(most, process.flags().spare_nodes);
+  }
+  return most;
 }
 
 void AgentCore::raise_alarm(const Cause& cause) {
@@ -726,7 +871,10 @@ void AgentCore::say_farewell(AgentId peer, Time now) {
 bool AgentCore::has_left() const {
   return farewell_ && std::ranges::all_of(mesh_.peers(), [&](AgentId peer) {
            const PeerStatus& status = mesh_.status_of(peer);
-           return status.is_told || status.has_closed || is_absent(status);
+           // The job may have gone on without it long before its timeout.
+           const bool is_dropped =
+               dropped_.contains(peer) && status.answered_at < dropped_.at(peer);
+           return status.is_told || status.has_closed || is_absent(status) || is_dropped;
          });
 }
 

@@ -9,6 +9,8 @@
 #include <unordered_map>
 
 #include "membership/deaf_links.hpp"
+#include "membership/eviction.hpp"
+#include "membership/pace_monitor.hpp"
 #include "membership/pause_monitor.hpp"
 
 namespace relay {
@@ -78,6 +80,14 @@ class AgentCore {
   /// first survivor asks for a regroup, and one for which that waits.
   bool is_regroup_overdue(Time now) const;
 
+  /// Has the processes here hand over and leave, as soon as another host can take over.
+  void give_notice(Time now) { notice_at_ = std::min(notice_at_, now); }
+  /// Has it take notice once its host sets the job's pace.
+  void drain_if_slow() { drains_if_slow_ = true; }
+  bool has_notice() const { return notice_at_ != never; }
+  /// See Membership.
+  bool has_heir() const { return membership_ && membership_->has_heir(); }
+
   /// Call after any of the above, after anything on the network, and at the deadline.
   std::vector<Notice> step(Time now);
   Time deadline() const;
@@ -116,6 +126,7 @@ class AgentCore {
 
     bool is_waiting_to_join() const { return is_present && is_new; }
     bool is_member() const { return is_present && rank; }
+    RecoveryFlags& flags() const { return ledger->header().recovery; }
     Duration absence(Time now) const {
       return now - std::min(now, ledger->header().attendance.last_call.load());
     }
@@ -147,6 +158,17 @@ class AgentCore {
   void pass_on(const QueueState& state);
   void answer_for_the_gone();
 
+  /// Each returns why not, if it does not.
+  std::optional<std::string> drain(Time now);
+  std::optional<std::string> evict(const std::vector<AgentId>& ids, int spare_nodes);
+  void follow_notice(Time now);
+  void apply_short_timeout(Time now);
+  void announce_applicants();
+  void hear_pace(AgentId from, Pace pace, Time now);
+  void hear_too_slow(Time now);
+  /// As in RecoveryFlags, by the member that knows best.
+  int spare_nodes() const;
+
   void raise_alarm(const Cause& cause);
   void read_ledgers();
   void report_exit(const Process& process);
@@ -168,6 +190,7 @@ class AgentCore {
   Timeouts timeouts_;
   bool has_own_timeouts_ = false;
   bool expects_applicant_ = false;
+  bool drains_if_slow_ = false;
   std::map<std::uint64_t, Process> processes_;
   std::vector<Notice> notices_;
   DeafLinks deaf_links_;
@@ -184,6 +207,10 @@ class AgentCore {
   /// Unless this agent is an outsider.
   std::optional<Membership> membership_;
   std::optional<PauseMonitor> pauses_;
+  ShortTimeout short_timeout_;
+  PaceMonitor paces_;
+  /// By this agent, in this generation.
+  std::vector<AgentId> evicted_;
   /// What the processes have been told of it.
   std::optional<Leavers> leavers_;
   bool has_told_ruling_ = false;
@@ -199,6 +226,8 @@ class AgentCore {
   std::vector<Mesh::Event> early_;
   /// Peers that have left, and may yet turn up in the next roster.
   std::set<AgentId> departed_;
+  /// Peers that an earlier generation has named or accused, and when it went on without them.
+  std::map<AgentId, Time> dropped_;
   /// Peers that have been brought up to date, and from which roster.
   std::set<std::pair<AgentId, std::uint64_t>> informed_;
 
@@ -207,6 +236,9 @@ class AgentCore {
   JoinRequest own_request_;
   std::uint64_t tidied_roster_ = 0;
   Time request_due_ = never;
+  Time notice_at_ = never;
+  /// When the notice is to fail this generation, until that time has come.
+  Time notice_due_ = never;
   /// Once it leaves.
   std::optional<Farewell> farewell_;
 };

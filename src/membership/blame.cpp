@@ -100,7 +100,7 @@ AgentSet name_agents(std::span<const Report> reports, const Electorate& electora
   const AgentSet preferred = named | cover(links, cost);
   if (electorate.is_quorum(electorate.everyone() - preferred, left)) return preferred;
   // Then only the votes count, and the lowest agent, as they do for a quorum.
-  return named | cover(links, {electorate, electorate.everyone()});
+  return named | cover(links, {electorate, electorate.everyone(), /*vacant=*/left});
 }
 
 Assessment assess(std::span<const Report> reports, const Electorate& electorate, AgentSet named) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "membership/departures.hpp"
 #include "os/text.hpp"
 
 namespace relay {
@@ -56,6 +57,8 @@ Membership::Membership(const Roster& roster, const Electorate& electorate, Mesh&
       heard_at_(electorate_.size()),
       forwarder_(colleagues_, reports_),
       sender_(colleagues_, forwarder_, reports_[self_]),
+      departing_(departing_in(roster, electorate)),
+      left_(departing_),
       staying_(electorate.everyone()),
       judging_(self_),
       regrouping_(self_) {
@@ -157,13 +160,14 @@ bool Membership::is_well_formed(const Report& report) const {
   };
   return report.exited.fits(roster_.size()) && report.left.fits(roster_.size()) &&
          report.withdrawn.fits(roster_.size()) && report.dismissed.fits(roster_.size()) &&
-         report.expelled.fits(roster_.size()) && (!report.told || is_well_formed(*report.told)) &&
+         report.expelled.fits(roster_.size()) && report.starved.fits(roster_.size()) &&
+         (!report.told || is_well_formed(*report.told)) &&
          are_agents(report.gone, report.dead, report.given_up, report.unreachable, report.vouched);
 }
 
 bool Membership::is_well_formed(const Ruling& ruling) const {
   return ruling.verdict.lost.fits(roster_.size()) && ruling.verdict.left.fits(roster_.size()) &&
-         ruling.named.fits(electorate_.size());
+         ruling.named.fits(electorate_.size()) && ruling.departing.fits(electorate_.size());
 }
 
 void Membership::repeat_to(int agent, Time now) {
@@ -413,7 +417,10 @@ void Membership::seek_ruling(Time now) {
   std::optional<Ruling> ruling;
   bool is_unexplained = false;
   if (!judging_.decision() && has_settled(now)) {
-    const Verdict& verdict = assessment_->ruling.verdict;
+    Ruling own = assessment_->ruling;
+    own.departing = choose_departing(reports_, electorate_, own.named, left_);
+    judge_shortages(reports_, roster_, own.verdict);
+    const Verdict& verdict = own.verdict;
     // A paused agent may be the only one to know that an epoch was done, or what the trouble is.
     is_unexplained = verdict.lost.empty() && (verdict.cause.reason == Reason::broken_link ||
                                               verdict.cause.reason == Reason::lost);
@@ -421,7 +428,7 @@ void Membership::seek_ruling(Time now) {
         is_unexplained || exceeds(assessment_->possible, assessment_->ruling.done);
     if (reported_.includes(staying() - timed_out_) ||
         (!needs_all && has_come(reported_at_ + time_to_report, now))) {
-      ruling = precedent().value_or(assessment_->ruling);
+      ruling = precedent().value_or(std::move(own));
     }
   }
   ruling_ready_at_ = ruling ? std::min(ruling_ready_at_, now) : never;
@@ -463,7 +470,7 @@ std::optional<Ruling> Membership::precedent() const {
 /// healed, or only the processes' links are dead.
 AgentSet Membership::accused_but_in_touch() const {
   AgentSet agents;
-  for (const int agent : (timed_out_ - gone_ - given_up_ - left_).ranks()) {
+  for (const int agent : (timed_out_ - gone_ - given_up_ - (left_ - departing_)).ranks()) {
     if (!status_of(agent).is_unreachable() && !status_of(agent).is_gone) agents.insert(agent);
   }
   return agents;
@@ -558,6 +565,8 @@ void Membership::take_ruling(const Ruling& ruling, Time now) {
   if (std::exchange(has_taken_decision_, true)) return;
   assessment_.reset();
   lost_.merge(ruling.verdict.lost);
+  departing_.merge(ruling.departing);
+  left_.merge(departing_);
   // Their links to the proposer may be the dead ones.
   for (const int agent : ruling.named.ranks()) send(agent, ruling, now);
   if (!told_) told_ = ruling;
@@ -635,6 +644,8 @@ void Membership::seek_succession(const Wishes& wishes, Time now) {
 
 Succession Membership::draw_succession(const Wishes& wishes) const {
   Succession succession = wishes.outsiders;
+  for (const int agent : departing_.ranks())
+    succession.departing.push_back(electorate_.id_of(agent));
   succession.news = own_.news;
   for (const Report& report : reports_) succession.news.merge(report.news);
   if (minority_) succession.minority = electorate_.everyone() - (accused_ - staying());
@@ -682,7 +693,7 @@ void Membership::pursue(Paxos<Value>& paxos, std::optional<Value> value, Time re
     }
   }
   const auto is_quorum = [&](const AgentSet& voters, const AgentSet& left) {
-    return electorate_.is_quorum(voters, left) ||
+    return electorate_.is_quorum(voters, left | departing_) ||
            (needed == Voters::quorum_or_all && voters.includes(staying()));
   };
   if (!paxos.proposal()) return;
@@ -722,6 +733,13 @@ std::optional<Leavers> Membership::leavers() const {
 
 bool Membership::has_quitter() const {
   return std::ranges::any_of(reports_, &Report::has_quitter);
+}
+
+bool Membership::has_heir() const {
+  return std::ranges::any_of(electorate_.everyone().ranks(), [&](int agent) {
+    return agent != self_ && !reports_[agent].has_notice &&
+           !lost_.includes(electorate_.ranks_of(agent));
+  });
 }
 
 bool Membership::have_all_gone() const {

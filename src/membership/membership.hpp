@@ -91,6 +91,11 @@ class Membership {
   const RankSet& lost() const { return lost_; }
   /// Whether any agent's processes have asked to regroup, and wait for newcomers.
   bool awaits_replacements() const;
+  /// Whether some agent without notice has a process left, which could take over from the rest.
+  bool has_heir() const;
+  /// Those that a report has named or accused, or that this agent has complained of.
+  AgentSet written_off() const { return gone_ | given_up_ | accused_ | timed_out_ | own_.given_up; }
+  bool is_quorum(const AgentSet& agents) const { return electorate_.is_quorum(agents, left_); }
   /// When this agent first halted its processes, or never.
   Time alarmed_at() const { return alarmed_at_; }
   /// In any agent's Report.
@@ -191,6 +196,9 @@ class Membership {
   // What follows from the reports.
   std::optional<Cause> alarm_;
   AgentSet reported_;
+  /// The roster's and the decided ruling's, so the same for all that propose a succession.
+  AgentSet departing_;
+  /// Those, and those that have said farewell.
   AgentSet left_;
   AgentSet gone_;
   AgentSet dead_;

@@ -11,6 +11,8 @@
 
 #include "membership/paxos.hpp"
 #include "roster/ledger.hpp"
+#include "roster/order.hpp"
+#include "roster/pace.hpp"
 #include "roster/packed_roster.hpp"
 
 namespace relay {
@@ -27,9 +29,26 @@ struct Ruling {
   /// The agents that are lost with all their processes.
   AgentSet named;
   EpochByConveyor done;
+  /// Once this is decided, these count neither for a quorum nor against one.
+  AgentSet departing;
 
   bool operator==(const Ruling&) const = default;
-  static auto fields(auto& self) { return std::tie(self.verdict, self.named, self.done); }
+  static auto fields(auto& self) {
+    return std::tie(self.verdict, self.named, self.done, self.departing);
+  }
+};
+
+/// A process lacks what it needs, such as memory. It is lost if the job can do without it, and else
+/// aborts it.
+struct Shortage {
+  /// For the loss, and for the abort.
+  Cause cause;
+  std::string message;
+  /// As in RecoveryFlags.
+  int spare_nodes = 0;
+
+  bool operator==(const Shortage&) const = default;
+  static auto fields(auto& self) { return std::tie(self.cause, self.message, self.spare_nodes); }
 };
 
 /// All that one agent knows at first hand. It goes to every other whenever it has changed,
@@ -88,6 +107,11 @@ struct Report {
   bool has_left = false;
   /// Another has gone for a deaf link with this one alone, and this one has a deaf link again.
   bool is_suspect = false;
+  /// Its host is to leave, once its processes have handed over.
+  bool has_notice = false;
+  /// Its processes that have a shortage, and what the first of them has said.
+  RankSet starved;
+  Shortage shortage;
 
   bool is_final() const { return cause || has_left; }
   bool operator==(const Report&) const = default;
@@ -97,7 +121,8 @@ struct Report {
                     self.unreachable, self.vouched, self.has_doubts, self.doubts_only_the_accused,
                     self.told, self.is_ready, self.news, self.awaits_replacements, self.applicants,
                     self.has_left, self.made_by_leavers, self.has_quitter, self.is_suspect,
-                    self.left, self.withdrawn, self.expects_applicant);
+                    self.left, self.withdrawn, self.expects_applicant, self.has_notice,
+                    self.starved, self.shortage);
   }
 };
 
@@ -228,14 +253,17 @@ struct QueueState {
   static auto fields(auto& self) { return std::tie(self.rank, self.is_full, self.times_emptied); }
 };
 
+/// To an agent whose host has been setting the pace.
+using TooSlow = Signal<20>;
+
 /// Every connection opens with the dialler's AgentAddress. After that it carries these.
 struct PeerMessage {
   /// A bare Ruling or Succession is a decision. A roster is for an agent that is far behind.
-  using Body =
-      std::variant<Ping, Pong, Report, Proposal<Ruling>, Vote<Ruling>, Ruling, Proposal<Succession>,
-                   Vote<Succession>, Succession, Farewell, PackedRoster, JoinRequest,
-                   OtherApplicants, PresenceQuery, Presence, RollCall, HeldUp, QueueQuery,
-                   QueueState, FarewellHeard, Submission, Digest, Receipt, Check, Suspicion>;
+  using Body = std::variant<Ping, Pong, Report, Proposal<Ruling>, Vote<Ruling>, Ruling,
+                            Proposal<Succession>, Vote<Succession>, Succession, Farewell,
+                            PackedRoster, JoinRequest, OtherApplicants, PresenceQuery, Presence,
+                            RollCall, HeldUp, QueueQuery, QueueState, FarewellHeard, Submission,
+                            Digest, Receipt, Check, Suspicion, Pace, TooSlow>;
 
   /// The generation that it is about.
   std::uint64_t roster_id = 0;
@@ -307,8 +335,9 @@ using FailureSeen = Signal<4>;
 using QueueEmptied = Signal<9>;
 
 /// A Cause raises the alarm.
-using FromProcess = std::variant<Cause, DeadLink, RegroupRequest, Leave, FailureSeen, QueueQuery,
-                                 SilentLink, ProvenLink, QueueEmptied, UnansweredCall>;
+using FromProcess =
+    std::variant<Cause, DeadLink, RegroupRequest, Leave, FailureSeen, QueueQuery, SilentLink,
+                 ProvenLink, QueueEmptied, UnansweredCall, Shortage, Order, Pace>;
 
 // From an agent to one of its processes.
 
@@ -336,8 +365,8 @@ struct Warning {
 };
 
 /// A roster is that of a new generation, with this process in it.
-using ToProcess =
-    std::variant<PackedRoster, Leavers, Ruling, Refusal, Warning, QueueState, QueueQuery>;
+using ToProcess = std::variant<PackedRoster, Leavers, Ruling, Refusal, Warning, QueueState,
+                               QueueQuery, OrderReply>;
 
 /// The verdict as that rank gets it.
 Verdict verdict_for(Rank rank, const Ruling& ruling);

@@ -68,7 +68,7 @@ void throw_system_error(const std::string& action) {
     case ENOSPC:
     case ENOBUFS:
     case EFBIG:
-      throw Exhausted(what + ". Free some memory, raise its limit or lower RELAY_MEMORY_BYTES");
+      throw OutOfMemory(what + ". Free some memory, raise its limit or lower RELAY_MEMORY_BYTES");
     default:
       throw Error(what);
   }

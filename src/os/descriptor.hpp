@@ -14,6 +14,11 @@ class Exhausted : public Error {
   using Error::Error;
 };
 
+class OutOfMemory : public Exhausted {
+ public:
+  using Exhausted::Exhausted;
+};
+
 /// Throws for the current errno: "could not <action>: <why>", with advice where there is some.
 [[noreturn]] void throw_system_error(const std::string& action);
 

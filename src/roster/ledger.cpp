@@ -50,6 +50,8 @@ void LedgerMemory::reset() {
     row.is_made = false;
   }
   header().is_halted = false;
+  // Until the process has counted the losses that led to this generation.
+  header().recovery.spare_nodes = 0;
 }
 
 ConveyorId Ledger::add_conveyor() {

@@ -11,6 +11,7 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <limits>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -41,6 +42,8 @@ struct Attendance {
   /// When it last called advance(), or until when it is waiting in Relay. With a pause limit, other
   /// work in Relay counts too.
   std::atomic<Time> last_call{};
+  /// All the naps that have ended.
+  std::atomic<Duration> napped{};
 };
 
 /// When the agent last found another's host late, so that a process does not blame a cut on one of
@@ -64,8 +67,32 @@ struct Conduct {
   std::atomic<int> exit_code = 0;
   /// In any generation. See RegroupNews::has_progressed.
   std::atomic<bool> has_seen_progress = false;
+  /// It has handed over and left, because its host had notice.
+  std::atomic<bool> is_drained = false;
   /// It did not finish a generation, and only leavers came to the next.
   std::atomic<bool> has_left_work_undone = false;
+};
+
+/// How a process stands towards a regroup, and what its agent wants of the next.
+struct RecoveryFlags {
+  static constexpr int any_number = std::numeric_limits<int>::max();
+
+  // The process writes these.
+  std::atomic<bool> has_checkpoints = false;
+  /// It is in run_with_recovery(), which has regroups left.
+  std::atomic<bool> will_recover = false;
+  /// It is in a regroup, or in the hand-over with which a generation begins.
+  std::atomic<bool> is_regrouping = false;
+  /// How many of this generation's nodes its commits are sure to outlive.
+  std::atomic<int> spare_nodes = 0;
+  /// What a silent host gets while the job can do without it. Zero for the whole timeout.
+  std::atomic<Duration> short_timeout{};
+
+  // The agent writes these.
+  /// The host is leaving, so the process is to hand over and leave instead of regrouping.
+  std::atomic<bool> has_notice = false;
+  /// A regroup would admit somebody.
+  std::atomic<bool> has_applicant = false;
 };
 
 /// What a process shares with its agent, through all generations. There is no lock, which a stopped
@@ -78,6 +105,7 @@ class LedgerMemory {
     Attendance attendance;
     Lateness lateness;
     Conduct conduct;
+    RecoveryFlags recovery;
   };
   struct Row {
     std::atomic<Epoch> voted = 0;

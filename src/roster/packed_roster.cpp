@@ -16,6 +16,8 @@ PackedRoster::PackedRoster(const Roster& roster)
                .interim = roster.interim,
                .fruitless_regroups = roster.fruitless_regroups,
                .begins_with_hand_over = roster.begins_with_hand_over,
+               .first_added_rank = roster.first_added_rank,
+               .departing = roster.departing,
                .has_only_leavers = roster.has_only_leavers} {
   for (Rank rank = 0; rank < roster.size(); ++rank) {
     const Member& member = roster.members[rank];

@@ -51,14 +51,21 @@ Roster Roster::after(const Succession& succession) const {
   // In this order, replacements come before spares.
   std::vector<Member> applicants = succession.applicants;
   std::ranges::stable_sort(applicants, {}, &Member::launch_rank);
+  auto free_seats = launch_size - std::ranges::count_if(seats, [this](const Seat& seat) {
+                      return !is_added(*seat.member);
+                    });
   for (const Member& applicant : applicants) {
-    if (std::ssize(seats) < launch_size && launch_ranks.insert(applicant.launch_rank).second) {
-      seats.push_back({&applicant, newcomer});
-    }
+    if (free_seats <= 0 && !is_added(applicant)) continue;
+    if (!launch_ranks.insert(applicant.launch_rank).second) continue;
+    seats.push_back({&applicant, newcomer});
+    --free_seats;
   }
   std::ranges::stable_sort(seats, {}, [](const Seat& seat) { return seat.member->launch_rank; });
 
-  Roster next{.generation = generation + 1, .launch_size = launch_size, .previous_id = id};
+  Roster next{.generation = generation + 1,
+              .launch_size = launch_size,
+              .previous_id = id,
+              .first_added_rank = first_added_rank};
   std::vector<std::uint64_t> incarnations;
   std::set<AgentId> staying;
   Interim held;
@@ -81,6 +88,9 @@ Roster Roster::after(const Succession& succession) const {
   next.fruitless_regroups =
       (succession.news.has_progressed ? 0 : fruitless_regroups) + (next.interim ? 0 : 1);
   next.begins_with_hand_over = succession.news.asks_for_hand_over;
+  for (const AgentId agent : succession.departing) {
+    if (staying.contains(agent)) next.departing.push_back(agent);
+  }
   next.has_only_leavers = succession.news.is_only_of_leavers();
   next.id = checksum(std::as_bytes(std::span{incarnations}), id);
   for (const auto* const known : {&agents, &succession.agents}) {
@@ -89,6 +99,12 @@ Roster Roster::after(const Succession& succession) const {
     }
   }
   return next;
+}
+
+bool Roster::has_seat_for(const Member& applicant) const {
+  const auto added = std::ranges::lower_bound(members, first_added_rank, {}, &Member::launch_rank);
+  return (is_added(applicant) || added - members.begin() < launch_size) &&
+         !std::ranges::binary_search(members, applicant.launch_rank, {}, &Member::launch_rank);
 }
 
 Roster Roster::shown() const {

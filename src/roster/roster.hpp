@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <optional>
 #include <string>
 #include <tuple>
@@ -83,6 +84,8 @@ struct Succession {
   /// Those of the lost that are not in the survivors' list, but for any that left on purpose.
   RankSet unlisted;
   RegroupNews news;
+  /// The agents that no longer count toward a quorum, since they are about to leave.
+  std::vector<AgentId> departing;
 
   /// Whether it can follow a generation of that size, of which somebody must be left.
   bool fits(int size, int agent_count) const {
@@ -92,7 +95,7 @@ struct Succession {
 
   static auto fields(auto& self) {
     return std::tie(self.lost, self.applicants, self.agents, self.minority, self.unlisted,
-                    self.news);
+                    self.news, self.departing);
   }
 };
 
@@ -130,6 +133,10 @@ struct Roster {
   /// Since the last progress. One that was needed only to name more of the lost does not count.
   int fruitless_regroups = 0;
   bool begins_with_hand_over = false;
+  /// Launch ranks from here on are of hosts that were added, and don't count toward `launch_size`.
+  Rank first_added_rank = std::numeric_limits<Rank>::max();
+  /// As in the succession that led to it.
+  std::vector<AgentId> departing;
   /// Nobody goes on with the job in it, so it makes up for no failure.
   bool has_only_leavers = false;
 
@@ -147,6 +154,9 @@ struct Roster {
   /// `newcomer` if that process is not a member.
   Rank rank_of(std::uint64_t incarnation) const;
   Roster after(const Succession& succession) const;
+  bool is_added(const Member& member) const { return member.launch_rank >= first_added_rank; }
+  /// Whether a regroup that loses nobody would admit that applicant.
+  bool has_seat_for(const Member& applicant) const;
   /// As programs see it, with an interim's seats among the rest.
   Roster shown() const;
   Rank shown_rank(Rank rank) const;
@@ -157,7 +167,8 @@ struct Roster {
   static auto fields(auto& self) {
     return std::tie(self.id, self.generation, self.launch_size, self.members, self.previous_id,
                     self.previous_ranks, self.agents, self.interim, self.fruitless_regroups,
-                    self.begins_with_hand_over, self.has_only_leavers);
+                    self.begins_with_hand_over, self.first_added_rank, self.departing,
+                    self.has_only_leavers);
   }
 };
 

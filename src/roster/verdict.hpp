@@ -33,6 +33,10 @@ inline Cause exit_cause() {
   return {Reason::lost, crash_cause().detail + ", but did not crash"};
 }
 
+inline Cause shortage_cause() {
+  return {Reason::lost, "ran out of memory"};
+}
+
 inline Cause interim_cause() {
   return {Reason::lost, "dropped out between the last failure and the regroup"};
 }

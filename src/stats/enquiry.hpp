@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "roster/order.hpp"
 #include "roster/roster.hpp"
 #include "stats/reading.hpp"
 
@@ -17,7 +18,7 @@ struct AskRoster {
   static auto fields(auto&) { return std::tuple{}; }
 };
 
-using Question = std::variant<AskReading, AskRoster>;
-using Reply = std::variant<Reading, Roster>;
+using Question = std::variant<AskReading, AskRoster, Order>;
+using Reply = std::variant<Reading, Roster, OrderReply>;
 
 }  // namespace relay::insight

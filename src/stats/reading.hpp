@@ -73,6 +73,16 @@ struct Incident {
   }
 };
 
+/// One connection with another node.
+struct Transit {
+  std::uint64_t connection = 0;
+  Rank peer = 0;
+  /// For how long it has had data on its way.
+  Microseconds time = 0;
+
+  static auto fields(auto& self) { return std::tie(self.connection, self.peer, self.time); }
+};
+
 struct Reading {
   int generation = 0;
   /// Since the process joined.
@@ -83,10 +93,17 @@ struct Reading {
   /// Those of this generation that exist now.
   std::vector<ConveyorReading> conveyors;
   std::optional<Incident> failure;
+  /// What its application has slept in advance(), for want of anything to do.
+  Microseconds napped = 0;
+  /// What all its threads have had.
+  Microseconds processor_time = 0;
+  /// What its main thread has waited for a processor.
+  Microseconds denied = 0;
+  std::vector<Transit> transits;
 
   static auto fields(auto& self) {
-    return std::tie(self.generation, self.age, self.away, self.counts, self.conveyors,
-                    self.failure);
+    return std::tie(self.generation, self.age, self.away, self.counts, self.conveyors, self.failure,
+                    self.napped, self.processor_time, self.denied, self.transits);
   }
 };
 

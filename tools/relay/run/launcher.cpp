@@ -37,6 +37,12 @@ Launcher::Launcher(RunOptions options)
 int Launcher::run() {
   while (!agent_.placement() && !agent_.failure() && !ending_signal_) wait_and_step(never);
   if (!agent_.failure() && !ending_signal_) start_children();
+  if (options_.is_joining && !children_.is_empty()) {
+    os::write_log_line(concat(os::host_name(),
+                              " has found the job, and is admitted at its next commit or regroup, "
+                              "once no other launcher has node rank ",
+                              options_.node_rank));
+  }
   while (!children_.is_empty() || awaits_an_orphan()) {
     wait_and_step(std::min({dismissal_, report_due_, Clock::now() + hang_poll}));
     if (children_.is_empty() || Clock::now() >= report_due_) report_exits();
@@ -51,7 +57,10 @@ int Launcher::run() {
   // by itself once this one has left.
   const bool may_go = is_dismissing_ && options_.node_count <= 2;
   while (agent_.is_needed() && !ending_signal_ && !may_go) wait_and_step(never);
-  leave(code == 0);
+  // The job has not ended for a host that was drained, which may return.
+  leave(code == 0 && !notice_.is_drained());
+  if (code == 0 && notice_.is_drained())
+    os::write_log_line(concat(os::host_name(), " has handed over, and the job goes on without it"));
   const bool has_killed = end_leftovers(ranks_ended + options_.exit_timeout);
   if (code != 0) return code;
   if (has_killed) return ending_signal_ ? 128 + *ending_signal_ : 1;
@@ -76,7 +85,10 @@ Agent::Config Launcher::agent_config() {
   config.is_ending_with_zero = [this](pid_t pid) { return children_.is_ending_with_zero(pid); };
   config.serial_of_process = [this](pid_t pid) { return children_.serial_of_process(pid); };
   config.expects_replacement = [this] { return expects_replacement(); };
-  if (options_.node_rank == 0) config.rendezvous_listener = options_.address.listen();
+  config.rendezvous.node.is_joining = options_.is_joining;
+  config.own_port = options_.join_port;
+  if (options_.node_rank == 0 && !options_.is_joining)
+    config.rendezvous_listener = options_.address.listen();
   return config;
 }
 
@@ -92,11 +104,15 @@ void Launcher::wait_and_step(Time limit) {
   bool has_exits = false;
   while (const auto signal = signals_.take()) {
     has_exits |= *signal == SIGCHLD;
+    if (*signal == SIGTERM && !ending_signal_ && Signals::is_request_to_end(SIGTERM) &&
+        notice_.take_sigterm(now))
+      continue;
     if (*signal != SIGCHLD) pass_on(*signal);
   }
   if (has_exits) reap_children();
   children_.forget_empty_groups();
   agent_.step(now);
+  if (!ending_signal_ && notice_.step()) pass_on(SIGTERM);
   if (agent_.failure() && !std::exchange(has_reported_failure_, true)) {
     os::write_log_line(agent_.failure()->message);
   }
@@ -190,7 +206,8 @@ void Launcher::report_exits() {
   for (const Exit& exit : std::exchange(unreported_, {})) {
     const bool was_asked_for = exit.signal == ending_signal_;
     const bool was_not_needed = exit.signal == 0 && agent_.standing(exit.serial).is_applicant;
-    if (exit.code == 0 || was_asked_for || was_not_needed) continue;
+    if (exit.code == 0 || was_asked_for || was_not_needed || agent_.program(exit.serial).is_drained)
+      continue;
     ranks_by_cause[exit.describe()].push_back(posts_[exit.serial].launch_rank);
   }
   for (auto& [cause, ranks] : ranks_by_cause) {
@@ -205,7 +222,8 @@ int Launcher::fruitless_restarts(int serial) const {
 }
 
 bool Launcher::may_restart(int serial) const {
-  return !ending_signal_ && !is_dismissing_ && fruitless_restarts(serial) < options_.max_restarts;
+  return !ending_signal_ && !is_dismissing_ && !agent_.has_notice() &&
+         fruitless_restarts(serial) < options_.max_restarts;
 }
 
 /// A regroup waits for it. See journal/130-whom-a-regroup-waits-for.md.
@@ -316,6 +334,8 @@ void Launcher::signal_stragglers(int signal) const {
 std::optional<Launcher::Patience> Launcher::patience_with_stragglers() const {
   if (is_dismissing_) return Patience{time_to_clean_up, "SIGTERM was not enough"};
   if (agent_.failure()) return Patience{time_to_leave, "the job did not start"};
+  if (notice_.is_drained())
+    return Patience{time_to_leave, "this host has handed over, and is leaving"};
   if (has_running_member()) return std::nullopt;
   const auto last_member = std::find_if(exits_.rbegin(), exits_.rend(), [this](const Exit& exit) {
     return !agent_.standing(exit.serial).is_applicant;
@@ -436,6 +456,8 @@ int Launcher::exit_code() const {
 }
 
 bool Launcher::has_ended_well(const Exit& exit) const {
+  // Its program was told of a failure, so that it would not take its part for the result.
+  if (agent_.program(exit.serial).is_drained) return true;
   return exit.code == 0 && shortcoming_of(exit) == nullptr;
 }
 

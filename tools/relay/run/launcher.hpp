@@ -10,6 +10,7 @@
 #include "agent/agent.hpp"
 #include "os/log.hpp"
 #include "run/children.hpp"
+#include "run/notice.hpp"
 #include "run/run_options.hpp"
 #include "run/signals.hpp"
 
@@ -82,6 +83,7 @@ class Launcher {
   os::Poller poller_;
   Signals signals_;
   Agent agent_;
+  Notice notice_{agent_};
   Children children_;
 
   /// These two are by serial.

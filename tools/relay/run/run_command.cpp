@@ -33,7 +33,8 @@ constexpr const char* examples = R"(Examples:
   relay run -n 16 --nodes 256 --node-rank I --rendezvous alpha:7000 --name run7 PROGRAM ARGS
                                                     on each of 256 hosts, in any order
 
-Each process gets RELAY_RANK and RELAY_SIZE, and rank 0 gets standard input. Signals are passed on.
+Each process gets RELAY_RANK and RELAY_SIZE, and rank 0 gets standard input. Signals are passed on,
+but at the first SIGTERM a program with a Checkpoints hands over to the other hosts, and leaves.
 When a process dies the others run on. The exit code is 0 only if every rank joined the job and
 finished, or the job regrouped without it, and nothing that the ranks left running had to be killed.
 So a PROGRAM that never joins fails. A launcher that has no process left fails, though it may stay a
@@ -43,6 +44,7 @@ while for the survivors' quorum.)";
 struct Flags {
   RunOptions options;
   std::string rendezvous;
+  std::string member;
   std::string secret_file;
   /// Off by default: see RunOptions::max_restarts. No journal entry covers it.
   bool restart = false;
@@ -84,6 +86,21 @@ void add_rendezvous_flags(CLI::App& command, Flags& flags) {
       ->type_name("HOST:PORT")
       ->needs(nodes)
       ->group(group);
+  command
+      .add_option("--join", flags.member,
+                  "Or join the running job, through any of its launchers. A new host takes a new "
+                  "--node-rank")
+      ->type_name("HOST:PORT")
+      ->needs(nodes)
+      ->excludes("--rendezvous")
+      ->group(group);
+  command
+      .add_option("--join-port", flags.options.join_port,
+                  "This launcher's port for that (any; see `relay status`)")
+      ->type_name("PORT")
+      ->check(CLI::Range(1, 65535).description(""))
+      ->needs(nodes)
+      ->group(group);
   command.add_option("--secret-file", flags.secret_file, "The job's secret, if not RELAY_SECRET")
       ->type_name("FILE")
       ->group(group);
@@ -104,6 +121,9 @@ void add_rendezvous_flags(CLI::App& command, Flags& flags) {
     const auto set = [variable] { ::setenv(variable, "1", 1); };
     command.add_flag_callback(flag, set, concat(variable, "=1: ", help))->group(group);
   };
+  // Off by default: see Agent::join_the_mesh(), and journal/194-slow-hosts.md.
+  add_switch("--drain-slow", "RELAY_DRAIN_SLOW",
+             "hand over and leave, if this host sets the job's pace");
   // Off by default: see JobNaming, and fingerprint_of_command().
   add_switch("--rejoin", "RELAY_REJOIN", "return to the job of that name, if it is running");
   add_switch("--commands-differ", "RELAY_COMMANDS_DIFFER",
@@ -118,6 +138,8 @@ void add_environment_flags(CLI::App& command) {
         ->group("Environment of the processes");
   };
   add("--timeout", "SECONDS", "RELAY_TIMEOUT_S", "a host that is silent this long is lost (30)");
+  add("--short-timeout", "SECONDS", "RELAY_SHORT_TIMEOUT_S",
+      "or this long, if the job can recover without it (8; never if 0, or after --timeout)");
   // Off by default: see JobOptions, and journal/bug-43-pause-limit-expels-healthy.md.
   add("--pause-limit", "SECONDS", "RELAY_PAUSE_LIMIT_S",
       "so is a process paused this long (never)");
@@ -130,6 +152,13 @@ void add_environment_flags(CLI::App& command) {
   add("--port-range", "FIRST-LAST", "RELAY_PORT_RANGE",
       "and on which ports: one each, and one for this launcher");
   add("--memory", "BYTES", "RELAY_MEMORY_BYTES", "the bound for each conveyor and process (8M)");
+  add("--copies", "N", "RELAY_COPIES", "how many nodes a commit outlives (2)");
+  // Off by default: see CheckpointOptions::directory, and journal/68-when-a-commit-counts.md.
+  add("--checkpoint-dir", "PATH", "RELAY_CHECKPOINT_DIR",
+      "a shared folder for commits, from which a new job goes on");
+  add("--max-regroups", "N", "RELAY_MAX_REGROUPS", "give up after so many without progress (20)");
+  add("--replacement-wait", "SECONDS", "RELAY_REPLACEMENT_WAIT_S",
+      "how long a regroup waits for replacements (only for those of --restart)");
   // Off by default: see src/stats/stats_writer.cpp, and journal/56-status-and-statistics.md.
   add("--stats", "PATH", "RELAY_STATS", "a folder for statistics, for `relay report`");
 }
@@ -209,13 +238,21 @@ RunOptions settle(const Flags& flags, bool has_node_rank) {
                              " needs at least as many processes, but -n is ",
                              options.process_count));
   }
-  if (options.node_rank < 0 || options.node_rank >= options.node_count) {
-    throw MisuseError(concat("--node-rank must be from 0 to ", options.node_count - 1));
+  options.is_joining = !flags.member.empty();
+  if (options.node_rank < 0 || (options.node_rank >= options.node_count && !options.is_joining)) {
+    throw MisuseError(concat("--node-rank must be from 0 to ", options.node_count - 1,
+                             ", or higher with --join"));
   }
+  if (options.is_joining) {
+    if (options.node_count == 1 || !has_node_rank)
+      throw MisuseError("--join needs --node-rank, and a job that was started on several hosts");
+    ::setenv("RELAY_REJOIN", "1", 1);
+  }
+  const std::string& address = options.is_joining ? flags.member : flags.rendezvous;
   if (options.node_count == 1) {
     options.secret = random_secret();
-  } else if (has_node_rank && !flags.rendezvous.empty()) {
-    options.address = bootstrap::RendezvousAddress::parse(flags.rendezvous);
+  } else if (has_node_rank && !address.empty()) {
+    options.address = bootstrap::RendezvousAddress::parse(address);
     options.secret = read_secret(flags);
     options.min_nodes = read_min_nodes(options.node_count);
   } else {
@@ -227,6 +264,9 @@ RunOptions settle(const Flags& flags, bool has_node_rank) {
   read_timeouts(options);
   // Better one error now than one from every process.
   os::seconds_from_environment("RELAY_PAUSE_LIMIT_S");
+  os::seconds_from_environment("RELAY_SHORT_TIMEOUT_S");
+  os::count_from_environment("RELAY_COPIES");
+  os::count_from_environment("RELAY_MAX_REGROUPS");
   os::ports_from_environment("RELAY_PORT_RANGE");
   os::bytes_from_environment("RELAY_MEMORY_BYTES");
   if (options.node_count > 1) options.naming = JobNaming::settle(options.command, options.secret);

@@ -42,6 +42,12 @@ struct RunOptions {
   bootstrap::RendezvousAddress address = bootstrap::RendezvousAddress::on_this_host();
   std::string secret;
   JobNaming naming;
+  /// --join: `address` is that of any launcher of a running job, and `node_rank` may be a new one.
+  bool is_joining = false;
+  /// --join-port: gives joiners an address that is known beforehand; there is no gain to measure.
+  /// By default the port is any, since a fixed one may be another job's. Set it if something adds
+  /// hosts that can't run `relay status` on the old ones. See journal/193-joining.md.
+  std::uint16_t join_port = 0;
 
   /// The start-up timeout is the first, plus the second for each process of the job.
   Duration startup_timeout{};

@@ -5,7 +5,9 @@
 #include <map>
 #include <set>
 
+#include "membership/slow_hosts.hpp"
 #include "quantities.hpp"
+#include "stats/pace_reading.hpp"
 
 namespace relay::tool {
 namespace {
@@ -100,6 +102,8 @@ class Digest {
             {"waiting_for", groups(awaited())},
             {"fullest_queues", fullest_queues(top)},
             {"hottest_targets", hottest_targets(top)},
+            {"slow_hosts", slow_hosts()},
+            {"join_at", join_addresses(top)},
             {"launch_ranks", roster_.generation > 0 ? Json(launch_ranks) : Json{}}};
   }
 
@@ -287,6 +291,39 @@ class Digest {
                       {"to", full.queue.peer},
                       {"to_host", roster_.members[full.queue.peer].host},
                       {"share_of_time_full", full.share}});
+    }
+    return list;
+  }
+
+  /// Those of launchers whose processes have answered.
+  Json join_addresses(std::size_t top) const {
+    Json list = Json::array();
+    if (roster_.first_added_rank == Roster{}.first_added_rank) return list;
+    std::set<AgentId> alive;
+    for (const Witness& witness : witnesses_) alive.insert(roster_.members[witness.rank].agent);
+    for (const AgentAddress& agent : roster_.agents) {
+      const auto address = os::Address::parse(agent.ip, agent.port);
+      if (address && alive.contains(agent.id) && list.size() < top)
+        list.push_back(address->to_string());
+    }
+    return list;
+  }
+
+  Json slow_hosts() const {
+    std::map<AgentId, Pace> paces;
+    for (const Witness& witness : witnesses_)
+      paces[roster_.members[witness.rank].agent].add(
+          pace_between(witness.before, witness.after, roster_, witness.rank));
+    Json list = Json::array();
+    if (failure_ != nullptr || !absentees_.empty()) return list;
+    for (const SlowHost& slow : find_slow_hosts(paces)) {
+      std::set<Rank> ranks;
+      for (Rank rank = 0; rank < roster_.size(); ++rank) {
+        if (roster_.members[rank].agent == slow.agent) ranks.insert(rank);
+      }
+      list.push_back(group(ranks));
+      list.back()["cause"] = slow.cause == SlowHost::Cause::link ? "link" : "processor";
+      list.back()["evidence"] = slow.evidence;
     }
     return list;
   }

@@ -46,7 +46,7 @@ std::map<std::string, LocalJob> local_jobs(std::optional<int> ancestor) {
 
 }  // namespace
 
-std::vector<LocalJob> find_local_jobs(std::optional<int> process_id) {
+std::vector<LocalJob> find_local_jobs(std::optional<int> process_id, const char* command) {
   std::map<std::string, LocalJob> jobs = local_jobs(process_id);
   std::vector<LocalJob> chosen;
   for (const auto& [name, job] : jobs) {
@@ -61,8 +61,8 @@ std::vector<LocalJob> find_local_jobs(std::optional<int> process_id) {
   }
   std::string choices;
   for (const auto& [name, job] : jobs) {
-    choices += fmt::format("\n  relay status --pid {:<8} {}, {} here", job.process_id, job.program,
-                           counted(job.members.size(), "process", "processes"));
+    choices += fmt::format("\n  relay {} --pid {:<8} {}, {} here", command, job.process_id,
+                           job.program, counted(job.members.size(), "process", "processes"));
   }
   throw Error(
       fmt::format("you have {} jobs on {}. Choose one:{}", jobs.size(), os::host_name(), choices));

@@ -21,6 +21,7 @@ struct LocalJob {
 
 /// All the jobs that this very process is in, or else the only one below it, or without a process
 /// the user's only job. Throws Error if there is none, or several to choose from.
-std::vector<LocalJob> find_local_jobs(std::optional<int> process_id);
+std::vector<LocalJob> find_local_jobs(std::optional<int> process_id,
+                                      const char* command = "status");
 
 }  // namespace relay::tool

@@ -107,9 +107,18 @@ std::string status_text(const Json& status) {
                                      quantity(status["delivered"]))});
   const Lines awaited = group_lines(status["waiting_for"]);
   text += section("waiting for", awaited.empty() ? Lines{"nobody"} : awaited);
+  Lines slow;
+  for (const Json& host : status["slow_hosts"]) {
+    slow.push_back(fmt::format("{} (on {}): {}",
+                               list_named("rank", host["ranks"].get<std::vector<Rank>>()),
+                               text_of(host["hosts"].front()), text_of(host["evidence"])));
+  }
+  text += section("setting the pace", slow);
   text += section("not answering", group_lines(status["not_answering"]));
   text += section("fullest queues", queue_lines(status["fullest_queues"]));
   text += section("hottest targets", target_lines(status["hottest_targets"], status["answered"]));
+  if (const Lines addresses = status["join_at"]; !addresses.empty())
+    text += section("join at", {fmt::format("{}", fmt::join(addresses, " or "))});
   return text;
 }
 

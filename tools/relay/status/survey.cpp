@@ -18,6 +18,11 @@ class Surveyor {
  public:
   Surveyor(const LocalJob& job, const SurveyTerms& terms) : job_(job), terms_(terms) {}
 
+  JobView view() && {
+    Roster roster = roster_from_this_host();
+    return {std::move(roster), node_mate_};
+  }
+
   Survey run() && {
     survey_.roster = roster_from_this_host();
     Time start;
@@ -123,6 +128,14 @@ class Surveyor {
 };
 
 }  // namespace
+
+Addressee JobView::addressee(Rank rank) const {
+  return {roster.members[rank].incarnation, address_of(roster.members[rank], node_mate)};
+}
+
+JobView view_of(const LocalJob& job, Duration patience) {
+  return Surveyor{job, {.patience = patience}}.view();
+}
 
 Survey survey(const LocalJob& job, const SurveyTerms& terms) {
   return Surveyor{job, terms}.run();

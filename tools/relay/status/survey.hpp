@@ -26,7 +26,17 @@ struct Survey {
   std::vector<Observation> observations;
 };
 
-/// Throws Error if no process on this host will say who is in the job.
+/// Who is in a job, as a process on this host knows.
+struct JobView {
+  Roster roster;
+  /// The one that has answered. Others in /proc may be in a container with a network of its own.
+  Member node_mate;
+
+  insight::Addressee addressee(Rank rank) const;
+};
+
+// Both throw Error if no process on this host will say who is in the job.
+JobView view_of(const LocalJob& job, Duration patience);
 Survey survey(const LocalJob& job, const SurveyTerms& terms);
 
 }  // namespace relay::tool

@@ -1,0 +1,120 @@
+#include "job/recovery_tracker.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <mutex>
+#include <utility>
+#include <vector>
+
+#include "os/environment.hpp"
+
+namespace relay {
+namespace {
+
+/// Twice the longest silence that was seen under load. See journal/191-not-standing-idle.md.
+constexpr Duration default_short_timeout = 8s;
+
+struct Registry {
+  std::mutex mutex;
+  std::vector<RecoveryTracker*> trackers;
+  std::atomic<int> checkpoints = 0;
+};
+
+/// It is never destroyed, since a static Job or Checkpoints may outlive any other static.
+Registry& registry() {
+  static auto* const instance = new Registry;
+  return *instance;
+}
+
+/// Whoever chooses a timeout knows the network, and gets just that.
+Duration short_timeout_from(const JobOptions& options) {
+  if (const auto chosen = os::seconds_from_environment("RELAY_SHORT_TIMEOUT_S")) return *chosen;
+  const bool has_timeout = options.timeout || os::text_from_environment("RELAY_TIMEOUT_S");
+  return has_timeout ? 0s : default_short_timeout;
+}
+
+RankSet dropped_between(const Roster& earlier, const Roster& later) {
+  RankSet dropped;
+  for (Rank rank = 0; rank < earlier.size(); ++rank) dropped.insert(rank);
+  for (const Rank previous : later.previous_ranks) {
+    if (previous != Roster::newcomer) dropped.erase(previous);
+  }
+  return dropped;
+}
+
+}  // namespace
+
+RecoveryTracker::RecoveryTracker(RecoveryFlags& flags, const JobOptions& options)
+    : flags_(flags), process_id_(::getpid()), short_timeout_(short_timeout_from(options)) {
+  const std::scoped_lock lock{registry().mutex};
+  registry().trackers.push_back(this);
+  flags_.has_checkpoints = registry().checkpoints > 0;
+}
+
+RecoveryTracker::~RecoveryTracker() {
+  const std::scoped_lock lock{registry().mutex};
+  std::erase(registry().trackers, this);
+}
+
+void RecoveryTracker::count_checkpoints(int change) {
+  const std::scoped_lock lock{registry().mutex};
+  registry().checkpoints += change;
+  for (RecoveryTracker* const tracker : registry().trackers) {
+    // A forked child shares the flags with its parent.
+    if (tracker->process_id_ == ::getpid())
+      tracker->flags_.has_checkpoints = registry().checkpoints > 0;
+  }
+}
+
+void RecoveryTracker::enter(std::shared_ptr<const Generation> generation) {
+  if (generation->roster.generation == 0) is_newcomer_ = false;
+  if (generation_ && !budgets_.empty()) {
+    const RankSet dropped = dropped_between(generation_->roster, generation->roster);
+    for (auto& [store, budget] : budgets_) budget.note_losses(generation_->roster, dropped);
+  }
+  generation_ = std::move(generation);
+  is_just_after_commit_ = false;
+  publish();
+}
+
+std::optional<int> RecoveryTracker::set_max_regroups(std::optional<int> max_regroups) {
+  std::swap(max_regroups, max_regroups_);
+  publish();
+  return max_regroups;
+}
+
+void RecoveryTracker::note_secured(const std::weak_ptr<const void>& store, int spare_nodes) {
+  std::erase_if(budgets_, [](const auto& entry) { return entry.first.expired(); });
+  budgets_.insert_or_assign(store, LossBudget{spare_nodes});
+  publish();
+}
+
+bool RecoveryTracker::should_admit() {
+  return std::exchange(is_just_after_commit_, false) && flags_.will_recover && flags_.has_applicant;
+}
+
+void RecoveryTracker::publish() {
+  if (process_id_ != ::getpid()) return;
+  const int regroups = generation_->has_progressed ? 0 : generation_->roster.fruitless_regroups;
+  flags_.will_recover = regroups < max_regroups_.value_or(0);
+  flags_.short_timeout = flags_.will_recover ? short_timeout_ : 0s;
+  flags_.spare_nodes = spare_nodes(/*is_own_among_them=*/false);
+}
+
+int RecoveryTracker::spare_nodes(bool is_own_among_them) const {
+  int least = RecoveryFlags::any_number;
+  int known = 0;
+  for (const auto& [store, budget] : budgets_) {
+    if (store.expired()) continue;
+    least = std::min(least, is_own_among_them
+                                ? budget.spare_nodes_with(generation_->own_entry().node_key)
+                                : budget.spare_nodes());
+    ++known;
+  }
+  // The others may hold commits of which it has yet to hear.
+  const bool is_unsure = is_newcomer_ && known < std::max(1, registry().checkpoints.load());
+  return is_unsure ? 0 : least;
+}
+
+}  // namespace relay

@@ -1,0 +1,47 @@
+#include "membership/departures.hpp"
+
+#include <algorithm>
+
+#include "roster/loss_budget.hpp"
+
+namespace relay {
+
+AgentSet departing_in(const Roster& roster, const Electorate& electorate) {
+  AgentSet departing;
+  for (const AgentId id : roster.departing) {
+    if (const std::optional<int> agent = electorate.number_of(id)) departing.insert(*agent);
+  }
+  return departing == electorate.everyone() ? AgentSet{} : departing;
+}
+
+AgentSet choose_departing(std::span<const Report> reports, const Electorate& electorate,
+                          const AgentSet& named, const AgentSet& left) {
+  AgentSet departing;
+  for (int agent = 0; agent < electorate.size(); ++agent) {
+    if (reports[agent].has_notice) departing.insert(agent);
+  }
+  const bool are_spare = electorate.is_quorum(electorate.everyone() - named, left | departing);
+  return are_spare ? departing : AgentSet{};
+}
+
+void judge_shortages(std::span<const Report> reports, const Roster& roster, Verdict& verdict) {
+  const Shortage* first = nullptr;
+  RankSet lost = verdict.lost;
+  int spare_nodes = 0;
+  for (const Report& report : reports) {
+    if (report.starved.empty()) continue;
+    if (first == nullptr) first = &report.shortage;
+    lost.merge(report.starved);
+    // Each is a floor.
+    spare_nodes = std::max(spare_nodes, report.shortage.spare_nodes);
+  }
+  if (first == nullptr) return;
+  if (2 * lost.count() < roster.size() && is_within_budget(roster, lost, spare_nodes)) {
+    verdict.lost = std::move(lost);
+    verdict.cause = std::min(verdict.cause, first->cause);
+  } else {
+    verdict.cause = std::min(verdict.cause, Cause{Reason::aborted, first->message});
+  }
+}
+
+}  // namespace relay

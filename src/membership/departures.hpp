@@ -1,0 +1,23 @@
+// What a ruling says of those that have notice or no memory: pure functions of the reports.
+// See journal/190-notice.md and journal/192-no-memory-is-a-loss.md.
+#pragma once
+
+#include <span>
+
+#include "membership/electorate.hpp"
+#include "membership/messages.hpp"
+
+namespace relay {
+
+/// Those that the roster does not count toward a quorum. Never all.
+AgentSet departing_in(const Roster& roster, const Electorate& electorate);
+
+/// Those with notice, if the agents that are not `named` are a quorum without them. If not, they go
+/// on counting until they have `left`.
+AgentSet choose_departing(std::span<const Report> reports, const Electorate& electorate,
+                          const AgentSet& named, const AgentSet& left);
+
+/// Adds the starved to the lost, if most processes and all commits are left. Otherwise aborts.
+void judge_shortages(std::span<const Report> reports, const Roster& roster, Verdict& verdict);
+
+}  // namespace relay

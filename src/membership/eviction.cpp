@@ -1,0 +1,70 @@
+#include "membership/eviction.hpp"
+
+#include "os/text.hpp"
+#include "roster/loss_budget.hpp"
+
+namespace relay {
+namespace {
+
+/// Nothing wakes the agent when its processes become able to recover.
+constexpr Duration review_interval = 200ms;
+/// A review that is this late follows a pause of the agent's own.
+constexpr Duration longest_delay = 1s;
+/// As for the whole timeout: it takes so many to see that a cut has healed.
+constexpr int round_trips_to_mend = 6;
+
+std::optional<std::string> objection_to(const AgentSet& agents, const AgentSet& late,
+                                        const Membership& membership, const Roster& roster,
+                                        int spare_nodes) {
+  const Electorate& electorate = membership.electorate();
+  const AgentSet out = agents | late | membership.written_off();
+  const RankSet lost = membership.lost() | electorate.ranks_of(out);
+  const auto without_them = [&](const char* consequence) {
+    return concat("without ", name_ranks(roster.shown(), roster.shown_ranks(lost).ranks()),
+                  lost == electorate.ranks_of(agents) ? "" : ", of which some are lost or late",
+                  ", ", consequence);
+  };
+  if (!membership.is_quorum(electorate.everyone() - out))
+    return without_them("the rest would have no quorum");
+  if (!is_within_budget(roster, lost, spare_nodes))
+    return without_them("the last commit could be lost");
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<std::string> objection_to_losing(const AgentSet& agents, const Membership& membership,
+                                               const Roster& roster, int spare_nodes) {
+  AgentSet late;
+  for (int agent = 0; agent < membership.electorate().size(); ++agent) {
+    if (membership.status_of(agent).is_late) late.insert(agent);
+  }
+  return objection_to(agents, late, membership, roster, spare_nodes);
+}
+
+AgentSet ShortTimeout::review(const Membership& membership, const Roster& roster, Duration limit,
+                              int spare_nodes, Time now) {
+  if (limit <= 0s || now - longest_delay > deadline_) late_since_.clear();
+  deadline_ = never;
+  if (limit <= 0s) return {};
+  AgentSet silent;
+  AgentSet overdue;
+  for (int agent = 0; agent < membership.electorate().size(); ++agent) {
+    const PeerStatus& status = membership.status_of(agent);
+    if (!status.is_late || status.is_jammed || status.is_gone || status.is_unreachable()) {
+      late_since_.erase(agent);
+      continue;
+    }
+    deadline_ = now + review_interval;
+    const Time late_since = late_since_.try_emplace(agent, now).first->second;
+    if (now >= late_since + limit / 4) silent.insert(agent);
+    const Time due = std::max(status.answered_at + limit, late_since + limit / 2);
+    if (now >= due + round_trips_to_mend * status.latency) overdue.insert(agent);
+  }
+  if (!silent.empty() && objection_to(silent, {}, membership, roster, spare_nodes))
+    had_to_wait_at_ = now;
+  if (overdue.empty() || now < had_to_wait_at_ + limit) return {};
+  return objection_to_losing(overdue, membership, roster, spare_nodes) ? AgentSet{} : overdue;
+}
+
+}  // namespace relay

@@ -1,0 +1,36 @@
+// Going on without a host before its timeout: on an operator's word, or after a shorter silence.
+// Either needs a quorum and every commit to be left. See journal/191-not-standing-idle.md.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "membership/membership.hpp"
+
+namespace relay {
+
+/// Why the job can't do without those agents, if it can't. All that are lost or late count as gone
+/// too. `spare_nodes` is as in RecoveryFlags.
+std::optional<std::string> objection_to_losing(const AgentSet& agents, const Membership& membership,
+                                               const Roster& roster, int spare_nodes);
+
+/// Finds the agents of one generation that have been silent for the shorter timeout, if the job can
+/// do without them.
+class ShortTimeout {
+ public:
+  /// Call at every step. A `limit` of zero finds none.
+  AgentSet review(const Membership& membership, const Roster& roster, Duration limit,
+                  int spare_nodes, Time now);
+  Time deadline() const { return deadline_; }
+
+ private:
+  /// Since when each has been late while this agent was running, and so was calling it.
+  std::map<int, Time> late_since_;
+  /// When so many were last silent that the job had to wait. A cut heals link by link, and the last
+  /// hosts to answer must not be named as soon as they are few enough.
+  Time had_to_wait_at_{};
+  Time deadline_ = never;
+};
+
+}  // namespace relay

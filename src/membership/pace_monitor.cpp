@@ -1,0 +1,42 @@
+#include "membership/pace_monitor.hpp"
+
+#include <utility>
+
+namespace relay {
+namespace {
+
+/// A few seconds of slowness cost less than a regroup.
+constexpr int strikes_to_name = 3;
+/// A little under the interval, so that whoever ended one round ends the next.
+constexpr Duration shortest_round = Pace::interval - 100ms;
+
+}  // namespace
+
+std::optional<Pace> PaceMonitor::hear_process(const Pace& pace, Time now) {
+  own_.add(pace);
+  if (now < own_due_) return std::nullopt;
+  own_due_ = now + shortest_round;
+  return std::exchange(own_, {});
+}
+
+std::vector<SlowHost> PaceMonitor::hear_host(AgentId agent, Pace pace, int host_count, Time now) {
+  hosts_[agent] = {std::move(pace), now};
+  if (now < review_due_) return {};
+  review_due_ = now + shortest_round;
+
+  std::map<AgentId, Pace> recent;
+  for (const auto& [host, entry] : hosts_) {
+    if (now - entry.heard_at < 2 * Pace::interval) recent[host] = entry.pace;
+  }
+  std::vector<SlowHost> slow;
+  if (2 * std::ssize(recent) > host_count) slow = find_slow_hosts(recent);
+  for (const SlowHost& host : slow) strikes_[host.agent] += 2;
+  for (auto& [host, strikes] : strikes_) --strikes;
+  std::erase_if(strikes_, [](const auto& entry) { return entry.second == 0; });
+  std::erase_if(slow, [&](const SlowHost& host) {
+    return strikes_.at(host.agent) < strikes_to_name || !named_.insert(host.agent).second;
+  });
+  return slow;
+}
+
+}  // namespace relay

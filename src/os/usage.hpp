@@ -1,0 +1,34 @@
+// What the kernel has counted of this process's waits for its processor and its network.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+
+#include "os/descriptor.hpp"
+
+namespace relay::os {
+
+/// Of all its threads.
+std::chrono::microseconds processor_time();
+/// For how long its main thread has been ready to run, and not running. Zero if that is not known.
+std::chrono::microseconds time_denied_a_processor();
+
+/// Lets any thread look at a TCP socket that another owns, and may close at any time.
+class SocketGauge {
+ public:
+  explicit SocketGauge(const Descriptor& socket);
+
+  /// No other socket of this host has the same.
+  std::uint64_t cookie() const { return cookie_; }
+  bool is_open() const;
+  /// For how long it has had data that the network had yet to carry. Nothing once it is closed, or
+  /// if it is not TCP's.
+  std::optional<std::chrono::microseconds> time_in_transit() const;
+
+ private:
+  int number_;
+  std::uint64_t cookie_;
+};
+
+}  // namespace relay::os

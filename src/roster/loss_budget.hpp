@@ -1,0 +1,30 @@
+// Which losses a commit with so many copies is sure to outlive. docs/state.md has the promise.
+#pragma once
+
+#include <set>
+
+#include "roster/roster.hpp"
+
+namespace relay {
+
+/// `spare_nodes` is as in RecoveryFlags.
+bool is_within_budget(const Roster& roster, const RankSet& lost, int spare_nodes);
+
+/// What is left of one commit's copies, from one generation to the next.
+class LossBudget {
+ public:
+  explicit LossBudget(int copies) : spare_nodes_(copies) {}
+
+  void note_losses(const Roster& roster, const RankSet& lost);
+  int spare_nodes() const { return spare_nodes_; }
+  /// The same for losses of which that node is one. It is free if it has been counted before.
+  int spare_nodes_with(std::uint64_t node_key) const {
+    return spare_nodes_ + (counted_.contains(node_key) ? 1 : 0);
+  }
+
+ private:
+  int spare_nodes_;
+  std::set<std::uint64_t> counted_;
+};
+
+}  // namespace relay

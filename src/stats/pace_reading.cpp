@@ -1,0 +1,46 @@
+#include "stats/pace_reading.hpp"
+
+#include <algorithm>
+#include <map>
+
+namespace relay::insight {
+namespace {
+
+std::uint64_t growth(std::uint64_t before, std::uint64_t after) {
+  return after - std::min(before, after);
+}
+
+}  // namespace
+
+Pace pace_between(const Reading& before, const Reading& after, const Roster& roster, Rank rank) {
+  if (before.generation != roster.generation || after.generation != roster.generation ||
+      after.age <= before.age)
+    return {};
+  const Microseconds elapsed = after.age - before.age;
+  const Microseconds running = growth(before.processor_time, after.processor_time);
+  // A nap includes the wait for a processor at its end, and the kernel does not count a stop.
+  const Microseconds awake = growth(growth(before.napped, after.napped), elapsed);
+  const Microseconds ready = running + growth(before.denied, after.denied);
+  Pace own{.processes = 1,
+           .elapsed_us = elapsed,
+           .busy_us = std::min(elapsed, std::max(awake, ready)),
+           .processor_us = running,
+           .delivered = growth(before.counts.delivered, after.counts.delivered),
+           .age_us = after.age,
+           .delivered_ever = after.counts.delivered};
+
+  std::map<std::uint64_t, Microseconds> earlier;
+  for (const Transit& transit : before.transits) earlier[transit.connection] = transit.time;
+  for (const Transit& transit : after.transits) {
+    if (transit.peer < 0 || transit.peer >= roster.size()) continue;
+    const AgentId to = roster.members[transit.peer].agent;
+    const Microseconds busy = std::min(elapsed, growth(earlier[transit.connection], transit.time));
+    if (busy == 0 || to == roster.members[rank].agent) continue;
+    own.paths.push_back({to, static_cast<std::uint32_t>(1000 * busy / elapsed)});
+  }
+  Pace tidy;
+  tidy.add(own);
+  return tidy;
+}
+
+}  // namespace relay::insight

@@ -1,0 +1,176 @@
+#include "order/order_commands.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <memory>
+#include <set>
+
+#include "job/messages.hpp"
+#include "roster/verdict.hpp"
+#include "status/survey.hpp"
+
+namespace relay::tool {
+namespace {
+
+using insight::Addressee;
+using insight::Reply;
+using insight::Response;
+
+constexpr Duration time_to_answer = 5s;
+/// For the order of an eviction, this many hosts are tried.
+constexpr std::size_t most_messengers = 8;
+
+constexpr const char* footer =
+    "Run it on any host of the job, as the user who started the job, since it needs the job's\n"
+    "secret. It does not need `relay run`.";
+
+struct Request {
+  std::vector<std::string> hosts;
+  std::vector<Rank> launch_ranks;
+  std::optional<int> process_id;
+  double wait_s = 600;
+};
+
+/// A job, and the hosts in it that a request is about.
+class Target {
+ public:
+  explicit Target(const Request& request, const char* command)
+      : job_(only_job(request, command)), view_(view_of(job_, time_to_answer)) {
+    for (const std::string& host : request.hosts) {
+      choose("host " + host,
+             [&](const Member& member) { return member.host == host || member.ip == host; });
+    }
+    for (const Rank rank : request.launch_ranks) {
+      choose(fmt::format("launch rank {}", rank),
+             [&](const Member& member) { return member.launch_rank == rank; });
+    }
+    for (Rank rank = 0; rank < view_.roster.size(); ++rank) {
+      if (agents_.contains(view_.roster.members[rank].agent)) ranks_.push_back(rank);
+    }
+  }
+
+  void drain(Duration patience) const {
+    const std::vector<Response> signs = ask(ranks_, insight::AskReading{}, time_to_answer);
+    std::set<AgentId> silent = agents_;
+    for (std::size_t index = 0; index < ranks_.size(); ++index) {
+      if (signs[index] == Response::replied)
+        silent.erase(view_.roster.members[ranks_[index]].agent);
+    }
+    if (!silent.empty())
+      fail("drain", "no process on a host answers. If it is dead, use `relay evict`");
+
+    const std::vector<Response> ends = ask(ranks_, Order{.id = random_number()}, patience);
+    if (std::ranges::count(ends, Response::gone) > 0)
+      fail("drain", "a process there ended before it had handed over, which is a loss like any");
+    if (std::ranges::count(ends, Response::replied) < std::ssize(ends))
+      fail("drain", "it has notice, but has not left within --wait. See `relay status`");
+    fmt::print("{} handed over and left\n", name_ranks(view_.roster, ranks_));
+  }
+
+  /// All orders go to the same agent while that answers, so that it judges each with the others.
+  void evict() const {
+    const Order order{random_number(), {agents_.begin(), agents_.end()}};
+    const std::vector<Rank> candidates = messengers();
+    if (candidates.empty()) fail("evict", "no host would be left");
+    for (const Rank rank : candidates) {
+      if (ask({rank}, order, time_to_answer).front() != Response::replied) continue;
+      fmt::print("evicted {}\n", name_ranks(view_.roster, ranks_));
+      return;
+    }
+    fail("evict", "the other hosts don't answer. See `relay status`");
+  }
+
+ private:
+  static LocalJob only_job(const Request& request, const char* command) {
+    if (request.hosts.empty() && request.launch_ranks.empty())
+      throw MisuseError(fmt::format("say which host to {}: give its name, or --rank", command));
+    std::vector<LocalJob> jobs = find_local_jobs(request.process_id, command);
+    if (jobs.size() > 1)
+      throw Error("that process is in several jobs. Give the --pid of one that is not");
+    return std::move(jobs.front());
+  }
+
+  void choose(const std::string& name, const std::function<bool(const Member&)>& is_meant) {
+    if (std::ranges::none_of(view_.roster.members, is_meant)) {
+      throw Error(fmt::format("the job of {} has no {}. Its hosts have names such as {}",
+                              job_.program, name, view_.roster.members.front().host));
+    }
+    for (const Member& member : view_.roster.members) {
+      if (is_meant(member)) agents_.insert(member.agent);
+    }
+  }
+
+  /// One rank for each host that stays. Newcomers come last, since they may not know the commits.
+  std::vector<Rank> messengers() const {
+    std::vector<Rank> ranks;
+    std::set<AgentId> passed = agents_;
+    for (const bool is_new : {false, true}) {
+      for (Rank rank = 0; rank < view_.roster.size() && ranks.size() < most_messengers; ++rank) {
+        if ((view_.roster.previous_ranks[rank] == Roster::newcomer) != is_new) continue;
+        if (passed.insert(view_.roster.members[rank].agent).second) ranks.push_back(rank);
+      }
+    }
+    return ranks;
+  }
+
+  /// Throws at the first objection.
+  std::vector<Response> ask(const std::vector<Rank>& ranks, const insight::Question& question,
+                            Duration patience) const {
+    std::vector<Addressee> addressees;
+    addressees.reserve(ranks.size());
+    for (const Rank rank : ranks) addressees.push_back(view_.addressee(rank));
+    const auto check = [&](std::size_t /*index*/, const Reply& reply) {
+      const auto* const answer = std::get_if<OrderReply>(&reply);
+      const auto* const order = std::get_if<Order>(&question);
+      if (answer != nullptr && order != nullptr && !answer->objection.empty())
+        fail(order->is_drain() ? "drain" : "evict", answer->objection);
+      return true;
+    };
+    return insight::canvass(job_.secret, addressees, question, patience, check);
+  }
+
+  [[noreturn]] void fail(const char* verb, const std::string& why) const {
+    throw Error(fmt::format("could not {} {}: {}", verb, name_ranks(view_.roster, ranks_), why));
+  }
+
+  LocalJob job_;
+  JobView view_;
+  std::set<AgentId> agents_;
+  std::vector<Rank> ranks_;
+};
+
+CLI::App* add_command(CLI::App& app, const char* name, const char* help, Request& request) {
+  CLI::App* const command = app.add_subcommand(name, help);
+  command->footer(footer);
+  command->add_option("HOST", request.hosts, "Hosts, by their names in the job or their addresses");
+  command->add_option("--rank", request.launch_ranks, "Or the launcher that has this RELAY_RANK")
+      ->option_text("RANK");
+  command
+      ->add_option("--pid", request.process_id,
+                   "One of the job's processes, or its launcher, if you have several jobs here")
+      ->option_text("PID");
+  return command;
+}
+
+}  // namespace
+
+void add_order_commands(CLI::App& app) {
+  const auto request = std::make_shared<Request>();
+  CLI::App* const drain =
+      add_command(app, "drain", "Have hosts hand over their state, and leave a job", *request);
+  drain->add_option("--wait", request->wait_s, "How long to wait until they have left (600)")
+      ->option_text("SECONDS")
+      ->check(CLI::Range(1.0, 86400.0).description(""));
+  drain->callback([request] {
+    os::raise_descriptor_limit();
+    const std::chrono::duration<double> wait{request->wait_s};
+    Target{*request, "drain"}.drain(std::chrono::duration_cast<Duration>(wait));
+  });
+  add_command(app, "evict", "Tell a job that hosts are dead, so that it stops waiting", *request)
+      ->callback([request] {
+        Target{*request, "evict"}.evict();
+      });
+}
+
+}  // namespace relay::tool

@@ -1,0 +1,58 @@
+#include "run/notice.hpp"
+
+#include <utility>
+
+#include "os/log.hpp"
+
+namespace relay::tool {
+namespace {
+
+bool holds_state(const Agent::Program& program) {
+  return program.is_present && program.has_checkpoints;
+}
+
+bool has_handed_over(const Agent::Program& program) {
+  return program.is_drained;
+}
+
+bool is_present(const Agent::Program& program) {
+  return program.is_present;
+}
+
+}  // namespace
+
+bool Notice::take_sigterm(Time now) {
+  is_holding_sigterm_ = !std::exchange(has_had_sigterm_, true) && agent_.roster() != nullptr &&
+                        (has_any(holds_state) || has_any(has_handed_over));
+  if (is_holding_sigterm_) agent_.give_notice(now);
+  return is_holding_sigterm_;
+}
+
+bool Notice::step() {
+  if (!agent_.has_notice() || is_drained()) return false;
+  if (agent_.has_heir() && !std::exchange(has_announced_, true)) {
+    os::write_log_line(concat(os::host_name(), " has notice, and leaves once it has handed over",
+                              is_holding_sigterm_ ? ". A second signal ends it at once" : ""));
+  }
+  if (!is_holding_sigterm_) return false;
+  if (has_any(holds_state) || has_any(has_handed_over)) {
+    if (agent_.has_heir()) return false;
+    os::write_log_line(concat("no host stays that could take the state of ", os::host_name(),
+                              ", so SIGTERM is passed on"));
+  }
+  is_holding_sigterm_ = false;
+  return true;
+}
+
+bool Notice::is_drained() const {
+  return agent_.has_notice() && has_any(has_handed_over) && !has_any(is_present);
+}
+
+bool Notice::has_any(bool (*is_meant)(const Agent::Program&)) const {
+  for (int serial = 0; serial < agent_.count_tickets(); ++serial) {
+    if (!agent_.standing(serial).is_applicant && is_meant(agent_.program(serial))) return true;
+  }
+  return false;
+}
+
+}  // namespace relay::tool

@@ -1,0 +1,30 @@
+// A launcher's side of a drain. SIGTERM is held back while the processes here hand over, and is
+// passed on after all if they have nothing to hand over, or nobody to take it.
+#pragma once
+
+#include "agent/agent.hpp"
+
+namespace relay::tool {
+
+class Notice {
+ public:
+  /// `agent` must outlive it.
+  explicit Notice(Agent& agent) : agent_(agent) {}
+
+  /// Returns whether that SIGTERM has become a notice, and so must not be passed on.
+  bool take_sigterm(Time now);
+  /// Call after each step of the agent. Returns true, once, when the SIGTERM is to be passed on.
+  bool step();
+  /// Whether some processes have handed over and left, and no member is still here.
+  bool is_drained() const;
+
+ private:
+  bool has_any(bool (*is_meant)(const Agent::Program&)) const;
+
+  Agent& agent_;
+  bool has_had_sigterm_ = false;
+  bool is_holding_sigterm_ = false;
+  bool has_announced_ = false;
+};
+
+}  // namespace relay::tool
