@@ -188,6 +188,7 @@ void add_unitigs_command(CLI::App& app, Settings& settings) {
   command
       .add_option("--checkpoint", settings.checkpoint_directory,
                   "Save the graph here before cleaning, or go on from the one that is here")
+      ->envname("RELAY_CHECKPOINT_DIR")
       ->check(refuse_empty)
       ->type_name("DIR");
   add_running_flags(command, settings);

@@ -111,6 +111,10 @@ void bind_job(py::module_& module) {
       .def("regroup", regroup)
       .def("recover", recover)
       .def("note_done", note_done)
+      .def("set_max_regroups",
+           [](const JobHandle& self, std::optional<int> limit) {
+             return self.session->set_max_regroups(limit);
+           })
       .def("leave", [](const JobHandle& self) { self.session->leave(); });
 }
 

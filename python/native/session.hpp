@@ -10,6 +10,7 @@
 #include <future>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -92,6 +93,10 @@ class Session {
   bool is_wanted() const { return waiting_threads_.load(std::memory_order_relaxed) > 0; }
 
   void leave();
+  /// While Python runs the phase of its own run_with_recovery(). Returns what it was before.
+  std::optional<int> set_max_regroups(std::optional<int> limit) {
+    return call([&] { return job_.set_max_regroups(limit); });
+  }
 
  private:
   using Turn = std::unique_lock<std::timed_mutex>;

@@ -104,13 +104,17 @@ class Job:
         after `max_regroups` regroups without progress, or if a regroup is refused.
         """
         options = _regroup_options(replacement_wait, allow_minority)
-        while True:
-            try:
-                result = phase(self)
-                self._native.note_done()
-                return result
-            except JobFailed:
-                self._native = self._native.recover(options, max_regroups)
+        outer_limit = self._native.set_max_regroups(max_regroups)
+        try:
+            while True:
+                try:
+                    result = phase(self)
+                    self._native.note_done()
+                    return result
+                except JobFailed:
+                    self._native = self._native.recover(options, max_regroups)
+        finally:
+            self._native.set_max_regroups(outer_limit)
 
     def leave(self):
         """Leaves. An epoch that the others are in, or begin later, names this process lost.

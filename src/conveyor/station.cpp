@@ -76,9 +76,7 @@ void Station::connect(const ConveyorOptions& options) {
                            wiring.packet_bytes());
     }
   } catch (const std::exception& error) {
-    generation.ledger.raise_alarm(
-        {Reason::aborted,
-         concat(name_ranks(generation.roster, {generation.self}), ' ', error.what())});
+    process_->abort_for(generation, error);
     throw;
   }
 }

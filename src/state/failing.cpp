@@ -8,6 +8,11 @@
 #include "os/text.hpp"
 
 namespace relay::state {
+namespace {
+
+constexpr const char* too_little_memory = "too little memory for a State: ";
+
+}  // namespace
 
 Failure describe_exception() {
   try {
@@ -16,7 +21,7 @@ Failure describe_exception() {
     return {Reason::misuse, {}, error.what()};
   } catch (const std::bad_alloc& error) {
     const char* const cause = cause_of(error, "the system refused an allocation");
-    return {Reason::aborted, {}, std::string{"too little memory for a State: "} + cause};
+    return {Reason::aborted, {}, std::string{too_little_memory} + cause};
   } catch (const std::exception& error) {
     return {Reason::aborted, {}, error.what()};
   } catch (...) {
@@ -26,7 +31,13 @@ Failure describe_exception() {
 
 bool abort_for(Job job, const Failure& error) {
   const Rank rank = job.rank();
-  job.abort(concat("rank ", rank, " (on ", job.host_of(rank), "): ", error.message), error.reason);
+  const std::string message =
+      concat("rank ", rank, " (on ", job.host_of(rank), "): ", error.message);
+  if (error.message.starts_with(too_little_memory)) {
+    job.abort_for_memory(message);
+  } else {
+    job.abort(message, error.reason);
+  }
   while (!job.failure()) std::this_thread::sleep_for(std::chrono::milliseconds{1});
   const Reason verdict = job.failure()->reason;
   return verdict == Reason::aborted || verdict == Reason::misuse;

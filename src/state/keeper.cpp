@@ -132,7 +132,13 @@ void Keeper::run_restore() {
   }
   // The next epoch is a scatter with or without a directory, so all hear of a difference there.
   if (job_.rank() == 0) require_same_setup(inventories);
-  if (directory_) claim_directory(inventories);
+  try {
+    if (directory_) claim_directory(inventories);
+  } catch (const Error& error) {
+    // Its host may have an old or empty disk in place of the shared one.
+    job_.drop_out_if_new(error.what());
+    throw;
+  }
 
   std::vector<Bytes> orders_by_rank;
   if (job_.rank() == 0) {
@@ -385,6 +391,7 @@ void Keeper::commit_phase() {
     confirm(commit);
   });
   note_progress();
+  job_.note_commit();
 }
 
 /// A job that has started afresh only does again what it had done, and might for ever.
@@ -573,6 +580,7 @@ void Keeper::confirm(HeldCommit& commit) {
     auto older = store_.commits.extract(store_.commits.begin());
     for (auto& [id, shard] : older.mapped().shards) store_.spares.give(std::move(shard));
   }
+  job_.note_secured(store_);
 }
 
 }  // namespace relay::state

@@ -2,14 +2,18 @@
 #include "relay/state/state.hpp"
 
 #include <exception>
+#include <new>
 
+#include "job/recovery_tracker.hpp"
 #include "os/text.hpp"
 #include "state/failing.hpp"
 #include "state/keeper.hpp"
+#include "state/launch_settings.hpp"
 
 namespace relay {
 
 Checkpoints::Checkpoints(CheckpointOptions options) : store_(std::make_shared<state::Store>()) {
+  state::apply_launch_settings(options);
   if (options.copies < 0) throw MisuseError("the number of copies can't be negative");
   // The program may change its working directory.
   if (!options.directory.empty()) {
@@ -19,9 +23,12 @@ Checkpoints::Checkpoints(CheckpointOptions options) : store_(std::make_shared<st
     options.directory = absolute;
   }
   store_->options = std::move(options);
+  RecoveryTracker::count_checkpoints(1);
 }
 
-Checkpoints::~Checkpoints() = default;
+Checkpoints::~Checkpoints() {
+  RecoveryTracker::count_checkpoints(-1);
+}
 
 std::size_t Checkpoints::held_bytes() const {
   std::size_t bytes = 0;
@@ -61,7 +68,13 @@ Status State::run(std::uint64_t end, const std::function<void(std::uint64_t)>& b
   if (!was_restored_ && restore() == Status::failed) return Status::failed;
   while (!has_failed_ && phase() < end) {
     const std::uint64_t current = phase();
-    body(current);
+    try {
+      body(current);
+    } catch (const std::bad_alloc&) {
+      // Before the containers are destroyed in an open phase, which would end the job.
+      state::abort_for(updates_.job(), state::describe_exception());
+      throw;
+    }
     if (phase() == current && commit() == Status::failed) break;
   }
   store_.has_run_to_the_end = !has_failed_;

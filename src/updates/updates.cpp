@@ -177,16 +177,17 @@ void Updates::note_wait_for(const Chute& full) {
 bool Updates::take_turn(bool is_finishing) {
   if (failure_) return false;
   // A conveyor that was left in the middle of a step may have lost items.
-  const auto fail = [&](const char* what, const char* cause = "") {
+  const auto fail = [&](const char* what, const char* cause = "", bool is_for_memory = false) {
     set_handling(nullptr);
-    if (!has_given_up_) give_up(Reason::aborted, std::string{what} + cause);
+    if (!has_given_up_) give_up(Reason::aborted, std::string{what} + cause, is_for_memory);
     set_handling(nullptr);
   };
   try {
     return serve_chutes(is_finishing);
   } catch (const std::bad_alloc& error) {
     fail("has too little memory: ",
-         cause_of(error, "the system refused an allocation while updates moved"));
+         cause_of(error, "the system refused an allocation while updates moved"),
+         /*is_for_memory=*/true);
     throw;
   } catch (...) {
     fail("met an error while it moved updates");
@@ -246,8 +247,10 @@ void Updates::run_handler_of(Chute& chute) {
   try {
     chute.deliver_and_catch_up();
   } catch (const std::bad_alloc& error) {
-    give_up(Reason::aborted, std::string{"has too little memory: "} +
-                                 cause_of(error, "the system refused an allocation for an update"));
+    give_up(Reason::aborted,
+            std::string{"has too little memory: "} +
+                cause_of(error, "the system refused an allocation for an update"),
+            /*is_for_memory=*/true);
     set_handling(nullptr);
     throw;
   } catch (const std::exception& error) {
@@ -280,12 +283,14 @@ bool Updates::may_send_on(const Chute& chute) const {
   return handling_->reach_ != Reach::nowhere && chute.number_ < handling_->number_;
 }
 
-void Updates::give_up(Reason reason, const std::string& what) {
+void Updates::give_up(Reason reason, const std::string& what, bool is_for_memory) {
   has_given_up_ = true;
   has_met_error_ = true;
   should_handler_yield_ = true;
   const Rank rank = job_.rank();
-  job_.abort("rank " + std::to_string(rank) + " (on " + job_.host_of(rank) + ") " + what, reason);
+  const std::string message =
+      "rank " + std::to_string(rank) + " (on " + job_.host_of(rank) + ") " + what;
+  is_for_memory ? job_.abort_for_memory(message) : job_.abort(message, reason);
 }
 
 }  // namespace relay

@@ -17,7 +17,7 @@ void ErrorGuard::run(relay::Job job, const std::function<void()>& work) {
     job.abort(refusal.message());
   } catch (const std::bad_alloc&) {
     error_ = std::current_exception();
-    job.abort(out_of_memory("the system refused an allocation"));
+    job.abort_for_memory(out_of_memory("the system refused an allocation"));
   } catch (const std::exception& error) {
     error_ = std::current_exception();
     job.abort(error.what());

@@ -70,8 +70,13 @@ class State {
     // It throws if a list has a name that is no field, which compiles.
     detail::description_of<Argument>();
     const auto send_slice = [&](std::uint64_t slice, std::span<const detail::Skips> attempts) {
-      return detail::send_slice<Part, Argument>(container, make, slice, attempts,
-                                                container.chute_.work_flag());
+      detail::SliceBrake brake{updates_};
+      try {
+        return detail::send_slice<Part, Argument>(container, make, slice, attempts,
+                                                  container.chute_.work_flag(), brake);
+      } catch (const detail::SliceBrake::Stop&) {
+        return std::uint64_t{0};
+      }
     };
     auto* const counts = detail::is_combining<Operation> ? nullptr : &container.applied_by_sender_;
     return run_feed({&container.kept_, slices, counts, send_slice});

@@ -101,7 +101,7 @@ class Updates {
   void set_handling(const detail::Chute* chute);
   void enter(State state);
   bool may_send_on(const detail::Chute& chute) const;
-  void give_up(Reason reason, const std::string& what);
+  void give_up(Reason reason, const std::string& what, bool is_for_memory = false);
 
   Job job_;
   detail::SharedPartitionMap partition_map_ = detail::fresh_map(job_.size());

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "relay/state/detail/slice_brake.hpp"
 #include "relay/updates/detail/kept_part.hpp"
 #include "relay/updates/detail/tally.hpp"
 #include "relay/updates/detail/work_flag.hpp"
@@ -47,12 +48,12 @@ struct Feed {
 /// saw only what those before it had not.
 template <typename Part, typename Argument>
 std::uint64_t send_slice(auto& container, auto& make, std::uint64_t slice,
-                         std::span<const Skips> attempts, WorkFlag flag) {
+                         std::span<const Skips> attempts, WorkFlag flag, SliceBrake& brake) {
   using Key = typename Part::Key;
   std::uint64_t sent = 0;
-  const auto send = [&container, &sent](const Key& key, const Argument& argument) {
+  const auto send = [&container, &sent, &brake](const Key& key, const Argument& argument) {
     container.update(key, argument);
-    ++sent;
+    brake.note_update(++sent);
   };
   if (attempts.empty()) {
     make(slice, send);
