@@ -59,8 +59,14 @@ void Agent::note_exit(Process& process) {
   post([this, &process] {
     core_->note_exit(process.member().incarnation);
     --processes_left_;
-    if (process.body().has_crashed && stage_.scenario.restarts_the_crashed) restart(process);
+    if (process.body().has_crashed && stage_.scenario.restarts_the_crashed && !body_.has_notice)
+      restart(process);
   });
+}
+
+void Agent::give_notice() {
+  body_.has_notice = true;
+  post([this] { core_->give_notice(stage_.now()); });
 }
 
 void Agent::leave() {
@@ -159,6 +165,12 @@ void Agent::pass_on(std::vector<AgentCore::Notice> notices) {
   for (AgentCore::Notice& notice : notices) {
     const auto* const packed = std::get_if<PackedRoster>(&notice.message);
     Cohort* const next = packed ? &population_.cohort_of(packed->unpack().value()) : nullptr;
+    if (const auto* const reply = std::get_if<OrderReply>(&notice.message)) {
+      for (const auto& agent : population_.agents) {
+        if (!reply->objection.empty()) agent->body().evictions.erase(reply->id);
+      }
+      continue;
+    }
     const auto message = std::make_shared<const ToProcess>(std::move(notice.message));
     for (const std::uint64_t incarnation : notice.to) {
       population_.processes[process_of(incarnation)]->hear({message, next});

@@ -31,6 +31,7 @@ class Agent {
   void enrol(Process& process, bool is_applicant);
   void hear(const Process& process, FromProcess message);
   void note_exit(Process& process);
+  void give_notice();
   /// Without waiting until it is no longer needed.
   void leave();
 

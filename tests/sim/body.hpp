@@ -6,6 +6,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -69,6 +70,9 @@ struct AgentBody {
   Time left_at = never;
   /// When the others had them. It ends then, unless some of its processes run on.
   Time parted_at = never;
+  bool has_notice = false;
+  /// When each order to evict it was given, by its id, unless that was refused.
+  std::map<std::uint64_t, Time> evictions;
   bool was_killed = false;
   bool must_leave = false;
 };
@@ -88,11 +92,13 @@ struct Body {
   /// When it ended or, if that was earlier, was refused a place in the job.
   Time gone_at = never;
   bool has_crashed = false;
+  Time starved_at = never;
   /// When a connection of one of its conveyors was reset.
   std::vector<Time> link_resets;
   // Faults that wait for their chance.
   bool must_leave = false;
   bool must_abort = false;
+  bool must_starve = false;
   bool must_reset_a_link = false;
   bool must_miss_a_link = false;
 };

@@ -99,6 +99,7 @@ struct Cohort {
   /// The ends of each link that could not be made, and when the caller gave up.
   std::vector<std::tuple<Rank, Rank, Time>> unmade_links;
   bool was_wait_logged = false;
+  bool was_failed_to_admit = false;
 
   /// By conveyor, hop, writer and reader.
   using Direction = std::tuple<ConveyorId, int, Rank, Rank>;

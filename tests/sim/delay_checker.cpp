@@ -144,7 +144,7 @@ class DelayChecker {
       if (body.has_crashed || body.agent.was_killed || record.verdict) {
         note(std::max(body.ended_at, body.agent.thread.resumed_at(body.ended_at)));
       }
-      if (record.quit_at != never || troubles_.has_passed_pause_limit(body.application, time)) {
+      if (record.quit_at != never || troubles_.is_unfit(body, time)) {
         note(troubles_.first_alarm());
         note(body.ended_at);
       }
@@ -152,6 +152,8 @@ class DelayChecker {
     for (const AgentRecord& agent : cohort_.agents) {
       if (agent.body->was_killed || agent.body->must_leave || !stage_.paths.cuts().empty())
         note(agent.body->ended_at);
+      for (const auto& [order, given_at] : agent.body->evictions)
+        note(std::max(given_at, troubles_.first_alarm()));
       if (troubles_.has_passed_pause_limit(agent.body->thread, time)) note(troubles_.first_alarm());
     }
     for (const auto& link : cohort_.unmade_links) note(std::get<2>(link));

@@ -55,6 +55,9 @@ struct Settings {
   /// --taken-ports: strangers at the ports of the dead. Use it after a change to the detector. See
   /// journal/16-review-of-fault-tests.md.
   bool has_taken_ports = false;
+  /// --departures: notices, evictions and shortages. Use it after a change to the quorum. See
+  /// journal/190-notice.md.
+  bool has_departures = false;
   /// --blocked-ports: one-way firewalls. Use it after a change to the detector. See
   /// journal/bug-61-one-way-firewall.md.
   bool blocks_ports = false;
@@ -156,6 +159,7 @@ class Sweep {
     scenario.has_lanes = settings_.has_lanes;
     if (settings_.has_lanes) scenario.hops = 3;
     if (settings_.has_taken_ports) add_taken_ports(scenario);
+    if (settings_.has_departures) add_departures(scenario);
     if (extra_fault) scenario.faults.push_back(*extra_fault);
     const Result result = sim::run(scenario, settings_.is_traced);
 
@@ -202,6 +206,8 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_flag("--no-early-votes", settings.has_no_early_votes,
                "The light program ends every epoch as if all had pushed");
   app.add_flag("--silent-cuts", settings.has_silent_cuts, "No cut is a firewall that answers");
+  app.add_flag("--departures", settings.has_departures,
+               "Hosts get notice or are evicted, and processes run out of memory");
   app.add_flag("--taken-ports", settings.has_taken_ports,
                "Others take the ports of the dead, and each seed gets one fault more");
   app.add_flag("--blocked-ports", settings.blocks_ports,
@@ -261,7 +267,8 @@ void add_options(CLI::App& app, Settings& settings) {
               {"false-refusal", Plant::false_refusal},
               {"silent-exit", Plant::silent_exit},
               {"late-farewell", Plant::late_farewell},
-              {"early-farewell", Plant::early_farewell}});
+              {"early-farewell", Plant::early_farewell},
+              {"reckless-budget", Plant::reckless_budget}});
 }
 
 }  // namespace

@@ -60,12 +60,19 @@ class OutcomeChecker {
     const bool is_excluded = told.named().contains(told.rank);
     if (told.named().empty()) {
       if (reason == Reason::broken_link && has_a_link_broken(told.time())) return;
+      if (reason == Reason::regrouping && was_regroup_wanted()) return;
       // A real process would fail an interim in any case, and have its seats in the list.
       if (reason == Reason::lost && has_lost_a_waiting_node(told.time())) return;
       stage_.report("P5", "rank {} failed although nobody was lost", told.rank);
     } else if (reason != (is_excluded ? Reason::excluded : Reason::lost)) {
       stage_.report("P4", "rank {} is given the reason {}", told.rank, to_string(reason));
     }
+  }
+
+  bool was_regroup_wanted() const {
+    return cohort_.was_failed_to_admit ||
+           std::ranges::any_of(cohort_.agents,
+                               [](const AgentRecord& agent) { return agent.body->has_notice; });
   }
 
   /// One that is in an interim only for an applicant, and so has no rank to be named by.
@@ -100,8 +107,7 @@ class OutcomeChecker {
                              rank);
       }
       if (named.agent == told.record.agent && !told.named().contains(told.rank) &&
-          named.body->gone_at > told.time() &&
-          !troubles_.has_passed_pause_limit(named.body->application, told.time())) {
+          named.body->gone_at > told.time() && !troubles_.is_unfit(*named.body, told.time())) {
         return stage_.report("Accuracy", "rank {} names rank {}, which runs on its own host",
                              told.rank, rank);
       }
@@ -117,7 +123,7 @@ class OutcomeChecker {
     const Body& body = *named.body;
     // One that is excluded may learn only who is in the next generation.
     if (body.has_crashed || body.ended_at > told.time() || told.named().contains(told.rank) ||
-        troubles_.has_passed_pause_limit(body.application, told.time())) {
+        troubles_.is_unfit(body, told.time())) {
       return false;
     }
     return std::ranges::any_of(told.record.outcomes, [&](const auto& entry) {
@@ -163,6 +169,7 @@ class OutcomeChecker {
                              rank);
       }
       if (body.gone_at <= told.time() || body.agent.had_died_by(told.time())) continue;
+      if (troubles_.is_unfit(body, told.time()) || !body.agent.evictions.empty()) continue;
       if (side != named_side.value_or(side)) {
         return stage_.report("Accuracy", "rank {} names {}, more than the cut calls for", told.rank,
                              told.named().ranks());

@@ -55,6 +55,18 @@ void Process::step_application() {
     aborted_at = std::min(aborted_at, stage_.now());
     generation_->ledger.raise_alarm({Reason::aborted, "it was told to"});
   }
+  if (std::exchange(body_.must_starve, false)) {
+    body_.starved_at = std::min(body_.starved_at, stage_.now());
+    Time& aborted_at = generation_->post.cohort.aborted_at;
+    aborted_at = std::min(aborted_at, stage_.now());
+    agent_.hear(*this, Shortage{shortage_cause(), "it was refused memory", flags().spare_nodes});
+    generation_->ledger.raise_alarm(shortage_cause());
+  }
+  if (stage_.scenario.admits_early && !is_handing_over_ && flags().has_applicant &&
+      !generation_->ledger.is_halted() && !generation_->post.record().outcomes.empty()) {
+    generation_->post.cohort.was_failed_to_admit = true;
+    generation_->ledger.raise_alarm({Reason::regrouping, "somebody waits"});
+  }
   const Status status = generation_->program->step();
   if (status != Status::working && body_.is_alive()) end_program(status);
 }
@@ -90,8 +102,8 @@ void Process::end_program(Status outcome) {
   } else if (std::cmp_less(record.outcomes.rbegin()->first.epoch, scenario.epochs)) {
     record.quit_at = stage_.now();
   }
-  const bool regroups = outcome == Status::failed && !body_.must_leave && !has_lost_agent_ &&
-                        stage_.random.below(100) < scenario.regrouping_percent;
+  const bool regroups = outcome == Status::failed && (!body_.must_leave || is_handing_over_) &&
+                        !has_lost_agent_ && stage_.random.below(100) < scenario.regrouping_percent;
   phase_ = regroups ? Phase::regrouping : Phase::leaving;
   if (!regroups) {
     // Of those that just give up, every other one returns from main and does not call leave().
@@ -100,8 +112,12 @@ void Process::end_program(Status outcome) {
     return send(Leave{.is_implicit = is_implicit});
   }
   record.asked_to_regroup_at = stage_.now();
+  is_handing_over_ |= flags().has_notice;
+  body_.must_leave = is_handing_over_;
+  flags().is_regrouping = true;
   send(RegroupRequest{static_cast<std::uint64_t>(scenario.replacement_wait() / 1ms),
-                      scenario.allows_minority || scenario.plant == Plant::minority_goes_on});
+                      scenario.allows_minority || scenario.plant == Plant::minority_goes_on,
+                      {.asks_for_hand_over = is_handing_over_, .goes_on = !is_handing_over_}});
   stage_.on_moment(Moment::regroup, body_.id);
 }
 
@@ -153,6 +169,12 @@ void Process::enter(Cohort& cohort) {
   }
   generation_ = std::make_unique<Generation>(*this, cohort);
   generation_->post.record().entered_at = stage_.now();
+  flags().has_checkpoints = true;
+  flags().is_regrouping = is_handing_over_;
+  flags().short_timeout = stage_.scenario.short_timeout;
+  flags().spare_nodes = stage_.scenario.plant == Plant::reckless_budget
+                            ? RecoveryFlags::any_number
+                            : stage_.scenario.spare_nodes;
   phase_ = Phase::connecting;
   body_.application.wake();
   stage_.trace("process {} of agent {} enters generation {:x} as rank {}", body_.id, body_.agent.id,

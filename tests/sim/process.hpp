@@ -50,6 +50,7 @@ class Process {
     std::unique_ptr<Application> program;
   };
 
+  RecoveryFlags& flags() { return ledger_memory_.header().recovery; }
   void step_application();
   bool connect();
   void end_program(Status outcome);
@@ -74,6 +75,8 @@ class Process {
   std::vector<Letter> inbox_;
   std::vector<FromProcess> outbox_;
   bool has_lost_agent_ = false;
+  /// Its next epoch stands for the hand-over, and it leaves once that is done.
+  bool is_handing_over_ = false;
 };
 
 }  // namespace relay::sim

@@ -31,15 +31,20 @@ class RegroupChecker {
       for (const Cohort* const rival : successors_) check_rivals(*rival, next);
       successors_.push_back(&next);
     }
+    check_departing();
     check_refusals();
     check_vacated_nodes();
     check_job_goes_on();
   }
 
  private:
+  int most_seats() const {
+    return stage_.scenario.size() + (stage_.scenario.adds_the_spares ? stage_.scenario.spares : 0);
+  }
+
   /// Ranks are dense and mapped from the old ones, and the job does not outgrow its launch.
   void check_seats(const Roster& roster) {
-    if (roster.shown().size() > roster.launch_size)
+    if (roster.shown().size() > most_seats())
       stage_.report("regroup", "the job has outgrown its launch");
     std::map<std::uint64_t, Rank> old_ranks;
     for (const Member& member : cohort_.roster.members) {
@@ -105,7 +110,10 @@ class RegroupChecker {
   /// No seat stays empty while a spare or a replacement could have had it.
   void check_applicants(const Cohort& next) {
     const Roster shown = next.roster.shown();
-    if (shown.size() == shown.launch_size || !stage_.paths.cuts().empty()) return;
+    if (shown.size() == most_seats() || !stage_.paths.cuts().empty()) return;
+    // If only leavers ask, the job is ending.
+    const auto has_notice = [](const AgentRecord& agent) { return agent.body->has_notice; };
+    if (std::ranges::all_of(next.agents, has_notice)) return;
     const auto was_paused = [](const auto& agent) {
       return !agent->body().thread.pauses().empty();
     };
@@ -115,7 +123,8 @@ class RegroupChecker {
       const bool is_waiting =
           body.id >= next.roster.launch_size && body.gone_at > next.founded_at &&
           body.started_at + time_to_apply + 10 * stage_.scenario.round_trip < next.founded_at &&
-          body.agent.ended_at > next.founded_at && !stage_.scenario.pause_limit &&
+          body.agent.ended_at > next.founded_at && !body.agent.has_notice &&
+          body.agent.evictions.empty() && !stage_.scenario.pause_limit &&
           cohort_.unmade_links.empty();
       if (!is_waiting || std::ranges::count(shown.members, process->member().launch_rank,
                                             &Member::launch_rank) > 0) {
@@ -149,6 +158,19 @@ class RegroupChecker {
     }
   }
 
+  /// Those that the roster or the ruling does not count.
+  AgentSet departing() const {
+    return troubles_.departing() | cohort_.decision.value_or(Ruling{}).departing;
+  }
+
+  void check_departing() {
+    for (const int agent : departing().ranks()) {
+      const AgentBody& body = *cohort_.agents[agent].body;
+      if (!body.has_notice)
+        stage_.report("Quorum", "agent {} lost its vote without notice", body.id);
+    }
+  }
+
   /// Each vote takes an agent that lived to see a request, and could then reach one that goes on.
   void check_quorum(const Cohort& next) {
     const Time first_request =
@@ -167,7 +189,9 @@ class RegroupChecker {
       }
     }
     // Those that left may have voted first.
-    if (troubles_.is_quorum(voters, left - voters) || troubles_.is_quorum(voters, left)) return;
+    if (troubles_.is_quorum(voters, (left - voters) | departing()) ||
+        troubles_.is_quorum(voters, left | departing()))
+      return;
     stage_.report("Quorum", "generation {:x} was formed by a minority", next.roster.id);
   }
 
@@ -184,7 +208,7 @@ class RegroupChecker {
       const MemberRecord& record = cohort_.records[rank];
       const Time time = record.refused_at;
       if (time == never || record.body->agent.had_died_by(time) ||
-          troubles_.has_passed_pause_limit(record.body->application, time)) {
+          troubles_.is_unfit(*record.body, time)) {
         continue;
       }
       AgentSet out = doubtful_agents(time);
@@ -192,7 +216,8 @@ class RegroupChecker {
         out = dead_or_across(*cut, record.body->host, time);
       }
       if (out.contains(record.agent)) continue;
-      if (!stage_.scenario.allows_minority && !is_quorum_without(out, time)) continue;
+      if (!stage_.scenario.allows_minority && !is_quorum_without(out, time, record.told_at))
+        continue;
       return stage_.report("Quorum", "process {} was refused, but not in a minority",
                            record.body->id);
     }
@@ -228,8 +253,7 @@ class RegroupChecker {
     for (const Rank rank : agent.ranks.ranks()) {
       const MemberRecord& record = cohort_.records[rank];
       if (record.entered_at == never || record.asked_to_regroup_at != never ||
-          troubles_.may_name_agent(record.agent, last) ||
-          troubles_.has_passed_pause_limit(record.body->application, last))
+          troubles_.may_name_agent(record.agent, last) || troubles_.is_unfit(*record.body, last))
         return std::nullopt;
     }
     return last;
@@ -239,7 +263,9 @@ class RegroupChecker {
   /// other.
   void check_job_goes_on() {
     const std::span<const Cut> cuts = stage_.paths.cuts();
-    const auto was_killed = [](const AgentRecord& agent) { return agent.body->was_killed; };
+    const auto was_killed = [](const AgentRecord& agent) {
+      return agent.body->was_killed || agent.body->has_notice || !agent.body->evictions.empty();
+    };
     if (cuts.size() != 1 || std::ranges::any_of(cohort_.agents, was_killed) ||
         stage_.scenario.pause_limit || !cohort_.unmade_links.empty()) {
       return;
@@ -248,7 +274,9 @@ class RegroupChecker {
       AgentSet refused;
       for (const MemberRecord& record : cohort_.records) {
         const bool is_there = cuts.front().side_of_host[record.body->host] == side;
-        if (is_there && record.refused_at != never) refused.insert(record.agent);
+        if (is_there && record.refused_at != never &&
+            !troubles_.is_unfit(*record.body, record.refused_at))
+          refused.insert(record.agent);
       }
       if (!troubles_.is_quorum(refused, {})) continue;
       return stage_.report("Quorum", "a majority was refused, although it was never parted");
@@ -271,20 +299,24 @@ class RegroupChecker {
     AgentSet agents;
     for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
       const AgentBody& body = *cohort_.agents[agent].body;
-      if (body.had_died_by(time) || cut.separates(host, body.host)) agents.insert(agent);
+      if (body.had_died_by(time) || !body.evictions.empty() || cut.separates(host, body.host))
+        agents.insert(agent);
     }
     return agents;
   }
 
   /// The death of processes never costs a vote, so an agent counts as gone only if it had to go.
-  bool is_quorum_without(const AgentSet& out, Time time) const {
+  bool is_quorum_without(const AgentSet& out, Time time, Time told_at) const {
     AgentSet voters;
     AgentSet left;
     for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
       if (out.contains(agent)) continue;
       (cohort_.agents[agent].body->left_at <= time ? left : voters).insert(agent);
     }
-    return troubles_.is_quorum(voters, left);
+    // A cut or the proposer's death may have kept the ruling from it.
+    const bool knows_the_ruling = stage_.paths.cuts().empty() && doubtful_agents(told_at).empty();
+    return troubles_.is_quorum(voters, left | departing()) &&
+           (knows_the_ruling || troubles_.is_quorum(voters, left));
   }
 
   Population& population_;

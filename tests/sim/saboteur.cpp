@@ -55,6 +55,9 @@ void Saboteur::strike(const Fault& fault, Process& victim) {
         if (agent->body().host == host) strike_node(fault, *agent);
       }
       return;
+    case Kind::evict:
+      return evict(victim.agent());
+    case Kind::notice:
     case Kind::crash_node:
     case Kind::freeze_node:
     case Kind::kill_agent:
@@ -72,6 +75,7 @@ void Saboteur::strike(const Fault& fault, Process& victim) {
 
 void Saboteur::strike_node(const Fault& fault, Agent& agent) {
   stage_.trace("it strikes agent {}", agent.body().id);
+  if (fault.kind == Kind::notice) return agent.give_notice();
   if (fault.kind == Kind::end_launcher) agent.leave();
   if (fault.kind == Kind::kill_agent || fault.kind == Kind::kill_launcher ||
       fault.kind == Kind::power_loss) {
@@ -109,6 +113,9 @@ void Saboteur::strike_process(const Fault& fault, Process& victim) {
     case Kind::abort:
       body.must_abort = true;
       return body.application.wake();
+    case Kind::starve:
+      body.must_starve = true;
+      return body.application.wake();
     case Kind::leave:
       body.must_leave = true;
       return;
@@ -126,6 +133,15 @@ std::vector<Agent*> Saboteur::draw_majority_with(Agent& agent) {
     if (std::ranges::count(agents, other) == 0) agents.push_back(other);
   }
   return agents;
+}
+
+void Saboteur::evict(Agent& agent) {
+  const int count = static_cast<int>(population_.processes.size());
+  Process& messenger = *population_.processes[stage_.random.below(count)];
+  if (!messenger.body().is_alive()) return;
+  const auto id = static_cast<std::uint64_t>(faults_struck_);
+  agent.body().evictions[id] = stage_.now();
+  messenger.agent().hear(messenger, Order{id, {agent.address().id}});
 }
 
 void Saboteur::stop(Agent& agent, Time until) {

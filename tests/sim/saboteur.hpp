@@ -23,6 +23,7 @@ class Saboteur {
   void strike_node(const Fault& fault, Agent& agent);
   /// That agent, and others until they are on more than half of the hosts.
   std::vector<Agent*> draw_majority_with(Agent& agent);
+  void evict(Agent& agent);
   void stop(Agent& agent, Time until);
   void cut(const Fault& fault, int host);
   void isolate(int host, Fault fault, Cut::Manner manner);

@@ -246,6 +246,22 @@ void add_agents(Scenario& scenario) {
   }
 }
 
+void add_departures(Scenario& scenario) {
+  Random random{scenario.seed ^ scramble(7)};
+  scenario.regrouping_percent = random.pick({70, 100, 100, 100});
+  scenario.spare_nodes = random.pick({0, 1, 2, 2, 1000});
+  if (random.one_in(2)) scenario.short_timeout = std::max<Duration>(timeout * 8 / 30, 2500ms);
+  scenario.admits_early = random.one_in(2);
+  scenario.adds_the_spares = random.one_in(2);
+  for (int more = random.between(0, 2); more >= 0; --more) {
+    Fault fault;
+    fault.kind = random.pick({Kind::notice, Kind::notice, Kind::evict, Kind::starve});
+    fault.is_widespread = fault.kind == Kind::notice && random.one_in(3);
+    draw_timing(fault, random, scenario.size(), more > 0);
+    scenario.faults.insert(scenario.faults.begin(), fault);
+  }
+}
+
 void add_taken_ports(Scenario& scenario) {
   Random random{scramble(scenario.seed)};
   Fault fault;
@@ -263,7 +279,7 @@ std::string describe(const Fault& fault) {
                              "leave",         "ambush",         "power_loss",   "moved_address",
                              "kill_agent",    "kill_launcher",  "end_launcher", "stop_agent",
                              "stop_launcher", "freeze_machine", "packet_loss",  "unmade_link",
-                             "abort"};
+                             "abort",         "notice",         "evict",        "starve"};
   constexpr std::array moments{"start",   "step",   "vote",     "done",
                                "alarm",   "failed", "regroup",  "new_generation",
                                "message", "ballot", "agent_end"};
@@ -297,6 +313,8 @@ std::string describe(const Scenario& scenario) {
   if (scenario.restarts_the_crashed) text += ", restarts";
   if (scenario.launchers_return) text += ", launchers return";
   if (scenario.allows_minority) text += ", allow_minority";
+  if (scenario.spare_nodes > 0) text += fmt::format(", {} spare nodes", scenario.spare_nodes);
+  if (scenario.short_timeout > 0s) text += ", a short timeout";
   if (scenario.pause_limit)
     text += fmt::format(", a pause limit of {} s", *scenario.pause_limit / 1s);
   for (const Fault& fault : scenario.faults) text += "; " + describe(fault);

@@ -75,6 +75,10 @@ struct Fault {
     packet_loss,
     unmade_link,  ///< The next time that the process makes a conveyor, it can't reach a peer.
     abort,
+    notice,  ///< An agent's processes are to hand over and leave.
+    evict,   ///< An operator tells some process that the victim's host is dead, whether or not it
+             ///< is.
+    starve,  ///< The process is refused memory.
   };
 
   Kind kind = Kind::crash;
@@ -117,6 +121,7 @@ enum class Plant {
   silent_exit,
   late_farewell,
   early_farewell,
+  reckless_budget,
 };
 
 /// `any` is mostly `mixed`, a tenth of the time `large`, and now and then `full`. From `ambush` on,
@@ -169,6 +174,13 @@ struct Scenario {
   bool launchers_return = false;
   bool allows_minority = false;
   std::optional<Duration> pause_limit;
+  /// These two are as in RecoveryFlags.
+  int spare_nodes = 0;
+  Duration short_timeout{};
+  /// A process fails its generation once its agent says that somebody waits to be admitted.
+  bool admits_early = false;
+  /// The spares stand for hosts that join, so the job grows by them.
+  bool adds_the_spares = false;
 
   /// Of the links between hosts.
   std::size_t block_bytes = 64;
@@ -234,6 +246,8 @@ void add_gateways(Scenario& scenario);
 void add_agents(Scenario& scenario);
 /// The same for a story, whose job and faults stay as they are.
 void add_sockets(Scenario& scenario);
+/// Adds notices, evictions, shortages of memory and a shorter timeout, before the other faults.
+void add_departures(Scenario& scenario);
 /// Has others take ports, and adds one fault that frees some. Nothing else changes.
 void add_taken_ports(Scenario& scenario);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "fake_network.hpp"
+
 namespace relay::sim {
 namespace {
 
@@ -29,6 +31,10 @@ Troubles::Troubles(const Stage& stage, const Cohort& cohort) : stage_(stage), co
     first_alarm_ = std::min(first_alarm_, agent.halted_at);
     const Time death = agent.body->was_killed ? agent.body->ended_at : never;
     nameable_from_.push_back(std::min(death, passes_limit_at(agent.body->thread)));
+    for (const auto& [order, given_at] : agent.body->evictions) {
+      if (stage.scenario.spare_nodes > 0)
+        nameable_from_.back() = std::min(nameable_from_.back(), given_at);
+    }
     // Two sides may both admit a newcomer, and it is no part of the one that it does not join.
     const auto is_new = [&](Rank rank) {
       return cohort.roster.previous_ranks[rank] == Roster::newcomer;
@@ -38,6 +44,11 @@ Troubles::Troubles(const Stage& stage, const Cohort& cohort) : stage_(stage), co
       nameable_from_.back() = cohort.founded_at;
     }
   }
+  for (int agent = 0; agent < std::ssize(cohort.agents); ++agent) {
+    if (std::ranges::count(cohort.roster.departing, id_of(*cohort.agents[agent].body)) > 0)
+      departing_.insert(agent);
+  }
+  if (departing_.count() == std::ssize(cohort.agents)) departing_ = {};
   const auto blame = [&](int agent, int other, Time time) {
     // Against the dead, there is no call to name the living.
     for (const auto& [end, other_end] : {std::pair{agent, other}, std::pair{other, agent}}) {
@@ -51,7 +62,7 @@ Troubles::Troubles(const Stage& stage, const Cohort& cohort) : stage_(stage), co
   for (int agent = 0; agent < std::ssize(cohort.agents); ++agent) {
     for (int other = 0; other < agent; ++other) {
       for (const Interval& outage : outages_between(agent, other)) {
-        blame(agent, other, outage.start + harmless_cut());
+        blame(agent, other, outage.start + std::min(harmless_cut(), shortened_cut()));
       }
     }
   }
@@ -60,7 +71,7 @@ Troubles::Troubles(const Stage& stage, const Cohort& cohort) : stage_(stage), co
 bool Troubles::may_name(Rank rank, Time time) const {
   const MemberRecord& record = cohort_.records[rank];
   return record.body->gone_at <= time || may_name_agent(record.agent, time) ||
-         has_passed_pause_limit(record.body->application, time);
+         is_unfit(*record.body, time);
 }
 
 std::vector<Interval> Troubles::outages_between(int agent, int other) const {
@@ -94,8 +105,9 @@ std::vector<Interval> Troubles::outages_between(int agent, int other) const {
       return cut.manner == Cut::Manner::refuses_calls && cut.separates(one.host, two.host) &&
              cut.start <= outage.start + timeout && cut.end >= outage.end;
     });
-    return outage.end <=
-               outage.start + (must_retry ? timeout / 2 : stage_.scenario.longest_harmless_cut) ||
+    return outage.end <= outage.start + std::min(must_retry ? timeout / 2
+                                                            : stage_.scenario.longest_harmless_cut,
+                                                 shortened_cut()) ||
            outage.end < cohort_.founded_at - timeout;
   });
   for (const auto& [rank, peer, time] : cohort_.unmade_links) {
@@ -104,6 +116,12 @@ std::vector<Interval> Troubles::outages_between(int agent, int other) const {
       outages.push_back({time - timeout, never});
   }
   return outages;
+}
+
+Duration Troubles::shortened_cut() const {
+  const Scenario& scenario = stage_.scenario;
+  if (scenario.short_timeout == 0s || scenario.spare_nodes == 0) return Duration::max();
+  return scenario.short_timeout * 3 / 8;
 }
 
 Time Troubles::mended_at(Time time, const AgentBody& one, const AgentBody& other) const {
@@ -132,7 +150,7 @@ bool Troubles::is_quorum(const AgentSet& voters, const AgentSet& left) const {
   int margin = 0;
   std::optional<bool> has_lowest;
   for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
-    if (left.contains(agent)) continue;
+    if (left.contains(agent) || departing_.contains(agent)) continue;
     margin += (voters.contains(agent) ? 1 : -1) * cohort_.agents[agent].nodes;
     if (!has_lowest) has_lowest = voters.contains(agent);
   }

@@ -23,19 +23,29 @@ class Troubles {
     return passes_limit_at(thread) <= time;
   }
 
+  /// Whether it may be named alone, although it runs: for a pause, or for want of memory.
+  bool is_unfit(const Body& body, Time time) const {
+    return has_passed_pause_limit(body.application, time) ||
+           (body.starved_at <= time && stage_.scenario.spare_nodes > 0);
+  }
+
   /// The times in which two agents' connections were down, unless that was well within the timeout.
   std::vector<Interval> outages_between(int agent, int other) const;
   /// The only cut that there was by then, if it is for good, began in this generation, and nothing
   /// else could have a live agent named. Otherwise null.
   const Cut* sole_cut(Time time) const;
 
-  /// More than half of the nodes that have not left, or half with the lowest.
+  /// Those whose notice an earlier generation has agreed on, unless that is all.
+  const AgentSet& departing() const { return departing_; }
+  /// More than half of the other nodes that have not left, or half with the lowest.
   bool is_quorum(const AgentSet& voters, const AgentSet& left) const;
 
   /// When an agent first halted its ledgers.
   Time first_alarm() const { return first_alarm_; }
 
  private:
+  /// The longest harmless cut, if the shorter timeout may apply.
+  Duration shortened_cut() const;
   /// A plain connection that was reset stays broken while either end is paused, or calls are
   /// refused.
   Time mended_at(Time time, const AgentBody& one, const AgentBody& other) const;
@@ -44,6 +54,7 @@ class Troubles {
   const Cohort& cohort_;
   std::vector<Time> nameable_from_;
   Time first_alarm_ = never;
+  AgentSet departing_;
 };
 
 }  // namespace relay::sim

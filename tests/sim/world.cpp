@@ -100,8 +100,9 @@ void World::start_job() {
   std::vector<AgentAddress> addresses;
   for (const auto& agent : population_.agents) addresses.push_back(agent->address());
   if (scenario_.has_spare_host) addresses.pop_back();
-  const Cohort& cohort =
-      population_.cohort_of(Roster::first(1, std::move(members), std::move(addresses)));
+  Roster first = Roster::first(1, std::move(members), std::move(addresses));
+  if (scenario_.adds_the_spares) first.first_added_rank = first.launch_size;
+  const Cohort& cohort = population_.cohort_of(first);
   for (const auto& agent : population_.agents) {
     stage_.timeline.at(stage_.now() + stage_.paths.draw_transit(),
                        [&agent = *agent, &cohort] { agent.start(cohort.roster); });

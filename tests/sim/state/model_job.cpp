@@ -37,6 +37,16 @@ state::Custody& Job::custody() {
 /// The model's program regroups without limit.
 void Job::note_progress() {}
 
+/// It has no agents to tell.
+void Job::note_secured(const state::Store& /*store*/) {}
+void Job::note_commit() {}
+void Job::drop_out_if_new(const std::string& /*message*/) {}
+
+/// Its program does not use run_with_recovery().
+void Job::abort_for_memory(const std::string& message) {
+  abort(message);
+}
+
 Rank Job::rank() const {
   return generation_->rank_of(*process_);
 }

@@ -1,0 +1,118 @@
+// launcher-gated-phases GATES PHASES runs resumable phases at default settings, with no handler for
+// any signal, and checks the table.
+//
+// At each moment a process looks for the file MOMENT-NUMBER-LAUNCH_RANK in the folder GATES. If
+// that is there, it says "held" and waits until it has gone. If the file says "starve", its next
+// update is refused memory instead.
+//   making     It begins a slice of that phase, after a round of it is done.
+//   failed     That generation has failed, and the process has not regrouped.
+//   restoring  It is about to restore in that generation.
+#include <fmt/format.h>
+
+#include <chrono>
+#include <cstdio>
+#include <filesystem>
+#include <fstream>
+#include <string>
+#include <thread>
+#include <utility>
+
+#include "relay/relay.hpp"
+
+namespace {
+
+using relay::Status;
+
+constexpr std::uint64_t slices = 48;
+constexpr std::uint64_t slice_updates = 500;
+constexpr std::uint64_t entries = 1000;
+
+struct Tally {
+  std::uint64_t applied = 0;
+  bool is_starving = false;
+};
+
+struct CountedAdd {
+  Tally* tally = nullptr;
+
+  void operator()(std::uint64_t& value, const std::uint64_t& amount) const {
+    if (tally->is_starving) throw std::bad_alloc{};
+    value += amount;
+    ++tally->applied;
+  }
+};
+
+class Program {
+ public:
+  Program(std::filesystem::path gates, std::uint64_t phases)
+      : gates_(std::move(gates)), phases_(phases) {}
+
+  int run() {
+    const auto failure = job_.run_with_recovery([&](relay::Job& /*job*/) {
+      const Status status = attempt();
+      if (status == Status::done) return status;
+      pass("failed", job_.generation());
+      fmt::print("regrouping {}\n", job_.generation());
+      return status;
+    });
+    fmt::print("applied {}\n", tally_.applied);
+    if (failure) fmt::print("failed: {}\n", failure->message);
+    return failure ? 1 : 0;
+  }
+
+ private:
+  void pass(const char* moment, std::uint64_t number) {
+    const auto gate = gates_ / fmt::format("{}-{}-{}", moment, number, launch_rank_);
+    std::string word;
+    if (!(std::ifstream{gate} >> word)) return;
+    tally_.is_starving = word == "starve";
+    if (tally_.is_starving) return;
+    fmt::print("held {} {}\n", moment, number);
+    while (std::filesystem::exists(gate))
+      std::this_thread::sleep_for(std::chrono::milliseconds{10});
+  }
+
+  Status attempt() {
+    pass("restoring", job_.generation());
+    relay::Updates updates{job_};
+    relay::Array<std::uint64_t, CountedAdd> table{updates, entries, {}, CountedAdd{&tally_}};
+    relay::State state{checkpoints_, updates};
+    if (state.restore() == Status::failed) return Status::failed;
+    if (job_.rank() == 0) fmt::print("restored {} with {}\n", state.phase(), job_.size());
+
+    while (state.phase() < phases_) {
+      const auto make = [&, phase = state.phase()](std::uint64_t slice, auto update) {
+        if (std::cmp_greater_equal(slice, job_.size())) pass("making", phase);
+        for (std::uint64_t place = 0; place < slice_updates; ++place)
+          update((slice * slice_updates + place) % entries, phase + 1);
+      };
+      if (state.run_resumable(table, slices, make) == Status::failed) return Status::failed;
+    }
+    const std::uint64_t expected = slices * slice_updates / entries * phases_ * (phases_ + 1) / 2;
+    table.local().for_each([&](std::uint64_t index, std::uint64_t value) {
+      if (value != expected) fmt::print("wrong at {}\n", index);
+    });
+    if (updates.finish() == Status::failed) return Status::failed;
+    if (job_.rank() == 0) fmt::print("ended with {}\n", job_.size());
+    return Status::done;
+  }
+
+  std::filesystem::path gates_;
+  std::uint64_t phases_;
+  relay::Job job_ = relay::Job::join();
+  relay::Rank launch_rank_ = job_.launch_rank(job_.rank());
+  relay::Checkpoints checkpoints_;
+  Tally tally_;
+};
+
+}  // namespace
+
+int main(int /*argc*/, char** argv) {
+  static_cast<void>(std::setvbuf(stdout, nullptr, _IOLBF, 0));
+  try {
+    return Program{argv[1], std::stoul(argv[2])}.run();
+  } catch (const std::exception& error) {
+    std::printf("threw: %s\n", error.what());
+    return 2;
+  }
+}

@@ -1,0 +1,105 @@
+"""A job stops waiting for a host on an operator's word, or sooner if it can do without it."""
+
+import signal
+import time
+import unittest
+
+from gated import GatedTest, needs_namespaces
+
+NEVER = ["--timeout", 10000]
+
+
+class Evict(GatedTest):
+    def test_a_healthy_host_is_told_and_the_answer_is_right(self):
+        self.start_job(4)
+        self.assertEqual(self.give_order("evict", [0], through=0).returncode, 0)
+        self.release()
+        self.assert_ends(6, failing=[0])
+        self.assertIn("was evicted", self.log)
+        self.assertIn("the others have gone on without this process", self.log)
+
+    def test_a_stopped_host_that_wakes_later_disturbs_nobody(self):
+        self.start_job(4)
+        self.send(signal.SIGSTOP, [3])
+        self.hold("making", 2, range(3))
+        self.assertEqual(self.give_order("evict", [3]).returncode, 0)
+        self.release()
+        self.wait_for("held making 2", range(3))
+        self.send(signal.SIGCONT, [3])
+        self.assertNotEqual(self.hosts[3].finish(), 0)
+        self.release("making", 2)
+        self.assert_ends(6, failing=[3])
+        self.assertEqual(self.numbers_after("restored"), [(0, 8), (1, 6)])
+
+    def assert_refused(self, hosts, why):
+        result = self.give_order("evict", hosts)
+        self.assertEqual(result.returncode, 1, result)
+        self.assertIn(why, result.stderr)
+
+    def test_it_is_refused_if_it_could_lose_the_commit(self):
+        self.start_job(7)
+        self.assert_refused([1, 3, 5], "the last commit could be lost")
+        self.assertEqual(self.give_order("evict", [1, 3]).returncode, 0)
+        self.assert_refused([5], "the last commit could be lost")
+        # Nor has a regroup made new copies.
+        self.hold("restoring", 1, [0, 2, 4, 5, 6])
+        self.release()
+        self.wait_for("held restoring 1", [0, 2, 4, 5, 6])
+        self.assert_refused([5], "the last commit could be lost")
+        self.release("restoring", 1)
+        self.assert_ends(10, failing=[1, 3])
+
+    def test_it_is_refused_if_it_would_leave_no_quorum(self):
+        self.start_job(3)
+        self.assert_refused([1, 2], "no quorum")
+        self.release()
+        self.assert_ends(6)
+        self.assertEqual(self.numbers_after("restored"), [(0, 6)])
+
+
+@needs_namespaces
+class SilentHosts(GatedTest):
+    def cut_off(self, hosts):
+        rest = [host for host in self.hosts if host not in hosts]
+        self.machines.partition(hosts, rest, one_way=False)
+
+    def test_an_eviction_ends_the_wait_for_a_dead_host(self):
+        self.make_machines(4)
+        self.start_job(4, *NEVER)
+        self.machines.power_off(2)
+        self.release()
+        self.assertEqual(self.give_order("evict", [2], through=1).returncode, 0)
+        self.assert_ends(6, failing=[2])
+
+    def test_by_default_one_is_dropped_early_and_is_told_when_it_comes_back(self):
+        self.make_machines(4)
+        self.start_job(4)
+        self.hold("making", 2, [1, 2, 3])
+        self.cut_off([0])
+        self.release()
+        self.wait_for("held making 2", [1, 2, 3])
+        self.machines.filter([])
+        self.assertNotEqual(self.hosts[0].finish(), 0)
+        self.release("making", 2)
+        self.assert_ends(6, failing=[0])
+        self.assertIn("for 8 s, and the job can recover without it", self.log)
+
+    def assert_waits_for(self, hosts, count, *flags):
+        self.make_machines(count)
+        self.start_job(count, "--short-timeout", 5, *flags)
+        self.cut_off(hosts)
+        self.release()
+        time.sleep(10)
+        self.machines.filter([])
+        self.assert_ends(2 * count)
+        self.assertEqual(self.numbers_after("restored"), [(0, 2 * count)])
+
+    def test_the_job_waits_if_the_commit_would_be_lost(self):
+        self.assert_waits_for([3, 4], 5, "--copies", 1)
+
+    def test_the_job_waits_if_it_would_not_regroup(self):
+        self.assert_waits_for([2], 3, "--max-regroups", 0)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,117 @@
+"""A new host joins a running job through any member, and gets its share at the next commit."""
+
+import json
+import shutil
+import signal
+import time
+import unittest
+
+from gated import EACH, GatedTest
+from harness import RELAY, SECRET, TIME_TO_APPLY_S
+from programs import new_job, reserve_port, run, wait_until
+
+
+class Joining(GatedTest):
+    def address_by(self, host):
+        status = run([RELAY, "status", "--pid", self.hosts[host].pid, "--json", "--interval", 0.1,
+                      "--wait", 30])
+        return json.loads(status.stdout)["join_at"][-1]
+
+    def knock(self, host, address, *flags, each=EACH, **environment):
+        variables = new_job() | {"RELAY_SECRET": SECRET, "RELAY_JOB_NAME": "job",
+                                 "RELAY_LOG": "info"}
+        return self.start("-n", each, "--nodes", self.count, "--node-rank", host, "--join", address,
+                          *flags, *self.command, **variables | environment)
+
+    def await_application(self, host, count=EACH):
+        wait_until(lambda: self.hosts[host].errors.count("waits for a regroup") == count,
+                   "its processes have applied")
+        time.sleep(TIME_TO_APPLY_S)
+
+    def join(self, host, address, *flags):
+        self.follow(host, self.knock(host, address, *flags))
+        self.await_application(host)
+
+    def test_two_hosts_are_added_at_the_next_commit(self):
+        self.start_job(2)
+        self.join(2, self.address_by(1))
+        self.join(5, f"127.0.0.1:{self.port}")
+        self.release()
+        self.assert_ends(8)
+        self.assertEqual(self.numbers_after("restored"), [(0, 4), (2, 8)])
+        self.assert_nothing_was_redone()
+        self.assertNotIn((5, "applied 0"), self.said)
+
+    def test_all_the_first_hosts_can_be_replaced(self):
+        self.start_job(3)
+        self.crash([0])
+        port = reserve_port(self)
+        self.join(3, self.address_by(1), "--join-port", port)
+        self.hold("making", 2, [1, 2, 3])
+        self.release()
+        self.wait_for("held making 2", [1, 2, 3])
+        self.join(4, f"127.0.0.1:{port}")
+        self.send(signal.SIGTERM, [1, 2])
+        self.await_failure(through=3)
+        self.release("making", 2)
+        self.assert_ends(4, failing=[0])
+
+    def test_a_late_replacement_gets_in_at_the_next_commit(self):
+        self.start_job(3)
+        self.crash([2])
+        self.hold("restoring", 1, [0, 1])
+        self.release()
+        self.wait_for("held restoring 1", [0, 1])
+        self.launch(2)
+        self.await_application(2)
+        self.release("restoring", 1)
+        self.assert_ends(6)
+        self.assertEqual(self.numbers_after("restored"), [(0, 6), (1, 4), (2, 6)])
+
+    def crash_in_the_join(self, victims):
+        self.start_job(4)
+        self.join(4, self.address_by(1))
+        self.hold("restoring", 1, victims)
+        self.release()
+        self.wait_for("held restoring 1", victims)
+        self.crash(victims)
+        self.assert_ends(10 - EACH * len(victims), failing=victims)
+
+    def test_the_newcomer_crashes_before_it_has_its_share(self):
+        self.crash_in_the_join([4])
+
+    def test_two_old_hosts_do(self):
+        self.crash_in_the_join([0, 2])
+
+    def join_with_another_disk(self, prepare):
+        shared, own = self.folder / "shared", self.folder / "own"
+        self.start_job(3, "--checkpoint-dir", shared)
+        prepare(shared, own)
+        self.join(3, self.address_by(1), "--checkpoint-dir", own)
+        self.release()
+        self.assert_ends(6, failing=[3])
+        self.assertIn("is not the directory that rank 0 sees", self.hosts[0].errors)
+        self.assert_nothing_was_redone()
+
+    def test_a_newcomer_with_an_old_disk_is_dropped(self):
+        self.join_with_another_disk(shutil.copytree)
+
+    def test_and_one_with_an_empty_disk(self):
+        self.join_with_another_disk(lambda shared, own: own.mkdir())
+
+    def test_strangers_are_told_why_not(self):
+        self.start_job(2)
+        address = self.address_by(0)
+        for why, terms in [("different secret", {"RELAY_SECRET": "not the same one"}),
+                           ("another name", {"RELAY_JOB_NAME": "other"}),
+                           ("another command", {"RELAY_COMMANDS_DIFFER": "1"}),
+                           ("at most -n 2", {"each": 3})]:
+            launcher = self.knock(2, address, **terms)
+            self.assertEqual(launcher.finish(), 1)
+            self.assertIn(why, launcher.errors)
+        self.release()
+        self.assert_ends(4)
+
+
+if __name__ == "__main__":
+    unittest.main()

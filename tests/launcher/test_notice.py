@@ -1,0 +1,132 @@
+"""A host that has notice hands over in the middle of a phase, and leaves with 0."""
+
+import os
+import signal
+import unittest
+from pathlib import Path
+
+from gated import GatedTest
+from programs import finish, started, state_of, wait_until
+
+
+class NoticeTest(GatedTest):
+    def give_notice(self, hosts):
+        self.send(signal.SIGTERM, hosts)
+        for host in hosts:
+            self.hosts[host].wait_for_error("has notice")
+        self.await_failure()
+
+
+class Sigterm(NoticeTest):
+    def test_one_host_leaves_and_the_phase_keeps_all_its_progress(self):
+        self.start_job(4)
+        self.give_notice([2])
+        self.release()
+        self.assert_ends(6)
+        self.assert_nothing_was_redone()
+        self.assertIn((1, 6), self.numbers_after("restored"))
+
+    def test_all_hosts_but_one_leave_at_once(self):
+        self.start_job(6)
+        self.give_notice([0, 1, 2, 3, 5])
+        self.release()
+        self.assert_ends(2)
+        self.assert_nothing_was_redone()
+
+    def test_to_all_hosts_it_ends_the_job(self):
+        self.start_job(3)
+        self.send(signal.SIGTERM, range(3))
+        self.assertEqual(set(self.finish().values()), {128 + signal.SIGTERM})
+        self.assertIn("no host stays that could take the state", self.log)
+
+    def test_a_second_signal_ends_the_host_as_a_loss(self):
+        self.start_job(3)
+        self.give_notice([1])
+        self.send(signal.SIGTERM, [1])
+        self.assertEqual(self.hosts[1].finish(), 128 + signal.SIGTERM)
+        self.release()
+        self.assert_ends(4, failing=[1])
+
+
+class Crashes(NoticeTest):
+    def test_leavers_whose_time_runs_out_do_not_take_the_quorum_along(self):
+        self.start_job(3)
+        self.give_notice([0, 1])
+        self.await_failure(through=2)
+        self.crash([0, 1])
+        self.release()
+        self.assert_ends(2, failing=[0, 1])
+
+    def test_a_host_that_stays_crashes_before_the_hand_over(self):
+        self.start_job(6)
+        self.give_notice([1, 2, 3])
+        self.crash([4])
+        self.release()
+        self.assert_ends(4, failing=[4])
+
+    def crash_in_the_hand_over(self, victim):
+        """The victim's processes ask to regroup and are stopped, so the hand-over can't end."""
+        others = [host for host in range(6) if host != victim]
+        self.start_job(6)
+        self.hold("failed", 0, others)
+        self.give_notice([1, 2, 3])
+        self.release()
+        self.wait_for("regrouping 0", [victim])
+        for pid in self.hosts[victim].children():
+            threads = [int(task.name) for task in Path(f"/proc/{pid}/task").iterdir()]
+            wait_until(lambda: all(state_of(one) == "S" for one in 3 * threads), "it has asked")
+            os.kill(pid, signal.SIGSTOP)
+        self.release("failed", 0)
+        self.hosts[0].wait_for_error("generation 1 has formed. Processes: 12")
+        self.crash([victim])
+
+    def test_a_leaver_crashes_in_the_hand_over(self):
+        self.crash_in_the_hand_over(2)
+        self.assert_ends(6, failing=[2])
+
+    def test_an_heir_crashes_in_the_hand_over(self):
+        self.crash_in_the_hand_over(4)
+        self.assert_ends(4, failing=[4])
+
+    def test_a_leaver_fails_if_its_only_heir_has_crashed(self):
+        self.start_job(2)
+        self.give_notice([0])
+        self.crash([1])
+        self.assertNotEqual(self.finish()[0], 0)
+        self.assertIn("no host stays that could take the state", self.log)
+
+
+class Drain(NoticeTest):
+    def test_it_returns_once_the_hosts_have_left(self):
+        self.start_job(4)
+        with started(self.order_command("drain", [0, 3], through=1)) as drain:
+            self.await_failure()
+            self.assertIsNone(drain.poll())
+            self.release()
+            result = finish(drain)
+        self.assertEqual(result.returncode, 0, result)
+        self.assertRegex(result.stdout, "ranks 0-1, 6-7 .* handed over and left")
+        self.assert_ends(4)
+        self.assert_nothing_was_redone()
+
+    def test_it_fails_if_the_host_crashes_first(self):
+        self.start_job(3)
+        with started(self.order_command("drain", [2], through=0)) as drain:
+            self.await_failure()
+            self.crash([2])
+            self.assertIn("ended before it had handed over", finish(drain).stderr)
+        self.release()
+        self.assert_ends(4, failing=[2])
+
+    def test_the_only_host_and_an_unknown_one_are_refused(self):
+        self.start_job(1)
+        for host, why in [(0, "no other host stays"), (1, "has no launch rank 2")]:
+            result = self.give_order("drain", [host])
+            self.assertEqual(result.returncode, 1)
+            self.assertIn(why, result.stderr)
+        self.release()
+        self.assert_ends(2)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,71 @@
+"""A process without memory is a loss, and the launcher sets what a job outlives."""
+
+import signal
+import unittest
+
+from gated import GatedTest
+from programs import reserve_port
+
+
+class NoMemory(GatedTest):
+    def starve(self, ranks, count, *flags):
+        for rank in ranks:
+            (self.folder / f"making-2-{rank}").write_text("starve")
+        self.start_job(count, *flags)
+        self.release()
+
+    def test_the_others_go_on(self):
+        self.starve([0, 4, 5], 4)
+        self.assert_ends(5, failing=[2])
+        self.assertIn("ran out of memory", self.log)
+
+    def assert_all_are_told(self):
+        self.assertNotIn(0, self.finish().values())
+        told = [line for _, line in self.said if line.startswith("failed")]
+        self.assertEqual(sum("too little memory" in line for line in told), 6, self.log)
+
+    def test_the_job_is_aborted_if_its_commit_would_be_lost(self):
+        self.starve([3], 3, "--copies", 0)
+        self.assert_all_are_told()
+
+    def test_and_if_it_would_not_regroup(self):
+        self.starve([3], 3, "--max-regroups", 0)
+        self.assert_all_are_told()
+
+
+class Settings(GatedTest):
+    def test_three_copies_outlive_three_hosts(self):
+        self.start_job(7, "--copies", 3)
+        self.crash([1, 3, 5])
+        self.release()
+        self.assert_ends(8, failing=[1, 3, 5])
+
+    def test_a_new_job_goes_on_from_the_directory(self):
+        flags = ["--checkpoint-dir", self.folder / "saved"]
+        self.start_job(2, *flags)
+        self.send(signal.SIGTERM, range(2))
+        self.finish()
+        self.said.clear()
+        self.port = reserve_port(self)
+        self.start_job(3, *flags)
+        self.release()
+        self.assertEqual(set(self.finish().values()), {0})
+        self.assertEqual(self.numbers_after("restored"), [(1, 6)])
+
+    def test_the_limit_on_regroups(self):
+        self.start_job(3, "--max-regroups", 0)
+        self.crash([2])
+        self.release()
+        self.assertNotIn(0, self.finish().values())
+        self.assertIn("max_regroups is 0", self.log)
+
+    def test_a_bad_value_is_refused_before_the_start(self):
+        for flag in ["--copies", "--max-regroups", "--short-timeout", "--replacement-wait"]:
+            launcher = self.start("-n", 1, flag, "many", *self.command)
+            self.assertEqual(launcher.finish(), 1)
+            self.assertIn('"many"', launcher.errors)
+            self.assertEqual(launcher.remaining_lines(), [])
+
+
+if __name__ == "__main__":
+    unittest.main()
