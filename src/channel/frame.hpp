@@ -20,11 +20,13 @@ namespace relay {
 /// the header's news.
 struct FrameHeader {
   static constexpr std::size_t max_blocks = 8;
-  static constexpr std::uint32_t epoch_mask = (1 << 24) - 1;
+  static constexpr std::uint32_t epoch_mask = (1 << 16) - 1;
 
   std::uint64_t payload_checksum = 0;
   /// Its low bits.
-  std::uint32_t epoch : 24 = 0;
+  std::uint32_t epoch : 16 = 0;
+  /// How many more of the frames that wanted a receipt have been read.
+  std::uint32_t receipts : 8 = 0;
   /// A bit for each block that is narrow. Its constant comes last, however the rest is laid out.
   std::uint32_t narrow : 8 = 0;
   std::uint32_t item_bytes = 0;
@@ -32,7 +34,9 @@ struct FrameHeader {
   std::uint32_t credit = 0;
   /// How many blocks are ready to follow this frame. Beyond its credit, this is how a sender asks.
   std::uint32_t backlog = 0;
-  std::uint8_t blocks : 6 = 0;
+  std::uint8_t blocks : 5 = 0;
+  /// It ends a burst whose memory its sender has lent to the stream.
+  std::uint8_t wants_receipt : 1 = 0;
   /// Its sender can't wait for the kernel's delayed acknowledgement.
   std::uint8_t wants_acknowledgement : 1 = 0;
   /// See Link::has_more().

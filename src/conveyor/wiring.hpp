@@ -10,6 +10,7 @@
 #include "conveyor/engine.hpp"
 #include "job/process.hpp"
 #include "link/adapter.hpp"
+#include "os/splicer.hpp"
 #include "plan/plan.hpp"
 
 namespace relay {
@@ -67,6 +68,7 @@ class Wiring {
   std::shared_ptr<LanePool> lane_pool_;
   std::shared_ptr<LaneIntake> intake_;
   std::optional<std::map<LinkId, LinkParts>> parts_;
+  std::shared_ptr<os::Splicer> splicer_;
   bool has_sockets_ = false;
   std::size_t unplanned_bytes_ = 0;
   std::size_t packet_bytes_ = GatewaySizes::usual_packet_bytes;

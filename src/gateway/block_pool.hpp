@@ -26,12 +26,22 @@ struct Block {
   Form form;
   bool is_packed = false;
   bool is_sorted = false;
-  /// Of a block that is to be sent.
+  // Of a block that is to be sent.
+  /// If it is the last of a loan: how many its link has sent, up to this one. Otherwise zero.
+  std::uint64_t loan_end = 0;
   std::uint64_t checksum = 0;
   // Of a block that has been received.
   std::uint32_t epoch = 0;
   std::uint32_t item_bytes = 0;
 };
+
+/// For bytes that have left the cache. Asking for all their lines at once lets the misses overlap.
+[[gnu::always_inline]] inline void fetch(std::span<const std::byte> bytes) {
+  constexpr std::size_t line_bytes = 64;
+  for (std::size_t at = 0; at < bytes.size(); at += line_bytes) {
+    __builtin_prefetch(&bytes[at], /*for reading*/ 0, /*into the second level*/ 2);
+  }
+}
 
 /// First in, first out.
 class BlockChain {

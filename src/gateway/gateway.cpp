@@ -1,3 +1,4 @@
+#include "os/xknob.hpp"
 #include "gateway/gateway.hpp"
 
 #include <algorithm>
@@ -19,7 +20,7 @@ Gateway::Gateway(const Settings& settings, std::shared_ptr<LaneIntake> intake)
     : settings_(settings),
       intake_(std::move(intake)),
       empty_links_(sizes().links),
-      sends_(sizes(), settings.patience),
+      sends_(sizes().for_sending(), settings.patience),
       inbox_(sizes().total_credit(), sizes().block_bytes),
       grants_(sizes(), settings.patience),
       window_(sizes(), settings.path) {
@@ -45,6 +46,18 @@ std::unique_ptr<Link> Gateway::add_link(std::unique_ptr<Stream> stream,
 /// only while the network is the limit.
 bool Gateway::should_sort() const {
   return settings_.always_sorts || window_.is_congested();
+}
+
+/// Lending saves the processor a copy and costs the network a receipt, so it is the other way round.
+bool Gateway::should_lend(int blocks) const {
+  return blocks * sizes().block_bytes >= settings_.least_lent_bytes && !window_.is_congested();
+}
+
+void Gateway::set_time(Time now) {
+  // A turn visits every link several times. After a sleep, this lets all their misses overlap.
+  const Time before = std::exchange(now_, now);
+  if (now < before + 2ms || !XK("PF", 1)) return;
+  for (const NetworkLink* const link : links_) fetch(std::as_bytes(std::span{link, 1}));
 }
 
 Time Gateway::serve() {
@@ -96,7 +109,8 @@ bool Gateway::note_burst() {
 
 Time Gateway::release_chains() {
   Time next = never;
-  int soon_free = intake_ ? intake_->free_blocks() : pool_->free_count() - empty_links_;
+  const int free = intake_ ? intake_->free_blocks() : pool_->free_count() - empty_links_;
+  int soon_free = free;
   const int low_water = intake_ ? intake_->low_water() : sizes().pool / low_water_divisor;
   NetworkLink* longest = nullptr;
   for (NetworkLink* const link : links_) {
@@ -104,7 +118,7 @@ Time Gateway::release_chains() {
     if (window_.is_congested() && link->blocks_held_back() >= window_.part()) {
       link->stop_holding_back();
     }
-    const int on_their_way = link->due_blocks_ + link->leaving_.size();
+    const int on_their_way = link->due_blocks_ + link->leaving_.size() + link->lent_.size();
     if (const Time stall = link->due_since_ + settings_.patience;
         on_their_way > 0 && now_ < stall) {
       soon_free += on_their_way;
@@ -113,9 +127,14 @@ Time Gateway::release_chains() {
     if (link->blocks_held_back() > (longest ? longest->blocks_held_back() : 0)) longest = link;
   }
   if (longest != nullptr && soon_free <= low_water) {
-    longest->stop_holding_back();
+    do {
+      soon_free += longest->blocks_held_back();
+      longest->stop_holding_back();
+      longest = std::ranges::max(links_, {}, &NetworkLink::blocks_held_back);
+    } while (longest->blocks_held_back() > 0 && soon_free < sizes().pool * XK("HIGH", 0) / 100);
     next = std::min(next, now_ + settings_.patience);
   }
+  if (intake_) intake_->set_leaving(soon_free - free);
   return next;
 }
 
@@ -127,9 +146,10 @@ Time Gateway::grant_credit() {
     } else if (link->standing_owed() > sizes().standing / 2) {
       link->grant(link->standing_owed());
       link->is_grant_urgent_ = true;
+      if (XK("PIGGY",0) && link->blocks_held_back() * 100 >= XK("PIGGY",0) * sizes().burst) link->stop_holding_back();
     }
   }
-  if (!is_anyone_asking) return never;
+  if (!is_anyone_asking || XK("NOASK",0)) return never;
 
   grants_.start_count(now_, window_.blocks(), window_.part());
   for (NetworkLink* const link : links_) grants_.count(link->granted_);
@@ -143,7 +163,7 @@ Time Gateway::grant_credit() {
       link.grant(blocks);
       link.is_grant_urgent_ |= blocks > 0;
       // Bursts that cross share packets: this grant brings a request, and the peer's burst a grant.
-      if (blocks > 0 && 2 * link.blocks_held_back() >= sizes().burst) link.stop_holding_back();
+      if (blocks > 0 && 100 * link.blocks_held_back() >= XK("CROSS",50) * sizes().burst) link.stop_holding_back();
     }
     next_to_grant_ = (next_to_grant_ + 1) % links_.size();
   }
@@ -155,7 +175,7 @@ Time Gateway::send_bursts() {
   int ready = 0;
   int unacknowledged = 0;
   for (NetworkLink* const link : links_) {
-    if (!settings_.counts_acknowledgements && link->blocks_ready() > 0) {
+    if ((XK("NOACK",0) || !settings_.counts_acknowledgements) && link->blocks_ready() > 0) {
       link->transmit(link->blocks_ready());
     }
     ready += link->blocks_ready();
@@ -166,7 +186,7 @@ Time Gateway::send_bursts() {
   look_for_losses();
 
   // Looking at acknowledgements costs system calls, so it waits until they stand in the way.
-  if (ready + unacknowledged <= std::min(send_limit(), sizes().link_credit()) &&
+  if (ready + unacknowledged <= std::min(send_limit(), sizes().for_sending().link_credit()) &&
       send_within_quota())
     return never;
   if (waiting_since != never && now_ < next_look_) {
@@ -180,14 +200,16 @@ Time Gateway::send_bursts() {
   }
 
   waiting_since_ = activity_ == activity_before ? std::min(waiting_since, now_) : now_;
+  const Duration shortest =
+      shortest_look_interval * (window_.is_congested() ? 1 : (settings_.processes_per_core - 1) * XK("LOOK", 3) + 1);
   next_look_ =
-      now_ + std::clamp((now_ - waiting_since_) / 2, shortest_look_interval, longest_look_interval);
+      now_ + std::min(std::max((now_ - waiting_since_) / 2, shortest), longest_look_interval);
   return next_look_;
 }
 
 void Gateway::look_for_losses() {
   if (now_ < next_look_for_losses_) return;
-  next_look_for_losses_ = now_ + loss_look_interval;
+  next_look_for_losses_ = now_ + std::max<Duration>(loss_look_interval, settings_.processes_per_core * 5ms);
   for (NetworkLink* const link : links_) link->look_for_losses();
 }
 

@@ -29,8 +29,12 @@ class Gateway {
     /// At 256 x 16, sorting took an item from 17.03 to 16.21 bytes on the wire, but ran at 0.97 of
     /// the rate, so it is off. Only tests turn it on. See journal/62-tags-or-runs.md.
     bool always_sorts = false;
+    /// A burst of so many bytes is lent to its stream, and not copied.
+    std::size_t least_lent_bytes = std::numeric_limits<std::size_t>::max();
     /// A link that has not moved for this long is no longer waited for.
     Duration patience = 100ms;
+    /// Each look at a stream costs a wake-up on a shared core, so looks are that much rarer.
+    int processes_per_core = 1;
     /// If not, credit alone bounds what the kernel holds, and every peer must have these sizes.
     bool counts_acknowledgements = true;
     /// Of the links in the order of add_link(), the one that is served first. If all nodes began
@@ -47,7 +51,7 @@ class Gateway {
   std::unique_ptr<Link> add_link(std::unique_ptr<Stream> stream, const FrameSequences& sequences);
 
   /// Call before using the links, whenever some time may have passed.
-  void set_time(Time now) { now_ = now; }
+  void set_time(Time now);
   /// Reads all that has come, grants credit and sends what is due. Returns when to call again if no
   /// stream stirs.
   Time serve();
@@ -62,6 +66,7 @@ class Gateway {
   bool may_pack() const { return settings_.may_pack; }
   bool has_lanes() const { return intake_ != nullptr; }
   bool should_sort() const;
+  bool should_lend(int blocks) const;
   Time now() const { return now_; }
   void note_activity() { ++activity_; }
   /// Returns whether bursts follow each other so closely that this one should be acknowledged at

@@ -1,3 +1,4 @@
+#include "os/xknob.hpp"
 #include "gateway/gateway_sizes.hpp"
 
 #include <algorithm>
@@ -70,12 +71,28 @@ GatewaySizes GatewaySizes::for_lanes(std::size_t bytes, int links, int pool,
                      .pool = pool,
                      .packet_bytes = packet_bytes,
                      .has_lanes = true};
-  const bool has_few_links = links <= few_links && bytes / links >= ample_credit_bytes;
-  buy_credit(sizes, bytes - std::min(bytes, sizes.footprint()),
-             (has_few_links ? with_few_links : with_many_links).standing_percent);
-  // Two bursts on standing credit, so that one is under way while the other's credit returns.
-  sizes.burst = longest_burst(sizes, has_few_links ? sizes.standing / 2 * block_bytes
-                                                   : with_many_links.longest_burst_bytes);
+  const auto spare_bytes = [&] { return bytes - std::min(bytes, sizes.footprint()); };
+  if (links <= XK("FEW", few_links) && bytes / links >= ample_credit_bytes) {
+    buy_credit(sizes, spare_bytes(), with_few_links.standing_percent);
+    // Two bursts on standing credit, so that one is under way while the other's credit returns.
+    sizes.burst = longest_burst(sizes, sizes.standing * XK("BURST", 50) / 100 * block_bytes);
+    return sizes;
+  }
+  buy_credit(sizes, spare_bytes() * XK("BOTH", 70) / 100, XK("STANDP", 15));
+  sizes.burst = longest_burst(sizes, with_many_links.longest_burst_bytes);
+  const GatewaySizes one_block{
+      .block_bytes = block_bytes, .floating = 1, .packet_bytes = packet_bytes, .only_granted = 1};
+  sizes.only_granted = static_cast<int>(spare_bytes() / one_block.footprint());
+  sizes.write = std::max<int>(sizes.link_credit() * XK("WRITE", 50) / 100, 1);
+  sizes.floating += sizes.only_granted;
+  sizes.burst = std::min<int>(longest_burst(sizes, with_many_links.longest_burst_bytes), std::max<int>(pool * XK("SHARES", 200) / 100 / links, 1));
+  return sizes;
+}
+
+GatewaySizes GatewaySizes::for_sending() const {
+  GatewaySizes sizes = *this;
+  sizes.floating -= only_granted;
+  sizes.only_granted = 0;
   return sizes;
 }
 
@@ -104,7 +121,8 @@ std::size_t GatewaySizes::kernel_bytes() const {
   const std::size_t padded_bytes = block_bytes * usual_packet_bytes /
                                    std::clamp<std::size_t>(packet_bytes, 1, usual_packet_bytes);
   const std::size_t block_in_kernel = padded_bytes * 11 / 4 + packet_overhead_bytes;
-  return total_credit() * block_in_kernel + links * link_kernel_bytes;
+  return total_credit() * block_in_kernel - only_granted * (padded_bytes * 5 / 4) +
+         links * link_kernel_bytes;
 }
 
 std::size_t GatewaySizes::footprint() const {

@@ -30,6 +30,9 @@ struct GatewaySizes {
   std::size_t packet_bytes = usual_packet_bytes;
   /// The pool is a LanePool's shared blocks, and is counted there.
   bool has_lanes = false;
+  /// So many of the floating blocks are only for receiving. A grant is out until both ends have had
+  /// a turn, but the sender's kernel holds a block for no more than a round trip.
+  int only_granted = 0;
 
   /// The largest that fit, or the smallest if none do.
   static GatewaySizes within(std::size_t bytes, int links, std::size_t block_bytes,
@@ -40,6 +43,8 @@ struct GatewaySizes {
   /// For a process with a core of its own, which needs no waking. Short bursts cost it little, and
   /// several are then under way at a time, which keeps a slow network busy.
   GatewaySizes in_short_bursts() const;
+  /// As far as what the kernel holds unacknowledged goes.
+  GatewaySizes for_sending() const;
   static std::size_t least_bytes(int links, std::size_t block_bytes) {
     return GatewaySizes{.links = links, .block_bytes = block_bytes, .pool = links}.footprint();
   }

@@ -45,6 +45,7 @@ class LaneIntake {
 
   /// A writer may begin earlier. Its blocks then keep.
   void begin(const Cargo& cargo) { cargo_ = cargo; }
+  void set_leaving(int blocks) { pool_->set_leaving(blocks); }
   void set_burst(int blocks) { pool_->set_burst(blocks); }
 
   /// Finds out what has been sealed, and who has promised more.

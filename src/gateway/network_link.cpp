@@ -1,3 +1,4 @@
+#include "os/xknob.hpp"
 #include "gateway/network_link.hpp"
 
 #include <algorithm>
@@ -31,14 +32,6 @@ Parts skip(Parts parts, std::size_t bytes) {
 
 bool has_one_byte_tags(const Cargo& cargo) {
   return cargo.item_bytes > 0 && cargo.record_bytes == cargo.item_bytes + 1;
-}
-
-/// Another process filled it, long ago. Asking for all its lines at once lets their misses overlap.
-[[gnu::always_inline]] inline void fetch(std::span<const std::byte> bytes) {
-  constexpr std::size_t line_bytes = 64;
-  for (std::size_t at = 0; at < bytes.size(); at += line_bytes) {
-    __builtin_prefetch(&bytes[at], /*for reading*/ 0, /*into the second level*/ 2);
-  }
 }
 
 /// Moves a narrow block's constant from its payload to its form. False if nothing else is there.
@@ -180,7 +173,7 @@ bool NetworkLink::has_news() const {
   // A receiver that knows what is being held back here will not hurry other links' items along.
   const bool has_stream_begun = !told_has_more_ && blocks_held_back() > 0;
   const bool has_stream_ended = told_has_more_ && !has_more_ && backlog() == 0;
-  return must_ask || has_stream_begun || has_stream_ended || is_grant_urgent_;
+  return must_ask || has_stream_begun || has_stream_ended || is_grant_urgent_ || untold_receipts_ > 0;
 }
 
 void NetworkLink::transmit(int blocks) {
@@ -192,12 +185,14 @@ void NetworkLink::transmit(int blocks) {
     due_since_ = gateway_.now();
   }
   parts_to_write_.clear();
+  is_lending_ = blocks > 0 && gateway_.should_lend(blocks);
   do {
     const int frame_blocks = std::min<int>(blocks, FrameHeader::max_blocks);
     blocks -= frame_blocks;
     append_frame(frame_blocks, /*is_last=*/blocks == 0);
   } while (blocks > 0);
   unwritten_ = parts_to_write_;
+  if (is_lending_ && fault_ == LinkFault::none) note_written(stream_->lend(unwritten_));
   continue_writing();
 }
 
@@ -207,6 +202,9 @@ void NetworkLink::append_frame(int blocks, bool is_last) {
                      .credit = static_cast<std::uint32_t>(std::exchange(untold_credit_, 0)),
                      .lost_blocks = std::exchange(untold_losses_, 0)};
   is_grant_urgent_ = false;
+  header.receipts = std::min<int>(untold_receipts_, std::numeric_limits<std::uint8_t>::max());
+  untold_receipts_ -= header.receipts;
+  header.wants_receipt = is_lending_ && is_last;
 
   BlockChecksums checksums{};
   const std::size_t header_part = parts_to_write_.size();
@@ -214,26 +212,36 @@ void NetworkLink::append_frame(int blocks, bool is_last) {
   for (int index = 0; index < blocks; ++index) {
     Block& block = next_due_block();
     if (gateway_.has_lanes()) {
-      if (index == 0) fetch(block.payload);
-      if (index + 1 < blocks && !chain_.empty()) fetch(chain_.front().payload);
+      if (leaving_.empty()) fetch(block.payload);
+      if ((index + 1 < blocks || !is_last) && !chain_.empty()) {
+        const Block& next = chain_.front();
+        if (next.next != nullptr) fetch(std::as_bytes(std::span{next.next, 1}));
+        fetch(next.payload.first(std::min<std::size_t>(next.payload.size(), XK("FETCH", 99999))));
+      }
       encode(block);
     }
+    ++sent_blocks_;
+    block.loan_end = header.wants_receipt && index + 1 == blocks ? sent_blocks_ : 0;
     leaving_.push(block);
     header.narrow |= (block.form.is_narrow ? 1 : 0) << index;
     header.packed |= (block.is_packed ? 1 : 0) << index;
     header.sorted |= (block.is_sorted ? 1 : 0) << index;
     checksums[index] = block.checksum;
-    if (index == 0) parts_to_write_[header_part] = block.memory.first(frame_header_bytes);
+    if (index == 0) parts_to_write_[header_part] = {block.payload.data() - frame_header_bytes, frame_header_bytes};
     parts_to_write_.push_back(block.payload);
   }
 
   const bool has_borrowed = unacknowledged_.blocks > gateway_.sizes().standing;
-  header.wants_acknowledgement = is_last && blocks > 0 && has_borrowed && gateway_.note_burst();
+  header.wants_acknowledgement = is_last && blocks > 0 && !is_lending_ && has_borrowed && gateway_.note_burst();
   header.backlog = told_backlog_ = backlog();
   header.has_more = told_has_more_ = has_more_ || backlog() > 0;
   sequences_.sending.seal(header, std::span{parts_to_write_}.subspan(header_part + 1), checksums);
   std::memcpy(parts_to_write_[header_part].data(), &header, sizeof header);
   ++traffic_.frames_sent;
+  if (blocks == 0) return;
+  // Each part costs the kernel something, so the header and the first block go as one.
+  std::span<std::byte>& first = *parts_to_write_.erase(parts_to_write_.begin() + header_part);
+  first = {first.data() - frame_header_bytes, frame_header_bytes + first.size()};
 }
 
 Block& NetworkLink::next_due_block() {
@@ -249,15 +257,33 @@ void NetworkLink::continue_writing() {
   while (is_writing() && fault_ == LinkFault::none) {
     const std::size_t bytes = stream_->write(unwritten_);
     if (bytes == 0) return note_fault(stream_->fault());
-    unwritten_ = skip(unwritten_, bytes);
-    traffic_.wire_bytes += bytes;
-    gateway_.note_activity();
+    note_written(bytes);
   }
+  while (is_lending_ && !leaving_.empty()) lent_.push(leaving_.pop());
   while (!leaving_.empty()) gateway_.give_back(*this, leaving_.pop());
 }
 
+void NetworkLink::note_written(std::size_t bytes) {
+  unwritten_ = skip(unwritten_, bytes);
+  traffic_.wire_bytes += bytes;
+  gateway_.note_activity();
+}
+
+bool NetworkLink::end_loans(int loans) {
+  while (loans > 0 && !lent_.empty()) {
+    Block& block = lent_.pop();
+    if (block.loan_end != 0) {
+      --loans;
+      const auto later = static_cast<int>(sent_blocks_ - block.loan_end);
+      note_unacknowledged(later, later);
+    }
+    gateway_.give_back(*this, block);
+  }
+  return loans == 0;
+}
+
 void NetworkLink::look_at_acknowledgements() {
-  if (unacknowledged_.blocks == 0) return;
+  if (!needs_a_look()) return;
   std::size_t bytes = stream_->unacknowledged_bytes();
   for (const std::span<std::byte> part : unwritten_) bytes += part.size();
 
@@ -266,9 +292,12 @@ void NetworkLink::look_at_acknowledgements() {
   constexpr std::size_t negligible_bytes = 4 * frame_header_bytes;
   const std::size_t block_bytes = gateway_.sizes().block_bytes;
   const int whole_blocks = static_cast<int>(bytes / block_bytes);
-  const int blocks = whole_blocks + (bytes % block_bytes > negligible_bytes ? 1 : 0);
-  if (whole_blocks < unacknowledged_.in_flight) {
-    unacknowledged_.in_flight = whole_blocks;
+  note_unacknowledged(whole_blocks + (bytes % block_bytes > negligible_bytes ? 1 : 0), whole_blocks);
+}
+
+void NetworkLink::note_unacknowledged(int blocks, int in_flight) {
+  if (in_flight < unacknowledged_.in_flight) {
+    unacknowledged_.in_flight = in_flight;
     unacknowledged_.moved_at = gateway_.now();
   }
   unacknowledged_.blocks = std::min(unacknowledged_.blocks, blocks);
@@ -281,6 +310,7 @@ void NetworkLink::look_for_losses() {
   const std::size_t block_bytes = gateway_.sizes().block_bytes;
   const std::uint64_t seen = (stream_->lost_bytes() + block_bytes / 2) / block_bytes;
   const std::uint64_t certain = std::min(seen, std::exchange(lost_blocks_seen_, seen));
+  if (seen == certain && unacknowledged_.blocks == 0) looks_for_losses_left_ = 0;
   if (certain <= lost_blocks_) return;
   const auto blocks = static_cast<int>(certain - std::exchange(lost_blocks_, certain));
   gateway_.window().note_lost(blocks);
@@ -403,7 +433,8 @@ bool NetworkLink::accept_header() {
   if (!sequences_.receiving.check_header(header_) || header_.backlog > most_blocks ||
       header_.credit > most_blocks - credit_ ||
       header_.blocks > std::min<int>(peers_credit_, FrameHeader::max_blocks) ||
-      !std::ranges::all_of(std::span{header_.block_bytes}.first(header_.blocks), fits)) {
+      !std::ranges::all_of(std::span{header_.block_bytes}.first(header_.blocks), fits) ||
+      !end_loans(header_.receipts)) {
     note_fault(LinkFault::damaged);
     return false;
   }
@@ -453,6 +484,7 @@ void NetworkLink::accept_frame() {
   peer_has_more_ = header_.has_more != 0;
   granted_.in_flight -= header_.blocks;
   if (header_.wants_acknowledgement) stream_->acknowledge();
+  untold_receipts_ += header_.wants_receipt;
   granted_.moved_at = gateway_.now();
   gateway_.window().note_moved(header_.blocks);
 }

@@ -42,7 +42,7 @@ class NetworkLink final : public LaneExit {
   // Sending.
 
   /// Blocks of the pool that this link has.
-  int blocks_taken() const { return chain_.size() + (tail_ ? 1 : 0) + leaving_.size(); }
+  int blocks_taken() const { return chain_.size() + (tail_ ? 1 : 0) + leaving_.size() + lent_.size(); }
   /// Full blocks that wait for more to join them.
   int blocks_held_back() const { return chain_.size() - due_blocks_; }
   void stop_holding_back();
@@ -66,8 +66,14 @@ class NetworkLink final : public LaneExit {
   bool should_try_packing() const;
   bool is_writing() const { return !unwritten_.empty(); }
   void continue_writing();
+  void note_written(std::size_t bytes);
+  /// Returns false if there were not so many.
+  bool end_loans(int loans);
+  /// Whether some blocks may be in the kernel of which no receipt will tell.
+  bool needs_a_look() const { return unacknowledged_.blocks > lent_.size(); }
   /// Brings unacknowledged_ up to date.
   void look_at_acknowledgements();
+  void note_unacknowledged(int blocks, int in_flight);
   void look_for_losses();
 
   // Receiving.
@@ -101,6 +107,10 @@ class NetworkLink final : public LaneExit {
   /// When its backlog began, or last shrank.
   Time due_since_{};
   BlockChain leaving_;
+  /// Those are being lent to the stream. They will then wait for the peer's receipt.
+  bool is_lending_ = false;
+  BlockChain lent_;
+  std::uint64_t sent_blocks_ = 0;
   std::vector<std::span<std::byte>> parts_to_write_;
   std::span<std::span<std::byte>> unwritten_;
   FrameHeader lone_header_;
@@ -118,6 +128,7 @@ class NetworkLink final : public LaneExit {
   bool told_has_more_ = false;
   int told_backlog_ = 0;
   int untold_credit_ = 0;
+  int untold_receipts_ = 0;
   std::uint8_t untold_losses_ = 0;
   bool is_grant_urgent_ = false;
 

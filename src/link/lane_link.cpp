@@ -14,7 +14,7 @@ std::span<std::byte> LaneLink::reserve() {
     if ((pool_.waiting(exit_).load() & own_bit()) != 0) return {};
     pool_.waiting(exit_) |= own_bit();
     is_waiting_ = true;
-    wake_gateway();
+    if (!pool_.is_refill_coming()) wake_gateway();
     if (!take_block()) return {};
   }
   const std::size_t block_bytes = pool_.sizes().block_bytes;

@@ -1,3 +1,4 @@
+#include "os/xknob.hpp"
 #include "link/lane_pool.hpp"
 
 #include <utility>
@@ -20,6 +21,7 @@ struct LanePool::Header {
   // The ends of the ring of free blocks. They count on for ever, so neither repeats a value.
   alignas(line_pair_bytes) std::atomic<std::uint64_t> taken;
   std::atomic<std::uint64_t> freed;
+  std::atomic<int> leaving;
   /// The sealed blocks are a stack, which the gateway takes whole.
   std::atomic<BlockNumber> last_sealed;
   std::atomic<std::uint64_t> collections;
@@ -133,12 +135,20 @@ bool LanePool::seal(BlockNumber block) {
   do {
     label.next = earlier;
   } while (!header_->last_sealed.compare_exchange_weak(earlier, block));
-  return blocks % header_->burst.load(std::memory_order_relaxed) == 0 ||
-         free_blocks() <= low_water();
+  return blocks % (XK("HIGH",0) ? sizes_.shared_blocks() / 2 + 1 : header_->burst.load(std::memory_order_relaxed)) == 0 ||
+         free_blocks() + header_->leaving.load() <= sizes_.shared_blocks() * XK("PRESS", 6) / 100;
 }
 
 std::uint64_t LanePool::collections() const {
   return header_->collections.load(std::memory_order_relaxed);
+}
+
+bool LanePool::is_refill_coming() const {
+  return header_->leaving.load() > low_water();
+}
+
+void LanePool::set_leaving(int blocks) {
+  if (XK("LEAVING", 1) && header_->leaving.load() != blocks) header_->leaving.store(blocks);
 }
 
 void LanePool::set_burst(int blocks) {

@@ -1,3 +1,4 @@
+#include "os/xknob.hpp"
 // A gateway's blocks in shared memory. The processes of its node fill them with the very records
 // that cross the network, so the gateway sends them without sorting an item.
 //
@@ -78,7 +79,7 @@ class LanePool {
   Label& label_of(BlockNumber block) const { return labels_[block]; }
   int free_blocks() const;
   /// With no more than so many free, the gateway should send what it has.
-  int low_water() const { return sizes_.shared_blocks() / 16; }
+  int low_water() const { return sizes_.shared_blocks() * XK("LOW",6) / 100; }
   /// An exit to a hot or paused node leaves the others enough for bursts that are worth sending.
   bool may_share(int exit) const;
   /// Those that have promised more, and those that wait for a block for that exit.
@@ -91,6 +92,8 @@ class LanePool {
   BlockNumber take_shared_block(int exit);
   /// Publishes the block and its label. Returns whether the gateway now has cause to send.
   bool seal(BlockNumber block);
+  /// Whether the gateway has released all that it would for a writer that waits.
+  bool is_refill_coming() const;
   /// Changes whenever the gateway takes what has been sealed.
   std::uint64_t collections() const;
 
@@ -98,6 +101,8 @@ class LanePool {
 
   /// How many blocks for one exit are cause to send.
   void set_burst(int blocks);
+  /// How many it expects to give back soon. It must look again once that no longer holds.
+  void set_leaving(int blocks);
   /// All that has been sealed since the last call, oldest first, chained by Label::next.
   BlockNumber collect();
   void give_back(BlockNumber block);

@@ -19,6 +19,8 @@ class Stream {
 
   /// Returns how many bytes it took. The rest stay in place, and are offered again.
   virtual std::size_t write(std::span<const std::span<std::byte>> parts) = 0;
+  /// The same, but it may go on using the parts' memory until the peer has read what was taken.
+  virtual std::size_t lend(std::span<const std::span<std::byte>> /*parts*/) { return 0; }
   /// False if read() would certainly find nothing.
   virtual bool is_readable() const = 0;
   /// Fills the parts in order, and returns how many bytes it moved.

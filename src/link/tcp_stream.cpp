@@ -1,3 +1,4 @@
+#include "os/xknob.hpp"
 #include "link/tcp_stream.hpp"
 
 #include <utility>
@@ -6,10 +7,12 @@ namespace relay {
 
 using Result = os::Transfer::Result;
 
-TcpStream::TcpStream(os::Socket socket, os::Poller& poller, DeafnessWatch watch)
+TcpStream::TcpStream(os::Socket socket, os::Poller& poller, DeafnessWatch watch,
+                     std::shared_ptr<os::Splicer> splicer)
     : socket_(std::move(socket)),
       readiness_(poller, socket_.descriptor(), os::Readiness::Interest::reading_and_writing),
-      watch_(std::move(watch)) {
+      watch_(std::move(watch)),
+      splicer_(std::move(splicer)) {
   readiness_.readable = true;
   readiness_.writable = true;
 }
@@ -17,12 +20,20 @@ TcpStream::TcpStream(os::Socket socket, os::Poller& poller, DeafnessWatch watch)
 std::size_t TcpStream::write(std::span<const std::span<std::byte>> parts) {
   if (!readiness_.writable) return 0;
   // A link is idle between its bursts, and Linux would then acknowledge each packet by itself.
-  socket_.delay_acknowledgements();
+  if (XK("DELACK",1)) socket_.delay_acknowledgements();
   const os::Transfer transfer = socket_.send_parts(parts);
   if (transfer.result == Result::would_block) readiness_.writable = false;
   if (transfer.result == Result::broken) fault_ = LinkFault::reset;
   watch_.note_write(socket_, transfer.bytes);
   return transfer.bytes;
+}
+
+std::size_t TcpStream::lend(std::span<const std::span<std::byte>> parts) {
+  if (!readiness_.writable || !splicer_) return 0;
+  socket_.delay_acknowledgements();
+  const std::size_t bytes = splicer_->send(socket_, parts);
+  watch_.note_write(socket_, bytes);
+  return bytes;
 }
 
 std::size_t TcpStream::read(std::span<const std::span<std::byte>> parts) {

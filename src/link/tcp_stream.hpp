@@ -1,18 +1,23 @@
 // A stream on a TCP connection of its own.
 #pragma once
 
+#include <memory>
+
 #include "link/deafness_watch.hpp"
 #include "link/stream.hpp"
 #include "os/poller.hpp"
 #include "os/socket.hpp"
+#include "os/splicer.hpp"
 
 namespace relay {
 
 class TcpStream final : public Stream {
  public:
-  TcpStream(os::Socket socket, os::Poller& poller, DeafnessWatch watch = {});
+  TcpStream(os::Socket socket, os::Poller& poller, DeafnessWatch watch = {},
+            std::shared_ptr<os::Splicer> splicer = nullptr);
 
   std::size_t write(std::span<const std::span<std::byte>> parts) override;
+  std::size_t lend(std::span<const std::span<std::byte>> parts) override;
   bool is_readable() const override { return readiness_.readable; }
   std::size_t read(std::span<const std::span<std::byte>> parts) override;
   std::size_t unacknowledged_bytes() override { return socket_.unacknowledged_bytes(); }
@@ -25,6 +30,7 @@ class TcpStream final : public Stream {
   os::Socket socket_;
   os::Readiness readiness_;
   DeafnessWatch watch_;
+  std::shared_ptr<os::Splicer> splicer_;
 };
 
 }  // namespace relay

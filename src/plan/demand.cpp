@@ -63,13 +63,16 @@ std::size_t full_shares(int tcp_links, const BufferSizes& buffers) {
 
 }  // namespace
 
+MemoryUse fixed_use(const Demand& demand) {
+  return {.table_bytes = demand.table_bytes,
+          .tree_bytes = demand.tree_bytes,
+          .fabric_bytes = demand.fabric_bytes,
+          .other_bytes = tuning::other_bytes + demand.job_bytes};
+}
+
 MemoryUse memory_use(const Demand& demand, const BufferSizes& buffers, std::size_t bound_bytes) {
-  MemoryUse use{
-      .ring_link_bytes = demand.ring_links * shared_link_footprint(buffers, demand.widest_pool),
-      .table_bytes = demand.table_bytes,
-      .tree_bytes = demand.tree_bytes,
-      .fabric_bytes = demand.fabric_bytes,
-      .other_bytes = tuning::other_bytes + demand.job_bytes};
+  MemoryUse use = fixed_use(demand);
+  use.ring_link_bytes = demand.ring_links * shared_link_footprint(buffers, demand.widest_pool);
   const std::size_t left_bytes = bound_bytes - std::min(bound_bytes, use.total());
   use.tcp_link_bytes = std::max(std::min(full_shares(demand.tcp_links, buffers), left_bytes),
                                 GatewaySizes::least_bytes(demand.tcp_links, buffers.frame_bytes));

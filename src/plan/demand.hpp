@@ -29,6 +29,7 @@ struct Demand {
 };
 
 struct MemoryUse {
+  std::size_t lane_bytes = 0;
   std::size_t ring_link_bytes = 0;
   std::size_t tcp_link_bytes = 0;
   std::size_t table_bytes = 0;
@@ -37,10 +38,12 @@ struct MemoryUse {
   std::size_t other_bytes = 0;
 
   std::size_t total() const {
-    return ring_link_bytes + tcp_link_bytes + table_bytes + tree_bytes + fabric_bytes + other_bytes;
+    return lane_bytes + ring_link_bytes + tcp_link_bytes + table_bytes + tree_bytes + fabric_bytes + other_bytes;
   }
 };
 
+/// All but the links that carry items.
+MemoryUse fixed_use(const Demand& demand);
 /// Each link to another node gets its full share, as far as the bound allows. None gets less than
 /// it needs to work at all.
 MemoryUse memory_use(const Demand& demand, const BufferSizes& buffers, std::size_t bound_bytes);

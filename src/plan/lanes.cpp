@@ -1,3 +1,4 @@
+#include "os/xknob.hpp"
 #include "plan/lanes.hpp"
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 #include "link/footprint.hpp"
 #include "plan/tuning.hpp"
 #include "route/tables.hpp"
+#include "route/three_hop_grid.hpp"
 
 namespace relay {
 namespace {
@@ -25,61 +27,93 @@ std::size_t cost_of_a_block(const LanePool::Sizes& sizes) {
          sizeof(LanePool::BlockNumber) + sizes.stride() * sizes.writers / mapped_per_table_byte;
 }
 
-bool are_left_to_relay(const BufferSizes& sizes) {
-  return sizes.ring_bytes == 0 && sizes.block_bytes == 0 && sizes.frame_bytes == 0 &&
-         sizes.socket_bytes == 0;
+std::size_t less(std::size_t bytes, std::size_t spent_bytes) {
+  return bytes - std::min(bytes, spent_bytes);
 }
 
 }  // namespace
 
-std::optional<BufferSizes> choose_lanes(const Choice& choice,
-                                        std::span<const std::size_t> tree_bytes,
-                                        std::size_t max_item_bytes,
-                                        const ConveyorOptions& options) {
-  const Grid& grid = *choice.grid;
-  if (!suits_lanes(grid) || !are_left_to_relay(options.buffers)) return std::nullopt;
-
-  const Groups& groups = grid.groups();
+std::optional<LanePlan> LanePlan::choose(const Choice& choice,
+                                         std::span<const std::size_t> tree_bytes,
+                                         std::size_t max_item_bytes,
+                                         const ConveyorOptions& options) {
+  const BufferSizes& asked = options.buffers;
+  const bool are_sizes_given = asked.ring_bytes != 0 || asked.block_bytes != 0 ||
+                               asked.frame_bytes != 0 || asked.socket_bytes != 0;
+  if (!suits_lanes(*choice.grid) || are_sizes_given) return std::nullopt;
+  const Groups& groups = choice.grid->groups();
   if (groups.summary().max_width > LanePool::most_writers) return std::nullopt;
-  BufferSizes buffers = choice.buffers;
-  const std::size_t stride =
-      std::clamp(std::bit_floor(choice.bound_bytes / tuning::bound_per_open_byte / groups.count()),
-                 tuning::min_lane_block_bytes, tuning::max_frame_bytes);
-  buffers.frame_bytes = stride - LanePool::margin_bytes;
-  if (max_item_bytes > buffers.frame_bytes / tuning::min_items_in_a_lane_block) return std::nullopt;
 
+  LanePlan plan;
+  plan.grid_ = std::make_shared<ThreeHopGrid>(groups, XK("G", 64));
+  plan.bound_bytes_ = choice.bound_bytes;
+  plan.buffers_ = choice.buffers;
   const Fabric fabric = options.fabric.value_or(Fabric::tcp);
-  for (Rank rank = 0; rank < groups.job_size(); ++rank) {
-    const Demand demand = demand_of(grid, tree_bytes, fabric, rank);
-    const LanePool::Sizes pool = lane_share_of(choice, buffers, demand, rank).pool;
-    if (pool.shared_blocks() < pool.lanes()) return std::nullopt;
+  // The few that have many links in the tree take those out of their credit.
+  Demand usual = demand_of(plan.grid(), tree_bytes, fabric, groups.rank_of({0, 0}));
+  usual.tree_bytes = 0;
+  plan.share_out(less(plan.bound_bytes_, fixed_use(usual).total() + plan.private_bytes()),
+                 max_item_bytes);
+  if (max_item_bytes > plan.buffers_.frame_bytes / tuning::min_items_in_a_lane_block) {
+    return std::nullopt;
   }
-  return buffers;
+
+  for (Rank rank = 0; rank < groups.job_size(); ++rank) {
+    const LanePool::Sizes pool = plan.pool_of(rank);
+    if (pool.shared_blocks() < pool.lanes() * XK("ROOM", 1)) return std::nullopt;
+    const Demand demand = demand_of(plan.grid(), tree_bytes, fabric, rank);
+    plan.max_neighbours_ = std::max(plan.max_neighbours_, demand.neighbours);
+    plan.max_memory_bytes_ =
+        std::max(plan.max_memory_bytes_, plan.memory_use(demand, rank).total());
+  }
+  return plan.max_memory_bytes_ <= plan.bound_bytes_ ? std::optional{plan} : std::nullopt;
 }
 
-LaneShare lane_share_of(const Choice& choice, const BufferSizes& buffers, const Demand& demand,
-                        Rank rank) {
-  const Groups& groups = choice.grid->groups();
-  const Seat seat = groups.seat_of(rank);
-  LaneShare share{.pool = {.writers = groups.width_of(seat.group),
-                           .exits = choice.grid->links(1, seat).total,
-                           .block_bytes = buffers.frame_bytes}};
+void LanePlan::share_out(std::size_t bytes, std::size_t max_item_bytes) {
+  const Groups& groups = grid_->groups();
+  const std::size_t stride = XK("STRIDE",
+      std::clamp(std::bit_floor(bound_bytes_ / tuning::bound_per_open_byte / groups.count()),
+                 tuning::min_lane_block_bytes, tuning::max_frame_bytes));
+  buffers_.frame_bytes = stride - LanePool::margin_bytes;
+  pool_bytes_ = bytes / 100 * XK("POOL", 47);
 
-  const MemoryUse use = memory_use(demand, choice.buffers, choice.bound_bytes);
+  const std::size_t ring_bytes = bytes / 100 * XK("RING", 18) / groups.summary().max_width;
+  buffers_.block_bytes = std::max(std::min(ring_bytes / XK("BLOCKS", 6), tuning::max_block_bytes),
+                                  max_item_bytes + sizeof(detail::Tag));
+  buffers_.ring_bytes = std::max(ring_bytes / buffers_.block_bytes, tuning::min_blocks_per_ring) *
+                        buffers_.block_bytes;
+}
+
+int LanePlan::width_of(Rank rank) const {
+  return grid_->groups().width_of(grid_->groups().seat_of(rank).group);
+}
+
+std::size_t LanePlan::private_bytes() const {
+  const GroupsSummary& groups = grid_->groups().summary();
+  return groups.count * lane_overhead_bytes + pool_overhead_bytes + groups.max_width * outlet_bytes;
+}
+
+LanePool::Sizes LanePlan::pool_of(Rank rank) const {
+  const Groups& groups = grid_->groups();
+  const Seat seat = groups.seat_of(rank);
+  LanePool::Sizes pool{.writers = width_of(rank),
+                       .exits = seat.member < XK("G", 64) ? grid_->links(1, seat).total : 0,
+                       .block_bytes = buffers_.frame_bytes};
+  const std::size_t bytes = pool_bytes_ / groups.count() * pool.lanes();
+  pool.blocks = static_cast<int>(bytes / cost_of_a_block(pool));
+  return pool;
+}
+
+MemoryUse LanePlan::memory_use(const Demand& demand, Rank rank) const {
+  MemoryUse use = fixed_use(demand);
+  use.ring_link_bytes = width_of(rank) * shared_link_footprint(buffers_, demand.widest_pool);
+  use.lane_bytes = pool_bytes_ + private_bytes();
   if (demand.tcp_links > 0) {
-    const auto without_lanes =
-        GatewaySizes::within(use.tcp_link_bytes, demand.tcp_links, choice.buffers.frame_bytes);
-    share.credit_bytes = std::max(without_lanes.footprint() - without_lanes.pool_bytes(),
-                                  GatewaySizes::least_bytes(demand.tcp_links, buffers.frame_bytes));
+    use.tcp_link_bytes =
+        std::max(less(bound_bytes_, use.total()),
+                 GatewaySizes::least_bytes(demand.tcp_links, buffers_.frame_bytes));
   }
-  share.ring_link_bytes = share.pool.writers * shared_link_footprint(buffers, demand.widest_pool);
-  const std::size_t spent_bytes = share.ring_link_bytes + share.credit_bytes +
-                                  groups.count() * lane_overhead_bytes + pool_overhead_bytes +
-                                  share.pool.writers * outlet_bytes;
-  const std::size_t bytes = use.ring_link_bytes + use.tcp_link_bytes;
-  share.pool.blocks =
-      static_cast<int>((bytes - std::min(bytes, spent_bytes)) / cost_of_a_block(share.pool));
-  return share;
+  return use;
 }
 
 }  // namespace relay

@@ -1,3 +1,4 @@
+#include "os/xknob.hpp"
 #include "plan/plan.hpp"
 
 #include <algorithm>
@@ -43,9 +44,9 @@ Plan::Plan(const Shape& shape, std::size_t max_item_bytes, const ConveyorOptions
            Occasion occasion, std::optional<bool> may_have_lanes)
     : tree_bytes_(tree_bytes_by_rank(shape)),
       choice_(choose_grid(shape, tree_bytes_, max_item_bytes, options, occasion)),
-      lane_buffers_(may_have_lanes.value_or(!options.hops &&
+      lanes_(may_have_lanes.value_or(!options.hops &&
                                             shape.node_count() <= tuning::most_nodes_with_lanes)
-                        ? choose_lanes(choice_, tree_bytes_, max_item_bytes, options)
+                        ? LanePlan::choose(choice_, tree_bytes_, max_item_bytes, options)
                         : std::nullopt),
       may_pack_(options.packing.value_or(true)),
       fabric_(options.fabric.value_or(Fabric::tcp)),
@@ -76,10 +77,6 @@ Routes Plan::routes_of(Rank rank) const {
   return has_lanes() ? make_routes_by_lanes(grid(), rank) : make_routes(grid(), rank);
 }
 
-LaneShare Plan::lane_share_of(Rank rank) const {
-  return relay::lane_share_of(choice_, buffers(), demand_of(rank), rank);
-}
-
 int Plan::neighbours_of(Rank rank) const {
   return demand_of(rank).neighbours;
 }
@@ -89,13 +86,13 @@ std::size_t Plan::memory_bytes_of(Rank rank) const {
 }
 
 MemoryUse Plan::memory_use_of(Rank rank) const {
+  if (lanes_) return lanes_->memory_use(demand_of(rank), rank);
   return memory_use(demand_of(rank), choice_.buffers, bound_bytes());
 }
 
 GatewaySizes Plan::gateway_of(Rank rank, int links, std::size_t packet_bytes) const {
   if (has_lanes()) {
-    const LaneShare share = lane_share_of(rank);
-    return GatewaySizes::for_lanes(share.credit_bytes, links, share.pool.shared_blocks(),
+    return GatewaySizes::for_lanes(gateway_bytes_of(rank, links) * XK("XCRED", 100) / 100, links, lane_pool_of(rank).shared_blocks(),
                                    buffers().frame_bytes, packet_bytes);
   }
   return GatewaySizes::within(gateway_bytes_of(rank, links), links, buffers().frame_bytes,
@@ -103,7 +100,6 @@ GatewaySizes Plan::gateway_of(Rank rank, int links, std::size_t packet_bytes) co
 }
 
 std::size_t Plan::gateway_bytes_of(Rank rank, int links) const {
-  if (has_lanes()) return lane_share_of(rank).credit_bytes;
   return links * (memory_use_of(rank).tcp_link_bytes / demand_of(rank).tcp_links);
 }
 

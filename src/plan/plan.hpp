@@ -35,11 +35,11 @@ class Plan {
 
   int hops() const { return choice_.grid->hops(); }
   /// None is zero. A block and a frame hold at least one record of the largest item.
-  const BufferSizes& buffers() const { return lane_buffers_ ? *lane_buffers_ : choice_.buffers; }
+  const BufferSizes& buffers() const { return lanes_ ? lanes_->buffers() : choice_.buffers; }
   /// Whether the first hop goes by lanes.
-  bool has_lanes() const { return lane_buffers_.has_value(); }
+  bool has_lanes() const { return lanes_.has_value(); }
   /// Only if so.
-  LaneShare lane_share_of(Rank rank) const;
+  LanePool::Sizes lane_pool_of(Rank rank) const { return lanes_->pool_of(rank); }
   bool may_pack() const { return may_pack_; }
   Fabric fabric() const { return fabric_; }
   Occasion occasion() const { return occasion_; }
@@ -61,20 +61,21 @@ class Plan {
   std::size_t memory_bytes_of(const Shape& shape, Rank rank, std::size_t packet_bytes) const;
   Demand demand_of(Rank rank) const;
 
-  const Grid& grid() const { return *choice_.grid; }
+  const Grid& grid() const { return lanes_ ? lanes_->grid() : *choice_.grid; }
   /// The bound that was asked for, or the default for this shape.
   std::size_t bound_bytes() const { return choice_.bound_bytes; }
   /// No route crosses the network more often.
   int network_crossings() const { return choice_.network_crossings; }
-  int max_neighbours() const { return choice_.peak.neighbours(); }
+  int max_neighbours() const { return lanes_ ? lanes_->max_neighbours() : choice_.peak.neighbours(); }
   std::size_t max_memory_bytes() const {
+    if (lanes_) return lanes_->max_memory_bytes();
     return choice_.peak.memory_bytes(choice_.buffers, bound_bytes());
   }
 
  private:
   std::vector<std::size_t> tree_bytes_;
   Choice choice_;
-  std::optional<BufferSizes> lane_buffers_;
+  std::optional<LanePlan> lanes_;
   bool may_pack_;
   Fabric fabric_;
   std::uint64_t label_;

@@ -85,25 +85,20 @@ void print_memory(const Plan& plan) {
   };
 
   fmt::print("\nMemory of rank {}, which needs the most\n", rank);
-  std::size_t tcp_link_bytes = use.tcp_link_bytes;
-  std::size_t ring_link_bytes = use.ring_link_bytes;
   int ring_links = demand.ring_links;
   if (plan.has_lanes()) {
-    const LaneShare share = plan.lane_share_of(rank);
-    tcp_link_bytes = share.credit_bytes;
-    ring_link_bytes = share.ring_link_bytes;
-    ring_links = share.pool.writers;
-    print_row(use.ring_link_bytes + use.tcp_link_bytes - ring_link_bytes - tcp_link_bytes,
-              fmt::format("lanes: one to each node, and a gateway's pool of {} blocks",
-                          share.pool.blocks));
+    const LanePool::Sizes pool = plan.lane_pool_of(rank);
+    ring_links = pool.writers;
+    print_row(use.lane_bytes,
+              fmt::format("lanes: one to each node, and a gateway's pool of {} blocks", pool.blocks));
   }
-  print_row(ring_link_bytes,
+  print_row(use.ring_link_bytes,
             fmt::format("links in memory: {}, with rings of {} and blocks of {}", ring_links,
                         size_text(buffers.ring_bytes), size_text(buffers.block_bytes)));
   if (demand.tcp_links > 0) {
     const GatewaySizes gateway = plan.gateway_of(rank, demand.tcp_links);
     const auto blocks_text = [&](int blocks) { return size_text(blocks * gateway.block_bytes); };
-    print_row(tcp_link_bytes, fmt::format("links between nodes: {}, in blocks of {}",
+    print_row(use.tcp_link_bytes, fmt::format("links between nodes: {}, in blocks of {}",
                                           demand.tcp_links, blocks_text(1)));
     const auto print_part = [](std::size_t bytes, const std::string& what) {
       if (bytes > 0) fmt::print("  {:>22}  {}\n", size_text(bytes), what);
