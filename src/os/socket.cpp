@@ -285,6 +285,10 @@ void Socket::widen_receive_buffer(std::size_t bytes) {
   set_option(SOL_SOCKET, SO_RCVLOWAT, 1);
 }
 
+void Socket::limit_receive_window(std::size_t bytes) {
+  set_option(IPPROTO_TCP, TCP_WINDOW_CLAMP, static_cast<int>(std::min(bytes, largest_buffer_bytes)));
+}
+
 void Socket::retry_steadily() {
   set_option(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
 }

@@ -109,6 +109,8 @@ class Socket {
   void limit_buffers(std::size_t bytes);
   /// Has the kernel accept at least this much while nobody reads. That takes no memory until then.
   void widen_receive_buffer(std::size_t bytes);
+  /// The kernel may lift this limit again, whenever it tunes the buffer.
+  void limit_receive_window(std::size_t bytes);
   /// Keeps the kernel from backing off while fewer than four packets are unacknowledged: for six
   /// retries if the peer is silent, and for as long as it answers that it has no room.
   void retry_steadily();
