@@ -184,6 +184,10 @@ Time Gateway::send_bursts() {
   const Time waiting_since = std::exchange(waiting_since_, never);
   if (ready == 0) return never;
   look_for_losses();
+  // Pacing costs a timer and a wake-up for each packet, but spares a shallow queue.
+  if (window_.is_congested() && !std::exchange(is_paced_, true)) {
+    for (NetworkLink* const link : links_) link->stream_->start_pacing();
+  }
 
   // Looking at acknowledgements costs system calls, so it waits until they stand in the way.
   if (ready + unacknowledged <= std::min(send_limit(), sizes().for_sending().link_credit()) &&

@@ -109,6 +109,7 @@ class Gateway {
   Quota grants_;
 
   CongestionWindow window_;
+  bool is_paced_ = false;
   Time next_look_for_losses_{};
   std::size_t next_to_grant_ = 0;
 };

@@ -178,9 +178,6 @@ bool NetworkLink::has_news() const {
 
 void NetworkLink::transmit(int blocks) {
   if (blocks_asked_for() <= 0) grant(standing_owed());
-  if (XK("CLAMP", 1) && untold_credit_ * gateway_.sizes().block_bytes >= 65536) {
-    stream_->acknowledge_unread(gateway_.sizes().link_credit() * gateway_.sizes().block_bytes);
-  }
   credit_ -= blocks;
   if (blocks > 0) {
     gateway_.window().note_moved(blocks);

@@ -1,3 +1,4 @@
+#include "os/xknob.hpp"
 #include "job/dialer.hpp"
 
 #include <algorithm>
@@ -125,7 +126,9 @@ void Dialer::dial(Time now) {
   dialled_at_ = now;
   next_examination_ = address_.is_local() ? never : now + switchboard_.timeouts.timeout;
   try {
-    channel_ = Channel::dial(switchboard_.poller, address_, switchboard_.secret,
+    os::Socket socket = os::Socket::open(address_);
+    if (!XK("PACE",0)) socket.avoid_pacing();
+    channel_ = Channel::dial(switchboard_.poller, std::move(socket), address_, switchboard_.secret,
                              {Purpose::link, hello_.to});
   } catch (const os::Exhausted& error) {
     if (!std::exchange(patient_attempt_, nullptr)) switchboard_.shortage = error.what();

@@ -35,8 +35,8 @@ class Stream {
   /// Bytes that have certainly arrived, and that read() has not moved yet.
   virtual std::size_t unread_bytes() { return 0; }
 
-  /// Has the kernel acknowledge bytes as they arrive, while no more than so many are unread.
-  virtual void acknowledge_unread(std::size_t /*bytes*/) {}
+  /// Has it leave gaps between packets from now on.
+  virtual void start_pacing() {}
   /// Has the kernel acknowledge what has arrived, if it is still waiting to.
   virtual void acknowledge() {}
 

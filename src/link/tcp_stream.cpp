@@ -50,13 +50,6 @@ std::size_t TcpStream::read(std::span<const std::span<std::byte>> parts) {
   return transfer.bytes;
 }
 
-/// Linux holds back an acknowledgement that would have to announce a smaller window, until the bytes
-/// have been read. A window that is well within the buffer never shrinks.
-void TcpStream::acknowledge_unread(std::size_t bytes) {
-  constexpr std::size_t slack_bytes = 256 << 10;
-  socket_.limit_receive_window(bytes + slack_bytes);
-}
-
 /// A silent host is the watch connections' business. This is for one connection that fails alone.
 void TcpStream::examine(Duration patience) {
   if (watch_.examine(socket_, patience)) fault_ = LinkFault::reset;

@@ -23,7 +23,7 @@ class TcpStream final : public Stream {
   std::size_t unacknowledged_bytes() override { return socket_.unacknowledged_bytes(); }
   std::uint64_t lost_bytes() override { return socket_.lost_bytes(); }
   std::size_t unread_bytes() override { return socket_.unread_bytes(); }
-  void acknowledge_unread(std::size_t bytes) override;
+  void start_pacing() override { socket_.start_pacing(); }
   void acknowledge() override { socket_.acknowledge_now(); }
   void examine(Duration patience) override;
 

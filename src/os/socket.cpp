@@ -285,10 +285,6 @@ void Socket::widen_receive_buffer(std::size_t bytes) {
   set_option(SOL_SOCKET, SO_RCVLOWAT, 1);
 }
 
-void Socket::limit_receive_window(std::size_t bytes) {
-  set_option(IPPROTO_TCP, TCP_WINDOW_CLAMP, static_cast<int>(std::min(bytes, largest_buffer_bytes)));
-}
-
 void Socket::retry_steadily() {
   set_option(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
 }
@@ -306,6 +302,12 @@ void Socket::avoid_pacing() {
   // Reno is the one that every user is allowed.
   constexpr std::string_view reno = "reno";
   ::setsockopt(number, IPPROTO_TCP, TCP_CONGESTION, reno.data(), reno.size());
+}
+
+/// Any limit on the rate turns pacing on, and this one is never reached.
+void Socket::start_pacing() {
+  const std::uint64_t bytes_per_s = std::numeric_limits<std::uint64_t>::max() - 1;
+  ::setsockopt(descriptor_.number(), SOL_SOCKET, SO_MAX_PACING_RATE, &bytes_per_s, sizeof bytes_per_s);
 }
 
 void Socket::keep_alive(std::chrono::seconds interval, std::chrono::seconds retry_interval) {

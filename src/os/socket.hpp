@@ -109,15 +109,16 @@ class Socket {
   void limit_buffers(std::size_t bytes);
   /// Has the kernel accept at least this much while nobody reads. That takes no memory until then.
   void widen_receive_buffer(std::size_t bytes);
-  /// The kernel may lift this limit again, whenever it tunes the buffer.
-  void limit_receive_window(std::size_t bytes);
   /// Keeps the kernel from backing off while fewer than four packets are unacknowledged: for six
   /// retries if the peer is silent, and for as long as it answers that it has no room.
   void retry_steadily();
   /// Has it take no more while about this much has yet to be sent for the first time.
   void limit_unsent(std::size_t bytes);
   /// Changes from BBR, if that is the host's default, to a plain loss-based congestion control.
+  /// Call it before connecting, or on a listener: a connection that began with BBR is paced for good.
   void avoid_pacing();
+  /// Spreads each window's packets over a round trip, from now on.
+  void start_pacing();
   /// Has the kernel probe the peer whenever the connection is idle for this long.
   void keep_alive(std::chrono::seconds interval) { keep_alive(interval, interval); }
   /// The same, but a probe that has no answer is repeated after `retry_interval`.
