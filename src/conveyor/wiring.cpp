@@ -1,4 +1,3 @@
-#include "os/xknob.hpp"
 #include "conveyor/wiring.hpp"
 
 #include "gateway/loopback_link.hpp"
@@ -57,9 +56,8 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
       parent_(tree.parent),
       is_hop_cold_(find_cold_hops(process, generation, plan, routes)),
       lanes_(routes.hops.front().by_lanes.lanes) {
-  if (XK("BATCH",0)) { sched_param p{}; sched_setscheduler(0,SCHED_BATCH,&p); }
-  if (XK("SLICE",0)) { std::uint64_t a[6]={48,0,0,std::uint64_t(XK("SLICE",0))*1000000,0,0}; syscall(314,0,a,0); }
   check_built(plan.fabric());
+  if (plan.lends_bursts() && policy_.moves_in_batches) splicer_ = std::make_shared<os::Splicer>();
   std::vector<LinkOrder> orders;
   const auto order = [&](int hop, std::span<const Rank> peers) {
     make_pool(hop, peers);
@@ -208,11 +206,11 @@ Gateway::Settings Wiring::gateway_settings(int hop, std::span<const Rank> remote
   const Shape& shape = generation_.shape;
   const os::Socket& socket = parts_->at({hop, remote_peers.front()}).connection->socket();
   return {
-      .sizes = policy_.moves_in_batches || XK("LONG",0) ? sizes : sizes.in_short_bursts(),
+      .sizes = policy_.moves_in_batches ? sizes : sizes.in_short_bursts(),
       .path = {.gateways = static_cast<int>(shape.ranks_on(shape.node_of(generation_.self)).size()),
                .packet_bytes = socket.largest_packet_bytes()},
       .may_pack = plan_.may_pack(),
-      .least_lent_bytes = static_cast<std::size_t>(XK("LEND", -1)),
+      .may_lend = splicer_ != nullptr,
       .patience = policy_.longest_wait,
       .processes_per_core = process_.waiter().crowding()};
 }
@@ -257,8 +255,6 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   has_sockets_ = true;
   std::unique_ptr<Channel> connection = std::move(parts_->at(id).connection);
   os::Socket& socket = connection->socket();
-  // Links send in bursts that the receiver has paced. Pacing those again only costs timers.
-  socket.avoid_pacing();
   // Nothing may follow the end of a burst to show that a packet was lost.
   socket.retry_steadily();
   // After several cuts a link would stand still for minutes.
@@ -294,7 +290,7 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   // Credit must not wait behind a long queue of this end's items. A short one has to be refilled
   // often, which on a shared core would cost a wake-up each time.
   constexpr std::size_t most_unsent_bytes = 16 << 10;
-  if (!policy_.moves_in_batches && !XK("LONG",0)) socket.limit_unsent(most_unsent_bytes);
+  if (!policy_.moves_in_batches) socket.limit_unsent(most_unsent_bytes);
   // While this process is paused its kernel must take all that was granted, or it might drop
   // packets that it had invited. The sender's retries would then grow to minutes apart.
   constexpr std::size_t overhead_of_small_packets = 4;
@@ -304,7 +300,6 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
                            [&ledger = generation_.ledger, peer = id.peer] {
                              ledger.note_proven_link(peer, Packet::full);
                            });
-  if (!splicer_ && id.hop != LinkId::tree) splicer_ = std::make_shared<os::Splicer>();
   return gateway.add_link(std::make_unique<TcpStream>(std::move(*connection).dismantle(),
                                                       process_.waiter().poller(), watch, splicer_),
                           sequences);

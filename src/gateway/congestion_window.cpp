@@ -1,4 +1,3 @@
-#include "os/xknob.hpp"
 #include "gateway/congestion_window.hpp"
 
 #include <algorithm>
@@ -11,6 +10,7 @@ namespace {
 constexpr double first_bytes = 128 << 10;
 
 // While clear.
+constexpr double growth = 0.12;
 constexpr double tolerated_loss = 0.005;
 /// More than the largest packet.
 constexpr double most_excess_loss_bytes = 72 << 10;
@@ -61,7 +61,7 @@ void CongestionWindow::note_moved(int blocks) {
     is_congested_ = bytes_ < clear_again_bytes_;
   } else {
     excess_loss_bytes_ = std::max(excess_loss_bytes_ - tolerated_loss * moved_bytes, 0.0);
-    bytes_ = std::min(bytes_ + XK("GROW",12)/100. * moved_bytes, most_bytes_);
+    bytes_ = std::min(bytes_ + growth * moved_bytes, most_bytes_);
   }
 }
 

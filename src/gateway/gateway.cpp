@@ -1,4 +1,3 @@
-#include "os/xknob.hpp"
 #include "gateway/gateway.hpp"
 
 #include <algorithm>
@@ -9,8 +8,13 @@ namespace {
 
 /// The pool is low with this share of it left.
 constexpr int low_water_divisor = 16;
+constexpr int least_lent_blocks = 4;
+/// After so long without a turn, the links have left the cache.
+constexpr Duration cooling_time = 2ms;
 constexpr Duration acknowledgement_delay = 40ms;
 constexpr Duration loss_look_interval = 100ms;
+/// On a shared core, each process adds this to the interval.
+constexpr Duration loss_look_share = 5ms;
 constexpr Duration shortest_look_interval = 50us;
 constexpr Duration longest_look_interval = 100ms;
 
@@ -25,7 +29,9 @@ Gateway::Gateway(const Settings& settings, std::shared_ptr<LaneIntake> intake)
       grants_(sizes(), settings.patience),
       window_(sizes(), settings.path) {
   if (intake_) {
-    intake_->set_burst(sizes().burst);
+    // A gateway with many links is woken often enough by their peers.
+    intake_->set_burst(sizes().burst > sizes().standing ? std::max(sizes().pool / 2, 1)
+                                                        : sizes().burst);
   } else {
     pool_.emplace(sizes().pool, sizes().block_bytes);
   }
@@ -48,15 +54,16 @@ bool Gateway::should_sort() const {
   return settings_.always_sorts || window_.is_congested();
 }
 
-/// Lending saves the processor a copy and costs the network a receipt, so it is the other way round.
+/// Lending saves the processor a copy and costs the network a receipt, so it is the other way
+/// round.
 bool Gateway::should_lend(int blocks) const {
-  return blocks * sizes().block_bytes >= settings_.least_lent_bytes && !window_.is_congested();
+  return settings_.may_lend && blocks >= least_lent_blocks && !window_.is_congested();
 }
 
 void Gateway::set_time(Time now) {
   // A turn visits every link several times. After a sleep, this lets all their misses overlap.
   const Time before = std::exchange(now_, now);
-  if (now < before + 2ms || !XK("PF", 1)) return;
+  if (now < before + cooling_time) return;
   for (const NetworkLink* const link : links_) fetch(std::as_bytes(std::span{link, 1}));
 }
 
@@ -112,6 +119,8 @@ Time Gateway::release_chains() {
   const int free = intake_ ? intake_->free_blocks() : pool_->free_count() - empty_links_;
   int soon_free = free;
   const int low_water = intake_ ? intake_->low_water() : sizes().pool / low_water_divisor;
+  // Chains that leave together share their wake-ups, and give a lane's writer a long turn.
+  const int high_water = intake_ ? 2 * low_water : 0;
   NetworkLink* longest = nullptr;
   for (NetworkLink* const link : links_) {
     // Small bursts gain nothing from long chains, and keep the wire busy only if many links ask.
@@ -131,7 +140,7 @@ Time Gateway::release_chains() {
       soon_free += longest->blocks_held_back();
       longest->stop_holding_back();
       longest = std::ranges::max(links_, {}, &NetworkLink::blocks_held_back);
-    } while (longest->blocks_held_back() > 0 && soon_free < sizes().pool * XK("HIGH", 0) / 100);
+    } while (longest->blocks_held_back() > 0 && soon_free < high_water);
     next = std::min(next, now_ + settings_.patience);
   }
   if (intake_) intake_->set_leaving(soon_free - free);
@@ -146,10 +155,9 @@ Time Gateway::grant_credit() {
     } else if (link->standing_owed() > sizes().standing / 2) {
       link->grant(link->standing_owed());
       link->is_grant_urgent_ = true;
-      if (XK("PIGGY",0) && link->blocks_held_back() * 100 >= XK("PIGGY",0) * sizes().burst) link->stop_holding_back();
     }
   }
-  if (!is_anyone_asking || XK("NOASK",0)) return never;
+  if (!is_anyone_asking) return never;
 
   grants_.start_count(now_, window_.blocks(), window_.part());
   for (NetworkLink* const link : links_) grants_.count(link->granted_);
@@ -163,7 +171,7 @@ Time Gateway::grant_credit() {
       link.grant(blocks);
       link.is_grant_urgent_ |= blocks > 0;
       // Bursts that cross share packets: this grant brings a request, and the peer's burst a grant.
-      if (blocks > 0 && 100 * link.blocks_held_back() >= XK("CROSS",50) * sizes().burst) link.stop_holding_back();
+      if (blocks > 0 && 2 * link.blocks_held_back() >= sizes().burst) link.stop_holding_back();
     }
     next_to_grant_ = (next_to_grant_ + 1) % links_.size();
   }
@@ -175,7 +183,7 @@ Time Gateway::send_bursts() {
   int ready = 0;
   int unacknowledged = 0;
   for (NetworkLink* const link : links_) {
-    if ((XK("NOACK",0) || !settings_.counts_acknowledgements) && link->blocks_ready() > 0) {
+    if (!settings_.counts_acknowledgements && link->blocks_ready() > 0) {
       link->transmit(link->blocks_ready());
     }
     ready += link->blocks_ready();
@@ -184,10 +192,7 @@ Time Gateway::send_bursts() {
   const Time waiting_since = std::exchange(waiting_since_, never);
   if (ready == 0) return never;
   look_for_losses();
-  // Pacing costs a timer and a wake-up for each packet, but spares a shallow queue.
-  if (window_.is_congested() && !std::exchange(is_paced_, true)) {
-    for (NetworkLink* const link : links_) link->stream_->start_pacing();
-  }
+  pace_if_congested();
 
   // Looking at acknowledgements costs system calls, so it waits until they stand in the way.
   if (ready + unacknowledged <= std::min(send_limit(), sizes().for_sending().link_credit()) &&
@@ -204,17 +209,27 @@ Time Gateway::send_bursts() {
   }
 
   waiting_since_ = activity_ == activity_before ? std::min(waiting_since, now_) : now_;
-  const Duration shortest =
-      shortest_look_interval * (window_.is_congested() ? 1 : (settings_.processes_per_core - 1) * XK("LOOK", 3) + 1);
-  next_look_ =
-      now_ + std::min(std::max((now_ - waiting_since_) / 2, shortest), longest_look_interval);
+  const Duration wait = std::max((now_ - waiting_since_) / 2, shortest_wait_for_acknowledgements());
+  next_look_ = now_ + std::min(wait, longest_look_interval);
   return next_look_;
 }
 
 void Gateway::look_for_losses() {
   if (now_ < next_look_for_losses_) return;
-  next_look_for_losses_ = now_ + std::max<Duration>(loss_look_interval, settings_.processes_per_core * 5ms);
+  next_look_for_losses_ =
+      now_ + std::max<Duration>(loss_look_interval, settings_.processes_per_core * loss_look_share);
   for (NetworkLink* const link : links_) link->look_for_losses();
+}
+
+/// Pacing costs a timer and a wake-up for each large packet, but spares a shallow queue.
+void Gateway::pace_if_congested() {
+  if (!window_.is_congested() || std::exchange(is_paced_, true)) return;
+  for (NetworkLink* const link : links_) link->stream_->start_pacing();
+}
+
+/// The others on a shared core keep the wire busy meanwhile, unless their windows are small.
+Duration Gateway::shortest_wait_for_acknowledgements() const {
+  return shortest_look_interval * (window_.is_congested() ? 1 : settings_.processes_per_core);
 }
 
 /// Grants pace a sender, unless it has fallen behind and everyone grants to it at once. So its own

@@ -29,8 +29,8 @@ class Gateway {
     /// At 256 x 16, sorting took an item from 17.03 to 16.21 bytes on the wire, but ran at 0.97 of
     /// the rate, so it is off. Only tests turn it on. See journal/62-tags-or-runs.md.
     bool always_sorts = false;
-    /// A burst of so many bytes is lent to its stream, and not copied.
-    std::size_t least_lent_bytes = std::numeric_limits<std::size_t>::max();
+    /// Whether long bursts are lent to their streams, and not copied.
+    bool may_lend = false;
     /// A link that has not moved for this long is no longer waited for.
     Duration patience = 100ms;
     /// Each look at a stream costs a wake-up on a shared core, so looks are that much rarer.
@@ -83,6 +83,8 @@ class Gateway {
   Time grant_credit();
   Time send_bursts();
   void look_for_losses();
+  void pace_if_congested();
+  Duration shortest_wait_for_acknowledgements() const;
   /// The most blocks that may be unacknowledged, as far as the network goes.
   int send_limit() const;
   /// Returns whether all that was ready could be sent.

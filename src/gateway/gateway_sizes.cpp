@@ -1,4 +1,3 @@
-#include "os/xknob.hpp"
 #include "gateway/gateway_sizes.hpp"
 
 #include <algorithm>
@@ -28,6 +27,12 @@ constexpr Split with_few_links{75, 75, 48 << 10};
 constexpr int few_links = 12;
 constexpr std::size_t ample_link_bytes = 600 << 10;
 constexpr std::size_t ample_credit_bytes = ample_link_bytes * with_few_links.credit_percent / 100;
+
+// With lanes.
+constexpr int few_links_with_lanes = 2;
+constexpr int standing_percent_with_lanes = 15;
+/// Of the memory for credit. The rest is only for receiving.
+constexpr int two_way_percent = 70;
 
 constexpr std::size_t short_burst_bytes = 96 << 10;
 constexpr std::size_t short_write_bytes = 48 << 10;
@@ -72,20 +77,19 @@ GatewaySizes GatewaySizes::for_lanes(std::size_t bytes, int links, int pool,
                      .packet_bytes = packet_bytes,
                      .has_lanes = true};
   const auto spare_bytes = [&] { return bytes - std::min(bytes, sizes.footprint()); };
-  if (links <= XK("FEW", few_links) && bytes / links >= ample_credit_bytes) {
+  if (links <= few_links_with_lanes && bytes / links >= ample_credit_bytes) {
     buy_credit(sizes, spare_bytes(), with_few_links.standing_percent);
     // Two bursts on standing credit, so that one is under way while the other's credit returns.
-    sizes.burst = longest_burst(sizes, sizes.standing * XK("BURST", 50) / 100 * block_bytes);
+    sizes.burst = longest_burst(sizes, sizes.standing / 2 * block_bytes);
     return sizes;
   }
-  buy_credit(sizes, spare_bytes() * XK("BOTH", 70) / 100, XK("STANDP", 15));
-  sizes.burst = longest_burst(sizes, with_many_links.longest_burst_bytes);
+  buy_credit(sizes, spare_bytes() * two_way_percent / 100, standing_percent_with_lanes);
   const GatewaySizes one_block{
       .block_bytes = block_bytes, .floating = 1, .packet_bytes = packet_bytes, .only_granted = 1};
   sizes.only_granted = static_cast<int>(spare_bytes() / one_block.footprint());
-  sizes.write = std::max<int>(sizes.link_credit() * XK("WRITE", 50) / 100, 1);
   sizes.floating += sizes.only_granted;
-  sizes.burst = std::min<int>(longest_burst(sizes, with_many_links.longest_burst_bytes), std::max<int>(pool * XK("SHARES", 200) / 100 / links, 1));
+  sizes.burst = std::min(longest_burst(sizes, with_many_links.longest_burst_bytes),
+                         std::max(2 * pool / links, 1));
   return sizes;
 }
 

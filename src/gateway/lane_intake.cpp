@@ -1,4 +1,3 @@
-#include "os/xknob.hpp"
 #include "gateway/lane_intake.hpp"
 
 #include <algorithm>
@@ -111,7 +110,7 @@ Time LaneIntake::wake_writers(Time now) {
     });
   }
   const bool has_enough_for_all = free >= pool_->sizes().shared_blocks() * 3 / 4;
-  const bool wakes_all = XK("ALL",0) || !settings_.wakes_in_turn || is_overdue || has_enough_for_all;
+  const bool wakes_all = !settings_.wakes_in_turn || is_overdue || has_enough_for_all;
   woken |= wakes_all ? sharers : choose_in_turn(sharers);
   passed_over_due_ =
       (sharers & ~woken) == 0 ? never : std::min(passed_over_due_, now + settings_.patience);

@@ -1,4 +1,3 @@
-#include "os/xknob.hpp"
 #include "gateway/network_link.hpp"
 
 #include <algorithm>
@@ -173,7 +172,8 @@ bool NetworkLink::has_news() const {
   // A receiver that knows what is being held back here will not hurry other links' items along.
   const bool has_stream_begun = !told_has_more_ && blocks_held_back() > 0;
   const bool has_stream_ended = told_has_more_ && !has_more_ && backlog() == 0;
-  return must_ask || has_stream_begun || has_stream_ended || is_grant_urgent_ || untold_receipts_ > 0;
+  return must_ask || has_stream_begun || has_stream_ended || is_grant_urgent_ ||
+         untold_receipts_ > 0;
 }
 
 void NetworkLink::transmit(int blocks) {
@@ -185,7 +185,7 @@ void NetworkLink::transmit(int blocks) {
     due_since_ = gateway_.now();
   }
   parts_to_write_.clear();
-  is_lending_ = blocks > 0 && gateway_.should_lend(blocks);
+  is_lending_ = gateway_.should_lend(blocks);
   do {
     const int frame_blocks = std::min<int>(blocks, FrameHeader::max_blocks);
     blocks -= frame_blocks;
@@ -216,7 +216,7 @@ void NetworkLink::append_frame(int blocks, bool is_last) {
       if ((index + 1 < blocks || !is_last) && !chain_.empty()) {
         const Block& next = chain_.front();
         if (next.next != nullptr) fetch(std::as_bytes(std::span{next.next, 1}));
-        fetch(next.payload.first(std::min<std::size_t>(next.payload.size(), XK("FETCH", 99999))));
+        fetch(next.payload);
       }
       encode(block);
     }
@@ -227,12 +227,15 @@ void NetworkLink::append_frame(int blocks, bool is_last) {
     header.packed |= (block.is_packed ? 1 : 0) << index;
     header.sorted |= (block.is_sorted ? 1 : 0) << index;
     checksums[index] = block.checksum;
-    if (index == 0) parts_to_write_[header_part] = {block.payload.data() - frame_header_bytes, frame_header_bytes};
+    if (index == 0)
+      parts_to_write_[header_part] = {block.payload.data() - frame_header_bytes,
+                                      frame_header_bytes};
     parts_to_write_.push_back(block.payload);
   }
 
   const bool has_borrowed = unacknowledged_.blocks > gateway_.sizes().standing;
-  header.wants_acknowledgement = is_last && blocks > 0 && !is_lending_ && has_borrowed && gateway_.note_burst();
+  header.wants_acknowledgement =
+      is_last && blocks > 0 && !is_lending_ && has_borrowed && gateway_.note_burst();
   header.backlog = told_backlog_ = backlog();
   header.has_more = told_has_more_ = has_more_ || backlog() > 0;
   sequences_.sending.seal(header, std::span{parts_to_write_}.subspan(header_part + 1), checksums);
@@ -292,7 +295,8 @@ void NetworkLink::look_at_acknowledgements() {
   constexpr std::size_t negligible_bytes = 4 * frame_header_bytes;
   const std::size_t block_bytes = gateway_.sizes().block_bytes;
   const int whole_blocks = static_cast<int>(bytes / block_bytes);
-  note_unacknowledged(whole_blocks + (bytes % block_bytes > negligible_bytes ? 1 : 0), whole_blocks);
+  note_unacknowledged(whole_blocks + (bytes % block_bytes > negligible_bytes ? 1 : 0),
+                      whole_blocks);
 }
 
 void NetworkLink::note_unacknowledged(int blocks, int in_flight) {

@@ -42,7 +42,9 @@ class NetworkLink final : public LaneExit {
   // Sending.
 
   /// Blocks of the pool that this link has.
-  int blocks_taken() const { return chain_.size() + (tail_ ? 1 : 0) + leaving_.size() + lent_.size(); }
+  int blocks_taken() const {
+    return chain_.size() + (tail_ ? 1 : 0) + leaving_.size() + lent_.size();
+  }
   /// Full blocks that wait for more to join them.
   int blocks_held_back() const { return chain_.size() - due_blocks_; }
   void stop_holding_back();

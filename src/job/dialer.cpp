@@ -1,4 +1,3 @@
-#include "os/xknob.hpp"
 #include "job/dialer.hpp"
 
 #include <algorithm>
@@ -127,7 +126,7 @@ void Dialer::dial(Time now) {
   next_examination_ = address_.is_local() ? never : now + switchboard_.timeouts.timeout;
   try {
     os::Socket socket = os::Socket::open(address_);
-    if (!XK("PACE",0)) socket.avoid_pacing();
+    socket.avoid_pacing();
     channel_ = Channel::dial(switchboard_.poller, std::move(socket), address_, switchboard_.secret,
                              {Purpose::link, hello_.to});
   } catch (const os::Exhausted& error) {

@@ -1,4 +1,3 @@
-#include "os/xknob.hpp"
 #include "job/process.hpp"
 
 #include <unistd.h>
@@ -60,7 +59,7 @@ bootstrap::Enrolled Process::enrol() {
   const os::Address suggested = os::Address::resolve(agent_.suggested_ip(), 0);
   listeners.push_back(
       bootstrap::listen_at(bootstrap::chosen_address(options_).value_or(suggested), options_));
-  if (!XK("PACE",0)) listeners.front().avoid_pacing();
+  listeners.front().avoid_pacing();
   listeners.push_back(os::Socket::listen(local_address_of(incarnation)).value());
   const os::Address address = listeners.front().own_address();
   const std::string ip = address.is_wildcard() ? agent_.suggested_ip() : address.ip();

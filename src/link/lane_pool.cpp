@@ -1,4 +1,3 @@
-#include "os/xknob.hpp"
 #include "link/lane_pool.hpp"
 
 #include <utility>
@@ -135,8 +134,9 @@ bool LanePool::seal(BlockNumber block) {
   do {
     label.next = earlier;
   } while (!header_->last_sealed.compare_exchange_weak(earlier, block));
-  return blocks % (XK("HIGH",0) ? sizes_.shared_blocks() / 2 + 1 : header_->burst.load(std::memory_order_relaxed)) == 0 ||
-         free_blocks() + header_->leaving.load() <= sizes_.shared_blocks() * XK("PRESS", 6) / 100;
+  // The gateway is given some time to notice a low pool on a turn that it has anyway.
+  return blocks % header_->burst.load(std::memory_order_relaxed) == 0 ||
+         free_blocks() + header_->leaving.load() <= low_water() / 3;
 }
 
 std::uint64_t LanePool::collections() const {
@@ -148,7 +148,7 @@ bool LanePool::is_refill_coming() const {
 }
 
 void LanePool::set_leaving(int blocks) {
-  if (XK("LEAVING", 1) && header_->leaving.load() != blocks) header_->leaving.store(blocks);
+  if (header_->leaving.load() != blocks) header_->leaving.store(blocks);
 }
 
 void LanePool::set_burst(int blocks) {

@@ -1,4 +1,3 @@
-#include "os/xknob.hpp"
 // A gateway's blocks in shared memory. The processes of its node fill them with the very records
 // that cross the network, so the gateway sends them without sorting an item.
 //
@@ -79,7 +78,7 @@ class LanePool {
   Label& label_of(BlockNumber block) const { return labels_[block]; }
   int free_blocks() const;
   /// With no more than so many free, the gateway should send what it has.
-  int low_water() const { return sizes_.shared_blocks() * XK("LOW",6) / 100; }
+  int low_water() const { return sizes_.shared_blocks() / 6; }
   /// An exit to a hot or paused node leaves the others enough for bursts that are worth sending.
   bool may_share(int exit) const;
   /// Those that have promised more, and those that wait for a block for that exit.

@@ -307,7 +307,8 @@ void Socket::avoid_pacing() {
 /// Any limit on the rate turns pacing on, and this one is never reached.
 void Socket::start_pacing() {
   const std::uint64_t bytes_per_s = std::numeric_limits<std::uint64_t>::max() - 1;
-  ::setsockopt(descriptor_.number(), SOL_SOCKET, SO_MAX_PACING_RATE, &bytes_per_s, sizeof bytes_per_s);
+  ::setsockopt(descriptor_.number(), SOL_SOCKET, SO_MAX_PACING_RATE, &bytes_per_s,
+               sizeof bytes_per_s);
 }
 
 void Socket::keep_alive(std::chrono::seconds interval, std::chrono::seconds retry_interval) {

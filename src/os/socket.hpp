@@ -115,7 +115,8 @@ class Socket {
   /// Has it take no more while about this much has yet to be sent for the first time.
   void limit_unsent(std::size_t bytes);
   /// Changes from BBR, if that is the host's default, to a plain loss-based congestion control.
-  /// Call it before connecting, or on a listener: a connection that began with BBR is paced for good.
+  /// Call it before connecting, or on a listener: a connection that began with BBR is paced for
+  /// good.
   void avoid_pacing();
   /// Spreads each window's packets over a round trip, from now on.
   void start_pacing();

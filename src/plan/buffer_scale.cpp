@@ -1,4 +1,3 @@
-#include "os/xknob.hpp"
 #include "plan/buffer_scale.hpp"
 
 #include <algorithm>
@@ -31,7 +30,7 @@ BufferScale::BufferScale(std::size_t bound_bytes, std::size_t max_item_bytes,
     : bound_bytes_(bound_bytes),
       record_bytes_(max_item_bytes + sizeof(detail::Tag)),
       overrides_(overrides),
-      max_ring_bytes_(cap_under(bound_bytes, XK("MAXRING",max_ring_bytes))),
+      max_ring_bytes_(cap_under(bound_bytes, max_ring_bytes)),
       max_socket_bytes_(cap_under(bound_bytes, max_socket_bytes)) {}
 
 BufferSizes BufferScale::at(std::size_t unit_bytes) const {

@@ -38,7 +38,8 @@ struct MemoryUse {
   std::size_t other_bytes = 0;
 
   std::size_t total() const {
-    return lane_bytes + ring_link_bytes + tcp_link_bytes + table_bytes + tree_bytes + fabric_bytes + other_bytes;
+    return lane_bytes + ring_link_bytes + tcp_link_bytes + table_bytes + tree_bytes + fabric_bytes +
+           other_bytes;
   }
 };
 

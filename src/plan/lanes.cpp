@@ -1,4 +1,3 @@
-#include "os/xknob.hpp"
 #include "plan/lanes.hpp"
 
 #include <algorithm>
@@ -9,7 +8,6 @@
 #include "link/footprint.hpp"
 #include "plan/tuning.hpp"
 #include "route/tables.hpp"
-#include "route/three_hop_grid.hpp"
 
 namespace relay {
 namespace {
@@ -45,7 +43,7 @@ std::optional<LanePlan> LanePlan::choose(const Choice& choice,
   if (groups.summary().max_width > LanePool::most_writers) return std::nullopt;
 
   LanePlan plan;
-  plan.grid_ = std::make_shared<ThreeHopGrid>(groups, XK("G", 64));
+  plan.grid_ = choice.grid;
   plan.bound_bytes_ = choice.bound_bytes;
   plan.buffers_ = choice.buffers;
   const Fabric fabric = options.fabric.value_or(Fabric::tcp);
@@ -60,7 +58,7 @@ std::optional<LanePlan> LanePlan::choose(const Choice& choice,
 
   for (Rank rank = 0; rank < groups.job_size(); ++rank) {
     const LanePool::Sizes pool = plan.pool_of(rank);
-    if (pool.shared_blocks() < pool.lanes() * XK("ROOM", 1)) return std::nullopt;
+    if (pool.shared_blocks() < pool.lanes()) return std::nullopt;
     const Demand demand = demand_of(plan.grid(), tree_bytes, fabric, rank);
     plan.max_neighbours_ = std::max(plan.max_neighbours_, demand.neighbours);
     plan.max_memory_bytes_ =
@@ -71,15 +69,20 @@ std::optional<LanePlan> LanePlan::choose(const Choice& choice,
 
 void LanePlan::share_out(std::size_t bytes, std::size_t max_item_bytes) {
   const Groups& groups = grid_->groups();
-  const std::size_t stride = XK("STRIDE",
+  const std::size_t stride =
       std::clamp(std::bit_floor(bound_bytes_ / tuning::bound_per_open_byte / groups.count()),
-                 tuning::min_lane_block_bytes, tuning::max_frame_bytes));
+                 tuning::min_lane_block_bytes, tuning::max_frame_bytes);
   buffers_.frame_bytes = stride - LanePool::margin_bytes;
-  pool_bytes_ = bytes / 100 * XK("POOL", 47);
+  pool_bytes_ =
+      bytes / 100 *
+      std::clamp<std::size_t>(groups.count() * tuning::lane_pool_percent_per_100_nodes / 100,
+                              tuning::min_lane_pool_percent, tuning::max_lane_pool_percent);
 
-  const std::size_t ring_bytes = bytes / 100 * XK("RING", 18) / groups.summary().max_width;
-  buffers_.block_bytes = std::max(std::min(ring_bytes / XK("BLOCKS", 6), tuning::max_block_bytes),
-                                  max_item_bytes + sizeof(detail::Tag));
+  const std::size_t ring_bytes =
+      (bytes / 100 * tuning::shared_percent_with_lanes - pool_bytes_) / groups.summary().max_width;
+  buffers_.block_bytes =
+      std::max(std::min(ring_bytes / tuning::blocks_per_ring_with_lanes, tuning::max_block_bytes),
+               max_item_bytes + sizeof(detail::Tag));
   buffers_.ring_bytes = std::max(ring_bytes / buffers_.block_bytes, tuning::min_blocks_per_ring) *
                         buffers_.block_bytes;
 }
@@ -97,7 +100,7 @@ LanePool::Sizes LanePlan::pool_of(Rank rank) const {
   const Groups& groups = grid_->groups();
   const Seat seat = groups.seat_of(rank);
   LanePool::Sizes pool{.writers = width_of(rank),
-                       .exits = seat.member < XK("G", 64) ? grid_->links(1, seat).total : 0,
+                       .exits = grid_->links(1, seat).total,
                        .block_bytes = buffers_.frame_bytes};
   const std::size_t bytes = pool_bytes_ / groups.count() * pool.lanes();
   pool.blocks = static_cast<int>(bytes / cost_of_a_block(pool));

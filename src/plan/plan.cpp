@@ -1,4 +1,3 @@
-#include "os/xknob.hpp"
 #include "plan/plan.hpp"
 
 #include <algorithm>
@@ -44,10 +43,9 @@ Plan::Plan(const Shape& shape, std::size_t max_item_bytes, const ConveyorOptions
            Occasion occasion, std::optional<bool> may_have_lanes)
     : tree_bytes_(tree_bytes_by_rank(shape)),
       choice_(choose_grid(shape, tree_bytes_, max_item_bytes, options, occasion)),
-      lanes_(may_have_lanes.value_or(!options.hops &&
-                                            shape.node_count() <= tuning::most_nodes_with_lanes)
-                        ? LanePlan::choose(choice_, tree_bytes_, max_item_bytes, options)
-                        : std::nullopt),
+      lanes_(may_have_lanes.value_or(!options.hops)
+                 ? LanePlan::choose(choice_, tree_bytes_, max_item_bytes, options)
+                 : std::nullopt),
       may_pack_(options.packing.value_or(true)),
       fabric_(options.fabric.value_or(Fabric::tcp)),
       label_(options.label),
@@ -73,6 +71,10 @@ std::uint64_t Plan::fingerprint() const {
   return checksum(std::as_bytes(std::span{facts}), /*seed=*/0);
 }
 
+bool Plan::lends_bursts() const {
+  return has_lanes() && fabric_ == Fabric::tcp && buffers().frame_bytes > 2 * page_bytes;
+}
+
 Routes Plan::routes_of(Rank rank) const {
   return has_lanes() ? make_routes_by_lanes(grid(), rank) : make_routes(grid(), rank);
 }
@@ -92,8 +94,9 @@ MemoryUse Plan::memory_use_of(Rank rank) const {
 
 GatewaySizes Plan::gateway_of(Rank rank, int links, std::size_t packet_bytes) const {
   if (has_lanes()) {
-    return GatewaySizes::for_lanes(gateway_bytes_of(rank, links) * XK("XCRED", 100) / 100, links, lane_pool_of(rank).shared_blocks(),
-                                   buffers().frame_bytes, packet_bytes);
+    return GatewaySizes::for_lanes(gateway_bytes_of(rank, links), links,
+                                   lane_pool_of(rank).shared_blocks(), buffers().frame_bytes,
+                                   packet_bytes);
   }
   return GatewaySizes::within(gateway_bytes_of(rank, links), links, buffers().frame_bytes,
                               packet_bytes);

@@ -21,9 +21,8 @@ namespace relay {
 /// Fills what the code left empty from the environment.
 ConveyorOptions with_environment(ConveyorOptions options);
 
-/// RELAY_LANES. Unless it is set, lanes are on only where they were measured to win: where Relay
-/// chooses three hops for up to 16 nodes. They gain 1.19 at 16 x 16, but gave 0.96 at 256 x 16.
-/// Turn them on elsewhere to time a change to them. See journal/120-lanes.md.
+/// RELAY_LANES. Unless it is set, lanes are on wherever they fit and Relay itself chose three hops.
+/// On three that were forced they gained nothing. See journal/120-lanes.md.
 std::optional<bool> lanes_from_environment();
 
 class Plan {
@@ -40,6 +39,9 @@ class Plan {
   bool has_lanes() const { return lanes_.has_value(); }
   /// Only if so.
   LanePool::Sizes lane_pool_of(Rank rank) const { return lanes_->pool_of(rank); }
+  /// Whether a gateway on a shared core does better to lend its blocks to the kernel than to have
+  /// them copied. That takes large blocks which have left the cache. See journal/161-lending.md.
+  bool lends_bursts() const;
   bool may_pack() const { return may_pack_; }
   Fabric fabric() const { return fabric_; }
   Occasion occasion() const { return occasion_; }
@@ -66,7 +68,9 @@ class Plan {
   std::size_t bound_bytes() const { return choice_.bound_bytes; }
   /// No route crosses the network more often.
   int network_crossings() const { return choice_.network_crossings; }
-  int max_neighbours() const { return lanes_ ? lanes_->max_neighbours() : choice_.peak.neighbours(); }
+  int max_neighbours() const {
+    return lanes_ ? lanes_->max_neighbours() : choice_.peak.neighbours();
+  }
   std::size_t max_memory_bytes() const {
     if (lanes_) return lanes_->max_memory_bytes();
     return choice_.peak.memory_bytes(choice_.buffers, bound_bytes());

@@ -173,6 +173,7 @@ Gateway::Settings Lane::draw_gateway(int hop, int links) const {
   return {.sizes = sizes,
           .may_pack = !random.one_in(4),
           .always_sorts = scenario.always_sorts,
+          .may_lend = post_.rank % 2 == 1,
           .patience = random.pick<Duration>(
               {1ms, FlushPolicy::for_processes_per_core(scenario.crowding).longest_wait})};
 }

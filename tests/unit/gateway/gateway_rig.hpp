@@ -29,8 +29,15 @@ class Path {
 
   void put(std::span<const std::byte> bytes) {
     packets_.push_back({now_ + latency, {bytes.begin(), bytes.end()}});
+    originals_.emplace_back();
     unacknowledged_.emplace_back(now_ + round_trip + acknowledgement_delay, bytes.size());
     while (!bytes.empty()) bytes = bytes.subspan(overhear(bytes));
+  }
+
+  void lend(std::span<const std::byte> bytes) {
+    put(bytes);
+    originals_.back() = bytes;
+    lent_bytes += bytes.size();
   }
 
   bool has_arrivals() const {
@@ -43,8 +50,14 @@ class Path {
       Bytes& packet = packets_.front().second;
       const auto bytes = static_cast<long>(std::min(packet.size(), room.size() - moved));
       std::copy_n(packet.begin(), bytes, &room[moved]);
+      if (const std::span<const std::byte> original = originals_.front(); !original.empty()) {
+        EXPECT_TRUE(std::ranges::equal(original.last(packet.size()), packet)) << "a loan changed";
+      }
       packet.erase(packet.begin(), packet.begin() + bytes);
-      if (packet.empty()) packets_.pop_front();
+      if (packet.empty()) {
+        packets_.pop_front();
+        originals_.pop_front();
+      }
       moved += bytes;
     }
     return moved;
@@ -73,6 +86,8 @@ class Path {
   /// Nothing arrives and nothing is acknowledged.
   bool is_cut = false;
   std::uint64_t lost_bytes = 0;
+  std::size_t lent_bytes = 0;
+  bool is_paced = false;
   // Sums over all headers.
   long blocks = 0;
   long credit = 0;
@@ -97,6 +112,8 @@ class Path {
 
   const Time& now_;
   std::deque<std::pair<Time, Bytes>> packets_;
+  /// By packet: where its bytes lie, if they were lent.
+  std::deque<std::span<const std::byte>> originals_;
   std::deque<std::pair<Time, std::size_t>> unacknowledged_;
   Bytes header_;
   std::size_t payload_left_bytes_ = 0;
@@ -116,6 +133,12 @@ class MemoryStream final : public Stream {
     }
     return bytes;
   }
+  std::size_t lend(std::span<const std::span<std::byte>> parts) override {
+    const std::size_t before = out_.lent_bytes;
+    for (const std::span<std::byte> part : parts) out_.lend(part);
+    return out_.lent_bytes - before;
+  }
+  void start_pacing() override { out_.is_paced = true; }
   bool is_readable() const override { return in_.has_arrivals(); }
   std::size_t read(std::span<const std::span<std::byte>> parts) override {
     std::size_t bytes = 0;

@@ -163,26 +163,30 @@ class PlanChecker {
     ASSERT_LE(tree.pool_bytes + tree.gateway_bytes, use.tree_bytes);
 
     ASSERT_NO_FATAL_FAILURE(plan_.has_lanes() ? check_lanes(rank) : check_hops(rank));
-    ASSERT_EQ(plan_.memory_bytes_of(rank), use.ring_link_bytes + use.tcp_link_bytes +
-                                               use.tree_bytes + plan_.demand_of(rank).table_bytes +
-                                               tuning::other_bytes +
-                                               tuning::job_allowance_bytes(shape_.size()));
+    ASSERT_EQ(plan_.memory_bytes_of(rank),
+              use.lane_bytes + use.ring_link_bytes + use.tcp_link_bytes + use.tree_bytes +
+                  plan_.demand_of(rank).table_bytes + tuning::other_bytes +
+                  tuning::job_allowance_bytes(shape_.size()));
   }
 
   /// Lanes share out the memory of the links in a way of their own, and waste little of it.
   void check_lanes(Rank rank) {
     const MemoryUse use = plan_.memory_use_of(rank);
     const std::vector<HopRoutes>& hops = routes_of(rank).hops;
-    const LanePool::Sizes pool = plan_.lane_share_of(rank).pool;
+    const LanePool::Sizes pool = plan_.lane_pool_of(rank);
     ASSERT_EQ(pool.writers, std::ssize(hops[0].peers));
     ASSERT_EQ(pool.exits, std::ssize(hops[1].peers));
     ASSERT_GE(pool.shared_blocks(), pool.lanes());
-    const std::size_t bytes = LanePool::bytes_for(pool) + pool.blocks * sizeof(Block) +
+    std::size_t nodes_pool_bytes = 0;
+    for (const Rank gateway : hops[0].peers) {
+      nodes_pool_bytes += LanePool::bytes_for(plan_.lane_pool_of(gateway));
+    }
+    const std::size_t bytes = nodes_pool_bytes / pool.writers + pool.blocks * sizeof(Block) +
                               hops[0].by_lanes.lanes.size() * stage_bytes +
                               made_for(rank, hops[1].peers, false).gateway_bytes +
                               made_for(rank, hops[2].peers, false).pool_bytes;
-    ASSERT_LE(bytes, use.ring_link_bytes + use.tcp_link_bytes);
-    ASSERT_GE(bytes, (use.ring_link_bytes + use.tcp_link_bytes) * 4 / 5);
+    ASSERT_LE(bytes, use.lane_bytes + use.ring_link_bytes + use.tcp_link_bytes);
+    ASSERT_GE(bytes, (use.lane_bytes + use.ring_link_bytes + use.tcp_link_bytes) * 4 / 5);
   }
 
   void check_hops(Rank rank) {
@@ -273,14 +277,14 @@ TEST_P(EveryRoute, SampledFromLargeShapesReachesItsTargetAndNamesItsSender) {
 INSTANTIATE_TEST_SUITE_P(Hops, EveryRoute, testing::Values(0, 1, 2, 3));
 
 TEST(PlanRoutes, GoByLanesWhereEachProcessIsAGatewayAndHasRoomForThem) {
-  for (const Shape& shape : {samples::uniform(16, 16), Shape::even(249, 16)}) {
+  for (const Shape& shape :
+       {samples::uniform(16, 16), Shape::even(249, 16), samples::uniform(17, 16)}) {
     PlanChecker checker{shape, {}};
     ASSERT_TRUE(checker.plan().has_lanes()) << samples::describe(shape);
     ASSERT_NO_FATAL_FAILURE(checker.check_all()) << samples::describe(shape);
   }
   const Shape largest_shape = samples::uniform(256, 16);
-  EXPECT_FALSE(PlanChecker(largest_shape, {}).plan().has_lanes());
-  PlanChecker largest{largest_shape, {}, /*may_have_lanes=*/true};
+  PlanChecker largest{largest_shape, {}};
   ASSERT_TRUE(largest.plan().has_lanes());
   ASSERT_NO_FATAL_FAILURE(largest.check({0, 1, 17, 2049, 4095}));
 

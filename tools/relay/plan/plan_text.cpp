@@ -89,8 +89,9 @@ void print_memory(const Plan& plan) {
   if (plan.has_lanes()) {
     const LanePool::Sizes pool = plan.lane_pool_of(rank);
     ring_links = pool.writers;
-    print_row(use.lane_bytes,
-              fmt::format("lanes: one to each node, and a gateway's pool of {} blocks", pool.blocks));
+    print_row(
+        use.lane_bytes,
+        fmt::format("lanes: one to each node, and a gateway's pool of {} blocks", pool.blocks));
   }
   print_row(use.ring_link_bytes,
             fmt::format("links in memory: {}, with rings of {} and blocks of {}", ring_links,
@@ -99,7 +100,7 @@ void print_memory(const Plan& plan) {
     const GatewaySizes gateway = plan.gateway_of(rank, demand.tcp_links);
     const auto blocks_text = [&](int blocks) { return size_text(blocks * gateway.block_bytes); };
     print_row(use.tcp_link_bytes, fmt::format("links between nodes: {}, in blocks of {}",
-                                          demand.tcp_links, blocks_text(1)));
+                                              demand.tcp_links, blocks_text(1)));
     const auto print_part = [](std::size_t bytes, const std::string& what) {
       if (bytes > 0) fmt::print("  {:>22}  {}\n", size_text(bytes), what);
     };

@@ -1,0 +1,60 @@
+// Blocks that are lent to a stream, and when a stream is paced.
+#include <gtest/gtest.h>
+
+#include "gateway_rig.hpp"
+
+namespace relay::test {
+namespace {
+
+Gateway::Settings lender() {
+  return {.sizes = {.links = 1,
+                    .block_bytes = rig_block_bytes,
+                    .pool = 40,
+                    .burst = 8,
+                    .standing = 16,
+                    .floating = 16},
+          .may_lend = true};
+}
+
+struct Lending : testing::Test, Rig {
+  Node& sender = add_node(lender());
+  Node& receiver = add_node(lender());
+  Connection link = connect(sender, receiver);
+};
+
+// The rig checks, as lent bytes are read, that they are still what they were.
+TEST_F(Lending, ABlockIsNotFilledAgainUntilThePeerHasReadIt) {
+  link.near.to_push = link.far.to_push = 20'000;
+  run_for(20 * round_trip);
+  receiver.is_paused = true;
+  run_for(1s);
+  receiver.is_paused = false;
+  EXPECT_TRUE(run_until([&] { return link.near.pulled + link.far.pulled == 40'000; }, 10s));
+  EXPECT_GT(link.near.out.lent_bytes, 10'000 * rig_item_bytes);
+}
+
+TEST_F(Lending, AReceiptForNothingIsDamage) {
+  sender.is_paused = true;
+  FrameSequence sequence;
+  link.far.in.put(sealed(sequence, {.epoch = 1, .receipts = 1, .item_bytes = rig_item_bytes}));
+  run_for(10 * round_trip);
+  EXPECT_EQ(link.far.link->fault(), LinkFault::damaged);
+}
+
+TEST_F(Lending, GivesWayToPacingOnceLossesAreSteady) {
+  Path& path = link.near.out;
+  link.near.to_push = endless;
+  run_for(300ms);
+  EXPECT_FALSE(path.is_paced);
+  const auto lose_for = [&](Duration time) {
+    for (const Time end = now() + time; now() < end; run_for(10ms)) path.lost_bytes += 50'000;
+  };
+  lose_for(400ms);
+  EXPECT_TRUE(path.is_paced);
+  const std::size_t lent_bytes = path.lent_bytes;
+  lose_for(100ms);
+  EXPECT_EQ(path.lent_bytes, lent_bytes);
+}
+
+}  // namespace
+}  // namespace relay::test
