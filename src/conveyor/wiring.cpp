@@ -189,6 +189,9 @@ LinkSet Wiring::make_lanes(std::span<const Rank> peers) {
                                    LaneIntake::Settings{.wakes_in_turn = policy_.moves_in_batches,
                                                         .patience = policy_.longest_wait,
                                                         .promise_lasts = policy_.promise_lasts()});
+  for (int place = 0; place < std::ssize(outlets); ++place) {
+    outlets[place]->wake_gateway_later = [intake = intake_, place] { intake->wake_later(place); };
+  }
   // Until a gateway says otherwise. One that serves only its own node has none.
   intake_->set_burst(std::max(lane_pool_->sizes().shared_blocks() / 2, 1));
   set.intake = intake_;

@@ -102,6 +102,13 @@ Block* Gateway::take_block_for(const NetworkLink& link) {
   return &pool_->take();
 }
 
+void Gateway::prepare_to_give_back(const BlockChain& chain) const {
+  if (!intake_ || chain.empty()) return;
+  for (const Block* block = &chain.front(); block != nullptr; block = block->next) {
+    intake_->prefetch_label(*block);
+  }
+}
+
 void Gateway::give_back(const NetworkLink& link, Block& block) {
   if (intake_) return intake_->give_back(block);
   pool_->give_back(block);

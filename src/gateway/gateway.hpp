@@ -74,6 +74,7 @@ class Gateway {
   bool note_burst();
   /// Null if that link can't have one now.
   Block* take_block_for(const NetworkLink& link);
+  void prepare_to_give_back(const BlockChain& chain) const;
   void give_back(const NetworkLink& link, Block& block);
   BlockPool& inbox() { return inbox_; }
   CongestionWindow& window() { return window_; }

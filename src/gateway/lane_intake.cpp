@@ -122,6 +122,10 @@ Time LaneIntake::wake_writers(Time now) {
   return passed_over_due_;
 }
 
+void LaneIntake::wake_gateways() {
+  for_each_in(std::exchange(to_wake_, 0), [&](int gateway) { wakers_[gateway](); });
+}
+
 LaneIntake::Writers LaneIntake::choose_in_turn(Writers candidates) {
   if (candidates == 0) return 0;
   const int first = (last_woken_ + 1) % LanePool::most_writers;

@@ -60,9 +60,19 @@ class LaneIntake {
 
   int free_blocks() const { return pool_->free_blocks(); }
   int low_water() const { return pool_->low_water(); }
+  /// Before giving back many, so that their cache misses overlap.
+  void prefetch_label(const Block& block) const {
+    __builtin_prefetch(&pool_->label_of(number_of(block)).exit);
+  }
   void give_back(Block& block);
   /// Call at the end of each turn. Returns when to call again at the latest.
   Time wake_writers(Time now);
+
+  // Its writers are also the gateways of this process's own lanes.
+
+  void wake_later(int gateway) { to_wake_ |= Writers{1} << gateway; }
+  /// Call once the lanes have been flushed.
+  void wake_gateways();
 
  private:
   using Writers = LanePool::Writers;
@@ -93,6 +103,7 @@ class LaneIntake {
   bool has_news_for_writers_ = false;
   Time passed_over_due_ = never;
   int last_woken_ = 0;
+  Writers to_wake_ = 0;
 };
 
 }  // namespace relay

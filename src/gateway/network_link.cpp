@@ -257,12 +257,14 @@ Block& NetworkLink::next_due_block() {
 }
 
 void NetworkLink::continue_writing() {
+  if (!is_writing() && leaving_.empty()) return;
   while (is_writing() && fault_ == LinkFault::none) {
     const std::size_t bytes = stream_->write(unwritten_);
     if (bytes == 0) return note_fault(stream_->fault());
     note_written(bytes);
   }
   while (is_lending_ && !leaving_.empty()) lent_.push(leaving_.pop());
+  gateway_.prepare_to_give_back(leaving_);
   while (!leaving_.empty()) gateway_.give_back(*this, leaving_.pop());
 }
 

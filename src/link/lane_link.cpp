@@ -42,6 +42,10 @@ Holding LaneLink::send(std::size_t bytes, SendReason reason) {
   }
   const bool is_cause_to_send = bytes > 0 && seal(bytes, reason == SendReason::full);
   if (reason == SendReason::last && std::exchange(is_streaming_, false)) return end_stream();
+  if (reason == SendReason::overdue) {
+    outlet_->wake_gateway_later();
+    return Holding::nothing;
+  }
   if (reason != SendReason::full || !outlet_->sends_in_batches) return wake_gateway();
   if (is_cause_to_send) return wake_gateway();
   const std::uint64_t collections = pool_.collections();
@@ -60,6 +64,8 @@ bool LaneLink::seal(std::size_t bytes, bool is_full) {
       .items = static_cast<std::uint32_t>(bytes / cargo_.in(room_form_).record_bytes -
                                           escapes_ * Form::escape_extra_records),
       .next = LanePool::no_block,
+      .earlier = std::exchange(outlet_->sealed[outlet_->seals++ % outlet_->sealed.size()],
+                               static_cast<std::uint16_t>(block)),
       .exit = static_cast<std::uint16_t>(exit_),
       .writer = static_cast<std::uint8_t>(outlet_->writer),
       .is_narrow = room_form_.is_narrow,

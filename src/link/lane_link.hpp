@@ -1,6 +1,7 @@
 // A writer's end of a lane: a link that only sends, into blocks of a gateway's LanePool.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <memory>
 
@@ -15,12 +16,18 @@ struct LaneOutlet {
   /// Its place among the pool's.
   int writer = 0;
   std::function<void()> wake_gateway;
+  /// At the end of this turn. Overdue blocks come by the hundred, and on a shared core the gateway
+  /// might otherwise be woken for each.
+  std::function<void()> wake_gateway_later = wake_gateway;
   /// A full block then does not wake the gateway until that has cause to send.
   bool sends_in_batches = false;
   /// There are too many pools on this machine for the caches to hold.
   bool outlasts_the_cache = false;
   /// The lanes that have promised more.
   int streams = 0;
+  /// The last few blocks sealed, as a ring.
+  std::array<std::uint16_t, 8> sealed{};
+  std::size_t seals = 0;
 };
 
 class LaneLink final : public Link {

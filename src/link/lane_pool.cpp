@@ -160,6 +160,7 @@ LanePool::BlockNumber LanePool::collect() {
   header_->collections.store(collections() + 1, std::memory_order_relaxed);
   BlockNumber oldest = no_block;
   for (BlockNumber block = header_->last_sealed.exchange(no_block); block != no_block;) {
+    __builtin_prefetch(&labels_[labels_[block].earlier], /*for writing*/ 1);
     const BlockNumber earlier = std::exchange(labels_[block].next, oldest);
     oldest = std::exchange(block, earlier);
   }

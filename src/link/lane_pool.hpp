@@ -54,6 +54,8 @@ class LanePool {
     std::uint32_t bytes;
     std::uint32_t items;
     BlockNumber next;
+    /// One that was sealed a little before. It is only a hint, for prefetching.
+    std::uint16_t earlier;
     std::uint16_t exit;
     std::uint8_t writer;
     bool is_narrow;

@@ -184,6 +184,7 @@ void Porter::press_held_tails() {
 Time Porter::serve() {
   const Time next_waking = pool_ ? wake_writers() : never;
   const Time next_serving = gateway_ ? gateway_->serve() : never;
+  if (intake_ && has_lanes()) intake_->wake_gateways();
   // The blocks of lanes come back from the hop after them.
   const bool returns_blocks = intake_ && !has_lanes();
   return std::min(

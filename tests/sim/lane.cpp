@@ -129,6 +129,9 @@ LinkSet Lane::make_lanes(std::span<const Rank> peers) {
                                    LaneIntake::Settings{.wakes_in_turn = policy.moves_in_batches,
                                                         .patience = policy.longest_wait,
                                                         .promise_lasts = policy.promise_lasts()});
+  for (int place = 0; place < std::ssize(outlets); ++place) {
+    outlets[place]->wake_gateway_later = [intake = intake_, place] { intake->wake_later(place); };
+  }
   LinkSet set{.intake = intake_, .may_narrow = true};
   const Routes routes = draw_routes();
   for (const auto [gateway, exit] : routes.hops.front().by_lanes.lanes) {
