@@ -8,6 +8,8 @@ namespace {
 
 /// The pool is low with this share of it left.
 constexpr int low_water_divisor = 16;
+/// On a congested network a chain leaves at this length, or sooner, so that the wire never idles.
+constexpr std::size_t congested_burst_bytes = 64 << 10;
 constexpr int least_lent_blocks = 4;
 /// After so long without a turn, the links have left the cache.
 constexpr Duration cooling_time = 2ms;
@@ -29,9 +31,7 @@ Gateway::Gateway(const Settings& settings, std::shared_ptr<LaneIntake> intake)
       grants_(sizes(), settings.patience),
       window_(sizes(), settings.path) {
   if (intake_) {
-    // A gateway with many links is woken often enough by their peers.
-    intake_->set_burst(sizes().burst > sizes().standing ? std::max(sizes().pool / 2, 1)
-                                                        : sizes().burst);
+    intake_->set_burst(blocks_worth_a_wake_up());
   } else {
     pool_.emplace(sizes().pool, sizes().block_bytes);
   }
@@ -121,6 +121,17 @@ bool Gateway::note_burst() {
   return now_ < std::exchange(last_burst_at_, now_) + acknowledgement_delay;
 }
 
+int Gateway::congested_burst() const {
+  return std::clamp(static_cast<int>(congested_burst_bytes / sizes().block_bytes), 1,
+                    window_.part());
+}
+
+int Gateway::blocks_worth_a_wake_up() const {
+  if (window_.is_congested()) return std::min(congested_burst(), sizes().burst);
+  // A gateway whose bursts need grants is woken often enough by its peers.
+  return sizes().burst > sizes().standing ? std::max(sizes().pool / 2, 1) : sizes().burst;
+}
+
 Time Gateway::release_chains() {
   Time next = never;
   const int free = intake_ ? intake_->free_blocks() : pool_->free_count() - empty_links_;
@@ -131,7 +142,7 @@ Time Gateway::release_chains() {
   NetworkLink* longest = nullptr;
   for (NetworkLink* const link : links_) {
     // Small bursts gain nothing from long chains, and keep the wire busy only if many links ask.
-    if (window_.is_congested() && link->blocks_held_back() >= window_.part()) {
+    if (window_.is_congested() && link->blocks_held_back() >= congested_burst()) {
       link->stop_holding_back();
     }
     const int on_their_way = link->due_blocks_ + link->leaving_.size() + link->lent_.size();
@@ -150,7 +161,10 @@ Time Gateway::release_chains() {
     } while (longest->blocks_held_back() > 0 && soon_free < high_water);
     next = std::min(next, now_ + settings_.patience);
   }
-  if (intake_) intake_->set_leaving(soon_free - free);
+  if (intake_) {
+    intake_->set_leaving(soon_free - free);
+    intake_->set_burst(blocks_worth_a_wake_up());
+  }
   return next;
 }
 

@@ -79,6 +79,10 @@ class Gateway {
   BlockPool& inbox() { return inbox_; }
   CongestionWindow& window() { return window_; }
 
+  int congested_burst() const;
+  /// For one exit of the lanes.
+  int blocks_worth_a_wake_up() const;
+
   // Each returns when it wants to be called again.
   Time release_chains();
   Time grant_credit();

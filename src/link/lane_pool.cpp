@@ -152,7 +152,7 @@ void LanePool::set_leaving(int blocks) {
 }
 
 void LanePool::set_burst(int blocks) {
-  header_->burst.store(blocks, std::memory_order_relaxed);
+  if (header_->burst.load() != blocks) header_->burst.store(blocks);
 }
 
 LanePool::BlockNumber LanePool::collect() {

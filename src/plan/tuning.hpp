@@ -50,13 +50,12 @@ inline constexpr std::size_t min_ring_bytes = 4 * kib;
 /// After a regroup, frames and rings may be smaller by this factor if nothing else fits.
 inline constexpr std::size_t tightest_squeeze = 4;
 
-// With lanes, so much of the links' memory is shared, and the rest buys credit. The gateways' pools
-// need more of it the more nodes there are. The last hop gets all that is left, since a target's
-// tables are cold at each turn. See journal/160-what-a-wake-up-costs.md.
-inline constexpr std::size_t shared_percent_with_lanes = 70;
-inline constexpr std::size_t lane_pool_percent_per_100_nodes = 55;
-inline constexpr std::size_t min_lane_pool_percent = 20;
-inline constexpr std::size_t max_lane_pool_percent = 46;
+// With lanes, these are shares of the links' memory, and the rest buys credit. A pool must outlast
+// one connection's timeout. A target's tables are cold at each turn, so its turns should be long.
+// See journal/160-what-a-wake-up-costs.md.
+inline constexpr std::size_t lane_pool_percent = 46;
+inline constexpr std::size_t last_hop_percent = 24;
+inline constexpr std::size_t last_hop_percent_with_one_link = 32;
 inline constexpr std::size_t blocks_per_ring_with_lanes = 8;
 // Every process has a block open for each lane, and those should be a small part of the bound.
 inline constexpr std::size_t bound_per_open_byte = 8;

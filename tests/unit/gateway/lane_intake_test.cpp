@@ -128,6 +128,19 @@ TEST_F(Lanes, FullBlocksWakeTheGatewayOnlyForABurstOrALowPool) {
   EXPECT_GT(gateway_wakings, 0);
 }
 
+TEST_F(Lanes, AGatewayThatHasReleasedEnoughIsLeftAsleep) {
+  intake->set_burst(1000);
+  intake->set_leaving(shared_blocks / 2);
+  fill(0, 0);
+  fill(0, 1);
+  ASSERT_EQ(intake->free_blocks(), 0);
+  EXPECT_EQ(gateway_wakings, 0);
+
+  intake->set_leaving(0);
+  fill(1, 2);
+  EXPECT_GT(gateway_wakings, 0);
+}
+
 TEST_F(Lanes, OneWriterIsWokenAtATimeAndTheOthersInTheEnd) {
   for (int writer = 0; writer < writers; ++writer) fill(writer, 0);
   const auto deliveries = take_all();

@@ -177,6 +177,7 @@ class PlanChecker {
     ASSERT_EQ(pool.writers, std::ssize(hops[0].peers));
     ASSERT_EQ(pool.exits, std::ssize(hops[1].peers));
     ASSERT_GE(pool.shared_blocks(), pool.lanes());
+    ASSERT_LE(use.total(), plan_.bound_bytes());
     std::size_t nodes_pool_bytes = 0;
     for (const Rank gateway : hops[0].peers) {
       nodes_pool_bytes += LanePool::bytes_for(plan_.lane_pool_of(gateway));
