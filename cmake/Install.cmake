@@ -16,9 +16,10 @@ endfunction()
 install(TARGETS relay EXPORT Relay INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY include/relay TYPE INCLUDE)
 cmake_path(GET SODIUM_LIBRARY PARENT_PATH sodium_folder)
+cmake_path(GET ISAL_LIBRARY PARENT_PATH isal_folder)
 get_directory_property(inline_flags DIRECTORY src DEFINITION inline_flags)
 install_pkg_config(relay "The C++20 interface" CFLAGS "${inline_flags}"
-                   LIBS "-lrelay++ -L${sodium_folder} -lsodium -pthread -l${CMAKE_DL_LIBS}")
+                   LIBS "-lrelay++ -L${sodium_folder} -lsodium -L${isal_folder} -lisal -pthread -l${CMAKE_DL_LIBS}")
 
 if(RELAY_BUILD_C)
   install(TARGETS relay_c relay_convey EXPORT Relay INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})

@@ -3,6 +3,8 @@ find_package(Threads REQUIRED)
 find_path(SODIUM_INCLUDE_DIR sodium.h REQUIRED)
 find_library(SODIUM_LIBRARY sodium REQUIRED)
 find_path(XXHASH_INCLUDE_DIR xxhash.h REQUIRED)
+find_path(ISAL_INCLUDE_DIR isa-l/erasure_code.h REQUIRED)
+find_library(ISAL_LIBRARY isal REQUIRED)
 
 file(GLOB_RECURSE relay_sources CONFIGURE_DEPENDS *.cpp)
 if(RELAY_WITH_UCX)
@@ -43,6 +45,8 @@ foreach(target relay_objects relay-agent relay)
 endforeach()
 target_link_libraries(relay PRIVATE Threads::Threads $<BUILD_INTERFACE:${SODIUM_LIBRARY}>
                                     $<INSTALL_INTERFACE:Relay::sodium>)
+target_include_directories(relay_objects PRIVATE ${ISAL_INCLUDE_DIR})
+target_link_libraries(relay PRIVATE $<BUILD_INTERFACE:${ISAL_LIBRARY}> $<INSTALL_INTERFACE:Relay::isal>)
 if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
   set_source_files_properties(channel/checksum_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
   # Lets the inline push prefetch for writing. Processors without the instruction ignore it.

@@ -66,6 +66,7 @@ TimedRun ResumableRun::run(const relay::Job& job, const auto& slices) {
   // An index has bytes that would pack, and the main job's items have none.
   relay::UpdateOptions options{settings_.conveyor};
   options.conveyor.packing = false;
+  options.keeps_owners = true;
   relay::Updates updates{job};
   relay::Array<std::uint64_t> table{updates, entries_per_process * slices.processes, options};
   relay::State state{checkpoints_, updates};

@@ -19,16 +19,10 @@ constexpr std::size_t batch_bytes = 1 << 20;
 
 /// Against the copies that were made of the base's shard. Nothing if it should be sent whole.
 std::optional<ChangedWords> changes_since(const HeldCommit& base, ShardId id, const Bytes& shard) {
-  // Of what it has only inherited or been given, a process does not know how it was salvaged.
-  if (base.manifest.origin_of(id) != base.origin) return std::nullopt;
-  std::optional<ChangedWords> changes = find_changes(base.shards.at(id), shard);
-  if (!changes) return std::nullopt;
-  if (const auto salvaged = base.changed_by_salvage.find(id);
-      salvaged != base.changed_by_salvage.end()) {
-    if (!salvaged->second) return std::nullopt;
-    add_changes(*changes, *salvaged->second);
-  }
-  return does_delta_pay(*changes) ? changes : std::nullopt;
+  const auto earlier = base.shards.find(id);
+  if (earlier == base.shards.end()) return std::nullopt;
+  std::optional<ChangedWords> changes = find_changes(earlier->second, shard);
+  return changes && does_delta_pay(*changes) ? changes : std::nullopt;
 }
 
 /// Returns the copies that have not been sent.
@@ -75,25 +69,17 @@ Bytes rebuild(const Base& base, ShardId id, std::string_view delta, SpareBuffers
 
 }  // namespace
 
-std::set<Copy> copies_of(const Manifest& manifest, Rank origin,
-                         std::span<const std::vector<Rank>> holders_by_shard) {
-  std::set<Copy> copies;
-  const ShardId first = manifest.first_shard(origin, 0);
-  for (ShardId id = first; id < first + manifest.shards_per_rank(); ++id) {
-    for (const Rank holder : holders_by_shard[id % shards_per_part]) copies.insert({id, holder});
-  }
-  return copies;
-}
-
-void exchange_copies(Exchange& exchange, SpareBuffers& spares, HeldCommit& commit,
-                     const std::set<Copy>& copies, const Base& base) {
+void send_copies(Exchange& exchange, SpareBuffers& spares, HeldCommit& commit,
+                 const std::set<Copy>& copies, const Base& base, ParityExchange* parity) {
   const Bytes manifest = detail::encode(commit.manifest);
-  exchange.begin(Exchange::large_cell_bytes, [&](Rank from, std::uint64_t tag, Bytes bytes) {
+  exchange.begin(Exchange::large_cell_bytes, [&, manifest, parity](Rank from, std::uint64_t tag,
+                                                                   Bytes bytes) {
     if (tag == comparison_tag) {
       if (bytes == manifest) return;
       throw MisuseError(concat("its State differs from that of rank ", from,
                                ". All processes must keep the same containers, and equal values"));
     }
+    if ((tag & ParityExchange::flag) != 0) return parity->receive(from, tag, bytes);
     const ShardId id = tag & ~delta_flag;
     if (tag == id) return void(commit.shards[id] = std::move(bytes));
     // A restore takes any shard that it finds for whole, so it is rebuilt before it is entered.
@@ -108,7 +94,6 @@ void exchange_copies(Exchange& exchange, SpareBuffers& spares, HeldCommit& commi
     whole.push_back({static_cast<Rank>(holder), id, commit.shards.at(id)});
   }
   exchange.send(whole);
-  exchange.finish();
 }
 
 }  // namespace relay::state

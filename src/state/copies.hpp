@@ -5,10 +5,9 @@
 #include <cstdint>
 #include <limits>
 #include <set>
-#include <span>
-#include <vector>
 
 #include "state/exchange.hpp"
+#include "state/parity_exchange.hpp"
 #include "state/store.hpp"
 
 namespace relay::state {
@@ -24,13 +23,10 @@ struct Base {
   std::set<Copy> copies = {};
 };
 
-/// The copies that `origin` gives away of that commit, with holders as from place_copies().
-std::set<Copy> copies_of(const Manifest& manifest, Rank origin,
-                         std::span<const std::vector<Rank>> holders_by_shard);
-
-/// Sends `copies` of the commit's shards, and adds those that arrive to it. Throws MisuseError if
-/// the processes' manifests differ.
-void exchange_copies(Exchange& exchange, SpareBuffers& spares, HeldCommit& commit,
-                     const std::set<Copy>& copies, const Base& base);
+/// Begins the epoch and sends `copies` of the commit's shards. Until the caller has finished it,
+/// those that arrive are added to the commit, and any `parity` gets what is meant for it.
+/// Throws MisuseError if the processes' manifests differ.
+void send_copies(Exchange& exchange, SpareBuffers& spares, HeldCommit& commit,
+                 const std::set<Copy>& copies, const Base& base, ParityExchange* parity);
 
 }  // namespace relay::state

@@ -37,6 +37,9 @@ class Exchange {
   void begin(std::size_t cell_bytes, Receive receive);
   /// Returns once the conveyor has taken them all. It receives meanwhile.
   void send(std::span<const Message> messages);
+  void send(const Message& message) { send(std::span{&message, 1}); }
+  /// Receives what has come, for a process whose next messages depend on that.
+  void poll() { advance_and_pull(/*no_more_pushes=*/false); }
   void finish();
 
   // Each of these is a whole epoch.

@@ -11,6 +11,7 @@
 #include "state/failing.hpp"
 #include "state/hand_over_plan.hpp"
 #include "state/placement.hpp"
+#include "state/repair.hpp"
 
 namespace relay::state {
 namespace {
@@ -40,37 +41,39 @@ bool is_needed(const Store& store) {
          std::ranges::any_of(store.commits, has_phases);
 }
 
-/// A salvaged part replaces the plain copies of its shards, all at once.
-void inherit(Store& store, const Bequest& bequest, std::map<ShardId, Bytes> arrived) {
+/// A part is entered only with all its shards.
+void pass_on_salvage(Exchange& exchange, const Bequest& bequest, Store& store) {
+  const Manifest& manifest = bequest.sequel.is_sequel() ? bequest.sequel : bequest.manifest;
+  std::vector<Message> messages;
+  for (const auto& [shard, heir] : bequest.to_send) {
+    const SalvagedPart& part =
+        store.commits.at(manifest.serial).salvaged.at(manifest.origin_of(shard));
+    messages.push_back({static_cast<Rank>(heir), shard, part.shards.at(shard)});
+  }
+  std::map<Rank, SalvagedPart> arrived;
+  for (const Salvage& salvage : bequest.salvaged)
+    arrived[static_cast<Rank>(salvage.origin)] = {salvage};
+  exchange.begin(Exchange::large_cell_bytes, [&](Rank /*from*/, std::uint64_t shard, Bytes bytes) {
+    arrived.at(manifest.origin_of(shard)).shards[shard] = std::move(bytes);
+  });
+  exchange.send(messages);
+  exchange.finish();
+  if (!arrived.empty()) store.hold(manifest).salvaged.merge(arrived);
+}
+
+/// Without a Store, a process only passes on the traffic of others.
+void carry_out(Exchange& exchange, const Bequest& bequest, Store* own) {
+  Store none;
+  Store& store = own != nullptr ? *own : none;
   store.confirmed_phases = std::max(store.confirmed_phases, bequest.confirmed_phases);
   if (bequest.first_state.serial > store.first_state.serial) {
     store.first_state = Manifest{bequest.first_state};
   }
-  if (arrived.empty()) return;
-  const HeldCommit unheld{.manifest = bequest.manifest, .origin = no_origin};
-  HeldCommit& commit = store.commits.try_emplace(bequest.manifest.serial, unheld).first->second;
-  commit.salvaged.reserve(commit.salvaged.size() + bequest.salvaged.size());
-  // Nothing from here on can fail.
-  commit.is_confirmed |= bequest.is_confirmed;
-  std::ranges::copy(bequest.salvaged, std::back_inserter(commit.salvaged));
-  arrived.merge(commit.shards);
-  commit.shards.swap(arrived);
-}
-
-/// Without a Store, a process only passes on the traffic of others.
-void carry_out(Exchange& exchange, const Bequest& bequest, Store* store) {
-  std::vector<Message> messages;
-  for (const auto& [shard, heir] : bequest.to_send) {
-    const Bytes& bytes = store->commits.at(bequest.manifest.serial).shards.at(shard);
-    messages.push_back({static_cast<Rank>(heir), shard, bytes});
-  }
-  std::map<ShardId, Bytes> arrived;
-  exchange.begin(Exchange::large_cell_bytes, [&](Rank /*from*/, std::uint64_t shard, Bytes bytes) {
-    arrived[shard] = std::move(bytes);
-  });
-  exchange.send(messages);
-  exchange.finish();
-  if (store != nullptr) inherit(*store, bequest, std::move(arrived));
+  repair(exchange, store, bequest.manifest, bequest.repair);
+  drop_surplus(store, bequest.manifest, bequest.repair);
+  if (bequest.is_confirmed) store.hold(bequest.manifest).is_confirmed = true;
+  if (bequest.sequel.is_sequel()) repair(exchange, store, bequest.sequel, bequest.repair_of_sequel);
+  pass_on_salvage(exchange, bequest, store);
 }
 
 /// Returns whether every commit that this process needs has an heir.

@@ -9,7 +9,7 @@
 #include <tuple>
 #include <vector>
 
-#include "state/restore_plan.hpp"
+#include "state/repair_plan.hpp"
 #include "state/store.hpp"
 
 namespace relay::state {
@@ -38,13 +38,19 @@ struct Bequest {
   /// Of the commit that is handed over, if any is whole.
   Manifest manifest = {};
   bool is_confirmed = false;
+  RepairOrders repair = {};
+  /// Its serial is 0 unless a sequel is handed over too. That one then has the salvaged parts.
+  Manifest sequel = {};
+  RepairOrders repair_of_sequel = {};
+  /// The shards of salvaged parts.
   std::vector<Transfer> to_send = {};
   /// The salvaged parts that this process will get.
   std::vector<Salvage> salvaged = {};
 
   static auto fields(auto& self) {
     return std::tie(self.lineage, self.has_heirs, self.confirmed_phases, self.first_state,
-                    self.manifest, self.is_confirmed, self.to_send, self.salvaged);
+                    self.manifest, self.is_confirmed, self.repair, self.sequel,
+                    self.repair_of_sequel, self.to_send, self.salvaged);
   }
 };
 

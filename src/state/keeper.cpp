@@ -8,7 +8,9 @@
 
 #include "job/custody.hpp"
 #include "os/text.hpp"
+#include "state/owners.hpp"
 #include "state/placement.hpp"
+#include "state/repair.hpp"
 
 namespace relay::state {
 
@@ -45,18 +47,27 @@ void enter_into(Custody& custody, const std::shared_ptr<Store>& store) {
 }  // namespace
 
 Keeper::Keeper(const std::shared_ptr<Store>& store, Updates& updates, detail::KeptValues values)
-    : store_(*store),
+    : shared_store_(store),
+      store_(*store),
       updates_(updates),
       job_(updates.job()),
       values_(std::move(values)),
       exchange_(job_, store_.options.conveyor, store_.spares),
-      holders_by_shard_(place_copies(nodes_of(job_), job_.rank(), store_.options.copies)),
+      saver_(job_, store_, exchange_),
       makers_(order_makers(nodes_of(job_))),
       receipts_(makers_) {
   if (!store_.options.directory.empty()) directory_.emplace(store_.options.directory);
   enter_into(job_.custody(), store);
   // Any other process can't know what was committed before it came.
   if (!store_.confirmed_phases && job_.first_generation() == 0) store_.confirmed_phases = 0;
+}
+
+Keeper::~Keeper() {
+  try {
+    salvage_unresumed();
+  } catch (const std::exception&) {
+    store_.untold_error = std::current_exception();
+  }
 }
 
 void Keeper::list_parts() {
@@ -121,13 +132,26 @@ void Keeper::run_restore() {
   if (store_.untold_error) std::rethrow_exception(store_.untold_error);
   list_parts();
   for (const auto& [serial, held] : store_.commits) require_same_order(held.names);
+  if (restore_once()) restore_once();
+  updates_.are_owners_settled_ = true;
+}
+
+Inventory Keeper::own_inventory() {
   const Setup setup{types_.label(), digest_of_places(parts_by_number_), store_.options.copies,
                     directory_.has_value(), store_.options.may_start_afresh};
   Inventory own = take_inventory(store_, setup);
   own.knows_all_claims = own.commits.empty() && job_.first_generation() == 0;
   if (own.knows_all_claims) own.all_claims = job_.claims_heard();
+  own.needs_same_owners = updates_.are_owners_settled_;
+  for (const auto& [number, part] : updates_.kept_parts(/*is_scratch=*/true)) {
+    own.needs_same_owners |= part->follows_map && part->entries() > 0;
+  }
+  return own;
+}
+
+Bytes Keeper::agree_on_plan() {
   std::vector<Inventory> inventories;
-  for (const Bytes& bytes : exchange_.gather(encode(own))) {
+  for (const Bytes& bytes : exchange_.gather(encode(own_inventory()))) {
     inventories.push_back(decode<Inventory>(bytes));
   }
   // The next epoch is a scatter with or without a directory, so all hear of a difference there.
@@ -136,25 +160,23 @@ void Keeper::run_restore() {
 
   std::vector<Bytes> orders_by_rank;
   if (job_.rank() == 0) {
-    RestorePlan plan = plan_restore(inventories, directory_, store_.options.may_start_afresh);
+    const Circumstances job{nodes_of(job_), store_.options,
+                            encode_owners(*updates_.partition_map())};
+    RestorePlan plan = plan_restore(inventories, directory_, job);
     const std::uint64_t generation = job_.generation();
     if (plan.choice.lineage == 0)
       plan.choice.lineage = generation << 32 | ++job_.custody().lineages;
     // After the choice, which may be a commit whose publisher did not live to sync its name.
     if (directory_) directory_->make_durable();
-    for (Rank rank = 0; rank < job_.size(); ++rank) {
-      orders_by_rank.push_back(encode(plan.choice) + encode(plan.copies_by_rank[rank]) +
-                               encode(plan.tasks_by_rank[rank]));
-    }
+    const Bytes choice = encode(plan.choice);
+    for (const auto& orders : plan.by_rank) orders_by_rank.push_back(choice + encode(orders));
   }
-  const Bytes orders = exchange_.scatter(orders_by_rank);
-  Reader reader{orders};
-  const auto choice = reader.take<RestorePlan::Choice>();
-  const auto old_copies = reader.take<std::vector<Copy>>();
-  const auto tasks = reader.take<std::vector<RestorePlan::Task>>();
-  align_values();
+  return exchange_.scatter(orders_by_rank);
+}
+
+void Keeper::adopt(const RestorePlan::Choice& choice) {
   next_serial_ = choice.next_serial;
-  has_gone_back_ = choice.goes_back;
+  has_gone_back_ |= choice.goes_back;
   store_.lineage = choice.lineage;
   store_.first_state = choice.first_state;
   // A job that goes on from a directory makes no commit of no phases. Its values are still the
@@ -165,23 +187,85 @@ void Keeper::run_restore() {
     store_.first_state = std::move(first);
   }
 
-  // Those that are newer are not whole, and never will be.
-  store_.commits.erase(store_.commits.upper_bound(choice.manifest.serial), store_.commits.end());
-  if (choice.source == Source::first_values) {
+  // Those that are newer are not whole, and never will be. A sequel may still say who had which
+  // keys.
+  const std::uint64_t newest = std::max(choice.manifest.serial, choice.sequel.serial);
+  std::erase_if(store_.commits, [&](const auto& numbered) {
+    return numbered.first > newest &&
+           !(choice.keeps_commit && numbered.second.manifest.is_sequel());
+  });
+}
+
+bool Keeper::restore_once() {
+  const Bytes told = agree_on_plan();
+  Reader reader{told};
+  const auto choice = reader.take<RestorePlan::Choice>();
+  const auto orders = reader.take<RestorePlan::Orders>();
+  align_values();
+  adopt(choice);
+
+  Dealer dealer{job_, store_, parts_, choice, orders.tasks};
+  if (choice.source != Source::nothing) {
     types_.require_label_of(choice.manifest);
     values_.load(Reader{choice.manifest.values});
-  } else if (choice.source != Source::nothing) {
-    deal_out(choice, tasks);
+  }
+  if (choice.source != Source::nothing && choice.source != Source::first_values) {
+    empty_containers(choice);
+    if (choice.source != Source::disk) repair(exchange_, store_, choice.manifest, orders.repair);
+    dealer.deal_out(exchange_, directory_);
   }
   // A job that was killed may have left two commits, and there may be no room for a third.
   if (directory_ && job_.rank() == 0) directory_->remove_older(claim_);
 
-  // The loss took copies along, so make new ones.
-  const auto restored = store_.commits.find(choice.manifest.serial);
-  const Base base{restored != store_.commits.end() ? &restored->second : nullptr,
-                  {old_copies.begin(), old_copies.end()}};
-  HeldCommit& commit = save(choice.manifest.phases, choice.manifest.attempts);
-  send_copies(commit, base);
+  saver_.go_on_from(choice.manifest.serial, orders.copies);
+  if (choice.keeps_commit) {
+    drop_surplus(store_, choice.manifest, orders.repair);
+    add_sequel(choice, dealer);
+  } else {
+    commit_anew(choice, dealer);
+  }
+  return choice.must_weigh_again;
+}
+
+void Keeper::empty_containers(const RestorePlan::Choice& choice) {
+  store_.spares.clear();
+  const detail::SharedPartitionMap map = decode_owners(choice.owners, job_.size());
+  updates_.partition_map_ = map;
+  for (const bool is_scratch : {false, true}) {
+    for (const auto& [number, part] : updates_.kept_parts(is_scratch)) {
+      if (part->follows_map) part->follow(map);
+    }
+  }
+  // A little less, or a table that was nearly full would come back twice as large.
+  const double share = map->share_of(job_.rank()) * 7 / 8;
+  for (std::size_t container = 0; container < parts_.size(); ++container) {
+    const auto entries =
+        static_cast<double>(choice.entries.empty() ? 0 : choice.entries[container]);
+    parts_[container]->clear(static_cast<std::uint64_t>(entries * share));
+  }
+}
+
+void Keeper::add_sequel(const RestorePlan::Choice& choice, Dealer& dealer) {
+  HeldCommit started = start_commit(choice.manifest.phases, choice.attempts);
+  started.manifest.sequel_of = choice.manifest.serial;
+  HeldCommit& sequel = saver_.save_sequel(std::move(started), parts_);
+  dealer.take_back_salvage();
+  confirm(sequel);
+  if (choice.attempts.size() == choice.manifest.attempts.size()) return;
+
+  const detail::KeptPart& part = *parts_[choice.attempts.back().progress.container];
+  unresumed_ = part.life;
+  seen_at_restore_ = part.updates_seen();
+  if (!choice.commits_attempts) return;
+  HeldCommit& commit = save(phases_, choice.attempts);
+  if (directory_) try_to_replace_on_disk(commit);
+  confirm(commit);
+}
+
+void Keeper::commit_anew(const RestorePlan::Choice& choice, Dealer& dealer) {
+  // What has been dealt out is not freed before the disk has had its turn.
+  HeldCommit& commit =
+      saver_.save(start_commit(choice.manifest.phases, choice.attempts), parts_, [] {});
   if (choice.source == Source::memory && !commit.manifest.is_untouched()) {
     if (choice.is_written) {
       try_to_replace_on_disk(commit);
@@ -189,9 +273,7 @@ void Keeper::run_restore() {
       write_to_disk(commit);
     }
   }
-  if (choice.source == Source::both && !try_to_replace_on_disk(commit)) {
-    keep_dealt(choice.manifest, tasks);
-  }
+  if (choice.source == Source::both && !try_to_replace_on_disk(commit)) dealer.keep_dealt();
   confirm(commit);
 }
 
@@ -256,13 +338,15 @@ void Keeper::run_feed(const detail::Feed& feed) {
   require_unchanged();
   Progress progress = start_feed(feed);
   require_same_feed(progress);
+  unresumed_.reset();
+  updates_applied_ = 0;
   try {
     require_same_updates(run_rounds(feed, progress));
     commit_phase();
   } catch (const EpochFailed&) {
     // An operation that threw may have left a value half changed.
     if (feed.applied_by_sender != nullptr && !updates_.has_met_error_) {
-      salvage(progress, feed);
+      salvage(progress, *feed.applied_by_sender);
     }
     throw;
   }
@@ -299,6 +383,11 @@ std::uint64_t Keeper::run_rounds(const detail::Feed& feed, Progress& progress) {
   std::uint64_t sent = sent_at_last_commit_[progress.container];
   std::uint64_t skipped_digest = 0;
   const std::uint64_t place = std::ranges::find(makers_, job_.rank()) - makers_.begin();
+  std::vector<detail::Skips> skips;
+  for (const Attempt& attempt : last_commit_->manifest.attempts) {
+    skips.push_back({decode_owners(attempt.owner_rule, attempt.ranks), attempt.was_lost(),
+                     attempt.attempts_kept});
+  }
   for (;; ++progress.rounds_done) {
     if (feed.applied_by_sender != nullptr) {
       feed.applied_by_sender->assign(job_.size(), {});
@@ -311,9 +400,8 @@ std::uint64_t Keeper::run_rounds(const detail::Feed& feed, Progress& progress) {
 
     if (const std::uint64_t slice = first_slice + place; slice < feed.slices) {
       SkipCounts counts = receipts_.skips_for(slice, last_commit_->manifest.attempts);
-      std::vector<detail::Skips> skips;
-      for (auto& by_owner : counts) {
-        skips.push_back({detail::fresh_map(static_cast<Rank>(by_owner.size())), by_owner.data()});
+      for (std::size_t attempt = 0; attempt < skips.size(); ++attempt) {
+        skips[attempt].left_by_owner = counts[attempt].data();
       }
       sent += feed.send_slice(slice, skips);
       if (!job_.failure() && is_any_left(counts)) {
@@ -325,6 +413,7 @@ std::uint64_t Keeper::run_rounds(const detail::Feed& feed, Progress& progress) {
     if (updates_.finish() == Status::failed) throw EpochFailed{};
     if (feed.applied_by_sender != nullptr) {
       progress.digest += receipts_.digest_of_applied(progress.rounds_done, *feed.applied_by_sender);
+      for (const detail::Tally& tally : *feed.applied_by_sender) updates_applied_ += tally.count;
       const std::uint64_t slices_done = first_slice + job_.size();
       if (slices_done > most_slices_done(last_commit_->manifest.attempts)) note_progress();
     }
@@ -354,33 +443,47 @@ void Keeper::require_same_updates(std::uint64_t skipped_digest) {
   }
 }
 
-/// The copies that others hold stay as they are. So a restore gets this part either as it is now,
-/// with its receipts, or as it was, without them.
-void Keeper::salvage(Progress progress, const detail::Feed& feed) {
-  const std::span<const detail::Tally> applied_by_sender = *feed.applied_by_sender;
+/// The commit stays as it is. So a restore gets this part either as it is now, with its receipts,
+/// or as it was, without them.
+void Keeper::salvage(Progress progress, std::span<const detail::Tally> applied_by_sender) {
+  // The next commit is whole then.
+  if (last_commit_ == nullptr) return;
   const Manifest& manifest = last_commit_->manifest;
+  const detail::KeptPart& part = *parts_[progress.container];
   receipts_.write(manifest, job_.rank(), progress.rounds_done, applied_by_sender);
   progress.digest += receipts_.digest_of_applied(progress.rounds_done, applied_by_sender);
-  std::map<ShardId, Bytes> shards;
-  save_part(manifest, *parts_[progress.container], shards);
-  save_part(manifest, receipts_.part(), shards);
-  std::map<ShardId, std::optional<ChangedWords>> changed;
-  for (const auto& [id, shard] : shards) {
-    changed[id] = find_changes(last_commit_->shards.at(id), shard);
+  SalvagedPart salvaged{{.origin = job_.rank(),
+                         .progress = progress,
+                         .updates = updates_applied_,
+                         .entries = part.entries(),
+                         .follows_map = part.follows_map ? 1U : 0U}};
+  for (const detail::Tally& tally : applied_by_sender) salvaged.salvage.updates += tally.count;
+
+  const ShardId first = manifest.first_shard(job_.rank(), progress.container);
+  const ShardId first_receipts = manifest.first_shard(job_.rank(), parts_.size() - 1);
+  const bool may_release = part.release && job_.failure();
+  for (std::size_t shard = 0; shard < shards_per_part; ++shard) {
+    const Bytes& bytes = salvaged.shards[first + shard] = saver_.make_shard(part, shard);
+    salvaged.salvage.bytes += bytes.size();
+    if (may_release) part.release(shard, shards_per_part);
+    salvaged.shards[first_receipts + shard] = saver_.make_shard(receipts_.part(), shard);
   }
-  last_commit_->salvaged.reserve(1);
-  // Nothing from here on can fail.
-  last_commit_->changed_by_salvage.swap(changed);
-  for (auto& [id, shard] : shards) last_commit_->shards.at(id).swap(shard);
-  last_commit_->salvaged.push_back({job_.rank(), progress});
+  last_commit_->salvaged.emplace(job_.rank(), std::move(salvaged));
+}
+
+/// It counts as an attempt that has applied nothing.
+void Keeper::salvage_unresumed() {
+  if (unresumed_.expired() || last_commit_ == nullptr || restore_number_ != store_.restores) return;
+  const Progress& earlier = last_commit_->manifest.attempts.back().progress;
+  // Updates of another kind may have come, which a resumable phase would have refused.
+  if (parts_[earlier.container]->updates_seen() != seen_at_restore_) return;
+  salvage({earlier.container, earlier.slices}, std::vector<detail::Tally>(job_.size()));
 }
 
 void Keeper::commit_phase() {
   job_.show_life_during([this] {
     align_values();
     HeldCommit& commit = save(phases_ + 1, {});
-    send_copies(commit,
-                {last_commit_, copies_of(last_commit_->manifest, job_.rank(), holders_by_shard_)});
     write_to_disk(commit);
     confirm(commit);
   });
@@ -392,111 +495,33 @@ void Keeper::note_progress() {
   if (!has_gone_back_) job_.note_progress();
 }
 
-void Keeper::deal_out(const RestorePlan::Choice& choice, std::span<const RestorePlan::Task> tasks) {
-  const Manifest& manifest = choice.manifest;
-  types_.require_label_of(manifest);
-  for (const detail::KeptPart* const part : parts_) part->clear(0);
-  values_.load(Reader{manifest.values});
-  const bool is_known =
-      store_.dealt.serial == manifest.serial && store_.dealt.writer == choice.writer;
-  if (choice.source != Source::memory && !is_known) store_.dealt = {manifest.serial, choice.writer};
-
-  exchange_.begin(Exchange::small_cell_bytes,
-                  [this](Rank /*from*/, std::uint64_t container, const Bytes& entries) {
-                    parts_[container]->load(Reader{entries});
-                  });
-  // Small shards go together, or a large job would send little but headers and padding.
-  constexpr std::size_t batch_bytes = 1 << 20;
-  std::vector<Bytes> by_owner(job_.size());
-  std::size_t batched_bytes = 0;
-  for (std::size_t index = 0; index < tasks.size(); ++index) {
-    const auto& [id, is_on_disk, extent] = tasks[index];
-    const Bytes& shard = is_on_disk != 0 ? read_once(choice, id, extent)
-                                         : store_.commits.at(manifest.serial).shards.at(id);
-    const std::size_t container = manifest.container_of(id);
-    if (!shard.empty()) parts_[container]->deal(Reader{shard}, {job_.rank(), by_owner});
-    batched_bytes += shard.size();
-
-    const bool has_more =
-        index + 1 < tasks.size() && manifest.container_of(tasks[index + 1].shard) == container;
-    if (has_more && batched_bytes < batch_bytes) continue;
-    send_dealt(container, by_owner);
-    batched_bytes = 0;
+HeldCommit Keeper::start_commit(std::uint64_t phases, std::vector<Attempt> attempts) {
+  HeldCommit commit{{next_serial_++,
+                     phases,
+                     job_.size(),
+                     parts_.size(),
+                     types_.label(),
+                     {},
+                     std::move(attempts),
+                     encode_owners(*updates_.partition_map())},
+                    job_.rank()};
+  commit.writer = claim_;
+  for (const detail::KeptPart* const part : parts_) {
+    commit.names.push_back(part->name);
+    commit.entries.push_back(part->entries());
   }
-  exchange_.finish();
-}
-
-const Bytes& Keeper::read_once(const RestorePlan::Choice& choice, ShardId id,
-                               const Extent& extent) {
-  const Manifest& manifest = choice.manifest;
-  std::map<ShardId, Bytes>& shards = store_.dealt.shards;
-  if (!shards.contains(id)) {
-    shards.emplace(
-        id, directory_->read_shard(manifest.serial, choice.writer, manifest.origin_of(id), extent));
-  }
-  return shards.at(id);
-}
-
-/// Of a commit that confirm() is about to free. A salvaged part is not what its file has.
-void Keeper::keep_dealt(const Manifest& manifest, std::span<const RestorePlan::Task> tasks) {
-  for (const RestorePlan::Task& task : tasks) {
-    if (task.is_on_disk != 0) continue;
-    HeldCommit& held = store_.commits.at(manifest.serial);
-    const Rank origin = manifest.origin_of(task.shard);
-    if (std::ranges::count(held.salvaged, origin, &Salvage::origin) > 0) continue;
-    store_.dealt.shards.insert(held.shards.extract(task.shard));
-  }
-}
-
-void Keeper::send_dealt(std::size_t container, std::span<Bytes> by_owner) {
-  std::vector<Message> messages;
-  for (Rank owner = 0; owner < job_.size(); ++owner) {
-    if (!by_owner[owner].empty()) messages.push_back({owner, container, by_owner[owner]});
-  }
-  exchange_.send(messages);
-  for (Bytes& entries : by_owner) Bytes{}.swap(entries);
+  values_.save(commit.manifest.values);
+  return commit;
 }
 
 HeldCommit& Keeper::save(std::uint64_t phases, std::vector<Attempt> attempts) {
-  const std::uint64_t serial = next_serial_++;
-  HeldCommit commit{
-      {serial, phases, job_.size(), parts_.size(), types_.label(), {}, std::move(attempts)},
-      job_.rank(),
-      {},
-      {}};
-  commit.writer = claim_;
-  for (const detail::KeptPart* const part : parts_) commit.names.push_back(part->name);
-  values_.save(commit.manifest.values);
-  for (const detail::KeptPart* const part : parts_)
-    save_part(commit.manifest, *part, commit.shards);
-  // Only now, since a restore takes any shard that it finds for whole.
-  return store_.commits.insert_or_assign(serial, std::move(commit)).first->second;
+  const std::uint64_t serial = next_serial_;
+  return saver_.save(start_commit(phases, std::move(attempts)), parts_,
+                     [&] { free_all_but(serial); });
 }
 
 std::size_t Keeper::index_of(const detail::KeptPart& part) const {
   return std::ranges::find(parts_, &part) - parts_.begin();
-}
-
-void Keeper::save_part(const Manifest& manifest, const detail::KeptPart& part,
-                       std::map<ShardId, Bytes>& shards) const {
-  const auto allocate = [this](std::size_t bytes) {
-    Bytes buffer = store_.spares.take(bytes);
-    buffer.clear();
-    return buffer;
-  };
-  const ShardId first = manifest.first_shard(job_.rank(), index_of(part));
-  for (std::size_t shard = 0; shard < shards_per_part; ++shard) {
-    shards[first + shard] = part.save(shard, shards_per_part, allocate);
-  }
-}
-
-void Keeper::send_copies(HeldCommit& commit, Base base) {
-  // Within a host, to send all takes less time than to find and apply the changes.
-  std::erase_if(base.copies, [this](const Copy& copy) {
-    return job_.host_of(static_cast<Rank>(copy.holder)) == job_.host_of(job_.rank());
-  });
-  const std::set<Copy> copies = copies_of(commit.manifest, job_.rank(), holders_by_shard_);
-  exchange_copies(exchange_, store_.spares, commit, copies, base);
 }
 
 std::vector<Extent> Keeper::write_own_shards(const HeldCommit& commit) const {
@@ -562,16 +587,28 @@ bool Keeper::try_to_replace_on_disk(const HeldCommit& commit) {
 
 void Keeper::confirm(HeldCommit& commit) {
   last_commit_ = &commit;
+  unresumed_.reset();
   commit.is_confirmed = true;
   sent_at_last_commit_.clear();
   for (const auto* part : parts_) sent_at_last_commit_.push_back(part->updates_sent());
   store_.confirmed_phases = phases_ = commit.manifest.phases;
   if (phases_ == 0) store_.first_state = commit.manifest;
   receipts_.drop_those_before(phases_);
-  store_.spares.clear();
-  while (store_.commits.begin()->first != commit.manifest.serial) {
-    auto older = store_.commits.extract(store_.commits.begin());
+  free_all_but(commit.manifest.serial);
+}
+
+void Keeper::free_all_but(std::uint64_t serial) {
+  const std::uint64_t base = store_.commits.at(serial).manifest.sequel_of;
+  bool has_freed = false;
+  for (auto next = store_.commits.begin(); next != store_.commits.end();) {
+    const auto held = next++;
+    if (held->first == base) held->second.salvaged.clear();
+    if (held->first == serial || held->first == base) continue;
+    if (!std::exchange(has_freed, true)) store_.spares.clear();
+    if (&held->second == last_commit_) last_commit_ = nullptr;
+    auto older = store_.commits.extract(held);
     for (auto& [id, shard] : older.mapped().shards) store_.spares.give(std::move(shard));
+    for (auto& [id, parity] : older.mapped().parities) store_.spares.give(std::move(parity.bytes));
   }
 }
 

@@ -11,12 +11,13 @@
 #include "relay/state/detail/feed.hpp"
 #include "relay/state/detail/kept_values.hpp"
 #include "relay/updates/updates.hpp"
-#include "state/copies.hpp"
+#include "state/dealer.hpp"
 #include "state/directory.hpp"
 #include "state/exchange.hpp"
 #include "state/kept_types.hpp"
 #include "state/receipts.hpp"
 #include "state/restore_plan.hpp"
+#include "state/saver.hpp"
 #include "state/store.hpp"
 
 namespace relay::state {
@@ -25,6 +26,10 @@ namespace relay::state {
 class Keeper {
  public:
   Keeper(const std::shared_ptr<Store>& store, Updates& updates, detail::KeptValues values);
+  Keeper(const Keeper&) = delete;
+  Keeper& operator=(const Keeper&) = delete;
+  /// Salvages half a phase that has been restored and not resumed.
+  ~Keeper();
 
   void restore();
   void commit();
@@ -35,6 +40,15 @@ class Keeper {
 
  private:
   void run_restore();
+  /// Returns whether it must be done again.
+  bool restore_once();
+  Inventory own_inventory();
+  /// Returns the encoded Choice, and this process's Orders.
+  Bytes agree_on_plan();
+  void adopt(const RestorePlan::Choice& choice);
+  void empty_containers(const RestorePlan::Choice& choice);
+  void add_sequel(const RestorePlan::Choice& choice, Dealer& dealer);
+  void commit_anew(const RestorePlan::Choice& choice, Dealer& dealer);
   void list_parts();
   void align_values();
   void require_unchanged() const;
@@ -44,32 +58,30 @@ class Keeper {
   void claim_directory(std::span<const Inventory> by_rank);
   std::vector<Claim> find_predecessors(std::span<const Inventory> by_rank) const;
   std::size_t index_of(const detail::KeptPart& part) const;
-  void deal_out(const RestorePlan::Choice& choice, std::span<const RestorePlan::Task> tasks);
-  const Bytes& read_once(const RestorePlan::Choice& choice, ShardId id, const Extent& extent);
-  void keep_dealt(const Manifest& manifest, std::span<const RestorePlan::Task> tasks);
-  void send_dealt(std::size_t container, std::span<Bytes> by_owner);
 
   Progress start_feed(const detail::Feed& feed) const;
   void require_same_feed(const Progress& progress);
   /// Returns the digest of the updates that this process has skipped.
   std::uint64_t run_rounds(const detail::Feed& feed, Progress& progress);
   void require_same_updates(std::uint64_t skipped_digest);
-  void salvage(Progress progress, const detail::Feed& feed);
+  void salvage(Progress progress, std::span<const detail::Tally> applied_by_sender);
+  void salvage_unresumed();
   void commit_phase();
   void note_progress();
 
   /// The steps of a commit.
+  HeldCommit start_commit(std::uint64_t phases, std::vector<Attempt> attempts);
   HeldCommit& save(std::uint64_t phases, std::vector<Attempt> attempts);
-  void save_part(const Manifest& manifest, const detail::KeptPart& part,
-                 std::map<ShardId, Bytes>& shards) const;
-  void send_copies(HeldCommit& commit, Base base);
   std::vector<Extent> write_own_shards(const HeldCommit& commit) const;
   /// Only rank 0 gets the extents.
   WrittenCommit gather_written(const HeldCommit& commit, const std::vector<Extent>& extents);
   void write_to_disk(const HeldCommit& commit);
   bool try_to_replace_on_disk(const HeldCommit& commit);
   void confirm(HeldCommit& commit);
+  /// Frees every commit but that one, and the one of which it is a sequel.
+  void free_all_but(std::uint64_t serial);
 
+  std::shared_ptr<Store> shared_store_;
   Store& store_;
   Updates& updates_;
   Job job_;
@@ -80,11 +92,17 @@ class Keeper {
   std::vector<const detail::KeptPart*> parts_;
   KeptTypes types_;
   Exchange exchange_;
-  std::vector<std::vector<Rank>> holders_by_shard_;
+  Saver saver_;
   std::vector<Rank> makers_;
   std::optional<Directory> directory_;
   Receipts receipts_;
+  /// Null once it has been freed for the next.
   HeldCommit* last_commit_ = nullptr;
+  /// KeptPart::life of a container that alone has the work of earlier attempts.
+  std::weak_ptr<const void> unresumed_;
+  std::uint64_t seen_at_restore_ = 0;
+  /// In the finished rounds of the running attempt.
+  std::uint64_t updates_applied_ = 0;
   /// By container.
   std::vector<std::uint64_t> sent_at_last_commit_;
   std::uint64_t phases_ = 0;

@@ -7,6 +7,7 @@
 
 #include "channel/checksum.hpp"
 #include "os/text.hpp"
+#include "state/owners.hpp"
 
 namespace relay::state {
 namespace {
@@ -25,13 +26,17 @@ void take_all(Reader& reader, Values&... values) {
   ((values = reader.take<Values>()), ...);
 }
 
-Attempt take_attempt(Reader& reader, int format) {
+Attempt take_attempt(Reader& reader, int format, std::size_t number) {
   Attempt attempt;
+  attempt.attempts_kept = number;
   Progress& progress = attempt.progress;
   take_all(reader, progress.container, progress.slices, progress.rounds_done);
   if (format >= 2) take_all(reader, progress.digest);
   take_all(reader, attempt.ranks, attempt.lost);
   if (format >= 3) take_all(reader, attempt.owner_rule);
+  if (format >= 4) take_all(reader, attempt.attempts_kept);
+  // It throws unless they are sound.
+  decode_owners(attempt.owner_rule, attempt.ranks);
   return attempt;
 }
 
@@ -41,7 +46,7 @@ WrittenCommit take_commit(Reader reader, int format) {
   take_all(reader, manifest.serial, manifest.phases, manifest.ranks, manifest.containers,
            manifest.label, manifest.values);
   for (auto left = reader.take<std::uint64_t>(); left > 0; --left) {
-    manifest.attempts.push_back(take_attempt(reader, format));
+    manifest.attempts.push_back(take_attempt(reader, format, manifest.attempts.size()));
   }
   take_all(reader, commit.writer, commit.extents);
   if (format == 2 && !reader.empty()) take_all(reader, commit.outlines);
@@ -51,10 +56,8 @@ WrittenCommit take_commit(Reader reader, int format) {
 }
 
 bool is_sound(const Attempt& attempt, const Manifest& manifest) {
-  constexpr Rank most_ranks = 1 << 24;
   const auto is_rank = [&](Rank rank) { return rank >= 0 && rank < attempt.ranks; };
-  return attempt.ranks > 0 && attempt.ranks <= most_ranks &&
-         attempt.progress.container < manifest.containers && attempt.owner_rule.empty() &&
+  return attempt.progress.container < manifest.containers &&
          std::ranges::all_of(attempt.lost, is_rank);
 }
 
@@ -82,7 +85,7 @@ Bytes encode_manifest_file(const WrittenCommit& commit) {
   for (const Attempt& attempt : manifest.attempts) {
     const Progress& progress = attempt.progress;
     put_all(body, progress.container, progress.slices, progress.rounds_done, progress.digest,
-            attempt.ranks, attempt.lost, attempt.owner_rule);
+            attempt.ranks, attempt.lost, attempt.owner_rule, attempt.attempts_kept);
   }
   put_all(body, commit.writer, commit.extents, commit.descriptions, commit.names);
   return first_line(current_format) + detail::encode(checksum_of(body)) + body;
@@ -107,7 +110,7 @@ std::optional<WrittenCommit> decode_manifest_file(std::string_view bytes) {
     WrittenCommit commit = take_commit(Reader{body}, *format);
     if (is_sound(commit)) return commit;
   } catch (const Error&) {
-    // It ends too soon.
+    // It ends too soon, or has owners that can't be.
   }
   return std::nullopt;
 }

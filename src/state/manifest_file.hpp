@@ -1,11 +1,13 @@
 // The bytes of a manifest on disk, in every format that a release has written. A file is a line
-// that names the format, a checksum of the rest, and the commit. The shards are alike in all three.
+// that names the format, a checksum of the rest, and the commit.
 //
 //   Format 1  Knows types by a label of their names. Its attempts have no digest.
 //   Format 2  The label also has sizes and some fields. Outlines and names may follow.
-//   Format 3  Has each type's description, and says who owned the keys in each attempt.
+//   Format 3  Has each type's description. Each attempt has room for its owners.
+//   Format 4  An attempt's owners may have moved, and a loss may undo earlier attempts too. An
+//             array's shard may have several runs: see array_shards.hpp.
 //
-// Only format 3 is written. tests/state/formats/ has a directory of each, which must always open.
+// Only format 4 is written. tests/state/formats/ has a directory of each, which must always open.
 #pragma once
 
 #include <cstdint>
@@ -20,7 +22,7 @@
 
 namespace relay::state {
 
-inline constexpr int current_format = 3;
+inline constexpr int current_format = 4;
 
 /// Where a shard is in its origin's file.
 struct Extent {

@@ -1,131 +1,188 @@
 #include "state/restore_plan.hpp"
 
 #include <algorithm>
-#include <functional>
-#include <map>
 
 #include "os/text.hpp"
 #include "relay/updates/key.hpp"
+#include "state/owners.hpp"
 
 namespace relay::state {
 namespace {
 
-constexpr Rank nobody = -1;
+using From = RestorePlan::Task::From;
 
-struct Candidate {
-  Manifest manifest;
-  /// By shard: who would deal it out.
-  std::vector<Rank> dealers;
-  std::vector<std::uint64_t> ratings;
-  /// By origin.
-  std::map<Rank, Progress> salvaged;
-  bool is_confirmed = false;
-  Claim writer = no_claim;
+/// A replay looks at each attempt since the commit, and a loss undoes its keys' share of them all.
+constexpr std::size_t most_uncommitted_attempts = 3;
+/// The attempts' work is committed if it took one update for this many bytes of the container. At
+/// 16 bytes an update, that adds at most a quarter to their traffic, with two copies.
+constexpr std::uint64_t bytes_worth_an_update = 2;
 
-  bool is_whole() const { return std::ranges::count(dealers, nobody) == 0; }
-};
-
-/// By serial, the newest first.
-using Candidates = std::map<std::uint64_t, Candidate, std::greater<>>;
-
-/// The lowest is the best dealer of a shard. A salvaged part must come whole from those that have
-/// it, since its copies are older. Otherwise each deals its own, and those of the lost are shared.
-std::uint64_t rate_dealer(Rank rank, const Inventory::Commit& held, ShardId shard) {
-  const Rank origin = held.manifest.origin_of(shard);
-  if (held.has_salvaged(origin)) return 0;
-  if (origin == held.origin) return 1;
-  return 2 + detail::hash_key(detail::hash_key(shard + 1) + rank) / 2;
-}
-
-Candidates find_candidates(std::span<const Inventory> by_rank) {
-  Candidates candidates;
-  for (Rank rank = 0; rank < std::ssize(by_rank); ++rank) {
-    for (const Inventory::Commit& held : by_rank[rank].commits) {
-      Candidate& candidate = candidates[held.manifest.serial];
-      candidate.manifest = held.manifest;
-      candidate.dealers.resize(held.manifest.shard_count(), nobody);
-      candidate.ratings.resize(held.manifest.shard_count(), UINT64_MAX);
-      candidate.writer = held.writer;
-      candidate.is_confirmed |= held.is_confirmed;
-      for (const auto& [origin, progress] : held.salvaged) {
-        candidate.salvaged[static_cast<Rank>(origin)] = progress;
-      }
-      for (const ShardId shard : held.shards) {
-        const std::uint64_t rating = rate_dealer(rank, held, shard);
-        if (rating >= candidate.ratings.at(shard)) continue;
-        candidate.ratings[shard] = rating;
-        candidate.dealers[shard] = rank;
-      }
-    }
-  }
-  return candidates;
-}
-
-const Candidate* newest_whole(const Candidates& candidates,
-                              std::optional<std::uint64_t> confirmed) {
-  for (const auto& [serial, candidate] : candidates) {
-    if (candidate.is_whole() && candidate.manifest.phases >= confirmed) return &candidate;
-  }
-  return nullptr;
-}
-
-Attempt attempt_of(const Candidate& candidate) {
-  Attempt attempt{{}, candidate.manifest.ranks, {}};
+Attempt attempt_of(const Census& commit, const Census& latest) {
+  Attempt attempt{{}, latest.manifest.ranks, {}, {}, commit.manifest.attempts.size()};
   std::uint64_t digest = 0;
   for (Rank origin = 0; origin < attempt.ranks; ++origin) {
-    const auto found = candidate.salvaged.find(origin);
-    if (found == candidate.salvaged.end()) {
+    const auto found = latest.salvaged.find(origin);
+    if (found == latest.salvaged.end()) {
       attempt.lost.push_back(origin);
       continue;
     }
-    digest += found->second.digest;
-    if (found->second.rounds_done >= attempt.progress.rounds_done) {
-      // A round that was done for anyone has been applied by all (P3).
-      attempt.progress = found->second;
+    const Salvage& salvage = found->second.salvage;
+    digest += salvage.progress.digest;
+    attempt.updates += salvage.updates;
+    // A round that was done for anyone has been applied by all (P3).
+    if (salvage.progress.rounds_done >= attempt.progress.rounds_done) {
+      attempt.progress = salvage.progress;
     }
   }
   attempt.progress.digest = digest;
+  const bool follows_map = latest.salvaged.begin()->second.salvage.follows_map != 0;
+  if (follows_map) attempt.owner_rule = latest.manifest.owners;
   return attempt;
 }
 
-void take_from_memory(RestorePlan& plan, const Candidate& candidate) {
-  plan.choice.manifest = candidate.manifest;
-  if (!candidate.salvaged.empty()) plan.choice.manifest.attempts.push_back(attempt_of(candidate));
-  plan.choice.source = Source::memory;
-  for (ShardId shard = 0; shard < candidate.dealers.size(); ++shard) {
-    const Rank dealer = candidate.dealers[shard];
-    if (dealer != nobody) plan.tasks_by_rank[dealer].push_back({shard});
-  }
+/// Each deals its own, and those of the lost are shared.
+Rank choose_dealer(std::span<const Rank> holders, Rank survivor, ShardId shard) {
+  if (std::ranges::count(holders, survivor) > 0) return survivor;
+  return holders[detail::hash_key(shard + 1) % holders.size()];
 }
 
-/// The new commit's shards have the same numbers then, and most are much like the old.
-void list_copies(RestorePlan& plan, std::span<const Inventory> by_rank) {
-  const Manifest& manifest = plan.choice.manifest;
-  if (manifest.ranks != std::ssize(by_rank)) return;
-  for (Rank rank = 0; rank < manifest.ranks; ++rank) {
-    for (const Inventory::Commit& held : by_rank[rank].commits) {
-      if (held.manifest.serial != manifest.serial) continue;
-      for (const ShardId shard : held.shards) {
-        const Rank origin = manifest.origin_of(shard);
-        if (origin == rank || held.has_salvaged(origin)) continue;
-        plan.copies_by_rank[origin].push_back({shard, rank});
-      }
+/// Whether the shard is of the phase's container, or of the receipts.
+bool is_of_attempt(const Census& latest, ShardId shard) {
+  if (latest.salvaged.empty()) return false;
+  const std::size_t container = latest.manifest.container_of(shard);
+  return container + 1 == latest.manifest.containers ||
+         container == latest.salvaged.begin()->second.salvage.progress.container;
+}
+
+/// Whether something newer stands in for all of a shard of the commit.
+bool is_superseded(const Census& latest, ShardId shard) {
+  if (!is_of_attempt(latest, shard)) return false;
+  return latest.manifest.is_sequel() ? latest.manifest.includes(shard)
+                                     : latest.salvaged.contains(latest.manifest.origin_of(shard));
+}
+
+void deal_attempt(RestorePlan& plan, const Census& latest) {
+  const Manifest& manifest = latest.manifest;
+  for (ShardId shard = 0; shard < manifest.shard_count(); ++shard) {
+    if (!is_of_attempt(latest, shard)) continue;
+    const Rank origin = manifest.origin_of(shard);
+    const auto add_task = [&](std::span<const Rank> holders, From from) {
+      const Rank dealer = choose_dealer(holders, latest.survivors[origin], shard);
+      plan.by_rank[dealer].tasks.push_back({shard, from});
+    };
+    if (const auto found = latest.salvaged.find(origin); found != latest.salvaged.end()) {
+      add_task(found->second.holders, From::salvage);
+    } else if (manifest.is_sequel() && manifest.includes(shard)) {
+      add_task(latest.shard_holders[shard], From::sequel);
     }
   }
 }
 
-void take_first_values(RestorePlan& plan, const Candidates& candidates) {
-  for (const auto& [serial, candidate] : candidates) {
-    if (!candidate.is_confirmed || candidate.manifest.phases > 0) continue;
-    plan.choice.source = Source::first_values;
-    plan.choice.manifest = candidate.manifest;
-    plan.choice.manifest.attempts.clear();
-    return;
+void take_from_memory(RestorePlan& plan, const Census& commit, const Census& latest,
+                      RepairPlan repair) {
+  plan.choice.source = Source::memory;
+  plan.choice.manifest = commit.manifest;
+  plan.choice.attempts = commit.manifest.attempts;
+  if (!latest.salvaged.empty()) {
+    if (latest.manifest.is_sequel()) plan.choice.sequel = latest.manifest;
+    plan.choice.attempts = latest.manifest.attempts;
+    plan.choice.attempts.push_back(attempt_of(commit, latest));
+    deal_attempt(plan, latest);
   }
-  if (plan.choice.first_state.serial == 0) return;
+  for (ShardId shard = 0; shard < commit.manifest.shard_count(); ++shard) {
+    if (!commit.has(shard) || is_superseded(latest, shard)) continue;
+    const std::vector<Rank>& holders = commit.shard_holders[shard];
+    const Rank survivor = commit.survivors[commit.manifest.origin_of(shard)];
+    const Rank dealer =
+        holders.empty() ? repair.rebuilders.at(shard) : choose_dealer(holders, survivor, shard);
+    plan.by_rank[dealer].tasks.push_back({shard, From::commit});
+  }
+  for (std::size_t rank = 0; rank < plan.by_rank.size(); ++rank) {
+    plan.by_rank[rank].repair = std::move(repair.by_rank[rank]);
+  }
+}
+
+/// The next commit's shards have the same numbers then, and most are much like the old.
+void list_copies(RestorePlan& plan, const Census& commit) {
+  if (commit.manifest.ranks != std::ssize(plan.by_rank)) return;
+  for (ShardId shard = 0; shard < commit.manifest.shard_count(); ++shard) {
+    const Rank origin = commit.manifest.origin_of(shard);
+    for (const Rank holder : commit.shard_holders[shard]) {
+      if (holder != origin) plan.by_rank[origin].copies.push_back({shard, holder});
+    }
+  }
+}
+
+/// The lost are taken to have had as many as the others.
+std::vector<std::uint64_t> estimate_entries(std::span<const Inventory> by_rank,
+                                            const Census& commit, const Census& latest) {
+  std::vector<std::uint64_t> entries(commit.manifest.containers);
+  std::uint64_t origins = 0;
+  for (const Inventory& inventory : by_rank) {
+    for (const Inventory::Commit& held : inventory.commits) {
+      if (held.manifest.serial != commit.manifest.serial || held.entries.empty()) continue;
+      std::ranges::transform(entries, held.entries, entries.begin(), std::plus{});
+      ++origins;
+    }
+  }
+  for (std::uint64_t& count : entries)
+    count = origins == 0 ? 0 : count / origins * commit.manifest.ranks;
+  if (latest.salvaged.empty()) return entries;
+  std::uint64_t salvaged = 0;
+  for (const auto& [origin, part] : latest.salvaged) salvaged += part.salvage.entries;
+  entries.at(latest.salvaged.begin()->second.salvage.progress.container) =
+      salvaged / latest.salvaged.size() * latest.manifest.ranks;
+  return entries;
+}
+
+bool does_commit_of_attempts_pay(const RestorePlan::Choice& choice, const Census& latest,
+                                 const CheckpointOptions& options) {
+  if (latest.salvaged.empty()) return false;
+  const auto uncommitted = std::span{choice.attempts}.subspan(choice.manifest.attempts.size());
+  std::uint64_t updates = 0;
+  for (const Attempt& attempt : uncommitted) updates += attempt.updates;
+  std::uint64_t bytes = 0;
+  for (const auto& [origin, part] : latest.salvaged) bytes += part.salvage.bytes;
+  // Only a commit lets a new job go on from half a phase.
+  const bool is_cheap_to_write =
+      !options.directory.empty() && bytes / latest.salvaged.size() < options.large_part_bytes;
+  return is_cheap_to_write || uncommitted.size() > most_uncommitted_attempts ||
+         bytes <= updates * bytes_worth_an_update;
+}
+
+/// `latest` is null unless a commit in memory says who had which keys.
+void choose_owners(RestorePlan::Choice& choice, std::span<const Inventory> by_rank,
+                   const Census* latest, const Circumstances& job) {
+  choice.owners = job.owners;
+  if (std::ranges::any_of(by_rank, &Inventory::needs_same_owners)) return;
+  const auto size = static_cast<Rank>(by_rank.size());
+  std::vector<detail::PartitionMap::Member> members;
+  for (const Inventory& held : by_rank) members.push_back({std::nullopt, held.weight});
+  detail::SharedPartitionMap before;
+  if (latest != nullptr) {
+    before = decode_owners(latest->manifest.owners, latest->manifest.ranks);
+    for (Rank origin = 0; origin < latest->manifest.ranks; ++origin) {
+      const Rank rank = latest->survivors[origin];
+      if (rank != nobody) members[rank].previous_rank = origin;
+    }
+  } else {
+    if (std::ranges::count(by_rank, by_rank.front().weight, &Inventory::weight) == size) return;
+    choice.must_weigh_again = choice.source != Source::disk;
+    if (choice.must_weigh_again) return;
+    before = detail::fresh_map(size);
+    for (Rank rank = 0; rank < size; ++rank) members[rank].previous_rank = rank;
+  }
+  choice.owners = encode_owners(before->rebalanced(members));
+}
+
+void take_first_values(RestorePlan& plan, const Censuses& censuses) {
+  const auto is_first = [](const auto& numbered) {
+    return numbered.second.is_confirmed && numbered.second.manifest.phases == 0;
+  };
+  const auto first = std::ranges::find_if(censuses, is_first);
+  if (first == censuses.end() && plan.choice.first_state.serial == 0) return;
   plan.choice.source = Source::first_values;
-  plan.choice.manifest = plan.choice.first_state;
-  plan.choice.manifest.attempts.clear();
+  plan.choice.manifest = first != censuses.end() ? first->second.manifest : plan.choice.first_state;
 }
 
 /// By shard: who has kept it from an earlier restore of the same commit, or nobody.
@@ -148,20 +205,28 @@ std::size_t choose_reader(const Manifest& manifest, ShardId shard, std::size_t r
 
 /// A shard on disk is what its copies were. Only those that nobody holds are read, so that damage
 /// to the others costs nothing.
-void take_from_disk(RestorePlan& plan, std::span<const Inventory> by_rank,
-                    const WrittenCommit& commit, const Candidate* held) {
+/// Returns what latest_on() does, if any of the commit is in memory.
+const Census* take_from_disk(RestorePlan& plan, std::span<const Inventory> by_rank,
+                             const WrittenCommit& commit, const Censuses& censuses) {
+  const auto found = censuses.find(commit.manifest.serial);
+  const bool is_held = found != censuses.end() && found->second.writer == commit.writer;
+  const Census* const latest = is_held ? &latest_on(censuses, found->second) : nullptr;
   plan.choice.manifest = commit.manifest;
-  if (held != nullptr) take_from_memory(plan, *held);
-  plan.choice.source = held != nullptr ? Source::both : Source::disk;
+  plan.choice.attempts = commit.manifest.attempts;
+  if (is_held) {
+    take_from_memory(plan, found->second, *latest, plan_rebuilding(found->second, by_rank.size()));
+  }
+  plan.choice.source = is_held ? Source::both : Source::disk;
   plan.choice.writer = commit.writer;
   const std::vector<Rank> earlier = find_earlier_dealers(by_rank, commit);
   for (ShardId shard = 0; shard < commit.extents.size(); ++shard) {
-    if (held != nullptr && held->dealers.at(shard) != nobody) continue;
+    if (is_held && (found->second.has(shard) || is_superseded(*latest, shard))) continue;
     const std::size_t rank = earlier[shard] != nobody
                                  ? earlier[shard]
                                  : choose_reader(commit.manifest, shard, by_rank.size());
-    plan.tasks_by_rank[rank].push_back({shard, /*is_on_disk=*/1, commit.extents[shard]});
+    plan.by_rank[rank].tasks.push_back({shard, From::disk, commit.extents[shard]});
   }
+  return latest;
 }
 
 bool has_phases_of(const Directory& directory, const Manifest& manifest) {
@@ -178,89 +243,54 @@ bool has_phases_of(const Directory& directory, const Manifest& manifest) {
               ". Start the job again, with more copies or a directory for its checkpoints");
 }
 
+void keep_or_replace(RestorePlan& plan, const Census& commit, const Census& latest,
+                     const std::optional<Directory>& directory, const Circumstances& job) {
+  RestorePlan::Choice& choice = plan.choice;
+  const std::size_t size = plan.by_rank.size();
+  choice.is_written = directory && has_phases_of(*directory, commit.manifest);
+  // Without copies, a sequel would not outlive the next loss.
+  choice.keeps_commit =
+      job.options.copies > 0 && (!directory || choice.is_written || commit.manifest.is_untouched());
+  Heirs heirs{job.node_of_rank, std::vector<bool>(size, true)};
+  take_from_memory(plan, commit, latest,
+                   choice.keeps_commit ? plan_repair(commit, heirs, job.options.copies)
+                                       : plan_rebuilding(commit, size));
+  list_copies(plan, commit);
+  choice.commits_attempts = does_commit_of_attempts_pay(choice, latest, job.options);
+}
+
 }  // namespace
 
-Inventory take_inventory(const Store& store, const Setup& setup) {
-  Inventory inventory{{}, store.confirmed_phases, store.claims, setup};
-  inventory.first_state = store.first_state;
-  inventory.lineage = store.lineage;
-  inventory.dealt_serial = store.dealt.serial;
-  inventory.dealt_writer = store.dealt.writer;
-  for (const auto& [shard, bytes] : store.dealt.shards) inventory.dealt_shards.push_back(shard);
-  for (const auto& [serial, held] : store.commits) {
-    inventory.commits.push_back(
-        {held.manifest, held.origin, {}, held.salvaged, held.is_confirmed, held.writer});
-    for (const auto& [shard, bytes] : held.shards) inventory.commits.back().shards.push_back(shard);
-  }
-  return inventory;
-}
-
-void require_same_setup(std::span<const Inventory> by_rank) {
-  const Setup& first = by_rank.front().setup;
-  for (Rank rank = 1; rank < std::ssize(by_rank); ++rank) {
-    const Setup& other = by_rank[rank].setup;
-    const auto require_same = [&](auto Setup::*field, const char* what) {
-      if (other.*field == first.*field) return;
-      throw MisuseError(concat("its State differs from that of rank ", rank, " in ", what,
-                               ". All processes must keep the same containers, and equal values, "
-                               "with the same options"));
-    };
-    require_same(&Setup::has_directory, "the option directory");
-    require_same(&Setup::copies, "the option copies");
-    require_same(&Setup::may_start_afresh, "the option may_start_afresh");
-    require_same(&Setup::places, "which containers are scratch");
-    require_same(&Setup::label, "its types or sizes");
-  }
-}
-
-std::optional<std::uint64_t> most_confirmed(std::span<const Inventory> by_rank) {
-  std::optional<std::uint64_t> confirmed;
-  for (const Inventory& held : by_rank) confirmed = std::max(confirmed, held.confirmed_phases);
-  return confirmed;
-}
-
-Manifest latest_first_state(std::span<const Inventory> by_rank) {
-  const auto serial_of = [](const Inventory& held) { return held.first_state.serial; };
-  return std::ranges::max_element(by_rank, {}, serial_of)->first_state;
-}
-
-std::optional<WholeCommit> newest_in_memory(std::span<const Inventory> by_rank) {
-  const Candidates candidates = find_candidates(by_rank);
-  const Candidate* const newest = newest_whole(candidates, most_confirmed(by_rank));
-  if (newest == nullptr) return std::nullopt;
-  return WholeCommit{newest->manifest, newest->is_confirmed};
-}
-
 RestorePlan plan_restore(std::span<const Inventory> by_rank,
-                         const std::optional<Directory>& directory, bool may_start_afresh) {
-  const Candidates candidates = find_candidates(by_rank);
+                         const std::optional<Directory>& directory, const Circumstances& job) {
+  const Censuses censuses = take_census(by_rank);
   RestorePlan plan;
-  plan.tasks_by_rank.resize(by_rank.size());
-  plan.copies_by_rank.resize(by_rank.size());
+  plan.by_rank.resize(by_rank.size());
   const std::uint64_t serial_on_disk = directory ? directory->highest_serial() : 0;
   plan.choice.next_serial =
-      1 + std::max(candidates.empty() ? 0 : candidates.begin()->first, serial_on_disk);
+      1 + std::max(censuses.empty() ? 0 : censuses.begin()->first, serial_on_disk);
   plan.choice.first_state = latest_first_state(by_rank);
   plan.choice.lineage = std::ranges::max_element(by_rank, {}, &Inventory::lineage)->lineage;
   const std::optional<std::uint64_t> confirmed = most_confirmed(by_rank);
 
-  const Candidate* const newest = newest_whole(candidates, confirmed);
+  const Census* const newest = newest_whole(censuses, confirmed);
   if (newest != nullptr && newest->manifest.serial >= serial_on_disk) {
-    take_from_memory(plan, *newest);
-    list_copies(plan, by_rank);
-    plan.choice.is_written = directory && has_phases_of(*directory, newest->manifest);
+    const Census& latest = latest_on(censuses, *newest);
+    keep_or_replace(plan, *newest, latest, directory, job);
+    plan.choice.entries = estimate_entries(by_rank, *newest, latest);
+    choose_owners(plan.choice, by_rank, &latest, job);
     return plan;
   }
+  const Census* latest = nullptr;
   if (const auto written = directory ? directory->newest() : std::nullopt) {
-    const auto held = candidates.find(written->manifest.serial);
-    const bool is_held = held != candidates.end() && held->second.writer == written->writer;
-    take_from_disk(plan, by_rank, *written, is_held ? &held->second : nullptr);
+    latest = take_from_disk(plan, by_rank, *written, censuses);
   } else {
-    take_first_values(plan, candidates);
+    take_first_values(plan, censuses);
   }
+  choose_owners(plan.choice, by_rank, latest, job);
 
   plan.choice.goes_back = confirmed ? plan.choice.manifest.phases < *confirmed : !directory;
-  if (may_start_afresh) return plan;
+  if (job.options.may_start_afresh) return plan;
   if (!confirmed && !directory) {
     report_gone("all the processes that knew of it, or knew that there was none, have been lost");
   }
@@ -270,7 +300,7 @@ RestorePlan plan_restore(std::span<const Inventory> by_rank,
   }
   // It may have been done for a process that is lost. In a directory, it would then be there.
   const auto has_phases = [](const auto& numbered) { return numbered.second.manifest.phases > 0; };
-  if (!directory && std::ranges::any_of(candidates, has_phases)) {
+  if (!directory && std::ranges::any_of(censuses, has_phases)) {
     report_gone("every copy of some of its first commit was lost");
   }
   return plan;

@@ -1,87 +1,19 @@
-// Which commit a restore brings back, and who deals out each of its shards. Rank 0 decides, from
-// what every process says that it holds.
+// Which commit a restore brings back, who owns which keys from then on, and who deals out each
+// shard. Rank 0 decides, from what every process says that it holds.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <span>
 #include <tuple>
 #include <vector>
 
+#include "state/census.hpp"
 #include "state/directory.hpp"
+#include "state/repair_plan.hpp"
 #include "state/store.hpp"
 
 namespace relay::state {
-
-/// What decides the steps of a commit, and so must be the same in every process.
-struct Setup {
-  std::uint64_t label = 0;
-  /// Stands for the places of the containers that are kept, among all that were made.
-  std::uint64_t places = 0;
-  int copies = 0;
-  std::uint16_t has_directory = 0;
-  std::uint16_t may_start_afresh = 0;
-};
-
-/// A Store without the bytes.
-struct Inventory {
-  struct Commit {
-    Manifest manifest;
-    Rank origin = 0;
-    std::vector<ShardId> shards;
-    std::vector<Salvage> salvaged;
-    bool is_confirmed = false;
-    Claim writer = no_claim;
-
-    bool has_salvaged(Rank part) const {
-      return std::ranges::count(salvaged, part, &Salvage::origin) > 0;
-    }
-
-    static auto fields(auto& self) {
-      return std::tie(self.manifest, self.origin, self.shards, self.salvaged, self.is_confirmed,
-                      self.writer);
-    }
-  };
-
-  std::vector<Commit> commits;
-  std::optional<std::uint64_t> confirmed_phases;
-  std::vector<Claim> claims = {};
-  Setup setup = {};
-  /// Only of a process that holds no commit, and has been in the job from its start: every claim
-  /// that its side of the job has made, on any directory.
-  bool knows_all_claims = false;
-  std::vector<Claim> all_claims = {};
-  Manifest first_state = {};
-  std::uint64_t lineage = 0;
-  /// See DealtShards.
-  std::uint64_t dealt_serial = 0;
-  Claim dealt_writer = no_claim;
-  std::vector<ShardId> dealt_shards = {};
-
-  static auto fields(auto& self) {
-    return std::tie(self.commits, self.confirmed_phases, self.claims, self.setup,
-                    self.knows_all_claims, self.all_claims, self.first_state, self.lineage,
-                    self.dealt_serial, self.dealt_writer, self.dealt_shards);
-  }
-};
-
-Inventory take_inventory(const Store& store, const Setup& setup);
-
-/// Throws MisuseError if two processes differ.
-void require_same_setup(std::span<const Inventory> by_rank);
-
-/// No restore may go back to fewer phases.
-std::optional<std::uint64_t> most_confirmed(std::span<const Inventory> by_rank);
-Manifest latest_first_state(std::span<const Inventory> by_rank);
-
-struct WholeCommit {
-  Manifest manifest;
-  bool is_confirmed = false;
-};
-
-/// The one that a restore without a directory would bring back.
-std::optional<WholeCommit> newest_in_memory(std::span<const Inventory> by_rank);
 
 enum class Source : std::uint8_t {
   nothing,
@@ -96,16 +28,26 @@ enum class Source : std::uint8_t {
 
 struct RestorePlan {
   struct Task {
+    /// What is on `disk` may be among the DealtShards.
+    enum class From : std::uint64_t { commit, sequel, salvage, disk };
+
     ShardId shard = 0;
-    /// Or among the DealtShards.
-    std::uint64_t is_on_disk = 0;
-    Extent extent = {};  ///< If so.
+    From from = From::commit;
+    Extent extent = {};  ///< If it is on disk.
   };
 
   /// What all are told.
   struct Choice {
     Source source = Source::nothing;
     Manifest manifest;
+    /// The sequel whose receipts and salvaged parts are used. Its serial is 0 if there is none.
+    Manifest sequel = {};
+    /// At the next phase: those whose work the containers will have.
+    std::vector<Attempt> attempts = {};
+    /// Who owns the keys from now on, as Manifest::owners.
+    Bytes owners = {};
+    /// By container: about how many entries the whole job has, if that is known.
+    std::vector<std::uint64_t> entries = {};
     Claim writer = 0;  ///< If any of it is on disk.
     /// For the commits of this job.
     std::uint64_t next_serial = 0;
@@ -117,22 +59,46 @@ struct RestorePlan {
     bool goes_back = false;
     /// Of a commit from memory: the directory has its phases, so it need not be written again.
     bool is_written = false;
+    /// The commit is repaired and gets a sequel. Otherwise all is committed anew.
+    bool keeps_commit = false;
+    /// If so: the attempts have done so much that a commit of their work pays as well.
+    bool commits_attempts = false;
+    /// The containers stay as they were made, so only another restore can heed the weights.
+    bool must_weigh_again = false;
 
     static auto fields(auto& self) {
-      return std::tie(self.source, self.manifest, self.writer, self.next_serial, self.first_state,
-                      self.lineage, self.goes_back, self.is_written);
+      return std::tie(self.source, self.manifest, self.sequel, self.attempts, self.owners,
+                      self.entries, self.writer, self.next_serial, self.first_state, self.lineage,
+                      self.goes_back, self.is_written, self.keeps_commit, self.commits_attempts,
+                      self.must_weigh_again);
     }
   };
 
+  /// What one process is told.
+  struct Orders {
+    std::vector<Task> tasks;
+    /// The copies of the shards that had its rank, where the job has its old size.
+    std::vector<Copy> copies;
+    RepairOrders repair;
+
+    static auto fields(auto& self) { return std::tie(self.tasks, self.copies, self.repair); }
+  };
+
   Choice choice;
-  std::vector<std::vector<Task>> tasks_by_rank;
-  /// The copies of the shards that had that rank, where the job has its old size.
-  std::vector<std::vector<Copy>> copies_by_rank;
+  std::vector<Orders> by_rank;
+};
+
+/// What rank 0 knows by itself.
+struct Circumstances {
+  std::vector<int> node_of_rank;
+  CheckpointOptions options = {};
+  /// By which the containers were made, as Manifest::owners.
+  Bytes owners = {};
 };
 
 /// Takes the newest commit that is whole, in memory or in the directory. Throws Error if that
 /// would undo a phase that has been confirmed, unless the program may start afresh.
 RestorePlan plan_restore(std::span<const Inventory> by_rank,
-                         const std::optional<Directory>& directory, bool may_start_afresh);
+                         const std::optional<Directory>& directory, const Circumstances& job);
 
 }  // namespace relay::state

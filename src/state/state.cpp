@@ -27,9 +27,21 @@ std::size_t Checkpoints::held_bytes() const {
   std::size_t bytes = 0;
   for (const auto& [serial, commit] : store_->commits) {
     for (const auto& [id, shard] : commit.shards) bytes += shard.size();
+    for (const auto& [id, parity] : commit.parities) bytes += parity.bytes.size();
+    for (const auto& [origin, part] : commit.salvaged) {
+      for (const auto& [id, shard] : part.shards) bytes += shard.size();
+    }
   }
   for (const auto& [id, shard] : store_->dealt.shards) bytes += shard.size();
   return bytes;
+}
+
+void Checkpoints::set_weight(int weight) {
+  constexpr int most = 10'000;
+  if (weight < 1 || weight > most) {
+    throw MisuseError(concat("set_weight: ", weight, " is not between 1 and ", most));
+  }
+  store_->weight = static_cast<std::uint16_t>(weight);
 }
 
 State::State(detail::KeptValues values, Checkpoints& checkpoints, Updates& updates)

@@ -14,8 +14,8 @@
 #include "relay/state/checkpoints.hpp"
 #include "relay/updates/detail/encoding.hpp"
 #include "state/claim.hpp"
-#include "state/delta.hpp"
 #include "state/spare_buffers.hpp"
+#include "state/stripe.hpp"
 
 namespace relay::state {
 
@@ -24,9 +24,6 @@ using detail::Bytes;
 /// A process saves each container as this many shards, whose copies go to as many processes. So a
 /// commit uses all of a node's gateways, and many serve a loss.
 constexpr std::size_t shards_per_part = 16;
-
-/// Shards are numbered by the rank that saved them, which is their origin, and then by container.
-using ShardId = std::uint64_t;
 
 struct Copy {
   ShardId shard = 0;
@@ -48,14 +45,26 @@ struct Progress {
 struct Attempt {
   Progress progress;
   Rank ranks = 0;
-  /// Their parts went back to how they were before it.
+  /// Their keys went back to the last commit that was no sequel.
   std::vector<Rank> lost;
-  /// Receipts count updates by owner, so only the rule by which the attempt's ranks owned keys can
-  /// resume it. Empty stands for owner_among() of ArrayPart and HashMapPart, and is the only one.
+  /// Receipts count updates by owner, so only the map by which the attempt's ranks owned the
+  /// container's keys can resume it. See owners.hpp.
   Bytes owner_rule{};
+  /// How many earlier attempts were in that commit. The lost took the work of the others along.
+  std::uint64_t attempts_kept = 0;
+  /// How many the survivors had applied. It is not written to disk.
+  std::uint64_t updates = 0;
 
   static auto fields(auto& self) {
-    return std::tie(self.progress, self.ranks, self.lost, self.owner_rule);
+    return std::tie(self.progress, self.ranks, self.lost, self.owner_rule, self.attempts_kept,
+                    self.updates);
+  }
+
+  /// By rank.
+  std::vector<bool> was_lost() const {
+    std::vector<bool> by_rank(ranks);
+    for (const Rank rank : lost) by_rank[rank] = true;
+    return by_rank;
   }
 };
 
@@ -63,7 +72,7 @@ struct Attempt {
 struct Manifest {
   /// Later commits have higher ones, whether or not the earlier were done.
   std::uint64_t serial = 0;
-  /// How many phases it covers. A restore commits again what it found, with the same number.
+  /// How many phases it covers. What a restore commits has the number that it found.
   std::uint64_t phases = 0;
   /// The size of the job that made it.
   Rank ranks = 0;
@@ -72,10 +81,20 @@ struct Manifest {
   Bytes values;
   /// At the phase that comes next, the oldest first.
   std::vector<Attempt> attempts;
+  /// The PartitionMap of the job that made it: see owners.hpp. It is not written to disk.
+  Bytes owners = {};
+  /// A restore that keeps a commit adds a sequel, which has that one's serial here. A sequel has
+  /// the ranks, the owners, the attempts and the receipts of the new job, and no other shards.
+  std::uint64_t sequel_of = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.serial, self.phases, self.ranks, self.containers, self.label, self.values,
-                    self.attempts);
+                    self.attempts, self.owners, self.sequel_of);
+  }
+
+  bool is_sequel() const { return sequel_of != 0; }
+  bool includes(ShardId shard) const {
+    return !is_sequel() || container_of(shard) + 1 == containers;
   }
 
   /// The state as the program made it. It is never written to disk, since a new job makes its own.
@@ -93,7 +112,25 @@ struct Manifest {
 /// A part as it was when a resumable phase failed.
 struct Salvage {
   std::int64_t origin = 0;
-  Progress progress;
+  Progress progress = {};
+  /// How many it has applied in this attempt.
+  std::uint64_t updates = 0;
+  std::uint64_t entries = 0;
+  std::uint64_t bytes = 0;
+  /// Whether the container's keys were placed by the manifest's owners.
+  std::uint64_t follows_map = 0;
+};
+
+struct SalvagedPart {
+  Salvage salvage;
+  /// All those of the phase's container and of the receipts. They don't mix with the committed
+  /// ones.
+  std::map<ShardId, Bytes> shards = {};
+};
+
+struct Parity {
+  Stripe stripe;
+  Bytes bytes;
 };
 
 constexpr Rank no_origin = -1;
@@ -102,19 +139,19 @@ struct HeldCommit {
   Manifest manifest;
   /// This process's rank in the job that made the commit, or no_origin if it has only inherited.
   Rank origin = 0;
-  /// All of its own, from the moment that it is in the Store, and those copies that have arrived
-  /// whole.
+  /// Its own and others'. Each that is here is whole.
   std::map<ShardId, Bytes> shards = {};
-  /// Parts whose shards are all here, and have been replaced: its own, and those of leavers.
-  std::vector<Salvage> salvaged = {};
+  std::map<BlockId, Parity> parities = {};
+  /// By origin: its own, and those of leavers.
+  std::map<Rank, SalvagedPart> salvaged = {};
   /// It was done for this process, so the program may have gone on from it.
   bool is_confirmed = false;
   /// With the serial, it names the commit's folder, if there is one.
   Claim writer = no_claim;
   /// The program's own labels, by container.
   std::vector<std::uint64_t> names = {};
-  /// How its own salvaged shards differ from their copies, or nothing if that is much.
-  std::map<ShardId, std::optional<ChangedWords>> changed_by_salvage = {};
+  /// By container: how many this process saved.
+  std::vector<std::uint64_t> entries = {};
 };
 
 /// Shards of the directory's commit, which a restore has dealt out and cut anew. What it made of
@@ -127,7 +164,14 @@ struct DealtShards {
 };
 
 struct Store {
+  /// The commit of that manifest. It is added, with nothing in it, if this process had none of it.
+  HeldCommit& hold(const Manifest& manifest) {
+    if (const auto held = commits.find(manifest.serial); held != commits.end()) return held->second;
+    return commits.emplace(manifest.serial, HeldCommit{manifest, no_origin}).first->second;
+  }
+
   CheckpointOptions options;
+  std::uint16_t weight = Checkpoints::default_weight;
   /// The same in every process, and never that of another Store of the job. 0 before a restore.
   std::uint64_t lineage = 0;
   /// State::run() has committed its last phase, so it is no error if all leave.

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cstdint>
+#include <memory>
 #include <new>
 
 namespace relay::detail {
@@ -35,6 +36,11 @@ void* map_huge_pages(std::size_t bytes) {
 
 void unmap_huge_pages(void* start, std::size_t bytes) noexcept {
   ::munmap(start, in_whole_pages(bytes));
+}
+
+void discard_huge_pages(void* start, std::size_t bytes) noexcept {
+  if (std::align(huge_page_bytes, huge_page_bytes, start, bytes) == nullptr) return;
+  ::madvise(start, bytes - bytes % huge_page_bytes, MADV_DONTNEED);
 }
 
 }  // namespace relay::detail

@@ -112,6 +112,13 @@ PartitionMap PartitionMap::rebalanced(std::span<const Member> members) const {
   return next;
 }
 
+double PartitionMap::share_of(Rank rank) const {
+  const std::int64_t whole_homes = is_fresh() ? 1 : std::ranges::count(by_home_, rank);
+  const std::int64_t owned =
+      (whole_homes << partition_bits_) + std::ranges::count(by_partition_, rank);
+  return static_cast<double>(owned) / static_cast<double>(partitions());
+}
+
 void PartitionMap::assign(std::span<const Rank> owners) {
   for (std::uint64_t home = 0; home < homes_; ++home) {
     const auto own = owners.subspan(home << partition_bits_, std::size_t{1} << partition_bits_);

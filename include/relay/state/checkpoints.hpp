@@ -15,8 +15,8 @@ struct Store;
 
 /// They must be the same in every process.
 struct CheckpointOptions {
-  /// On how many other nodes a commit is held, and so how many nodes may be lost at once. A job
-  /// with too few nodes gives the rest to other processes. See journal/95-where-copies-go.md.
+  /// How many nodes may be lost at once. As many others hold a copy of each part, or its parity. A
+  /// job with too few nodes gives the rest to other processes. See journal/95-where-copies-go.md.
   int copies = 2;
   /// If set, a commit is also written here, and a new job goes on from it. Every process must see
   /// the same directory, and one job at a time may use it: the one that has restored last.
@@ -32,6 +32,10 @@ struct CheckpointOptions {
   bool may_start_afresh = false;
   /// For the conveyor that carries the copies.
   ConveyorOptions conveyor;
+  /// From about this size on, a process's part of a container gets parity instead of copies, if the
+  /// job has `copies` + 2 nodes. That takes far less memory, but a loss takes longer to repair.
+  /// See journal/133-a-code-for-large-parts.md.
+  std::size_t large_part_bytes = std::size_t{4} << 20;
 };
 
 /// It must outlive the regroups, so make it outside Job::run_with_recovery(). A State fills it.
@@ -45,6 +49,11 @@ class Checkpoints {
 
   /// What this process holds now, of its own data and of others'.
   std::size_t held_bytes() const;
+
+  static constexpr int default_weight = 100;
+  /// From the next restore on, this process's share of the keys is in proportion to this, which is
+  /// 1 to 10,000. It counts for hash maps, and for arrays with UpdateOptions::keeps_owners.
+  void set_weight(int weight);
 
  private:
   friend class State;

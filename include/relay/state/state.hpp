@@ -43,9 +43,9 @@ class State {
   ~State();
 
   /// Call it once, when the containers have been made. It brings all back as of the last commit,
-  /// and makes new copies of that. Before any commit, that is all as the job's first restore found
-  /// it. If the commit is gone, it aborts the job. An older State of the same Checkpoints can't
-  /// commit after this.
+  /// and replaces the copies that were lost. Before any commit, that is all as the job's first
+  /// restore found it. If the commit is gone, it aborts the job. An older State of the same
+  /// Checkpoints can't commit after this.
   [[nodiscard]] Status restore();
 
   /// Finishes the phase, and saves all. After `failed`, restore() finds this commit or the last.

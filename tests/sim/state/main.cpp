@@ -32,6 +32,9 @@ struct Settings {
   bool has_directory = false;
   /// --leavers: nodes leave in good order too. Use it after a change to the hand-over.
   bool has_leavers = false;
+  /// --parity: parts count as large, and the job may grow or have weights. Use it after a change
+  /// to stripes, repairs or owners.
+  bool has_parity = false;
   /// --at-every-step: one more fault at each step. Use it after a change to a commit or a restore.
   std::vector<Fault::Kind> at_every_step;
   /// Zero for all.
@@ -62,6 +65,7 @@ class Sweep {
  private:
   void run_seed(std::uint64_t seed) {
     Scenario scenario = draw_scenario(seed, settings_.is_small);
+    if (settings_.has_parity) add_parity(scenario);
     if (settings_.has_leavers) add_leavers(scenario);
     scenario.plant = settings_.plant;
     scenario.state.has_directory |=
@@ -116,6 +120,8 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_flag("--small", settings.is_small, "Up to 3 processes, 3 phases and 2 faults");
   app.add_flag("--directory", settings.has_directory, "Give every job one");
   app.add_flag("--leavers", settings.has_leavers, "Have several nodes leave in good order");
+  app.add_flag("--parity", settings.has_parity,
+               "Code the parts, and let jobs grow and have weights");
   app.add_flag("--trace", settings.is_traced, "Print what happens. Best with one run");
 
   std::map<std::string, Fault::Kind> kinds;

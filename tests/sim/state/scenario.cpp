@@ -64,6 +64,24 @@ void add_leavers(Scenario& scenario) {
   }
 }
 
+void add_parity(Scenario& scenario) {
+  Random random{scramble(~scenario.seed)};
+  const int before = std::reduce(scenario.nodes.begin(), scenario.nodes.end());
+  const int most = scenario.is_small ? 1 : random.between(1, 2);
+  const int nodes = scenario.state.copies + random.between(2, scenario.is_small ? 3 : 6);
+  scenario.nodes.assign(nodes, most);
+  if (random.one_in(3)) scenario.nodes.back() = 1;
+  if (random.one_in(8)) scenario.nodes = {nodes};
+  // With the larger figures, a part has both kinds of shard, and changes kind between commits.
+  scenario.large_part_bytes = random.pick({0, 0, 300, 500});
+  scenario.keeps_owners = !random.one_in(3);
+  scenario.has_weights = random.one_in(4);
+  scenario.grows = random.one_in(3);
+  // The faults keep their places in a run that has more steps.
+  const int processes = std::reduce(scenario.nodes.begin(), scenario.nodes.end());
+  for (Fault& fault : scenario.faults) fault.step = 3 * fault.step * processes / (2 * before) + 1;
+}
+
 std::string name_of(Fault::Kind kind) {
   constexpr std::array names{"crash",  "node-crash", "cut",       "pause",     "broken-link",
                              "notice", "job-killed", "power-cut", "disk-error"};

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -61,6 +62,12 @@ struct Scenario {
   int replacement_percent = 0;
   /// If not, any survivor may miss a `done`. A State is meant to need only P1 to P3.
   bool keeps_p6 = true;
+  std::optional<std::size_t> large_part_bytes = {};
+  bool keeps_owners = false;
+  /// Each process draws one before each restore.
+  bool has_weights = false;
+  /// A regroup may add a node.
+  bool grows = false;
   std::vector<Fault> faults;
   /// Allocations are counted over all processes, from 1. After the abort, the program regroups.
   int refused_allocation = 0;
@@ -75,6 +82,8 @@ class Random;
 Scenario draw_scenario(std::uint64_t seed, bool is_small);
 /// Has several nodes leave, at once or one after the other, among the faults that it has.
 void add_leavers(Scenario& scenario);
+/// Gives the job enough nodes for stripes, and has its parts count as large.
+void add_parity(Scenario& scenario);
 std::vector<int> draw_nodes(Random& random, bool is_small);
 std::string name_of(Fault::Kind kind);
 std::string describe(const Scenario& scenario);

@@ -21,6 +21,7 @@ World::World(const Scenario& scenario, bool is_traced)
       random_(~scenario.seed),
       plan_(scenario.slices, scenario.slice_updates) {
   if (scenario.state.has_directory) disk_.emplace();
+  plan_.keeps_owners = scenario.keeps_owners;
   current = this;
 }
 
@@ -125,11 +126,13 @@ void World::live() {
   Process& self = *running_;
   CheckpointOptions options{.copies = scenario_.state.copies,
                             .may_start_afresh = scenario_.state.may_start_afresh};
+  options.large_part_bytes = scenario_.large_part_bytes.value_or(options.large_part_bytes);
   if (disk_) options.directory = disk_->root() / "not" / "yet";
   std::optional<Checkpoints> checkpoints{options};
   bool holds_phases = false;
   for (Job job = Job::join();; job = job.regroup()) {
     if (has_plant(Plant::forgotten_copies)) checkpoints.emplace(options);
+    if (scenario_.has_weights) checkpoints->set_weight(random_.pick({1, 30, 100, 100, 250}));
     Generation& generation = *self.generation;
     auto& record = generation.records[job.rank()];
     chaos::Phases phases{job, *checkpoints, plan_, generation.serial, [](chaos::Moment) {}};
@@ -317,6 +320,9 @@ void World::regroup_if_all_are_ready() {
       const bool is_on_new_node = member->is_cut_off || random_.one_in(4);
       members.push_back(&start_process(is_on_new_node ? nodes_used_++ : member->node));
     }
+  }
+  if (scenario_.grows && members.size() < 16 && random_.one_in(3)) {
+    members.push_back(&start_process(nodes_used_++));
   }
   form_generation(members, &before);
 }

@@ -76,7 +76,7 @@ Phases::Phases(const relay::Job& job, relay::Checkpoints& checkpoints, const Pha
       attempt_(attempt),
       pass_(std::move(pass)),
       updates_(job),
-      array_(updates_, plan.total_weights.size()),
+      array_(updates_, plan.total_weights.size(), {.keeps_owners = plan.keeps_owners}),
       map_(updates_),
       lists_(updates_),
       state_(checkpoints, updates_, tally_) {

@@ -25,6 +25,8 @@ struct PhasePlan {
   /// By key.
   std::vector<std::uint64_t> total_weights;
   std::vector<std::uint64_t> list_lengths;
+  /// For the array.
+  bool keeps_owners = false;
 };
 
 /// One process's share of the program, in one generation. Its calls return nothing if they fail.

@@ -16,7 +16,10 @@ namespace relay::detail {
 /// of that attempt are in the state already.
 struct Skips {
   SharedPartitionMap owners;
-  Tally* left_by_owner;
+  /// By owner. Of its keys, only the work of the first `attempts_kept` attempts outlived it.
+  std::vector<bool> was_lost;
+  std::uint64_t attempts_kept = 0;
+  Tally* left_by_owner = nullptr;
 };
 
 /// Skips, with the container's rule for owners.
@@ -24,6 +27,7 @@ template <typename Owners>
 struct TypedSkips {
   Owners owners;
   Tally* left_by_owner;
+  const Skips* attempt;
 
   [[gnu::always_inline]] bool take(const auto& key, const auto& argument) const {
     Tally& left = left_by_owner[owners.owner_of(key)];
@@ -34,6 +38,24 @@ struct TypedSkips {
   }
 };
 
+/// Follows an update through the attempts after the first. Each saw only what was missing then.
+[[gnu::always_inline]] inline bool is_missing(auto attempts, bool is_applied, const auto& key,
+                                              const auto& argument) {
+  std::size_t applied_in = 0;
+  for (std::size_t number = 1; number < attempts.size(); ++number) {
+    const auto& skips = attempts[number];
+    if (!is_applied) {
+      is_applied = skips.take(key, argument);
+      applied_in = number;
+    } else if (applied_in < skips.attempt->attempts_kept) {
+      return false;
+    } else {
+      is_applied = !skips.attempt->was_lost[skips.owners.owner_of(key)];
+    }
+  }
+  return !is_applied;
+}
+
 struct Feed {
   const KeptPart* part;
   std::uint64_t slices;
@@ -43,8 +65,7 @@ struct Feed {
   std::function<std::uint64_t(std::uint64_t slice, std::span<const Skips> attempts)> send_slice;
 };
 
-/// Sends those of a slice's updates that no attempt has applied, and returns how many. Each attempt
-/// saw only what those before it had not.
+/// Sends those of a slice's updates that the container lacks, and returns how many.
 template <typename Part, typename Argument>
 std::uint64_t send_slice(auto& container, auto& make, std::uint64_t slice,
                          std::span<const Skips> attempts, WorkFlag flag) {
@@ -61,17 +82,16 @@ std::uint64_t send_slice(auto& container, auto& make, std::uint64_t slice,
   using Shards = ShardsOf<Part>;
   std::vector<TypedSkips<decltype(Shards::owners_under(container.local(), {}))>> typed;
   for (const Skips& skips : attempts) {
-    typed.push_back({Shards::owners_under(container.local(), skips.owners), skips.left_by_owner});
+    typed.push_back(
+        {Shards::owners_under(container.local(), skips.owners), skips.left_by_owner, &skips});
   }
   // The first attempt is copied, so that a replay can keep it in registers.
-  make(slice, [send, flag, first = typed.front(), later = std::span{typed}.subspan(1)](
+  make(slice, [send, flag, first = typed.front(), all = std::span{typed}](
                   const Key& key, const Argument& argument) {
     flag.raise();
-    if (first.take(key, argument)) return;
-    for (const auto& skips : later) {
-      if (skips.take(key, argument)) return;
-    }
-    send(key, argument);
+    const bool is_applied = first.take(key, argument);
+    if (all.size() == 1 ? !is_applied : is_missing(all, is_applied, key, argument))
+      send(key, argument);
   });
   return sent;
 }

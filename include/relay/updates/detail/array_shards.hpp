@@ -50,6 +50,12 @@ class ArrayShards {
     return bytes;
   }
 
+  /// And of the shards before it, so that whole huge pages go.
+  static void release(Part& part, std::size_t shard, std::size_t shards) {
+    const std::span<Value> saved = part.values().first(part.size() * (shard + 1) / shards);
+    discard_huge_pages(saved.data(), saved.size_bytes());
+  }
+
   static void deal(Part& part, Reader shard, const Dealing& dealing) {
     const auto first = shard.take<Word>();
     if (const auto step = shard.take<Word>(); step != 0) {

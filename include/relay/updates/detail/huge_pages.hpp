@@ -14,6 +14,9 @@ inline constexpr std::size_t huge_page_bytes = std::size_t{2} << 20;
 void* map_huge_pages(std::size_t bytes);
 void unmap_huge_pages(void* start, std::size_t bytes) noexcept;
 
+/// Frees those that lie wholly in that range. They read as zeros afterwards.
+void discard_huge_pages(void* start, std::size_t bytes) noexcept;
+
 /// Anything smaller than a huge page comes from the heap.
 template <typename T>
 struct HugePageAllocator {

@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <memory>
 
 #include "relay/updates/detail/array_shards.hpp"
 #include "relay/updates/detail/dealing.hpp"
@@ -26,9 +27,13 @@ struct KeptPart {
     if (follows_map) follow(map);
   }
 
+  std::uint64_t updates_seen() const { return updates_sent() + updates_pulled(); }
+
   /// Returns one of that many about equal shards, with the same bytes as long as the part is not
   /// changed. It is empty if the values can't be saved.
   std::function<Bytes(std::size_t shard, std::size_t shards, const Allocate& allocate)> save;
+  /// Lets the part give back the memory of what is in that shard, and lose it.
+  std::function<void(std::size_t shard, std::size_t shards)> release;
   /// Takes in this process's entries of a shard, and appends the others to their owners' bytes.
   std::function<void(Reader shard, const Dealing& dealing)> deal;
   /// Takes in what was dealt to this process.
@@ -47,6 +52,10 @@ struct KeptPart {
   bool follows_map = false;
   /// Of all time, from this process.
   std::function<std::uint64_t()> updates_sent = [] { return 0; };
+  /// Of all time, to this process.
+  std::function<std::uint64_t()> updates_pulled = [] { return 0; };
+  /// A weak pointer to this shows whether the container still exists.
+  std::shared_ptr<const void> life = std::make_shared<char>();
 };
 
 template <typename Part>
@@ -63,11 +72,17 @@ KeptPart describe_part(Part& part, const auto& chute) {
   KeptPart kept;
   kept.follows_map = !IsArrayPart<Part>;
   kept.follow = [&part](const SharedPartitionMap& map) { part.follow(map); };
+  kept.updates_pulled = [&chute] { return chute.statistics().pulled; };
   kept.entries = [&part] { return part.size(); };
   if constexpr (is_savable<typename Part::Value>()) {
     kept.save = [&part](std::size_t shard, std::size_t shards, const Allocate& allocate) {
       return Shards::save(part, shard, shards, allocate);
     };
+    if constexpr (IsArrayPart<Part> && Item<typename Part::Value>) {
+      kept.release = [&part](std::size_t shard, std::size_t shards) {
+        Shards::release(part, shard, shards);
+      };
+    }
     kept.deal = [&part](Reader shard, const Dealing& how) { Shards::deal(part, shard, how); };
     kept.load = [&part](Reader entries) { Shards::load(part, entries); };
     kept.clear = [&part](std::uint64_t entries) { Shards::clear(part, entries); };

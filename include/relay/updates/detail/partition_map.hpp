@@ -68,6 +68,9 @@ class PartitionMap {
     return owner_of_partition(partition_of(hash));
   }
 
+  /// Between 0 and 1.
+  double share_of(Rank rank) const;
+
   // For a map that is not fresh. A cell is a home that has one owner, or a partition of a shared
   // one.
   bool is_shared(std::uint64_t home) const { return by_home_[home] < 0; }

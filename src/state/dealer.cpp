@@ -1,0 +1,123 @@
+#include "state/dealer.hpp"
+
+#include <utility>
+
+#include "state/owners.hpp"
+
+namespace relay::state {
+
+using detail::Dealing;
+using detail::Reader;
+using From = RestorePlan::Task::From;
+
+Dealer::Dealer(const Job& job, Store& store, std::span<const detail::KeptPart* const> parts,
+               const RestorePlan::Choice& choice, std::span<const Task> tasks)
+    : rank_(job.rank()),
+      store_(store),
+      parts_(parts),
+      choice_(choice),
+      tasks_(tasks),
+      by_owner_(job.size()) {}
+
+const Manifest& Dealer::latest() const {
+  return choice_.sequel.is_sequel() ? choice_.sequel : choice_.manifest;
+}
+
+std::size_t Dealer::container_of(const Task& task) const {
+  return choice_.manifest.container_of(task.shard);
+}
+
+bool Dealer::is_put_off(const Task& task) const {
+  return choice_.keeps_commit && task.from == From::salvage &&
+         container_of(task) + 1 < parts_.size();
+}
+
+const Bytes& Dealer::bytes_of(const Task& task, const std::optional<Directory>& directory) {
+  const Manifest& manifest = choice_.manifest;
+  if (task.from == From::commit) return store_.commits.at(manifest.serial).shards.at(task.shard);
+  if (task.from != From::disk) {
+    const HeldCommit& held = store_.commits.at(latest().serial);
+    if (task.from == From::sequel) return held.shards.at(task.shard);
+    return held.salvaged.at(latest().origin_of(task.shard)).shards.at(task.shard);
+  }
+  std::map<ShardId, Bytes>& read = store_.dealt.shards;
+  if (!read.contains(task.shard)) {
+    read.emplace(task.shard,
+                 directory.value().read_shard(manifest.serial, choice_.writer,
+                                              manifest.origin_of(task.shard), task.extent));
+  }
+  return read.at(task.shard);
+}
+
+Dealing Dealer::dealing_for(const Task& task) {
+  Dealing dealing{rank_, by_owner_,
+                  is_put_off(task) ? Dealing::Share::others : Dealing::Share::all};
+  // A sequel's salvaged parts are cut otherwise than the commit's shards, and stand in for some of
+  // the entries of each.
+  const bool is_of_commit = task.from == From::commit || task.from == From::disk;
+  if (is_of_commit && choice_.sequel.is_sequel()) {
+    const Attempt& last = choice_.attempts.back();
+    if (container_of(task) != last.progress.container) return dealing;
+    dealing.earlier = decode_owners(last.owner_rule, last.ranks);
+    dealing.was_lost = last.was_lost();
+  }
+  return dealing;
+}
+
+void Dealer::deal_out(Exchange& exchange, const std::optional<Directory>& directory) {
+  const std::uint64_t serial = choice_.manifest.serial;
+  const bool is_known = store_.dealt.serial == serial && store_.dealt.writer == choice_.writer;
+  if (choice_.source != Source::memory && !is_known) store_.dealt = {serial, choice_.writer};
+
+  exchange.begin(Exchange::small_cell_bytes,
+                 [this](Rank /*from*/, std::uint64_t container, const Bytes& entries) {
+                   parts_[container]->load(Reader{entries});
+                 });
+  // Small shards go together, or a large job would send little but headers and padding.
+  constexpr std::size_t batch_bytes = 1 << 20;
+  std::size_t batched_bytes = 0;
+  for (std::size_t index = 0; index < tasks_.size(); ++index) {
+    const Task& task = tasks_[index];
+    const Bytes& shard = bytes_of(task, directory);
+    const std::size_t container = container_of(task);
+    if (!shard.empty()) parts_[container]->deal(Reader{shard}, dealing_for(task));
+    batched_bytes += shard.size();
+
+    const bool has_more = index + 1 < tasks_.size() && container_of(tasks_[index + 1]) == container;
+    if (has_more && batched_bytes < batch_bytes) continue;
+    send_dealt(exchange, container);
+    batched_bytes = 0;
+  }
+  exchange.finish();
+}
+
+void Dealer::send_dealt(Exchange& exchange, std::size_t container) {
+  std::vector<Message> messages;
+  for (Rank owner = 0; owner < std::ssize(by_owner_); ++owner) {
+    if (!by_owner_[owner].empty()) messages.push_back({owner, container, by_owner_[owner]});
+  }
+  exchange.send(messages);
+  for (Bytes& entries : by_owner_) Bytes{}.swap(entries);
+}
+
+void Dealer::take_back_salvage() {
+  const auto held = store_.commits.find(latest().serial);
+  if (held == store_.commits.end()) return;
+  // A part of which a shard is gone must not be found by another restore.
+  std::map<Rank, SalvagedPart> salvaged = std::exchange(held->second.salvaged, {});
+  for (const Task& task : tasks_) {
+    if (!is_put_off(task)) continue;
+    const auto shard = salvaged.at(latest().origin_of(task.shard)).shards.extract(task.shard);
+    parts_[container_of(task)]->deal(Reader{shard.mapped()}, {rank_, {}, Dealing::Share::own});
+  }
+}
+
+void Dealer::keep_dealt() {
+  for (const Task& task : tasks_) {
+    if (task.from != From::commit) continue;
+    store_.dealt.shards.insert(
+        store_.commits.at(choice_.manifest.serial).shards.extract(task.shard));
+  }
+}
+
+}  // namespace relay::state

@@ -1,0 +1,49 @@
+// One process's share in filling the containers from a commit's shards.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "relay/updates/detail/kept_part.hpp"
+#include "state/directory.hpp"
+#include "state/exchange.hpp"
+#include "state/restore_plan.hpp"
+
+namespace relay::state {
+
+class Dealer {
+ public:
+  using Task = RestorePlan::Task;
+
+  /// The last of the parts has the receipts.
+  Dealer(const Job& job, Store& store, std::span<const detail::KeptPart* const> parts,
+         const RestorePlan::Choice& choice, std::span<const Task> tasks);
+
+  /// The epoch in which entries go to their owners. If the commit is kept, it leaves out those of
+  /// salvaged parts that stay in this process.
+  void deal_out(Exchange& exchange, const std::optional<Directory>& directory);
+  /// Loads those, and frees each shard as it goes, so that the part is never there twice. Call it
+  /// after the last epoch, since a failure would find the work of the phase only in the container.
+  void take_back_salvage();
+  /// Moves the shards that were dealt out of memory to the Store's DealtShards.
+  void keep_dealt();
+
+ private:
+  /// The one that has the salvaged parts.
+  const Manifest& latest() const;
+  std::size_t container_of(const Task& task) const;
+  bool is_put_off(const Task& task) const;
+  const Bytes& bytes_of(const Task& task, const std::optional<Directory>& directory);
+  detail::Dealing dealing_for(const Task& task);
+  void send_dealt(Exchange& exchange, std::size_t container);
+
+  Rank rank_;
+  Store& store_;
+  std::span<const detail::KeptPart* const> parts_;
+  const RestorePlan::Choice& choice_;
+  std::span<const Task> tasks_;
+  std::vector<Bytes> by_owner_;
+};
+
+}  // namespace relay::state

@@ -1,0 +1,84 @@
+// The two epochs in which a commit's large shards become parity.
+//
+// In the first, each piece of a shard goes to one of its stripe's holders, who take turns. That one
+// adds it to every row. In the second, the holders give each other their sums. So a shard travels
+// once, however many rows there are. The code is linear, so where the holders have the parity of
+// the last commit, a shard can travel as its difference from that.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string_view>
+#include <tuple>
+#include <vector>
+
+#include "state/exchange.hpp"
+#include "state/store.hpp"
+#include "state/stripe_placement.hpp"
+
+namespace relay::state {
+
+class ParityExchange {
+ public:
+  /// It marks the messages that are for receive().
+  static constexpr std::uint64_t flag = std::uint64_t{1} << 61;
+
+  /// `earlier` is null in all processes, or in all the last commit, whose stripes had these seats.
+  ParityExchange(Exchange& exchange, SpareBuffers& spares, HeldCommit& commit,
+                 const HeldCommit* earlier, bool leaves_out_zeros);
+
+  /// In the first epoch. `shard` is nothing if it is no member any more, and `before` is empty if
+  /// it was none in the earlier commit.
+  void send_shard(ShardId id, const StripeSeat& seat, std::optional<std::string_view> shard,
+                  std::string_view before);
+  void receive(Rank from, std::uint64_t tag, std::string_view bytes);
+  /// The second epoch. Once that is done, it adds this process's rows to the commit.
+  void finish();
+
+ private:
+  /// It comes before a sender's pieces of one stripe.
+  struct Heading {
+    ShardId stripe = 0;
+    std::vector<Rank> holders = {};
+    Stripe::Member member = {};
+    bool is_member = false;
+    std::uint64_t sent_bytes = 0;
+
+    static auto fields(auto& self) {
+      return std::tie(self.stripe, self.holders, self.member, self.is_member, self.sent_bytes);
+    }
+  };
+
+  struct Sums {
+    Stripe stripe;
+    std::vector<Rank> holders;
+    std::uint32_t own_row = 0;
+    /// This process's row in full. Of the others, only the pieces that it collects, without gaps.
+    std::vector<Bytes> by_row;
+  };
+
+  struct Sender {
+    Sums* sums = nullptr;
+    std::uint64_t column = 0;
+  };
+
+  void send_piece(Rank target, std::size_t piece, std::string_view bytes);
+  std::string_view unpack(std::uint64_t tag, std::string_view bytes);
+  void take_heading(Rank from, const Heading& heading);
+  void start_sums(Sums& sums, const Heading& heading);
+  void send_sums(Sums& sums);
+
+  Exchange& exchange_;
+  SpareBuffers& spares_;
+  HeldCommit& commit_;
+  const HeldCommit* earlier_;
+  bool leaves_out_zeros_;
+  /// By stripe.
+  std::map<ShardId, Sums> sums_;
+  std::map<Rank, Sender> senders_;
+  Bytes packed_;
+  Bytes unpacked_;
+};
+
+}  // namespace relay::state

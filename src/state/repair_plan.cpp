@@ -1,0 +1,197 @@
+#include "state/repair_plan.hpp"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+#include "state/placement.hpp"
+
+namespace relay::state {
+namespace {
+
+/// A block, and who is to get it.
+using Need = std::pair<BlockId, Rank>;
+
+/// Its members come first.
+std::vector<BlockId> blocks_of(const Stripe& stripe) {
+  std::vector<BlockId> blocks;
+  if (stripe.members.empty()) return blocks;
+  for (const Stripe::Member& member : stripe.members) blocks.push_back({member.shard});
+  for (std::uint32_t row = 0; row < stripe.rows; ++row) blocks.push_back(stripe.parity(row));
+  return blocks;
+}
+
+class Planner {
+ public:
+  Planner(const Census& census, std::size_t job_size)
+      : census_(census), plan_{std::vector<RepairOrders>(job_size), {}} {}
+
+  /// A stripe that is too wide for the heirs' nodes loses its last members, which get copies.
+  void repair_stripe(const Stripe& stripe, Heirs& heirs, int copies) {
+    const std::size_t room =
+        heirs.node_count() - std::min<std::size_t>(heirs.node_count(), stripe.rows);
+    const Stripe kept = stripe.shortened(room < 2 ? 0 : std::min(room, stripe.members.size()));
+    std::set<int> taken_nodes;
+    std::vector<Need> needs;
+    for (const BlockId& block : blocks_of(kept)) {
+      const Rank holder = heirs.keep_one(census_.holders_of(block), taken_nodes);
+      if (holder == nobody) needs.emplace_back(block, nobody);
+      if (block.is_parity()) parity_keepers_[block] = holder;
+    }
+    for (auto& [block, heir] : needs) {
+      heir = heirs.add_one(taken_nodes);
+      if (block.is_parity()) parity_keepers_[block] = heir;
+    }
+    for (const Stripe::Member& member : std::span{stripe.members}.subspan(kept.members.size())) {
+      for (const Rank heir : heirs.top_up(census_.holders_of({member.shard}), copies + 1)) {
+        needs.emplace_back(BlockId{member.shard}, heir);
+      }
+    }
+    supply(stripe, kept, needs);
+  }
+
+  /// Whoever rebuilds a shard also gets it, so as to deal it out.
+  void supply(const Stripe& stripe, const Stripe& kept, std::span<const Need> needs) {
+    std::vector<Need> missing;
+    for (const Need& need : needs) {
+      is_held(need.first) ? copy(need, kept) : missing.push_back(need);
+    }
+    const auto is_lost = [&](const Stripe::Member& member) { return !is_held({member.shard}); };
+    if (missing.empty() && std::ranges::none_of(stripe.members, is_lost)) return;
+
+    const Rank rebuilder = start_rebuild(stripe);
+    for (const Stripe::Member& member : stripe.members) {
+      if (!is_lost(member)) continue;
+      plan_.rebuilders[member.shard] = rebuilder;
+      const Need own{{member.shard}, rebuilder};
+      if (std::ranges::count(missing, own) > 0) continue;
+      missing.push_back(own);
+      plan_.by_rank[rebuilder].surplus.push_back(own.first);
+    }
+    for (const Need& need : missing) {
+      const RepairOrders::Delivery output = announce(need, need.first.is_parity() ? kept : stripe);
+      plan_.by_rank[rebuilder].rebuilds.back().outputs.push_back(output);
+    }
+  }
+
+  void copy(const Need& need, const Stripe& stripe) {
+    const auto load_of = [&](Rank rank) { return plan_.by_rank[rank].deliveries.size(); };
+    const Rank source = std::ranges::min(census_.holders_of(need.first), {}, load_of);
+    plan_.by_rank[source].deliveries.push_back(announce(need, stripe));
+  }
+
+  void drop_other_parity() {
+    for (const auto& [block, holders] : census_.parity_holders) {
+      const auto keeper = parity_keepers_.find(block);
+      for (const Rank holder : holders) {
+        if (keeper != parity_keepers_.end() && keeper->second == holder) continue;
+        plan_.by_rank[holder].surplus.push_back(block);
+      }
+    }
+  }
+
+  RepairPlan take_plan() { return std::move(plan_); }
+
+ private:
+  bool is_held(const BlockId& block) const { return !census_.holders_of(block).empty(); }
+
+  RepairOrders::Delivery announce(const Need& need, const Stripe& stripe) {
+    std::vector<RepairOrders::Arrival>& arrivals = plan_.by_rank[need.second].arrivals;
+    arrivals.push_back({need.first, stripe});
+    return {need.first, need.second, arrivals.size() - 1};
+  }
+
+  /// It falls to a holder of an input. The heirs may all be on one node, whose link would be slow.
+  Rank start_rebuild(const Stripe& stripe) {
+    std::vector<BlockId> inputs = blocks_of(stripe);
+    std::erase_if(inputs, [&](const BlockId& block) { return !is_held(block); });
+    inputs.resize(stripe.members.size());
+    std::vector<Rank> sources(inputs.size());
+    std::ranges::transform(inputs, sources.begin(),
+                           [&](const BlockId& block) { return census_.holders_of(block).front(); });
+    const auto load_of = [&](Rank rank) { return plan_.by_rank[rank].rebuilds.size(); };
+    const Rank rebuilder = std::ranges::min(sources, {}, load_of);
+    for (std::uint32_t input = 0; input < inputs.size(); ++input) {
+      plan_.by_rank[sources[input]].contributions.push_back(
+          {inputs[input], rebuilder, static_cast<std::uint32_t>(load_of(rebuilder)), input,
+           stripe.pieces()});
+    }
+    plan_.by_rank[rebuilder].rebuilds.push_back({stripe, inputs});
+    return rebuilder;
+  }
+
+  const Census& census_;
+  RepairPlan plan_;
+  std::map<BlockId, Rank> parity_keepers_;
+};
+
+}  // namespace
+
+Heirs::Heirs(std::span<const int> node_of_rank, std::vector<bool> is_heir)
+    : node_of_(node_of_rank.begin(), node_of_rank.end()), is_heir_(std::move(is_heir)) {
+  std::set<int> nodes;
+  for (const Rank rank : order_makers(node_of_)) {
+    if (!is_heir_[rank]) continue;
+    in_turn_.push_back(rank);
+    nodes.insert(node_of_[rank]);
+  }
+  node_count_ = nodes.size() == 1 ? in_turn_.size() : nodes.size();
+  if (nodes.size() == 1) std::iota(node_of_.begin(), node_of_.end(), 0);
+}
+
+std::vector<Rank> Heirs::top_up(std::span<const Rank> holders, std::size_t wanted) {
+  std::vector<Rank> ranks;
+  std::vector<int> nodes;
+  const auto has_node_of = [&](Rank rank) { return std::ranges::count(nodes, node_of_[rank]) > 0; };
+  const auto count_in = [&](Rank rank) {
+    ranks.push_back(rank);
+    if (!has_node_of(rank)) nodes.push_back(node_of_[rank]);
+  };
+  for (const Rank rank : holders) {
+    if (is_heir_[rank]) count_in(rank);
+  }
+  std::vector<Rank> added;
+  while (true) {
+    const bool lacks_a_node = nodes.size() < std::min(wanted, node_count_);
+    if (!lacks_a_node && ranks.size() >= std::min(wanted, in_turn_.size())) return added;
+    const Rank rank = next();
+    if (lacks_a_node ? has_node_of(rank) : std::ranges::count(ranks, rank) > 0) continue;
+    count_in(rank);
+    added.push_back(rank);
+  }
+}
+
+Rank Heirs::keep_one(std::span<const Rank> holders, std::set<int>& taken_nodes) const {
+  for (const Rank rank : holders) {
+    if (is_heir_[rank] && taken_nodes.insert(node_of_[rank]).second) return rank;
+  }
+  return nobody;
+}
+
+Rank Heirs::add_one(std::set<int>& taken_nodes) {
+  while (true) {
+    const Rank rank = next();
+    if (taken_nodes.insert(node_of_[rank]).second) return rank;
+  }
+}
+
+RepairPlan plan_repair(const Census& census, Heirs& heirs, int copies) {
+  Planner planner{census, heirs.job_size()};
+  for (const auto& [name, stripe] : census.stripes) planner.repair_stripe(stripe, heirs, copies);
+  planner.drop_other_parity();
+  for (ShardId shard = 0; shard < census.manifest.shard_count(); ++shard) {
+    if (census.is_in_stripe[shard] || !census.manifest.includes(shard)) continue;
+    for (const Rank heir : heirs.top_up(census.shard_holders[shard], copies + 1)) {
+      planner.copy({{shard}, heir}, {});
+    }
+  }
+  return planner.take_plan();
+}
+
+RepairPlan plan_rebuilding(const Census& census, std::size_t job_size) {
+  Planner planner{census, job_size};
+  for (const auto& [name, stripe] : census.stripes) planner.supply(stripe, stripe, {});
+  return planner.take_plan();
+}
+
+}  // namespace relay::state

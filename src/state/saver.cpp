@@ -1,0 +1,138 @@
+#include "state/saver.hpp"
+
+#include <utility>
+
+#include "state/placement.hpp"
+
+namespace relay::state {
+
+Saver::Saver(const Job& job, Store& store, Exchange& exchange)
+    : job_(job),
+      store_(store),
+      exchange_(exchange),
+      holders_by_shard_(place_copies(nodes_of(job), job.rank(), store.options.copies)),
+      seats_(place_stripes(nodes_of(job), job.rank(), store.options.copies)) {
+  for (Rank rank = 1; rank < job.size(); ++rank)
+    spans_hosts_ |= job.host_of(rank) != job.host_of(0);
+}
+
+void Saver::go_on_from(std::uint64_t serial, std::span<const Copy> copies) {
+  last_serial_ = serial;
+  last_members_.reset();
+  last_copies_.clear();
+  for (const Copy& copy : copies) {
+    const auto holder = static_cast<Rank>(copy.holder);
+    if (job_.host_of(holder) != job_.host_of(job_.rank())) last_copies_.insert(copy);
+  }
+}
+
+Bytes Saver::make_shard(const detail::KeptPart& part, ShardId id) {
+  return part.save(id % shards_per_part, shards_per_part, [this](std::size_t bytes) {
+    Bytes buffer = store_.spares.take(bytes);
+    buffer.clear();
+    return buffer;
+  });
+}
+
+/// A part's shards are about equal, so after one that is large the rest are not tried.
+std::set<ShardId> Saver::add_small_shards(HeldCommit& commit, Parts parts) {
+  const std::size_t large_bytes = store_.options.large_part_bytes / shards_per_part;
+  std::set<ShardId> members;
+  for (std::size_t container = 0; container < parts.size(); ++container) {
+    const ShardId first = commit.manifest.first_shard(commit.origin, container);
+    if (!commit.manifest.includes(first)) continue;
+    const bool may_be_coded = !seats_.empty() && container + 1 < parts.size();
+    bool is_large = false;
+    for (ShardId id = first; id < first + shards_per_part; ++id) {
+      if (!is_large) {
+        Bytes shard = make_shard(*parts[container], id);
+        is_large = may_be_coded && shard.size() >= large_bytes;
+        is_large ? store_.spares.give(std::move(shard)) : commit.shards[id].swap(shard);
+      }
+      if (is_large) members.insert(id);
+    }
+  }
+  return members;
+}
+
+HeldCommit& Saver::enter(HeldCommit commit) {
+  const std::uint64_t serial = commit.manifest.serial;
+  return store_.commits.insert_or_assign(serial, std::move(commit)).first->second;
+}
+
+/// Call it while the commit has only this process's own shards.
+std::set<Copy> Saver::copies_of(const HeldCommit& commit) const {
+  std::set<Copy> copies;
+  for (const auto& [id, shard] : commit.shards) {
+    for (const Rank holder : holders_by_shard_[id % shards_per_part]) copies.insert({id, holder});
+  }
+  return copies;
+}
+
+void Saver::send_members(ParityExchange& parity, const HeldCommit& commit, Parts parts,
+                         const std::set<ShardId>& members, const HeldCommit* earlier) {
+  const ShardId first = commit.manifest.first_shard(commit.origin, 0);
+  for (ShardId id = first; id < first + commit.manifest.shards_per_rank(); ++id) {
+    const StripeSeat& seat = seats_[id % shards_per_part];
+    const bool was_member = earlier != nullptr && last_members_->contains(id);
+    const std::string_view before = was_member ? earlier->shards.at(id) : std::string_view{};
+    if (members.contains(id)) {
+      Bytes shard = make_shard(*parts[commit.manifest.container_of(id)], id);
+      parity.send_shard(id, seat, shard, before);
+      store_.spares.give(std::move(shard));
+    } else if (was_member) {
+      parity.send_shard(id, seat, std::nullopt, before);
+    }
+  }
+}
+
+HeldCommit& Saver::save(HeldCommit commit, Parts parts, const std::function<void()>& free_older) {
+  std::set<ShardId> members = add_small_shards(commit, parts);
+  const std::set<Copy> copies = copies_of(commit);
+  // Only now, since a restore takes any shard that it finds for whole.
+  HeldCommit& held = enter(std::move(commit));
+
+  const auto found = store_.commits.find(last_serial_);
+  const Base base{found != store_.commits.end() ? &found->second : nullptr, last_copies_};
+  if (seats_.empty()) {
+    send_copies(exchange_, store_.spares, held, copies, base, nullptr);
+    exchange_.finish();
+  } else {
+    const HeldCommit* const earlier = spans_hosts_ && last_members_ ? base.commit : nullptr;
+    ParityExchange parity{exchange_, store_.spares, held, earlier, spans_hosts_};
+    send_copies(exchange_, store_.spares, held, copies, base, &parity);
+    send_members(parity, held, parts, members, earlier);
+    exchange_.finish();
+    parity.finish();
+
+    const auto keep_members = [&] {
+      for (const ShardId id : members) {
+        held.shards.emplace(id, make_shard(*parts[held.manifest.container_of(id)], id));
+      }
+    };
+    // Whoever passes this frees the older commit. So whoever reaches it keeps the new one.
+    try {
+      exchange_.barrier();
+    } catch (...) {
+      keep_members();
+      throw;
+    }
+    if (!members.empty()) free_older();
+    keep_members();
+  }
+  go_on_from(held.manifest.serial, std::vector<Copy>{copies.begin(), copies.end()});
+  last_members_ = std::move(members);
+  return held;
+}
+
+HeldCommit& Saver::save_sequel(HeldCommit sequel, Parts parts) {
+  add_small_shards(sequel, parts);
+  const std::set<Copy> copies = copies_of(sequel);
+  HeldCommit& held = enter(std::move(sequel));
+  const Base none;
+  send_copies(exchange_, store_.spares, held, copies, none, nullptr);
+  exchange_.finish();
+  return held;
+}
+
+}  // namespace relay::state
