@@ -51,15 +51,25 @@ void measure_commits(Comparison& comparison, std::uint64_t items, std::uint64_t 
       for (std::uint64_t& value : array.local().values()) value = scramble(value);
     });
   }
-  relay::HashMap<std::uint64_t, std::uint64_t> map{updates};
-  const auto add_to_all = [&] {
-    for (KeyStream keys{seed, job.rank(), items}; !keys.empty(); keys.pop()) {
-      map.add(keys.front(), scramble(keys.front()));
-    }
-    finish(updates);
-  };
-  add_to_all();
-  compare("HashMap", add_to_all);
+  {
+    relay::HashMap<std::uint64_t, std::uint64_t> map{updates};
+    const auto add_to_all = [&] {
+      for (KeyStream keys{seed, job.rank(), items}; !keys.empty(); keys.pop()) {
+        map.add(keys.front(), scramble(keys.front()));
+      }
+      finish(updates);
+    };
+    add_to_all();
+    compare("HashMap", add_to_all);
+  }
+  // With its key and its length, a list of six is as large as four items.
+  relay::KeyedLists<std::uint64_t, std::uint64_t> lists{updates};
+  for (KeyStream keys{seed, job.rank(), items / 4}; !keys.empty(); keys.pop()) {
+    for (std::uint64_t place = 0; place < 6; ++place)
+      lists.append(keys.front(), scramble(keys.front() + place));
+  }
+  finish(updates);
+  compare("KeyedLists", [] {});
 }
 
 }  // namespace bench

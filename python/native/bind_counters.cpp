@@ -12,6 +12,7 @@
 #include "relay/updates/array.hpp"
 #include "relay/updates/hash_map.hpp"
 #include "session.hpp"
+#include "slice_feed.hpp"
 
 namespace relay::python {
 namespace {
@@ -97,6 +98,8 @@ class CountersHandle {
     return session_.call([&] { return container_->statistics(); });
   }
 
+  ResumablePhase resumable_phase() const { return ResumablePhase::of(*container_); }
+
   /// Of an array.
   Elements<Value> local_values() const { return {container_->local().values(), phases_}; }
 
@@ -173,6 +176,7 @@ template <typename Handle>
 py::class_<Handle> bind_container(py::module_& module, const std::string& name) {
   return py::class_<Handle>(module, name.c_str())
       .def("add", &Handle::add)
+      .def("resumable_phase", &Handle::resumable_phase)
       .def("owners", &Handle::owners)
       .def("statistics", &Handle::statistics);
 }

@@ -1,10 +1,14 @@
 // Commits and restores, for relay/state.py.
+#include <cstring>
 #include <memory>
 #include <string>
+#include <thread>
 
 #include "bindings.hpp"
+#include "buffers.hpp"
 #include "phases.hpp"
 #include "relay/state/state.hpp"
+#include "slice_feed.hpp"
 
 namespace relay::python {
 namespace {
@@ -33,6 +37,54 @@ struct Keeping {
   State state;
 };
 
+/// Python's end of a resumable phase that is running.
+class FeedHandle {
+ public:
+  explicit FeedHandle(std::shared_ptr<SliceFeed> feed) : feed_(std::move(feed)) {}
+
+  std::optional<std::uint64_t> next_slice() {
+    const WithoutGil released;
+    return feed_->next_slice();
+  }
+
+  void add(const py::buffer& key_array, const py::buffer& amount_array) {
+    const Buffer keys{key_array};
+    const Buffer amounts{amount_array};
+    if (keys.size() != amounts.size()) throw py::value_error("give one amount for each key");
+    if (amounts.item_bytes() == sizeof(std::uint32_t)) {
+      give(keys.column<std::uint64_t>(), amounts.column<std::uint32_t>(), keys.size());
+    } else {
+      give(keys.column<std::uint64_t>(), amounts.column<std::uint64_t>(), keys.size());
+    }
+  }
+
+  void end_slice() {
+    const WithoutGil released;
+    feed_->give({.ends_slice = true});
+  }
+
+  void give_up(const std::string& why) { feed_->give_up(why); }
+
+ private:
+  template <typename Bits>
+  void give(Column<std::uint64_t> keys, Column<Bits> amounts, std::size_t count) {
+    constexpr std::size_t batch_updates = 1 << 16;
+    const WithoutGil released;
+    for (std::size_t first = 0; first < count; first += batch_updates) {
+      const std::size_t size = std::min(batch_updates, count - first);
+      SliceFeed::Batch batch{std::vector<std::uint64_t>(size), std::vector<std::uint64_t>(size)};
+      for (std::size_t index = 0; index < size; ++index) {
+        batch.keys[index] = keys[first + index];
+        const Bits amount = amounts[first + index];
+        std::memcpy(&batch.amounts[index], &amount, sizeof amount);
+      }
+      feed_->give(std::move(batch));
+    }
+  }
+
+  std::shared_ptr<SliceFeed> feed_;
+};
+
 class StateHandle {
  public:
   StateHandle(const std::shared_ptr<Checkpoints>& checkpoints, const UpdatesHandle& updates)
@@ -55,6 +107,25 @@ class StateHandle {
       return keeping->values;
     });
   }
+
+  /// The phase runs on a thread of its own, which owns all that it uses. Call stop_making() after
+  /// it.
+  FeedHandle start_resumable(const ResumablePhase& phase, std::uint64_t slices,
+                             const std::string& values, const std::string& digest) {
+    const auto feed = std::make_shared<SliceFeed>();
+    session_.set_making_slices(true);
+    session_.start(
+        [=, phases = phases_, keeping = keeping_] {
+          keeping->values = values;
+          keeping->digest = digest;
+          const Status status = phase.run(keeping->state, phases->updates, slices, *feed);
+          if (status == Status::failed) throw JobFailed{phases->updates.job().failure().value()};
+        },
+        [feed](std::exception_ptr error) { feed->end(std::move(error)); });
+    return FeedHandle{feed};
+  }
+
+  void stop_making() { session_.set_making_slices(false); }
 
   /// Python has run the phases itself, so this run has none left.
   void note_the_end() {
@@ -79,11 +150,20 @@ void bind_state(py::module_& module) {
                        const ConveyorOptions& options) {
         return std::make_shared<Checkpoints>(
             CheckpointOptions{copies, directory, may_start_afresh, options});
-      }));
+      }))
+      .def("set_weight", &Checkpoints::set_weight);
+  const py::class_<ResumablePhase> opaque_phase{module, "ResumablePhase"};
+  py::class_<FeedHandle>(module, "SliceFeed")
+      .def("next_slice", &FeedHandle::next_slice)
+      .def("add", &FeedHandle::add)
+      .def("end_slice", &FeedHandle::end_slice)
+      .def("give_up", &FeedHandle::give_up);
   py::class_<StateHandle>(module, "State")
       .def(py::init<const std::shared_ptr<Checkpoints>&, const UpdatesHandle&>())
       .def("restore", &StateHandle::run<&State::restore>)
       .def("commit", &StateHandle::run<&State::commit>)
+      .def("start_resumable", &StateHandle::start_resumable)
+      .def("stop_making", &StateHandle::stop_making)
       .def("note_the_end", &StateHandle::note_the_end)
       .def("phase", &StateHandle::phase);
 }

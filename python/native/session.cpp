@@ -102,7 +102,36 @@ void Session::leave_all() {
   }
 }
 
+void Session::start(std::function<void()> work, std::function<void(std::exception_ptr)> end) {
+  std::thread{[this, work = std::move(work), end = std::move(end)]() mutable {
+    std::exception_ptr error;
+    try {
+      const Turn turn = wait_for_turn([] {});
+      run_deferred();
+      std::exchange(work, nullptr)();
+    } catch (...) {
+      error = std::current_exception();
+    }
+    end(error);
+  }}.detach();
+}
+
+void Session::set_making_slices(bool is_making) {
+  std::thread::id self = std::this_thread::get_id();
+  if (!is_making) return void(slice_maker_.compare_exchange_strong(self, {}));
+  std::thread::id none;
+  if (slice_maker_.compare_exchange_strong(none, self)) return;
+  throw MisuseError("run_resumable: another resumable phase is running in this process");
+}
+
+void Session::reject_if_making_slices() const {
+  if (slice_maker_.load() != std::this_thread::get_id()) return;
+  throw MisuseError(
+      "run_resumable: of the job, make(slice, add) may use only the add that it gets");
+}
+
 void Session::leave() {
+  reject_if_making_slices();
   const WithoutGil released;
   run_interruptibly([this] {
     const Turn turn = wait_for_turn([] {});
@@ -119,6 +148,7 @@ Session::Turn Session::wait_for_turn(void (*meanwhile)()) {
   if (::getpid() != process_id_) {
     throw MisuseError("a forked process has no part in its parent's job. Use it in the parent");
   }
+  reject_if_making_slices();
   const Waiting waiting{waiting_threads_};
   while (true) {
     if (const Turn place{queue_, signal_interval}) {

@@ -70,6 +70,7 @@ class Session {
   /// For work that waits for other processes. See run_interruptibly().
   template <typename Work>
   auto wait_for(Work work) {
+    reject_if_making_slices();
     const WithoutGil released;
     return run_interruptibly([this, work = std::move(work)]() mutable {
       const Turn turn = wait_for_turn([] {});
@@ -77,6 +78,9 @@ class Session {
       return work();
     });
   }
+
+  /// Returns at once. Another thread runs the work in its turn, and then tells `end` what it threw.
+  void start(std::function<void()> work, std::function<void(std::exception_ptr)> end);
 
   /// Makes an object that is destroyed at the start of the first call after its last use.
   template <typename T, typename... Arguments>
@@ -91,6 +95,9 @@ class Session {
   /// Whether another thread is waiting for its turn.
   bool is_wanted() const { return waiting_threads_.load(std::memory_order_relaxed) > 0; }
 
+  /// While this thread makes the slices of a phase that has the turn, its calls are refused.
+  void set_making_slices(bool is_making);
+
   void leave();
 
  private:
@@ -99,6 +106,7 @@ class Session {
   explicit Session(Job job);
 
   Turn wait_for_turn(void (*meanwhile)());
+  void reject_if_making_slices() const;
   void run_deferred();
 
   Job job_;
@@ -107,6 +115,7 @@ class Session {
   std::timed_mutex queue_;
   std::timed_mutex turn_;
   std::atomic<int> waiting_threads_ = 0;
+  std::atomic<std::thread::id> slice_maker_ = std::thread::id{};
   std::mutex deferring_;
   std::vector<std::function<void()>> deferred_;
 };

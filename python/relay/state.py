@@ -1,13 +1,17 @@
 """Counters that outlive a loss: commit them after a phase, and restore them after a regroup."""
 
+import contextlib
 import hashlib
 import json
+import operator
 import os
+from typing import Any, Callable, Union
 
 import numpy as np
 
 from relay import _arguments, _native
-from relay.errors import MisuseError
+from relay.counters import Array, HashMap, _as_keys
+from relay.errors import JobFailed, MisuseError
 
 # The only key of a JSON object that stands for a tuple, or for a dict with other keys than strings.
 _TUPLE = "\0tuple"
@@ -31,6 +35,12 @@ class Checkpoints:
         path = b"" if directory is None else os.fsencode(directory)
         self._native = _native.Checkpoints(copies, path, may_start_afresh,
                                            _arguments.conveyor_options(**options))
+
+    def set_weight(self, weight: int) -> None:
+        """From the next restore on, this process's share of the hash maps' keys is in proportion to
+        this. It is 100 until then, and may be 1 to 10,000.
+        """
+        self._native.set_weight(weight)
 
 
 class State:
@@ -66,6 +76,31 @@ class State:
         """Finishes the phase, and saves all."""
         self._native.commit(*self._encoded_values())
 
+    def run_resumable(self, counters: Union[Array, HashMap], slices: int,
+                      make: Callable[[int, Callable[..., None]], object]) -> None:
+        """Runs a whole phase and commits it. After a loss, it sends only what the survivors lack.
+
+        For each slice, one process calls make(slice, add). That must call add(keys, amounts=1) with
+        the same updates in the same order every time, and use the job in no other way. An exception
+        from it aborts the job.
+        """
+        if operator.index(slices) < 0:
+            raise ValueError(f"a phase can't have {slices} slices")
+        feed = self._native.start_resumable(counters._native.resumable_phase(), slices,
+                                            *self._encoded_values())
+        try:
+            while (number := feed.next_slice()) is not None:
+                _make_slice(feed, counters.dtype, make, number)
+        except BaseException as error:
+            feed.give_up(ascii(error))
+            # The others should hear why before this process ends. Ctrl-C does not wait for that.
+            if isinstance(error, Exception):
+                with contextlib.suppress(JobFailed, MisuseError):
+                    feed.next_slice()
+            raise
+        finally:
+            self._native.stop_making()
+
     def phases(self, end):
         """Restores if need be. Then yields each phase that is left below `end`, and commits it."""
         if not self._was_restored:
@@ -90,6 +125,25 @@ class State:
             self._keywords[name] = (value, now)
         text = _encode(self.values, "values", paths={})
         return text, hashlib.sha256(_sorted(text).encode()).hexdigest()
+
+
+def _make_slice(feed: Any, dtype: np.dtype, make: Callable[..., object], number: int) -> None:
+    is_open = True
+
+    def add(keys: Any, amounts: Any = 1) -> None:
+        if not is_open:
+            raise MisuseError("run_resumable: this add belongs to a call of make that has returned")
+        keys = _as_keys(keys)
+        amounts = _arguments.amounts(amounts, dtype)
+        feed.add(keys, _arguments.one_for_each(amounts, len(keys), "amounts"))
+
+    try:
+        made = make(number, add)
+    finally:
+        is_open = False
+    if made is not None:
+        raise MisuseError("run_resumable: make must pass its updates to add, and return None")
+    feed.end_slice()
 
 
 def _encode(value, path, paths=None):

@@ -38,6 +38,16 @@ std::uint64_t most_slices_done(std::span<const Attempt> attempts) {
   return most;
 }
 
+/// Whether the attempts after the first few have applied a fiftieth of all. Losses may come more
+/// often than a round ends, but work that is only done again and again soon falls below that.
+bool have_added_much(std::span<const Attempt> attempts, std::size_t first_few) {
+  std::uint64_t all = 0;
+  std::uint64_t added = 0;
+  for (const Attempt& attempt : attempts) all += attempt.updates;
+  for (const Attempt& attempt : attempts.subspan(first_few)) added += attempt.updates;
+  return added > all / 50;
+}
+
 void enter_into(Custody& custody, const std::shared_ptr<Store>& store) {
   std::erase_if(custody.stores,
                 [&](const auto& known) { return known.expired() || known.lock() == store; });
@@ -60,14 +70,6 @@ Keeper::Keeper(const std::shared_ptr<Store>& store, Updates& updates, detail::Ke
   enter_into(job_.custody(), store);
   // Any other process can't know what was committed before it came.
   if (!store_.confirmed_phases && job_.first_generation() == 0) store_.confirmed_phases = 0;
-}
-
-Keeper::~Keeper() {
-  try {
-    salvage_unresumed();
-  } catch (const std::exception&) {
-    store_.untold_error = std::current_exception();
-  }
 }
 
 void Keeper::list_parts() {
@@ -260,6 +262,7 @@ void Keeper::add_sequel(const RestorePlan::Choice& choice, Dealer& dealer) {
   HeldCommit& commit = save(phases_, choice.attempts);
   if (directory_) try_to_replace_on_disk(commit);
   confirm(commit);
+  if (have_added_much(choice.attempts, choice.manifest.attempts.size())) note_progress();
 }
 
 void Keeper::commit_anew(const RestorePlan::Choice& choice, Dealer& dealer) {
@@ -472,12 +475,17 @@ void Keeper::salvage(Progress progress, std::span<const detail::Tally> applied_b
 }
 
 /// It counts as an attempt that has applied nothing.
-void Keeper::salvage_unresumed() {
-  if (unresumed_.expired() || last_commit_ == nullptr || restore_number_ != store_.restores) return;
+void Keeper::salvage_unresumed() noexcept {
+  if (std::exchange(unresumed_, {}).expired()) return;
+  if (last_commit_ == nullptr || restore_number_ != store_.restores) return;
   const Progress& earlier = last_commit_->manifest.attempts.back().progress;
   // Updates of another kind may have come, which a resumable phase would have refused.
   if (parts_[earlier.container]->updates_seen() != seen_at_restore_) return;
-  salvage({earlier.container, earlier.slices}, std::vector<detail::Tally>(job_.size()));
+  try {
+    salvage({earlier.container, earlier.slices}, std::vector<detail::Tally>(job_.size()));
+  } catch (const std::exception&) {
+    store_.untold_error = std::current_exception();
+  }
 }
 
 void Keeper::commit_phase() {

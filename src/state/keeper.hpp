@@ -28,13 +28,14 @@ class Keeper {
   Keeper(const std::shared_ptr<Store>& store, Updates& updates, detail::KeptValues values);
   Keeper(const Keeper&) = delete;
   Keeper& operator=(const Keeper&) = delete;
-  /// Salvages half a phase that has been restored and not resumed.
-  ~Keeper();
+  ~Keeper() { salvage_unresumed(); }
 
   void restore();
   void commit();
   /// Runs a resumable phase and commits it. If that fails, it salvages what has been applied here.
   void run_feed(const detail::Feed& feed);
+  /// Salvages half a phase that has been restored and not resumed, which only its container has.
+  void salvage_unresumed() noexcept;
 
   std::uint64_t phases() const { return phases_; }
 
@@ -65,7 +66,6 @@ class Keeper {
   std::uint64_t run_rounds(const detail::Feed& feed, Progress& progress);
   void require_same_updates(std::uint64_t skipped_digest);
   void salvage(Progress progress, std::span<const detail::Tally> applied_by_sender);
-  void salvage_unresumed();
   void commit_phase();
   void note_progress();
 

@@ -92,12 +92,13 @@ void State::require_restore(const char* call) const {
 Status State::finish_phase_and(const std::function<void()>& step) {
   store_.has_run_to_the_end = false;
   has_failed_ = has_failed_ || updates_.finish() == Status::failed;
-  if (has_failed_) return Status::failed;
   try {
+    if (has_failed_) throw state::EpochFailed{};
     step();
     return Status::done;
   } catch (const state::EpochFailed&) {
     has_failed_ = true;  // The job knows why.
+    keeper_->salvage_unresumed();
   } catch (...) {
     has_failed_ = true;
     // A thread that is cancelled must go on unwinding.

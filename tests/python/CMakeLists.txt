@@ -1,7 +1,7 @@
 # The Python package on real processes.
 find_package(Python REQUIRED COMPONENTS Interpreter)
 
-foreach(name conveyor counters failures formats interpreter loops state)
+foreach(name conveyor counters failures formats interpreter loops resume state)
   add_python_test(python.test_${name} ${name}_test.py ARGS -v PYTHON Python::Interpreter
     LABELS python TIMEOUT 900 PROCESSORS 4 IMPORTS ${PROJECT_BINARY_DIR}/python)
 endforeach()

@@ -11,6 +11,10 @@ target_link_libraries(state-cases PRIVATE relay_program)
 add_executable(state-events events/main.cpp)
 target_link_libraries(state-events PRIVATE relay_program)
 
+add_executable(state-large large/main.cpp)
+target_link_libraries(state-large PRIVATE relay_program)
+target_link_options(state-large PRIVATE LINKER:--wrap=ec_init_tables)
+
 add_executable(state-formats formats/program.cpp)
 target_link_libraries(state-formats PRIVATE relay_program)
 
@@ -27,9 +31,13 @@ add_state_tests(resume Resuming OnlyWhatIsMissing Misuse)
 add_state_tests(directory NewJobs BadFiles FullDisk)
 add_state_tests(cases Fence Strangers Restores DifferingCalls ChangedSlices)
 add_state_tests(formats EveryFormat)
+add_state_tests(large Owners Parity Attempts Newcomers)
 # A sanitizer's own allocator dies under a limit on the address space.
 add_state_tests(events NoRoom)
 set_tests_properties(state.events.NoRoom PROPERTIES LABELS state)
+# And it keeps what has been freed.
+add_state_tests(large Costs)
+set_tests_properties(state.large.Costs PROPERTIES LABELS state)
 
 add_python_test(state.fields.Compiling fields_test.py TIMEOUT 600 PROCESSORS 1 LABELS state
                 ENVIRONMENT CXX=${CMAKE_CXX_COMPILER}

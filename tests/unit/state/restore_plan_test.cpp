@@ -18,7 +18,7 @@ Inventory::Commit held_by(Rank origin, std::uint64_t serial, std::size_t shards)
 constexpr std::size_t all = 2 * shards_per_part;
 
 RestorePlan plan_for(const std::vector<Inventory>& by_rank) {
-  return plan_restore(by_rank, std::nullopt, /*may_start_afresh=*/false);
+  return plan_restore(by_rank, std::nullopt, {std::vector<int>(by_rank.size())});
 }
 
 TEST(RestorePlan, TakesAWholeCommitThatNoSurvivorSawDone) {
@@ -55,19 +55,21 @@ TEST(RestorePlan, NewcomersAloneDoNotStartAfresh) {
 
 TEST(RestorePlan, ListsTheCopiesThatAreUnchangedIfTheJobHasItsOldSize) {
   Inventory::Commit heir = held_by(1, 4, all);
-  EXPECT_EQ(plan_for({{{held_by(0, 4, all)}, 4}, {{heir}, 4}}).copies_by_rank[0].size(),
+  EXPECT_EQ(plan_for({{{held_by(0, 4, all)}, 4}, {{heir}, 4}}).by_rank[0].copies.size(),
             shards_per_part);
-  EXPECT_TRUE(plan_for({{{held_by(0, 4, all)}, 4}, {}}).copies_by_rank[0].empty());
-  EXPECT_TRUE(plan_for({{{held_by(0, 4, all)}, 4}, {{heir}, 4}, {}}).copies_by_rank[0].empty());
+  EXPECT_TRUE(plan_for({{{held_by(0, 4, all)}, 4}, {}}).by_rank[0].copies.empty());
+  EXPECT_TRUE(plan_for({{{held_by(0, 4, all)}, 4}, {{heir}, 4}, {}}).by_rank[0].copies.empty());
+  // A salvaged part lies beside the copies, which stay as they were.
   heir.salvaged.push_back({.origin = 0});
-  EXPECT_TRUE(plan_for({{{held_by(0, 4, all)}, 4}, {{heir}, 4}}).copies_by_rank[0].empty());
+  EXPECT_EQ(plan_for({{{held_by(0, 4, all)}, 4}, {{heir}, 4}}).by_rank[0].copies.size(),
+            shards_per_part);
 }
 
 TEST(RestorePlan, EachSurvivorDealsOutItsOwnShards) {
   const RestorePlan plan = plan_for({{{held_by(0, 4, all)}, 4}, {{held_by(1, 4, all)}, 4}});
   for (const Rank rank : {0, 1}) {
-    ASSERT_EQ(plan.tasks_by_rank[rank].size(), shards_per_part);
-    for (const auto& task : plan.tasks_by_rank[rank]) {
+    ASSERT_EQ(plan.by_rank[rank].tasks.size(), shards_per_part);
+    for (const auto& task : plan.by_rank[rank].tasks) {
       EXPECT_EQ(plan.choice.manifest.origin_of(task.shard), rank);
     }
   }

@@ -1,0 +1,102 @@
+"""A resumable phase counts each update once through losses, and sends only what is missing."""
+
+import unittest
+
+from harness import run, run_alone
+
+# The functions below run from their source, with the names of harness.PRELUDE.
+# flake8: noqa: F821
+
+SLICES = 40
+SLICE_UPDATES = 3000
+
+
+def count(kind, dtype, slices, slice_updates, victims, flaw):
+    """Each victim dies at the first slice that it makes from the given one on."""
+    checkpoints = relay.Checkpoints()
+    size = 1009
+
+    def updates_of(number):
+        draw = np.random.default_rng(number)
+        return draw.integers(size, size=slice_updates), draw.integers(-9, 99, size=slice_updates)
+
+    def attempt(job):
+        updates = relay.Updates(job)
+        is_map = kind == "map"
+        counts = relay.HashMap(updates, dtype) if is_map else relay.Array(updates, size, dtype)
+        state = relay.State(checkpoints, updates, done=0)
+        generation = job.generation
+
+        def make(number, add):
+            if number >= victims.get(launch_rank, slices):
+                os.kill(os.getpid(), signal.SIGKILL)
+            if flaw == "raises" and number == 5:
+                raise KeyError("no such slice")
+            keys, amounts = updates_of(number)
+            add(keys[:100], amounts[:100] + (generation if flaw == "changes" else 0))
+            add(keys[100:], amounts[100:])
+
+        for _ in state.phases(1):
+            state.values["done"] += 1
+            state.run_resumable(counts, slices, make)
+        assert (state.phase, state.values) == (1, {"done": 1})
+        serial = np.zeros(size)
+        for number in range(slices):
+            np.add.at(serial, *updates_of(number))
+        keys, values = counts.local_entries() if is_map else (counts.local_indices, counts.local)
+        assert (values == serial[keys]).all()
+        updates.finish()
+        return len(keys), counts.statistics().pushed
+
+    try:
+        return relay.Job.join().run_with_recovery(attempt)
+    except (relay.JobFailed, KeyError) as error:
+        return f"{type(error).__name__}: {error}"
+
+
+def use_the_job_in_a_slice():
+    job = relay.Job.join()
+    updates = relay.Updates(job)
+    counts = relay.HashMap(updates)
+    state = relay.State(relay.Checkpoints(), updates)
+    with raises(relay.MisuseError, "call restore"):
+        state.run_resumable(counts, 1, lambda number, add: add(number))
+    state.restore()
+    kept = []
+    state.run_resumable(counts, 1, lambda number, add: kept.append(add))
+    with raises(relay.MisuseError, "has returned"):
+        kept[0](1)
+    with raises(relay.MisuseError, "only the add"):
+        state.run_resumable(counts, 1, lambda number, add: counts.add(number))
+
+
+class Resuming(unittest.TestCase):
+    def results(self, victims, kind="map", dtype="int64", flaw=""):
+        outcome = run(count, kind, dtype, SLICES, SLICE_UPDATES, victims, flaw, processes=4, nodes=4)
+        self.assertEqual(len(outcome.results), 4 - len(victims), outcome)
+        return list(outcome.results.values())
+
+    def test_after_a_late_loss_little_more_than_its_share_is_sent(self):
+        for kind, dtype in [("map", "int32"), ("array", "float64")]:
+            entries, sent = map(sum, zip(*self.results({2: 36}, kind, dtype)))
+            self.assertEqual(entries, 1009)
+            self.assertLess(sent, 0.4 * SLICES * SLICE_UPDATES)
+
+    def test_two_losses_in_one_phase(self):
+        self.assertEqual(sum(entries for entries, _ in self.results({0: 8, 3: 24})), 1009)
+
+    def test_a_slice_that_changes_is_found(self):
+        for told in self.results({1: 20}, flaw="changes"):
+            self.assertIn("other updates than before", told)
+
+    def test_an_exception_reaches_its_caller_and_aborts_the_others(self):
+        told = sorted(self.results({}, flaw="raises"))
+        self.assertEqual([text.split(":")[0] for text in told], ["JobFailed"] * 3 + ["KeyError"])
+        self.assertTrue(all("no such slice" in text for text in told), told)
+
+    def test_misuse(self):
+        run_alone(use_the_job_in_a_slice)
+
+
+if __name__ == "__main__":
+    unittest.main()
