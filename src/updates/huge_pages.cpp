@@ -34,6 +34,11 @@ void* map_huge_pages(std::size_t bytes) {
   return start;
 }
 
+void ask_for_huge_pages(void* start, std::size_t bytes) noexcept {
+  if (std::align(huge_page_bytes, huge_page_bytes, start, bytes) == nullptr) return;
+  ::madvise(start, bytes - bytes % huge_page_bytes, MADV_HUGEPAGE);
+}
+
 void unmap_huge_pages(void* start, std::size_t bytes) noexcept {
   ::munmap(start, in_whole_pages(bytes));
 }

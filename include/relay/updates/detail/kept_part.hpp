@@ -88,7 +88,7 @@ KeptPart describe_part(Part& part, const auto& chute) {
     kept.clear = [&part](std::uint64_t entries) { Shards::clear(part, entries); };
     kept.stored_type = [&part] { return stored_type_of<Operation>(part); };
   }
-  kept.updates_sent = [&chute] { return chute.statistics().pushed; };
+  kept.updates_sent = [&] { return chute.statistics().pushed + part.walk_guard().erasures(); };
   return kept;
 }
 
