@@ -24,12 +24,24 @@ std::string_view zeros(std::size_t count) {
 }
 
 void add_to(char* target, std::string_view source) {
-  add_multiples(source, {1}, {&target, 1});
+  for (std::size_t piece = 0; piece < pieces_in(source.size()); ++piece) {
+    char* place = target + piece * piece_bytes;
+    add_multiples(piece_of(source, piece), {1}, {&place, 1});
+  }
 }
 
 /// The row whose holder collects that piece.
 std::size_t collector_of(ShardId stripe, std::size_t piece, std::size_t rows) {
   return (stripe + piece) % rows;
+}
+
+/// The piece of the same round that this row's holder collects.
+std::size_t piece_for(std::size_t row, ShardId stripe, std::size_t piece, std::size_t rows) {
+  return piece / rows * rows + (row + rows - stripe % rows) % rows;
+}
+
+std::size_t in_whole_rounds(std::size_t bytes, std::size_t rows) {
+  return (pieces_in(bytes) + rows - 1) / rows * rows * piece_bytes;
 }
 
 }  // namespace
@@ -93,8 +105,8 @@ void ParityExchange::receive(Rank from, std::uint64_t tag, std::string_view byte
   const std::size_t rows = sums->holders.size();
   std::vector<char*> targets;
   for (std::size_t row = 0; row < rows; ++row) {
-    const std::size_t place = row == sums->own_row ? piece_in(tag) : piece_in(tag) / rows;
-    targets.push_back(&sums->by_row[row][place * piece_bytes]);
+    const std::size_t place = piece_for(row, sums->stripe.name, piece_in(tag), rows);
+    targets.push_back(&sums->bytes[place * piece_bytes]);
   }
   add_multiples(unpack(tag, bytes), factors_of_column(column, rows), targets);
 }
@@ -104,67 +116,76 @@ void ParityExchange::take_heading(Rank from, const Heading& heading) {
   if (sums.holders.empty()) start_sums(sums, heading);
   if (heading.is_member) sums.stripe.members.push_back(heading.member);
   senders_[from] = {&sums, heading.member.column};
-
-  const std::size_t rows = sums.holders.size();
-  const std::size_t collected_bytes =
-      (pieces_in(heading.sent_bytes) + rows - 1) / rows * piece_bytes;
-  for (std::size_t row = 0; row < rows; ++row) {
-    const std::size_t bytes =
-        row == sums.own_row ? heading.sent_bytes : std::min(heading.sent_bytes, collected_bytes);
-    if (sums.by_row[row].size() < bytes) sums.by_row[row].resize(bytes);
-  }
+  sums.sent_bytes = std::max(sums.sent_bytes, heading.sent_bytes);
+  const std::size_t bytes = in_whole_rounds(sums.sent_bytes, sums.holders.size());
+  if (sums.bytes.size() < bytes) sums.bytes.resize(bytes);
+  sums.is_vacated.resize(pieces_in(bytes));
 }
 
 void ParityExchange::start_sums(Sums& sums, const Heading& heading) {
   sums.stripe = {heading.stripe, static_cast<std::uint32_t>(heading.holders.size())};
   sums.holders = heading.holders;
   sums.own_row = std::ranges::find(sums.holders, commit_.origin) - sums.holders.begin();
-  sums.by_row.resize(sums.holders.size());
-  Bytes& own = sums.by_row[sums.own_row] = spares_.take(heading.sent_bytes);
-  own.clear();
-  if (earlier_ == nullptr) return;
-  const auto held = earlier_->parities.lower_bound({heading.stripe});
-  if (held != earlier_->parities.end() && held->first.shard == heading.stripe) {
-    own.assign(held->second.bytes);
-  }
+  sums.bytes = spares_.take(in_whole_rounds(heading.sent_bytes, sums.holders.size()));
+  sums.bytes.clear();
 }
 
-void ParityExchange::send_sums(Sums& sums) {
-  const std::size_t rows = sums.holders.size();
-  const Bytes name = detail::encode(sums.stripe.name);
-  const Bytes& own = sums.by_row[sums.own_row];
-  for (std::size_t row = 0; row < rows; ++row) {
-    if (row == sums.own_row) continue;
-    exchange_.send({sums.holders[row], heading_tag, name});
-    for (std::size_t piece = 0; piece < pieces_in(own.size()); ++piece) {
-      if (collector_of(sums.stripe.name, piece, rows) != sums.own_row) continue;
-      const std::size_t length = piece_of(own, piece).size();
-      send_piece(sums.holders[row], piece,
-                 piece_of(sums.by_row[row], piece / rows).substr(0, length));
-    }
-    Bytes{}.swap(sums.by_row[row]);
+std::string_view ParityExchange::earlier_row_of(ShardId stripe) const {
+  if (earlier_ == nullptr) return {};
+  const auto held = earlier_->parities.lower_bound({stripe});
+  if (held == earlier_->parities.end() || held->first.shard != stripe) return {};
+  return held->second.bytes;
+}
+
+void ParityExchange::vacate(Sums& sums, std::size_t place) {
+  if (sums.is_vacated.at(place)) return;
+  sums.is_vacated[place] = true;
+  const std::size_t piece = piece_for(sums.own_row, sums.stripe.name, place, sums.holders.size());
+  if (piece == place) return;
+  const std::size_t length = piece_of({sums.bytes.data(), sums.sent_bytes}, piece).size();
+  outgoing_.push_back({&sums, place, sums.bytes.substr(place * piece_bytes, length)});
+  std::fill_n(&sums.bytes[place * piece_bytes], length, 0);
+}
+
+void ParityExchange::send_outgoing() {
+  for (; !outgoing_.empty(); outgoing_.pop_front()) {
+    const auto& [sums, place, bytes] = outgoing_.front();
+    if (bytes == zeros(bytes.size())) continue;
+    const ShardId name = sums->stripe.name;
+    const std::size_t rows = sums->holders.size();
+    const Rank holder = sums->holders[collector_of(name, place, rows)];
+    exchange_.send({holder, heading_tag, detail::encode(name)});
+    send_piece(holder, piece_for(sums->own_row, name, place, rows), bytes);
   }
 }
 
 void ParityExchange::finish() {
-  exchange_.begin(
-      Exchange::large_cell_bytes, [this](Rank from, std::uint64_t tag, const Bytes& bytes) {
-        Sums*& sums = senders_[from].sums;
-        if (tag == heading_tag) {
-          sums = &sums_.at(detail::decode<ShardId>(bytes));
-        } else {
-          add_to(&sums->by_row[sums->own_row][piece_in(tag) * piece_bytes], unpack(tag, bytes));
-        }
-      });
-  for (auto& [name, sums] : sums_) send_sums(sums);
+  const auto receive = [this](Rank from, std::uint64_t tag, const Bytes& bytes) {
+    Sums*& sums = senders_[from].sums;
+    if (tag == heading_tag) return void(sums = &sums_.at(detail::decode<ShardId>(bytes)));
+    vacate(*sums, piece_in(tag));
+    add_to(&sums->bytes[piece_in(tag) * piece_bytes], unpack(tag, bytes));
+  };
+  exchange_.begin(Exchange::large_cell_bytes, receive);
+  // All stripes go in step, so that few sums come before their place is free.
+  std::size_t places = 0;
+  for (const auto& [name, sums] : sums_) places = std::max(places, sums.is_vacated.size());
+  for (std::size_t place = 0; place < places; ++place) {
+    for (auto& [name, sums] : sums_) {
+      if (place < sums.is_vacated.size()) vacate(sums, place);
+    }
+    send_outgoing();
+  }
   exchange_.finish();
 
   for (auto& [name, sums] : sums_) {
     if (sums.stripe.members.empty()) continue;
     std::ranges::sort(sums.stripe.members, {}, &Stripe::Member::column);
-    Bytes& own = sums.by_row[sums.own_row];
-    own.resize(sums.stripe.parity_bytes());
-    commit_.parities.emplace(sums.stripe.parity(sums.own_row), Parity{sums.stripe, std::move(own)});
+    // Every earlier member has been sent at its full length, so the row fits.
+    add_to(sums.bytes.data(), earlier_row_of(name));
+    sums.bytes.resize(sums.stripe.parity_bytes());
+    commit_.parities.emplace(sums.stripe.parity(sums.own_row),
+                             Parity{sums.stripe, std::move(sums.bytes)});
   }
 }
 

@@ -4,9 +4,13 @@
 // adds it to every row. In the second, the holders give each other their sums. So a shard travels
 // once, however many rows there are. The code is linear, so where the holders have the parity of
 // the last commit, a shard can travel as its difference from that.
+//
+// A holder keeps its sums for the other rows in its own row's buffer, in the places of the pieces
+// that their holders collect. The second epoch swaps those, and so needs next to no more memory.
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <string_view>
@@ -54,8 +58,19 @@ class ParityExchange {
     Stripe stripe;
     std::vector<Rank> holders;
     std::uint32_t own_row = 0;
-    /// This process's row in full. Of the others, only the pieces that it collects, without gaps.
-    std::vector<Bytes> by_row;
+    /// The most that any sender has.
+    std::size_t sent_bytes = 0;
+    /// Whole rounds of one piece for each row.
+    Bytes bytes;
+    /// By piece: whether it has been swapped out.
+    std::vector<bool> is_vacated;
+  };
+
+  /// Sums that had to make room before their turn to be sent.
+  struct Outgoing {
+    const Sums* sums = nullptr;
+    std::size_t place = 0;
+    Bytes bytes;
   };
 
   struct Sender {
@@ -67,7 +82,9 @@ class ParityExchange {
   std::string_view unpack(std::uint64_t tag, std::string_view bytes);
   void take_heading(Rank from, const Heading& heading);
   void start_sums(Sums& sums, const Heading& heading);
-  void send_sums(Sums& sums);
+  std::string_view earlier_row_of(ShardId stripe) const;
+  void vacate(Sums& sums, std::size_t place);
+  void send_outgoing();
 
   Exchange& exchange_;
   SpareBuffers& spares_;
@@ -77,6 +94,7 @@ class ParityExchange {
   /// By stripe.
   std::map<ShardId, Sums> sums_;
   std::map<Rank, Sender> senders_;
+  std::deque<Outgoing> outgoing_;
   Bytes packed_;
   Bytes unpacked_;
 };

@@ -170,18 +170,28 @@ class Repair {
   std::vector<Arriving> arriving_;
 };
 
+void drop(Store& store, const Manifest& manifest, const BlockId& block) {
+  const auto held = store.commits.find(manifest.serial);
+  if (held == store.commits.end()) return;
+  block.is_parity() ? held->second.parities.erase(block) : held->second.shards.erase(block.shard);
+}
+
 }  // namespace
 
 void repair(Exchange& exchange, Store& store, const Manifest& manifest,
             const RepairOrders& orders) {
-  Repair{exchange, store, manifest, orders}.run();
+  store.spares.clear();
+  try {
+    Repair{exchange, store, manifest, orders}.run();
+  } catch (const std::bad_alloc&) {
+    // Nobody relies on them yet, and this process needs room to end in good order.
+    for (const auto& arrival : orders.arrivals) drop(store, manifest, arrival.block);
+    throw;
+  }
 }
 
 void drop_surplus(Store& store, const Manifest& manifest, const RepairOrders& orders) {
-  for (const BlockId& block : orders.surplus) {
-    HeldCommit& commit = store.commits.at(manifest.serial);
-    block.is_parity() ? commit.parities.erase(block) : commit.shards.erase(block.shard);
-  }
+  for (const BlockId& block : orders.surplus) drop(store, manifest, block);
 }
 
 }  // namespace relay::state

@@ -28,6 +28,10 @@ Bytes SpareBuffers::take(std::size_t bytes) {
   // Room to grow takes no memory until it is used.
   Bytes buffer;
   buffer.reserve(bytes + bytes / 4);
+  if (buffer.capacity() >= detail::huge_page_bytes) {
+    const std::size_t in_whole_pages = bytes - bytes % detail::huge_page_bytes;
+    detail::keep_to_small_pages(buffer.data() + in_whole_pages, buffer.capacity() - in_whole_pages);
+  }
   return buffer;
 }
 

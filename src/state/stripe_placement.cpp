@@ -11,6 +11,8 @@ namespace {
 
 /// More would save little memory, and a lost shard is rebuilt from as many others.
 constexpr std::size_t most_members = 12;
+/// With two rows, these keep a commit under three times the table.
+constexpr std::size_t enough_members = 6;
 constexpr int most_copies = 8;
 
 /// Its ranks.
@@ -35,7 +37,9 @@ std::size_t members_in(const Group& group, std::size_t rows) {
   for (const Node& node : group) processes += node.size();
   const std::size_t largest = group.front().size();
   const std::size_t width = std::min(group.size(), (processes + largest / 4) / largest);
-  return std::min(most_members, width - std::min(width, rows));
+  const std::size_t room = width - std::min(width, rows);
+  // With a node to spare, the loss of one need not shorten every stripe.
+  return std::min(most_members, room > enough_members ? room - 1 : room);
 }
 
 struct Seated {

@@ -43,6 +43,10 @@ void unmap_huge_pages(void* start, std::size_t bytes) noexcept {
   ::munmap(start, in_whole_pages(bytes));
 }
 
+void keep_to_small_pages(void* start, std::size_t bytes) noexcept {
+  ::madvise(start, bytes, MADV_NOHUGEPAGE);
+}
+
 void discard_huge_pages(void* start, std::size_t bytes) noexcept {
   if (std::align(huge_page_bytes, huge_page_bytes, start, bytes) == nullptr) return;
   ::madvise(start, bytes - bytes % huge_page_bytes, MADV_DONTNEED);

@@ -2,7 +2,7 @@
 
 import unittest
 
-from harness import run, run_alone
+from harness import run
 
 # The functions below run from their source, with the names of harness.PRELUDE.
 # flake8: noqa: F821
@@ -95,7 +95,7 @@ class Resuming(unittest.TestCase):
         self.assertTrue(all("no such slice" in text for text in told), told)
 
     def test_misuse(self):
-        run_alone(use_the_job_in_a_slice)
+        self.assertEqual(run(use_the_job_in_a_slice, processes=1, nodes=1).results, {0: None})
 
 
 if __name__ == "__main__":

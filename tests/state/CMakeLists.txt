@@ -27,6 +27,7 @@ endfunction()
 
 add_state_tests(memory OneLossAtATime LossesInARestore TooManyLosses Misuse PlantedErrors)
 add_state_tests(events TwoLosses DamagedFile Leaving CopiesOfChanges CountOfRegroups)
+add_state_tests(events ParityOfChanges)
 add_state_tests(resume Resuming OnlyWhatIsMissing Misuse)
 add_state_tests(directory NewJobs BadFiles FullDisk)
 add_state_tests(cases Fence Strangers Restores DifferingCalls ChangedSlices)

@@ -170,6 +170,12 @@ class CopiesOfChanges(EventTest):
         self.assert_ends(self.run_hosts(5, *events), 8, restored=[0, 1, 2, 3])
 
 
+class ParityOfChanges(CopiesOfChanges):
+    """The same with parts that are large."""
+
+    ENTRIES = 4_300_003
+
+
 class NoRoom(EventTest):
     def test_a_leaver_whose_state_has_no_room_elsewhere_says_so_and_fails(self):
         result = self.run_job(6, 6, 2, "starve committed 1 5", "leave committed 1 0 1 2 3 4",

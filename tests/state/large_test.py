@@ -204,16 +204,19 @@ class Costs(LargeTest):
         # Its part goes to new owners, and that and the two copies that it held get new holders.
         self.assertLess(self.traffic("kill committed 0 1 5") - self.traffic(), 7 * part_bytes)
 
-    def peak_in_tables(self, *events):
-        self.run_job(8, 8, "array", 3, *events)
+    def peak_in_tables(self, *events, flags=()):
+        self.run_job(8, 8, "array", 3, *events, flags=flags)
         empty = max(self.said("ended", "peak_bytes"))
-        self.run_job(8, 8, "array", 3, *events, KEYS=8 * 8_000_000)
-        self.assert_ends(len(self.said("ended", "wrong")))
+        self.run_job(8, 8, "array", 3, *events, flags=flags, KEYS=8 * 8_000_000)
+        self.assert_ends(8)
         peak = max(self.said("ended", "peak_bytes"))
         return (peak - empty) / max(self.said("ended", "table_bytes"))
 
     def test_commits_take_less_than_three_times_the_table(self):
         self.assertLess(self.peak_in_tables(), 3)
+
+    def test_and_so_do_a_salvage_and_its_restore(self):
+        self.assertLess(self.peak_in_tables("kill making 0 2 3", flags=["--restart"]), 3)
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ import subprocess
 
 from programs import temporary_folder
 
-FORMATS = [1, 2, 3]
+FORMATS = [1, 2, 3, 4]
 
 
 def unpack(test, number, kind="format"):

@@ -32,7 +32,7 @@ class ArrayPart {
             const detail::InitialValue<Value>& initial = {})
       : walk_guard_(job),
         layout_(detail::fresh_map(job.size()), job.rank(), array_size),
-        table_(std::in_place, layout_.local_size(), initial) {}
+        table_(std::in_place, layout_.local_size(), initial, /*is_lazy=*/job.generation() > 0) {}
 
   std::span<Value> values() { return table_.settled().values(); }
   std::span<const Value> values() const { return table_.settled().values(); }

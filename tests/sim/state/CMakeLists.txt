@@ -27,6 +27,11 @@ foreach(kind crash node-crash cut notice)
                      --at-every-step ${kind})
 endforeach()
 
+add_state_sim_test(parity --parity --seed 1 --runs 300)
+add_state_sim_test(parity_and_leavers --parity --leavers --seed 1001 --runs 150)
+add_state_sim_test(parity_and_node-crash_at_every_step --parity --small --seed 1 --runs 1
+                   --at-every-step node-crash)
+
 # Seed 38 has a loss in a resumable phase, and so a salvage.
 set(refusals --small --refuse-each-allocation)
 add_state_sim_test(no_memory ${refusals} --seed 38)

@@ -77,9 +77,9 @@ TEST(RestorePlan, EachSurvivorDealsOutItsOwnShards) {
 
 TEST(RestorePlan, AnOriginThatSalvagedNothingCountsAsLostInTheAttempt) {
   std::vector<Inventory> by_rank{{{held_by(0, 4, all)}, 4}, {{held_by(1, 4, all)}, 4}};
-  EXPECT_TRUE(plan_for(by_rank).choice.manifest.attempts.empty());
+  EXPECT_TRUE(plan_for(by_rank).choice.attempts.empty());
   by_rank[1].commits[0].salvaged = {{.origin = 1, .progress = {.rounds_done = 3}}};
-  const Attempt attempt = plan_for(by_rank).choice.manifest.attempts.at(0);
+  const Attempt attempt = plan_for(by_rank).choice.attempts.at(0);
   EXPECT_EQ(attempt.lost, std::vector{0});
   EXPECT_EQ(attempt.progress.rounds_done, 3U);
 }

@@ -98,7 +98,7 @@ TEST(StripePlacement, NoNodeHasTwoBlocksOfAStripeAndNoProcessMuchParity) {
       {std::vector(8, 2), 6},
       {std::vector(16, 16), 3},
       {std::vector(47, 3), 5},
-      {{2, 2, 2, 1, 2, 2, 2, 2}, 7},
+      {{2, 2, 2, 1, 2, 2, 2, 2}, 8},
       {{16, 16, 16, 16, 1, 15, 16, 16}, 7},
       {{8, 8, 8, 4, 4, 4, 4, 3}, 12}};
   for (const auto& [sizes, most_rows] : shapes_and_most_rows) {

@@ -15,7 +15,8 @@ void* map_huge_pages(std::size_t bytes);
 void unmap_huge_pages(void* start, std::size_t bytes) noexcept;
 /// For memory from the heap that has not been touched yet. The system may refuse.
 void ask_for_huge_pages(void* start, std::size_t bytes) noexcept;
-
+/// For the end of a mapping, which may stay mostly unused.
+void keep_to_small_pages(void* start, std::size_t bytes) noexcept;
 /// Frees those that lie wholly in that range. They read as zeros afterwards.
 void discard_huge_pages(void* start, std::size_t bytes) noexcept;
 
