@@ -13,6 +13,10 @@ void count_in(Census& census, Rank rank, const Inventory::Commit& held) {
     census.survivors.resize(held.manifest.ranks, nobody);
     census.shard_holders.resize(held.manifest.shard_count());
     census.is_in_stripe.resize(held.manifest.shard_count());
+    census.survivors_sizes.resize(held.manifest.containers);
+  }
+  for (std::size_t part = 0; part < held.sizes.size(); ++part) {
+    census.survivors_sizes.at(part) += held.sizes[part];
   }
   if (held.writer != no_claim) census.writer = held.writer;
   census.is_confirmed |= held.is_confirmed;
@@ -29,9 +33,7 @@ void count_in(Census& census, Rank rank, const Inventory::Commit& held) {
 }
 
 void consider(Census& census, const Stripe& stripe) {
-  const auto known = census.stripes.find(stripe.name);
-  if (known != census.stripes.end() && known->second.members.size() >= stripe.members.size())
-    return;
+  if (census.stripes.contains(stripe.name)) return;
   std::size_t blocks = 0;
   for (const auto& member : stripe.members)
     blocks += census.holders_of({member.shard}).empty() ? 0 : 1;
@@ -55,7 +57,7 @@ Inventory take_inventory(const Store& store, const Setup& setup) {
   for (const auto& [shard, bytes] : store.dealt.shards) inventory.dealt_shards.push_back(shard);
   for (const auto& [serial, held] : store.commits) {
     Inventory::Commit& commit = inventory.commits.emplace_back(Inventory::Commit{
-        held.manifest, held.origin, {}, {}, held.is_confirmed, held.writer, {}, held.entries});
+        held.manifest, held.origin, {}, {}, held.is_confirmed, held.writer, {}, held.sizes});
     for (const auto& [shard, bytes] : held.shards) commit.shards.push_back(shard);
     for (const auto& [id, parity] : held.parities)
       commit.parities.push_back({parity.stripe, id.row});

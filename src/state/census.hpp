@@ -40,11 +40,11 @@ struct Inventory {
     bool is_confirmed = false;
     Claim writer = no_claim;
     std::vector<Row> parities = {};
-    std::vector<std::uint64_t> entries = {};
+    std::vector<PartSize> sizes = {};
 
     static auto fields(auto& self) {
       return std::tie(self.manifest, self.origin, self.shards, self.salvaged, self.is_confirmed,
-                      self.writer, self.parities, self.entries);
+                      self.writer, self.parities, self.sizes);
     }
   };
 
@@ -96,10 +96,12 @@ struct Census {
   Claim writer = no_claim;
   /// By origin: the rank that it has now, or nobody.
   std::vector<Rank> survivors;
+  /// By container: the sum of what those saved.
+  std::vector<PartSize> survivors_sizes;
   /// By shard.
   std::vector<std::vector<Rank>> shard_holders;
   std::map<BlockId, std::vector<Rank>> parity_holders;
-  /// By name: the longest form of each stripe whose members are all held or can be rebuilt.
+  /// By name: those whose members are all held or can be rebuilt.
   std::map<ShardId, Stripe> stripes;
   /// By shard: whether it is a member of one of those.
   std::vector<bool> is_in_stripe;

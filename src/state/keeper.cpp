@@ -226,6 +226,10 @@ bool Keeper::restore_once() {
   } else {
     commit_anew(choice, dealer);
   }
+  if (choice.commits_attempts &&
+      have_added_much(choice.attempts, choice.manifest.attempts.size())) {
+    note_progress();
+  }
   return choice.must_weigh_again;
 }
 
@@ -262,7 +266,6 @@ void Keeper::add_sequel(const RestorePlan::Choice& choice, Dealer& dealer) {
   HeldCommit& commit = save(phases_, choice.attempts);
   if (directory_) try_to_replace_on_disk(commit);
   confirm(commit);
-  if (have_added_much(choice.attempts, choice.manifest.attempts.size())) note_progress();
 }
 
 void Keeper::commit_anew(const RestorePlan::Choice& choice, Dealer& dealer) {
@@ -458,7 +461,7 @@ void Keeper::salvage(Progress progress, std::span<const detail::Tally> applied_b
   SalvagedPart salvaged{{.origin = job_.rank(),
                          .progress = progress,
                          .updates = updates_applied_,
-                         .entries = part.entries(),
+                         .size = {part.entries()},
                          .follows_map = part.follows_map ? 1U : 0U}};
   for (const detail::Tally& tally : applied_by_sender) salvaged.salvage.updates += tally.count;
 
@@ -467,7 +470,7 @@ void Keeper::salvage(Progress progress, std::span<const detail::Tally> applied_b
   const bool may_release = part.release && job_.failure();
   for (std::size_t shard = 0; shard < shards_per_part; ++shard) {
     const Bytes& bytes = salvaged.shards[first + shard] = saver_.make_shard(part, shard);
-    salvaged.salvage.bytes += bytes.size();
+    salvaged.salvage.size.bytes += bytes.size();
     if (may_release) part.release(shard, shards_per_part);
     salvaged.shards[first_receipts + shard] = saver_.make_shard(receipts_.part(), shard);
   }
@@ -516,7 +519,7 @@ HeldCommit Keeper::start_commit(std::uint64_t phases, std::vector<Attempt> attem
   commit.writer = claim_;
   for (const detail::KeptPart* const part : parts_) {
     commit.names.push_back(part->name);
-    commit.entries.push_back(part->entries());
+    commit.sizes.push_back({part->entries()});
   }
   values_.save(commit.manifest.values);
   return commit;

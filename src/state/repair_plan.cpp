@@ -15,7 +15,6 @@ using Need = std::pair<BlockId, Rank>;
 /// Its members come first.
 std::vector<BlockId> blocks_of(const Stripe& stripe) {
   std::vector<BlockId> blocks;
-  if (stripe.members.empty()) return blocks;
   for (const Stripe::Member& member : stripe.members) blocks.push_back({member.shard});
   for (std::uint32_t row = 0; row < stripe.rows; ++row) blocks.push_back(stripe.parity(row));
   return blocks;
@@ -26,52 +25,37 @@ class Planner {
   Planner(const Census& census, std::size_t job_size)
       : census_(census), plan_{std::vector<RepairOrders>(job_size), {}} {}
 
-  /// A stripe that is too wide for the heirs' nodes loses its last members, which get copies.
+  /// Each block gets a node of its own. If there are too few, some members get all their copies
+  /// instead, and so are never among those that the stripe has lost.
   void repair_stripe(const Stripe& stripe, Heirs& heirs, int copies) {
-    const std::size_t room =
-        heirs.node_count() - std::min<std::size_t>(heirs.node_count(), stripe.rows);
-    const Stripe kept = stripe.shortened(room < 2 ? 0 : std::min(room, stripe.members.size()));
-    std::set<int> taken_nodes;
+    const std::size_t nodes = heirs.node_count();
+    const std::size_t members = stripe.members.size();
+    const bool is_kept = nodes >= stripe.rows + 2;
+    const std::size_t copied = is_kept ? members - std::min(members, nodes - stripe.rows) : members;
+    std::vector<BlockId> blocks = blocks_of(stripe);
+    put_cheapest_to_copy_first(std::span{blocks}.first(members));
+    if (!is_kept) blocks.resize(members);
+    const Rank rebuilder = start_rebuild_unless_held(stripe, blocks);
+
     std::vector<Need> needs;
-    for (const BlockId& block : blocks_of(kept)) {
-      const Rank holder = heirs.keep_one(census_.holders_of(block), taken_nodes);
-      if (holder == nobody) needs.emplace_back(block, nobody);
-      if (block.is_parity()) parity_keepers_[block] = holder;
+    std::set<int> taken_nodes;
+    for (const BlockId& block : std::span{blocks}.subspan(copied)) {
+      keepers_[block] = heirs.keep_one(census_.holders_of(block), taken_nodes);
+      if (keepers_[block] == nobody) needs.emplace_back(block, nobody);
     }
-    for (auto& [block, heir] : needs) {
-      heir = heirs.add_one(taken_nodes);
-      if (block.is_parity()) parity_keepers_[block] = heir;
+    for (auto& [block, heir] : needs) keepers_[block] = heir = heirs.add_one(taken_nodes);
+    for (const BlockId& block : std::span{blocks}.first(copied)) {
+      if (!is_held(block)) needs.emplace_back(block, rebuilder);
+      const auto holders = is_held(block) ? census_.holders_of(block) : std::span{&rebuilder, 1};
+      for (const Rank heir : heirs.top_up(holders, copies + 1)) needs.emplace_back(block, heir);
     }
-    for (const Stripe::Member& member : std::span{stripe.members}.subspan(kept.members.size())) {
-      for (const Rank heir : heirs.top_up(census_.holders_of({member.shard}), copies + 1)) {
-        needs.emplace_back(BlockId{member.shard}, heir);
-      }
-    }
-    supply(stripe, kept, needs);
+    supply(stripe, rebuilder, std::move(needs));
   }
 
-  /// Whoever rebuilds a shard also gets it, so as to deal it out.
-  void supply(const Stripe& stripe, const Stripe& kept, std::span<const Need> needs) {
-    std::vector<Need> missing;
-    for (const Need& need : needs) {
-      is_held(need.first) ? copy(need, kept) : missing.push_back(need);
-    }
-    const auto is_lost = [&](const Stripe::Member& member) { return !is_held({member.shard}); };
-    if (missing.empty() && std::ranges::none_of(stripe.members, is_lost)) return;
-
-    const Rank rebuilder = start_rebuild(stripe);
-    for (const Stripe::Member& member : stripe.members) {
-      if (!is_lost(member)) continue;
-      plan_.rebuilders[member.shard] = rebuilder;
-      const Need own{{member.shard}, rebuilder};
-      if (std::ranges::count(missing, own) > 0) continue;
-      missing.push_back(own);
-      plan_.by_rank[rebuilder].surplus.push_back(own.first);
-    }
-    for (const Need& need : missing) {
-      const RepairOrders::Delivery output = announce(need, need.first.is_parity() ? kept : stripe);
-      plan_.by_rank[rebuilder].rebuilds.back().outputs.push_back(output);
-    }
+  void rebuild_members(const Stripe& stripe) {
+    std::vector<BlockId> members = blocks_of(stripe);
+    members.resize(stripe.members.size());
+    supply(stripe, start_rebuild_unless_held(stripe, members), {});
   }
 
   void copy(const Need& need, const Stripe& stripe) {
@@ -82,9 +66,9 @@ class Planner {
 
   void drop_other_parity() {
     for (const auto& [block, holders] : census_.parity_holders) {
-      const auto keeper = parity_keepers_.find(block);
+      const auto keeper = keepers_.find(block);
       for (const Rank holder : holders) {
-        if (keeper != parity_keepers_.end() && keeper->second == holder) continue;
+        if (keeper != keepers_.end() && keeper->second == holder) continue;
         plan_.by_rank[holder].surplus.push_back(block);
       }
     }
@@ -101,8 +85,38 @@ class Planner {
     return {need.first, need.second, arrivals.size() - 1};
   }
 
+  /// Those that have copies already, then the lost, and then the others in turn.
+  void put_cheapest_to_copy_first(std::span<BlockId> members) {
+    std::ranges::rotate(members, members.begin() + turn_++ % std::ssize(members));
+    std::ranges::stable_sort(members, {}, [&](const BlockId& block) {
+      const std::size_t holders = census_.holders_of(block).size();
+      return holders > 1 ? 0 : holders + 1;
+    });
+  }
+
+  /// A rebuilder can make any block. It also gets the lost shards itself, so as to deal them out.
+  void supply(const Stripe& stripe, Rank rebuilder, std::vector<Need> needs) {
+    if (rebuilder == nobody) {
+      for (const Need& need : needs) copy(need, stripe);
+      return;
+    }
+    RepairOrders& orders = plan_.by_rank[rebuilder];
+    for (const Stripe::Member& member : stripe.members) {
+      const Need own{{member.shard}, rebuilder};
+      if (is_held(own.first)) continue;
+      plan_.rebuilders[member.shard] = rebuilder;
+      if (std::ranges::count(needs, own) > 0) continue;
+      needs.push_back(own);
+      orders.surplus.push_back(own.first);
+    }
+    for (const Need& need : needs) orders.rebuilds.back().outputs.push_back(announce(need, stripe));
+  }
+
   /// It falls to a holder of an input. The heirs may all be on one node, whose link would be slow.
-  Rank start_rebuild(const Stripe& stripe) {
+  Rank start_rebuild_unless_held(const Stripe& stripe, std::span<const BlockId> wanted) {
+    if (std::ranges::all_of(wanted, [&](const BlockId& block) { return is_held(block); })) {
+      return nobody;
+    }
     std::vector<BlockId> inputs = blocks_of(stripe);
     std::erase_if(inputs, [&](const BlockId& block) { return !is_held(block); });
     inputs.resize(stripe.members.size());
@@ -122,7 +136,8 @@ class Planner {
 
   const Census& census_;
   RepairPlan plan_;
-  std::map<BlockId, Rank> parity_keepers_;
+  std::map<BlockId, Rank> keepers_;
+  std::ptrdiff_t turn_ = 0;
 };
 
 }  // namespace

@@ -13,7 +13,7 @@ using From = RestorePlan::Task::From;
 
 /// A replay looks at each attempt since the commit, and a loss undoes its keys' share of them all.
 constexpr std::size_t most_uncommitted_attempts = 3;
-/// The attempts' work is committed if it took one update for this many bytes of the container. At
+/// The attempts' work is committed if it took one update for this many bytes of the state. At
 /// 16 bytes an update, that adds at most a quarter to their traffic, with two copies.
 constexpr std::uint64_t bytes_worth_an_update = 2;
 
@@ -113,41 +113,34 @@ void list_copies(RestorePlan& plan, const Census& commit) {
   }
 }
 
-/// The lost are taken to have had as many as the others.
-std::vector<std::uint64_t> estimate_entries(std::span<const Inventory> by_rank,
-                                            const Census& commit, const Census& latest) {
-  std::vector<std::uint64_t> entries(commit.manifest.containers);
-  std::uint64_t origins = 0;
-  for (const Inventory& inventory : by_rank) {
-    for (const Inventory::Commit& held : inventory.commits) {
-      if (held.manifest.serial != commit.manifest.serial || held.entries.empty()) continue;
-      std::ranges::transform(entries, held.entries, entries.begin(), std::plus{});
-      ++origins;
-    }
-  }
-  for (std::uint64_t& count : entries)
-    count = origins == 0 ? 0 : count / origins * commit.manifest.ranks;
-  if (latest.salvaged.empty()) return entries;
-  std::uint64_t salvaged = 0;
-  for (const auto& [origin, part] : latest.salvaged) salvaged += part.salvage.entries;
-  entries.at(latest.salvaged.begin()->second.salvage.progress.container) =
-      salvaged / latest.salvaged.size() * latest.manifest.ranks;
-  return entries;
+/// By container, of a process that saved or salvaged it.
+std::vector<PartSize> mean_sizes(const Census& commit, const Census& latest) {
+  const auto mean_of = [](const PartSize& sum, std::size_t count) {
+    return count == 0 ? sum : PartSize{sum.entries / count, sum.bytes / count};
+  };
+  const std::size_t origins =
+      commit.survivors.size() - std::ranges::count(commit.survivors, nobody);
+  std::vector<PartSize> means = commit.survivors_sizes;
+  for (PartSize& size : means) size = mean_of(size, origins);
+  if (latest.salvaged.empty()) return means;
+  PartSize salvaged;
+  for (const auto& [origin, part] : latest.salvaged) salvaged += part.salvage.size;
+  means.at(latest.salvaged.begin()->second.salvage.progress.container) =
+      mean_of(salvaged, latest.salvaged.size());
+  return means;
 }
 
-bool does_commit_of_attempts_pay(const RestorePlan::Choice& choice, const Census& latest,
-                                 const CheckpointOptions& options) {
+bool does_commit_of_attempts_pay(const Census& commit, const Census& latest,
+                                 std::uint64_t part_bytes, const CheckpointOptions& options) {
   if (latest.salvaged.empty()) return false;
-  const auto uncommitted = std::span{choice.attempts}.subspan(choice.manifest.attempts.size());
-  std::uint64_t updates = 0;
-  for (const Attempt& attempt : uncommitted) updates += attempt.updates;
-  std::uint64_t bytes = 0;
-  for (const auto& [origin, part] : latest.salvaged) bytes += part.salvage.bytes;
+  const auto earlier = std::span{latest.manifest.attempts}.subspan(commit.manifest.attempts.size());
+  std::uint64_t updates = attempt_of(commit, latest).updates;
+  for (const Attempt& attempt : earlier) updates += attempt.updates;
   // Only a commit lets a new job go on from half a phase.
   const bool is_cheap_to_write =
-      !options.directory.empty() && bytes / latest.salvaged.size() < options.large_part_bytes;
-  return is_cheap_to_write || uncommitted.size() > most_uncommitted_attempts ||
-         bytes <= updates * bytes_worth_an_update;
+      !options.directory.empty() && part_bytes < options.large_part_bytes;
+  return is_cheap_to_write || earlier.size() >= most_uncommitted_attempts ||
+         part_bytes * latest.salvaged.size() <= updates * bytes_worth_an_update;
 }
 
 /// `latest` is null unless a commit in memory says who had which keys.
@@ -248,15 +241,23 @@ void keep_or_replace(RestorePlan& plan, const Census& commit, const Census& late
   RestorePlan::Choice& choice = plan.choice;
   const std::size_t size = plan.by_rank.size();
   choice.is_written = directory && has_phases_of(*directory, commit.manifest);
+  std::uint64_t part_bytes = 0;
+  for (const PartSize& mean : mean_sizes(commit, latest)) {
+    choice.entries.push_back(mean.entries * latest.manifest.ranks);
+    part_bytes += mean.bytes;
+  }
+  choice.commits_attempts = does_commit_of_attempts_pay(commit, latest, part_bytes, job.options);
+  // A repair before that commit would only save memory.
+  const bool is_replaced_at_once =
+      choice.commits_attempts && part_bytes < job.options.large_part_bytes;
+  const bool must_be_written = directory && !choice.is_written && !commit.manifest.is_untouched();
   // Without copies, a sequel would not outlive the next loss.
-  choice.keeps_commit =
-      job.options.copies > 0 && (!directory || choice.is_written || commit.manifest.is_untouched());
+  choice.keeps_commit = job.options.copies > 0 && !is_replaced_at_once && !must_be_written;
   Heirs heirs{job.node_of_rank, std::vector<bool>(size, true)};
   take_from_memory(plan, commit, latest,
                    choice.keeps_commit ? plan_repair(commit, heirs, job.options.copies)
                                        : plan_rebuilding(commit, size));
   list_copies(plan, commit);
-  choice.commits_attempts = does_commit_of_attempts_pay(choice, latest, job.options);
 }
 
 }  // namespace
@@ -277,7 +278,6 @@ RestorePlan plan_restore(std::span<const Inventory> by_rank,
   if (newest != nullptr && newest->manifest.serial >= serial_on_disk) {
     const Census& latest = latest_on(censuses, *newest);
     keep_or_replace(plan, *newest, latest, directory, job);
-    plan.choice.entries = estimate_entries(by_rank, *newest, latest);
     choose_owners(plan.choice, by_rank, &latest, job);
     return plan;
   }

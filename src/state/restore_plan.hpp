@@ -61,7 +61,7 @@ struct RestorePlan {
     bool is_written = false;
     /// The commit is repaired and gets a sequel. Otherwise all is committed anew.
     bool keeps_commit = false;
-    /// If so: the attempts have done so much that a commit of their work pays as well.
+    /// The attempts have done so much that a commit of their work pays.
     bool commits_attempts = false;
     /// The containers stay as they were made, so only another restore can heed the weights.
     bool must_weigh_again = false;

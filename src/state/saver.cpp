@@ -120,6 +120,10 @@ HeldCommit& Saver::save(HeldCommit commit, Parts parts, const std::function<void
     if (!members.empty()) free_older();
     keep_members();
   }
+  for (const auto& [id, shard] : held.shards) {
+    if (held.manifest.origin_of(id) != held.origin) continue;
+    held.sizes[held.manifest.container_of(id)].bytes += shard.size();
+  }
   go_on_from(held.manifest.serial, std::vector<Copy>{copies.begin(), copies.end()});
   last_members_ = std::move(members);
   return held;

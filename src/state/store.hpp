@@ -109,14 +109,23 @@ struct Manifest {
   }
 };
 
+struct PartSize {
+  std::uint64_t entries = 0;
+  std::uint64_t bytes = 0;
+
+  void operator+=(const PartSize& other) {
+    entries += other.entries;
+    bytes += other.bytes;
+  }
+};
+
 /// A part as it was when a resumable phase failed.
 struct Salvage {
   std::int64_t origin = 0;
   Progress progress = {};
   /// How many it has applied in this attempt.
   std::uint64_t updates = 0;
-  std::uint64_t entries = 0;
-  std::uint64_t bytes = 0;
+  PartSize size = {};
   /// Whether the container's keys were placed by the manifest's owners.
   std::uint64_t follows_map = 0;
 };
@@ -150,8 +159,8 @@ struct HeldCommit {
   Claim writer = no_claim;
   /// The program's own labels, by container.
   std::vector<std::uint64_t> names = {};
-  /// By container: how many this process saved.
-  std::vector<std::uint64_t> entries = {};
+  /// By container: what this process saved.
+  std::vector<PartSize> sizes = {};
 };
 
 /// Shards of the directory's commit, which a restore has dealt out and cut anew. What it made of

@@ -25,7 +25,7 @@ Factors makeup_of(const Stripe& stripe, const BlockId& block) {
     if (!block.is_parity()) {
       factors.push_back(member.shard == block.shard ? 1 : 0);
     } else {
-      factors.push_back(factors.size() < block.members ? factor_at(block.row, member.column) : 0);
+      factors.push_back(factor_at(block.row, member.column));
     }
   }
   return factors;
@@ -41,12 +41,6 @@ std::size_t Stripe::parity_bytes() const {
   std::size_t bytes = 0;
   for (const Member& member : members) bytes = std::max(bytes, member.bytes);
   return bytes;
-}
-
-Stripe Stripe::shortened(std::size_t count) const {
-  Stripe stripe = *this;
-  stripe.members.resize(count);
-  return stripe;
 }
 
 Factors factors_of_column(std::uint64_t column, std::size_t rows) {

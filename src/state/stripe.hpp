@@ -30,11 +30,10 @@ std::string_view piece_of(std::string_view bytes, std::size_t piece);
 struct BlockId {
   /// Or the stripe's name.
   ShardId shard = 0;
-  /// How many the stripe has. 0 for a shard.
-  std::uint32_t members = 0;
-  std::uint32_t row = 0;
+  /// Negative for a shard.
+  std::int64_t row = -1;
 
-  bool is_parity() const { return members > 0; }
+  bool is_parity() const { return row >= 0; }
   auto operator<=>(const BlockId&) const = default;
 };
 
@@ -47,7 +46,7 @@ struct Stripe {
     std::uint64_t checksum = 0;
   };
 
-  /// No other stripe of the commit has it, except a shortened form of this one.
+  /// The shard of its first seat, which need not be a member.
   ShardId name = 0;
   std::uint32_t rows = 0;
   /// By column. Each counts as filled up with zeros to the length of the longest.
@@ -58,11 +57,7 @@ struct Stripe {
   std::size_t parity_bytes() const;
   /// In how many each block is sent to be rebuilt. Even an empty one takes one.
   std::size_t pieces() const { return parity_bytes() == 0 ? 1 : pieces_in(parity_bytes()); }
-  BlockId parity(std::uint32_t row) const {
-    return {name, static_cast<std::uint32_t>(members.size()), row};
-  }
-  /// The stripe of the first few members, for a job that has too few nodes left for all.
-  Stripe shortened(std::size_t count) const;
+  BlockId parity(std::uint32_t row) const { return {name, row}; }
 };
 
 using Factors = std::vector<unsigned char>;
@@ -70,8 +65,7 @@ using Factors = std::vector<unsigned char>;
 /// What a member is multiplied by, for each row.
 Factors factors_of_column(std::uint64_t column, std::size_t rows);
 
-/// By input: what it is multiplied by, for each output. There are as many inputs as members, all of
-/// this stripe. An output may also be a row of a shortened one.
+/// By input: what it is multiplied by, for each output. There are as many inputs as members.
 std::vector<Factors> solve(const Stripe& stripe, std::span<const BlockId> inputs,
                            std::span<const BlockId> outputs);
 

@@ -38,7 +38,7 @@ std::size_t members_in(const Group& group, std::size_t rows) {
   const std::size_t largest = group.front().size();
   const std::size_t width = std::min(group.size(), (processes + largest / 4) / largest);
   const std::size_t room = width - std::min(width, rows);
-  // With a node to spare, the loss of one need not shorten every stripe.
+  // With a node to spare, a lost one's blocks have somewhere to go, and need no copies.
   return std::min(most_members, room > enough_members ? room - 1 : room);
 }
 
