@@ -60,7 +60,7 @@ Inventory take_inventory(const Store& store, const Setup& setup) {
         held.manifest, held.origin, {}, {}, held.is_confirmed, held.writer, {}, held.sizes});
     for (const auto& [shard, bytes] : held.shards) commit.shards.push_back(shard);
     for (const auto& [id, parity] : held.parities)
-      commit.parities.push_back({parity.stripe, id.row});
+      commit.parities.push_back({parity.stripe, static_cast<std::uint32_t>(id.row)});
     for (const auto& [origin, part] : held.salvaged) commit.salvaged.push_back(part.salvage);
   }
   return inventory;

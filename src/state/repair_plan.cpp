@@ -205,7 +205,7 @@ RepairPlan plan_repair(const Census& census, Heirs& heirs, int copies) {
 
 RepairPlan plan_rebuilding(const Census& census, std::size_t job_size) {
   Planner planner{census, job_size};
-  for (const auto& [name, stripe] : census.stripes) planner.supply(stripe, stripe, {});
+  for (const auto& [name, stripe] : census.stripes) planner.rebuild_members(stripe);
   return planner.take_plan();
 }
 
