@@ -5,6 +5,7 @@ import shutil
 import unittest
 
 from programs import launcher, program, run, skip_case, temporary_folder
+from stored_formats import FORMATS, unpack
 
 KEYS = 100_003
 UPDATES = 48 * 2000
@@ -76,6 +77,17 @@ class Owners(LargeTest):
             self.run_job(2, 1, kind, 2, DIRECTORY=directory)
             self.assert_ends(2)
             self.assertLess(sum(self.said("ended", "sent")), 0.7 * UPDATES)
+
+    def test_so_does_a_later_release(self):
+        """The events were "kill committed 0 1 0", "kill making G 1 G" for each generation G from 1
+        to 4, and "kill restored 5 1 5 6".
+        """
+        for number in FORMATS[3:]:
+            for kind in ["array", "lists"]:
+                directory = unpack(self, number, "moved") / kind
+                self.run_job(3, 1, kind, 2, DIRECTORY=directory, KEYS=1009, SLICE_UPDATES=10)
+                self.assert_ends(3)
+                self.assertLess(sum(self.said("ended", "sent")), 0.9 * 48 * 10)
 
 
 class Parity(LargeTest):

@@ -16,7 +16,7 @@
 #include "relay/updates/detail/label.hpp"
 #include "relay/updates/detail/lookahead.hpp"
 #include "relay/updates/detail/registration.hpp"
-#include "relay/updates/detail/tally.hpp"
+#include "relay/updates/detail/tally_arrivals.hpp"
 #include "relay/updates/detail/typed_chute.hpp"
 #include "relay/updates/detail/update_record.hpp"
 #include "relay/updates/operations.hpp"
@@ -209,10 +209,9 @@ class Container {
     const detail::WalkGuard::Applying applying{part_.walk_guard()};
     chute_.work_flag().raise();
     if (!applied_by_sender_.empty()) {
-      apply_and_count(batch, operation);
-    } else if (!defer_or_apply(batch, operation)) {
-      apply_at_once(batch, operation);
+      detail::tally_arrivals(part_, batch, applied_by_sender_.data());
     }
+    if (!defer_or_apply(batch, operation)) apply_at_once(batch, operation);
   }
 
   /// `whereabouts` are those from look_ahead(), or none.
@@ -278,17 +277,6 @@ class Container {
       note_sender(arrival.item, arrival.from);
       return true;
     });
-  }
-
-  [[gnu::noinline, gnu::flatten]] void apply_and_count(const Arrivals<Update> batch,
-                                                       Operation& operation) {
-    apply(batch, operation,
-          [this, tallies = applied_by_sender_.data(), flag = chute_.work_flag()](
-              const Update& update, Rank from) {
-            flag.raise();
-            ++tallies[from].count;
-            tallies[from].mix_in(part_.key_of(update.local_key), update.argument);
-          });
   }
 
   /// A batch of slow operations may take longer than the pause limit.
