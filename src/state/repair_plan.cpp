@@ -87,7 +87,7 @@ class Planner {
 
   /// Those that have copies already, then the lost, and then the others in turn.
   void put_cheapest_to_copy_first(std::span<BlockId> members) {
-    std::ranges::rotate(members, members.begin() + turn_++ % std::ssize(members));
+    std::rotate(members.begin(), members.begin() + turn_++ % std::ssize(members), members.end());
     std::ranges::stable_sort(members, {}, [&](const BlockId& block) {
       const std::size_t holders = census_.holders_of(block).size();
       return holders > 1 ? 0 : holders + 1;

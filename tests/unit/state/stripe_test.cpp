@@ -136,7 +136,7 @@ TEST(StripePlacement, TwentyNodesOfAThousandRarelyTakeAShardAlong) {
   std::fill_n(is_lost.begin(), 20, 1);
   for (int first = 0; first < 1000; ++first) {
     EXPECT_FALSE(is_fatal());
-    std::ranges::rotate(is_lost, is_lost.begin() + 1);
+    std::rotate(is_lost.begin(), is_lost.begin() + 1, is_lost.end());
   }
   std::mt19937 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   int fatal_draws = 0;
