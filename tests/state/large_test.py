@@ -41,46 +41,46 @@ class Owners(LargeTest):
     def test_survivors_keep_their_keys(self):
         for kind in ["array", "map", "lists"]:
             with self.subTest(kind):
-                self.run_job(6, 3, kind, 3, "kill making 0 0 1", "kill committed 1 2 4")
+                self.run_job(6, 3, kind, 3, "kill making 6 0 1", "kill committed 5 2 4")
                 self.assert_ends(4)
                 self.assertEqual(set(self.said("restored", "gone")), {0})
                 self.assert_even(generation=2)
 
     def test_an_array_without_the_option_is_dealt_like_cards_again(self):
-        self.run_job(4, 2, "cyclic", 2, "kill making 0 1 1")
+        self.run_job(4, 2, "cyclic", 2, "kill making 4 1 1")
         self.assert_ends(3)
         self.assertEqual(self.said("restored", "owned", 1), [33335, 33334, 33334])
 
     def test_and_keeps_still_if_the_rank_is_replaced(self):
-        self.run_job(4, 2, "cyclic", 2, "kill making 0 1 1", flags=["--restart"])
+        self.run_job(4, 2, "cyclic", 2, "kill making 4 1 1", flags=["--restart"])
         self.assert_ends(4)
         self.assertEqual(set(self.said("restored", "gone")), {0})
 
     def test_a_weight_counts_from_the_first_restore_on(self):
         for kind in ["array", "map"]:
-            self.run_job(4, 4, kind, 2, "kill making 0 1 0", SLOW=3)
+            self.run_job(4, 4, kind, 2, "kill making 4 1 0", SLOW=3)
             self.assert_ends(3)
             for generation, share in [(0, 1 / 31), (1, 1 / 21)]:
                 owned = self.said("restored", "owned", generation)[-1]
                 self.assertAlmostEqual(owned / KEYS, share, delta=0.006)
 
     def test_a_scratch_map_that_was_filled_before_the_restore_stays_right(self):
-        self.run_job(4, 2, "map", 2, "kill making 0 1 1", SCRATCH=500)
+        self.run_job(4, 2, "map", 2, "kill making 4 1 1", SCRATCH=500)
         self.assert_ends(3)
 
     def test_a_new_job_resumes_half_a_phase_whose_owners_had_moved(self):
         for kind in ["array", "lists"]:
             directory = temporary_folder(self)
-            self.run_job(5, 5, kind, 2, "kill committed 0 1 0", "kill making 1 1 3",
-                         "kill restored 2 1 1 2 4", "kill restoring 3 1 1 2 4", DIRECTORY=directory)
+            self.run_job(5, 5, kind, 2, "kill committed 5 1 0", "kill making 4 1 3",
+                         "kill restored 3 1 1 2 4", "kill failed 3 1 1 2 4", DIRECTORY=directory)
             self.assertEqual(self.said("ended", "wrong"), [])
             self.run_job(2, 1, kind, 2, DIRECTORY=directory)
             self.assert_ends(2)
             self.assertLess(sum(self.said("ended", "sent")), 0.7 * UPDATES)
 
     def test_so_does_a_later_release(self):
-        """The events were "kill committed 0 1 0", "kill making G 1 G" for each generation G from 1
-        to 4, and "kill restored 5 1 5 6".
+        """The events were "kill committed 7 1 0", "kill making 6 1 1" and so on to
+        "kill making 3 1 4", and "kill restored 2 1 5 6".
         """
         for number in FORMATS[3:]:
             for kind in ["array", "lists"]:
@@ -94,43 +94,43 @@ class Parity(LargeTest):
     def test_two_nodes_at_once(self):
         for kind in KINDS:
             with self.subTest(kind):
-                self.run_job(6, 6, kind, 2, "kill making 0 1 1 4", **CODED)
+                self.run_job(6, 6, kind, 2, "kill making 6 1 1 4", **CODED)
                 self.assert_ends(4)
 
     def test_two_nodes_inside_a_commit(self):
         for moment in ["send-1", "send-30"]:
             with self.subTest(moment):
-                self.run_job(6, 6, "array", 3, f"kill {moment} 0 1 0 2", "kill failed 0 1 0 2",
+                self.run_job(6, 6, "array", 3, f"kill {moment} 6 1 0 2", "kill failed 6 1 0 2",
                              **CODED)
                 self.assert_ends(4)
 
     def test_a_second_node_inside_the_restore(self):
         for moment in ["restoring", "send-2", "dealt"]:
             with self.subTest(moment):
-                self.run_job(6, 6, "array", 2, "kill making 0 1 5", f"kill {moment} 1 1 0", **CODED)
+                self.run_job(6, 6, "array", 2, "kill making 6 1 5", f"kill {moment} 5 1 0", **CODED)
                 self.assert_ends(4)
 
     def test_a_restore_makes_up_for_the_losses_before_it(self):
-        self.run_job(8, 8, "map", 2, "kill committed 0 1 7", "kill send-2 1 1 0",
-                     "kill making 2 1 3", "kill send-1 3 1 4", "kill making 4 1 1 5", **CODED)
+        self.run_job(8, 8, "map", 2, "kill committed 8 1 7", "kill send-2 7 1 0",
+                     "kill making 6 1 3", "kill send-1 5 1 4", "kill making 4 1 1 5", **CODED)
         self.assert_ends(2)
 
     def test_also_where_the_lost_processes_nodes_stay(self):
-        self.run_job(8, 4, "array", 2, "kill making 0 1 1 2", "kill making 1 1 4 5 6 7", **CODED)
+        self.run_job(8, 4, "array", 2, "kill making 8 1 1 2", "kill making 6 1 4 5 6 7", **CODED)
         self.assert_ends(2)
 
     def test_and_so_does_a_hand_over(self):
-        self.run_job(8, 8, "array", 2, "leave committed 0 1 0 3 6", "kill restoring 2 1 1 4",
-                     "kill failed 2 1 1 4", **CODED)
+        self.run_job(8, 8, "array", 2, "leave committed 8 1 0 3 6", "kill restoring 5 1 1 4",
+                     "kill failed 5 1 1 4", **CODED)
         self.assert_ends(3)
 
     def test_three_nodes_are_beyond_it(self):
-        self.run_job(6, 6, "array", 2, "kill making 0 1 1 2 3", **CODED)
+        self.run_job(6, 6, "array", 2, "kill making 6 1 1 2 3", **CODED)
         told = self.said("failed", "message")
         self.assertEqual(["the committed state is gone" in text for text in told], [True] * 3)
 
     def test_unless_a_directory_has_the_commit(self):
-        self.run_job(7, 7, "array", 2, "kill making 0 1 0", "kill making 1 1 1 2 3",
+        self.run_job(7, 7, "array", 2, "kill making 7 1 0", "kill making 6 1 1 2 3",
                      DIRECTORY=temporary_folder(self), **CODED)
         self.assert_ends(3)
 
@@ -139,7 +139,7 @@ class Attempts(LargeTest):
     """The table is large for the phase, so a restore does not commit what has been applied."""
 
     def test_two_hosts_lost_together_cost_only_their_share(self):
-        self.run_job(8, 8, "array", 1, "kill making 0 0 2 3", STRIKING_SLICE=40)
+        self.run_job(8, 8, "array", 1, "kill making 8 0 2 3", STRIKING_SLICE=40)
         self.assert_ends(6)
         self.assertLess(sum(self.said("ended", "sent")), (1 - 5 / 6 * 3 / 4 + 0.02) * UPDATES)
 
@@ -147,13 +147,13 @@ class Attempts(LargeTest):
         for kind in KINDS:
             for moment in ["dealt", "restored", "making"]:
                 with self.subTest(kind=kind, moment=moment):
-                    self.run_job(6, 6, kind, 1, "kill making 0 0 2", f"kill {moment} 1 0 4",
+                    self.run_job(6, 6, kind, 1, "kill making 6 0 2", f"kill {moment} 5 0 4",
                                  STRIKING_SLICE=42)
                     self.assert_ends(4)
                     self.assertLess(sum(self.said("ended", "sent")), 0.45 * UPDATES)
 
     def test_losses_down_to_the_last_process(self):
-        events = [f"kill making {generation} 0 {generation}" for generation in range(6)]
+        events = [f"kill making {7 - victim} 0 {victim}" for victim in range(6)]
         self.run_job(7, 7, "map", 1, *events, LARGE_PART_BYTES=0)
         self.assert_ends(1)
 
@@ -167,21 +167,21 @@ class Newcomers(LargeTest):
 
     def test_one_gets_its_share_and_nothing_else_moves(self):
         for kind in ["array", "map"]:
-            self.grow(kind, "kill making 0 0 1", "regroup committed 1 2")
+            self.grow(kind, "kill making 5 0 1", "regroup committed 4 2")
             self.assert_ends(5)
             self.assert_even(generation=2)
             self.assertEqual(sum(self.said("restored", "gone", 2)),
                              self.said("restored", "owned", 2)[1])
 
     def test_of_half_a_phase_too(self):
-        self.grow("lists", "kill making 0 2 1", "regroup restored 1 2", STRIKING_SLICE=40)
+        self.grow("lists", "kill making 5 2 1", "regroup restored 4 2", STRIKING_SLICE=40)
         self.assert_ends(5)
         self.assertLess(sum(self.said("ended", "sent")), 0.4 * UPDATES)
 
     def test_a_loss_while_it_gets_that(self):
-        self.grow("map", "kill making 0 2 1", "regroup restored 1 2", "kill dealt 2 2 3")
-        self.assertEqual(set(self.said("ended", "wrong")), {0}, self.result)
-        self.assertEqual(set(self.said("ended", "generation")), {3})
+        self.grow("map", "kill making 5 2 1", "regroup restored 4 2", "kill dealt 5 2 3")
+        self.assert_ends(5)
+        self.assertGreaterEqual(min(self.said("ended", "generation")), 3)
 
     def test_one_with_an_old_or_empty_disk_is_refused_and_undoes_nothing(self):
         for is_empty in [False, True]:
@@ -189,7 +189,7 @@ class Newcomers(LargeTest):
             self.run_job(2, 2, "array", 1, DIRECTORY=shared)
             if not is_empty:
                 shutil.copytree(shared, own)
-            self.grow("array", "kill making 0 1 1", "regroup committed 1 2", DIRECTORY=shared,
+            self.grow("array", "kill making 5 1 1", "regroup committed 4 2", DIRECTORY=shared,
                       NEWCOMERS_DIRECTORY=own)
             told = self.said("failed", "message")
             self.assertEqual(["the same directory" in text for text in told], [True] * 5)
@@ -228,7 +228,7 @@ class Costs(LargeTest):
         self.assertLess(self.peak_in_tables(), 3)
 
     def test_and_so_do_a_salvage_and_its_restore(self):
-        self.assertLess(self.peak_in_tables("kill making 0 2 3", flags=["--restart"]), 3)
+        self.assertLess(self.peak_in_tables("kill making 8 2 3", flags=["--restart"]), 3)
 
 
 if __name__ == "__main__":

@@ -1,7 +1,8 @@
 // state-large KIND PHASES [EVENT...] keeps one container through losses, and compares it with what
 // one process would have counted. KIND is array (with keeps_owners), cyclic, map or lists.
 //
-// An event is "WHAT WHEN GENERATION PHASE LAUNCH_RANK...".
+// An event is "WHAT WHEN SIZE PHASE LAUNCH_RANK...". It strikes while the job has that size, and
+// strikes no replacement.
 //   WHAT  kill, leave, or regroup, which admits a replacement to the healthy job.
 //   WHEN  committed  That many phases have just been committed.
 //         making     At the first slice from STRIKING_SLICE on, or when the phase fails before
@@ -67,13 +68,13 @@ relay::Job join_through_gate() {
 struct Event {
   explicit Event(const char* text) {
     std::istringstream words{text};
-    words >> what >> when >> generation >> phase;
+    words >> what >> when >> size >> phase;
     victims.assign(std::istream_iterator<relay::Rank>{words}, {});
   }
 
   std::string what;
   std::string when;
-  int generation = 0;
+  int size = 0;
   Word phase = 0;
   std::vector<relay::Rank> victims;
 };
@@ -126,17 +127,17 @@ class Program {
 
   void pass(std::string_view when) {
     for (const Event& event : events_) {
-      const bool is_now =
-          event.when == when && event.generation == job_.generation() && event.phase == phase_;
+      const bool is_now = event.when == when && event.size == job_.size() && event.phase == phase_;
       must_regroup_ |= is_now && event.what == "regroup";
-      if (!is_now || std::ranges::count(event.victims, launch_rank_) == 0) continue;
+      if (!is_now || is_replacement_ || std::ranges::count(event.victims, launch_rank_) == 0)
+        continue;
       if (event.what == "kill") static_cast<void>(std::raise(SIGKILL));
       is_leaving_ |= event.what == "leave";
     }
   }
 
   relay::CheckpointOptions checkpoint_options() const {
-    const bool has_other = job_.generation() > 0 && !text_of("NEWCOMERS_DIRECTORY").empty();
+    const bool has_other = is_replacement_ && !text_of("NEWCOMERS_DIRECTORY").empty();
     relay::CheckpointOptions options{.directory =
                                          text_of(has_other ? "NEWCOMERS_DIRECTORY" : "DIRECTORY")};
     options.large_part_bytes = number_of("LARGE_PART_BYTES", options.large_part_bytes);
@@ -254,6 +255,7 @@ class Program {
   Word slice_updates_ = number_of("SLICE_UPDATES", 2000);
   relay::Job job_ = join_through_gate();
   relay::Rank launch_rank_ = job_.launch_rank(job_.rank());
+  bool is_replacement_ = job_.generation() > 0;
   relay::Checkpoints checkpoints_{checkpoint_options()};
   std::vector<bool> owns_;
   Word phase_ = 0;
