@@ -85,6 +85,8 @@ WrittenCommit read_manifest(const fs::path& folder, const char* name) {
   try {
     bytes = read_bytes(path, 0, size);
   } catch (const std::bad_alloc&) {
+    // If so little is refused, the memory is at fault and not the file.
+    if (size < std::uint64_t{1} << 20) throw;
     throw Error(concat("too little memory for the ", size, " bytes of ", path.string(),
                        ". It may be damaged"));
   }

@@ -155,8 +155,10 @@ Heirs::Heirs(std::span<const int> node_of_rank, std::vector<bool> is_heir)
 }
 
 std::vector<Rank> Heirs::top_up(std::span<const Rank> holders, std::size_t wanted) {
-  std::vector<Rank> ranks;
-  std::vector<int> nodes;
+  std::vector<Rank>& ranks = ranks_counted_;
+  std::vector<int>& nodes = nodes_counted_;
+  ranks.clear();
+  nodes.clear();
   const auto has_node_of = [&](Rank rank) { return std::ranges::count(nodes, node_of_[rank]) > 0; };
   const auto count_in = [&](Rank rank) {
     ranks.push_back(rank);

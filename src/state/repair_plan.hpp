@@ -37,6 +37,9 @@ class Heirs {
   std::vector<Rank> in_turn_;
   std::size_t node_count_ = 0;
   std::size_t turn_ = 0;
+  /// For top_up(), which is called for every shard of the job.
+  std::vector<Rank> ranks_counted_;
+  std::vector<int> nodes_counted_;
 };
 
 /// What one process does for one commit.

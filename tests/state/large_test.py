@@ -214,7 +214,7 @@ class Costs(LargeTest):
             skip_case(self, "it can't make namespaces of its own")
         part_bytes = 16 * 1_234_000 / 16
         # Its part goes to new owners, and that and the two copies that it held get new holders.
-        self.assertLess(self.traffic("kill committed 0 1 5") - self.traffic(), 7 * part_bytes)
+        self.assertLess(self.traffic("kill committed 16 1 5") - self.traffic(), 7 * part_bytes)
 
     def peak_in_tables(self, *events, flags=()):
         self.run_job(8, 8, "array", 3, *events, flags=flags)
