@@ -35,7 +35,7 @@ void measure_commits(Comparison& comparison, std::uint64_t items, std::uint64_t 
 
   relay::Updates updates{job};
   // A commit sends only what has changed, so every value changes before each.
-  const auto compare = [&](const std::string& name, auto change_all) {
+  const auto compare = [&](const std::string& name, auto change_all, auto empty) {
     relay::Checkpoints checkpoints;
     std::optional<relay::State> state;
     const auto restore = [&] { require_done(state.emplace(checkpoints, updates).restore(), job); };
@@ -43,13 +43,18 @@ void measure_commits(Comparison& comparison, std::uint64_t items, std::uint64_t 
     comparison.print(
         name + ", commit", send, [&] { require_done(state->commit(), job); }, change_all);
     comparison.print(name + ", restore", send, restore);
+    // As after a regroup, when the old container has been destroyed.
+    comparison.print(name + ", restore when empty", send, restore, empty);
   };
   {
     relay::Array<std::uint64_t> array{updates, 2 * items * job.size()};
     array.local().fill(scramble);
-    compare("Array", [&] {
-      for (std::uint64_t& value : array.local().values()) value = scramble(value);
-    });
+    compare(
+        "Array",
+        [&] {
+          for (std::uint64_t& value : array.local().values()) value = scramble(value);
+        },
+        [] {});
   }
   {
     relay::HashMap<std::uint64_t, std::uint64_t> map{updates};
@@ -60,7 +65,7 @@ void measure_commits(Comparison& comparison, std::uint64_t items, std::uint64_t 
       finish(updates);
     };
     add_to_all();
-    compare("HashMap", add_to_all);
+    compare("HashMap", add_to_all, [&] { map.local().clear(); });
   }
   // With its key and its length, a list of six is as large as four items.
   relay::KeyedLists<std::uint64_t, std::uint64_t> lists{updates};
@@ -69,7 +74,8 @@ void measure_commits(Comparison& comparison, std::uint64_t items, std::uint64_t 
       lists.append(keys.front(), scramble(keys.front() + place));
   }
   finish(updates);
-  compare("KeyedLists", [] {});
+  compare(
+      "KeyedLists", [] {}, [&] { lists.local().clear(); });
 }
 
 }  // namespace bench

@@ -247,12 +247,18 @@ void Keeper::empty_containers(const RestorePlan::Choice& choice) {
   for (std::size_t container = 0; container < parts_.size(); ++container) {
     const auto entries =
         static_cast<double>(choice.entries.empty() ? 0 : choice.entries[container]);
-    parts_[container]->clear(static_cast<std::uint64_t>(entries * share));
+    const auto room = static_cast<std::uint64_t>(entries * share);
+    const SavedTable& saved = store_.tables[container];
+    const bool has_room = saved.entries <= room + room / 5;
+    parts_[container]->clear(room, has_room ? saved.slot_order : 0);
   }
 }
 
 void Keeper::add_sequel(const RestorePlan::Choice& choice, Dealer& dealer) {
+  const std::map<std::size_t, SavedTable> tables = store_.tables;
   HeldCommit started = start_commit(choice.manifest.phases, choice.attempts);
+  // The containers still lack what was salvaged.
+  store_.tables = tables;
   started.manifest.sequel_of = choice.manifest.serial;
   HeldCommit& sequel = saver_.save_sequel(std::move(started), parts_);
   dealer.take_back_salvage();
@@ -465,6 +471,7 @@ void Keeper::salvage(Progress progress, std::span<const detail::Tally> applied_b
                          .follows_map = part.follows_map ? 1U : 0U}};
   for (const detail::Tally& tally : applied_by_sender) salvaged.salvage.updates += tally.count;
 
+  store_.tables[progress.container] = {part.entries(), part.slot_order()};
   const ShardId first = manifest.first_shard(job_.rank(), progress.container);
   const ShardId first_receipts = manifest.first_shard(job_.rank(), parts_.size() - 1);
   const bool may_release = part.release && job_.failure();
@@ -518,6 +525,7 @@ HeldCommit Keeper::start_commit(std::uint64_t phases, std::vector<Attempt> attem
                     job_.rank()};
   commit.writer = claim_;
   for (const detail::KeptPart* const part : parts_) {
+    store_.tables[commit.names.size()] = {part->entries(), part->slot_order()};
     commit.names.push_back(part->name);
     commit.sizes.push_back({part->entries()});
   }

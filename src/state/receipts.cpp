@@ -43,7 +43,7 @@ Receipts::Receipts(std::span<const Rank> makers) : makers_(makers) {
       detail::put(dealing.by_owner[makers_[receipt.slice % makers_.size()]], receipt);
     }
   };
-  part_.clear = [this](std::uint64_t /*entries*/) { receipts_.clear(); };
+  part_.clear = [this](std::uint64_t /*entries*/, std::uint64_t /*order*/) { receipts_.clear(); };
   part_.load = [this](Reader dealt) {
     while (!dealt.empty()) receipts_.push_back(dealt.take<Receipt>());
   };

@@ -172,6 +172,12 @@ struct DealtShards {
   std::map<ShardId, Bytes> shards = {};
 };
 
+/// A hash table as this process last saved it.
+struct SavedTable {
+  std::uint64_t entries = 0;
+  std::uint64_t slot_order = 0;
+};
+
 struct Store {
   /// The commit of that manifest. It is added, with nothing in it, if this process had none of it.
   HeldCommit& hold(const Manifest& manifest) {
@@ -196,6 +202,8 @@ struct Store {
   /// A fresh start takes its values, when the commit is long gone.
   /// Its serial is 0 if none is known.
   Manifest first_state;
+  /// By container.
+  std::map<std::size_t, SavedTable> tables;
   SpareBuffers spares;
   /// The directory's claim is one of these, unless another job or side has taken it.
   std::vector<Claim> claims;

@@ -80,9 +80,6 @@ class ArrayShards {
     }
   }
 
-  /// Every element is replaced.
-  static void clear(Part& /*part*/, Word /*entries*/) {}
-
  private:
   static constexpr Word unlimited = std::numeric_limits<Word>::max();
   /// What is dealt is a place in the owner's part and a value, or with this bit a count and values.

@@ -76,6 +76,11 @@ class HashTable {
     }
   }
 
+  /// Tables with the same one keep their entries in about the same order.
+  std::uint64_t slot_order() const { return multiplier_; }
+  /// Only for an empty table that has room for the other's entries, which would otherwise pile up.
+  void adopt_slot_order(std::uint64_t order) { multiplier_ = order; }
+
   /// Whether it fills a huge page. From then on no slot is ever freed.
   bool is_large() const {
     return segment_slots_ == most_slots && memory_bytes() >= huge_page_bytes;

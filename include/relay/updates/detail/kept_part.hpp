@@ -39,7 +39,11 @@ struct KeptPart {
   /// Takes in what was dealt to this process.
   std::function<void(Reader entries)> load;
   /// Drops the entries that load() might not replace, and makes room for about that many.
-  std::function<void(std::uint64_t entries)> clear = [](std::uint64_t /*entries*/) {};
+  /// Unless `slot_order` is 0, they will come from a table that had it.
+  std::function<void(std::uint64_t entries, std::uint64_t slot_order)> clear =
+      [](std::uint64_t /*entries*/, std::uint64_t /*slot_order*/) {};
+  /// Of a hash table. One that has the same is filled from its shards without leaving the cache.
+  std::function<std::uint64_t()> slot_order = [] { return 0; };
   /// How many this process has.
   std::function<std::uint64_t()> entries = [] { return 0; };
   /// Places keys by that map from now on. If that changes an owner, what the part holds is void.
@@ -85,7 +89,12 @@ KeptPart describe_part(Part& part, const auto& chute) {
     }
     kept.deal = [&part](Reader shard, const Dealing& how) { Shards::deal(part, shard, how); };
     kept.load = [&part](Reader entries) { Shards::load(part, entries); };
-    kept.clear = [&part](std::uint64_t entries) { Shards::clear(part, entries); };
+    if constexpr (!IsArrayPart<Part>) {
+      kept.clear = [&part](std::uint64_t entries, std::uint64_t slot_order) {
+        Shards::clear(part, entries, slot_order);
+      };
+      kept.slot_order = [&part] { return part.buffered_table().unsettled().slot_order(); };
+    }
     kept.stored_type = [&part] { return stored_type_of<Operation>(part); };
   }
   kept.updates_sent = [&] { return chute.statistics().pushed + part.walk_guard().erasures(); };

@@ -54,9 +54,10 @@ class MapShards {
     loader.finish();
   }
 
-  static void clear(Part& part, std::uint64_t entries) {
+  static void clear(Part& part, std::uint64_t entries, std::uint64_t slot_order) {
     part.drop_entries();
     part.reserve(entries);
+    if (slot_order != 0) part.buffered_table().settled().adopt_slot_order(slot_order);
   }
 
  private:
