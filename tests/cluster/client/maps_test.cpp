@@ -339,50 +339,68 @@ TEST_F(Maps, AWalkHoldsNoMoreThanTheCap) {
 }
 
 /// A process dies in each of three phases, the last of which is resumed.
-TEST_F(Maps, AllOfItOutlivesLosses) {
-  constexpr Word keys = 30'000;
-  constexpr Word slices = 24;
-  relay::Checkpoints checkpoints;
-  const auto failure = job.run_with_recovery([&](relay::Job& now) {
-    relay::Updates phases{now};
-    Counts counts{phases, relay::Initial{100}};
-    relay::HashSet<Kmer> set{phases};
-    relay::HashMap<Kmer, std::int64_t, AddOrDrop> sums{phases, relay::Initial{2}};
+struct ThreeLosses {
+  static constexpr Word keys = 30'000;
+  static constexpr Word slices = 24;
+
+  void die_once_in(Word phase) const {
+    if (job.rank() == 1 && launched - job.size() == phase) static_cast<void>(std::raise(SIGKILL));
+  }
+
+  void run_plain_phase(Word phase) {
+    counts.local().erase_if([](Word key, Word& count) { return ++count > 0 && key % 3 == 1; });
+    for (Word key = job.rank(); key < keys; key += job.size()) {
+      if (key > keys / 2) die_once_in(phase);
+      if (phase == 0) {
+        counts.add(key, 1);
+        set.insert({key});
+        sums.update({key}, 1);
+      } else if (key % 3 == 0) {
+        counts.erase(key);
+        set.erase({key});
+      }
+    }
+  }
+
+  relay::Status run(relay::Checkpoints& checkpoints) {
     relay::State state{checkpoints, phases};
-    const auto die_once_in = [&](Word phase) {
-      if (now.rank() == 1 && ranks - now.size() == phase) static_cast<void>(std::raise(SIGKILL));
-    };
     const auto make = [&](Word slice, auto update) {
       for (Word key = slice; key < keys; key += slices) {
         if (slice >= slices / 2 && key > keys / 2) die_once_in(2);
         for (Word turn = 0; turn < key % 3; ++turn) update(Kmer{key}, -3);
       }
     };
-    const relay::Status status = state.run(3, [&](Word phase) {
-      if (phase == 2) return static_cast<void>(state.run_resumable(sums, slices, make));
-      counts.local().erase_if([](Word key, Word& count) { return ++count > 0 && key % 3 == 1; });
-      for (Word key = now.rank(); key < keys; key += now.size()) {
-        if (key > keys / 2) die_once_in(phase);
-        if (phase == 0) {
-          counts.add(key, 1);
-          set.insert({key});
-          sums.update({key}, 1);
-        } else if (key % 3 == 0) {
-          counts.erase(key);
-          set.erase({key});
-        }
-      }
+    return state.run(3, [&](Word phase) {
+      if (phase < 2) return run_plain_phase(phase);
+      static_cast<void>(state.run_resumable(sums, slices, make));
     });
+  }
+
+  const relay::Job& job;
+  Word launched;
+  relay::Updates phases{job};
+  Counts counts{phases, relay::Initial{100}};
+  relay::HashSet<Kmer> set{phases};
+  relay::HashMap<Kmer, std::int64_t, AddOrDrop> sums{phases, relay::Initial{2}};
+};
+
+TEST_F(Maps, AllOfItOutlivesLosses) {
+  constexpr Word keys = ThreeLosses::keys;
+  relay::Checkpoints checkpoints;
+  const auto failure = job.run_with_recovery([&](relay::Job& now) {
+    ThreeLosses program{now, ranks};
+    const relay::Status status = program.run(checkpoints);
     if (status == relay::Status::failed) return status;
     EXPECT_EQ(now.size(), ranks - 3);
-    expect_entries(counts, keys, [](Word key) { return only_if<Word>(key % 3 == 2, 102); });
-    expect_entries(sums, keys, [](Word key) {
+    expect_entries(program.counts, keys, [](Word key) { return only_if<Word>(key % 3 == 2, 102); });
+    expect_entries(program.sums, keys, [](Word key) {
       return only_if<std::int64_t>(key % 3 != 1, key % 3 == 0 ? 3 : -1);
     });
+    const auto& set = program.set;
     for (Word key = 0; key < keys; ++key) {
       EXPECT_EQ(set.local().contains({key}), key % 3 != 0 && set.owner({key}) == now.rank());
     }
-    return phases.finish();
+    return program.phases.finish();
   });
   EXPECT_FALSE(failure);
 }
