@@ -10,7 +10,7 @@ from typing import Any, Callable, Union
 import numpy as np
 
 from relay import _arguments, _native
-from relay.counters import Array, HashMap, _as_keys
+from relay.counters import Array, HashMap
 from relay.errors import JobFailed, MisuseError
 
 # The only key of a JSON object that stands for a tuple, or for a dict with other keys than strings.
@@ -90,7 +90,7 @@ class State:
                                             *self._encoded_values())
         try:
             while (number := feed.next_slice()) is not None:
-                _make_slice(feed, counters.dtype, make, number)
+                _make_slice(feed, counters, make, number)
         except BaseException as error:
             feed.give_up(ascii(error))
             # The others should hear why before this process ends. Ctrl-C does not wait for that.
@@ -127,14 +127,14 @@ class State:
         return text, hashlib.sha256(_sorted(text).encode()).hexdigest()
 
 
-def _make_slice(feed: Any, dtype: np.dtype, make: Callable[..., object], number: int) -> None:
+def _make_slice(feed: Any, counters: Any, make: Callable[..., object], number: int) -> None:
     is_open = True
 
     def add(keys: Any, amounts: Any = 1) -> None:
         if not is_open:
             raise MisuseError("run_resumable: this add belongs to a call of make that has returned")
-        keys = _as_keys(keys)
-        amounts = _arguments.amounts(amounts, dtype)
+        keys = counters._as_keys(keys)
+        amounts = counters._as_values(amounts)
         feed.add(keys, _arguments.one_for_each(amounts, len(keys), "amounts"))
 
     try:

@@ -59,6 +59,8 @@ class Waiter {
   os::Poller& poller() { return poller_; }
   /// Brings the sockets' readiness up to date, without sleeping.
   void poll();
+  /// The same for a turn that ends in rest(). On a shared core one look serves several turns.
+  void poll_for_turn(Time now);
   /// Whether a nap may follow this turn.
   bool is_armed() const { return is_armed_; }
   /// Something has happened that the next turn must see, so no nap may follow this one.
@@ -74,6 +76,9 @@ class Waiter {
   Duration length_of_nap(const Call& call, Duration shortest) const;
   bool prepare_or_nap(Client& client, const Call& call, Duration length);
   bool nap(const Call& call);
+  /// How much of a wait on a shared core is spent in offering the core to others, and not asleep.
+  Duration time_to_yield(const Call& call) const;
+  void await_news(Time now, Time sleep_at, Time until);
 
   Doorbell& doorbell_;
   Attendance& attendance_;
@@ -84,8 +89,11 @@ class Waiter {
 
   Time idle_since_{};
   Time last_return_{};
+  Time polled_at_{};
   /// In the last call.
   bool has_napped_ = false;
+  /// Goes up with each short nap, and down with each long one.
+  int short_naps_ = 0;
   bool is_armed_ = false;
   std::uint64_t arming_ = 0;
   Time armed_at_{};
