@@ -47,14 +47,15 @@ class _Counters(Container):
         """
         if self.operation != "add":
             raise TypeError(f"this container's operation is {self.operation}. Call update()")
-        self._send(keys, _arguments.amounts(amounts, self.dtype), "amounts")
+        self._send(keys, self._as_values(amounts), "amounts")
 
     def update(self, keys, values):
         """As add(), for whichever operation the container has."""
-        if self.operation == "add":
-            self.add(keys, values)
-        else:
-            self._send(keys, exact_values(values, self.dtype), "values")
+        self._send(keys, self._as_values(values), "values")
+
+    def _as_values(self, values):
+        convert = _arguments.amounts if self.operation == "add" else exact_values
+        return convert(values, self.dtype)
 
 
 class Array(_Counters):

@@ -27,9 +27,21 @@ std::size_t Checkpoints::held_bytes() const {
   std::size_t bytes = 0;
   for (const auto& [serial, commit] : store_->commits) {
     for (const auto& [id, shard] : commit.shards) bytes += shard.size();
+    for (const auto& [id, parity] : commit.parities) bytes += parity.bytes.size();
+    for (const auto& [origin, part] : commit.salvaged) {
+      for (const auto& [id, shard] : part.shards) bytes += shard.size();
+    }
   }
   for (const auto& [id, shard] : store_->dealt.shards) bytes += shard.size();
   return bytes;
+}
+
+void Checkpoints::set_weight(int weight) {
+  constexpr int most = 10'000;
+  if (weight < 1 || weight > most) {
+    throw MisuseError(concat("set_weight: ", weight, " is not between 1 and ", most));
+  }
+  store_->weight = static_cast<std::uint16_t>(weight);
 }
 
 State::State(detail::KeptValues values, Checkpoints& checkpoints, Updates& updates)
@@ -80,12 +92,13 @@ void State::require_restore(const char* call) const {
 Status State::finish_phase_and(const std::function<void()>& step) {
   store_.has_run_to_the_end = false;
   has_failed_ = has_failed_ || updates_.finish() == Status::failed;
-  if (has_failed_) return Status::failed;
   try {
+    if (has_failed_) throw state::EpochFailed{};
     step();
     return Status::done;
   } catch (const state::EpochFailed&) {
     has_failed_ = true;  // The job knows why.
+    keeper_->salvage_unresumed();
   } catch (...) {
     has_failed_ = true;
     // A thread that is cancelled must go on unwinding.
