@@ -172,6 +172,12 @@ class TypedHandle final : public ContainerHandle {
                                                UpdateOptions{.conveyor = options});
   }
 
+  ResumablePhase resumable_phase() const override {
+    if constexpr (Item<Value> && std::integral<Key>) return ResumablePhase::of(container_);
+    throw pybind11::type_error(
+        "run_resumable takes neither lists nor 128-bit keys. Cut the work into phases instead");
+  }
+
   Statistics statistics() const override {
     return call([&] { return container_.statistics(); });
   }
