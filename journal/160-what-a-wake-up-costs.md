@@ -72,12 +72,20 @@ Millions of verified updates a second on Zen 3, in turn, by `bench/versions/run.
 
 | Case | bba8e21 | Now | Ratio |
 |---|---|---|---|
+| 256 x 16, with `RELAY_LANES=on` | 396 | 426 | 1.08 |
+| ... hot, 100,000 items a process | 190 | 122 | **0.64** |
 | 64 x 16 | 497 | 648 | 1.30 |
 | 16 x 16 | 582, 608 | 799, 838 | 1.38 |
 | ... hot | 553, 490 | 606, 571 | 1.13 |
 | 8 x 4 | 875, 856 | 912, 879 | 1.03 |
 | 32 x 1 | 900, 843 | 867, 862 | 0.99 |
 | 2 x 16 | 1,296, 1,230 | 1,332, 1,240 | 1.02 |
+
+**So the plan chooses lanes for up to 64 nodes only**, and 256 x 16 without them has not been timed since these changes. Waking every writer gave 423 and 118.
+In those runs the processors waited 3 to 27 s for their host. The hot run took 1.2 s longer, which may be one timer of a second or the cost of small blocks at the hot node.
+
+On eight busy Intel cores, in two rounds, the ratios over bba8e21 were 1.01 for a hot target at 64 x 16. At 16 x 16 they were 0.91 for zipf, 1.10 for {k-mer, 1}, 1.20 and 1.14
+for items of 8 and 128 bytes, 1.11 for ragged nodes, 0.98 for a lone item and 0.86 for requests and replies. In a noisier series 98c243c5 lost as much on replies, and `RELAY_LANES=off` did not.
 
 Under the profiler, and waking every writer, 256 x 16 gave 393, with 209 sleeps and 293 sends for a million items. Six gateways with a quarter more
 memory for credit gave 442, with 151 sleeps. Of the 140 doorbells that are still rung for a million items, we can't say who rings most.
@@ -101,6 +109,7 @@ So 64 x 8 has lost 3 to 5%. Without lanes its eight links run on standing credit
 
 ## What is left, in order
 
+0. Profile the hot target at 256 x 16 with lanes, and replies and zipf at 16 x 16. Then raise `most_nodes_with_lanes`.
 1. More bytes in flight within the bound. A granted block is either in the kernel or in the inbox, and is paid for in both. An inbox whose pages are
    given back when it is idle would buy two thirds more credit, or a larger pool.
 2. Fewer gateways where cores are shared and nodes are many, which gave 1.12 above. 6c749193 has the grid. The plan must be the same everywhere, so the roster would have to say that cores are shared.
