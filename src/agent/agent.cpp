@@ -110,8 +110,10 @@ void Agent::follow_start_up(Time now) {
   const bool had_directory = client_.directory().has_value();
   client_.step(now);
   if (placement() && !core_ && !failure()) join_the_mesh(now);
-  if (client_.directory() && !had_directory && core_)
+  if (client_.directory() && !had_directory && core_) {
+    core_->expect(std::make_shared<const AgentList>(client_.directory()->agents), now);
     calls_.emplace(client_.directory()->agents, id_);
+  }
 
   auto outcome = client_.take_outcome();
   if (!outcome) return;
@@ -177,9 +179,7 @@ void Agent::join_the_mesh(Time now) {
   network_.emplace(poller_, secret, id_, std::move(listener));
   if (signed_listener)
     address.signed_port = network_->take_signed_calls(std::move(*signed_listener));
-  core_.emplace(
-      *network_, address, timeouts_from({}), is_queue_full,
-      TrafficLimits{.checks_per_second = os::count_from_environment("RELAY_CHECKS_PER_SECOND")});
+  core_.emplace(*network_, address, timeouts_from({}), is_queue_full);
   client_.send(address);
   if (is_side_process_) return client_.enrol({}, now);
 

@@ -60,7 +60,7 @@ class Agent {
 
   const std::optional<bootstrap::Placement>& placement() const { return client_.placement(); }
   /// The latest that is known here, once the job has formed.
-  const Roster* roster() const { return core_ && core_->roster() ? &*core_->roster() : nullptr; }
+  const Roster* roster() const { return core_ ? core_->roster() : nullptr; }
   const std::optional<bootstrap::StartFailure>& failure() const { return client_.failure(); }
   /// Ends the start-up, and tells the processes why.
   void fail(const std::string& why) { client_.fail({why}); }

@@ -22,10 +22,15 @@ bool is_absent(const PeerStatus& status) {
 
 AgentCore::AgentCore(Network& network, AgentAddress self, const Timeouts& timeouts,
                      QueueGauge is_queue_full, const TrafficLimits& limits)
-    : mesh_(network, std::move(self), timeouts.timeout, limits.checks_per_second),
+    : mesh_(network, std::move(self), timeouts.timeout, limits),
       timeouts_(timeouts),
       most_to_broadcast_(limits.most_to_broadcast),
       is_queue_full_(std::move(is_queue_full)) {}
+
+void AgentCore::expect(std::shared_ptr<const AgentList> agents, Time now) {
+  mesh_.set_members(std::move(agents));
+  mesh_.choose_ties(now);
+}
 
 void AgentCore::connect_to(const std::vector<AgentAddress>& agents, Time now) {
   for (const AgentAddress& agent : agents) {
@@ -37,12 +42,8 @@ bool AgentCore::is_connected() const {
   return std::ranges::all_of(mesh_.peers(), [&](AgentId peer) { return is_connected_with(peer); });
 }
 
-bool AgentCore::is_connected_with(AgentId peer) const {
-  return mesh_.status_of(peer).is_connected || mesh_.status_of(peer).is_gone;
-}
-
 void AgentCore::forget(AgentId peer) {
-  if (std::ranges::count(mesh_.peers(), peer) > 0) mesh_.forget(peer);
+  mesh_.forget(peer);
   std::erase_if(early_, [&](const Mesh::Event& event) { return event.peer == peer; });
 }
 
@@ -76,10 +77,11 @@ void AgentCore::hear(std::uint64_t incarnation, const FromProcess& message, Time
   } else if (std::holds_alternative<QueueEmptied>(message)) {
     if (std::exchange(process.is_asked_about_queue, false)) ++process.times_emptied;
   } else if (const auto* const silent = std::get_if<SilentLink>(&message)) {
-    if (process.rank && !has_judged_links_ && silent->peer >= 0 && silent->peer < roster_->size()) {
+    if (process.rank && !has_judged_links_ && silent->peer >= 0 && silent->peer < roster_->size())
       deaf_links_.note_silence(roster_->members[silent->peer].agent, now, silent->is_full);
-      mesh_.watch(roster_->members[silent->peer].agent, now);
-    }
+  } else if (const auto* const stalled = std::get_if<StalledLink>(&message)) {
+    if (process.rank && stalled->peer >= 0 && stalled->peer < roster_->size())
+      mesh_.watch(roster_->members[stalled->peer].agent, now);
   } else if (const auto* const proven = std::get_if<ProvenLink>(&message)) {
     if (process.rank && !has_judged_links_ && proven->peer >= 0 && proven->peer < roster_->size())
       deaf_links_.note_proof(roster_->members[proven->peer].agent, proven->is_full);
@@ -233,9 +235,12 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
       repeat_to(event.peer, now);
     }
   }
+  farewells_.step(now);
+  if (is_farewell_held_ && farewells_.missed()) finish_leaving(now);
   if (farewell_) refuse_applicants("this node has left the job, as all its members have");
   if (!roster_ || farewell_) return std::exchange(notices_, {});
 
+  survey_.step(now);
   answer_for_the_gone();
   publish_lateness(now);
   while (membership_) {
@@ -257,15 +262,16 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
 }
 
 Time AgentCore::deadline() const {
-  if (farewell_) return mesh_.deadline();
-  if (!membership_) return std::min(mesh_.deadline(), request_due_);
-  return std::min({mesh_.deadline(), membership_->deadline(), pauses_->deadline()});
+  const Time of_mesh = std::min(mesh_.deadline(), farewells_.deadline());
+  if (farewell_) return of_mesh;
+  if (!membership_) return std::min(of_mesh, request_due_);
+  return std::min({of_mesh, survey_.deadline(), membership_->deadline(), pauses_->deadline()});
 }
 
 void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
   const PeerMessage::Body& body = message.body;
   if (std::holds_alternative<Ping>(body)) send(from, Pong{}, now);
-  if (farewell_) return;
+  if (hear_of_farewells(from, body, now) || farewell_ || survey_.hear(from, body, now)) return;
   if (is_from_a_rival(from, message)) return give_up({electorate_->number_of(from).value()});
   if (!roster_ || message.generation > roster_->generation)
     return hear_too_early(from, message, now);
@@ -299,6 +305,31 @@ void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
     hear_about_queue(from, body, now);
     membership_->hear(*agent, body, now);
   }
+}
+
+bool AgentCore::hear_of_farewells(AgentId from, const PeerMessage::Body& message, Time now) {
+  if (const auto* const words = std::get_if<LastWords>(&message)) {
+    if (words->author != from) return true;
+    hear_last_words(*words, now);
+    // One that is behind does not know all who are to be told.
+    if (membership_ && words->generation <= roster_->generation) farewells_.take(*words, now);
+  } else if (const auto* const farewells = std::get_if<Farewells>(&message)) {
+    for (const LastWords& theirs : farewells->words) hear_last_words(theirs, now);
+    for (const AgentId leaver : farewells->others) mesh_.release(leaver);
+  } else if (const auto* const receipt = std::get_if<FarewellReceipt>(&message)) {
+    farewells_.hear(from, *receipt);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void AgentCore::hear_last_words(const LastWords& words, Time now) {
+  if (words.author == mesh_.self().id || words.generation < 0) return;
+  mesh_.release(words.author);
+  if (words.succession)
+    hear(words.author, {words.previous_id, words.generation - 1, *words.succession}, now);
+  hear(words.author, {words.roster_id, words.generation, words.farewell}, now);
 }
 
 void AgentCore::give_up(const std::vector<int>& rivals) {
@@ -382,12 +413,14 @@ void AgentCore::repeat_to(AgentId peer, Time now) {
     if (entry.first == peer) send_what_followed(peer, entry.second, now);
     return entry.first == peer;
   });
+  farewells_.repeat_to(peer, now);
   if (farewell_) {
     // This agent may be the last that could tell it the ruling.
     if (membership_ && membership_->decision()) send(peer, *membership_->decision(), now);
     return say_farewell(peer, now);
   }
   send(peer, Pong{}, now);
+  survey_.repeat_to(peer, now);
   if (join_requests_.contains(peer)) introduce(peer, now);
 
   const std::optional<int> agent = electorate_->number_of(peer);
@@ -426,13 +459,16 @@ void AgentCore::enter(Roster roster, Time now, std::optional<Succession> success
     for (const int agent : membership_->dead().ranks()) dead.push_back(electorate_->id_of(agent));
     close_generation(ranks);
   }
-  roster_ = std::move(roster);
+  seating_ =
+      seater_ ? seater_(std::move(roster)) : std::make_shared<const Seating>(std::move(roster));
+  roster_ = &seating_->roster;
+  electorate_ = &seating_->electorate;
   succession_ = std::move(succession);
-  electorate_.emplace(*roster_);
-  connect_to(roster_->agents, now);
-  // Any that the roster has no address for will time out.
-  for (int agent = 0; agent < electorate_->size(); ++agent)
-    connect_to({{electorate_->id_of(agent)}}, now);
+  mesh_.set_members(electorate_->list());
+  mesh_.make_ties(now);
+  for (const AgentAddress& agent : roster_->agents) {
+    if (!electorate_->number_of(agent.id)) connect_to({agent}, now);
+  }
   std::erase_if(join_requests_,
                 [&](const auto& entry) { return electorate_->number_of(entry.first).has_value(); });
   own_request_ = {};
@@ -712,11 +748,23 @@ void AgentCore::leave(Time now) {
   if (membership_ && !membership_->own_report().cause) read_ledgers();
   farewell_ = membership_ ? membership_->farewell() : Farewell{};
   mesh_.begin_to_leave();
+  is_farewell_held_ = membership_ && mesh_.is_sparse();
+  if (!is_farewell_held_) return finish_leaving(now);
+  const std::optional<Ruling>& ruling = membership_->ruling();
+  farewells_.leave({mesh_.self().id, roster_->id, roster_->generation, succession_,
+                    roster_->previous_id, *farewell_},
+                   ruling ? ruling->named : AgentSet{}, now);
+}
+
+void AgentCore::finish_leaving(Time now) {
+  is_farewell_held_ = false;
+  for (const AgentId peer : farewells_.missed().value_or(std::set<AgentId>{}))
+    mesh_.watch(peer, now);
   for (const AgentId peer : mesh_.peers()) say_farewell(peer, now);
 }
 
 void AgentCore::say_farewell(AgentId peer, Time now) {
-  if (mesh_.status_of(peer).is_gone) return;
+  if (is_farewell_held_ || mesh_.status_of(peer).is_gone) return;
   // One that is behind would take it for a lost vote. One that is no member may be far behind.
   if (succession_)
     bring_up_to_date(peer, electorate_->number_of(peer) ? roster_->previous_id : roster_->id, now);
@@ -724,10 +772,17 @@ void AgentCore::say_farewell(AgentId peer, Time now) {
 }
 
 bool AgentCore::has_left() const {
-  return farewell_ && std::ranges::all_of(mesh_.peers(), [&](AgentId peer) {
-           const PeerStatus& status = mesh_.status_of(peer);
-           return status.is_told || status.has_closed || is_absent(status);
-         });
+  const auto is_owed = [&](AgentId peer) {
+    if (farewells_.missed()) return farewells_.missed()->contains(peer);
+    return membership_ && electorate_->number_of(peer);
+  };
+  const auto is_done_with = [&](AgentId peer) {
+    const PeerStatus& status = mesh_.status_of(peer);
+    // A distant one may have ended long ago, and has had the farewell or has no need of it.
+    return status.is_told || status.has_closed || is_absent(status) ||
+           (status.is_distant && (status.is_late || !status.is_connected) && !is_owed(peer));
+  };
+  return farewell_ && !is_farewell_held_ && std::ranges::all_of(mesh_.peers(), is_done_with);
 }
 
 void AgentCore::refuse(Process& process, std::string why) {

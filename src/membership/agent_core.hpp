@@ -9,7 +9,9 @@
 #include <unordered_map>
 
 #include "membership/deaf_links.hpp"
+#include "membership/farewell_relay.hpp"
 #include "membership/pause_monitor.hpp"
+#include "membership/survey.hpp"
 
 namespace relay {
 
@@ -42,17 +44,23 @@ class AgentCore {
   AgentCore(Network& network, AgentAddress self, const Timeouts& timeouts,
             QueueGauge is_queue_full = {}, const TrafficLimits& limits = {});
 
+  /// For many agents in one process, as in the simulator, to keep each roster once between them.
+  using Seater = std::function<std::shared_ptr<const Seating>(Roster)>;
+  void set_seater(Seater seater) { seater_ = std::move(seater); }
+
+  /// All that are to form the job. Among many, it hangs up on most soon after it has met them.
+  void expect(std::shared_ptr<const AgentList> agents, Time now);
   /// The others' addresses are known before the roster is. Only a whole mesh may form a job, or an
   /// agent that was paused before it could be called would pass for unreachable.
   void connect_to(const std::vector<AgentAddress>& agents, Time now);
   bool is_connected() const;
   /// Of an agent that connect_to() was given.
-  bool is_connected_with(AgentId peer) const;
+  bool is_connected_with(AgentId peer) const { return mesh_.has_met(peer); }
   /// For one that the first roster leaves out, whether or not it has been called.
   void forget(AgentId peer);
   /// The first generation, or the latest for an agent that comes late.
   void start(Roster roster, Time now) { enter(std::move(roster), now); }
-  const std::optional<Roster>& roster() const { return roster_; }
+  const Roster* roster() const { return roster_; }
 
   // Processes are known by their incarnations.
 
@@ -123,6 +131,10 @@ class AgentCore {
   using RanksByIncarnation = std::unordered_map<std::uint64_t, Rank>;
 
   void hear(AgentId from, const PeerMessage& message, Time now);
+  /// Returns whether the message was one of those.
+  bool hear_of_farewells(AgentId from, const PeerMessage::Body& message, Time now);
+  void hear_last_words(const LastWords& words, Time now);
+  void finish_leaving(Time now);
   bool is_from_a_rival(AgentId from, const PeerMessage& message) const;
   void give_up(const std::vector<int>& rivals);
   void hear_too_early(AgentId from, const PeerMessage& message, Time now);
@@ -165,6 +177,8 @@ class AgentCore {
   void tell_members(ToProcess message);
 
   Mesh mesh_;
+  Survey survey_{mesh_};
+  FarewellRelay farewells_{mesh_};
   Timeouts timeouts_;
   bool has_own_timeouts_ = false;
   bool expects_applicant_ = false;
@@ -172,8 +186,11 @@ class AgentCore {
   std::vector<Notice> notices_;
   DeafLinks deaf_links_;
 
-  std::optional<Roster> roster_;
-  std::optional<Electorate> electorate_;
+  Seater seater_;
+  std::shared_ptr<const Seating> seating_;
+  /// Its two parts.
+  const Roster* roster_ = nullptr;
+  const Electorate* electorate_ = nullptr;
   /// What led to the roster, for agents that are one generation behind.
   std::optional<Succession> succession_;
   /// The successions that were made without a quorum. They go before any roster, so that those that
@@ -209,6 +226,8 @@ class AgentCore {
   Time request_due_ = never;
   /// Once it leaves.
   std::optional<Farewell> farewell_;
+  /// Until another has passed it on, it tells nobody itself.
+  bool is_farewell_held_ = false;
 };
 
 }  // namespace relay

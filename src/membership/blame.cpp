@@ -70,8 +70,9 @@ AgentSet cover(const DeadLinks& links, const Cost& cost_of) {
 
 }  // namespace
 
-AgentSet name_agents(std::span<const Report> reports, const Electorate& electorate, int self,
-                     AgentSet named, const AgentSet& left) {
+AgentSet name_agents(const ReportTable& reports, const Electorate& electorate, int self,
+                     AgentSet named, const AgentSet& left, bool heeds_the_gone) {
+  const AgentSet named_before = named;
   AgentSet accused;
   AgentSet vouched;
   vouched.insert(self);
@@ -83,6 +84,12 @@ AgentSet name_agents(std::span<const Report> reports, const Electorate& electora
   for (const int agent : (electorate.everyone() - named - reports[self].unreachable).ranks()) {
     accused.merge(reports[agent].unreachable);
     vouched.merge(reports[agent].vouched);
+  }
+  if (heeds_the_gone) {
+    for (const int agent : (named - named_before - accused).ranks()) {
+      accused.merge(reports[agent].unreachable);
+      vouched.merge(reports[agent].vouched);
+    }
   }
   named.merge(accused - vouched);
 
@@ -103,7 +110,7 @@ AgentSet name_agents(std::span<const Report> reports, const Electorate& electora
   return named | cover(links, {electorate, electorate.everyone()});
 }
 
-Assessment assess(std::span<const Report> reports, const Electorate& electorate, AgentSet named) {
+Assessment assess(const ReportTable& reports, const Electorate& electorate, AgentSet named) {
   std::optional<Cause> cause;
   std::optional<EpochByConveyor> possible;
   EpochByConveyor done;
@@ -111,7 +118,7 @@ Assessment assess(std::span<const Report> reports, const Electorate& electorate,
   RankSet dismissed;
   RankSet left;
   AgentSet accused;
-  for (int agent = 0; agent < std::ssize(reports); ++agent) {
+  for (int agent = 0; agent < reports.size(); ++agent) {
     const Report& report = reports[agent];
     lost.merge(report.exited | report.expelled);
     if (named.includes(report.unreachable)) dismissed.merge(report.dismissed - report.expelled);

@@ -1,10 +1,8 @@
 // Who is lost, and how the epochs ended: pure functions of the agents' reports.
 #pragma once
 
-#include <span>
-
 #include "membership/electorate.hpp"
-#include "membership/messages.hpp"
+#include "membership/report_table.hpp"
 
 namespace relay {
 
@@ -15,8 +13,10 @@ namespace relay {
 /// 2. agents that are unreachable for this side, and that nobody on it vouches for;
 /// 3. one end of each dead link that is left, and as few nodes as it can find. Those that have
 ///    `left` do not count for the quorum that it tries to keep.
-AgentSet name_agents(std::span<const Report> reports, const Electorate& electorate, int self,
-                     AgentSet named, const AgentSet& left = {});
+///
+/// Where few agents know at first hand, it `heeds_the_gone`: what they had found still counts.
+AgentSet name_agents(const ReportTable& reports, const Electorate& electorate, int self,
+                     AgentSet named, const AgentSet& left = {}, bool heeds_the_gone = false);
 
 struct Assessment {
   Ruling ruling;
@@ -25,6 +25,6 @@ struct Assessment {
 };
 
 /// At least one report must have a cause.
-Assessment assess(std::span<const Report> reports, const Electorate& electorate, AgentSet named);
+Assessment assess(const ReportTable& reports, const Electorate& electorate, AgentSet named);
 
 }  // namespace relay

@@ -10,9 +10,15 @@ Colleagues::Colleagues(const Roster& roster, const Electorate& electorate, Mesh&
       electorate_(electorate),
       mesh_(mesh),
       self_(electorate.number_of(mesh.self().id).value()) {
-  static constexpr PeerStatus own_status{.answered_at = never, .is_connected = true};
-  for (int agent = 0; agent < count(); ++agent)
-    statuses_.push_back(agent == self_ ? &own_status : &mesh.status_of(electorate.id_of(agent)));
+  mesh.set_members(electorate.list());
+}
+
+AgentSet Colleagues::in_touch() const {
+  AgentSet agents;
+  for (const AgentId peer : mesh_.peers()) {
+    if (const auto agent = electorate_.number_of(peer)) agents.insert(*agent);
+  }
+  return agents;
 }
 
 Duration Colleagues::latency_of(const AgentSet& agents) const {

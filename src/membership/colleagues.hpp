@@ -1,8 +1,6 @@
 // The mesh as one generation uses it: its agents go by their numbers in the electorate.
 #pragma once
 
-#include <vector>
-
 #include "membership/electorate.hpp"
 #include "membership/mesh.hpp"
 
@@ -17,7 +15,11 @@ class Colleagues {
   int self() const { return self_; }
   int count() const { return electorate_.size(); }
   const AgentSet& everyone() const { return electorate_.everyone(); }
-  const PeerStatus& status_of(int agent) const { return *statuses_[agent]; }
+  const PeerStatus& status_of(int agent) const {
+    return agent == self_ ? own_status : mesh_.status_at(agent);
+  }
+  /// Those that can be sent to without a call.
+  AgentSet in_touch() const;
   /// The most that a slow network adds to a round trip with any of those.
   Duration latency_of(const AgentSet& agents) const;
 
@@ -26,13 +28,14 @@ class Colleagues {
   void send(const AgentSet& agents, PeerMessage::Body message, Time now);
 
  private:
+  static constexpr PeerStatus own_status{.answered_at = never, .is_connected = true};
+
   wire::Bytes encode(PeerMessage::Body message) const;
 
   const Roster& roster_;
   const Electorate& electorate_;
   Mesh& mesh_;
   int self_;
-  std::vector<const PeerStatus*> statuses_;
 };
 
 }  // namespace relay

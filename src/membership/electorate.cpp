@@ -1,5 +1,6 @@
 #include "membership/electorate.hpp"
 
+#include <algorithm>
 #include <span>
 #include <unordered_set>
 
@@ -7,8 +8,9 @@ namespace relay {
 
 Electorate::Electorate(const Roster& roster) {
   std::unordered_set<std::uint64_t> nodes;
+  std::unordered_map<AgentId, int> numbers;
   const auto enrol = [&](const Member& member) -> Entry& {
-    const auto [entry, is_new] = numbers_.try_emplace(member.agent, size());
+    const auto [entry, is_new] = numbers.try_emplace(member.agent, size());
     if (is_new) agents_.push_back({member.agent});
     everyone_.insert(entry->second);
     Entry& agent = agents_[entry->second];
@@ -25,11 +27,14 @@ Electorate::Electorate(const Roster& roster) {
     enrol(member).ranks.insert(rank);
   }
   for (const Member& member : awaited) enrol(member);
-}
+  has_one_vote_each_ = std::ranges::count(agents_, 1, &Entry::votes) == size();
 
-std::optional<int> Electorate::number_of(AgentId id) const {
-  const auto found = numbers_.find(id);
-  return found == numbers_.end() ? std::nullopt : std::optional{found->second};
+  std::vector<AgentAddress> addresses;
+  for (const Entry& agent : agents_) addresses.push_back({agent.id});
+  for (const AgentAddress& address : roster.agents) {
+    if (numbers.contains(address.id)) addresses[numbers.at(address.id)] = address;
+  }
+  list_ = std::make_shared<const AgentList>(std::move(addresses));
 }
 
 RankSet Electorate::ranks_of(const AgentSet& agents) const {
@@ -39,6 +44,7 @@ RankSet Electorate::ranks_of(const AgentSet& agents) const {
 }
 
 int Electorate::votes_of(const AgentSet& agents) const {
+  if (has_one_vote_each_) return agents.count();
   int votes = 0;
   for (const int agent : agents.ranks()) votes += agents_[agent].votes;
   return votes;

@@ -3,11 +3,11 @@
 // In an interim, one may have no rank, but only an applicant that is waiting for a seat.
 #pragma once
 
+#include <memory>
 #include <optional>
-#include <unordered_map>
 #include <vector>
 
-#include "roster/roster.hpp"
+#include "membership/agent_list.hpp"
 
 namespace relay {
 
@@ -18,7 +18,9 @@ class Electorate {
   int size() const { return static_cast<int>(agents_.size()); }
   const AgentSet& everyone() const { return everyone_; }
   AgentId id_of(int agent) const { return agents_[agent].id; }
-  std::optional<int> number_of(AgentId id) const;
+  std::optional<int> number_of(AgentId id) const { return list_->number_of(id); }
+  /// Any that the roster has no address for will time out.
+  const std::shared_ptr<const AgentList>& list() const { return list_; }
   const RankSet& ranks_of(int agent) const { return agents_[agent].ranks; }
   RankSet ranks_of(const AgentSet& agents) const;
   int votes_of(const AgentSet& agents) const;
@@ -36,7 +38,17 @@ class Electorate {
 
   std::vector<Entry> agents_;
   AgentSet everyone_;
-  std::unordered_map<AgentId, int> numbers_;
+  std::shared_ptr<const AgentList> list_;
+  /// As each has, unless it emulates.
+  bool has_one_vote_each_ = true;
+};
+
+/// All that is fixed about a generation.
+struct Seating {
+  explicit Seating(Roster members) : roster(std::move(members)), electorate(roster) {}
+
+  Roster roster;
+  Electorate electorate;
 };
 
 }  // namespace relay

@@ -24,6 +24,10 @@ constexpr Duration time_for_the_other_side = 1s;
 constexpr Duration report_interval = 50ms;
 /// A process repeats itself more often while its call is unanswered.
 constexpr Duration life_of_an_unanswered_call = 1s;
+/// Shorter than any agent waits for a ballot that is under way.
+constexpr Duration repeat_interval = 400ms;
+/// What a round of a ballot may take for each agent.
+constexpr Duration turn_per_agent = 300us;
 constexpr const char* could_not_be_called = "could not be called for the timeout";
 
 bool exceeds(const EpochByConveyor& epochs, EpochByConveyor floor) {
@@ -55,7 +59,7 @@ Membership::Membership(const Roster& roster, const Electorate& electorate, Mesh&
       reports_(electorate_.size()),
       heard_at_(electorate_.size()),
       forwarder_(colleagues_, reports_),
-      sender_(colleagues_, forwarder_, reports_[self_]),
+      sender_(colleagues_, forwarder_, sent_),
       staying_(electorate.everyone()),
       judging_(self_),
       regrouping_(self_) {
@@ -103,11 +107,12 @@ void Membership::hear_digest(int from, const Digest& digest, Time now) {
   sender_.note_leader(from, now);
   for (const auto& [authors, report] : digest.entries) {
     if (!authors.fits(electorate_.size()) || !is_well_formed(report) || report.has_left) continue;
-    for (const int author : authors.ranks()) {
-      if (author == self_ || report.version <= reports_[author].version) continue;
-      heard_at_[author] = now;
-      merge(author, report, now);
-    }
+    std::vector<int> fresh = authors.ranks();
+    std::erase_if(fresh, [&, version = report.version](int author) {
+      return author == self_ || version <= reports_[author].version;
+    });
+    for (const int author : fresh) heard_at_[author] = now;
+    merge(fresh, report, now);
   }
 }
 
@@ -135,19 +140,22 @@ void Membership::hear_about(Paxos<Value>& paxos, int from, const PeerMessage::Bo
   }
 }
 
-void Membership::merge(int from, const Report& report, Time now) {
-  Report& known = reports_[from];
-  if (report.version <= known.version) return;
+void Membership::merge(std::span<const int> authors, const Report& report, Time now) {
+  if (authors.empty() || report.version <= reports_[authors.front()].version) return;
   const RankSet ranks = report.exited | report.expelled;
   const bool is_evidence = lost_.merge(ranks | electorate_.ranks_of(report.gone | report.given_up));
-  if (gone_.merge(report.gone) || is_evidence || report.unreachable != known.unreachable)
-    evidence_at_ = now;
+  if (gone_.merge(report.gone) || is_evidence) evidence_at_ = now;
   dead_.merge(report.dead);
   given_up_.merge(report.given_up);
-  if (report.is_final() && reported_.insert(from)) reported_at_ = now;
+  vouched_.merge(report.vouched);
   if (!alarm_) alarm_ = report.cause;
   if (accused_.merge(report.unreachable)) accused_at_ = now;
-  known = report;
+  const auto shared = std::make_shared<const Report>(report);
+  for (const int author : authors) {
+    if (report.unreachable != reports_[author].unreachable) evidence_at_ = now;
+    if (report.is_final() && reported_.insert(author)) reported_at_ = now;
+    reports_.set(author, shared);
+  }
   assessment_.reset();
 }
 
@@ -192,12 +200,18 @@ bool Membership::complain_of(int agent, Time now) {
 
 std::optional<Cause> Membership::look_for_trouble(Time now) {
   std::optional<Cause> cause;
+  // A further complaint of those would only put off the ruling.
+  const AgentSet on_hearsay = accused_on_hearsay();
+  if (mesh_.is_sparse()) {
+    for (const int agent : (dead_ - own_.dead).ranks()) mesh_.release(electorate_.id_of(agent));
+  }
   for (int agent = 0; agent < electorate_.size(); ++agent) {
     const PeerStatus& status = status_of(agent);
     // This agent's clock may be far behind the other end's, if it was paused while their link died.
     const bool is_mutual = reports_[agent].unreachable.contains(self_) && !status.is_gone &&
                            !status.is_callable && now - time_to_confirm >= status.pending_since;
-    if ((status.is_unreachable() || is_mutual) && complain_of(agent, now))
+    if ((status.is_unreachable() || is_mutual) && !on_hearsay.contains(agent) &&
+        complain_of(agent, now))
       cause = silence_cause(status.unreachable.value_or(Unreachable::silent));
     // Those that left are reported too, since their farewells may not have reached everyone.
     const bool has_left = reports_[agent].has_left;
@@ -208,8 +222,10 @@ std::optional<Cause> Membership::look_for_trouble(Time now) {
       cause = crash_cause();
       own_.dead.insert(agent);
       // It may have died while it told the others.
-      if (judging_.decision() && judging_.vote().promised.proposer == agent)
-        broadcast(*judging_.decision(), now);
+      if (judging_.decision() && judging_.vote().promised.proposer == agent) {
+        sender_.share_with(colleagues_.in_touch(), now);
+        colleagues_.send(colleagues_.in_touch(), *judging_.decision(), now);
+      }
     }
   }
   // The process may just be dead, and only its agent can tell.
@@ -231,11 +247,9 @@ std::optional<Cause> Membership::look_for_trouble(Time now) {
 bool Membership::has_blamed_alone() const {
   if (!told_) return false;
   return std::ranges::any_of(deaf_.ranks(), [&](int agent) {
-    const auto accuses_it = [&](const Report& report) {
-      return report.unreachable.contains(agent);
-    };
+    const auto accuses_it = [&](int other) { return reports_[other].unreachable.contains(agent); };
     return told_->named.contains(agent) && own_.unreachable.contains(agent) &&
-           std::ranges::count_if(reports_, accuses_it) == 1 &&
+           std::ranges::count_if(electorate_.everyone().ranks(), accuses_it) == 1 &&
            reports_[agent].unreachable.count() <= 1;
   });
 }
@@ -244,6 +258,7 @@ void Membership::step(const Wishes& wishes, Time now) {
   deadline_ = never;
   if (own_.cause) {
     alarmed_at_ = std::min(alarmed_at_, now);
+    mesh_.hold_connections();
     update_doubts(now);
   }
   // A proposer must have all that this agent knows by the time that it has its vote.
@@ -261,8 +276,27 @@ void Membership::step(const Wishes& wishes, Time now) {
     seek_succession(wishes, now);
     publish(now);
   }
-  sender_.step(now);
-  if (const auto receipt = forwarder_.step(now)) sender_.hear(self_, *receipt, now);
+  sender_.step(excused(), now);
+  if (const auto receipt = forwarder_.step(now)) {
+    sender_.hear(self_, *receipt, now);
+    deadline_ = now;
+  }
+}
+
+/// In a sparse mesh its own clock may have started long after the accuser's, or not at all.
+AgentSet Membership::accused_on_hearsay() const {
+  AgentSet agents = mesh_.is_sparse() ? accused_ - vouched_ : AgentSet{};
+  agents.erase(self_);
+  return agents;
+}
+
+/// It calls them before it concludes that it has no quorum, since no ballot checks that.
+AgentSet Membership::excused() const {
+  const AgentSet agents = accused_on_hearsay();
+  if (agents.empty() ||
+      !electorate_.is_quorum(electorate_.everyone() - agents - gone_ - given_up_, left_))
+    return {};
+  return agents;
 }
 
 void Membership::update_doubts(Time now) {
@@ -272,11 +306,16 @@ void Membership::update_doubts(Time now) {
   const AgentSet doubted_before = std::exchange(doubted_, {});
   const AgentSet vouched_before = std::exchange(own_.vouched, {});
   own_.has_doubts = false;
+  const AgentSet on_hearsay = accused_on_hearsay();
+  const AgentSet uncalled = excused();
   for (int agent = 0; agent < electorate_.size(); ++agent) {
     const PeerStatus& status = status_of(agent);
     if (status.is_gone || reports_[agent].has_left || timed_out_.contains(agent)) continue;
     // Whatever this agent may yet find out, it is named.
     if (dead_.contains(agent) || given_up_.contains(agent)) continue;
+    if (status.is_dormant ? uncalled.contains(agent)
+                          : on_hearsay.contains(agent) && (status.is_late || status.is_held_up))
+      continue;
     if (status.is_held_up ||
         (status.is_late && (status.answered_at < news_at || !status.is_callable))) {
       doubted_.insert(agent);
@@ -355,16 +394,16 @@ bool Membership::awaits_word_of_a_dead_link() const {
   const auto is_a_reason = [](const Report& report) {
     return report.cause && report.cause->reason != Reason::broken_link;
   };
-  return std::ranges::none_of(reports_, is_a_reason) &&
+  return std::ranges::none_of(reports_.all(), is_a_reason) &&
          !electorate_.ranks_of(reported_).includes(uncallable_);
 }
 
 void Membership::publish(Time now) {
-  const Report& sent = reports_[self_];
-  if (own_ != sent && has_come(published_at_ + report_interval, now)) {
+  if (own_ != sent_ && has_come(published_at_ + report_interval, now)) {
     published_at_ = now;
-    own_.version = sent.version + 1;
+    own_.version = sent_.version + 1;
     merge(self_, own_, now);
+    sent_ = own_;
     sender_.publish(now);
     // The report is evidence too, which may call for another.
     deadline_ = std::min(deadline_, now + report_interval);
@@ -388,12 +427,18 @@ bool Membership::has_settled(Time now) {
   if (!assessment_) {
     const AgentSet named = judging_.decision() ? judging_.decision()->named : AgentSet{};
     assessment_ =
-        assess(reports_, electorate_, name_agents(reports_, electorate_, self_, named, left_));
+        assess(reports_, electorate_,
+               name_agents(reports_, electorate_, self_, named, left_, mesh_.is_sparse()));
     staying_ = electorate_.everyone() - assessment_->ruling.named;
+    // An accuser's word may count for nothing, once it is named itself.
+    vouched_.merge(accused_ - assessment_->ruling.named);
   }
   // A farewell that is on its way may yet make a quorum.
-  if (!electorate_.is_quorum(staying(), left_) && !(own_.gone | timed_out_).includes(gone_))
+  if (!electorate_.is_quorum(staying(), left_) &&
+      !(own_.gone | timed_out_ | accused_on_hearsay()).includes(gone_)) {
+    for (const int agent : (gone_ - own_.gone).ranks()) mesh_.watch(electorate_.id_of(agent), now);
     return false;
+  }
   // The list must be whole, so every agent that stays has to answer or time out. One with doubts
   // will know within the timeout, unless it has been paused, and may yet clear itself or another.
   // But its pauses stop its clock, which must not keep the others from naming whom they accuse.
@@ -559,7 +604,9 @@ void Membership::take_ruling(const Ruling& ruling, Time now) {
   assessment_.reset();
   lost_.merge(ruling.verdict.lost);
   // Their links to the proposer may be the dead ones.
-  for (const int agent : ruling.named.ranks()) send(agent, ruling, now);
+  for (const int agent : ruling.named.ranks()) {
+    if (!status_of(agent).is_dormant) send(agent, ruling, now);
+  }
   if (!told_) told_ = ruling;
   if (ruling.named.contains(self_)) return;
   // Its processes can't go on with others that were told something else.
@@ -605,7 +652,7 @@ void Membership::seek_succession(const Wishes& wishes, Time now) {
     // Replacements can be expected for those that exited, but not for those that were cut off.
     const auto is_complete = [&] {
       RankSet expelled = electorate_.ranks_of(accused_ - staying());
-      for (const Report& report : reports_)
+      for (const Report& report : reports_.all())
         expelled.merge(report.expelled | electorate_.ranks_of(report.given_up));
       return roster_.after(*succession).full_size() >= roster_.full_size() - expelled.count();
     };
@@ -636,7 +683,7 @@ void Membership::seek_succession(const Wishes& wishes, Time now) {
 Succession Membership::draw_succession(const Wishes& wishes) const {
   Succession succession = wishes.outsiders;
   succession.news = own_.news;
-  for (const Report& report : reports_) succession.news.merge(report.news);
+  for (const Report& report : reports_.all()) succession.news.merge(report.news);
   if (minority_) succession.minority = electorate_.everyone() - (accused_ - staying());
   succession.lost =
       lost_ | own_.exited | electorate_.ranks_of(own_.given_up) | assessment_->ruling.verdict.lost;
@@ -657,7 +704,7 @@ Succession Membership::draw_succession(const Wishes& wishes) const {
   // To call leave() instead of regrouping is how a job shrinks. Any other end is in a list.
   succession.unlisted = succession.lost - own_.withdrawn;
   if (!succession.news.is_unaware) succession.unlisted = succession.unlisted - model->verdict.lost;
-  for (const Report& report : reports_)
+  for (const Report& report : reports_.all())
     succession.unlisted = succession.unlisted - report.withdrawn;
   return succession;
 }
@@ -676,7 +723,10 @@ void Membership::pursue(Paxos<Value>& paxos, std::optional<Value> value, Time re
     // Those that have reported take turns, the lowest first.
     const std::vector<int> order = (reported_ - assessment_->ruling.named).ranks();
     const auto place = static_cast<int>(std::ranges::find(order, self_) - order.begin());
-    if (has_come(paxos.turn(ready_at, place, staying(), latency()), now)) {
+    // Any but a hub would have to call everyone, so those give a busy leader more time.
+    const bool must_call = mesh_.is_sparse() && !mesh_.hubs().contains(self_);
+    const Duration delay = latency() + (must_call ? electorate_.size() * turn_per_agent : 0s);
+    if (has_come(paxos.turn(ready_at, place, staying(), delay), now)) {
       paxos.start(now);
       broadcast(*paxos.proposal(), now);
     }
@@ -691,6 +741,18 @@ void Membership::pursue(Paxos<Value>& paxos, std::optional<Value> value, Time re
   const AgentSet absent = staying() - timed_out_ - paxos.voters();
   const bool is_fresh = absent.empty() || (needed != Voters::all && !paxos.proposal()->value &&
                                            are_paused(absent, paxos.proposed_at(), now));
+  // It takes seconds to show that one is paused that has no room or no connection. Whoever took
+  // over meanwhile would have to start on that afresh, so this agent shows that it is still at
+  // work.
+  if (mesh_.is_sparse() && value && !is_fresh && needed != Voters::all &&
+      !paxos.proposal()->value &&
+      now < paxos.proposed_at() + mesh_.timing().keepalive + time_to_decide &&
+      has_come(std::max(repeated_at_, paxos.proposed_at()) + repeat_interval +
+                   electorate_.size() * turn_per_agent,
+               now)) {
+    repeated_at_ = now;
+    colleagues_.send(paxos.voters(), *paxos.proposal(), now);
+  }
   while (paxos.advance(is_fresh ? value : std::nullopt, is_quorum, now)) {
     if (paxos.decision()) return broadcast(*paxos.decision(), now);
     broadcast(*paxos.proposal(), now);
@@ -709,7 +771,7 @@ Farewell Membership::farewell() const {
 std::optional<Leavers> Membership::leavers() const {
   if (own_.cause || lost_.empty()) return std::nullopt;
   std::optional<Leavers> leavers;
-  for (const Report& report : reports_) {
+  for (const Report& report : reports_.all()) {
     if (!report.done_by_leavers) continue;
     if (!leavers)
       leavers = {.done_by_all = *report.done_by_leavers, .made_by_all = report.made_by_leavers};
@@ -721,17 +783,17 @@ std::optional<Leavers> Membership::leavers() const {
 }
 
 bool Membership::has_quitter() const {
-  return std::ranges::any_of(reports_, &Report::has_quitter);
+  return std::ranges::any_of(reports_.all(), &Report::has_quitter);
 }
 
 bool Membership::have_all_gone() const {
   RankSet gone = electorate_.ranks_of(dead_) | own_.exited;
-  for (const Report& report : reports_) gone.merge(report.exited);
+  for (const Report& report : reports_.all()) gone.merge(report.exited);
   return gone.count() >= roster_.size();
 }
 
 bool Membership::awaits_replacements() const {
-  return std::ranges::any_of(reports_, &Report::awaits_replacements);
+  return std::ranges::any_of(reports_.all(), &Report::awaits_replacements);
 }
 
 bool Membership::needs_own_vote(bool can_be_replaced) const {

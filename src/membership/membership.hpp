@@ -13,6 +13,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "membership/blame.hpp"
 #include "membership/report_sender.hpp"
@@ -56,6 +57,7 @@ class Membership {
   bool is_paused(int agent, Time since, Time now) {
     return mesh_.is_paused(electorate_.id_of(agent), since, now);
   }
+  bool is_sparse() const { return mesh_.is_sparse(); }
   bool is_broadcasting() const { return sender_.is_broadcasting(); }
   /// A process here could not call that rank for the timeout.
   void note_dead_link(Rank peer) { uncallable_.insert(peer); }
@@ -120,7 +122,8 @@ class Membership {
   enum class Voters { quorum, quorum_or_all, all };
 
   void hear_digest(int from, const Digest& digest, Time now);
-  void merge(int from, const Report& report, Time now);
+  void merge(int from, const Report& report, Time now) { merge({&from, 1}, report, now); }
+  void merge(std::span<const int> authors, const Report& report, Time now);
   bool is_well_formed(const Report& report) const;
   bool is_well_formed(const Ruling& ruling) const;
   bool is_well_formed(const Succession& succession) const {
@@ -137,6 +140,10 @@ class Membership {
   bool needs_broadcast() const;
   void remind_of_doubts(Time now);
 
+  /// Those whose fate this agent leaves to others, unless they answer it.
+  AgentSet accused_on_hearsay() const;
+  /// Those of them that it does not even call.
+  AgentSet excused() const;
   void update_doubts(Time now);
   bool awaits_word_of_a_dead_link() const;
   bool awaits_word_of_deaf_links() const;
@@ -176,9 +183,10 @@ class Membership {
   Colleagues colleagues_;
   const int self_;
   /// By agent. This agent's is the one that it last sent.
-  std::vector<Report> reports_;
+  ReportTable reports_;
   std::vector<Time> heard_at_;
   Report own_;
+  Report sent_;
   ReportForwarder forwarder_;
   ReportSender sender_;
   /// Those that have timed out, which are reported together once there are no doubts.
@@ -196,6 +204,7 @@ class Membership {
   AgentSet dead_;
   AgentSet given_up_;
   AgentSet accused_;
+  AgentSet vouched_;
   RankSet lost_;
   std::optional<Assessment> assessment_;
   AgentSet staying_;
@@ -209,6 +218,7 @@ class Membership {
   Time mended_at_{};
   Time published_at_{};
   Time reminded_at_{};
+  Time repeated_at_{};
   /// Since when this agent has had a ruling to propose, and a succession.
   Time ruling_ready_at_ = never;
   Time succession_ready_at_ = never;

@@ -49,7 +49,9 @@ class PauseMonitor {
   Duration long_wait_;
   Duration next_warning_;
   Duration interval_;
-  std::vector<Peer> peers_;
+  std::map<int, Peer> peers_;
+  /// How many of the agents after this one may be asked.
+  int reach_ = 0;
   Time last_review_{};
   /// Nobody is at fault for a time in which nobody here was waiting.
   Time waiting_since_{};

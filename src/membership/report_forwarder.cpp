@@ -45,6 +45,9 @@ void ReportForwarder::start_round(Time now) {
   const int agents = colleagues_.count();
   AgentSet others = colleagues_.everyone();
   others.erase(colleagues_.self());
+  for (int agent = 0; agent < agents; ++agent) {
+    if (reports_[agent].has_left) others.erase(agent);
+  }
   forwarded_.merge(waiting_);
   round_ = {.digest = digest_of(std::exchange(waiting_, {})),
             .missed = others,
@@ -61,7 +64,10 @@ bool ReportForwarder::is_over(Round& round, Time now) const {
     const PeerStatus& status = colleagues_.status_of(agent);
     if (status.is_told || status.is_gone) {
       round.missed.erase(agent);
-    } else if (!status.is_late && !status.is_jammed) {
+    } else if (!status.is_late && !status.is_stuck()) {
+      // Or each author would have to call it.
+      if (status.is_being_called)
+        round.ends_by = std::max(round.ends_by, now + detector::look_interval);
       is_any_expected = true;
     }
   }

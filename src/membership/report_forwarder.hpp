@@ -6,16 +6,15 @@
 // author's clock is running.
 #pragma once
 
-#include <span>
-
 #include "membership/colleagues.hpp"
+#include "membership/report_table.hpp"
 
 namespace relay {
 
 class ReportForwarder {
  public:
   /// `reports` are the latest of each agent. Both must outlive this.
-  ReportForwarder(Colleagues& colleagues, std::span<const Report> reports)
+  ReportForwarder(Colleagues& colleagues, const ReportTable& reports)
       : colleagues_(colleagues), reports_(reports) {}
 
   /// A round takes no longer among so many, on a fast network.
@@ -43,7 +42,7 @@ class ReportForwarder {
   std::optional<Receipt> give_receipts(const Round& round, Time now);
 
   Colleagues& colleagues_;
-  std::span<const Report> reports_;
+  const ReportTable& reports_;
   AgentSet waiting_;
   AgentSet forwarded_;
   std::optional<Round> round_;

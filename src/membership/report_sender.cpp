@@ -54,16 +54,19 @@ void ReportSender::hear(int from, const Receipt& receipt, Time now) {
   if (receipt.version == report_.version) {
     holders_.merge(reached);
     asked_ = {};
-    has_asked_deputies_ = false;
+    next_count_ = 0;
     // One that was passed over may have been paused, and has shown that it is no longer.
     passed_over_.erase(from);
     carrier_ = from;
   }
-  share_with(receipt.missed, now);
+  missed_.merge(receipt.missed);
 }
 
-void ReportSender::step(Time now) {
+void ReportSender::step(const AgentSet& excused, Time now) {
   if (is_broadcasting_) return;
+  const AgentSet owed = missed_ - excused;
+  share_with(owed, now);
+  missed_ = missed_ - owed;
   if (asked_.empty()) {
     // What a kernel has taken and its agent has not read is lost if that connection is reset, and
     // only a leader that is still there sends it again.
@@ -78,8 +81,8 @@ void ReportSender::step(Time now) {
   if (!can_any_lead) return submit(1, now);
   if (now < deadline()) return;
   passed_over_.merge(asked_);
-  if (std::exchange(has_asked_deputies_, true)) return turn_to_broadcast(now);
-  submit(deputies, now);
+  next_count_ = std::clamp(2 * next_count_, deputies, std::max(deputies, colleagues_.count()));
+  submit(next_count_, now);
 }
 
 Time ReportSender::deadline() const {

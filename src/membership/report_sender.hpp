@@ -2,9 +2,8 @@
 //
 // The report is submitted to a leader, which passes it on (report_forwarder.hpp). The author stays
 // responsible until it has a receipt, and itself tells those that the leader missed. Without a
-// receipt in time it turns to two deputies, and then it broadcasts. So a paused leader only delays.
-//
-//   to the leader -> to the deputies -> to all
+// receipt in time it turns to two deputies, and then to twice as many each time, until it comes to
+// itself. So a paused leader only delays, and a slow one does not have everyone call everyone.
 #pragma once
 
 #include "membership/report_forwarder.hpp"
@@ -30,7 +29,8 @@ class ReportSender {
   /// A digest has come from that agent.
   void note_leader(int agent, Time now);
   void hear(int from, const Receipt& receipt, Time now);
-  void step(Time now);
+  /// Those that are `excused` are not told for now, if the leader has missed them.
+  void step(const AgentSet& excused, Time now);
   Time deadline() const;
 
   /// Whether a leader has seen that agent's kernel answer since this one raised the alarm.
@@ -61,7 +61,10 @@ class ReportSender {
   AgentSet asked_;
   Time asked_at_{};
   Time heard_at_{};
-  bool has_asked_deputies_ = false;
+  /// How many to ask if those fail too.
+  int next_count_ = 0;
+  /// Those that a leader has missed, and that this agent has yet to tell.
+  AgentSet missed_;
   /// Who gave the last receipt.
   std::optional<int> carrier_;
 };

@@ -1,22 +1,18 @@
-// What keeps the agents' traffic from growing with the square of their number.
+// What keeps the agents' traffic from growing with the square of their number. Only the simulator
+// and the tests change these, to put a small job through what a large one does.
 #pragma once
-
-#include <optional>
 
 namespace relay {
 
 struct TrafficLimits {
-  /// Among so many agents or fewer, all reports go straight to all: that is two hops quicker, and
-  /// a round of them is under a thousand messages. See journal/111-reports-through-a-leader.md.
+  /// Among so many agents or fewer, each watches every other and reports straight to all: that is
+  /// two hops quicker, and a round is under a thousand messages. Among more, the mesh is sparse.
+  /// See journal/111-reports-through-a-leader.md and journal/113-a-sparse-mesh.md.
   int most_to_broadcast = 32;
-  /// RELAY_CHECKS_PER_SECOND. An agent with more peers than it could probe at this rate lets them
-  /// rest, and checks so many a second in turn (detector/watch.hpp). An idle agent then sends about
-  /// twice that many segments a second, however many peers it has. It is off because a link that
-  /// dies between two hosts, while both reach the rest, is found only at their turn: up to
-  /// peers / rate seconds later than promised. The simulator also finds rare failures with it.
-  /// Set it to 32 among several hundred hosts, if the probes get in the way.
-  /// See journal/112-letting-peers-rest.md.
-  std::optional<int> checks_per_second;
+  /// In a sparse mesh, an agent watches so many of those before it, and as many after it.
+  int neighbours_a_side = 4;
+  /// There, the lowest agents stay connected with all: the leader and its deputies.
+  int hubs = 3;
 };
 
 }  // namespace relay

@@ -110,6 +110,16 @@ void Ledger::note_silent_link(Rank peer, Packet packet) {
   if (!is_halted() && silent_links_[packet].insert(peer)) on_cause_();
 }
 
+void Ledger::note_stalled_link(Rank peer) {
+  const std::scoped_lock lock{mutex_};
+  if (!is_halted() && stalled_links_.insert(peer)) on_cause_();
+}
+
+RankSet Ledger::take_stalled_links() {
+  const std::scoped_lock lock{mutex_};
+  return std::exchange(stalled_links_, {});
+}
+
 void Ledger::note_proven_link(Rank peer, Packet packet) {
   const std::scoped_lock lock{mutex_};
   if (proven_links_[packet].insert(peer) && newly_proven_links_[packet].insert(peer)) on_cause_();

@@ -136,6 +136,8 @@ class Ledger {
   void raise_alarm(Cause cause);
   /// A link with that rank has carried nothing for the timeout, though its host answers.
   void note_silent_link(Rank peer, Packet packet = Packet::large);
+  /// A link with that rank has had no answer for a tenth of the timeout.
+  void note_stalled_link(Rank peer);
   /// A link with that rank has carried a large packet. Only the first time is news.
   void note_proven_link(Rank peer, Packet packet = Packet::large);
 
@@ -151,6 +153,7 @@ class Ledger {
 
   std::optional<Cause> take_cause();
   RankSet take_silent_links(Packet packet = Packet::large);
+  RankSet take_stalled_links();
   RankSet take_proven_links(Packet packet = Packet::large);
   /// Processes have left. All knew `done_by_all` to be done, so any later epoch raises the alarm.
   /// So does a conveyor that is not `made_by_all`.
@@ -181,6 +184,7 @@ class Ledger {
   std::optional<Cause> cause_;
   std::optional<Cause> alarm_;
   std::map<Packet, RankSet> silent_links_;
+  RankSet stalled_links_;
   std::map<Packet, RankSet> proven_links_;
   std::map<Packet, RankSet> newly_proven_links_;
   std::optional<Verdict> verdict_;

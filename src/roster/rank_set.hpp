@@ -1,4 +1,5 @@
-// A set of ranks, one bit each.
+// A set of ranks, one bit each from its lowest to its highest. So the ranks of one node take a few
+// bytes, however large the job is.
 #pragma once
 
 #include <cstdint>
@@ -11,9 +12,7 @@ namespace relay {
 
 class RankSet {
  public:
-  bool contains(Rank rank) const {
-    return word_of(rank) < words_.size() && (words_[word_of(rank)] & bit_of(rank)) != 0;
-  }
+  bool contains(Rank rank) const { return (word_at(word_of(rank)) & bit_of(rank)) != 0; }
   bool includes(const RankSet& other) const;
   bool empty() const { return words_.empty(); }
   int count() const;
@@ -29,7 +28,7 @@ class RankSet {
 
   friend RankSet operator-(RankSet one, const RankSet& other);
   bool operator==(const RankSet&) const = default;
-  static auto fields(auto& self) { return std::tie(self.words_); }
+  static auto fields(auto& self) { return std::tie(self.first_word_, self.words_); }
 
  private:
   static constexpr std::size_t word_bits = 64;
@@ -37,8 +36,17 @@ class RankSet {
   static std::uint64_t bit_of(Rank rank) {
     return std::uint64_t{1} << (static_cast<std::size_t>(rank) % word_bits);
   }
+  std::size_t end_word() const { return first_word_ + words_.size(); }
+  std::uint64_t word_at(std::size_t word) const {
+    return word >= first_word_ && word < end_word() ? words_[word - first_word_] : 0;
+  }
+  /// So that those words are stored.
+  void widen(std::size_t first, std::size_t end);
+  void trim();
 
-  /// The last is never zero, so that equal sets compare equal.
+  /// How many words come before those that are stored. None, in an empty set.
+  std::uint16_t first_word_ = 0;
+  /// Neither the first nor the last is zero, so that equal sets compare equal.
   std::vector<std::uint64_t> words_;
 };
 

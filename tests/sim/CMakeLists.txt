@@ -197,8 +197,13 @@ foreach(story troubled-ballots crashes-beside-a-paused-majority split-heals-at-t
   add_sim_test(leaders_${story} sim --seed 1 --runs 2000 --story ${story} --most-to-broadcast 0)
 endforeach()
 
-# Peers that rest. With a slower sweep than these, news of a dead link is later than is promised.
-add_sim_test(resting sim --seed 1 --runs 2000 --scale mixed --checks-per-second 2 --most-to-broadcast 0)
-add_sim_test(resting_in_a_split sim
-             --seed 1 --runs 30 --story wide-split-heals-at-the-timeout --checks-per-second 4)
+# A sparse mesh: as large jobs have it, and so sparse that small ones have dormant pairs too.
+add_sim_test(kill-among-1000 sim --seed 1 --story kill-among-1000 --timeout 30)
+add_sim_test(split-among-100 sim --seed 1 --runs 6 --story split-among-100 --timeout 30)
+add_sim_test(faults-among-40 sim --seed 1 --runs 200 --story faults-among-40)
+foreach(signing none all)
+  add_sim_test(loss-beside-paused-watchers_${signing} sim
+               --seed 1 --runs 40 --story loss-beside-paused-watchers --timeout 30 --signing ${signing})
+endforeach()
+add_sim_test(sparse sim --seed 1 --runs 2000 --scale mixed --most-to-broadcast 0 --neighbours 1 --hubs 2)
 add_subdirectory(state)

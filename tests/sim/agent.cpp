@@ -1,6 +1,7 @@
 #include "agent.hpp"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "process.hpp"
@@ -10,6 +11,10 @@ namespace {
 
 /// A step looks at every peer, so in a large job many messages arrive during each.
 constexpr Duration step_time_per_peer = 40us;
+/// Dormant peers cost next to nothing, and among thousands nearly all are.
+constexpr Duration longest_step = 40ms;
+/// A real start tries every pair once. Among more, a simulated one makes only the lasting ties.
+constexpr int most_to_try_every_pair = 100;
 
 Timeouts timeouts_of(const Scenario& scenario) {
   return {timeout, scenario.pause_limit};
@@ -20,8 +25,10 @@ Timeouts timeouts_of(const Scenario& scenario) {
 Agent::Agent(Population& population, int id, int host, std::uint16_t port)
     : population_(population),
       stage_(population.stage),
-      body_{
-          id, host, {stage_, [this] { step(); }, stage_.scenario.host_count * step_time_per_peer}},
+      body_{id,
+            host,
+            {stage_, [this] { step(); },
+             std::min(stage_.scenario.host_count * step_time_per_peer, longest_step)}},
       wiretap_(population, body_),
       network_(stage_, population.listeners, body_, port,
                [this](std::span<const std::byte> message) {
@@ -29,11 +36,25 @@ Agent::Agent(Population& population, int id, int host, std::uint16_t port)
                }) {
   core_.emplace(network_, network_.address(), timeouts_of(stage_.scenario), AgentCore::QueueGauge{},
                 stage_.scenario.traffic_limits);
+  core_->set_seater([this](Roster roster) { return population_.seating_of(std::move(roster)); });
 }
 
-void Agent::connect_to(std::vector<AgentAddress> agents, std::function<void()> on_connected) {
+void Agent::connect_to(std::shared_ptr<const AgentList> agents,
+                       std::function<void()> on_connected) {
   on_connected_ = std::move(on_connected);
-  post([this, agents = std::move(agents)] { core_->connect_to(agents, stage_.now()); });
+  post([this, agents = std::move(agents)] {
+    core_->expect(agents, stage_.now());
+    std::vector<int> ring(agents->size());
+    std::iota(ring.begin(), ring.end(), 0);
+    const TrafficLimits& limits = stage_.scenario.traffic_limits;
+    const Ties ties{ring, body_.id, limits};
+    const bool tries_all =
+        agents->size() <= std::max(most_to_try_every_pair, limits.most_to_broadcast);
+    for (const int agent : ring) {
+      if (tries_all || ties.of(agent) != detector::Tie::passing)
+        core_->connect_to({(*agents)[agent]}, stage_.now());
+    }
+  });
 }
 
 void Agent::start(const Roster& roster) {
@@ -52,6 +73,16 @@ void Agent::enrol(Process& process, bool is_applicant) {
 void Agent::hear(const Process& process, FromProcess message) {
   post([this, &process, message = std::move(message)] {
     core_->hear(process.member().incarnation, message, stage_.now());
+  });
+}
+
+void Agent::hear_of_stalled_links(std::function<bool(int host)> is_stalled) {
+  post([this, processes = processes_, is_stalled = std::move(is_stalled)] {
+    for (Rank rank = 0; cohort_ != nullptr && rank < cohort_->roster.size(); ++rank) {
+      if (!is_stalled(cohort_->body_of(rank).host)) continue;
+      for (const Process* const process : processes)
+        core_->hear(process->member().incarnation, StalledLink{rank}, stage_.now());
+    }
   });
 }
 
@@ -125,8 +156,8 @@ void Agent::step() {
 }
 
 void Agent::follow_roster() {
-  const std::optional<Roster>& roster = core_->roster();
-  if (!roster || (cohort_ != nullptr && cohort_->roster.id == roster->id)) return;
+  const Roster* const roster = core_->roster();
+  if (roster == nullptr || (cohort_ != nullptr && cohort_->roster.id == roster->id)) return;
   // What it concluded after its death, nobody has heard of.
   if (!body_.is_alive()) return;
   cohort_ = &population_.cohort_of(*roster);

@@ -26,10 +26,12 @@ class Agent {
 
   // Each of these takes effect at the agent's next step.
 
-  void connect_to(std::vector<AgentAddress> agents, std::function<void()> on_connected);
+  void connect_to(std::shared_ptr<const AgentList> agents, std::function<void()> on_connected);
   void start(const Roster& roster);
   void enrol(Process& process, bool is_applicant);
   void hear(const Process& process, FromProcess message);
+  /// Its processes say so of their links to each of those hosts.
+  void hear_of_stalled_links(std::function<bool(int host)> is_stalled);
   void note_exit(Process& process);
   /// Without waiting until it is no longer needed.
   void leave();

@@ -61,10 +61,9 @@ struct Settings {
   /// --signing: signed connections. Use it after a change to the agents' calls. See
   /// journal/bug-69-paused-host-named.md.
   Signing signing = Signing::none;
-  /// --most-to-broadcast: at 0, reports go through a leader in small jobs too. Use that after a
-  /// change to how reports travel. See journal/111-reports-through-a-leader.md.
-  /// --checks-per-second: peers rest. Use it after a change to the detector. See
-  /// journal/112-letting-peers-rest.md.
+  /// --most-to-broadcast: at 0, small jobs have a leader and a sparse mesh too, the sparser with
+  /// fewer --neighbours and --hubs. Use those after a change to the detector, or to how reports
+  /// travel. See journal/111-reports-through-a-leader.md and journal/113-a-sparse-mesh.md.
   TrafficLimits traffic_limits;
   /// A share of the timeout.
   /// --round-trip: a slow network. Use it after a change to a timer. See
@@ -148,6 +147,8 @@ class Sweep {
     scenario.blocks_ports = settings_.blocks_ports;
     scenario.signing = settings_.signing;
     scenario.traffic_limits = settings_.traffic_limits;
+    if (settings_.traffic_limits.neighbours_a_side < TrafficLimits{}.neighbours_a_side)
+      scenario.time_to_tell_a_cut = 5s;
     scenario.round_trip = std::chrono::duration_cast<Duration>(settings_.round_trip * timeout);
     scenario.makes_promises = settings_.has_batches;
     if (settings_.has_batches) scenario.crowding = Random{seed}.pick({1, 2, 16});
@@ -209,8 +210,11 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_option("--most-to-broadcast", settings.traffic_limits.most_to_broadcast,
                  "Among more agents, reports go through a leader. Default: as in a real job")
       ->check(CLI::NonNegativeNumber);
-  app.add_option("--checks-per-second", settings.traffic_limits.checks_per_second,
-                 "Peers rest, and each agent checks so many a second. Default: all are probed")
+  app.add_option("--neighbours", settings.traffic_limits.neighbours_a_side,
+                 "There, each agent watches so many on either side. Default: as in a real job")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--hubs", settings.traffic_limits.hubs,
+                 "There, so many stay connected with all. Default: as in a real job")
       ->check(CLI::PositiveNumber);
   app.add_option_function<int>(
          "--timeout", [](int seconds) { timeout = seconds * 1s; }, "In seconds. Default: 4")

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "agent.hpp"
 #include "process.hpp"
@@ -68,6 +69,13 @@ Cohort& Population::cohort_of(const Roster& roster) {
   stage.trace("generation {:x} follows {:x}, with processes {}", roster.id, roster.previous_id,
               ids);
   return cohort;
+}
+
+std::shared_ptr<const Seating> Population::seating_of(Roster roster) {
+  for (const auto& seating : seatings) {
+    if (Roster::fields(seating->roster) == Roster::fields(std::as_const(roster))) return seating;
+  }
+  return seatings.emplace_back(std::make_shared<const Seating>(std::move(roster)));
 }
 
 Cohort* Population::find_cohort(std::uint64_t roster_id) {

@@ -7,6 +7,7 @@
 
 #include "cohort.hpp"
 #include "fake_tcp.hpp"
+#include "membership/electorate.hpp"
 
 namespace relay::sim {
 
@@ -26,8 +27,11 @@ struct Population {
   Cohort& cohort_of(const Roster& roster);
   /// Null if there is none.
   Cohort* find_cohort(std::uint64_t roster_id);
+  /// Ten thousand agents would not fit if each kept its own.
+  std::shared_ptr<const Seating> seating_of(Roster roster);
 
   Stage& stage;
+  std::vector<std::shared_ptr<const Seating>> seatings;
   Listeners listeners;
   std::list<Cohort> cohorts;
   // Both by id.

@@ -649,6 +649,84 @@ Scenario kill_among_1000(std::uint64_t seed) {
   return kill_among(1000, seed);
 }
 
+Scenario kill_among_10000(std::uint64_t seed) {
+  return kill_among(10'000, seed);
+}
+
+/// Up to `most_cut_off` hosts are cut off for good: the first with the hubs, a run elsewhere, or a
+/// scattering.
+Scenario split_among(int hosts, int most_cut_off, std::uint64_t seed) {
+  Random random{seed + 1};
+  Scenario scenario = kill_among(hosts, seed);
+  scenario.most_messages_per_host.reset();
+  scenario.time_to_tell_a_cut = 5s;
+  const int count = random.between(1, most_cut_off);
+  const int first = seed % 3 == 0 ? 0 : random.below(hosts - count);
+  std::vector<int> sides(hosts, 1);
+  for (int host = first; host < first + count; ++host)
+    sides[seed % 3 == 2 ? random.below(hosts) : host] = -1;
+  scenario.faults = {cut_between(std::move(sides), Cut::Manner::silent)};
+  return scenario;
+}
+
+Scenario split_among_100(std::uint64_t seed) {
+  return split_among(100, 50, seed);
+}
+
+Scenario split_among_1000(std::uint64_t seed) {
+  return split_among(1000, 500, seed);
+}
+
+Scenario split_among_10000(std::uint64_t seed) {
+  return split_among(10'000, 40, seed);
+}
+
+/// A host dies or falls silent, while one of its watchers and up to three hubs are paused.
+Scenario loss_beside_paused_watchers(std::uint64_t seed) {
+  constexpr int hosts = 40;
+  Random random{seed + 1};
+  Scenario scenario = kill_among(hosts, seed);
+  scenario.most_messages_per_host.reset();
+  scenario.time_to_tell_a_cut = 5s;
+  const Rank victim = random.between(8, hosts - 5);
+  const Kind kind = random.pick({Kind::crash, Kind::kill_launcher, Kind::power_loss});
+  scenario.faults = {
+      after_first_epoch(kind, victim, 10 * timeout),
+      after_first_epoch(Kind::stop_agent, victim + random.pick({-1, 1}), 3 * timeout)};
+  for (const Rank hub : {0, 1, 2}) {
+    if (!random.one_in(3))
+      scenario.faults.push_back(after_first_epoch(Kind::stop_agent, hub, 3 * timeout));
+  }
+  return scenario;
+}
+
+/// Up to three faults of any kind, in about the smallest job whose mesh is sparse.
+Scenario faults_among_40(std::uint64_t seed) {
+  Random random{seed + 1};
+  Scenario scenario = kill_among(random.between(33, 40), seed);
+  scenario.most_messages_per_host.reset();
+  scenario.time_to_tell_a_cut = 5s;
+  scenario.regrouping_percent = random.pick({0, 90, 100, 100});
+  scenario.launchers_return = random.one_in(4);
+  scenario.faults.clear();
+  for (int count = random.between(1, 3); count > 0; --count) {
+    const Kind kind =
+        random.pick({Kind::crash, Kind::kill_launcher, Kind::end_launcher, Kind::leave,
+                     Kind::stop_agent, Kind::stop_launcher, Kind::power_loss, Kind::partition,
+                     Kind::dead_link, Kind::packet_loss});
+    Fault fault{.kind = kind,
+                .moment = scenario.faults.empty()
+                              ? Moment::done
+                              : random.pick({Moment::done, Moment::alarm, Moment::ballot}),
+                .count = random.between(1, scenario.size()),
+                .length = random.up_to(3 * timeout)};
+    if ((kind == Kind::partition || kind == Kind::dead_link) && random.one_in(2))
+      fault.length.reset();
+    scenario.faults.push_back(fault);
+  }
+  return scenario;
+}
+
 }  // namespace
 
 const std::map<std::string, Story>& stories() {
@@ -656,6 +734,12 @@ const std::map<std::string, Story>& stories() {
       {"silence-among-100", silence_among_100},
       {"kill-among-200", kill_among_200},
       {"kill-among-1000", kill_among_1000},
+      {"kill-among-10000", kill_among_10000},
+      {"split-among-100", split_among_100},
+      {"split-among-1000", split_among_1000},
+      {"split-among-10000", split_among_10000},
+      {"loss-beside-paused-watchers", loss_beside_paused_watchers},
+      {"faults-among-40", faults_among_40},
       {"sound-network", sound_network},
       {"cut-heals-in-time", cut_heals_in_time},
       {"losses-under-a-pause-limit", losses_under_a_pause_limit},

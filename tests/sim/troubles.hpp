@@ -34,6 +34,8 @@ class Troubles {
 
   /// When an agent first halted its ledgers.
   Time first_alarm() const { return first_alarm_; }
+  /// Whether those agents have stayed connected while all was well.
+  bool are_tied(int agent, int other) const;
 
  private:
   /// A plain connection that was reset stays broken while either end is paused, or calls are

@@ -82,10 +82,11 @@ void World::launch() {
     population_.add_process(*population_.agents[host], rank, is_spare);
   }
   agents_unconnected_ = scenario_.host_count;
+  const auto everyone = std::make_shared<const AgentList>(std::move(addresses));
   for (const auto& agent : population_.agents) {
-    agent->connect_to(addresses, [this] {
+    agent->connect_to(everyone, [this] {
       if (--agents_unconnected_ > 0) return;
-      if (!scenario_.traffic_limits.checks_per_second) return start_job();
+      if (!scenario_.has_sparse_mesh()) return start_job();
       // Most faults strike in a job's first second, and are to find the peers at rest.
       stage_.timeline.at(stage_.now() + timeout * 3 / 2, [this] { start_job(); });
     });
@@ -181,6 +182,11 @@ void World::check_for_hangs() {
     return agent->body().thread.pauses().empty() && agent->body().id == agent->body().host;
   };
   if (!stage_.paths.cuts().empty() || !std::ranges::all_of(population_.agents, is_plain)) return;
+  // In a sparse mesh, one that dies with all its watchers has to time out.
+  const auto was_killed = [](const auto& agent) { return agent->body().was_killed; };
+  if (scenario_.has_sparse_mesh() && std::ranges::count_if(population_.agents, was_killed) >
+                                         2L * scenario_.traffic_limits.neighbours_a_side)
+    return;
   for (const auto& agent : population_.agents) {
     const AgentBody& body = agent->body();
     if (body.left_at == never || std::min(body.parted_at, body.ended_at) <=

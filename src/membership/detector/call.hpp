@@ -22,6 +22,8 @@ struct Call {
   /// The same for Signing, and the answer.
   Time asked_at = never;
   bool has_carried_data = false;
+  /// Once a second, since nothing else can show whether the peer is paused.
+  bool is_probed_often = false;
 
   bool is_connecting() const { return is_in(Connection::State::connecting); }
   /// Some kernel has taken it, and no agent has taken it up.

@@ -11,10 +11,14 @@ namespace {
 constexpr Duration longest_probing = 10s;
 /// Last probes are further apart among many peers, which may all be silent at once.
 constexpr Duration time_per_probe = 2ms;
-/// On a fast network that passes signed packets, this spares the plain call.
-constexpr Duration head_start = 2ms;
 /// Among more, pings and their replies can keep the agents too busy to reply in time.
 constexpr std::size_t most_peers_to_ping_freely = 256;
+
+/// For both connections with a peer that was dormant. A new leader calls everyone at once.
+Duration time_to_open(const Context& context) {
+  return std::min<Duration>(context.timing.least_allowance,
+                            time_to_answer + static_cast<int>(context.peer_count) * 2ms);
+}
 
 }  // namespace
 
@@ -24,6 +28,32 @@ Peer::Peer(Context& context, AgentAddress address, Time now)
       status_{.answered_at = now},
       path_{RoundTrips{context.timing}, Inbound{now}, {}, {}, Signing{}},
       liveness_(now) {}
+
+void Peer::call_on_demand(bool signs, Time now) {
+  status_ = {.is_being_called = true, .is_distant = true};
+  demanded_at_ = now;
+  path_.signing = Signing{signs};
+  liveness_ = Liveness{};
+  start_clocks(now);
+  watch_closely(now, now);
+}
+
+void Peer::set_tie(Tie tie, Time now) {
+  if (status_.is_gone) return;
+  if (tie == Tie::passing) look_soon(now);
+  if (tie == watch_.tie()) return;
+  watch_.set_tie(tie, now);
+  status_.is_distant = true;
+  parting_.take_back_offer();
+  if (tie == Tie::watched) watch_closely(now, now);
+  look_soon(now);
+}
+
+bool Peer::release() {
+  if (std::exchange(is_released_, true)) return false;
+  if (!path_.inbound.is_up()) clear();
+  return true;
+}
 
 void Peer::note_new_timeout() {
   if (path_.signing.is_on() && path_.outbound.is_up())
@@ -39,8 +69,8 @@ void Peer::accept(std::unique_ptr<Connection> connection, Time now) {
   if (path_.inbound.is_up() && path_.inbound.connection()->is_signed() && !connection->is_signed())
     return;
   // One that was wrongly taken for gone has to be told what came of that.
-  if (close_check_.is_pending() && status_.is_gone) {
-    status_ = {.answered_at = now};
+  if ((close_check_.is_pending() || is_released_) && status_.is_gone) {
+    status_ = {.answered_at = now, .is_distant = is_released_};
     liveness_ = Liveness{now};
   }
   close_check_.disprove();
@@ -48,6 +78,7 @@ void Peer::accept(std::unique_ptr<Connection> connection, Time now) {
   is_stirred_ = true;
   path_.inbound.accept(std::move(connection), path_.timing(), now);
   liveness_.note_inbound_connection();
+  parting_.note_inbound_connection();
 }
 
 void Peer::step(const wire::Bytes& ping, Duration pause, std::vector<Event>& events, Time now) {
@@ -57,9 +88,14 @@ void Peer::step(const wire::Bytes& ping, Duration pause, std::vector<Event>& eve
   if (status_.is_gone) return;
   discount(pause, now);
   read_replies(now);
-  if (!path_.inbound.is_up() || !path_.outbound.is_up()) rouse(now);
-  review_calls(now);
-  try_signing(now);
+  if (!path_.inbound.is_up() || !path_.outbound.is_up()) {
+    has_parted_ |= parting_.is_offered() && !close_check_.is_pending();
+    rouse(now);
+  }
+  if (is_released_ && (has_parted_ || !path_.inbound.is_up())) return clear();
+  if (has_parted_) return;
+  if (calling(now).review(now >= next_look_)) next_look_ = now;
+  calling(now).try_signing(now >= next_look_);
   if (path_.dialer.call().is_open()) take_over_call(now);
   if (path_.outbound.has_room_again()) events.push_back({address_.id});
   call_if_needed(now);
@@ -88,10 +124,7 @@ bool Peer::is_paused(Time since, Time now) {
 }
 
 void Peer::suspect(Time now) {
-  if (status_.is_gone || !context_->sweep_period) return;
-  const bool was_resting = watch_.phase() == Watch::Phase::resting;
-  watch_closely(now + path_.timing().timeout, now);
-  if (was_resting && path_.outbound.is_clear()) write(own_message(Check{}), now);
+  if (!status_.is_gone) watch_closely(now + path_.timing().timeout, now);
 }
 
 void Peer::read(Duration pause, std::vector<Event>& events, Time now) {
@@ -133,7 +166,12 @@ bool Peer::hear(PeerMessage message, std::vector<Event>& events, Time now) {
     next_look_ = now;
     message.body = Ping{};
   }
-  if (std::holds_alternative<Check>(message.body)) return false;
+  if (const auto* const offer = std::get_if<HangUpOffer>(&message.body)) {
+    has_parted_ = may_part() && parting_.loses_nothing(*offer);
+    return false;
+  }
+  has_parted_ = false;
+  parting_.note_read();
   if (std::holds_alternative<FarewellHeard>(message.body)) return context_->is_leaving;
   const bool is_farewell = std::holds_alternative<Farewell>(message.body);
   events.push_back({address_.id, std::move(message)});
@@ -152,6 +190,10 @@ void Peer::read_replies(Time now) {
     status_.troubled_at = next_look_ = now;
   }
   if (!is_closed(*outbound)) return;
+  // It may have read this agent's farewell and ended before its own first call had opened.
+  if (context_->is_leaving && status_.is_distant &&
+      outbound->state() == Connection::State::finished)
+    is_released_ = true;
   path_.outbound.drop();
   next_look_ = now;
   if (!close_check_.is_pending()) return;
@@ -172,7 +214,7 @@ void Peer::discount(Duration pause, Time now) {
 void Peer::check_close(Time now) {
   status_.has_closed = close_check_.have_both_closed(path_);
   if (!close_check_.is_pending() ||
-      !close_check_.shows_an_exit(path_, signed_call(now) != nullptr, now))
+      !close_check_.shows_an_exit(path_, calling(now).signed_call() != nullptr, now))
     return;
   // If the close was forged after all, the peer will call again.
   const CloseCheck close_check = close_check_;
@@ -183,60 +225,24 @@ void Peer::check_close(Time now) {
 }
 
 void Peer::clear() {
+  const bool is_released = is_released_;
   *this = Peer{*context_, address_, Time{}};
+  is_released_ = is_released;
   status_.is_gone = true;
 }
 
 /// Whether only a packet or the next look can bring any change, and a packet would stir it.
 bool Peer::await_stir() {
-  return status_.is_connected && !may_come_to_sign() && path_.dialer.is_idle() &&
+  return status_.is_connected && !calling({}).may_come_to_sign() && path_.dialer.is_idle() &&
          path_.outbound.is_settled() && !close_check_.is_pending() &&
          path_.inbound.connection()->is_flushed() &&
          path_.inbound.connection()->report_to(is_stirred_) &&
          path_.outbound.connection()->report_to(is_stirred_);
 }
 
-void Peer::review_calls(Time now) {
-  Dialer& dialer = path_.dialer;
-  if (dialer.collect_answers(path_.trips, path_.woken_at, now)) next_look_ = now;
-  dialer.give_up_if_unanswered(path_.trips, seen_at(), liveness_.is_urgent(), now);
-  const Call& call = dialer.call();
-  if (!call.is_ringing() || now < next_look_) return;
-
-  // A call that is taken at its address, and word from it after that, are an answer between them.
-  // But last words may be late in coming, and a stranger may have the port by then.
-  const std::optional<Time> answer = call.connection->last_answer(now);
-  const Time heard_at = path_.inbound.heard_at();
-  if (path_.outbound.is_up() && heard_at > call.made_at && !close_check_.is_pending())
-    liveness_.note_answer(std::min(answer.value_or(call.made_at), heard_at));
-  // If the peer is running, the handshake has lost a packet, and may be seconds in trying again.
-  const Time overdue_at = call.made_at + 2 * path_.trips.allowance();
-  const bool has_stalled = liveness_.is_urgent()
-                               ? now >= overdue_at && heard_at >= liveness_.silent_since()
-                               : heard_at >= overdue_at && !needs_call(now);
-  if (path_.outbound.is_up() && has_stalled) return dialer.hang_up();
-  dialer.give_up_if_dropped(path_.trips, answer, path_.signing.is_on(), now);
-}
-
-void Peer::try_signing(Time now) {
-  if (!may_come_to_sign()) return;
-  Signing& signing = path_.signing;
-  SigningScouts& scouts = context_->scouts;
-  if (context_->is_leaving && !needs_call(now)) return signing.drop_trial();
-  // The kernel is not asked at each step, since every message from any peer brings one.
-  if (auto call = signing.follow_trial(scouts, path_.trips, path_.woken_at, now >= next_look_, now))
-    return path_.dialer.adopt(std::move(*call));
-  if (!signing.is_trial_due(now)) return;
-  const bool is_new = signing.is_untried() && path_.dialer.call().made_at == Time{};
-  // A peer whose connection has failed can't wait for its turn.
-  const bool may_try = scouts.has_answer() ||
-                       (path_.outbound.moved_at() != Time{} && needs_call(now)) ||
-                       scouts.take_turn(now);
-  if (is_new && (may_try || path_.dialer.next_call() == Time{})) {
-    path_.dialer.schedule(now + head_start);
-    context_->step_by(now + head_start);
-  }
-  if (may_try) signing.start_trial(context_->network.dial_signed(address_), path_.timing(), now);
+Calling Peer::calling(Time now) {
+  const Time seen_at = std::max(path_.inbound.heard_at(), last_answer());
+  return {*context_, address_, path_, liveness_, close_check_, seen_at, now};
 }
 
 void Peer::take_over_call(Time now) {
@@ -245,6 +251,7 @@ void Peer::take_over_call(Time now) {
   // A new call is no way round the back-off if a paused peer's queue is full.
   if (path_.signing.is_on())
     path_.outbound.connection()->limit_back_off(path_.timing().longest_back_off());
+  parting_.note_outbound_connection();
   close_check_.note_open(call.made_at);
   liveness_.note_answer(now);
   status_.answered_at = std::max(status_.answered_at, call.made_at);
@@ -253,59 +260,28 @@ void Peer::take_over_call(Time now) {
 }
 
 void Peer::call_if_needed(Time now) {
-  if (!path_.dialer.may_dial(now) || !needs_call(now)) return;
-  if (path_.signing.awaits_trial(context_->scouts, path_.trips, now)) return;
+  if (!calling(now).is_call_due()) return;
   // The answer may have come since the last look.
   note_answers(now);
-  if (!needs_call(now)) return;
-  Network& network = context_->network;
-  path_.dialer.dial(path_.signing.is_on() ? network.dial_signed(address_) : network.dial(address_),
-                    path_.trips, now);
+  if (calling(now).needs_call()) calling(now).dial();
 }
 
-bool Peer::may_come_to_sign() const {
-  return !path_.signing.is_on() && address_.signed_port != 0 && context_->self.signed_port != 0;
-}
-
-/// After a cut, TCP may wait as long again before it retries. A new connection is quicker, and is
-/// made as soon as there is a sign that the cut is over.
-bool Peer::needs_call(Time now) const {
-  const Outbound& outbound = path_.outbound;
-  if (!outbound.is_up() || close_check_.is_deaf(path_, now)) return true;
-  // After a pause there may be no time left to wait for a ping.
-  if (path_.signing.is_on() && !outbound.is_all_acknowledged() &&
-      now >= liveness_.silent_since() + path_.timing().timeout * 3 / 4)
-    return true;
-  const Duration round_trip = path_.trips.allowance();
-  return std::max(now - std::max<Duration>(path_.timing().keepalive, round_trip),
-                  seen_at() - 2 * round_trip) >= outbound.unacknowledged_since();
-}
-
-const Call* Peer::signed_call(Time now) const {
-  const bool signs = path_.signing.is_on();
-  const Call& call = signs ? path_.dialer.call() : path_.signing.trial();
-  return call.is_ringing() && (signs || needs_call(now)) ? &call : nullptr;
-}
-
-/// Its kernel answers on both connections, and only a peer that is not reading explains the rest.
-bool Peer::has_no_room(Time now) const {
-  const Outbound& outbound = path_.outbound;
-  // The kernel's tries may be minutes apart, so the last says little of a peer that has run since.
-  return outbound.is_up() && needs_call(now) &&
-         path_.inbound.heard_at() - path_.trips.allowance() <=
-             std::max(outbound.moved_at(), outbound.unacknowledged_since()) &&
-         outbound.connection()->has_no_room();
+/// A distant peer may be paused with no connection to show it. If a stranger has its port instead,
+/// those that watch it will name it.
+const Call* Peer::trusted_call(Time now) {
+  if (const Call* const call = calling(now).signed_call()) return call;
+  const Call& call = path_.dialer.call();
+  const bool would_be_told = status_.is_distant && has_a_watcher_ && !context_->is_leaving;
+  return would_be_told && call.is_ringing() && !close_check_.is_pending() ? &call : nullptr;
 }
 
 void Peer::look(const wire::Bytes& ping, Time now) {
   const Timing& timing = path_.timing();
   const Outbound& outbound = path_.outbound;
-  const bool is_swept = watch_.phase() == Watch::Phase::resting && now >= watch_.next_sweep();
+  const bool was_resting = watch_.phase() == Watch::Phase::resting;
   rouse(now);
-  if (is_swept && outbound.is_clear()) {
-    watch_.note_sweep();
-    write(own_message(Check{}), now);
-  }
+  if (was_resting && may_part() && now >= parting_.offer_at(timing))
+    path_.outbound.write(own_message(parting_.offer()), last_answer(), now);
   note_answers(now);
   const Time overdue_at = last_answer() + timing.keepalive + timing.grace();
   update_callable(overdue_at, now);
@@ -317,7 +293,10 @@ void Peer::look(const wire::Bytes& ping, Time now) {
 
   // A paused peer may have no room for more, and is not late while its kernel answers.
   const Duration allowance = path_.trips.allowance();
-  status_.is_late = (!outbound.is_up() || now - allowance >= outbound.unacknowledged_since()) &&
+  if (outbound.is_told() && path_.inbound.is_up()) demanded_at_ = never;
+  status_.is_being_called = demanded_at_ != never && now < demanded_at_ + time_to_open(*context_);
+  status_.is_late = !status_.is_being_called &&
+                    (!outbound.is_up() || now - allowance >= outbound.unacknowledged_since()) &&
                     (!status_.is_jammed || now >= overdue_at + path_.trips.latency());
   if ((!outbound.is_up() && !status_.is_jammed) ||
       (status_.is_late && now >= overdue_at + allowance))
@@ -327,10 +306,14 @@ void Peer::look(const wire::Bytes& ping, Time now) {
   status_.pending_since = status_.is_jammed ? never : outbound.unacknowledged_since();
   judge(now);
   roll_answerer_.answer_if_held_up(path_, status_, now);
+  status_.is_suspect =
+      !status_.is_jammed && !status_.is_unreachable() &&
+      now >= overdue_at + path_.trips.time_to_reply() &&
+      (status_.is_late || now - path_.trips.time_to_reply() >= outbound.unacknowledged_since());
   if (!awaits_probe) review_watch(now);
 
   if (watch_.phase() == Watch::Phase::resting) {
-    next_look_ = watch_.next_sweep();
+    next_look_ = may_part() ? parting_.offer_at(timing) : never;
   } else if (awaits_probe) {
     next_look_ = rounded_up(now + look_interval, look_interval);
   } else if (status_.is_told && outbound.is_all_acknowledged() &&
@@ -348,7 +331,7 @@ void Peer::note_answers(Time now) {
     status_.answered_at = std::max(status_.answered_at, *answer);
     path_.inbound.note_answer(*answer);
   }
-  if (const Call* const call = signed_call(now)) {
+  if (const Call* const call = trusted_call(now)) {
     // A cut may pass each SYN and nothing else. But after a pause there is no time to find out.
     const Time taken_at = path_.is_just_after_waking(call->made_at) ? call->made_at : Time{};
     status_.answered_at =
@@ -377,18 +360,18 @@ void Peer::note_acknowledgement(Time waiting_since, Time now) {
 }
 
 void Peer::update_callable(Time overdue_at, Time now) {
-  const bool is_stalled = needs_call(now);
+  const bool is_stalled = calling(now).needs_call();
   if (is_stalled) {
     data_check_.try_calls(
-        path_, [&] { return has_no_room(now); }, now);
+        path_, [&] { return calling(now).has_no_room(); }, now);
   } else {
     data_check_ = {};
   }
   // Once the connection has broken, what takes a plain call may be a stranger.
   const bool is_ringing =
-      signed_call(now) != nullptr || (path_.outbound.is_up() && path_.dialer.call().is_ringing());
+      trusted_call(now) != nullptr || (path_.outbound.is_up() && path_.dialer.call().is_ringing());
   status_.is_jammed = (is_ringing && !data_check_.has_failed()) ||
-                      (now < overdue_at + path_.trips.latency() && has_no_room(now));
+                      (now < overdue_at + path_.trips.latency() && calling(now).has_no_room());
   status_.is_callable = !is_stalled || status_.is_jammed;
   if (status_.is_jammed) {
     liveness_.note_callable(now);
@@ -431,7 +414,7 @@ void Peer::probe_for_a_pause(Time now) {
   pause_probe_.discount_trouble(status_.troubled_at);
   if (pause_probe_.phase() != PauseProbe::Phase::asking) return;
   const bool may_be_dead = status_.is_jammed && path_.outbound.is_up() &&
-                           signed_call(now) == nullptr && !challenge_.is_passed(path_, now);
+                           trusted_call(now) == nullptr && !challenge_.is_passed(path_, now);
   if (may_be_dead) challenge_.make_if_due(path_, now);
   pause_probe_.weigh(path_, status_, may_be_dead, now);
   if (pause_probe_.phase() == PauseProbe::Phase::paused) {
@@ -447,7 +430,7 @@ void Peer::judge(Time now) {
                                          .status = status_,
                                          .roll_caller = roll_caller_,
                                          .roll_answerer = roll_answerer_,
-                                         .is_signed_call_ringing = signed_call(now) != nullptr,
+                                         .is_signed_call_ringing = trusted_call(now) != nullptr,
                                          .takes_no_data = data_check_.has_failed(),
                                          .has_failed_challenge = challenge_.is_failed(path_, now)},
                                         now);
@@ -455,9 +438,22 @@ void Peer::judge(Time now) {
   const bool needs_probes = pause_probe_.phase() != PauseProbe::Phase::idle && status_.is_jammed &&
                             now < status_.answered_at + longest_probing;
   path_.inbound.probe_often(liveness_.is_urgent() || needs_probes, path_.timing());
+  if (status_.is_distant) probe_calls(now);
   const Duration interval = static_cast<int>(context_->peer_count) * time_per_probe;
   if (!liveness_.is_last_chance() || !path_.inbound.probe_now(interval, now)) return;
   if (path_.dialer.call().is_ringing()) path_.dialer.call().connection->probe_now();
+}
+
+/// A distant peer may have nothing but a call to show that it is paused. An answer on that counts
+/// once the peer has had time to take it up.
+void Peer::probe_calls(Time now) {
+  const bool is_asked = pause_probe_.phase() == PauseProbe::Phase::asking &&
+                        !pause_probe_.covers(now - time_to_answer);
+  for (Call* const call : {&path_.dialer.call(), &path_.signing.trial()}) {
+    if (!call->is_ringing() || std::exchange(call->is_probed_often, is_asked) == is_asked) continue;
+    call->connection->keep_alive(is_asked ? 1s : path_.timing().keepalive);
+    call->connection->probe_now();
+  }
 }
 
 void Peer::rouse(Time now) {
@@ -473,25 +469,33 @@ void Peer::start_clocks(Time now) {
 }
 
 void Peer::watch_closely(Time until, Time now) {
+  parting_.take_back_offer();
   rouse(now);
   if (watch_.phase() != Watch::Phase::watched) path_.inbound.probe_as_usual(path_.timing());
   watch_.watch(until);
 }
 
 void Peer::review_watch(Time now) {
-  const std::optional<Duration>& period = context_->sweep_period;
-  if (!period) return watch_closely(now, now);
+  if (watch_.tie() == Tie::watched) {
+    // Its old connections may have been dead, so it takes one that has worked since.
+    if (path_.inbound.is_up() && path_.outbound.is_told() &&
+        path_.outbound.received_at() > watch_.tied_at())
+      status_.is_distant = false;
+    return watch_closely(now, now);
+  }
   if (is_troubled()) {
-    // Everyone sees a close for itself.
-    if (watch_.is_sweeping() && !close_check_.is_pending()) context_->suspects.insert(address_.id);
-    // One that has never answered is only being called for the first time.
-    const bool is_new = path_.outbound.moved_at() == Time{};
+    const bool is_new = demanded_at_ != never;
     return watch_closely(is_new ? now : now + path_.timing().timeout, now);
   }
   if (!watch_.may_rest(now) || !status_.is_told || !path_.outbound.is_all_acknowledged()) return;
   if (pause_probe_.phase() == PauseProbe::Phase::asking || !path_.dialer.is_idle()) return;
   if (watch_.phase() == Watch::Phase::watched) path_.inbound.stop_probing();
-  watch_.rest(next_sweep(context_->self.id, address_.id, *period, now));
+  watch_.rest();
+}
+
+bool Peer::may_part() const {
+  return watch_.tie() == Tie::passing && watch_.phase() != Watch::Phase::watched &&
+         !context_->is_leaving && !context_->holds_connections;
 }
 
 bool Peer::is_troubled() const {
@@ -506,6 +510,7 @@ void Peer::call_the_roll(Time now) {
 
 void Peer::write(const wire::Bytes& message, Time now) {
   rouse(now);
+  parting_.note_write(now);
   path_.outbound.write(message, last_answer(), now);
   is_stirred_ = true;
   look_soon(now);

@@ -2,13 +2,13 @@
 // sums them up in a PeerStatus.
 #pragma once
 
-#include <set>
 #include <vector>
 
+#include "membership/detector/calling.hpp"
 #include "membership/detector/challenge.hpp"
-#include "membership/detector/close_check.hpp"
 #include "membership/detector/data_check.hpp"
 #include "membership/detector/liveness.hpp"
+#include "membership/detector/parting.hpp"
 #include "membership/detector/pause_probe.hpp"
 #include "membership/detector/watch.hpp"
 
@@ -20,24 +20,6 @@ struct Event {
   std::optional<PeerMessage> message;
 };
 
-/// What all the peers of one agent share.
-struct Context {
-  Network& network;
-  AgentAddress self;
-  Timing timing;
-  SigningScouts scouts;
-  std::size_t peer_count = 0;
-  /// Set if peers may rest: how long a sweep of them all takes.
-  std::optional<Duration> sweep_period;
-  /// Those that the sweep has found silent, and that the others have yet to be told of.
-  std::set<AgentId> suspects;
-  bool is_leaving = false;
-  /// When the next step is due.
-  Time deadline = never;
-
-  void step_by(Time time) { deadline = std::min(deadline, time); }
-};
-
 class Peer {
  public:
   /// `context` must outlive this.
@@ -47,7 +29,18 @@ class Peer {
   const PeerStatus& status() const { return status_; }
   /// It has said farewell, and has yet to hang up.
   bool is_leaving() const { return status_.is_gone && path_.inbound.is_up(); }
+  /// The two have agreed to hang up, and this is to be destroyed.
+  bool has_parted() const { return has_parted_; }
+  bool is_released() const { return is_released_; }
+  bool signs() const { return path_.signing.is_on(); }
 
+  /// For one that has just been made, in place of a dormant member.
+  void call_on_demand(bool signs, Time now);
+  void set_tie(Tie tie, Time now);
+  /// Whether some other agent is left that would know of its death.
+  void set_has_a_watcher(bool has_one) { has_a_watcher_ = has_one; }
+  /// As Mesh::release(). Returns whether that is news.
+  bool release();
   void note_new_timeout();
   void accept(std::unique_ptr<Connection> connection, Time now);
   /// This step is late by `pause`.
@@ -69,16 +62,11 @@ class Peer {
   void clear();
   bool await_stir();
 
-  void review_calls(Time now);
-  void try_signing(Time now);
+  Calling calling(Time now);
   void take_over_call(Time now);
   void call_if_needed(Time now);
-  bool may_come_to_sign() const;
-  bool needs_call(Time now) const;
-  /// The signed call that is waiting with the peer's kernel, if any.
-  const Call* signed_call(Time now) const;
-  bool has_no_room(Time now) const;
-  Time seen_at() const { return std::max(path_.inbound.heard_at(), last_answer()); }
+  /// The call that is waiting with some kernel, if that kernel's answers count as the peer's.
+  const Call* trusted_call(Time now);
   Time last_answer() const { return std::max(status_.answered_at, watch_.presumed_answer()); }
 
   void look(const wire::Bytes& ping, Time now);
@@ -89,6 +77,7 @@ class Peer {
   bool ping_if_due(const wire::Bytes& ping, Time ping_at, Time now);
   void probe_for_a_pause(Time now);
   void judge(Time now);
+  void probe_calls(Time now);
 
   /// If it is resting.
   void rouse(Time now);
@@ -96,6 +85,7 @@ class Peer {
   void watch_closely(Time until, Time now);
   void review_watch(Time now);
   bool is_troubled() const;
+  bool may_part() const;
 
   void call_the_roll(Time now);
   void write(const wire::Bytes& message, Time now);
@@ -110,7 +100,13 @@ class Peer {
   AgentAddress address_;
   PeerStatus status_;
   Path path_;
+  /// When it was called on demand, until the first message has got through.
+  Time demanded_at_ = never;
+  bool has_a_watcher_ = true;
+  bool is_released_ = false;
+  bool has_parted_ = false;
   Watch watch_;
+  Parting parting_;
   Liveness liveness_;
   CloseCheck close_check_;
   DataCheck data_check_;

@@ -15,7 +15,7 @@ struct Reports {
   explicit Reports(int size) : electorate(spread_roster(size)), by_agent(size) {}
 
   std::vector<int> named_by(int self) const {
-    return name_agents(by_agent, electorate, self, {}).ranks();
+    return name_agents(ReportTable{by_agent}, electorate, self, {}).ranks();
   }
 
   Electorate electorate;
@@ -99,7 +99,8 @@ TEST(Blame, SparesTheHalfWithTheLowestRankThoughThatHasFewerAgents) {
   reports[0] = {.unreachable = set_of({1, 2, 3})};
   reports[1] = {.vouched = set_of({0, 2, 3})};
   reports[2] = reports[3] = {.unreachable = set_of({0})};
-  EXPECT_THAT(name_agents(reports, Electorate{roster}, 1, {}).ranks(), ElementsAre(1, 2, 3));
+  EXPECT_THAT(name_agents(ReportTable{reports}, Electorate{roster}, 1, {}).ranks(),
+              ElementsAre(1, 2, 3));
 }
 
 TEST(Blame, DoesNotTakeTwoBadNodesForASplit) {
@@ -160,7 +161,8 @@ TEST(Assessment, OneThatIsNamedIsToldExcludedEvenIfAnotherHasAborted) {
   Reports reports{3};
   reports.by_agent[0] = {.cause = Cause{Reason::aborted, "a full disk"}};
   reports.by_agent[1] = {.cause = crash_cause()};
-  const Ruling ruling = assess(reports.by_agent, reports.electorate, set_of({2})).ruling;
+  const Ruling ruling =
+      assess(ReportTable{reports.by_agent}, reports.electorate, set_of({2})).ruling;
   EXPECT_EQ(verdict_for(0, ruling).cause.reason, Reason::aborted);
   EXPECT_EQ(verdict_for(2, ruling).cause.reason, Reason::excluded);
 }
@@ -169,7 +171,8 @@ TEST(Assessment, AnEpochIsDoneIfAnyKnowsSoAndPossibleOnlyIfAllThatHaltedHadVoted
   Reports reports{3};
   reports.by_agent[0] = {.cause = crash_cause(), .done = {1, 1, 0}, .possible = {2, 1, 1}};
   reports.by_agent[1] = {.cause = crash_cause(), .done = {1, 0, 0}, .possible = {2, 1, 0}};
-  const Assessment assessment = assess(reports.by_agent, reports.electorate, set_of({2}));
+  const Assessment assessment =
+      assess(ReportTable{reports.by_agent}, reports.electorate, set_of({2}));
   EXPECT_THAT(assessment.ruling.done, ElementsAre(1, 1, 0));
   EXPECT_THAT(assessment.possible, ElementsAre(2, 1, 0));
   EXPECT_EQ(verdict_for(0, assessment.ruling).cause.reason, Reason::lost);
@@ -185,10 +188,10 @@ TEST(Assessment, AnAgentWithOnlyAnApplicantRulesOutNoEpoch) {
   ASSERT_TRUE(electorate.ranks_of(0).empty());
   std::vector<Report> reports(3);
   reports[0] = {.cause = crash_cause()};
-  EXPECT_THAT(assess(reports, electorate, {}).possible, ElementsAre(1));
+  EXPECT_THAT(assess(ReportTable{reports}, electorate, {}).possible, ElementsAre(1));
 
   reports[1] = {.cause = crash_cause(), .done = {1}, .possible = {2}};
-  EXPECT_THAT(assess(reports, electorate, {}).possible, ElementsAre(2));
+  EXPECT_THAT(assess(ReportTable{reports}, electorate, {}).possible, ElementsAre(2));
 }
 
 }  // namespace

@@ -74,13 +74,14 @@ TEST_F(ThroughALeader, AReportWithAReceiptIsSentOnlyToThoseThatTheLeaderMissed) 
   EXPECT_THAT(receivers_of<Report>(), ElementsAre(3));
 }
 
-TEST_F(ThroughALeader, WithoutAReceiptItGoesToTwoDeputiesAndThenToAll) {
+TEST_F(ThroughALeader, WithoutAReceiptItGoesToTwoDeputiesAndThenToMore) {
   report_a_leaver();
   run_for(500ms);
   EXPECT_THAT(receivers_of<Submission>(), ElementsAre(0, 1, 2));
   EXPECT_THAT(receivers_of<Report>(), IsEmpty());
   run_for(500ms);
-  EXPECT_THAT(receivers_of<Report>(), ElementsAre(0, 1, 2, 3, 5));
+  EXPECT_THAT(receivers_of<Submission>(), ElementsAre(0, 1, 2, 3, 5));
+  EXPECT_THAT(receivers_of<Digest>(), ElementsAre(0, 1, 2, 3, 5));
 }
 
 TEST_F(ThroughALeader, AReceiptForAnOlderReportDoesNotCoverTheLatest) {

@@ -4,6 +4,8 @@
 
 #include "../membership/jobs.hpp"
 
+#include "channel/wire.hpp"
+
 namespace relay::test {
 namespace {
 
@@ -36,6 +38,24 @@ TEST(RankSet, IsTheSameAfterAnErasureAsIfItNeverHadTheRank) {
 TEST(RankSet, FitsOnlyAJobThatHasItsHighestRank) {
   EXPECT_TRUE(set_of({63}).fits(64));
   EXPECT_FALSE(set_of({64}).fits(64));
+}
+
+TEST(RankSet, HighRanksAloneTakeAFewBytesHoweverTheSetCameAbout) {
+  RankSet high;
+  high.insert(15'999);
+  RankSet low;
+  low.insert(3);
+  RankSet both = high | low;
+  EXPECT_EQ(both, low | high);
+  EXPECT_EQ(both.ranks(), (std::vector<Rank>{3, 15'999}));
+  EXPECT_EQ(both - low, high);
+  EXPECT_EQ(both - both, RankSet{});
+  EXPECT_FALSE(high.includes(low));
+  both.erase(3);
+  EXPECT_EQ(both, high);
+  EXPECT_TRUE(both.fits(16'000));
+  EXPECT_FALSE(both.fits(15'999));
+  EXPECT_LT(wire::encode(both).size(), 16);
 }
 
 }  // namespace
