@@ -27,7 +27,7 @@ AgentSet ends_of_dead_links(std::span<const Candidate> hosts, const AgentSet& ou
   const Electorate electorate{Roster::first(0, std::move(members))};
   // The rendezvous has heard from them all.
   for (Report& report : reports) report.vouched = electorate.everyone();
-  return name_agents(reports, electorate, 0, out) - out;
+  return name_agents(ReportTable{reports}, electorate, 0, out) - out;
 }
 
 }  // namespace

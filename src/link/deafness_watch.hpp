@@ -40,6 +40,8 @@ class DeafnessWatch {
     on_full_silence_ = std::move(on_silence);
     on_full_proof_ = std::move(on_proof);
   }
+  /// Called at each look once a packet has waited for a tenth of the patience.
+  void watch_for_stalls(std::function<void()> on_stall) { on_stall_ = std::move(on_stall); }
   /// The kernel has just taken so many bytes at once.
   void note_write(const os::Socket& socket, std::size_t bytes) {
     if (!full_packet_at_ && bytes >= packet_bytes_) note_write(socket.peer_signs(), bytes);
@@ -74,6 +76,7 @@ class DeafnessWatch {
   const std::atomic<Time>* agent_ran_at_ = nullptr;
   std::function<void()> on_silence_;
   std::function<void()> on_proof_;
+  std::function<void()> on_stall_;
   std::function<void()> on_full_silence_;
   std::function<void()> on_full_proof_;
   std::size_t packet_bytes_ = 1;
