@@ -179,7 +179,10 @@ void Agent::join_the_mesh(Time now) {
   network_.emplace(poller_, secret, id_, std::move(listener));
   if (signed_listener)
     address.signed_port = network_->take_signed_calls(std::move(*signed_listener));
-  core_.emplace(*network_, address, timeouts_from({}), is_queue_full);
+  core_.emplace(
+      *network_, address, timeouts_from({}), is_queue_full,
+      TrafficLimits{.allows_sparse_mesh =
+                        os::switch_from_environment("RELAY_SPARSE_MESH").value_or(false)});
   client_.send(address);
   if (is_side_process_) return client_.enrol({}, now);
 

@@ -85,11 +85,14 @@ AgentSet name_agents(const ReportTable& reports, const Electorate& electorate, i
     accused.merge(reports[agent].unreachable);
     vouched.merge(reports[agent].vouched);
   }
-  if (heeds_the_gone) {
-    for (const int agent : (named - named_before - accused).ranks()) {
-      accused.merge(reports[agent].unreachable);
-      vouched.merge(reports[agent].vouched);
-    }
+  // One that is out already has no use for their word, which is that of its own side.
+  const AgentSet gone =
+      heeds_the_gone && !named.contains(self) ? named - named_before - accused : AgentSet{};
+  // They can't have vouched against a complaint that came after they went.
+  named.merge(accused - vouched);
+  for (const int agent : gone.ranks()) {
+    accused.merge(reports[agent].unreachable);
+    vouched.merge(reports[agent].vouched);
   }
   named.merge(accused - vouched);
 

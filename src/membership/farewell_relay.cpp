@@ -31,12 +31,14 @@ void FarewellRelay::leave(LastWords words, AgentSet lost, Time now) {
 }
 
 void FarewellRelay::hear(AgentId from, const FarewellReceipt& receipt) {
-  if (missed_ || !asked_.contains(from)) return;
-  missed_.emplace();
+  if (!asked_.contains(from)) return;
+  std::set<AgentId> by_all;
   for (const AgentId peer : receipt.missed) {
     const std::optional<int> agent = mesh_.members().number_of(peer);
-    if (agent && !lost_.contains(*agent)) missed_->insert(peer);
+    if (agent && !lost_.contains(*agent) && (!missed_ || missed_->contains(peer)))
+      by_all.insert(peer);
   }
+  missed_ = std::move(by_all);
 }
 
 void FarewellRelay::take(LastWords words, Time now) {

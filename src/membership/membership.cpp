@@ -325,7 +325,10 @@ void Membership::update_doubts(Time now) {
     if (agent == self_ || !accused_.contains(agent)) continue;
     // What this agent knew before a long pause of its own says nothing of a later complaint.
     const bool is_recent = status.answered_at > now - mesh_.timeout();
-    if (is_recent && (status.answered_at >= accused_at_ || vouched_before.contains(agent))) {
+    // A peer that was dormant may take calls, and be unable to call back.
+    const bool is_two_way = !status.is_distant || status.is_connected || status.is_jammed;
+    if (is_recent &&
+        ((status.answered_at >= accused_at_ && is_two_way) || vouched_before.contains(agent))) {
       own_.vouched.insert(agent);
     } else {
       // Its kernel's acknowledgement of this is an answer.

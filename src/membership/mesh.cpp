@@ -33,7 +33,7 @@ void Mesh::set_members(std::shared_ptr<const AgentList> members) {
 void Mesh::choose_ties(Time now) {
   next_choice_ = never;
   const std::optional<int> place = members_->number_of(self().id);
-  is_sparse_ = place && members_->size() > limits_.most_to_broadcast;
+  is_sparse_ = limits_.allows_sparse_mesh && place && members_->size() > limits_.most_to_broadcast;
   was_sparse_ |= is_sparse_;
   std::vector<int> ring;
   for (int member = 0; member < members_->size(); ++member) {
@@ -107,6 +107,7 @@ std::vector<Mesh::Event> Mesh::step(const wire::Bytes& ping, Time now) {
 
   context_.peer_count = peers_.size();
   has_suspect_ = false;
+  Duration least_latency = Duration::max();
   std::vector<Event> events;
   for (auto next = peers_.begin(); next != peers_.end();) {
     auto& [id, peer] = *next++;
@@ -114,8 +115,11 @@ std::vector<Mesh::Event> Mesh::step(const wire::Bytes& ping, Time now) {
       peer.set_has_a_watcher(has_a_watcher(id));
     peer.step(ping, pause, events, now);
     has_suspect_ |= peer.status().is_suspect && members_->number_of(id).has_value();
+    if (peer.status().is_connected && !peer.status().is_distant)
+      least_latency = std::min(least_latency, peer.status().latency);
     if (peer.has_parted()) part_from(peer);
   }
+  if (least_latency != Duration::max()) context_.latency = least_latency;
   // What was missed goes before any answer to what has come.
   std::stable_partition(events.begin(), events.end(),
                         [](const Event& event) { return !event.message; });

@@ -198,12 +198,18 @@ foreach(story troubled-ballots crashes-beside-a-paused-majority split-heals-at-t
 endforeach()
 
 # A sparse mesh: as large jobs have it, and so sparse that small ones have dormant pairs too.
-add_sim_test(kill-among-1000 sim --seed 1 --story kill-among-1000 --timeout 30)
-add_sim_test(split-among-100 sim --seed 1 --runs 6 --story split-among-100 --timeout 30)
-add_sim_test(faults-among-40 sim --seed 1 --runs 200 --story faults-among-40)
+add_sim_test(kill-among-1000 sim --sparse --seed 1 --story kill-among-1000 --timeout 30)
+add_sim_test(split-among-100 sim --sparse --seed 1 --runs 6 --story split-among-100 --timeout 30)
+add_sim_test(faults-among-40 sim --sparse --seed 1 --runs 200 --story faults-among-40)
 foreach(signing none all)
   add_sim_test(loss-beside-paused-watchers_${signing} sim
-               --seed 1 --runs 40 --story loss-beside-paused-watchers --timeout 30 --signing ${signing})
+               --sparse --seed 1 --runs 40 --story loss-beside-paused-watchers --timeout 30 --signing ${signing})
 endforeach()
-add_sim_test(sparse sim --seed 1 --runs 2000 --scale mixed --most-to-broadcast 0 --neighbours 1 --hubs 2)
+add_sim_test(sparse sim --sparse --seed 1 --runs 2000 --scale mixed --most-to-broadcast 0 --neighbours 1 --hubs 2)
+add_sim_test(sparse_at_every_step sim
+             --sparse --seed 1 --runs 20 --story ballots --exhaustive --most-to-broadcast 0)
+add_sim_test(sparse_vouched_for_by_a_leaver sim
+             --sparse --seed 800203060 --scale mixed --timeout 10 --most-to-broadcast 0)
+add_sim_test(sparse_named_with_the_accusers sim
+             --sparse --seed 800802568 --scale mixed --blocked-ports --most-to-broadcast 0)
 add_subdirectory(state)

@@ -16,6 +16,11 @@ constexpr Duration longest_step = 40ms;
 /// A real start tries every pair once. Among more, a simulated one makes only the lasting ties.
 constexpr int most_to_try_every_pair = 100;
 
+Duration step_time(const Scenario& scenario) {
+  const Duration for_all = scenario.host_count * step_time_per_peer;
+  return scenario.has_sparse_mesh() ? std::min(for_all, longest_step) : for_all;
+}
+
 Timeouts timeouts_of(const Scenario& scenario) {
   return {timeout, scenario.pause_limit};
 }
@@ -25,10 +30,7 @@ Timeouts timeouts_of(const Scenario& scenario) {
 Agent::Agent(Population& population, int id, int host, std::uint16_t port)
     : population_(population),
       stage_(population.stage),
-      body_{id,
-            host,
-            {stage_, [this] { step(); },
-             std::min(stage_.scenario.host_count * step_time_per_peer, longest_step)}},
+      body_{id, host, {stage_, [this] { step(); }, step_time(stage_.scenario)}},
       wiretap_(population, body_),
       network_(stage_, population.listeners, body_, port,
                [this](std::span<const std::byte> message) {
@@ -49,7 +51,7 @@ void Agent::connect_to(std::shared_ptr<const AgentList> agents,
     const TrafficLimits& limits = stage_.scenario.traffic_limits;
     const Ties ties{ring, body_.id, limits};
     const bool tries_all =
-        agents->size() <= std::max(most_to_try_every_pair, limits.most_to_broadcast);
+        agents->size() <= most_to_try_every_pair || !stage_.scenario.has_sparse_mesh();
     for (const int agent : ring) {
       if (tries_all || ties.of(agent) != detector::Tie::passing)
         core_->connect_to({(*agents)[agent]}, stage_.now());

@@ -61,9 +61,10 @@ struct Settings {
   /// --signing: signed connections. Use it after a change to the agents' calls. See
   /// journal/bug-69-paused-host-named.md.
   Signing signing = Signing::none;
-  /// --most-to-broadcast: at 0, small jobs have a leader and a sparse mesh too, the sparser with
-  /// fewer --neighbours and --hubs. Use those after a change to the detector, or to how reports
-  /// travel. See journal/111-reports-through-a-leader.md and journal/113-a-sparse-mesh.md.
+  /// --most-to-broadcast: at 0, small jobs have a leader too. --sparse: those with a leader have a
+  /// sparse mesh, the sparser with fewer --neighbours and --hubs. Use those after a change to the
+  /// detector, or to how reports travel.
+  /// See journal/111-reports-through-a-leader.md and journal/113-a-sparse-mesh.md.
   TrafficLimits traffic_limits;
   /// A share of the timeout.
   /// --round-trip: a slow network. Use it after a change to a timer. See
@@ -210,6 +211,8 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_option("--most-to-broadcast", settings.traffic_limits.most_to_broadcast,
                  "Among more agents, reports go through a leader. Default: as in a real job")
       ->check(CLI::NonNegativeNumber);
+  app.add_flag("--sparse", settings.traffic_limits.allows_sparse_mesh,
+               "Among more, the mesh is sparse too");
   app.add_option("--neighbours", settings.traffic_limits.neighbours_a_side,
                  "There, each agent watches so many on either side. Default: as in a real job")
       ->check(CLI::PositiveNumber);

@@ -182,11 +182,6 @@ void World::check_for_hangs() {
     return agent->body().thread.pauses().empty() && agent->body().id == agent->body().host;
   };
   if (!stage_.paths.cuts().empty() || !std::ranges::all_of(population_.agents, is_plain)) return;
-  // In a sparse mesh, one that dies with all its watchers has to time out.
-  const auto was_killed = [](const auto& agent) { return agent->body().was_killed; };
-  if (scenario_.has_sparse_mesh() && std::ranges::count_if(population_.agents, was_killed) >
-                                         2L * scenario_.traffic_limits.neighbours_a_side)
-    return;
   for (const auto& agent : population_.agents) {
     const AgentBody& body = agent->body();
     if (body.left_at == never || std::min(body.parted_at, body.ended_at) <=

@@ -13,11 +13,14 @@ constexpr Duration longest_probing = 10s;
 constexpr Duration time_per_probe = 2ms;
 /// Among more, pings and their replies can keep the agents too busy to reply in time.
 constexpr std::size_t most_peers_to_ping_freely = 256;
+/// A call and its handshake, and then the same in the other direction.
+constexpr int round_trips_to_open = 8;
 
 /// For both connections with a peer that was dormant. A new leader calls everyone at once.
 Duration time_to_open(const Context& context) {
   return std::min<Duration>(context.timing.least_allowance,
-                            time_to_answer + static_cast<int>(context.peer_count) * 2ms);
+                            time_to_answer + static_cast<int>(context.peer_count) * 2ms) +
+         round_trips_to_open * context.latency;
 }
 
 }  // namespace
@@ -305,11 +308,15 @@ void Peer::look(const wire::Bytes& ping, Time now) {
   status_.is_told = outbound.is_told();
   status_.pending_since = status_.is_jammed ? never : outbound.unacknowledged_since();
   judge(now);
-  roll_answerer_.answer_if_held_up(path_, status_, now);
+  roll_answerer_.answer_if_held_up(path_, status_, context_->latency, now);
+  const Time asked_by = now - path_.trips.time_to_reply();
+  const bool is_silent = !status_.is_jammed && asked_by >= overdue_at &&
+                         (status_.is_late || asked_by >= outbound.unacknowledged_since());
+  // Behind a firewall that works one way, the peer answers on one connection only.
+  const bool is_one_way = roll_caller_.is_held_up() || (status_.is_late && !status_.is_callable);
+  one_way_since_ = is_one_way ? std::min(one_way_since_, now) : never;
   status_.is_suspect =
-      !status_.is_jammed && !status_.is_unreachable() &&
-      now >= overdue_at + path_.trips.time_to_reply() &&
-      (status_.is_late || now - path_.trips.time_to_reply() >= outbound.unacknowledged_since());
+      !status_.is_unreachable() && (is_silent || now - time_to_call >= one_way_since_);
   if (!awaits_probe) review_watch(now);
 
   if (watch_.phase() == Watch::Phase::resting) {

@@ -102,6 +102,7 @@ class Peer {
   Path path_;
   /// When it was called on demand, until the first message has got through.
   Time demanded_at_ = never;
+  Time one_way_since_ = never;
   bool has_a_watcher_ = true;
   bool is_released_ = false;
   bool has_parted_ = false;

@@ -28,11 +28,11 @@ void RollAnswerer::hear(const RollCall& roll_call, const Timing& timing, Time no
   is_asked_ = true;
 }
 
-void RollAnswerer::answer_if_held_up(const Path& path, const PeerStatus& status, Time now) {
+void RollAnswerer::answer_if_held_up(const Path& path, const PeerStatus& status, Duration latency,
+                                     Time now) {
   const bool has_timed_out = status.is_unreachable() && !status.is_callable;
-  const bool is_held_up =
-      !path.outbound.is_up() ||
-      now - fast_round_trip - 2 * path.trips.latency() >= path.outbound.unacknowledged_since();
+  const bool is_held_up = !path.outbound.is_up() || now - fast_round_trip - 2 * latency >=
+                                                        path.outbound.unacknowledged_since();
   // One that has waited out a pause may be from the dead, whose close an answer would spoil.
   const bool is_asked = std::exchange(is_asked_, false) && now >= path.woken_at + fast_round_trip;
   if (!is_held_up) note_delivery();

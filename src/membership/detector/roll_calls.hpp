@@ -42,7 +42,8 @@ class RollAnswerer {
   void note_delivery() { unheard_since_ = never; }
   /// It was not the network that held this agent up.
   void note_own_pause() { is_asked_ = false; }
-  void answer_if_held_up(const Path& path, const PeerStatus& status, Time now);
+  /// `latency` is the network's. This path's own would grow with its losses, and hide them.
+  void answer_if_held_up(const Path& path, const PeerStatus& status, Duration latency, Time now);
 
  private:
   Time unheard_since_ = never;
