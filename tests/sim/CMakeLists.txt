@@ -212,4 +212,6 @@ add_sim_test(sparse_vouched_for_by_a_leaver sim
              --sparse --seed 800203060 --scale mixed --timeout 10 --most-to-broadcast 0)
 add_sim_test(sparse_named_with_the_accusers sim
              --sparse --seed 800802568 --scale mixed --blocked-ports --most-to-broadcast 0)
+add_sim_test(sparse_roll_call_under_losses sim
+             --sparse --seed 801506375 --story losses-under-a-pause-limit --most-to-broadcast 0)
 add_subdirectory(state)

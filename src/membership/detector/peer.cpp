@@ -309,14 +309,7 @@ void Peer::look(const wire::Bytes& ping, Time now) {
   status_.pending_since = status_.is_jammed ? never : outbound.unacknowledged_since();
   judge(now);
   roll_answerer_.answer_if_held_up(path_, status_, context_->latency, now);
-  const Time asked_by = now - path_.trips.time_to_reply();
-  const bool is_silent = !status_.is_jammed && asked_by >= overdue_at &&
-                         (status_.is_late || asked_by >= outbound.unacknowledged_since());
-  // Behind a firewall that works one way, the peer answers on one connection only.
-  const bool is_one_way = roll_caller_.is_held_up() || (status_.is_late && !status_.is_callable);
-  one_way_since_ = is_one_way ? std::min(one_way_since_, now) : never;
-  status_.is_suspect =
-      !status_.is_unreachable() && (is_silent || now - time_to_call >= one_way_since_);
+  update_suspicion(overdue_at, now);
   if (!awaits_probe) review_watch(now);
 
   if (watch_.phase() == Watch::Phase::resting) {
@@ -329,6 +322,17 @@ void Peer::look(const wire::Bytes& ping, Time now) {
   } else {
     next_look_ = rounded_up(now + 1ns, status_.is_unreachable() ? timing.grace() : look_interval);
   }
+}
+
+void Peer::update_suspicion(Time overdue_at, Time now) {
+  const Time asked_by = now - path_.trips.time_to_reply();
+  const bool is_silent = !status_.is_jammed && asked_by >= overdue_at &&
+                         (status_.is_late || asked_by >= path_.outbound.unacknowledged_since());
+  // Behind a firewall that works one way, the peer answers on one connection only.
+  const bool is_one_way = roll_caller_.is_held_up() || (status_.is_late && !status_.is_callable);
+  one_way_since_ = is_one_way ? std::min(one_way_since_, now) : never;
+  status_.is_suspect =
+      !status_.is_unreachable() && (is_silent || now - time_to_call >= one_way_since_);
 }
 
 void Peer::note_answers(Time now) {

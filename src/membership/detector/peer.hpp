@@ -70,6 +70,7 @@ class Peer {
   Time last_answer() const { return std::max(status_.answered_at, watch_.presumed_answer()); }
 
   void look(const wire::Bytes& ping, Time now);
+  void update_suspicion(Time overdue_at, Time now);
   void note_answers(Time now);
   void note_acknowledgement(Time waiting_since, Time now);
   void update_callable(Time overdue_at, Time now);
