@@ -401,7 +401,7 @@ class Counters(unittest.TestCase):
     def test_counts_in_a_large_hash_map_wait_within_the_cap(self):
         def program():
             updates = relay.Updates(relay.Job.join())
-            keys = np.arange(600_000, dtype=np.uint64)
+            keys = np.arange(1_200_000, dtype=np.uint64)
             peaks = []
             for label, cap in enumerate((None, 0)):
                 counts = relay.HashMap(updates, label=label, buffer_bytes=cap)
@@ -413,7 +413,7 @@ class Counters(unittest.TestCase):
             return peaks
 
         free, capped = run_cleanly(program, processes=1, nodes=1)[0]
-        self.assertTrue(0 < free <= 8 << 20, free)
+        self.assertTrue(0 < free <= 16 << 20, free)
         self.assertEqual(capped, 0)
 
     def test_keys_and_amounts_that_are_counters_are_read_as_they_were(self):
