@@ -64,4 +64,5 @@ With its old multiplier, a table is filled segment by segment, and its lists lie
 3. A restore from a directory reserves nothing, has no multiplier, and keeps what it has read.
 4. A code with local groups would rebuild from fewer shards.
 
-Trap: the simulator's shards are smaller than a piece. Sixty of its runs missed a mistake in where the pieces of the old parity were added. Only `state.events.ParityOfChanges` sends changes of many pieces.
+Trap: the simulator's shards are smaller than a piece. Sixty of its runs missed a mistake in where the pieces of the old parity were added. Only `state.events.ParityOfChanges` sends changes of many pieces,
+and its first form missed such a mistake too, since its table was zero beyond the first piece.

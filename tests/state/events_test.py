@@ -183,12 +183,16 @@ class CopiesOfChanges(EventTest):
         awk '/lo:/ { print $2 }' /proc/net/dev >&2; exit $code"""
 
     def run_hosts(self, phases, *events):
+        return self.run_on_hosts([program("state-events"), phases, *events],
+                                 ENTRIES=str(self.ENTRIES))
+
+    def run_on_hosts(self, command, **more_variables):
         if run(["unshare", "-rnu", "ip", "link", "set", "lo", "up"]).returncode != 0:
             skip_case(self, "it can't make namespaces of its own")
         variables = {**new_job(), "RELAY_SECRET": "copies of changes", "RELAY_PACKING": "off",
-                     "ENTRIES": str(self.ENTRIES)}
+                     **more_variables}
         return run(["unshare", "-rn", "sh", "-c", self.SCRIPT, "sh", program("relay"),
-                    program("state-events"), phases, *events], variables)
+                    *command], variables)
 
     def assert_whole_copies_at_most(self, result, count):
         sent_bytes = int(result.stderr.splitlines()[-1])
@@ -212,6 +216,14 @@ class ParityOfChanges(CopiesOfChanges):
     """The same with parts that are large."""
 
     ENTRIES = 4_300_003
+
+    def test_changes_all_over_the_table_add_up(self):
+        for kind, updates in [("array", 5000), ("map", 15_000)]:
+            result = self.run_on_hosts(
+                [program("state-large"), kind, 4, "kill committed 8 3 0 1 4 5"],
+                KEYS="3000017", SLICE_UPDATES=str(updates), LARGE_PART_BYTES="0")
+            self.assertEqual(result.stdout.count('"wrong": 0,'), 8, result)
+            self.assertEqual(result.returncode, 0, result)
 
 
 class NoRoom(EventTest):
