@@ -70,8 +70,9 @@ AgentSet cover(const DeadLinks& links, const Cost& cost_of) {
 
 }  // namespace
 
-AgentSet name_agents(std::span<const Report> reports, const Electorate& electorate, int self,
-                     AgentSet named, const AgentSet& left) {
+AgentSet name_agents(const ReportTable& reports, const Electorate& electorate, int self,
+                     AgentSet named, const AgentSet& left, bool heeds_the_gone) {
+  const AgentSet named_before = named;
   AgentSet accused;
   AgentSet vouched;
   vouched.insert(self);
@@ -81,6 +82,15 @@ AgentSet name_agents(std::span<const Report> reports, const Electorate& electora
     if (report.has_left) named.insert(agent);
   }
   for (const int agent : (electorate.everyone() - named - reports[self].unreachable).ranks()) {
+    accused.merge(reports[agent].unreachable);
+    vouched.merge(reports[agent].vouched);
+  }
+  // One that is out already has no use for their word, which is that of its own side.
+  const AgentSet gone =
+      heeds_the_gone && !named.contains(self) ? named - named_before - accused : AgentSet{};
+  // They can't have vouched against a complaint that came after they went.
+  named.merge(accused - vouched);
+  for (const int agent : gone.ranks()) {
     accused.merge(reports[agent].unreachable);
     vouched.merge(reports[agent].vouched);
   }
@@ -103,7 +113,7 @@ AgentSet name_agents(std::span<const Report> reports, const Electorate& electora
   return named | cover(links, {electorate, electorate.everyone()});
 }
 
-Assessment assess(std::span<const Report> reports, const Electorate& electorate, AgentSet named) {
+Assessment assess(const ReportTable& reports, const Electorate& electorate, AgentSet named) {
   std::optional<Cause> cause;
   std::optional<EpochByConveyor> possible;
   EpochByConveyor done;
@@ -111,7 +121,7 @@ Assessment assess(std::span<const Report> reports, const Electorate& electorate,
   RankSet dismissed;
   RankSet left;
   AgentSet accused;
-  for (int agent = 0; agent < std::ssize(reports); ++agent) {
+  for (int agent = 0; agent < reports.size(); ++agent) {
     const Report& report = reports[agent];
     lost.merge(report.exited | report.expelled);
     if (named.includes(report.unreachable)) dismissed.merge(report.dismissed - report.expelled);
