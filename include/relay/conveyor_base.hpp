@@ -182,6 +182,13 @@ class ConveyorBase {
   // the next advance() does not take the turn for the end of a stream.
   void note_wait_elsewhere();
 
+  // Conveyors that feed each other. The leader's epoch ends when_quiet, and counts the followers'
+  // items too. They stay open until it is done. Dismiss them before one is destroyed.
+  void lead(ConveyorBase& follower);
+  void dismiss_followers();
+  /// It has been idle for so long that a loop which advances another conveyor may pass it over.
+  bool may_skip_turn() const;
+
   // The slow halves of push and pull, which run once a buffer, or for an escape.
   bool admit_push(Rank target);
   bool renew_window(std::size_t link);

@@ -14,4 +14,5 @@
 #include "relay/updates/hash_map.hpp"
 #include "relay/updates/hash_set.hpp"
 #include "relay/updates/mailbox.hpp"
+#include "relay/updates/thread_handle.hpp"
 #include "relay/updates/updates.hpp"

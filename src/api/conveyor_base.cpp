@@ -22,8 +22,8 @@ void abandon_if_inherited(std::unique_ptr<Station>& station) {
 
 std::string two_threads_message(const Job& job) {
   return concat("rank ", job.rank(), " (on ", job.host_of(job.rank()),
-                ") was called by two threads at once. Hold one lock around every call on the job's "
-                "conveyors and containers, or make all from one thread");
+                ") was called by two threads at once. Give each a ThreadHandle of its own, or hold "
+                "one lock around every call on the job's conveyors and containers");
 }
 
 using Entry = detail::ThreadGuard::Entry;
@@ -106,6 +106,18 @@ void ConveyorBase::give_notice(std::uint16_t revision) {
 
 void ConveyorBase::note_wait_elsewhere() {
   usable(station_).engine().note_wait_elsewhere();
+}
+
+void ConveyorBase::lead(ConveyorBase& follower) {
+  usable(station_).engine().lead(usable(follower.station_).engine());
+}
+
+void ConveyorBase::dismiss_followers() {
+  station_->engine().dismiss_followers();
+}
+
+bool ConveyorBase::may_skip_turn() const {
+  return station_->may_skip_turn();
 }
 
 void ConveyorBase::note_caller(detail::CallerKind kind) {

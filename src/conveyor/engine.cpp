@@ -68,7 +68,7 @@ void Engine::begin(std::size_t item_bytes, Ending ending) {
     throw MisuseError("begin: the last epoch has not ended. Call advance() until it does");
   }
   ending_ = ending;
-  pulled_by_tally_before_last_ = pulled_by_last_tally_ = pulled();
+  pulled_by_tally_before_last_ = pulled_by_last_tally_ = tally().delivered;
   if (!std::exchange(opened_early_at_, std::nullopt)) open_links(item_bytes);
   endgame_.begin(++epoch_, {static_cast<std::uint32_t>(item_bytes), ending, revision_});
   set_phase(Phase::open);
@@ -217,7 +217,8 @@ bool Engine::look_ahead() {
 }
 
 bool Engine::expects_more() const {
-  if (ending_ == Ending::when_quiet && pulled() != pulled_by_tally_before_last_) return true;
+  if (ending_ == Ending::when_quiet && tally().delivered != pulled_by_tally_before_last_)
+    return true;
   return std::ranges::any_of(porters_, &Porter::expects_more);
 }
 
@@ -268,6 +269,15 @@ std::uint64_t Engine::pulled() const {
   return porters_.back().passed_on() + porters_.back().pulled_from(*pull_);
 }
 
+Tally Engine::tally() const {
+  Tally sums{pushed(), pulled()};
+  for (const Engine* const follower : followers_) {
+    sums.pushed += follower->pushed();
+    sums.delivered += follower->pulled();
+  }
+  return sums;
+}
+
 std::uint64_t Engine::passed_on() const {
   std::uint64_t count = 0;
   for (const Porter& porter : porters_) count += porter.passed_on();
@@ -288,7 +298,7 @@ void Engine::set_phase(Phase phase) {
 void Engine::note_closing(bool no_more_pushes) {
   if (no_more_pushes) {
     set_phase(Phase::closed);
-    pulled_when_closed_ = pulled();
+    pulled_when_closed_ = tally().delivered;
   } else if (phase_ == Phase::closed && ending_ == Ending::when_quiet) {
     reopen();
   }
@@ -297,7 +307,7 @@ void Engine::note_closing(bool no_more_pushes) {
 /// Only a delivery may wake a process that has come to rest, or two equal waves would prove
 /// nothing. An item that was put back will do: it must be delivered before the process rests again.
 void Engine::reopen() {
-  if (pulled() == pulled_when_closed_ && !has_unpulled()) {
+  if (tally().delivered == pulled_when_closed_ && !has_unpulled()) {
     throw MisuseError(concat("rank ", self_, " called advance(true), and then had more to push ",
                              "although it had pulled nothing since"));
   }
@@ -351,14 +361,16 @@ void Engine::move_items(Time now, bool is_caller_streaming) {
 
 void Engine::run_endgame(Time now) {
   waves_.feed(endgame_);
-  if (carried() != carried_before_epoch_) endgame_.note_items();
+  if (has_carried_items() || std::ranges::any_of(followers_, &Engine::has_carried_items)) {
+    endgame_.note_items();
+  }
   const auto is_at_rest = [&] {
     return phase_ == Phase::closed && std::ranges::none_of(porters_, &Porter::holds_items);
   };
   // Counts run on from epoch to epoch: each earlier one ended with its sums in balance.
   if (endgame_.wants_tally(now) && is_at_rest()) {
-    pulled_by_tally_before_last_ = std::exchange(pulled_by_last_tally_, pulled());
-    waves_.send(endgame_.answer({porters_.front().taken(), pulled()}, now));
+    pulled_by_tally_before_last_ = std::exchange(pulled_by_last_tally_, tally().delivered);
+    waves_.send(endgame_.answer(tally(), now));
     if (endgame_.wants_tally(now)) deadline_ = now;
   }
   deadline_ = std::min(deadline_, endgame_.deadline(now));

@@ -42,6 +42,9 @@ class Engine {
   void unpull();
   void set_revision(Revision revision) { revision_ = revision; }
   void give_notice(Revision revision);
+  /// Until this epoch ends, it counts the follower's items as its own. The follower must be open.
+  void lead(const Engine& follower) { followers_.push_back(&follower); }
+  void dismiss_followers() { followers_.clear(); }
   /// Between epochs: whether a neighbour in the tree has begun the next. If that was with an
   /// earlier revision than this one's, the job fails.
   bool look_ahead();
@@ -84,6 +87,9 @@ class Engine {
   std::uint64_t passed_on() const;
   /// Items that this process has pushed or forwarded, over all epochs.
   std::uint64_t carried() const;
+  /// With the followers'.
+  Tally tally() const;
+  bool has_carried_items() const { return carried() != carried_before_epoch_; }
   /// Whether the caller has just put an item back.
   bool has_unpulled() const { return pulled() == pulled_after_unpull_; }
   void open_links(std::size_t item_bytes);
@@ -109,6 +115,7 @@ class Engine {
   std::vector<detail::WriteWindow> shut_windows_;
   WaveLinks waves_;
   Endgame endgame_;
+  std::vector<const Engine*> followers_;
   detail::PushState* push_ = nullptr;
   detail::PullState* pull_ = nullptr;
 

@@ -89,6 +89,8 @@ void Station::begin(std::size_t item_bytes, Ending ending) {
                              " bytes, but this conveyor was made for ", "1 to ", max_item_bytes_));
   }
   engine_->begin(item_bytes, ending);
+  activity_when_advanced_.reset();
+  moved_at_ = advanced_at_;
   if (!std::exchange(is_unfinished_, true)) process_->count_unfinished(*generation_, 1);
   probe_->begin(Clock::now());
 }
@@ -130,6 +132,8 @@ Status Station::advance(bool no_more_pushes) {
   const bool is_ending = no_more_pushes && !engine_->expects_more();
   const bool is_held_up = no_more_pushes || engine_->is_congested();
   advanced_at_ = now;
+  const std::uint64_t activity = engine_->activity();
+  if (std::exchange(activity_when_advanced_, activity) != activity) moved_at_ = now;
   stance_.is_advanced = true;
   stance_.is_awaited = stance_.is_awaited || is_held_up;
   stance_.is_closed = no_more_pushes;
@@ -146,6 +150,15 @@ Status Station::advance(bool no_more_pushes) {
   // A sample must end where the count of idleness does, or the difference would pass for work.
   probe_->observe({waiter.last_return(), status, no_more_pushes, is_held_up});
   return Status::working;
+}
+
+/// An arrival is delayed by at most an eighth of the quiet before it. A nap must follow a look at
+/// every conveyor. See journal/209-idle-containers.md.
+bool Station::may_skip_turn() const {
+  constexpr Duration longest_skip = 1ms;
+  const Waiter& waiter = process_->waiter();
+  const Time due = advanced_at_ + std::min((advanced_at_ - moved_at_) / 8, longest_skip);
+  return !waiter.is_armed() && waiter.last_return() < std::min(due, engine_->deadline());
 }
 
 bool Station::look_ahead() {

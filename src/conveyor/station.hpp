@@ -30,6 +30,7 @@ class Station final : private Waiter::Client {
 
   /// See ConveyorBase.
   void note_caller(detail::CallerKind kind);
+  bool may_skip_turn() const;
   void set_keeper(detail::Keeper keeper) { keeper_ = std::move(keeper); }
 
   // For the lookout.
@@ -73,6 +74,9 @@ class Station final : private Waiter::Client {
   bool is_unfinished_ = false;
 
   Time advanced_at_{};
+  /// The last advance() in which anything moved, or that followed begin().
+  Time moved_at_{};
+  std::optional<std::uint64_t> activity_when_advanced_;
   Stance stance_;
 
   Time next_examination_{};

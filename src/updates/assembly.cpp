@@ -9,8 +9,6 @@
 namespace relay {
 namespace {
 
-constexpr std::size_t header_bytes = sizeof(std::uint32_t) + sizeof(Hall);
-constexpr std::size_t first_payload_bytes = sizeof(Cell) - header_bytes;
 constexpr std::size_t unit_count = 1024;
 
 std::size_t choose_room_bytes(std::size_t senders, std::size_t max_item_bytes,
@@ -45,7 +43,7 @@ Cell Cutter::front(std::span<const std::byte> item, Hall hall) const {
     const auto item_bytes = static_cast<std::uint32_t>(item.size());
     std::memcpy(cell.data(), &item_bytes, sizeof item_bytes);
     std::memcpy(cell.data() + sizeof item_bytes, &hall, sizeof hall);
-    std::ranges::copy(at_most(item, first_payload_bytes), cell.data() + header_bytes);
+    std::ranges::copy(at_most(item, first_payload_bytes), cell.data() + cell_header_bytes);
   } else {
     copy_piece(at_most(item.subspan(offset_), sizeof cell), cell.data());
   }
@@ -84,7 +82,7 @@ std::optional<std::span<const std::byte>> Assembly::add(Rank sender, const Cell&
   std::span<const std::byte> payload = cell;
   if (progress.filled_bytes == progress.item_bytes) {
     progress = read_header(sender, cell);
-    payload = payload.subspan(header_bytes);
+    payload = payload.subspan(cell_header_bytes);
   }
   payload = at_most(payload, progress.item_bytes - progress.filled_bytes);
 

@@ -8,6 +8,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <limits>
 #include <memory>
 #include <optional>
@@ -24,7 +25,29 @@ using Cell = std::array<std::byte, 32>;
 using Hall = std::uint16_t;
 inline constexpr Hall no_hall = std::numeric_limits<Hall>::max();
 
-/// Hands out one item's cells. The first starts with the item's size and its hall.
+/// An item's first cell starts with its size and its hall.
+inline constexpr std::size_t cell_header_bytes = sizeof(std::uint32_t) + sizeof(Hall);
+inline constexpr std::size_t first_payload_bytes = sizeof(Cell) - cell_header_bytes;
+
+/// For an item of at most first_payload_bytes. Two copies of a fixed size cost less than a call.
+[[gnu::always_inline]] inline void write_only_cell(std::byte* cell,
+                                                   std::span<const std::byte> item) {
+  const auto size = static_cast<std::uint32_t>(item.size());
+  std::memset(cell, 0, sizeof(Cell));
+  std::memcpy(cell, &size, sizeof size);
+  std::memcpy(cell + sizeof size, &no_hall, sizeof no_hall);
+  const auto copy_ends = [&](std::size_t bytes) {
+    std::memcpy(cell + cell_header_bytes, item.data(), bytes);
+    std::memcpy(cell + cell_header_bytes + size - bytes, item.data() + size - bytes, bytes);
+  };
+  if (size >= 16) return copy_ends(16);
+  if (size >= 8) return copy_ends(8);
+  if (size >= 4) return copy_ends(4);
+  if (size >= 2) return copy_ends(2);
+  if (size == 1) copy_ends(1);
+}
+
+/// Hands out one item's cells.
 class Cutter {
  public:
   bool is_at_start() const { return is_at_start_; }
@@ -51,6 +74,9 @@ class Assembly {
   /// It comes back when its item is whole.
   void lend_hall(Hall hall, std::size_t item_bytes) { mark(hall, item_bytes, true); }
 
+  bool is_between_items(Rank sender) const {
+    return by_sender_[sender].filled_bytes == by_sender_[sender].item_bytes;
+  }
   /// Returns the item if this cell completes one. It is valid until the next call.
   std::optional<std::span<const std::byte>> add(Rank sender, const Cell& cell);
 

@@ -14,13 +14,23 @@ class SizedChute final : public detail::Chute {
  public:
   SizedChute(Updates& updates, std::size_t max_item_bytes, ByteMailbox::Handler handler,
              const UpdateOptions& options)
-      : Chute(updates, detail::Reach::own_and_earlier, options),
+      : Chute(updates, detail::Reach::anywhere, options),
         handler_(std::move(handler)),
         items_(updates.job(), max_item_bytes, options.conveyor, options.assembly_bytes) {
     note_connected();
   }
 
-  void send(Rank target, std::span<const std::byte> item) {
+  [[gnu::always_inline]] void send(Rank target, std::span<const std::byte> item) {
+    {
+      const detail::ThreadGuard::Gate::Pass pass;
+      if (may_pass_gate() && items_.push_small(target, item)) [[likely]] {
+        return;
+      }
+    }
+    send_slowly(target, item);
+  }
+
+  [[gnu::noinline]] void send_slowly(Rank target, std::span<const std::byte> item) {
     if (item.size() > items_.max_item_bytes()) {
       throw MisuseError("send: an item of " + std::to_string(item.size()) +
                         " bytes, but this mailbox was made for up to " +
@@ -45,11 +55,11 @@ class SizedChute final : public detail::Chute {
     items_.serve();
     const auto handle = [&](detail::Backlog::Entry entry) { handler_(entry.item, entry.target); };
     if (has_set_aside() && !deliver_set_aside(handle)) return;
-    while (const auto arrival = items_.pull()) {
-      handler_(arrival->item, arrival->from);
+    items_.pull_each([&](std::span<const std::byte> item, Rank from) {
+      handler_(item, from);
       work_flag().raise();
-      if (should_yield()) break;
-    }
+      return !should_yield();
+    });
   }
 
   void set_arrivals_aside() override {
@@ -78,6 +88,10 @@ ByteMailbox::~ByteMailbox() = default;
 
 void ByteMailbox::send(Rank target, std::span<const std::byte> item) {
   chute_->send(target, item);
+}
+
+Updates& ByteMailbox::updates() const {
+  return chute_->updates();
 }
 
 std::size_t ByteMailbox::max_unasked_bytes() const {

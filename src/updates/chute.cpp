@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <string>
+#include <utility>
 #include <vector>
 
 namespace relay::detail {
@@ -10,13 +11,11 @@ namespace {
 /// What is set aside where there is no cap. A handler that feeds its own chute has to keep taking
 /// items. Any other chute holds what one call of a handler sends, since that handler then waits.
 std::size_t default_overflow_bytes(Reach reach) {
-  return reach == Reach::own_and_earlier ? std::size_t{4} << 20 : std::size_t{64} << 10;
+  return reach == Reach::anywhere ? std::size_t{4} << 20 : std::size_t{64} << 10;
 }
 
 /// With the block that is being filled, this is less than the first allowance.
 constexpr std::size_t spool_memory_bytes = std::size_t{6} << 20;
-
-constexpr const char* advice_on_walks = "Update another container, or walk a copy of local()";
 
 }  // namespace
 
@@ -109,35 +108,6 @@ bool Chute::replay_set_aside(const std::function<void()>& pull_one) {
   });
 }
 
-void Chute::begin_walk() {
-  ++walks_;
-  // The next send that is allowed clears the way again.
-  if (clearance_ != Clearance::none) set_clearance(Clearance::none);
-}
-
-void Chute::reject_if_walked() const {
-  // Nothing is delivered while a handler runs, so what one sends can move nothing yet.
-  if (!is_walked() || updates_.state_ == Updates::State::in_handler) return;
-  throw MisuseError("rank " + std::to_string(updates_.job().rank()) +
-                    " updated a container inside that container's for_each(), which could move "
-                    "the entries under it. " +
-                    advice_on_walks);
-}
-
-void Chute::reject_reserve_if_in_use() const {
-  if (!is_walked() && updates_.handling_ != this) return;
-  throw MisuseError("reserve: rank " + std::to_string(updates_.job().rank()) +
-                    " called it inside that container's for_each() or operation, and it could move "
-                    "the entries under them. Call it before or after");
-}
-
-void Chute::fail_for_arrival_in_walk() {
-  updates_.give_up(Reason::misuse,
-                   std::string{"was sent an update of a container while inside that container's "
-                               "for_each(). "} +
-                       advice_on_walks);
-}
-
 void Chute::send_bytes(Rank target, std::span<const std::byte> item) {
   const Job& job = updates_.job();
   if (target < 0 || target >= job.size()) {
@@ -157,11 +127,11 @@ void Chute::send_bytes(Rank target, std::span<const std::byte> item) {
 /// The item waits behind what is in the backlog, and ahead of what handlers add meanwhile. That
 /// keeps the order, and admits new work only as old work leaves.
 void Chute::send_from_program(Rank target, std::span<const std::byte> item) {
-  reject_if_walked();
   updates_.begin_phase_if_needed();
   if (updates_.failure()) return;
   work_flag_.raise();
   waiting_ = {.entry = {target, item}, .entries_ahead = backlog_.size()};
+  set_clearance(Clearance::none);
   try {
     if (!updates_.has_given_up_ && backlog_.empty()) drain_backlog();
     for (bool has_waited = false; waiting_ && !updates_.failure(); has_waited = true) {
@@ -170,7 +140,7 @@ void Chute::send_from_program(Rank target, std::span<const std::byte> item) {
         updates_.note_wait_for(*this);
         conveyor().note_caller(CallerKind::awaits_items);
       }
-      updates_.take_turn(/*is_finishing=*/false);
+      updates_.take_turn(has_waited ? Updates::Turn::in_a_wait : Updates::Turn::single);
     }
   } catch (...) {
     waiting_.reset();
@@ -182,9 +152,7 @@ void Chute::send_from_program(Rank target, std::span<const std::byte> item) {
 
 void Chute::send_from_handler(Rank target, std::span<const std::byte> item) {
   if (!updates_.may_send_on(*this)) {
-    throw MisuseError(
-        "a handler may update only its own mailbox and containers made before that, and an "
-        "operation none. Make the containers in another order");
+    throw MisuseError("an operation may not update a container. Use a mailbox, whose handler may");
   }
   if (updates_.has_given_up_) return;
   const bool may_pass = may_pass_program(target);
@@ -194,11 +162,24 @@ void Chute::send_from_handler(Rank target, std::span<const std::byte> item) {
 
   set_clearance(Clearance::none);
   if (!add_to_backlog(target, item)) return;
-  // A handler that feeds its own chute can't stop: all might then wait for each other. Past half
-  // of the capacity it slows to an item a turn, which holds back those who send to it.
-  const bool is_own = updates_.handling_ == this;
-  if (!is_own || backlog_.used_bytes() > backlog_.capacity_bytes() / 2) {
+  if (updates_.handling_->may_wait_for(*this)) {
     updates_.should_handler_yield_ = true;
+  } else if (backlog_.used_bytes() > brake_bytes_) {
+    brake_handler();
+  }
+}
+
+/// This handler can't stop, or all might wait for each other. So it slows to an item a turn, which
+/// holds back those who send to it. If it fans out, that would only put the growth off, so the
+/// brake gives way for as long as items leave. Between two mailboxes, the other may be the one that
+/// fans out. See journal/207-the-brake-gives-way.md.
+void Chute::brake_handler() {
+  constexpr std::size_t step_bytes = std::size_t{1} << 20;
+  const bool may_fan_out =
+      std::exchange(updates_.has_braked_handler_, true) || updates_.handling_ != this;
+  updates_.should_handler_yield_ = true;
+  if (may_fan_out && backlog_.may_grow() && std::exchange(has_drained_, false)) {
+    brake_bytes_ = backlog_.used_bytes() + step_bytes;
   }
 }
 
@@ -233,6 +214,7 @@ void Chute::drain_backlog() {
       waiting_.reset();
     } else {
       backlog_.pop();
+      has_drained_ = true;
       if (waiting_) --waiting_->entries_ahead;
     }
   }
@@ -247,7 +229,7 @@ void Chute::deliver_and_catch_up() {
 
 void Chute::update_clearance() {
   const bool is_clear = status_ == Status::working && !updates_.has_given_up_ && backlog_.empty() &&
-                        !waiting_ && !is_walked() && updates_.may_send_on(*this);
+                        !waiting_ && updates_.may_send_on(*this);
   const bool needs_flag = work_flag_.is_watched() && updates_.handling_ == nullptr;
   set_clearance(!is_clear    ? Clearance::none
                 : needs_flag ? Clearance::clear_with_flag

@@ -2,7 +2,9 @@
 // conveyors of the C interface are both built on it.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
+#include <cstring>
 #include <optional>
 #include <span>
 
@@ -25,12 +27,16 @@ class SizedConveyor {
   void begin(Ending ending);
   /// The item must not be larger than max_item_bytes().
   detail::Offer offer(Rank target, Bytes item);
+  /// Takes an item of one cell, if that needs no call. No other item may be half sent.
+  bool push_small(Rank target, Bytes item);
   Status advance(bool no_more_pushes);
   /// Answers those who ask for room for a large item. Call it as often as advance().
   void serve();
 
   /// The bytes are unaligned, and valid until the next call.
   std::optional<Arrival<Bytes>> pull();
+  /// Calls take(item, from) until that returns false. An item of one cell is lent where it lies.
+  void pull_each(auto take);
   /// Puts back the last cell of the item that pull() has just returned, so that the epoch can't
   /// end. Follow it with pull_again() in place of pull(), until that returns true.
   void unpull() { cells_.unpull(); }
@@ -44,9 +50,18 @@ class SizedConveyor {
   const Job& job() const { return cells_.job(); }
 
  private:
+  struct CellConveyor : Conveyor<Cell> {
+    using Conveyor::Conveyor;
+    using Conveyor::pull_record;
+    using Conveyor::push_state;
+    using Conveyor::sender_of;
+  };
+
   std::size_t max_item_bytes_;
+  /// Items up to this size take one cell, and never a hall.
+  std::size_t small_bytes_ = std::min(max_item_bytes_, first_payload_bytes);
   Assembly assembly_;
-  Conveyor<Cell> cells_;
+  CellConveyor cells_;
   std::optional<HallDesk> desk_;
 
   // The item that is being sent.
@@ -66,6 +81,37 @@ inline detail::Offer SizedConveyor::offer(Rank target, Bytes item) {
     return Offer::taken;
   }
   return cutter_.is_at_start() && hall_ == no_hall ? Offer::refused : Offer::started;
+}
+
+[[gnu::always_inline]] inline bool SizedConveyor::push_small(Rank target, Bytes item) {
+  const detail::PushState& push = cells_.push_state();
+  if (item.size() > small_bytes_ || static_cast<unsigned>(target) >= push.targets) return false;
+  const detail::Turn turn = push.turns[target];
+  detail::WriteWindow& window = push.windows[turn.link];
+  std::byte* const record = window.next;
+  if (record >= window.end) return false;
+  window.next = record + push.record_bytes;
+  // In place: a copy of a cell that was just written in pieces would stall the processor.
+  __builtin_prefetch(record + detail::write_ahead_bytes, /*for writing*/ 1);
+  write_only_cell(record, item);
+  std::memcpy(record + sizeof(Cell), &turn.tag, sizeof turn.tag);
+  return true;
+}
+
+void SizedConveyor::pull_each(auto take) {
+  while (const std::byte* const record = cells_.pull_record()) {
+    const Rank from = cells_.sender_of(record, sizeof(Cell));
+    std::uint32_t size = 0;
+    std::memcpy(&size, record, sizeof size);
+    if (size <= small_bytes_ && assembly_.is_between_items(from)) {
+      if (!take(Bytes{record + cell_header_bytes, size}, from)) return;
+      continue;
+    }
+    Cell cell;
+    std::memcpy(cell.data(), record, sizeof cell);
+    const auto item = assembly_.add(from, cell);
+    if (item && !take(*item, from)) return;
+  }
 }
 
 inline std::optional<Arrival<SizedConveyor::Bytes>> SizedConveyor::pull() {

@@ -52,9 +52,13 @@ Status Updates::finish() {
   if (std::ranges::any_of(holders_, &Holder::is_letting_go)) {
     throw MisuseError("finish: a combiner's send function can't call this");
   }
+  if (handles_with_updates_ > 0) {
+    throw MisuseError(concat("finish: a ThreadHandle of rank ", job_.rank(),
+                             " still holds updates. Destroy it or flush() it first"));
+  }
   begin_phase_if_needed();
   release_holders();
-  while (take_turn(/*is_finishing=*/true)) {
+  while (take_turn(Turn::in_finish)) {
   }
   end_phase();
   if (!failure_ && chutes_.empty()) await_the_others();
@@ -72,7 +76,7 @@ void Updates::progress() {
   if (!entry) return;
   reject_if_in_handler("progress");
   begin_phase_if_needed();
-  take_turn(/*is_finishing=*/false);
+  take_turn(Turn::single);
 }
 
 std::size_t Updates::memory_bound_bytes() const {
@@ -113,6 +117,8 @@ void Updates::add(Chute& chute) {
 
 void Updates::remove(Chute& chute) {
   std::erase(chutes_, &chute);
+  if (leader_ == &chute) leader_ = nullptr;
+  if (leader_ != nullptr) leader_->conveyor().dismiss_followers();
   ++revision_;
   // Its conveyor has failed the job by now. A handler that is left might still refer to it.
   if (chute.status_ == Status::working) has_given_up_ = true;
@@ -127,16 +133,30 @@ void Updates::begin_phase_if_needed() {
   }
   owner_of_open_phase = this;
   if (!chutes_.empty()) chutes_.back()->conveyor().give_notice(revision_);
+  choose_leader();
   for (Chute* const chute : chutes_) {
     chute->conveyor().set_revision(revision_);
-    chute->begin(chute->reach_ == Reach::own_and_earlier ? Ending::when_quiet
-                                                         : Ending::when_closed);
+    chute->begin(chute == leader_ ? Ending::when_quiet : Ending::when_closed);
+    chute->brake_bytes_ = chute->backlog_.capacity_bytes() / 2;
     chute->status_ = Status::working;
     chute->is_closed_ = false;
     chute->wants_to_close_ = false;
     if (chute->deferred_work_ != nullptr) chute->deferred_work_->begin_phase();
   }
   set_handling(nullptr);
+}
+
+void Updates::choose_leader() {
+  leader_ = nullptr;
+  for (Chute* const chute : chutes_) {
+    if (!chute->is_mailbox()) continue;
+    if (leader_ == nullptr) {
+      leader_ = chute;
+      leader_->conveyor().dismiss_followers();
+    } else {
+      leader_->conveyor().lead(chute->conveyor());
+    }
+  }
 }
 
 /// What one holder lets go of may end up in another, which has already had its turn. That can go on
@@ -151,7 +171,7 @@ void Updates::release_holders() {
     for (std::size_t index = 0; index < holders_.size(); ++index) holders_[index]->release();
     if (std::ranges::none_of(holders_, &Holder::holds_updates)) return;
     if (Clock::now() < next_turn) continue;
-    take_turn(/*is_finishing=*/false);
+    take_turn(Turn::single);
     has_given_up_ = has_given_up_ || job_.failure();
     next_turn = Clock::now() + turn_interval;
   }
@@ -174,7 +194,7 @@ void Updates::note_wait_for(const Chute& full) {
   }
 }
 
-bool Updates::take_turn(bool is_finishing) {
+bool Updates::take_turn(Turn turn) {
   if (failure_) return false;
   // A conveyor that was left in the middle of a step may have lost items.
   const auto fail = [&](const char* what, const char* cause = "") {
@@ -183,7 +203,7 @@ bool Updates::take_turn(bool is_finishing) {
     set_handling(nullptr);
   };
   try {
-    return serve_chutes(is_finishing);
+    return serve_chutes(turn);
   } catch (const std::bad_alloc& error) {
     fail("has too little memory: ",
          cause_of(error, "the system refused an allocation while updates moved"));
@@ -194,33 +214,28 @@ bool Updates::take_turn(bool is_finishing) {
   }
 }
 
-bool Updates::serve_chutes(bool is_finishing) {
-  // From the last to the first: a chute may close once no handler of a later one can send to it.
-  bool may_close = is_finishing;
-  bool is_any_working = false;
+bool Updates::serve_chutes(Turn turn) {
+  const bool is_finishing = turn == Turn::in_finish;
+  const bool may_skip = std::exchange(has_served_any_, false) && turn != Turn::single;
+  const auto is_leader_working = [&] {
+    return leader_ != nullptr && leader_->status_ == Status::working;
+  };
+  if (is_leader_working() && !serve(*leader_, is_finishing, turn)) return false;
+  bool is_any_working = is_leader_working();
+
+  // From the last to the first: a chute may close once no handler can send to it.
+  const bool are_mailboxes_quiet = is_finishing && !is_any_working;
+  bool are_later_ones_quiet = true;
   for (auto place = chutes_.rbegin(); place != chutes_.rend(); ++place) {
     Chute& chute = **place;
-    if (chute.status_ != Status::working) continue;
-    // A phase that was given up in finish() must not open again, which would be misuse.
-    if (!has_given_up_) {
-      chute.wants_to_close_ = may_close && chute.backlog_.empty() && chute.set_aside_.empty();
-      chute.is_closed_ = chute.wants_to_close_ && !chute.has_deferred_work();
-    }
-    if (is_finishing) chute.conveyor().note_caller(detail::CallerKind::awaits_the_end);
-    chute.status_ = chute.advance(chute.is_closed_);
-    if (chute.status_ == Status::failed) {
-      failure_ = job_.failure().value();
-      has_given_up_ = true;
-      end_phase();
-      return false;
-    }
+    if (&chute == leader_ || chute.status_ != Status::working) continue;
+    const bool may_close = are_mailboxes_quiet && (are_later_ones_quiet || chute.is_mailbox());
+    const bool skips =
+        may_skip && !may_close && chute.is_idle() && chute.conveyor().may_skip_turn();
+    if (!skips && !serve(chute, may_close, turn)) return false;
     if (chute.status_ == Status::done) continue;
-
     is_any_working = true;
-    may_close = may_close && chute.reach_ == Reach::nowhere;
-    if (has_given_up_) continue;
-    chute.drain_backlog();
-    run_handler_of(chute);
+    are_later_ones_quiet = are_later_ones_quiet && chute.reach_ != Reach::earlier;
   }
   set_handling(nullptr);
   // With all its chutes gone, a phase that was given up has only the job to ask.
@@ -228,15 +243,43 @@ bool Updates::serve_chutes(bool is_finishing) {
   return is_any_working || (has_given_up_ && !failure_);
 }
 
+bool Updates::serve(Chute& chute, bool may_close, Turn turn) {
+  has_served_any_ = true;
+  // A phase that was given up in finish() must not open again, which would be misuse.
+  if (!has_given_up_) {
+    const auto holds_items = [](const Chute* other) {
+      return !other->backlog_.empty() || other->has_set_aside();
+    };
+    const auto holds_mail = [&](const Chute* other) {
+      return other->is_mailbox() && holds_items(other);
+    };
+    chute.wants_to_close_ = may_close && !holds_items(&chute) &&
+                            (&chute != leader_ || std::ranges::none_of(chutes_, holds_mail));
+    chute.is_closed_ = chute.wants_to_close_ && !chute.has_deferred_work();
+  }
+  if (turn == Turn::in_finish) chute.conveyor().note_caller(detail::CallerKind::awaits_the_end);
+  chute.status_ = chute.advance(chute.is_closed_);
+  if (chute.status_ == Status::failed) {
+    failure_ = job_.failure().value();
+    has_given_up_ = true;
+    end_phase();
+    return false;
+  }
+  const bool goes_on = chute.status_ == Status::working && !has_given_up_;
+  if (goes_on) chute.drain_backlog();
+  chute.update_clearance();
+  if (goes_on) run_handler_of(chute);
+  return true;
+}
+
 void Updates::run_handler_of(Chute& chute) {
-  // An earlier chute drains without this one's help, so waiting for it is safe.
   const auto is_in_the_way = [&](const Chute* other) {
-    return other->number_ < chute.number_ && !other->backlog_.empty();
+    return !other->backlog_.empty() && chute.may_wait_for(*other);
   };
   if (chute.reach_ != Reach::nowhere && std::ranges::any_of(chutes_, is_in_the_way)) return;
 
   set_handling(&chute);
-  should_handler_yield_ = false;
+  should_handler_yield_ = has_braked_handler_ = false;
   // The item that a handler throws on is lost, so the phase must not be done, even if the program
   // catches the exception.
   const auto fail = [&](const std::string& what) {
@@ -270,14 +313,24 @@ void Updates::enter(State state) {
   state_ = state;
   if (was_in_handler != (state == State::in_handler))
     ConveyorBase::set_in_handler(job_, !was_in_handler);
-  for (Chute* const chute : chutes_) chute->update_clearance();
+  update_clearances();
   for (Holder* const holder : holders_) holder->update_allowance(was_in_phase);
 }
 
+/// A mailbox's handler may do all that the program may, so most changes of state change nothing.
+void Updates::update_clearances() {
+  const bool is_restricted = handling_ != nullptr && !handling_->is_mailbox();
+  const Conditions conditions{.restricted_handler = is_restricted ? handling_ : nullptr,
+                              .is_in_phase = state_ != State::between_phases,
+                              .needs_flag = work_flag_.is_watched() && handling_ == nullptr,
+                              .has_given_up = has_given_up_};
+  if (std::exchange(conditions_, conditions) == conditions) return;
+  for (Chute* const chute : chutes_) chute->update_clearance();
+}
+
 bool Updates::may_send_on(const Chute& chute) const {
-  if (handling_ == nullptr) return true;
-  if (handling_ == &chute) return chute.reach_ == Reach::own_and_earlier;
-  return handling_->reach_ != Reach::nowhere && chute.number_ < handling_->number_;
+  if (handling_ == nullptr || handling_->is_mailbox()) return true;
+  return handling_->reach_ == Reach::earlier && handling_->may_wait_for(chute);
 }
 
 void Updates::give_up(Reason reason, const std::string& what) {

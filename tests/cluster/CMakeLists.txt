@@ -91,8 +91,13 @@ add_scenarios(light SHAPES 1:1:1 3:2:2 SCENARIOS
   Threads.AtOnceAreNeverDoneAndWrong
   Threads.ACallDuringAnotherFailsThePhaseEverywhere
   Threads.MayTakeTurnsUnderALock
+  ThreadHandles.UpdateEveryKindOfContainerExactlyAndInOrder
+  ThreadHandles.AFinishIsRefusedWhileOneHoldsUpdates
+  ThreadHandles.OneThatIsSharedFailsThePhase
+  ThreadHandles.AHandlerThatThrowsFailsThePhaseAndNotTheThread
   Threads.MayHandAPhaseOnAsTheyExit
   Threads.APluginIsNoSecondThread)
+add_scenarios(light SHAPES 3:1:1 SCENARIOS ThreadHandles.OutliveALoss)
 add_scenarios(light SHAPES 3:1:1 SCENARIOS Threads.APartOfALargerJobIsRefused)
 
 add_scenarios(light SHAPES 4:2:2 SCENARIOS
@@ -185,6 +190,7 @@ set(container_scenarios
   Combining.CountsWhatHandlersAddDuringTheFinish
   Combining.ARollUpThroughCombinersThatFeedEachOtherIsExact
   Handlers.NobodyIsDoneBeforeEveryWalkHasEnded
+  Handlers.MailboxesMayAnswerEachOtherAndUseLaterContainers
   Handlers.OrderHoldsThroughOverflowMemory
   Handlers.FeedingAnEarlierContainerWaitsInsteadOfOverflowing
   Handlers.AtTheCapThePhaseFailsEverywhereWithinTheBound
@@ -219,7 +225,8 @@ add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Containers.AnUnfinishedPhaseOfAFailedJobDoesNotBlockTheNextJob
   Handlers.NoSendOvertakesOverflowMemoryWhenRoomAppears
   Handlers.ProgressAfterAFinishThatThrewReportsOnlyThatFailure
-  Handlers.SendingToALaterContainerFailsThePhase)
+  Handlers.DestroyingOneOfTwoMailboxesInAPhaseFailsIt
+  Handlers.AnOperationThatSendsFailsThePhase)
 
 add_scenarios(light SHAPES 1:1:1 4:2:2 SCENARIOS
   Maps.ARemoteEraseKeepsItsPlaceAmongUpdates

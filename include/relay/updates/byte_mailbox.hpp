@@ -34,6 +34,10 @@ class ByteMailbox {
   std::size_t memory_bound_bytes() const;
 
  private:
+  friend class ThreadHandle<ByteMailbox>;
+
+  Updates& updates() const;
+
   detail::Registration registration_;
   std::unique_ptr<SizedChute> chute_;
 };

@@ -153,6 +153,7 @@ class Container {
   template <detail::Gatherable Source>
   friend class Gather;
   friend class State;
+  friend class ThreadHandle<Container>;
 
   static constexpr bool may_defer =
       Part::Buffered::has_log &&

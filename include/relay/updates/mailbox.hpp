@@ -18,12 +18,12 @@ namespace relay {
 template <Item T>
 class Mailbox {
  public:
-  /// The handler may use this mailbox and any container made before it. It runs inside this
+  /// The handler may use any mailbox or container of the same Updates. It runs inside this
   /// process's own updates, progress() and finish(), and never inside another handler.
   template <std::invocable<const T&, Rank> Handler>
   Mailbox(Updates& updates, Handler handler, const UpdateOptions& options = {})
       : registration_(updates, typeid(Mailbox), options),
-        chute_(updates, detail::Reach::own_and_earlier, detail::labelled<Mailbox>(options),
+        chute_(updates, detail::Reach::anywhere, detail::labelled<Mailbox>(options),
                std::move(handler)) {}
 
   /// Items from one process to one target are handled in the order sent.
@@ -35,6 +35,8 @@ class Mailbox {
   Statistics statistics() const { return chute_.statistics(); }
 
  private:
+  friend class ThreadHandle<Mailbox>;
+
   detail::Registration registration_;
   detail::TypedChute<T> chute_;
 };

@@ -9,10 +9,12 @@
 // of them, so no order of calls can deadlock. docs/updates.md has the rest.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <set>
 #include <string>
@@ -27,11 +29,14 @@
 namespace relay {
 
 class Collectives;
+template <typename Target>
+class ThreadHandle;
 
 namespace detail {
 class Chute;
 class Holder;
 class Registration;
+class ThreadBatch;
 struct KeptPart;
 }  // namespace detail
 
@@ -77,6 +82,7 @@ class Updates {
   friend class detail::Chute;
   friend class detail::Holder;
   friend class detail::Registration;
+  friend class detail::ThreadBatch;
   friend class state::Keeper;
 
   enum class State { between_phases, in_phase, in_handler };
@@ -92,14 +98,21 @@ class Updates {
   void await_the_others();
   void reject_if_in_handler(const char* call) const;
 
-  /// Serves every chute once, and returns whether any is still working.
-  bool take_turn(bool is_finishing);
-  bool serve_chutes(bool is_finishing);
+  /// In a loop of Relay's own, the next turn is moments away, so idle chutes may be passed over.
+  enum class Turn : std::uint8_t { single, in_a_wait, in_finish };
+
+  /// Serves the chutes once, and returns whether any is still working.
+  bool take_turn(Turn turn);
+  bool serve_chutes(Turn turn);
+  /// False if the phase has failed.
+  bool serve(detail::Chute& chute, bool may_close, Turn turn);
+  void choose_leader();
   /// Keeps the streams of the other chutes open for one more turn.
   void note_wait_for(const detail::Chute& full);
   void run_handler_of(detail::Chute& chute);
   void set_handling(const detail::Chute* chute);
   void enter(State state);
+  void update_clearances();
   bool may_send_on(const detail::Chute& chute) const;
   void give_up(Reason reason, const std::string& what);
 
@@ -109,6 +122,8 @@ class Updates {
   detail::WorkFlag work_flag_;
   /// In the order in which they were made.
   std::vector<detail::Chute*> chutes_;
+  /// The first mailbox. Its epoch is done once all mailboxes are quiet.
+  detail::Chute* leader_ = nullptr;
   std::vector<detail::Holder*> holders_;
   /// Made by the first finish() that has no container, and so no epoch to wait for.
   std::unique_ptr<Collectives> barrier_;
@@ -123,11 +138,28 @@ class Updates {
   const detail::Chute* handling_ = nullptr;
   /// The running handler has had to leave items in overflow memory, and should get no more for now.
   bool should_handler_yield_ = false;
+  /// A send of that handler has met a brake, so any further one comes from the same call.
+  bool has_braked_handler_ = false;
+  /// Only an advance moves the clock by which chutes are passed over.
+  bool has_served_any_ = false;
+  /// What the clearances of all chutes were last worked out from.
+  struct Conditions {
+    const detail::Chute* restricted_handler = nullptr;
+    bool is_in_phase = false;
+    bool needs_flag = false;
+    bool has_given_up = false;
+
+    bool operator==(const Conditions&) const = default;
+  } conditions_;
   /// Nothing more is sent or delivered. The verdict in failure_ may take a little longer.
   bool has_given_up_ = false;
   /// It gave up for a reason of this process's own, whatever the verdict says.
   bool has_met_error_ = false;
   std::optional<Failure> failure_;
+
+  /// Thread handles take turns under this.
+  std::recursive_mutex handles_turn_;
+  std::atomic<int> handles_with_updates_ = 0;
 };
 
 }  // namespace relay

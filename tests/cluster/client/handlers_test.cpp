@@ -223,16 +223,72 @@ TEST_F(Handlers, AtTheCapThePhaseFailsEverywhereWithinTheBound) {
   expect_recovery(ranks);
 }
 
-TEST_F(Handlers, SendingToALaterContainerFailsThePhase) {
-  std::optional<relay::Array<Word>> later;
-  relay::Mailbox<Word> mailbox{updates, [&](Word index, Rank /*from*/) { later->add(index, 1); }};
-  later.emplace(updates, 1);
+TEST_F(Handlers, AnOperationThatSendsFailsThePhase) {
+  relay::Array<Word> earlier{updates, 1};
+  const auto pass_on = [&](Word& /*value*/, const Word& amount) { earlier.add(0, amount); };
+  relay::Array<Word, decltype(pass_on)> later{updates, 1, {}, pass_on};
   if (self == 0) {
-    mailbox.send(0, 0);
+    later.update(0, 1);
     EXPECT_THROW((void)updates.finish(), relay::MisuseError);
   }
   ASSERT_EQ(updates.finish(), Status::failed);
-  EXPECT_THAT(updates.failure()->message, HasSubstr("containers made before"));
+  EXPECT_THAT(updates.failure()->message, HasSubstr("an operation may not update"));
+  expect_recovery(ranks);
+}
+
+TEST_F(Handlers, MailboxesMayAnswerEachOtherAndUseLaterContainers) {
+  const Board board{job, 1};
+  Counter& handled_by_all = board.counters()[0];
+  std::optional<relay::Mailbox<Word>> first;
+  std::optional<relay::Mailbox<Word>> second;
+  std::optional<relay::ByteMailbox> third;
+  std::optional<relay::Array<Word>> count;
+  Targets targets{job, /*hot_share=*/0.3};
+  Word fan_out = 0;
+  Word sends = 0;
+  bool uses_first = false;
+  const auto send = [&](Word depth) {
+    targets.pop();
+    const Word way = (++sends + depth) % (uses_first ? 3 : 2);
+    if (way == 0) return third->send(targets.front(), std::as_bytes(std::span{&depth, 1}));
+    (way == 1 ? second : first)->send(targets.front(), depth);
+  };
+  const auto handle = [&](Word depth, Rank /*from*/) {
+    ++handled_by_all;
+    count->add(0, 1);
+    for (Word child = 0; depth > 1 && child < fan_out; ++child) send(depth - 1);
+  };
+  const auto handle_bytes = [&](std::span<const std::byte> item, Rank from) {
+    handle(relay::detail::read_word(item.data()), from);
+  };
+  first.emplace(updates, handle, tight);
+  second.emplace(updates, handle, with_label(1, tight));
+  third.emplace(updates, sizeof(Word), handle_bytes, tight);
+  count.emplace(updates, 1, tight);
+
+  // Lone chains and trees take turns. The first mailbox is idle, then busy, and then gone.
+  Word expected = 0;
+  for (Word phase = 0; phase < 6; ++phase) {
+    if (phase == 4) first.reset();
+    uses_first = phase / 2 == 1;
+    fan_out = phase % 2 + 1;
+    if (self == phase % ranks) send(fan_out == 1 ? 100 : 14);
+    expected += fan_out == 1 ? 100 : (1 << 14) - 1;
+    finish();
+    EXPECT_EQ(handled_by_all, expected);
+    for (const Word counted : count->local().values()) EXPECT_EQ(counted, expected);
+    finish();
+  }
+}
+
+TEST_F(Handlers, DestroyingOneOfTwoMailboxesInAPhaseFailsIt) {
+  const auto ignore = [](Word /*item*/, Rank /*from*/) {};
+  const relay::Mailbox<Word> first{updates, ignore};
+  std::optional<relay::Mailbox<Word>> second{std::in_place, updates, ignore, with_label(1)};
+  second->send(0, 0);
+  if (self == 1) second.reset();
+  ASSERT_EQ(updates.finish(), Status::failed);
+  EXPECT_EQ(updates.failure()->reason, relay::Reason::misuse);
   expect_recovery(ranks);
 }
 

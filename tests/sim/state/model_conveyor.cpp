@@ -255,6 +255,15 @@ void ConveyorBase::set_revision(std::uint16_t /*revision*/) {}
 void ConveyorBase::give_notice(std::uint16_t /*revision*/) {}
 void ConveyorBase::note_wait_elsewhere() {}
 void ConveyorBase::note_caller(detail::CallerKind /*kind*/) {}
+bool ConveyorBase::may_skip_turn() const {
+  return false;
+}
+
+// No scenario has two mailboxes.
+void ConveyorBase::lead(ConveyorBase& /*follower*/) {
+  throw MisuseError("the model has no conveyors that feed each other");
+}
+void ConveyorBase::dismiss_followers() {}
 
 // The model's processes take turns on one thread, also in the middle of calls.
 detail::ThreadGuard& ConveyorBase::thread_guard_of(const Job& /*job*/) {

@@ -40,6 +40,7 @@ class ThreadGuard {
 
   /// A thread has been refused, and what it brought is lost. No epoch may be done after that.
   bool has_refused() const { return has_refused_.load(std::memory_order_relaxed); }
+  void note_refusal() { has_refused_ = true; }
 
  private:
   enum class Admission : unsigned char { refused, admitted, holds_the_flag };

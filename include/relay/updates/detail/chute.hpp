@@ -24,9 +24,9 @@ enum class Offer {
   started,  ///< The same item must be offered again, before any other, until it is taken.
 };
 
-/// Where a chute's handler may send. Never to a chute made later, so that chutes can close
-/// from the last to the first, and waits between them point one way.
-enum class Reach { nowhere, earlier, own_and_earlier };
+/// Where a chute's handler may send. Mailboxes, which reach anywhere, come to rest together. Then
+/// the others close from the last to the first, and no longer send to a mailbox.
+enum class Reach { nowhere, earlier, anywhere };
 
 class Chute {
  public:
@@ -37,6 +37,7 @@ class Chute {
   /// Counts the chutes that were made before this one.
   std::size_t number() const { return number_; }
 
+  Updates& updates() const { return updates_; }
   WorkFlag work_flag() const { return work_flag_; }
   ThreadGuard& thread_guard() const { return updates_.thread_guard_; }
 
@@ -46,15 +47,6 @@ class Chute {
   void set_deferred_work(DeferredWork* work) { deferred_work_ = work; }
   /// From then on, whatever is pulled must be applied at once.
   bool is_closed() const { return is_closed_; }
-
-  /// Between these, the program may not send, and an arrival fails the phase. Walks may nest.
-  void begin_walk();
-  void end_walk() { --walks_; }
-  bool is_walked() const { return walks_.load(std::memory_order_relaxed) > 0; }
-  /// Throws MisuseError if the program is sending from inside a walk.
-  void reject_if_walked() const;
-  /// Throws MisuseError during a walk or this chute's own handler, which both refer to entries.
-  void reject_reserve_if_in_use() const;
 
  protected:
   Chute(Updates& updates, Reach reach, const UpdateOptions& options);
@@ -69,6 +61,14 @@ class Chute {
   /// The same for the favoured thread, which needs a Pass and no Entry.
   [[gnu::always_inline]] bool is_clear() const { return clear_gate_.is_open(); }
   [[gnu::always_inline]] bool is_clear_with_flag() const { return flag_gate_.is_open(); }
+  [[gnu::always_inline]] bool may_pass_gate() const {
+    if (is_clear()) [[likely]] {
+      return true;
+    }
+    if (!is_clear_with_flag()) return false;
+    work_flag().raise();
+    return true;
+  }
   /// Needs an Entry.
   void update_clearance();
   /// A chute that is clear has an open conveyor, unless its handler may send to it.
@@ -76,8 +76,6 @@ class Chute {
                                                      const void* item, std::size_t item_bytes) {
     return conveyor.push_admitted(static_cast<unsigned>(target), item, item_bytes);
   }
-  /// For an item that arrives while is_walked().
-  void fail_for_arrival_in_walk();
   /// Ask between two deliveries, and stop delivering if so.
   bool should_yield() const { return updates_.should_handler_yield_; }
   /// Sends in any state. The program waits for room; a handler, which can't, uses the backlog.
@@ -116,6 +114,17 @@ class Chute {
 
   void send_from_program(Rank target, std::span<const std::byte> item);
   void send_from_handler(Rank target, std::span<const std::byte> item);
+  bool is_mailbox() const { return reach_ == Reach::anywhere; }
+  /// Whether this one's handler may pause until the other's overflow memory is empty. Such waits
+  /// all point one way, so they form no circle.
+  bool may_wait_for(const Chute& other) const {
+    return is_mailbox() == other.is_mailbox() ? other.number_ < number_ : is_mailbox();
+  }
+  void brake_handler();
+  /// Whether only an arrival would give it something to do.
+  bool is_idle() const {
+    return !waiting_ && backlog_.empty() && set_aside_.empty() && !has_deferred_work();
+  }
   /// Fails the phase if there is no room.
   bool add_to_backlog(Rank target, std::span<const std::byte> item);
   /// Whether a handler's item may leave before the one for which the program waits.
@@ -152,8 +161,10 @@ class Chute {
   /// It is closed, or only deferred work keeps it open.
   bool wants_to_close_ = false;
   std::optional<Waiting> waiting_;
-  /// Between phases, several threads may read a part at once.
-  std::atomic<int> walks_ = 0;
+  /// Past this much overflow memory, a handler that can't wait for it slows down.
+  std::size_t brake_bytes_ = 0;
+  /// An item has left overflow memory since the brake last gave way.
+  bool has_drained_ = false;
 };
 
 }  // namespace relay::detail

@@ -24,6 +24,12 @@ struct Puller {
 enum class Target : unsigned char { any, owner };
 
 template <Item T>
+struct Addressed {
+  T item;
+  Rank target;
+};
+
+template <Item T>
 class TypedChute final : public Chute {
  public:
   /// The handler's type is erased around the whole loop, so that it is inlined into it.
@@ -46,7 +52,7 @@ class TypedChute final : public Chute {
     send_copy(target, item);
   }
 
-  /// False where send() would have had to wait, or to begin the phase. Throws inside a walk.
+  /// False where send() would have had to wait, or to begin the phase.
   template <Target Kind = Target::any>
   [[gnu::always_inline]] bool try_send(Rank target, const T& item) {
     {
@@ -64,19 +70,22 @@ class TypedChute final : public Chute {
     return try_send_copy(target, item);
   }
 
+  /// As send() for each. The caller has an Entry, so this is fast in any thread.
+  [[gnu::flatten]] void send_all(std::span<const Addressed<T>> batch) {
+    work_flag().raise();
+    for (const auto& [item, target] : batch) {
+      if (clearance() == Clearance::none || !conveyor_.push(target, item)) [[unlikely]] {
+        send_bytes(target, std::as_bytes(std::span{&item, 1}));
+      }
+    }
+  }
+
   using Chute::should_yield;
 
   Statistics statistics() const { return conveyor_.statistics(); }
 
   /// The two halves of send(), for a caller that holds a Pass and has work to do between them.
-  [[gnu::always_inline]] bool may_pass_gate() const {
-    if (is_clear()) [[likely]] {
-      return true;
-    }
-    if (!is_clear_with_flag()) return false;
-    work_flag().raise();
-    return true;
-  }
+  using Chute::may_pass_gate;
 
   // In a large source file the compiler stops inlining, and push() then copies an item of unknown
   // size. Flattening this and the loops below keeps that from happening.
@@ -118,7 +127,6 @@ class TypedChute final : public Chute {
     const ThreadGuard::Entry entry{thread_guard()};
     // The phase will fail, and its updates are dropped.
     if (!entry) return true;
-    reject_if_walked();
     if (clearance() == Clearance::none) return false;
     update_clearance();
     if (clearance() == Clearance::none || !push<Target::any>(target, item)) return false;
@@ -138,11 +146,7 @@ class TypedChute final : public Chute {
   Status advance(bool no_more_pushes) override { return conveyor_.advance(no_more_pushes); }
 
   void deliver() override {
-    if (is_walked()) {
-      if (has_set_aside() || conveyor_.pull()) fail_for_arrival_in_walk();
-    } else if (!has_set_aside() || replay_set_aside(deliver_)) {
-      deliver_();
-    }
+    if (!has_set_aside() || replay_set_aside(deliver_)) deliver_();
   }
 
   void set_arrivals_aside() override {

@@ -1,0 +1,83 @@
+// What one thread has gathered for one container, and the turns in which threads hand that over.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <span>
+#include <vector>
+
+#include "relay/updates/detail/typed_chute.hpp"
+
+namespace relay::detail {
+
+class ThreadBatch {
+ public:
+  ThreadBatch(const ThreadBatch&) = delete;
+  ThreadBatch& operator=(const ThreadBatch&) = delete;
+
+  /// Waits for this thread's turn. An exception in that fails the phase and goes no further, since
+  /// it would end a program inside an OpenMP loop without telling the others why.
+  void flush() noexcept;
+
+ protected:
+  /// A thread tries for a turn each time that it has gathered this much more.
+  static constexpr std::size_t step_bytes = std::size_t{32} << 10;
+  /// After this many steps it waits for one.
+  static constexpr std::size_t steps = 8;
+
+  /// `step` is in the units of size().
+  ThreadBatch(Updates& updates, std::size_t step) : updates_(updates), step_(step) {}
+  ~ThreadBatch() = default;
+
+  /// False if the update must be dropped. The phase then fails.
+  [[gnu::always_inline]] bool make_room() {
+    if (thread_ != __builtin_thread_pointer()) [[unlikely]] {
+      updates_.thread_guard_.note_refusal();
+      return false;
+    }
+    if (size_ >= limit_) [[unlikely]] {
+      take_step();
+    }
+    return true;
+  }
+  std::size_t size() const { return size_; }
+  /// Returns the size before.
+  [[gnu::always_inline]] std::size_t grow(std::size_t amount) { return (size_ += amount) - amount; }
+
+ private:
+  /// Runs in this thread's turn, and with an Entry.
+  virtual void send_all() = 0;
+
+  void take_step();
+
+  Updates& updates_;
+  /// It names the thread in every shared library alike, and costs no call.
+  const void* thread_ = __builtin_thread_pointer();
+  std::size_t step_;
+  std::size_t size_ = 0;
+  /// Zero while the batch is empty, or is being sent.
+  std::size_t limit_ = 0;
+};
+
+template <Item T>
+class TypedBatch final : public ThreadBatch {
+ public:
+  explicit TypedBatch(TypedChute<T>& chute) : ThreadBatch(chute.updates(), step), chute_(chute) {}
+  TypedBatch(const TypedBatch&) = delete;
+  TypedBatch& operator=(const TypedBatch&) = delete;
+  ~TypedBatch() { flush(); }
+
+  [[gnu::always_inline]] void add(Rank target, const T& item) {
+    if (make_room()) items_[grow(1)] = {item, target};
+  }
+
+ private:
+  static constexpr std::size_t step = std::max<std::size_t>(step_bytes / sizeof(Addressed<T>), 1);
+
+  void send_all() override { chute_.send_all(std::span{items_}.first(size())); }
+
+  TypedChute<T>& chute_;
+  std::vector<Addressed<T>> items_ = std::vector<Addressed<T>>(step * steps);
+};
+
+}  // namespace relay::detail

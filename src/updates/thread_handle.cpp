@@ -1,0 +1,72 @@
+#include "relay/updates/thread_handle.hpp"
+
+#include <cstring>
+#include <exception>
+#include <mutex>
+#include <string>
+
+namespace relay {
+namespace detail {
+
+void ThreadBatch::take_step() {
+  // What a handler gathered during finish() would miss the phase.
+  if (own_marks.inside.load(std::memory_order_relaxed) == &updates_.thread_guard_) {
+    throw MisuseError("a handler can't use a ThreadHandle. Let it use the container itself");
+  }
+  if (size_ >= step_ * steps) {
+    flush();
+  } else if (size_ > 0) {
+    // Gathering more is better than waiting.
+    const std::unique_lock turn{updates_.handles_turn_, std::try_to_lock};
+    if (turn) flush();
+  }
+  if (limit_ == 0) ++updates_.handles_with_updates_;
+  limit_ = size_ + step_;
+}
+
+void ThreadBatch::flush() noexcept {
+  if (limit_ == 0) return;
+  const std::scoped_lock turn{updates_.handles_turn_};
+  limit_ = 0;
+  // A refusal fails the phase.
+  if (const ThreadGuard::Entry entry{updates_.thread_guard_}) {
+    const auto fail = [&](const char* why) {
+      if (updates_.has_given_up_) return;
+      updates_.give_up(Reason::aborted, std::string{"lost the updates of a ThreadHandle: "} + why);
+    };
+    try {
+      send_all();
+    } catch (const std::exception& error) {
+      fail(error.what());
+    } catch (...) {
+      fail("an exception was thrown");
+    }
+  }
+  size_ = 0;
+  --updates_.handles_with_updates_;
+}
+
+}  // namespace detail
+
+using ItemHeader = detail::Addressed<std::size_t>;
+
+void ThreadHandle<ByteMailbox>::send(Rank target, std::span<const std::byte> item) {
+  if (!make_room()) return;
+  const ItemHeader header{item.size(), target};
+  bytes_.resize(std::max(bytes_.size(), size() + sizeof header + item.size()));
+  std::byte* const place = bytes_.data() + grow(sizeof header + item.size());
+  std::memcpy(place, &header, sizeof header);
+  std::ranges::copy(item, place + sizeof header);
+}
+
+void ThreadHandle<ByteMailbox>::send_all() {
+  for (auto rest = std::span{bytes_}.first(size()); !rest.empty();) {
+    ItemHeader header{};
+    std::memcpy(&header, rest.data(), sizeof header);
+    const auto [item_bytes, target] = header;
+    mailbox_.send(target, rest.subspan(sizeof header, item_bytes));
+    rest = rest.subspan(sizeof header + item_bytes);
+  }
+}
+
+}  // namespace relay

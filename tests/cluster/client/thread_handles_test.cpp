@@ -1,0 +1,122 @@
+// Many threads update containers at once, each through handles of its own.
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <thread>
+
+#include "updates_fixture.hpp"
+
+namespace cluster {
+namespace {
+
+using relay::Rank;
+using relay::Status;
+using testing::HasSubstr;
+using ThreadHandles = UpdatesScenario;
+using Word = std::uint64_t;
+
+constexpr Word threads = 3;
+
+void in_each_thread(auto work) {
+  std::vector<std::jthread> team;
+  for (Word thread = 0; thread < threads; ++thread) team.emplace_back(work, thread);
+}
+
+TEST_F(ThreadHandles, UpdateEveryKindOfContainerExactlyAndInOrder) {
+  constexpr Word steps = 15'000;
+  constexpr Word keys = 100;
+  const Word senders = ranks * threads;
+  Word whole_items = 0;
+  relay::Array<Word> counts{updates, keys, tight};
+  relay::HashMap<Word, Word, relay::Combining<relay::Add>> map{updates};
+  relay::Lists<Word> lists{updates, senders};
+  relay::HashSet<Word> set{updates};
+  relay::Mailbox<Word> mailbox{updates, [&](Word key, Rank) { counts.add(key, 1); }, tight};
+  relay::ByteMailbox bytes{updates, 64, [&](std::span<const std::byte> item, Rank from) {
+                             if (std::ranges::equal(item, labelled_bytes(item.size(), from))) {
+                               ++whole_items;
+                             }
+                           }};
+  in_each_thread([&](Word thread) {
+    relay::ThreadHandle own_counts{counts};
+    relay::ThreadHandle own_map{map};
+    relay::ThreadHandle own_lists{lists};
+    relay::ThreadHandle own_set{set};
+    relay::ThreadHandle own_mailbox{mailbox};
+    relay::ThreadHandle own_bytes{bytes};
+    const Word sender = self * threads + thread;
+    for (Word step = 0; step < steps; ++step) {
+      own_counts.add(step % keys, 1);
+      own_map.add(step % keys, 1);
+      own_lists.append(sender, step);
+      own_set.insert(sender * steps + step);
+      if (step > 0) own_set.erase(sender * steps + step);
+      own_mailbox.send(static_cast<Rank>(step % ranks), step % keys);
+      own_bytes.send(next_rank(), labelled_bytes(step % 65, self));
+    }
+  });
+  finish();
+
+  for (const Word count : counts.local().values()) EXPECT_EQ(count, 2 * senders * steps / keys);
+  EXPECT_EQ(map.local().size(), count_own(map, keys));
+  for (const auto& [key, count] : map.local()) EXPECT_EQ(count, senders * steps / keys);
+  for (const auto& list : lists.local().values()) {
+    EXPECT_EQ(list.size(), steps);
+    EXPECT_EQ(std::ranges::adjacent_find(list, std::greater_equal{}), list.end());
+  }
+  EXPECT_EQ(relay::Collectives{job}.all_reduce(set.local().size()), senders);
+  EXPECT_EQ(whole_items, threads * steps);
+}
+
+TEST_F(ThreadHandles, AFinishIsRefusedWhileOneHoldsUpdates) {
+  relay::Array<Word> counts{updates, 1};
+  relay::ThreadHandle handle{counts};
+  EXPECT_THROW(handle.add(1, 1), relay::MisuseError);
+  for (Word phase = 1; phase <= 2; ++phase) {
+    handle.add(0, 1);
+    EXPECT_THROW((void)updates.finish(), relay::MisuseError);
+    handle.flush();
+    finish();
+    for (const Word count : counts.local().values()) EXPECT_EQ(count, phase * ranks);
+  }
+}
+
+TEST_F(ThreadHandles, OneThatIsSharedFailsThePhase) {
+  relay::Array<Word> counts{updates, 1};
+  relay::ThreadHandle handle{counts};
+  if (self == 0) in_each_thread([&](Word /*thread*/) { handle.add(0, 1); });
+  ASSERT_EQ(updates.finish(), Status::failed);
+  EXPECT_EQ(updates.failure()->reason, relay::Reason::misuse);
+  EXPECT_THAT(updates.failure()->message, HasSubstr("ThreadHandle of its own"));
+  expect_recovery(ranks);
+}
+
+TEST_F(ThreadHandles, AHandlerThatThrowsFailsThePhaseAndNotTheThread) {
+  relay::Array<Word> counts{updates, 1};
+  const auto misuse = [&](Word, Rank) { relay::ThreadHandle{counts}.add(0, 1); };
+  relay::Mailbox<Word> mailbox{updates, misuse, tight};
+  in_each_thread([&](Word /*thread*/) {
+    relay::ThreadHandle handle{mailbox};
+    for (Word step = 0; self == 0 && step < 100'000; ++step) handle.send(0, step);
+  });
+  ASSERT_EQ(updates.finish(), Status::failed);
+  EXPECT_THAT(updates.failure()->message, HasSubstr("a handler can't use a ThreadHandle"));
+  expect_recovery(ranks);
+}
+
+TEST_F(ThreadHandles, OutliveALoss) {
+  relay::Array<Word> counts{updates, 100, tight};
+  in_each_thread([&](Word /*thread*/) {
+    relay::ThreadHandle handle{counts};
+    for (Word step = 0; step < 100'000; ++step) {
+      if (self == 1 && step == 30'000) std::raise(SIGKILL);
+      handle.add(step % 100, 1);
+    }
+  });
+  ASSERT_EQ(updates.finish(), Status::failed);
+  EXPECT_THAT(updates.failure()->lost, testing::ElementsAre(1));
+  expect_recovery(ranks - 1);
+}
+
+}  // namespace
+}  // namespace cluster
