@@ -76,6 +76,12 @@ class Chute {
                                                      const void* item, std::size_t item_bytes) {
     return conveyor.push_admitted(static_cast<unsigned>(target), item, item_bytes);
   }
+  /// Makes no call, so that the caller's loop has only one for which to save its registers.
+  template <bool IsAdmitted>
+  [[gnu::always_inline]] static bool push_if_room(ConveyorBase& conveyor, Rank target,
+                                                  const void* item, std::size_t item_bytes) {
+    return conveyor.push_without_call<IsAdmitted>(target, item, item_bytes);
+  }
   /// Ask between two deliveries, and stop delivering if so.
   bool should_yield() const { return updates_.should_handler_yield_; }
   /// Sends in any state. The program waits for room; a handler, which can't, uses the backlog.
