@@ -179,6 +179,7 @@ void Updates::release_holders() {
 
 void Updates::end_phase() {
   if (owner_of_open_phase == this) owner_of_open_phase = nullptr;
+  handling_ = nullptr;
   enter(State::between_phases);
 }
 

@@ -145,7 +145,7 @@ TEST_F(Collectives, SurvivorsAgreeOnWhichCallALossFailed) {
   if (self == 0) {
     std::thread{[] {
       std::this_thread::sleep_for(std::chrono::milliseconds{100});
-      std::raise(SIGKILL);
+      (void)std::raise(SIGKILL);
     }}.detach();
   }
   Word calls = 0;

@@ -109,7 +109,7 @@ TEST_F(ThreadHandles, OutliveALoss) {
   in_each_thread([&](Word /*thread*/) {
     relay::ThreadHandle handle{counts};
     for (Word step = 0; step < 100'000; ++step) {
-      if (self == 1 && step == 30'000) std::raise(SIGKILL);
+      if (self == 1 && step == 30'000) (void)std::raise(SIGKILL);
       handle.add(step % 100, 1);
     }
   });
