@@ -61,6 +61,7 @@ void bind_counters(py::module_& module) {
       .def(py::init(&make_container))
       .def("update", &ContainerHandle::update)
       .def("erase", &ContainerHandle::erase)
+      .def("resumable_phase", &ContainerHandle::resumable_phase)
       .def("owners", &ContainerHandle::owners)
       .def("gather", &ContainerHandle::gather)
       .def("statistics", &ContainerHandle::statistics)

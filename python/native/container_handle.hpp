@@ -15,6 +15,7 @@
 #include "phases.hpp"
 #include "relay/base/statistics.hpp"
 #include "relay/updates/options.hpp"
+#include "slice_feed.hpp"
 
 namespace relay::python {
 
@@ -56,6 +57,7 @@ class ContainerHandle {
   virtual void erase(const pybind11::buffer& keys) = 0;
   virtual Elements owners(const pybind11::buffer& keys) const = 0;
   virtual std::unique_ptr<GatherHandle> gather(const ConveyorOptions& options) const = 0;
+  virtual ResumablePhase resumable_phase() const = 0;
   virtual Statistics statistics() const = 0;
   virtual void reserve(std::uint64_t keys) = 0;
 
