@@ -41,7 +41,7 @@ int run(const Settings& settings, std::span<char* const> arguments) {
   if (relay::Job::rank_from_launcher()) job = relay::Job::join();
   if ((!job || job->size() == 1) && std::getenv("RELAY_RANK") == nullptr) {
     job.reset();
-    launch_on_this_host(settings.processes, arguments);
+    launch_on_this_host(settings, arguments);
   }
   if (!job) job = relay::Job::join();
   return run_with_recovery(*job, settings) ? EXIT_SUCCESS : EXIT_FAILURE;

@@ -54,7 +54,7 @@ class Pipeline {
         settings_(settings),
         kept_(kept),
         filing_(std::get<Filing<Word>>(kept.filings)),
-        reads_(team, settings, kept.inputs, kept.left_out),
+        reads_(team, settings, kept.inputs),
         outputs_(team, settings, kept.printing) {}
 
   Summary run() && {
@@ -81,29 +81,71 @@ class Pipeline {
  private:
   using Counts = std::span<const CountedKmer<Word>>;
 
-  Intake count(const CountsHandler<Word>& take) {
-    const CountsHandler<Word> tally_and_take = [&](Counts counts) {
-      for (const CountedKmer<Word>& entry : counts) spectrum_.add(entry.count);
+  /// `bucket_bytes` is the memory for what is kept of the input at a time.
+  Intake count(std::uint64_t bucket_bytes, CountsHandler<Word> handler) {
+    handler.take = [&, take = handler.take](Counts counts) {
+      spectrum_.add_all(counts);
       take(counts);
     };
     if (settings_.sends_updates) {
       return count_updates(team_, reads_, settings_.resumes_updates ? &kept_.counters : nullptr,
-                           tally_and_take);
+                           handler);
     }
-    return count_super_kmers(team_, reads_, filing_, tally_and_take);
+    if constexpr (std::same_as<Word, Narrow>) {
+      // The graph is built bucket by bucket.
+      if (settings_.command == Command::count &&
+          suits_an_array(reads_, team_.size(), bucket_bytes)) {
+        filing_.discard();
+        return count_in_array(team_, reads_, handler);
+      }
+    }
+    return count_super_kmers(team_, reads_, filing_, bucket_bytes, handler);
+  }
+
+  /// What every process has room for, with what its buckets have taken before a loss.
+  std::uint64_t agree_on_room() {
+    return least_of(team_, team_.room_bytes() + filing_.buckets().bytes());
+  }
+
+  /// Valid until the next call.
+  Counts within_limits(Counts counts) {
+    if (settings_.min_count == 1 && settings_.max_count == no_max_count) return counts;
+    chosen_.resize(std::max(chosen_.size(), counts.size()));
+    std::size_t size = 0;
+    for (const CountedKmer<Word>& entry : counts) {
+      chosen_[size] = entry;
+      size +=
+          entry.count - settings_.min_count <= settings_.max_count - settings_.min_count ? 1 : 0;
+    }
+    return {chosen_.data(), size};
+  }
+
+  std::unique_ptr<Dump<Word>> open_dump(std::uint64_t most_bytes) {
+    if (content_named_by(settings_.result_path) == Content::kff) {
+      return kff_dump<Word>(team_, outputs_.result_file(), settings_, most_bytes);
+    }
+    if (settings_.sorts)
+      return sorted_dump<Word>(team_, *outputs_.result(), settings_.k, most_bytes);
+    return std::make_unique<TextDump<Word>>(*outputs_.result(), settings_.k);
   }
 
   void count_and_dump() {
-    JointOutput* const dump = outputs_.result();
-    DumpFormatter formatter{settings_.k, settings_.min_count};
-    const Intake intake = count([&](Counts counts) {
-      if (dump != nullptr) dump->append_lines(formatter.format(counts));
-    });
-    if (dump != nullptr) {
-      team_.move_to(Step::writing);
-      dump->finish();
-    }
+    const std::uint64_t room = beside_the_tables(agree_on_room());
+    if (outputs_.result() == nullptr) return merge_counts(count(room, {.take = [](Counts) {}}));
+    const std::unique_ptr<Dump<Word>> dump = open_dump(room / 4);
+    const auto add = [&](Counts counts) { dump->add(within_limits(counts)); };
+    const Intake intake =
+        count(room - room / 4, {.take = add, .end_pass = [&] { dump->end_pass(); }});
+    team_.move_to(Step::writing);
+    dump->finish();
+    outputs_.result()->finish();
     merge_counts(intake);
+  }
+
+  /// What is left once the conveyor is in use and the largest bucket is being counted.
+  static std::uint64_t beside_the_tables(std::uint64_t room) {
+    constexpr std::uint64_t usual_bytes = (8 + sizeof(Word)) << 20;
+    return room - std::min(usual_bytes + room / 8, room - room / 8);
   }
 
   Segments load_or_build_graph() {
@@ -127,13 +169,12 @@ class Pipeline {
 
   Segments build_graph() {
     KmerBuckets<Word> solid;
-    std::vector<CountedKmer<Word>> kept;
-    const Intake intake = count([&](Counts counts) {
-      kept.clear();
-      std::ranges::copy_if(counts, std::back_inserter(kept),
-                           [&](const auto& entry) { return entry.count >= settings_.min_count; });
-      solid.push_back(kept);
-    });
+    const auto keep = [&](Counts counts) {
+      counts = within_limits(counts);
+      solid.emplace_back(counts.begin(), counts.end());
+    };
+    // If the k-mers that are kept took more than half, their graph would not fit anyway.
+    const Intake intake = count(beside_the_tables(agree_on_room()) / 2, {.take = keep});
     merge_counts(intake);
     filing_.discard();
 
@@ -166,7 +207,11 @@ class Pipeline {
 
   void clean_graph(Segments& unitigs) {
     team_.move_to(Step::cleaning);
-    const Cleaning cleaning = clean(team_, unitigs, settings_.clean_ratio);
+    const std::uint64_t usual_kmers = 2 * settings_.k;
+    const Cleaning cleaning =
+        clean(team_, unitigs,
+              {settings_.clean_ratio, settings_.tip_kmers.value_or(usual_kmers),
+               settings_.bubble_kmers.value_or(usual_kmers)});
     summary_.add("removed", fmt::format("{} and {} in {}", counted(cleaning.tips, "tip"),
                                         counted(cleaning.bubbles, "bubble"),
                                         counted(cleaning.rounds, "round")));
@@ -182,7 +227,7 @@ class Pipeline {
 
   void merge_counts(const Intake& own) {
     spectrum_ = spectrum_.merged(team_);
-    const auto [all, readers, resumed_items] = reads_.conclude(own);
+    const auto [all, readers, resumed_items, passes] = reads_.conclude(own);
     if (team_.is_lead()) refuse_unfit_defaults(settings_, all, spectrum_);
     if (resumed_items > 0) {
       summary_.add(
@@ -190,8 +235,9 @@ class Pipeline {
           fmt::format("with {} from before the loss",
                       counted(resumed_items, settings_.sends_updates ? "counter" : "super-k-mer")));
     }
-    summary_.add("input", fmt::format("{}, {}, read by {}", counted(all.records, "record"),
-                                      counted(all.bases, "base"), counted(readers, "process")));
+    summary_.add("input", fmt::format("{}, {}, read by {}{}", counted(all.records, "record"),
+                                      counted(all.bases, "base"), counted(readers, "process"),
+                                      passes > 1 ? fmt::format(" in {} passes", passes) : ""));
     summary_.add(
         fmt::format("{}-mers", settings_.k),
         fmt::format("{} in all, {} distinct, {} seen once", with_commas(spectrum_.occurrences()),
@@ -249,6 +295,7 @@ class Pipeline {
   Outputs outputs_;
   Spectrum spectrum_;
   Summary summary_;
+  std::vector<CountedKmer<Word>> chosen_;
 };
 
 }  // namespace
@@ -257,8 +304,9 @@ Summary run_pipeline(Team& team, const Settings& settings, Carryover& kept) {
   std::apply([&](auto&... filing) { (filing.follow_regroup(team.job()), ...); }, kept.filings);
   require_same_settings(team, settings);
   start_pulse_if_limited(team);
-  if (settings.k <= max_narrow_k) return Pipeline<Narrow>{team, settings, kept}.run();
-  return Pipeline<Wide>{team, settings, kept}.run();
+  return with_word_for(settings.k, [&]<KmerWord Word>(Word) {
+    return Pipeline<Word>{team, settings, kept}.run();
+  });
 }
 
 }  // namespace kmer

@@ -18,11 +18,9 @@ struct Carryover {
   GraphCheckpoint graph;
   /// This job has built the graph, or has checked it against the reads.
   bool is_graph_checked = false;
-  std::vector<InputFile> inputs;
-  /// The launch ranks that the job has started without.
-  std::vector<relay::Rank> left_out;
+  KnownInputs inputs;
   /// One of them is used, as k decides.
-  std::tuple<Filing<Narrow>, Filing<Wide>> filings;
+  std::tuple<Filing<Narrow>, Filing<Wide>, Filing<Huge>> filings;
   Printing printing = Printing::not_begun;
   /// For --updates --resume.
   relay::Checkpoints counters{{.may_start_afresh = true}};

@@ -17,22 +17,13 @@ std::optional<Step> fatal_step_of(const relay::Job& job, const Settings& setting
   return std::nullopt;
 }
 
-int processes_on_this_host(const relay::Job& job) {
-  int count = 0;
-  for (relay::Rank rank = 0; rank < job.size(); ++rank)
-    count += job.host_of(rank) == job.host_of(job.rank()) ? 1 : 0;
-  return count;
-}
-
 class Recovery {
  public:
   Recovery(relay::Job& job, const Settings& settings)
       : job_(job),
         settings_(settings),
         memory_(settings.max_memory_bytes),
-        fatal_step_(fatal_step_of(job, settings)) {
-    if (job.generation() == 0) kept_.left_out = job.missing_ranks();
-  }
+        fatal_step_(fatal_step_of(job, settings)) {}
 
   bool run() {
     const auto phase = [this](const relay::Job&) { return attempt(); };
@@ -45,7 +36,7 @@ class Recovery {
     try {
       errors_.run(job_, [&] {
         team.emplace(job_, memory_, errors_, fatal_step_, settings_.is_quiet);
-        const MemoryGate gate{memory_, processes_on_this_host(job_)};
+        const MemoryGate gate{memory_, team->processes_on_host()};
         Summary summary = run_pipeline(*team, settings_, kept_);
         add_job(summary);
         if (team->is_lead() && !settings_.is_quiet) summary.print();
@@ -66,7 +57,8 @@ class Recovery {
 
   relay::Job& job_;
   const Settings& settings_;
-  Carryover kept_{.graph = GraphCheckpoint{settings_.checkpoint_directory}};
+  Carryover kept_{.graph = GraphCheckpoint{settings_.checkpoint_directory},
+                  .inputs = KnownInputs{job_}};
   MemoryGuard memory_;
   ErrorGuard errors_;
   std::optional<Step> fatal_step_;

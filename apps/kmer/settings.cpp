@@ -6,18 +6,16 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <array>
-#include <cstdlib>
 #include <filesystem>
-#include <functional>
+#include <fstream>
 #include <limits>
 #include <nlohmann/json.hpp>
 
+#include "clashes.hpp"
 #include "command_line.hpp"
 #include "dna/hash.hpp"
 #include "dna/kmer.hpp"
-#include "output/destination.hpp"
 #include "output/names.hpp"
-#include "output/part_names.hpp"
 
 namespace kmer {
 namespace {
@@ -29,11 +27,12 @@ constexpr int usage_error = 2;
 
 constexpr const char* examples = R"(Examples:
   relay-kmer count -k 31 reads.fq.gz --histo reads.histo --plot spectrum.svg
+  relay-kmer count -k 63 reads.bam @more.txt --min-count 2 --dump counts.kff
   relay-kmer unitigs -k 31 --min-count 3 a.fq b.fq --clean -o graph.gfa
   relay run -n 16 --nodes 256 ... relay-kmer count reads.fq --dump counts.txt --parts
 
 An output is gzipped if its name ends in .gz, and - is standard output.
-Alone, it runs on all cores of this host. If processes are lost, the others redo the work.)";
+Alone, it runs on the cores of this host. If processes are lost, the others redo the work.)";
 
 Drill parse_drill(const std::string& text) {
   const std::size_t at = text.find('@');
@@ -73,9 +72,14 @@ void add_version_flag(CLI::App& app) {
 
 void add_common_flags(CLI::App& command, Settings& settings, int least_k) {
   add_version_flag(command);
-  command.add_option("READS", settings.reads, "FASTA or FASTQ files, plain or gzipped")
+  command
+      .add_option("READS", settings.reads,
+                  "FASTA, FASTQ, SAM, BAM or CRAM, - for standard input, or @LIST")
       ->required()
       ->type_name("");
+  command.add_option("--reference", settings.reference, "What a CRAM file was aligned to")
+      ->check(refuse_empty)
+      ->type_name("FASTA");
   command.add_option("-k", settings.k, fmt::format("Length of a k-mer, up to {} (31)", max_k))
       ->check(whole_number(least_k, max_k))
       ->each([&settings](const std::string&) { settings.is_k_given = true; });
@@ -131,14 +135,42 @@ CLI::Option* add_min_count(CLI::App& command, Settings& settings, const std::str
       ->option_text("N");
 }
 
+void refuse_impossible_dump(const Settings& settings) {
+  const bool is_kff = content_named_by(settings.result_path) == Content::kff;
+  if (settings.max_count < settings.min_count) {
+    throw CLI::ValidationError("--max-count is below --min-count, so the dump would be empty");
+  }
+  if (is_kff && settings.sorts) {
+    throw CLI::ValidationError("--sorted is for a dump in text. KFF always has sorted sections");
+  }
+  if (settings.writes_parts && (is_kff || settings.sorts)) {
+    throw CLI::ValidationError("KFF and a sorted dump are single files. Leave out --parts");
+  }
+}
+
 void add_count_command(CLI::App& app, Settings& settings) {
-  CLI::App& command = *app.add_subcommand("count", "Count canonical k-mers exactly");
+  CLI::App& command = *app.add_subcommand("count", "Count k-mers exactly");
   add_common_flags(command, settings, /*least_k=*/1);
-  command.add_option("--dump", settings.result_path, "Write the lines of `jellyfish dump -c`")
+  command
+      .add_option("--dump", settings.result_path,
+                  "Write the lines of `jellyfish dump -c`, or KFF (.kff)")
       ->check(refuse_empty)
-      ->check(refuse_names_of_other_than(Content::table))
+      ->check([](const std::string& path) {
+        return content_named_by(path) == Content::kff
+                   ? ""
+                   : refuse_names_of_other_than(Content::table)(path);
+      })
       ->type_name("FILE");
   add_min_count(command, settings, "Leave rarer k-mers out of the dump (1)");
+  command
+      .add_option("--max-count", settings.max_count, "Leave more frequent k-mers out of the dump")
+      ->check(whole_number(1, 1'000'000'000'000'000'000))
+      ->needs("--dump")
+      ->option_text("N");
+  command.add_flag("--sorted", settings.sorts, "Sort the lines of the dump")->needs("--dump");
+  command.add_flag_callback(
+      "--forward", [&settings] { settings.strands = Strands::forward; },
+      "Count each k-mer as it was read, apart from its reverse complement");
   CLI::Option* const updates =
       command.add_flag("--updates", settings.sends_updates,
                        "Send a 16-byte update for each k-mer, not super-k-mers");
@@ -147,6 +179,7 @@ void add_count_command(CLI::App& app, Settings& settings) {
                 "Keep the counters through a loss, at twice the memory")
       ->needs(updates);
   add_running_flags(command, settings);
+  command.callback([&settings] { refuse_impossible_dump(settings); });
 }
 
 /// `given` is the word of --format, or empty.
@@ -185,6 +218,16 @@ void add_unitigs_command(CLI::App& app, Settings& settings) {
                               settings.clean_ratio))
       ->needs("--clean")
       ->option_text("R");
+  command.add_option("--tip-length", settings.tip_kmers, "Keep tips of more k-mers than this (2k)")
+      ->check(whole_number(0, 1'000'000'000))
+      ->needs("--clean")
+      ->option_text("N");
+  command
+      .add_option("--bubble-length", settings.bubble_kmers,
+                  "The same for bubbles, so 0 keeps all (2k)")
+      ->check(whole_number(0, 1'000'000'000))
+      ->needs("--clean")
+      ->option_text("N");
   command
       .add_option("--checkpoint", settings.checkpoint_directory,
                   "Save the graph here before cleaning, or go on from the one that is here")
@@ -223,78 +266,33 @@ void refuse_unlistable_parts(const Settings& settings) {
   }
 }
 
-/// Files are compared, and not paths, since one folder may be mounted in two places.
-struct Place {
-  explicit Place(const std::string& given) : path(given), file(FileVersion::at(given)) {
-    fs::path destination = given;
-    try {
-      destination = destination_of(given);
-    } catch (const std::runtime_error&) {
-      // Whoever opens it says so. Not every process does.
+/// Every process reads a list for itself, so a pipe will not do.
+void append_listed(const std::string& list, std::vector<std::string>& names) {
+  std::error_code unreachable;
+  std::ifstream file;
+  if (fs::is_regular_file(list, unreachable)) file.open(list);
+  const std::size_t earlier = names.size();
+  for (std::string line; std::getline(file, line);) {
+    if (line.find('\0') != std::string::npos || line.starts_with('>') || line.starts_with('@')) {
+      throw CLI::ValidationError(
+          fmt::format("@{0} is no list of names. If it holds reads, write {0}", list));
     }
-    name = destination.filename();
-    folder = FileVersion::at(destination.parent_path());
+    if (!CLI::detail::trim(line).empty()) names.push_back(line);
   }
-
-  bool shares_folder_with(const Place& other) const {
-    return folder && other.folder && folder->is_same_file(*other.folder);
-  }
-
-  bool is_same_as(const Place& other) const {
-    if (file && other.file) return file->is_same_file(*other.file);
-    return name == other.name && shares_folder_with(other);
-  }
-
-  /// A rename onto one hard link leaves the others as they are.
-  bool is_another_link_than(const Place& other) const {
-    std::error_code unreachable;
-    return (name != other.name || !shares_folder_with(other)) &&
-           fs::hard_link_count(path, unreachable) > 1;
-  }
-
-  std::string path;
-  std::optional<FileVersion> file;
-  std::optional<FileVersion> folder;
-  std::string name;
-};
-
-/// Of any edition and rank, since the parts of an older result are removed.
-void refuse_overwriting_by_parts(const std::string& path, const std::vector<Place>& taken) {
-  const Place manifest{manifest_name(path)};
-  const Place beside{path + ".part"};
-  const std::string file = fs::path{path}.filename();
-  for (const Place& other : taken) {
-    const bool is_part = other.shares_folder_with(beside) && tag_of(file, other.name);
-    if (is_part || other.is_same_as(manifest)) {
-      throw CLI::ValidationError(fmt::format("--parts would overwrite {}. Rename it", other.path));
-    }
-  }
+  if (file.eof() && names.size() > earlier) return;
+  throw CLI::ValidationError(fmt::format(
+      "@{0}: {0} must be a readable file with a name on each line. If the name of the reads begins "
+      "with @, write ./@{0}",
+      list));
 }
 
-void refuse_overwriting(const Settings& settings) {
-  std::vector<Place> taken(settings.reads.begin(), settings.reads.end());
-  for (const auto& path : {settings.histogram_path, settings.plot_path, settings.result_path}) {
-    if (path.empty()) continue;
-    const Place output{names_standard_output(path) ? "/dev/stdout" : path};
-    for (std::size_t index = 0; index < taken.size(); ++index) {
-      const bool is_input = index < settings.reads.size();
-      if (output.is_same_as(taken[index]) &&
-          (is_input || !output.is_another_link_than(taken[index]))) {
-        throw CLI::ValidationError(path + " would overwrite an input or another output");
-      }
+void expand_lists(Settings& settings) {
+  for (const std::string& word : std::exchange(settings.reads, {})) {
+    if (word.starts_with('@')) {
+      append_listed(settings.lists.emplace_back(word.substr(1)), settings.reads);
+    } else {
+      settings.reads.push_back(word);
     }
-    taken.push_back(output);
-  }
-  if (const char* const path = std::getenv("RELAY_STATS"); path != nullptr && *path != '\0') {
-    const Place statistics{path};
-    if (std::ranges::any_of(taken, std::bind_front(&Place::is_same_as, &statistics))) {
-      throw CLI::ValidationError(fmt::format(
-          "the statistics (--stats, RELAY_STATS) would overwrite {}, an input or an output", path));
-    }
-    taken.push_back(statistics);
-  }
-  if (settings.writes_parts && !settings.result_path.empty()) {
-    refuse_overwriting_by_parts(settings.result_path, taken);
   }
 }
 
@@ -313,7 +311,9 @@ std::uint64_t Settings::fingerprint() const {
       is_min_count_given, clean_ratio, names_gzip(result_path), outputs_to_print(),
       checkpoint_directory.empty(), histogram_path.empty(), plot_path.empty(),
       writes_parts ? fs::path{result_path}.filename().string() : "");
-  return hash_text(text);
+  return hash_text(fmt::format("{} {} {} {} {} {} {}", text, max_count, static_cast<int>(strands),
+                               sorts, content_named_by(result_path) == Content::kff,
+                               tip_kmers.value_or(2 * k), bubble_kmers.value_or(2 * k)));
 }
 
 std::variant<Settings, EarlyExit> parse_settings(int argc, char** argv) {
@@ -332,6 +332,7 @@ std::variant<Settings, EarlyExit> parse_settings(int argc, char** argv) {
   }
   try {
     relay::cli::parse(app, argc, pointers.data());
+    expand_lists(settings);
     refuse_misused_standard_output(settings);
     refuse_unlistable_parts(settings);
     refuse_overwriting(settings);

@@ -2,11 +2,13 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <optional>
 #include <string>
 #include <variant>
 #include <vector>
 
+#include "dna/kmer.hpp"
 #include "team/step.hpp"
 
 namespace kmer {
@@ -15,14 +17,26 @@ enum class Command : std::uint8_t { count, unitigs };
 enum class GraphFormat : std::uint8_t { fasta, gfa };
 
 inline constexpr std::uint64_t default_unitig_min_count = 2;
+inline constexpr std::uint64_t no_max_count = std::numeric_limits<std::uint64_t>::max();
 
 struct Settings {
   Command command = Command::count;
+  /// With the names from each list in its place.
   std::vector<std::string> reads;
+  std::vector<std::string> lists;
+  /// For CRAM. It may be empty.
+  std::string reference;
   int k = 31;
   bool is_k_given = false;
   std::uint64_t min_count = 1;
   bool is_min_count_given = false;
+  std::uint64_t max_count = no_max_count;
+  /// --forward: counts each k-mer as it was read. It is off because most reads come from either
+  /// strand by chance. Turn it on for stranded RNA or barcodes. See journal/211-counts-to-reuse.md.
+  Strands strands = Strands::both;
+  /// --sorted: makes the dump the same in every run. It is off because it takes time, and room in
+  /// TMPDIR. Turn it on for join, comm or a checksum. See journal/211-counts-to-reuse.md.
+  bool sorts = false;
   /// --updates: memory follows the distinct k-mers, not the input. It is off because 1 Gbase took
   /// 2.25 s and 3.4 GiB, against 0.63 s and 1.7 GiB. Turn it on for very deep data, where its gain
   /// was not measured. See journal/30-counting.md.
@@ -38,6 +52,9 @@ struct Settings {
   /// --clean keeps a branch whose mean count is above this share of its rival's. The default is
   /// from journal/99-what-relay-kmer-refuses.md.
   double clean_ratio = 0.25;
+  /// The most k-mers in a tip, and in an arm of a bubble, that --clean removes. The default is 2k.
+  std::optional<std::uint64_t> tip_kmers;
+  std::optional<std::uint64_t> bubble_kmers;
   /// Higher counts share the last bin of the histogram. The default is Jellyfish's.
   std::uint64_t histogram_max = 10000;
 

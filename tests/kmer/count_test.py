@@ -103,7 +103,8 @@ class CountTest(KmerTest):
 class EveryK(CountTest):
     def test_both_ways_of_counting(self):
         reads = self.reads(60, 400) * 2 + ["T" * 200, "AT" * 100, "ACG" * 70]
-        for k in range(1, 64):
+        reads += [reference.flip(read.upper()) for read in reads[:30]]
+        for k in range(1, 128):
             for flags in ((), ("--updates",)):
                 with self.subTest(k=k, flags=flags):
                     self.check(reads, [fastq(reads)], *flags, k=k, shape=(2, 1))

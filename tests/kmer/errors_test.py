@@ -224,17 +224,17 @@ class BadInput(ErrorTest):
                 self.refuses_content(sound + form(self.reads[:9]).replace("\n", "\r") + rest,
                                      "bad, record 2001: .*CRLF")
 
-    def test_missing_files_and_pipes(self):
+    def test_missing_files_and_folders(self):
         self.refuses("cannot open absent on .*No such file", "count", "absent")
-        os.mkfifo(self.directory / "pipe")
-        self.refuses("pipe is not a regular file", "count", "pipe")
+        (self.directory / "folder").mkdir()
+        self.refuses("folder is not a regular file", "count", "folder")
 
 
 class BadArguments(ErrorTest):
     def test_bad_k(self):
-        for k in (0, 64, -1, "x"):
-            self.refuses("-k: must be a whole number from 1 to 63", "count", "-k", k, REAL_READS)
-        self.refuses("from 2 to 63", "unitigs", "-k", 1, REAL_READS, "-o", "out.fa")
+        for k in (0, 128, -1, "x"):
+            self.refuses("-k: must be a whole number from 1 to 127", "count", "-k", k, REAL_READS)
+        self.refuses("from 2 to 127", "unitigs", "-k", 1, REAL_READS, "-o", "out.fa")
 
     def test_a_leading_zero_does_not_make_a_number_octal(self):
         self.write("in.fa", fasta(["A" * 18] * 9 + ["C" * 18] * 10))

@@ -151,11 +151,11 @@ class StandardOutput(NameTest):
 
 class OtherFormats(NameTest):
     def test_the_name_of_another_format_is_refused(self):
-        names = ("x.kff", "x.KFF", "x.kff.gz", "x.jf", "x.txt.zst", "x.bz2", "x.gz.gz", "x.csv",
+        names = ("x.kff.gz", "x.jf", "x.txt.zst", "x.bz2", "x.gz.gz", "x.csv",
                  "x.png", "x.fa", "x.fq.gz", "x.gfa")
-        for flag, of_another_output in (("--dump", "x.svg"), ("--histo", "x.svg"),
-                                        ("--plot", "x.txt")):
-            for name in (*names, of_another_output):
+        for flag, of_other_outputs in (("--dump", "x.svg"), ("--histo", "x.svg x.kff x.KFF"),
+                                       ("--plot", "x.txt x.kff x.KFF")):
+            for name in (*names, *of_other_outputs.split()):
                 with self.subTest(flag=flag, name=name):
                     self.refuses(f"{flag}: {name} is named as a", "count", "in.fa", flag, name,
                                  "--force", shape=(1, 1))

@@ -20,8 +20,8 @@ def kmers_of(bases, k):
     return [bases[at:at + k] for at in range(len(bases) - k + 1)]
 
 
-def count(reads, k, min_count=1):
-    counts = collections.Counter(canonical(kmer) for read in reads
+def count(reads, k, min_count=1, is_forward=False):
+    counts = collections.Counter(kmer if is_forward else canonical(kmer) for read in reads
                                  for run in re.findall("[ACGT]+", read.upper().replace("U", "T"))
                                  for kmer in kmers_of(run, k))
     return {kmer: times for kmer, times in counts.items() if times >= min_count}
@@ -82,7 +82,7 @@ def edges(all_unitigs, k):
                   for other in starting_with[bases[1 - k:]])
 
 
-def weak_unitigs(counts, k, ratio):
+def weak_unitigs(counts, k, ratio, tip_kmers, bubble_kmers):
     """The tips and the weak arms of bubbles, by the rules in docs/kmer.md."""
     def mean(bases):
         return fractions.Fraction(occurrences(bases, counts, k), len(bases) - k + 1)
@@ -90,8 +90,8 @@ def weak_unitigs(counts, k, ratio):
     def weakness(bases):
         return -mean(bases), -len(bases), spelling[bases]
 
-    def is_short(bases):
-        return len(bases) - k + 1 <= 2 * k
+    def kmers(bases):
+        return len(bases) - k + 1
 
     spelling = {bases: unitig for unitig in unitigs(counts, k) for bases in (unitig, flip(unitig))}
     ending_with = collections.defaultdict(list)
@@ -99,20 +99,23 @@ def weak_unitigs(counts, k, ratio):
         ending_with[bases[1 - k:]].append(bases)
 
     weak = set()
-    for bases in filter(is_short, spelling):
+    for bases in spelling:
+        if kmers(bases) > max(tip_kmers, bubble_kmers):
+            continue
         stronger = [other for other in ending_with[bases[1 - k:]]
                     if weakness(other) < weakness(bases) and mean(bases) <= ratio * mean(other)]
         hangs_by_its_back = (successors(bases[-k:], counts)
                              and not successors(flip(bases[:k]), counts))
-        has_parallel = any(is_short(other) and other[:k - 1] == bases[:k - 1] for other in stronger)
-        if has_parallel or (stronger and hangs_by_its_back):
+        has_parallel = any(max(kmers(bases), kmers(other)) <= bubble_kmers
+                           and other[:k - 1] == bases[:k - 1] for other in stronger)
+        if has_parallel or (stronger and hangs_by_its_back and kmers(bases) <= tip_kmers):
             weak.add(spelling[bases])
     return weak
 
 
-def clean(counts, k, ratio=CLEAN_RATIO):
-    """Returns the counts of the k-mers that survive."""
-    while weak := weak_unitigs(counts, k, fractions.Fraction(ratio)):
+def clean(counts, k, ratio=CLEAN_RATIO, lengths=None):
+    """Returns the counts of the k-mers that survive. `lengths` are those of tips and bubbles."""
+    while weak := weak_unitigs(counts, k, fractions.Fraction(ratio), *lengths or (2 * k, 2 * k)):
         gone = {canonical(kmer) for unitig in weak for kmer in kmers_of(unitig, k)}
         counts = {kmer: times for kmer, times in counts.items() if kmer not in gone}
     return counts

@@ -91,10 +91,13 @@ class Shapes(GraphTest):
         for k in (21, 34):
             self.assertEqual(len(self.check(reads, k, shape=(5, 1))), len(cycles))
 
+    def test_a_cycle_of_the_longest_kmers(self):
+        self.assertEqual(len(self.check([self.bases(500) * 2], 127)), 1)
+
     def test_hairpins_and_palindromic_kmers(self):
         arms = [self.bases(length) for length in (8, 9, 16, 17, 40, 200)]
         reads = [arm + flip(arm) for arm in arms] + ["AT" * 50, "ACGT" * 30]
-        for k in (15, 16, 33, 34):
+        for k in (15, 16, 32, 33, 34, 64, 65, 126, 127):
             self.check(reads, k)
 
     def test_no_kmers_make_an_empty_graph(self):
@@ -160,6 +163,16 @@ class CleaningRules(GraphTest):
                          [canonical(self.genome)])
         self.assertEqual(len(self.cleaned([self.genome] * 3 + [self.branch(2 * self.K + 1)])), 3)
 
+    def test_tips_and_bubbles_each_have_a_length(self):
+        tip = self.genome[50:100] + self.other_base(100) + self.bases(49)
+        reads = [self.genome] * 9 + [tip, self.variant()]
+        self.write("reads.fa", fasta(reads))
+        for lengths, unitigs in (((50, 0), 4), ((50, 20), 4), ((49, 21), 3), ((50, 21), 1)):
+            self.kmer("unitigs", "-k", self.K, "--min-count", 1, "reads.fa", "-o", "out.fa",
+                      "--clean", "--tip-length", lengths[0], "--bubble-length", lengths[1])
+            counts = reference.clean(reference.count(reads, self.K), self.K, lengths=lengths)
+            self.assertEqual(len(self.check_output(counts, self.K)), unitigs)
+
     def test_a_tip_that_is_the_stronger_branch_stays(self):
         self.assertEqual(len(self.cleaned([self.genome] + [self.branch(10)] * 3)), 3)
 
@@ -192,7 +205,7 @@ class AgainstReference(GraphTest):
         repeat = self.bases(90)
         genome = repeat.join(self.bases(1200) for _ in range(4)) + flip(repeat) + "CA" * 40
         reads = sequence_with_errors(self.rng, genome, coverage=25, length=120, error_rate=0.01)
-        for k, min_count in ((15, 1), (24, 2), (33, 1), (63, 1)):
+        for k, min_count in ((15, 1), (24, 2), (33, 1), (63, 1), (81, 1)):
             for ratio in (None, "1"):
                 with self.subTest(k=k, ratio=ratio):
                     self.check(reads, k, True, min_count, shape=(7, 3), ratio=ratio)

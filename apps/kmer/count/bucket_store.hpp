@@ -1,6 +1,8 @@
-// Keeps items in many buckets that all grow at once, without ever moving them.
+// Keeps items in many buckets that all grow at once, without ever moving them. When its memory is
+// full, it gives up its highest buckets to make room for the others.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <span>
 #include <vector>
@@ -9,24 +11,50 @@
 
 namespace kmer {
 
+struct BucketRange {
+  int begin = 0;
+  int end = 0;
+
+  int size() const { return end - begin; }
+  bool contains(int bucket) const { return unsigned(bucket - begin) < unsigned(size()); }
+};
+
 template <typename T>
 class BucketStore {
  public:
-  void grow_to(std::size_t buckets) {
+  static constexpr std::size_t chunk_bytes = 4096;
+  static constexpr std::size_t chunk_items = chunk_bytes / sizeof(T);
+
+  /// Opens all buckets. Only a single bucket may come to take more than `most_bytes`.
+  void grow_to(int buckets, std::size_t most_bytes) {
     tails_.resize(buckets);
     chunks_.resize(buckets);
+    range_ = {0, buckets};
+    most_chunks_ = most_bytes / chunk_bytes;
   }
 
-  void add(std::size_t bucket, const T& item) {
+  /// The buckets that have all that was added to them. The others have nothing.
+  BucketRange range() const { return range_; }
+
+  /// Empties the buckets that are not in the new range.
+  void set_range(BucketRange range) {
+    for (int bucket = range_.begin; bucket < range_.end; ++bucket) {
+      if (!range.contains(bucket)) empty(bucket);
+    }
+    range_ = range;
+  }
+
+  void add(int bucket, const T& item) {
     Tail& tail = tails_[bucket];
     if (tail.next == tail.end) [[unlikely]] {
-      tail.next = chunks_[bucket].emplace_back(take_chunk());
-      tail.end = tail.next + chunk_items;
+      if (!extend(bucket)) return;
     }
     // Too many buckets grow at once for the processor to foresee this.
     __builtin_prefetch(tail.next + 64 / sizeof(T), /*for writing*/ 1);
     *tail.next++ = item;
   }
+
+  std::size_t bytes() const { return chunk_count_ * chunk_bytes; }
 
   std::size_t item_count() const {
     std::size_t items = 0;
@@ -38,46 +66,81 @@ class BucketStore {
 
   void mark() { marked_tails_ = tails_; }
 
-  /// Forgets what was added since the last mark(). Its memory is not used again.
+  /// Forgets what was added since the last mark(), if the range is still the same.
   void roll_back() {
     tails_ = marked_tails_;
     for (std::size_t bucket = 0; bucket < tails_.size(); ++bucket) {
       std::vector<T*>& chunks = chunks_[bucket];
-      while (!chunks.empty() && chunks.back() + chunk_items != tails_[bucket].end)
+      while (!chunks.empty() && chunks.back() + chunk_items != tails_[bucket].end) {
+        free_chunks_.push_back(chunks.back());
         chunks.pop_back();
+      }
     }
   }
 
   /// Calls `visit` with spans that together hold the bucket's items.
   template <typename Visitor>
   void for_each_span(std::size_t bucket, Visitor visit) const {
-    for (const T* const chunk : chunks_[bucket]) {
-      const bool is_last = chunk == chunks_[bucket].back();
-      visit(std::span<const T>{chunk, is_last ? tails_[bucket].next : chunk + chunk_items});
+    const std::vector<T*>& chunks = chunks_[bucket];
+    if (chunks.empty()) return;
+    for (std::size_t index = 0; index + 1 < chunks.size(); ++index) {
+      for (std::size_t item = 0; item < chunk_items; item += 64 / sizeof(T)) {
+        __builtin_prefetch(chunks[index + 1] + item, /*for writing*/ 0,
+                           /*into the second level*/ 2);
+      }
+      visit(std::span<const T>{chunks[index], chunk_items});
     }
+    visit(std::span<const T>{chunks.back(), tails_[bucket].next});
   }
 
  private:
-  static constexpr std::size_t chunk_items = 4096 / sizeof(T);
-  static constexpr std::size_t chunks_per_slab = 2048;
+  static constexpr std::size_t least_slab_chunks = 64;
+  static constexpr std::size_t most_slab_chunks = 2048;
 
   struct Tail {
     T* next = nullptr;
     T* end = nullptr;
   };
 
-  T* take_chunk() {
-    const std::size_t index = chunks_taken_ % chunks_per_slab;
-    if (index == 0) slabs_.emplace_back(chunks_per_slab * chunk_items * sizeof(T));
-    ++chunks_taken_;
-    return slabs_.back().as<T>() + index * chunk_items;
+  /// False if the bucket is out of range, as it may be by now.
+  [[gnu::noinline]] bool extend(int bucket) {
+    while (range_.contains(bucket) && free_chunks_.empty()) {
+      if (chunk_count_ < most_chunks_ || range_.size() == 1) {
+        add_slab();
+      } else {
+        empty(--range_.end);
+      }
+    }
+    if (!range_.contains(bucket)) return false;
+    T* const chunk = chunks_[bucket].emplace_back(free_chunks_.back());
+    free_chunks_.pop_back();
+    tails_[bucket] = {chunk, chunk + chunk_items};
+    return true;
   }
 
+  void add_slab() {
+    const std::size_t allowed = most_chunks_ - std::min(chunk_count_, most_chunks_);
+    const std::size_t chunks = std::clamp(allowed, least_slab_chunks, most_slab_chunks);
+    T* const slab = slabs_.emplace_back(chunks * chunk_bytes).template as<T>();
+    for (std::size_t index = chunks; index-- > 0;)
+      free_chunks_.push_back(slab + index * chunk_items);
+    chunk_count_ += chunks;
+  }
+
+  void empty(int bucket) {
+    const std::vector<T*> chunks = std::move(chunks_[bucket]);
+    free_chunks_.insert(free_chunks_.end(), chunks.begin(), chunks.end());
+    tails_[bucket] = {};
+  }
+
+  BucketRange range_;
   std::vector<Tail> tails_;
   std::vector<Tail> marked_tails_;
   std::vector<std::vector<T*>> chunks_;
   std::vector<Pages> slabs_;
-  std::size_t chunks_taken_ = 0;
+  std::vector<T*> free_chunks_;
+  std::size_t chunk_count_ = 0;
+  std::size_t most_chunks_ = 0;
 };
 
 }  // namespace kmer

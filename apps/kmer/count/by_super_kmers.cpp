@@ -1,100 +1,90 @@
 // Counting in two steps: file super-k-mers in buckets as they arrive, then count bucket by bucket.
+// If the buckets don't all fit the memory, the input is read again for those that were left out.
 #include <algorithm>
-#include <array>
 #include <memory>
 
-#include "count/bucket_store.hpp"
-#include "count/count_table.hpp"
+#include "count/bucket_counter.hpp"
 #include "count/counting.hpp"
+#include "count/repeat_filter.hpp"
 #include "count/scanner.hpp"
-#include "count/super_kmer.hpp"
 #include "team/epoch.hpp"
 
 namespace kmer {
 namespace {
 
-template <KmerWord Word>
-using Buckets = BucketStore<SuperKmer<Word>>;
-
-/// One epoch. The last round is that of the gzipped files.
+/// One epoch. The last round is that of the compressed files.
 template <KmerWord Word>
 ReadTotals file_round(Team& team, Reads& reads, Filing<Word>& filing, int round) {
   using Item = SuperKmer<Word>;
-  Buckets<Word>& buckets = filing.buckets();
+  BucketStore<Item>& buckets = filing.buckets();
   auto epoch = begin_epoch<Item>(
       team, [&](const Item& item, relay::Rank) { buckets.add(item.bucket(), item); });
+  const auto send = [&](relay::Rank rank, const Item& item) { epoch.send(rank, item); };
+  RepeatFilter<Word, decltype(send)> filter{send};
 
   const int k = reads.k();
-  const auto scanner = std::make_unique<Scanner>(k);
+  const int most_kmers = std::min(k, Item::max_kmers);
+  const BucketRange wanted = buckets.range();
+  const bool is_first_pass = wanted.begin == 0;
+  const std::unique_ptr<Scanner> scanner =
+      std::make_unique<Scanner>(k, filing.partition().minimizer_length(k));
   const auto send_block = [&](const TextBlock& block) {
     for (const Run& run : scanner->scan(block)) {
       const Home home = filing.partition().home_of(run.minimizer);
-      if (round < home.rounds_filed) continue;
+      if (!wanted.contains(home.bucket) || (round < home.rounds_filed && is_first_pass)) continue;
       const int end = run.start + run.kmers;
       // Only in a repeat does one minimizer last for more than one item.
-      for (int start = run.start; start < end; start += Item::max_kmers) {
-        epoch.send(home.rank, {scanner->bases_at<Word>(start), scanner->bases_at<Word>(start + k),
-                               std::min(end - start, Item::max_kmers), home.bucket});
+      for (int start = run.start; start < end; start += most_kmers) {
+        filter.add(home.rank, {scanner->bases_at<Word>(start) & mask_of<Word>(k),
+                               scanner->bases_at<Word>(start + k),
+                               std::min(end - start, most_kmers), home.bucket});
       }
     }
-    epoch.poll();
+    epoch.poll_while_busy();
   };
-  // Whatever the job's size, a round's slices cover the same bytes.
   const ReadTotals totals = round < filing.plain_rounds()
-                                ? reads.scan_plain(round * team.size() + team.rank(),
-                                                   filing.plain_rounds() * team.size(), send_block)
-                                : reads.scan_gzipped(send_block);
+                                ? reads.scan_plain(round, filing.plain_rounds(), send_block)
+                                : reads.scan_compressed(send_block);
+  filter.flush();
   epoch.finish();
-  if (round == filing.plain_rounds()) reads.verify_gzipped();
-  filing.end_round();
+  if (round == filing.plain_rounds()) reads.verify_compressed();
+  filing.end_round(team);
   return totals;
-}
-
-template <KmerWord Word>
-void count_bucket(Team& team, const Buckets<Word>& buckets, int bucket, int k,
-                  CountTable<Word>& table) {
-  constexpr int batch_size = 1024;
-  std::array<Word, batch_size + SuperKmer<Word>::max_kmers> batch;
-  Word* end = batch.data();
-  buckets.for_each_span(bucket, [&](std::span<const SuperKmer<Word>> items) {
-    for (const SuperKmer<Word>& item : items) {
-      end = item.expand(k, end);
-      if (end - batch.data() >= batch_size) {
-        table.add({batch.data(), end});
-        end = batch.data();
-        team.tick();
-      }
-    }
-  });
-  table.add({batch.data(), end});
 }
 
 }  // namespace
 
 template <KmerWord Word>
-Intake count_super_kmers(Team& team, Reads& reads, Filing<Word>& filing,
-                         const CountsHandler<Word>& take) {
-  filing.open(team, reads);
-  const Buckets<Word>& buckets = filing.buckets();
-  Intake intake{.resumed_items = buckets.item_count()};
-  for (int round = 0; round <= filing.plain_rounds(); ++round) {
-    intake.add_own(file_round(team, reads, filing, round));
-  }
+Intake count_super_kmers(Team& team, Reads& reads, Filing<Word>& filing, std::uint64_t most_bytes,
+                         const CountsHandler<Word>& handler) {
+  filing.open(team, reads, most_bytes);
+  Intake intake{.resumed_items = filing.buckets().item_count(), .passes = 0};
+  BucketCounter<Word> counter{team, reads.k(), reads.strands()};
+  do {
+    team.move_to(Step::reading);
+    reads.restart_progress();
+    for (int round = 0; round <= filing.plain_rounds(); ++round) {
+      const ReadTotals totals = file_round(team, reads, filing, round);
+      if (intake.passes == 0) intake.add_own(totals);
+    }
 
-  team.move_to(Step::counting);
-  CountTable<Word> table;
-  std::vector<CountedKmer<Word>> counts;
-  const int bucket_count = filing.partition().buckets_per_rank();
-  for (int bucket = 0; bucket < bucket_count; ++bucket) {
-    count_bucket(team, buckets, bucket, reads.k(), table);
-    table.take_all(counts);
-    take(counts);
-    team.report(bucket + 1, bucket_count);
-  }
+    team.move_to(Step::counting);
+    const BucketRange range = filing.buckets().range();
+    for (int bucket = range.begin; bucket < range.end; ++bucket) {
+      handler.take(counter.count(filing.buckets(), bucket));
+      team.report(bucket + 1, filing.partition().buckets_per_rank());
+    }
+    handler.end_pass();
+    ++intake.passes;
+  } while (filing.begin_next_pass());
   return intake;
 }
 
-template Intake count_super_kmers(Team&, Reads&, Filing<Narrow>&, const CountsHandler<Narrow>&);
-template Intake count_super_kmers(Team&, Reads&, Filing<Wide>&, const CountsHandler<Wide>&);
+template Intake count_super_kmers(Team&, Reads&, Filing<Narrow>&, std::uint64_t,
+                                  const CountsHandler<Narrow>&);
+template Intake count_super_kmers(Team&, Reads&, Filing<Wide>&, std::uint64_t,
+                                  const CountsHandler<Wide>&);
+template Intake count_super_kmers(Team&, Reads&, Filing<Huge>&, std::uint64_t,
+                                  const CountsHandler<Huge>&);
 
 }  // namespace kmer

@@ -21,24 +21,25 @@ template <KmerWord Word>
 using Counters = relay::HashMap<Key<Word>, std::uint64_t>;
 
 template <KmerWord Word>
-void add_kmers(std::string_view text, int k, auto add) {
+void add_kmers(std::string_view text, const Reads& reads, auto add) {
+  const int k = reads.k();
   RollingKmer<Word> window{k};
   int bases_in_a_row = 0;
   for (const char letter : text) {
     window.slide(code_of(letter));
     bases_in_a_row = is_base(letter) ? bases_in_a_row + 1 : 0;
-    if (bases_in_a_row >= k) add(std::bit_cast<Key<Word>>(window.canonical()), 1);
+    if (bases_in_a_row >= k) add(std::bit_cast<Key<Word>>(window.name(reads.strands())), 1);
   }
 }
 
 template <KmerWord Word>
-void hand_over(Team& team, const Counters<Word>& counters, const CountsHandler<Word>& take) {
+void hand_over(Team& team, const Counters<Word>& counters, const CountsHandler<Word>& handler) {
   team.move_to(Step::counting);
   constexpr std::size_t batch_size = 8192;
   std::vector<CountedKmer<Word>> batch;
   std::size_t handed_over = 0;
   const auto flush = [&] {
-    take(batch);
+    handler.take(batch);
     handed_over += batch.size();
     batch.clear();
     team.report(handed_over, counters.local().size());
@@ -48,6 +49,7 @@ void hand_over(Team& team, const Counters<Word>& counters, const CountsHandler<W
     if (batch.size() == batch_size) flush();
   });
   flush();
+  handler.end_pass();
 }
 
 void require_done(relay::Status status, const Team& team) {
@@ -58,17 +60,17 @@ template <KmerWord Word>
 Intake count_in_one_go(Team& team, Reads& reads, relay::Updates& updates,
                        Counters<Word>& counters) {
   const auto add_block = [&](const TextBlock& block) {
-    add_kmers<Word>(block.text(), reads.k(),
+    add_kmers<Word>(block.text(), reads,
                     [&](const Key<Word>& key, int one) { counters.add(key, one); });
     updates.progress();
   };
   Intake intake;
   team.abort_on_error([&] {
-    intake.add_own(reads.scan_plain(team.rank(), team.size(), add_block));
-    intake.add_own(reads.scan_gzipped(add_block));
+    intake.add_own(reads.scan_plain(0, 1, add_block));
+    intake.add_own(reads.scan_compressed(add_block));
     require_done(updates.finish(), team);
   });
-  reads.verify_gzipped();
+  reads.verify_compressed();
   return intake;
 }
 
@@ -91,12 +93,12 @@ std::optional<Intake> count_resumably(Team& team, Reads& reads, relay::Checkpoin
   bool has_read = false;
   const auto make = [&](std::uint64_t slice, auto update) {
     const auto add_block = [&](const TextBlock& block) {
-      add_kmers<Word>(block.text(), reads.k(), update);
+      add_kmers<Word>(block.text(), reads, update);
       updates.progress();
     };
     try {
       team.abort_on_error([&] {
-        const ReadTotals totals = reads.scan_plain(static_cast<int>(slice), slices, add_block);
+        const ReadTotals totals = reads.scan_slice(static_cast<int>(slice), slices, add_block);
         const bool is_new_reader = totals.bases > 0 && !std::exchange(has_read, true);
         intake.add(0, {.totals = totals, .readers = is_new_reader ? 1U : 0U});
       });
@@ -117,24 +119,24 @@ std::optional<Intake> count_resumably(Team& team, Reads& reads, relay::Checkpoin
 
 template <KmerWord Word>
 Intake count_updates(Team& team, Reads& reads, relay::Checkpoints* checkpoints,
-                     const CountsHandler<Word>& take) {
-  // Where a gzipped file can be entered depends on the job's size, and a slice must not.
-  if (checkpoints != nullptr && !reads.has_gzipped()) {
+                     const CountsHandler<Word>& handler) {
+  if (checkpoints != nullptr && reads.can_be_sliced()) {
     relay::Updates updates{team.job()};
     Counters<Word> counters{updates};
     if (const auto intake = count_resumably<Word>(team, reads, *checkpoints, updates, counters)) {
-      hand_over(team, counters, take);
+      hand_over(team, counters, handler);
       return *intake;
     }
   }
   relay::Updates updates{team.job()};
   Counters<Word> counters{updates};
   const Intake intake = count_in_one_go<Word>(team, reads, updates, counters);
-  hand_over(team, counters, take);
+  hand_over(team, counters, handler);
   return intake;
 }
 
 template Intake count_updates(Team&, Reads&, relay::Checkpoints*, const CountsHandler<Narrow>&);
 template Intake count_updates(Team&, Reads&, relay::Checkpoints*, const CountsHandler<Wide>&);
+template Intake count_updates(Team&, Reads&, relay::Checkpoints*, const CountsHandler<Huge>&);
 
 }  // namespace kmer

@@ -1,73 +1,96 @@
-// Counts k-mers in an open-addressed hash table that grows as needed, and can be used again.
+// Adds up counts in an open-addressed hash table that grows as needed, and can be used again.
+//
+// The slots hold only the numbers of entries, which lie in a row. So the table can be sparse and
+// still fit the cache, and the result needs no gathering.
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <cstddef>
+#include <limits>
+#include <new>
 #include <span>
-#include <utility>
 #include <vector>
 
 #include "dna/hash.hpp"
 #include "dna/kmer.hpp"
-#include "system/pages.hpp"
+#include "system/memory_gate.hpp"
 
 namespace kmer {
 
-template <KmerWord Word>
+template <typename Key>
 class CountTable {
  public:
-  void add(std::span<const Word> kmers) {
-    constexpr std::size_t lookahead = 16;
-    while (2 * (used_.size() + kmers.size()) > slot_count()) grow();
-    Slot* const slots = pages_.as<Slot>();
-    const int bits = slot_bits_;
-    for (std::size_t index = 0; index < kmers.size(); ++index) {
-      if (index + lookahead < kmers.size()) {
-        __builtin_prefetch(&slots[first_slot(kmers[index + lookahead], bits)]);
+  using Entry = CountedKmer<Key>;
+
+  void add(std::span<const Entry> batch) {
+    make_room(size_ + batch.size());
+    std::uint32_t* const slots = slots_.data();
+    Entry* const entries = entries_.data();
+    const std::size_t mask = slot_count_ - 1;
+    const int shift = std::countl_zero(mask);
+    std::uint32_t next = size_ + 1;
+    // Whether a key is new can't be foreseen, so nothing branches on it. Each is first written as
+    // the next entry, which a free slot then leads to.
+    for (const Entry& addition : batch) {
+      const Key key = addition.kmer;
+      entries[next] = {key, 0};
+      for (std::size_t slot = hash_of(key) >> shift;; slot = (slot + 1) & mask) {
+        const std::uint32_t is_free = slots[slot] == 0 ? 1 : 0;
+        const std::uint32_t number = slots[slot] | (next & -is_free);
+        if (entries[number].kmer == key) [[likely]] {
+          slots[slot] = number;
+          entries[number].count += addition.count;
+          next += is_free;
+          break;
+        }
       }
-      ++claim(slots, bits, kmers[index]).count;
     }
+    size_ = next - 1;
   }
 
-  /// Replaces `counts` with the table's, and leaves it empty.
-  void take_all(std::vector<CountedKmer<Word>>& counts) {
-    counts.clear();
-    for (Slot* const slot : used_) counts.push_back(std::exchange(*slot, {}));
-    used_.clear();
+  /// Empties the table. What it held is valid until the next add().
+  std::span<const Entry> take_all() {
+    const std::span<const Entry> all{entries_.data() + 1, size_};
+    if (size_ > 0) std::fill_n(slots_.begin(), slot_count_, 0);
+    // So that small buckets are emptied quickly after a large one has stretched the table.
+    if (slot_count_ > least_slots && slot_count_ > 8 * slots_per_entry * size_) slot_count_ /= 2;
+    size_ = 0;
+    return all;
   }
 
  private:
-  /// Free while its count is zero.
-  using Slot = CountedKmer<Word>;
+  static constexpr std::size_t slots_per_entry = 6;
+  static constexpr std::size_t least_slots = 1 << 14;
 
-  static std::size_t first_slot(Word kmer, int bits) { return hash_of(kmer) >> (64 - bits); }
+  void make_room(std::size_t size) {
+    if (size >= std::numeric_limits<std::uint32_t>::max()) throw std::bad_alloc{};
+    if (size >= entries_.size()) {
+      auto larger = gated_vector<Entry>(size + size / 2 + 1);
+      std::ranges::copy(entries_, larger.begin());
+      entries_.swap(larger);
+    }
+    if (slots_per_entry * size > slot_count_) rehash(std::bit_ceil(slots_per_entry * size));
+  }
 
-  std::size_t slot_count() const { return std::size_t{1} << slot_bits_; }
-
-  Slot& claim(Slot* slots, int bits, Word kmer) {
-    const std::size_t mask = (std::size_t{1} << bits) - 1;
-    for (std::size_t index = first_slot(kmer, bits);; index = (index + 1) & mask) {
-      Slot& slot = slots[index];
-      if (slot.count == 0) {
-        slot.kmer = kmer;
-        used_.push_back(&slot);
-        return slot;
-      }
-      if (slot.kmer == kmer) return slot;
+  void rehash(std::size_t slot_count) {
+    std::fill_n(slots_.begin(), slot_count_, 0);
+    if (slot_count > slots_.size()) slots_ = gated_vector<std::uint32_t>(slot_count);
+    slot_count_ = slot_count;
+    const std::size_t mask = slot_count - 1;
+    for (std::uint32_t number = 1; number <= size_; ++number) {
+      std::size_t slot = hash_of(entries_[number].kmer) >> std::countl_zero(mask);
+      while (slots_[slot] != 0) slot = (slot + 1) & mask;
+      slots_[slot] = number;
     }
   }
 
-  void grow() {
-    ++slot_bits_;
-    const Pages old_pages = std::exchange(pages_, Pages{slot_count() * sizeof(Slot)});
-    for (const Slot* const old : std::exchange(used_, {})) {
-      claim(pages_.as<Slot>(), slot_bits_, old->kmer).count = old->count;
-    }
-  }
-
-  int slot_bits_ = 16;
-  Pages pages_{slot_count() * sizeof(Slot)};
-  /// Lets a small bucket be emptied quickly after a large one has stretched the table.
-  std::vector<Slot*> used_;
+  /// Zero in a free one. Only the first slot_count_ are in use.
+  std::vector<std::uint32_t> slots_ = std::vector<std::uint32_t>(least_slots);
+  std::size_t slot_count_ = least_slots;
+  /// Numbered from 1.
+  std::vector<Entry> entries_ = std::vector<Entry>(1);
+  std::uint32_t size_ = 0;
 };
 
 }  // namespace kmer

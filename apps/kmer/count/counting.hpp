@@ -1,6 +1,6 @@
-// The two ways to count. Both are collective, read the whole input, and leave every distinct k-mer
-// with its count at one process, which hands them to `take` a batch at a time. Each goes on from
-// what an earlier attempt has left, and returns this process's part of the intake.
+// The ways to count. All are collective, read the whole input, and leave every distinct k-mer
+// with its count at one process, which hands them to the handler a batch at a time. Each returns
+// this process's part of the intake.
 #pragma once
 
 #include <functional>
@@ -13,17 +13,26 @@
 namespace kmer {
 
 template <KmerWord Word>
-using CountsHandler = std::function<void(std::span<const CountedKmer<Word>> counts)>;
+struct CountsHandler {
+  std::function<void(std::span<const CountedKmer<Word>> counts)> take;
+  /// Collective. It must end any epoch that `take` has begun.
+  std::function<void()> end_pass = [] {};
+};
 
-/// Sends super-k-mers to the homes of their minimizers. Each batch is one bucket, in order.
+/// Sends super-k-mers to the homes of their minimizers, and keeps up to `most_bytes` of them at a
+/// time. It goes on from what an earlier attempt has left. Each batch is one bucket, in order.
 template <KmerWord Word>
-Intake count_super_kmers(Team& team, Reads& reads, Filing<Word>& filing,
-                         const CountsHandler<Word>& take);
+Intake count_super_kmers(Team& team, Reads& reads, Filing<Word>& filing, std::uint64_t most_bytes,
+                         const CountsHandler<Word>& handler);
 
-/// Sends every k-mer as an update to a distributed hash map: 16 bytes, or 24 if k is above 32.
-/// It can resume only with `checkpoints`, and only if no file is gzipped.
+/// Whether there are so few possible k-mers that each process should have a counter for each.
+bool suits_an_array(const Reads& reads, int ranks, std::uint64_t most_bytes);
+Intake count_in_array(Team& team, Reads& reads, const CountsHandler<Narrow>& handler);
+
+/// Sends every k-mer as an update to a distributed hash map: 16, 24 or 40 bytes, as k decides.
+/// It can resume only with `checkpoints`, and only if the input can be sliced.
 template <KmerWord Word>
 Intake count_updates(Team& team, Reads& reads, relay::Checkpoints* checkpoints,
-                     const CountsHandler<Word>& take);
+                     const CountsHandler<Word>& handler);
 
 }  // namespace kmer

@@ -38,8 +38,9 @@ Decision decide(std::span<const Report> by_rank) {
 }  // namespace
 
 template <KmerWord Word>
-void Filing<Word>::open(Team& team, const Reads& reads) {
-  if (generation_ && reads.fingerprint() != fingerprint_) discard();
+void Filing<Word>::open(Team& team, const Reads& reads, std::uint64_t most_bytes) {
+  if (buckets_.range().size() < partition_.buckets_per_rank()) discard();
+  if (generation_ && reads.fingerprint_of_rounds() != fingerprint_) discard();
   const std::vector<Report> reports =
       gather(team, Report{generation_, rounds_done_, is_discarded_});
   const Decision decision = scatter(team, std::vector(reports.size(), decide(reports)));
@@ -52,17 +53,29 @@ void Filing<Word>::open(Team& team, const Reads& reads) {
     plain_rounds_ = reads.count_rounds(least_slice_bytes);
   }
   partition_.add_layer(team.size(), reads.estimate_bases());
-  buckets_.grow_to(partition_.buckets_per_rank());
+  buckets_.grow_to(partition_.buckets_per_rank(), most_bytes);
   buckets_.mark();
-  fingerprint_ = reads.fingerprint();
+  fingerprint_ = reads.fingerprint_of_rounds();
   generation_ = team.job().generation();
   rounds_done_ = 0;
 }
 
 template <KmerWord Word>
-void Filing<Word>::end_round() {
+void Filing<Word>::end_round(Team& team) {
   buckets_.mark();
   ++rounds_done_;
+  const BucketRange own = buckets_.range();
+  buckets_.set_range({own.begin, least_of(team, own.end)});
+}
+
+template <KmerWord Word>
+bool Filing<Word>::begin_next_pass() {
+  const BucketRange last = buckets_.range();
+  const int left = partition_.buckets_per_rank() - last.end;
+  if (left == 0) return false;
+  // To ask for too many costs only their traffic, and to ask for too few may cost a pass.
+  buckets_.set_range({last.end, last.end + std::min(left, last.size() + last.size() / 8 + 1)});
+  return true;
 }
 
 template <KmerWord Word>
@@ -92,5 +105,6 @@ void Filing<Word>::hand_to_newcomers(Team& team, relay::Rank giver) {
 
 template class Filing<Narrow>;
 template class Filing<Wide>;
+template class Filing<Huge>;
 
 }  // namespace kmer

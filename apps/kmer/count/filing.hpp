@@ -3,6 +3,9 @@
 //
 // A relay::State would copy them, and move all of them after a loss. They are as large as the
 // traffic that brought them, so that would cost more than starting again.
+//
+// A pass over the input fills as many buckets as fit the memory of every process. Nothing is kept
+// through a loss once it is clear that there will be more than one.
 #pragma once
 
 #include <cstdint>
@@ -24,11 +27,13 @@ class Filing {
   void follow_regroup(const relay::Job& job) { partition_.follow_regroup(job); }
 
   /// Collective. Keeps the rounds that are done and shares out the buckets of the lost. If the
-  /// survivors have nothing to go on from, it starts afresh.
-  void open(Team& team, const Reads& reads);
+  /// survivors have nothing to go on from, it starts afresh. `most_bytes` is for the buckets.
+  void open(Team& team, const Reads& reads, std::uint64_t most_bytes);
 
-  /// Call it when the epoch of the next round is done.
-  void end_round();
+  /// Collective, when the epoch of the next round is done. All then have the same range of buckets.
+  void end_round(Team& team);
+  /// Empties the buckets and opens those that follow them. False if there are none.
+  bool begin_next_pass();
 
   /// Frees the buckets, once no process needs them to count. The partition stays.
   void discard();

@@ -39,6 +39,8 @@ class Partition {
 
   /// The same in every process.
   int buckets_per_rank() const;
+  /// The same in every layer.
+  int minimizer_length(int k) const { return kmer::minimizer_length(k, layers_.front().ranks); }
 
   /// Gives the slots their processes' new ranks. Call it once for each regroup.
   void follow_regroup(const relay::Job& job);

@@ -47,16 +47,34 @@ VECTORIZED void pack(const Quads& quads, std::uint8_t* __restrict packed) {
   for (std::size_t at = 0; at < positions / 4; ++at) packed[at] = quads.first_lowest[4 * at];
 }
 
+struct BothStrands {
+  std::uint32_t forward = 0;
+  std::uint32_t reverse = 0;
+};
+
+[[gnu::always_inline]] inline BothStrands mmer_at(const Quads& quads, std::size_t at, int length) {
+  std::uint32_t forward = 0;
+  std::uint32_t backward = 0;
+  for (std::size_t quad = 0; quad < 4; ++quad) {
+    forward |= std::uint32_t{quads.first_highest[at + 4 * quad]} << (24 - 8 * quad);
+    backward |= std::uint32_t{quads.first_lowest[at + 4 * quad]} << (8 * quad);
+  }
+  return {forward >> (32 - 2 * length), ~backward & ~0U >> (32 - 2 * length)};
+}
+
 VECTORIZED void score_mmers(const Quads& quads, int length, Minimizers& __restrict scores) {
-  const auto mask = static_cast<std::uint32_t>(mask_of<Narrow>(length));
   for (std::size_t at = 0; at < positions; ++at) {
-    std::uint32_t forward = 0;
-    std::uint32_t backward = 0;
-    for (std::size_t quad = 0; quad < 4; ++quad) {
-      forward |= std::uint32_t{quads.first_highest[at + 4 * quad]} << (24 - 8 * quad);
-      backward |= std::uint32_t{quads.first_lowest[at + 4 * quad]} << (8 * quad);
-    }
-    scores[at] = score_of(std::min(forward >> (32 - 2 * length), ~backward & mask));
+    const BothStrands mmer = mmer_at(quads, at, length);
+    scores[at] = score_of(std::min(mmer.forward, mmer.reverse));
+  }
+}
+
+VECTORIZED void number_mmers(const Quads& quads, int length, Strands strands,
+                             Minimizers& __restrict numbers) {
+  const std::uint32_t ruled_out = strands == Strands::forward ? ~0U : 0;
+  for (std::size_t at = 0; at < positions; ++at) {
+    const BothStrands mmer = mmer_at(quads, at, length);
+    numbers[at] = 1 + std::min(mmer.forward, mmer.reverse | ruled_out);
   }
 }
 
@@ -91,7 +109,7 @@ std::uint64_t to_bits(const std::uint8_t* marks) {
 }  // namespace
 
 std::span<const Run> Scanner::scan(const TextBlock& block) {
-  const int length = minimizer_length(k_);
+  const int length = minimizer_length_;
   Quads quads;
   encode_quads(block, quads, is_other_letter_);
   pack(quads, packed_.data());
@@ -99,6 +117,15 @@ std::span<const Run> Scanner::scan(const TextBlock& block) {
   take_window_minima(minimizers_, k_ - length + 1);
   blank_broken_kmers(block.size);
   return collect_runs();
+}
+
+std::span<const std::uint32_t> Scanner::number_kmers(const TextBlock& block, Strands strands) {
+  static_assert(no_minimizer == 0);
+  Quads quads;
+  encode_quads(block, quads, is_other_letter_);
+  number_mmers(quads, k_, strands, minimizers_);
+  blank_broken_kmers(block.size);
+  return {minimizers_.data(), block.size};
 }
 
 /// A k-mer that holds an N or a newline, or passes the end of the text, gets no minimizer.

@@ -25,10 +25,14 @@ class Scanner {
   template <typename T>
   using ByPosition = std::array<T, padded_size>;
 
-  explicit Scanner(int k) : k_(k) {}
+  Scanner(int k, int minimizer_length) : k_(k), minimizer_length_(minimizer_length) {}
 
   /// Valid until the next scan.
   std::span<const Run> scan(const TextBlock& block);
+
+  /// In place of a scan, for k up to 15: the k-mer at each place plus one, or zero if there is
+  /// none.
+  std::span<const std::uint32_t> number_kmers(const TextBlock& block, Strands strands);
 
   /// The bases of the block scanned last, from `position` on, and from the lowest bits up.
   template <KmerWord Word>
@@ -46,6 +50,7 @@ class Scanner {
   std::span<const Run> collect_runs();
 
   int k_;
+  int minimizer_length_;
   alignas(64) ByPosition<Minimizer> minimizers_{};
   alignas(64) ByPosition<std::uint8_t> is_other_letter_{};
   alignas(64) std::array<std::uint8_t, padded_size / 4> packed_{};

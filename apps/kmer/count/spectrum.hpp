@@ -4,9 +4,11 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "dna/kmer.hpp"
 #include "team/team.hpp"
 
 namespace kmer {
@@ -22,6 +24,11 @@ class Spectrum {
       high_counts_[times] += kmers;
     }
     occurrences_ += times * kmers;
+  }
+
+  template <KmerWord Word>
+  void add_all(std::span<const CountedKmer<Word>> counts) {
+    for (const CountedKmer<Word>& entry : counts) add(entry.count);
   }
 
   /// Collective. Returns the sum of all processes' spectra at the lead, and nothing elsewhere.

@@ -17,6 +17,10 @@ constexpr std::uint64_t hash_of(Wide word) {
   return hash_of(hash_of(static_cast<Narrow>(word >> 64)) + static_cast<Narrow>(word));
 }
 
+constexpr std::uint64_t hash_of(Huge word) {
+  return hash_of(hash_of(word.high())) + hash_of(word.low());
+}
+
 constexpr std::uint64_t hash_text(std::string_view text) {
   std::uint64_t hash = text.size();
   for (const char character : text) hash = hash_of(hash + static_cast<std::uint8_t>(character));

@@ -16,10 +16,13 @@ using Minimizer = std::uint32_t;
 /// No m-mer has this score.
 inline constexpr Minimizer no_minimizer = 0;
 
-/// Shorter m-mers are too few to load thousands of processes evenly, and longer ones change more
-/// often along a read. It stays below k so that a junction of k - 1 bases has a minimizer too.
-constexpr int minimizer_length(int k) {
-  return std::clamp(k - 1, 1, 13);
+/// Short m-mers are too few to load many processes evenly, and long ones change more often along a
+/// read. It stays below k so that a junction of k - 1 bases has a minimizer too.
+constexpr int minimizer_length(int k, int ranks) {
+  constexpr std::int64_t least_mmers_per_rank = 2048;
+  int length = std::min((k + 1) / 2, 13);
+  while (std::int64_t{1} << 2 * length < least_mmers_per_rank * ranks) ++length;
+  return std::clamp(std::min(length, k - 1), 1, 13);
 }
 
 /// An order that looks random, so that poly-A and its like attract no more than their share.
@@ -34,15 +37,16 @@ struct EndMinimizers {
 };
 
 template <KmerWord Word>
-EndMinimizers end_minimizers(Word kmer, int k) {
-  const int length = minimizer_length(k);
+EndMinimizers end_minimizers(Word kmer, int k, int length) {
   const auto mask = static_cast<std::uint32_t>(mask_of<Narrow>(length));
-  const Word reverse = reverse_complement(kmer, k);
   const int last_start = k - length;
   EndMinimizers minimizers;
-  for (int start = 0; start <= last_start; ++start) {
-    const auto forward_mmer = static_cast<std::uint32_t>(kmer >> 2 * (last_start - start)) & mask;
-    const auto reverse_mmer = static_cast<std::uint32_t>(reverse >> 2 * start) & mask;
+  // From the last m-mer to the first, so that every shift of the word is by one base.
+  auto reverse_mmer =
+      static_cast<std::uint32_t>(reverse_complement(static_cast<Narrow>(kmer), length) >> 2);
+  for (int start = last_start; start >= 0; --start, kmer = kmer >> 2) {
+    const auto forward_mmer = static_cast<std::uint32_t>(kmer) & mask;
+    reverse_mmer = (reverse_mmer << 2 | (3 ^ forward_mmer >> 2 * (length - 1))) & mask;
     const Minimizer score = score_of(std::min(forward_mmer, reverse_mmer));
     if (start < last_start) minimizers.first = std::min(minimizers.first, score);
     if (start > 0) minimizers.last = std::min(minimizers.last, score);

@@ -12,10 +12,11 @@ namespace kmer {
 namespace {
 
 /// What a junction needs to know of a unitig.
+template <KmerWord Word>
 struct Profile {
-  Dock<Wide> other_dock;
+  Dock<Word> other_dock;
   /// No two unitigs share it, so it orders them as their texts do.
-  Wide first_kmer = 0;
+  Word first_kmer = 0;
   std::uint64_t kmers = 0;
   std::uint64_t occurrences = 0;
 };
@@ -29,11 +30,11 @@ struct Findings {
 
 using BothEnds = std::array<Findings, 2>;
 
-bool is_short(const Profile& unitig, int k) {
-  return unitig.kmers <= 2 * static_cast<std::uint64_t>(k);
-}
+template <KmerWord Word>
+using Caller = Visit<Word, Profile<Word>>;
 
-bool is_stronger(const Profile& one, const Profile& other) {
+template <KmerWord Word>
+bool is_stronger(const Profile<Word>& one, const Profile<Word>& other) {
   // The means, compared without rounding.
   const Wide one_weight = Wide{one.occurrences} * other.kmers;
   const Wide other_weight = Wide{other.occurrences} * one.kmers;
@@ -42,7 +43,8 @@ bool is_stronger(const Profile& one, const Profile& other) {
   return one.first_kmer < other.first_kmer;
 }
 
-bool outweighs(const Profile& one, const Profile& other, double ratio) {
+template <KmerWord Word>
+bool outweighs(const Profile<Word>& one, const Profile<Word>& other, double ratio) {
   // In whole numbers, so that a mean of exactly that ratio is judged alike on every machine.
   constexpr std::uint64_t million = 1'000'000;
   const auto millionths = static_cast<std::uint64_t>(std::llround(ratio * million));
@@ -50,30 +52,36 @@ bool outweighs(const Profile& one, const Profile& other, double ratio) {
                                         Wide{one.occurrences} * other.kmers * millionths;
 }
 
-Findings examine(const Visit<Profile>& end, std::span<const Visit<Profile>> junction, int k,
-                 double ratio) {
+template <KmerWord Word>
+Findings examine(const Caller<Word>& end, std::span<const Caller<Word>> junction,
+                 const CleaningRules& rules) {
   Findings findings;
-  for (const Visit<Profile>& other : junction) {
+  for (const Caller<Word>& other : junction) {
     findings.has_edge |= end.dock.has_edge_to(other.dock);
-    if (other.dock != end.dock || !outweighs(other.details, end.details, ratio)) continue;
-    findings.is_outweighed_by_sibling = true;
+    if (other.dock != end.dock || !outweighs(other.details, end.details, rules.ratio)) continue;
+    findings.is_outweighed_by_sibling = end.details.kmers <= rules.tip_kmers;
     findings.is_outweighed_by_parallel |=
-        is_short(other.details, k) && other.details.other_dock == end.details.other_dock;
+        std::max(end.details.kmers, other.details.kmers) <= rules.bubble_kmers &&
+        other.details.other_dock == end.details.other_dock;
   }
   return findings;
 }
 
 /// Long unitigs get no findings, and so are never removed.
-std::vector<BothEnds> examine_all(Team& team, const Segments& unitigs, double ratio) {
+template <KmerWord Word>
+std::vector<BothEnds> examine_all(Team& team, const Segments& unitigs, const CleaningRules& rules) {
   const int k = unitigs.k();
-  const auto visits = visit_junctions<Profile>(team, unitigs, [&](std::size_t index, int end) {
-    const auto [bases, occurrences] = unitigs[index];
-    return Profile{dock_of(bases, 1 - end, k), encode(bases.substr(0, k)), unitigs.kmers_in(index),
-                   occurrences};
-  });
-  const auto judge = [&](std::span<const Visit<Profile>> junction, const auto& reply) {
-    for (const Visit<Profile>& end : junction) {
-      if (is_short(end.details, k)) reply(end.port, examine(end, junction, k, ratio));
+  const auto visits =
+      visit_junctions<Word, Profile<Word>>(team, unitigs, [&](std::size_t index, int end) {
+        const auto [bases, occurrences] = unitigs[index];
+        return Profile<Word>{dock_of_text<Word>(bases, 1 - end, k),
+                             encode<Word>(bases.substr(0, k)), unitigs.kmers_in(index),
+                             occurrences};
+      });
+  const auto judge = [&](std::span<const Caller<Word>> junction, const auto& reply) {
+    for (const Caller<Word>& end : junction) {
+      if (end.details.kmers > std::max(rules.tip_kmers, rules.bubble_kmers)) continue;
+      reply(end.port, examine<Word>(end, junction, rules));
     }
   };
   auto findings = gated_vector<BothEnds>(unitigs.size());
@@ -90,10 +98,11 @@ bool is_tip(const BothEnds& ends) {
 
 }  // namespace
 
-Cleaning clean(Team& team, Segments& unitigs, double ratio) {
+Cleaning clean(Team& team, Segments& unitigs, const CleaningRules& rules) {
   Cleaning cleaning;
   while (true) {
-    const std::vector<BothEnds> findings = examine_all(team, unitigs, ratio);
+    const std::vector<BothEnds> findings = with_word_for(
+        unitigs.k(), [&]<KmerWord Word>(Word) { return examine_all<Word>(team, unitigs, rules); });
     Segments kept{unitigs.k()};
     std::uint64_t tips = 0;
     std::uint64_t bubbles = 0;

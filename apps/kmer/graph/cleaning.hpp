@@ -1,6 +1,6 @@
 // Removes the traces of sequencing errors from the graph.
 //
-// A unitig is *short* if it has at most 2k k-mers. One is *stronger* than another if its mean count
+// A unitig is *short* if the rules call it so. One is *stronger* than another if its mean count
 // is higher; in a tie, if it is longer; and then if its text sorts first. One *outweighs* another
 // if it is stronger, and the other's mean count is at most a given ratio of its own.
 // A round removes, at once:
@@ -18,6 +18,14 @@
 
 namespace kmer {
 
+struct CleaningRules {
+  /// At most 1. It counts to six decimals.
+  double ratio = 0;
+  /// The most k-mers in a short tip, and in a short arm of a bubble.
+  std::uint64_t tip_kmers = 0;
+  std::uint64_t bubble_kmers = 0;
+};
+
 /// For the whole job.
 struct Cleaning {
   std::uint64_t tips = 0;
@@ -25,8 +33,7 @@ struct Cleaning {
   std::uint64_t rounds = 0;
 };
 
-/// Collective. Takes and leaves unitigs as compact() spells them. `ratio` is at most 1, and
-/// counts to six decimals.
-Cleaning clean(Team& team, Segments& unitigs, double ratio);
+/// Collective. Takes and leaves unitigs as compact() spells them.
+Cleaning clean(Team& team, Segments& unitigs, const CleaningRules& rules);
 
 }  // namespace kmer

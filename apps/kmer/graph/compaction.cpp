@@ -13,10 +13,12 @@
 namespace kmer {
 namespace {
 
+template <KmerWord Word>
 std::vector<Partners> find_partners(Team& team, const Segments& segments) {
   using Plain = std::monostate;
-  const auto visits = visit_junctions<Plain>(team, segments, [](auto, auto) { return Plain{}; });
-  const auto judge = [](std::span<const Visit<Plain>> ends, const auto& reply) {
+  const auto visits =
+      visit_junctions<Word, Plain>(team, segments, [](auto, auto) { return Plain{}; });
+  const auto judge = [](std::span<const Visit<Word, Plain>> ends, const auto& reply) {
     if (ends.size() != 2 || ends[0].dock.side() == ends[1].dock.side()) return;
     reply(ends[0].port, ends[1].port);
     reply(ends[1].port, ends[0].port);
@@ -38,9 +40,9 @@ void respell_path(std::string& bases) {
 void respell_cycle(std::string& bases, int k) {
   const std::size_t overlap = k - 1;
   const std::size_t kmers = bases.size() - overlap;
-  RollingKmer<Wide> window{k};
+  RollingKmer<Huge> window{k};
   for (std::size_t at = 0; at < overlap; ++at) window.slide(code_of(bases[at]));
-  Wide lowest = ~Wide{0};
+  Huge lowest = ~Huge{0};
   std::size_t lowest_start = 0;
   bool is_on_this_strand = true;
   for (std::size_t start = 0; start < kmers; ++start) {
@@ -89,7 +91,9 @@ Segments assemble(Team& team, const Shipment<Place>& pieces) {
 }  // namespace
 
 Segments compact(Team& team, const Segments& segments) {
-  const std::vector<Place> places = place_in_chains(team, find_partners(team, segments));
+  const std::vector<Place> places = with_word_for(segments.k(), [&]<KmerWord Word>(Word) {
+    return place_in_chains(team, find_partners<Word>(team, segments));
+  });
   // Not to the head's own rank: the lower end is the head, so the low ranks would get the most.
   return assemble(team, ship<Place>(team, segments, [&](std::size_t index) {
                     const Port head = places[index].head;

@@ -26,13 +26,14 @@ Borders<Word> find_borders(Team& team, const KmerBuckets<Word>& buckets, const P
     Word junction = 0;
     std::uint16_t bucket = 0;
   };
+  const int length = partition.minimizer_length(k);
   Borders<Word> borders(buckets.size());
   auto epoch = begin_epoch<Notice>(team, [&](const Notice& notice, relay::Rank) {
     borders[notice.bucket].push_back(notice.junction);
   });
   for (std::size_t bucket = 0; bucket < buckets.size(); ++bucket) {
     for (const CountedKmer<Word>& entry : buckets[bucket]) {
-      const auto [first, last] = end_minimizers(entry.kmer, k);
+      const auto [first, last] = end_minimizers(entry.kmer, k, length);
       if (first == last) continue;
       const Home home = partition.home_of(std::max(first, last));
       const Word junction = dock_of(entry.kmer, first > last ? front : back, k).junction();
@@ -145,5 +146,6 @@ Segments glue_fragments(Team& team, KmerBuckets<Word> buckets, const Partition& 
 
 template Segments glue_fragments(Team&, KmerBuckets<Narrow>, const Partition&, int);
 template Segments glue_fragments(Team&, KmerBuckets<Wide>, const Partition&, int);
+template Segments glue_fragments(Team&, KmerBuckets<Huge>, const Partition&, int);
 
 }  // namespace kmer

@@ -44,9 +44,10 @@ Dock<Word> dock_of(Word kmer, int end, int k) {
   return {end == front ? kmer >> 2 : kmer & mask_of<Word>(k - 1), end, k};
 }
 
-inline Dock<Wide> dock_of(std::string_view bases, int end, int k) {
+template <KmerWord Word>
+Dock<Word> dock_of_text(std::string_view bases, int end, int k) {
   const std::size_t overlap = k - 1;
-  return {encode(bases.substr(end == front ? 0 : bases.size() - overlap, overlap)), end, k};
+  return {encode<Word>(bases.substr(end == front ? 0 : bases.size() - overlap, overlap)), end, k};
 }
 
 }  // namespace kmer

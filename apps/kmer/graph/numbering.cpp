@@ -11,13 +11,14 @@ namespace kmer {
 namespace {
 
 /// Sorts the whole job's unitigs by a hash of their first k-mers, which loads the ranks evenly.
+template <KmerWord Word>
 Segments sort_across_ranks(Team& team, const Segments& unitigs) {
   const int k = unitigs.k();
-  const Shipment<Wide> arrived = ship<Wide>(team, unitigs, [&](std::size_t index) {
-    const Wide first_kmer = encode(unitigs[index].bases.substr(0, k));
-    return Address<Wide>{spread(first_kmer, team.size()), first_kmer};
+  const Shipment<Word> arrived = ship<Word>(team, unitigs, [&](std::size_t index) {
+    const Word first_kmer = encode<Word>(unitigs[index].bases.substr(0, k));
+    return Address<Word>{spread(first_kmer, team.size()), first_kmer};
   });
-  const auto key_of = [](Wide first_kmer) {
+  const auto key_of = [](Word first_kmer) {
     return std::pair{spreading_hash(first_kmer), first_kmer};
   };
   Segments sorted{k};
@@ -28,13 +29,15 @@ Segments sort_across_ranks(Team& team, const Segments& unitigs) {
   return sorted;
 }
 
+template <KmerWord Word>
 std::vector<Edge> find_edges(Team& team, const Segments& unitigs, std::uint64_t first_number) {
-  const auto visits = visit_junctions<NumberedEnd>(team, unitigs, [&](std::size_t index, int end) {
-    return NumberedEnd{first_number + index, end};
-  });
-  const auto judge = [](std::span<const Visit<NumberedEnd>> junction, const auto& reply) {
-    for (const Visit<NumberedEnd>& from : junction) {
-      for (const Visit<NumberedEnd>& to : junction) {
+  const auto visits =
+      visit_junctions<Word, NumberedEnd>(team, unitigs, [&](std::size_t index, int end) {
+        return NumberedEnd{first_number + index, end};
+      });
+  const auto judge = [](std::span<const Visit<Word, NumberedEnd>> junction, const auto& reply) {
+    for (const Visit<Word, NumberedEnd>& from : junction) {
+      for (const Visit<Word, NumberedEnd>& to : junction) {
         if (from.dock.has_edge_to(to.dock)) reply(from.port, {from.details, to.details});
       }
     }
@@ -48,10 +51,12 @@ std::vector<Edge> find_edges(Team& team, const Segments& unitigs, std::uint64_t 
 }  // namespace
 
 NumberedGraph number_unitigs(Team& team, const Segments& unitigs) {
-  NumberedGraph graph{.unitigs = sort_across_ranks(team, unitigs)};
-  graph.first_number = add_up(team, graph.unitigs.size()).below;
-  graph.edges = find_edges(team, graph.unitigs, graph.first_number);
-  return graph;
+  return with_word_for(unitigs.k(), [&]<KmerWord Word>(Word) {
+    NumberedGraph graph{.unitigs = sort_across_ranks<Word>(team, unitigs)};
+    graph.first_number = add_up(team, graph.unitigs.size()).below;
+    graph.edges = find_edges<Word>(team, graph.unitigs, graph.first_number);
+    return graph;
+  });
 }
 
 }  // namespace kmer

@@ -15,13 +15,6 @@
 namespace kmer {
 namespace {
 
-/// A process's place among those that see the very same files.
-struct Viewer {
-  relay::Rank first = 0;
-  int place = 0;
-  int viewers = 0;
-};
-
 /// A process reads whole blocks, so they are small. It also has the digests of all, so there are
 /// not too many: up to a terabyte of input, those take 2 MiB.
 std::uint64_t choose_block_bytes(std::span<const InputFile> inputs) {
@@ -47,50 +40,13 @@ struct Digest {
   std::uint64_t value = 0;
 };
 
-[[noreturn]] void throw_difference(Team& team, const InputFile& input, relay::Rank one,
-                                   relay::Rank other) {
-  throw std::runtime_error(fmt::format(
-      "{} is not the same file for rank {} on {} and rank {} on {}. Give every host a whole copy",
-      input.path, one, team.job().host_of(one), other, team.job().host_of(other)));
-}
-
-/// Each process checks its predecessor's files against its own.
-void compare_fingerprints(Team& team, std::span<const InputFile> inputs) {
-  auto epoch = begin_epoch<Digest>(team, [&](const Digest& other, relay::Rank from) {
-    const InputFile& own = inputs[other.input];
-    if (own.fingerprint != other.value) throw_difference(team, own, from, team.rank());
-  });
-  const relay::Rank successor = (team.rank() + 1) % team.size();
-  for (std::size_t index = 0; index < inputs.size(); ++index) {
-    epoch.send(successor, {index, inputs[index].fingerprint});
-  }
-  epoch.finish();
-}
-
-/// By rank, and only at the lead.
-std::vector<Viewer> find_viewers(Team& team, std::span<const InputFile> inputs) {
-  std::uint64_t own_identity = 0;
-  for (const InputFile& input : inputs) own_identity = hash_of(own_identity + input.identity);
-  const std::vector<std::uint64_t> identities = gather(team, own_identity);
-
-  std::map<std::uint64_t, std::vector<relay::Rank>> ranks_by_identity;
-  for (relay::Rank rank = 0; rank < std::ssize(identities); ++rank) {
-    ranks_by_identity[identities[rank]].push_back(rank);
-  }
-  std::vector<Viewer> by_rank(identities.size());
-  for (const auto& [identity, ranks] : ranks_by_identity) {
-    const auto viewers = static_cast<int>(ranks.size());
-    for (int place = 0; place < viewers; ++place) {
-      by_rank[ranks[place]] = {ranks.front(), place, viewers};
-    }
-  }
-  return by_rank;
-}
-
-/// Those who see the lead's copy tell everyone the digests of its blocks. Returns this process's
-/// part of each file's digest.
+/// Those who see the copy that counts tell its readers the digests of its blocks. Returns this
+/// process's part of each file's digest.
 std::vector<std::uint64_t> digest_blocks(Team& team, std::span<const InputFile> inputs,
-                                         const Viewer& own, std::span<PinnedContent> contents) {
+                                         const Holders& holders,
+                                         std::span<PinnedContent> contents) {
+  const std::vector<relay::Rank> viewers = holders.ranks_of(holders.view_by_rank[team.rank()]);
+  const std::uint64_t place = std::ranges::find(viewers, team.rank()) - viewers.begin();
   constexpr std::uint64_t least_read_bytes = 1 << 20;
   auto epoch = begin_epoch<BlockDigest>(team, [&](const BlockDigest& digest, relay::Rank) {
     contents[digest.input].digests[digest.block] = digest.value;
@@ -101,10 +57,13 @@ std::vector<std::uint64_t> digest_blocks(Team& team, std::span<const InputFile> 
     const std::uint64_t block_bytes = contents[index].block_bytes;
     const std::uint64_t blocks = contents[index].digests.size();
     // The turn spreads small files over the viewers.
-    const std::uint64_t turn = (own.place + index) % own.viewers;
-    const std::uint64_t end = blocks * (turn + 1) / own.viewers;
-    std::uint64_t block = blocks * turn / own.viewers;
-    if (block == end) continue;
+    const std::uint64_t turn = (place + index) % viewers.size();
+    const std::uint64_t end = blocks * (turn + 1) / viewers.size();
+    std::uint64_t block = blocks * turn / viewers.size();
+    if (block == end || !inputs[index].is_here()) continue;
+    const Holders::Source& source = holders.source_by_input[index];
+    std::vector<relay::Rank> readers;
+    if (source.view == viewers.front()) readers = holders.readers_of(source);
     const File file = inputs[index].open();
     while (block < end) {
       room.resize(std::min(std::max(least_read_bytes, block_bytes), (end - block) * block_bytes));
@@ -115,8 +74,7 @@ std::vector<std::uint64_t> digest_blocks(Team& team, std::span<const InputFile> 
         rest = rest.subspan(bytes.size());
         const BlockDigest digest{index, block, digest_of_block(bytes)};
         parts[index] += term_of(block, digest.value);
-        if (own.first != lead) continue;
-        for (relay::Rank rank = 0; rank < team.size(); ++rank) epoch.send(rank, digest);
+        for (const relay::Rank rank : readers) epoch.send(rank, digest);
       }
       epoch.poll();
     }
@@ -125,15 +83,13 @@ std::vector<std::uint64_t> digest_blocks(Team& team, std::span<const InputFile> 
   return parts;
 }
 
-/// Only the lead has the `viewers`, and gets the digest of all the content.
-std::uint64_t compare_digests(Team& team, std::span<const InputFile> inputs,
-                              std::span<const Viewer> viewers,
+/// Only the lead gets the digest of all the content.
+std::uint64_t compare_digests(Team& team, std::span<const InputFile> inputs, const Holders& holders,
                               std::span<const std::uint64_t> own_parts, bool may_repeat) {
-  // By the first rank that sees a copy, and then by input.
-  std::map<relay::Rank, std::vector<std::uint64_t>> digests;
-  for (const Viewer& viewer : viewers) digests[viewer.first].resize(inputs.size());
+  // By input, and then by view.
+  std::vector<std::map<relay::Rank, std::uint64_t>> digests(inputs.size());
   auto epoch = begin_epoch<Digest>(team, [&](const Digest& digest, relay::Rank from) {
-    digests[viewers[from].first][digest.input] += digest.value;
+    digests[digest.input][holders.view_by_rank[from]] += digest.value;
   });
   for (std::size_t index = 0; index < inputs.size(); ++index) {
     if (own_parts[index] != 0) epoch.send(lead, {index, own_parts[index]});
@@ -141,25 +97,24 @@ std::uint64_t compare_digests(Team& team, std::span<const InputFile> inputs,
   epoch.finish();
 
   std::uint64_t whole = 0;
-  for (const auto& [rank, by_input] : digests) {
-    for (std::size_t index = 0; index < inputs.size(); ++index) {
-      if (by_input[index] != digests.at(lead)[index])
-        throw_difference(team, inputs[index], lead, rank);
-      if (rank == lead) whole = hash_of(whole + by_input[index]);
+  std::vector<std::uint64_t> by_input;
+  for (std::size_t index = 0; index < inputs.size(); ++index) {
+    const relay::Rank source = holders.source_by_input[index].view;
+    by_input.push_back(digests[index][source]);
+    for (const auto& [view, digest] : digests[index]) {
+      if (digest != by_input.back()) throw_difference(team, inputs[index], source, view);
     }
+    whole = hash_of(whole + by_input.back());
   }
-  if (team.is_lead() && !may_repeat) refuse_same_bytes(inputs, digests.at(lead));
+  if (team.is_lead() && !may_repeat) refuse_same_bytes(inputs, by_input);
   return whole;
 }
 
 }  // namespace
 
-std::uint64_t pin_content(Team& team, std::span<InputFile> inputs, bool may_repeat,
-                          std::span<const relay::Rank> left_out) {
-  compare_fingerprints(team, inputs);
-  const std::vector<Viewer> viewers = find_viewers(team, inputs);
-  const Viewer own = scatter(team, viewers);
-  if (!left_out.empty() && own.viewers < team.size()) {
+std::uint64_t pin_content(Team& team, std::span<InputFile> inputs, const Holders& holders,
+                          bool may_repeat, std::span<const relay::Rank> left_out) {
+  if (!left_out.empty() && holders.ranks_of(lead).size() < holders.view_by_rank.size()) {
     throw std::runtime_error(fmt::format(
         "the job has started without some hosts, such as that of launch rank {}, and each host has "
         "input of its own, so theirs might go uncounted. Put the input on a shared file system, or "
@@ -172,15 +127,17 @@ std::uint64_t pin_content(Team& team, std::span<InputFile> inputs, bool may_repe
   std::vector<PinnedContent> contents;
   for (const InputFile& input : inputs) {
     const std::uint64_t blocks = (input.bytes + block_bytes - 1) / block_bytes;
-    contents.push_back({input.content->version, block_bytes, std::vector<std::uint64_t>(blocks)});
+    contents.push_back({input.is_here() ? input.content->version : FileVersion{}, block_bytes,
+                        std::vector<std::uint64_t>(blocks)});
   }
-  const std::vector<std::uint64_t> own_parts = digest_blocks(team, inputs, own, contents);
+  const std::vector<std::uint64_t> own_parts = digest_blocks(team, inputs, holders, contents);
   for (std::size_t index = 0; index < inputs.size(); ++index) {
+    if (!inputs[index].is_here()) continue;
     inputs[index].content = std::make_shared<PinnedContent>(std::move(contents[index]));
   }
   const std::uint64_t whole =
-      broadcast(team, compare_digests(team, inputs, viewers, own_parts, may_repeat));
-  if (!may_repeat) refuse_same_text(team, inputs);
+      broadcast(team, compare_digests(team, inputs, holders, own_parts, may_repeat));
+  if (!may_repeat) refuse_same_text(team, inputs, holders);
   return whole;
 }
 

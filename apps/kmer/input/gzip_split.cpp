@@ -76,8 +76,8 @@ std::optional<Survey> survey_range(Team& team, const Range& range) {
   return survey;
 }
 
-/// The ranges of a file belong to consecutive ranks, so the windows pass from each to the next.
-void pass_windows_on(Team& team, std::optional<Survey>& survey) {
+/// The ranges of a file belong to consecutive places, so the windows pass from each to the next.
+void pass_windows_on(Team& team, const Pool& pool, std::optional<Survey>& survey) {
   using Slice = std::array<char, 4096>;
   auto epoch = begin_epoch<Slice>(team, [&](const Slice& slice, relay::Rank) {
     survey->share.begin.window.append(slice.data(), slice.size());
@@ -89,7 +89,7 @@ void pass_windows_on(Team& team, std::optional<Survey>& survey) {
     Slice slice;
     for (std::size_t sent = 0; sent < Inflater::window_bytes; sent += slice.size()) {
       share.end->window.copy(slice.data(), slice.size(), sent);
-      epoch.send(team.rank() + 1, slice);
+      epoch.send(pool.ranks[pool.own_place + 1], slice);
     }
   }
   epoch.finish();
@@ -97,24 +97,30 @@ void pass_windows_on(Team& team, std::optional<Survey>& survey) {
 
 }  // namespace
 
-bool enter_gzip_ranges(Team& team, const std::optional<Range>& range, std::vector<Share>& shares) {
+bool enter_gzip_ranges(Team& team, const Pool& pool, const std::optional<Range>& range,
+                       std::vector<Share>& shares) {
   std::optional<Survey> survey = range ? survey_range(team, *range) : std::nullopt;
   if (add_up(team, range && !survey ? 1 : 0).total > 0) return false;
-  pass_windows_on(team, survey);
+  pass_windows_on(team, pool, survey);
   if (survey) shares.push_back(survey->share);
   return true;
 }
 
-std::optional<relay::Rank> find_bad_checksum(Team& team, const Checksums& own) {
-  const std::vector<Checksums> ranges = gather(team, own);
+std::optional<int> find_bad_checksum(Team& team, const Pool& pool, const Checksums& own) {
+  std::vector<Checksums> ranges(pool.own_place == 0 ? pool.size() : 0);
+  auto epoch = begin_epoch<Checksums>(team, [&](const Checksums& range, relay::Rank from) {
+    ranges[std::ranges::lower_bound(pool.ranks, from) - pool.ranks.begin()] = range;
+  });
+  epoch.send(pool.ranks.front(), own);
+  epoch.finish();
   uLong member_crc = 0;
   bool is_bgzf = false;
-  for (relay::Rank rank = 0; rank < std::ssize(ranges); ++rank) {
-    const Checksums& range = ranges[rank];
+  for (int place = 0; place < std::ssize(ranges); ++place) {
+    const Checksums& range = ranges[place];
     member_crc = crc32_combine(member_crc, range.head_crc, static_cast<z_off_t>(range.head_bytes));
-    if (range.stated_crc && range.stated_crc != member_crc) return rank;
+    if (range.stated_crc && range.stated_crc != member_crc) return place;
     // A range does not see the header of its first member, and so not what must follow it.
-    if (range.stated_crc && is_bgzf && range.head_bytes > 0 && !range.is_head_closed) return rank;
+    if (range.stated_crc && is_bgzf && range.head_bytes > 0 && !range.is_head_closed) return place;
     if (range.tail_crc) {
       member_crc = *range.tail_crc;
       is_bgzf = range.is_tail_bgzf;

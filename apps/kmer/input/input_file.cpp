@@ -2,11 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <filesystem>
 #include <optional>
 #include <stdexcept>
 
 #include "dna/hash.hpp"
+#include "input/alignments.hpp"
 #include "input/inflater.hpp"
+#include "input/unpacker.hpp"
 
 namespace kmer {
 namespace {
@@ -20,28 +24,44 @@ std::string sample_at(const File& file, std::uint64_t offset) {
 }
 
 /// Nothing if that is damaged. Whoever reads the records will name the bad one.
-std::string unpack_start(const File& file) {
+std::string start_of_text(const InputFile& input, const File& file) {
   std::string text(sample_bytes, '\0');
   try {
-    text.resize(Inflater{file, {}}.fill(text));
+    text.resize(open_source(input, file, {})->fill(text));
   } catch (const Malformed&) {
     text.clear();
   }
   return text;
 }
 
+Packing packing_of(const File& file, std::string_view head) {
+  if constexpr (has_htslib) {
+    if (holds_alignments(file)) return Packing::htslib;
+  }
+  if (head.starts_with("\x1f\x8b")) return Packing::gzip;
+  if constexpr (has_libarchive) {
+    if (open_unpacker(file)) return Packing::libarchive;
+  }
+  return Packing::plain;
+}
+
+[[noreturn]] void throw_unknown_format(std::string_view line) {
+  const auto is_binary = [](unsigned char byte) { return byte < '\t' || byte > '~'; };
+  throw Malformed(
+      fmt::format("it {}. Give FASTA or FASTQ, plain or gzipped. zstd, xz, bzip2 and lz4 {}. SAM, "
+                  "BAM and CRAM {}",
+                  std::ranges::any_of(line, is_binary) ? "is binary data, or text that is not ASCII"
+                                                       : "starts with neither '>' nor '@'",
+                  has_libarchive ? "will do too" : "need a build with libarchive",
+                  has_htslib ? "are also read" : "need a build with htslib"));
+}
+
 /// Nothing if there are no records.
 std::optional<Format> format_of(LineReader lines) {
   while (const auto piece = lines.next()) {
-    // Such a file would pass for one long header, without any bases.
-    if (piece->text.find('\r') != std::string_view::npos) {
-      throw Malformed("a line ends in a carriage return alone. Convert the ends to LF or CRLF");
-    }
     if (piece->text.starts_with('>')) return Format::fasta;
     if (piece->text.starts_with('@')) return Format::fastq;
-    if (!piece->text.empty()) {
-      throw Malformed("it starts with neither '>' nor '@'. Give FASTA or FASTQ, plain or gzipped");
-    }
+    if (!piece->text.empty()) throw_unknown_format(piece->text);
   }
   return std::nullopt;
 }
@@ -49,37 +69,62 @@ std::optional<Format> format_of(LineReader lines) {
 }  // namespace
 
 File InputFile::open() const {
-  File file = held && !FileVersion::at(path) ? held->duplicate() : File::open_to_read(path);
+  const bool is_nameless = held && (origin != Origin::file || !FileVersion::at(path));
+  File file = is_nameless ? held->duplicate() : File::open_to_read(path);
   file.pin_to(content);
   return file;
 }
 
-InputFile examine_input(const std::string& path, bool holds_it_open) {
-  File file = File::open_to_read(path);
+void InputFile::examine(File file, bool holds_it_open) {
   const FileVersion version = file.version();
-  InputFile input{.path = path, .bytes = version.bytes()};
-  input.content = std::make_shared<PinnedContent>(PinnedContent{.version = version});
-  file.pin_to(input.content);
-  input.identity = hash_text(version.name_for_all_hosts(file.descriptor()));
+  bytes = version.bytes();
+  content = std::make_shared<PinnedContent>(PinnedContent{.version = version});
+  file.pin_to(content);
+  identity = hash_text(version.name_for_all_hosts(file.descriptor()));
   const std::string head = sample_at(file, 0);
-  const std::string tail = sample_at(file, input.bytes - head.size());
-  input.is_gzipped = head.starts_with("\x1f\x8b");
-  input.fingerprint = input.bytes + hash_text(head + tail);
-  input.digest_of_start = hash_text(input.is_gzipped ? unpack_start(file) : head);
+  fingerprint = bytes + hash_text(head + sample_at(file, bytes - head.size()));
   try {
-    const std::optional<Format> format = format_of(LineReader{*open_source(input, file, {})});
-    input.has_records = format.has_value();
-    input.format = format.value_or(Format::fasta);
+    packing = packing_of(file, head);
+    digest_of_start = hash_text(start_of_text(*this, file));
+    const std::optional<Format> found = format_of(LineReader{*open_source(*this, file, {})});
+    has_records = found.has_value();
+    format = found.value_or(Format::fasta);
   } catch (const Malformed& malformed) {
     throw std::runtime_error(fmt::format("{}, record 1: {}", path, malformed.what()));
   }
-  if (holds_it_open) input.held = std::make_shared<File>(std::move(file));
+  if (holds_it_open) held = std::make_shared<File>(std::move(file));
+}
+
+InputFile find_input(const std::string& path, const std::string& reference, bool holds_it_open) {
+  namespace fs = std::filesystem;
+  InputFile input;
+  input.path = path;
+  input.reference = reference;
+  std::error_code told_by_opening;
+  const fs::file_type type = fs::status(path, told_by_opening).type();
+  if (path == "-" || path == "/dev/stdin") {
+    input.path = "standard input";
+    input.origin = Origin::standard_input;
+  } else if (type == fs::file_type::fifo) {
+    input.origin = Origin::pipe;
+  } else if (type != fs::file_type::not_found) {
+    input.examine(File::open_to_read(path), holds_it_open);
+  }
   return input;
 }
 
 std::unique_ptr<ByteSource> open_source(const InputFile& input, const File& file,
                                         const Entry& entry) {
-  if (input.is_gzipped) return std::make_unique<Inflater>(file, entry);
+  if constexpr (has_htslib) {
+    if (input.packing == Packing::htslib) return open_alignments(file, input.reference);
+  }
+  if constexpr (has_libarchive) {
+    if (input.packing == Packing::libarchive) {
+      if (auto unpacker = open_unpacker(file)) return unpacker;
+      throw_changed(file.name());
+    }
+  }
+  if (input.packing == Packing::gzip) return std::make_unique<Inflater>(file, entry);
   return std::make_unique<PlainSource>(file, entry.byte());
 }
 

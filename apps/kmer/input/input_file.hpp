@@ -9,28 +9,46 @@
 
 namespace kmer {
 
-struct InputFile {
-  std::string path;
+/// What turns its bytes into text. Only the first two can be entered in the middle.
+enum class Packing : std::uint8_t { plain, gzip, libarchive, htslib };
+enum class Origin : std::uint8_t { file, pipe, standard_input };
+
+/// What every process knows of an input, even one that lacks it.
+struct InputTraits {
   std::uint64_t bytes = 0;
-  bool is_gzipped = false;
+  Packing packing = Packing::plain;
   Format format = Format::fasta;
   bool has_records = false;
   /// Of the size and the first and last few kilobytes: a quick way to notice most bad copies.
   std::uint64_t fingerprint = 0;
-  /// Of the first few kilobytes of its text, gzipped or not.
+  /// Of the first few kilobytes of its text, packed or not.
   std::uint64_t digest_of_start = 0;
+
+  bool is_plain() const { return packing == Packing::plain; }
+};
+
+struct InputFile : InputTraits {
+  /// Or "standard input".
+  std::string path;
+  /// For CRAM. It may be empty.
+  std::string reference;
+  Origin origin = Origin::file;
   std::shared_ptr<const PinnedContent> content;
   /// If it is there, the file can be read even after it has lost its name.
   std::shared_ptr<const File> held;
-  /// The same in two processes only if they see one file, and not copies of it.
+  /// The same in two processes only if they see one file, and not copies of it, or both lack it.
   std::uint64_t identity = 0;
 
+  const InputTraits& traits() const { return *this; }
+  bool is_here() const { return content != nullptr; }
+  /// Throws if the file holds no reads in a known format. An empty file has no records.
+  void examine(File file, bool holds_it_open);
   /// This and every read throw if the file is no longer the one that was examined.
   File open() const;
 };
 
-/// Throws if the file is neither FASTA nor FASTQ. An empty file has no records.
-InputFile examine_input(const std::string& path, bool holds_it_open);
+/// Examines it, unless it is a pipe or this host lacks it.
+InputFile find_input(const std::string& path, const std::string& reference, bool holds_it_open);
 
 std::unique_ptr<ByteSource> open_source(const InputFile& input, const File& file,
                                         const Entry& entry);

@@ -1,5 +1,6 @@
 #include "input/line_reader.hpp"
 
+#include <algorithm>
 #include <cstring>
 #include <utility>
 
@@ -7,6 +8,14 @@ namespace kmer {
 namespace {
 
 constexpr std::size_t buffer_bytes = 128 * 1024;
+
+std::string_view without_trailing_blanks(std::string_view text) {
+  const auto is_blank = [](char last) {
+    return last <= ' ' && (last == ' ' || last == '\t' || last == '\r');
+  };
+  while (!text.empty() && is_blank(text.back())) text.remove_suffix(1);
+  return text;
+}
 
 }  // namespace
 
@@ -17,8 +26,11 @@ std::optional<LinePiece> LineReader::next() {
   do {
     const std::size_t newline = unread_.find('\n');
     if (newline != std::string_view::npos) return take(newline + 1, /*ends_line=*/true);
-    // The last byte stays, since it may be the CR of a CRLF.
-    if (unread_.size() == buffer_.size()) return take(unread_.size() - 1, /*ends_line=*/false);
+    if (unread_.size() == buffer_.size()) {
+      // Blanks stay behind, since the line may end after them.
+      const std::size_t bytes = without_trailing_blanks(unread_).size();
+      return take(std::clamp<std::size_t>(bytes, 1, unread_.size() - 1), /*ends_line=*/false);
+    }
   } while (refill());
   if (unread_.empty()) return std::nullopt;
   return take(unread_.size(), /*ends_line=*/true);
@@ -29,7 +41,7 @@ LinePiece LineReader::take(std::size_t bytes, bool ends_line) {
   unread_.remove_prefix(bytes);
   consumed_ += bytes;
   if (ends_line && text.ends_with('\n')) text.remove_suffix(1);
-  if (ends_line && text.ends_with('\r')) text.remove_suffix(1);
+  if (ends_line) text = without_trailing_blanks(text);
   return {text, std::exchange(is_at_line_start_, ends_line), ends_line};
 }
 

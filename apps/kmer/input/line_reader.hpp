@@ -11,7 +11,7 @@
 namespace kmer {
 
 struct LinePiece {
-  std::string_view text;  ///< Without LF or CRLF. Valid until the next piece is read.
+  std::string_view text;  ///< Without the line's end and blanks before it. Valid until next().
   bool starts_line = true;
   bool ends_line = true;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <map>
 
 #include "dna/hash.hpp"
 #include "dna/kmer.hpp"
@@ -15,20 +16,35 @@ namespace {
 /// There may be more inputs than a process can have descriptors.
 constexpr std::size_t most_held_inputs = 32;
 
+/// Of which inputs are read by the same processes.
+std::uint64_t hash_of_pools(const Holders& holders) {
+  std::map<relay::Rank, std::size_t> numbers;
+  std::uint64_t hash = 0;
+  for (const Holders::Source& source : holders.source_by_input) {
+    const relay::Rank pool = source.is_everywhere ? -1 : source.view;
+    hash = hash_of(hash + numbers.try_emplace(pool, numbers.size()).first->second);
+  }
+  return hash;
+}
+
 }  // namespace
 
-Reads::Reads(Team& team, const Settings& settings, std::vector<InputFile>& examined,
-             std::span<const relay::Rank> left_out)
-    : team_(team), k_(settings.k) {
-  for (std::size_t index = examined.size(); index < settings.reads.size(); ++index) {
-    examined.push_back(examine_input(settings.reads[index], index < most_held_inputs));
+Reads::Reads(Team& team, const Settings& settings, KnownInputs& known)
+    : team_(team), k_(settings.k), strands_(settings.strands) {
+  for (std::size_t index = known.files.size(); index < settings.reads.size(); ++index) {
+    known.files.push_back(
+        find_input(settings.reads[index], settings.reference, index < most_held_inputs));
     team.attend();
   }
-  inputs_ = examined;
-  fingerprint_ = pin_content(team, inputs_, settings.may_repeat_reads, left_out);
-  add_gzip_shares();
-  own_bytes_ = total_bytes(inputs_, /*is_gzipped=*/false) / team.size();
-  for (const Share& share : gzip_shares_) own_bytes_ += share.file_bytes();
+  known.pipes.copy_and_share(team, known.files);
+  inputs_ = known.files;
+  const Holders holders = find_holders(team, inputs_);
+  fingerprint_ = pin_content(team, inputs_, holders, settings.may_repeat_reads, known.left_out);
+  fingerprint_of_rounds_ = fingerprint_ + hash_of_pools(holders);
+  add_pool(holders, {});
+  if (!std::ranges::all_of(holders.source_by_input, &Holders::Source::is_everywhere)) {
+    add_pool(holders, {.view = holders.view_by_rank[team.rank()], .is_everywhere = false});
+  }
 }
 
 std::uint64_t Reads::fingerprint_of_ends() const {
@@ -41,31 +57,44 @@ std::uint64_t Reads::estimate_bases() const {
   constexpr int usual_compression = 4;
   std::uint64_t bases = 0;
   for (const InputFile& input : inputs_) {
-    const std::uint64_t text_bytes = input.bytes * (input.is_gzipped ? usual_compression : 1);
-    bases += input.format == Format::fastq ? text_bytes / 2 : text_bytes;
+    const std::uint64_t text_bytes = input.bytes * (input.is_plain() ? 1 : usual_compression);
+    const bool has_qualities = input.format == Format::fastq || input.packing == Packing::htslib;
+    bases += has_qualities ? text_bytes / 2 : text_bytes;
   }
   return bases;
 }
 
-bool Reads::has_gzipped() const {
-  return std::ranges::any_of(inputs_, &InputFile::is_gzipped);
+bool Reads::can_be_sliced() const {
+  return pools_.size() == 1 && std::ranges::all_of(inputs_, &InputFile::is_plain);
 }
 
 int Reads::count_rounds(std::uint64_t least_slice_bytes) const {
   constexpr std::uint64_t most_rounds = 16;
-  const std::uint64_t bytes = total_bytes(inputs_, /*is_gzipped=*/false) / team_.size();
+  const std::uint64_t bytes = total_bytes(inputs_, /*is_plain=*/true) / team_.size();
   return static_cast<int>(std::clamp<std::uint64_t>(bytes / least_slice_bytes, 1, most_rounds));
 }
 
-ReadTotals Reads::scan_plain(int slice, int slices, const BlockScanner& scan_block) {
-  return scan(plain_shares(inputs_, slice, slices), scan_block);
+ReadTotals Reads::scan_slice(int slice, int slices, const BlockScanner& scan_block) {
+  return scan(plain_shares(inputs_, slice, slices), pools_.front().checksums, scan_block);
 }
 
-ReadTotals Reads::scan_gzipped(const BlockScanner& scan_block) {
-  return scan(gzip_shares_, scan_block);
+ReadTotals Reads::scan_plain(int round, int rounds, const BlockScanner& scan_block) {
+  ReadTotals totals;
+  for (auto& [pool, compressed, checksums] : pools_) {
+    const int slice = round * pool.size() + pool.own_place;
+    totals += scan(plain_shares(pool.inputs, slice, rounds * pool.size()), checksums, scan_block);
+  }
+  return totals;
 }
 
-ReadTotals Reads::scan(std::span<const Share> shares, const BlockScanner& scan_block) {
+ReadTotals Reads::scan_compressed(const BlockScanner& scan_block) {
+  ReadTotals totals;
+  for (PoolShares& own : pools_) totals += scan(own.compressed, own.checksums, scan_block);
+  return totals;
+}
+
+ReadTotals Reads::scan(std::span<const Share> shares, Checksums& checksums,
+                       const BlockScanner& scan_block) {
   const BlockHandler scan_and_report = [&](const TextBlock& block, std::uint64_t bytes_read) {
     scan_block(block);
     team_.report(std::min(finished_bytes_ + bytes_read, own_bytes_), own_bytes_);
@@ -74,17 +103,18 @@ ReadTotals Reads::scan(std::span<const Share> shares, const BlockScanner& scan_b
   for (const Share& share : shares) {
     const ShareResult result = read_share(team_, share, k_, scan_and_report);
     totals += result.totals;
-    if (result.checksums) checksums_ = *result.checksums;
+    if (result.checksums) checksums = *result.checksums;
     finished_bytes_ += share.file_bytes();
   }
   return totals;
 }
 
-void Reads::verify_gzipped() const {
-  const GzipPlan plan{inputs_, team_.size()};
-  if (plan.split_files().empty()) return;
-  if (const std::optional<relay::Rank> rank = find_bad_checksum(team_, checksums_)) {
-    report_first_fault(team_, plan.range_of(*rank)->input);
+void Reads::verify_compressed() const {
+  if (std::ranges::count(inputs_, Packing::gzip, &InputFile::packing) == 0) return;
+  for (const auto& [pool, compressed, checksums] : pools_) {
+    if (const std::optional<int> place = find_bad_checksum(team_, pool, checksums)) {
+      report_first_fault(team_, GzipPlan{pool.inputs, pool.size()}.range_of(*place)->input);
+    }
   }
   barrier(team_);
 }
@@ -100,9 +130,9 @@ Census Reads::take_census() {
     }
     own.kmers += kmers;
   };
-  own.totals += scan_plain(team_.rank(), team_.size(), tally);
-  own.totals += scan_gzipped(tally);
-  verify_gzipped();
+  own.totals += scan_plain(0, 1, tally);
+  own.totals += scan_compressed(tally);
+  verify_compressed();
 
   Census all;
   for (const Census& part : gather(team_, own)) {
@@ -113,22 +143,31 @@ Census Reads::take_census() {
 }
 
 Intake Reads::conclude(const Intake& own) const {
-  Intake intake;
+  Intake intake{.passes = own.passes};
   for (const Intake& part : gather(team_, own)) intake += part;
   return intake;
 }
 
-void Reads::add_gzip_shares() {
-  const GzipPlan plan{inputs_, team_.size()};
-  std::vector<InputFile> whole_files = plan.whole_files();
-  if (!plan.split_files().empty()) {
-    team_.move_to(Step::indexing);
-    if (!enter_gzip_ranges(team_, plan.range_of(team_.rank()), gzip_shares_)) {
-      std::ranges::copy(plan.split_files(), std::back_inserter(whole_files));
-    }
+void Reads::add_pool(const Holders& holders, const Holders::Source& source) {
+  auto& [pool, compressed, checksums] = pools_.emplace_back();
+  pool.ranks = holders.readers_of(source);
+  pool.own_place =
+      static_cast<int>(std::ranges::find(pool.ranks, team_.rank()) - pool.ranks.begin());
+  for (std::size_t index = 0; index < inputs_.size(); ++index) {
+    if (holders.source_by_input[index] == source) pool.inputs.push_back(inputs_[index]);
   }
-  std::ranges::copy(whole_gzip_shares(whole_files, team_.rank(), team_.size()),
-                    std::back_inserter(gzip_shares_));
+
+  const GzipPlan plan{pool.inputs, pool.size()};
+  std::vector<InputFile> whole_files = plan.whole_files();
+  if (std::ranges::count(inputs_, Packing::gzip, &InputFile::packing) > 0 &&
+      !enter_gzip_ranges(team_, pool, plan.range_of(pool.own_place), compressed)) {
+    std::ranges::copy(plan.split_files(), std::back_inserter(whole_files));
+  }
+  std::ranges::copy(whole_shares(whole_files, pool.own_place, pool.size()),
+                    std::back_inserter(compressed));
+
+  own_bytes_ += total_bytes(pool.inputs, /*is_plain=*/true) / pool.size();
+  for (const Share& share : compressed) own_bytes_ += share.file_bytes();
 }
 
 }  // namespace kmer

@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "input/holders.hpp"
+#include "input/pipes.hpp"
 #include "input/share_reader.hpp"
 #include "settings.hpp"
 #include "team/team.hpp"
@@ -17,6 +19,8 @@ struct Intake {
   std::uint64_t readers = 0;
   /// What an earlier attempt had left: super-k-mers, or distinct k-mers.
   std::uint64_t resumed_items = 0;
+  /// The same in every process.
+  int passes = 1;
 
   /// In one process's part.
   void add_own(const ReadTotals& more) {
@@ -37,16 +41,27 @@ struct Census {
   std::uint64_t kmers = 0;
 };
 
+/// What lasts through all attempts, so that none goes on with other files than the first has read.
+struct KnownInputs {
+  explicit KnownInputs(const relay::Job& job) : pipes(job) {
+    if (job.generation() == 0) left_out = job.missing_ranks();
+  }
+
+  std::vector<InputFile> files;
+  Pipes pipes;
+  /// The launch ranks that the job has started without.
+  std::vector<relay::Rank> left_out;
+};
+
 class Reads {
  public:
   using BlockScanner = std::function<void(const TextBlock&)>;
 
-  /// Collective. Throws unless all processes see the same files. `examined` lasts through all
-  /// attempts, so that none goes on with other files than the first has read.
-  Reads(Team& team, const Settings& settings, std::vector<InputFile>& examined,
-        std::span<const relay::Rank> left_out);
+  /// Collective. Throws unless some process has each input, and all who have it see the same.
+  Reads(Team& team, const Settings& settings, KnownInputs& known);
 
   int k() const { return k_; }
+  Strands strands() const { return strands_; }
   /// A rough guess, and the same in every process.
   std::uint64_t estimate_bases() const;
   /// Of all the content, and the same in every process. A scan that meets other content throws.
@@ -54,18 +69,28 @@ class Reads {
   /// Of only each file's size and ends, as a checkpoint of format 1 knows the reads.
   std::uint64_t fingerprint_of_ends() const;
 
-  bool has_gzipped() const;
+  /// Of the content, and of all else that decides which bytes a round covers.
+  std::uint64_t fingerprint_of_rounds() const { return fingerprint_of_rounds_; }
+
+  /// Whether every process can enter every input at any byte.
+  bool can_be_sliced() const;
   /// How many slices of the plain files each process should read, if none is to be smaller.
   int count_rounds(std::uint64_t least_slice_bytes) const;
 
-  /// Every k-mer of the plain files is in one block of one slice.
-  ReadTotals scan_plain(int slice, int slices, const BlockScanner& scan_block);
+  /// Only if can_be_sliced(). Every k-mer is in one block of one slice.
+  ReadTotals scan_slice(int slice, int slices, const BlockScanner& scan_block);
+  /// Every k-mer of the plain files is in one block of one process in one round. Whatever the job's
+  /// size, it is the same round.
+  ReadTotals scan_plain(int round, int rounds, const BlockScanner& scan_block);
   /// Every k-mer of the others is in one block of one process.
-  ReadTotals scan_gzipped(const BlockScanner& scan_block);
+  ReadTotals scan_compressed(const BlockScanner& scan_block);
 
-  /// Collective, after scan_gzipped() and before anything of it is kept. It returns nowhere if a
+  /// Collective, after scan_compressed() and before anything of it is kept. It returns nowhere if a
   /// split file was damaged.
-  void verify_gzipped() const;
+  void verify_compressed() const;
+
+  /// For another pass.
+  void restart_progress() { finished_bytes_ = 0; }
 
   /// Collective, in place of the other scans: reads everything, and only adds up. The lead gets
   /// the sums.
@@ -75,18 +100,27 @@ class Reads {
   Intake conclude(const Intake& own) const;
 
  private:
-  void add_gzip_shares();
-  ReadTotals scan(std::span<const Share> shares, const BlockScanner& scan_block);
+  struct PoolShares {
+    Pool pool;
+    std::vector<Share> compressed;
+    Checksums checksums;
+  };
+
+  void add_pool(const Holders& holders, const Holders::Source& source);
+  ReadTotals scan(std::span<const Share> shares, Checksums& checksums,
+                  const BlockScanner& scan_block);
 
   Team& team_;
   int k_;
+  Strands strands_;
   std::vector<InputFile> inputs_;
   std::uint64_t fingerprint_ = 0;
-  std::vector<Share> gzip_shares_;
+  std::uint64_t fingerprint_of_rounds_ = 0;
+  /// That of all processes. If some lack an input, then also that of this process's view.
+  std::vector<PoolShares> pools_;
   /// For the progress of this process.
   std::uint64_t own_bytes_ = 0;
   std::uint64_t finished_bytes_ = 0;
-  Checksums checksums_;
 };
 
 }  // namespace kmer

@@ -41,10 +41,10 @@ std::vector<std::size_t> find_suspects(std::span<const InputFile> inputs) {
   for (std::size_t index = 0; index < inputs.size(); ++index) {
     if (inputs[index].has_records) groups[inputs[index].digest_of_start].push_back(index);
   }
-  const auto is_gzipped = [&](std::size_t index) { return inputs[index].is_gzipped; };
+  const auto is_packed = [&](std::size_t index) { return !inputs[index].is_plain(); };
   std::vector<std::size_t> suspects;
   for (const auto& [digest, group] : groups) {
-    if (group.size() > 1 && std::ranges::any_of(group, is_gzipped)) {
+    if (group.size() > 1 && std::ranges::any_of(group, is_packed)) {
       suspects.insert(suspects.end(), group.begin(), group.end());
     }
   }
@@ -75,11 +75,13 @@ void refuse_same_bytes(std::span<const InputFile> inputs, std::span<const std::u
   refuse_pairs(inputs, groups, "bytes");
 }
 
-void refuse_same_text(Team& team, std::span<const InputFile> inputs) {
+void refuse_same_text(Team& team, std::span<const InputFile> inputs, const Holders& holders) {
   const std::vector<std::size_t> suspects = find_suspects(inputs);
   if (suspects.empty()) return;
   std::vector<TextDigest> own;
-  for (std::size_t place = team.rank(); place < suspects.size(); place += team.size()) {
+  for (std::size_t place = 0; place < suspects.size(); ++place) {
+    const auto readers = holders.readers_of(holders.source_by_input[suspects[place]]);
+    if (readers[place % readers.size()] != team.rank()) continue;
     const InputFile& input = inputs[suspects[place]];
     try {
       own.push_back({suspects[place], digest_text(team, input)});

@@ -21,9 +21,8 @@ class ShareReader {
   /// Throws Malformed.
   ShareResult run() {
     const File file = share_.input.open();
-    if (!share_.input.is_gzipped) {
-      PlainSource source{file, share_.begin.byte()};
-      return {read(file, source)};
+    if (share_.input.packing != Packing::gzip) {
+      return {read(file, *open_source(share_.input, file, share_.begin))};
     }
     Inflater source{file, share_.begin, share_.end ? std::optional{share_.end->bit} : std::nullopt};
     source.look_for_cuts(share_.input.format);

@@ -17,21 +17,21 @@ std::uint64_t range_count(const InputFile& input, std::uint64_t all_bytes, int r
 
 }  // namespace
 
-std::uint64_t total_bytes(std::span<const InputFile> inputs, bool is_gzipped) {
+std::uint64_t total_bytes(std::span<const InputFile> inputs, bool is_plain) {
   std::uint64_t bytes = 0;
-  for (const InputFile& input : inputs) bytes += input.is_gzipped == is_gzipped ? input.bytes : 0;
+  for (const InputFile& input : inputs) bytes += input.is_plain() == is_plain ? input.bytes : 0;
   return bytes;
 }
 
 std::vector<Share> plain_shares(std::span<const InputFile> inputs, int slice, int slices) {
-  const std::uint64_t all_bytes = total_bytes(inputs, /*is_gzipped=*/false);
+  const std::uint64_t all_bytes = total_bytes(inputs, /*is_plain=*/true);
   const std::uint64_t own_begin = all_bytes * slice / slices;
   const std::uint64_t own_end = all_bytes * (slice + 1) / slices;
 
   std::vector<Share> shares;
   std::uint64_t file_begin = 0;
   for (const InputFile& input : inputs) {
-    if (input.is_gzipped) continue;
+    if (!input.is_plain()) continue;
     const std::uint64_t file_end = file_begin + input.bytes;
     const std::uint64_t begin = std::max(own_begin, file_begin);
     const std::uint64_t end = std::min(own_end, file_end);
@@ -45,9 +45,8 @@ std::vector<Share> plain_shares(std::span<const InputFile> inputs, int slice, in
   return shares;
 }
 
-std::vector<Share> whole_gzip_shares(std::span<const InputFile> gzipped, relay::Rank rank,
-                                     int ranks) {
-  std::vector<InputFile> largest_first{gzipped.begin(), gzipped.end()};
+std::vector<Share> whole_shares(std::span<const InputFile> inputs, int place, int ranks) {
+  std::vector<InputFile> largest_first{inputs.begin(), inputs.end()};
   std::ranges::stable_sort(largest_first, std::greater{}, &InputFile::bytes);
 
   std::vector<Share> shares;
@@ -55,23 +54,24 @@ std::vector<Share> whole_gzip_shares(std::span<const InputFile> gzipped, relay::
   for (const InputFile& input : largest_first) {
     const auto lightest = std::ranges::min_element(loads);
     *lightest += input.bytes;
-    if (lightest - loads.begin() == rank) shares.push_back({input});
+    if (lightest - loads.begin() == place) shares.push_back({input});
   }
   return shares;
 }
 
 GzipPlan::GzipPlan(std::span<const InputFile> inputs, int ranks) : ranks_(ranks) {
-  const std::uint64_t all_bytes = total_bytes(inputs, /*is_gzipped=*/true);
+  const std::uint64_t all_bytes = total_bytes(inputs, /*is_plain=*/false);
   for (const InputFile& input : inputs) {
-    if (!input.is_gzipped) continue;
-    const bool is_worth_splitting = range_count(input, all_bytes, ranks) >= min_ranges;
+    if (input.is_plain()) continue;
+    const bool is_worth_splitting =
+        input.packing == Packing::gzip && range_count(input, all_bytes, ranks) >= min_ranges;
     (is_worth_splitting ? split_files_ : whole_files_).push_back(input);
   }
 }
 
-std::optional<Range> GzipPlan::range_of(relay::Rank rank) const {
-  const std::uint64_t all_bytes = total_bytes(split_files_, /*is_gzipped=*/true);
-  std::uint64_t index = rank;
+std::optional<Range> GzipPlan::range_of(int place) const {
+  const std::uint64_t all_bytes = total_bytes(split_files_, /*is_plain=*/false);
+  std::uint64_t index = place;
   for (const InputFile& input : split_files_) {
     const std::uint64_t count = range_count(input, all_bytes, ranks_);
     if (index < count) {

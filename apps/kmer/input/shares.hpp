@@ -11,6 +11,15 @@
 
 namespace kmer {
 
+/// Inputs, and the processes that read them together. This process is one of those.
+struct Pool {
+  std::vector<InputFile> inputs;
+  std::vector<relay::Rank> ranks;
+  int own_place = 0;
+
+  int size() const { return static_cast<int>(ranks.size()); }
+};
+
 /// The text between the seams that follow two entries. By default, a whole file.
 struct Share {
   InputFile input;
@@ -30,14 +39,13 @@ struct Range {
   std::uint64_t end = 0;
 };
 
-std::uint64_t total_bytes(std::span<const InputFile> inputs, bool is_gzipped);
+std::uint64_t total_bytes(std::span<const InputFile> inputs, bool is_plain);
 
 /// Plain files are cut into equal slices, as if they were one.
 std::vector<Share> plain_shares(std::span<const InputFile> inputs, int slice, int slices);
 
-/// Each gzipped file goes whole to one process, the largest to rank 0.
-std::vector<Share> whole_gzip_shares(std::span<const InputFile> gzipped, relay::Rank rank,
-                                     int ranks);
+/// Each file goes whole to one process, the largest to the first.
+std::vector<Share> whole_shares(std::span<const InputFile> inputs, int place, int ranks);
 
 /// A split file is inflated three times, so splitting pays only for a file that would otherwise
 /// keep one process busy for far longer than the rest.
@@ -45,10 +53,11 @@ class GzipPlan {
  public:
   GzipPlan(std::span<const InputFile> inputs, int ranks);
 
+  /// These include all that are packed in another way.
   const std::vector<InputFile>& whole_files() const { return whole_files_; }
   const std::vector<InputFile>& split_files() const { return split_files_; }
-  /// The ranges of one file go to consecutive ranks, and no rank gets two.
-  std::optional<Range> range_of(relay::Rank rank) const;
+  /// The ranges of one file go to consecutive places in the pool, and none gets two.
+  std::optional<Range> range_of(int place) const;
 
  private:
   int ranks_;

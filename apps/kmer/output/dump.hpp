@@ -1,39 +1,75 @@
-// Counts as the lines of `jellyfish dump -c`.
+// Writes the counts themselves: as the lines of `jellyfish dump -c`, sorted or not, or as KFF.
 #pragma once
 
 #include <charconv>
+#include <memory>
 #include <span>
 #include <string>
-#include <string_view>
 
 #include "dna/kmer.hpp"
+#include "output/joint_output.hpp"
+#include "settings.hpp"
 
 namespace kmer {
 
-class DumpFormatter {
+template <KmerWord Word>
+class Dump {
  public:
-  DumpFormatter(int k, std::uint64_t min_count) : k_(k), min_count_(min_count) {}
+  using Counts = std::span<const CountedKmer<Word>>;
 
-  /// Valid until the next call.
-  template <KmerWord Word>
-  std::string_view format(std::span<const CountedKmer<Word>> counts) {
-    constexpr std::size_t max_digits = 20;
-    buffer_.resize(std::max(buffer_.size(), counts.size() * (k_ + max_digits + 2)));
-    char* end = buffer_.data();
-    for (const auto& [kmer, count] : counts) {
-      if (count < min_count_) continue;
-      end = decode(kmer, k_, end);
-      *end++ = ' ';
-      end = std::to_chars(end, end + max_digits, count).ptr;
-      *end++ = '\n';
-    }
-    return {buffer_.data(), end};
+  virtual ~Dump() = default;
+
+  /// No other epoch may begin between this and end_pass().
+  virtual void add(Counts counts) = 0;
+  /// Collective.
+  virtual void end_pass() = 0;
+  /// Collective, after the last pass, and before the output's own finish().
+  virtual void finish() = 0;
+};
+
+template <KmerWord Word>
+void append_lines(std::span<const CountedKmer<Word>> counts, int k, std::string& text) {
+  constexpr std::size_t max_digits = 20;
+  const std::size_t old_size = text.size();
+  text.resize(old_size + counts.size() * (k + max_digits + 2));
+  char* end = &text[old_size];
+  for (const auto& [kmer, count] : counts) {
+    end = decode(kmer, k, end);
+    *end++ = ' ';
+    end = std::to_chars(end, end + max_digits, count).ptr;
+    *end++ = '\n';
+  }
+  text.resize(end - text.data());
+}
+
+/// In whatever order the counts come.
+template <KmerWord Word>
+class TextDump : public Dump<Word> {
+ public:
+  TextDump(JointOutput& output, int k) : output_(output), k_(k) {}
+
+  void add(typename Dump<Word>::Counts counts) override {
+    text_.clear();
+    append_lines(counts, k_, text_);
+    output_.append_lines(text_);
   }
 
+  void end_pass() override { output_.settle(); }
+  void finish() override {}
+
  private:
+  JointOutput& output_;
   int k_;
-  std::uint64_t min_count_;
-  std::string buffer_;
+  std::string text_;
 };
+
+/// These two take about `most_bytes` of memory at most, which must be the same in all processes.
+template <KmerWord Word>
+std::unique_ptr<Dump<Word>> sorted_dump(Team& team, JointOutput& output, int length,
+                                        std::uint64_t most_bytes);
+/// Only the lead has a `file`.
+template <KmerWord Word>
+std::unique_ptr<Dump<Word>> kff_dump(Team& team, OutputFile* file, const Settings& settings,
+                                     std::uint64_t most_bytes);
 
 }  // namespace kmer

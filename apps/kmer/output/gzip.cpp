@@ -39,6 +39,8 @@ class GzippedOutput : public JointOutput {
 
   void append_piece(std::string_view bytes) override { output_->append_piece(packer_.pack(bytes)); }
 
+  void settle() override { output_->settle(); }
+
   void finish() override {
     if (!is_written_in_order_) append_piece(unpacked_lines_);
     output_->finish();

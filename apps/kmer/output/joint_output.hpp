@@ -11,7 +11,7 @@
 
 namespace kmer {
 
-/// Write it with one call of write_in_rank_order(), or with any number of append_lines(). Then all
+/// Write it with any number of calls of either write_in_rank_order() or append_lines(). Then all
 /// processes call finish(), announce() and publish().
 class JointOutput {
  public:
@@ -19,13 +19,15 @@ class JointOutput {
 
   virtual ~JointOutput() = default;
 
-  /// Collective. The result is the texts of all ranks, in order.
+  /// Collective. Adds the texts of all ranks, in order. Parts allow only one call.
   virtual void write_in_rank_order(std::string_view text) = 0;
   /// Whole, short lines, which mix with those of other processes. No other epoch may begin between
-  /// the first call and finish().
+  /// the first call and settle() or finish().
   virtual void append_lines(std::string_view lines) = 0;
   /// As append_lines(), for any bytes that must stay together, up to most_piece_bytes.
   virtual void append_piece(std::string_view bytes) = 0;
+  /// Collective. Lets other epochs begin, until the next piece.
+  virtual void settle() {}
 
   /// Collective. This process's writes are on the disk when it returns, but under no name yet.
   virtual void finish() = 0;

@@ -15,7 +15,7 @@ constexpr auto other_endings = std::to_array<std::string_view>(
      ".7z", ".bgz", ".bgzf", ".br", ".bz", ".bz2", ".gz", ".gzip", ".lz", ".lz4", ".lzma", ".lzo",
      ".rar", ".sz", ".tar", ".tbz2", ".tgz", ".txz", ".xz", ".z", ".zip", ".zst", ".zstd",
      // The databases of other counters.
-     ".ctx", ".jf", ".kff", ".kmc", ".kmc_pre", ".kmc_suf", ".ktab", ".meryl", ".yak",
+     ".ctx", ".jf", ".kmc", ".kmc_pre", ".kmc_suf", ".ktab", ".meryl", ".yak",
      // Sequences and graphs.
      ".2bit", ".bam", ".bed", ".cram", ".dot", ".fastg", ".fastq", ".fq", ".gfa2", ".sam", ".vcf",
      // Tables.
@@ -49,6 +49,7 @@ std::string format_ending_of(std::string_view name) {
 std::optional<Content> content_named_by(std::string_view name) {
   const std::string ending = format_ending_of(name);
   if (ending == ".txt") return Content::table;
+  if (ending == ".kff") return names_gzip(name) ? Content::other : Content::kff;
   if (ending == ".svg") return Content::svg;
   if (ending == ".fa" || ending == ".fasta" || ending == ".fna") return Content::fasta;
   if (ending == ".gfa") return Content::gfa;

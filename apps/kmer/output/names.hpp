@@ -9,7 +9,7 @@
 namespace kmer {
 
 /// `table` is the lines of a dump or a histogram.
-enum class Content : std::uint8_t { table, svg, fasta, gfa, other };
+enum class Content : std::uint8_t { table, kff, svg, fasta, gfa, other };
 
 inline bool names_standard_output(std::string_view name) {
   return name == "-";

@@ -14,6 +14,7 @@ namespace {
 Protection protection_for(const Settings& settings, const std::string& path) {
   return {.is_on = !settings.may_replace_reads,
           .allows_unitigs = content_named_by(path) == Content::fasta,
+          .allows_kff = content_named_by(path) == Content::kff,
           .looks_inside_gzip = names_gzip(path)};
 }
 
@@ -23,8 +24,9 @@ Outputs::Outputs(Team& team, const Settings& settings, Printing& printing)
     : team_(team), settings_(settings) {
   if (settings.outputs_to_print() > 0) standard_output_.emplace(team, printing);
   if (const std::string& path = settings.result_path; !path.empty()) {
+    if (!settings.writes_parts) result_file_ = open_at_lead(path);
     result_ = settings.writes_parts ? parts_output(team, path, protection_for(settings, path))
-                                    : single_file_output(team, path, open_at_lead(path));
+                                    : single_file_output(team, path, result_file_);
     if (names_gzip(path)) result_ = gzipped(team, std::move(result_));
   }
   histogram_ = open_at_lead(settings.histogram_path);

@@ -21,6 +21,8 @@ class Outputs {
 
   /// The dump or the unitigs. Null if there is none.
   JointOutput* result() const { return result_.get(); }
+  /// For a result that is laid out by its writer. Only the lead has it, and not with --parts.
+  OutputFile* result_file() const { return result_file_.get(); }
 
   /// Collective, once the result is finished. Only the lead's spectrum counts, and only the lead
   /// gets the names of the files.
@@ -33,6 +35,7 @@ class Outputs {
   Team& team_;
   const Settings& settings_;
   std::optional<StandardOutput> standard_output_;
+  std::shared_ptr<OutputFile> result_file_;
   std::unique_ptr<JointOutput> result_;
   std::shared_ptr<OutputFile> histogram_;
   std::shared_ptr<OutputFile> plot_;

@@ -43,7 +43,7 @@ std::optional<std::string> unpacked_head_of(const std::string& path) {
   return head;
 }
 
-/// Every output is text, once it is unpacked. There are too many ways to compress to know each by
+/// All but KFF is text, once it is unpacked. There are too many ways to compress to know each by
 /// its beginning.
 bool is_never_in_text(unsigned char byte) {
   return byte < ' ' && (byte < '\t' || byte > '\r') && byte != '\033';
@@ -73,6 +73,7 @@ bool is_protected(const std::string& path, Protection protection) {
   std::string head = head_of(path);
   if (protection.looks_inside_gzip) head = unpacked_head_of(path).value_or(head);
   if (protection.allows_unitigs && looks_like_unitigs(head)) return false;
+  if (protection.allows_kff && head.starts_with("KFF")) return false;
   return looks_like_reads(head);
 }
 

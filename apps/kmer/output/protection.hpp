@@ -11,6 +11,8 @@ struct Protection {
   bool is_on = true;
   /// For unitigs in FASTA, whose own earlier files look like reads.
   bool allows_unitigs = false;
+  /// For KFF, whose own earlier files are not text.
+  bool allows_kff = false;
   /// For a gzipped output, whose own earlier files are compressed.
   bool looks_inside_gzip = false;
 };

@@ -25,30 +25,34 @@ class SingleFile : public JointOutput {
       : team_(team), path_(std::move(path)), file_(std::move(file)) {}
 
   void write_in_rank_order(std::string_view text) override {
-    const std::uint64_t own_offset = add_up(team_, text.size()).below;
+    const Sums sums = add_up(team_, text.size());
+    const std::uint64_t own_offset = ordered_bytes_ + sums.below;
     for (std::size_t sent = 0; sent < text.size(); sent += Chunk::capacity) {
       send(own_offset + sent, text.substr(sent, Chunk::capacity));
       team_.report(sent, text.size());
     }
+    ordered_bytes_ += sums.total;
+    settle();
   }
 
   void append_lines(std::string_view lines) override {
-    // Polls in quick succession that move nothing pass for waiting, and nap for ever longer. A
-    // newcomer has a long run of empty buckets.
-    if (lines.empty() && Clock::now() < polled_at_ + std::chrono::milliseconds{1}) return;
     while (!lines.empty()) {
       const std::size_t size = lines.rfind('\n', Chunk::capacity - 1) + 1;
       append_piece(lines.substr(0, size));
       lines.remove_prefix(size);
     }
-    epoch().poll();
-    polled_at_ = Clock::now();
+    epoch().poll_while_busy();
   }
 
   void append_piece(std::string_view bytes) override { send(Chunk::at_the_end, bytes); }
 
-  void finish() override {
+  void settle() override {
     epoch().finish();
+    epoch_.reset();
+  }
+
+  void finish() override {
+    settle();
     if (file_) team_.attend_during([&] { file_->sync(); });
   }
 
@@ -84,7 +88,7 @@ class SingleFile : public JointOutput {
   std::shared_ptr<OutputFile> file_;
   std::optional<ChunkEpoch> epoch_;
   Chunk chunk_;
-  Clock::time_point polled_at_;
+  std::uint64_t ordered_bytes_ = 0;
 };
 
 }  // namespace

@@ -1,13 +1,10 @@
 #include "output/standard_output.hpp"
 
-#include <fcntl.h>
-#include <fmt/format.h>
 #include <poll.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
-#include <cstdlib>
 #include <stdexcept>
 #include <string>
 
@@ -15,17 +12,6 @@
 
 namespace kmer {
 namespace {
-
-File open_temporary_file() {
-  const char* const given = std::getenv("TMPDIR");
-  const std::string folder = given != nullptr && *given != '\0' ? given : "/tmp";
-  const std::string name = fmt::format("a file for standard output in {} (TMPDIR)", folder);
-  std::string path = folder + "/relay-kmer.XXXXXX";
-  const int descriptor = ::mkostemp(path.data(), O_CLOEXEC);
-  if (descriptor < 0) throw_file_error("create", name);
-  ::unlink(path.c_str());
-  return {descriptor, name};
-}
 
 void print_all(std::string_view bytes) {
   while (!bytes.empty()) {
@@ -43,7 +29,7 @@ void print_all(std::string_view bytes) {
 
 }  // namespace
 
-Spool::Spool() : file_(open_temporary_file()) {}
+Spool::Spool() : file_(File::temporary("a file for standard output")) {}
 
 void Spool::write_at(std::uint64_t offset, std::string_view bytes) {
   file_.write_at(offset, bytes);

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cstdlib>
 #include <cstring>
 #include <stdexcept>
 #include <utility>
@@ -44,12 +45,20 @@ File File::open_to_read(const std::string& path) {
   if (descriptor < 0) throw_file_error("open", path);
   File file{descriptor, path};
   if (!S_ISREG(status_of(file).st_mode)) {
-    throw std::runtime_error(fmt::format(
-        "{} is not a regular file. Reads must be in files, which the processes can share and read "
-        "again after a loss",
-        path));
+    throw std::runtime_error(path + " is not a regular file. Reads must be in files or pipes");
   }
   return file;
+}
+
+File File::temporary(const std::string& purpose) {
+  const char* const given = std::getenv("TMPDIR");
+  const std::string folder = given != nullptr && *given != '\0' ? given : "/tmp";
+  const std::string name = fmt::format("{} in {} (TMPDIR)", purpose, folder);
+  std::string path = folder + "/relay-kmer.XXXXXX";
+  const int descriptor = ::mkostemp(path.data(), O_CLOEXEC);
+  if (descriptor < 0) throw_file_error("create", name);
+  ::unlink(path.c_str());
+  return {descriptor, name};
 }
 
 File::File(File&& other) noexcept

@@ -20,8 +20,10 @@ namespace kmer {
 
 class File {
  public:
-  /// Refuses pipes and the like, which could not be read again after a loss.
+  /// Refuses all but regular files.
   static File open_to_read(const std::string& path);
+  /// In TMPDIR, and without a name. `purpose` is for messages.
+  static File temporary(const std::string& purpose);
 
   /// Takes over the descriptor. `name` is for messages.
   File(int descriptor, std::string name) : descriptor_(descriptor), name_(std::move(name)) {}

@@ -8,15 +8,14 @@
 #include <limits>
 #include <stdexcept>
 
+#include "system/control_groups.hpp"
 #include "system/host.hpp"
 
 namespace kmer {
 
 /// Where one version of control groups keeps its figures on memory.
 struct GroupLayout {
-  /// What precedes the group's path in /proc/self/cgroup.
-  std::string_view marker;
-  const char* root;
+  std::string_view controller;
   const char* limit_file;
   /// In memory.stat: what the kernel can't take back without killing.
   std::array<const char*, 2> used_keys;
@@ -62,25 +61,15 @@ std::optional<std::uint64_t> share_of_pools_kib() {
 }
 
 constexpr std::array<GroupLayout, 2> group_layouts{{
-    {":memory:/", "/sys/fs/cgroup/memory", "memory.limit_in_bytes", {"total_rss", "total_shmem"}},
-    {"0::/", "/sys/fs/cgroup", "memory.max", {"anon", "shmem"}},
+    {"memory", "memory.limit_in_bytes", {"total_rss", "total_shmem"}},
+    {"", "memory.max", {"anon", "shmem"}},
 }};
-
-/// Relative to the root of all groups.
-fs::path own_group(std::string_view marker) {
-  std::ifstream file{"/proc/self/cgroup"};
-  for (std::string line; std::getline(file, line);) {
-    const std::size_t at = line.find(marker);
-    if (at != std::string::npos) return line.substr(at + marker.size());
-  }
-  return {};
-}
 
 constexpr std::string_view advice = "Allow more, or spread the job over more hosts";
 
 /// The reserve covers what the processes of a host may take between two checks.
-bool leaves_reserve(std::uint64_t used_bytes, std::uint64_t total_bytes) {
-  return used_bytes + std::min(total_bytes / 16, 2 * gib) <= total_bytes;
+std::uint64_t without_reserve(std::uint64_t total_bytes) {
+  return total_bytes - std::min(total_bytes / 16, 2 * gib);
 }
 
 std::string describe_use(std::string_view holder, std::uint64_t used_bytes,
@@ -123,15 +112,12 @@ MemoryGuard::MemoryGuard(std::optional<std::uint64_t> limit_bytes)
   for (const GroupLayout& layout : group_layouts) find_limited_groups(layout);
 }
 
-/// Batch systems set the limit on a group some way above the process's own.
 void MemoryGuard::find_limited_groups(const GroupLayout& layout) {
-  for (fs::path group = own_group(layout.marker);; group = group.parent_path()) {
-    const fs::path directory = layout.root / group;
+  for (const fs::path& directory : control_groups(layout.controller)) {
     std::uint64_t limit_bytes = 0;
     if (std::ifstream{directory / layout.limit_file} >> limit_bytes && limit_bytes < host_bytes_) {
       groups_.push_back({directory / "memory.stat", limit_bytes, &layout});
     }
-    if (group.empty()) return;
   }
 }
 
@@ -158,27 +144,50 @@ std::uint64_t MemoryGuard::peak_bytes() const {
 void MemoryGuard::check() const {
   const std::uint64_t peak = peak_bytes();
   if (limit_bytes_) {
-    if (peak <= *limit_bytes_) return;
+    if (peak <= usable_limit_bytes()) return;
     throw std::runtime_error(out_of_memory(need_beyond(*limit_bytes_)));
   }
   if (const auto cause = find_shortage(0)) throw std::runtime_error(out_of_memory(*cause));
 }
 
-std::optional<std::string> MemoryGuard::find_shortage(std::uint64_t more_bytes) const {
+/// Between two checks, a process may touch two huge pages however small its limit is.
+std::uint64_t MemoryGuard::usable_limit_bytes() const {
+  return *limit_bytes_ - std::min(*limit_bytes_, std::clamp(*limit_bytes_ / 16, 4 * mib, 64 * mib));
+}
+
+std::vector<MemoryGuard::Use> MemoryGuard::shared_uses() const {
+  std::vector<Use> uses;
   if (const auto available_kib = read_figure("/proc/meminfo", "MemAvailable:")) {
-    const std::uint64_t used_bytes = host_bytes_ - *available_kib * kib;
-    if (!leaves_reserve(used_bytes + more_bytes, host_bytes_))
-      return describe_use("the host", used_bytes, host_bytes_);
+    uses.push_back({"the host", host_bytes_ - *available_kib * kib, host_bytes_});
   }
   for (const LimitedGroup& group : groups_) {
     std::uint64_t used_bytes = 0;
     for (const char* const key : group.layout->used_keys) {
       used_bytes += read_figure(group.figures, key).value_or(0);
     }
-    if (!leaves_reserve(used_bytes + more_bytes, group.limit_bytes))
-      return describe_use("the job's control group", used_bytes, group.limit_bytes);
+    uses.push_back({"the job's control group", used_bytes, group.limit_bytes});
+  }
+  return uses;
+}
+
+std::optional<std::string> MemoryGuard::find_shortage(std::uint64_t more_bytes) const {
+  for (const auto& [holder, used_bytes, total_bytes] : shared_uses()) {
+    if (used_bytes + more_bytes > without_reserve(total_bytes))
+      return describe_use(holder, used_bytes, total_bytes);
   }
   return std::nullopt;
+}
+
+std::uint64_t MemoryGuard::room_bytes(int processes_on_host) const {
+  const auto rest = [](std::uint64_t total, std::uint64_t used) {
+    return total - std::min(used, total);
+  };
+  if (limit_bytes_) return rest(usable_limit_bytes(), resident_bytes());
+  std::uint64_t room = std::numeric_limits<std::uint64_t>::max();
+  for (const Use& use : shared_uses()) {
+    room = std::min(room, rest(without_reserve(use.total_bytes), use.used_bytes));
+  }
+  return room / processes_on_host;
 }
 
 }  // namespace kmer

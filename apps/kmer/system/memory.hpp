@@ -37,6 +37,8 @@ class MemoryGuard {
   void check() const;
   /// The cause, if the host or a control group would be short with that much more in use.
   std::optional<std::string> find_shortage(std::uint64_t more_bytes) const;
+  /// How much more this process may take, if the others on its host take as much.
+  std::uint64_t room_bytes(int processes_on_host) const;
   std::optional<std::uint64_t> limit_bytes() const { return limit_bytes_; }
   /// What this process has now, with its share of what it shares.
   std::uint64_t resident_bytes() const;
@@ -50,7 +52,16 @@ class MemoryGuard {
     const GroupLayout* layout = nullptr;
   };
 
+  struct Use {
+    const char* holder = nullptr;
+    std::uint64_t used_bytes = 0;
+    std::uint64_t total_bytes = 0;
+  };
+
   void find_limited_groups(const GroupLayout& layout);
+  std::uint64_t usable_limit_bytes() const;
+  /// Of the host and the limited groups.
+  std::vector<Use> shared_uses() const;
 
   std::optional<std::uint64_t> limit_bytes_;
   std::uint64_t host_bytes_;

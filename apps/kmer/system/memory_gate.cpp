@@ -30,10 +30,8 @@ MemoryGate::~MemoryGate() {
 void MemoryGate::admit(std::size_t bytes) {
   if (bytes < least_checked_bytes || guard_of_thread == nullptr) return;
   if (!guard_of_thread->limit_bytes()) return;
-  const std::uint64_t limit_bytes = *guard_of_thread->limit_bytes();
-  if (bytes > limit_bytes || guard_of_thread->resident_bytes() > limit_bytes - bytes) {
-    throw OverLimit{need_beyond(limit_bytes)};
-  }
+  if (bytes > guard_of_thread->room_bytes(1))
+    throw OverLimit{need_beyond(*guard_of_thread->limit_bytes())};
 }
 
 bool MemoryGate::is_scarce(std::size_t bytes) {

@@ -9,6 +9,7 @@ namespace kmer {
 
 class Pages {
  public:
+  Pages() : memory_(nullptr, Unmap{0}) {}
   /// Throws std::bad_alloc.
   explicit Pages(std::size_t bytes);
 

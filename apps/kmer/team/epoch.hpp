@@ -27,8 +27,15 @@ class Epoch {
     while (!conveyor_.push(target, std::as_bytes(std::span{&item, 1}))) poll();
   }
 
-  /// For a process that is busy between sends, so that others don't wait for it.
   void poll() { turn(/*no_more_sends=*/false); }
+
+  /// For a process that is busy between sends, so that others don't wait for it. Polls in quick
+  /// succession that move nothing would pass for waiting, and nap for ever longer.
+  void poll_while_busy() {
+    if (Clock::now() < polled_at_ + std::chrono::microseconds{200}) return;
+    poll();
+    polled_at_ = Clock::now();
+  }
 
   /// Returns once everyone's items have been received.
   void finish() {
@@ -53,6 +60,7 @@ class Epoch {
   Team& team_;
   relay::ByteConveyor& conveyor_;
   Receiver receiver_;
+  Clock::time_point polled_at_;
 };
 
 template <relay::Item T, typename Receiver>

@@ -4,16 +4,22 @@
 #include <future>
 
 #include "system/memory_brake.hpp"
-#include "system/memory_gate.hpp"
 
 namespace kmer {
 namespace {
 
 constexpr std::chrono::milliseconds check_interval{20};
 /// What a process can fill in that time. With less room than that, it looks more often.
-constexpr std::size_t most_bytes_between_checks = 64 << 20;
+constexpr std::uint64_t most_bytes_between_checks = 64 << 20;
 constexpr std::chrono::milliseconds hasty_interval{1};
 constexpr int pause_limits_for_a_disk = 5;
+
+int count_processes_on_host(const relay::Job& job) {
+  int count = 0;
+  for (relay::Rank rank = 0; rank < job.size(); ++rank)
+    count += job.host_of(rank) == job.host_of(job.rank()) ? 1 : 0;
+  return count;
+}
 
 }  // namespace
 
@@ -22,6 +28,7 @@ Team::Team(const relay::Job& job, const MemoryGuard& memory, ErrorGuard& errors,
     : job_(job),
       rank_(job.rank()),
       size_(job.size()),
+      processes_on_host_(count_processes_on_host(job)),
       conveyor_(job),
       memory_(memory),
       errors_(errors),
@@ -93,7 +100,9 @@ bool Team::is_check_due() {
 
 void Team::check_self() {
   memory_.check();
-  if (MemoryGate::is_scarce(most_bytes_between_checks)) next_check_ = Clock::now() + hasty_interval;
+  const std::uint64_t room = std::min(room_bytes(), most_bytes_between_checks);
+  const std::chrono::milliseconds interval = check_interval * room / most_bytes_between_checks;
+  next_check_ = Clock::now() + std::max(interval, hasty_interval);
   progress_.show(Clock::now());
 }
 

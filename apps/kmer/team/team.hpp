@@ -64,6 +64,9 @@ class Team {
   const std::vector<Progress::Timing>& timings() const { return progress_.timings(); }
 
   const MemoryGuard& memory() const { return memory_; }
+  int processes_on_host() const { return processes_on_host_; }
+  /// How much more memory this process may take.
+  std::uint64_t room_bytes() const { return memory_.room_bytes(processes_on_host_); }
 
  private:
   static constexpr std::uint32_t ticks_per_look = 4096;
@@ -75,6 +78,7 @@ class Team {
   relay::Job job_;
   relay::Rank rank_;
   int size_;
+  int processes_on_host_;
   relay::ByteConveyor conveyor_;
   std::optional<relay::ByteConveyor> pulse_;
   Seconds pause_limit_{};

@@ -1,0 +1,138 @@
+#include "input/alignments.hpp"
+
+#include <fcntl.h>
+#include <htslib/hfile.h>
+#include <htslib/hts_log.h>
+#include <htslib/sam.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <new>
+#include <string_view>
+
+namespace kmer {
+namespace {
+
+using RawFile = std::unique_ptr<hFILE, void (*)(hFILE*)>;
+
+/// By its descriptor, since the file may have no name, and htslib takes some names for addresses.
+RawFile open_raw(const File& file) {
+  const int descriptor = ::fcntl(file.descriptor(), F_DUPFD_CLOEXEC, 0);
+  if (descriptor < 0 || ::lseek(descriptor, 0, SEEK_SET) != 0)
+    throw_file_error("open", file.name());
+  RawFile raw{hdopen(descriptor, "r"), hclose_abruptly};
+  if (!raw) throw std::bad_alloc{};
+  return raw;
+}
+
+class Alignments : public ByteSource {
+ public:
+  Alignments(const File& file, const std::string& reference) : file_(file), proof_(file, 0) {
+    hts_set_log_level(HTS_LOG_OFF);
+    // Without this, htslib would fetch a reference that it can't find from a public server.
+    const char* const search_path = std::getenv("REF_PATH");
+    if (search_path == nullptr || *search_path == '\0') ::setenv("REF_PATH", ".", /*replace=*/1);
+
+    RawFile raw = open_raw(file);
+    stream_.reset(hts_hopen(raw.get(), "input", "r"));
+    if (!stream_) throw Malformed("its header is damaged or truncated");
+    raw_ = raw.release();
+    if (!record_) throw std::bad_alloc{};
+    if (hts_check_EOF(stream_.get()) == 0) {
+      throw Malformed("it lacks its end block, so the file is truncated");
+    }
+    if (is_cram()) prepare_cram(reference);
+    header_.reset(sam_hdr_read(stream_.get()));
+    if (!header_) throw Malformed("its header is damaged or truncated");
+  }
+
+  /// One record at most, so that whoever counts them knows which is the bad one.
+  std::size_t read(std::span<char> room) override {
+    if (unread_.empty()) {
+      if (!next_primary_record()) return 0;
+      spell_record();
+    }
+    const std::size_t bytes = unread_.copy(room.data(), room.size());
+    unread_.remove_prefix(bytes);
+    return bytes;
+  }
+
+  std::uint64_t file_offset() const override { return htell(raw_); }
+
+ private:
+  bool is_cram() const { return hts_get_format(stream_.get())->format == cram; }
+
+  void prepare_cram(const std::string& reference) {
+    hts_set_opt(stream_.get(), CRAM_OPT_REQUIRED_FIELDS, SAM_QNAME | SAM_FLAG | SAM_SEQ);
+    hts_set_opt(stream_.get(), CRAM_OPT_DECODE_MD, 0);
+    if (!reference.empty() && hts_set_fai_filename(stream_.get(), reference.c_str()) != 0) {
+      throw Malformed("--reference " + reference + " is not FASTA, or can't be read or indexed");
+    }
+  }
+
+  bool next_primary_record() {
+    while (!has_ended_) {
+      const int result = sam_read1(stream_.get(), header_.get(), record_.get());
+      has_ended_ = result == -1;
+      prove_up_to(has_ended_ ? file_.size() : file_offset());
+      if (result < -1) {
+        throw Malformed(is_cram()
+                            ? "the CRAM data that follows is damaged, or needs the FASTA file "
+                              "that it was aligned to. Give that with --reference"
+                            : "the alignment that follows is damaged or truncated");
+      }
+      if (!has_ended_ && (record_->core.flag & (BAM_FSECONDARY | BAM_FSUPPLEMENTARY)) == 0) break;
+    }
+    return !has_ended_;
+  }
+
+  /// htslib's reads pass the file's digests by. So the same bytes are read again just behind it.
+  void prove_up_to(std::uint64_t offset) {
+    while (proof_.file_offset() < offset) {
+      if (proof_.read(proven_) == 0) throw_changed(file_.name());
+    }
+  }
+
+  void spell_record() {
+    constexpr std::string_view complements = "=TGKCYSBAWRDMHVN";
+    const std::uint8_t* const codes = bam_get_seq(record_.get());
+    const int length = record_->core.l_qseq;
+    text_.assign(1, '>').append(bam_get_qname(record_.get())).append(length + 2, '\n');
+    char* const letters = &text_[text_.size() - 1 - length];
+    if (bam_is_rev(record_.get())) {
+      for (int at = 0; at < length; ++at)
+        letters[length - 1 - at] = complements[bam_seqi(codes, at)];
+    } else {
+      for (int at = 0; at < length; ++at) letters[at] = seq_nt16_str[bam_seqi(codes, at)];
+    }
+    unread_ = text_;
+  }
+
+  const File& file_;
+  PlainSource proof_;
+  std::string proven_ = std::string(64 * 1024, '\0');
+  std::unique_ptr<htsFile, int (*)(htsFile*)> stream_{nullptr, hts_close};
+  /// It belongs to the stream.
+  hFILE* raw_ = nullptr;
+  std::unique_ptr<sam_hdr_t, void (*)(sam_hdr_t*)> header_{nullptr, sam_hdr_destroy};
+  std::unique_ptr<bam1_t, void (*)(bam1_t*)> record_{bam_init1(), bam_destroy1};
+  std::string text_;
+  std::string_view unread_;
+  bool has_ended_ = false;
+};
+
+}  // namespace
+
+bool holds_alignments(const File& file) {
+  hts_set_log_level(HTS_LOG_OFF);
+  htsFormat format{};
+  if (hts_detect_format(open_raw(file).get(), &format) != 0) return false;
+  return format.format == sam || format.format == bam || format.format == cram;
+}
+
+std::unique_ptr<ByteSource> open_alignments(const File& file, const std::string& reference) {
+  return std::make_unique<Alignments>(file, reference);
+}
+
+}  // namespace kmer

@@ -1,0 +1,20 @@
+// SAM, BAM and CRAM, through htslib. The functions exist only if has_htslib.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "input/byte_source.hpp"
+
+namespace kmer {
+
+inline constexpr bool has_htslib = KMER_HAS_HTSLIB != 0;
+
+bool holds_alignments(const File& file);
+
+/// The reads as FASTA, as `samtools fasta` gives them: without secondary and supplementary
+/// alignments, and on the strand that was sequenced. `reference` is for CRAM, and may be empty.
+/// Throws Malformed.
+std::unique_ptr<ByteSource> open_alignments(const File& file, const std::string& reference);
+
+}  // namespace kmer

@@ -1,0 +1,251 @@
+"""Input as it comes: packed, aligned, listed, piped, or on one node only."""
+
+import bz2
+import gzip
+import lzma
+import os
+import pathlib
+import random
+import signal
+import unittest
+
+import reference
+from harness import KMER, KmerTest
+from programs import finish, launcher
+from reads import REAL_READS, fasta, fastq, random_bases, sequence_with_errors
+
+
+class InputTest(KmerTest):
+    def setUp(self):
+        super().setUp()
+        self.rng = random.Random(4)
+        self.genome = random_bases(self.rng, 20_000)
+        self.reads = sequence_with_errors(self.rng, self.genome, 3, 100, 0.01)
+        self.text = fastq(self.reads).encode()
+
+    def assert_counted(self, reads, **options):
+        expected = reference.dump(reference.count(reads, 31, **options))
+        self.assert_same_lines(self.read("dump"), expected)
+        (self.directory / "dump").unlink()
+
+    def count(self, *arguments, script='exec "$@"', each='exec "$@"', shape=(3, 1), flags=()):
+        """`script` wraps the launcher, and `each` every process."""
+        return self.attempt(["bash", "-c", script, "-", *launcher(*shape), *flags, "sh", "-c", each,
+                             "-", KMER, "count", "--dump", self.directory / "dump", *arguments])
+
+    def check(self, *arguments, **options):
+        result = self.count(*arguments, **options)
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.assert_counted(self.reads, is_forward="--forward" in arguments)
+        return result.stderr
+
+    def refuses(self, pattern, *arguments, **options):
+        self.assert_one_error(self.count(*arguments, **options), pattern)
+        self.assertNotIn("dump", self.files())
+
+    def refuses_after_the_loss(self, name, *arguments, **options):
+        result = self.count(*arguments, **options)
+        self.assertEqual(result.stderr.count(f"no process that is left can read {name}"), 1,
+                         result.stderr)
+        self.assertNotEqual(result.returncode, 0)
+        self.assertNotIn("dump", self.files())
+
+
+class Packed(InputTest):
+    def zstd(self, text):
+        self.succeed(["zstd", "-qf", self.write("text", text), "-o", "text.zst"])
+        return (self.directory / "text.zst").read_bytes()
+
+    def test_each_kind_in_several_streams(self):
+        for pack in (bz2.compress, lzma.compress, self.zstd):
+            packed = pack(self.text[:5001]) + pack(self.text[5001:])
+            self.check(self.write("in", packed), self.write("empty", pack(b"")))
+
+    def test_through_a_loss(self):
+        self.assertIn("after 1 regroup",
+                      self.check(self.write("in", self.zstd(self.text)), "--kill", "0@reading"))
+
+    def test_cut_damaged_and_with_rubbish(self):
+        for pack in (bz2.compress, lzma.compress, self.zstd):
+            packed = pack(fasta(self.reads).encode())
+            for bad in (packed[:len(packed) // 2], packed[:-2], packed + packed[:3],
+                        packed[:900] + bytes(9) + packed[909:], packed + b">r\nACGT\n" * 9):
+                with self.subTest(pack=pack, size=len(bad) - len(packed)):
+                    self.refuses(r"in, record \d+: ", self.write("in", bad))
+
+    def test_a_packed_copy_is_a_repeat(self):
+        self.refuses("given twice", self.write("a", self.text),
+                     self.write("b", lzma.compress(self.text)))
+
+    def test_binary_data_is_named_as_that(self):
+        self.refuses("in, record 1: it is binary data", self.write("in", b"\x89HDF\r\x01\r\n\x1a"))
+
+    def test_blanks_at_the_ends_of_lines(self):
+        self.reads.append(random_bases(self.rng, 128 * 1024 - 2))
+        for text in (fasta(self.reads, 60), fastq(self.reads)):
+            for end in (" \t \r\n", "\n\n", "\n  \n"):
+                self.check(self.write("in", text.replace("\n", end)))
+
+
+class Lists(InputTest):
+    def test_names_in_a_list_count_beside_others(self):
+        for index, name in enumerate(("a.fq", "b c.fq", "@d.fq")):
+            self.write(name, fastq(self.reads[index::3]))
+        self.check("@" + self.write("list", "a.fq \r\n\nb c.fq"), "./@d.fq")
+
+    def test_bad_lists(self):
+        self.write("a.fq", self.text)
+        self.refuses("absent must be a readable file", "@absent")
+        self.refuses("a name on each line", "@" + self.write("list", "\n"))
+        self.refuses("no list of names", "@a.fq")
+        self.refuses("cannot open absent", "@" + self.write("list", "a.fq\nabsent\n"))
+        self.write("list", self.write("reads", self.text))
+        for name in ("reads", "list"):
+            self.refuses("would overwrite", "@list", "--force", "--histo", name)
+
+
+class Alignments(InputTest):
+    def setUp(self):
+        super().setUp()
+        self.write("genome.fa", f">g\n{self.genome}\n")
+        lines = [f"@SQ\tSN:g\tLN:{len(self.genome)}\n"]
+        for index, read in enumerate(self.reads):
+            flag = (0, 16, 4, 1024)[index % 4]
+            lines.append(self.line(flag, reference.flip(read) if flag == 16 else read))
+            lines.append(self.line((256, 2048)[index % 2], random_bases(self.rng, 50)))
+        self.write("in.sam", "".join(lines))
+        self.succeed(["samtools", "view", "-o", "in.bam", "in.sam"])
+        self.succeed(["samtools", "view", "-T", "genome.fa", "-o", "in.cram", "in.sam"],
+                     variables={"REF_PATH": str(self.directory)})
+
+    @staticmethod
+    def line(flag, bases):
+        place = "*\t0\t0\t*" if flag == 4 else f"g\t7\t60\t{len(bases)}M"
+        return f"r\t{flag}\t{place}\t*\t0\t0\t{bases}\t*\n"
+
+    def test_primary_alignments_count_as_they_were_sequenced(self):
+        self.write("in.sam.gz", gzip.compress(self.read("in.sam").encode()))
+        for name in ("in.sam", "in.sam.gz", "in.bam", "in.cram"):
+            self.check(name, "--forward")
+
+    def test_from_a_pipe_and_through_a_loss(self):
+        self.check("-", "--kill", "0@counting", script='cat in.bam | "$@"')
+
+    def test_cram_needs_its_reference(self):
+        (self.directory / "genome.fa").rename(self.directory / "moved.fa")
+        self.refuses("in.cram.*--reference", "in.cram")
+        self.write("other.fa", f">g\n{self.genome[::-1]}\n")
+        self.refuses("in.cram.*--reference", "in.cram", "--reference", "other.fa")
+        self.refuses("--reference absent", "in.cram", "--reference", "absent")
+        self.check("in.cram", "--reference", "moved.fa")
+
+    def test_cut_and_damaged_files(self):
+        for name, end_bytes in (("in.bam", 28), ("in.cram", 38)):
+            whole = (self.directory / name).read_bytes()
+            self.refuses("bad.*truncated", self.write("bad", whole[:-end_bytes]))
+            self.refuses("bad.*damaged", self.write("bad", whole[:-900] + bytes(9) + whole[-891:]))
+        self.refuses("bad.*damaged", self.write("bad", self.read("in.sam")[:-30]))
+
+    def test_real_reads_in_bam(self):
+        self.succeed(["samtools", "import", "-0", REAL_READS, "-O", "bam,level=1", "-o", "r.bam"])
+        self.kmer("count", "-k", 9, "r.bam", "--dump", "got")
+        self.kmer("count", "-k", 9, REAL_READS, "--dump", "expected")
+        self.assert_same_lines(self.read("got"), self.read("expected"))
+
+
+class Pipes(InputTest):
+    PIPED = 'cat in.fq | "$@"'
+
+    def setUp(self):
+        super().setUp()
+        self.write("in.fq", self.text)
+        self.write("a.fq", fastq(self.reads[::2]))
+        self.write("b.fa", fasta(self.reads[1::2]))
+
+    def test_standard_input_is_shared_out(self):
+        for name in ("-", "/dev/stdin"):
+            self.assertIn("read by 3 processes", self.check(name, script=self.PIPED))
+        self.check("-", "b.fa", script='gzip <a.fq | "$@"')
+        self.check(script='"$@" <(cat a.fq) <(xz <b.fa)')
+
+    def test_one_writer_may_fill_its_pipes_in_any_order(self):
+        self.check("one", "two", script='mkfifo one two; (cat in.fq >two; : >one) & "$@"')
+
+    def test_the_copy_outlives_the_process_that_made_it(self):
+        for flags in ((), ("--restart",)):
+            self.check("-", "--kill", "0@reading", "--kill", "1@counting", script=self.PIPED,
+                       flags=flags)
+
+    def count_while_killing(self, rank, *flags):
+        os.mkfifo(self.directory / "pipe")
+        with self.started([*launcher(3), *flags, "sh", "-c", 'echo $$ >pid$RELAY_RANK; exec "$@"',
+                           "-", KMER, "count", "pipe", "--dump", "dump"]) as job:
+            with open(self.directory / "pipe", "r+b", buffering=0) as pipe:
+                # More than a pipe holds, so the copying has begun.
+                pipe.write(b"\n" * (2 << 20) + self.text[:-5000])
+                os.kill(int(self.read(f"pid{rank}")), signal.SIGKILL)
+                self.assertTrue(any("lost rank" in line for line in job.stderr))
+                pipe.write(self.text[-5000:])
+            return finish(job)
+
+    def test_the_copying_goes_on_after_another_process_is_lost(self):
+        self.assertEqual(self.count_while_killing(1).returncode, 0)
+        self.assert_counted(self.reads)
+
+    def test_nobody_counts_the_rest_of_a_pipe_whose_reader_is_lost(self):
+        result = self.count_while_killing(0, "--restart")
+        self.assertIn("no process that is left can read pipe", result.stderr)
+        self.assertNotEqual(result.returncode, 0)
+        self.assertNotIn("dump", self.files())
+
+    def test_refusals(self):
+        self.refuses("standard input is given twice", "-", "-", script=self.PIPED)
+        self.refuses("standard input, record 2: .*truncated", "-", script='head -6 in.fq | "$@"')
+        self.refuses(r"a copy of standard input in absent \(TMPDIR\)", "-", script=self.PIPED,
+                     each='TMPDIR=absent exec "$@"')
+        self.refuses("only rank 0 reads pipes", script='mkfifo p0 p1 p2; cat a.fq >p0 & "$@"',
+                     each='exec "$@" p$RELAY_RANK')
+
+
+class OwnFiles(InputTest):
+    """Two nodes of four processes work in folders of their own."""
+
+    NODES = {"each": 'cd $((RELAY_RANK / 4)) && exec "$@"', "shape": (8, 2)}
+    NAMES = ("a.fq", "b.fa.gz", "c.fa", "both.fa")
+
+    def setUp(self):
+        super().setUp()
+        for node in "01":
+            (self.directory / node).mkdir()
+            self.write(f"{node}/both.fa", fasta(self.reads[3::4]))
+        self.write("0/a.fq", fastq(self.reads[0::4]))
+        self.write("1/b.fa.gz", gzip.compress(fasta(self.reads[1::4]).encode()))
+        self.write("1/c.fa", fasta(self.reads[2::4]))
+
+    def test_every_file_counts_once(self):
+        for flags in ((), ("--kill", "4@counting"), ("--updates", "--resume", "--kill", "0@reading")):
+            self.check(*self.NAMES, *flags, **self.NODES)
+
+    def test_a_node_shares_out_its_own_gzipped_file(self):
+        packed = pathlib.Path(REAL_READS).read_bytes()
+        self.write("1/real.gz", packed)
+        self.assertIn("read by 8", self.count("-k", 9, "a.fq", "real.gz", **self.NODES).stderr)
+        self.kmer("count", "-k", 9, "0/a.fq", REAL_READS, "--dump", "expected")
+        self.assert_same_lines(self.read("dump"), self.read("expected"))
+        (self.directory / "dump").unlink()
+        self.write("1/real.gz", packed[:-8] + b"1234" + packed[-4:])
+        self.refuses("real.gz, record .*damaged", "-k", 9, "a.fq", "real.gz", **self.NODES)
+
+    def test_the_loss_of_the_only_node_with_a_file_is_an_error(self):
+        self.refuses_after_the_loss("b.fa.gz", *self.NAMES, "--kill", "1@counting", shape=(2, 2),
+                                    each='cd $RELAY_RANK && exec "$@"')
+
+    def test_refusals(self):
+        self.refuses("cannot open absent", *self.NAMES, "absent", **self.NODES)
+        self.write("1/again.fq", self.read("0/a.fq"))
+        self.refuses("given twice", *self.NAMES, "again.fq", **self.NODES)
+        self.refuses("cannot open 1/a.fq", each='exec "$@" $RELAY_RANK/a.fq', shape=(2, 2))
+
+
+if __name__ == "__main__":
+    unittest.main()
