@@ -32,3 +32,4 @@ endfunction()
 
 use_if_found(HTSLIB htslib/sam.h hts "SAM, BAM and CRAM" input/alignments.cpp)
 use_if_found(LIBARCHIVE archive.h archive "zstd, xz, bzip2 and lz4" input/unpacker.cpp)
+use_if_found(ISAL isa-l/igzip_lib.h isal "faster gzip")

@@ -133,7 +133,9 @@ class Alignments(InputTest):
 
     def test_cram_needs_its_reference(self):
         (self.directory / "genome.fa").rename(self.directory / "moved.fa")
-        self.refuses("in.cram.*--reference", "in.cram")
+        # htslib names the file that it has looked for.
+        self.assertRegex(self.count("in.cram").stderr,
+                         r"\A.*genome.fa: No such.*\nrelay-kmer: in.cram.*--reference\n")
         self.write("other.fa", f">g\n{self.genome[::-1]}\n")
         self.refuses("in.cram.*--reference", "in.cram", "--reference", "other.fa")
         self.refuses("--reference absent", "in.cram", "--reference", "absent")
@@ -203,8 +205,8 @@ class Pipes(InputTest):
         self.refuses("standard input, record 2: .*truncated", "-", script='head -6 in.fq | "$@"')
         self.refuses(r"a copy of standard input in absent \(TMPDIR\)", "-", script=self.PIPED,
                      each='TMPDIR=absent exec "$@"')
-        self.refuses("only rank 0 reads pipes", script='mkfifo p0 p1 p2; cat a.fq >p0 & "$@"',
-                     each='exec "$@" p$RELAY_RANK')
+        self.refuses("only rank 0 reads pipes", "pipe", each='cd $RELAY_RANK && exec "$@"',
+                     script='mkdir 0 1 2; mkfifo {0,1,2}/pipe; cat a.fq >0/pipe & "$@"')
 
 
 class OwnFiles(InputTest):
@@ -244,7 +246,8 @@ class OwnFiles(InputTest):
         self.refuses("cannot open absent", *self.NAMES, "absent", **self.NODES)
         self.write("1/again.fq", self.read("0/a.fq"))
         self.refuses("given twice", *self.NAMES, "again.fq", **self.NODES)
-        self.refuses("cannot open 1/a.fq", each='exec "$@" $RELAY_RANK/a.fq', shape=(2, 2))
+        self.refuses("cannot open 1/a.fq", each='exec "$@" $RELAY_RANK/a.fq', shape=(2, 2),
+                     flags=["--commands-differ"])
 
 
 if __name__ == "__main__":

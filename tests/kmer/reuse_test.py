@@ -9,7 +9,7 @@ import unittest
 
 import reference
 from harness import KMER, KmerTest
-from programs import launcher, skip_case
+from programs import skip_case
 from reads import REAL_READS, fasta, random_bases
 
 
@@ -66,6 +66,14 @@ class Dumps(RealReadsTest):
         self.assertEqual(self.read_kff("one.kff"), self.jellyfish(31, (), ("-L", 60_000)))
         are_canonical = [(self.directory / name).read_bytes()[7] for name in ("none.kff", "one.kff")]
         self.assertEqual(are_canonical, [1, 0])
+
+    def test_the_counts_of_kff_are_as_wide_as_the_largest_needs(self):
+        for largest, count_bytes in ((255, 1), (256, 2)):
+            self.kmer("count", "-k", 8, "in.fa", "--max-count", largest, "--dump", "out.kff")
+            expected = self.jellyfish(8, dumping=("-U", largest))
+            self.assert_same(self.read_kff("out.kff"), expected)
+            size = (self.directory / "out.kff").stat().st_size
+            self.assertEqual(size // len(expected), 2 + count_bytes)
 
     def test_refusals(self):
         for pattern, words in (("below --min-count", "d --min-count 3 --max-count 2"),

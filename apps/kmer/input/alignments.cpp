@@ -124,11 +124,13 @@ class Alignments : public ByteSource {
 
 }  // namespace
 
-bool holds_alignments(const File& file) {
+std::optional<Packing> packing_of_alignments(const File& file) {
   hts_set_log_level(HTS_LOG_OFF);
   htsFormat format{};
-  if (hts_detect_format(open_raw(file).get(), &format) != 0) return false;
-  return format.format == sam || format.format == bam || format.format == cram;
+  if (hts_detect_format(open_raw(file).get(), &format) != 0) return std::nullopt;
+  if (format.format == sam || format.format == bam) return Packing::sam_or_bam;
+  if (format.format == cram) return Packing::cram;
+  return std::nullopt;
 }
 
 std::unique_ptr<ByteSource> open_alignments(const File& file, const std::string& reference) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "input/byte_source.hpp"
@@ -10,7 +11,8 @@ namespace kmer {
 
 inline constexpr bool has_htslib = KMER_HAS_HTSLIB != 0;
 
-bool holds_alignments(const File& file);
+/// Nothing if the file is none of them.
+std::optional<Packing> packing_of_alignments(const File& file);
 
 /// The reads as FASTA, as `samtools fasta` gives them: without secondary and supplementary
 /// alignments, and on the strand that was sequenced. `reference` is for CRAM, and may be empty.

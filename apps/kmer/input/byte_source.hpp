@@ -16,6 +16,9 @@ class Malformed : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// What turns a file's bytes into text. Only the first two can be entered in the middle.
+enum class Packing : std::uint8_t { plain, gzip, libarchive, sam_or_bam, cram };
+
 /// A place where reading can start: any byte of a plain file, or a block of a gzipped one.
 struct Entry {
   std::uint64_t bit = 0;

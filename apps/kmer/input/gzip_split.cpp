@@ -42,17 +42,18 @@ struct Survey {
 /// starts at the top of the file, that proves all the guesses.
 bool run_probe(Team& team, const File& file, int probe, Survey& survey) {
   Share& share = survey.share;
-  Inflater inflater{file, {share.begin.bit, probe_window(probe)}, share.end->bit};
-  inflater.stop_at_mark();
+  std::string& window = survey.probed_windows[probe] = probe_window(probe);
+  Inflater inflater{file, {share.begin.bit, window}};
+  inflater.stop_at_mark(share.end->bit);
   std::vector<char> text(128 * 1024);
   share.text_bytes = 0;
   while (const std::size_t bytes = inflater.read(text)) {
     share.text_bytes += bytes;
+    const std::size_t fresh = std::min(bytes, window.size());
+    window.erase(0, fresh).append(&text[bytes - fresh], fresh);
     const std::uint64_t done = inflater.file_offset() - share.begin.byte();
-    if (done > share.file_bytes() + 1) return false;
     team.report(probe * share.file_bytes() + done, probe_count * share.file_bytes());
   }
-  survey.probed_windows[probe] = inflater.window();
   return inflater.has_reached_mark();
 }
 
@@ -67,8 +68,12 @@ std::optional<Survey> survey_range(Team& team, const Range& range) {
   if (!end_bit) return std::nullopt;
   survey.share.end = {*end_bit};
   try {
-    for (int probe = 0; probe < probe_count; ++probe) {
-      if (!run_probe(team, file, probe, survey)) return std::nullopt;
+    if (!run_probe(team, file, 0, survey)) return std::nullopt;
+    // Nothing comes before the first range, so all its bytes are real.
+    if (range.begin == 0) {
+      survey.probed_windows[1] = survey.probed_windows[0];
+    } else if (!run_probe(team, file, 1, survey)) {
+      return std::nullopt;
     }
   } catch (const Malformed&) {
     return std::nullopt;

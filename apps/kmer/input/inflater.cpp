@@ -17,99 +17,133 @@ constexpr const char* lacks_end_block =
     "the BGZF data lacks its end block, so the file is truncated. If you know that it is whole, "
     "compress it again, as with `zcat FILE | gzip > NEW.gz`";
 
-// zlib's ways to ask for data with and without gzip's header and trailer.
-constexpr int with_wrapper = MAX_WBITS + 16;
-constexpr int without_wrapper = -MAX_WBITS;
-// What inflate() leaves in z_stream::data_type.
-constexpr int unused_bits_mask = 7;
-constexpr int between_blocks = 128;
+[[noreturn]] void throw_damaged(const char* cause) {
+  throw Malformed(fmt::format("the gzip data is damaged ({})", cause));
+}
 
 }  // namespace
 
-Inflater::Inflater(const File& file, const Entry& entry, std::optional<std::uint64_t> mark_bit)
+Inflater::Inflater(const File& file, const Entry& entry)
     : file_(file),
-      compressed_(file, entry.byte()),
-      buffer_(buffer_bytes),
-      mark_bit_(mark_bit),
-      is_in_head_(entry.bit > 0) {
-  const int used_bits = static_cast<int>(entry.bit % 8);
-  const int first_byte = used_bits > 0 ? take_byte() : 0;
-  if (inflateInit2(&stream_, is_in_head_ ? without_wrapper : with_wrapper) != Z_OK) {
-    throw std::bad_alloc{};
+      offset_(entry.byte()),
+      is_in_head_(entry.bit > 0),
+      is_within_member_(is_in_head_) {
+  if (const int used_bits = static_cast<int>(entry.bit % 8); is_in_head_) {
+    decoder_.start(entry.window, 8 - used_bits, take_byte() >> used_bits);
   }
-  if (used_bits > 0) inflatePrime(&stream_, 8 - used_bits, first_byte >> used_bits);
-  if (is_in_head_) {
-    inflateSetDictionary(&stream_, reinterpret_cast<const Bytef*>(entry.window.data()),
-                         static_cast<uInt>(entry.window.size()));
-  } else {
-    watch_header();
-  }
+  constexpr int with_wrapper = MAX_WBITS + 16;
+  if (inflateInit2(&header_stream_, with_wrapper) != Z_OK) throw std::bad_alloc{};
+}
+
+void Inflater::stop_at_mark(std::uint64_t bit) {
+  mark_bit_ = bit;
+  stops_at_mark_ = true;
+  buffer_.clear();
+}
+
+void Inflater::set_mark(std::uint64_t bit, std::uint64_t text_bytes) {
+  mark_bit_ = bit;
+  text_bytes_to_mark_ = text_bytes;
 }
 
 std::size_t Inflater::read(std::span<char> room) {
-  stream_.next_out = reinterpret_cast<Bytef*>(room.data());
-  stream_.avail_out = static_cast<uInt>(room.size());
-  while (stream_.avail_out == room.size() && !(stops_at_mark_ && has_reached_mark_) &&
-         (refill() || is_within_member_)) {
-    inflate_some();
+  std::size_t bytes = 0;
+  while (bytes == 0 && !(stops_at_mark_ && has_reached_mark_)) {
+    if (is_within_member_) {
+      bytes = inflate_some(room);
+    } else if (unread().empty()) {
+      break;
+    } else {
+      begin_member();
+    }
   }
-  return room.size() - stream_.avail_out;
+  return bytes;
 }
 
-std::string Inflater::window() {
-  std::string text(window_bytes, '\0');
-  uInt size = 0;
-  inflateGetDictionary(&stream_, reinterpret_cast<Bytef*>(text.data()), &size);
-  return text.substr(size) + text.substr(0, size);
+/// Empty only if no compressed bytes are left.
+std::span<char> Inflater::unread() {
+  if (offset_ < buffer_offset_ || offset_ >= buffer_offset_ + buffer_.size()) refill();
+  return std::span{buffer_}.subspan(offset_ - buffer_offset_);
 }
 
-/// False if no compressed bytes are left.
-bool Inflater::refill() {
-  if (stream_.avail_in == 0) {
-    stream_.next_in = reinterpret_cast<Bytef*>(buffer_.data());
-    stream_.avail_in = static_cast<uInt>(compressed_.read(buffer_));
-  }
-  return stream_.avail_in > 0;
+void Inflater::refill() {
+  buffer_offset_ = offset_;
+  buffer_.resize(buffer_bytes - offset_ % buffer_bytes);
+  buffer_.resize(file_.read_at(offset_, buffer_));
+  if (!stops_at_mark_ || *mark_bit_ / 8 >= offset_ + buffer_.size()) return;
+  if (*mark_bit_ / 8 < offset_) return buffer_.clear();
+  // A decoder does not tell where its blocks end. So the mark is replaced with an empty last block,
+  // which it finds only if one ends there.
+  buffer_.resize(*mark_bit_ / 8 - offset_ + 1);
+  const int is_last_block = 1 << *mark_bit_ % 8;
+  buffer_.back() = static_cast<char>((buffer_.back() & (is_last_block - 1)) | is_last_block);
+  if (*mark_bit_ % 8 > 5) buffer_.push_back(0);
+  buffer_.insert(buffer_.end(), {0, 0, '\xff', '\xff'});
 }
 
 std::uint8_t Inflater::take_byte() {
-  if (!refill()) throw Malformed(truncated);
-  --stream_.avail_in;
-  return *stream_.next_in++;
+  const std::span<char> bytes = unread();
+  if (bytes.empty()) throw Malformed(truncated);
+  ++offset_;
+  return bytes.front();
 }
 
-/// Goes no further than the end of a block.
-void Inflater::inflate_some() {
-  const Bytef* const text = stream_.next_out;
-  const int result = inflate(&stream_, Z_BLOCK);
-  if (result == Z_MEM_ERROR) throw std::bad_alloc{};
-  if (result == Z_BUF_ERROR && stream_.avail_in == 0) throw Malformed(truncated);
-  if (result != Z_OK && result != Z_STREAM_END) {
-    throw Malformed(fmt::format("the gzip data is damaged ({})",
-                                stream_.msg != nullptr ? stream_.msg : zError(result)));
-  }
-  if (header_.done == 1) close_last_member(is_bgzf_member());
-  if (is_in_head_ && !has_reached_mark_ && !stops_at_mark_) {
-    const auto bytes = static_cast<uInt>(stream_.next_out - text);
-    checksums_.head_crc = crc32(checksums_.head_crc, text, bytes);
-    checksums_.head_bytes += bytes;
-  }
-  is_within_member_ = result != Z_STREAM_END;
-  if (!is_within_member_) return end_member();
-
-  const std::uint64_t bit = 8 * file_offset() - (stream_.data_type & unused_bits_mask);
-  if ((stream_.data_type & between_blocks) != 0 && bit == mark_bit_) {
-    has_reached_mark_ = true;
-    if (!is_in_head_) checksums_.tail_crc = stream_.adler;
-    checksums_.is_tail_bgzf = is_bgzf_member();
-  }
+std::uint32_t Inflater::take_number() {
+  std::uint32_t number = 0;
+  for (int shift = 0; shift < 32; shift += 8) number |= std::uint32_t{take_byte()} << shift;
+  return number;
 }
 
-void Inflater::watch_header() {
+/// zlib reads the header, and stops before the first block.
+void Inflater::begin_member() {
+  inflateReset(&header_stream_);
   header_ = {};
   header_.extra = extra_field_.data();
   header_.extra_max = static_cast<uInt>(extra_field_.size());
-  inflateGetHeader(&stream_, &header_);
+  inflateGetHeader(&header_stream_, &header_);
+  while (header_.done != 1) {
+    const std::span<char> bytes = unread();
+    if (bytes.empty()) throw Malformed(truncated);
+    header_stream_.next_in = header_stream_.next_out = reinterpret_cast<Bytef*>(bytes.data());
+    header_stream_.avail_in = static_cast<uInt>(bytes.size());
+    const int result = inflate(&header_stream_, Z_BLOCK);
+    if (result != Z_OK) throw_damaged(header_stream_.msg ? header_stream_.msg : zError(result));
+    offset_ += bytes.size() - header_stream_.avail_in;
+  }
+  close_last_member(is_bgzf_member());
+  decoder_.start({}, 0, 0);
+  is_within_member_ = true;
+  crc_ = 0;
+  member_bytes_ = 0;
+}
+
+std::size_t Inflater::inflate_some(std::span<char> room) {
+  if (text_bytes_to_mark_ > 0U) room = room.first(std::min(room.size(), *text_bytes_to_mark_));
+  const std::span<char> bytes = unread();
+  const DeflateDecoder::Step step = decoder_.decode(bytes, room);
+  if (bytes.empty() && step.text_bytes == 0 && !step.has_ended) throw Malformed(truncated);
+  offset_ += step.used_bytes;
+  // Members may end and begin between the last text before the mark and the mark itself.
+  if (text_bytes_to_mark_ == 0U &&
+      (step.text_bytes > 0 || (step.has_ended && 8 * offset_ > mark_bit_))) {
+    reach_mark();
+  }
+  if (text_bytes_to_mark_) *text_bytes_to_mark_ -= step.text_bytes;
+  if (!stops_at_mark_) crc_ = DeflateDecoder::checksum(crc_, room.first(step.text_bytes));
+  member_bytes_ += step.text_bytes;
+  if (is_in_head_ && !has_reached_mark_) {
+    checksums_.head_crc = crc_;
+    checksums_.head_bytes = member_bytes_;
+  }
+  if (step.has_ended) end_member();
+  return step.text_bytes;
+}
+
+void Inflater::reach_mark() {
+  has_reached_mark_ = true;
+  text_bytes_to_mark_.reset();
+  if (!is_in_head_) checksums_.tail_crc = crc_;
+  checksums_.is_tail_bgzf = is_bgzf_member();
 }
 
 /// The extra field is a row of parts, each with two letters, a length of two bytes, and its data.
@@ -138,27 +172,33 @@ void Inflater::close_last_member(bool is_bgzf_next) {
 }
 
 void Inflater::end_member() {
-  needs_end_block_ = is_bgzf_member() && stream_.total_out > 0;
+  if (stops_at_mark_ && 8 * offset_ > mark_bit_) {
+    constexpr int empty_block_bits = 3 + 32;
+    if (offset_ != (*mark_bit_ + empty_block_bits + 7) / 8) throw Malformed(truncated);
+    return reach_mark();
+  }
+  is_within_member_ = false;
+  needs_end_block_ = is_bgzf_member() && member_bytes_ > 0;
   follows_head_ = is_in_head_;
-  if (is_in_head_) {
-    // The trailer is the checksum and then the length, in four bytes each.
-    std::uint64_t trailer = 0;
-    for (int shift = 0; shift < 64; shift += 8) trailer |= std::uint64_t{take_byte()} << shift;
-    if (!has_reached_mark_) checksums_.stated_crc = static_cast<std::uint32_t>(trailer);
-    is_in_head_ = false;
+  const std::uint32_t stated_crc = take_number();
+  const std::uint32_t stated_bytes = take_number();
+  if (std::exchange(is_in_head_, false)) {
+    if (!has_reached_mark_) checksums_.stated_crc = stated_crc;
+  } else if (!stops_at_mark_) {
+    if (stated_crc != crc_) throw_damaged("incorrect data check");
+    if (stated_bytes != static_cast<std::uint32_t>(member_bytes_))
+      throw_damaged("incorrect length check");
   }
   member_end_ = file_offset();
   skip_padding();
-  if (!refill()) close_last_member(/*is_bgzf_next=*/false);
-  inflateReset2(&stream_, with_wrapper);
-  watch_header();
+  if (unread().empty()) close_last_member(/*is_bgzf_next=*/false);
 }
 
 /// Tapes and `dd conv=sync` fill a file up with zeros. Zeros with more after them are a hole.
 void Inflater::skip_padding() {
-  if (!refill() || *stream_.next_in != 0) return;
-  while (refill()) {
-    if (take_byte() != 0) throw Malformed("the gzip data is damaged (zeros between its members)");
+  if (unread().empty() || unread().front() != 0) return;
+  while (!unread().empty()) {
+    if (take_byte() != 0) throw_damaged("zeros between its members");
   }
 }
 

@@ -11,11 +11,12 @@
 #include <vector>
 
 #include "input/byte_source.hpp"
+#include "input/deflate_decoder.hpp"
 #include "input/record_parser.hpp"
 
 namespace kmer {
 
-/// zlib checks the members that an inflater sees whole. This is what it takes to check the others.
+/// An inflater checks the members that it sees whole. This is what it takes to check the others.
 struct Checksums {
   /// From the entry to the end of the member that it lies in, or to the mark if that comes first.
   std::uint32_t head_crc = 0;
@@ -34,32 +35,33 @@ class Inflater : public ByteSource {
  public:
   static constexpr std::size_t window_bytes = 32 * 1024;
 
-  /// `mark_bit` is the block at which the next share begins, if there is one.
-  Inflater(const File& file, const Entry& entry, std::optional<std::uint64_t> mark_bit = {});
+  Inflater(const File& file, const Entry& entry);
   Inflater(const Inflater&) = delete;
   Inflater& operator=(const Inflater&) = delete;
-  ~Inflater() override { inflateEnd(&stream_); }
+  ~Inflater() override { inflateEnd(&header_stream_); }
 
   /// Throws Malformed.
   std::size_t read(std::span<char> room) override;
-  std::uint64_t file_offset() const override {
-    return compressed_.file_offset() - stream_.avail_in;
-  }
+  std::uint64_t file_offset() const override { return offset_; }
 
-  /// Makes the mark the end of the text, and skips the checksums.
-  void stop_at_mark() { stops_at_mark_ = true; }
+  /// The mark is the block at which the next share begins. This makes it the end of the text, and
+  /// skips the checksums. The mark is reached only if a block does end at that bit.
+  void stop_at_mark(std::uint64_t bit);
+  /// For a mark that is known to come after so much text. The text goes on after it.
+  void set_mark(std::uint64_t bit, std::uint64_t text_bytes);
   /// Makes it an error if BGZF stops where its writer would have gone on.
   void look_for_cuts(Format format) { format_ = format; }
   bool has_reached_mark() const { return has_reached_mark_; }
-  /// The last window_bytes of text, padded at the front.
-  std::string window();
   const Checksums& checksums() const { return checksums_; }
 
  private:
-  bool refill();
+  std::span<char> unread();
+  void refill();
   std::uint8_t take_byte();
-  void inflate_some();
-  void watch_header();
+  std::uint32_t take_number();
+  void begin_member();
+  std::size_t inflate_some(std::span<char> room);
+  void reach_mark();
   bool is_bgzf_member() const;
   bool may_lack_end_block() const;
   void close_last_member(bool is_bgzf_next);
@@ -67,19 +69,25 @@ class Inflater : public ByteSource {
   void skip_padding();
 
   const File& file_;
-  PlainSource compressed_;
+  std::uint64_t offset_;
   std::vector<char> buffer_;
-  z_stream stream_{};
+  std::uint64_t buffer_offset_ = 0;
+  DeflateDecoder decoder_;
   std::optional<std::uint64_t> mark_bit_;
+  std::optional<std::uint64_t> text_bytes_to_mark_;
   bool stops_at_mark_ = false;
   bool has_reached_mark_ = false;
   /// Within the member that the entry lies in the middle of.
   bool is_in_head_;
-  bool is_within_member_ = true;
+  bool is_within_member_;
+  /// Of the current member so far.
+  std::uint32_t crc_ = 0;
+  std::uint64_t member_bytes_ = 0;
   Checksums checksums_;
 
   /// Of the current member, unless that is the head.
   gz_header header_{};
+  z_stream header_stream_{};
   std::array<Bytef, 256> extra_field_{};
   std::optional<Format> format_;
   /// Where the member before ended.

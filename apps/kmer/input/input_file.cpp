@@ -36,7 +36,7 @@ std::string start_of_text(const InputFile& input, const File& file) {
 
 Packing packing_of(const File& file, std::string_view head) {
   if constexpr (has_htslib) {
-    if (holds_alignments(file)) return Packing::htslib;
+    if (const auto packing = packing_of_alignments(file)) return *packing;
   }
   if (head.starts_with("\x1f\x8b")) return Packing::gzip;
   if constexpr (has_libarchive) {
@@ -85,8 +85,11 @@ void InputFile::examine(File file, bool holds_it_open) {
   fingerprint = bytes + hash_text(head + sample_at(file, bytes - head.size()));
   try {
     packing = packing_of(file, head);
-    digest_of_start = hash_text(start_of_text(*this, file));
-    const std::optional<Format> found = format_of(LineReader{*open_source(*this, file, {})});
+    // For the first record of CRAM, every process would load a chromosome.
+    const bool is_cram = packing == Packing::cram;
+    digest_of_start = is_cram ? fingerprint : hash_text(start_of_text(*this, file));
+    const std::optional<Format> found =
+        is_cram ? Format::fasta : format_of(LineReader{*open_source(*this, file, {})});
     has_records = found.has_value();
     format = found.value_or(Format::fasta);
   } catch (const Malformed& malformed) {
@@ -116,7 +119,7 @@ InputFile find_input(const std::string& path, const std::string& reference, bool
 std::unique_ptr<ByteSource> open_source(const InputFile& input, const File& file,
                                         const Entry& entry) {
   if constexpr (has_htslib) {
-    if (input.packing == Packing::htslib) return open_alignments(file, input.reference);
+    if (input.holds_alignments()) return open_alignments(file, input.reference);
   }
   if constexpr (has_libarchive) {
     if (input.packing == Packing::libarchive) {

@@ -9,8 +9,6 @@
 
 namespace kmer {
 
-/// What turns its bytes into text. Only the first two can be entered in the middle.
-enum class Packing : std::uint8_t { plain, gzip, libarchive, htslib };
 enum class Origin : std::uint8_t { file, pipe, standard_input };
 
 /// What every process knows of an input, even one that lacks it.
@@ -25,6 +23,9 @@ struct InputTraits {
   std::uint64_t digest_of_start = 0;
 
   bool is_plain() const { return packing == Packing::plain; }
+  bool holds_alignments() const {
+    return packing == Packing::sam_or_bam || packing == Packing::cram;
+  }
 };
 
 struct InputFile : InputTraits {

@@ -58,7 +58,7 @@ std::uint64_t Reads::estimate_bases() const {
   std::uint64_t bases = 0;
   for (const InputFile& input : inputs_) {
     const std::uint64_t text_bytes = input.bytes * (input.is_plain() ? 1 : usual_compression);
-    const bool has_qualities = input.format == Format::fastq || input.packing == Packing::htslib;
+    const bool has_qualities = input.format == Format::fastq || input.holds_alignments();
     bases += has_qualities ? text_bytes / 2 : text_bytes;
   }
   return bases;

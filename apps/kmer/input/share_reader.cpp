@@ -24,7 +24,8 @@ class ShareReader {
     if (share_.input.packing != Packing::gzip) {
       return {read(file, *open_source(share_.input, file, share_.begin))};
     }
-    Inflater source{file, share_.begin, share_.end ? std::optional{share_.end->bit} : std::nullopt};
+    Inflater source{file, share_.begin};
+    if (share_.end) source.set_mark(share_.end->bit, share_.text_bytes);
     source.look_for_cuts(share_.input.format);
     ShareResult result{read(file, source)};
     if (!share_.is_whole_file()) result.checksums = source.checksums();

@@ -8,11 +8,10 @@ namespace {
 
 /// A range must hold several blocks.
 constexpr std::uint64_t min_range_bytes = 256 * 1024;
-constexpr std::uint64_t min_ranges = 4;
 
-/// The file's fair part of the ranks, among files of `all_bytes`.
-std::uint64_t range_count(const InputFile& input, std::uint64_t all_bytes, int ranks) {
-  return std::min(input.bytes * ranks / all_bytes, input.bytes / min_range_bytes);
+/// The fair part of the ranks for so many of all bytes, rounded to the nearest.
+std::uint64_t part_of(std::uint64_t ranks, std::uint64_t bytes, std::uint64_t all_bytes) {
+  return (ranks * bytes + all_bytes / 2) / all_bytes;
 }
 
 }  // namespace
@@ -63,21 +62,29 @@ GzipPlan::GzipPlan(std::span<const InputFile> inputs, int ranks) : ranks_(ranks)
   const std::uint64_t all_bytes = total_bytes(inputs, /*is_plain=*/false);
   for (const InputFile& input : inputs) {
     if (input.is_plain()) continue;
-    const bool is_worth_splitting =
-        input.packing == Packing::gzip && range_count(input, all_bytes, ranks) >= min_ranges;
+    const bool is_worth_splitting = input.packing == Packing::gzip &&
+                                    input.bytes >= 2 * min_range_bytes &&
+                                    part_of(ranks, input.bytes, all_bytes) >= 2;
     (is_worth_splitting ? split_files_ : whole_files_).push_back(input);
   }
+  if (split_files_.empty()) return;
+  splitters_ =
+      static_cast<int>(part_of(ranks, total_bytes(split_files_, /*is_plain=*/false), all_bytes));
 }
 
 std::optional<Range> GzipPlan::range_of(int place) const {
+  if (place < ranks_ - splitters_) return std::nullopt;
   const std::uint64_t all_bytes = total_bytes(split_files_, /*is_plain=*/false);
-  std::uint64_t index = place;
+  std::uint64_t bytes = 0;
   for (const InputFile& input : split_files_) {
-    const std::uint64_t count = range_count(input, all_bytes, ranks_);
-    if (index < count) {
-      return Range{input, input.bytes * index / count, input.bytes * (index + 1) / count};
-    }
-    index -= count;
+    const std::uint64_t first = part_of(splitters_, bytes, all_bytes);
+    bytes += input.bytes;
+    const std::uint64_t places = part_of(splitters_, bytes, all_bytes) - first;
+    const std::uint64_t index = place - (ranks_ - splitters_) - first;
+    if (index >= places) continue;
+    const std::uint64_t count = std::min(places, input.bytes / min_range_bytes);
+    if (index >= count) break;
+    return Range{input, input.bytes * index / count, input.bytes * (index + 1) / count};
   }
   return std::nullopt;
 }

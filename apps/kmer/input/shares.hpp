@@ -61,6 +61,8 @@ class GzipPlan {
 
  private:
   int ranks_;
+  /// So many of the last places get ranges.
+  int splitters_ = 0;
   std::vector<InputFile> whole_files_;
   std::vector<InputFile> split_files_;
 };

@@ -1,11 +1,14 @@
-// Each process sorts its counts a run at a time, and sends every run to the lead as sections of the
-// file. Readers merge the sections, so nothing is sorted across processes.
+// Each process sorts its counts a run at a time, and sends every run to the lead as a section of
+// the file. Readers merge the sections, so nothing is sorted across processes.
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
 #include <cstring>
 #include <functional>
 #include <optional>
+#include <stdexcept>
 #include <vector>
 
 #include "output/dump.hpp"
@@ -21,7 +24,6 @@ struct Chunk {
 
   /// In the first chunk of a section, and otherwise zero.
   std::uint64_t section_records = 0;
-  int count_bytes = 0;
   std::uint32_t size = 0;
   /// With room for a record more, and for the whole words in which it is written.
   std::array<char, capacity + 64> bytes{};
@@ -44,6 +46,13 @@ void put_big_endian(Huge word, int bytes, char* out) {
   put_big_endian(word.low(), 16, out + bytes - 16);
 }
 
+[[noreturn]] void refuse_count(std::uint64_t count) {
+  throw std::runtime_error(fmt::format(
+      "a k-mer occurs {} times, but kmc_tools reads only counts of 32 bits. Give --max-count "
+      "4294967295 to leave it out, or a higher one to write wider counts",
+      count));
+}
+
 template <KmerWord Word>
 class KffDump : public Dump<Word> {
  public:
@@ -51,21 +60,23 @@ class KffDump : public Dump<Word> {
       : team_(team),
         file_(file),
         kmer_bytes_((settings.k + 3) / 4),
-        most_run_entries_(std::clamp<std::uint64_t>(
-            most_bytes / 2 / RunSorter<Word>::bytes_per_entry, 1 << 12, 1 << 26)),
-        runs_{Run{{settings.k, 0}}, Run{{settings.k, 0}}} {
+        count_bytes_(kff_count_bytes(settings)),
+        most_run_entries_(std::clamp<std::uint64_t>(most_bytes / RunSorter<Word>::bytes_per_entry,
+                                                    1 << 12, 1 << 26)),
+        sorter_(settings.k, 0) {
     if (file != nullptr) layout_.emplace(*file, settings);
-    for (Run& run : runs_) lengthen(run);
+    plan_next_run();
   }
 
   void add(typename Dump<Word>::Counts counts) override {
     for (const Entry& entry : counts) {
-      Run& run = runs_[entry.count > 0xff ? 1 : 0];
-      run.sorter.add(entry);
-      run.count_bits |= entry.count;
-      if (run.sorter.size() == run.entries) [[unlikely]] {
-        send_section(run);
-        lengthen(run);
+      if (entry.count >> (8 * count_bytes_ - 1) > 1) [[unlikely]] {
+        refuse_count(entry.count);
+      }
+      sorter_.add(entry);
+      if (sorter_.size() == run_entries_) [[unlikely]] {
+        send_section();
+        plan_next_run();
       }
     }
     epoch().poll_while_busy();
@@ -77,7 +88,7 @@ class KffDump : public Dump<Word> {
   }
 
   void finish() override {
-    for (Run& run : runs_) send_section(run);
+    send_section();
     end_pass();
     if (layout_) layout_->finish();
   }
@@ -86,35 +97,26 @@ class KffDump : public Dump<Word> {
   using Entry = CountedKmer<Word>;
   using ChunkEpoch = Epoch<Chunk, std::function<void(const Chunk&, relay::Rank)>>;
 
-  struct Run {
-    RunSorter<Word> sorter;
-    std::uint64_t entries = 0;
-    std::uint64_t count_bits = 0;
-    std::uint64_t sent_entries = 0;
-  };
-
   /// Short runs keep the disk busy from the start, and long ones keep the sections few.
-  void lengthen(Run& run) {
-    run.entries =
-        std::min(std::max<std::uint64_t>(run.sent_entries / 8, 1 << 17), most_run_entries_);
-    run.sorter.reserve(std::min(std::bit_ceil(run.entries), most_run_entries_));
+  void plan_next_run() {
+    run_entries_ =
+        std::min(std::max<std::uint64_t>(sent_entries_ / 16, 1 << 17), most_run_entries_);
+    sorter_.reserve(std::min(std::bit_ceil(run_entries_), most_run_entries_));
   }
 
-  void send_section(Run& run) {
-    const int count_bytes = static_cast<int>(std::bit_width(run.count_bits) + 7) / 8;
-    chunk_.section_records = run.sorter.size();
-    chunk_.count_bytes = count_bytes;
-    run.sent_entries += run.sorter.size();
-    run.count_bits = 0;
+  void send_section() {
+    chunk_.section_records = sorter_.size();
+    sent_entries_ += sorter_.size();
     std::size_t size = 0;
-    run.sorter.drain([&, kmer_bytes = kmer_bytes_](std::span<const Entry> piece) {
-      for (const auto& [kmer, count] : piece) {
-        put_big_endian(kmer, kmer_bytes, &chunk_.bytes[size]);
-        put_big_endian(count, count_bytes, &chunk_.bytes[size + kmer_bytes]);
-        size += kmer_bytes + count_bytes;
-        if (size >= Chunk::capacity) send_chunk(std::exchange(size, 0));
-      }
-    });
+    sorter_.drain(
+        [&, kmer_bytes = kmer_bytes_, count_bytes = count_bytes_](std::span<const Entry> piece) {
+          for (const auto& [kmer, count] : piece) {
+            put_big_endian(kmer, kmer_bytes, &chunk_.bytes[size]);
+            put_big_endian(count, count_bytes, &chunk_.bytes[size + kmer_bytes]);
+            size += kmer_bytes + count_bytes;
+            if (size >= Chunk::capacity) send_chunk(std::exchange(size, 0));
+          }
+        });
     if (size > 0) send_chunk(size);
   }
 
@@ -129,7 +131,7 @@ class KffDump : public Dump<Word> {
     const auto write = [this](const Chunk& chunk, relay::Rank from) {
       std::uint64_t& offset = offsets_[from];
       if (chunk.section_records > 0) {
-        offset = layout_->add_section(chunk.section_records, chunk.count_bytes);
+        offset = layout_->add_section(chunk.section_records);
       }
       file_->write_at(offset, {chunk.bytes.data(), chunk.size});
       offset += chunk.size;
@@ -141,9 +143,11 @@ class KffDump : public Dump<Word> {
   Team& team_;
   OutputFile* file_;
   int kmer_bytes_;
+  int count_bytes_;
   std::uint64_t most_run_entries_;
-  /// Nearly all counts fit one byte, so the others get sections of their own.
-  std::array<Run, 2> runs_;
+  RunSorter<Word> sorter_;
+  std::uint64_t run_entries_ = 0;
+  std::uint64_t sent_entries_ = 0;
   std::optional<ChunkEpoch> epoch_;
   Chunk chunk_;
   /// These two for the lead.

@@ -11,13 +11,16 @@
 
 namespace kmer {
 
+/// The same in all sections, or kmc_tools would misread them when it merges.
+int kff_count_bytes(const Settings& settings);
+
 class KffFile {
  public:
   KffFile(OutputFile& file, const Settings& settings);
 
   /// Returns where the caller is to write the records: each a k-mer in (k + 3) / 4 bytes and its
   /// count, both with the highest byte first.
-  std::uint64_t add_section(std::uint64_t records, int count_bytes);
+  std::uint64_t add_section(std::uint64_t records);
   void finish();
 
  private:
@@ -33,8 +36,6 @@ class KffFile {
   const Settings& settings_;
   std::uint64_t end_ = 0;
   std::vector<Section> sections_;
-  int count_bytes_ = 0;
-  int most_count_bytes_ = 0;
 };
 
 }  // namespace kmer
