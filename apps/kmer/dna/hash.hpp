@@ -18,7 +18,7 @@ constexpr std::uint64_t hash_of(Wide word) {
 }
 
 constexpr std::uint64_t hash_of(Huge word) {
-  return hash_of(hash_of(word.high())) + hash_of(word.low());
+  return hash_of(hash_of(word[3]) + word[2]) + 5 * hash_of(hash_of(word[1]) + word[0]);
 }
 
 constexpr std::uint64_t hash_text(std::string_view text) {

@@ -44,10 +44,15 @@ constexpr char letter_of(unsigned code) {
   return "ACGT"[code & 3];
 }
 
-/// With | and not ||, so that a loop over letters has no branch and can be vectorized.
+/// By a minimum, so that a loop over letters can be vectorized. GCC turns a row of comparisons into
+/// a test of one bit, which can't be.
 constexpr bool is_base(char letter) {
-  const char lower = static_cast<char>(letter | 0x20);
-  return (lower == 'a') | (lower == 'c') | (lower == 'g') | (lower == 't') | (lower == 'u');
+  const auto distance = [letter](int ignored, char base) {
+    return static_cast<std::uint8_t>((letter | ignored) ^ base);
+  };
+  const std::uint8_t to_a_or_c = distance(0x22, 'c');
+  const std::uint8_t to_t_or_u = distance(0x21, 'u');
+  return std::min(std::min(to_a_or_c, to_t_or_u), distance(0x20, 'g')) == 0;
 }
 
 static_assert(code_of('U') == code_of('T') && code_of('u') == code_of('T'));
@@ -69,7 +74,8 @@ constexpr Wide reverse_bases(Wide word) {
 }
 
 constexpr Huge reverse_bases(Huge word) {
-  return {reverse_bases(word.low()), reverse_bases(word.high())};
+  return {reverse_bases(word[3]), reverse_bases(word[2]), reverse_bases(word[1]),
+          reverse_bases(word[0])};
 }
 
 /// As `takes_first ? first : second`, but never with a branch.
@@ -83,8 +89,7 @@ constexpr Wide either(bool takes_first, Wide first, Wide second) {
 }
 
 constexpr Huge either(bool takes_first, Huge first, Huge second) {
-  return {either(takes_first, first.high(), second.high()),
-          either(takes_first, first.low(), second.low())};
+  return Huge::by_limb([&](int at) { return either(takes_first, first[at], second[at]); });
 }
 
 template <KmerWord Word>
