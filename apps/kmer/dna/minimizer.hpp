@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cstdint>
 #include <limits>
+#include <span>
+#include <vector>
 
 #include "dna/hash.hpp"
 #include "dna/kmer.hpp"
@@ -36,22 +38,9 @@ struct EndMinimizers {
   Minimizer last = std::numeric_limits<Minimizer>::max();
 };
 
+/// Replaces `ends` with one entry for each k-mer. `length` is that of an m-mer.
 template <KmerWord Word>
-EndMinimizers end_minimizers(Word kmer, int k, int length) {
-  const auto mask = static_cast<std::uint32_t>(mask_of<Narrow>(length));
-  const int last_start = k - length;
-  EndMinimizers minimizers;
-  // From the last m-mer to the first, so that every shift of the word is by one base.
-  auto reverse_mmer =
-      static_cast<std::uint32_t>(reverse_complement(static_cast<Narrow>(kmer), length) >> 2);
-  for (int start = last_start; start >= 0; --start, kmer = kmer >> 2) {
-    const auto forward_mmer = static_cast<std::uint32_t>(kmer) & mask;
-    reverse_mmer = (reverse_mmer << 2 | (3 ^ forward_mmer >> 2 * (length - 1))) & mask;
-    const Minimizer score = score_of(std::min(forward_mmer, reverse_mmer));
-    if (start < last_start) minimizers.first = std::min(minimizers.first, score);
-    if (start > 0) minimizers.last = std::min(minimizers.last, score);
-  }
-  return minimizers;
-}
+void find_end_minimizers(std::span<const CountedKmer<Word>> kmers, int kmer_length, int length,
+                         std::vector<EndMinimizers>& ends);
 
 }  // namespace kmer

@@ -1,7 +1,12 @@
+// List contraction. In each round about a third of the segments, no two of them neighbours, drop
+// out and link their neighbours to each other. The last segment of a chain then knows its place,
+// and the rounds are undone in reverse: each segment learns its place from a former neighbour.
 #include "graph/chains.hpp"
 
 #include <algorithm>
+#include <utility>
 
+#include "dna/hash.hpp"
 #include "system/memory_gate.hpp"
 #include "team/collectives.hpp"
 
@@ -10,109 +15,152 @@ namespace {
 
 /// What a segment knows of its chain in one direction.
 struct Reach {
-  /// The outer end of the farthest segment known.
+  /// The near end of the next segment that has not dropped out. If there is none, the reach is
+  /// closed, and this is the outer end of the chain.
   Port far;
-  /// The front of the lowest segment from here to there. All of a cycle come to agree on it.
-  Port lowest;
-  std::uint64_t steps = 0;
-  /// In round r an open reach is exactly 2^r steps long, so its far segment reaches back to this
-  /// one. A closed reach has come to the end of the chain.
-  bool is_open = false;
+  std::uint64_t steps : 63 = 0;
+  bool is_open : 1 = false;
 };
 
 /// "Lengthen your reach from this end by mine."
 struct Extension {
   Port port;
   Reach reach;
+  bool asks_for_place = false;
+};
+
+/// The end of a segment that has dropped out, and the end of its neighbour that faced it.
+struct Debt {
+  Port creditor;
+  Port own;
+};
+
+/// "I was your neighbour at this end, and this is my place."
+struct Repayment {
+  Port port;
+  Port head;
+  std::uint64_t position = 0;
+  std::uint64_t cycle_length = 0;
+  bool is_nearer_to_head = false;
 };
 
 class Chains {
  public:
   Chains(Team& team, const std::vector<Partners>& partners)
-      : team_(team),
-        partners_(partners),
-        reaches_(gated_vector<std::array<Reach, 2>>(partners.size())) {}
+      : team_(team), reaches_(gated_vector<std::array<Reach, 2>>(partners.size())) {
+    for (std::size_t index = 0; index < partners.size(); ++index) {
+      team.tick();
+      for (const int end : {front, back}) {
+        const std::optional<Port> partner = partners[index][end];
+        reaches_[index][end] =
+            partner ? Reach{*partner, 1, true} : Reach{port(index, end), 0, false};
+      }
+      if (!is_last(index)) contenders_.push_back(index);
+    }
+  }
 
   std::vector<Place> place() && {
-    for (std::size_t index = 0; index < partners_.size(); ++index) start(index, partners_[index]);
-    jump_until_settled();
-    const std::vector<std::size_t> on_cycles = std::exchange(open_, {});
-    for (const std::size_t index : on_cycles) start(index, cut_cycle(index));
-    jump_until_settled();
-
-    std::vector<Place> places;
-    places.reserve(reaches_.size());
-    for (const auto& reaches : reaches_) {
+    while (add_up(team_, contenders_.size()).total > 0) contract();
+    contenders_ = std::vector<std::size_t>{};
+    places_ = gated_vector<Place>(reaches_.size());
+    cycle_lengths_ = gated_vector<std::uint64_t>(reaches_.size());
+    for (std::size_t index = 0; index < reaches_.size(); ++index) {
       team_.tick();
-      const bool is_flipped = reaches[back].far < reaches[front].far;
-      const Reach& to_head = reaches[is_flipped ? back : front];
-      places.push_back({to_head.far, to_head.steps, is_flipped});
+      if (is_last(index)) place_last(index);
     }
-    for (const std::size_t index : on_cycles) places[index].is_on_cycle = true;
-    return places;
+    for (; !debts_by_round_.empty(); debts_by_round_.pop_back()) repay(debts_by_round_.back());
+    return std::move(places_);
   }
 
  private:
-  void start(std::size_t index, const Partners& partners) {
-    team_.tick();
-    const Port own_front{team_.rank(), index, front};
-    for (const int end : {front, back}) {
-      const std::optional<Port> partner = partners[end];
-      reaches_[index][end] = partner ? Reach{partner->opposite(), own_front, 1, true}
-                                     : Reach{{team_.rank(), index, end}, own_front, 0, false};
-    }
-    if (partners[front] || partners[back]) open_.push_back(index);
+  Port port(std::size_t index, int end) const { return {team_.rank(), index, end}; }
+
+  bool is_last(std::size_t index) const {
+    const auto& [to_front, to_back] = reaches_[index];
+    return to_front.is_open ? to_front.far == port(index, back) : !to_back.is_open;
   }
 
-  /// Every round closes some reach of an unfinished chain, and lowers some `lowest` on a cycle that
-  /// it has not gone round. So after a round without either, only whole cycles are open.
-  void jump_until_settled() {
-    while (add_up(team_, jump()).total > 0) {
-    }
+  /// Every process can draw it for any segment, and no two segments get the same.
+  std::uint64_t lot_of(Port either_end) const {
+    const Narrow name = static_cast<Narrow>(either_end.rank()) << 40 | either_end.index();
+    return hash_of(hash_of(hash_of(name) + debts_by_round_.size()));
   }
 
-  /// Doubles every open reach, and returns how many were closed or lowered.
-  std::uint64_t jump() {
-    // Taken beforehand, since arrivals change the reaches.
-    extensions_.clear();
-    for (const std::size_t index : open_) {
+  bool drops_out(std::size_t index) const {
+    const std::uint64_t own = lot_of(port(index, front));
+    return std::ranges::all_of(reaches_[index], [&](const Reach& reach) {
+      return !reach.is_open || own < lot_of(reach.far);
+    });
+  }
+
+  void contract() {
+    std::vector<Debt>& debts = debts_by_round_.emplace_back();
+    // Chosen beforehand, since arrivals change the reaches of those that stay.
+    std::vector<std::size_t> leavers;
+    std::erase_if(contenders_, [&](std::size_t index) {
       team_.tick();
-      for (const int end : {front, back}) {
-        const Reach& reach = reaches_[index][end];
-        if (reach.is_open) extensions_.push_back({reach.far.opposite(), reaches_[index][1 - end]});
-      }
-    }
-    std::uint64_t changes = 0;
+      if (!drops_out(index)) return false;
+      leavers.push_back(index);
+      return true;
+    });
     auto epoch = begin_epoch<Extension>(team_, [&](const Extension& extension, relay::Rank) {
       Reach& reach = reaches_[extension.port.index()][extension.port.end()];
+      if (extension.asks_for_place) debts.push_back({reach.far, extension.port});
       const Reach& more = extension.reach;
-      if (!more.is_open || more.lowest < reach.lowest) ++changes;
-      reach = {more.far, std::min(reach.lowest, more.lowest), reach.steps + more.steps,
-               more.is_open};
+      reach = {more.far, reach.steps + more.steps, more.is_open};
     });
-    for (const Extension& extension : extensions_) epoch.send(extension.port.rank(), extension);
+    for (const std::size_t index : leavers) {
+      const std::array<Reach, 2>& reaches = reaches_[index];
+      for (bool is_first = true; const int end : {front, back}) {
+        if (!reaches[end].is_open) continue;
+        const Port neighbour = reaches[end].far;
+        epoch.send(neighbour.rank(), {neighbour, reaches[1 - end], std::exchange(is_first, false)});
+      }
+    }
     epoch.finish();
-    std::erase_if(open_, [&](std::size_t index) {
-      return !reaches_[index][front].is_open && !reaches_[index][back].is_open;
-    });
-    return changes;
+    std::erase_if(contenders_, [&](std::size_t index) { return is_last(index); });
   }
 
-  /// The two segments that meet at the cycle's lowest port both know that they do.
-  Partners cut_cycle(std::size_t index) const {
-    const Port cut = reaches_[index][front].lowest;
-    Partners partners = partners_[index];
-    for (const int end : {front, back}) {
-      if (partners[end] == cut || Port{team_.rank(), index, end} == cut) partners[end].reset();
+  void place_last(std::size_t index) {
+    const std::array<Reach, 2>& reaches = reaches_[index];
+    if (reaches[front].is_open) {
+      places_[index] = {.head = port(index, front), .is_on_cycle = true};
+      cycle_lengths_[index] = reaches[front].steps;
+      return;
     }
-    return partners;
+    const bool is_flipped = reaches[back].far < reaches[front].far;
+    const Reach& to_head = reaches[is_flipped ? back : front];
+    places_[index] = {to_head.far, to_head.steps, is_flipped};
+  }
+
+  void repay(const std::vector<Debt>& debts) {
+    auto epoch = begin_epoch<Repayment>(team_, [&](const Repayment& other, relay::Rank) {
+      const std::size_t index = other.port.index();
+      const std::uint64_t steps = reaches_[index][other.port.end()].steps;
+      std::uint64_t position =
+          other.position + (other.is_nearer_to_head ? steps : other.cycle_length - steps);
+      if (other.cycle_length > 0) position %= other.cycle_length;
+      const bool is_flipped = other.is_nearer_to_head == (other.port.end() == back);
+      places_[index] = {other.head, position, is_flipped, other.cycle_length > 0};
+      cycle_lengths_[index] = other.cycle_length;
+    });
+    for (const auto& [creditor, own] : debts) {
+      const Place& place = places_[own.index()];
+      epoch.send(creditor.rank(),
+                 {creditor, place.head, place.position, cycle_lengths_[own.index()],
+                  place.is_flipped == (own.end() == front)});
+    }
+    epoch.finish();
   }
 
   Team& team_;
-  const std::vector<Partners>& partners_;
+  /// Those of a segment that has dropped out stay as they were then.
   std::vector<std::array<Reach, 2>> reaches_;
-  std::vector<std::size_t> open_;
-  std::vector<Extension> extensions_;
+  /// The segments that have neither dropped out nor are the last of their chains.
+  std::vector<std::size_t> contenders_;
+  std::vector<std::vector<Debt>> debts_by_round_;
+  std::vector<Place> places_;
+  std::vector<std::uint64_t> cycle_lengths_;
 };
 
 }  // namespace

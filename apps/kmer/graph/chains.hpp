@@ -1,5 +1,5 @@
-// Tells each segment where it lies in its chain, by pointer jumping: a chain of n segments takes
-// about log2(n) epochs, wherever they are.
+// Tells each segment where it lies in its chain, wherever the others are. That takes three messages
+// for a segment, and a number of epochs that grows with the logarithm of the longest chain.
 #pragma once
 
 #include <array>

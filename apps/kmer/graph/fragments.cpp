@@ -27,20 +27,22 @@ Borders<Word> find_borders(Team& team, const KmerBuckets<Word>& buckets, const P
     std::uint16_t bucket = 0;
   };
   const int length = partition.minimizer_length(k);
+  std::vector<EndMinimizers> ends;
   Borders<Word> borders(buckets.size());
   auto epoch = begin_epoch<Notice>(team, [&](const Notice& notice, relay::Rank) {
     borders[notice.bucket].push_back(notice.junction);
   });
   for (std::size_t bucket = 0; bucket < buckets.size(); ++bucket) {
-    for (const CountedKmer<Word>& entry : buckets[bucket]) {
-      const auto [first, last] = end_minimizers(entry.kmer, k, length);
+    find_end_minimizers<Word>(buckets[bucket], k, length, ends);
+    for (auto next = ends.begin(); const CountedKmer<Word>& entry : buckets[bucket]) {
+      const auto [first, last] = *next++;
       if (first == last) continue;
       const Home home = partition.home_of(std::max(first, last));
       const Word junction = dock_of(entry.kmer, first > last ? front : back, k).junction();
       borders[bucket].push_back(junction);
       epoch.send(home.rank, {junction, home.bucket});
     }
-    epoch.poll();
+    epoch.poll_while_busy();
   }
   epoch.finish();
   return borders;
@@ -85,7 +87,7 @@ class Gluer {
     return junctions_[slot];
   }
 
-  void pair_ends(std::span<const Word> borders) {
+  [[gnu::flatten]] void pair_ends(std::span<const Word> borders) {
     const std::size_t ends = 2 * kmers_.size();
     junctions_.assign(std::bit_ceil(ends + borders.size() + 2), {});
     for (const Word border : borders) junction_named(border).is_barred = true;

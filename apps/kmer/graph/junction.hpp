@@ -21,8 +21,9 @@ class Dock {
   Dock(Word overlap, int end, int k) {
     const Word other_strand = reverse_complement(overlap, k - 1);
     const bool is_one_sided = overlap == other_strand;
-    const int side = is_one_sided ? 0 : (overlap < other_strand ? end : 1 - end);
-    bits_ = std::min(overlap, other_strand) << 2 | (is_one_sided ? 2 : 0) | side;
+    const int side = (end ^ int{other_strand < overlap}) & int{!is_one_sided};
+    bits_ =
+        either(overlap < other_strand, overlap, other_strand) << 2 | (is_one_sided ? 2 : 0) | side;
   }
 
   Word junction() const { return bits_ >> 2; }

@@ -190,6 +190,12 @@ File StagedFile::open_staging_file(const std::string& name) {
 void StagedFile::write_at(std::uint64_t offset, std::string_view bytes) {
   file_.write_at(offset, bytes);
   size_ = std::max(size_, offset + bytes.size());
+  // The disk would otherwise stand idle until sync(), which also reports any error of this.
+  constexpr std::uint64_t bytes_per_nudge = 8 << 20;
+  unflushed_bytes_ += bytes.size();
+  if (unflushed_bytes_ < bytes_per_nudge) return;
+  unflushed_bytes_ = 0;
+  ::sync_file_range(file_.descriptor(), 0, 0, SYNC_FILE_RANGE_WRITE);
 }
 
 void StagedFile::sync() const {

@@ -62,6 +62,7 @@ class StagedFile final : public OutputFile {
   bool has_staging_name_ = false;
   File file_;
   std::uint64_t size_ = 0;
+  std::uint64_t unflushed_bytes_ = 0;
   /// Of the hidden name. Empty until announce().
   std::string tag_;
   /// Their tags.

@@ -27,7 +27,12 @@ Progress::Progress(bool may_show) : is_shown_(may_show && ::isatty(STDERR_FILENO
 
 void Progress::move_to(std::optional<Step> next) {
   const Clock::time_point now = Clock::now();
-  if (step_) timings_.push_back({*step_, now - step_began_});
+  if (step_) {
+    // With several passes, a step comes more than once.
+    auto timing = std::ranges::find(timings_, *step_, &Timing::step);
+    if (timing == timings_.end()) timing = timings_.insert(timing, {*step_, {}});
+    timing->time += now - step_began_;
+  }
   step_ = next;
   step_began_ = now;
   next_showing_ = now;
