@@ -9,9 +9,6 @@
 namespace kmer {
 namespace {
 
-/// Few runs of long reads have a higher mean, and few finished assemblies a lower one.
-constexpr std::uint64_t longest_mean_read = 30'000;
-
 void refuse_default_k(int length, const ReadTotals& input, const Spectrum& spectrum) {
   if (input.bases == 0 || spectrum.occurrences() > 0) return;
   throw std::runtime_error(fmt::format(
@@ -22,12 +19,13 @@ void refuse_default_k(int length, const ReadTotals& input, const Spectrum& spect
 
 /// In reads, a k-mer that was seen once is an error. An assembly that is mostly repeats has the
 /// spectrum of reads, but not their length.
-void refuse_default_min_count(int length, const ReadTotals& input, const Spectrum& spectrum) {
+void refuse_default_min_count(int length, const ReadTotals& input,
+                              std::uint64_t bases_in_long_records, const Spectrum& spectrum) {
   static_assert(default_unitig_min_count == 2, "Only k-mers that were seen once are dropped");
   const std::uint64_t dropped = spectrum.kmers_seen(1);
   if (dropped == 0) return;
   const bool drops_most = 2 * dropped > spectrum.occurrences();
-  if (!drops_most && input.bases <= longest_mean_read * input.records) return;
+  if (!drops_most && 2 * bases_in_long_records <= input.bases) return;
   throw std::runtime_error(fmt::format(
       "the default --min-count 2 would drop {} of the {} distinct {}-mers in {}, which occur only "
       "once. Give --min-count 1 for an assembly or a genome, or --min-count 2 to drop them all "
@@ -39,10 +37,10 @@ void refuse_default_min_count(int length, const ReadTotals& input, const Spectru
 }  // namespace
 
 void refuse_unfit_defaults(const Settings& settings, const ReadTotals& input,
-                           const Spectrum& spectrum) {
+                           std::uint64_t bases_in_long_records, const Spectrum& spectrum) {
   if (!settings.is_k_given) refuse_default_k(settings.k, input, spectrum);
   if (settings.command == Command::unitigs && !settings.is_min_count_given) {
-    refuse_default_min_count(settings.k, input, spectrum);
+    refuse_default_min_count(settings.k, input, bases_in_long_records, spectrum);
   }
 }
 

@@ -486,18 +486,21 @@ class ChangingInput(FaultTest):
         """The file's digests stay the same, so what was filed before the loss would be kept."""
         packed, offset = self.gzip_and_an_offset_of_bases()
         damaged = packed[:offset] + bytes([packed[offset] ^ 1]) + packed[offset + 1:]
-        result = self.attempt([*launcher(5), KMER, "count", "-k", 9, self.write("reads.gz", damaged),
-                               "--dump", "dump", "--kill", "2@counting"])
-        self.assert_one_error(result, "incorrect data check")
-        self.assertNotIn("dump", self.files())
+        # Each is counted by another method.
+        for k in (9, 21):
+            result = self.attempt([*launcher(5), KMER, "count", "-k", k, self.write("reads.gz", damaged),
+                                   "--dump", "dump", "--kill", "2@counting"])
+            self.assert_one_error(result, "incorrect data check")
+            self.assertNotIn("dump", self.files())
 
     def test_damage_that_one_process_has_read_does_not_outlast_its_loss(self):
         packed, offset = self.gzip_and_an_offset_of_bases()
-        result = self.attempt([*launcher(5), *self.faulty("misread", offset=offset), "count", "-k",
-                               9, self.write("reads.gz", packed), "--dump", "dump", "--kill",
-                               "2@counting"])
-        self.assert_one_error(result, "a host has misread it")
-        self.assertNotIn("dump", self.files())
+        for k in (9, 21):
+            result = self.attempt([*launcher(5), *self.faulty("misread", offset=offset), "count", "-k",
+                                   k, self.write("reads.gz", packed), "--dump", "dump", "--kill",
+                                   "2@counting"])
+            self.assert_one_error(result, "a host has misread it")
+            self.assertNotIn("dump", self.files())
 
 
 class ErrorsBehindLosses(FaultTest):

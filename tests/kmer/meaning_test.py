@@ -130,6 +130,16 @@ class Assemblies(MeaningTest):
         self.kmer(*words, "--checkpoint", "saved", "--min-count", 2)
         self.refuses(self.REFUSAL, *words, "--checkpoint", "saved")
 
+    def test_the_records_that_hold_most_bases_decide_on_any_number_of_processes(self):
+        genome = self.genome * 9 + random_bases(self.rng, 3001)
+        contigs = [self.genome[:1000]] * 15 + [""] * 5
+        for processes in (1, 7):
+            words = ("unitigs", "in.fa", "-o", "u.fa")
+            self.write("in.fa", fasta([*contigs, genome, *contigs], 60))
+            self.refuses(self.REFUSAL, *words, shape=(processes, 1))
+            self.write("in.fa", fasta([*contigs, genome, *contigs, "A"], 60))
+            self.kmer(*words, shape=(processes, 1))
+
     def test_reads_pass_though_most_of_their_distinct_kmers_are_errors(self):
         counts = list(reference.count(self.reads, 31).values())
         self.assertGreater(counts.count(1), 0.7 * len(counts))

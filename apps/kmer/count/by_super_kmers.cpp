@@ -62,7 +62,7 @@ Intake count_super_kmers(Team& team, Reads& reads, Filing<Word>& filing, std::ui
   BucketCounter<Word> counter{team, reads.k(), reads.strands()};
   do {
     team.move_to(Step::reading);
-    reads.restart_progress();
+    reads.restart();
     for (int round = 0; round <= filing.plain_rounds(); ++round) {
       const ReadTotals totals = file_round(team, reads, filing, round);
       if (intake.passes == 0) intake.add_own(totals);

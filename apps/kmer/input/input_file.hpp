@@ -29,6 +29,8 @@ struct InputTraits {
 };
 
 struct InputFile : InputTraits {
+  /// Its place among the inputs.
+  std::size_t number = 0;
   /// Or "standard input".
   std::string path;
   /// For CRAM. It may be empty.

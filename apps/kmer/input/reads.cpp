@@ -34,6 +34,7 @@ Reads::Reads(Team& team, const Settings& settings, KnownInputs& known)
   for (std::size_t index = known.files.size(); index < settings.reads.size(); ++index) {
     known.files.push_back(
         find_input(settings.reads[index], settings.reference, index < most_held_inputs));
+    known.files.back().number = index;
     team.attend();
   }
   known.pipes.copy_and_share(team, known.files);
@@ -103,6 +104,7 @@ ReadTotals Reads::scan(std::span<const Share> shares, Checksums& checksums,
   for (const Share& share : shares) {
     const ShareResult result = read_share(team_, share, k_, scan_and_report);
     totals += result.totals;
+    scanned_.push_back({share.input.number, share.begin.bit, result.long_records});
     if (result.checksums) checksums = *result.checksums;
     finished_bytes_ += share.file_bytes();
   }
@@ -117,6 +119,16 @@ void Reads::verify_compressed() const {
     }
   }
   barrier(team_);
+}
+
+std::uint64_t Reads::bases_in_long_records() const {
+  std::vector<Scanned> shares = gather_all(team_, scanned_);
+  std::ranges::sort(shares, {}, [](const Scanned& share) {
+    return std::pair{share.input, share.first_bit};
+  });
+  LongRecords all;
+  for (const Scanned& share : shares) all.append(share.long_records);
+  return all.bases();
 }
 
 Census Reads::take_census() {

@@ -90,7 +90,13 @@ class Reads {
   void verify_compressed() const;
 
   /// For another pass.
-  void restart_progress() { finished_bytes_ = 0; }
+  void restart() {
+    finished_bytes_ = 0;
+    scanned_.clear();
+  }
+
+  /// Collective, after a whole pass. Only the lead gets the number.
+  std::uint64_t bases_in_long_records() const;
 
   /// Collective, in place of the other scans: reads everything, and only adds up. The lead gets
   /// the sums.
@@ -106,6 +112,12 @@ class Reads {
     Checksums checksums;
   };
 
+  struct Scanned {
+    std::size_t input = 0;
+    std::uint64_t first_bit = 0;
+    LongRecords long_records;
+  };
+
   void add_pool(const Holders& holders, const Holders::Source& source);
   ReadTotals scan(std::span<const Share> shares, Checksums& checksums,
                   const BlockScanner& scan_block);
@@ -118,6 +130,7 @@ class Reads {
   std::uint64_t fingerprint_of_rounds_ = 0;
   /// That of all processes. If some lack an input, then also that of this process's view.
   std::vector<PoolShares> pools_;
+  std::vector<Scanned> scanned_;
   /// For the progress of this process.
   std::uint64_t own_bytes_ = 0;
   std::uint64_t finished_bytes_ = 0;

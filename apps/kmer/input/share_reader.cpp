@@ -22,12 +22,12 @@ class ShareReader {
   ShareResult run() {
     const File file = share_.input.open();
     if (share_.input.packing != Packing::gzip) {
-      return {read(file, *open_source(share_.input, file, share_.begin))};
+      return read(file, *open_source(share_.input, file, share_.begin));
     }
     Inflater source{file, share_.begin};
     if (share_.end) source.set_mark(share_.end->bit, share_.text_bytes);
     source.look_for_cuts(share_.input.format);
-    ShareResult result{read(file, source)};
+    ShareResult result = read(file, source);
     if (!share_.is_whole_file()) result.checksums = source.checksums();
     return result;
   }
@@ -35,7 +35,7 @@ class ShareReader {
   std::uint64_t current_record() const { return parser_.current_record(); }
 
  private:
-  ReadTotals read(const File& file, ByteSource& source) {
+  ShareResult read(const File& file, ByteSource& source) {
     const std::uint64_t begin =
         find_seam(team_, share_.input, file, share_.begin).value_or(end_of_file);
     const auto last_seam =
@@ -46,11 +46,16 @@ class ShareReader {
     LineReader lines{source};
     while (lines.consumed() < begin && lines.next()) team_.attend();
     ReadTotals totals;
+    LongRecords long_records;
     while (lines.consumed() < end) {
       const auto piece = lines.next();
       if (!piece) break;
       const std::string_view letters = parser_.take(*piece);
-      if (parser_.records() > totals.records) append("\n");
+      if (parser_.records() > totals.records) {
+        append("\n");
+        long_records.begin_record();
+      }
+      long_records.add_bases(letters.size());
       append(letters);
       totals.records = parser_.records();
       totals.bases += letters.size();
@@ -59,7 +64,7 @@ class ShareReader {
     parser_.finish();
     if (share_.input.format == Format::fasta) append_overhang(lines);
     hand_over();
-    return totals;
+    return {totals, long_records};
   }
 
   /// A FASTA share may end within a record. Its last k-mers then reach into the next share.
