@@ -225,7 +225,8 @@ class OwnFiles(InputTest):
         self.write("1/c.fa", fasta(self.reads[2::4]))
 
     def test_every_file_counts_once(self):
-        for flags in ((), ("--kill", "4@counting"), ("--updates", "--resume", "--kill", "0@reading")):
+        for flags in ((), ("--kill", "4@counting"),
+                      ("--updates", "--resume", "--kill", "0@reading")):
             self.check(*self.NAMES, *flags, **self.NODES)
 
     def test_a_node_shares_out_its_own_gzipped_file(self):

@@ -27,7 +27,7 @@ class RealReadsTest(KmerTest):
         return sorted(self.succeed(["jellyfish", "dump", "-c", *dumping, "jf"]).stdout.splitlines())
 
     def lines(self, name):
-        return self.read(name).replace("\t", " ").splitlines()
+        return self.succeed(["zcat", "-f", name]).stdout.replace("\t", " ").splitlines()
 
     def read_kff(self, name):
         """kmc_tools merges the sections, so its lines are in order only if each section is."""
@@ -55,16 +55,18 @@ class Dumps(RealReadsTest):
         expected = self.jellyfish(31)
         drills = ("--kill", "0@counting", "--kill", "2@writing")
         for flags in (("out.kff",), ("out.gz", "--sorted")):
-            self.assertIn("2 regroups", self.kmer("count", "in.fa", *drills, "--dump", *flags).stderr)
+            result = self.kmer("count", "in.fa", *drills, "--dump", *flags)
+            self.assertIn("2 regroups", result.stderr)
         self.assert_same(self.read_kff("out.kff"), expected)
-        self.assert_same(self.succeed(["zcat", "out.gz"]).stdout.splitlines(), expected)
+        self.assert_same(self.lines("out.gz"), expected)
 
     def test_kff_without_kmers_and_of_one_strand(self):
         self.kmer("count", "in.fa", "--min-count", 10**6, "--dump", "none.kff")
         self.assertEqual(self.read_kff("none.kff"), [])
         self.kmer("count", "in.fa", "--min-count", 60_000, "--forward", "--dump", "one.kff")
         self.assertEqual(self.read_kff("one.kff"), self.jellyfish(31, (), ("-L", 60_000)))
-        are_canonical = [(self.directory / name).read_bytes()[7] for name in ("none.kff", "one.kff")]
+        are_canonical = [(self.directory / name).read_bytes()[7]
+                         for name in ("none.kff", "one.kff")]
         self.assertEqual(are_canonical, [1, 0])
 
     def test_the_counts_of_kff_are_as_wide_as_the_largest_needs(self):
@@ -112,7 +114,7 @@ class Passes(RealReadsTest):
         self.assert_same(self.read_kff("out.kff"), self.expected)
         self.write("deep.gz", gzip.compress(self.read("in.fa").encode(), 1) * self.COPIES)
         self.count("--dump", "out.gz", reads="deep.gz", processes=4)
-        self.assert_same(sorted(self.succeed(["zcat", "out.gz"]).stdout.splitlines()), self.expected)
+        self.assert_same(sorted(self.lines("out.gz")), self.expected)
 
     def test_through_losses_in_the_first_pass_and_a_later_one(self):
         self.count("--dump", "out", "--kill", "1@reading", "--kill", "0@counting", processes=4)
@@ -133,7 +135,8 @@ class Passes(RealReadsTest):
 
     def peak_mib(self, *arguments, prefix=()):
         """Through `time`, since a child of this process would begin with its peak."""
-        result = self.attempt(["time", "-qf", "%M", "-o", "peak", *prefix, KMER, *arguments, "-n", 1])
+        result = self.attempt(["time", "-qf", "%M", "-o", "peak", *prefix,
+                               KMER, *arguments, "-n", 1])
         return result.stderr, int(self.read("peak")) / 1024
 
     def test_the_limit_of_a_control_group(self):
@@ -145,7 +148,8 @@ class Passes(RealReadsTest):
         self.assert_same(sorted(self.lines("out")), self.expected)
 
     def test_memory_that_fills_bit_by_bit_stays_within_the_limit(self):
-        self.write("big.fa", b">r\n" + random.Random(1).randbytes(15_000_000).translate(b"ACGT" * 64))
+        genome = random.Random(1).randbytes(15_000_000).translate(b"ACGT" * 64)
+        self.write("big.fa", b">r\n" + genome)
         for limit in (100, 150, 200):
             errors, peak = self.peak_mib("unitigs", "big.fa", "--min-count", 1, "-o", "out.fa",
                                          "--max-memory", f"{limit}M")

@@ -14,6 +14,7 @@
 #include "output/dump.hpp"
 #include "output/kff_file.hpp"
 #include "output/run_sorter.hpp"
+#include "output/write_buffers.hpp"
 #include "team/epoch.hpp"
 
 namespace kmer {
@@ -58,13 +59,15 @@ class KffDump : public Dump<Word> {
  public:
   KffDump(Team& team, OutputFile* file, const Settings& settings, std::uint64_t most_bytes)
       : team_(team),
-        file_(file),
         kmer_bytes_((settings.k + 3) / 4),
         count_bytes_(kff_count_bytes(settings)),
         most_run_entries_(std::clamp<std::uint64_t>(most_bytes / RunSorter<Word>::bytes_per_entry,
                                                     1 << 12, 1 << 26)),
         sorter_(settings.k, 0) {
-    if (file != nullptr) layout_.emplace(*file, settings);
+    if (file != nullptr) {
+      layout_.emplace(*file, settings);
+      buffers_.emplace(team, *file);
+    }
     plan_next_run();
   }
 
@@ -90,7 +93,9 @@ class KffDump : public Dump<Word> {
   void finish() override {
     send_section();
     end_pass();
-    if (layout_) layout_->finish();
+    if (!layout_) return;
+    buffers_->flush();
+    layout_->finish();
   }
 
  private:
@@ -133,7 +138,7 @@ class KffDump : public Dump<Word> {
       if (chunk.section_records > 0) {
         offset = layout_->add_section(chunk.section_records);
       }
-      file_->write_at(offset, {chunk.bytes.data(), chunk.size});
+      buffers_->write_at(from, offset, {chunk.bytes.data(), chunk.size});
       offset += chunk.size;
     };
     if (!epoch_) epoch_.emplace(team_, write);
@@ -141,7 +146,6 @@ class KffDump : public Dump<Word> {
   }
 
   Team& team_;
-  OutputFile* file_;
   int kmer_bytes_;
   int count_bytes_;
   std::uint64_t most_run_entries_;
@@ -150,8 +154,9 @@ class KffDump : public Dump<Word> {
   std::uint64_t sent_entries_ = 0;
   std::optional<ChunkEpoch> epoch_;
   Chunk chunk_;
-  /// These two for the lead.
+  /// These three for the lead.
   std::optional<KffFile> layout_;
+  std::optional<WriteBuffers> buffers_;
   std::vector<std::uint64_t> offsets_ = std::vector<std::uint64_t>(team_.size());
 };
 

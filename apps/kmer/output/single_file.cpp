@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "output/joint_output.hpp"
+#include "output/write_buffers.hpp"
 #include "team/collectives.hpp"
 
 namespace kmer {
@@ -22,16 +23,18 @@ struct Chunk {
 class SingleFile : public JointOutput {
  public:
   SingleFile(Team& team, std::string path, std::shared_ptr<OutputFile> file)
-      : team_(team), path_(std::move(path)), file_(std::move(file)) {}
+      : team_(team), path_(std::move(path)), file_(std::move(file)) {
+    if (file_) buffers_.emplace(team, *file_);
+  }
 
   void write_in_rank_order(std::string_view text) override {
     const Sums sums = add_up(team_, text.size());
-    const std::uint64_t own_offset = ordered_bytes_ + sums.below;
+    const std::uint64_t own_offset = size_ + sums.below;
     for (std::size_t sent = 0; sent < text.size(); sent += Chunk::capacity) {
       send(own_offset + sent, text.substr(sent, Chunk::capacity));
       team_.report(sent, text.size());
     }
-    ordered_bytes_ += sums.total;
+    size_ += sums.total;
     settle();
   }
 
@@ -49,6 +52,7 @@ class SingleFile : public JointOutput {
   void settle() override {
     epoch().finish();
     epoch_.reset();
+    if (buffers_) buffers_->flush();
   }
 
   void finish() override {
@@ -69,9 +73,11 @@ class SingleFile : public JointOutput {
   using ChunkEpoch = Epoch<Chunk, std::function<void(const Chunk&, relay::Rank)>>;
 
   ChunkEpoch& epoch() {
-    const auto write = [this](const Chunk& chunk, relay::Rank) {
-      const std::uint64_t offset = chunk.offset == Chunk::at_the_end ? file_->size() : chunk.offset;
-      file_->write_at(offset, {chunk.bytes.data(), chunk.size});
+    const auto write = [this](const Chunk& chunk, relay::Rank from) {
+      const std::string_view bytes{chunk.bytes.data(), chunk.size};
+      if (chunk.offset != Chunk::at_the_end) return buffers_->write_at(from, chunk.offset, bytes);
+      buffers_->write_at(lead, size_, bytes);
+      size_ += bytes.size();
     };
     if (!epoch_) epoch_.emplace(team_, write);
     return *epoch_;
@@ -86,9 +92,10 @@ class SingleFile : public JointOutput {
   Team& team_;
   std::string path_;
   std::shared_ptr<OutputFile> file_;
+  std::optional<WriteBuffers> buffers_;
   std::optional<ChunkEpoch> epoch_;
   Chunk chunk_;
-  std::uint64_t ordered_bytes_ = 0;
+  std::uint64_t size_ = 0;
 };
 
 }  // namespace
