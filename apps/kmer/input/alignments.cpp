@@ -66,8 +66,11 @@ class Alignments : public ByteSource {
   void prepare_cram(const std::string& reference) {
     hts_set_opt(stream_.get(), CRAM_OPT_REQUIRED_FIELDS, SAM_QNAME | SAM_FLAG | SAM_SEQ);
     hts_set_opt(stream_.get(), CRAM_OPT_DECODE_MD, 0);
-    if (!reference.empty() && hts_set_fai_filename(stream_.get(), reference.c_str()) != 0) {
-      throw Malformed("--reference " + reference + " is not FASTA, or can't be read or indexed");
+    if (reference.empty()) return;
+    if (::access(reference.c_str(), R_OK) != 0)
+      throw_file_error("open", "--reference " + reference);
+    if (hts_set_fai_filename(stream_.get(), reference.c_str()) != 0) {
+      throw Malformed("--reference " + reference + " is not FASTA, or can't be indexed");
     }
   }
 

@@ -85,10 +85,13 @@ class SortedDump : public Dump<Word> {
   void collect_piece(const std::vector<Word>& limits) {
     auto epoch =
         begin_epoch<Entry>(team_, [&](const Entry& entry, relay::Rank) { sorter_.add(entry); });
+    // Twice what a run has for one wave on average.
+    const std::uint64_t block_entries =
+        std::clamp<std::uint64_t>(run_entries_ / runs_.size(), 16, 2048);
     std::vector<Entry> block;
     for (Run& run : runs_) {
       for (relay::Rank rank = 0; rank < team_.size() && run.begin < run.end;) {
-        block.resize(std::min<std::uint64_t>(run.end - run.begin, 2048));
+        block.resize(std::min(run.end - run.begin, block_entries));
         file_.read_at(run.begin * sizeof(Entry),
                       {reinterpret_cast<char*>(block.data()), block.size() * sizeof(Entry)});
         for (const Entry& entry : block) {
