@@ -13,7 +13,6 @@ function(add_known_bug_script number script)
 endfunction()
 
 add_known_bug_script(45 hosts/crowd_stalls_conveyors.sh)
-add_known_bug_script(53 kmer/gradual_filling_passes_the_limit.sh)
 add_known_bug_script(58 launcher/agent_dies_on_one_host.sh)
 add_known_bug_script(58 launcher/agent_dies_with_its_starter.sh)
 add_known_bug_script(63 launcher/replaced_node_drops_its_vote.sh)
