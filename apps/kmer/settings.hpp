@@ -83,10 +83,9 @@ struct Settings {
   std::string checkpoint_directory;
 
   std::optional<int> processes;
-  /// --max-memory: holds each process to a limit, which in the last trial no run from 25M up passed
-  /// by over 2 MiB. It is off because the default already watches what the host has left, and a
-  /// limit may refuse a run that just fits. Give it to leave memory for others. See
-  /// journal/bug-53-memory-overshoot.md.
+  /// --max-memory: holds each process to a limit, by more passes if need be. 2 Gbases fitted 1 GiB
+  /// in 7 passes. It is off because the default already keeps to what the host has left. Give it to
+  /// leave memory for others. See journal/210-more-passes.md.
   std::optional<std::uint64_t> max_memory_bytes;
   /// --quiet: no progress and no summary. No gain was measured, and no reason for the default is
   /// recorded. Give it in scripts. No journal entry; see docs/kmer.md.

@@ -11,7 +11,7 @@ import unittest
 
 import reference
 from harness import KMER, KmerTest
-from programs import finish, launcher
+from programs import launcher
 from reads import REAL_READS, fasta, fastq, random_bases, sequence_with_errors
 
 
@@ -188,19 +188,21 @@ class Pipes(InputTest):
                 os.kill(int(self.read(f"pid{rank}")), signal.SIGKILL)
                 self.assertTrue(any("lost rank" in line for line in job.stderr))
                 pipe.write(self.text[-5000:])
-            return finish(job)
+            errors = job.stderr.read()
+            return job.wait(), errors
 
     def test_the_copying_goes_on_after_another_process_is_lost(self):
-        self.assertEqual(self.count_while_killing(1).returncode, 0)
+        self.assertEqual(self.count_while_killing(1)[0], 0)
         self.assert_counted(self.reads)
 
     def test_nobody_counts_the_rest_of_a_pipe_whose_reader_is_lost(self):
-        result = self.count_while_killing(0, "--restart")
-        self.assertIn("no process that is left can read pipe", result.stderr)
-        self.assertNotEqual(result.returncode, 0)
+        status, errors = self.count_while_killing(0, "--restart")
+        self.assertIn("no process that is left can read pipe", errors)
+        self.assertNotEqual(status, 0)
         self.assertNotIn("dump", self.files())
 
     def test_refusals(self):
+        self.refuses("other nodes would go uncounted", "-", script=self.PIPED, shape=(2, 2))
         self.refuses("standard input is given twice", "-", "-", script=self.PIPED)
         self.refuses("standard input, record 2: .*truncated", "-", script='head -6 in.fq | "$@"')
         self.refuses(r"a copy of standard input in absent \(TMPDIR\)", "-", script=self.PIPED,

@@ -59,6 +59,13 @@ void refuse_unread_pipe(const InputFile& input, const Offer* offer) {
 }  // namespace
 
 void Pipes::copy_and_share(Team& team, std::span<InputFile> inputs) {
+  if (team.job().node_count() > 1 &&
+      std::ranges::count(inputs, Origin::standard_input, &InputFile::origin) > 0) {
+    throw std::runtime_error(
+        "only rank 0 gets standard input, so that of the other nodes would go uncounted. Give "
+        "files, "
+        "or a named pipe that only rank 0's host has");
+  }
   if (is_reader_ && copies_.empty()) open_all(inputs);
   drain_all(team);
   std::vector<Offer> offers;
