@@ -162,6 +162,19 @@ add_drivers(heavy bench Shapes.test_many_processes)
 
 add_cluster_test(example.histogram light ${bin}/relay run -n 6 --emulate-nodes 3 ${bin}/histogram)
 
+add_scenarios(light SHAPES 1:1:1 5:2:2 SCENARIOS
+  Collectives.AgreeWithSerialAnswers Collectives.CarryValuesLargerThanTheBuffers)
+add_scenarios(heavy SHAPES 35:5:3 SCENARIOS Collectives.AgreeWithSerialAnswers)
+add_scenarios(light SHAPES 4:2:2 SCENARIOS
+  Collectives.ABarrierAndAFinishWithoutContainersWaitForAll
+  Collectives.MayBeCalledInAPhase
+  Collectives.DifferentCallsAreMisuse
+  Collectives.DifferentLengthsAreMisuse
+  Collectives.DifferentRootsAreMisuse
+  Collectives.AFirstContainerInOneProcessIsMisuse
+  Collectives.AnOperationThatThrowsFailsAll
+  Collectives.SurvivorsAgreeOnWhichCallALossFailed)
+
 # The updates layer.
 set(container_scenarios
   Containers.ArrayIsExactAfterEachPhase
@@ -227,6 +240,12 @@ add_scenarios(light SHAPES 1:1:1 2:2:1 SCENARIOS
   Maps.CountsThatWaitNeitherOvertakeAnEraseNorForgetTheInitialValue
   Maps.AppendsThatWaitKeepTheirOrderThroughReadsAndCaps)
 add_scenarios(light SHAPES 6:3:2 SCENARIOS Maps.AllOfItOutlivesLosses)
+add_scenarios(light SHAPES 4:2:2 SCENARIOS
+  Spreading.AHotOwnerGetsFewUpdatesAndExactValues
+  Spreading.IsExactWhereHelpersHaveFinishedAndHandlersSend
+  Spreading.AResumablePhaseIsExactThroughALoss)
+add_scenarios(light SHAPES 1:1:1 5:2:2 SCENARIOS Bundling.IsExactAmongOtherAmountsHandlersAndWalks)
+add_scenarios(light SHAPES 5:2:2 SCENARIOS Bundling.IsExactThroughLossesInAPlainAndAResumablePhase)
 
 add_scenarios(light SHAPES 2:1:1 5:2:2 SCENARIOS
   LargeTables.ApplyEachUpdateOnceAndInOrderWhileTheyGrow
