@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "output/joint_output.hpp"
+#include "output/write_buffers.hpp"
 #include "team/collectives.hpp"
 
 namespace kmer {
@@ -22,33 +23,40 @@ struct Chunk {
 class SingleFile : public JointOutput {
  public:
   SingleFile(Team& team, std::string path, std::shared_ptr<OutputFile> file)
-      : team_(team), path_(std::move(path)), file_(std::move(file)) {}
+      : team_(team), path_(std::move(path)), file_(std::move(file)) {
+    if (file_) buffers_.emplace(team, *file_);
+  }
 
   void write_in_rank_order(std::string_view text) override {
-    const std::uint64_t own_offset = add_up(team_, text.size()).below;
+    const Sums sums = add_up(team_, text.size());
+    const std::uint64_t own_offset = size_ + sums.below;
     for (std::size_t sent = 0; sent < text.size(); sent += Chunk::capacity) {
       send(own_offset + sent, text.substr(sent, Chunk::capacity));
       team_.report(sent, text.size());
     }
+    size_ += sums.total;
+    settle();
   }
 
   void append_lines(std::string_view lines) override {
-    // Polls in quick succession that move nothing pass for waiting, and nap for ever longer. A
-    // newcomer has a long run of empty buckets.
-    if (lines.empty() && Clock::now() < polled_at_ + std::chrono::milliseconds{1}) return;
     while (!lines.empty()) {
       const std::size_t size = lines.rfind('\n', Chunk::capacity - 1) + 1;
       append_piece(lines.substr(0, size));
       lines.remove_prefix(size);
     }
-    epoch().poll();
-    polled_at_ = Clock::now();
+    epoch().poll_while_busy();
   }
 
   void append_piece(std::string_view bytes) override { send(Chunk::at_the_end, bytes); }
 
-  void finish() override {
+  void settle() override {
     epoch().finish();
+    epoch_.reset();
+    if (buffers_) buffers_->flush();
+  }
+
+  void finish() override {
+    settle();
     if (file_) team_.attend_during([&] { file_->sync(); });
   }
 
@@ -65,9 +73,11 @@ class SingleFile : public JointOutput {
   using ChunkEpoch = Epoch<Chunk, std::function<void(const Chunk&, relay::Rank)>>;
 
   ChunkEpoch& epoch() {
-    const auto write = [this](const Chunk& chunk, relay::Rank) {
-      const std::uint64_t offset = chunk.offset == Chunk::at_the_end ? file_->size() : chunk.offset;
-      file_->write_at(offset, {chunk.bytes.data(), chunk.size});
+    const auto write = [this](const Chunk& chunk, relay::Rank from) {
+      const std::string_view bytes{chunk.bytes.data(), chunk.size};
+      if (chunk.offset != Chunk::at_the_end) return buffers_->write_at(from, chunk.offset, bytes);
+      buffers_->write_at(lead, size_, bytes);
+      size_ += bytes.size();
     };
     if (!epoch_) epoch_.emplace(team_, write);
     return *epoch_;
@@ -82,9 +92,10 @@ class SingleFile : public JointOutput {
   Team& team_;
   std::string path_;
   std::shared_ptr<OutputFile> file_;
+  std::optional<WriteBuffers> buffers_;
   std::optional<ChunkEpoch> epoch_;
   Chunk chunk_;
-  Clock::time_point polled_at_;
+  std::uint64_t size_ = 0;
 };
 
 }  // namespace
