@@ -21,8 +21,9 @@ class Dock {
   Dock(Word overlap, int end, int k) {
     const Word other_strand = reverse_complement(overlap, k - 1);
     const bool is_one_sided = overlap == other_strand;
-    const int side = is_one_sided ? 0 : (overlap < other_strand ? end : 1 - end);
-    bits_ = std::min(overlap, other_strand) << 2 | (is_one_sided ? 2 : 0) | side;
+    const int side = (end ^ int{other_strand < overlap}) & int{!is_one_sided};
+    bits_ =
+        either(overlap < other_strand, overlap, other_strand) << 2 | (is_one_sided ? 2 : 0) | side;
   }
 
   Word junction() const { return bits_ >> 2; }
@@ -44,9 +45,10 @@ Dock<Word> dock_of(Word kmer, int end, int k) {
   return {end == front ? kmer >> 2 : kmer & mask_of<Word>(k - 1), end, k};
 }
 
-inline Dock<Wide> dock_of(std::string_view bases, int end, int k) {
+template <KmerWord Word>
+Dock<Word> dock_of_text(std::string_view bases, int end, int k) {
   const std::size_t overlap = k - 1;
-  return {encode(bases.substr(end == front ? 0 : bases.size() - overlap, overlap)), end, k};
+  return {encode<Word>(bases.substr(end == front ? 0 : bases.size() - overlap, overlap)), end, k};
 }
 
 }  // namespace kmer

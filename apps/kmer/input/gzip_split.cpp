@@ -42,17 +42,18 @@ struct Survey {
 /// starts at the top of the file, that proves all the guesses.
 bool run_probe(Team& team, const File& file, int probe, Survey& survey) {
   Share& share = survey.share;
-  Inflater inflater{file, {share.begin.bit, probe_window(probe)}, share.end->bit};
-  inflater.stop_at_mark();
+  std::string& window = survey.probed_windows[probe] = probe_window(probe);
+  Inflater inflater{file, {share.begin.bit, window}};
+  inflater.stop_at_mark(share.end->bit);
   std::vector<char> text(128 * 1024);
   share.text_bytes = 0;
   while (const std::size_t bytes = inflater.read(text)) {
     share.text_bytes += bytes;
+    const std::size_t fresh = std::min(bytes, window.size());
+    window.erase(0, fresh).append(&text[bytes - fresh], fresh);
     const std::uint64_t done = inflater.file_offset() - share.begin.byte();
-    if (done > share.file_bytes() + 1) return false;
     team.report(probe * share.file_bytes() + done, probe_count * share.file_bytes());
   }
-  survey.probed_windows[probe] = inflater.window();
   return inflater.has_reached_mark();
 }
 
@@ -67,8 +68,12 @@ std::optional<Survey> survey_range(Team& team, const Range& range) {
   if (!end_bit) return std::nullopt;
   survey.share.end = {*end_bit};
   try {
-    for (int probe = 0; probe < probe_count; ++probe) {
-      if (!run_probe(team, file, probe, survey)) return std::nullopt;
+    if (!run_probe(team, file, 0, survey)) return std::nullopt;
+    // Nothing comes before the first range, so all its bytes are real.
+    if (range.begin == 0) {
+      survey.probed_windows[1] = survey.probed_windows[0];
+    } else if (!run_probe(team, file, 1, survey)) {
+      return std::nullopt;
     }
   } catch (const Malformed&) {
     return std::nullopt;
@@ -76,8 +81,8 @@ std::optional<Survey> survey_range(Team& team, const Range& range) {
   return survey;
 }
 
-/// The ranges of a file belong to consecutive ranks, so the windows pass from each to the next.
-void pass_windows_on(Team& team, std::optional<Survey>& survey) {
+/// The ranges of a file belong to consecutive places, so the windows pass from each to the next.
+void pass_windows_on(Team& team, const Pool& pool, std::optional<Survey>& survey) {
   using Slice = std::array<char, 4096>;
   auto epoch = begin_epoch<Slice>(team, [&](const Slice& slice, relay::Rank) {
     survey->share.begin.window.append(slice.data(), slice.size());
@@ -89,7 +94,7 @@ void pass_windows_on(Team& team, std::optional<Survey>& survey) {
     Slice slice;
     for (std::size_t sent = 0; sent < Inflater::window_bytes; sent += slice.size()) {
       share.end->window.copy(slice.data(), slice.size(), sent);
-      epoch.send(team.rank() + 1, slice);
+      epoch.send(pool.ranks[pool.own_place + 1], slice);
     }
   }
   epoch.finish();
@@ -97,24 +102,30 @@ void pass_windows_on(Team& team, std::optional<Survey>& survey) {
 
 }  // namespace
 
-bool enter_gzip_ranges(Team& team, const std::optional<Range>& range, std::vector<Share>& shares) {
+bool enter_gzip_ranges(Team& team, const Pool& pool, const std::optional<Range>& range,
+                       std::vector<Share>& shares) {
   std::optional<Survey> survey = range ? survey_range(team, *range) : std::nullopt;
   if (add_up(team, range && !survey ? 1 : 0).total > 0) return false;
-  pass_windows_on(team, survey);
+  pass_windows_on(team, pool, survey);
   if (survey) shares.push_back(survey->share);
   return true;
 }
 
-std::optional<relay::Rank> find_bad_checksum(Team& team, const Checksums& own) {
-  const std::vector<Checksums> ranges = gather(team, own);
+std::optional<int> find_bad_checksum(Team& team, const Pool& pool, const Checksums& own) {
+  std::vector<Checksums> ranges(pool.own_place == 0 ? pool.size() : 0);
+  auto epoch = begin_epoch<Checksums>(team, [&](const Checksums& range, relay::Rank from) {
+    ranges[std::ranges::lower_bound(pool.ranks, from) - pool.ranks.begin()] = range;
+  });
+  epoch.send(pool.ranks.front(), own);
+  epoch.finish();
   uLong member_crc = 0;
   bool is_bgzf = false;
-  for (relay::Rank rank = 0; rank < std::ssize(ranges); ++rank) {
-    const Checksums& range = ranges[rank];
+  for (int place = 0; place < std::ssize(ranges); ++place) {
+    const Checksums& range = ranges[place];
     member_crc = crc32_combine(member_crc, range.head_crc, static_cast<z_off_t>(range.head_bytes));
-    if (range.stated_crc && range.stated_crc != member_crc) return rank;
+    if (range.stated_crc && range.stated_crc != member_crc) return place;
     // A range does not see the header of its first member, and so not what must follow it.
-    if (range.stated_crc && is_bgzf && range.head_bytes > 0 && !range.is_head_closed) return rank;
+    if (range.stated_crc && is_bgzf && range.head_bytes > 0 && !range.is_head_closed) return place;
     if (range.tail_crc) {
       member_crc = *range.tail_crc;
       is_bgzf = range.is_tail_bgzf;
