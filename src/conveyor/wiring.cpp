@@ -57,6 +57,7 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
       is_hop_cold_(find_cold_hops(process, generation, plan, routes)),
       lanes_(routes.hops.front().by_lanes.lanes) {
   check_built(plan.fabric());
+  if (plan.lends_bursts() && policy_.moves_in_batches) splicer_ = std::make_shared<os::Splicer>();
   std::vector<LinkOrder> orders;
   const auto order = [&](int hop, std::span<const Rank> peers) {
     make_pool(hop, peers);
@@ -89,7 +90,7 @@ void Wiring::make_pool(int hop, std::span<const Rank> peers) {
 }
 
 void Wiring::make_lane_pool(std::span<const Rank> peers) {
-  const LanePool::Sizes sizes = plan_.lane_share_of(generation_.self).pool;
+  const LanePool::Sizes sizes = plan_.lane_pool_of(generation_.self);
   make_own_memory(
       0, LanePool::bytes_for(sizes) + SharedPool::bytes_for(peers.size(), plan_.buffers()));
   lane_pool_ = std::make_shared<LanePool>(memory_of({0, generation_.self}), sizes);
@@ -188,6 +189,9 @@ LinkSet Wiring::make_lanes(std::span<const Rank> peers) {
                                    LaneIntake::Settings{.wakes_in_turn = policy_.moves_in_batches,
                                                         .patience = policy_.longest_wait,
                                                         .promise_lasts = policy_.promise_lasts()});
+  for (int place = 0; place < std::ssize(outlets); ++place) {
+    outlets[place]->wake_gateway_later = [intake = intake_, place] { intake->wake_later(place); };
+  }
   // Until a gateway says otherwise. One that serves only its own node has none.
   intake_->set_burst(std::max(lane_pool_->sizes().shared_blocks() / 2, 1));
   set.intake = intake_;
@@ -209,7 +213,9 @@ Gateway::Settings Wiring::gateway_settings(int hop, std::span<const Rank> remote
       .path = {.gateways = static_cast<int>(shape.ranks_on(shape.node_of(generation_.self)).size()),
                .packet_bytes = socket.largest_packet_bytes()},
       .may_pack = plan_.may_pack(),
-      .patience = policy_.longest_wait};
+      .may_lend = splicer_ != nullptr,
+      .patience = policy_.longest_wait,
+      .processes_per_core = process_.waiter().crowding()};
 }
 
 std::size_t Wiring::smallest_packet_bytes(int hop, std::span<const Rank> remote_peers) const {
@@ -252,8 +258,6 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   has_sockets_ = true;
   std::unique_ptr<Channel> connection = std::move(parts_->at(id).connection);
   os::Socket& socket = connection->socket();
-  // Links send in bursts that the receiver has paced. Pacing those again only costs timers.
-  socket.avoid_pacing();
   // Nothing may follow the end of a burst to show that a packet was lost.
   socket.retry_steadily();
   // After several cuts a link would stand still for minutes.
@@ -302,7 +306,7 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
                              ledger.note_proven_link(peer, Packet::full);
                            });
   return gateway.add_link(std::make_unique<TcpStream>(std::move(*connection).dismantle(),
-                                                      process_.waiter().poller(), watch),
+                                                      process_.waiter().poller(), watch, splicer_),
                           sequences);
 }
 

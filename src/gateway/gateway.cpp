@@ -8,8 +8,15 @@ namespace {
 
 /// The pool is low with this share of it left.
 constexpr int low_water_divisor = 16;
+/// On a congested network a chain leaves at this length, or sooner, so that the wire never idles.
+constexpr std::size_t congested_burst_bytes = 64 << 10;
+constexpr int least_lent_blocks = 4;
+/// After so long without a turn, the links have left the cache.
+constexpr Duration cooling_time = 2ms;
 constexpr Duration acknowledgement_delay = 40ms;
 constexpr Duration loss_look_interval = 100ms;
+/// On a shared core, each process adds this to the interval.
+constexpr Duration loss_look_share = 5ms;
 constexpr Duration shortest_look_interval = 50us;
 constexpr Duration longest_look_interval = 100ms;
 
@@ -19,12 +26,12 @@ Gateway::Gateway(const Settings& settings, std::shared_ptr<LaneIntake> intake)
     : settings_(settings),
       intake_(std::move(intake)),
       empty_links_(sizes().links),
-      sends_(sizes(), settings.patience),
+      sends_(sizes().for_sending(), settings.patience),
       inbox_(sizes().total_credit(), sizes().block_bytes),
       grants_(sizes(), settings.patience),
       window_(sizes(), settings.path) {
   if (intake_) {
-    intake_->set_burst(sizes().burst);
+    intake_->set_burst(blocks_worth_a_wake_up());
   } else {
     pool_.emplace(sizes().pool, sizes().block_bytes);
   }
@@ -45,6 +52,19 @@ std::unique_ptr<Link> Gateway::add_link(std::unique_ptr<Stream> stream,
 /// only while the network is the limit.
 bool Gateway::should_sort() const {
   return settings_.always_sorts || window_.is_congested();
+}
+
+/// Lending saves the processor a copy and costs the network a receipt, so it is the other way
+/// round.
+bool Gateway::should_lend(int blocks) const {
+  return settings_.may_lend && blocks >= least_lent_blocks && !window_.is_congested();
+}
+
+void Gateway::set_time(Time now) {
+  // A turn visits every link several times. After a sleep, this lets all their misses overlap.
+  const Time before = std::exchange(now_, now);
+  if (now < before + cooling_time) return;
+  for (const NetworkLink* const link : links_) fetch(std::as_bytes(std::span{link, 1}));
 }
 
 Time Gateway::serve() {
@@ -82,6 +102,13 @@ Block* Gateway::take_block_for(const NetworkLink& link) {
   return &pool_->take();
 }
 
+void Gateway::prepare_to_give_back(const BlockChain& chain) const {
+  if (!intake_ || chain.empty()) return;
+  for (const Block* block = &chain.front(); block != nullptr; block = block->next) {
+    intake_->prefetch_label(*block);
+  }
+}
+
 void Gateway::give_back(const NetworkLink& link, Block& block) {
   if (intake_) return intake_->give_back(block);
   pool_->give_back(block);
@@ -94,17 +121,31 @@ bool Gateway::note_burst() {
   return now_ < std::exchange(last_burst_at_, now_) + acknowledgement_delay;
 }
 
+int Gateway::congested_burst() const {
+  return std::clamp(static_cast<int>(congested_burst_bytes / sizes().block_bytes), 1,
+                    window_.part());
+}
+
+int Gateway::blocks_worth_a_wake_up() const {
+  if (window_.is_congested()) return std::min(congested_burst(), sizes().burst);
+  // A gateway whose bursts need grants is woken often enough by its peers.
+  return sizes().burst > sizes().standing ? std::max(sizes().pool / 2, 1) : sizes().burst;
+}
+
 Time Gateway::release_chains() {
   Time next = never;
-  int soon_free = intake_ ? intake_->free_blocks() : pool_->free_count() - empty_links_;
+  const int free = intake_ ? intake_->free_blocks() : pool_->free_count() - empty_links_;
+  int soon_free = free;
   const int low_water = intake_ ? intake_->low_water() : sizes().pool / low_water_divisor;
+  // Chains that leave together share their wake-ups, and give a lane's writer a long turn.
+  const int high_water = intake_ ? 2 * low_water : 0;
   NetworkLink* longest = nullptr;
   for (NetworkLink* const link : links_) {
     // Small bursts gain nothing from long chains, and keep the wire busy only if many links ask.
-    if (window_.is_congested() && link->blocks_held_back() >= window_.part()) {
+    if (window_.is_congested() && link->blocks_held_back() >= congested_burst()) {
       link->stop_holding_back();
     }
-    const int on_their_way = link->due_blocks_ + link->leaving_.size();
+    const int on_their_way = link->due_blocks_ + link->leaving_.size() + link->lent_.size();
     if (const Time stall = link->due_since_ + settings_.patience;
         on_their_way > 0 && now_ < stall) {
       soon_free += on_their_way;
@@ -113,8 +154,16 @@ Time Gateway::release_chains() {
     if (link->blocks_held_back() > (longest ? longest->blocks_held_back() : 0)) longest = link;
   }
   if (longest != nullptr && soon_free <= low_water) {
-    longest->stop_holding_back();
+    do {
+      soon_free += longest->blocks_held_back();
+      longest->stop_holding_back();
+      longest = std::ranges::max(links_, {}, &NetworkLink::blocks_held_back);
+    } while (longest->blocks_held_back() > 0 && soon_free < high_water);
     next = std::min(next, now_ + settings_.patience);
+  }
+  if (intake_) {
+    intake_->set_leaving(soon_free - free);
+    intake_->set_burst(blocks_worth_a_wake_up());
   }
   return next;
 }
@@ -164,9 +213,10 @@ Time Gateway::send_bursts() {
   const Time waiting_since = std::exchange(waiting_since_, never);
   if (ready == 0) return never;
   look_for_losses();
+  pace_if_congested();
 
   // Looking at acknowledgements costs system calls, so it waits until they stand in the way.
-  if (ready + unacknowledged <= std::min(send_limit(), sizes().link_credit()) &&
+  if (ready + unacknowledged <= std::min(send_limit(), sizes().for_sending().link_credit()) &&
       send_within_quota())
     return never;
   if (waiting_since != never && now_ < next_look_) {
@@ -180,15 +230,27 @@ Time Gateway::send_bursts() {
   }
 
   waiting_since_ = activity_ == activity_before ? std::min(waiting_since, now_) : now_;
-  next_look_ =
-      now_ + std::clamp((now_ - waiting_since_) / 2, shortest_look_interval, longest_look_interval);
+  const Duration wait = std::max((now_ - waiting_since_) / 2, shortest_wait_for_acknowledgements());
+  next_look_ = now_ + std::min(wait, longest_look_interval);
   return next_look_;
 }
 
 void Gateway::look_for_losses() {
   if (now_ < next_look_for_losses_) return;
-  next_look_for_losses_ = now_ + loss_look_interval;
+  next_look_for_losses_ =
+      now_ + std::max<Duration>(loss_look_interval, settings_.processes_per_core * loss_look_share);
   for (NetworkLink* const link : links_) link->look_for_losses();
+}
+
+/// Pacing costs a timer and a wake-up for each large packet, but spares a shallow queue.
+void Gateway::pace_if_congested() {
+  if (!window_.is_congested() || std::exchange(is_paced_, true)) return;
+  for (NetworkLink* const link : links_) link->stream_->start_pacing();
+}
+
+/// The others on a shared core keep the wire busy meanwhile, unless their windows are small.
+Duration Gateway::shortest_wait_for_acknowledgements() const {
+  return shortest_look_interval * (window_.is_congested() ? 1 : settings_.processes_per_core);
 }
 
 /// Grants pace a sender, unless it has fallen behind and everyone grants to it at once. So its own

@@ -21,9 +21,9 @@ namespace relay {
 /// Fills what the code left empty from the environment.
 ConveyorOptions with_environment(ConveyorOptions options);
 
-/// RELAY_LANES. Unless it is set, lanes are on only where they were measured to win: where Relay
-/// chooses three hops for up to 16 nodes. They gain 1.19 at 16 x 16, but gave 0.96 at 256 x 16.
-/// Turn them on elsewhere to time a change to them. See journal/120-lanes.md.
+/// RELAY_LANES. Unless it is set, lanes are on where Relay chooses three hops for up to 64 nodes,
+/// and gain about 1.3. At 256 x 16 they gave 1.08 on even traffic but 0.64 with a hot target, so
+/// turn them on there only if the traffic is even. See journal/160-what-a-wake-up-costs.md.
 std::optional<bool> lanes_from_environment();
 
 class Plan {
@@ -35,11 +35,14 @@ class Plan {
 
   int hops() const { return choice_.grid->hops(); }
   /// None is zero. A block and a frame hold at least one record of the largest item.
-  const BufferSizes& buffers() const { return lane_buffers_ ? *lane_buffers_ : choice_.buffers; }
+  const BufferSizes& buffers() const { return lanes_ ? lanes_->buffers() : choice_.buffers; }
   /// Whether the first hop goes by lanes.
-  bool has_lanes() const { return lane_buffers_.has_value(); }
+  bool has_lanes() const { return lanes_.has_value(); }
   /// Only if so.
-  LaneShare lane_share_of(Rank rank) const;
+  LanePool::Sizes lane_pool_of(Rank rank) const { return lanes_->pool_of(rank); }
+  /// Whether a gateway on a shared core does better to lend its blocks to the kernel than to have
+  /// them copied. That takes large blocks which have left the cache. See journal/161-lending.md.
+  bool lends_bursts() const;
   bool may_pack() const { return may_pack_; }
   Fabric fabric() const { return fabric_; }
   Occasion occasion() const { return occasion_; }
@@ -61,20 +64,23 @@ class Plan {
   std::size_t memory_bytes_of(const Shape& shape, Rank rank, std::size_t packet_bytes) const;
   Demand demand_of(Rank rank) const;
 
-  const Grid& grid() const { return *choice_.grid; }
+  const Grid& grid() const { return lanes_ ? lanes_->grid() : *choice_.grid; }
   /// The bound that was asked for, or the default for this shape.
   std::size_t bound_bytes() const { return choice_.bound_bytes; }
   /// No route crosses the network more often.
   int network_crossings() const { return choice_.network_crossings; }
-  int max_neighbours() const { return choice_.peak.neighbours(); }
+  int max_neighbours() const {
+    return lanes_ ? lanes_->max_neighbours() : choice_.peak.neighbours();
+  }
   std::size_t max_memory_bytes() const {
+    if (lanes_) return lanes_->max_memory_bytes();
     return choice_.peak.memory_bytes(choice_.buffers, bound_bytes());
   }
 
  private:
   std::vector<std::size_t> tree_bytes_;
   Choice choice_;
-  std::optional<BufferSizes> lane_buffers_;
+  std::optional<LanePlan> lanes_;
   bool may_pack_;
   Fabric fabric_;
   std::uint64_t label_;
