@@ -112,8 +112,10 @@ void Agent::follow_start_up(Time now) {
   const bool had_directory = client_.directory().has_value();
   client_.step(now);
   if (placement() && !core_ && !failure()) join_the_mesh(now);
-  if (client_.directory() && !had_directory && core_)
+  if (client_.directory() && !had_directory && core_) {
+    core_->expect(std::make_shared<const AgentList>(client_.directory()->agents), now);
     calls_.emplace(client_.directory()->agents, id_);
+  }
 
   auto outcome = client_.take_outcome();
   if (!outcome) return;
@@ -186,7 +188,8 @@ void Agent::join_the_mesh(Time now) {
     address.signed_port = network_->take_signed_calls(std::move(*signed_listener));
   core_.emplace(
       *network_, address, timeouts_from({}), is_queue_full,
-      TrafficLimits{.checks_per_second = os::count_from_environment("RELAY_CHECKS_PER_SECOND")});
+      TrafficLimits{.allows_sparse_mesh =
+                        os::switch_from_environment("RELAY_SPARSE_MESH").value_or(false)});
   // Off by default, since a slow host should only delay, and the rest must have room for its state.
   // With it, such a host leaves after about 10 s, where it cost 8 to 12 times a calm phase.
   // Turn it on for a job that can recover, on many or shared machines. See

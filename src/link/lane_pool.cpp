@@ -20,6 +20,7 @@ struct LanePool::Header {
   // The ends of the ring of free blocks. They count on for ever, so neither repeats a value.
   alignas(line_pair_bytes) std::atomic<std::uint64_t> taken;
   std::atomic<std::uint64_t> freed;
+  std::atomic<int> leaving;
   /// The sealed blocks are a stack, which the gateway takes whole.
   std::atomic<BlockNumber> last_sealed;
   std::atomic<std::uint64_t> collections;
@@ -133,16 +134,25 @@ bool LanePool::seal(BlockNumber block) {
   do {
     label.next = earlier;
   } while (!header_->last_sealed.compare_exchange_weak(earlier, block));
+  // The gateway is given some time to notice a low pool on a turn that it has anyway.
   return blocks % header_->burst.load(std::memory_order_relaxed) == 0 ||
-         free_blocks() <= low_water();
+         free_blocks() + header_->leaving.load() <= low_water() / 3;
 }
 
 std::uint64_t LanePool::collections() const {
   return header_->collections.load(std::memory_order_relaxed);
 }
 
+bool LanePool::is_refill_coming() const {
+  return header_->leaving.load() > low_water();
+}
+
+void LanePool::set_leaving(int blocks) {
+  if (header_->leaving.load() != blocks) header_->leaving.store(blocks);
+}
+
 void LanePool::set_burst(int blocks) {
-  header_->burst.store(blocks, std::memory_order_relaxed);
+  if (header_->burst.load() != blocks) header_->burst.store(blocks);
 }
 
 LanePool::BlockNumber LanePool::collect() {
@@ -150,6 +160,7 @@ LanePool::BlockNumber LanePool::collect() {
   header_->collections.store(collections() + 1, std::memory_order_relaxed);
   BlockNumber oldest = no_block;
   for (BlockNumber block = header_->last_sealed.exchange(no_block); block != no_block;) {
+    __builtin_prefetch(&labels_[labels_[block].earlier], /*for writing*/ 1);
     const BlockNumber earlier = std::exchange(labels_[block].next, oldest);
     oldest = std::exchange(block, earlier);
   }

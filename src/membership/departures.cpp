@@ -14,7 +14,7 @@ AgentSet departing_in(const Roster& roster, const Electorate& electorate) {
   return departing == electorate.everyone() ? AgentSet{} : departing;
 }
 
-AgentSet choose_departing(std::span<const Report> reports, const Electorate& electorate,
+AgentSet choose_departing(const ReportTable& reports, const Electorate& electorate,
                           const AgentSet& named, const AgentSet& left) {
   AgentSet departing;
   for (int agent = 0; agent < electorate.size(); ++agent) {
@@ -24,11 +24,11 @@ AgentSet choose_departing(std::span<const Report> reports, const Electorate& ele
   return are_spare ? departing : AgentSet{};
 }
 
-void judge_shortages(std::span<const Report> reports, const Roster& roster, Verdict& verdict) {
+void judge_shortages(const ReportTable& reports, const Roster& roster, Verdict& verdict) {
   const Shortage* first = nullptr;
   RankSet lost = verdict.lost;
   int spare_nodes = 0;
-  for (const Report& report : reports) {
+  for (const Report& report : reports.all()) {
     if (report.starved.empty()) continue;
     if (first == nullptr) first = &report.shortage;
     lost.merge(report.starved);

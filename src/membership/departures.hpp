@@ -2,10 +2,8 @@
 // See journal/190-notice.md and journal/192-no-memory-is-a-loss.md.
 #pragma once
 
-#include <span>
-
 #include "membership/electorate.hpp"
-#include "membership/messages.hpp"
+#include "membership/report_table.hpp"
 
 namespace relay {
 
@@ -14,10 +12,10 @@ AgentSet departing_in(const Roster& roster, const Electorate& electorate);
 
 /// Those with notice, if the agents that are not `named` are a quorum without them. If not, they go
 /// on counting until they have `left`.
-AgentSet choose_departing(std::span<const Report> reports, const Electorate& electorate,
+AgentSet choose_departing(const ReportTable& reports, const Electorate& electorate,
                           const AgentSet& named, const AgentSet& left);
 
 /// Adds the starved to the lost, if most processes and all commits are left. Otherwise aborts.
-void judge_shortages(std::span<const Report> reports, const Roster& roster, Verdict& verdict);
+void judge_shortages(const ReportTable& reports, const Roster& roster, Verdict& verdict);
 
 }  // namespace relay

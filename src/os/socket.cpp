@@ -304,6 +304,13 @@ void Socket::avoid_pacing() {
   ::setsockopt(number, IPPROTO_TCP, TCP_CONGESTION, reno.data(), reno.size());
 }
 
+/// Any limit on the rate turns pacing on, and this one is never reached.
+void Socket::start_pacing() {
+  const std::uint64_t bytes_per_s = std::numeric_limits<std::uint64_t>::max() - 1;
+  ::setsockopt(descriptor_.number(), SOL_SOCKET, SO_MAX_PACING_RATE, &bytes_per_s,
+               sizeof bytes_per_s);
+}
+
 void Socket::keep_alive(std::chrono::seconds interval, std::chrono::seconds retry_interval) {
   // Relay decides when silence has lasted too long, so the kernel gets the most probes it allows.
   constexpr int most_probes = 127;

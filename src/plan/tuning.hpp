@@ -51,7 +51,14 @@ inline constexpr std::size_t min_ring_bytes = 4 * kib;
 inline constexpr std::size_t tightest_squeeze = 4;
 
 /// See lanes_from_environment().
-inline constexpr int most_nodes_with_lanes = 16;
+inline constexpr int most_nodes_with_lanes = 64;
+// With lanes, these are shares of the links' memory, and the rest buys credit. A pool must outlast
+// one connection's timeout. A target's tables are cold at each turn, so its turns should be long.
+// See journal/160-what-a-wake-up-costs.md.
+inline constexpr std::size_t lane_pool_percent = 46;
+inline constexpr std::size_t last_hop_percent = 24;
+inline constexpr std::size_t last_hop_percent_with_one_link = 32;
+inline constexpr std::size_t blocks_per_ring_with_lanes = 8;
 // Every process has a block open for each lane, and those should be a small part of the bound.
 inline constexpr std::size_t bound_per_open_byte = 8;
 inline constexpr std::size_t min_lane_block_bytes = page_bytes;
