@@ -10,6 +10,7 @@
 #include <future>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -99,6 +100,10 @@ class Session {
   void set_making_slices(bool is_making);
 
   void leave();
+  /// While Python runs the phase of its own run_with_recovery(). Returns what it was before.
+  std::optional<int> set_max_regroups(std::optional<int> limit) {
+    return call([&] { return job_.set_max_regroups(limit); });
+  }
 
  private:
   using Turn = std::unique_lock<std::timed_mutex>;

@@ -33,6 +33,7 @@ class Agent {
   /// Its processes say so of their links to each of those hosts.
   void hear_of_stalled_links(std::function<bool(int host)> is_stalled);
   void note_exit(Process& process);
+  void give_notice();
   /// Without waiting until it is no longer needed.
   void leave();
 
