@@ -334,10 +334,9 @@ class SetAside(unittest.TestCase):
         self.assertEqual(run(program, processes=2, nodes=1).results, {0: 0, 1: 0})
 
 
-class OpenHangs(unittest.TestCase):
+class Mismatches(unittest.TestCase):
     """The alarm ends a process that hangs."""
 
-    @unittest.expectedFailure
     def test_a_first_container_in_only_one_process_is_misuse(self):
         """See journal/bug-56-extra-container.md."""
         def program():
