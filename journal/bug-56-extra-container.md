@@ -31,7 +31,7 @@ So two short cuts in a row gave one ([bug 168](bug-168-cuts-give-false-misuse.md
 ([bug 170](bug-170-own-loops-give-false-misuse.md)). They no longer count. Real MPI was not tried.
 
 **Given up for the rest.** A process that is outside Relay, in a loop of its own around `advance`, or a script with another thread or a signal handler, may yet make the container. Up to any moment, a right
-program that makes it a moment later has made the same calls, so any limit would fail a slow process. `OpenHangs` in `python.test_counters` and
+program that makes it a moment later has made the same calls, so any limit would fail a slow process. `Mismatches` (which passes now that `finish()` always waits) in `python.test_counters` and
 `known_bugs.56-extra_container_before_a_slow_loop` show these, as expected failures.
 
 **A further attempt to break it.** Its script and the case of 3bbd24f no longer hang. The programs that had got a false `misuse` (three patterns of cuts, loops that spin, sleep, work or wait for a thread, asyncio, convey.h) all end well. A script still got one if the missing call came from a thread that `threading` does not know, or from a signal handler, which is fixed with bug 170. Handlers that wait for outside events were judged only by reading: they make no call that counts as blocked.
