@@ -614,7 +614,13 @@ void AgentCore::follow_notice(Time now) {
   // Each generation must hear afresh who else has notice.
   if (!std::exchange(report.has_notice, true)) notice_due_ = now + time_to_gather_notices;
   if (now >= notice_due_) notice_due_ = never;
-  const bool is_due = report.cause || now >= notice_at_ + time_to_gather_notices;
+  // A failure cuts the gathering short for good. A process that has handed over in the next
+  // generation would take a lowered flag to mean that no host stays.
+  const auto was_told = [](auto& entry) {
+    return entry.second.is_member() && entry.second.flags().has_notice;
+  };
+  const bool is_due = report.cause || now >= notice_at_ + time_to_gather_notices ||
+                      std::ranges::any_of(processes_, was_told);
   const bool is_leaving = is_due && has_heir();
   if (is_leaving) refuse_applicants("this host is leaving the job");
   for (auto& [incarnation, process] : processes_) {

@@ -261,6 +261,24 @@ TEST_F(AgentWithoutReplacement, DoesNotWaitForEverForOneThatIsExpected) {
   EXPECT_TRUE(is_ready_after(2s));
 }
 
+TEST_F(AgentAmongPeers, ANoticeInARegroupHoldsInTheNextGenerationWhileAnotherHostStays) {
+  const std::atomic<bool>& has_notice = ledger.header().recovery.has_notice;
+  say(1, Report{.version = 1, .cause = Cause{Reason::regrouping}});
+  core.give_notice(now);
+  run_for(100ms);
+  ASSERT_TRUE(has_notice);
+  core.hear(process, RegroupRequest{}, now);
+  say(1, Succession{});
+  run_for(100ms);
+  ASSERT_EQ(core.roster()->generation, 1);
+  EXPECT_TRUE(has_notice);
+
+  const PeerMessage theirs{core.roster()->id, 1, Report{.version = 1, .has_notice = true}};
+  for (auto& [agent, line] : in) line->inbox.push_back(wire::encode(theirs));
+  run_for(100ms);
+  EXPECT_FALSE(has_notice);
+}
+
 TEST_F(AgentAmongPeers, RemembersADeathThatTheSuccessionHasMissed) {
   core.hear(process, RegroupRequest{}, now);
   reset_connections_with(3);
