@@ -50,4 +50,4 @@ The worst run was the machine's first, with 1.40 s for the histogram at k = 21. 
 
 1. KFF is bound by one writer and its disk. Parts, or direct writes by the processes of rank 0's host, are the next step.
 2. In `unitigs`, gluing is now the largest part (20%), and then the sorts of visits and pieces.
-3. `team/collectives.hpp` is still the program's own. It should go once the library has collectives.
+3. The figures are from before the program took up `relay::Collectives`, which is a second conveyor. Its cost on 32 cores was not measured.

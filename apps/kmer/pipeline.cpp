@@ -188,7 +188,7 @@ class Pipeline {
   /// A directory may be from another job, with other defaults, or from a release that did not count
   /// U as T. Its graph must have been built from as many k-mers as the reads hold.
   void check_restored_graph() {
-    if (add_up(team_, kept_.is_graph_checked ? 1 : 0).total > 0) return;
+    if (add_up(team_, kept_.is_graph_checked ? 1 : 0) > 0) return;
     const Census census = reads_.take_census();
     const std::uint64_t long_bases = reads_.bases_in_long_records();
     if (team_.is_lead()) {

@@ -43,7 +43,7 @@ void Filing<Word>::open(Team& team, const Reads& reads, std::uint64_t most_bytes
   if (generation_ && reads.fingerprint_of_rounds() != fingerprint_) discard();
   const std::vector<Report> reports =
       gather(team, Report{generation_, rounds_done_, is_discarded_});
-  const Decision decision = scatter(team, std::vector(reports.size(), decide(reports)));
+  const Decision decision = broadcast(team, decide(reports));
   if (decision.giver) {
     hand_to_newcomers(team, *decision.giver);
     if (rounds_done_ == decision.rounds_done) buckets_.roll_back();

@@ -60,7 +60,7 @@ class Chains {
   }
 
   std::vector<Place> place() && {
-    while (add_up(team_, contenders_.size()).total > 0) contract();
+    while (add_up(team_, contenders_.size()) > 0) contract();
     contenders_ = std::vector<std::size_t>{};
     places_ = gated_vector<Place>(reaches_.size());
     cycle_lengths_ = gated_vector<std::uint64_t>(reaches_.size());

@@ -116,8 +116,8 @@ Cleaning clean(Team& team, Segments& unitigs, const CleaningRules& rules) {
         kept.add(unitigs[index]);
       }
     }
-    tips = add_up(team, tips).total;
-    bubbles = add_up(team, bubbles).total;
+    tips = add_up(team, tips);
+    bubbles = add_up(team, bubbles);
     if (tips + bubbles == 0) return cleaning;
     cleaning = {cleaning.tips + tips, cleaning.bubbles + bubbles, cleaning.rounds + 1};
     unitigs = compact(team, kept);

@@ -53,7 +53,7 @@ std::vector<Edge> find_edges(Team& team, const Segments& unitigs, std::uint64_t 
 NumberedGraph number_unitigs(Team& team, const Segments& unitigs) {
   return with_word_for(unitigs.k(), [&]<KmerWord Word>(Word) {
     NumberedGraph graph{.unitigs = sort_across_ranks<Word>(team, unitigs)};
-    graph.first_number = add_up(team, graph.unitigs.size()).below;
+    graph.first_number = sum_below(team, graph.unitigs.size());
     graph.edges = find_edges<Word>(team, graph.unitigs, graph.first_number);
     return graph;
   });

@@ -105,7 +105,7 @@ void pass_windows_on(Team& team, const Pool& pool, std::optional<Survey>& survey
 bool enter_gzip_ranges(Team& team, const Pool& pool, const std::optional<Range>& range,
                        std::vector<Share>& shares) {
   std::optional<Survey> survey = range ? survey_range(team, *range) : std::nullopt;
-  if (add_up(team, range && !survey ? 1 : 0).total > 0) return false;
+  if (add_up(team, range && !survey ? 1 : 0) > 0) return false;
   pass_windows_on(team, pool, survey);
   if (survey) shares.push_back(survey->share);
   return true;

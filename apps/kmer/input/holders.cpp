@@ -38,7 +38,7 @@ std::vector<relay::Rank> find_views(Team& team, std::span<const InputFile> input
     ++stretches.back().ranks;
   }
   std::vector<relay::Rank> by_rank;
-  for (const Stretch& stretch : broadcast_all(team, stretches)) {
+  for (const Stretch& stretch : broadcast(team, stretches)) {
     by_rank.insert(by_rank.end(), stretch.ranks, stretch.view);
   }
   return by_rank;
@@ -107,7 +107,7 @@ Holders find_holders(Team& team, std::span<InputFile> inputs) {
   std::vector<Holding> holdings = gather_all(team, own);
   if (team.is_lead()) holdings = choose_sources(team, inputs, holders.view_by_rank, holdings);
 
-  for (const Holding& chosen : broadcast_all(team, holdings)) {
+  for (const Holding& chosen : broadcast(team, holdings)) {
     holders.source_by_input[chosen.input] = {.view = chosen.view, .is_everywhere = false};
     InputFile& input = inputs[chosen.input];
     if (input.is_here()) continue;

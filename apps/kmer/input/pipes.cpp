@@ -75,7 +75,7 @@ void Pipes::copy_and_share(Team& team, std::span<InputFile> inputs) {
     offers.push_back(
         {copy.input, copy.pipe.version(), copy.file.version(), ::getpid(), copy.file.descriptor()});
   }
-  offers = broadcast_all(team, offers);
+  offers = broadcast(team, offers);
 
   const relay::Job& job = team.job();
   // If the reader has been lost, there is nothing to compare a pipe with.

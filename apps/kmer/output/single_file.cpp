@@ -28,14 +28,13 @@ class SingleFile : public JointOutput {
   }
 
   void write_in_rank_order(std::string_view text) override {
-    const Sums sums = add_up(team_, text.size());
-    const std::uint64_t own_offset = size_ + sums.below;
+    const std::uint64_t own_offset = size_ + sum_below(team_, text.size());
     for (std::size_t sent = 0; sent < text.size(); sent += Chunk::capacity) {
       send(own_offset + sent, text.substr(sent, Chunk::capacity));
       team_.report(sent, text.size());
     }
-    size_ += sums.total;
     settle();
+    size_ += add_up(team_, text.size());
   }
 
   void append_lines(std::string_view lines) override {

@@ -51,7 +51,7 @@ class SortedDump : public Dump<Word> {
       for (; limits.size() < ranks && next < samples.size(); next += samples_per_piece) {
         limits.push_back(samples[next]);
       }
-      collect_piece(broadcast_all(team_, limits));
+      collect_piece(broadcast(team_, limits));
       text_.clear();
       sorter_.drain([&](std::span<const Entry> piece) { append_lines(piece, length_, text_); });
       output_.write_in_rank_order(text_);

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "relay/collectives/collectives.hpp"
 #include "relay/relay.hpp"
 #include "system/memory.hpp"
 #include "team/job_failed.hpp"
@@ -30,6 +31,7 @@ class Team {
 
   /// Carries one epoch after another.
   relay::ByteConveyor& conveyor() { return conveyor_; }
+  relay::Collectives& collectives() { return collectives_; }
 
   /// Ends the current step, and begins the next if there is one.
   void move_to(std::optional<Step> next);
@@ -80,6 +82,7 @@ class Team {
   int size_;
   int processes_on_host_;
   relay::ByteConveyor conveyor_;
+  relay::Collectives collectives_;
   std::optional<relay::ByteConveyor> pulse_;
   Seconds pause_limit_{};
   const MemoryGuard& memory_;
