@@ -28,6 +28,12 @@ constexpr int few_links = 12;
 constexpr std::size_t ample_link_bytes = 600 << 10;
 constexpr std::size_t ample_credit_bytes = ample_link_bytes * with_few_links.credit_percent / 100;
 
+// With lanes.
+constexpr int few_links_with_lanes = 2;
+constexpr int standing_percent_with_lanes = 15;
+/// Of the memory for credit. The rest is only for receiving.
+constexpr int two_way_percent = 70;
+
 constexpr std::size_t short_burst_bytes = 96 << 10;
 constexpr std::size_t short_write_bytes = 48 << 10;
 
@@ -70,12 +76,27 @@ GatewaySizes GatewaySizes::for_lanes(std::size_t bytes, int links, int pool,
                      .pool = pool,
                      .packet_bytes = packet_bytes,
                      .has_lanes = true};
-  const bool has_few_links = links <= few_links && bytes / links >= ample_credit_bytes;
-  buy_credit(sizes, bytes - std::min(bytes, sizes.footprint()),
-             (has_few_links ? with_few_links : with_many_links).standing_percent);
-  // Two bursts on standing credit, so that one is under way while the other's credit returns.
-  sizes.burst = longest_burst(sizes, has_few_links ? sizes.standing / 2 * block_bytes
-                                                   : with_many_links.longest_burst_bytes);
+  const auto spare_bytes = [&] { return bytes - std::min(bytes, sizes.footprint()); };
+  if (links <= few_links_with_lanes && bytes / links >= ample_credit_bytes) {
+    buy_credit(sizes, spare_bytes(), with_few_links.standing_percent);
+    // Two bursts on standing credit, so that one is under way while the other's credit returns.
+    sizes.burst = longest_burst(sizes, sizes.standing / 2 * block_bytes);
+    return sizes;
+  }
+  buy_credit(sizes, spare_bytes() * two_way_percent / 100, standing_percent_with_lanes);
+  const GatewaySizes one_block{
+      .block_bytes = block_bytes, .floating = 1, .packet_bytes = packet_bytes, .only_granted = 1};
+  sizes.only_granted = static_cast<int>(spare_bytes() / one_block.footprint());
+  sizes.floating += sizes.only_granted;
+  sizes.burst = std::min(longest_burst(sizes, with_many_links.longest_burst_bytes),
+                         std::max(2 * pool / links, 1));
+  return sizes;
+}
+
+GatewaySizes GatewaySizes::for_sending() const {
+  GatewaySizes sizes = *this;
+  sizes.floating -= only_granted;
+  sizes.only_granted = 0;
   return sizes;
 }
 
@@ -104,7 +125,8 @@ std::size_t GatewaySizes::kernel_bytes() const {
   const std::size_t padded_bytes = block_bytes * usual_packet_bytes /
                                    std::clamp<std::size_t>(packet_bytes, 1, usual_packet_bytes);
   const std::size_t block_in_kernel = padded_bytes * 11 / 4 + packet_overhead_bytes;
-  return total_credit() * block_in_kernel + links * link_kernel_bytes;
+  return total_credit() * block_in_kernel - only_granted * (padded_bytes * 5 / 4) +
+         links * link_kernel_bytes;
 }
 
 std::size_t GatewaySizes::footprint() const {
