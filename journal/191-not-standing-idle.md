@@ -31,3 +31,11 @@ The last needs senders to set aside, or make again, all that is routed through t
    an agent that is neither paused nor timed out, and still keep the list of one split whole.
 2. The budget counts nodes, and ignores [groups](95-where-copies-go.md). So five silent hosts of 256 get 30 s without a directory, although they would hardly ever take a part along.
 3. Carrying on during the timeout.
+
+## Two faults that the whole test suite showed
+
+- **One of two hosts behind a cut was dropped early,** with one copy, where the job should have waited for both. The answer was right, since the second then had its whole timeout. We found two ways to it by reading, and did not
+  establish which the run took. Peers are probed at their own times, so the second may not be late yet when the first is overdue. And after a cut has healed, one link may take longer than the short timeout to follow the other.
+  So a host is now dropped early only if every other is late too, or has answered since this one became late. And once the job has had to wait, the short timeout stays off until nobody is late.
+- **A leaver did not wait to tell any host that an earlier generation had accused.** In 4 of 30,000 simulated jobs with no short timeout, such a host then named the leaver. It now skips only those that were evicted,
+  or any in a job that has the short timeout. Skipping only hosts that are late mended two of the four, and left a launcher waiting for an evicted host.

@@ -482,7 +482,12 @@ void AgentCore::enter(Roster roster, Time now, std::optional<Succession> success
   std::vector<AgentId> dead;
   if (membership_) {
     for (const int agent : membership_->dead().ranks()) dead.push_back(electorate_->id_of(agent));
-    for (const int agent : membership_->written_off().ranks())
+    // Any other has had its whole timeout, or is owed the farewell when its cut heals.
+    const bool was_hasty = std::ranges::any_of(processes_, [](const auto& entry) {
+      return entry.second.flags().has_checkpoints && entry.second.flags().short_timeout.load() > 0s;
+    });
+    for (const int agent :
+         (was_hasty ? membership_->written_off() : membership_->given_up()).ranks())
       dropped_[electorate_->id_of(agent)] = now;
     close_generation(ranks);
   }

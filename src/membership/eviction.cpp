@@ -31,6 +31,15 @@ std::optional<std::string> objection_to(const AgentSet& agents, const AgentSet& 
   return std::nullopt;
 }
 
+/// Each peer is probed at its own times, so another that the same cut took may not be late yet.
+bool have_the_rest_answered(const Membership& membership, Time since) {
+  return std::ranges::all_of(membership.electorate().everyone().ranks(), [&](int agent) {
+    const PeerStatus& status = membership.status_of(agent);
+    return status.answered_at >= since || status.is_late || status.is_gone ||
+           status.is_unreachable();
+  });
+}
+
 }  // namespace
 
 std::optional<std::string> objection_to_losing(const AgentSet& agents, const Membership& membership,
@@ -59,11 +68,14 @@ AgentSet ShortTimeout::review(const Membership& membership, const Roster& roster
     const Time late_since = late_since_.try_emplace(agent, now).first->second;
     if (now >= late_since + limit / 4) silent.insert(agent);
     const Time due = std::max(status.answered_at + limit, late_since + limit / 2);
-    if (now >= due + round_trips_to_mend * status.latency) overdue.insert(agent);
+    if (now >= due + round_trips_to_mend * status.latency &&
+        have_the_rest_answered(membership, late_since))
+      overdue.insert(agent);
   }
   if (!silent.empty() && objection_to(silent, {}, membership, roster, spare_nodes))
-    had_to_wait_at_ = now;
-  if (overdue.empty() || now < had_to_wait_at_ + limit) return {};
+    has_had_to_wait_ = true;
+  if (late_since_.empty()) has_had_to_wait_ = false;
+  if (overdue.empty() || has_had_to_wait_) return {};
   return objection_to_losing(overdue, membership, roster, spare_nodes) ? AgentSet{} : overdue;
 }
 

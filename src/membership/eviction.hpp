@@ -27,9 +27,9 @@ class ShortTimeout {
  private:
   /// Since when each has been late while this agent was running, and so was calling it.
   std::map<int, Time> late_since_;
-  /// When so many were last silent that the job had to wait. A cut heals link by link, and the last
-  /// hosts to answer must not be named as soon as they are few enough.
-  Time had_to_wait_at_{};
+  /// So many were silent that the job had to wait, and some still are. A cut heals link by link, so
+  /// the last hosts to answer get the whole timeout.
+  bool has_had_to_wait_ = false;
   Time deadline_ = never;
 };
 

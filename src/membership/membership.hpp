@@ -96,7 +96,8 @@ class Membership {
   /// Whether some agent without notice has a process left, which could take over from the rest.
   bool has_heir() const;
   /// Those that a report has named or accused, or that this agent has complained of.
-  AgentSet written_off() const { return gone_ | given_up_ | accused_ | timed_out_ | own_.given_up; }
+  AgentSet written_off() const { return gone_ | accused_ | timed_out_ | given_up(); }
+  AgentSet given_up() const { return given_up_ | own_.given_up; }
   bool is_quorum(const AgentSet& agents) const { return electorate_.is_quorum(agents, left_); }
   /// When this agent first halted its processes, or never.
   Time alarmed_at() const { return alarmed_at_; }

@@ -33,6 +33,8 @@ class Siege(VictimTest):
         owners = [*self.pids.values(), *(launcher.pid for launcher in self.job.launchers)]
         # Two for each process, two for each launcher's agent, and the meeting point.
         self.listeners = listeners_of(owners, 2 * RANKS + 5, signed=2)
+        self.launchers_ports = [address for address in listeners_of(owners[RANKS:], 5, signed=2)
+                                if not attacks.is_local(address)]
 
     def everywhere(self, attack):
         with concurrent.futures.ThreadPoolExecutor(len(self.listeners)) as pool:
@@ -88,8 +90,8 @@ class Siege(VictimTest):
         self.assertFalse(self.call_as_process(address)[1])
         self.assertFalse(self.call_as_process(address, is_of_this_run=True, secret="barley")[1])
         self.assertFalse(self.call_as_launcher(address, "open, o barley")[1])
-        # The meeting point hears out a launcher with the secret, and tells it its place is taken.
-        self.assertEqual(self.call_as_launcher(address, SECRET)[1], address == self.meeting_point)
+        # A launcher hears out another with the secret, which might want to join. No process does.
+        self.assertEqual(self.call_as_launcher(address, SECRET)[1], address in self.launchers_ports)
 
     def replay_a_genuine_call(self, address):
         if address == self.meeting_point:

@@ -191,11 +191,12 @@ class Newcomers(LargeTest):
                 shutil.copytree(shared, own)
             self.grow("array", "kill making 5 1 1", "regroup committed 4 2", DIRECTORY=shared,
                       NEWCOMERS_DIRECTORY=own)
-            told = self.said("failed", "message")
-            self.assertEqual(["the same directory" in text for text in told], [True] * 5)
+            self.assertRegex(self.result.stderr, "lost rank 1 .* could not join .* same directory")
+            self.assertEqual(self.said("failed", "launch_rank"), [1])
+            self.assert_ends(4)
             self.run_job(3, 3, "array", 3, DIRECTORY=shared)
             self.assert_ends(3)
-            self.assertEqual(self.said("restored", "phase"), [2] * 3)
+            self.assertEqual(self.said("restored", "phase"), [3] * 3)
 
 
 class Costs(LargeTest):
