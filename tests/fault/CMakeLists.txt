@@ -1,7 +1,7 @@
 # Real faults on real processes, under the label `fault`: each scenario of relay-chaos, some random
 # runs, and tests that the checker catches what is planted in a record.
 
-add_executable(checker-tests checker_test.cpp pretend_job.cpp)
+add_executable(checker-tests checker_test.cpp commits_test.cpp pretend_job.cpp)
 target_link_libraries(checker-tests PRIVATE chaos_checker GTest::gmock GTest::gtest_main)
 gtest_discover_tests(checker-tests TEST_PREFIX fault. DISCOVERY_MODE PRE_TEST
                      PROPERTIES LABELS fault)

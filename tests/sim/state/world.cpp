@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "state/hand_over.hpp"
+#include "state/store.hpp"
 
 namespace relay::sim {
 namespace {
@@ -12,6 +13,15 @@ namespace {
 /// Long enough for the others to regroup, restore and commit.
 constexpr int longest_pause = 8000;
 constexpr Turn turns_in_hang = 10 * longest_pause;
+
+bool may_inherit(const Process& process) {
+  const auto has_been_restored = [](const std::weak_ptr<state::Store>& known) {
+    const auto store = known.lock();
+    return store && store->lineage != 0;
+  };
+  return !process.asks_for_hand_over &&
+         std::ranges::any_of(process.custody.stores, has_been_restored);
+}
 
 }  // namespace
 
@@ -118,6 +128,9 @@ void World::form_generation(const std::vector<Process*>& members, const Generati
     if (member->is_lost()) halt(*generation);
     names.push_back(fmt::format("p{}@{}", member->id, member->node));
   }
+  for (std::size_t rank = 0; rank < members.size(); ++rank) {
+    generation->records[rank].is_heir = generation->leavers > 0 && may_inherit(*members[rank]);
+  }
   trace("generation {} is {}", generation->serial, fmt::join(names, " "));
 }
 
@@ -193,6 +206,7 @@ void World::leave(Job job, bool holds_phases) {
     report_.add("P11", fmt::format("p{} left in silence, though nobody stayed", self.id));
   }
   generation.records[job.rank()].has_left = is_in_order;
+  generation.records[job.rank()].has_seen_hand_over |= is_in_order && self.asks_for_hand_over;
   ++report_.state_counts[was_refused ? "leavers refused" : "leavers"];
   self.has_left = true;
   halt(generation);

@@ -12,6 +12,12 @@ namespace {
 
 using Member = StateRecord::Member;
 
+bool has_any_of(const StateRecord& generation, std::span<const Member> members) {
+  return std::ranges::any_of(members, [&](const Member& member) {
+    return std::ranges::count(generation.members, member.process, &Member::process) > 0;
+  });
+}
+
 class CommitCheck {
  public:
   CommitCheck(const StateSettings& settings, Report& report)
@@ -78,39 +84,43 @@ class CommitCheck {
     }
   }
 
-  /// Whether more processes are lost than there were copies, on more nodes than those could cover.
+  /// A hand-over that is done makes the heirs the holders, and the count of losses starts again.
+  /// One that is not done changes nothing, so no other newcomer's loss is an excuse.
   bool may_be_gone(const StateRecord& generation) const {
     if (settings_.has_directory) return false;
-    const StateRecord& before = holders_ != nullptr ? *holders_ : *first_;
-    const std::span<const StateRecord> since{&before, &generation};
+    // Only a veteran can know that nothing was ever committed.
+    if (holders_ == nullptr) return !has_any_of(generation, first_->members);
+
+    std::vector<Member> holders = holders_->members;
     std::set<std::uint64_t> leavers;
-    for (const StateRecord& earlier : since) {
+    for (const StateRecord& earlier : std::span{holders_, &generation}) {
+      if (&earlier != holders_ &&
+          std::ranges::any_of(earlier.members, &Member::has_seen_hand_over)) {
+        if (has_lost_too_many(earlier, holders, leavers)) return true;
+        holders = earlier.members;
+        std::erase_if(holders, [](const Member& member) { return !member.is_heir; });
+      }
       for (const Member& member : earlier.members) {
         if (member.has_left) leavers.insert(member.process);
       }
     }
-    std::set<std::uint64_t> present;
-    for (const Member& member : generation.members) present.insert(member.process);
-    // Only a veteran can know that nothing was ever committed.
-    const auto is_present = [&](const Member& member) { return present.contains(member.process); };
-    if (std::ranges::none_of(before.members, is_present)) return true;
-    if (holders_ == nullptr) return false;
+    return has_lost_too_many(generation, holders, leavers);
+  }
 
+  /// Whether more holders are lost than there were copies, on more nodes than those could cover.
+  bool has_lost_too_many(const StateRecord& generation, std::span<const Member> holders,
+                         const std::set<std::uint64_t>& leavers) const {
+    if (!has_any_of(generation, holders)) return true;
     std::set<std::string> nodes;
-    for (const Member& member : before.members) {
-      if (!leavers.contains(member.process)) nodes.insert(member.node);
-    }
     std::set<std::string> struck_nodes;
-    std::set<std::uint64_t> lost;
-    // Newcomers hold nothing, unless a leaver has given it to them.
-    for (const StateRecord& earlier : leavers.empty() ? since.first(1) : since) {
-      for (const Member& member : earlier.members) {
-        if (is_present(member) || leavers.contains(member.process)) continue;
-        struck_nodes.insert(member.node);
-        lost.insert(member.process);
-      }
+    int lost = 0;
+    for (const Member& holder : holders) {
+      nodes.insert(holder.node);
+      if (has_any_of(generation, {&holder, 1}) || leavers.contains(holder.process)) continue;
+      struck_nodes.insert(holder.node);
+      ++lost;
     }
-    return std::ssize(lost) > settings_.copies &&
+    return lost > settings_.copies &&
            std::ssize(struck_nodes) > std::min<long>(settings_.copies, std::ssize(nodes) - 1);
   }
 
