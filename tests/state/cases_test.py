@@ -249,6 +249,19 @@ class Strangers(CaseTest):
                 (self.directory / folder / name).write_bytes(content)
         self.assertEqual(self.phases(3), ["restored 2", "committed 3"])
 
+    def test_a_directory_that_is_refused_is_left_as_it_is(self):
+        self.phases(2)
+        (commit,) = self.commits()
+        shutil.copytree(commit, self.directory / "commit-9-1.partial")
+        before = self.contents()
+        self.assert_all_fail(lines_of(2, "whole-samples", self.directory), 2, "misuse: ")
+        self.assertEqual(self.contents(), before)
+        for path in commit.glob("manifest*"):
+            path.write_bytes(b"Relay commit, format 99\n")
+        before = self.contents()
+        self.assert_all_fail(self.phases(5), 2, "aborted: .*a newer Relay wrote")
+        self.assertEqual(self.contents(), before)
+
     def test_a_struct_whose_field_was_widened_is_refused(self):
         for place in ["container", "value"]:
             with self.subTest(place):

@@ -8,6 +8,10 @@ from stored_formats import FORMATS, format_of, unpack
 ENTRIES = 5 * 60
 
 
+def contents_of(directory):
+    return {path: path.is_file() and path.read_bytes() for path in directory.rglob("*")}
+
+
 class EveryFormat(unittest.TestCase):
     def assert_goes_on(self, directory, processes, restored, end):
         result = run([*launcher(processes), program("state-formats"), directory, end])
@@ -46,19 +50,31 @@ class EveryFormat(unittest.TestCase):
                 self.assertEqual(format_of(directory), FORMATS[-1])
                 self.assert_goes_on(directory, 2, restored=3, end=4)
 
+    def test_keys_are_compared_even_if_arguments_were_digested_in_another_way(self):
+        for number in FORMATS[1:]:
+            with self.subTest(format=number):
+                directory = unpack(self, number) / "half"
+                result = run([*launcher(2), program("state-formats"), directory, 4, "reordered"])
+                self.assertRegex(result.stdout, "failed: .*other updates than before the loss")
+                self.assert_goes_on(directory, 2, restored=3, end=4)
+
     def test_other_types_are_refused(self):
         for number in FORMATS:
             with self.subTest(format=number):
                 directory = unpack(self, number) / "whole"
+                before = contents_of(directory)
                 result = run([*launcher(1), program("state-cases"), "phases", directory, 5])
                 self.assertRegex(result.stdout, "^failed, misuse: .*other containers or values")
+                self.assertEqual(contents_of(directory), before)
                 self.assert_goes_on(directory, 1, restored=3, end=3)
 
     def test_a_newer_format_is_not_called_damaged(self):
         directory = unpack(self, FORMATS[-1]) / "whole"
         for path in directory.glob("commit-*/manifest*"):
             path.write_bytes(b"Relay commit, format 99\n")
+        before = contents_of(directory)
         result = run([*launcher(1), program("state-formats"), directory, 3])
+        self.assertEqual(contents_of(directory), before)
         self.assertIn("format 99, which a newer Relay wrote", result.stdout)
 
 

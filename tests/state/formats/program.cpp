@@ -1,8 +1,9 @@
 // Wrote the directories beside it, and checks every entry that it restores. It must go on building
 // with the release of each format, as README.md says.
 //
-// Arguments: DIRECTORY END [doomed]. It runs phases up to END. With `doomed`, the last of them
-// loses a process, and all are killed once half of it has been saved.
+// Arguments: DIRECTORY END [doomed|reordered]. It runs phases up to END. With `doomed`, the last of
+// them loses a process, and all are killed once half of it has been saved. With `reordered`, slices
+// give their keys backwards.
 #include <algorithm>
 #include <array>
 #include <csignal>
@@ -10,6 +11,7 @@
 #include <cstdio>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "relay/relay.hpp"
@@ -90,13 +92,14 @@ class Program {
   Program(relay::Job& job, relay::Checkpoints& checkpoints)
       : job_(job), state_(checkpoints, updates_, place_, text_) {}
 
-  Status run(Word end, bool is_doomed) {
+  Status run(Word end, std::string_view mode) {
+    const bool is_doomed = mode == "doomed";
     if (state_.restore() == Status::failed) return Status::failed;
     if (is_doomed && job_.generation() > 0) die();
     if (job_.rank() == 0) std::printf("restored %d\n", static_cast<int>(state_.phase()));
     const auto run_phase = [&](Word phase) {
       if (phase % 2 == 0) return add_to_all();
-      add_edges(is_doomed && phase + 1 == end);
+      add_edges(is_doomed && phase + 1 == end, mode == "reordered");
     };
     if (state_.run(end, run_phase) == Status::failed) return Status::failed;
     check(/*even=*/(state_.phase() + 1) / 2, /*odd=*/state_.phase() / 2);
@@ -115,11 +118,13 @@ class Program {
     }
   }
 
-  void add_edges(bool is_doomed) {
+  void add_edges(bool is_doomed, bool is_reordered) {
     // The State remembers a failure.
     static_cast<void>(state_.run_resumable(edges_, slices, [&](Word slice, auto update) {
       if (is_doomed && slice >= 3 && job_.rank() == 1) die();
-      for (std::uint32_t key = 0; key < keys; ++key) update(Place{7, key}, Sample{'e', 1});
+      for (std::uint32_t key = 0; key < keys; ++key) {
+        update(Place{7, is_reordered ? keys - 1 - key : key}, Sample{'e', 1});
+      }
     }));
   }
 
@@ -169,7 +174,8 @@ int main(int argc, char** argv) {
   auto job = relay::Job::join();
   relay::Checkpoints checkpoints{{.directory = argv[1]}};
   const auto failure = job.run_with_recovery([&](relay::Job& survivors) {
-    return formats::Program{survivors, checkpoints}.run(std::stoul(argv[2]), argc > 3);
+    return formats::Program{survivors, checkpoints}.run(std::stoul(argv[2]),
+                                                        argc > 3 ? argv[3] : "");
   });
   if (failure) std::printf("failed: %s\n", failure->message.c_str());
   return failure ? 1 : 0;
