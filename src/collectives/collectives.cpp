@@ -108,6 +108,12 @@ Bytes pass_messages(TreeExchange& exchange, const CollectiveCall& call) {
 
 }  // namespace
 
+Bytes collectives::complete(TreeExchange& exchange, const CollectiveCall& call) {
+  Bytes result = pass_messages(exchange, call);
+  exchange.finish();
+  return result;
+}
+
 std::vector<std::span<const std::byte>> detail::split_by_rank(std::span<const std::byte> gathered,
                                                               int ranks, bool sizes_may_differ) {
   std::vector<std::span<const std::byte>> by_rank;
@@ -141,9 +147,7 @@ std::optional<Bytes> Collectives::run(const CollectiveCall& call) {
   }
   exchange_->begin(call);
   try {
-    Bytes result = pass_messages(*exchange_, call);
-    exchange_->finish();
-    return result;
+    return collectives::complete(*exchange_, call);
   } catch (const collectives::EpochFailed&) {
     return std::nullopt;
   } catch (const std::exception& error) {

@@ -38,8 +38,9 @@ const char* name_of_call(std::uint64_t signature) {
 
 }  // namespace
 
-TreeExchange::TreeExchange(const Job& job, const ConveyorOptions& options)
-    : ByteConveyor(job, labelled(options), cell_bytes),
+TreeExchange::TreeExchange(const Job& job, const ConveyorOptions& options,
+                           std::size_t max_item_bytes)
+    : ByteConveyor(job, labelled(options), max_item_bytes),
       job_to_abort_(job),
       tree_(job.rank(), job.size()) {
   if (tree_.parent) inboxes_.push_back({.from = *tree_.parent});

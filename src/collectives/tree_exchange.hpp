@@ -20,13 +20,16 @@ struct EpochFailed {};
 
 class TreeExchange : private ByteConveyor {
  public:
-  TreeExchange(const Job& job, const ConveyorOptions& options);
+  TreeExchange(const Job& job, const ConveyorOptions& options,
+               std::size_t max_item_bytes = cell_bytes);
 
   using ByteConveyor::failure;
   using ByteConveyor::job;
   using ByteConveyor::statistics;
 
   const RankTree& tree() const { return tree_; }
+  /// For other epochs between the collectives.
+  ByteConveyor& conveyor() { return *this; }
 
   void begin(const detail::CollectiveCall& call);
   Bytes receive(Rank neighbour);
@@ -65,5 +68,8 @@ class TreeExchange : private ByteConveyor {
   std::uint64_t signature_ = 0;
   bool has_aborted_ = false;
 };
+
+/// The rest of a collective after begin(). If it throws, the caller must see that the job fails.
+Bytes complete(TreeExchange& exchange, const detail::CollectiveCall& call);
 
 }  // namespace relay::collectives
