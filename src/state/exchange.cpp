@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "os/streaming_copy.hpp"
+#include "relay/updates/key.hpp"
 
 namespace relay::state {
 namespace {
@@ -14,11 +15,21 @@ using detail::Bytes;
 
 /// Targets take turns, so that all their routes are busy at once.
 constexpr int cells_per_turn = 32;
+/// Only so many take turns, or each wait for room would begin with a try at every process of the
+/// job.
+constexpr std::size_t most_targets_at_once = 128;
+
+Bytes copy_of(std::span<const std::byte> bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
 
 }  // namespace
 
 Exchange::Exchange(const Job& job, const ConveyorOptions& options, SpareBuffers& spares)
-    : conveyor_(job, options, large_cell_bytes), spares_(spares), by_sender_(job.size()) {}
+    : collectives_(job, options, large_cell_bytes),
+      conveyor_(collectives_.conveyor()),
+      spares_(spares),
+      by_sender_(job.size()) {}
 
 void Exchange::begin(std::size_t cell_bytes, Receive receive) {
   receive_ = std::move(receive);
@@ -26,11 +37,11 @@ void Exchange::begin(std::size_t cell_bytes, Receive receive) {
 }
 
 void Exchange::send(std::span<const Message> messages) {
-  // Each starts from its own rank, so that not all crowd the same target at once.
-  const Rank self = conveyor_.job().rank();
+  // Each has an order of its own, so that not all crowd the same target or route at once.
+  const auto self = static_cast<std::uint64_t>(job().rank());
   std::vector<Message> sorted(messages.begin(), messages.end());
   std::ranges::stable_sort(sorted, {}, [&](const Message& message) {
-    return std::pair{message.target < self, message.target};
+    return std::pair{detail::hash_key(self << 32 | message.target), message.target};
   });
   std::vector<Outgoing> by_target;
   for (auto first = sorted.begin(); first != sorted.end();) {
@@ -40,12 +51,16 @@ void Exchange::send(std::span<const Message> messages) {
     first = end;
   }
 
-  while (!by_target.empty()) {
+  std::vector<Outgoing> active;
+  while (!by_target.empty() || !active.empty()) {
+    for (; !by_target.empty() && active.size() < most_targets_at_once; by_target.pop_back()) {
+      active.push_back(by_target.back());
+    }
     bool has_moved = false;
-    for (Outgoing& outgoing : by_target) {
+    for (Outgoing& outgoing : active) {
       for (int cell = 0; cell < cells_per_turn && push_cell(outgoing); ++cell) has_moved = true;
     }
-    std::erase_if(by_target, [](const Outgoing& outgoing) { return outgoing.messages.empty(); });
+    std::erase_if(active, [](const Outgoing& outgoing) { return outgoing.messages.empty(); });
     if (!has_moved) advance_and_pull(/*no_more_pushes=*/false);
   }
 }
@@ -55,13 +70,28 @@ void Exchange::finish() {
   }
 }
 
+collectives::Bytes Exchange::run(detail::CollectiveKind kind, std::string_view own) {
+  const detail::CollectiveCall call{
+      .kind = kind, .sizes_may_differ = true, .own = std::as_bytes(std::span{own})};
+  collectives_.begin(call);
+  return collectives::complete(collectives_, call);
+}
+
 std::vector<Bytes> Exchange::gather(std::string_view bytes) {
-  std::vector<Bytes> by_rank(conveyor_.job().rank() == 0 ? by_sender_.size() : 0);
-  begin(small_cell_bytes,
-        [&](Rank from, std::uint64_t /*tag*/, Bytes got) { by_rank[from] = std::move(got); });
-  send(std::array{Message{0, 0, bytes}});
-  finish();
+  const collectives::Bytes all = run(detail::CollectiveKind::gather, bytes);
+  std::vector<Bytes> by_rank;
+  for (const auto part : detail::split_by_rank(all, job().size(), /*sizes_may_differ=*/true)) {
+    by_rank.push_back(copy_of(part));
+  }
   return by_rank;
+}
+
+Bytes Exchange::broadcast(std::string_view bytes) {
+  return copy_of(run(detail::CollectiveKind::broadcast, bytes));
+}
+
+void Exchange::barrier() {
+  run(detail::CollectiveKind::barrier, {});
 }
 
 Bytes Exchange::scatter(std::span<const Bytes> by_rank) {
@@ -75,24 +105,6 @@ Bytes Exchange::scatter(std::span<const Bytes> by_rank) {
   send(messages);
   finish();
   return own;
-}
-
-Bytes Exchange::broadcast(Bytes bytes) {
-  constexpr std::int64_t fan_out = 16;
-  const std::int64_t self = conveyor_.job().rank();
-  const std::int64_t size = conveyor_.job().size();
-  for (std::int64_t holders = 1; holders < size; holders *= fan_out) {
-    const std::int64_t end = self < holders ? std::min(size, holders * fan_out) : 0;
-    std::vector<Message> messages;
-    for (std::int64_t target = self + holders; target < end; target += holders) {
-      messages.push_back({static_cast<Rank>(target), 0, bytes});
-    }
-    begin(small_cell_bytes,
-          [&](Rank /*from*/, std::uint64_t /*tag*/, Bytes got) { bytes = std::move(got); });
-    send(messages);
-    finish();
-  }
-  return bytes;
 }
 
 bool Exchange::push_cell(Outgoing& outgoing) {

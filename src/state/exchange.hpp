@@ -1,4 +1,5 @@
 // Messages of any size between any processes, an epoch at a time, on a conveyor of small cells.
+// The library's collectives run on the same conveyor in between.
 #pragma once
 
 #include <array>
@@ -8,14 +9,14 @@
 #include <string_view>
 #include <vector>
 
-#include "relay/byte_conveyor.hpp"
+#include "collectives/tree_exchange.hpp"
 #include "relay/updates/detail/encoding.hpp"
 #include "state/spare_buffers.hpp"
 
 namespace relay::state {
 
 /// Thrown by all the calls of an Exchange. The job's failure() says why.
-struct EpochFailed {};
+using collectives::EpochFailed;
 
 struct Message {
   Rank target;
@@ -29,6 +30,8 @@ class Exchange {
   using Receive = std::function<void(Rank from, std::uint64_t tag, detail::Bytes bytes)>;
 
   Exchange(const Job& job, const ConveyorOptions& options, SpareBuffers& spares);
+
+  const Job& job() const { return conveyor_.job(); }
 
   /// A message is padded to whole cells, and each cell costs a push and a pull.
   static constexpr std::size_t small_cell_bytes = 128;
@@ -45,12 +48,11 @@ class Exchange {
   // Each of these is a whole epoch.
   /// Returns everyone's bytes in rank 0, and nothing elsewhere.
   std::vector<detail::Bytes> gather(std::string_view bytes);
+  /// Returns rank 0's bytes.
+  detail::Bytes broadcast(std::string_view bytes);
+  void barrier();
   /// Rank 0 gives the bytes for every rank, and the others none.
   detail::Bytes scatter(std::span<const detail::Bytes> by_rank);
-  void barrier() { scatter({}); }
-
-  /// Returns rank 0's bytes. It takes a few epochs, so that nobody sends many copies.
-  detail::Bytes broadcast(detail::Bytes bytes);
 
  private:
   /// A message's first cell starts with this, and its last is padded. It fills a line of the
@@ -73,11 +75,13 @@ class Exchange {
     std::size_t filled = 0;
   };
 
+  collectives::Bytes run(detail::CollectiveKind kind, std::string_view own);
   bool push_cell(Outgoing& outgoing);
   bool advance_and_pull(bool no_more_pushes);
   void take_cell(Rank from, std::string_view cell);
 
-  ByteConveyor conveyor_;
+  collectives::TreeExchange collectives_;
+  ByteConveyor& conveyor_;
   SpareBuffers& spares_;
   Receive receive_;
   std::vector<Incoming> by_sender_;

@@ -10,6 +10,7 @@
 #include "state/exchange.hpp"
 #include "state/failing.hpp"
 #include "state/hand_over_plan.hpp"
+#include "state/known_manifests.hpp"
 #include "state/placement.hpp"
 #include "state/repair.hpp"
 
@@ -22,28 +23,29 @@ using detail::encode;
 /// By lineage.
 using Stores = std::map<std::uint64_t, std::shared_ptr<Store>>;
 
-/// A directory has the commits of its Store already.
-Stores held_only_in_memory(const Custody& custody) {
+Stores list_stores(const Custody& custody) {
   Stores stores;
   for (const std::weak_ptr<Store>& known : custody.stores) {
     const std::shared_ptr<Store> store = known.lock();
-    if (store && store->lineage != 0 && store->options.directory.empty()) {
-      stores.emplace(store->lineage, store);
-    }
+    if (store && store->lineage != 0) stores.emplace(store->lineage, store);
   }
   return stores;
+}
+
+bool has_commits_only_in_memory(const Store& store) {
+  return store.options.directory.empty() && !store.commits.empty();
 }
 
 /// Whether it would be an error to lose what the Store holds.
 bool is_needed(const Store& store) {
   const auto has_phases = [](const auto& numbered) { return numbered.second.manifest.phases > 0; };
-  return !store.options.may_start_afresh && !store.has_run_to_the_end &&
-         std::ranges::any_of(store.commits, has_phases);
+  return has_commits_only_in_memory(store) && !store.options.may_start_afresh &&
+         !store.has_run_to_the_end && std::ranges::any_of(store.commits, has_phases);
 }
 
 /// A part is entered only with all its shards.
-void pass_on_salvage(Exchange& exchange, const Bequest& bequest, Store& store) {
-  const Manifest& manifest = bequest.sequel.is_sequel() ? bequest.sequel : bequest.manifest;
+void pass_on_salvage(Exchange& exchange, const Manifest& manifest, const Bequest& bequest,
+                     Store& store) {
   std::vector<Message> messages;
   for (const auto& [shard, heir] : bequest.to_send) {
     const SalvagedPart& part =
@@ -62,18 +64,19 @@ void pass_on_salvage(Exchange& exchange, const Bequest& bequest, Store& store) {
 }
 
 /// Without a Store, a process only passes on the traffic of others.
-void carry_out(Exchange& exchange, const Bequest& bequest, Store* own) {
+void carry_out(Exchange& exchange, const Estate& estate, const Bequest& bequest, Store* own) {
   Store none;
   Store& store = own != nullptr ? *own : none;
-  store.confirmed_phases = std::max(store.confirmed_phases, bequest.confirmed_phases);
-  if (bequest.first_state.serial > store.first_state.serial) {
-    store.first_state = Manifest{bequest.first_state};
+  store.confirmed_phases = std::max(store.confirmed_phases, estate.confirmed_phases);
+  if (estate.first_state.serial > store.first_state.serial) {
+    store.first_state = Manifest{estate.first_state};
   }
-  repair(exchange, store, bequest.manifest, bequest.repair);
-  drop_surplus(store, bequest.manifest, bequest.repair);
-  if (bequest.is_confirmed) store.hold(bequest.manifest).is_confirmed = true;
-  if (bequest.sequel.is_sequel()) repair(exchange, store, bequest.sequel, bequest.repair_of_sequel);
-  pass_on_salvage(exchange, bequest, store);
+  repair(exchange, store, estate.manifest, bequest.repair);
+  drop_surplus(store, estate.manifest, bequest.repair);
+  if (estate.is_confirmed) store.hold(estate.manifest).is_confirmed = true;
+  if (estate.sequel.is_sequel()) repair(exchange, store, estate.sequel, bequest.repair_of_sequel);
+  pass_on_salvage(exchange, estate.sequel.is_sequel() ? estate.sequel : estate.manifest, bequest,
+                  store);
 }
 
 /// Returns whether every commit that this process needs has an heir.
@@ -82,23 +85,25 @@ bool run_epochs(const Job& job, Exchange& exchange, const Stores& stores, bool i
   for (const auto& [lineage, store] : stores) {
     own.inventories.push_back(take_inventory(*store, {.copies = store->options.copies}));
   }
+  leave_out_known_manifests(exchange, own.inventories);
   std::vector<Holdings> by_rank;
   for (const Bytes& bytes : exchange.gather(encode(own))) {
     by_rank.push_back(decode<Holdings>(bytes));
   }
-  std::vector<Bytes> orders_by_rank;
-  if (job.rank() == 0) {
-    for (const auto& bequests : plan_hand_over(by_rank, nodes_of(job))) {
-      orders_by_rank.push_back(encode(bequests));
-    }
-  }
+  const HandOverPlan plan =
+      job.rank() == 0 ? plan_hand_over(by_rank, nodes_of(job)) : HandOverPlan{};
+  std::vector<Bytes> bequests_by_rank;
+  for (const auto& bequests : plan.by_rank) bequests_by_rank.push_back(encode(bequests));
+  const auto estates = decode<std::vector<Estate>>(exchange.broadcast(encode(plan.estates)));
+  const auto bequests = decode<std::vector<Bequest>>(exchange.scatter(bequests_by_rank));
 
   bool is_all_taken = true;
-  for (const Bequest& bequest : decode<std::vector<Bequest>>(exchange.scatter(orders_by_rank))) {
-    const auto found = stores.find(bequest.lineage);
+  for (std::size_t index = 0; index < estates.size(); ++index) {
+    const Estate& estate = estates[index];
+    const auto found = stores.find(estate.lineage);
     Store* const store = found != stores.end() ? found->second.get() : nullptr;
-    if (bequest.has_heirs) {
-      carry_out(exchange, bequest, store);
+    if (estate.has_heirs) {
+      carry_out(exchange, estate, bequests[index], store);
     } else if (store != nullptr && is_needed(*store)) {
       is_all_taken = false;
     }
@@ -115,7 +120,7 @@ std::optional<bool> try_epochs(const Job& job, const Custody& custody, bool is_l
   std::optional<Exchange> exchange;
   try {
     exchange.emplace(job, ConveyorOptions{}, spares);
-    return run_epochs(job, *exchange, held_only_in_memory(custody), is_leaving);
+    return run_epochs(job, *exchange, list_stores(custody), is_leaving);
   } catch (const EpochFailed&) {
     return std::nullopt;
   } catch (const std::exception&) {
@@ -158,11 +163,13 @@ bool take_part_in_hand_over(const Job& job, const Custody& custody) {
 
 void hand_over(const Job& job, const Custody& custody, bool has_finished,
                const std::function<Job()>& regroup) {
-  const Stores stores = held_only_in_memory(custody);
-  const auto is_empty = [](const auto& entry) { return entry.second->commits.empty(); };
+  const Stores stores = list_stores(custody);
+  const auto is_at_risk = [](const auto& entry) {
+    return has_commits_only_in_memory(*entry.second);
+  };
   const bool leaves_a_phase_to_others =
       !has_finished && !std::ranges::all_of(custody.stores, &std::weak_ptr<Store>::expired);
-  if (std::ranges::all_of(stores, is_empty) && !leaves_a_phase_to_others) return;
+  if (std::ranges::none_of(stores, is_at_risk) && !leaves_a_phase_to_others) return;
   if (has_ended(job)) return;
   const std::optional<std::string> why_not = try_until_settled(custody, regroup);
   const auto is_missed = [](const auto& entry) { return is_needed(*entry.second); };

@@ -22,13 +22,8 @@ struct Holdings {
   static auto fields(auto& self) { return std::tie(self.is_leaving, self.inventories); }
 };
 
-/// What one process is told about one Store.
-struct Bequest {
-  struct Transfer {
-    ShardId shard = 0;
-    std::int64_t heir = 0;
-  };
-
+/// What all are told about one Store.
+struct Estate {
   std::uint64_t lineage = 0;
   /// Whether any process stays that has this Store.
   bool has_heirs = false;
@@ -38,9 +33,23 @@ struct Bequest {
   /// Of the commit that is handed over, if any is whole.
   Manifest manifest = {};
   bool is_confirmed = false;
-  RepairOrders repair = {};
   /// Its serial is 0 unless a sequel is handed over too. That one then has the salvaged parts.
   Manifest sequel = {};
+
+  static auto fields(auto& self) {
+    return std::tie(self.lineage, self.has_heirs, self.confirmed_phases, self.first_state,
+                    self.manifest, self.is_confirmed, self.sequel);
+  }
+};
+
+/// What one process is told about one Store.
+struct Bequest {
+  struct Transfer {
+    ShardId shard = 0;
+    std::int64_t heir = 0;
+  };
+
+  RepairOrders repair = {};
   RepairOrders repair_of_sequel = {};
   /// The shards of salvaged parts.
   std::vector<Transfer> to_send = {};
@@ -48,14 +57,17 @@ struct Bequest {
   std::vector<Salvage> salvaged = {};
 
   static auto fields(auto& self) {
-    return std::tie(self.lineage, self.has_heirs, self.confirmed_phases, self.first_state,
-                    self.manifest, self.is_confirmed, self.repair, self.sequel,
-                    self.repair_of_sequel, self.to_send, self.salvaged);
+    return std::tie(self.repair, self.repair_of_sequel, self.to_send, self.salvaged);
   }
 };
 
-/// By rank. All get a Bequest for each Store that a leaver has, in the same order.
-std::vector<std::vector<Bequest>> plan_hand_over(std::span<const Holdings> by_rank,
-                                                 std::span<const int> node_of_rank);
+struct HandOverPlan {
+  /// One for each Store that a leaver has.
+  std::vector<Estate> estates;
+  /// Each has one for each estate.
+  std::vector<std::vector<Bequest>> by_rank;
+};
+
+HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, std::span<const int> node_of_rank);
 
 }  // namespace relay::state

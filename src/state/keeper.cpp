@@ -8,6 +8,7 @@
 
 #include "job/custody.hpp"
 #include "os/text.hpp"
+#include "state/known_manifests.hpp"
 #include "state/owners.hpp"
 #include "state/placement.hpp"
 #include "state/repair.hpp"
@@ -89,7 +90,7 @@ void Keeper::list_parts() {
 
 void Keeper::align_values() {
   if (!values_.align) return;
-  values_.align([this](Bytes bytes) { return exchange_.broadcast(std::move(bytes)); });
+  values_.align([this](const Bytes& bytes) { return exchange_.broadcast(bytes); });
 }
 
 void Keeper::require_unchanged() const {
@@ -151,12 +152,14 @@ Inventory Keeper::own_inventory() {
   return own;
 }
 
-Bytes Keeper::agree_on_plan() {
+std::pair<RestorePlan::Choice, RestorePlan::Orders> Keeper::agree_on_plan() {
+  Inventory own = own_inventory();
+  leave_out_known_manifests(exchange_, {&own, 1});
   std::vector<Inventory> inventories;
-  for (const Bytes& bytes : exchange_.gather(encode(own_inventory()))) {
+  for (const Bytes& bytes : exchange_.gather(encode(own))) {
     inventories.push_back(decode<Inventory>(bytes));
   }
-  // The next epoch is a scatter with or without a directory, so all hear of a difference there.
+  // The next epoch is a broadcast with or without a directory, so all hear of a difference there.
   if (job_.rank() == 0) require_same_setup(inventories);
   try {
     if (directory_) claim_directory(inventories);
@@ -166,6 +169,7 @@ Bytes Keeper::agree_on_plan() {
     throw;
   }
 
+  Bytes choice;
   std::vector<Bytes> orders_by_rank;
   if (job_.rank() == 0) {
     const Circumstances job{nodes_of(job_), store_.options,
@@ -176,10 +180,12 @@ Bytes Keeper::agree_on_plan() {
       plan.choice.lineage = generation << 32 | ++job_.custody().lineages;
     // After the choice, which may be a commit whose publisher did not live to sync its name.
     if (directory_) directory_->make_durable();
-    const Bytes choice = encode(plan.choice);
-    for (const auto& orders : plan.by_rank) orders_by_rank.push_back(choice + encode(orders));
+    choice = encode(plan.choice);
+    for (const auto& orders : plan.by_rank) orders_by_rank.push_back(encode(orders));
   }
-  return exchange_.scatter(orders_by_rank);
+  choice = exchange_.broadcast(choice);
+  return {decode<RestorePlan::Choice>(choice),
+          decode<RestorePlan::Orders>(exchange_.scatter(orders_by_rank))};
 }
 
 void Keeper::adopt(const RestorePlan::Choice& choice) {
@@ -205,10 +211,7 @@ void Keeper::adopt(const RestorePlan::Choice& choice) {
 }
 
 bool Keeper::restore_once() {
-  const Bytes told = agree_on_plan();
-  Reader reader{told};
-  const auto choice = reader.take<RestorePlan::Choice>();
-  const auto orders = reader.take<RestorePlan::Orders>();
+  const auto [choice, orders] = agree_on_plan();
   align_values();
   adopt(choice);
 
@@ -298,13 +301,12 @@ void Keeper::commit_anew(const RestorePlan::Choice& choice, Dealer& dealer) {
 void Keeper::claim_directory(std::span<const Inventory> by_rank) {
   const bool is_lead = job_.rank() == 0;
   std::vector<Claim> predecessors;
-  std::vector<Bytes> claim_by_rank;
+  Claim drawn = no_claim;
   if (is_lead) {
     predecessors = find_predecessors(by_rank);
-    claim_by_rank.assign(
-        job_.size(), encode(directory_->is_read_only() ? no_claim : draw_claim(job_.run_key())));
+    if (!directory_->is_read_only()) drawn = draw_claim(job_.run_key());
   }
-  claim_ = decode<Claim>(exchange_.scatter(claim_by_rank));
+  claim_ = decode<Claim>(exchange_.broadcast(encode(drawn)));
   // A job that can only read can undo nothing.
   if (claim_ == no_claim) return;
   store_.claims.push_back(claim_);
@@ -531,6 +533,7 @@ HeldCommit Keeper::start_commit(std::uint64_t phases, std::vector<Attempt> attem
                      encode_owners(*updates_.partition_map())},
                     job_.rank()};
   commit.writer = claim_;
+  receipts_.save_only_from(phases);
   for (const detail::KeptPart* const part : parts_) {
     store_.tables[commit.names.size()] = {part->entries(), part->slot_order()};
     commit.names.push_back(part->name);

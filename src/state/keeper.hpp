@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "relay/state/detail/feed.hpp"
@@ -44,8 +45,7 @@ class Keeper {
   /// Returns whether it must be done again.
   bool restore_once();
   Inventory own_inventory();
-  /// Returns the encoded Choice, and this process's Orders.
-  Bytes agree_on_plan();
+  std::pair<RestorePlan::Choice, RestorePlan::Orders> agree_on_plan();
   void adopt(const RestorePlan::Choice& choice);
   void empty_containers(const RestorePlan::Choice& choice);
   void add_sequel(const RestorePlan::Choice& choice, Dealer& dealer);

@@ -34,7 +34,10 @@ Receipts::Receipts(std::span<const Rank> makers) : makers_(makers) {
   part_.save = [this](std::size_t shard, std::size_t /*shards*/,
                       const detail::Allocate& /*unused*/) {
     Bytes bytes;
-    if (shard == 0) detail::put_each<Receipt>(bytes, receipts_);
+    if (shard != 0) return bytes;
+    for (const Receipt& receipt : receipts_) {
+      if (receipt.phase >= first_saved_phase_) detail::put(bytes, receipt);
+    }
     return bytes;
   };
   part_.deal = [this](Reader shard, const detail::Dealing& dealing) {
@@ -52,6 +55,7 @@ Receipts::Receipts(std::span<const Rank> makers) : makers_(makers) {
 void Receipts::write(const Manifest& last_commit, Rank owner, std::uint64_t round,
                      std::span<const detail::Tally> applied_by_sender) {
   const auto attempt = static_cast<std::uint32_t>(last_commit.attempts.size());
+  first_saved_phase_ = last_commit.phases;
   receipts_.push_back({last_commit.phases, no_slice, attempt, owner, digest_method});
   std::uint64_t slice = round * applied_by_sender.size();
   for (const Rank maker : makers_) {

@@ -42,7 +42,9 @@ class Receipts {
   /// The bits in which the two totals must agree, given who wrote the attempts. All notes are dealt
   /// to one process, and only that one gets other bits than none.
   std::uint64_t comparable_bits(std::size_t attempts) const;
-  /// A phase may fail until its commit is done, so that commit still has its receipts.
+  /// A phase's commit needs none of its receipts. It holds until the next write().
+  void save_only_from(std::uint64_t phase) { first_saved_phase_ = phase; }
+  /// Only once that commit is done, since the phase may fail until then.
   void drop_those_before(std::uint64_t phase);
 
  private:
@@ -56,6 +58,7 @@ class Receipts {
 
   std::span<const Rank> makers_;
   std::vector<Receipt> receipts_;
+  std::uint64_t first_saved_phase_ = 0;
   detail::KeptPart part_;
 };
 

@@ -40,6 +40,14 @@ class Settings(GatedTest):
         self.release()
         self.assert_ends(8, failing=[1, 3, 5])
 
+    def test_leavers_hand_over_their_progress_with_a_directory_too(self):
+        self.start_job(4, "--checkpoint-dir", self.folder / "saved")
+        self.send(signal.SIGTERM, [1, 2, 3])
+        self.await_failure()
+        self.release()
+        self.assert_ends(2)
+        self.assert_nothing_was_redone()
+
     def test_a_new_job_goes_on_from_the_directory(self):
         flags = ["--checkpoint-dir", self.folder / "saved"]
         self.start_job(2, *flags)

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "relay/conveyor_base.hpp"
+#include "state/exchange.hpp"
 #include "world.hpp"
 
 namespace relay {
@@ -15,14 +16,13 @@ using sim::World;
 /// One process's end of a conveyor.
 class Station {
  public:
-  Station(Process& process, const ConveyorOptions& options, detail::PushState& push,
-          detail::PullState& pull)
+  Station(Process& process, bool takes_plants, detail::PushState& push, detail::PullState& pull)
       : process_(process),
         generation_(*process.generation),
         rank_(generation_.rank_of(process)),
         size_(static_cast<int>(generation_.members.size())),
         conveyor_(process.conveyors_made++),
-        plant_(options.label != 0 ? world_.scenario().plant : Plant::none),
+        plant_(takes_plants ? world_.scenario().plant : Plant::none),
         push_(push),
         pull_(pull),
         windows_(size_),
@@ -202,9 +202,12 @@ class Station {
   Statistics statistics_;
 };
 
-ConveyorBase::ConveyorBase(const Job& job, std::size_t /*max_item_bytes*/,
+ConveyorBase::ConveyorBase(const Job& job, std::size_t max_item_bytes,
                            const ConveyorOptions& options)
-    : job_(job), station_(std::make_unique<Station>(*job.process_, options, push_, pull_)) {}
+    : job_(job),
+      station_(std::make_unique<Station>(
+          *job.process_, options.label != 0 && max_item_bytes != state::Exchange::large_cell_bytes,
+          push_, pull_)) {}
 
 ConveyorBase::~ConveyorBase() = default;
 
