@@ -232,6 +232,11 @@ int fsync(int file) {
 }
 
 int raise(int signal) noexcept {
+  if (signal == SIGKILL && wants("hold-at-drill")) {
+    leave_note("held");
+    while (::close(open_note("released", O_RDONLY)) != 0) ::usleep(5000);
+    return 0;
+  }
   if (signal == SIGKILL && wants("stop-at-death") && leave_note("stopped")) signal = SIGSTOP;
   return static_cast<int>(::syscall(SYS_tgkill, ::getpid(), ::syscall(SYS_gettid), signal));
 }

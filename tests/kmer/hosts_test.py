@@ -1,0 +1,93 @@
+"""Hosts are drained, evicted and added while relay-kmer runs, and its output stays the same."""
+
+import gzip
+import json
+import os
+import signal
+import sys
+import unittest
+from pathlib import Path
+
+from programs import launcher, new_job, program, run, wait_until
+from reads import REAL_READS
+
+# Its harness has the same name as the one in this folder.
+sys.path.insert(0, str(Path(__file__).resolve().parent / "../launcher"))
+from gated import EACH, GatedTest  # noqa: E402
+from harness import RELAY, SECRET  # noqa: E402
+
+KMER = program("relay-kmer")
+COUNT = ["count", REAL_READS, "--histo"]
+UNITIGS = ["unitigs", "--min-count", 3, "--clean", REAL_READS, "-o"]
+
+
+class Hosts(GatedTest):
+    def start_kmer(self, arguments, step, ending=".histo"):
+        """Returns once a process of the second of three hosts is held in that step."""
+        self.expected, self.output = self.folder / f"expected{ending}", self.folder / f"out{ending}"
+        result = run([*launcher(2), KMER, *arguments, self.expected])
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.command = ["env", f"LD_PRELOAD={os.environ['KMER_FAULTS_LIBRARY']}",
+                        "KMER_FAULTS=hold-at-drill", f"KMER_NOTES={self.folder}",
+                        KMER, *arguments, self.output, "--kill", f"3@{step}"]
+        self.count = 3
+        for host in range(self.count):
+            self.launch(host)
+        wait_until((self.folder / "held").exists, "a process is held")
+
+    def assert_right_after(self, processes, failing=()):
+        (self.folder / "released").touch()
+        codes = self.finish()
+        self.assertEqual({host for host, code in codes.items() if code}, set(failing), self.log)
+        self.assertIn(f" {processes} processes on ", self.log)
+        self.assertEqual(self.output.read_text(), self.expected.read_text())
+
+    def give_notice(self, hosts):
+        self.send(signal.SIGTERM, hosts)
+        for host in hosts:
+            self.hosts[host].wait_for_error("has notice")
+        self.await_failure(through=1)
+
+    def test_the_lead_s_host_leaves_while_reading(self):
+        self.start_kmer(COUNT, "reading")
+        self.give_notice([0])
+        self.assert_right_after(4)
+
+    def test_most_hosts_leave_a_resumable_count(self):
+        reads = self.folder / "reads.fq"
+        reads.write_bytes(gzip.decompress(Path(REAL_READS).read_bytes()))
+        self.start_kmer(["count", "--updates", "--resume", reads, "--histo"], "counting")
+        self.give_notice([0, 2])
+        self.assert_right_after(2)
+        self.assertRegex(self.log, r"resumed +with ([0-9,]+) counters(?s:.*) \1 distinct")
+
+    def test_a_host_leaves_while_the_graph_is_written(self):
+        self.start_kmer(UNITIGS, "writing", ".gfa")
+        self.give_notice([0])
+        self.assert_right_after(4)
+
+    def test_the_lead_s_host_is_evicted(self):
+        self.start_kmer(COUNT, "counting")
+        result = self.give_order("evict", [0], through=2)
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.await_failure(through=1)
+        self.assert_right_after(4, failing=[0])
+        self.assertIn("from before the loss", self.log)
+
+    def test_a_new_host_takes_the_place_of_one_that_leaves(self):
+        self.start_kmer(COUNT, "counting")
+        status = run([RELAY, "status", "--pid", self.hosts[1].pid, "--json", "--interval", 0.1,
+                      "--wait", 30])
+        variables = {"RELAY_SECRET": SECRET, "RELAY_JOB_NAME": "job", "RELAY_LOG": "info"}
+        self.follow(3, self.start("-n", EACH, "--nodes", self.count, "--node-rank", 3, "--join",
+                                  json.loads(status.stdout)["join_at"][-1], *self.command,
+                                  **new_job() | variables))
+        wait_until(lambda: self.hosts[3].errors.count("waits for a regroup") == EACH,
+                   "its processes have applied")
+        self.give_notice([2])
+        self.assert_right_after(6)
+        self.assertIn("from before the loss", self.log)
+
+
+if __name__ == "__main__":
+    unittest.main()
