@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <list>
 #include <utility>
 
 #include "os/streaming_copy.hpp"
 #include "relay/updates/key.hpp"
+#include "state/delta.hpp"
+#include "state/stripe.hpp"
 
 namespace relay::state {
 namespace {
@@ -29,7 +32,11 @@ Exchange::Exchange(const Job& job, const ConveyorOptions& options, SpareBuffers&
     : collectives_(job, options, large_cell_bytes),
       conveyor_(collectives_.conveyor()),
       spares_(spares),
-      by_sender_(job.size()) {}
+      by_sender_(job.size()) {
+  for (Rank rank = 1; rank < job.size() && !spans_hosts_; ++rank) {
+    spans_hosts_ = job.host_of(rank) != job.host_of(0);
+  }
+}
 
 void Exchange::begin(std::size_t cell_bytes, Receive receive) {
   receive_ = std::move(receive);
@@ -63,6 +70,19 @@ void Exchange::send(std::span<const Message> messages) {
     std::erase_if(active, [](const Outgoing& outgoing) { return outgoing.messages.empty(); });
     if (!has_moved) advance_and_pull(/*no_more_pushes=*/false);
   }
+}
+
+void Exchange::send_pieces(std::span<const Message> pieces) {
+  if (!spans_hosts_) return send(pieces);
+  std::vector<Message> messages(pieces.begin(), pieces.end());
+  std::list<Bytes> packed;
+  for (Message& message : messages) {
+    const auto changes = find_changes(zeros(message.bytes.size()), message.bytes);
+    if (!changes || !does_delta_pay(*changes)) continue;
+    append_delta(packed.emplace_back(), message.bytes, *changes);
+    message.unpacked_size = std::exchange(message.bytes, packed.back()).size();
+  }
+  send(messages);
 }
 
 void Exchange::finish() {
@@ -126,7 +146,7 @@ bool Exchange::push_cell(Outgoing& outgoing) {
   std::array<char, large_cell_bytes> padded;
   std::span<const char> cell = piece;
   if (piece.size() < cell_bytes) {
-    const Header header{message.tag, message.bytes.size()};
+    const Header header{message.tag, message.bytes.size(), message.unpacked_size};
     padded.fill(0);
     std::memcpy(padded.data(), &header, header_bytes);
     std::ranges::copy(piece, padded.begin() + header_bytes);
@@ -168,6 +188,10 @@ void Exchange::take_cell(Rank from, std::string_view cell) {
   if (filled < header.size) return;
   filled = 0;
   os::order_copies();
+  if (header.unpacked_size > 0) {
+    const Bytes packed = std::exchange(bytes, spares_.take(header.unpacked_size));
+    apply_delta(zeros(header.unpacked_size), packed, bytes);
+  }
   receive_(from, header.tag, std::exchange(bytes, {}));
 }
 

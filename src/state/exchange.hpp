@@ -22,6 +22,8 @@ struct Message {
   Rank target;
   std::uint64_t tag;
   std::string_view bytes;
+  /// Its length before Exchange::send_pieces() left out its zeros, or 0.
+  std::uint64_t unpacked_size = 0;
 };
 
 class Exchange {
@@ -32,6 +34,8 @@ class Exchange {
   Exchange(const Job& job, const ConveyorOptions& options, SpareBuffers& spares);
 
   const Job& job() const { return conveyor_.job(); }
+  /// Within a host, to send all takes less time than to find what need not be sent.
+  bool spans_hosts() const { return spans_hosts_; }
 
   /// A message is padded to whole cells, and each cell costs a push and a pull.
   static constexpr std::size_t small_cell_bytes = 128;
@@ -41,6 +45,10 @@ class Exchange {
   /// Returns once the conveyor has taken them all. It receives meanwhile.
   void send(std::span<const Message> messages);
   void send(const Message& message) { send(std::span{&message, 1}); }
+  /// The same for messages of at most piece_bytes. Between hosts, it leaves out words that are
+  /// zero.
+  void send_pieces(std::span<const Message> pieces);
+  void send_piece(const Message& piece) { send_pieces({&piece, 1}); }
   /// Receives what has come, for a process whose next messages depend on that.
   void poll() { advance_and_pull(/*no_more_pushes=*/false); }
   void finish();
@@ -60,7 +68,8 @@ class Exchange {
   struct Header {
     std::uint64_t tag = 0;
     std::uint64_t size = 0;
-    std::array<std::uint64_t, 6> padding{};
+    std::uint64_t unpacked_size = 0;
+    std::array<std::uint64_t, 5> padding{};
   };
 
   /// The messages for one target, which must go one after the other.
@@ -85,6 +94,7 @@ class Exchange {
   SpareBuffers& spares_;
   Receive receive_;
   std::vector<Incoming> by_sender_;
+  bool spans_hosts_ = false;
 };
 
 }  // namespace relay::state

@@ -1,26 +1,17 @@
 #include "state/parity_exchange.hpp"
 
 #include <algorithm>
-#include <array>
 #include <utility>
-
-#include "state/delta.hpp"
-#include "state/manifest_file.hpp"
 
 namespace relay::state {
 namespace {
 
-// A piece's tag has its number in the lower half. If zeros are left out, its length comes next.
+// A piece's tag has its number in the lower half.
 constexpr std::uint64_t heading_tag = ParityExchange::flag | std::uint64_t{1} << 60;
-constexpr int length_shift = 32;
+constexpr std::uint64_t member_tag = heading_tag + 1;
 
 std::size_t piece_in(std::uint64_t tag) {
   return static_cast<std::uint32_t>(tag);
-}
-
-std::string_view zeros(std::size_t count) {
-  static const std::array<char, piece_bytes> all{};
-  return {all.data(), count};
 }
 
 void add_to(char* target, std::string_view source) {
@@ -47,30 +38,25 @@ std::size_t in_whole_rounds(std::size_t bytes, std::size_t rows) {
 }  // namespace
 
 ParityExchange::ParityExchange(Exchange& exchange, SpareBuffers& spares, HeldCommit& commit,
-                               const HeldCommit* earlier, bool leaves_out_zeros)
-    : exchange_(exchange),
-      spares_(spares),
-      commit_(commit),
-      earlier_(earlier),
-      leaves_out_zeros_(leaves_out_zeros) {}
+                               const HeldCommit* earlier)
+    : exchange_(exchange), spares_(spares), commit_(commit), earlier_(earlier) {}
 
-void ParityExchange::send_shard(ShardId id, const StripeSeat& seat,
-                                std::optional<std::string_view> shard, std::string_view before) {
+void ParityExchange::send_shard(ShardId id, const StripeSeat& seat, ShardView* shard,
+                                std::string_view before) {
   const Manifest& manifest = commit_.manifest;
-  const std::string_view now = shard.value_or("");
+  const std::size_t size = shard != nullptr ? shard->size() : 0;
   const Heading heading{
       .stripe =
           manifest.first_shard(seat.first_origin, manifest.container_of(id)) + seat.first_shard,
       .holders = seat.holders,
-      .member = {id, seat.column, now.size(), checksum_of(now)},
-      .is_member = shard.has_value(),
-      .sent_bytes = std::max(now.size(), before.size())};
+      .column = seat.column,
+      .sent_bytes = std::max(size, before.size())};
   const Bytes encoded = detail::encode(heading);
   for (const Rank holder : seat.holders) exchange_.send({holder, heading_tag, encoded});
 
   Bytes difference;
   for (std::size_t piece = 0; piece < pieces_in(heading.sent_bytes); ++piece) {
-    std::string_view bytes = piece_of(now, piece);
+    std::string_view bytes = shard != nullptr ? shard->next_piece() : std::string_view{};
     if (const std::string_view old = piece_of(before, piece); !old.empty()) {
       difference.assign(bytes);
       difference.resize(std::max(bytes.size(), old.size()));
@@ -80,42 +66,33 @@ void ParityExchange::send_shard(ShardId id, const StripeSeat& seat,
     send_piece(seat.holders[collector_of(heading.stripe, piece, seat.holders.size())], piece,
                bytes);
   }
+  if (shard == nullptr) return;
+  const Bytes member = detail::encode(Stripe::Member{id, seat.column, size, shard->checksum()});
+  for (const Rank holder : seat.holders) exchange_.send({holder, member_tag, member});
 }
 
 void ParityExchange::send_piece(Rank target, std::size_t piece, std::string_view bytes) {
-  const std::string_view nothing = zeros(bytes.size());
-  if (bytes == nothing) return;
-  const auto changes = leaves_out_zeros_ ? find_changes(nothing, bytes) : std::nullopt;
-  if (!changes || !does_delta_pay(*changes)) return exchange_.send({target, flag | piece, bytes});
-  packed_.clear();
-  append_delta(packed_, bytes, *changes);
-  exchange_.send({target, flag | bytes.size() << length_shift | piece, packed_});
-}
-
-std::string_view ParityExchange::unpack(std::uint64_t tag, std::string_view bytes) {
-  const std::size_t length = (tag & ~flag) >> length_shift;
-  if (length == 0) return bytes;
-  apply_delta(zeros(length), bytes, unpacked_);
-  return unpacked_;
+  if (bytes != zeros(bytes.size())) exchange_.send_piece({target, flag | piece, bytes});
 }
 
 void ParityExchange::receive(Rank from, std::uint64_t tag, std::string_view bytes) {
   if (tag == heading_tag) return take_heading(from, detail::decode<Heading>(bytes));
   const auto [sums, column] = senders_.at(from);
+  if (tag == member_tag)
+    return sums->stripe.members.push_back(detail::decode<Stripe::Member>(bytes));
   const std::size_t rows = sums->holders.size();
   std::vector<char*> targets;
   for (std::size_t row = 0; row < rows; ++row) {
     const std::size_t place = piece_for(row, sums->stripe.name, piece_in(tag), rows);
     targets.push_back(&sums->bytes[place * piece_bytes]);
   }
-  add_multiples(unpack(tag, bytes), factors_of_column(column, rows), targets);
+  add_multiples(bytes, factors_of_column(column, rows), targets);
 }
 
 void ParityExchange::take_heading(Rank from, const Heading& heading) {
   Sums& sums = sums_[heading.stripe];
   if (sums.holders.empty()) start_sums(sums, heading);
-  if (heading.is_member) sums.stripe.members.push_back(heading.member);
-  senders_[from] = {&sums, heading.member.column};
+  senders_[from] = {&sums, heading.column};
   sums.sent_bytes = std::max(sums.sent_bytes, heading.sent_bytes);
   const std::size_t bytes = in_whole_rounds(sums.sent_bytes, sums.holders.size());
   if (sums.bytes.size() < bytes) sums.bytes.resize(bytes);
@@ -164,7 +141,7 @@ void ParityExchange::finish() {
     Sums*& sums = senders_[from].sums;
     if (tag == heading_tag) return void(sums = &sums_.at(detail::decode<ShardId>(bytes)));
     vacate(*sums, piece_in(tag));
-    add_to(&sums->bytes[piece_in(tag) * piece_bytes], unpack(tag, bytes));
+    add_to(&sums->bytes[piece_in(tag) * piece_bytes], bytes);
   };
   exchange_.begin(Exchange::large_cell_bytes, receive);
   // All stripes go in step, so that few sums come before their place is free.

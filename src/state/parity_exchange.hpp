@@ -12,12 +12,12 @@
 #include <cstdint>
 #include <deque>
 #include <map>
-#include <optional>
 #include <string_view>
 #include <tuple>
 #include <vector>
 
 #include "state/exchange.hpp"
+#include "state/shard_view.hpp"
 #include "state/store.hpp"
 #include "state/stripe_placement.hpp"
 
@@ -30,27 +30,25 @@ class ParityExchange {
 
   /// `earlier` is null in all processes, or in all the last commit, whose stripes had these seats.
   ParityExchange(Exchange& exchange, SpareBuffers& spares, HeldCommit& commit,
-                 const HeldCommit* earlier, bool leaves_out_zeros);
+                 const HeldCommit* earlier);
 
-  /// In the first epoch. `shard` is nothing if it is no member any more, and `before` is empty if
+  /// In the first epoch. `shard` is null if it is no member any more, and `before` is empty if
   /// it was none in the earlier commit.
-  void send_shard(ShardId id, const StripeSeat& seat, std::optional<std::string_view> shard,
-                  std::string_view before);
+  void send_shard(ShardId id, const StripeSeat& seat, ShardView* shard, std::string_view before);
   void receive(Rank from, std::uint64_t tag, std::string_view bytes);
   /// The second epoch. Once that is done, it adds this process's rows to the commit.
   void finish();
 
  private:
-  /// It comes before a sender's pieces of one stripe.
+  /// It comes before a sender's pieces of one stripe. A member's Stripe::Member follows them.
   struct Heading {
     ShardId stripe = 0;
     std::vector<Rank> holders = {};
-    Stripe::Member member = {};
-    bool is_member = false;
+    std::uint64_t column = 0;
     std::uint64_t sent_bytes = 0;
 
     static auto fields(auto& self) {
-      return std::tie(self.stripe, self.holders, self.member, self.is_member, self.sent_bytes);
+      return std::tie(self.stripe, self.holders, self.column, self.sent_bytes);
     }
   };
 
@@ -79,7 +77,6 @@ class ParityExchange {
   };
 
   void send_piece(Rank target, std::size_t piece, std::string_view bytes);
-  std::string_view unpack(std::uint64_t tag, std::string_view bytes);
   void take_heading(Rank from, const Heading& heading);
   void start_sums(Sums& sums, const Heading& heading);
   std::string_view earlier_row_of(ShardId stripe) const;
@@ -90,13 +87,10 @@ class ParityExchange {
   SpareBuffers& spares_;
   HeldCommit& commit_;
   const HeldCommit* earlier_;
-  bool leaves_out_zeros_;
   /// By stripe.
   std::map<ShardId, Sums> sums_;
   std::map<Rank, Sender> senders_;
   std::deque<Outgoing> outgoing_;
-  Bytes packed_;
-  Bytes unpacked_;
 };
 
 }  // namespace relay::state

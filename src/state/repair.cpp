@@ -5,7 +5,7 @@
 #include <deque>
 #include <utility>
 
-#include "state/manifest_file.hpp"
+#include "state/shard_view.hpp"
 
 namespace relay::state {
 namespace {
@@ -52,7 +52,7 @@ class Rebuilder {
       for (std::size_t output = 0; output < orders_->outputs.size(); ++output) {
         const auto& [block, holder, arrival] = orders_->outputs[output];
         const Tag tag{Tag::Kind::output_piece, arrival};
-        exchange.send({static_cast<Rank>(holder), tag.packed(), sums_.front()[output]});
+        exchange.send_piece({static_cast<Rank>(holder), tag.packed(), sums_.front()[output]});
       }
       sums_.pop_front();
     }
@@ -118,7 +118,7 @@ class Repair {
       messages.push_back(
           {static_cast<Rank>(rebuilder), tag.packed(), piece_of(bytes_of(block), piece)});
     }
-    exchange_.send(messages);
+    exchange_.send_pieces(messages);
     return !messages.empty();
   }
 
@@ -146,7 +146,7 @@ class Repair {
     arriving.bytes.reserve(size);
     arriving.bytes.append(piece.substr(0, size - arriving.bytes.size()));
     if (arriving.bytes.size() < size) return;
-    if (!block.is_parity() && checksum_of(arriving.bytes) != member->checksum) {
+    if (!block.is_parity() && checksum_by_pieces(arriving.bytes) != member->checksum) {
       throw Error("a part of a commit that was rebuilt from its parity is not what was saved");
     }
     arriving.is_whole = true;

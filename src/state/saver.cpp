@@ -11,10 +11,7 @@ Saver::Saver(const Job& job, Store& store, Exchange& exchange)
       store_(store),
       exchange_(exchange),
       holders_by_shard_(place_copies(nodes_of(job), job.rank(), store.options.copies)),
-      seats_(place_stripes(nodes_of(job), job.rank(), store.options.copies)) {
-  for (Rank rank = 1; rank < job.size(); ++rank)
-    spans_hosts_ |= job.host_of(rank) != job.host_of(0);
-}
+      seats_(place_stripes(nodes_of(job), job.rank(), store.options.copies)) {}
 
 void Saver::go_on_from(std::uint64_t serial, std::span<const Copy> copies) {
   last_serial_ = serial;
@@ -77,11 +74,14 @@ void Saver::send_members(ParityExchange& parity, const HeldCommit& commit, Parts
     const bool was_member = earlier != nullptr && last_members_->contains(id);
     const std::string_view before = was_member ? earlier->shards.at(id) : std::string_view{};
     if (members.contains(id)) {
-      Bytes shard = make_shard(*parts[commit.manifest.container_of(id)], id);
-      parity.send_shard(id, seat, shard, before);
-      store_.spares.give(std::move(shard));
+      const detail::KeptPart& part = *parts[commit.manifest.container_of(id)];
+      Bytes buffer = part.view ? Bytes{} : make_shard(part, id);
+      ShardView shard{part.view ? part.view(id % shards_per_part, shards_per_part, buffer)
+                                : std::vector<std::string_view>{buffer}};
+      parity.send_shard(id, seat, &shard, before);
+      store_.spares.give(std::move(buffer));
     } else if (was_member) {
-      parity.send_shard(id, seat, std::nullopt, before);
+      parity.send_shard(id, seat, nullptr, before);
     }
   }
 }
@@ -98,8 +98,9 @@ HeldCommit& Saver::save(HeldCommit commit, Parts parts, const std::function<void
     send_copies(exchange_, store_.spares, held, copies, base, nullptr);
     exchange_.finish();
   } else {
-    const HeldCommit* const earlier = spans_hosts_ && last_members_ ? base.commit : nullptr;
-    ParityExchange parity{exchange_, store_.spares, held, earlier, spans_hosts_};
+    const HeldCommit* const earlier =
+        exchange_.spans_hosts() && last_members_ ? base.commit : nullptr;
+    ParityExchange parity{exchange_, store_.spares, held, earlier};
     send_copies(exchange_, store_.spares, held, copies, base, &parity);
     send_members(parity, held, parts, members, earlier);
     exchange_.finish();

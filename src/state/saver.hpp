@@ -48,8 +48,6 @@ class Saver {
   Exchange& exchange_;
   std::vector<std::vector<Rank>> holders_by_shard_;
   std::vector<StripeSeat> seats_;
-  /// Within a host, to send all takes less time than to find and apply the changes.
-  bool spans_hosts_ = false;
 
   // Of the last commit that is no sequel.
   std::uint64_t last_serial_ = 0;

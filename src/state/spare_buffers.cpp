@@ -1,5 +1,6 @@
 #include "state/spare_buffers.hpp"
 
+#include <algorithm>
 #include <span>
 #include <utility>
 
@@ -16,15 +17,23 @@ void SpareBuffers::give(Bytes buffer) {
   by_capacity_.emplace(buffer.capacity(), std::move(buffer));
 }
 
+void SpareBuffers::make_up_for(std::size_t fresh_bytes) {
+  if (by_capacity_.empty()) return;
+  owed_bytes_ += static_cast<std::ptrdiff_t>(fresh_bytes);
+  while (std::cmp_greater_equal(owed_bytes_, detail::huge_page_bytes / 4) &&
+         !by_capacity_.empty()) {
+    owed_bytes_ -= std::ssize(by_capacity_.extract(by_capacity_.begin()).mapped());
+  }
+}
+
 Bytes SpareBuffers::take(std::size_t bytes) {
   const auto fit = by_capacity_.lower_bound(bytes);
   if (fit != by_capacity_.end() && fit->first <= 2 * bytes) {
-    return std::move(by_capacity_.extract(fit).mapped());
+    Bytes buffer = std::move(by_capacity_.extract(fit).mapped());
+    make_up_for(bytes - std::min(bytes, buffer.size()));
+    return buffer;
   }
-  // The state has changed its size, and the spares must not come on top of the fresh buffers.
-  for (std::size_t freed = 0; freed + detail::huge_page_bytes <= bytes && !by_capacity_.empty();) {
-    freed += by_capacity_.extract(by_capacity_.begin()).key();
-  }
+  if (bytes >= detail::huge_page_bytes) make_up_for(bytes);
   // Room to grow takes no memory until it is used.
   Bytes buffer;
   buffer.reserve(bytes + bytes / 4);

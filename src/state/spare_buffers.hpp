@@ -16,9 +16,13 @@ class SpareBuffers {
   /// A buffer with room for that many bytes. It may hold anything: emptying it would make a
   /// resize() write it all.
   detail::Bytes take(std::size_t bytes);
-  void clear() { by_capacity_.clear(); }
+  void clear() { *this = {}; }
 
  private:
+  /// The state has changed its size, and the spares must not come on top of the fresh memory.
+  void make_up_for(std::size_t fresh_bytes);
+
+  std::ptrdiff_t owed_bytes_ = 0;
   std::multimap<std::size_t, detail::Bytes> by_capacity_;
 };
 

@@ -4,6 +4,7 @@
 #include <functional>
 #include <numeric>
 
+#include "relay/updates/key.hpp"
 #include "state/store.hpp"
 
 namespace relay::state {
@@ -12,7 +13,7 @@ namespace {
 /// More would save little memory, and a lost shard is rebuilt from as many others.
 constexpr std::size_t most_members = 12;
 /// With two rows, these keep a commit under three times the table.
-constexpr std::size_t enough_members = 6;
+constexpr std::size_t enough_members = 5;
 constexpr int most_copies = 8;
 
 /// Its ranks.
@@ -42,44 +43,81 @@ std::size_t members_in(const Group& group, std::size_t rows) {
   return std::min(most_members, room > enough_members ? room - 1 : room);
 }
 
-struct Seated {
-  std::size_t node;
-  Rank origin;
-  std::size_t shard;
+/// Fills a group's stripes one after the other, each from the nodes that are furthest behind. Ties
+/// are broken by a hash, so that any node shares about as many stripes with each of the others. The
+/// blocks of a lost one are then spread over all.
+class Seating {
+ public:
+  explicit Seating(const Group& group)
+      : group_(group), shards_seated_(group.size()), rows_held_(group.size()) {}
+
+  struct Member {
+    Rank origin;
+    std::size_t shard;
+  };
+
+  /// No node may have more shards left than there are stripes, this one included.
+  void start_stripe(std::size_t stripes_left) {
+    stripes_left_ = stripes_left;
+    free_nodes_.resize(group_.size());
+    std::iota(free_nodes_.begin(), free_nodes_.end(), 0);
+    std::ranges::stable_sort(free_nodes_, {}, [&](std::size_t node) {
+      return detail::hash_key(stripes_left * group_.size() + node);
+    });
+  }
+
+  Member add_member() {
+    const std::size_t node = take_least([&](std::size_t candidate) {
+      const std::size_t left =
+          group_[candidate].size() * shards_per_part - shards_seated_[candidate];
+      return left == stripes_left_ ? -1 : per_process(shards_seated_[candidate], candidate);
+    });
+    const std::size_t turn = shards_seated_[node]++;
+    return {group_[node][turn % group_[node].size()], turn / group_[node].size()};
+  }
+
+  Rank add_holder() {
+    const std::size_t node = take_least(
+        [&](std::size_t candidate) { return per_process(rows_held_[candidate] + 1, candidate); });
+    return group_[node][rows_held_[node]++ % group_[node].size()];
+  }
+
+ private:
+  double per_process(std::size_t count, std::size_t node) const {
+    return static_cast<double>(count) / static_cast<double>(group_[node].size());
+  }
+
+  std::size_t take_least(const auto& measure) {
+    const auto least = std::ranges::min_element(free_nodes_, {}, measure);
+    const std::size_t node = *least;
+    free_nodes_.erase(least);
+    return node;
+  }
+
+  const Group& group_;
+  std::vector<std::size_t> shards_seated_;
+  std::vector<std::size_t> rows_held_;
+  std::vector<std::size_t> free_nodes_;
+  std::size_t stripes_left_ = 0;
 };
 
-/// The shards are laid along the stripes, node after node, going round once for each column. No
-/// node has more shards than there are stripes, so none meets itself.
 std::vector<StripeSeat> place_in(const Group& group, Rank origin, std::size_t rows) {
-  std::vector<Seated> shards;
-  for (std::size_t node = 0; node < group.size(); ++node) {
-    for (std::size_t shard = 0; shard < shards_per_part; ++shard) {
-      for (const Rank rank : group[node]) shards.push_back({node, rank, shard});
-    }
-  }
-  const std::size_t stripes = std::max((shards.size() - 1) / members_in(group, rows) + 1,
+  std::size_t shards_left = 0;
+  for (const Node& node : group) shards_left += node.size() * shards_per_part;
+  const std::size_t stripes = std::max((shards_left - 1) / members_in(group, rows) + 1,
                                        group.front().size() * shards_per_part);
-
+  Seating seating{group};
   std::vector<StripeSeat> seats(shards_per_part);
-  std::vector<std::size_t> rows_held(group.size());
-  const auto load_of = [&](std::size_t node) {
-    return static_cast<double>(rows_held[node] + 1) / static_cast<double>(group[node].size());
-  };
-  for (std::size_t stripe = 0; stripe < stripes; ++stripe) {
-    std::vector<std::size_t> others(group.size());
-    std::iota(others.begin(), others.end(), 0);
-    for (std::size_t at = stripe; at < shards.size(); at += stripes) {
-      std::erase(others, shards[at].node);
-    }
-    std::ranges::stable_sort(others, {}, load_of);
-    std::vector<Rank> holders;
-    for (const std::size_t node : std::span{others}.first(rows)) {
-      holders.push_back(group[node][rows_held[node]++ % group[node].size()]);
-    }
-    for (std::size_t at = stripe; at < shards.size(); at += stripes) {
-      if (shards[at].origin != origin) continue;
-      seats[shards[at].shard] = {shards[stripe].origin, shards[stripe].shard, at / stripes,
-                                 holders};
+  for (std::size_t stripes_left = stripes; stripes_left > 0; --stripes_left) {
+    seating.start_stripe(stripes_left);
+    std::vector<Seating::Member> members((shards_left - 1) / stripes_left + 1);
+    std::ranges::generate(members, [&] { return seating.add_member(); });
+    shards_left -= members.size();
+    std::vector<Rank> holders(rows);
+    std::ranges::generate(holders, [&] { return seating.add_holder(); });
+    for (std::size_t column = 0; column < members.size(); ++column) {
+      if (members[column].origin != origin) continue;
+      seats[members[column].shard] = {members[0].origin, members[0].shard, column, holders};
     }
   }
   return seats;

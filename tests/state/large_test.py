@@ -217,11 +217,11 @@ class Costs(LargeTest):
         # Its part goes to new owners, and that and the two copies that it held get new holders.
         self.assertLess(self.traffic("kill committed 16 1 5") - self.traffic(), 7 * part_bytes)
 
-    def peak_in_tables(self, *events, flags=()):
+    def peak_in_tables(self, *events, flags=(), left=8):
         self.run_job(8, 8, "array", 3, *events, flags=flags)
         empty = max(self.said("ended", "peak_bytes"))
         self.run_job(8, 8, "array", 3, *events, flags=flags, KEYS=8 * 8_000_000)
-        self.assert_ends(8)
+        self.assert_ends(left)
         peak = max(self.said("ended", "peak_bytes"))
         return (peak - empty) / max(self.said("ended", "table_bytes"))
 
@@ -230,6 +230,9 @@ class Costs(LargeTest):
 
     def test_and_so_do_a_salvage_and_its_restore(self):
         self.assertLess(self.peak_in_tables("kill making 8 2 3", flags=["--restart"]), 3)
+
+    def test_and_the_commits_after_a_node_is_lost_for_good(self):
+        self.assertLess(self.peak_in_tables("kill making 8 1 3", left=7), 3)
 
 
 if __name__ == "__main__":

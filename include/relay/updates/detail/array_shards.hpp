@@ -8,8 +8,12 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <limits>
+#include <numeric>
 #include <optional>
+#include <string_view>
+#include <utility>
 #include <vector>
 
 #include "relay/updates/detail/array_layout.hpp"
@@ -30,24 +34,33 @@ class ArrayShards {
 
   static Bytes save(const Part& part, std::size_t shard, std::size_t shards,
                     const Allocate& allocate) {
-    const Word first = part.size() * shard / shards;
-    const Word end = part.size() * (shard + 1) / shards;
-    const Word step = part.layout().step();
-    std::vector<ArrayLayout::Run> runs;
-    for (const ArrayLayout::Run& run : part.layout().runs()) {
-      const Word from = std::max(first, run.first_local);
-      const Word to = std::min(end, run.first_local + run.count);
-      if (from < to) runs.push_back({part.key_of(from), from, to - from});
-    }
-    Bytes bytes = allocate((2 + 3 * runs.size()) * sizeof(Word) +
-                           encoded_size_of_each(part.values().subspan(first, end - first)));
-    if (runs.size() != 1) put_all(bytes, Word{runs.size()}, Word{0});
+    const std::vector<ArrayLayout::Run> runs = runs_of(part, shard, shards);
+    std::size_t size = most_header_bytes(runs.size());
     for (const ArrayLayout::Run& run : runs) {
-      put_all(bytes, run.first_index, step);
-      if (runs.size() != 1) put(bytes, run.count);
-      put_each(bytes, part.values().subspan(run.first_local, run.count));
+      size += encoded_size_of_each(part.values().subspan(run.first_local, run.count));
     }
+    Bytes bytes = allocate(size);
+    put_runs(part, runs, bytes, [&](std::span<const Value> values) { put_each(bytes, values); });
     return bytes;
+  }
+
+  /// What save() would return, as stretches of `headers` and of the part itself.
+  static std::vector<std::string_view> view(const Part& part, std::size_t shard, std::size_t shards,
+                                            Bytes& headers) {
+    const std::vector<ArrayLayout::Run> runs = runs_of(part, shard, shards);
+    headers.clear();
+    headers.reserve(most_header_bytes(runs.size()));
+    std::vector<std::string_view> segments;
+    std::size_t listed = 0;
+    const auto list_headers = [&] {
+      segments.push_back(std::string_view{headers}.substr(std::exchange(listed, headers.size())));
+    };
+    put_runs(part, runs, headers, [&](std::span<const Value> values) {
+      list_headers();
+      segments.emplace_back(reinterpret_cast<const char*>(values.data()), values.size_bytes());
+    });
+    list_headers();
+    return segments;
   }
 
   /// And of the shards before it, so that whole huge pages go.
@@ -74,16 +87,48 @@ class ArrayShards {
       const auto local = dealt.take<Word>();
       if ((local & many_follow) == 0) {
         dealt.take_into(values[local]);
+        continue;
+      }
+      const std::span<Value> rest = values.subspan(local & ~many_follow);
+      const auto count = dealt.take<Word>();
+      if (const auto stride = dealt.take<Word>(); stride == 1) {
+        dealt.take_each(rest.first(count));
       } else {
-        dealt.take_each(values.subspan(local & ~many_follow, dealt.take<Word>()));
+        for (Word taken = 0; taken < count; ++taken) dealt.take_into(rest[taken * stride]);
       }
     }
   }
 
  private:
   static constexpr Word unlimited = std::numeric_limits<Word>::max();
-  /// What is dealt is a place in the owner's part and a value, or with this bit a count and values.
+  /// What is dealt is a place in the owner's part and a value. With this bit, it is a place, a
+  /// count, the step between the places, and the values.
   static constexpr Word many_follow = Word{1} << 63;
+
+  static std::vector<ArrayLayout::Run> runs_of(const Part& part, std::size_t shard,
+                                               std::size_t shards) {
+    const Word first = part.size() * shard / shards;
+    const Word end = part.size() * (shard + 1) / shards;
+    std::vector<ArrayLayout::Run> runs;
+    for (const ArrayLayout::Run& run : part.layout().runs()) {
+      const Word from = std::max(first, run.first_local);
+      const Word to = std::min(end, run.first_local + run.count);
+      if (from < to) runs.push_back({part.key_of(from), from, to - from});
+    }
+    return runs;
+  }
+
+  static std::size_t most_header_bytes(std::size_t runs) { return (2 + 3 * runs) * sizeof(Word); }
+
+  static void put_runs(const Part& part, std::span<const ArrayLayout::Run> runs, Bytes& headers,
+                       const auto& put_values) {
+    if (runs.size() != 1) put_all(headers, Word{runs.size()}, Word{0});
+    for (const ArrayLayout::Run& run : runs) {
+      put_all(headers, run.first_index, part.layout().step());
+      if (runs.size() != 1) put(headers, run.count);
+      put_values(part.values().subspan(run.first_local, run.count));
+    }
+  }
 
   /// How many indices from this one on, `step` apart, are sure to be neighbours in one part.
   static Word neighbours_from(const IndexOwners& owners, Word index, Word step) {
@@ -92,8 +137,46 @@ class ArrayShards {
     return owners.first_row_of(place + 1) - owners.row_of(index);
   }
 
+  /// For a cyclic array whose job has another size. The owners of a run's elements then repeat, and
+  /// each one's places are evenly spaced, so only the values need travel.
+  static void deal_cyclically(Part& part, Reader& shard, Word index, Word step, Word count,
+                              const Dealing& dealing) {
+    const std::string_view encoded = shard.take_encoded<Value>(count);
+    if (count == 0) return;
+    // It throws if the run ends beyond the array.
+    part.place_of(index + (count - 1) * step);
+    const Word common = std::gcd(step, part.layout().step());
+    const Word period = part.layout().step() / common;
+    const Word stride = step / common;
+    for (Word first = 0; first < std::min(period, count); ++first) {
+      const auto [owner, local] = part.place_of(index + first * step);
+      if (!dealing.takes(owner)) continue;
+      const Word share = (count - 1 - first) / period + 1;
+      char* target = nullptr;
+      if (owner == dealing.self) {
+        target = reinterpret_cast<char*>(&part.values()[local]);
+      } else {
+        Bytes& bytes = dealing.by_owner[owner];
+        share == 1 ? put(bytes, local) : put_all(bytes, local | many_follow, share, stride);
+        bytes.resize(bytes.size() + share * sizeof(Value));
+        target = &bytes[bytes.size() - share * sizeof(Value)];
+      }
+      const Word spacing = owner == dealing.self ? stride : 1;
+      for (Word done = 0; done < share; ++done) {
+        std::memcpy(target + done * spacing * sizeof(Value),
+                    &encoded[(first + done * period) * sizeof(Value)], sizeof(Value));
+      }
+    }
+  }
+
   static void deal_run(Part& part, Reader& shard, Word index, Word step, Word left,
                        const Dealing& dealing) {
+    if constexpr (Item<Value>) {
+      const ArrayLayout& layout = part.layout();
+      if (layout.owners().map()->is_fresh() && step != layout.step() && !dealing.earlier) {
+        return deal_cyclically(part, shard, index, step, left, dealing);
+      }
+    }
     const std::span<Value> values = part.values();
     std::optional<IndexOwners> earlier;
     if (dealing.earlier) earlier = owners_under(part, dealing.earlier);
@@ -109,7 +192,7 @@ class ArrayShards {
           Reader{encoded}.take_each(values.subspan(local, count));
         } else {
           Bytes& bytes = dealing.by_owner[owner];
-          count == 1 ? put(bytes, local) : put_all(bytes, local | many_follow, count);
+          count == 1 ? put(bytes, local) : put_all(bytes, local | many_follow, count, Word{1});
           bytes.append(encoded);
         }
       }

@@ -8,6 +8,8 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <string_view>
+#include <vector>
 
 #include "relay/updates/detail/array_shards.hpp"
 #include "relay/updates/detail/dealing.hpp"
@@ -32,6 +34,10 @@ struct KeptPart {
   /// Returns one of that many about equal shards, with the same bytes as long as the part is not
   /// changed. It is empty if the values can't be saved.
   std::function<Bytes(std::size_t shard, std::size_t shards, const Allocate& allocate)> save;
+  /// The same bytes where they lie, if the part can show them so. Any others go into `headers`.
+  std::function<std::vector<std::string_view>(std::size_t shard, std::size_t shards,
+                                              Bytes& headers)>
+      view;
   /// Lets the part give back the memory of what is in that shard, and lose it.
   std::function<void(std::size_t shard, std::size_t shards)> release;
   /// Takes in this process's entries of a shard, and appends the others to their owners' bytes.
@@ -83,6 +89,9 @@ KeptPart describe_part(Part& part, const auto& chute) {
       return Shards::save(part, shard, shards, allocate);
     };
     if constexpr (IsArrayPart<Part> && Item<typename Part::Value>) {
+      kept.view = [&part](std::size_t shard, std::size_t shards, Bytes& headers) {
+        return Shards::view(part, shard, shards, headers);
+      };
       kept.release = [&part](std::size_t shard, std::size_t shards) {
         Shards::release(part, shard, shards);
       };
