@@ -15,6 +15,7 @@ namespace {
 constexpr std::size_t calls_per_batch = 32;
 /// A process that is swamped with callers drops some, and they should call again.
 constexpr Duration redial_interval = 100ms;
+constexpr std::chrono::seconds probe_interval = 1s;
 
 std::size_t most_calls_at_once() {
   return static_cast<std::size_t>(std::clamp(::sysconf(_SC_OPEN_MAX) / 4, 1L, 4096L));
@@ -60,6 +61,8 @@ class Canvass {
                                  {Purpose::status, addressee.incarnation});
     // Thousands of orderly closes would each hold a port for a minute.
     call.channel->socket().reset_on_close();
+    // The callee speaks first, and one that dies as it is called may send no reset.
+    call.channel->socket().keep_alive(probe_interval);
     call.channel->send(question_);
   }
 
