@@ -89,16 +89,18 @@ class Job:
                    programs / program, *flags, *self.arguments()]
         return list(map(str, command))
 
-    def launch(self, port):
+    def environment(self) -> dict[str, str]:
         # Each machine has its own paths in the command, and the next campaign has the same names.
         naming = {"RELAY_JOB_NAME": self.directory.name, "RELAY_COMMANDS_DIFFER": "1",
                   "RELAY_JOIN_DIR": str(self.directory / "join")}
-        environment = os.environ | naming | self.step.environment
+        return os.environ | naming | self.step.environment
+
+    def launch(self, port):
         with open(self.log, "a") as log:
             for node in self.nodes_on(self.site.index):
                 self.started_at = time.time()
                 self.launchers.append(subprocess.Popen(
-                    self.command(node, port), env=environment,
+                    self.command(node, port), env=self.environment(),
                     stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True))
         self.gauges = Gauges([launcher.pid for launcher in self.launchers],
                              self.step.settings["memory"])

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import time
 
 import echo
@@ -16,6 +17,7 @@ class Resume(Job):
         super().__init__(step, site, name)
         self.began_at = None
         self.witness = None
+        self.drain = None
         self.figures = {}
 
     def prepare(self):
@@ -41,10 +43,23 @@ class Resume(Job):
         if percent is None or self.began_at is None or "killed_at" in self.figures:
             return
         if now >= self.began_at + self.site.uniform_s * percent / 100:
-            os.kill(max(children_of(self.launchers[-1].pid)), signal.SIGKILL)
+            self.strike()
             self.figures["killed_at"] = now
 
+    def strike(self) -> None:
+        launcher, leavers = self.launchers[-1].pid, self.step.settings["drain"]
+        if not leavers:
+            os.kill(max(children_of(launcher)), signal.SIGKILL)
+            return
+        nodes = [self.node_count() * place // (leavers + 1) for place in range(1, leavers + 1)]
+        ranks = [f"--rank={node * self.step.settings['per']}" for node in nodes]
+        command = [self.site.bin / "relay", "drain", f"--pid={launcher}", *ranks,
+                   f"--wait={self.step.settings['limit']}"]
+        self.drain = subprocess.Popen(command, env=self.environment())
+
     def own_figures(self):
+        if self.drain:
+            self.figures["drain_exit_code"] = self.drain.wait()
         if self.witness:
             self.figures["last_heard_at"] = self.witness.longest_silence()[0]
         return self.figures

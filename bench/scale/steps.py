@@ -24,7 +24,7 @@ COMMANDS = {
 }
 
 SETTINGS = {"nodes": None, "launchers": 1, "per": 16, "limit": 120, "memory": 0,
-            "genome": 2_000_000, "after": 8, "then": 5, "at": None, "kill": None}
+            "genome": 2_000_000, "after": 8, "then": 5, "at": None, "kill": None, "drain": 0}
 
 
 @dataclasses.dataclass
