@@ -13,14 +13,12 @@
 #pragma once
 
 #include <cstdint>
-#include <cstdlib>
 #include <functional>
 #include <memory>
 #include <span>
 #include <utility>
 
 #include "relay/state/checkpoints.hpp"
-#include "relay/state/detail/carry_on.hpp"
 #include "relay/state/detail/feed.hpp"
 #include "relay/state/detail/kept_values.hpp"
 #include "relay/updates/container.hpp"
@@ -74,14 +72,6 @@ class State {
     const auto send_slice = [&](std::uint64_t slice, std::span<const detail::Skips> attempts) {
       detail::SliceBrake brake{updates_};
       try {
-        if (std::getenv("RELAY_TRIAL_CARRY_ON") != nullptr) {
-          detail::CarryOn<Container<Part, Operation, Argument>, typename Part::Key, Argument>
-              sender{container, updates_};
-          const std::uint64_t sent = detail::send_slice<Part, Argument>(
-              sender, make, slice, attempts, container.chute_.work_flag(), brake);
-          sender.finish();
-          return sent;
-        }
         return detail::send_slice<Part, Argument>(container, make, slice, attempts,
                                                   container.chute_.work_flag(), brake);
       } catch (const detail::SliceBrake::Stop&) {
