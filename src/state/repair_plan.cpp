@@ -20,6 +20,16 @@ std::vector<BlockId> blocks_of(const Stripe& stripe) {
   return blocks;
 }
 
+std::vector<std::size_t> count_blocks_of_stripes(const Census& census, std::size_t job_size) {
+  std::vector<std::size_t> by_rank(job_size);
+  for (const auto& [name, stripe] : census.stripes) {
+    for (const BlockId& block : blocks_of(stripe)) {
+      for (const Rank holder : census.holders_of(block)) ++by_rank[holder];
+    }
+  }
+  return by_rank;
+}
+
 class Planner {
  public:
   Planner(const Census& census, std::size_t job_size)
@@ -185,7 +195,23 @@ Rank Heirs::keep_one(std::span<const Rank> holders, std::set<int>& taken_nodes) 
   return nobody;
 }
 
+void Heirs::favour_the_empty(std::span<const std::size_t> blocks_by_rank) {
+  std::vector<Rank> empty = in_turn_;
+  std::erase_if(empty, [&](Rank rank) { return blocks_by_rank[rank] > 0; });
+  if (empty.size() == job_size()) return;
+  const std::size_t blocks = std::reduce(blocks_by_rank.begin(), blocks_by_rank.end());
+  for (std::size_t room = blocks / (job_size() - empty.size()); room > 0; --room) {
+    favoured_.insert(favoured_.end(), empty.begin(), empty.end());
+  }
+}
+
 Rank Heirs::add_one(std::set<int>& taken_nodes) {
+  for (auto place = favoured_.begin(); place != favoured_.end(); ++place) {
+    const Rank rank = *place;
+    if (!taken_nodes.insert(node_of_[rank]).second) continue;
+    favoured_.erase(place);
+    return rank;
+  }
   while (true) {
     const Rank rank = next();
     if (taken_nodes.insert(node_of_[rank]).second) return rank;
@@ -194,6 +220,8 @@ Rank Heirs::add_one(std::set<int>& taken_nodes) {
 
 RepairPlan plan_repair(const Census& census, Heirs& heirs, int copies) {
   Planner planner{census, heirs.job_size()};
+  if (!census.stripes.empty())
+    heirs.favour_the_empty(count_blocks_of_stripes(census, heirs.job_size()));
   for (const auto& [name, stripe] : census.stripes) planner.repair_stripe(stripe, heirs, copies);
   planner.drop_other_parity();
   for (ShardId shard = 0; shard < census.manifest.shard_count(); ++shard) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <set>
 #include <span>
 #include <tuple>
@@ -28,6 +29,9 @@ class Heirs {
   Rank keep_one(std::span<const Rank> holders, std::set<int>& taken_nodes) const;
   /// The next heir on a node that is not taken, of which there must be one. It takes that node.
   Rank add_one(std::set<int>& taken_nodes);
+  /// From now on, add_one() takes heirs that hold no block first, until they have the average. A
+  /// replacement has the room of the process that it replaces, which the others lack.
+  void favour_the_empty(std::span<const std::size_t> blocks_by_rank);
 
  private:
   Rank next() { return in_turn_[turn_++ % in_turn_.size()]; }
@@ -35,6 +39,8 @@ class Heirs {
   std::vector<int> node_of_;
   std::vector<bool> is_heir_;
   std::vector<Rank> in_turn_;
+  /// Each once for every block that it has room for.
+  std::deque<Rank> favoured_;
   std::size_t node_count_ = 0;
   std::size_t turn_ = 0;
   /// For top_up(), which is called for every shard of the job.

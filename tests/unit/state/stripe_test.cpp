@@ -95,7 +95,9 @@ std::set<int> nodes_in(const Placed& stripe, const std::vector<int>& node_of) {
 TEST(StripePlacement, NoNodeHasTwoBlocksOfAStripeAndNoProcessMuchParity) {
   const std::vector<std::pair<std::vector<int>, std::size_t>> shapes_and_most_rows{
       {{1, 1, 1, 1}, 16},
-      {std::vector(8, 2), 6},
+      {std::vector(8, 2), 7},
+      {std::vector(9, 2), 6},
+      {std::vector(29, 16), 3},
       {std::vector(16, 16), 3},
       {std::vector(47, 3), 5},
       {{2, 2, 2, 1, 2, 2, 2, 2}, 8},
