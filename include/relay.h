@@ -56,7 +56,7 @@ enum relay_switch { RELAY_OFF = -1, RELAY_ON = 1 };
 typedef struct relay_job_options {
   double timeout_s;
   /* Off by default: see JobOptions in relay/base/options.hpp, and
-   * journal/bug-43-pause-limit-expels-healthy.md. */
+   * journal/bugs/43-pause-limit-expels-healthy.md. */
   double pause_limit_s; /* Or RELAY_OFF. */
   const char* listen_address;
   const char* interface; /* Such as "ib0" or "10.1.0.0/16". */
@@ -67,7 +67,7 @@ typedef struct relay_job_options {
 typedef struct relay_regroup_options {
   /* Off by default: see RegroupOptions in relay/base/options.hpp. No journal entry. */
   double replacement_wait_s; /* Or RELAY_OFF. */
-  /* Off by default: see RegroupOptions too, and journal/bug-62-minority-evicts.md. */
+  /* Off by default: see RegroupOptions too, and journal/bugs/62-minority-evicts.md. */
   bool allow_minority;
 } relay_regroup_options;
 

@@ -52,7 +52,7 @@ Each child leads a process group and holds a reading end that the group owns. Wh
 writing end closes, for whatever reason, the kernel kills the group (`src/os/lifeline.hpp`). A Relay
 process that has left its group, as under `timeout`, ties itself again when it joins. With the
 lifeline taken out and the parent-death signal left in, the test of grandchildren fails. The pipe has
-since become a pair of sockets for each child: see [bug 4](bug-04-first-exit-kills-the-rest.md).
+since become a pair of sockets for each child: see [bug 4](bugs/04-first-exit-kills-the-rest.md).
 
 Separate groups also make each signal arrive once: Ctrl-C reaches only the launcher, which passes it
 on. The price is that a background group can't read the terminal, so rank 0 gets a session of its

@@ -1,7 +1,7 @@
 # Only a call of `leave()` shrinks a job without a list
 
-Three known issues gave a wrong list: [216](bug-216-error-exit-instead-of-regrouping.md), [462](bug-462-node-that-has-left-counts-against.md),
-and seed 3061707999 of [211](bug-211-rare-wrong-names-and-refusals.md). Each had a case that showed it. In each, Relay inferred something that it could have been told.
+Three known issues gave a wrong list: [216](bugs/216-error-exit-instead-of-regrouping.md), [462](bugs/462-node-that-has-left-counts-against.md),
+and seed 3061707999 of [211](bugs/211-rare-wrong-names-and-refusals.md). Each had a case that showed it. In each, Relay inferred something that it could have been told.
 
 ## A process that ends instead of regrouping
 
@@ -53,11 +53,11 @@ In the simulator, every other process that gives up now does so without `leave()
 | 296,000 more, over timeouts of 2, 4, 10 and 30 s, signed and not | None |
 
 Three of the four said that an agent was slow to leave. The simulator's agent now outlives its farewell while a process runs on, in the one that was traced a frozen spare, and the checker timed its end.
-It now times the farewell, with the same limit. The fourth, 2165338702, refuses a majority after a reset beside a paused host, and has the same trace without these changes: [bug 69](bug-69-paused-host-named.md).
+It now times the farewell, with the same limit. The fourth, 2165338702, refuses a majority after a reset beside a paused host, and has the same trace without these changes: [bug 69](bugs/69-paused-host-named.md).
 
 With real processes, `LateLosses` and `NodesThatHaveLeft` in `launcher.test_recovery`, and `python.test_failures`, each have a case that fails on the release before.
 
-**An old seed came back.** Seed 631013049 at 30 s, of [bug 211](bug-211-rare-wrong-names-and-refusals.md), failed again. One farewell comes 5 ms sooner, which moves every later delay; with `--plant late-farewell` it passes.
+**An old seed came back.** Seed 631013049 at 30 s, of [bug 211](bugs/211-rare-wrong-names-and-refusals.md), failed again. One farewell comes 5 ms sooner, which moves every later delay; with `--plant late-farewell` it passes.
 The frozen host now wakes and times the other out before it hears of the succession. So the paused process that was rightly refused is named to its neighbour, who is told `lost` and not `excluded`.
 The checker allows that only once a process has read its refusal. One way out was to have the checker excuse a process once its refusal is sent. That would have weakened a fault test, so the system was mended instead:
 a node with a refused member that is seated and still runs refuses its newcomers too. That costs a spare in this one race. To seat the refused process as if it were waiting

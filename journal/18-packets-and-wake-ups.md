@@ -88,7 +88,7 @@ Once the window has shrunk to nothing, Linux does not count retries. It gives up
 | A jammed job of 12, a timeout of 10 s, a cut of 6 s (`tests/cluster/jam_test.py`) | `broken_link`, 4 of 4 | done, 3 of 3 |
 
 The same rule holds for the kernel's own cap of two minutes, so a lost retry after four minutes should
-break the connection. We have not seen it happen there, but have at the later cap of 30 s: [bug 268](bug-268-lost-retry-at-a-shrunk-window.md).
+break the connection. We have not seen it happen there, but have at the later cap of 30 s: [bug 268](bugs/268-lost-retry-at-a-shrunk-window.md).
 
 ### Steady retries
 

@@ -99,4 +99,4 @@ against 542 in 8.
 
 A process is still woken about 150 times for its million items, mostly for a request, a grant or a burst. The
 prototype is woken as often, and is 15% faster still. It has no control thread and no keepalives, and touches far
-fewer pages in a turn. [docs/performance.md](../docs/performance.md) has the current figures.
+fewer pages in a turn. [The results](../bench/results/compare/README.md) have the current figures.

@@ -27,7 +27,7 @@ updates a second. A process pushed 30 million uniform or 8 million hot items.
 
 Against bale itself, on a Zen 5 machine at febefed, the inline form reached 1.91 on uniform traffic and 1.57 on hot, with
 bale's buffers at 128 KiB. A sweep of 8 to 512 KiB, with two and four buffers, found four of 8 KiB better for bale on uniform traffic,
-and the advantage is then 1.35. [docs/performance.md](../docs/performance.md#large-tables-conveyh-and-python) has the ranges.
+and the advantage is then 1.35. [The results](../bench/results/compare/README.md#large-tables-conveyh-and-python) have the ranges.
 
 ## The choice
 

@@ -101,4 +101,4 @@ A lone stream of `Array::add` at 8 x 4 had once seemed slower too. It is not: 1,
 seven runs, against 1,291 to 1,500. A second sweep of requests, just before this change, again found no step. The worst was
 1.24 times what the size explains, at 4 x 4 from 15,000 to 19,500.
 
-[docs/performance.md](../docs/performance.md) has the cliffs, before and after.
+[The results](../bench/results/compare/README.md) have the cliffs, before and after.

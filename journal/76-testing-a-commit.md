@@ -20,7 +20,7 @@ already refused a gap in any epoch. The disk is a real folder with a note of wha
 
 ## What it found
 
-[Three ways to undo a commit](../docs/verification.md#committed-state), in 80 of the first 30,000 seeds. Two had one
+[Three ways to undo a commit](verification/each-promise.md#committed-state), in 80 of the first 30,000 seeds. Two had one
 cause: whoever made a name also synced it, and others trusted a name that they could see. Now rank 0 syncs the directory
 and the path to it at every restore, after it has chosen a commit. 294 real power cuts had found nothing, because ext4
 saves all new names at any `fsync`.

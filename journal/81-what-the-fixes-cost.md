@@ -63,7 +63,7 @@ Commits 149963b and d08540e ran in turn, four times each. The host was busy duri
 
 **`--resume` is 7% slower**, and the main job at 256 x 16 perhaps 4%. A commit to a directory syncs one more small file (259), which was not timed.
 
-Signed connections doubled the start of 1,000 launchers on one machine, and put off the news of a crash there. So they are no longer used on such a machine: see [bug 65](bug-65-many-agents.md).
+Signed connections doubled the start of 1,000 launchers on one machine, and put off the news of a crash there. So they are no longer used on such a machine: see [bug 65](bugs/65-many-agents.md).
 
 Each bug's own file has its other costs, such as the second read of `relay-kmer`'s input (16), and news that waits for paused agents (60).
 

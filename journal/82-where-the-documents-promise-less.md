@@ -1,6 +1,6 @@
 # Where do the documents promise less than the brief, and why?
 
-[The list of promises](../docs/promises.md) ends with 18 such places. This says of each what has been fixed, and why the rest has not.
+[The list of promises](verification/list-of-promises.md) ends with 18 such places. This says of each what has been fixed, and why the rest has not.
 The numbers are those of [the bugs](README.md#bugs).
 
 **D1, a paused agent whose connections are reset.** Where agents can sign, this is fixed (bugs 69 and 280). The simulator no longer excuses a full socket. Where they can't sign, no fix is possible: once the old connections are gone, a paused agent's kernel and a stranger's at a dead agent's port both take a call and acknowledge its bytes, and only a running agent can show the secret. The one run needs a wait and the other a name.
@@ -57,4 +57,4 @@ labelled ones, and otherwise bug 34's argument holds. A truncated plain FASTA fi
 **D17.** The bound allows for the packets that the path has when the conveyor is made, however small, and is tested at an MTU of 128 with `gso_max_segs` at 1. That setting alone did not pass it when tried at an MTU of 1,500 (66% of the bound), nor did a later fall to 576 (73%). A later fall to 128 did (140%): that is bug 233, which is open and has a case. `ucx-tcp` is refused in builds for users (bug 44), so only a build with tests has that port. On RDMA, UCX's own pools come on top of the bound, and UCX reads what arrives before Relay does. Neither could be shown, measured or mended without the hardware, so both remain as stated in fabrics.md; the default fabric has neither.
 
 **D18, what has not run.** This is no fault of the code that could be mended, and no test on one machine can stand in for it. It takes 1,000 machines, RDMA, NFS, Lustre and a Slurm with control groups, and none was at hand.
-[The list of what is untested](../docs/verification.md) stays.
+[The list of what is untested](verification/each-promise.md) stays.

@@ -2,8 +2,8 @@
 
 ## The problem
 
-Two jobs could become one, mix their items and end with `done` (bugs [14](bug-14-two-jobs-merge.md), [300](bug-300-loop-inside-a-step.md) and 421),
-a restart could be taken for a new job (178), and one job could become several ([350](bug-350-inner-launcher-ignored.md)). Under Flux, PALS and `jsrun`,
+Two jobs could become one, mix their items and end with `done` (bugs [14](bugs/14-two-jobs-merge.md), [300](bugs/300-loop-inside-a-step.md) and 421),
+a restart could be taken for a new job (178), and one job could become several ([350](bugs/350-inner-launcher-ignored.md)). Under Flux, PALS and `jsrun`,
 whose variables Relay did not read, each rank was silently a job of one.
 
 The cause is that a loop's next sample and a restart are the same event to an observer: the same user starts the same program on the same host.

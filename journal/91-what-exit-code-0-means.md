@@ -5,8 +5,8 @@
 The launcher tried to be kind twice. It let a program that never joins succeed, and it let a script leave a monitor running.
 So it had to guess whether a rank that had not joined had meant to, and whether a leftover process held output. It took a census of `/proc` at the join, followed pipes and
 FIFOs, read memory maps and counts of written bytes, and sampled who was asleep. Each attack on that found another form: the entries of
-bugs [12](bug-12-output-filter-is-killed.md), [136](bug-136-harmless-leftovers.md), [324](bug-324-detached-program.md) and
-[327](bug-327-more-hidden-failures-to-join.md) list them. A sleeping helper and a monitor look the same up to any moment, so no look can be right.
+bugs [12](bugs/12-output-filter-is-killed.md), [136](bugs/136-harmless-leftovers.md), [324](bugs/324-detached-program.md) and
+[327](bugs/327-more-hidden-failures-to-join.md) list them. A sleeping helper and a monitor look the same up to any moment, so no look can be right.
 
 ## The rule
 
@@ -50,5 +50,5 @@ it expected 0, which is bug 12 itself. Its forks now end once every client has, 
 - Each launcher answers for its own host. A crash after the last epoch shows in that host's exit code only.
 - If an inherited child makes a daemon with a new session while the job runs, or a launcher that is process 1 adopts a stranger, that counts as left by the job. It errs towards failure.
 - Work that a rank hands to a process that is no descendant, such as a container daemon, is not awaited.
-- A launcher that dies of SIGKILL can do nothing, so [a program with neither its group nor its descriptors](bug-382-rank-outlives-its-launcher.md) runs on. That is now stated as a fact.
-- It does not end [bug 135](bug-135-hung-rank-on-several-hosts.md). The rule begins when the ranks have ended, and that rank has not.
+- A launcher that dies of SIGKILL can do nothing, so [a program with neither its group nor its descriptors](bugs/382-rank-outlives-its-launcher.md) runs on. That is now stated as a fact.
+- It does not end [bug 135](bugs/135-hung-rank-on-several-hosts.md). The rule begins when the ranks have ended, and that rank has not.

@@ -3,8 +3,8 @@
 ## The problem
 
 Three known issues gave wrong contents with `done`: an edited struct restored as garbage
-([17](bug-17-changed-struct.md)), a changed slice that passed for the same ([33](bug-33-changed-slice.md)), and two
-like containers that traded updates ([34](bug-34-like-containers.md)). Each had been narrowed several times by guessing
+([17](bugs/17-changed-struct.md)), a changed slice that passed for the same ([33](bugs/33-changed-slice.md)), and two
+like containers that traded updates ([34](bugs/34-like-containers.md)). Each had been narrowed several times by guessing
 more about a type: probes in its initialiser, casts in constants, `__builtin_clear_padding`. Each of those entries ends with
 an argument that no guess can close it. Only the program knows, so now it says.
 

@@ -21,7 +21,7 @@ first. [A check](verification/stored-types-and-formats.md) then had an edited cl
 
 - **Half a resumable phase.** Format 1 has attempts of another shape, with no digest, and is resumed under its old check of
   lengths. Format 2 digested structs by their bytes, so only its keys and numbers are compared. The same rule opens the halves of commit 3bbd24f, which were refused.
-- **`relay-kmer`** of format 1 knew the reads by their sizes and ends ([bug 16](bug-16-input-known-by-its-ends.md)). Such a
+- **`relay-kmer`** of format 1 knew the reads by their sizes and ends ([bug 16](bugs/16-input-known-by-its-ends.md)). Such a
   checkpoint is taken under that check, with a notice. A later one can't pass by it, since its hash is of the content.
 - **Python** kept its signed counters as unsigned ones in format 1, so their labels are those of the unsigned types.
 - **Labels used the hash that chooses a key's owner.** A new owner hash would have changed every label and digest on disk. They

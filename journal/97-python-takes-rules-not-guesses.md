@@ -6,9 +6,9 @@ Three parts of the package guessed what the caller meant. Each had been mended m
 
 | Guess | What was left |
 |---|---|
-| Whether NumPy's conversion of nested lists, tuples and records alters a value ([bug 471](bug-471-lists-that-numpy-stretches.md)) | An array of numbers inside a tuple, for a field of records, filled a whole record with each number. |
-| Which batches of a stream are views of counters, so as to copy them at the call ([bug 434](bug-434-stream-of-views.md)) | A `memoryview`, a list of rows, a generator and a `zip` were read late, after the loop's body had added to them. |
-| Whether a loop over a stream was left, from the caller's bytecode and an iterator's end ([bug 95](bug-95-named-stream.md)) | A `break` out of a named `enumerate(stream)` hung a script with a signal handler or a thread. |
+| Whether NumPy's conversion of nested lists, tuples and records alters a value ([bug 471](bugs/471-lists-that-numpy-stretches.md)) | An array of numbers inside a tuple, for a field of records, filled a whole record with each number. |
+| Which batches of a stream are views of counters, so as to copy them at the call ([bug 434](bugs/434-stream-of-views.md)) | A `memoryview`, a list of rows, a generator and a `zip` were read late, after the loop's body had added to them. |
+| Whether a loop over a stream was left, from the caller's bytecode and an iterator's end ([bug 95](bugs/95-named-stream.md)) | A `break` out of a named `enumerate(stream)` hung a script with a signal handler or a thread. |
 
 ## The options
 

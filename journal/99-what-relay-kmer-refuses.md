@@ -118,4 +118,4 @@ A list of allowed endings would refuse `sample.k31` and `reads.histo`, so there 
 ## Two limits that are no bugs
 
 A cut plain FASTA file, and BGZF of `bcl2fastq` that was cut after a block, have the very bytes of another whole file
-([258](bug-258-cut-plain-fasta.md), [25](bug-25-truncated-bgzf.md)). The manual says so, and the check for BGZF's end block stays.
+([258](bugs/258-cut-plain-fasta.md), [25](bugs/25-truncated-bgzf.md)). The manual says so, and the check for BGZF's end block stays.

@@ -22,11 +22,12 @@ The first whole version is commit d4a1f91, tagged `baseline`. Later versions are
 
 ## Independent checks
 
-Each record is by a model that had written none of the code: [commits](verification/commits.md), [exit codes](verification/exit-codes.md), [job names](verification/job-names.md), [kmer refusals](verification/kmer-refusals.md), [lists](verification/lists.md), [the promises](verification/promises.md), [python and threads](verification/python-and-threads.md), [statistics](verification/statistics.md), [stored types and formats](verification/stored-types-and-formats.md), [the ten rules again](verification/the-ten-rules-again.md).
+Each record is by a model that had written none of the code: [the promises with notices](verification/promises-with-notices.md), [the promises with parity](verification/promises-with-parity.md), [commits](verification/commits.md), [exit codes](verification/exit-codes.md), [job names](verification/job-names.md), [kmer refusals](verification/kmer-refusals.md), [lists](verification/lists.md), [the promises](verification/promises.md), [python and threads](verification/python-and-threads.md), [statistics](verification/statistics.md), [stored types and formats](verification/stored-types-and-formats.md), [the ten rules again](verification/the-ten-rules-again.md).
+
+Three longer records are also by models: [how each promise is checked](verification/each-promise.md), [the numbered list of promises](verification/list-of-promises.md), and [the fault tests that changed with the agents](verification/fault-tests-for-agents.md).
 
 ## Bugs
 
-Each file `bug-NN-*.md` tells how one bug showed, its cause, its fix, its test, what the fix cost, and what an attempt to break the fix found.
 Numbers up to 79 were known at commit 149963b. Those from 80 were found later, or had been seen there only once or by reading. Not every number was used.
-The open ones are [the README's known issues](../README.md#known-issues). [What the fixes cost](81-what-the-fixes-cost.md) has the timings.
+[The index](bugs/README.md) lists them all, and [the open ones](../tests/known_bugs/README.md) are listed with their tests. [What the fixes cost](81-what-the-fixes-cost.md) has the timings.
 [Where the documents promise less than the brief](82-where-the-documents-promise-less.md) goes through rows D1 to D18 of the list of promises.

@@ -70,7 +70,8 @@ struct Settings {
   bool writes_parts = false;
   /// --force: lets an output replace a file that looks like reads, with no gain to measure. It is
   /// off so that a slip such as `--histo a_R*.fq` destroys none. Give it if that file may go. No
-  /// journal entry covers the default; see docs/kmer.md and journal/bug-13-force-replaces-input.md.
+  /// journal entry covers the default; see docs/kmer.md and
+  /// journal/bugs/13-force-replaces-input.md.
   bool may_replace_reads = false;
   /// --allow-repeats: counts a file as often as it is given, which makes a long run from a small
   /// disk. It is off because R1 in place of R2 doubles every count. Give it for load tests. See

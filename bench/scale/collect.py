@@ -76,7 +76,8 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("gathered", type=pathlib.Path, help="searched to any depth")
     parser.add_argument("--bin", type=pathlib.Path, required=True, help="holds relay-chaos")
-    parser.add_argument("--runs", type=pathlib.Path, default=RUNS, help="docs/scaling/runs.jsonl")
+    parser.add_argument("--runs", type=pathlib.Path, default=RUNS,
+                        help="bench/results/scaling/runs.jsonl")
     arguments = parser.parse_args()
 
     arguments.runs.touch()

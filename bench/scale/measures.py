@@ -10,7 +10,7 @@ import records
 import steps
 
 ROOT = pathlib.Path(__file__).resolve().parents[2]
-RUNS = ROOT / "docs/scaling/runs.jsonl"
+RUNS = ROOT / "bench/results/scaling/runs.jsonl"
 # relay-bench's table, which is the application's own data.
 TABLE_BYTES = 512 << 10
 MIB = 1 << 20

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Rewrites the tables of docs/scaling.md and the files of docs/scaling/ from the kept runs."""
+"""Rewrites the tables and plots of bench/results/scaling/ from the kept runs."""
 
 import argparse
 import json
@@ -11,7 +11,7 @@ import measures
 import plots
 import records
 
-PAGE = measures.ROOT / "docs/scaling.md"
+PAGE = measures.RUNS.parent / "README.md"
 SIZE_TABLES = {
     "rates": [measures.RATE, measures.RAW, measures.SHARE, measures.HOT_SHARE, measures.HOT_KEYS],
     "costs": [measures.MEMORY, measures.NEIGHBOURS, measures.STARTUP, measures.EPOCH,

@@ -6,7 +6,7 @@ on four cores of a machine with a load average of about 90. **It found no wrong 
 ## Under faults
 
 Every host was a network namespace with its own `relay run`. Clients recorded what they pushed, pulled, committed and were told, and a judge
-held that against [the list](../../docs/promises.md). Clients and judges are not in the tree. Before each campaign they got all of 29 cases right: 27 planted errors and two clean runs. All seeds were fresh.
+held that against [the list](list-of-promises.md). Clients and judges are not in the tree. Before each campaign they got all of 29 cases right: 27 planted errors and two clean runs. All seeds were fresh.
 
 **Mixed traffic** on 2 to 8 hosts: hot targets, forwarding, every container and commits, under overlapping kills, pauses, cuts, resets and restarts, at timeouts of 4 s and 30 s.
 The judge now wants a commit back after the loss of any two hosts.
@@ -55,7 +55,7 @@ All ran at c32e6de5, as a user without root and with an empty home folder.
 | The soak's `both_sides_go_on` | Yes. The checker and the finding that it must give are unchanged. |
 | Scripts that set `RELAY_COMMANDS_DIFFER` | Yes. Their assertions and faults are the same. But the audit and the soak don't exercise the comparison of commands. |
 | Slurm: `relay run` inside a step | Stricter. It keeps the old assertion under `--nodes 1`, and adds the refusal. |
-| A killed job's invitation | **Not quite.** Slurm's test no longer meets the stale file. MPICH's does, but first waits for the old agents to end. What that leaves out is [bug 530](../bug-530-agent-of-a-killed-start.md), which has a case. |
+| A killed job's invitation | **Not quite.** Slurm's test no longer meets the stale file. MPICH's does, but first waits for the old agents to end. What that leaves out is [bug 530](../bugs/530-agent-of-a-killed-start.md), which has a case. |
 | The simulator's `Troubles`, and `early-farewell` | Yes. A farewell now counts as the agent's end, which it was before. The plant is noticed. |
 | `relay-kmer`: statistics written once; an empty result in gzip | Yes. One run and one record for each rank; `-k 31` is the old default. |
 | C: the bound on regroups | Yes. It still wants an exact generation: one regroup before the progress, and two after it. |

@@ -29,7 +29,7 @@ Of the other changed tests, one had been deleted though its logic lives: a label
 
 ## Left
 
-- [Bug 520](../bug-520-struct-in-a-lambda.md).
+- [Bug 520](../bugs/520-struct-in-a-lambda.md).
 - A container of a struct without a list compiles, and is refused at the restore, since a directory is chosen at run time.
 - A `State`'s own values have no names, so two of one type can trade places. The manual says so.
 - `RELAY_FIELDS` in a `typedef struct {...} Name;` does not compile with Clang, whose message says to name the struct.

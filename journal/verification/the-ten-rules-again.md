@@ -49,7 +49,7 @@ The [outside clients](promises.md) ran again, on fresh seeds. All 29 planted err
 | Wrong items, outcomes, commits or exit codes; hangs | 0 | 0 |
 | Other findings | 1 | 4 |
 
-- The first was a `broken_link` 1.6 s after a host had lost a fifth of its packets for 20 s, at a timeout of 4 s. That matches [bug 352](../bug-352-heavy-loss-names-a-host.md).
+- The first was a `broken_link` 1.6 s after a host had lost a fifth of its packets for 20 s, at a timeout of 4 s. That matches [bug 352](../bugs/352-heavy-loss-names-a-host.md).
 - In the second run, four jobs stood still for 15 to 21 s and then went on; three were in a commit or a restore. All fell within 75 s, while other work
   kept the machine's load in the hundreds. Three of the seeds were replayed and did not stall. Starvation is the likely cause, but that was not shown.
 

@@ -16,7 +16,7 @@ class Job:
         self._native = native
 
     # pause_limit is off by default: see JobOptions in include/relay/base/options.hpp, and
-    # journal/bug-43-pause-limit-expels-healthy.md.
+    # journal/bugs/43-pause-limit-expels-healthy.md.
     @classmethod
     def join(cls, *, timeout=None, pause_limit=None, listen_address=None, interface=None,
              port_range=None):
@@ -87,7 +87,7 @@ class Job:
         self._native.abort(message)
 
     # Both are off by default, here and below: see RegroupOptions in include/relay/base/options.hpp,
-    # and for allow_minority journal/bug-62-minority-evicts.md.
+    # and for allow_minority journal/bugs/62-minority-evicts.md.
     def regroup(self, *, replacement_wait=None, allow_minority=False):
         """Returns a new job of the survivors, who must all call this or leave.
 

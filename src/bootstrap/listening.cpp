@@ -74,7 +74,7 @@ Timeouts timeouts_from(const JobOptions& options) {
     return os::seconds_from_environment(variable);
   };
   // The pause limit is off by default: see JobOptions, and
-  // journal/bug-43-pause-limit-expels-healthy.md.
+  // journal/bugs/43-pause-limit-expels-healthy.md.
   Timeouts timeouts{chosen(options.timeout, "RELAY_TIMEOUT_S").value_or(30s),
                     chosen(options.pause_limit, "RELAY_PAUSE_LIMIT_S")};
   if (timeouts.timeout <= 0s) throw MisuseError("the timeout (RELAY_TIMEOUT_S) must be above zero");

@@ -338,7 +338,7 @@ class Mismatches(unittest.TestCase):
     """The alarm ends a process that hangs."""
 
     def test_a_first_container_in_only_one_process_is_misuse(self):
-        """See journal/bug-56-extra-container.md."""
+        """See journal/bugs/56-extra-container.md."""
         def program():
             job = relay.Job.join()
             updates = relay.Updates(job)

@@ -59,10 +59,10 @@ struct Settings {
   /// journal/190-notice.md.
   bool has_departures = false;
   /// --blocked-ports: one-way firewalls. Use it after a change to the detector. See
-  /// journal/bug-61-one-way-firewall.md.
+  /// journal/bugs/61-one-way-firewall.md.
   bool blocks_ports = false;
   /// --signing: signed connections. Use it after a change to the agents' calls. See
-  /// journal/bug-69-paused-host-named.md.
+  /// journal/bugs/69-paused-host-named.md.
   Signing signing = Signing::none;
   /// --most-to-broadcast: at 0, small jobs have a leader too. --sparse: those with a leader have a
   /// sparse mesh, the sparser with fewer --neighbours and --hubs. Use those after a change to the
@@ -71,7 +71,7 @@ struct Settings {
   TrafficLimits traffic_limits;
   /// A share of the timeout.
   /// --round-trip: a slow network. Use it after a change to a timer. See
-  /// journal/bug-59-slow-network.md.
+  /// journal/bugs/59-slow-network.md.
   double round_trip = 0;
   /// One run of an exhaustive sweep.
   std::optional<Fault> extra_fault;

@@ -24,7 +24,7 @@ struct JobOptions {
   /// With it, a hung process no longer holds up the job; the gain was not measured. It is off
   /// because a pause should only delay, and long work without advance() looks like a hang. Set it
   /// to drop processes that hang, above your longest such work (docs/tuning.md). No journal entry
-  /// covers the default; journal/bug-43-pause-limit-expels-healthy.md shows the risk.
+  /// covers the default; journal/bugs/43-pause-limit-expels-healthy.md shows the risk.
   std::optional<std::chrono::milliseconds> pause_limit;
   /// RELAY_LISTEN_ADDRESS. Default: the address by which this host reached the rendezvous.
   std::optional<std::string> listen_address;
@@ -74,7 +74,7 @@ struct ConveyorOptions {
   /// ucx reaches InfiniBand and RoCE. Its gain there was not measured, and it is off because it has
   /// never run on such hardware. Over UCX's own TCP, 8 nodes of 4 made 237 million updates a
   /// second, against 410 with tcp. Choose ucx once it has passed the check in docs/fabrics.md on
-  /// your fabric (journal/55-ucx.md). ucx_tcp is only for tests (journal/bug-44-ucx-tcp.md).
+  /// your fabric (journal/55-ucx.md). ucx_tcp is only for tests (journal/bugs/44-ucx-tcp.md).
   std::optional<Fabric> fabric;
   /// Any number that stands for what the items mean. Processes whose labels differ fail with
   /// Reason::misuse before any item passes between them. Containers set it from their types.
@@ -94,7 +94,7 @@ struct RegroupOptions {
   /// Lets a side of any size carry on. Two sides may then both believe that they are the job.
   /// That is why it is off. It gains a job that outlives the loss of its quorum, which was not
   /// measured. Turn it on only if two jobs would do no harm, or the other side is surely dead. See
-  /// journal/82-where-the-documents-promise-less.md (D11) and journal/bug-62-minority-evicts.md.
+  /// journal/82-where-the-documents-promise-less.md (D11) and journal/bugs/62-minority-evicts.md.
   bool allow_minority = false;
 };
 

@@ -28,7 +28,7 @@ struct CheckpointOptions {
   /// For a program that can make everything again: if the last commit is gone, a restore finds
   /// nothing, as in a new job, instead of failing.
   /// The job then goes on; the gain was not measured. It is off so that confirmed commits are never
-  /// dropped in silence. See journal/bug-257-more-losses-than-copies.md.
+  /// dropped in silence. See journal/bugs/257-more-losses-than-copies.md.
   bool may_start_afresh = false;
   /// For the conveyor that carries the copies.
   ConveyorOptions conveyor;

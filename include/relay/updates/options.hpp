@@ -18,7 +18,7 @@ struct UpdateOptions {
   /// needed. A cap also limits what is set aside while the program waits for a plain conveyor.
   /// A cap gains a bound on that memory; no figure was measured for it. It is off because a default
   /// cap failed sound walks and searches, and a pause of 5 s. Set it if failing the phase is better
-  /// than using up the memory. See journal/bug-39-overflow.md.
+  /// than using up the memory. See journal/bugs/39-overflow.md.
   std::optional<std::size_t> overflow_bytes;
   /// For a ByteMailbox: the memory in which arriving items are put together. One item of the
   /// largest size always has room, even if that takes more.

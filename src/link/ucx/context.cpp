@@ -17,7 +17,7 @@ namespace relay::ucx {
 namespace {
 
 // UCX's TCP transport lets the link be tested without RDMA, and gains no speed. It is off because a
-// stranger can write to any address through it. Only tests need it. See journal/bug-44-ucx-tcp.md.
+// stranger can write to any address through it. Only tests need it. See journal/bugs/44-ucx-tcp.md.
 #ifdef RELAY_BUILD_TESTS
 constexpr bool has_tcp_transport = true;
 #else

@@ -40,7 +40,7 @@ struct Settings {
   /// Zero for all.
   int only_step = 0;
   /// --refuse-each-allocation, and --outrun for a loss beside it. Use them after a change to what a
-  /// commit or a restore allocates. See journal/bug-01-unsaved-part.md.
+  /// commit or a restore allocates. See journal/bugs/01-unsaved-part.md.
   bool refuses_allocations = false;
   bool is_refusal_outrun = false;
   /// Zero for all.

@@ -1,4 +1,4 @@
-// The constants of estimate.cpp. bench/scale/fit.py writes this file from docs/scaling/runs.jsonl.
+// The constants of estimate.cpp. bench/scale/fit.py writes this file from bench/results/scaling/.
 #pragma once
 
 namespace relay::tool::fitted {

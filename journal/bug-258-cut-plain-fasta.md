@@ -1,11 +1,0 @@
-# Bug 258: plain FASTA that was cut short passes for whole
-
-**Found by** the comparison of the documents with the brief: row D15 of [the list of promises](../docs/promises.md).
-
-**How it shows.** `head -c 10000 reads.fa` is counted, with exit code 0. So is plain FASTQ that was cut after a record. A cut within a record of
-FASTQ, or anywhere in a gzip member, is an error.
-
-**Given up.** FASTA has no length and no end mark. The front of a FASTA file is, byte for byte, the whole file of a user with fewer or shorter
-reads, and that one must be counted. A missing last line end is no evidence, since many programs and editors write sound files so,
-and a cut can fall just after one. An index beside the file is none either, as it may be of an earlier version.
-`known_bugs.258-cut_plain_fasta` shows it.

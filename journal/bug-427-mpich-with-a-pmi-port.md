@@ -1,13 +1,0 @@
-# Bug 427: No job starts under `mpiexec -pmi-port`
-
-**Found by** a tester of the clients.
-
-**How it showed.** The join failed with "PMI_RANK and PMI_SIZE are not a rank and a size".
-
-**Cause.** With that flag MPICH does not set those variables, and Relay does not speak PMI.
-
-**Why it stayed open.** No fix was tried. The failure is loud and loses nothing.
-
-**How it ended.** See [faults at real sites](220-faults-at-real-sites.md).
-
-**Test.** `site.mpi`.

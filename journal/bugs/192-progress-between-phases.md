@@ -1,0 +1,18 @@
+# Bug 192: `progress()` between phases changes the part (open)
+
+**Found by** an outside check against the promises, at commit 3bbd24f.
+
+**How it showed.** After `finish()` a process called `progress()`, and its part changed, though it had made no update. The page said that it is still until the next update.
+
+**Why no fix is possible.** `progress()` is the request to apply what has arrived, as its header has always said. Relay can't tell a call
+"between phases" from one by a process that has no update to make yet, and that may be waiting for a flag in its part, or be answering a gather. Were the call to do nothing, or only
+to set arrivals aside, such programs would hang. The first `try_update` of a phase also returns false until `progress()` has started it.
+Nor does a program need the call while it reads results: the others then wait for it, and nothing is lost.
+
+**A try that failed.** From `finish()` to the next update, `progress()` was made to set the updates of arrays and maps aside, and still serve mailboxes and gathers. The case then passed.
+But a loop that waits around `progress()` for a value in its part hung for ever, as did `AnUpdateThatArrivesInsideForEachFailsThePhase`. And a process that only receives in a later phase, and calls `progress()` as the page
+tells it to, kept all that it was sent, whatever `overflow_bytes` said. Both are documented uses, so it is undone.
+
+**Given up.** Promise U4, as it is worded, stays broken. [The page](../../docs/updates.md#phases) and the header now say what happens.
+
+**Tests.** `known_bugs.192-progress_between_phases` is expected to fail. `cluster.Containers.ProgressServesForAProcessThatMakesNoUpdate` is a program that a fix would hang.

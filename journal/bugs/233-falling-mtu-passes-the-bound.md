@@ -1,0 +1,13 @@
+# Bug 233: a conveyor passes its memory bound if the MTU falls after it is made (open)
+
+**Found by** a run for row D17 of [the list of promises](../verification/list-of-promises.md). Who made it was not recorded.
+
+**How it shows.** Four nodes make a conveyor at an MTU of 1,500, with `gso_max_segs` at 1. The MTU falls to 128, and a process is paused with all its grants out. It then holds 140% of its bound.
+It held at most 66% with no fall, 73% after a fall to 576, and 68% after one from 9,000 to 1,280.
+
+**Cause.** The kernel spends a fixed amount on each packet. The bound allows for packets of the size that the path has when the conveyor is made, and credit is counted in bytes.
+
+**Left to try.** A process could grant less once it sees smaller packets. That would not cover grants that are out when the MTU falls, if it is paused then. For those the kernel must either
+hold the packets, and pass the bound, or drop them, which a cap on the socket's buffer would do at the price of G9. To plan for the smallest MTU would shrink every job's credit.
+
+**Test.** `known_bugs.233-falling_mtu_passes_the_bound`, which is expected to fail.

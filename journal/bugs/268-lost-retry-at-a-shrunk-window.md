@@ -1,0 +1,16 @@
+# Bug 268: One lost retry breaks a link to a paused process
+
+**Found by** someone attacking the fix of bug 266.
+
+**How it shows.** A process is paused, and its kernel drops bytes that it had offered room for. About a minute into the pause, a cut of 1.5 s meets one of
+the sender's retries. 30 s later the epoch fails with `broken_link`, and nobody is named: 3 of 4 runs at a timeout of 7 s, and 2 of 5 at 65b7d43.
+The drop was forced, by lowering `SO_RCVBUF` from outside, and the cut was aimed. Where no retry is lost, the job goes on only at the next one, up to 30 s after the pause.
+
+**Cause.** Once a window has shrunk to nothing, Linux [gives up after a silence of twice the limit on back-off](../18-packets-and-wake-ups.md#a-stall-after-a-long-pause).
+So retries that have reached the limit have no margin for one that is lost. From Linux 6.15 Relay sets that limit to 30 s, or to the timeout plus 1 s if that is more,
+so that cuts don't stall a link for minutes. By reading, the same comes after four minutes at the kernel's own limit.
+
+**Left to try.** No fix has been built. A lower limit makes it worse, as [bug 266](266-stall-after-a-late-handshake.md) showed, and a higher one only puts it off and lengthens the stall.
+A sender that is calling `advance` could keep the limit low while retries are answered, and raise it when one is not. One that computes would need its control thread for that.
+
+**Test.** `known_bugs.268-lost_retry_at_a_shrunk_window`, expected to fail. It starts the retries 15 s apart by a route, to save time, and does not show the bug before Linux 6.15.

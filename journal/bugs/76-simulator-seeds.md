@@ -1,0 +1,25 @@
+# Bug 76: other seeds of the simulator broke its rules
+
+**Found by** the review of commit 149963b that made the first list of bugs, with fresh seeds of the simulator.
+
+A seed replays only on one commit, so the causes were mended and not the seeds.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A named node that left counted against the quorum | Once the decision has named it, its farewell counts as any other | `sim.named_node_leaves` |
+| With equal votes, blame fell on the side with fewer agents, though that was the quorum | If the first choice leaves no quorum, only votes and the lowest agent count | `Blame.SparesTheHalfWithTheLowestRankThoughThatHasFewerAgents` |
+| A healthy agent was dropped for a stale `done` | What each has told its processes is compared instead: see bug 60 | None of its own |
+| A link that could not be made to a paused node was ruled `broken_link` before its complaint was out | Its agent has doubts until the other has reported | None of its own |
+| The checker overflowed if no agent had raised an alarm | It takes the time of the news | |
+
+**Open.** `relay-sim --scale mixed --seed 522013346`: a link that could not be made to a node whose agent is paused is reported only when that wakes.
+The process may be dead, which only its agent can tell, so to name its node might name a host for a pause alone. To name just that process was tried, once its agent ignores a roll call.
+The seed then passed. But if the process is alive, its neighbours are told that it alone is lost, which broke the simulator's rule of accuracy in 60 of 100 runs of a story made for this.
+
+**Given up,** after that attempt. Behind a paused agent, a dead process and a live one that a firewall hides refuse a call alike. The first needs a list with just that process, and the second one with a whole end of the link.
+What could tell them apart is [bug 77](77-crash-under-a-paused-agent.md)'s watcher on the same host.
+
+**Attempt to break it.** Of the 15 known seeds, 12 pass, 69's two failed until that was mended, and 2409596513 did not end within 20 s.
+
+The checker now holds a cut to be harmless for the documents' five sixths of the timeout, or 2 s less than it if that is shorter, and never for less than half.
+Half remains beside a firewall that refuses calls: only TCP's next try can end that silence, and with five sixths 5 of 20,000 seeds of `troubled-ballots` named a host at a timeout of 10 s.

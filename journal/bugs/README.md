@@ -1,0 +1,280 @@
+# Bugs
+
+Each file tells how one bug showed, its cause, its fix, its test, what the fix cost, and what an attempt to break the fix found.
+[Those that are still open](../../tests/known_bugs/README.md) are listed with their tests. Not every number was used.
+
+| Bug | Title |
+|---|---|
+| [1](01-unsaved-part.md) | A restore was done without one process's part |
+| [2](02-stale-side.md) | A side that was left behind replaced newer commits |
+| [3](03-local-directories.md) | Commits to node-local directories were done, and could not be restored |
+| [4](04-first-exit-kills-the-rest.md) | Before Linux 5.6, the first rank to exit killed its neighbours |
+| [5](05-stdout-replaces-file.md) | `--histo /dev/stdout >> FILE` replaced FILE |
+| [6](06-manifest-removed.md) | A manifest was removed before there was a new one |
+| [7](07-listed-part-removed.md) | A manifest listed a part that its owner had removed |
+| [8](08-python-values.md) | Python's `state.values` lost what was put into it |
+| [9](09-newcomer-forgets.md) | A newcomer vouched that nothing was committed |
+| [10](10-two-states.md) | The older of two States committed in vain |
+| [11](11-planted-commits.md) | Another user's commit was believed, and made-up numbers did harm |
+| [12](12-output-filter-is-killed.md) | An output filter was killed in silence, with exit code 0 (partly open) |
+| [13](13-force-replaces-input.md) | `--force` replaced an input behind a bind mount |
+| [14](14-two-jobs-merge.md) | Two jobs became one |
+| [15](15-handler-overtakes.md) | Handlers' updates overtook one for which the program waited |
+| [16](16-input-known-by-its-ends.md) | An input was known by its size and its ends |
+| [17](17-changed-struct.md) | A struct whose field was widened was restored as garbage |
+| [18](18-values-before-first-commit.md) | A job that committed nothing planted its values in the next |
+| [19](19-prefilled-map.md) | Keys from before the restore stayed beside the committed ones |
+| [20](20-differing-calls.md) | Processes that differed hung, miscounted or swapped data |
+| [21](21-zero-for-an-unfinished-job.md) | `relay run` exited with 0 though the job never finished |
+| [22](22-key-constructor.md) | A key's default constructor broke the hash map |
+| [23](23-add-own-local.md) | Python's `a.add(keys, a.local)` read amounts that were changing |
+| [24](24-peek-ends-loan.md) | `peek_batch()` freed the batch that `pull_batch()` had lent |
+| [25](25-truncated-bgzf.md) | Truncated BGZF passed for whole |
+| [26](26-error-behind-a-loss.md) | An error that came just after a loss was forgotten |
+| [27](27-half-salvaged.md) | A refused allocation in a salvage counted updates twice |
+| [28](28-statistics-call-a-failed-job-done.md) | The statistics said "done" for an aborted job |
+| [29](29-wrapped-fastq-counted-twice.md) | Wrapped FASTQ was counted twice, or refused |
+| [30](30-damaged-gzip-kept.md) | Damage in a split gzipped file was kept across a loss |
+| [31](31-swapped-invitations.md) | Swapped invitations mixed two jobs |
+| [32](32-late-publish.md) | An excluded rank 0 published a commit that a restore had ruled out |
+| [33](33-changed-slice.md) | A slice that changed was noticed only sometimes |
+| [34](34-like-containers.md) | Two like containers that are made in different orders swap their updates |
+| [35](35-a-window-of-one-block.md) | With large blocks, a little packet loss stopped the epoch for ever |
+| [36](36-event-storm.md) | A stranger overflowed the launcher's stack |
+| [37](37-lingering-socket.md) | A stranger's lingering socket froze an agent |
+| [38](38-conveyor-beside-a-phase.md) | A conveyor beside an open phase deadlocked |
+| [39](39-overflow.md) | Walks, searches and pauses failed with `overflow` |
+| [40](40-launcher-waits-for-the-expelled.md) | `relay run` never ended after the pause limit had expelled a hung process |
+| [41](41-unfinished-commits.md) | Unfinished commits filled the disk |
+| [42](42-one-lost-reset.md) | One lost reset kept a job from starting |
+| [43](43-pause-limit-expels-healthy.md) | With a pause limit, `relay-kmer` expelled its own processes |
+| [44](44-ucx-tcp.md) | A stranger could write to any address through `ucx-tcp` |
+| [45](45-silent-crowd.md) | A silent crowd failed a job (partly open) |
+| [46](46-starved-sender.md) | A forwarder starved one sender for as long as another streamed |
+| [47](47-full-standard-error.md) | A full standard error held back the news of a crash |
+| [48](48-elastic-bounds.md) | Elastic conveyors whose bounds differed overran the heap, or hung |
+| [49](49-daemon-thread.md) | A Python daemon thread inside Relay aborted a job that had succeeded |
+| [50](50-forked-child.md) | A forked child that returned from `main()` failed its parent's job |
+| [51](51-long-timeout.md) | A job with a long timeout could not start on a host that had booted lately |
+| [52](52-finished-job-redone.md) | A slow process did a finished job again |
+| [53](53-memory-overshoot.md) | `--max-memory 300M` reached 520 MiB |
+| [54](54-weak-secret.md) | Weak and readable secrets were accepted |
+| [55](55-private-output-made-public.md) | A private output became readable by all |
+| [56](56-extra-container.md) | An extra container in one process hung the job |
+| [57](57-colliding-keys.md) | Crafted long keys collided under every multiplier |
+| [58](58-agent-dies-with-its-starter.md) | With a PID namespace for each rank, one rank's end kills the host's agent |
+| [59](59-slow-network.md) | A slow network ended the job |
+| [60](60-two-lists.md) | Survivors that went on together held different lists |
+| [61](61-one-way-firewall.md) | After a firewall closed ports in one direction, some were never told |
+| [62](62-minority-evicts.md) | A minority that came back evicted the majority |
+| [63](63-dropped-vote.md) | A host whose processes had died gave up its vote |
+| [64](64-cuts-taken-for-a-deaf-link.md) | Cuts within the timeout were taken for a deaf link |
+| [65](65-many-agents.md) | Among hundreds of agents a crash is told late (fixed at 512, partly at 1,000) |
+| [66](66-slow-agent.md) | One slow or paused agent held back the news of a cut |
+| [67](67-cut-and-pause-limit.md) | A cut counted towards the pause limit |
+| [68](68-kernel-gives-up-first.md) | The kernel ended data connections before the timeout |
+| [69](69-paused-host-named.md) | A paused host is named after a reset, or a cut of nearly the timeout |
+| [70](70-forged-packets.md) | Forged packets name a healthy node, or keep a dead one alive |
+| [71](71-status-fills-a-queue.md) | Polling `relay status` had a paused process named |
+| [72](72-only-small-packets.md) | A host that passed only small packets was never named (partly open) |
+| [73](73-late-news.md) | A one-way cut was told late |
+| [74](74-dead-link-and-crash.md) | A dead link whose one end had crashed cost the healthy end too |
+| [75](75-heavy-loss.md) | A loss of a quarter of the packets names a healthy host |
+| [76](76-simulator-seeds.md) | Other seeds of the simulator broke its rules |
+| [77](77-crash-under-a-paused-agent.md) | A crash under a paused agent is told only when that wakes (open) |
+| [78](78-bystander-holds-item.md) | An item waits behind items for a rank that is computing (open) |
+| [79](79-tiny-packets.md) | The memory bound was passed with tiny packets |
+| [80](80-foreign-exception.md) | An exception from a slice that was no std::exception did not abort the job |
+| [81](81-interrupted-calls.md) | An interrupted open or fsync aborted the job |
+| [82](82-text-cut-short.md) | A refused allocation cut a file's name short |
+| [83](83-excluded-told-aborted.md) | A process that was named could be told aborted |
+| [84](84-half-applied-update.md) | A part was salvaged after its operation had thrown |
+| [85](85-statistics-truncate-a-log.md) | `RELAY_STATS=/dev/stdout` emptied the log |
+| [86](86-folder-sync-ignored.md) | `relay-kmer` ignored a folder that failed to sync |
+| [87](87-long-output-name.md) | A long output name failed after other files were published |
+| [88](88-empty-output-name.md) | `--dump ""` wrote nothing, with exit 0 |
+| [89](89-zero-padded-gzip.md) | Gzip with zeros after it was refused as damaged |
+| [90](90-planted-link.md) | An output followed a link that another user had planted |
+| [93](93-exceptions-in-a-turn.md) | After an exception, `Updates` reported a misuse that was none |
+| [94](94-moved-part.md) | An update after `std::move(map.local())` crashed |
+| [95](95-named-stream.md) | A `break` out of a Python stream that had a name hung the next call |
+| [96](96-python-alters-items.md) | Python altered items as it converted them |
+| [97](97-python-sign-of-state.md) | Python's signed counters were restored into unsigned ones |
+| [98](98-elastic-quiet-push.md) | An elastic conveyor accepted a large item that it could not send |
+| [99](99-convey-sizes-differ.md) | `convey_begin` with different sizes gave `broken_link` |
+| [100](100-what-linux-4-18-lacks.md) | On Linux 4.18, packet loss went unseen |
+| [101](101-kmer-memory-before-5-3.md) | Before Linux 5.3, relay-kmer counted its neighbours' pools as its own |
+| [102](102-unused-spares-are-restarted.md) | Under `--restart`, an unused spare was started again and again |
+| [103](103-closed-standard-streams.md) | The number of a closed standard stream went to a socket or to shared memory |
+| [104](104-escape-sequences-in-a-name.md) | `relay status` passed on escape sequences in a program's name |
+| [106](106-last-act-is-a-conveyor.md) | A slow rank was told of a loss if the job's last act was to make a conveyor |
+| [107](107-secret-in-ticket.md) | The secret travelled in each ticket |
+| [112](112-deaf-link-told-late.md) | A deaf link is told late beside cuts, or if it was idle (partly open) |
+| [113](113-old-retries-counted-again.md) | A link was taken for deaf on retries that had failed before its peer was last heard |
+| [123](123-a-reset-that-broke-nothing.md) | A test's forged reset sometimes broke nothing |
+| [124](124-global-locale.md) | Commits were lost under a locale that groups digits |
+| [125](125-relative-directory.md) | Commits went elsewhere after a chdir |
+| [126](126-fresh-start-keeps-values.md) | A fresh start kept the values of later phases |
+| [128](128-child-hides-crash.md) | A child made without the atfork handlers hid its parent's crash |
+| [129](129-restart-turned-away.md) | A launcher that was killed during a cut could not come back |
+| [130](130-statistics-hold-back-news.md) | With statistics, a paused process held back the news that another had left |
+| [131](131-statistics-wait-twice.md) | With statistics, leaving waited twice for one paused process |
+| [132](132-status-misses-second-job.md) | `relay status` saw only the first job of a process that is in two |
+| [133](133-ucx-refused-calls.md) | Over `ucx-tcp`, refused calls broke links before the timeout |
+| [134](134-exit-and-the-outcome.md) | After the last epoch, the statistics could not tell `exit(0)` from a crash (partly open) |
+| [135](135-hung-rank-on-several-hosts.md) | On several hosts, a hung rank held its launcher if something else had failed the job first (partly open) |
+| [136](136-harmless-leftovers.md) | Some harmless leftovers fail a finished job (partly open) |
+| [137](137-crowd-starves-slow-caller.md) | A small crowd kept a slow caller out for good |
+| [138](138-restart-outside-the-allocation.md) | A launcher could not come back from outside the scheduler's job |
+| [140](140-late-writer-drops-accounts.md) | The statistics lacked healthy processes if a paused low rank woke late (partly open) |
+| [141](141-short-cut-on-a-slow-network.md) | On a slow network, a short cut or a pause named healthy hosts |
+| [142](142-rare-late-news.md) | News was late in rare overlaps of faults (a little is open) |
+| [143](143-refused-after-two-cuts.md) | After two cuts in a regroup, a side that was no minority was refused |
+| [144](144-paused-doubter.md) | An agent that was paused in doubt held back news for three eighths of the timeout |
+| [145](145-a-forged-exit-was-overtaken.md) | A test's forged exit was sometimes overtaken |
+| [146](146-pause-limit-after-a-slow-cut.md) | On a slow network, a short cut passed for a pause |
+| [147](147-succession-behind-a-full-link.md) | A link that was often full could keep the succession from an agent for ever |
+| [148](148-slow-to-leave.md) | On a slow network, an agent could take a timeout to leave |
+| [149](149-first-repeats-were-answers.md) | The first repeats of a deaf peer still passed for an answer |
+| [163](163-congestion-breaks-a-link.md) | Congestion breaks a link (open) |
+| [164](164-hasty-calls.md) | Hasty calls flooded a slow network |
+| [165](165-congestion-named-hosts.md) | Congestion had healthy hosts named |
+| [166](166-suspect-gave-itself-up.md) | A host gave itself up for another's fault |
+| [167](167-probes-ended-an-idle-link.md) | Keepalive let the kernel end an idle link in a cut |
+| [168](168-cuts-give-false-misuse.md) | Cuts that healed in time gave a false `misuse` |
+| [169](169-polling-target-takes-all.md) | A target that polled a plain conveyor lost all back pressure |
+| [170](170-own-loops-give-false-misuse.md) | A loop that waited for something outside Relay got a false `misuse` |
+| [171](171-deadlocks-that-are-not-certain.md) | Deadlocks that are not certain hang |
+| [178](178-restart-with-another-variable.md) | A restart with another value of a variable is taken for the next job (open) |
+| [183](183-turned-away-for-ever.md) | A call that connected and was then cut off was repeated for ever |
+| [184](184-only-empty-packets.md) | A host whose packets with payload are dropped was never named |
+| [185](185-crash-beside-paused-agents.md) | A crash is not told while most agents are paused (open) |
+| [186](186-second-crash-in-no-list.md) | A second crash could be in no list |
+| [187](187-statistics-replace-an-input.md) | The statistics replaced an input |
+| [188](188-other-compressed-files.md) | Outputs replaced `.zip`, `.lz4` and `.Z` files |
+| [189](189-flush-stops-at-the-first-hop.md) | `flush()` left items with their sender |
+| [190](190-cut-just-under-the-timeout.md) | A cut of just under the timeout has the host named (open) |
+| [192](192-progress-between-phases.md) | `progress()` between phases changes the part (open) |
+| [193](193-absorbed-in-a-walk.md) | A combining map took an update inside its own `for_each` |
+| [194](194-a-huge-bound-starts-slowly.md) | A job with `RELAY_MEMORY_BYTES=64G` seemed to hang (no bug) |
+| [196](196-farewell-before-signing.md) | After a very short job, an agent could take a timeout to leave |
+| [199](199-paused-process-named.md) | Resets during a pause had the paused process named |
+| [200](200-crowded-host-named.md) | Short cuts had a paused host named if strangers had filled its queues (partly fixed) |
+| [202](202-cut-that-passes-syns.md) | A cut that passed only SYNs hung the job |
+| [203](203-signing-takes-a-needed-port.md) | The port for signed calls was one that a process needed |
+| [204](204-crash-beside-a-deaf-connection.md) | Without signing, a crash was told a timeout late if one connection was deaf |
+| [205](205-signed-call-holds-up-the-plain.md) | A signed call that got no further than its SYN held up the plain one |
+| [206](206-newcomer-taken-for-a-rival.md) | A node that woke named the survivors, and went on by itself |
+| [207](207-losses-pass-for-a-pause.md) | On a lossy network, a short pause limit gave up a running agent |
+| [208](208-vouching-from-before-a-pause.md) | An agent that woke vouched for a dead host, and a healthy one was left out |
+| [209](209-a-stalled-call-passed-for-a-pause.md) | A short cut just after the start left a crash out of the list |
+| [210](210-pause-limit-behind-a-full-socket.md) | The pause limit struck late if a paused agent's socket was full |
+| [211](211-rare-wrong-names-and-refusals.md) | Rare seeds of the simulator have a wrong name or a refused majority (open) |
+| [212](212-a-farewell-misses-the-leader.md) | One process had an epoch done, and another failed it and named the first |
+| [213](213-accused-on-waking.md) | An agent that was paused just as a cut healed accused a healthy host on waking |
+| [216](216-error-exit-instead-of-regrouping.md) | An exit with an error code instead of a regroup is in no list |
+| [217](217-newcomer-naps-between-buckets.md) | `relay-kmer --dump` could take ten times as long after a loss |
+| [218](218-only-replacements-are-left.md) | A majority of nothing but waiting replacements can't go on (open) |
+| [226](226-backlog-on-linux-4-18.md) | Relay did not compile with the headers of Linux 4.18 |
+| [233](233-falling-mtu-passes-the-bound.md) | A conveyor passes its memory bound if the MTU falls after it is made (open) |
+| [234](234-dropped-answers-name-nobody.md) | A port that passes only the handshake has nobody named (open) |
+| [235](235-dropped-hello-told-late.md) | A call whose first message is dropped is told late (open) |
+| [236](236-named-end-is-not-told-so.md) | The end that is named was told that the other was lost |
+| [241](241-open-mpi-exits-with-zero.md) | With the documented flags, Open MPI exited with 0 though the job had failed |
+| [242](242-stranger-with-a-ranks-id.md) | The launcher killed an unrelated process that had got a dead rank's id |
+| [243](243-leaving-waits-a-second-too-long.md) | The writer of the statistics waited 6 s for a paused process, not 5 s |
+| [249](249-pause-fills-overflow-memory.md) | A pause fills the overflow memory of a handler that feeds its own mailbox (open) |
+| [250](250-ended-thread-hides-a-deadlock.md) | A thread that had ended hid a script's deadlock |
+| [257](257-more-losses-than-copies.md) | A commit is gone with its last copy |
+| [258](258-cut-plain-fasta.md) | Plain FASTA that was cut short passes for whole |
+| [259](259-damaged-file-beside-a-copy.md) | A damaged file lost a commit, though its part was still in memory |
+| [260](260-swapped-across-a-commit.md) | Like containers got each other's contents in a restore, even with labels |
+| [261](261-old-directory.md) | A directory that comes back old or empty is not always caught up |
+| [262](262-zeros-in-a-header.md) | Zeros that began in a header hid the reads that they covered |
+| [265](265-late-lead-replaces-a-result.md) | A lead that was named lost replaced a newer result |
+| [266](266-stall-after-a-late-handshake.md) | A stall after heavy loss has ended |
+| [267](267-late-lead-without-a-fence.md) | Where the fence against a late lead did not hold |
+| [268](268-lost-retry-at-a-shrunk-window.md) | One lost retry breaks a link to a paused process |
+| [280](280-one-lost-probe.md) | One lost probe, or a cut that healed between two tries, had a host named |
+| [281](281-woken-end-of-a-dead-link.md) | The woken end of a dead link held back the news |
+| [282](282-voter-without-ledgers.md) | In an interim, one process got `done` and another `failed` |
+| [290](290-launcher-busy-with-strangers.md) | A launcher that was short of time left two crashes out of the list |
+| [300](300-loop-inside-a-step.md) | A rank that is one program ahead joins the others' job (narrowed) |
+| [301](301-restore-from-an-image.md) | A checkpoint on squashfs or erofs could not be restored |
+| [302](302-failure-of-the-last-start.md) | A rank's next program was told of the last one's failed start |
+| [303](303-notes-of-an-earlier-launch.md) | What a dead launch had left refused later ones |
+| [304](304-second-try-refused.md) | A rank's second try was refused |
+| [305](305-helpers-taken-for-missed-jobs.md) | A loop was refused after a rank had used helpers or `exec` |
+| [306](306-exit-beside-a-signal.md) | A loop was refused after a sample that ended its ranks in different ways |
+| [310](310-dicts-change-their-order.md) | A dict in Python's `state.values` came back in another order |
+| [311](311-wrapped-arrays-are-altered.md) | Python still altered items that came in other wrappings |
+| [312](312-stream-ends-after-an-exception.md) | A Python stream that had raised ended as if it were done |
+| [320](320-hidden-failures-to-join.md) | `relay run` exited with 0 though a rank's program could not join |
+| [321](321-stale-edition.md) | A stale edition of the statistics replaced the final one |
+| [322](322-replacements-killed-in-a-pause.md) | A pause on one host made another's launcher kill its replacements |
+| [323](323-status-counts-and-versions.md) | `relay status` gave wrong counts and named no cause, and versions looked alike |
+| [324](324-detached-program.md) | A detached program that had yet to join went unseen (partly open) |
+| [325](325-replacement-beside-a-hung-rank.md) | Beside a hung rank, a replacement's launcher never ended |
+| [326](326-caught-second-join.md) | A program that caught its own second `join()` failed behind a wrapper |
+| [327](327-more-hidden-failures-to-join.md) | Three more ways to hide a failed join (partly open) |
+| [328](328-statistics-for-another-user.md) | A rank of another user could have the launcher write a file |
+| [330](330-leaver-with-statistics-in-no-list.md) | With statistics, a process that left early was in no list |
+| [331](331-excluded-host-drops-its-vote.md) | A host whose processes were named for a pause gave up its vote |
+| [332](332-plain-beside-elastic.md) | A plain conveyor took an elastic one's cells for items |
+| [333](333-srun-drops-output.md) | The recipe for srun lost the end of a job's output |
+| [340](340-bound-after-a-loss.md) | One crash could make the memory bound too small |
+| [341](341-damaged-manifest-inode.md) | One damaged manifest blocked the restore, though its copy was sound |
+| [342](342-convey-on-a-small-mtu.md) | On an MTU below 1,500, a small `max_bytes` of `convey_new` aborted the job |
+| [350](350-inner-launcher-ignored.md) | An srun under another launcher made jobs of one (partly open) |
+| [351](351-loss-made-an-idle-link-deaf.md) | Lost packets made an idle link deaf |
+| [352](352-heavy-loss-names-a-host.md) | Heavy packet loss can still have a healthy host named (open) |
+| [360](360-carriage-returns-in-a-joined-file.md) | Reads whose lines end in CR were dropped, if they followed sound ones |
+| [361](361-failed-before-the-verdict.md) | `convey_error_FAILED` came before the job had a failure |
+| [362](362-past-the-control-group.md) | Without `--max-memory`, `relay-kmer` passed its control group's limit by up to 18% |
+| [363](363-mistake-on-another-host.md) | A mistake on the command line of any host but the first was explained nowhere |
+| [364](364-hidden-part.md) | A kill could leave a hidden part for good |
+| [365](365-convey-free-frees-the-failure.md) | `convey_free` freed the failure that the program was holding |
+| [370](370-dead-agent-passes-for-paused.md) | An agent that died in a cut passed for paused, and was not in the list |
+| [371](371-full-socket-hides-a-death.md) | A paused agent with a full socket, killed in a cut, still passed for paused |
+| [380](380-last-counts.md) | The statistics lacked what moved after a conveyor's last sample |
+| [381](381-earlier-statistics.md) | An earlier job's statistics passed for those of a job that wrote none (open) |
+| [382](382-rank-outlives-its-launcher.md) | A rank behind a Python driver outlives its killed launcher (open) |
+| [383](383-spares-ended-early.md) | Spares were ended while the job ran on elsewhere |
+| [384](384-endless-timeout.md) | The longest timeout was refused as not above zero |
+| [385](385-fifo-without-a-reader.md) | `--stats` on a FIFO with no reader hung the end of the job |
+| [386](386-replacement-lacks-earlier-rows.md) | Statistics that a replacement writes lack earlier members (partly open) |
+| [387](387-detached-program-cut-off.md) | A detached program that had left the job was killed in silence |
+| [388](388-scenario-misses-a-refusal.md) | A fault scenario missed a refusal that had been recorded |
+| [400](400-crash-vanishes-from-the-statistics.md) | A crash vanished from the statistics when the launcher wrote them again |
+| [420](420-killed-program-still-dying.md) | Samples mixed while a rank's killed program was still dying |
+| [421](421-same-command-twice.md) | A loop that runs each sample twice mixes them (open) |
+| [422](422-early-failure-to-join.md) | Samples mixed after a join that failed at once |
+| [423](423-mpich-recipe-and-wait-time.md) | MPICH's recipe did not outlive a process inside a Slurm allocation |
+| [424](424-terminal-with-tostop.md) | A job hung on a terminal with `stty tostop` (narrowed) |
+| [425](425-no-home-variable.md) | No job started under `srun --export=NONE` |
+| [426](426-names-with-only-ipv6.md) | No job starts if host names have only IPv6 addresses |
+| [427](427-mpich-with-a-pmi-port.md) | No job starts under `mpiexec -pmi-port` |
+| [430](430-fabric-port-down.md) | A fabric port that was down ended the whole job |
+| [431](431-log-without-a-reader.md) | With no reader of the log, one crash killed every survivor |
+| [432](432-ucx-aborts-without-descriptors.md) | UCX aborted a process that was short of descriptors |
+| [434](434-stream-of-views.md) | Python's `stream` sent altered values from a list of views (partly open) |
+| [437](437-flag-taken-for-a-name.md) | `relay-kmer` took a flag for a file's name, and a name for a list |
+| [438](438-no-room-for-a-second-checkpoint.md) | A loss ends a job whose directory has no room for a second checkpoint |
+| [439](439-hosts-with-different-outputs.md) | `relay-kmer` exited with 0 and no result if hosts named different outputs |
+| [440](440-paused-agent-without-processes.md) | Despite a pause limit, `regroup()` waited without limit for a paused agent that had no process left |
+| [441](441-waiting-for-a-verdict-is-no-pause.md) | With a pause limit, a process that waited for the verdict of its own abort was taken for paused |
+| [442](442-short-cut-counts-as-a-pause.md) | With a short pause limit, a short cut has a running host named (open) |
+| [450](450-handlers-taken-for-a-pause.md) | With a pause limit, a process that was busy with short handler calls was named lost |
+| [451](451-updates-taken-for-a-pause.md) | With a pause limit, a process whose updates filled no buffer was named lost |
+| [452](452-slow-updater-passes-the-limit.md) | A process that makes a trickle of updates is neither named nor logged (open) |
+| [460](460-orphan-removes-later-notes.md) | Samples mixed after an orphan had joined late |
+| [461](461-join-failed-in-a-fork.md) | Samples mixed after a join that failed in a fork |
+| [462](462-node-that-has-left-counts-against.md) | A node whose ranks have all left counts against the survivors if its launcher dies later |
+| [463](463-pause-limit-of-the-host-before.md) | One launcher without a pause limit switches it off for the next host (open) |
+| [464](464-job-of-one-removes-notes.md) | Samples mixed if a job of one ran between them |
+| [465](465-orphan-joins-a-later-sample.md) | An orphan woke and joined a later sample's job, and a second join left no note |
+| [470](470-power-cut-without-a-journal.md) | Without a journal, a power cut lost `relay-kmer`'s output, and the older one too |
+| [471](471-lists-that-numpy-stretches.md) | Python still altered some lists as it converted them (partly open) |
+| [472](472-channel-fuzzer-fails-by-chance.md) | `fuzz.channel` failed by chance |
+| [520](520-struct-in-a-lambda.md) | Clang's number for a lambda is in a label of format 2 |
+| [530](530-agent-of-a-killed-start.md) | The agent of a killed start answers the next job |
