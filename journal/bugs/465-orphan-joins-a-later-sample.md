@@ -13,7 +13,7 @@ And if a program's second join failed, the next sample joined the others' second
 
 **Cost.** A program that detaches itself, and joins only after a later one of its rank has, needs `RELAY_JOB_NAME`.
 
-**Not mended,** and part of [bug 300](../../README.md#known-issues), with no cases of their own: a program that is killed between two jobs of its own looks like one that has finished. One that falls back to a job of one
+**Not mended,** and part of [bug 300](../../tests/known_bugs/README.md), with no cases of their own: a program that is killed between two jobs of its own looks like one that has finished. One that falls back to a job of one
 removes the note of the job that it missed. And bug 460 remains for a program in its shell's background. The last two were not tried.
 
 **Attempt to break it.** Two legal orphans were refused: one that sets `RELAY_JOB_NAME` itself, and one whose shell had ended, and whose note another launch had swept away. Both are mended, with tests.

@@ -1,6 +1,8 @@
 # How the promises are checked
 
-This page lists what Relay promises, how each promise is checked, and what nobody has checked.
+This is a record, and is not kept up to date. [Testing](../../docs/testing.md) describes the present.
+
+It lists what Relay promises, how each promise is checked, and what nobody has checked.
 Relay, its tests and these checks were all written and run by language models. No person has reviewed them. Below, an
 author, a tester or a developer is a model, and an independent one is a separate run that saw none of the authors' reasoning.
 
@@ -177,12 +179,12 @@ has [its own record](promises.md). The open bugs below are today's.
 [The journal](../82-where-the-documents-promise-less.md) goes through the rows D1 to D18.
 K8 does not cover [a cut that leaves a valid file](../../docs/kmer.md#errors), which no reader can see.
 
-A row that held here may still have a [known issue](../../README.md#known-issues) that these runs did not meet.
+A row that held here may still have a [known issue](../../tests/known_bugs/README.md) that these runs did not meet.
 
 ## A check of the agents
 
 A model that had written none of it held records against the guarantees, on 8 cores of one machine whose load was 25 to 350. Beside
-the audit and the soak ran a client and a checker of their own, which are not in the tree. Each of those jobs had 2 to 8 hosts, or 64 to 96,
+the audit and the soak ran a client and a checker of its own, which are not in the tree. Each of those jobs had 2 to 8 hosts, or 64 to 96,
 and a timeout of 4 s. Up to four faults overlapped: kills and stops of processes and agents, power losses, splits, one-way cuts,
 firewalls, and dead links between agents or for data alone. Some had restarts or spares. No item was dropped, repeated, reordered or
 altered, no `done` came early, no generation had a rival, and nothing hung.
@@ -258,7 +260,7 @@ Of 24 records that were then checked both ways, only the two of the 272 hosts' s
 
 ## A review of the handshake
 
-Someone who had not written it reviewed the handshake at 4ecadc7, as a local or remote user without the secret. They read
+A model that had not written it reviewed the handshake at 4ecadc7, as a local or remote user without the secret. It read
 the proofs, keys and MACs, every kind of call between processes, start-up under `relay run` and other launchers, and
 `relay status`. They found no way to get in, to forge or replay a message, to have a key or nonce used twice, or to
 crash a process. They did find these:
@@ -276,7 +278,7 @@ kernels before 6.16. Start-up under other launchers was read, but not attacked.
 
 ## A check of pools, credit and flushing
 
-Someone who had not written them read the shared pools, the porter and the gateway at 1722abc, and held records of jobs under
+A model that had not written them read the shared pools, the porter and the gateway at 1722abc, and held records of jobs under
 faults against P1 to P9. Naps were unbounded (`RELAY_MAX_NAP_S=1000`). The one machine had a load average of 300 to 2,000.
 No item was dropped, repeated, reordered or altered, no `done` came early, and nothing hung. Reading found these:
 
@@ -306,7 +308,7 @@ do to speed. The records show a hang, but not a stall that a nap ends.
 
 ## Committed state
 
-Someone who had not written `State` checked it in three ways, and [the journal](../76-testing-a-commit.md) says why.
+A model that had not written `State` checked it in three ways, and [the journal](../76-testing-a-commit.md) says why.
 
 | Commit | What ran | Findings |
 |---|---|---|

@@ -139,7 +139,7 @@ cut that lasted for the timeout and then healed.
 
 ## An independent check
 
-Someone who wrote none of these changes held each against both editions of the promises. Every test that was replaced
+A model that wrote none of these changes held each against both editions of the promises. Every test that was replaced
 asserted a withdrawn clause or an internal of the earlier design, and no other test's limits, timing, workload or seed
 changed. With the six rules below tightened, each replacement is as strict as the new wording.
 

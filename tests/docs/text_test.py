@@ -3,6 +3,7 @@
 import functools
 import re
 import subprocess
+import sys
 import unittest
 
 from markdown import Page
@@ -116,6 +117,11 @@ class Names(unittest.TestCase):
                     with self.subTest(page=page.path, line=line):
                         flags = set(re.findall(r" (--?[a-z][\w-]*)", arguments))
                         self.assertEqual(flags - flags_of(program), set())
+
+
+class Figures(unittest.TestCase):
+    def test_the_tables_show_the_kept_runs(self):
+        subprocess.run([sys.executable, SOURCE / "bench/results/publish.py", "--check"], check=True)
 
 
 if __name__ == "__main__":
