@@ -5,7 +5,7 @@
 A loss while `relay-kmer` read or counted started all that again. `State::run_resumable` was the obvious cure, but
 a restore moves the whole state and then copies it. That pays only if the state is much smaller than the traffic.
 Super-k-mers are kept as they arrive, so there the two are equal, and a restore alone takes
-[six to eight times](../docs/state.md#time) as long as sending them again. Committed slices would copy them at every slice.
+six to eight times as long as sending them again. Committed slices would copy them at every slice.
 
 ## Two designs
 
