@@ -26,17 +26,18 @@ std::size_t unless_overridden(std::size_t derived, std::size_t override) {
 }  // namespace
 
 BufferScale::BufferScale(std::size_t bound_bytes, std::size_t max_item_bytes,
-                         const BufferSizes& overrides)
+                         const BufferSizes& overrides, std::size_t least_socket_bytes)
     : bound_bytes_(bound_bytes),
       record_bytes_(max_item_bytes + sizeof(detail::Tag)),
       overrides_(overrides),
+      min_socket_bytes_(least_socket_bytes),
       max_ring_bytes_(cap_under(bound_bytes, max_ring_bytes)),
       max_socket_bytes_(cap_under(bound_bytes, max_socket_bytes)) {}
 
 BufferSizes BufferScale::at(std::size_t unit_bytes) const {
   const std::size_t network_link_bytes = unit_bytes * half_units_per_network_link / 2;
   const std::size_t socket =
-      unless_overridden(std::clamp(network_link_bytes / sockets_per_network_link, min_socket_bytes,
+      unless_overridden(std::clamp(network_link_bytes / sockets_per_network_link, min_socket_bytes_,
                                    max_socket_bytes_),
                         overrides_.socket_bytes);
   // A gateway keeps a block open for each link, so a link's share should be some dozens of them.

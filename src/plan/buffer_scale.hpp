@@ -13,7 +13,8 @@ namespace relay {
 class BufferScale {
  public:
   /// Non-zero `overrides` hold at every unit, raised only as far as the largest item needs.
-  BufferScale(std::size_t bound_bytes, std::size_t max_item_bytes, const BufferSizes& overrides);
+  BufferScale(std::size_t bound_bytes, std::size_t max_item_bytes, const BufferSizes& overrides,
+              std::size_t least_socket_bytes);
 
   BufferSizes at(std::size_t unit_bytes) const;
   BufferSizes smallest() const { return at(0); }
@@ -24,6 +25,7 @@ class BufferScale {
   std::size_t bound_bytes_;
   std::size_t record_bytes_;
   BufferSizes overrides_;
+  std::size_t min_socket_bytes_;
   std::size_t max_ring_bytes_;
   std::size_t max_socket_bytes_;
 };

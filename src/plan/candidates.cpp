@@ -22,9 +22,9 @@ std::vector<int> widths_up_to(int widest) {
 }
 
 /// Each partition once, leaving out only some that no grid within the limit could stand on.
-std::set<Borders> partitions(const Lineup& lineup, int max_neighbours) {
+std::set<Borders> partitions(const Lineup& lineup, int max_neighbours, int max_in_group) {
   const int widest_node = lineup.node_at(0).width();
-  const int widest_group = std::min(lineup.size(), max_neighbours + 1);
+  const int widest_group = std::min(lineup.size(), max_in_group + 1);
   const auto widths = widths_up_to(widest_group);
   // Among groups this narrow, even the gateways of three hops would have too many to serve.
   const auto is_too_narrow = [&](int width) {
@@ -56,7 +56,7 @@ struct NetworkUse {
 }  // namespace
 
 std::vector<Tier> candidate_tiers(const Lineup& lineup, int node_count, std::optional<int> hops,
-                                  int max_neighbours) {
+                                  int max_neighbours, int max_in_group) {
   std::map<NetworkUse, std::vector<Candidate>> by_use;
   const auto consider = [&](int hop_count, const Borders& borders) {
     if (hops && *hops != hop_count) return;
@@ -68,7 +68,7 @@ std::vector<Tier> candidate_tiers(const Lineup& lineup, int node_count, std::opt
   };
 
   consider(1, lineup.cut_evenly(lineup.size()));
-  const auto all_borders = partitions(lineup, max_neighbours);
+  const auto all_borders = partitions(lineup, max_neighbours, max_in_group);
   for (int hop_count = 2; hop_count <= max_hops; ++hop_count) {
     for (const Borders& borders : all_borders) consider(hop_count, borders);
   }

@@ -21,8 +21,9 @@ struct Tier {
   std::vector<Candidate> candidates;
 };
 
-/// The best tier comes first. Leaves out grids that are sure to pass `max_neighbours`.
+/// The best tier comes first. Leaves out grids that are sure to pass `max_neighbours`, or
+/// whose groups alone would pass `max_in_group`.
 std::vector<Tier> candidate_tiers(const Lineup& lineup, int node_count, std::optional<int> hops,
-                                  int max_neighbours);
+                                  int max_neighbours, int max_in_group);
 
 }  // namespace relay

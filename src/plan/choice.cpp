@@ -35,6 +35,16 @@ bool is_better(const Choice& one, const Choice& other) {
   return cost(one) < cost(other);
 }
 
+/// What the network spends on a byte of the average item. It is 1 for one crossing in long bursts.
+double network_cost(const Choice& choice) {
+  const Groups& groups = choice.grid->groups();
+  const double mixed_share = 1.0 * groups.summary().ranks_in_mixed_groups / groups.job_size();
+  const double crossings = 1 + (choice.grid->hops() - 1) * mixed_share;
+  const auto burst_bytes =
+      static_cast<double>(choice.peak.shortest_burst_bytes(choice.buffers, choice.bound_bytes));
+  return crossings * (1 + tuning::burst_overhead_bytes / burst_bytes);
+}
+
 bool tags_fit(const Grid& grid) {
   for (int hop = 0; hop < grid.hops(); ++hop) {
     if (tag_bytes(grid, hop) > sizeof(detail::Tag)) return false;
@@ -60,6 +70,9 @@ class Search {
     least_bytes_.reset();
     int limit = tuning::neighbour_limit(lineup_->size());
     auto best = best_within(bound_bytes, limit);
+    if (best && best->network_crossings > 1 && !options_.hops) {
+      return cheapest_beside(std::move(*best), limit);
+    }
     // A forced hop count may pass the limit, if no grid with that many hops keeps it.
     while (!least_bytes_ && limit < most_neighbours_ever) {
       limit = std::min(limit * forced_limit_growth, most_neighbours_ever);
@@ -72,23 +85,47 @@ class Search {
   std::optional<std::size_t> least_bytes() const { return least_bytes_; }
 
  private:
+  struct Limits {
+    std::size_t bound_bytes = 0;
+    int neighbours = 0;
+    std::size_t min_socket_bytes = tuning::min_socket_bytes;
+  };
+
   /// In large steps, so that the first limit to admit a grid mostly admits one on whole nodes too.
   static constexpr int forced_limit_growth = 8;
 
   std::optional<Choice> best_within(std::size_t bound_bytes, int limit) {
-    for (Tier& tier : candidate_tiers(*lineup_, node_count_, options_.hops, limit)) {
-      std::optional<Choice> best;
-      for (Candidate& candidate : tier.candidates) {
-        if (best && is_comfortable(*best) && candidate.hops > best->grid->hops()) break;
-        auto choice = weigh(std::move(candidate), bound_bytes, limit);
-        if (choice && (!best || is_better(*choice, *best))) best = std::move(choice);
-      }
-      if (best) {
-        best->network_crossings = tier.network_crossings;
-        return best;
-      }
+    for (Tier& tier : candidate_tiers(*lineup_, node_count_, options_.hops, limit, limit)) {
+      if (auto best = best_of(std::move(tier), {bound_bytes, limit})) return best;
     }
     return std::nullopt;
+  }
+
+  Choice cheapest_beside(Choice best, int usual_limit) {
+    Limits limits{.bound_bytes = best.bound_bytes,
+                  .min_socket_bytes = tuning::min_socket_bytes_to_save_a_crossing};
+    const std::size_t link_bytes = tuning::sockets_per_network_link * limits.min_socket_bytes;
+    limits.neighbours = static_cast<int>(
+        std::min<std::size_t>(usual_limit + best.bound_bytes / link_bytes, most_neighbours_ever));
+    const int crossings = best.network_crossings;
+    for (Tier& tier :
+         candidate_tiers(*lineup_, node_count_, options_.hops, limits.neighbours, usual_limit)) {
+      if (tier.network_crossings >= crossings) break;
+      auto choice = best_of(std::move(tier), limits);
+      if (choice && network_cost(*choice) < network_cost(best)) best = std::move(*choice);
+    }
+    return best;
+  }
+
+  std::optional<Choice> best_of(Tier tier, const Limits& limits) {
+    std::optional<Choice> best;
+    for (Candidate& candidate : tier.candidates) {
+      if (best && is_comfortable(*best) && candidate.hops > best->grid->hops()) break;
+      auto choice = weigh(std::move(candidate), limits);
+      if (choice && (!best || is_better(*choice, *best))) best = std::move(choice);
+    }
+    if (best) best->network_crossings = tier.network_crossings;
+    return best;
   }
 
   std::size_t least_for(const PeakDemand& peak, BufferSizes buffers) const {
@@ -98,13 +135,15 @@ class Search {
     return peak.memory_bytes(buffers, /*bound_bytes=*/0);
   }
 
-  std::optional<Choice> weigh(Candidate candidate, std::size_t bound_bytes, int limit) {
+  std::optional<Choice> weigh(Candidate candidate, const Limits& limits) {
+    const std::size_t bound_bytes = limits.bound_bytes;
     auto grid = make_grid(candidate.hops, Groups{lineup_, std::move(candidate.borders)});
     if (!tags_fit(*grid)) return std::nullopt;
     PeakDemand peak{*grid, tree_bytes_, options_.fabric.value_or(Fabric::tcp)};
-    if (peak.neighbours() > limit) return std::nullopt;
+    if (peak.neighbours() > limits.neighbours) return std::nullopt;
 
-    const BufferScale scale{bound_bytes, max_item_bytes_, options_.buffers};
+    const BufferScale scale{bound_bytes, max_item_bytes_, options_.buffers,
+                            limits.min_socket_bytes};
     const std::size_t needed_bytes = least_for(peak, scale.smallest());
     least_bytes_ = std::min(needed_bytes, least_bytes_.value_or(needed_bytes));
     if (needed_bytes > bound_bytes) return std::nullopt;
@@ -170,7 +209,8 @@ Choice choose_grid(const Shape& shape, std::span<const std::size_t> tree_bytes,
                    std::size_t max_item_bytes, const ConveyorOptions& options, Occasion occasion) {
   check_ranges(max_item_bytes, options);
   Search search{shape, tree_bytes, max_item_bytes, options};
-  const std::size_t bound_bytes = options.memory_bytes.value_or(tuning::default_memory_bytes);
+  const std::size_t bound_bytes =
+      options.memory_bytes.value_or(tuning::default_bound_bytes(shape.size()));
   if (auto choice = search.best_within(bound_bytes)) return std::move(*choice);
 
   const auto least_bytes = search.least_bytes();

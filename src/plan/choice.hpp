@@ -1,5 +1,8 @@
 // Picks the best grid that fits the neighbour limit and the memory bound: the fewest network
 // crossings, then the fewest hops that leave comfortable buffers, or else the largest buffers.
+//
+// If that one crosses more than once, it is weighed by cost against those that cross less often and
+// have more neighbours, and so shorter bursts, unless the hops were forced.
 #pragma once
 
 #include <cstddef>

@@ -149,4 +149,18 @@ std::size_t PeakDemand::least_bytes(const BufferSizes& buffers) const {
   return most;
 }
 
+std::size_t PeakDemand::shortest_burst_bytes(const BufferSizes& buffers,
+                                             std::size_t bound_bytes) const {
+  std::size_t shortest = bound_bytes;
+  for (const Demand& demand : contenders_) {
+    if (demand.tcp_links == 0) continue;
+    const auto sizes = GatewaySizes::within(memory_use(demand, buffers, bound_bytes).tcp_link_bytes,
+                                            demand.tcp_links, buffers.frame_bytes);
+    // The longest chain leaves, and has twice a link's share of the blocks that are not open.
+    const std::size_t full_bytes = (sizes.pool - sizes.links) * sizes.block_bytes;
+    shortest = std::min(shortest, std::max(2 * full_bytes / sizes.links, sizes.block_bytes));
+  }
+  return shortest;
+}
+
 }  // namespace relay

@@ -66,6 +66,8 @@ class PeakDemand {
   /// The smallest bound that allows these buffers. A process with far more links to other nodes
   /// than most have, such as one that is alone on its node, makes do with smaller shares for them.
   std::size_t least_bytes(const BufferSizes& buffers) const;
+  /// About how much gathers for a link before it must leave, at the gateway where that is least.
+  std::size_t shortest_burst_bytes(const BufferSizes& buffers, std::size_t bound_bytes) const;
 
  private:
   void include(const Demand& demand);

@@ -22,7 +22,7 @@ inline std::size_t job_allowance_bytes(int job_size) {
   return std::min<std::size_t>(job_size, 4096) * 128;
 }
 
-/// The most distinct data peers that a process may have.
+/// The most distinct data peers that a process may have, unless more would save it a crossing.
 inline int neighbour_limit(int job_size) {
   if (job_size <= 4096) return 64;
   if (job_size <= 16384) return 96;
@@ -31,6 +31,16 @@ inline int neighbour_limit(int job_size) {
   while (static_cast<double>(limit) * limit * limit * 16384 < 96.0 * 96 * 96 * job_size) ++limit;
   return limit;
 }
+
+/// Beyond 16,384 processes the default grows with the neighbours, so that bursts stay as long.
+inline std::size_t default_bound_bytes(int job_size) {
+  const int neighbours = neighbour_limit(std::max(job_size, 16384));
+  return round_up(default_memory_bytes * neighbours / neighbour_limit(16384), mib);
+}
+
+/// A burst's request, grant and acknowledgements are taken to cost as much as so many of its bytes.
+/// See journal/240-crossings-or-neighbours.md.
+inline constexpr std::size_t burst_overhead_bytes = 12 * kib;
 
 // All buffers grow with one number, the *unit*, each between its own minimum and cap. A ring is one
 // unit. A link to another node brings its gateway five and a half, of which the kernel's share is
@@ -43,8 +53,9 @@ inline constexpr std::size_t min_blocks_per_ring = 2;
 /// From here on, larger buffers are not worth another hop.
 inline constexpr std::size_t comfortable_unit_bytes = 100 * kib;
 
-// Smaller buffers than these are not worth saving a network crossing.
+// Smaller buffers than these are not worth having.
 inline constexpr std::size_t min_socket_bytes = 12 * kib;
+inline constexpr std::size_t min_socket_bytes_to_save_a_crossing = 6 * kib;
 inline constexpr std::size_t min_frame_bytes = 2 * kib;
 inline constexpr std::size_t min_ring_bytes = 4 * kib;
 /// After a regroup, frames and rings may be smaller by this factor if nothing else fits.

@@ -81,16 +81,66 @@ TEST(Plan, NarrowNodesDoNotMixTheOthers) {
   EXPECT_EQ(tempting.grid().groups().summary().ranks_in_mixed_groups, 40);
 }
 
-TEST(Plan, KeepsTheNeighbourLimitAndTheDefaultBoundOnAnyShape) {
+TEST(Plan, KeepsTheDefaultBoundAndPassesTheNeighbourLimitOnlyToSaveACrossing) {
   std::mt19937 random{3};
   for (int count = 0; count < 300; ++count) {
     const int most = count % 3 == 0 ? 16384 : 4096;
     const int size = count % 2 == 0 ? most : 1 + static_cast<int>(random() % most);
     const Shape shape = samples::ragged(size, random);
     const Plan plan = plan_for(shape);
-    ASSERT_LE(plan.max_neighbours(), size <= 4096 ? 64 : 96) << samples::describe(shape);
+    if (plan.network_crossings() == 0 || plan.network_crossings() == 3) {
+      ASSERT_LE(plan.max_neighbours(), size <= 4096 ? 64 : 96) << samples::describe(shape);
+    }
     ASSERT_LE(plan.max_memory_bytes(), 8 * mib) << samples::describe(shape);
   }
+}
+
+TEST(Plan, KeepsTheNeighbourLimitWhereverOneCrossingDoes) {
+  for (int width = 1; width <= 64; ++width) {
+    for (int nodes = 2; nodes * width <= 4096; nodes += 1 + nodes / 3) {
+      if (width + nodes / width > 64) break;
+      const Plan plan = plan_for(uniform(nodes, width));
+      ASSERT_LE(plan.max_neighbours(), 64) << nodes << " x " << width;
+      ASSERT_EQ(plan.network_crossings(), 1) << nodes << " x " << width;
+    }
+  }
+}
+
+/// What gathers for one link at the gateway of rank 1.
+double gathered_bytes(const Plan& plan) {
+  const GatewaySizes sizes = plan.gateway_of(1, plan.demand_of(1).tcp_links);
+  return 2.0 * sizes.pool * static_cast<double>(sizes.block_bytes) / sizes.links;
+}
+
+TEST(Plan, HasNoCliffAsNodesAreAdded) {
+  for (const auto& [width, most_nodes] : {std::pair{4, 800}, {8, 1500}, {16, 3000}}) {
+    double before = 0;
+    for (int nodes = 400; nodes <= most_nodes; nodes += nodes / 30) {
+      const Plan plan = plan_for(uniform(nodes, width));
+      ASSERT_EQ(plan.network_crossings(), 1) << nodes << " x " << width;
+      ASSERT_GT(gathered_bytes(plan), 0.9 * before) << nodes << " x " << width;
+      before = gathered_bytes(plan);
+    }
+  }
+}
+
+TEST(Plan, LoneProcessesCrossOnceWhereMemoryAllows) {
+  EXPECT_EQ(plan_for(uniform(256, 1)).network_crossings(), 1);
+  EXPECT_EQ(plan_for(uniform(300, 1)).network_crossings(), 2) << "its bursts would be too short";
+  EXPECT_EQ(plan_for(uniform(1000, 1)).network_crossings(), 2);
+  EXPECT_EQ(plan_for(uniform(1000, 1), {.memory_bytes = 32 * mib}).network_crossings(), 1);
+}
+
+TEST(Plan, WideNodesKeepLongBurstsEvenIfTheyDiffer) {
+  const double even_bytes = gathered_bytes(plan_for(uniform(999, 128)));
+  EXPECT_GT(even_bytes, 200 * kib);
+  EXPECT_GT(gathered_bytes(plan_for(uniform(1000, 192))), 200 * kib);
+  std::vector<int> widths;
+  for (int node = 0; node < 999; ++node) widths.push_back(64 * (1 + node % 3));
+  const Plan uneven = plan_for(Shape::of_widths(widths));
+  EXPECT_EQ(uneven.network_crossings(), 1);
+  EXPECT_GT(gathered_bytes(uneven), 0.9 * even_bytes);
+  EXPECT_LE(uneven.max_memory_bytes(), 16 * mib);
 }
 
 TEST(Plan, TheDefaultBoundGrowsForAHugeJobButAGivenOneDoesNot) {

@@ -56,7 +56,7 @@ void print_grid(const Shape& shape, const Plan& plan) {
                tag_bytes(plan.grid(), hop == 0 && plan.has_lanes() ? 1 : hop));
   }
   fmt::print("  network crossings  at most {} on a route\n", plan.network_crossings());
-  fmt::print("  neighbours         at most {} a process (the limit at this size is {})\n",
+  fmt::print("  neighbours         at most {} a process (more than {} only to save a crossing)\n",
              plan.max_neighbours(), tuning::neighbour_limit(shape.size()));
 }
 
