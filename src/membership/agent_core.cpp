@@ -482,13 +482,8 @@ void AgentCore::enter(Roster roster, Time now, std::optional<Succession> success
   std::vector<AgentId> dead;
   if (membership_) {
     for (const int agent : membership_->dead().ranks()) dead.push_back(electorate_->id_of(agent));
-    // Any other has had its whole timeout, or is owed the farewell when its cut heals.
-    const bool was_hasty = std::ranges::any_of(processes_, [](const auto& entry) {
-      return entry.second.flags().has_checkpoints && entry.second.flags().short_timeout.load() > 0s;
-    });
-    for (const int agent :
-         (was_hasty ? membership_->written_off() : membership_->given_up()).ranks())
-      dropped_[electorate_->id_of(agent)] = now;
+    for (const int agent : membership_->dropped_early().ranks())
+      dropped_early_.insert(electorate_->id_of(agent));
     close_generation(ranks);
   }
   seating_ =
@@ -503,8 +498,7 @@ void AgentCore::enter(Roster roster, Time now, std::optional<Succession> success
   }
   std::erase_if(join_requests_,
                 [&](const auto& entry) { return electorate_->number_of(entry.first).has_value(); });
-  std::erase_if(dropped_,
-                [&](const auto& entry) { return electorate_->number_of(entry.first).has_value(); });
+  std::erase_if(dropped_early_, [&](AgentId id) { return electorate_->number_of(id).has_value(); });
   own_request_ = {};
   informed_.clear();
   rivals_.clear();
@@ -607,7 +601,7 @@ std::optional<std::string> AgentCore::evict(const std::vector<AgentId>& ids, int
   if (agents.contains(membership_->self())) return "a host can't evict itself";
   if (auto objection = objection_to_losing(agents, *membership_, *roster_, spare_nodes))
     return objection;
-  membership_->own_report().given_up.merge(agents);
+  membership_->evict(agents);
   evicted_.insert(evicted_.end(), ids.begin(), ids.end());
   raise_alarm({Reason::lost, "was evicted"});
   return std::nullopt;
@@ -655,6 +649,7 @@ void AgentCore::apply_short_timeout(Time now) {
     if (membership_->lost().includes(electorate_->ranks_of(agent)) ||
         !membership_->complain_of(agent, now))
       continue;
+    membership_->own_report().dropped_early.insert(agent);
     raise_alarm({Reason::lost, concat("did not answer the network for ", to_seconds(limit.value()),
                                       " s, and the job can recover without it")});
   }
@@ -858,7 +853,9 @@ void AgentCore::look_after_applicants(Time now) {
     refuse_applicants("no member of the job is left, or none can be reached");
   if (membership_) return;
   for (const AgentId peer : mesh_.peers()) {
-    if (mesh_.status_of(peer).is_connected) request.connected.push_back(peer);
+    // The connections of a dead link stand until the kernel gives up.
+    const PeerStatus& status = mesh_.status_of(peer);
+    if (status.is_connected && !status.is_unreachable()) request.connected.push_back(peer);
   }
   if (request == own_request_) return void(request_due_ = never);
   request_due_ = std::min(request_due_, now + request_delay);
@@ -937,8 +934,8 @@ bool AgentCore::has_left() const {
   };
   const auto is_done_with = [&](AgentId peer) {
     const PeerStatus& status = mesh_.status_of(peer);
-    // The job may have gone on without it long before its timeout.
-    if (dropped_.contains(peer) && status.answered_at < dropped_.at(peer)) return true;
+    // The job did not wait out its silence, and so neither does the farewell.
+    if (dropped_early_.contains(peer) && status.is_late) return true;
     // A distant one may have ended long ago, and has had the farewell or has no need of it.
     return status.is_told || status.has_closed || is_absent(status) ||
            (status.is_distant && (status.is_late || !status.is_connected) && !is_owed(peer));

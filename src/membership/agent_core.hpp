@@ -243,8 +243,8 @@ class AgentCore {
   std::vector<Mesh::Event> early_;
   /// Peers that have left, and may yet turn up in the next roster.
   std::set<AgentId> departed_;
-  /// Peers that an earlier generation has named or accused, and when it went on without them.
-  std::map<AgentId, Time> dropped_;
+  /// Peers that an earlier generation went on without, before their timeout.
+  std::set<AgentId> dropped_early_;
   /// Peers that have been brought up to date, and from which roster.
   std::set<std::pair<AgentId, std::uint64_t>> informed_;
 

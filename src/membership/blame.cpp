@@ -73,8 +73,9 @@ AgentSet cover(const DeadLinks& links, const Cost& cost_of) {
 AgentSet name_agents(const ReportTable& reports, const Electorate& electorate, int self,
                      AgentSet named, const AgentSet& left, bool heeds_the_gone) {
   const AgentSet named_before = named;
-  AgentSet accused;
-  AgentSet vouched;
+  // An agent believes what it has seen itself, even once it is named.
+  AgentSet accused = reports[self].unreachable;
+  AgentSet vouched = reports[self].vouched;
   vouched.insert(self);
   for (int agent = 0; agent < electorate.size(); ++agent) {
     const Report& report = reports[agent];

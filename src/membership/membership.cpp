@@ -91,6 +91,7 @@ void Membership::hear(int from, const PeerMessage::Body& message, Time now) {
       return;
     }
     merge(from, farewell->report, now);
+    if (farewell->decision && !decision()) hear_about(judging_, from, *farewell->decision, now);
     if (farewell->is_out) return void(last_votes_.insert_or_assign(from, farewell->on_succession));
     left_.insert(from);
     judging_.hear_last(from, farewell->on_ruling, now);
@@ -145,9 +146,19 @@ void Membership::hear_about(Paxos<Value>& paxos, int from, const PeerMessage::Bo
 
 void Membership::merge(std::span<const int> authors, const Report& report, Time now) {
   if (authors.empty() || report.version <= reports_[authors.front()].version) return;
-  const RankSet ranks = report.exited | report.expelled;
-  const bool is_evidence = lost_.merge(ranks | electorate_.ranks_of(report.gone | report.given_up));
-  if (gone_.merge(report.gone) || is_evidence) evidence_at_ = now;
+  if (report.told) {
+    for (const int author : authors) ruled_alone_.insert(author);
+  }
+  const RankSet ranks =
+      report.exited | report.expelled | electorate_.ranks_of(report.gone | report.given_up);
+  // Without a quorum, each that has ruled goes home. That must not put off the news for the next.
+  const AgentSet homeward = told_ || is_quorum(staying_) ? AgentSet{} : ruled_alone_;
+  if (!gone_.includes(report.gone - homeward) ||
+      !lost_.includes(ranks - electorate_.ranks_of(homeward)))
+    evidence_at_ = now;
+  lost_.merge(ranks);
+  gone_.merge(report.gone);
+  dropped_early_.merge(report.dropped_early);
   dead_.merge(report.dead);
   given_up_.merge(report.given_up);
   vouched_.merge(report.vouched);
@@ -170,7 +181,8 @@ bool Membership::is_well_formed(const Report& report) const {
          report.withdrawn.fits(roster_.size()) && report.dismissed.fits(roster_.size()) &&
          report.expelled.fits(roster_.size()) && report.starved.fits(roster_.size()) &&
          (!report.told || is_well_formed(*report.told)) &&
-         are_agents(report.gone, report.dead, report.given_up, report.unreachable, report.vouched);
+         are_agents(report.gone, report.dead, report.given_up, report.unreachable, report.vouched,
+                    report.dropped_early);
 }
 
 bool Membership::is_well_formed(const Ruling& ruling) const {
@@ -200,6 +212,12 @@ bool Membership::complain_of(int agent, Time now) {
   if (!timed_out_.insert(agent)) return false;
   evidence_at_ = now;
   return true;
+}
+
+void Membership::evict(const AgentSet& agents) {
+  own_.given_up.merge(agents);
+  own_.dropped_early.merge(agents);
+  published_at_ = {};
 }
 
 std::optional<Cause> Membership::look_for_trouble(Time now) {
@@ -779,6 +797,7 @@ Farewell Membership::farewell() const {
   farewell.report.has_left = true;
   farewell.is_out = !staying_.contains(self_) || !electorate_.is_quorum(staying_, left_) ||
                     (told_ && told_->named.contains(self_));
+  farewell.decision = judging_.decision();
   return farewell;
 }
 

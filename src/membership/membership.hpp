@@ -53,6 +53,8 @@ class Membership {
   /// A connection with that agent or its processes has had no answer for the timeout. Returns
   /// whether that is news.
   bool complain_of(int agent, Time now);
+  /// Names them on an operator's word, in a report that goes out at the next step.
+  void evict(const AgentSet& agents);
   /// As Mesh::is_paused().
   bool is_paused(int agent, Time since, Time now) {
     return mesh_.is_paused(electorate_.id_of(agent), since, now);
@@ -96,8 +98,9 @@ class Membership {
   /// Whether some agent without notice has a process left, which could take over from the rest.
   bool has_heir() const;
   /// Those that a report has named or accused, or that this agent has complained of.
-  AgentSet written_off() const { return gone_ | accused_ | timed_out_ | given_up(); }
-  AgentSet given_up() const { return given_up_ | own_.given_up; }
+  AgentSet written_off() const { return gone_ | accused_ | timed_out_ | given_up_ | own_.given_up; }
+  /// In any agent's Report.
+  AgentSet dropped_early() const { return dropped_early_ | own_.dropped_early; }
   bool is_quorum(const AgentSet& agents) const { return electorate_.is_quorum(agents, left_); }
   /// When this agent first halted its processes, or never.
   Time alarmed_at() const { return alarmed_at_; }
@@ -212,6 +215,9 @@ class Membership {
   AgentSet gone_;
   AgentSet dead_;
   AgentSet given_up_;
+  AgentSet dropped_early_;
+  /// Those that have told their processes a ruling of their own.
+  AgentSet ruled_alone_;
   AgentSet accused_;
   AgentSet vouched_;
   RankSet lost_;

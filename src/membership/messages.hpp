@@ -81,10 +81,13 @@ struct Report {
   AgentSet gone;
   /// Of those, the ones that said no farewell, and so have ended and have nothing more to say.
   AgentSet dead;
-  /// Agents that have passed the pause limit; or itself, if it can't stay in the job.
+  /// Agents that have passed the pause limit or were evicted; or itself, if it can't stay in the
+  /// job.
   AgentSet given_up;
   /// Agents that have not answered it for the timeout. That is never taken back.
   AgentSet unreachable;
+  /// Of those two sets, the ones that did not get their timeout: by an eviction, or the short one.
+  AgentSet dropped_early;
   /// Of those that others find unreachable, the ones that do answer it.
   AgentSet vouched;
   /// Some agent has been silent for a while, so `unreachable` may be about to grow.
@@ -122,7 +125,7 @@ struct Report {
                     self.told, self.is_ready, self.news, self.awaits_replacements, self.applicants,
                     self.has_left, self.made_by_leavers, self.has_quitter, self.is_suspect,
                     self.left, self.withdrawn, self.expects_applicant, self.has_notice,
-                    self.starved, self.shortage);
+                    self.starved, self.shortage, self.dropped_early);
   }
 };
 
@@ -163,9 +166,11 @@ struct Farewell {
   Vote<Succession> on_succession;
   /// It goes because it was named, or had no quorum. That must not give another side one.
   bool is_out = false;
+  /// It may be the only one running that knows this, and its vote may no longer count.
+  std::optional<Ruling> decision;
 
   static auto fields(auto& self) {
-    return std::tie(self.report, self.on_ruling, self.on_succession, self.is_out);
+    return std::tie(self.report, self.on_ruling, self.on_succession, self.is_out, self.decision);
   }
 };
 

@@ -200,7 +200,10 @@ void Agent::pass_on(std::vector<AgentCore::Notice> notices) {
     Cohort* const next = packed ? &population_.cohort_of(packed->unpack().value()) : nullptr;
     if (const auto* const reply = std::get_if<OrderReply>(&notice.message)) {
       for (const auto& agent : population_.agents) {
-        if (!reply->objection.empty()) agent->body().evictions.erase(reply->id);
+        AgentBody& body = agent->body();
+        if (!reply->objection.empty()) body.evictions.erase(reply->id);
+        if (body.evictions.contains(reply->id))
+          body.evicted_at = std::min(body.evicted_at, stage_.now());
       }
       continue;
     }

@@ -73,6 +73,8 @@ struct AgentBody {
   bool has_notice = false;
   /// When each order to evict it was given, by its id, unless that was refused.
   std::map<std::uint64_t, Time> evictions;
+  /// When an agent accepted the first of those.
+  Time evicted_at = never;
   bool was_killed = false;
   bool must_leave = false;
 };

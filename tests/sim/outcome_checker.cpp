@@ -112,7 +112,8 @@ class OutcomeChecker {
                              told.rank, rank);
       }
       if (has_left_after_the_same_epoch(named, told) &&
-          !troubles_.may_name_agent(named.agent, told.time())) {
+          !troubles_.may_name_agent(named.agent, told.time()) &&
+          !troubles_.may_miss_farewell(told.record.agent, named.agent)) {
         return stage_.report("Accuracy", "rank {} names rank {}, which left in good order",
                              told.rank, rank);
       }
@@ -266,6 +267,7 @@ class OutcomeChecker {
       const auto is_in_the_way = [&](const Interval& outage) { return outage.start <= wait.end; };
       if (body.had_died_by(wait.end) || (must_run && body.thread.was_paused_in(wait)) ||
           troubles_.has_passed_pause_limit(body.thread, wait.end) ||
+          troubles_.may_miss_farewell(told.record.agent, agent) ||
           std::ranges::any_of(troubles_.outages_between(agent, told.record.agent), is_in_the_way)) {
         continue;
       }

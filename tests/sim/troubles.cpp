@@ -74,6 +74,18 @@ bool Troubles::may_name(Rank rank, Time time) const {
          is_unfit(*record.body, time);
 }
 
+bool Troubles::may_miss_farewell(int agent, int leaver) const {
+  const AgentBody& one = *cohort_.agents[agent].body;
+  const AgentBody& other = *cohort_.agents[leaver].body;
+  const auto came_before = [&](const auto& order) { return order.second <= other.left_at; };
+  const auto is_in_the_way = [&](const Cut& cut) {
+    return cut.separates(one.host, other.host) && cut.start <= other.parted_at &&
+           mended_at(cut.end, one, other) >= other.left_at - keepalive_gap();
+  };
+  return other.parted_at != never && std::ranges::any_of(one.evictions, came_before) &&
+         std::ranges::any_of(stage_.paths.cuts(), is_in_the_way);
+}
+
 std::vector<Interval> Troubles::outages_between(int agent, int other) const {
   const AgentBody& one = *cohort_.agents[agent].body;
   const AgentBody& two = *cohort_.agents[other].body;

@@ -29,6 +29,9 @@ class Troubles {
            (body.starved_at <= time && stage_.scenario.spare_nodes > 0);
   }
 
+  /// An eviction ends every wait for a host. So a cut of any length can keep a farewell from it.
+  bool may_miss_farewell(int agent, int leaver) const;
+
   /// The times in which two agents' connections were down, unless that was well within the timeout.
   std::vector<Interval> outages_between(int agent, int other) const;
   /// The only cut that there was by then, if it is for good, began in this generation, and nothing

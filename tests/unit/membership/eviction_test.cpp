@@ -1,0 +1,104 @@
+// Going on without a host before its timeout, and whom a leaver then still waits for.
+#include <gtest/gtest.h>
+
+#include "agent_among_peers.hpp"
+
+namespace relay::test {
+namespace {
+
+/// One of five, in a job that can do without one host and has a short timeout of 8 s.
+class AgentThatCanRecover : public AgentAmongPeers {
+ protected:
+  AgentThatCanRecover() : AgentAmongPeers(5) {
+    RecoveryFlags& flags = ledger.header().recovery;
+    flags.has_checkpoints = true;
+    flags.spare_nodes = 1;
+    flags.short_timeout = 8s;
+  }
+
+  void silence(int agent) {
+    silent_[agent] = {in.extract(agent).mapped(), out.extract(agent).mapped()};
+  }
+
+  void say_while_silent(int agent, PeerMessage::Body body) {
+    heal(agent);
+    say(agent, std::move(body));
+    silence(agent);
+  }
+
+  void heal(int agent) { std::tie(in[agent], out[agent]) = silent_.at(agent); }
+
+  /// Agent 1 says that of agent 4, the job goes on without it, and then ends.
+  bool leaves_soon_after(Report report) {
+    report.version = 1;
+    report.cause = crash_cause();
+    say(1, report);
+    core.hear(process, RegroupRequest{}, now);
+    say(1, Succession{.lost = set_of({4})});
+    run_for(100ms);
+    core.leave(now);
+    run_for(5s);
+    return core.has_left();
+  }
+
+ private:
+  std::map<int, std::pair<Line*, Line*>> silent_;
+};
+
+TEST_F(AgentThatCanRecover, DropsOneSilentHostAfterTheShortTimeout) {
+  silence(4);
+  run_for(7s);
+  EXPECT_FALSE(last_report().cause);
+  run_for(3s);
+  EXPECT_EQ(last_report().unreachable, set_of({4}));
+  EXPECT_EQ(last_report().dropped_early, set_of({4}));
+}
+
+TEST_F(AgentThatCanRecover, DropsNobodyUntilTheRestHaveAnsweredSinceItWasLate) {
+  ledger.header().recovery.short_timeout = 3s;
+  silence(3);
+  silence(4);
+  // A write to one shows it to be late, and overdue, before the other has missed a probe.
+  say_while_silent(4, Ping{});
+  run_for(20s);
+  EXPECT_FALSE(last_report().cause);
+}
+
+TEST_F(AgentThatCanRecover, GivesTheLastHostBehindAHealingCutTheWholeTimeout) {
+  silence(3);
+  silence(4);
+  run_for(10s);
+  heal(3);
+  run_for(19s);
+  EXPECT_FALSE(last_report().cause);
+  run_for(3s);
+  EXPECT_EQ(last_report().unreachable, set_of({4}));
+  EXPECT_TRUE(last_report().dropped_early.empty());
+}
+
+TEST_F(AgentThatCanRecover, ReportsAnEvictionInTheStepInWhichItAcceptsIt) {
+  core.hear(process, Cause{Reason::broken_link}, now);
+  step();
+  core.hear(process, Order{1, {id_of(4)}}, now);
+  step();
+  EXPECT_EQ(last_report().given_up, set_of({4}));
+  EXPECT_EQ(last_report().dropped_early, set_of({4}));
+}
+
+TEST_F(AgentThatCanRecover, OwesNoFarewellToASilentHostThatWasDroppedEarly) {
+  silence(4);
+  EXPECT_TRUE(leaves_soon_after({.given_up = set_of({4}), .dropped_early = set_of({4})}));
+}
+
+TEST_F(AgentThatCanRecover, OwesAFarewellToAHostThatPassedThePauseLimit) {
+  silence(4);
+  EXPECT_FALSE(leaves_soon_after({.given_up = set_of({4})}));
+}
+
+TEST_F(AgentThatCanRecover, OwesAFarewellToAHostThatHadItsWholeTimeoutElsewhere) {
+  silence(4);
+  EXPECT_FALSE(leaves_soon_after({.unreachable = set_of({4})}));
+}
+
+}  // namespace
+}  // namespace relay::test
