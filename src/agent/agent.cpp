@@ -186,10 +186,7 @@ void Agent::join_the_mesh(Time now) {
   network_.emplace(poller_, secret, id_, std::move(listener));
   if (signed_listener)
     address.signed_port = network_->take_signed_calls(std::move(*signed_listener));
-  core_.emplace(
-      *network_, address, timeouts_from({}), is_queue_full,
-      TrafficLimits{.allows_sparse_mesh =
-                        os::switch_from_environment("RELAY_SPARSE_MESH").value_or(false)});
+  core_.emplace(*network_, address, timeouts_from({}), is_queue_full);
   // Off by default, since a slow host should only delay, and the rest must have room for its state.
   // With it, such a host leaves after about 10 s, where it cost 8 to 12 times a calm phase.
   // Turn it on for a job that can recover, on many or shared machines. See

@@ -161,7 +161,7 @@ void Membership::merge(std::span<const int> authors, const Report& report, Time 
   dropped_early_.merge(report.dropped_early);
   dead_.merge(report.dead);
   given_up_.merge(report.given_up);
-  vouched_.merge(report.vouched);
+  if (authors.front() != self_) vouched_.merge(report.vouched);
   if (!alarm_) alarm_ = report.cause;
   if (accused_.merge(report.unreachable)) accused_at_ = now;
   const auto shared = std::make_shared<const Report>(report);
@@ -307,7 +307,7 @@ void Membership::step(const Wishes& wishes, Time now) {
 
 /// In a sparse mesh its own clock may have started long after the accuser's, or not at all.
 AgentSet Membership::accused_on_hearsay() const {
-  AgentSet agents = mesh_.is_sparse() ? accused_ - vouched_ : AgentSet{};
+  AgentSet agents = mesh_.is_sparse() ? accused_ - vouched_ - own_.vouched : AgentSet{};
   agents.erase(self_);
   return agents;
 }

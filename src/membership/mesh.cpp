@@ -33,7 +33,7 @@ void Mesh::set_members(std::shared_ptr<const AgentList> members) {
 void Mesh::choose_ties(Time now) {
   next_choice_ = never;
   const std::optional<int> place = members_->number_of(self().id);
-  is_sparse_ = limits_.allows_sparse_mesh && place && members_->size() > limits_.most_to_broadcast;
+  is_sparse_ = place && members_->size() > limits_.most_to_watch_all;
   was_sparse_ |= is_sparse_;
   std::vector<int> ring;
   for (int member = 0; member < members_->size(); ++member) {
@@ -104,6 +104,7 @@ std::vector<Mesh::Event> Mesh::step(const wire::Bytes& ping, Time now) {
   if (context_.is_leaving) next_choice_ = never;
   if (now >= next_choice_) make_ties(now);
   context_.step_by(next_choice_);
+  if (was_sparse_ && !context_.is_leaving) review_watchers(now);
 
   context_.peer_count = peers_.size();
   has_suspect_ = false;
@@ -111,8 +112,6 @@ std::vector<Mesh::Event> Mesh::step(const wire::Bytes& ping, Time now) {
   std::vector<Event> events;
   for (auto next = peers_.begin(); next != peers_.end();) {
     auto& [id, peer] = *next++;
-    if (peer.status().is_distant && peer.status().is_jammed)
-      peer.set_has_a_watcher(has_a_watcher(id));
     peer.step(ping, pause, events, now);
     has_suspect_ |= peer.status().is_suspect && members_->number_of(id).has_value();
     if (peer.status().is_connected && !peer.status().is_distant)
@@ -144,23 +143,37 @@ Tie Mesh::tie_of(AgentId peer) const {
   return is_sparse_ && member ? ties_.of(*member) : Tie::watched;
 }
 
-bool Mesh::has_a_watcher(AgentId peer) const {
-  const std::optional<int> member = members_->number_of(peer);
-  if (!member) return false;
+std::vector<int> Mesh::watchers_of(int member) const {
   const int size = members_->size();
-  const auto is_there = [&](int other) {
-    const PeerStatus& status = status_at(other);
-    const bool may_be_a_stranger = status.is_distant && status.is_jammed && !status.is_connected;
-    return other != *member && (*members_)[other].id != self().id && !status.is_gone &&
-           !status.is_unreachable() && !may_be_a_stranger;
-  };
+  std::vector<int> watchers;
+  for (int hub = 0; hub < limits_.hubs && hub < size; ++hub) watchers.push_back(hub);
   for (int step = 1; step <= limits_.neighbours_a_side && step < size; ++step) {
-    if (is_there((*member + step) % size) || is_there((*member + size - step) % size)) return true;
+    watchers.push_back((member + step) % size);
+    watchers.push_back((member + size - step) % size);
   }
-  for (int hub = 0; hub < limits_.hubs && hub < size; ++hub) {
-    if (is_there(hub)) return true;
+  std::erase(watchers, member);
+  return watchers;
+}
+
+/// Only one that has proved itself counts: a dormant one may have died with that member.
+bool Mesh::has_a_watcher(int member) const {
+  return std::ranges::any_of(watchers_of(member), [&](int watcher) {
+    const PeerStatus& status = status_at(watcher);
+    return status.is_connected && !status.is_unreachable();
+  });
+}
+
+void Mesh::review_watchers(Time now) {
+  std::vector<int> to_call;
+  for (auto& [id, peer] : peers_) {
+    if (!peer.status().is_distant || !peer.is_only_ringing()) continue;
+    const std::optional<int> member = members_->number_of(id);
+    const bool has_one = member && has_a_watcher(*member);
+    peer.set_has_a_watcher(has_one);
+    if (member && !has_one && peer.status().is_late)
+      std::ranges::copy(watchers_of(*member), std::back_inserter(to_call));
   }
-  return false;
+  for (const int watcher : to_call) reach((*members_)[watcher].id, now);
 }
 
 bool Mesh::is_parted_from(AgentId peer) const {

@@ -100,7 +100,11 @@ class Mesh {
   static constexpr PeerStatus gone_status{.is_gone = true};
 
   detector::Tie tie_of(AgentId peer) const;
-  bool has_a_watcher(AgentId peer) const;
+  /// Those that stayed connected with it while all was well, and so would know of its death.
+  std::vector<int> watchers_of(int member) const;
+  bool has_a_watcher(int member) const;
+  /// For the peers that are either paused, or dead with a stranger at their port.
+  void review_watchers(Time now);
   bool is_parted_from(AgentId peer) const;
   /// Calls it if it is dormant. Null if it is unknown, or was released as such.
   detector::Peer* reach(AgentId peer, Time now);

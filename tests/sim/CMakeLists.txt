@@ -217,7 +217,7 @@ foreach(story troubled-ballots crashes-beside-a-paused-majority split-heals-at-t
 endforeach()
 
 # A sparse mesh: as large jobs have it, and so sparse that small ones have dormant pairs too.
-add_sim_test(kill-among-1000 sim --sparse --seed 1 --story kill-among-1000 --timeout 30)
+add_sim_test(kill-among-1000 sim --seed 1 --story kill-among-1000 --timeout 30)
 add_sim_test(split-among-100 sim --sparse --seed 1 --runs 6 --story split-among-100 --timeout 30)
 add_sim_test(faults-among-40 sim --sparse --seed 1 --runs 200 --story faults-among-40)
 foreach(signing none all)
@@ -233,4 +233,8 @@ add_sim_test(sparse_named_with_the_accusers sim
              --sparse --seed 800802568 --scale mixed --blocked-ports --most-to-broadcast 0)
 add_sim_test(sparse_roll_call_under_losses sim
              --sparse --seed 801506375 --story losses-under-a-pause-limit --most-to-broadcast 0)
+add_sim_test(sparse_own_word_is_taken_back sim
+             --sparse --seed 800801472 --scale mixed --blocked-ports --most-to-broadcast 0)
+add_sim_test(most-die-among-40 sim --sparse --seed 1 --runs 20 --story most-die-among-40)
+add_sim_test(flaky-hosts-among-120 sim --seed 1 --runs 10 --story flaky-hosts-among-120)
 add_subdirectory(state)

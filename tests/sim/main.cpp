@@ -69,6 +69,7 @@ struct Settings {
   /// detector, or to how reports travel.
   /// See journal/111-reports-through-a-leader.md and journal/113-a-sparse-mesh.md.
   TrafficLimits traffic_limits;
+  bool is_sparse_with_a_leader = false;
   /// A share of the timeout.
   /// --round-trip: a slow network. Use it after a change to a timer. See
   /// journal/bug-59-slow-network.md.
@@ -151,6 +152,9 @@ class Sweep {
     scenario.blocks_ports = settings_.blocks_ports;
     scenario.signing = settings_.signing;
     scenario.traffic_limits = settings_.traffic_limits;
+    TrafficLimits& limits = scenario.traffic_limits;
+    if (settings_.is_sparse_with_a_leader || limits.most_to_watch_all < limits.most_to_broadcast)
+      limits.most_to_watch_all = limits.most_to_broadcast;
     if (settings_.traffic_limits.neighbours_a_side < TrafficLimits{}.neighbours_a_side)
       scenario.time_to_tell_a_cut = 5s;
     scenario.round_trip = std::chrono::duration_cast<Duration>(settings_.round_trip * timeout);
@@ -217,8 +221,8 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_option("--most-to-broadcast", settings.traffic_limits.most_to_broadcast,
                  "Among more agents, reports go through a leader. Default: as in a real job")
       ->check(CLI::NonNegativeNumber);
-  app.add_flag("--sparse", settings.traffic_limits.allows_sparse_mesh,
-               "Among more, the mesh is sparse too");
+  app.add_flag("--sparse", settings.is_sparse_with_a_leader,
+               "Among more, the mesh is sparse too, as it is in any job of over 100");
   app.add_option("--neighbours", settings.traffic_limits.neighbours_a_side,
                  "There, each agent watches so many on either side. Default: as in a real job")
       ->check(CLI::PositiveNumber);

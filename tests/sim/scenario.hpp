@@ -232,9 +232,7 @@ struct Scenario {
   std::uint64_t node_of(int host, Rank launch_rank) const {
     return host * nodes_per_host + launch_rank % nodes_per_host;
   }
-  bool has_sparse_mesh() const {
-    return traffic_limits.allows_sparse_mesh && host_count > traffic_limits.most_to_broadcast;
-  }
+  bool has_sparse_mesh() const { return host_count > traffic_limits.most_to_watch_all; }
   bool has_tiny_sockets() const { return messages_per_socket < 100; }
   bool can_sign(int host) const;
   /// Whether a signed call from the one host to the other gets through.

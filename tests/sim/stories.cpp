@@ -700,7 +700,7 @@ Scenario loss_beside_paused_watchers(std::uint64_t seed) {
   return scenario;
 }
 
-/// Up to three faults of any kind, in about the smallest job whose mesh is sparse.
+/// Up to three faults of any kind, in about the smallest job that has a leader.
 Scenario faults_among_40(std::uint64_t seed) {
   Random random{seed + 1};
   Scenario scenario = kill_among(random.between(33, 40), seed);
@@ -727,6 +727,49 @@ Scenario faults_among_40(std::uint64_t seed) {
   return scenario;
 }
 
+/// Whole stretches of the ring die with the hubs, and others take their ports.
+Scenario most_die_among_40(std::uint64_t seed) {
+  Random random{seed + 1};
+  Scenario scenario = kill_among(40, seed);
+  scenario.most_messages_per_host.reset();
+  scenario.time_to_tell_a_cut = 5s;
+  scenario.has_taken_ports = true;
+  scenario.usurpers_per_stranger = random.pick({1, 4});
+  const int survivors = random.between(2, 25);
+  const int first = random.between(3, scenario.size() - survivors);
+  scenario.faults.clear();
+  for (Rank rank = 0; rank < scenario.size(); ++rank) {
+    if (rank < first || rank >= first + survivors)
+      scenario.faults.push_back(
+          {.kind = Kind::kill_launcher, .moment = Moment::start, .delay = 50ms, .victim = rank});
+  }
+  scenario.faults.push_back({.kind = Kind::stall, .victim = first, .length = 1s});
+  return scenario;
+}
+
+/// A few hosts have some dead links that come and go, and meanwhile a process is killed.
+Scenario flaky_hosts_among_120(std::uint64_t seed) {
+  constexpr int hosts = 120;
+  Random random{seed + 1};
+  Scenario scenario = kill_among(hosts, seed);
+  scenario.most_messages_per_host.reset();
+  scenario.time_to_tell_a_cut = 5s;
+  scenario.faults = {{.kind = Kind::stall, .victim = 0, .length = 2 * timeout},
+                     {.delay = random.up_to(2 * timeout), .victim = random.between(1, hosts - 1)}};
+  for (int count = random.between(1, 4); count > 0; --count) {
+    std::vector<int> sides(hosts);
+    const int odds = random.pick({3, 10, 50});
+    for (int& side : sides) side = random.one_in(odds) ? -1 : 0;
+    sides[random.below(hosts)] = 1;
+    scenario.faults.push_back({.kind = Kind::dead_link,
+                               .delay = random.up_to(timeout),
+                               .victim = 0,
+                               .length = random.pick({random.up_to(timeout / 2), 3 * timeout}),
+                               .side_of_host = std::move(sides)});
+  }
+  return scenario;
+}
+
 }  // namespace
 
 const std::map<std::string, Story>& stories() {
@@ -740,6 +783,8 @@ const std::map<std::string, Story>& stories() {
       {"split-among-10000", split_among_10000},
       {"loss-beside-paused-watchers", loss_beside_paused_watchers},
       {"faults-among-40", faults_among_40},
+      {"most-die-among-40", most_die_among_40},
+      {"flaky-hosts-among-120", flaky_hosts_among_120},
       {"sound-network", sound_network},
       {"cut-heals-in-time", cut_heals_in_time},
       {"losses-under-a-pause-limit", losses_under_a_pause_limit},

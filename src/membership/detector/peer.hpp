@@ -32,6 +32,8 @@ class Peer {
   /// The two have agreed to hang up, and this is to be destroyed.
   bool has_parted() const { return has_parted_; }
   bool is_released() const { return is_released_; }
+  /// Some kernel has taken a call to it, and nothing shows whose.
+  bool is_only_ringing() const { return !status_.is_connected && path_.dialer.call().is_ringing(); }
   bool signs() const { return path_.signing.is_on(); }
 
   /// For one that has just been made, in place of a dormant member.

@@ -68,7 +68,7 @@ class SparseMesh : public testing::Test {
 
  private:
   ScriptedNetwork network_;
-  Mesh mesh_{network_, {self}, 30s, {.allows_sparse_mesh = true}};
+  Mesh mesh_{network_, {self}, 30s, {.most_to_watch_all = 32}};
   Survey survey_{mesh_};
   Time now_ = Time{} + 1h;
   std::map<AgentId, Line*> inbound_;
