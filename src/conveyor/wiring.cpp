@@ -57,6 +57,7 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
       is_hop_cold_(find_cold_hops(process, generation, plan, routes)),
       lanes_(routes.hops.front().by_lanes.lanes) {
   check_built(plan.fabric());
+  if (generation.ledger.is_halted()) return;
   if (plan.lends_bursts() && policy_.moves_in_batches) splicer_ = std::make_shared<os::Splicer>();
   std::vector<LinkOrder> orders;
   const auto order = [&](int hop, std::span<const Rank> peers) {

@@ -170,6 +170,11 @@ void Ledger::note_leavers(const EpochByConveyor& done, const EpochByConveyor& do
   }
 }
 
+bool Ledger::has_leavers() const {
+  const std::scoped_lock lock{mutex_};
+  return done_by_all_leavers_.has_value();
+}
+
 void Ledger::rule(const Verdict& verdict, const EpochByConveyor& done) {
   const std::scoped_lock lock{mutex_};
   if (verdict_) return;

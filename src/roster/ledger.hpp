@@ -176,6 +176,7 @@ class Ledger {
   std::optional<Verdict> verdict() const;
   /// The first that this process has raised itself.
   std::optional<Cause> alarm() const;
+  bool has_leavers() const;
 
   // For the thread that speaks with the agent.
 
