@@ -1,6 +1,7 @@
 // Where a Job's generations meet the hand-over of committed state, and a host's notice.
 #include <chrono>
 #include <exception>
+#include <thread>
 #include <utility>
 
 #include "job/process.hpp"
@@ -27,12 +28,25 @@ class Regrouping {
   std::atomic<bool>& flag_;
 };
 
+/// Fails the generation of a hand-over as soon as a leaver has gone, so that the program sets up no
+/// conveyors in it. If that takes long, the program's next epoch will find out.
+void fail_once_left(Ledger& ledger) {
+  const Time given_up_at = Clock::now() + std::chrono::seconds{1};
+  while (!ledger.is_halted() && Clock::now() < given_up_at) {
+    if (ledger.has_leavers()) return ledger.raise_alarm(leaving_cause());
+    std::this_thread::sleep_for(std::chrono::milliseconds{5});
+  }
+}
+
 }  // namespace
 
 Job Job::enter(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation) {
   Job job{std::move(process), std::move(generation)};
   const bool is_due = job.generation_->roster.begins_with_hand_over;
-  if (is_due && state::take_part_in_hand_over(job, job.custody())) job.note_progress();
+  if (is_due && state::take_part_in_hand_over(job, job.custody())) {
+    job.note_progress();
+    job.show_life_during([&] { fail_once_left(job.generation_->ledger); });
+  }
   return job;
 }
 

@@ -93,7 +93,7 @@ void send_copies(Exchange& exchange, SpareBuffers& spares, HeldCommit& commit,
   for (const auto& [id, holder] : send_deltas(exchange, commit, copies, base)) {
     whole.push_back({static_cast<Rank>(holder), id, commit.shards.at(id)});
   }
-  exchange.send(whole);
+  exchange.send_sparse(whole);
 }
 
 }  // namespace relay::state

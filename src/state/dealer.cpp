@@ -96,7 +96,7 @@ void Dealer::send_dealt(Exchange& exchange, std::size_t container) {
   for (Rank owner = 0; owner < std::ssize(by_owner_); ++owner) {
     if (!by_owner_[owner].empty()) messages.push_back({owner, container, by_owner_[owner]});
   }
-  exchange.send(messages);
+  exchange.send_sparse(messages);
   for (Bytes& entries : by_owner_) Bytes{}.swap(entries);
 }
 

@@ -25,8 +25,14 @@ Word word_at(const char* bytes, std::size_t index) {
   return word;
 }
 
-Word mask_of(std::string_view base, std::string_view shard, std::size_t block) {
-  const char* const before = base.data() + block * block_bytes;
+/// A base that is null has only zeros.
+const char* block_of(const char* base, std::size_t block) {
+  static const std::array<char, block_bytes> zeros{};
+  return base != nullptr ? base + block * block_bytes : zeros.data();
+}
+
+Word mask_of(const char* base, std::string_view shard, std::size_t block) {
+  const char* const before = block_of(base, block);
   const char* const after = shard.data() + block * block_bytes;
   if (std::memcmp(before, after, block_bytes) == 0) return 0;
   Word mask = 0;
@@ -50,10 +56,7 @@ Word checksum_of(std::string_view shard) {
   throw Error("the changes to a part of a commit do not fit the copy that is held of it");
 }
 
-}  // namespace
-
-std::optional<ChangedWords> find_changes(std::string_view base, std::string_view shard) {
-  if (base.size() != shard.size()) return std::nullopt;
+std::optional<ChangedWords> compare(const char* base, std::string_view shard) {
   const std::size_t blocks = shard.size() / block_bytes;
   ChangedWords changes(std::min(blocks, sampled_blocks));
   for (std::size_t sample = 0; sample < changes.size(); ++sample) {
@@ -63,6 +66,36 @@ std::optional<ChangedWords> find_changes(std::string_view base, std::string_view
   changes.resize(blocks);
   for (std::size_t block = 0; block < blocks; ++block) changes[block] = mask_of(base, shard, block);
   return changes;
+}
+
+void patch(const char* base, std::size_t size, std::string_view delta, detail::Bytes& shard) {
+  const auto take = [&delta](std::size_t bytes) {
+    if (bytes > delta.size()) report_misfit();
+    const char* const taken = delta.data();
+    delta.remove_prefix(bytes);
+    return taken;
+  };
+  const Word expected = word_at(take(sizeof(Word)), 0);
+  shard.clear();
+  std::array<Word, block_words> words{};
+  for (std::size_t block = 0; block < size / block_bytes; ++block) {
+    std::memcpy(words.data(), block_of(base, block), block_bytes);
+    Word mask = word_at(take(sizeof(Word)), 0);
+    const char* const changed = take(std::popcount(mask) * sizeof(Word));
+    for (std::size_t next = 0; mask != 0; mask &= mask - 1) {
+      words[std::countr_zero(mask)] = word_at(changed, next++);
+    }
+    detail::put_each<Word>(shard, words);
+  }
+  shard.append(delta);
+  if (checksum_of(shard) != expected) report_misfit();
+}
+
+}  // namespace
+
+std::optional<ChangedWords> find_changes(std::string_view base, std::string_view shard) {
+  if (base.size() != shard.size()) return std::nullopt;
+  return compare(base.data(), shard);
 }
 
 void add_changes(ChangedWords& later, const ChangedWords& earlier) {
@@ -91,26 +124,19 @@ void append_delta(detail::Bytes& bytes, std::string_view shard, const ChangedWor
 }
 
 void apply_delta(std::string_view base, std::string_view delta, detail::Bytes& shard) {
-  const auto take = [&delta](std::size_t bytes) {
-    if (bytes > delta.size()) report_misfit();
-    const char* const taken = delta.data();
-    delta.remove_prefix(bytes);
-    return taken;
-  };
-  const Word expected = word_at(take(sizeof(Word)), 0);
-  shard.clear();
-  std::array<Word, block_words> words{};
-  for (; base.size() >= block_bytes; base.remove_prefix(block_bytes)) {
-    std::memcpy(words.data(), base.data(), block_bytes);
-    Word mask = word_at(take(sizeof(Word)), 0);
-    const char* const changed = take(std::popcount(mask) * sizeof(Word));
-    for (std::size_t next = 0; mask != 0; mask &= mask - 1) {
-      words[std::countr_zero(mask)] = word_at(changed, next++);
-    }
-    detail::put_each<Word>(shard, words);
-  }
-  shard.append(delta);
-  if (checksum_of(shard) != expected) report_misfit();
+  patch(base.data(), base.size(), delta, shard);
+}
+
+std::optional<detail::Bytes> leave_out_zeros(std::string_view bytes) {
+  const std::optional<ChangedWords> others = compare(nullptr, bytes);
+  if (!others || !does_delta_pay(*others)) return std::nullopt;
+  detail::Bytes packed;
+  append_delta(packed, bytes, *others);
+  return packed;
+}
+
+void put_back_zeros(std::size_t size, std::string_view packed, detail::Bytes& bytes) {
+  patch(nullptr, size, packed, bytes);
 }
 
 }  // namespace relay::state

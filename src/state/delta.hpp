@@ -27,4 +27,8 @@ void append_delta(detail::Bytes& bytes, std::string_view shard, const ChangedWor
 /// Overwrites `shard`. Throws Error unless that comes out as the sender had it.
 void apply_delta(std::string_view base, std::string_view delta, detail::Bytes& shard);
 
+/// A delta against zeros. Nothing if that does not pay.
+std::optional<detail::Bytes> leave_out_zeros(std::string_view bytes);
+void put_back_zeros(std::size_t size, std::string_view packed, detail::Bytes& bytes);
+
 }  // namespace relay::state

@@ -9,7 +9,6 @@
 #include "os/streaming_copy.hpp"
 #include "relay/updates/key.hpp"
 #include "state/delta.hpp"
-#include "state/stripe.hpp"
 
 namespace relay::state {
 namespace {
@@ -21,6 +20,8 @@ constexpr int cells_per_turn = 32;
 /// Only so many take turns, or each wait for room would begin with a try at every process of the
 /// job.
 constexpr std::size_t most_targets_at_once = 128;
+/// About what send_sparse() may take of memory, beyond one message.
+constexpr std::size_t most_packed_bytes = 1 << 20;
 
 Bytes copy_of(std::span<const std::byte> bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
@@ -72,17 +73,24 @@ void Exchange::send(std::span<const Message> messages) {
   }
 }
 
-void Exchange::send_pieces(std::span<const Message> pieces) {
-  if (!spans_hosts_) return send(pieces);
-  std::vector<Message> messages(pieces.begin(), pieces.end());
+void Exchange::send_sparse(std::span<const Message> messages) {
+  if (!spans_hosts_) return send(messages);
+  std::vector<Message> batch;
   std::list<Bytes> packed;
-  for (Message& message : messages) {
-    const auto changes = find_changes(zeros(message.bytes.size()), message.bytes);
-    if (!changes || !does_delta_pay(*changes)) continue;
-    append_delta(packed.emplace_back(), message.bytes, *changes);
-    message.unpacked_size = std::exchange(message.bytes, packed.back()).size();
+  std::size_t packed_bytes = 0;
+  for (Message message : messages) {
+    if (std::optional<Bytes> smaller = leave_out_zeros(message.bytes)) {
+      message.unpacked_size = message.bytes.size();
+      message.bytes = packed.emplace_back(std::move(*smaller));
+      packed_bytes += message.bytes.size();
+    }
+    batch.push_back(message);
+    if (packed_bytes < most_packed_bytes) continue;
+    send(std::exchange(batch, {}));
+    packed.clear();
+    packed_bytes = 0;
   }
-  send(messages);
+  send(batch);
 }
 
 void Exchange::finish() {
@@ -122,7 +130,7 @@ Bytes Exchange::scatter(std::span<const Bytes> by_rank) {
   Bytes own;
   begin(small_cell_bytes,
         [&](Rank /*from*/, std::uint64_t /*tag*/, Bytes got) { own = std::move(got); });
-  send(messages);
+  send_sparse(messages);
   finish();
   return own;
 }
@@ -190,7 +198,7 @@ void Exchange::take_cell(Rank from, std::string_view cell) {
   os::order_copies();
   if (header.unpacked_size > 0) {
     const Bytes packed = std::exchange(bytes, spares_.take(header.unpacked_size));
-    apply_delta(zeros(header.unpacked_size), packed, bytes);
+    put_back_zeros(header.unpacked_size, packed, bytes);
   }
   receive_(from, header.tag, std::exchange(bytes, {}));
 }

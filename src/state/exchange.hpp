@@ -22,7 +22,7 @@ struct Message {
   Rank target;
   std::uint64_t tag;
   std::string_view bytes;
-  /// Its length before Exchange::send_pieces() left out its zeros, or 0.
+  /// Its length before Exchange::send_sparse() left out its zeros, or 0.
   std::uint64_t unpacked_size = 0;
 };
 
@@ -45,10 +45,9 @@ class Exchange {
   /// Returns once the conveyor has taken them all. It receives meanwhile.
   void send(std::span<const Message> messages);
   void send(const Message& message) { send(std::span{&message, 1}); }
-  /// The same for messages of at most piece_bytes. Between hosts, it leaves out words that are
-  /// zero.
-  void send_pieces(std::span<const Message> pieces);
-  void send_piece(const Message& piece) { send_pieces({&piece, 1}); }
+  /// The same, but between hosts it leaves out the words that are zero, where there are many.
+  void send_sparse(std::span<const Message> messages);
+  void send_sparse(const Message& message) { send_sparse(std::span{&message, 1}); }
   /// Receives what has come, for a process whose next messages depend on that.
   void poll() { advance_and_pull(/*no_more_pushes=*/false); }
   void finish();

@@ -13,6 +13,7 @@
 #include "state/known_manifests.hpp"
 #include "state/placement.hpp"
 #include "state/repair.hpp"
+#include "state/step_times.hpp"
 
 namespace relay::state {
 namespace {
@@ -58,7 +59,7 @@ void pass_on_salvage(Exchange& exchange, const Manifest& manifest, const Bequest
   exchange.begin(Exchange::large_cell_bytes, [&](Rank /*from*/, std::uint64_t shard, Bytes bytes) {
     arrived.at(manifest.origin_of(shard)).shards[shard] = std::move(bytes);
   });
-  exchange.send(messages);
+  exchange.send_sparse(messages);
   exchange.finish();
   if (!arrived.empty()) store.hold(manifest).salvaged.merge(arrived);
 }
@@ -115,12 +116,17 @@ bool run_epochs(const Job& job, Exchange& exchange, const Stores& stores, bool i
 
 /// Nothing if the job has failed. An error in this process aborts it.
 std::optional<bool> try_epochs(const Job& job, const Custody& custody, bool is_leaving) {
+  StepTimes times;
   SpareBuffers spares;
   // It outlives the abort, or all would be told of an abandoned epoch instead.
   std::optional<Exchange> exchange;
   try {
     exchange.emplace(job, ConveyorOptions{}, spares);
-    return run_epochs(job, *exchange, list_stores(custody), is_leaving);
+    times.note("connecting");
+    const bool is_all_taken = run_epochs(job, *exchange, list_stores(custody), is_leaving);
+    times.note("moving");
+    times.report(job, "the hand-over");
+    return is_all_taken;
   } catch (const EpochFailed&) {
     return std::nullopt;
   } catch (const std::exception&) {

@@ -67,6 +67,7 @@ Keeper::Keeper(const std::shared_ptr<Store>& store, Updates& updates, detail::Ke
       saver_(job_, store_, exchange_),
       makers_(order_makers(nodes_of(job_))),
       receipts_(makers_) {
+  times_.note("connecting");
   if (!store_.options.directory.empty()) directory_.emplace(store_.options.directory);
   enter_into(job_.custody(), store);
   // Any other process can't know what was committed before it came.
@@ -131,12 +132,14 @@ void Keeper::restore() {
 }
 
 void Keeper::run_restore() {
+  times_.resume();
   restore_number_ = ++store_.restores;
   if (store_.untold_error) std::rethrow_exception(store_.untold_error);
   list_parts();
   for (const auto& [serial, held] : store_.commits) require_same_order(held.names);
   if (restore_once()) restore_once();
   updates_.are_owners_settled_ = true;
+  times_.report(job_, "the restore");
 }
 
 Inventory Keeper::own_inventory() {
@@ -214,6 +217,7 @@ bool Keeper::restore_once() {
   const auto [choice, orders] = agree_on_plan();
   align_values();
   adopt(choice);
+  times_.note("planning");
 
   Dealer dealer{job_, store_, parts_, choice, orders.tasks};
   if (choice.source != Source::nothing) {
@@ -223,7 +227,9 @@ bool Keeper::restore_once() {
   if (choice.source != Source::nothing && choice.source != Source::first_values) {
     empty_containers(choice);
     if (choice.source != Source::disk) repair(exchange_, store_, choice.manifest, orders.repair);
+    times_.note("repairing");
     dealer.deal_out(exchange_, directory_);
+    times_.note("dealing");
   }
   // A job that was killed may have left two commits, and there may be no room for a third.
   if (directory_ && job_.rank() == 0) directory_->remove_older(claim_);
@@ -235,6 +241,7 @@ bool Keeper::restore_once() {
   } else {
     commit_anew(choice, dealer);
   }
+  times_.note("saving");
   if (choice.commits_attempts &&
       have_added_much(choice.attempts, choice.manifest.attempts.size())) {
     note_progress();

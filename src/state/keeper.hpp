@@ -19,6 +19,7 @@
 #include "state/receipts.hpp"
 #include "state/restore_plan.hpp"
 #include "state/saver.hpp"
+#include "state/step_times.hpp"
 #include "state/store.hpp"
 
 namespace relay::state {
@@ -91,6 +92,7 @@ class Keeper {
   /// Those and the receipts, in a commit's order.
   std::vector<const detail::KeptPart*> parts_;
   KeptTypes types_;
+  StepTimes times_;
   Exchange exchange_;
   Saver saver_;
   std::vector<Rank> makers_;

@@ -1,6 +1,7 @@
 #include "state/parity_exchange.hpp"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 namespace relay::state {
@@ -12,6 +13,11 @@ constexpr std::uint64_t member_tag = heading_tag + 1;
 
 std::size_t piece_in(std::uint64_t tag) {
   return static_cast<std::uint32_t>(tag);
+}
+
+std::string_view zeros(std::size_t count) {
+  static const std::array<char, piece_bytes> all{};
+  return {all.data(), count};
 }
 
 void add_to(char* target, std::string_view source) {
@@ -72,7 +78,7 @@ void ParityExchange::send_shard(ShardId id, const StripeSeat& seat, ShardView* s
 }
 
 void ParityExchange::send_piece(Rank target, std::size_t piece, std::string_view bytes) {
-  if (bytes != zeros(bytes.size())) exchange_.send_piece({target, flag | piece, bytes});
+  if (bytes != zeros(bytes.size())) exchange_.send_sparse({target, flag | piece, bytes});
 }
 
 void ParityExchange::receive(Rank from, std::uint64_t tag, std::string_view bytes) {

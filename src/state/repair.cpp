@@ -52,7 +52,7 @@ class Rebuilder {
       for (std::size_t output = 0; output < orders_->outputs.size(); ++output) {
         const auto& [block, holder, arrival] = orders_->outputs[output];
         const Tag tag{Tag::Kind::output_piece, arrival};
-        exchange.send_piece({static_cast<Rank>(holder), tag.packed(), sums_.front()[output]});
+        exchange.send_sparse({static_cast<Rank>(holder), tag.packed(), sums_.front()[output]});
       }
       sums_.pop_front();
     }
@@ -90,7 +90,7 @@ class Repair {
       const Tag tag{Tag::Kind::whole_block, arrival};
       messages.push_back({static_cast<Rank>(holder), tag.packed(), bytes_of(block)});
     }
-    exchange_.send(messages);
+    exchange_.send_sparse(messages);
     while (!std::ranges::all_of(rebuilders_, &Rebuilder::is_done)) {
       exchange_.poll();
       send_finished();
@@ -118,7 +118,7 @@ class Repair {
       messages.push_back(
           {static_cast<Rank>(rebuilder), tag.packed(), piece_of(bytes_of(block), piece)});
     }
-    exchange_.send_pieces(messages);
+    exchange_.send_sparse(messages);
     return !messages.empty();
   }
 

@@ -139,8 +139,10 @@ bool does_commit_of_attempts_pay(const Census& commit, const Census& latest,
   // Only a commit lets a new job go on from half a phase.
   const bool is_cheap_to_write =
       !options.directory.empty() && part_bytes < options.large_part_bytes;
-  return is_cheap_to_write || earlier.size() >= most_uncommitted_attempts ||
-         part_bytes * latest.salvaged.size() <= updates * bytes_worth_an_update;
+  if (is_cheap_to_write || earlier.size() >= most_uncommitted_attempts) return true;
+  // It would only save a second loss its own keys' share, and most phases have no second.
+  if (latest.manifest.attempts.empty()) return false;
+  return part_bytes * latest.salvaged.size() <= updates * bytes_worth_an_update;
 }
 
 /// `latest` is null unless a commit in memory says who had which keys.

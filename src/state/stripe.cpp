@@ -3,7 +3,6 @@
 #include <isa-l/erasure_code.h>
 
 #include <algorithm>
-#include <array>
 
 #include "relay/base/error.hpp"
 
@@ -36,11 +35,6 @@ Factors makeup_of(const Stripe& stripe, const BlockId& block) {
 
 std::string_view piece_of(std::string_view bytes, std::size_t piece) {
   return bytes.substr(std::min(piece * piece_bytes, bytes.size()), piece_bytes);
-}
-
-std::string_view zeros(std::size_t count) {
-  static const std::array<char, piece_bytes> all{};
-  return {all.data(), std::min(count, all.size())};
 }
 
 std::size_t Stripe::parity_bytes() const {

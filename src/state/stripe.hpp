@@ -25,8 +25,6 @@ constexpr std::size_t pieces_in(std::size_t bytes) {
 
 /// It is empty past the end.
 std::string_view piece_of(std::string_view bytes, std::size_t piece);
-/// At most a piece of them.
-std::string_view zeros(std::size_t count);
 
 /// Names a shard, or a row of a stripe's parity.
 struct BlockId {
