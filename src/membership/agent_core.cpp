@@ -647,9 +647,8 @@ void AgentCore::apply_short_timeout(Time now) {
       short_timeout_.review(*membership_, *roster_, limit.value_or(0s), spare_nodes(), now);
   for (const int agent : overdue.ranks()) {
     if (membership_->lost().includes(electorate_->ranks_of(agent)) ||
-        !membership_->complain_of(agent, now))
+        !membership_->drop_early(agent, limit.value(), now))
       continue;
-    membership_->own_report().dropped_early.insert(agent);
     raise_alarm({Reason::lost, concat("did not answer the network for ", to_seconds(limit.value()),
                                       " s, and the job can recover without it")});
   }

@@ -159,10 +159,13 @@ void Membership::merge(std::span<const int> authors, const Report& report, Time 
   lost_.merge(ranks);
   gone_.merge(report.gone);
   dropped_early_.merge(report.dropped_early);
+  silent_later_.merge(report.silent_later);
   dead_.merge(report.dead);
   given_up_.merge(report.given_up);
   if (authors.front() != self_) vouched_.merge(report.vouched);
   if (!alarm_) alarm_ = report.cause;
+  if (!(accused_ | timed_out_).includes(report.unreachable - report.dropped_early))
+    later_silences_.note_timeout(now - mesh_.timeout());
   if (accused_.merge(report.unreachable)) accused_at_ = now;
   const auto shared = std::make_shared<const Report>(report);
   for (const int author : authors) {
@@ -182,7 +185,7 @@ bool Membership::is_well_formed(const Report& report) const {
          report.expelled.fits(roster_.size()) && report.starved.fits(roster_.size()) &&
          (!report.told || is_well_formed(*report.told)) &&
          are_agents(report.gone, report.dead, report.given_up, report.unreachable, report.vouched,
-                    report.dropped_early);
+                    report.dropped_early, report.silent_later);
 }
 
 bool Membership::is_well_formed(const Ruling& ruling) const {
@@ -214,6 +217,13 @@ bool Membership::complain_of(int agent, Time now) {
   return true;
 }
 
+bool Membership::drop_early(int agent, Duration silence, Time now) {
+  if (!complain_of(agent, now)) return false;
+  own_.dropped_early.insert(agent);
+  later_silences_.note_timeout(now - silence);
+  return true;
+}
+
 void Membership::evict(const AgentSet& agents) {
   own_.given_up.merge(agents);
   own_.dropped_early.merge(agents);
@@ -233,8 +243,10 @@ std::optional<Cause> Membership::look_for_trouble(Time now) {
     const bool is_mutual = reports_[agent].unreachable.contains(self_) && !status.is_gone &&
                            !status.is_callable && now - time_to_confirm >= status.pending_since;
     if ((status.is_unreachable() || is_mutual) && !on_hearsay.contains(agent) &&
-        complain_of(agent, now))
+        complain_of(agent, now)) {
       cause = silence_cause(status.unreachable.value_or(Unreachable::silent));
+      later_silences_.note_timeout(std::max(status.answered_at, now - mesh_.timeout()));
+    }
     // Those that left are reported too, since their farewells may not have reached everyone.
     const bool has_left = reports_[agent].has_left;
     const bool is_news = status.is_gone && (!has_left || own_.cause) && own_.gone.insert(agent);
@@ -281,6 +293,7 @@ void Membership::step(const Wishes& wishes, Time now) {
   if (own_.cause) {
     alarmed_at_ = std::min(alarmed_at_, now);
     mesh_.hold_connections();
+    update_deferred(now);
     update_doubts(now);
   }
   // A proposer must have all that this agent knows by the time that it has its vote.
@@ -294,6 +307,7 @@ void Membership::step(const Wishes& wishes, Time now) {
   }
   if (own_.cause) seek_ruling(now);
   if (own_.cause && told_) {
+    if (!std::exchange(deferred_, {}).empty()) update_doubts(now);
     let_the_named_leave(now);
     seek_succession(wishes, now);
     publish(now);
@@ -321,6 +335,22 @@ AgentSet Membership::excused() const {
   return agents;
 }
 
+void Membership::update_deferred(Time now) {
+  deferred_ = {};
+  const AgentSet first = timed_out_ | accused_;
+  // If one of those answers somebody, it has dead links. It takes them all to find the bad end.
+  if (first.empty() || told_ || first != first - vouched_ - own_.vouched) return;
+  for (const int agent : (electorate_.everyone() - written_off()).ranks()) {
+    const PeerStatus& status = status_of(agent);
+    if (status.is_gone || !LaterSilences::is_silent(status, mesh_.timing(), now)) continue;
+    if (status.is_late && later_silences_.has_outlasted_them(status, mesh_.timing()))
+      own_.silent_later.insert(agent);
+    if (own_.silent_later.contains(agent) || silent_later_.contains(agent)) deferred_.insert(agent);
+  }
+  // Only a ballot can do without them.
+  if (!is_quorum(electorate_.everyone() - written_off() - deferred_)) deferred_ = {};
+}
+
 void Membership::update_doubts(Time now) {
   // Some packet is always being lost in a large job, so an answer since the news is enough.
   const Time news_at = std::max(
@@ -335,6 +365,7 @@ void Membership::update_doubts(Time now) {
     if (status.is_gone || reports_[agent].has_left || timed_out_.contains(agent)) continue;
     // Whatever this agent may yet find out, it is named.
     if (dead_.contains(agent) || given_up_.contains(agent)) continue;
+    if (deferred_.contains(agent)) continue;
     if (status.is_dormant ? uncalled.contains(agent)
                           : on_hearsay.contains(agent) && (status.is_late || status.is_held_up))
       continue;
@@ -469,7 +500,8 @@ bool Membership::has_settled(Time now) {
   // But its pauses stop its clock, which must not keep the others from naming whom they accuse.
   const Time cleared_by = accused_.empty() ? never : accused_at_ + time_to_clear + 2 * latency();
   const Duration patience = 3 * reminder_interval() + 2 * latency() + sender_.longest_detour();
-  return std::ranges::all_of((electorate_.everyone() - timed_out_ - gone_).ranks(), [&](int agent) {
+  const AgentSet awaited = electorate_.everyone() - timed_out_ - gone_ - deferred_;
+  return std::ranges::all_of(awaited.ranks(), [&](int agent) {
     return (status_of(agent).answered_at >= alarmed_at_ || sender_.has_answered_a_leader(agent) ||
             !staying().contains(agent)) &&
            (!reports_[agent].has_doubts ||
@@ -492,7 +524,7 @@ void Membership::seek_ruling(Time now) {
                                               verdict.cause.reason == Reason::lost);
     const bool needs_all =
         is_unexplained || exceeds(assessment_->possible, assessment_->ruling.done);
-    if (reported_.includes(staying() - timed_out_) ||
+    if (reported_.includes(staying() - timed_out_ - (needs_all ? AgentSet{} : deferred_)) ||
         (!needs_all && has_come(reported_at_ + time_to_report, now))) {
       ruling = precedent().value_or(std::move(own));
     }
@@ -770,7 +802,7 @@ void Membership::pursue(Paxos<Value>& paxos, std::optional<Value> value, Time re
   if (!paxos.proposal()) return;
   // A report may be from before a cut, or be on its way, so all that stay must vote in the first
   // phase unless they are paused.
-  const AgentSet absent = staying() - timed_out_ - paxos.voters();
+  const AgentSet absent = staying() - timed_out_ - deferred_ - paxos.voters();
   const bool is_fresh = absent.empty() || (needed != Voters::all && !paxos.proposal()->value &&
                                            are_paused(absent, paxos.proposed_at(), now));
   // It takes seconds to show that one is paused that has no room or no connection. Whoever took

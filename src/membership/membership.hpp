@@ -16,6 +16,7 @@
 #include <span>
 
 #include "membership/blame.hpp"
+#include "membership/later_silences.hpp"
 #include "membership/report_sender.hpp"
 #include "membership/traffic_limits.hpp"
 
@@ -53,6 +54,8 @@ class Membership {
   /// A connection with that agent or its processes has had no answer for the timeout. Returns
   /// whether that is news.
   bool complain_of(int agent, Time now);
+  /// The same after a shorter silence.
+  bool drop_early(int agent, Duration silence, Time now);
   /// Names them on an operator's word, in a report that goes out at the next step.
   void evict(const AgentSet& agents);
   /// As Mesh::is_paused().
@@ -153,6 +156,8 @@ class Membership {
   AgentSet accused_on_hearsay() const;
   /// Those of them that it does not even call.
   AgentSet excused() const;
+  /// Those that the ruling does without, and that only the succession waits for.
+  void update_deferred(Time now);
   void update_doubts(Time now);
   bool awaits_word_of_a_dead_link() const;
   bool awaits_word_of_deaf_links() const;
@@ -201,6 +206,8 @@ class Membership {
   /// Those that have timed out, which are reported together once there are no doubts.
   AgentSet timed_out_;
   AgentSet doubted_;
+  LaterSilences later_silences_;
+  AgentSet deferred_;
   RankSet uncallable_;
   std::map<Rank, Time> unanswered_at_;
   AgentSet deaf_;
@@ -216,6 +223,7 @@ class Membership {
   AgentSet dead_;
   AgentSet given_up_;
   AgentSet dropped_early_;
+  AgentSet silent_later_;
   /// Those that have told their processes a ruling of their own.
   AgentSet ruled_alone_;
   AgentSet accused_;

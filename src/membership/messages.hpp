@@ -90,6 +90,8 @@ struct Report {
   AgentSet dropped_early;
   /// Of those that others find unreachable, the ones that do answer it.
   AgentSet vouched;
+  /// Agents that fell silent well after those that it finds unreachable. No ruling waits for them.
+  AgentSet silent_later;
   /// Some agent has been silent for a while, so `unreachable` may be about to grow.
   bool has_doubts = false;
   /// If so, only by agents that another has found unreachable already.
@@ -125,7 +127,7 @@ struct Report {
                     self.told, self.is_ready, self.news, self.awaits_replacements, self.applicants,
                     self.has_left, self.made_by_leavers, self.has_quitter, self.is_suspect,
                     self.left, self.withdrawn, self.expects_applicant, self.has_notice,
-                    self.starved, self.shortage, self.dropped_early);
+                    self.starved, self.shortage, self.dropped_early, self.silent_later);
   }
 };
 

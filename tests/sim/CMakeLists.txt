@@ -201,6 +201,9 @@ foreach(timeout 10 20)
   add_sim_test(launcher-stops-in-a-cut_${timeout} sim
                --seed 1 --runs 300 --story launcher-stops-in-a-cut --timeout ${timeout})
 endforeach()
+add_sim_test(second-silent-host sim --seed 1 --runs 150 --story second-silent-host --timeout 30)
+add_sim_test(second-silent-host_sparse sim
+             --seed 1 --runs 50 --story second-silent-host --timeout 30 --sparse --most-to-broadcast 0)
 
 # Reports through a leader: what they cost in large jobs, and every kind of fault in small ones.
 add_sim_test(kill-among-200 sim --seed 1 --runs 12 --story kill-among-200 --timeout 30)

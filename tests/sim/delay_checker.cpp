@@ -30,6 +30,8 @@ class DelayChecker {
   }
 
   void check() {
+    if (stage_.scenario.tells_the_first_cut_alone && cohort_.roster.generation == 0)
+      check_news_of_the_first_cut();
     std::vector<bool> is_checked(cohort_.agents.size());
     for (Rank rank = 0; rank < cohort_.roster.size(); ++rank) {
       const MemberRecord& record = cohort_.records[rank];
@@ -47,6 +49,18 @@ class DelayChecker {
   }
 
  private:
+  void check_news_of_the_first_cut() {
+    const std::span<const Cut> cuts = stage_.paths.cuts();
+    for (const MemberRecord& record : cohort_.records) {
+      const auto isolates_it = [&](const Cut& cut) {
+        return std::ranges::count(cut.side_of_host, cut.side_of_host[record.body->host]) == 1;
+      };
+      if (cuts.empty() || std::ranges::any_of(cuts, isolates_it)) continue;
+      if (record.told_at > cuts.front().start + timeout + stage_.scenario.time_to_tell_a_cut)
+        return stage_.report("P4", "a second cut held back the news of the first");
+    }
+  }
+
   /// Each new trouble starts the clock again, for as long as that kind of trouble may take.
   void check_news(Rank rank) {
     const MemberRecord& record = cohort_.records[rank];

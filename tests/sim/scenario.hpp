@@ -217,6 +217,8 @@ struct Scenario {
   Duration longest_harmless_cut = harmless_cut();
   /// After the timeout. A sparse mesh is promised 5 s, though it seldom needs more than this.
   Duration time_to_tell_a_cut = 2s;
+  /// A later cut is no excuse for late news, on the hosts that neither has cut off.
+  bool tells_the_first_cut_alone = false;
   bool has_firewalls = true;
   /// Every cut that is drawn closes ports in one direction.
   bool blocks_ports = false;

@@ -727,6 +727,31 @@ Scenario faults_among_40(std::uint64_t seed) {
   return scenario;
 }
 
+/// A host is cut off, and within its timeout a second. That one dies, is cut off too, or is back
+/// before its own timeout. A third is busy, so the second can't know the epoch to be done.
+Scenario second_silent_host(std::uint64_t seed) {
+  Random random{seed + 1};
+  Scenario scenario = kill_among(random.between(5, 16), seed);
+  scenario.most_messages_per_host.reset();
+  scenario.tells_the_first_cut_alone = true;
+  const int first = random.below(scenario.host_count);
+  const int second = (first + random.between(1, scenario.host_count - 1)) % scenario.host_count;
+  Rank busy = 0;
+  while (busy == first || busy == second) ++busy;
+  scenario.faults = {{.kind = Kind::stall, .victim = busy, .length = timeout * 5 / 4}};
+  for (const int host : {first, second}) {
+    std::vector<int> sides(scenario.host_count, 1);
+    sides[host] = -1;
+    scenario.faults.push_back(
+        {.kind = Kind::partition, .delay = 1s, .victim = host, .side_of_host = std::move(sides)});
+  }
+  Fault& later = scenario.faults.back();
+  later.delay += timeout / 2 + random.up_to(timeout / 4);
+  later.kind = random.pick({Kind::partition, Kind::power_loss});
+  later.length = random.pick({timeout * 2 / 3, 10 * timeout});
+  return scenario;
+}
+
 /// Whole stretches of the ring die with the hubs, and others take their ports.
 Scenario most_die_among_40(std::uint64_t seed) {
   Random random{seed + 1};
@@ -785,6 +810,7 @@ const std::map<std::string, Story>& stories() {
       {"faults-among-40", faults_among_40},
       {"most-die-among-40", most_die_among_40},
       {"flaky-hosts-among-120", flaky_hosts_among_120},
+      {"second-silent-host", second_silent_host},
       {"sound-network", sound_network},
       {"cut-heals-in-time", cut_heals_in_time},
       {"losses-under-a-pause-limit", losses_under_a_pause_limit},

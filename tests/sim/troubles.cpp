@@ -74,6 +74,21 @@ bool Troubles::may_name(Rank rank, Time time) const {
          is_unfit(*record.body, time);
 }
 
+bool Troubles::is_behind_a_second_cut(const Body& body, const RankSet& named, Time time) const {
+  const std::span<const Cut> cuts = stage_.paths.cuts();
+  const Time end = std::min(body.ended_at, body.agent.ended_at);
+  return std::ranges::any_of(cuts, [&](const Cut& second) {
+    const auto is_first = [&](const Cut& first) {
+      const auto was_taken = [&](Rank rank) {
+        return first.separates(body.host, cohort_.body_of(rank).host);
+      };
+      return first.start + 1s < second.start && std::ranges::any_of(named.ranks(), was_taken);
+    };
+    return second.side_of_host[body.host] != 0 && second.start <= end && end <= second.end &&
+           time < second.start + timeout && std::ranges::any_of(cuts, is_first);
+  });
+}
+
 bool Troubles::may_miss_farewell(int agent, int leaver) const {
   const AgentBody& one = *cohort_.agents[agent].body;
   const AgentBody& other = *cohort_.agents[leaver].body;
