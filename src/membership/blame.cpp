@@ -145,6 +145,16 @@ Assessment assess(const ReportTable& reports, const Electorate& electorate, Agen
           possible.value()};
 }
 
+bool exceeds(const EpochByConveyor& epochs, EpochByConveyor floor) {
+  return raise_to(floor, epochs);
+}
+
+bool are_alike(const Ruling& one, const Ruling& other) {
+  return one.verdict.lost == other.verdict.lost &&
+         one.verdict.cause.reason == other.verdict.cause.reason && !exceeds(one.done, other.done) &&
+         !exceeds(other.done, one.done);
+}
+
 Verdict verdict_for(Rank rank, const Ruling& ruling) {
   const Verdict& verdict = ruling.verdict;
   if (!verdict.lost.contains(rank)) return verdict;

@@ -27,4 +27,9 @@ struct Assessment {
 /// At least one report must have a cause.
 Assessment assess(const ReportTable& reports, const Electorate& electorate, AgentSet named);
 
+/// In any conveyor.
+bool exceeds(const EpochByConveyor& epochs, EpochByConveyor floor);
+/// Whether a program would take the same course after either.
+bool are_alike(const Ruling& one, const Ruling& other);
+
 }  // namespace relay

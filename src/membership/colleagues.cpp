@@ -27,6 +27,14 @@ Duration Colleagues::latency_of(const AgentSet& agents) const {
   return most;
 }
 
+bool Colleagues::are_paused(const AgentSet& agents, Time since, Time now) {
+  bool are_all = true;
+  for (const int agent : agents.ranks()) {
+    if (agent != self_) are_all &= is_paused(agent, since, now);
+  }
+  return are_all;
+}
+
 void Colleagues::send(int agent, PeerMessage::Body message, Time now) {
   mesh_.send(electorate_.id_of(agent), encode(std::move(message)), now);
 }

@@ -22,6 +22,11 @@ class Colleagues {
   AgentSet in_touch() const;
   /// The most that a slow network adds to a round trip with any of those.
   Duration latency_of(const AgentSet& agents) const;
+  /// As Mesh::is_paused().
+  bool is_paused(int agent, Time since, Time now) {
+    return mesh_.is_paused(electorate_.id_of(agent), since, now);
+  }
+  bool are_paused(const AgentSet& agents, Time since, Time now);
 
   /// Nothing is sent to this agent itself.
   void send(int agent, PeerMessage::Body message, Time now);

@@ -17,14 +17,14 @@ std::optional<std::string> objection_to(const AgentSet& agents, const AgentSet& 
                                         const Membership& membership, const Roster& roster,
                                         int spare_nodes) {
   const Electorate& electorate = membership.electorate();
-  const AgentSet out = agents | late | membership.written_off();
+  const AgentSet out = agents | late | membership.known().written_off();
   const RankSet lost = membership.lost() | electorate.ranks_of(out);
   const auto without_them = [&](const char* consequence) {
     return concat("without ", name_ranks(roster.shown(), roster.shown_ranks(lost).ranks()),
                   lost == electorate.ranks_of(agents) ? "" : ", of which some are lost or late",
                   ", ", consequence);
   };
-  if (!membership.is_quorum(electorate.everyone() - out))
+  if (!membership.known().is_quorum(electorate.everyone() - out))
     return without_them("the rest would have no quorum");
   if (!is_within_budget(roster, lost, spare_nodes))
     return without_them("the last commit could be lost");

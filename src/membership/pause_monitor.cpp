@@ -29,7 +29,7 @@ std::optional<std::string> PauseMonitor::review(const Presence& own, Time now) {
 
   awaited_ = {};
   longest_absence_ = {};
-  const AgentSet needed = membership_.vacant_but_needed();
+  const AgentSet needed = membership_.known().vacant_but_needed();
   unawaited_ = membership_.lost() - membership_.electorate().ranks_of(needed);
   const int self = membership_.self();
   hear(self, own, now);

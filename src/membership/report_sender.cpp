@@ -33,6 +33,12 @@ void ReportSender::share_with(const AgentSet& agents, Time now) {
   holders_.merge(agents);
 }
 
+void ReportSender::broadcast(PeerMessage::Body message, Time now) {
+  // Nobody is to vote before it has heard of the alarm, and has reported in its turn.
+  share_with(colleagues_.everyone(), now);
+  colleagues_.send(colleagues_.everyone(), std::move(message), now);
+}
+
 void ReportSender::repeat_to(int agent, Time now) {
   if (report_.version == 0) return;
   holders_.insert(agent);

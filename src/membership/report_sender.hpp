@@ -23,6 +23,8 @@ class ReportSender {
   bool is_broadcasting() const { return is_broadcasting_; }
   /// Sends the report to any of those that may not have it, so that it precedes the next message.
   void share_with(const AgentSet& agents, Time now);
+  /// Sends that to all, after the report.
+  void broadcast(PeerMessage::Body message, Time now);
   /// After a new connection with that agent.
   void repeat_to(int agent, Time now);
 

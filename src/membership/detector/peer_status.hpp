@@ -63,6 +63,7 @@ struct PeerStatus {
   /// What is sent to it will not get there for now, though its kernel answers.
   bool is_stuck() const { return is_jammed && !is_being_called; }
   bool is_unreachable() const { return unreachable.has_value(); }
+  bool is_absent() const { return is_gone || is_unreachable(); }
 };
 
 }  // namespace relay

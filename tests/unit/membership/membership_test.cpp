@@ -33,7 +33,7 @@ Conduct conduct_for(const EpochByConveyor& possible, bool has_dead_link) {
   report.version = 1;
   report.vouched = set_of({0, 2});
   membership.hear(1, report, now);
-  if (has_dead_link) membership.complain_of(0, now);
+  if (has_dead_link) membership.complaints().complain_of(0, now);
   for (const Time end = now + 1min; now < end; now += 50ms) membership.step({}, now);
   return {membership.farewell().on_ruling.promised.round > 0, membership.ruling().has_value()};
 }
@@ -61,7 +61,7 @@ bool is_vote_needed(const AgentSet& cut_off, bool can_be_replaced = true) {
   for (const AgentId peer : {1, 3, 4}) mesh.add({peer}, now + 1h);
   Membership membership{roster, electorate, mesh};
   membership.own_report() = {.cause = crash_cause(), .exited = set_of({1})};
-  for (const int agent : cut_off.ranks()) membership.complain_of(agent, now);
+  for (const int agent : cut_off.ranks()) membership.complaints().complain_of(agent, now);
   const Report report{.version = 1, .cause = crash_cause(), .awaits_replacements = true};
   membership.hear(0, report, now);
   for (const Time end = now + 1s; now < end; now += 50ms) membership.step({}, now);
@@ -87,7 +87,7 @@ TEST(Membership, ComplainsOfNoDeafLinkUntilItCanOfAll) {
   Membership membership{roster, electorate, mesh};
   const Report report{.version = 1, .cause = Cause{Reason::broken_link}};
   membership.own_report() = {.cause = report.cause};
-  for (const int agent : {0, 1}) membership.note_deaf_link(agent);
+  for (const int agent : {0, 1}) membership.complaints().note_deaf_link(agent);
   const auto complaints_after_word_from = [&](int agent) {
     membership.hear(agent, report, now);
     for (const Time end = now + 3s; now < end; now += 50ms) {
@@ -109,7 +109,7 @@ struct DeafEnd {
     membership.emplace(roster, electorate, mesh);
     membership->own_report() = {.cause = deafness_cause()};
     for (int agent = 0; agent + 1 < size; ++agent) {
-      membership->note_deaf_link(agent);
+      membership->complaints().note_deaf_link(agent);
       const AgentSet accused = accused_by_all - set_of({agent});
       membership->hear(
           agent, Report{.version = 1, .cause = deafness_cause(), .unreachable = accused}, now);
@@ -168,9 +168,9 @@ TEST(Membership, APausedEndOfADeafLinkHoldsBackNoOtherNews) {
     for (const AgentId peer : {1, 2, 3}) mesh.add({peer}, now + 1h);
     Membership membership{roster, electorate, mesh};
     membership.own_report() = {.cause = Cause{Reason::broken_link}};
-    membership.note_deaf_link(0);
+    membership.complaints().note_deaf_link(0);
     membership.hear(1, Report{.version = 1, .cause = Cause{reason}}, now);
-    if (reason != Reason::aborted) membership.complain_of(2, now);
+    if (reason != Reason::aborted) membership.complaints().complain_of(2, now);
     for (const Time end = now + 3s; now < end; now += 50ms) membership.step({}, now);
     EXPECT_FALSE(membership.own_report().has_doubts);
   }

@@ -1,0 +1,131 @@
+#include "membership/admissions.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace relay {
+namespace {
+
+/// A request goes to everyone, so changes are gathered for this long.
+constexpr Duration request_delay = 50ms;
+
+}  // namespace
+
+void Admissions::hear(AgentId from, const PeerMessage::Body& message, Time now) {
+  const auto* const request = std::get_if<JoinRequest>(&message);
+  if (request == nullptr || context_.electorate().number_of(from)) return;
+  if (join_requests_.insert_or_assign(from, *request).second) introduce(from, now);
+}
+
+void Admissions::repeat_to(AgentId peer, Time now) {
+  if (join_requests_.contains(peer)) introduce(peer, now);
+  if (!context_.membership && context_.electorate().number_of(peer))
+    context_.lineage.send(peer, own_request_, now);
+}
+
+void Admissions::pass_on(const Succession& succession, Time now) {
+  for (const auto& [outsider, request] : join_requests_)
+    context_.lineage.send(outsider, succession, now);
+}
+
+void Admissions::open_generation() {
+  std::erase_if(join_requests_, [&](const auto& entry) {
+    return context_.electorate().number_of(entry.first).has_value();
+  });
+  own_request_ = {};
+}
+
+void Admissions::introduce(AgentId outsider, Time now) {
+  OtherApplicants others;
+  for (const auto& [id, request] : join_requests_) {
+    if (id != outsider) others.agents.push_back(context_.mesh.address_of(id));
+  }
+  if (!others.agents.empty()) context_.lineage.send(outsider, std::move(others), now);
+}
+
+void Admissions::announce_applicants() {
+  const auto has_seat = [&](const Member& member) {
+    return context_.roster().has_seat_for(member);
+  };
+  const auto asks_for_seat = [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.applicants, has_seat);
+  };
+  const bool is_any = std::ranges::any_of(context_.processes.applicants(), has_seat) ||
+                      (std::ranges::any_of(join_requests_, asks_for_seat) &&
+                       std::ranges::any_of(outsiders().applicants, has_seat));
+  for (auto& [incarnation, process] : context_.processes) {
+    if (process.is_member()) process.flags().has_applicant = is_any;
+  }
+}
+
+/// Only those that are connected with all the rest: one that was paused before it could be called
+/// would pass for unreachable.
+Succession Admissions::outsiders() const {
+  Succession admitted;
+  if (join_requests_.empty()) return admitted;
+  std::vector<AgentId> others;
+  for (const int agent : context_.membership->known().staying.ranks()) {
+    if (!context_.membership->status_of(agent).is_absent())
+      others.push_back(context_.electorate().id_of(agent));
+  }
+  for (const auto& [id, request] : join_requests_) {
+    const auto is_connected = [&, &connected = request.connected](AgentId other) {
+      return std::ranges::binary_search(connected, other);
+    };
+    const PeerStatus& status = context_.mesh.status_of(id);
+    if (status.is_late || status.is_absent() || !std::ranges::all_of(others, is_connected))
+      continue;
+    others.push_back(id);
+    admitted.agents.push_back(context_.mesh.address_of(id));
+    std::ranges::copy(request.applicants, std::back_inserter(admitted.applicants));
+  }
+  return admitted;
+}
+
+std::vector<AgentId> Admissions::drop_absent_outsiders() {
+  std::vector<AgentId> dropped;
+  const bool is_roster_new =
+      std::exchange(tidied_roster_, context_.roster().id) != context_.roster().id;
+  for (const AgentId peer : context_.mesh.peers()) {
+    if (!context_.mesh.status_of(peer).is_absent() || context_.electorate().number_of(peer))
+      continue;
+    // One that has gone or timed out may yet be in the next roster.
+    const bool is_regrouping =
+        context_.membership && context_.membership->own_report().cause && !is_roster_new;
+    if (is_regrouping && !context_.mesh.status_of(peer).is_gone) continue;
+    if (!context_.mesh.status_of(peer).is_gone || is_roster_new) context_.mesh.forget(peer);
+    join_requests_.erase(peer);
+    dropped.push_back(peer);
+  }
+  return dropped;
+}
+
+void Admissions::apply(Time now) {
+  JoinRequest request{context_.processes.applicants()};
+  if (!request.applicants.empty() && !has_members_left())
+    context_.processes.refuse_applicants("no member of the job is left, or none can be reached");
+  if (context_.membership) return;
+  for (const AgentId peer : context_.mesh.peers()) {
+    // The connections of a dead link stand until the kernel gives up.
+    const PeerStatus& status = context_.mesh.status_of(peer);
+    if (status.is_connected && !status.is_unreachable()) request.connected.push_back(peer);
+  }
+  if (request == own_request_) return void(request_due_ = never);
+  request_due_ = std::min(request_due_, now + request_delay);
+  if (now < request_due_) return;
+  request_due_ = never;
+  own_request_ = std::move(request);
+  for (const AgentAddress& agent : context_.roster().agents)
+    context_.lineage.send(agent.id, own_request_, now);
+}
+
+bool Admissions::has_members_left() const {
+  return std::ranges::any_of(context_.electorate().everyone().ranks(), [&](int agent) {
+    if (!context_.membership)
+      return !context_.mesh.status_of(context_.electorate().id_of(agent)).is_absent();
+    return !context_.membership->status_of(agent).is_absent() &&
+           !context_.membership->lost().includes(context_.electorate().ranks_of(agent));
+  });
+}
+
+}  // namespace relay

@@ -1,0 +1,236 @@
+#include "membership/complaints.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "os/text.hpp"
+
+namespace relay {
+namespace {
+
+/// For a write to get through to one that has complained of this agent, if their link has mended.
+constexpr Duration time_to_confirm = 1500ms;
+/// A process repeats itself more often while its call is unanswered.
+constexpr Duration life_of_an_unanswered_call = 1s;
+constexpr const char* could_not_be_called = "could not be called for the timeout";
+
+Cause silence_cause(Unreachable why) {
+  Cause cause{Reason::lost, "did not answer the network for the timeout"};
+  if (why != Unreachable::silent) cause.detail += concat(" (", describe(why), ")");
+  return cause;
+}
+
+}  // namespace
+
+bool Complaints::complain_of(int agent, Time now) {
+  if (!known_.timed_out.insert(agent)) return false;
+  known_.evidence_at = now;
+  return true;
+}
+
+bool Complaints::drop_early(int agent, Duration silence, Time now) {
+  if (!complain_of(agent, now)) return false;
+  known_.own.dropped_early.insert(agent);
+  known_.later_silences.note_timeout(now - silence);
+  return true;
+}
+
+std::optional<Cause> Complaints::look_for_trouble(Time now) {
+  std::optional<Cause> cause;
+  // A further complaint of those would only put off the ruling.
+  const AgentSet on_hearsay = accused_on_hearsay();
+  if (mesh_.is_sparse()) {
+    for (const int agent : (known_.dead - known_.own.dead).ranks())
+      mesh_.release(known_.electorate.id_of(agent));
+  }
+  for (int agent = 0; agent < known_.electorate.size(); ++agent) {
+    const PeerStatus& status = colleagues_.status_of(agent);
+    // This agent's clock may be far behind the other end's, if it was paused while their link died.
+    const bool is_mutual = known_.reports[agent].unreachable.contains(known_.self) &&
+                           !status.is_gone && !status.is_callable &&
+                           now - time_to_confirm >= status.pending_since;
+    if ((status.is_unreachable() || is_mutual) && !on_hearsay.contains(agent) &&
+        complain_of(agent, now)) {
+      cause = silence_cause(status.unreachable.value_or(Unreachable::silent));
+      known_.later_silences.note_timeout(std::max(status.answered_at, now - mesh_.timeout()));
+    }
+    // Those that left are reported too, since their farewells may not have reached everyone.
+    const bool has_left = known_.reports[agent].has_left;
+    const bool is_news =
+        status.is_gone && (!has_left || known_.own.cause) && known_.own.gone.insert(agent);
+    // Nobody waits for its farewell after that, and it may be alone in knowing of an epoch's end.
+    if (is_news && has_left) raise_to(known_.own.done, known_.reports[agent].done);
+    if (is_news && !has_left) {
+      cause = crash_cause();
+      known_.own.dead.insert(agent);
+    }
+  }
+  std::optional<Cause> of_a_link = look_at_process_links(now);
+  return of_a_link ? of_a_link : cause;
+}
+
+std::optional<Cause> Complaints::look_at_process_links(Time now) {
+  std::optional<Cause> cause;
+  // The process may just be dead, and only its agent can tell.
+  for (const Rank rank : (uncallable_ - known_.lost).ranks()) {
+    const int agent = known_.electorate.number_of(known_.roster.members[rank].agent).value();
+    if (agent != known_.self && known_.reported.contains(agent) && complain_of(agent, now)) {
+      cause = {Reason::lost, could_not_be_called};
+    }
+  }
+  for (const int agent : deaf_.ranks()) {
+    // Another loss is reason enough to regroup, and too late a complaint would miss the ruling.
+    if (known_.lost.empty() && !known_.told && known_.reported.contains(agent) &&
+        complain_of(agent, now))
+      cause = deafness_cause();
+  }
+  return cause;
+}
+
+bool Complaints::has_blamed_alone() const {
+  if (!known_.told) return false;
+  return std::ranges::any_of(deaf_.ranks(), [&](int agent) {
+    const auto accuses_it = [&](int other) {
+      return known_.reports[other].unreachable.contains(agent);
+    };
+    return known_.told->named.contains(agent) && known_.own.unreachable.contains(agent) &&
+           std::ranges::count_if(known_.electorate.everyone().ranks(), accuses_it) == 1 &&
+           known_.reports[agent].unreachable.count() <= 1;
+  });
+}
+
+/// In a sparse mesh its own clock may have started long after the accuser's, or not at all.
+AgentSet Complaints::accused_on_hearsay() const {
+  AgentSet agents =
+      mesh_.is_sparse() ? known_.accused - known_.vouched - known_.own.vouched : AgentSet{};
+  agents.erase(known_.self);
+  return agents;
+}
+
+/// It calls them before it concludes that it has no quorum, since no ballot checks that.
+AgentSet Complaints::excused() const {
+  const AgentSet agents = accused_on_hearsay();
+  if (agents.empty() ||
+      !known_.is_quorum(known_.electorate.everyone() - agents - known_.gone - known_.given_up))
+    return {};
+  return agents;
+}
+
+void Complaints::update_deferred(Time now) {
+  deferred_ = {};
+  const AgentSet first = known_.timed_out | known_.accused;
+  // If one of those answers somebody, it has dead links. It takes them all to find the bad end.
+  if (first.empty() || known_.told || first != first - known_.vouched - known_.own.vouched) return;
+  for (const int agent : (known_.electorate.everyone() - known_.written_off()).ranks()) {
+    const PeerStatus& status = colleagues_.status_of(agent);
+    if (status.is_gone || !LaterSilences::is_silent(status, mesh_.timing(), now)) continue;
+    if (status.is_late && known_.later_silences.has_outlasted_them(status, mesh_.timing()))
+      known_.own.silent_later.insert(agent);
+    if (known_.own.silent_later.contains(agent) || known_.silent_later.contains(agent))
+      deferred_.insert(agent);
+  }
+  // Only a ballot can do without them.
+  if (!known_.is_quorum(known_.electorate.everyone() - known_.written_off() - deferred_))
+    deferred_ = {};
+}
+
+void Complaints::update_doubts(const std::optional<Ruling>& decision, Time asked_at, Time now) {
+  update_deferred(now);
+  // Some packet is always being lost in a large job, so an answer since the news is enough.
+  const Time news_at = std::max({known_.evidence_at, known_.alarmed_at, asked_at});
+  const AgentSet doubted_before = std::exchange(doubted_, {});
+  const AgentSet vouched_before = std::exchange(known_.own.vouched, {});
+  known_.own.has_doubts = false;
+  const AgentSet on_hearsay = accused_on_hearsay();
+  const AgentSet uncalled = excused();
+  for (int agent = 0; agent < known_.electorate.size(); ++agent) {
+    const PeerStatus& status = colleagues_.status_of(agent);
+    if (status.is_gone || known_.reports[agent].has_left || known_.timed_out.contains(agent))
+      continue;
+    // Whatever this agent may yet find out, it is named.
+    if (known_.dead.contains(agent) || known_.given_up.contains(agent)) continue;
+    if (deferred_.contains(agent)) continue;
+    if (status.is_dormant ? uncalled.contains(agent)
+                          : on_hearsay.contains(agent) && (status.is_late || status.is_held_up))
+      continue;
+    if (status.is_held_up ||
+        (status.is_late && (status.answered_at < news_at || !status.is_callable))) {
+      doubted_.insert(agent);
+      continue;
+    }
+    if (doubted_before.contains(agent)) mended_at_ = now;
+    if (agent == known_.self || !known_.accused.contains(agent)) continue;
+    // What this agent knew before a long pause of its own says nothing of a later complaint.
+    const bool is_recent = status.answered_at > now - mesh_.timeout();
+    // A peer that was dormant may take calls, and be unable to call back.
+    const bool is_two_way = !status.is_distant || status.is_connected || status.is_jammed;
+    if (is_recent && ((status.answered_at >= known_.accused_at && is_two_way) ||
+                      vouched_before.contains(agent))) {
+      known_.own.vouched.insert(agent);
+    } else {
+      // Its kernel's acknowledgement of this is an answer.
+      if (status.is_told) colleagues_.send(agent, Pong{}, now);
+      known_.own.has_doubts = true;
+    }
+  }
+  if (decision) doubted_ = doubted_ - decision->named;
+  known_.own.has_doubts |= !doubted_.empty();
+  // It may have a complaint as soon as a paused agent reports, and nothing can be ruled before.
+  known_.own.has_doubts |= awaits_word_of_a_dead_link();
+  known_.own.has_doubts |= awaits_word_of_deaf_links();
+  known_.own.has_doubts |= awaits_unanswered_calls(now);
+  known_.own.doubts_only_the_accused =
+      !doubted_.empty() && known_.accused.includes(doubted_ | known_.timed_out);
+  if (!known_.own.has_doubts) known_.own.unreachable = known_.timed_out;
+}
+
+/// Deaf links are complained of together, or the first alone would cost its healthy end. But other
+/// news does not wait for that.
+bool Complaints::awaits_word_of_deaf_links() const {
+  if (known_.timed_out.includes(deaf_) || !deaf_.includes(known_.timed_out) ||
+      !known_.lost.empty() || known_.told)
+    return false;
+  for (int agent = 0; agent < known_.electorate.size(); ++agent) {
+    const std::optional<Cause>& cause =
+        (agent == known_.self ? known_.own : known_.reports[agent]).cause;
+    if (cause && (cause->reason == Reason::aborted || cause->reason == Reason::misuse))
+      return false;
+    if (colleagues_.status_of(agent).is_unreachable()) return false;
+  }
+  return true;
+}
+
+/// Processes make a conveyor at different times, so its dead links time out one after another. Each
+/// would cost a regroup, and perhaps its healthy end. But other news does not wait for them.
+bool Complaints::awaits_unanswered_calls(Time now) {
+  if (unanswered_at_.empty() || !known_.lost.empty() || known_.told) return false;
+  for (int agent = 0; agent < known_.electorate.size(); ++agent) {
+    const std::optional<Cause>& cause =
+        (agent == known_.self ? known_.own : known_.reports[agent]).cause;
+    if (cause && cause->reason != Reason::broken_link && cause->detail != could_not_be_called)
+      return false;
+    if (colleagues_.status_of(agent).is_unreachable()) return false;
+  }
+  return std::ranges::any_of(unanswered_at_, [&](const auto& call) {
+    const int agent = known_.electorate.number_of(known_.roster.members[call.first].agent).value();
+    // Nothing could come of it while that agent is paused, or once the pair is known to be dead.
+    return agent != known_.self && known_.reported.contains(agent) &&
+           !known_.timed_out.contains(agent) &&
+           !known_.reports[agent].unreachable.contains(known_.self) &&
+           !deadline_.has_come(std::min(call.second, known_.alarmed_at + mesh_.timeout()) +
+                                   life_of_an_unanswered_call,
+                               now);
+  });
+}
+
+bool Complaints::awaits_word_of_a_dead_link() const {
+  if (uncallable_.empty() || !known_.lost.empty() || !known_.accused.empty() || known_.told)
+    return false;
+  const auto is_a_reason = [](const Report& report) {
+    return report.cause && report.cause->reason != Reason::broken_link;
+  };
+  return std::ranges::none_of(known_.reports.all(), is_a_reason) &&
+         !known_.electorate.ranks_of(known_.reported).includes(uncallable_);
+}
+
+}  // namespace relay

@@ -1,0 +1,220 @@
+#include "membership/detector/look.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "membership/detector/own_message.hpp"
+
+namespace relay::detector {
+namespace {
+
+/// For so long after its last answer, a peer that has no room for a ping is probed once a second.
+constexpr Duration longest_probing = 10s;
+/// Last probes are further apart among many peers, which may all be silent at once.
+constexpr Duration time_per_probe = 2ms;
+/// A call and its handshake, and then the same in the other direction.
+constexpr int round_trips_to_open = 8;
+
+/// For both connections with a peer that was dormant. A new leader calls everyone at once.
+Duration time_to_open(const Context& context) {
+  return std::min<Duration>(context.timing.least_allowance,
+                            time_to_answer + static_cast<int>(context.peer_count) * 2ms) +
+         round_trips_to_open * context.latency;
+}
+
+void call_the_roll(PeerState& peer, Time now) {
+  peer.write(own_message(peer.roll_caller.call(peer.path.inbound, now)), now);
+}
+
+bool is_troubled(const PeerState& peer) {
+  return !peer.path.inbound.is_up() || !peer.path.outbound.is_up() || peer.status.is_late ||
+         peer.status.is_jammed || peer.status.is_unreachable() || peer.roll_caller.is_held_up() ||
+         peer.close_check.is_pending();
+}
+
+void update_suspicion(PeerState& peer, Time overdue_at, Time now) {
+  const Time asked_by = now - peer.path.trips.time_to_reply();
+  const bool is_silent =
+      !peer.status.is_jammed && asked_by >= overdue_at &&
+      (peer.status.is_late || asked_by >= peer.path.outbound.unacknowledged_since());
+  // Behind a firewall that works one way, the peer answers on one connection only.
+  const bool is_one_way =
+      peer.roll_caller.is_held_up() || (peer.status.is_late && !peer.status.is_callable);
+  peer.one_way_since = is_one_way ? std::min(peer.one_way_since, now) : never;
+  peer.status.is_suspect =
+      !peer.status.is_unreachable() && (is_silent || now - time_to_call >= peer.one_way_since);
+}
+
+void update_callable(PeerState& peer, Time overdue_at, Time now) {
+  const bool is_stalled = peer.calling(now).needs_call();
+  if (is_stalled) {
+    peer.data_check.try_calls(
+        peer.path, [&] { return peer.calling(now).has_no_room(); }, now);
+  } else {
+    peer.data_check = {};
+  }
+  // Once the connection has broken, what takes a plain call may be a stranger.
+  const bool is_ringing = peer.trusted_call(now) != nullptr ||
+                          (peer.path.outbound.is_up() && peer.path.dialer.call().is_ringing());
+  peer.status.is_jammed =
+      (is_ringing && !peer.data_check.has_failed()) ||
+      (now < overdue_at + peer.path.trips.latency() && peer.calling(now).has_no_room());
+  peer.status.is_callable = !is_stalled || peer.status.is_jammed;
+  if (peer.status.is_jammed) {
+    peer.liveness.note_callable(now);
+    peer.roll_answerer.note_delivery();
+  } else if (peer.status.is_callable) {
+    // A long timeout puts off the next call, but must not put off the news. Nor may a kernel that
+    // answers again after a cut, for an agent that has died in it.
+    const Time answered_at = std::max(peer.liveness.silent_since(), peer.status.answered_at);
+    peer.liveness.note_callable(
+        std::min({now - 1s, peer.path.outbound.unacknowledged_since(), answered_at}) + 1s);
+  }
+}
+
+bool ping_if_due(PeerState& peer, const wire::Bytes& ping, Time ping_at, Time now) {
+  const Timing& timing = peer.path.timing();
+  const Outbound& outbound = peer.path.outbound;
+  const bool was_probed = peer.path.inbound.end_early_probe(peer.liveness.is_urgent(), timing);
+  if (!was_probed && now >= ping_at && peer.context->peer_count > most_peers_to_ping_freely &&
+      outbound.is_all_acknowledged() && peer.path.inbound.probe_early(timing, now))
+    return true;
+  if (!outbound.is_clear()) return false;
+
+  // If only this agent's own connection has worked lately, the peer's may have died.
+  const bool is_one_way =
+      peer.status.answered_at >= peer.path.inbound.alive_at() + timing.keepalive + timing.grace();
+  // Keepalive does not show that a slow network has recovered.
+  const bool may_be_faster =
+      peer.path.trips.time_to_mend() > 0s && now >= outbound.received_at() + timing.timeout / 2;
+  // The answer to a probe can be recorded and sent again, signed or not. That to a ping can't.
+  const bool may_be_replayed =
+      peer.path.signing.is_on() && now >= outbound.moved_at() + timing.timeout;
+  if (is_one_way && (now >= ping_at || now >= peer.roll_caller.called_at() + timing.keepalive)) {
+    call_the_roll(peer, now);
+  } else if (now >= ping_at || may_be_faster || may_be_replayed || outbound.is_backed_off()) {
+    peer.write(ping, now);
+  }
+  return false;
+}
+
+void probe_for_a_pause(PeerState& peer, Time now) {
+  peer.pause_probe.discount_trouble(peer.status.troubled_at);
+  if (peer.pause_probe.phase() != PauseProbe::Phase::asking) return;
+  const bool may_be_dead = peer.status.is_jammed && peer.path.outbound.is_up() &&
+                           peer.trusted_call(now) == nullptr &&
+                           !peer.challenge.is_passed(peer.path, now);
+  if (may_be_dead) peer.challenge.make_if_due(peer.path, now);
+  peer.pause_probe.weigh(peer.path, peer.status, may_be_dead, now);
+  if (peer.pause_probe.phase() == PauseProbe::Phase::paused) {
+    peer.roll_caller.note_pause();
+  } else if (peer.path.outbound.is_clear() &&
+             now >= peer.pause_probe.next_question(peer.roll_caller.called_at())) {
+    call_the_roll(peer, now);
+  }
+}
+
+/// A distant peer may have nothing but a call to show that it is paused. An answer on that counts
+/// once the peer has had time to take it up.
+void probe_calls(PeerState& peer, Time now) {
+  const bool is_asked = peer.pause_probe.phase() == PauseProbe::Phase::asking &&
+                        !peer.pause_probe.covers(now - time_to_answer);
+  for (Call* const call : {&peer.path.dialer.call(), &peer.path.signing.trial()}) {
+    if (!call->is_ringing() || std::exchange(call->is_probed_often, is_asked) == is_asked) continue;
+    call->connection->keep_alive(is_asked ? 1s : peer.path.timing().keepalive);
+    call->connection->probe_now();
+  }
+}
+
+void judge(PeerState& peer, Time now) {
+  peer.status.unreachable =
+      peer.liveness.judge({.path = peer.path,
+                           .status = peer.status,
+                           .roll_caller = peer.roll_caller,
+                           .roll_answerer = peer.roll_answerer,
+                           .is_signed_call_ringing = peer.trusted_call(now) != nullptr,
+                           .takes_no_data = peer.data_check.has_failed(),
+                           .has_failed_challenge = peer.challenge.is_failed(peer.path, now)},
+                          now);
+  // One that has no room for a ping can show only by a probe that it is paused, and not cut off.
+  const bool needs_probes = peer.pause_probe.phase() != PauseProbe::Phase::idle &&
+                            peer.status.is_jammed &&
+                            now < peer.status.answered_at + longest_probing;
+  peer.path.inbound.probe_often(peer.liveness.is_urgent() || needs_probes, peer.path.timing());
+  if (peer.status.is_distant) probe_calls(peer, now);
+  const Duration interval = static_cast<int>(peer.context->peer_count) * time_per_probe;
+  if (!peer.liveness.is_last_chance() || !peer.path.inbound.probe_now(interval, now)) return;
+  if (peer.path.dialer.call().is_ringing()) peer.path.dialer.call().connection->probe_now();
+}
+
+void review_watch(PeerState& peer, Time now) {
+  if (peer.watch.tie() == Tie::watched) {
+    // Its old connections may have been dead, so it takes one that has worked since.
+    if (peer.path.inbound.is_up() && peer.path.outbound.is_told() &&
+        peer.path.outbound.received_at() > peer.watch.tied_at())
+      peer.status.is_distant = false;
+    return peer.watch_closely(now, now);
+  }
+  if (is_troubled(peer)) {
+    const bool is_new = peer.demanded_at != never;
+    return peer.watch_closely(is_new ? now : now + peer.path.timing().timeout, now);
+  }
+  if (!peer.watch.may_rest(now) || !peer.status.is_told ||
+      !peer.path.outbound.is_all_acknowledged())
+    return;
+  if (peer.pause_probe.phase() == PauseProbe::Phase::asking || !peer.path.dialer.is_idle()) return;
+  if (peer.watch.phase() == Watch::Phase::watched) peer.path.inbound.stop_probing();
+  peer.watch.rest();
+}
+
+}  // namespace
+
+void look_at(PeerState& peer, const wire::Bytes& ping, Time now) {
+  const Timing& timing = peer.path.timing();
+  const Outbound& outbound = peer.path.outbound;
+  const bool was_resting = peer.watch.phase() == Watch::Phase::resting;
+  peer.rouse(now);
+  if (was_resting && peer.may_part() && now >= peer.parting.offer_at(timing))
+    peer.path.outbound.write(own_message(peer.parting.offer()), peer.last_answer(), now);
+  peer.note_answers(now);
+  const Time overdue_at = peer.last_answer() + timing.keepalive + timing.grace();
+  update_callable(peer, overdue_at, now);
+  // Keepalive is tried only once, but TCP retries a ping. A short timeout can't wait for keepalive,
+  // and still leave time for a lossy network's tries.
+  const Time ping_at = std::min(overdue_at, peer.last_answer() + timing.timeout / 4);
+  const bool awaits_probe =
+      peer.watch.phase() == Watch::Phase::watched && ping_if_due(peer, ping, ping_at, now);
+
+  // A paused peer may have no room for more, and is not late while its kernel answers.
+  const Duration allowance = peer.path.trips.allowance();
+  if (outbound.is_told() && peer.path.inbound.is_up()) peer.demanded_at = never;
+  peer.status.is_being_called =
+      peer.demanded_at != never && now < peer.demanded_at + time_to_open(*peer.context);
+  peer.status.is_late = !peer.status.is_being_called &&
+                        (!outbound.is_up() || now - allowance >= outbound.unacknowledged_since()) &&
+                        (!peer.status.is_jammed || now >= overdue_at + peer.path.trips.latency());
+  if ((!outbound.is_up() && !peer.status.is_jammed) ||
+      (peer.status.is_late && now >= overdue_at + allowance))
+    peer.status.troubled_at = now;
+  probe_for_a_pause(peer, now);
+  peer.status.is_told = outbound.is_told();
+  peer.status.pending_since = peer.status.is_jammed ? never : outbound.unacknowledged_since();
+  judge(peer, now);
+  peer.roll_answerer.answer_if_held_up(peer.path, peer.status, peer.context->latency, now);
+  update_suspicion(peer, overdue_at, now);
+  if (!awaits_probe) review_watch(peer, now);
+
+  if (peer.watch.phase() == Watch::Phase::resting) {
+    peer.next_look = peer.may_part() ? peer.parting.offer_at(timing) : never;
+  } else if (awaits_probe) {
+    peer.next_look = rounded_up(now + look_interval, look_interval);
+  } else if (peer.status.is_told && outbound.is_all_acknowledged() &&
+             peer.pause_probe.phase() != PauseProbe::Phase::asking) {
+    peer.next_look = rounded_up(ping_at, std::min(timing.grace(), timing.timeout / 16));
+  } else {
+    peer.next_look =
+        rounded_up(now + 1ns, peer.status.is_unreachable() ? timing.grace() : look_interval);
+  }
+}
+
+}  // namespace relay::detector

@@ -1,0 +1,107 @@
+#include "membership/detector/peer_state.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace relay::detector {
+
+PeerState::PeerState(Context& shared, AgentAddress agent, Time now)
+    : context(&shared),
+      address(std::move(agent)),
+      status{.answered_at = now},
+      path{RoundTrips{shared.timing}, Inbound{now}, {}, {}, Signing{}},
+      liveness(now) {}
+
+Calling PeerState::calling(Time now) {
+  const Time seen_at = std::max(path.inbound.heard_at(), last_answer());
+  return {*context, address, path, liveness, close_check, seen_at, now};
+}
+
+/// A distant peer may be paused with no connection to show it. If a stranger has its port instead,
+/// those that watch it will name it.
+const Call* PeerState::trusted_call(Time now) {
+  if (const Call* const call = calling(now).signed_call()) return call;
+  const Call& call = path.dialer.call();
+  const bool would_be_told = status.is_distant && has_a_watcher && !context->is_leaving;
+  return would_be_told && call.is_ringing() && !close_check.is_pending() ? &call : nullptr;
+}
+
+void PeerState::note_answers(Time now) {
+  if (const auto waiting_since = path.outbound.collect_acknowledgements(now))
+    note_acknowledgement(*waiting_since, now);
+  if (const auto answer = path.inbound.last_answer(now)) {
+    status.answered_at = std::max(status.answered_at, *answer);
+    path.inbound.note_answer(*answer);
+  }
+  if (const Call* const call = trusted_call(now)) {
+    // A cut may pass each SYN and nothing else. But after a pause there is no time to find out.
+    const Time taken_at = path.is_just_after_waking(call->made_at) ? call->made_at : Time{};
+    status.answered_at =
+        std::max(status.answered_at, call->connection->last_answer(now).value_or(taken_at));
+  }
+}
+
+void PeerState::note_acknowledgement(Time waiting_since, Time now) {
+  Outbound& outbound = path.outbound;
+  const Time written_at = outbound.received_at();
+  if (now - waiting_since > 2 * (path.trips.latency() + fast_round_trip)) status.troubled_at = now;
+  // There is no telling when in a pause the answer came. And a cut that held up both a call and a
+  // write must not pass for a slow network.
+  const Call& call = path.dialer.call();
+  const bool is_same_delay = call.is_ringing() && call.taken_at > written_at;
+  if (written_at >= path.woken_at && !is_same_delay)
+    path.trips.note(now - std::max(written_at, waiting_since));
+  outbound.set_backed_off(outbound.connection()->keeps_back_off() &&
+                          path.inbound.heard_at() < written_at &&
+                          now - written_at > path.trips.allowance() &&
+                          context->peer_count <= most_peers_to_ping_freely);
+  status.answered_at = std::max(status.answered_at, written_at);
+  liveness.note_callable(now);
+  roll_answerer.note_delivery();
+}
+
+void PeerState::rouse(Time now) {
+  if (watch.phase() == Watch::Phase::resting) start_clocks(now);
+}
+
+void PeerState::start_clocks(Time now) {
+  watch.rouse(path.timing(), now);
+  liveness.note_answer(watch.presumed_answer());
+  liveness.note_callable(watch.presumed_answer());
+  path.inbound.note_answer(watch.presumed_answer());
+  look_soon(now);
+}
+
+void PeerState::watch_closely(Time until, Time now) {
+  parting.take_back_offer();
+  rouse(now);
+  if (watch.phase() != Watch::Phase::watched) path.inbound.probe_as_usual(path.timing());
+  watch.watch(until);
+}
+
+bool PeerState::may_part() const {
+  return watch.tie() == Tie::passing && watch.phase() != Watch::Phase::watched &&
+         !context->is_leaving && !context->holds_connections;
+}
+
+void PeerState::write(const wire::Bytes& message, Time now) {
+  rouse(now);
+  parting.note_write(now);
+  path.outbound.write(message, last_answer(), now);
+  is_stirred = true;
+  look_soon(now);
+}
+
+void PeerState::write_news(const wire::Bytes& message, Time now) {
+  write(message, now);
+  path.outbound.mark_as_news();
+  status.is_told = false;
+}
+
+void PeerState::look_soon(Time now) {
+  const Time look_at = rounded_up(now + 1ns, look_interval);
+  next_look = std::min(next_look, look_at);
+  context->step_by(look_at);
+}
+
+}  // namespace relay::detector

@@ -1,0 +1,118 @@
+#include "membership/findings.hpp"
+
+#include <algorithm>
+
+#include "membership/departures.hpp"
+
+namespace relay {
+
+Findings::Findings(const Roster& members, const Electorate& agents, int own_number)
+    : roster(members),
+      electorate(agents),
+      self(own_number),
+      reports(agents.size()),
+      heard_at(agents.size()),
+      departing(departing_in(members, agents)),
+      left(departing),
+      staying(agents.everyone()) {}
+
+void Findings::merge(std::span<const int> authors, const Report& report, Duration timeout,
+                     Time now) {
+  if (authors.empty() || report.version <= reports[authors.front()].version) return;
+  if (report.told) {
+    for (const int author : authors) ruled_alone.insert(author);
+  }
+  const RankSet ranks =
+      report.exited | report.expelled | electorate.ranks_of(report.gone | report.given_up);
+  // Without a quorum, each that has ruled goes home. That must not put off the news for the next.
+  const AgentSet homeward = told || is_quorum(staying) ? AgentSet{} : ruled_alone;
+  if (!gone.includes(report.gone - homeward) ||
+      !lost.includes(ranks - electorate.ranks_of(homeward)))
+    evidence_at = now;
+  lost.merge(ranks);
+  gone.merge(report.gone);
+  dropped_early.merge(report.dropped_early);
+  silent_later.merge(report.silent_later);
+  dead.merge(report.dead);
+  given_up.merge(report.given_up);
+  if (authors.front() != self) vouched.merge(report.vouched);
+  if (!alarm) alarm = report.cause;
+  if (!(accused | timed_out).includes(report.unreachable - report.dropped_early))
+    later_silences.note_timeout(now - timeout);
+  if (accused.merge(report.unreachable)) accused_at = now;
+  const auto shared = std::make_shared<const Report>(report);
+  for (const int author : authors) {
+    if (report.unreachable != reports[author].unreachable) evidence_at = now;
+    if (report.is_final() && reported.insert(author)) reported_at = now;
+    reports.set(author, shared);
+  }
+  assessment.reset();
+}
+
+std::optional<Leavers> Findings::leavers() const {
+  if (own.cause || lost.empty()) return std::nullopt;
+  std::optional<Leavers> leavers;
+  for (const Report& report : reports.all()) {
+    if (!report.done_by_leavers) continue;
+    if (!leavers)
+      leavers = {.done_by_all = *report.done_by_leavers, .made_by_all = report.made_by_leavers};
+    raise_to(leavers->done, report.done);
+    lower_to(leavers->done_by_all, *report.done_by_leavers);
+    lower_to(leavers->made_by_all, report.made_by_leavers);
+  }
+  return leavers;
+}
+
+bool Findings::has_quitter() const {
+  return std::ranges::any_of(reports.all(), &Report::has_quitter);
+}
+
+bool Findings::has_heir() const {
+  return std::ranges::any_of(electorate.everyone().ranks(), [&](int agent) {
+    return agent != self && !reports[agent].has_notice &&
+           !lost.includes(electorate.ranks_of(agent));
+  });
+}
+
+bool Findings::have_all_gone() const {
+  RankSet ended = electorate.ranks_of(dead) | own.exited;
+  for (const Report& report : reports.all()) ended.merge(report.exited);
+  return ended.count() >= roster.size();
+}
+
+bool Findings::awaits_replacements() const {
+  return std::ranges::any_of(reports.all(), &Report::awaits_replacements);
+}
+
+AgentSet Findings::vacant_but_needed() const {
+  if (!own.cause) return {};
+  AgentSet occupied;
+  AgentSet vacant;
+  AgentSet unready;
+  for (const int agent : (staying - gone - given_up).ranks()) {
+    if (reports[agent].has_left) continue;
+    const RankSet& ranks = electorate.ranks_of(agent);
+    (!ranks.empty() && lost.includes(ranks) ? vacant : occupied).insert(agent);
+    if (!reports[agent].is_ready) unready.insert(agent);
+  }
+  // One that is ready has only its vote left to give.
+  return is_quorum(occupied) ? vacant - (vacant - unready) : vacant;
+}
+
+std::optional<Ruling> Findings::precedent() const {
+  const bool has_quorum = is_quorum(staying);
+  const Ruling& assessed = assessment->ruling;
+  for (const int agent : staying.ranks()) {
+    const std::optional<Ruling>& theirs = agent == self ? own.told : reports[agent].told;
+    if (!theirs || theirs->named.contains(agent) || theirs->named.contains(self) ||
+        exceeds(assessed.done, theirs->done)) {
+      continue;
+    }
+    // It must not cost the job anyone who could stay, nor keep any that can't.
+    if (has_quorum ? theirs->named == assessed.named : assessed.named.includes(theirs->named))
+      return theirs;
+  }
+  return std::nullopt;
+}
+
+}  // namespace relay

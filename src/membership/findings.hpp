@@ -1,0 +1,86 @@
+// What one agent knows of one generation: the reports, and what follows from them. The parts of
+// Membership share this, and keep only their own few fields.
+#pragma once
+
+#include <span>
+
+#include "membership/blame.hpp"
+#include "membership/later_silences.hpp"
+
+namespace relay {
+
+struct Findings {
+  /// The references must outlive this.
+  Findings(const Roster& members, const Electorate& agents, int own_number);
+
+  /// Takes in a report that all those have made, unless it is an old one.
+  void merge(std::span<const int> authors, const Report& report, Duration timeout, Time now);
+
+  bool is_quorum(const AgentSet& agents) const { return electorate.is_quorum(agents, left); }
+  /// Those that a report has named or accused, or that this agent has complained of.
+  AgentSet written_off() const { return gone | accused | timed_out | given_up | own.given_up; }
+  /// Once some have left, while all else is well.
+  std::optional<Leavers> leavers() const;
+  /// In any agent's Report.
+  bool has_quitter() const;
+  /// Whether some agent without notice has a process left, which could take over from the rest.
+  bool has_heir() const;
+  /// Whether every member is known to have gone. Nobody can then regroup.
+  bool have_all_gone() const;
+  /// Whether any agent's processes have asked to regroup, and wait for newcomers.
+  bool awaits_replacements() const;
+  /// The agents whose ranks are all lost, but without whose word the rest can't rule or regroup.
+  AgentSet vacant_but_needed() const;
+  /// What an agent that stays has told its processes without a decision, if this one can too. There
+  /// must be an assessment.
+  std::optional<Ruling> precedent() const;
+
+  const Roster& roster;
+  const Electorate& electorate;
+  const int self;
+
+  /// By agent. This agent's is the one that it last sent.
+  ReportTable reports;
+  std::vector<Time> heard_at;
+  Report own;
+  /// Those that have timed out here, which are reported together once there are no doubts.
+  AgentSet timed_out;
+  LaterSilences later_silences;
+  /// What this agent's processes are to be told.
+  std::optional<Ruling> told;
+
+  std::optional<Cause> alarm;
+  AgentSet reported;
+  /// The roster's and the decided ruling's, so the same for all that propose a succession.
+  AgentSet departing;
+  /// Those, and those that have said farewell.
+  AgentSet left;
+  /// Those that have told their processes a ruling of their own.
+  AgentSet ruled_alone;
+
+  // As in a Report, for all that there have been.
+  AgentSet gone;
+  AgentSet dead;
+  AgentSet given_up;
+  AgentSet dropped_early;
+  AgentSet silent_later;
+  AgentSet accused;
+  /// Not by this agent, whose word counts only while it stands by it.
+  AgentSet vouched;
+  /// The ranks that any report or ruling has given up.
+  RankSet lost;
+
+  /// Until the next report.
+  std::optional<Assessment> assessment;
+  /// The agents that were not named when the reports were last judged.
+  AgentSet staying;
+
+  /// When this agent first halted its processes.
+  Time alarmed_at = never;
+  /// When the last loss or complaint became known, and the last agent reported for the first time.
+  Time evidence_at;
+  Time reported_at;
+  Time accused_at;
+};
+
+}  // namespace relay

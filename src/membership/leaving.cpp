@@ -1,0 +1,75 @@
+#include "membership/leaving.hpp"
+
+#include <algorithm>
+
+namespace relay {
+
+void Leaving::begin(Time now) {
+  if (farewell_) return;
+  for (const auto& [incarnation, process] : context_.processes)
+    context_.processes.note_exit(incarnation);
+  if (context_.membership && !context_.membership->own_report().cause)
+    context_.processes.read_ledgers();
+  farewell_ = context_.membership ? context_.membership->farewell() : Farewell{};
+  context_.mesh.begin_to_leave();
+  is_farewell_held_ = context_.membership && context_.mesh.is_sparse();
+  if (!is_farewell_held_) return finish_leaving(now);
+  const std::optional<Ruling>& ruling = context_.membership->ruling();
+  farewells_.leave({context_.mesh.self().id, context_.roster().id, context_.roster().generation,
+                    context_.lineage.succession(), context_.roster().previous_id, *farewell_},
+                   ruling ? ruling->named : AgentSet{}, now);
+}
+
+void Leaving::step(Time now) {
+  farewells_.step(now);
+  if (is_farewell_held_ && farewells_.missed()) finish_leaving(now);
+  if (farewell_)
+    context_.processes.refuse_applicants("this node has left the job, as all its members have");
+}
+
+void Leaving::repeat_to(AgentId peer, Time now) {
+  farewells_.repeat_to(peer, now);
+  if (!farewell_) return;
+  // This agent may be the last that could tell it the ruling.
+  if (context_.membership && context_.membership->decision())
+    context_.lineage.send(peer, *context_.membership->decision(), now);
+  say_farewell(peer, now);
+}
+
+void Leaving::finish_leaving(Time now) {
+  is_farewell_held_ = false;
+  for (const AgentId peer : farewells_.missed().value_or(std::set<AgentId>{}))
+    context_.mesh.watch(peer, now);
+  for (const AgentId peer : context_.mesh.peers()) say_farewell(peer, now);
+}
+
+void Leaving::say_farewell(AgentId peer, Time now) {
+  if (is_farewell_held_ || context_.mesh.status_of(peer).is_gone) return;
+  // One that is behind would take it for a lost vote. One that is no member may be far behind.
+  if (context_.lineage.succession())
+    context_.lineage.bring_up_to_date(peer,
+                                      context_.electorate().number_of(peer)
+                                          ? context_.roster().previous_id
+                                          : context_.roster().id,
+                                      now);
+  context_.lineage.send(peer, *farewell_, now);
+}
+
+bool Leaving::is_over(const std::set<AgentId>& dropped_early) const {
+  const auto is_owed = [&](AgentId peer) {
+    if (farewells_.missed()) return farewells_.missed()->contains(peer);
+    return context_.membership && context_.electorate().number_of(peer);
+  };
+  const auto is_done_with = [&](AgentId peer) {
+    const PeerStatus& status = context_.mesh.status_of(peer);
+    // The job did not wait out its silence, and so neither does the farewell.
+    if (dropped_early.contains(peer) && status.is_late) return true;
+    // A distant one may have ended long ago, and has had the farewell or has no need of it.
+    return status.is_told || status.has_closed || status.is_absent() ||
+           (status.is_distant && (status.is_late || !status.is_connected) && !is_owed(peer));
+  };
+  return farewell_ && !is_farewell_held_ &&
+         std::ranges::all_of(context_.mesh.peers(), is_done_with);
+}
+
+}  // namespace relay

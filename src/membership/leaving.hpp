@@ -1,0 +1,36 @@
+// An agent's own farewell: whom it tells, and when it may end.
+#pragma once
+
+#include "membership/agent_context.hpp"
+#include "membership/farewell_relay.hpp"
+
+namespace relay {
+
+class Leaving {
+ public:
+  /// `farewells` must outlive this.
+  Leaving(const AgentContext& context, FarewellRelay& farewells)
+      : context_(context), farewells_(farewells) {}
+
+  /// Any process that is still here is lost.
+  void begin(Time now);
+  bool has_begun() const { return farewell_.has_value(); }
+  /// These two also serve those that leave through this agent.
+  void step(Time now);
+  void repeat_to(AgentId peer, Time now);
+  /// Whether each peer has the farewell, has gone or timed out, or is silent and `dropped_early`.
+  bool is_over(const std::set<AgentId>& dropped_early) const;
+
+ private:
+  void finish_leaving(Time now);
+  void say_farewell(AgentId peer, Time now);
+
+  AgentContext context_;
+  FarewellRelay& farewells_;
+  /// Once it leaves.
+  std::optional<Farewell> farewell_;
+  /// Until another has passed it on, it tells nobody itself.
+  bool is_farewell_held_ = false;
+};
+
+}  // namespace relay

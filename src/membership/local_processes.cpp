@@ -1,0 +1,258 @@
+#include "membership/local_processes.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "membership/pause_monitor.hpp"
+#include "os/text.hpp"
+
+namespace relay {
+
+void LocalProcesses::hear(LocalProcess& process, const FromProcess& message, Time now) {
+  if (const auto* const cause = std::get_if<Cause>(&message)) {
+    if (process.rank && !process.request) raise_alarm(*cause);
+  } else if (const auto* const request = std::get_if<RegroupRequest>(&message)) {
+    process.request = *request;
+    process.asked_at = now;
+    process.standing.is_carrying_on = true;
+    const char* const why = request->news.asks_for_hand_over
+                                ? "a process is leaving, and hands over its state first"
+                                : "a process called regroup()";
+    if (!has_told_ruling_) raise_alarm({Reason::regrouping, why});
+  } else if (const auto* const shortage = std::get_if<Shortage>(&message)) {
+    if (!process.rank) return;
+    Report& report = membership_->own_report();
+    if (report.starved.empty()) report.shortage = *shortage;
+    report.starved.insert(*process.rank);
+    raise_alarm(shortage->cause);
+  } else if (std::holds_alternative<FailureSeen>(message)) {
+    process.standing.has_failed = true;
+    process.standing.is_carrying_on = false;
+  } else if (const auto* const leave = std::get_if<Leave>(&message)) {
+    process.has_left = true;
+    process.has_called_leave = !leave->is_implicit;
+    process.has_left_excluded = process.rank && membership_->is_excluded(*process.rank);
+    note_exit(process.standing.member.incarnation);
+  }
+}
+
+void LocalProcesses::note_exit(std::uint64_t incarnation, bool is_orderly) {
+  LocalProcess& process = processes_.at(incarnation);
+  if (!std::exchange(process.is_present, false)) return;
+  process.has_exited_in_order = is_orderly;
+  if (process.rank && process.standing.has_failed && !process.request &&
+      process.ledger->header().conduct.has_chosen_to_end)
+    membership_->own_report().has_quitter = true;
+  process.standing.is_carrying_on = false;
+  process.request.reset();
+  if (process.rank) report_exit(process);
+}
+
+void LocalProcesses::report_exit(const LocalProcess& process) {
+  Report& report = membership_->own_report();
+  report.exited.insert(*process.rank);
+  if (!process.has_left)
+    return raise_alarm(process.has_exited_in_order ? exit_cause() : crash_cause());
+  if (!process.was_refused) report.left.insert(*process.rank);
+  if (!process.was_refused && process.has_called_leave) report.withdrawn.insert(*process.rank);
+  if (has_told_ruling_) report.dismissed.insert(*process.rank);
+  if (report.cause) return;
+  auto [done, possible, made] = process.ledger->read();
+  // It may have been told of its last epoch by this agent, and not by the endgame.
+  if (leavers_) raise_to(done, leavers_->done);
+  raise_to(report.done, done);
+  if (!report.done_by_leavers) {
+    report.done_by_leavers = done;
+    report.made_by_leavers = made;
+  }
+  lower_to(report.made_by_leavers, made);
+  lower_to(*report.done_by_leavers, done);
+}
+
+bool LocalProcesses::is_carrying_on() const {
+  return std::ranges::any_of(processes_, [](const auto& entry) {
+    return entry.second.rank && entry.second.standing.is_carrying_on;
+  });
+}
+
+void LocalProcesses::close_generation(const RanksByIncarnation& staying) {
+  // The others may have gone on before this agent heard that anything was wrong.
+  Ruling ruling{.verdict = {crash_cause()}, .done = membership_->own_report().done};
+  for (Rank rank = 0; rank < roster().size(); ++rank) {
+    if (!staying.contains(roster().members[rank].incarnation)) ruling.verdict.lost.insert(rank);
+  }
+  for (auto& [incarnation, process] : processes_) {
+    if (process.is_member() && !has_told_ruling_) notices_.push_back({{incarnation}, ruling});
+    if (process.request && !staying.contains(incarnation)) refuse(process, refusal_of_the_excluded);
+    process.rank.reset();
+  }
+  leavers_.reset();
+  has_told_ruling_ = false;
+}
+
+void LocalProcesses::admit(const RanksByIncarnation& ranks) {
+  // A refusal can't be taken back, so that process is lost to this generation though it runs. A
+  // newcomer beside it would be told that a live neighbour is lost. The node gives up as a whole.
+  const auto is_seated_in_vain = [&](const auto& entry) {
+    const LocalProcess& process = entry.second;
+    return process.is_present && process.was_refused && !process.request &&
+           ranks.contains(entry.first);
+  };
+  if (std::ranges::any_of(processes_, is_seated_in_vain))
+    refuse_applicants("this node was cut off from the quorum, and its members have given up");
+
+  std::vector<const LocalProcess*> absent;
+  for (auto& [incarnation, process] : processes_) {
+    const auto found = ranks.find(incarnation);
+    if (found == ranks.end()) continue;
+    // One that was refused meanwhile is not waiting for this, and is lost to it.
+    const bool is_waiting = process.is_waiting_to_join() || process.request;
+    process.request.reset();
+    process.is_present &= is_waiting;
+    process.rank = found->second;
+    process.standing = {.member = process.standing.member,
+                        .generation = roster().generation,
+                        .working_generation = roster().has_only_leavers
+                                                  ? process.standing.working_generation
+                                                  : roster().generation,
+                        .is_carrying_on = is_waiting};
+    process.is_new = false;
+    process.was_refused &= !is_waiting;
+    process.ledger->reset();
+    if (!is_waiting) absent.push_back(&process);
+  }
+  for (const LocalProcess* const process : absent) report_exit(*process);
+  tell_members(PackedRoster{roster()});
+}
+
+int LocalProcesses::spare_nodes() const {
+  int most = 0;
+  for (const auto& [incarnation, process] : processes_) {
+    if (process.is_member()) most = std::max<int>(most, process.flags().spare_nodes);
+  }
+  return most;
+}
+
+void LocalProcesses::raise_alarm(const Cause& cause) {
+  Report& report = membership_->own_report();
+  if (!report.cause) {
+    for (auto& [incarnation, process] : processes_) {
+      if (process.rank) process.ledger->header().is_halted = true;
+    }
+    read_ledgers();
+  }
+  if (report.cause && *report.cause <= cause) return;
+  report.cause = cause;
+}
+
+void LocalProcesses::read_ledgers() {
+  Report& report = membership_->own_report();
+  std::optional<EpochByConveyor> possible;
+  for (auto& [incarnation, process] : processes_) {
+    if (!process.rank) continue;
+    const LedgerMemory::Reading reading = process.ledger->read();
+    raise_to(report.done, reading.done);
+    if (!possible) possible = reading.possible;
+    lower_to(*possible, reading.possible);
+  }
+  if (leavers_) raise_to(report.done, leavers_->done);
+  report.possible = possible.value_or(EpochByConveyor{});
+  raise_to(report.possible, report.done);
+}
+
+Presence LocalProcesses::presence(Time now) const {
+  Presence presence;
+  for (const auto& [incarnation, process] : processes_) {
+    if (!process.is_member() || membership_->lost().contains(*process.rank)) continue;
+    const Duration away = std::min<Duration>(process.absence(now), 24h);
+    presence.is_any_waiting |= away < PauseMonitor::lapse;
+    if (away < PauseMonitor::lapse) continue;
+    presence.absences.push_back({*process.rank, static_cast<std::uint32_t>(away / 1ms)});
+  }
+  return presence;
+}
+
+void LocalProcesses::publish_lateness(const Mesh& mesh, Time now) {
+  for (auto& [incarnation, process] : processes_) {
+    if (process.is_present) process.ledger->header().lateness.looked_at = now;
+  }
+  for (const AgentId peer : mesh.peers()) {
+    const PeerStatus& status = mesh.status_of(peer);
+    if (!status.is_late || status.is_absent()) continue;
+    for (auto& [incarnation, process] : processes_) {
+      if (process.is_member()) process.ledger->header().lateness.of(peer) = now;
+    }
+  }
+}
+
+Wishes LocalProcesses::wishes() const {
+  Wishes wishes{.is_ready = true, .allow_minority = true};
+  if (!membership_->ruling()) return {};
+  for (const auto& [incarnation, process] : processes_) {
+    if (!process.is_member() || membership_->is_excluded(*process.rank)) continue;
+    if (!process.request) return {};
+    const Time due =
+        process.asked_at +
+        std::min<std::uint64_t>(process.request->replacement_wait_ms, 1ULL << 40) * 1ms;
+    wishes.replacements_due = std::max(due, wishes.replacements_due.value_or(due));
+    if (!process.request->waits_only_for_expected)
+      wishes.unexpected_due = std::max(due, wishes.unexpected_due);
+    wishes.allow_minority &= process.request->allow_minority;
+    wishes.news.merge(process.request->news);
+  }
+
+  return wishes;
+}
+
+std::vector<Member> LocalProcesses::applicants() const {
+  std::vector<Member> members;
+  for (const auto& [incarnation, process] : processes_) {
+    if (process.is_waiting_to_join()) members.push_back(process.standing.member);
+  }
+  return members;
+}
+
+void LocalProcesses::tell_news() {
+  if (auto leavers = membership_->known().leavers(); leavers && leavers != leavers_) {
+    leavers_ = std::move(leavers);
+    tell_members(*leavers_);
+  }
+  if (!membership_->ruling()) return;
+  if (!std::exchange(has_told_ruling_, true)) tell_members(*membership_->ruling());
+  for (auto& [incarnation, process] : processes_) {
+    if (!process.request) continue;
+    if (membership_->is_excluded(*process.rank)) {
+      refuse(process, refusal_of_the_excluded);
+    } else if (membership_->minority() && !process.request->allow_minority) {
+      refuse(process,
+             concat("only ", *membership_->minority(), " of ",
+                    membership_->electorate().votes_of(membership_->electorate().everyone()),
+                    " nodes are on this side, and the rest may be carrying on without them"));
+    }
+  }
+}
+
+void LocalProcesses::refuse(LocalProcess& process, std::string why) {
+  process.request.reset();
+  process.was_refused = true;
+  process.standing.is_carrying_on = false;
+  notices_.push_back({{process.standing.member.incarnation}, Refusal{std::move(why)}});
+}
+
+void LocalProcesses::refuse_applicants(const char* why) {
+  for (auto& [incarnation, process] : processes_) {
+    if (!process.is_waiting_to_join()) continue;
+    refuse(process, why);
+    process.is_present = false;
+  }
+}
+
+void LocalProcesses::tell_members(ToProcess message) {
+  Notice notice{.message = std::move(message)};
+  for (const auto& [incarnation, process] : processes_) {
+    if (process.is_member()) notice.to.push_back(incarnation);
+  }
+  notices_.push_back(std::move(notice));
+}
+
+}  // namespace relay

@@ -1,0 +1,44 @@
+#include "membership/slow_host_watch.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "os/text.hpp"
+
+namespace relay {
+
+void SlowHostWatch::hear_process(const Pace& pace, Time now) {
+  if (auto own = paces_.hear_process(pace, now))
+    hear_pace(context_.mesh.self().id, std::move(*own), now);
+}
+
+void SlowHostWatch::hear_pace(AgentId from, Pace pace, Time now) {
+  if (context_.membership->own_report().cause) return;
+  if (context_.membership->self() != 0) {
+    // None must pile up in front of one that is paused.
+    if (from == context_.mesh.self().id && !context_.membership->status_of(0).is_jammed)
+      context_.lineage.send(context_.electorate().id_of(0), std::move(pace), now);
+    return;
+  }
+  const auto speaker = std::ranges::find_if(
+      context_.processes, [](const auto& entry) { return entry.second.is_member(); });
+  for (const SlowHost& slow :
+       paces_.hear_host(from, std::move(pace), context_.electorate().size(), now)) {
+    const RankSet& ranks =
+        context_.electorate().ranks_of(context_.electorate().number_of(slow.agent).value());
+    const Warning warning{concat("the host of ", name_ranks(context_.roster(), ranks.ranks()),
+                                 " sets the job's pace: ", slow.evidence)};
+    if (speaker != context_.processes.end()) context_.processes.tell({{speaker->first}, warning});
+    slow.agent == context_.mesh.self().id ? hear_too_slow(now)
+                                          : context_.lineage.send(slow.agent, TooSlow{}, now);
+  }
+}
+
+void SlowHostWatch::hear_too_slow(Time now) {
+  // If host after host is the slowest, the cause is not in them.
+  const int rest = context_.roster().size() -
+                   context_.electorate().ranks_of(context_.membership->self()).count();
+  if (drains_if_slow_ && 2 * rest >= context_.roster().launch_size) drain_.order(now);
+}
+
+}  // namespace relay
