@@ -61,6 +61,16 @@ std::optional<Ruling> LoneRuling::ruling_of_the_other_side(Time ready_at) const 
   return std::nullopt;
 }
 
+std::optional<Ruling> LoneRuling::vote_of_this_side() const {
+  for (const int agent : known_.staying.ranks()) {
+    const std::optional<Ruling>& voted = known_.reports[agent].voted;
+    if (voted && !voted->named.contains(known_.self) &&
+        !exceeds(known_.assessment->ruling.done, voted->done))
+      return voted;
+  }
+  return std::nullopt;
+}
+
 bool LoneRuling::may_rule_alone(Time ready_at, Time now) {
   // No ballot shows who is still there, and a report may be from a host that has been lost since.
   // So each that this ruling would keep must answer afresh, or time out.

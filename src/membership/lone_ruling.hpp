@@ -32,6 +32,8 @@ class LoneRuling {
   bool may_rule_alone(Time ready_at, Time now);
   /// What those that it has accused would decide, if they are a quorum that names this one.
   std::optional<Ruling> ruling_of_the_other_side(Time ready_at) const;
+  /// What another that stays has voted for, if this agent can tell that too.
+  std::optional<Ruling> vote_of_this_side() const;
   bool are_most_paused(Time now);
 
  private:

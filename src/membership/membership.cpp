@@ -117,6 +117,7 @@ bool Membership::is_well_formed(const Report& report) const {
          report.withdrawn.fits(roster_.size()) && report.dismissed.fits(roster_.size()) &&
          report.expelled.fits(roster_.size()) && report.starved.fits(roster_.size()) &&
          (!report.told || is_well_formed(*report.told)) &&
+         (!report.voted || is_well_formed(*report.voted)) &&
          are_agents(report.gone, report.dead, report.given_up, report.unreachable, report.vouched,
                     report.dropped_early, report.silent_later);
 }
@@ -163,6 +164,8 @@ void Membership::step(const Wishes& wishes, Time now) {
     known_.alarmed_at = std::min(known_.alarmed_at, now);
     mesh_.hold_connections();
     update_doubts(now);
+    if (!known_.told && !known_.is_quorum(electorate_.everyone() - known_.written_off()))
+      known_.own.voted = judging_.vote().value;
   }
   // A proposer must have all that this agent knows by the time that it has its vote.
   if (!votes_.empty()) published_at_ = {};
@@ -294,7 +297,10 @@ void Membership::seek_ruling(Time now) {
       has_quorum ? !known_.staying.contains(self_) && !is_unexplained && alone_.are_most_paused(now)
                  : alone_.may_rule_alone(ruling_ready_at_, now);
   if (!may_tell) return;
-  if (!has_quorum) ruling = alone_.ruling_of_the_other_side(ruling_ready_at_).value_or(*ruling);
+  if (!has_quorum) {
+    ruling = alone_.ruling_of_the_other_side(ruling_ready_at_).value_or(*ruling);
+    ruling = alone_.vote_of_this_side().value_or(*ruling);
+  }
   // What it has voted for may have been decided, and others told so.
   known_.told = judging_.vote().value.value_or(*ruling);
   known_.own.told = known_.told;

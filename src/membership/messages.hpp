@@ -98,6 +98,8 @@ struct Report {
   bool doubts_only_the_accused = false;
   /// What its processes have been told, once it has found no quorum.
   std::optional<Ruling> told;
+  /// What it had voted for by then. That may have been decided, so its whole side is told that.
+  std::optional<Ruling> voted;
 
   /// All its processes that are still there wait in regroup().
   bool is_ready = false;
@@ -127,7 +129,7 @@ struct Report {
                     self.told, self.is_ready, self.news, self.awaits_replacements, self.applicants,
                     self.has_left, self.made_by_leavers, self.has_quitter, self.is_suspect,
                     self.left, self.withdrawn, self.expects_applicant, self.has_notice,
-                    self.starved, self.shortage, self.dropped_early, self.silent_later);
+                    self.starved, self.shortage, self.dropped_early, self.silent_later, self.voted);
   }
 };
 

@@ -27,6 +27,8 @@ add_sim_test(eviction_before_a_pause sim --seed 754633297 --scale mixed --depart
 add_sim_test(minority_goes_home_one_by_one sim --seed 754633143 --scale mixed --departures)
 add_sim_test(minorities_go_home_one_by_one sim --seed 633945357 --scale mixed)
 add_sim_test(minority_goes_home_after_a_cut sim --seed 2183920572 --scale mixed --timeout 10)
+add_sim_test(farewell_carries_the_ruling sim --seed 102011667 --scale mixed --departures)
+add_sim_test(minority_tells_its_vote sim --seed 103022998 --scale mixed)
 add_sim_test(fresh_departures campaign --runs 2000 --departures)
 add_sim_test(port_taken_before_the_close sim --seed 2853301259 --scale mixed --taken-ports)
 add_sim_test(cut_off_with_no_watch_left sim --seed 3470987877 --scale mixed --taken-ports)

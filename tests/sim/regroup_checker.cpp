@@ -248,6 +248,8 @@ class RegroupChecker {
       const Body& body = process->body();
       if (&body.agent != agent.body) continue;
       if (body.has_crashed || body.is_alive()) return std::nullopt;
+      // It may be a spare, and have been named in a later generation.
+      if (troubles_.is_unfit(body, body.ended_at)) return std::nullopt;
       last = std::max(last, body.ended_at);
     }
     for (const Rank rank : agent.ranks.ranks()) {
