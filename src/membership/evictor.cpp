@@ -47,15 +47,15 @@ void Evictor::apply_short_timeout(Time now) {
 }
 
 void Evictor::close_generation() {
-  const Findings& known = context_.membership->known();
-  for (const int agent : (known.dropped_early | known.own.dropped_early).ranks())
-    dropped_early_.insert(context_.electorate().id_of(agent));
+  for (const auto& [agent, time] : context_.membership->known().dropped_early)
+    dropped_early_[context_.electorate().id_of(agent)] = time;
   short_timeout_ = {};
 }
 
 void Evictor::open_generation() {
-  std::erase_if(dropped_early_,
-                [&](AgentId id) { return context_.electorate().number_of(id).has_value(); });
+  std::erase_if(dropped_early_, [&](const auto& entry) {
+    return context_.electorate().number_of(entry.first).has_value();
+  });
   // A succession may have overtaken the order. Nothing has been committed since it was judged.
   if (context_.membership) evict(std::exchange(evicted_, {}), RecoveryFlags::any_number);
 }

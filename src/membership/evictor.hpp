@@ -19,15 +19,15 @@ class Evictor {
 
   void close_generation();
   void open_generation();
-  /// Peers that an earlier generation went on without, before their timeout.
-  const std::set<AgentId>& dropped_early() const { return dropped_early_; }
+  /// Peers that an earlier generation went on without, before their timeout, and since when.
+  const std::map<AgentId, Time>& dropped_early() const { return dropped_early_; }
 
  private:
   AgentContext context_;
   ShortTimeout short_timeout_;
   /// By this agent, in this generation.
   std::vector<AgentId> evicted_;
-  std::set<AgentId> dropped_early_;
+  std::map<AgentId, Time> dropped_early_;
 };
 
 }  // namespace relay

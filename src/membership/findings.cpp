@@ -31,7 +31,7 @@ void Findings::merge(std::span<const int> authors, const Report& report, Duratio
     evidence_at = now;
   lost.merge(ranks);
   gone.merge(report.gone);
-  dropped_early.merge(report.dropped_early);
+  for (const int agent : report.dropped_early.ranks()) dropped_early.try_emplace(agent, now);
   silent_later.merge(report.silent_later);
   dead.merge(report.dead);
   given_up.merge(report.given_up);

@@ -2,6 +2,7 @@
 // Membership share this, and keep only their own few fields.
 #pragma once
 
+#include <map>
 #include <span>
 
 #include "membership/blame.hpp"
@@ -57,12 +58,13 @@ struct Findings {
   AgentSet left;
   /// Those that have told their processes a ruling of their own.
   AgentSet ruled_alone;
+  /// Those that did not get their timeout, and when a report first said so.
+  std::map<int, Time> dropped_early;
 
   // As in a Report, for all that there have been.
   AgentSet gone;
   AgentSet dead;
   AgentSet given_up;
-  AgentSet dropped_early;
   AgentSet silent_later;
   AgentSet accused;
   /// Not by this agent, whose word counts only while it stands by it.

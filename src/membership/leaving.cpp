@@ -55,7 +55,7 @@ void Leaving::say_farewell(AgentId peer, Time now) {
   context_.lineage.send(peer, *farewell_, now);
 }
 
-bool Leaving::is_over(const std::set<AgentId>& dropped_early) const {
+bool Leaving::is_over(const std::map<AgentId, Time>& dropped_early) const {
   const auto is_owed = [&](AgentId peer) {
     if (farewells_.missed()) return farewells_.missed()->contains(peer);
     return context_.membership && context_.electorate().number_of(peer);
@@ -63,7 +63,9 @@ bool Leaving::is_over(const std::set<AgentId>& dropped_early) const {
   const auto is_done_with = [&](AgentId peer) {
     const PeerStatus& status = context_.mesh.status_of(peer);
     // The job did not wait out its silence, and so neither does the farewell.
-    if (dropped_early.contains(peer) && status.is_late) return true;
+    if (dropped_early.contains(peer) &&
+        (status.is_late || status.answered_at < dropped_early.at(peer)))
+      return true;
     // A distant one may have ended long ago, and has had the farewell or has no need of it.
     return status.is_told || status.has_closed || status.is_absent() ||
            (status.is_distant && (status.is_late || !status.is_connected) && !is_owed(peer));

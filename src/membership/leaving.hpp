@@ -19,7 +19,7 @@ class Leaving {
   void step(Time now);
   void repeat_to(AgentId peer, Time now);
   /// Whether each peer has the farewell, has gone or timed out, or is silent and `dropped_early`.
-  bool is_over(const std::set<AgentId>& dropped_early) const;
+  bool is_over(const std::map<AgentId, Time>& dropped_early) const;
 
  private:
   void finish_leaving(Time now);

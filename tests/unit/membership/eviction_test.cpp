@@ -30,6 +30,7 @@ class AgentThatCanRecover : public AgentAmongPeers {
 
   /// Agent 1 says that of agent 4, the job goes on without it, and then ends.
   bool leaves_soon_after(Report report) {
+    run_for(10ms);
     report.version = 1;
     report.cause = crash_cause();
     say(1, report);
@@ -37,7 +38,8 @@ class AgentThatCanRecover : public AgentAmongPeers {
     say(1, Succession{.lost = set_of({4})});
     run_for(100ms);
     core.leave(now);
-    run_for(5s);
+    // Too short for a peer to be late, which takes the longer the longer the timeout is.
+    run_for(200ms);
     return core.has_left();
   }
 
