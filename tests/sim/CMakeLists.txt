@@ -27,6 +27,8 @@ add_sim_test(eviction_before_a_pause sim --seed 754633297 --scale mixed --depart
 add_sim_test(minority_goes_home_one_by_one sim --seed 754633143 --scale mixed --departures)
 add_sim_test(minorities_go_home_one_by_one sim --seed 633945357 --scale mixed)
 add_sim_test(minority_goes_home_after_a_cut sim --seed 2183920572 --scale mixed --timeout 10)
+add_sim_test(farewell_carries_the_ruling sim --seed 102011667 --scale mixed --departures)
+add_sim_test(minority_tells_its_vote sim --seed 103022998 --scale mixed)
 add_sim_test(fresh_departures campaign --runs 2000 --departures)
 add_sim_test(port_taken_before_the_close sim --seed 2853301259 --scale mixed --taken-ports)
 add_sim_test(cut_off_with_no_watch_left sim --seed 3470987877 --scale mixed --taken-ports)
@@ -201,6 +203,9 @@ foreach(timeout 10 20)
   add_sim_test(launcher-stops-in-a-cut_${timeout} sim
                --seed 1 --runs 300 --story launcher-stops-in-a-cut --timeout ${timeout})
 endforeach()
+add_sim_test(second-silent-host sim --seed 1 --runs 150 --story second-silent-host --timeout 30)
+add_sim_test(second-silent-host_sparse sim
+             --seed 1 --runs 50 --story second-silent-host --timeout 30 --sparse --most-to-broadcast 0)
 
 # Reports through a leader: what they cost in large jobs, and every kind of fault in small ones.
 add_sim_test(kill-among-200 sim --seed 1 --runs 12 --story kill-among-200 --timeout 30)
