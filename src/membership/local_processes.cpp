@@ -101,6 +101,7 @@ void LocalProcesses::admit(const RanksByIncarnation& ranks) {
   if (std::ranges::any_of(processes_, is_seated_in_vain))
     refuse_applicants("this node was cut off from the quorum, and its members have given up");
 
+  is_a_first_host_ |= roster().generation == 0;
   std::vector<const LocalProcess*> absent;
   for (auto& [incarnation, process] : processes_) {
     const auto found = ranks.find(incarnation);
@@ -119,6 +120,7 @@ void LocalProcesses::admit(const RanksByIncarnation& ranks) {
     process.is_new = false;
     process.was_refused &= !is_waiting;
     process.ledger->reset();
+    process.flags().is_on_a_first_host = is_a_first_host_;
     if (!is_waiting) absent.push_back(&process);
   }
   for (const LocalProcess* const process : absent) report_exit(*process);

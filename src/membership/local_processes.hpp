@@ -120,6 +120,7 @@ class LocalProcesses {
   /// What they have been told of this generation.
   std::optional<Leavers> leavers_;
   bool has_told_ruling_ = false;
+  bool is_a_first_host_ = false;
 };
 
 }  // namespace relay

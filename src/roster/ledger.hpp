@@ -93,6 +93,8 @@ struct RecoveryFlags {
   std::atomic<bool> has_notice = false;
   /// A regroup would admit somebody.
   std::atomic<bool> has_applicant = false;
+  /// The agent has been in the job from its start, so its host has not been away.
+  std::atomic<bool> is_on_a_first_host = false;
 };
 
 /// What a process shares with its agent, through all generations. There is no lock, which a stopped
