@@ -126,7 +126,12 @@ std::optional<Failure> Job::failure() const {
   const auto verdict = generation_->ledger.verdict();
   if (verdict) {
     generation_->has_told_failure = true;
-    return explain(*verdict, generation_->roster);
+    Failure failure = explain(*verdict, generation_->roster);
+    if (failure.reason == Reason::excluded && generation_->is_starved) {
+      const std::optional<Cause> own = generation_->ledger.alarm();
+      if (own && own->reason == Reason::lost) failure.message += ": " + own->detail;
+    }
+    return failure;
   }
   // To ask for a verdict that is on its way is to wait for it, which is no pause.
   if (generation_->ledger.is_halted()) process_->show_life();

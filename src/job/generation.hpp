@@ -59,7 +59,7 @@ class Generation {
   /// See RegroupNews::has_progressed.
   bool has_progressed = false;
   /// This process has reported a shortage of memory, and its later errors only follow from that.
-  bool is_starved = false;
+  std::atomic<bool> is_starved = false;
   /// The program has been given `failed`, or the Failure. Any thread may ask for that.
   std::atomic<bool> has_told_failure = false;
 

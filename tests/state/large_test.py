@@ -193,6 +193,7 @@ class Newcomers(LargeTest):
                       NEWCOMERS_DIRECTORY=own)
             self.assertRegex(self.result.stderr, "lost rank 1 .* could not join .* same directory")
             self.assertEqual(self.said("failed", "launch_rank"), [1])
+            self.assertIn("the same directory", self.said("failed", "message")[0])
             self.assert_ends(4)
             self.run_job(3, 3, "array", 3, DIRECTORY=shared)
             self.assert_ends(3)
