@@ -42,6 +42,8 @@ void fail_once_left(Ledger& ledger) {
 
 Job Job::enter(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation) {
   Job job{std::move(process), std::move(generation)};
+  job.custody().is_host_new =
+      job.first_generation() > 0 && !job.process_->recovery().flags().is_on_a_first_host;
   const bool is_due = job.generation_->roster.begins_with_hand_over;
   if (is_due && state::take_part_in_hand_over(job, job.custody())) {
     job.note_progress();

@@ -12,8 +12,12 @@ struct Store;
 struct Custody {
   /// Of each Checkpoints that a State of this job has used, for as long as the program keeps it.
   std::vector<std::weak_ptr<Store>> stores;
-  /// How many this process has named, as rank 0. See Store::lineage.
+  /// The job's first, if leavers have given it to this process before its first restore.
+  std::shared_ptr<Store> inherited;
+  /// How many the job has named, as far as this process knows. See Store::lineage.
   std::uint32_t lineages = 0;
+  /// Its host has joined or come back since the start, perhaps with an old or empty disk.
+  bool is_host_new = false;
 };
 
 }  // namespace relay::state

@@ -65,12 +65,14 @@ struct Inventory {
   std::uint16_t weight = Checkpoints::default_weight;
   /// It has entries that the restore won't replace, so no key may change its owner.
   bool needs_same_owners = false;
+  /// Nothing shows that the directory which it sees is the job's.
+  bool is_disk_unproven = false;
 
   static auto fields(auto& self) {
     return std::tie(self.commits, self.confirmed_phases, self.claims, self.setup,
                     self.knows_all_claims, self.all_claims, self.first_state, self.lineage,
                     self.dealt_serial, self.dealt_writer, self.dealt_shards, self.weight,
-                    self.needs_same_owners);
+                    self.needs_same_owners, self.is_disk_unproven);
   }
 };
 

@@ -80,11 +80,30 @@ void carry_out(Exchange& exchange, const Estate& estate, const Bequest& bequest,
                   store);
 }
 
+Store& inherit(Custody& custody, const Estate& estate) {
+  const auto store = std::make_shared<Store>();
+  store->lineage = estate.lineage;
+  store->claims = estate.claims;
+  // Only another hand-over reads these, before the program's own take their place.
+  store->options.copies = estate.setup.copies;
+  store->options.may_start_afresh =
+      estate.setup.may_start_afresh != 0 || estate.setup.has_directory != 0;
+  custody.stores.push_back(store);
+  custody.inherited = store;
+  custody.lineages = 1;
+  return *store;
+}
+
 /// Returns whether every commit that this process needs has an heir.
-bool run_epochs(const Job& job, Exchange& exchange, const Stores& stores, bool is_leaving) {
-  Holdings own{.is_leaving = is_leaving};
+bool run_epochs(const Job& job, Exchange& exchange, Custody& custody, bool is_leaving) {
+  const Stores stores = list_stores(custody);
+  Holdings own{.is_leaving = is_leaving, .is_new = custody.lineages == 0};
   for (const auto& [lineage, store] : stores) {
-    own.inventories.push_back(take_inventory(*store, {.copies = store->options.copies}));
+    const CheckpointOptions& options = store->options;
+    own.inventories.push_back(
+        take_inventory(*store, {.copies = options.copies,
+                                .has_directory = !options.directory.empty(),
+                                .may_start_afresh = options.may_start_afresh}));
   }
   leave_out_known_manifests(exchange, own.inventories);
   std::vector<Holdings> by_rank;
@@ -102,7 +121,8 @@ bool run_epochs(const Job& job, Exchange& exchange, const Stores& stores, bool i
   for (std::size_t index = 0; index < estates.size(); ++index) {
     const Estate& estate = estates[index];
     const auto found = stores.find(estate.lineage);
-    Store* const store = found != stores.end() ? found->second.get() : nullptr;
+    Store* store = found != stores.end() ? found->second.get() : nullptr;
+    if (estate.goes_to_newcomers && own.is_new && !is_leaving) store = &inherit(custody, estate);
     if (estate.has_heirs) {
       carry_out(exchange, estate, bequests[index], store);
     } else if (store != nullptr && is_needed(*store)) {
@@ -115,7 +135,7 @@ bool run_epochs(const Job& job, Exchange& exchange, const Stores& stores, bool i
 }
 
 /// Nothing if the job has failed. An error in this process aborts it.
-std::optional<bool> try_epochs(const Job& job, const Custody& custody, bool is_leaving) {
+std::optional<bool> try_epochs(const Job& job, Custody& custody, bool is_leaving) {
   StepTimes times;
   SpareBuffers spares;
   // It outlives the abort, or all would be told of an abandoned epoch instead.
@@ -123,7 +143,7 @@ std::optional<bool> try_epochs(const Job& job, const Custody& custody, bool is_l
   try {
     exchange.emplace(job, ConveyorOptions{}, spares);
     times.note("connecting");
-    const bool is_all_taken = run_epochs(job, *exchange, list_stores(custody), is_leaving);
+    const bool is_all_taken = run_epochs(job, *exchange, custody, is_leaving);
     times.note("moving");
     times.report(job, "the hand-over");
     return is_all_taken;
@@ -142,7 +162,7 @@ bool has_ended(const Job& job) {
 }
 
 /// Returns why not, if the commits could not be handed over.
-std::optional<std::string> try_until_settled(const Custody& custody,
+std::optional<std::string> try_until_settled(Custody& custody,
                                              const std::function<Job()>& regroup) {
   for (int tries_left = RecoveryOptions{}.max_regroups;; --tries_left) {
     std::optional<Job> job;
@@ -163,11 +183,11 @@ std::optional<std::string> try_until_settled(const Custody& custody,
 
 }  // namespace
 
-bool take_part_in_hand_over(const Job& job, const Custody& custody) {
+bool take_part_in_hand_over(const Job& job, Custody& custody) {
   return try_epochs(job, custody, /*is_leaving=*/false).has_value();
 }
 
-void hand_over(const Job& job, const Custody& custody, bool has_finished,
+void hand_over(const Job& job, Custody& custody, bool has_finished,
                const std::function<Job()>& regroup) {
   const Stores stores = list_stores(custody);
   const auto is_at_risk = [](const auto& entry) {

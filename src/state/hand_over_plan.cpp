@@ -29,15 +29,26 @@ std::vector<Bequest> plan_for(Estate& estate, std::span<const Holdings> by_rank,
                               std::span<const int> node_of_rank) {
   std::vector<Inventory> inventories(by_rank.size());
   std::vector<bool> is_heir(by_rank.size());
-  int copies = 0;
   for (std::size_t rank = 0; rank < by_rank.size(); ++rank) {
     const auto held =
         std::ranges::find(by_rank[rank].inventories, estate.lineage, &Inventory::lineage);
     if (held == by_rank[rank].inventories.end()) continue;
     inventories[rank] = *held;
     is_heir[rank] = !by_rank[rank].is_leaving;
-    copies = held->setup.copies;
+    estate.setup = held->setup;
   }
+  // A newcomer can't tell which of its Checkpoints any but the job's first will be.
+  estate.goes_to_newcomers = static_cast<std::uint32_t>(estate.lineage) == 1 &&
+                             std::count(is_heir.begin(), is_heir.end(), true) == 0;
+  if (estate.goes_to_newcomers) {
+    std::set<Claim> claims;
+    for (std::size_t rank = 0; rank < by_rank.size(); ++rank) {
+      is_heir[rank] = !by_rank[rank].is_leaving && by_rank[rank].is_new;
+      claims.insert(inventories[rank].claims.begin(), inventories[rank].claims.end());
+    }
+    estate.claims.assign(claims.begin(), claims.end());
+  }
+  const int copies = estate.setup.copies;
   Heirs heirs{node_of_rank, std::move(is_heir)};
   estate.has_heirs = !heirs.empty();
   estate.confirmed_phases = most_confirmed(inventories);

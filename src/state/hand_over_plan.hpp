@@ -16,17 +16,25 @@ namespace relay::state {
 
 struct Holdings {
   bool is_leaving = false;
+  /// It has been in no restore.
+  bool is_new = false;
   /// One for each of its Stores.
   std::vector<Inventory> inventories = {};
 
-  static auto fields(auto& self) { return std::tie(self.is_leaving, self.inventories); }
+  static auto fields(auto& self) {
+    return std::tie(self.is_leaving, self.is_new, self.inventories);
+  }
 };
 
 /// What all are told about one Store.
 struct Estate {
   std::uint64_t lineage = 0;
-  /// Whether any process stays that has this Store.
   bool has_heirs = false;
+  /// Nobody stays that has the Store, so the new processes keep it for their first restore.
+  bool goes_to_newcomers = false;
+  /// For those.
+  Setup setup = {};
+  std::vector<Claim> claims = {};
   /// The most that anyone knows, since the leavers may be the only ones.
   std::optional<std::uint64_t> confirmed_phases = {};
   Manifest first_state = {};
@@ -37,8 +45,9 @@ struct Estate {
   Manifest sequel = {};
 
   static auto fields(auto& self) {
-    return std::tie(self.lineage, self.has_heirs, self.confirmed_phases, self.first_state,
-                    self.manifest, self.is_confirmed, self.sequel);
+    return std::tie(self.lineage, self.has_heirs, self.goes_to_newcomers, self.setup, self.claims,
+                    self.confirmed_phases, self.first_state, self.manifest, self.is_confirmed,
+                    self.sequel);
   }
 };
 

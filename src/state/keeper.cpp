@@ -55,6 +55,23 @@ void enter_into(Custody& custody, const std::shared_ptr<Store>& store) {
   custody.stores.push_back(store);
 }
 
+void take_up_inheritance(Custody& custody, Store& store) {
+  const std::shared_ptr<Store> inherited = std::exchange(custody.inherited, nullptr);
+  if (!inherited) return;
+  inherited->options = std::move(store.options);
+  inherited->weight = store.weight;
+  inherited->restores = store.restores;
+  store = std::move(*inherited);
+}
+
+void require_witness(std::span<const Inventory> by_rank, const Directory& directory) {
+  if (!std::ranges::all_of(by_rank, &Inventory::is_disk_unproven)) return;
+  throw Error(concat("only new hosts are left, which can't tell whether ",
+                     directory.path().string(),
+                     " has the job's last commit. Check that it is the shared directory, and "
+                     "start a new job, which will go on from it"));
+}
+
 }  // namespace
 
 Keeper::Keeper(const std::shared_ptr<Store>& store, Updates& updates, detail::KeptValues values)
@@ -133,6 +150,7 @@ void Keeper::restore() {
 
 void Keeper::run_restore() {
   times_.resume();
+  if (!store_.untold_error) take_up_inheritance(job_.custody(), store_);
   restore_number_ = ++store_.restores;
   if (store_.untold_error) std::rethrow_exception(store_.untold_error);
   list_parts();
@@ -148,6 +166,7 @@ Inventory Keeper::own_inventory() {
   Inventory own = take_inventory(store_, setup);
   own.knows_all_claims = own.commits.empty() && job_.first_generation() == 0;
   if (own.knows_all_claims) own.all_claims = job_.claims_heard();
+  own.is_disk_unproven = job_.custody().is_host_new && job_.custody().lineages == 0;
   own.needs_same_owners = updates_.are_owners_settled_;
   for (const auto& [number, part] : updates_.kept_parts(/*is_scratch=*/true)) {
     own.needs_same_owners |= part->follows_map && part->entries() > 0;
@@ -163,7 +182,10 @@ std::pair<RestorePlan::Choice, RestorePlan::Orders> Keeper::agree_on_plan() {
     inventories.push_back(decode<Inventory>(bytes));
   }
   // The next epoch is a broadcast with or without a directory, so all hear of a difference there.
-  if (job_.rank() == 0) require_same_setup(inventories);
+  if (job_.rank() == 0) {
+    require_same_setup(inventories);
+    if (directory_ && !store_.options.may_start_afresh) require_witness(inventories, *directory_);
+  }
   try {
     if (directory_) claim_directory(inventories);
   } catch (const Error& error) {
@@ -180,7 +202,7 @@ std::pair<RestorePlan::Choice, RestorePlan::Orders> Keeper::agree_on_plan() {
     RestorePlan plan = plan_restore(inventories, directory_, job);
     const std::uint64_t generation = job_.generation();
     if (plan.choice.lineage == 0)
-      plan.choice.lineage = generation << 32 | ++job_.custody().lineages;
+      plan.choice.lineage = generation << 32 | (job_.custody().lineages + 1);
     // After the choice, which may be a commit whose publisher did not live to sync its name.
     if (directory_) directory_->make_durable();
     choice = encode(plan.choice);
@@ -195,6 +217,8 @@ void Keeper::adopt(const RestorePlan::Choice& choice) {
   next_serial_ = choice.next_serial;
   has_gone_back_ |= choice.goes_back;
   store_.lineage = choice.lineage;
+  std::uint32_t& lineages = job_.custody().lineages;
+  lineages = std::max(lineages, static_cast<std::uint32_t>(choice.lineage));
   store_.first_state = choice.first_state;
   // A job that goes on from a directory makes no commit of no phases. Its values are still the
   // first ones, since a process that had loaded others would have passed those on.

@@ -188,6 +188,7 @@ struct Store {
   CheckpointOptions options;
   std::uint16_t weight = Checkpoints::default_weight;
   /// The same in every process, and never that of another Store of the job. 0 before a restore.
+  /// Its lower half counts the Stores of the job, from 1.
   std::uint64_t lineage = 0;
   /// State::run() has committed its last phase, so it is no error if all leave.
   bool has_run_to_the_end = false;

@@ -1,6 +1,7 @@
 """A new host joins a running job through any member, and gets its share at the next commit."""
 
 import json
+import os
 import shutil
 import signal
 import time
@@ -98,6 +99,41 @@ class Joining(GatedTest):
 
     def test_and_one_with_an_empty_disk(self):
         self.join_with_another_disk(lambda shared, own: own.mkdir())
+
+    def admit_and_hold(self, *flags, own_flags=()):
+        """Returns once host 3 is in the job, and before it has been in a restore."""
+        self.start_job(3, *flags)
+        if own_flags:
+            shutil.copytree(flags[-1], own_flags[-1])
+        self.join(3, self.address_by(1), *own_flags or flags)
+        self.hold("restoring", 1, range(3))
+        self.release()
+        self.wait_for("held restoring 1", range(3))
+
+    def test_a_new_host_alone_does_not_go_on_from_its_old_disk(self):
+        self.admit_and_hold("--checkpoint-dir", self.folder / "shared",
+                            own_flags=["--checkpoint-dir", self.folder / "own"])
+        for pid in [pid for host in range(3) for pid in self.hosts[host].children()]:
+            os.kill(pid, signal.SIGKILL)
+        self.assertNotEqual(self.finish()[3], 0)
+        self.assertEqual(self.numbers_after("restored"), [(0, 6)], self.log)
+        self.assertIn("only new hosts are left", self.hosts[3].errors)
+
+    def leave_all_to_the_newcomer(self, *flags):
+        self.admit_and_hold(*flags)
+        self.send(signal.SIGTERM, range(3))
+        for host in range(3):
+            self.hosts[host].wait_for_error("has notice")
+        self.await_failure(through=3)
+        self.release("restoring", 1)
+        self.assert_ends(2)
+        self.assertEqual(self.numbers_after("restored"), [(0, 6), (2, 2)], self.log)
+
+    def test_a_host_that_has_just_come_inherits_from_all_the_others(self):
+        self.leave_all_to_the_newcomer()
+
+    def test_and_goes_on_in_their_directory(self):
+        self.leave_all_to_the_newcomer("--checkpoint-dir", self.folder / "shared")
 
     def test_strangers_are_told_why_not(self):
         self.start_job(2)

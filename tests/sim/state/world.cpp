@@ -128,8 +128,11 @@ void World::form_generation(const std::vector<Process*>& members, const Generati
     if (member->is_lost()) halt(*generation);
     names.push_back(fmt::format("p{}@{}", member->id, member->node));
   }
-  for (std::size_t rank = 0; rank < members.size(); ++rank) {
-    generation->records[rank].is_heir = generation->leavers > 0 && may_inherit(*members[rank]);
+  const bool are_all_new =
+      std::ranges::none_of(members, [](const Process* member) { return may_inherit(*member); });
+  for (std::size_t rank = 0; rank < members.size() && generation->leavers > 0; ++rank) {
+    generation->records[rank].is_heir =
+        are_all_new ? !members[rank]->asks_for_hand_over : may_inherit(*members[rank]);
   }
   trace("generation {} is {}", generation->serial, fmt::join(names, " "));
 }
