@@ -94,15 +94,18 @@ class Siege(VictimTest):
         self.assertEqual(self.call_as_launcher(address, SECRET)[1], address in self.launchers_ports)
 
     def replay_a_genuine_call(self, address):
-        if address == self.meeting_point:
-            recording, is_recognised = self.call_as_launcher(address, SECRET)
-        else:
+        def replay(recording, is_recognised, gets_in):
+            self.assertTrue(is_recognised)
+            # A caller says more only once it is in.
+            self.assertEqual(len(recording) > attacks.ANSWER_BYTES, gets_in)
+            attacks.send_and_be_dropped(address, recording)
+
+        if address in self.launchers_ports:
+            replay(*self.call_as_launcher(address, SECRET), gets_in=True)
+        if address != self.meeting_point:
             attacks.send_and_be_dropped(address, self.call_for_its_owner(address))
-            recording, is_recognised = self.call_as_process(address, is_of_this_run=True)
-        self.assertTrue(is_recognised)
-        # A caller says more only once it is in. The process has called the tap, and nobody else.
-        self.assertEqual(len(recording) > attacks.ANSWER_BYTES, address == self.meeting_point)
-        attacks.send_and_be_dropped(address, recording)
+            # The process has called the tap, and nobody else.
+            replay(*self.call_as_process(address, is_of_this_run=True), gets_in=False)
 
     def assert_makes_progress(self, ranks=RANKS):
         # Three epochs, so that one is sure to have been set up from start to finish meanwhile.

@@ -45,6 +45,11 @@ class Dumps(RealReadsTest):
                 self.kmer("count", "-k", k, "in.fa", "--dump", "out", "--sorted", shape=(2, 2))
                 self.assert_same(self.lines("out"), expected)
 
+    def test_kff_may_be_named_in_capitals(self):
+        self.kmer("count", "-k", 7, "in.fa", "--dump", "out.KFF")
+        (self.directory / "out.KFF").rename(self.directory / "out.kff")
+        self.assert_same(self.read_kff("out.kff"), self.jellyfish(7))
+
     def test_forward_counts_between_limits(self):
         for k, flags in ((8, ()), (21, ()), (21, ("--updates",)), (70, ())):
             self.kmer("count", "-k", k, "in.fa", "--forward", "--min-count", 2, "--max-count", 9,

@@ -174,17 +174,20 @@ class TheInvitation(AsSlurmUser, SiteTest):
         self.check_verified(run, (24, 3))
 
     def test_of_a_killed_job_does_not_mislead_the_next_of_that_name(self):
+        def attempt(number):
+            """A job that is queued again keeps its ids, and so its invitation's name."""
+            return [*SRUN, "env", "SLURM_JOB_ID=1", "SLURM_STEP_ID=0",
+                    f"SLURM_RESTART_COUNT={number}", "RELAY_JOB_NAME=same"]
+
         note_pid = ["sh", "-c", 'echo $$ >pid-$SLURM_PROCID; exec "$@"', "-"]
-        killed = self.start(*SRUN, *note_pid, *HELD, *BRIEFLY, RELAY_JOB_NAME="same")
+        killed = self.start(*attempt(0), *note_pid, *HELD, *BRIEFLY)
         self.wait_for_invitations(1)
         # Rank 0 first: if it saw another rank die, it would take the file away.
         os.kill(int((self.home / "pid-0").read_text()), signal.SIGKILL)
         killed.finish()
-        [stale] = self.wait_for_invitations(1)
+        self.wait_for_invitations(1)
         rank_zero_is_late = ["sh", "-c", '[ $SLURM_PROCID != 0 ] || sleep 1; exec "$@"', "-"]
-        run = self.start(*SRUN, *rank_zero_is_late, *BRIEFLY, RELAY_JOB_NAME="same").finish()
-        stale.unlink()
-        self.check_verified(run, (6, 3))
+        self.check_verified(self.start(*attempt(1), *rank_zero_is_late, *BRIEFLY), (6, 3))
 
     def test_a_rank_that_never_joins_is_named(self):
         skip = ["sh", "-c", '[ $SLURM_PROCID = 4 ] || exec "$@"', "-"]
