@@ -12,7 +12,7 @@ COMMANDS = {
     "hot": [*BENCH, "--pattern", "hot"],
     "hot-keys": [*BENCH, "--pattern", "hot-keys", "--combine"],
     "empty": [*BENCH, "--items", "0"],
-    "start": [*BENCH, "--items", "1000"],
+    "start": [*BENCH, "--items", "1000", "--recover"],
     "resume": [*BENCH, "--resume"],
     "tcp": RAW_TCP,
     "tcp-into-one": [*RAW_TCP, "--pattern", "hot", "--into-one"],
