@@ -291,5 +291,11 @@ TEST(Narrowing, ANarrowBlockOfOtherItemsIsDamage) {
   }
 }
 
+TEST(FormChooser, GivesOneWideFormWhateverItHasSampled) {
+  FormChooser chooser;
+  chooser.note_sample(7);
+  EXPECT_EQ(chooser.form(), Form{});
+}
+
 }  // namespace
 }  // namespace relay
