@@ -92,7 +92,7 @@ std::optional<WaveMessage> WaveLinks::receive_from(Link& link) {
 }
 
 void WaveLinks::send_on(Link& link, const WaveMessage& message) {
-  // There is always room for the endgame's two messages, unless the link has a fault.
+  // There is always room for the endgame's three messages, unless the link has a fault.
   const std::span<std::byte> room = link.reserve();
   if (room.empty()) return;
   std::memcpy(room.data(), &message, sizeof message);

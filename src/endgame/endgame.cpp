@@ -14,6 +14,8 @@ using Kind = WaveMessage::Kind;
 // Items that sit in the network keep no process busy, so nothing would slow the waves down.
 constexpr Duration shortest_pause = 50us;
 constexpr Duration longest_pause = 20ms;
+/// Beside an epoch that takes longer, a round trip hardly counts. See journal/253-invitations.md.
+constexpr Duration invitation_lasts = 100ms;
 
 constexpr const char* revisions_differ =
     "the processes have different numbers of containers. Make and destroy the same ones, between "
@@ -35,6 +37,7 @@ Endgame::Endgame(Ledger& ledger, ConveyorId conveyor, const TreePosition& tree)
       conveyor_(conveyor),
       is_root_(!tree.parent),
       is_witness_(tree.is_witness),
+      is_tree_deep_(tree.is_tree_deep),
       child_count_(tree.children.size()),
       witness_children_(tree.witness_children) {}
 
@@ -47,8 +50,11 @@ void Endgame::begin(Epoch epoch, EpochTerms terms) {
   previous_sums_.reset();
   pause_ = {};
   resume_at_ = {};
+  const bool follows_an_empty_epoch = has_had_one_wave_;
   start_wave(Kind::count);
-  may_be_empty_ = true;
+  may_be_empty_ = has_had_one_wave_ = true;
+  acceptances_ = 0;
+  if (follows_an_empty_epoch && is_witness_ && is_tree_deep_) invitation_ = Invitation::pending;
   ledger_.await(conveyor_, epoch);
 }
 
@@ -72,6 +78,10 @@ Endgame::Output Endgame::hear_parent(const WaveMessage& message) {
     hear_notice(message);
     return {};
   }
+  if (message.kind == Kind::invitation || message.kind == Kind::no_invitation) {
+    invitation_ = message.kind == Kind::invitation ? Invitation::received : Invitation::none;
+    return {};
+  }
   return message.kind == Kind::done ? finish() : start_wave(message.kind);
 }
 
@@ -89,20 +99,33 @@ void Endgame::hear_child(const WaveMessage& message) {
     return;
   }
   --children_awaited_;
-  may_be_empty_ = may_be_empty_ && message.kind == Kind::empty_answer;
+  if (message.kind == Kind::acceptance) {
+    ++acceptances_;
+  } else if (message.kind != Kind::empty_answer) {
+    may_be_empty_ = false;
+  }
   sums_.pushed += message.tally.pushed;
   sums_.delivered += message.tally.delivered;
 }
 
 bool Endgame::wants_tally(Time now) const {
-  return wave_ && children_awaited_ == 0 && now >= resume_at_;
+  if (!wave_) return false;
+  if (invitation_ == Invitation::pending) {
+    // Until then a witness answers only with news of items.
+    if (is_root_) return !may_be_empty_ || children_awaited_ == witness_children_;
+    if (may_be_empty_) return false;
+  }
+  return children_awaited_ == 0 && now >= resume_at_;
 }
 
 Endgame::Output Endgame::answer(Tally own, Time now) {
+  if (is_root_ && invitation_ == Invitation::pending) return invite();
+  const bool accepts = would_accept(now);
+  answered_at_ = now;
   if (wave_ != Kind::count) {
     has_voted_ = ledger_.vote(conveyor_, epoch_);
     if (!has_voted_) return {};
-  } else if (may_be_empty_ && !is_witness_) {
+  } else if (may_be_empty_ && (!is_witness_ || accepts)) {
     has_voted_early_ = ledger_.vote(conveyor_, epoch_);
     if (!has_voted_early_) return {};
   }
@@ -110,7 +133,18 @@ Endgame::Output Endgame::answer(Tally own, Time now) {
   sums_.delivered += own.delivered;
   if (is_root_) return judge_wave(now);
   wave_.reset();
-  return {.to_parent = message_of(may_be_empty_ ? Kind::empty_answer : Kind::answer)};
+  if (!may_be_empty_) return {.to_parent = message_of(Kind::answer)};
+  return {.to_parent = message_of(accepts ? Kind::acceptance : Kind::empty_answer)};
+}
+
+Endgame::Output Endgame::invite() {
+  invitation_ = Invitation::none;
+  return {.to_witnesses = message_of(may_be_empty_ ? Kind::invitation : Kind::no_invitation)};
+}
+
+bool Endgame::would_accept(Time now) const {
+  if (is_root_) return acceptances_ > 0 && acceptances_ == witness_children_;
+  return invitation_ == Invitation::received && now < answered_at_ + invitation_lasts;
 }
 
 Endgame::Output Endgame::accept_done() {
@@ -129,17 +163,21 @@ Endgame::Output Endgame::start_wave(Kind kind) {
   has_voted_ = has_voted_early_ = may_be_empty_ = false;
   wave_ = kind;
   sums_ = {};
+  invitation_ = Invitation::none;
   if (kind == Kind::witnesses_vote) {
     children_awaited_ = witness_children_;
     return {.to_witnesses = message_of(kind)};
   }
+  has_had_one_wave_ = false;
   children_awaited_ = child_count_;
   return {.to_children = message_of(kind)};
 }
 
 Endgame::Output Endgame::judge_wave(Time now) {
   // Only a delivery can reopen a process. So if none had pushed when it answered, none ever will.
-  if (may_be_empty_) return witness_children_ > 0 ? start_wave(Kind::witnesses_vote) : finish();
+  if (may_be_empty_) {
+    return acceptances_ < witness_children_ ? start_wave(Kind::witnesses_vote) : finish();
+  }
   const bool is_unchanged = sums_ == previous_sums_;
   if (wave_ == Kind::witnesses_vote || (wave_ == Kind::count_and_vote && is_unchanged)) {
     return finish();

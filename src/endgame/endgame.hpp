@@ -13,6 +13,12 @@
 // wave goes to them alone. Until then each of them can vouch that nobody is done, so that a paused
 // node does not hold back the news of a loss.
 //
+// In a deep tree, an epoch that follows an empty one can save that wave too. The root *invites* the
+// witnesses as soon as its own node is at rest, and they vote as they answer. The root votes last,
+// so it can vouch. A witness declines if the invitation may be old, since the root's node could
+// have been paused since. Only the choice of wave depends on that clock: `done` still needs every
+// vote.
+//
 // Waves also compare the terms of the epoch. A process that is making a container which the others
 // never make comes to no wave, so they give notice to their neighbours in the tree as they begin,
 // and it looks for that as it waits.
@@ -59,6 +65,12 @@ struct WaveMessage {
     empty_answer,
     /// The closing wave of an empty epoch.
     witnesses_vote,
+    /// From the root: its node is at rest, and has carried no item.
+    invitation,
+    /// In place of that, once the root knows that the epoch has items.
+    no_invitation,
+    /// An empty_answer with the witness's own vote.
+    acceptance,
   };
 
   Epoch epoch = 0;
@@ -71,7 +83,7 @@ struct WaveMessage {
 
 class Endgame {
  public:
-  /// To send now. The tree never holds more than two messages on one edge.
+  /// To send now. The tree never holds more than three messages on one edge.
   struct Output {
     std::optional<WaveMessage> to_parent;
     std::optional<WaveMessage> to_children;
@@ -115,6 +127,8 @@ class Endgame {
 
  private:
   void hear_notice(const WaveMessage& notice);
+  Output invite();
+  bool would_accept(Time now) const;
   Output start_wave(WaveMessage::Kind kind);
   Output judge_wave(Time now);
   Output finish();
@@ -124,6 +138,7 @@ class Endgame {
   ConveyorId conveyor_;
   bool is_root_;
   bool is_witness_;
+  bool is_tree_deep_;
   std::size_t child_count_;
   std::size_t witness_children_;
 
@@ -135,6 +150,14 @@ class Endgame {
   bool has_given_notice_ = false;
   /// Nothing has shown that the epoch has items.
   bool may_be_empty_ = false;
+  /// No wave but the first has gone to everyone. Once the epoch is done, all agree on this.
+  bool has_had_one_wave_ = false;
+
+  /// Of a witness, in the first wave. The root has a pending one to send, and the others await it.
+  enum class Invitation : std::uint8_t { none, pending, received };
+  Invitation invitation_ = Invitation::none;
+  /// The next epoch's invitation can't be older than this.
+  Time answered_at_{};
 
   /// The wave that this process has yet to answer, if any, and the sums so far.
   std::optional<WaveMessage::Kind> wave_;
@@ -142,6 +165,7 @@ class Endgame {
   Tally sums_;
 
   // At the root.
+  std::size_t acceptances_ = 0;
   std::optional<Tally> previous_sums_;
   Duration pause_{};
   Time resume_at_{};

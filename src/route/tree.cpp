@@ -28,6 +28,7 @@ TreePosition tree_position(const Shape& shape, Rank rank) {
   const auto local_ranks = shape.ranks_on(node);
 
   TreePosition position;
+  position.is_tree_deep = shape.node_count() > fan_out + 1;
   if (index > 0) {
     position.parent = local_ranks[(index - 1) / fan_out];
   } else {

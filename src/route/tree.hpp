@@ -18,6 +18,8 @@ struct TreePosition {
   bool is_witness = false;
   /// How many of the children, from the first on, are witnesses.
   std::size_t witness_children = 0;
+  /// Some node of the job has no witness, and so is more than one crossing from the root.
+  bool is_tree_deep = false;
 };
 
 TreePosition tree_position(const Shape& shape, Rank rank);

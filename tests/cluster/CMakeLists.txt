@@ -133,6 +133,7 @@ add_scenarios(heavy SHAPES 27:27:3 32:8:3 SCENARIOS
   Deadlock.NoneOnARequestAndReplyPair)
 
 add_scenarios(heavy SHAPES 8:4:3 SCENARIOS Endgame.NobodyIsDoneWhileTenMillionItemsAreHeldAtHops)
+add_scenarios(heavy SHAPES 22:20:1 SCENARIOS EmptyEpochs.HideNoItemThatFollowsThemWhoeverSendsIt)
 
 add_drivers(heavy memory
   Memory.test_one_node Memory.test_three_hops Memory.test_sockets_only Memory.test_tight_bound

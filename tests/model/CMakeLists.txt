@@ -16,6 +16,7 @@ add_model_test(flat_tree_with_two_faults ${two_faults})
 add_model_test(chain_with_two_faults ${two_faults} -DCHAIN)
 add_model_test(chain_with_an_item_and_a_fault epoch -DPUSHES=1 -DFAULTS=1 -DBALLOTS=1 -DCHAIN)
 add_model_test(chain_with_rival_ballots epoch -DPUSHES=0 -DFAULTS=1 -DBALLOTS=2 -DCHAIN)
+add_model_test(invited_chain_with_a_fault ${one_fault} -DCHAIN -DINVITED)
 add_model_test(regroup ${regroup})
 
 # Each planted bug must break the promise that it is aimed at.

@@ -9,8 +9,8 @@
  * outcome is checked as the absence of invalid end states.
  *
  * CMakeLists.txt says how the states are spent: on PUSHES, FAULTS or BALLOTS. -DCHAIN makes the
- * tree 0-1-2 instead of 0 with two children, so that node 2 is no witness and may vote early. Each
- * -DBUG_... plants a bug. */
+ * tree 0-1-2 instead of 0 with two children, so that node 2 is no witness and may vote early. With
+ * -DINVITED the witnesses do too. Each -DBUG_... plants a bug. */
 
 #define N 3
 #ifdef CHAIN
@@ -182,6 +182,9 @@ inline judge_wave() {
 #endif
   if
   :: self.may_be_empty -> start_wave(witnesses_vote)
+#ifdef INVITED
+  :: self.may_be_empty -> begin_writing(finishing)
+#endif
   :: !self.may_be_empty && (is_final || self.wave == witnesses_vote) -> begin_writing(finishing)
   :: else ->
      previous_pushed = self.sum_pushed;
@@ -344,6 +347,8 @@ hidden byte child_pushed, child_delivered, child_is_empty;
 
 #ifdef BUG_NO_EARLY_VOTE
 #define must_vote (self.wave != count)
+#elif defined(INVITED)
+#define must_vote (self.wave != count || self.may_be_empty)
 #else
 #define must_vote (self.wave != count || (self.may_be_empty && !HAS(WITNESSES, _pid)))
 #endif

@@ -90,5 +90,24 @@ TEST_F(Endgame, NobodyIsDoneWhileTenMillionItemsAreHeldAtHops) {
   }
 }
 
+TEST(EmptyEpochs, HideNoItemThatFollowsThemWhoeverSendsIt) {
+  const relay::Job job = relay::Job::join();
+  relay::Conveyor<relay::Rank> conveyor{job};
+  for (relay::Rank sender = 0; sender < job.size(); ++sender) {
+    const relay::Rank target = (sender + 1) % job.size();
+    for (const bool has_item : {false, false, false, true}) {
+      conveyor.begin();
+      int pulled = 0;
+      bool is_closed = !has_item || job.rank() != sender;
+      while (conveyor.advance(is_closed) == relay::Status::working) {
+        is_closed = is_closed || conveyor.push(target, sender);
+        while (conveyor.pull()) ++pulled;
+      }
+      ASSERT_FALSE(conveyor.failure());
+      ASSERT_EQ(pulled, has_item && job.rank() == target ? 1 : 0);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace cluster

@@ -28,12 +28,13 @@ class OneRowMemory final : public LedgerMemory {
 struct Member {
   explicit Member(TreePosition position) : tree(std::move(position)) { endgame.begin(1, {}); }
 
-  bool is_in_doubt() { return memory.read().possible == EpochByConveyor{1}; }
+  bool is_in_doubt() { return memory.read().possible == EpochByConveyor{epoch}; }
 
   TreePosition tree;
   OneRowMemory memory;
   Ledger ledger{memory};
   Endgame endgame{ledger, ledger.add_conveyor(), tree};
+  Epoch epoch = 1;
   bool is_closed = true;
   Tally tally;
   /// On the longest chain of messages that has reached it.
@@ -72,6 +73,18 @@ class WholeTree {
     ++members_[target]->tally.delivered;
   }
 
+  /// Ends the epoch, and begins the next after that time.
+  void go_on(Duration time = {}) {
+    run();
+    ASSERT_EQ(count_done(), shape_.size());
+    now_ += time;
+    cost_ = {};
+    for (const auto& member : members_) {
+      member->endgame.begin(++member->epoch, {});
+      member->crossings = member->steps = 0;
+    }
+  }
+
   /// Until no message is left.
   Cost run() {
     for (Rank rank = 0; rank < shape_.size(); ++rank) answer(rank);
@@ -106,8 +119,8 @@ class WholeTree {
 
   void answer(Rank rank) {
     Member& member = *members_[rank];
-    if (member.is_closed && member.endgame.wants_tally(Time{})) {
-      send(rank, member.endgame.answer(member.tally, Time{}));
+    while (member.is_closed && member.endgame.wants_tally(now_)) {
+      send(rank, member.endgame.answer(member.tally, now_));
     }
   }
 
@@ -139,6 +152,7 @@ class WholeTree {
   std::vector<std::unique_ptr<Member>> members_;
   std::deque<Letter> letters_;
   Cost cost_;
+  Time now_{};
 };
 
 Cost cost_of(int nodes, int width, bool has_an_item) {
@@ -174,6 +188,57 @@ TEST(WholeTree, NoWitnessVotesWhileAnyProcessHasYetToClose) {
     job[late].is_closed = true;
     job.run();
     ASSERT_EQ(job.count_done(), size);
+  }
+}
+
+TEST(WholeTree, AnEmptyEpochAfterAnotherGoesUpAndDownOnce) {
+  for (const auto& [nodes, cost] :
+       {std::pair{256, Cost{4, 6, 526, 8206}}, std::pair{1000, Cost{6, 8, 2014, 32014}}}) {
+    WholeTree job{nodes, 16};
+    for (int epoch = 0; epoch < 2; ++epoch) {
+      job.go_on(60ms);
+      EXPECT_EQ(job.run(), cost);
+    }
+  }
+}
+
+TEST(WholeTree, AnItemAfterAnEmptyEpochTakesTwoWavesWhoeverSendsIt) {
+  for (Rank sender = 0; sender < 80; ++sender) {
+    WholeTree job{40, 2};
+    job.go_on();
+    job.deliver_an_item(sender, 79 - sender);
+    EXPECT_EQ(job.run().messages, 4 * 79 + 16);
+    job.go_on();
+    EXPECT_EQ(job.run().messages, 2 * 79 + 2 * 16);
+    ASSERT_EQ(job.count_done(), 80);
+  }
+}
+
+TEST(WholeTree, AfterAnEmptyEpochAnotherNodeStillVouchesForOneThatHasYetToClose) {
+  for (Rank late = 0; late < 80; ++late) {
+    WholeTree job{40, 2};
+    job.go_on();
+    job[late].is_closed = false;
+    job.run();
+    const Rank voucher = late < 2 ? job[0].tree.children.front() : 0;
+    ASSERT_FALSE(job[voucher].is_in_doubt()) << late;
+    ASSERT_EQ(job.count_done(), 0);
+    job[late].is_closed = true;
+    job.go_on();
+  }
+}
+
+TEST(WholeTree, NoWitnessVotesEarlyInAShallowTreeOrOnAnInvitationThatMayBeOld) {
+  for (const auto& [nodes, time] : {std::pair{17, 0ms}, std::pair{40, 100ms}}) {
+    WholeTree job{nodes, 2};
+    job.go_on(time);
+    job[2 * nodes - 1].is_closed = false;
+    job.run();
+    for (Rank rank = 0; rank < 2 * nodes; ++rank) {
+      ASSERT_FALSE(job[rank].tree.is_witness && job[rank].is_in_doubt()) << rank;
+    }
+    job[2 * nodes - 1].is_closed = true;
+    job.go_on();
   }
 }
 
