@@ -102,6 +102,7 @@ add_sim_test(named_node_leaves_after_full_waves sim
 add_sim_test(troubled_full_waves sim --seed 1 --runs 15000 --story troubled-ballots --no-early-votes)
 add_sim_test(full_waves_at_every_step sim
              --seed 1 --runs 100 --story ballots --exhaustive --no-early-votes)
+add_sim_test(faults-in-empty-epochs sim --seed 1 --runs 200 --story faults-in-empty-epochs)
 add_sim_test(blocked_ports sim --seed 1 --runs 4000 --scale mixed --blocked-ports)
 add_sim_test(long_round_trips sim --seed 1 --runs 2000 --scale mixed --round-trip 0.1)
 add_sim_test(doubts_on_a_slow_link sim --seed 88202763 --scale small --round-trip 0.1 --timeout 30)

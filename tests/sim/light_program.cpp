@@ -14,8 +14,8 @@ Status LightProgram::step() {
                          (post_.body.must_leave && epoch_.epoch > 0);
     if (status_ == Status::failed || is_last) return status_;
     endgame_.begin(++epoch_.epoch, {});
-    // Half the epochs end as those with items do.
-    const bool has_items = (post_.stage.scenario.seed + epoch_.epoch) % 2 == 0;
+    const bool has_items =
+        (post_.stage.scenario.seed + epoch_.epoch) % post_.stage.scenario.epochs_per_push == 0;
     if (has_items && post_.rank == post_.cohort.shape.size() / 2) endgame_.note_items();
     if (post_.stage.scenario.has_no_early_votes) endgame_.note_items();
     post_.checker_of(epoch_).note_advance(post_.rank, /*no_more_pushes=*/true);

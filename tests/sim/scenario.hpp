@@ -156,6 +156,8 @@ struct Scenario {
   bool is_light = false;
   /// The light program then ends every epoch as if every process had pushed.
   bool has_no_early_votes = false;
+  /// Otherwise it ends one epoch in so many as if one had.
+  int epochs_per_push = 2;
   Workload workload = Workload::scatter;
   int epochs = 1;
   int most_items = 0;

@@ -627,6 +627,27 @@ Scenario kill_among(int hosts, std::uint64_t seed) {
   return scenario;
 }
 
+/// The tree is deep, so that the root invites the witnesses to vote early.
+Scenario faults_in_empty_epochs(std::uint64_t seed) {
+  Random random{seed + 1};
+  Scenario scenario = kill_among(random.between(18, 24), seed);
+  scenario.most_messages_per_host.reset();
+  scenario.epochs = 8;
+  scenario.epochs_per_push = 5;
+  scenario.faults.clear();
+  const int votes = random.between(scenario.size(), 6 * scenario.size());
+  for (int count = random.between(1, 2); count > 0; --count) {
+    const Kind kind =
+        random.pick({Kind::crash, Kind::kill_launcher, Kind::leave, Kind::freeze,
+                     Kind::stop_launcher, Kind::power_loss, Kind::partition, Kind::dead_link});
+    scenario.faults.push_back({.kind = kind,
+                               .moment = random.pick({Moment::vote, Moment::done}),
+                               .count = votes + random.between(0, scenario.size()),
+                               .length = random.up_to(3 * timeout)});
+  }
+  return scenario;
+}
+
 /// A host loses power, or one link dies. Nobody is told before the timeout.
 Scenario silence_among_100(std::uint64_t seed) {
   constexpr int hosts = 100;
@@ -740,6 +761,7 @@ const std::map<std::string, Story>& stories() {
       {"split-among-10000", split_among_10000},
       {"loss-beside-paused-watchers", loss_beside_paused_watchers},
       {"faults-among-40", faults_among_40},
+      {"faults-in-empty-epochs", faults_in_empty_epochs},
       {"sound-network", sound_network},
       {"cut-heals-in-time", cut_heals_in_time},
       {"losses-under-a-pause-limit", losses_under_a_pause_limit},
