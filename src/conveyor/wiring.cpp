@@ -1,4 +1,3 @@
-#include "os/trial.hpp"
 #include "conveyor/wiring.hpp"
 
 #include "gateway/loopback_link.hpp"
@@ -39,7 +38,7 @@ std::vector<bool> find_cold_hops(const Process& process, const Generation& gener
   const bool do_all_fit = rings * plan.buffers().ring_bytes <= os::largest_cache_bytes() / 2;
   std::vector<bool> is_cold;
   for (const HopRoutes& hop : routes.hops) {
-    is_cold.push_back(TRIAL(COLD, !do_all_fit && hop.peers.size() >= fewest_links));
+    is_cold.push_back(!do_all_fit && hop.peers.size() >= fewest_links);
   }
   return is_cold;
 }
@@ -58,7 +57,7 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
       is_hop_cold_(find_cold_hops(process, generation, plan, routes)),
       lanes_(routes.hops.front().by_lanes.lanes) {
   check_built(plan.fabric());
-  if (TRIAL(LEND, plan.lends_bursts() && policy_.moves_in_batches)) splicer_ = std::make_shared<os::Splicer>();
+  if (plan.lends_bursts() && policy_.moves_in_batches) splicer_ = std::make_shared<os::Splicer>();
   std::vector<LinkOrder> orders;
   const auto order = [&](int hop, std::span<const Rank> peers) {
     make_pool(hop, peers);
@@ -180,7 +179,7 @@ LinkSet Wiring::make_lanes(std::span<const Rank> peers) {
                    .writer = writer,
                    .wake_gateway = wakers.back(),
                    .sends_in_batches = policy_.moves_in_batches,
-                   .outlasts_the_cache = TRIAL(LANESTAGE, is_hop_cold_[0]) != 0}));
+                   .outlasts_the_cache = is_hop_cold_[0]}));
   }
   for (const auto [gateway, exit] : lanes_) {
     set.links.push_back(std::make_unique<LaneLink>(outlets[gateway], exit));
@@ -296,7 +295,7 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   // Credit must not wait behind a long queue of this end's items. A short one has to be refilled
   // often, which on a shared core would cost a wake-up each time.
   constexpr std::size_t most_unsent_bytes = 16 << 10;
-  if (TRIAL(LOWAT, !policy_.moves_in_batches)) socket.limit_unsent(most_unsent_bytes);
+  if (!policy_.moves_in_batches) socket.limit_unsent(most_unsent_bytes);
   // While this process is paused its kernel must take all that was granted, or it might drop
   // packets that it had invited. The sender's retries would then grow to minutes apart.
   constexpr std::size_t overhead_of_small_packets = 4;

@@ -1,4 +1,3 @@
-#include "os/trial.hpp"
 #include "gateway/gateway.hpp"
 
 #include <algorithm>
@@ -58,7 +57,7 @@ bool Gateway::should_sort() const {
 /// Lending saves the processor a copy and costs the network a receipt, so it is the other way
 /// round.
 bool Gateway::should_lend(int blocks) const {
-  return settings_.may_lend && blocks >= TRIAL(LENDMIN, least_lent_blocks) && !window_.is_congested();
+  return settings_.may_lend && blocks >= least_lent_blocks && !window_.is_congested();
 }
 
 void Gateway::set_time(Time now) {
@@ -70,7 +69,7 @@ void Gateway::set_time(Time now) {
 
 Time Gateway::serve() {
   for (NetworkLink* const link : links_) {
-    while (!(TRIAL(LAZY, 0) && !link->arrived_.empty()) && link->read_frame()) {
+    while (link->read_frame()) {
     }
     link->continue_writing();
   }

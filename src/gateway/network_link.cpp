@@ -1,4 +1,3 @@
-#include "os/trial.hpp"
 #include "gateway/network_link.hpp"
 
 #include <algorithm>
@@ -152,7 +151,7 @@ Block& NetworkLink::encode(Block& block) {
 /// The blocks of lanes are small, and trying each would cost random items a nanosecond.
 bool NetworkLink::should_try_packing() const {
   constexpr std::uint64_t blocks_per_try = 16;
-  return gateway_.may_pack() && (!TRIAL(RARE, gateway_.has_lanes()) || unpacked_blocks_ < blocks_per_try ||
+  return gateway_.may_pack() && (!gateway_.has_lanes() || unpacked_blocks_ < blocks_per_try ||
                                  unpacked_blocks_ % blocks_per_try == 0);
 }
 

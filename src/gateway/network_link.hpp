@@ -6,7 +6,6 @@
 // This class keeps one link's books and speaks the frames. Its gateway decides who gets what.
 #pragma once
 
-#include "os/trial.hpp"
 #include <array>
 #include <memory>
 #include <optional>
@@ -26,7 +25,6 @@ class NetworkLink final : public LaneExit {
   NetworkLink(Gateway& gateway, std::unique_ptr<Stream> stream, const FrameSequences& sequences);
 
   void begin(const Cargo& cargo) override { cargo_ = cargo; }
-  bool outlasts_the_cache() const override { return TRIAL(STAGE, 0); }
   std::span<std::byte> reserve() override;
   Holding send(std::size_t bytes, SendReason reason) override;
   Holding adopt(Block& block, bool is_full) override;

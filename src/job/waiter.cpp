@@ -1,4 +1,3 @@
-#include "os/trial.hpp"
 #include "job/waiter.hpp"
 
 #include <algorithm>
@@ -76,10 +75,6 @@ bool Waiter::rest(Client& client, const Call& call) {
     stay_awake(call.now);
   } else if (crowding_ > 1 || call.now >= idle_since_ + manner.spin) {
     has_napped_ = prepare_or_nap(client, call, length_of_nap(call, manner.shortest_nap));
-  } else if (TRIAL(PAUSE, 0)) {
-    const Time until = call.now + std::min<Duration>((call.now - idle_since_) / 2, TRIAL(PAUSE, 0) * 1us);
-    while (Clock::now() < until) for (int i = 0; i < 16; ++i) __builtin_ia32_pause();
-    if (call.now >= idle_since_ + selfish_spin) std::this_thread::yield();
   } else if (call.now >= idle_since_ + selfish_spin) {
     std::this_thread::yield();
   }

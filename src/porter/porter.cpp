@@ -1,4 +1,3 @@
-#include "os/trial.hpp"
 #include "porter/porter.hpp"
 
 #include <algorithm>
@@ -98,18 +97,11 @@ void Porter::take_windows_back() {
 }
 
 void Porter::set_time(Time now) {
-  if (now > now_ + 2ms) renewals_ = 0;
   now_ = now;
   if (gateway_) gateway_->set_time(now);
 }
 
 bool Porter::renew_window(std::size_t link) {
-  if (TRIAL(WARM, 0) && policy_.moves_in_batches && ++renewals_ == 4) {
-    fetch(std::as_bytes(std::span{outgoing_}));
-    fetch(std::as_bytes(std::span{origins_}));
-    for (const auto& stage : stages_) if (stage) stage->prefetch();
-    for (const auto& each : links_) fetch({reinterpret_cast<const std::byte*>(each.get()), has_lanes() ? 192U : 400U});
-  }
   if (refill_window(link)) return true;
   if (outgoing_[link].window_start != nullptr) send_window(link, SendReason::full);
   if (has_lanes()) links_[link]->begin(cargo_);
@@ -127,9 +119,6 @@ bool Porter::renew_window(std::size_t link) {
   if (stages_[link] && Stage::suits(room.size(), record_bytes)) {
     outgoing_[link].stage = stages_[link].get();
     move_window(link, stages_[link]->open(room, record_bytes));
-  }
-  else if (TRIAL(HEAD, 0)) {
-    for (std::size_t at = 0; at < detail::write_ahead_bytes; at += 64) __builtin_prefetch(room.data() + at, 1);
   }
   note_opened(link);
   return true;
@@ -154,7 +143,7 @@ void Porter::write_pair(detail::Turn turn, detail::WordPair item) {
 bool Porter::has_had_its_turn() const {
   constexpr std::size_t fewest_links = 8;
   return !policy_.moves_in_batches &&
-         sent_in_turn_bytes_ >= std::max(routes_.peers.size(), fewest_links) * (TRIAL(TURN, turn_sending_bytes >> 10) << 10);
+         sent_in_turn_bytes_ >= std::max(routes_.peers.size(), fewest_links) * turn_sending_bytes;
 }
 
 Time Porter::flush(bool is_more_coming) {
@@ -172,7 +161,6 @@ Time Porter::flush(bool is_more_coming) {
     first_waiting_since_ = never;
   }
   if (now_ >= tails_due_) press_held_tails();
-  if (has_lanes()) renewals_ = 0;
   sent_in_turn_bytes_ = 0;
   pulled_in_turn_bytes_ = 0;
   return std::min(next_flush, tails_due_);
@@ -307,7 +295,7 @@ bool Porter::next_arrivals(detail::PullState& pull) {
 
 std::span<const std::byte> Porter::find_arrivals() {
   if (!is_time_to_read()) return {};
-  if (pulled_in_turn_bytes_ < (TRIAL(PULL, turn_pulling_bytes >> 10) << 10) * links_.size()) {
+  if (pulled_in_turn_bytes_ < turn_pulling_bytes * links_.size()) {
     for (std::size_t visited = 0; visited < links_.size(); ++visited) {
       if (!std::exchange(keeps_its_turn_, false)) reading_link_ = link_after(reading_link_);
       const std::span<const std::byte> records = peek(reading_link_);

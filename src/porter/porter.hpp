@@ -177,7 +177,6 @@ class Porter {
   Time now_{};
   Cargo cargo_{.record_bytes = 1};
   bool may_narrow_;
-  int renewals_ = 0;
   FormChooser chooser_;
 
   std::vector<detail::WriteWindow> windows_;

@@ -1,4 +1,3 @@
-#include "os/trial.hpp"
 #include "porter/stage.hpp"
 
 #include <algorithm>
@@ -10,7 +9,7 @@
 
 namespace relay {
 
-
+static_assert(sizeof(Stage) <= stage_bytes);
 
 bool Stage::suits(std::size_t room_bytes, std::size_t record_bytes) {
   return os::can_bypass_cache && room_bytes >= 3 * window_bytes && record_bytes <= window_bytes / 2;
@@ -20,8 +19,7 @@ std::span<std::byte> Stage::open(std::span<std::byte> room, std::size_t record_b
   room_ = room;
   copied_bytes_ = 0;
   waiting_ = buffer_.data() + reinterpret_cast<std::uintptr_t>(room.data()) % line_bytes;
-  whole_window_bytes_ = (TRIAL(SW, 1) * window_bytes + TRIAL(SX, 0)) / record_bytes * record_bytes;
-  tail_bytes_ = TRIAL(TAIL, 0) / record_bytes * record_bytes;
+  whole_window_bytes_ = window_bytes / record_bytes * record_bytes;
   return window_from(waiting_);
 }
 
@@ -47,7 +45,7 @@ std::span<std::byte> Stage::refill(std::byte* next) {
 void Stage::close(const std::byte* next) {
   // After a refill the rest begins on a line. Before one, the few records had better stay cached.
   const auto bytes = static_cast<std::size_t>(next - waiting_);
-  const std::size_t whole_lines_bytes = copied_bytes_ > 0 && bytes > tail_bytes_ + 64 ? bytes / line_bytes * line_bytes : 0;
+  const std::size_t whole_lines_bytes = copied_bytes_ > 0 ? bytes / line_bytes * line_bytes : 0;
   std::byte* const rest = room_.data() + copied_bytes_;
   os::copy_past_cache(rest, waiting_, whole_lines_bytes);
   std::memcpy(rest + whole_lines_bytes, waiting_ + whole_lines_bytes, bytes - whole_lines_bytes);
@@ -55,10 +53,7 @@ void Stage::close(const std::byte* next) {
 }
 
 std::span<std::byte> Stage::window_from(std::byte* next) const {
-  const std::size_t left = room_.size() - filled_bytes(next);
-  if (left > tail_bytes_) return {next, std::min(whole_window_bytes_, left - tail_bytes_)};
-  if (left > 0) for (std::size_t at = copied_bytes_; at < room_.size(); at += line_bytes) __builtin_prefetch(&room_[at], 1);
-  return {next, left};
+  return {next, std::min(whole_window_bytes_, room_.size() - filled_bytes(next))};
 }
 
 }  // namespace relay
