@@ -1,5 +1,11 @@
 #include "porter/sorting.hpp"
 
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+#include <type_traits>
+
 namespace relay {
 namespace {
 
@@ -62,10 +68,8 @@ template <std::size_t ItemBytes>
   return read_narrow(records, cargo, form, forward);
 }
 
-}  // namespace
-
-Moved sort_onto(Porter& next, std::span<const std::byte> records, const Cargo& cargo,
-                const Form& form, std::span<const Turn> turns) {
+Moved sort_singly(Porter& next, std::span<const std::byte> records, const Cargo& cargo,
+                  const Form& form, std::span<const Turn> turns) {
   if (form.is_narrow) return sort_narrow(next, records, cargo, form, turns);
   switch (cargo.item_bytes) {
     case 8:
@@ -76,6 +80,108 @@ Moved sort_onto(Porter& next, std::span<const std::byte> records, const Cargo& c
       return sort_wide<32>(next, records, cargo, turns);
     default:
       return sort_wide<0>(next, records, cargo, turns);
+  }
+}
+
+/// Sorts records up to the first that its window can't take as it is, or until less than a batch is
+/// left. The sizes are those in a block of that form.
+///
+/// A record's place takes three loads in a row: tag, turn and window. Loads may have to wait for
+/// the address of every earlier store, so a batch makes each of them for all its records before it
+/// copies any. See journal/250-sorting-in-batches.md.
+template <std::size_t ItemBytes, std::size_t TagBytes, bool IsNarrow>
+Moved sort_batches(Porter& next, std::span<const std::byte> records, std::uint64_t constant,
+                   std::span<const Turn> turns) {
+  constexpr std::size_t batch = 4;
+  constexpr std::size_t in_bytes = ItemBytes + TagBytes;
+  const std::size_t out_bytes = next.record_bytes() - (IsNarrow ? detail::word_bytes : 0);
+  const std::size_t tag_mask = turns.size() - 1;
+  detail::WriteWindow* const windows = next.windows_to_sort_onto();
+
+  const std::byte* first = records.data();
+  const std::byte* const end = first + records.size() / (batch * in_bytes) * (batch * in_bytes);
+  // As words, so that each takes one load and one register.
+  std::array<std::uint32_t, batch> batch_turns{};
+  std::array<std::byte*, batch> places{};
+  const auto copy = [&](std::size_t count) __attribute__((always_inline)) {
+#pragma GCC unroll 4
+    for (std::size_t index = 0; index < batch; ++index, first += in_bytes) {
+      if (index == count) break;
+      const detail::Tag tag = std::bit_cast<Turn>(batch_turns[index]).tag;
+      std::memcpy(places[index], first, ItemBytes);
+      std::memcpy(places[index] + ItemBytes, &tag, sizeof tag);
+    }
+  };
+  const auto find_places = [&]() __attribute__((always_inline)) {
+#pragma GCC unroll 4
+    for (std::size_t index = 0; index < batch; ++index) {
+      detail::WriteWindow& window = windows[std::bit_cast<Turn>(batch_turns[index]).link];
+      const bool is_taken =
+          IsNarrow ? window.next < window.narrow_end && window.constant == constant &&
+                         detail::read_word(first + index * in_bytes) != detail::escape_word
+                   : window.next < window.end;
+      if (!is_taken) [[unlikely]] {
+        copy(index);
+        return false;
+      }
+      places[index] = window.next;
+      __builtin_prefetch(window.next + detail::write_ahead_bytes, /*for writing*/ 1);
+      window.next += out_bytes;
+    }
+    return true;
+  };
+  while (first != end) {
+    __builtin_prefetch(first + detail::read_ahead_bytes);
+    if constexpr (batch * in_bytes > Stage::line_bytes) {
+      __builtin_prefetch(first + detail::read_ahead_bytes + Stage::line_bytes);
+    }
+#pragma GCC unroll 4
+    for (std::size_t index = 0; index < batch; ++index) {
+      std::conditional_t<TagBytes == 1, std::uint8_t, detail::Tag> tag = 0;
+      std::memcpy(&tag, first + index * in_bytes + ItemBytes, sizeof tag);
+      batch_turns[index] = std::bit_cast<std::uint32_t>(turns[tag & tag_mask]);
+    }
+    if (!find_places()) break;
+    copy(batch);
+  }
+  const auto bytes = static_cast<std::size_t>(first - records.data());
+  return {bytes, bytes / in_bytes};
+}
+
+using BatchSorter = decltype(&sort_batches<8, 1, false>);
+
+/// Null for the less usual sizes.
+template <std::size_t TagBytes>
+BatchSorter batch_sorter_for(std::size_t item_bytes, const Form& form) {
+  if (form.is_narrow) return sort_batches<8, TagBytes, true>;
+  if (item_bytes == 8) return sort_batches<8, TagBytes, false>;
+  if (item_bytes == 16) return sort_batches<16, TagBytes, false>;
+  return nullptr;
+}
+
+}  // namespace
+
+Moved sort_onto(Porter& next, std::span<const std::byte> records, const Cargo& cargo,
+                const Form& form, std::span<const Turn> turns) {
+  const std::size_t tag_bytes = cargo.record_bytes - cargo.item_bytes;
+  const BatchSorter sort_some = tag_bytes == 1   ? batch_sorter_for<1>(cargo.item_bytes, form)
+                                : tag_bytes == 2 ? batch_sorter_for<2>(cargo.item_bytes, form)
+                                                 : nullptr;
+  if (sort_some == nullptr) return sort_singly(next, records, cargo, form, turns);
+
+  // Where no batch gets going, the windows have yet to open, or are of another form.
+  constexpr std::size_t records_after_a_miss = 32;
+  Moved moved;
+  while (true) {
+    const Moved batches = sort_some(next, records.subspan(moved.bytes), form.constant, turns);
+    const auto rest = records.subspan(moved.bytes + batches.bytes);
+    const std::size_t count = batches.items == 0 ? records_after_a_miss : 1 + form.spare_records();
+    const auto few = rest.first(std::min(rest.size(), count * cargo.in(form).record_bytes));
+    const Moved singles = sort_singly(next, few, cargo, form, turns);
+    moved = {moved.bytes + batches.bytes + singles.bytes,
+             moved.items + batches.items + singles.items, singles.is_cut_short};
+    const bool is_refused = singles.bytes < few.size() && !singles.is_cut_short;
+    if (is_refused || few.size() == rest.size()) return moved;
   }
 }
 
