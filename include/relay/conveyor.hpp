@@ -96,6 +96,10 @@ class Conveyor : public ConveyorBase {
     }
     return count;
   }
+
+ protected:
+  Conveyor(const Job& job, const ConveyorOptions& options, detail::ConveyorClient* client)
+      : ConveyorBase(job, sizeof(T), options, client) {}
 };
 
 }  // namespace relay

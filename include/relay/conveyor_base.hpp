@@ -9,6 +9,7 @@
 #include <optional>
 #include <utility>
 
+#include "relay/base/detail/conveyor_client.hpp"
 #include "relay/base/detail/thread_guard.hpp"
 #include "relay/base/options.hpp"
 #include "relay/base/outcome.hpp"
@@ -20,21 +21,6 @@ namespace relay {
 
 class Station;
 class Updates;
-
-namespace detail {
-class Chute;
-
-/// What could end a wait, which decides when it is a deadlock. See src/job/deadlock_watch.hpp.
-enum class CallerKind {
-  awaits_the_end,     ///< A call that does not return until the epoch ends.
-  awaits_items,       ///< A call that returns once items have moved.
-  has_other_threads,  ///< Any of them may make another call meanwhile.
-};
-
-/// Whether a container can set more of its arrivals aside.
-enum class Room { left, not_within_the_allowance, none };
-using Keeper = std::function<Room(std::size_t allowance_bytes)>;
-}  // namespace detail
 
 class ConveyorBase {
  public:
@@ -62,7 +48,9 @@ class ConveyorBase {
   const Job& job() const { return job_; }
 
  protected:
-  ConveyorBase(const Job& job, std::size_t max_item_bytes, const ConveyorOptions& options);
+  /// A container's conveyor has a client.
+  ConveyorBase(const Job& job, std::size_t max_item_bytes, const ConveyorOptions& options,
+               detail::ConveyorClient* client = nullptr);
   /// Destroying a conveyor in the middle of an epoch fails the job.
   ~ConveyorBase();
 
@@ -155,42 +143,15 @@ class ConveyorBase {
   /// Says who makes the next advance(), if that is no plain loop of the program's own.
   void note_caller(detail::CallerKind kind);
 
- private:
-  friend class Updates;
-  friend class detail::Chute;
-
-  static detail::ThreadGuard& thread_guard_of(const Job& job);
-
-  // How containers get on while the program waits in a plain epoch: see src/conveyor/lookout.hpp.
-  // The conveyors that are made while the first is set are a container's, and none is tended while
-  // the second is. The keeper pulls and sets aside, as far as it has room.
-  static void set_making_container(const Job& job, bool is_making);
-  static void set_in_handler(const Job& job, bool is_in_handler);
-  void set_keeper(const detail::Keeper& keeper);
   /// While `pull_it` runs, pulls return this one record, which must be followed by the slack of a
   /// window.
   void replay(const std::byte* record, std::size_t item_bytes, Rank from,
               const std::function<void()>& pull_it);
-  /// Items that were set aside have been handled, so the caller is not stuck.
-  void note_work();
 
-  // How Updates finds out that processes have different containers. An epoch fails as misuse unless
-  // all began it with one revision. A process that waits for a conveyor to connect comes to no
-  // epoch, so the others give notice as they begin, and it fails the job if its own revision is
-  // later.
-  void set_revision(std::uint16_t revision);
-  void give_notice(std::uint16_t revision);
+ private:
+  friend class Updates;
 
-  // The caller could not push in this turn, because it is waiting for room in another conveyor. So
-  // the next advance() does not take the turn for the end of a stream.
-  void note_wait_elsewhere();
-
-  // Conveyors that feed each other. The leader's epoch ends when_quiet, and counts the followers'
-  // items too. They stay open until it is done. Dismiss them before one is destroyed.
-  void lead(ConveyorBase& follower);
-  void dismiss_followers();
-  /// It has been idle for so long that a loop which advances another conveyor may pass it over.
-  bool may_skip_turn() const;
+  static detail::ThreadGuard& thread_guard_of(const Job& job);
 
   // The slow halves of push and pull, which run once a buffer, or for an escape.
   bool admit_push(Rank target);

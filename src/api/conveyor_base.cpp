@@ -36,9 +36,10 @@ void require(const Entry& entry, const Job& job) {
 }  // namespace
 
 ConveyorBase::ConveyorBase(const Job& job, std::size_t max_item_bytes,
-                           const ConveyorOptions& options)
+                           const ConveyorOptions& options, detail::ConveyorClient* client)
     : job_(job),
-      station_(std::make_unique<Station>(job.process_, job.generation_, max_item_bytes, options)) {
+      station_(std::make_unique<Station>(job.process_, job.generation_, max_item_bytes, options,
+                                         client)) {
   station_->engine().attach(push_, pull_);
 }
 
@@ -96,27 +97,7 @@ void ConveyorBase::begin_epoch(std::size_t item_bytes, Ending ending) {
   usable(station_).begin(item_bytes, ending);
 }
 
-void ConveyorBase::set_revision(std::uint16_t revision) {
-  usable(station_).engine().set_revision(revision);
-}
-
-void ConveyorBase::give_notice(std::uint16_t revision) {
-  usable(station_).engine().give_notice(revision);
-}
-
-void ConveyorBase::note_wait_elsewhere() {
-  usable(station_).engine().note_wait_elsewhere();
-}
-
-void ConveyorBase::lead(ConveyorBase& follower) {
-  usable(station_).engine().lead(usable(follower.station_).engine());
-}
-
-void ConveyorBase::dismiss_followers() {
-  station_->engine().dismiss_followers();
-}
-
-bool ConveyorBase::may_skip_turn() const {
+bool detail::ConveyorClient::may_skip_turn() const {
   return station_->may_skip_turn();
 }
 
@@ -126,18 +107,6 @@ void ConveyorBase::note_caller(detail::CallerKind kind) {
 
 detail::ThreadGuard& ConveyorBase::thread_guard_of(const Job& job) {
   return job.generation_->thread_guard;
-}
-
-void ConveyorBase::set_making_container(const Job& job, bool is_making) {
-  job.generation_->is_making_container = is_making;
-}
-
-void ConveyorBase::set_in_handler(const Job& job, bool is_in_handler) {
-  job.generation_->is_in_handler = is_in_handler;
-}
-
-void ConveyorBase::set_keeper(const detail::Keeper& keeper) {
-  usable(station_).set_keeper(keeper);
 }
 
 void ConveyorBase::replay(const std::byte* record, std::size_t item_bytes, Rank from,
@@ -160,10 +129,6 @@ void ConveyorBase::replay(const std::byte* record, std::size_t item_bytes, Rank 
     throw;
   }
   set_replaying(false);
-}
-
-void ConveyorBase::note_work() {
-  usable(station_).engine().note_work();
 }
 
 bool ConveyorBase::admit_push(Rank target) {

@@ -42,9 +42,9 @@ class Engine {
   void unpull();
   void set_revision(Revision revision) { revision_ = revision; }
   void give_notice(Revision revision);
-  /// Until this epoch ends, it counts the follower's items as its own. The follower must be open.
-  void lead(const Engine& follower) { followers_.push_back(&follower); }
-  void dismiss_followers() { followers_.clear(); }
+  /// Its epochs count the followers' items as their own. The followers must be open meanwhile.
+  void lead(std::vector<const Engine*> followers) { followers_ = std::move(followers); }
+  void dismiss(const Engine& follower) { std::erase(followers_, &follower); }
   /// Between epochs: whether a neighbour in the tree has begun the next. If that was with an
   /// earlier revision than this one's, the job fails.
   bool look_ahead();

@@ -26,11 +26,11 @@ Duration patience_of(Lookout::Manner manner) {
 
 }  // namespace
 
-Duration Lookout::while_connecting(Time now) {
+Duration Lookout::while_connecting(Time now, bool is_containers) {
   // The others may have begun a phase without the container that is being made.
   for (Station* const station : generation_.stations) station->look_ahead();
   // No phase is open while a container is made, so those who have begun one can wait.
-  if (!generation_.is_making_container) {
+  if (!is_containers) {
     const Activity before = activity();
     tend(now);
     if (activity() != before) tending_moved_at_ = now;

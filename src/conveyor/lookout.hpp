@@ -43,7 +43,7 @@ class Lookout {
     if (now >= reviewed_at_ + review_interval) review(now, /*is_making=*/false);
   }
   /// Call while a new conveyor waits for its neighbours. Returns when to call again.
-  Duration while_connecting(Time now);
+  Duration while_connecting(Time now, bool is_containers);
 
  private:
   static constexpr Duration review_interval = 100ms;

@@ -24,23 +24,27 @@ constexpr Duration trickle_interval = 2s;
 }  // namespace
 
 Station::Station(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation,
-                 std::size_t max_item_bytes, const ConveyorOptions& options)
+                 std::size_t max_item_bytes, const ConveyorOptions& options,
+                 detail::ConveyorClient* client)
     : process_(std::move(process)),
       generation_(std::move(generation)),
       max_item_bytes_(max_item_bytes),
-      is_containers_(generation_->is_making_container) {
+      client_(client) {
   if (max_item_bytes == 0) throw MisuseError("a conveyor's items must have at least one byte");
   if (!generation_->lookout) generation_->lookout = std::make_shared<Lookout>(*generation_);
   connect(with_environment(options));
   generation_->stations.push_back(this);
   process_->waiter().add(*this);
-  if (is_containers_) generation_->lookout->count_containers(1);
+  if (!is_containers()) return;
+  client_->station_ = this;
+  generation_->lookout->count_containers(1);
 }
 
 Station::~Station() {
-  if (is_containers_) generation_->lookout->count_containers(-1);
+  if (is_containers()) generation_->lookout->count_containers(-1);
   process_->waiter().remove(*this);
   std::erase(generation_->stations, this);
+  for (Station* const other : generation_->stations) other->engine().dismiss(*engine_);
 }
 
 void Station::connect(const ConveyorOptions& options) {
@@ -58,7 +62,9 @@ void Station::connect(const ConveyorOptions& options) {
   const ConveyorId conveyor = generation.ledger.add_conveyor();
   id_ = conveyor;
   generation.lookout->note_made(conveyor);
-  const auto meanwhile = [&] { return generation.lookout->while_connecting(Clock::now()); };
+  const auto meanwhile = [&] {
+    return generation.lookout->while_connecting(Clock::now(), is_containers());
+  };
   try {
     probe_.emplace(process_->logbook(), generation.roster, conveyor, max_nap_,
                    process_->waiter().crowding());
@@ -86,11 +92,30 @@ void Station::begin(std::size_t item_bytes, Ending ending) {
     throw MisuseError(concat("begin: items of ", item_bytes,
                              " bytes, but this conveyor was made for ", "1 to ", max_item_bytes_));
   }
+  if (is_containers()) take_terms();
   engine_->begin(item_bytes, ending);
   activity_when_advanced_.reset();
   moved_at_ = advanced_at_;
   if (!std::exchange(is_unfinished_, true)) process_->count_unfinished(*generation_, 1);
   probe_->begin(Clock::now());
+}
+
+void Station::take_terms() {
+  const auto terms = client_->terms();
+  engine_->set_revision(terms.revision);
+  if (terms.gives_notice) engine_->give_notice(terms.revision);
+  std::vector<const Engine*> followers;
+  for (const auto* const follower : terms.followers) {
+    followers.push_back(&follower->station_->engine());
+  }
+  engine_->lead(std::move(followers));
+}
+
+void Station::take_notes() {
+  const auto notes = std::exchange(client_->notes_, {});
+  if (notes.has_worked) engine_->note_work();
+  if (notes.waits_elsewhere) engine_->note_wait_elsewhere();
+  if (notes.caller) note_caller(*notes.caller);
 }
 
 void Station::poll_sockets(Time now) {
@@ -110,6 +135,7 @@ Status Station::advance(bool no_more_pushes) {
   const Time now = Clock::now();
   Waiter& waiter = process_->waiter();
   poll_sockets(now);
+  if (is_containers()) take_notes();
 
   const Status status = engine_->advance(no_more_pushes, now);
   if (status != Status::working) {
@@ -137,7 +163,7 @@ Status Station::advance(bool no_more_pushes) {
   stance_.is_closed = no_more_pushes;
   Lookout& lookout = *generation_->lookout;
   Duration max_nap = max_nap_;
-  if (!is_containers_) {
+  if (!is_containers()) {
     using enum Lookout::Manner;
     const auto manner = engine_->has_voted() ? has_voted : is_held_up ? held_up : free_to_push;
     max_nap = std::min(max_nap, lookout.tend_in_epoch(now, manner));
@@ -156,11 +182,13 @@ bool Station::may_skip_turn() const {
   constexpr Duration longest_skip = 1ms;
   const Waiter& waiter = process_->waiter();
   const Time due = advanced_at_ + std::min((advanced_at_ - moved_at_) / 8, longest_skip);
-  return !waiter.is_armed() && waiter.last_return() < std::min(due, engine_->deadline());
+  return !client_->notes_.has_worked && !waiter.is_armed() &&
+         waiter.last_return() < std::min(due, engine_->deadline());
 }
 
 bool Station::look_ahead() {
   if (has_sockets_) process_->waiter().poll();
+  if (is_containers()) engine_->set_revision(client_->terms().revision);
   return engine_->look_ahead();
 }
 
@@ -170,8 +198,7 @@ void Station::note_caller(detail::CallerKind kind) {
 }
 
 void Station::pass_on(Time now) {
-  // A handler that has called a plain conveyor may still refer to what it was handed.
-  if (!is_containers_ || generation_->is_in_handler) return;
+  if (!is_containers() || client_->is_in_handler()) return;
   poll_sockets(now);
   engine_->pass_on(max_item_bytes_, now);
   Waiter& waiter = process_->waiter();
@@ -179,7 +206,7 @@ void Station::pass_on(Time now) {
 }
 
 void Station::set_aside(Time now, Relief relief) {
-  if (!is_containers_ || generation_->is_in_handler) return;
+  if (!is_containers() || client_->is_in_handler()) return;
   if (at_allowance_since_ &&
       (relief != Relief::none || now >= *at_allowance_since_ + trickle_interval)) {
     allowance_bytes_ += relief == Relief::none     ? trickle_bytes
@@ -187,7 +214,7 @@ void Station::set_aside(Time now, Relief relief) {
                                                    : std::max(relief_bytes, allowance_bytes_);
     at_allowance_since_.reset();
   }
-  const detail::Room room = keeper_ ? keeper_(allowance_bytes_) : detail::Room::left;
+  const detail::Room room = client_->keep_up(allowance_bytes_);
   stance_.is_tended = room == detail::Room::left;
   stance_.is_at_allowance = room == detail::Room::not_within_the_allowance;
   at_allowance_since_ =
@@ -198,14 +225,14 @@ Stance Station::take_stance(bool looks_at_network) {
   Stance stance = std::exchange(stance_, {});
   stance.conveyor = id_;
   stance.epochs_done = engine_->epochs_done();
-  stance.is_containers = is_containers_;
+  stance.is_containers = is_containers();
   stance.has_voted = engine_->awaits_outcome();
   const Statistics counts = engine_->statistics();
   stance.pushed = counts.pushed;
   stance.pulled = counts.pulled;
   if (looks_at_network) {
     const Transit transit = engine_->transit();
-    const bool is_served = stance.is_advanced || is_containers_;
+    const bool is_served = stance.is_advanced || is_containers();
     if (!(is_served && transit.may_send)) stance.network_balance = transit.balance;
   }
   return stance;

@@ -15,7 +15,8 @@ namespace relay {
 class Station final : private Waiter::Client {
  public:
   Station(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation,
-          std::size_t max_item_bytes, const ConveyorOptions& options);
+          std::size_t max_item_bytes, const ConveyorOptions& options,
+          detail::ConveyorClient* client);
   Station(const Station&) = delete;
   Station& operator=(const Station&) = delete;
   ~Station();
@@ -28,14 +29,13 @@ class Station final : private Waiter::Client {
   /// See Engine::look_ahead().
   bool look_ahead();
 
-  /// See ConveyorBase.
+  /// See ConveyorBase and ConveyorClient.
   void note_caller(detail::CallerKind kind);
   bool may_skip_turn() const;
-  void set_keeper(detail::Keeper keeper) { keeper_ = std::move(keeper); }
 
   // For the lookout.
 
-  bool is_containers() const { return is_containers_; }
+  bool is_containers() const { return client_ != nullptr; }
   Time advanced_at() const { return advanced_at_; }
   /// The two halves of tending, which do nothing to a plain conveyor.
   void pass_on(Time now);
@@ -54,15 +54,17 @@ class Station final : private Waiter::Client {
 
   void connect(const ConveyorOptions& options);
   void poll_sockets(Time now);
+  void take_terms();
+  void take_notes();
 
   std::shared_ptr<Process> process_;
   std::shared_ptr<Generation> generation_;
   std::size_t max_item_bytes_;
   Duration max_nap_{};
   ConveyorId id_ = 0;
-  bool is_containers_;
-  detail::Keeper keeper_;
-  /// How much the keeper may set aside in this phase, and since when that has not been enough.
+  /// Null for a plain conveyor.
+  detail::ConveyorClient* client_;
+  /// How much the client may set aside in this phase, and since when that has not been enough.
   std::size_t allowance_bytes_ = first_allowance_bytes;
   std::optional<Time> at_allowance_since_;
   /// Null unless some of the engine's links need it.

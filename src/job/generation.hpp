@@ -52,10 +52,6 @@ class Generation {
   std::vector<Station*> stations;
   /// Made with the first conveyor.
   std::shared_ptr<Lookout> lookout;
-  /// The conveyors that are made meanwhile are that container's.
-  bool is_making_container = false;
-  /// A container's handler is running.
-  bool is_in_handler = false;
   /// See RegroupNews::has_progressed.
   bool has_progressed = false;
   /// This process has reported a shortage of memory, and its later errors only follow from that.

@@ -16,9 +16,7 @@ class SizedChute final : public detail::Chute {
              const UpdateOptions& options)
       : Chute(updates, detail::Reach::anywhere, options),
         handler_(std::move(handler)),
-        items_(updates.job(), max_item_bytes, options.conveyor, options.assembly_bytes) {
-    note_connected();
-  }
+        items_(updates.job(), max_item_bytes, options.conveyor, options.assembly_bytes, this) {}
 
   [[gnu::always_inline]] void send(Rank target, std::span<const std::byte> item) {
     {
@@ -42,7 +40,6 @@ class SizedChute final : public detail::Chute {
   std::size_t room_bytes() const { return items_.room_bytes(); }
 
  private:
-  ConveyorBase& conveyor() override { return items_.cells(); }
   void begin(Ending ending) override { items_.begin(ending); }
 
   detail::Offer offer(Rank target, std::span<const std::byte> item) override {

@@ -28,18 +28,23 @@ Chute::Chute(Updates& updates, Reach reach, const UpdateOptions& options)
       set_aside_(
           std::min(options.overflow_bytes.value_or(spool_memory_bytes), spool_memory_bytes)) {
   updates_.add(*this);
-  ConveyorBase::set_making_container(updates_.job(), true);
 }
 
 Chute::~Chute() {
-  // Its conveyor may have thrown.
-  ConveyorBase::set_making_container(updates_.job(), false);
   updates_.remove(*this);
 }
 
-void Chute::note_connected() {
-  ConveyorBase::set_making_container(updates_.job(), false);
-  conveyor().set_keeper([this](std::size_t allowance_bytes) { return keep_up(allowance_bytes); });
+bool Chute::is_in_handler() const {
+  return updates_.state_ == Updates::State::in_handler;
+}
+
+Chute::Terms Chute::terms() const {
+  Terms terms{.revision = updates_.revision_, .gives_notice = this == updates_.chutes_.back()};
+  if (this != updates_.leader_) return terms;
+  for (const Chute* const other : updates_.chutes_) {
+    if (other != this && other->is_mailbox()) terms.followers.push_back(other);
+  }
+  return terms;
 }
 
 Room Chute::keep_up(std::size_t allowance_bytes) {
@@ -87,7 +92,7 @@ std::optional<Backlog::Entry> Chute::oldest_set_aside() {
 
 bool Chute::deliver_set_aside(const std::function<void(Backlog::Entry)>& handle) {
   constexpr int most_in_a_turn = 16384;
-  conveyor().note_work();
+  notes().has_worked = true;
   for (int count = 0; count < most_in_a_turn && has_set_aside() && !should_yield(); ++count) {
     const std::optional<Backlog::Entry> entry = oldest_set_aside();
     if (!entry) return false;
@@ -98,13 +103,13 @@ bool Chute::deliver_set_aside(const std::function<void(Backlog::Entry)>& handle)
   return !has_set_aside() && !should_yield();
 }
 
-bool Chute::replay_set_aside(const std::function<void()>& pull_one) {
+bool Chute::replay_set_aside(const std::function<void(const std::byte*, Rank)>& replay) {
   const std::optional<Backlog::Entry> oldest = oldest_set_aside();
   if (!oldest) return false;
   std::vector<std::byte> record(oldest->item.size() + window_slack_bytes);
   return deliver_set_aside([&](Backlog::Entry entry) {
     std::ranges::copy(entry.item, record.begin());
-    conveyor().replay(record.data(), entry.item.size(), entry.target, pull_one);
+    replay(record.data(), entry.target);
   });
 }
 
@@ -138,7 +143,7 @@ void Chute::send_from_program(Rank target, std::span<const std::byte> item) {
       // The first turn shows which of the other chutes the program is streaming to.
       if (has_waited) {
         updates_.note_wait_for(*this);
-        conveyor().note_caller(CallerKind::awaits_items);
+        notes().caller = CallerKind::awaits_items;
       }
       updates_.take_turn(has_waited ? Updates::Turn::in_a_wait : Updates::Turn::single);
     }
@@ -224,7 +229,7 @@ void Chute::deliver_and_catch_up() {
   deliver();
   if (!wants_to_close_ || !has_deferred_work()) return;
   deferred_work_->catch_up();
-  conveyor().note_work();
+  notes().has_worked = true;
 }
 
 void Chute::update_clearance() {

@@ -14,8 +14,11 @@ ConveyorOptions with_small_buffers(ConveyorOptions options) {
 
 }  // namespace
 
-HallDesk::HallDesk(const Job& job, ConveyorOptions options, Assembly& assembly)
-    : notes_(job, with_small_buffers(options)), assembly_(assembly) {}
+HallDesk::HallDesk(const Job& job, ConveyorOptions options, Assembly& assembly,
+                   const ConveyorClient* container)
+    : container_(container),
+      notes_(job, with_small_buffers(options), container != nullptr ? this : nullptr),
+      assembly_(assembly) {}
 
 void HallDesk::serve() {
   while (const auto note = notes_.pull()) {

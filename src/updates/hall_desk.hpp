@@ -9,14 +9,16 @@
 #include <optional>
 #include <queue>
 
-#include "relay/conveyor.hpp"
+#include "relay/updates/detail/attached_conveyor.hpp"
 #include "updates/assembly.hpp"
 
 namespace relay {
 
-class HallDesk {
+class HallDesk final : private detail::ConveyorClient {
  public:
-  HallDesk(const Job& job, ConveyorOptions options, Assembly& assembly);
+  /// `container` is the client of the conveyor that carries the items, if that has one.
+  HallDesk(const Job& job, ConveyorOptions options, Assembly& assembly,
+           const ConveyorClient* container);
 
   void begin() { notes_.begin(); }
   /// Close only once nobody in the job can have an item left to send.
@@ -37,7 +39,10 @@ class HallDesk {
     std::uint32_t hall;
   };
 
-  Conveyor<Note> notes_;
+  bool is_in_handler() const override { return container_->is_in_handler(); }
+
+  const ConveyorClient* container_;
+  detail::AttachedConveyor<Note> notes_;
   Assembly& assembly_;
   /// Holds each rank at most once.
   std::queue<Arrival<Note>> waiting_;

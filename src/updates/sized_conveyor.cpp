@@ -19,15 +19,17 @@ std::size_t checked_maximum(std::size_t max_item_bytes) {
 /// item beyond its target's bound does harm, and that is caught as it arrives. But a plain
 /// conveyor must never take cells for items.
 SizedConveyor::SizedConveyor(const Job& job, std::size_t max_item_bytes,
-                             const ConveyorOptions& options, std::size_t assembly_bytes)
+                             const ConveyorOptions& options, std::size_t assembly_bytes,
+                             detail::ConveyorClient* client)
     : max_item_bytes_(checked_maximum(max_item_bytes)),
       assembly_(job.size(), max_item_bytes, assembly_bytes),
-      cells_(job, assembly_.has_halls()
-                      ? detail::labelled<Assembly>({.conveyor = options},
-                                                   {max_item_bytes, assembly_bytes})
-                            .conveyor
-                      : detail::labelled<Assembly>({.conveyor = options}, {}).conveyor) {
-  if (assembly_.has_halls()) desk_.emplace(job, options, assembly_);
+      cells_(job,
+             assembly_.has_halls() ? detail::labelled<Assembly>({.conveyor = options},
+                                                                {max_item_bytes, assembly_bytes})
+                                         .conveyor
+                                   : detail::labelled<Assembly>({.conveyor = options}, {}).conveyor,
+             client) {
+  if (assembly_.has_halls()) desk_.emplace(job, options, assembly_, client);
 }
 
 void SizedConveyor::begin(Ending ending) {

@@ -8,7 +8,7 @@
 #include <optional>
 #include <span>
 
-#include "relay/conveyor.hpp"
+#include "relay/updates/detail/attached_conveyor.hpp"
 #include "relay/updates/detail/chute.hpp"
 #include "updates/assembly.hpp"
 #include "updates/hall_desk.hpp"
@@ -20,7 +20,7 @@ class SizedConveyor {
   using Bytes = std::span<const std::byte>;
 
   SizedConveyor(const Job& job, std::size_t max_item_bytes, const ConveyorOptions& options,
-                std::size_t assembly_bytes);
+                std::size_t assembly_bytes, detail::ConveyorClient* client = nullptr);
   SizedConveyor(const SizedConveyor&) = delete;
   SizedConveyor& operator=(const SizedConveyor&) = delete;
 
@@ -46,22 +46,14 @@ class SizedConveyor {
   std::size_t room_bytes() const { return assembly_.room_bytes(); }
   /// Counts cells and not items. The memory bound covers everything here.
   Statistics statistics() const;
-  ConveyorBase& cells() { return cells_; }
   const Job& job() const { return cells_.job(); }
 
  private:
-  struct CellConveyor : Conveyor<Cell> {
-    using Conveyor::Conveyor;
-    using Conveyor::pull_record;
-    using Conveyor::push_state;
-    using Conveyor::sender_of;
-  };
-
   std::size_t max_item_bytes_;
   /// Items up to this size take one cell, and never a hall.
   std::size_t small_bytes_ = std::min(max_item_bytes_, first_payload_bytes);
   Assembly assembly_;
-  CellConveyor cells_;
+  detail::AttachedConveyor<Cell> cells_;
   std::optional<HallDesk> desk_;
 
   // The item that is being sent.

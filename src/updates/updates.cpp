@@ -109,16 +109,12 @@ void Updates::add(Chute& chute) {
   }
   chute.number_ = chutes_made_++;
   ++revision_;
-  // Its conveyor is about to wait for the others. If they begin a phase instead, they wait for this
-  // process, which finds that out by comparing this with their notice.
-  for (Chute* const other : chutes_) other->conveyor().set_revision(revision_);
   chutes_.push_back(&chute);
 }
 
 void Updates::remove(Chute& chute) {
   std::erase(chutes_, &chute);
   if (leader_ == &chute) leader_ = nullptr;
-  if (leader_ != nullptr) leader_->conveyor().dismiss_followers();
   ++revision_;
   // Its conveyor has failed the job by now. A handler that is left might still refer to it.
   if (chute.status_ == Status::working) has_given_up_ = true;
@@ -132,10 +128,9 @@ void Updates::begin_phase_if_needed() {
         "with one Updates");
   }
   owner_of_open_phase = this;
-  if (!chutes_.empty()) chutes_.back()->conveyor().give_notice(revision_);
-  choose_leader();
+  const auto first_mailbox = std::ranges::find_if(chutes_, &Chute::is_mailbox);
+  leader_ = first_mailbox == chutes_.end() ? nullptr : *first_mailbox;
   for (Chute* const chute : chutes_) {
-    chute->conveyor().set_revision(revision_);
     chute->begin(chute == leader_ ? Ending::when_quiet : Ending::when_closed);
     chute->brake_bytes_ = chute->backlog_.capacity_bytes() / 2;
     chute->status_ = Status::working;
@@ -144,19 +139,6 @@ void Updates::begin_phase_if_needed() {
     if (chute->deferred_work_ != nullptr) chute->deferred_work_->begin_phase();
   }
   set_handling(nullptr);
-}
-
-void Updates::choose_leader() {
-  leader_ = nullptr;
-  for (Chute* const chute : chutes_) {
-    if (!chute->is_mailbox()) continue;
-    if (leader_ == nullptr) {
-      leader_ = chute;
-      leader_->conveyor().dismiss_followers();
-    } else {
-      leader_->conveyor().lead(chute->conveyor());
-    }
-  }
 }
 
 /// What one holder lets go of may end up in another, which has already had its turn. That can go on
@@ -191,7 +173,7 @@ void Updates::reject_if_in_handler(const char* call) const {
 
 void Updates::note_wait_for(const Chute& full) {
   for (Chute* const chute : chutes_) {
-    if (chute != &full) chute->conveyor().note_wait_elsewhere();
+    if (chute != &full) chute->notes().waits_elsewhere = true;
   }
 }
 
@@ -232,8 +214,7 @@ bool Updates::serve_chutes(Turn turn) {
     Chute& chute = **place;
     if (&chute == leader_ || chute.status_ != Status::working) continue;
     const bool may_close = are_mailboxes_quiet && (are_later_ones_quiet || chute.is_mailbox());
-    const bool skips =
-        may_skip && !may_close && chute.is_idle() && chute.conveyor().may_skip_turn();
+    const bool skips = may_skip && !may_close && chute.is_idle() && chute.may_skip_turn();
     if (!skips && !serve(chute, may_close, turn)) return false;
     if (chute.status_ == Status::done) continue;
     is_any_working = true;
@@ -259,7 +240,7 @@ bool Updates::serve(Chute& chute, bool may_close, Turn turn) {
                             (&chute != leader_ || std::ranges::none_of(chutes_, holds_mail));
     chute.is_closed_ = chute.wants_to_close_ && !chute.has_deferred_work();
   }
-  if (turn == Turn::in_finish) chute.conveyor().note_caller(detail::CallerKind::awaits_the_end);
+  if (turn == Turn::in_finish) chute.notes().caller = detail::CallerKind::awaits_the_end;
   chute.status_ = chute.advance(chute.is_closed_);
   if (chute.status_ == Status::failed) {
     failure_ = job_.failure().value();
@@ -313,10 +294,7 @@ void Updates::set_handling(const Chute* chute) {
 
 void Updates::enter(State state) {
   const bool was_in_phase = state_ == State::in_phase;
-  const bool was_in_handler = state_ == State::in_handler;
   state_ = state;
-  if (was_in_handler != (state == State::in_handler))
-    ConveyorBase::set_in_handler(job_, !was_in_handler);
   update_clearances();
   for (Holder* const holder : holders_) holder->update_allowance(was_in_phase);
 }

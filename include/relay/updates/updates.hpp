@@ -106,7 +106,6 @@ class Updates {
   bool serve_chutes(Turn turn);
   /// False if the phase has failed.
   bool serve(detail::Chute& chute, bool may_close, Turn turn);
-  void choose_leader();
   /// Keeps the streams of the other chutes open for one more turn.
   void note_wait_for(const detail::Chute& full);
   void run_handler_of(detail::Chute& chute);

@@ -16,8 +16,9 @@ using sim::World;
 class Station {
  public:
   Station(Process& process, const ConveyorOptions& options, detail::PushState& push,
-          detail::PullState& pull)
-      : process_(process),
+          detail::PullState& pull, const detail::ConveyorClient* client)
+      : client_(client),
+        process_(process),
         generation_(*process.generation),
         rank_(generation_.rank_of(process)),
         size_(static_cast<int>(generation_.members.size())),
@@ -34,6 +35,10 @@ class Station {
 
   void begin(std::size_t item_bytes, Ending ending) {
     if (status_ == Status::working) throw MisuseError("begin: the last epoch has not ended");
+    // No scenario has two mailboxes.
+    if (client_ != nullptr && !client_->terms().followers.empty()) {
+      throw MisuseError("the model has no conveyors that feed each other");
+    }
     epoch_ = &generation_.epochs.try_emplace({conveyor_, epochs_begun_++}, size_).first->second;
     ending_ = ending;
     status_ = Status::working;
@@ -175,6 +180,7 @@ class Station {
   }
 
   World& world_ = *World::current;
+  const detail::ConveyorClient* client_;
   Process& process_;
   Generation& generation_;
   Rank rank_;
@@ -203,8 +209,9 @@ class Station {
 };
 
 ConveyorBase::ConveyorBase(const Job& job, std::size_t /*max_item_bytes*/,
-                           const ConveyorOptions& options)
-    : job_(job), station_(std::make_unique<Station>(*job.process_, options, push_, pull_)) {}
+                           const ConveyorOptions& options, detail::ConveyorClient* client)
+    : job_(job),
+      station_(std::make_unique<Station>(*job.process_, options, push_, pull_, client)) {}
 
 ConveyorBase::~ConveyorBase() = default;
 
@@ -251,19 +258,10 @@ bool ConveyorBase::next_arrivals() {
 }
 
 // These serve to find misuse, and to save time.
-void ConveyorBase::set_revision(std::uint16_t /*revision*/) {}
-void ConveyorBase::give_notice(std::uint16_t /*revision*/) {}
-void ConveyorBase::note_wait_elsewhere() {}
 void ConveyorBase::note_caller(detail::CallerKind /*kind*/) {}
-bool ConveyorBase::may_skip_turn() const {
+bool detail::ConveyorClient::may_skip_turn() const {
   return false;
 }
-
-// No scenario has two mailboxes.
-void ConveyorBase::lead(ConveyorBase& /*follower*/) {
-  throw MisuseError("the model has no conveyors that feed each other");
-}
-void ConveyorBase::dismiss_followers() {}
 
 // The model's processes take turns on one thread, also in the middle of calls.
 detail::ThreadGuard& ConveyorBase::thread_guard_of(const Job& /*job*/) {
@@ -272,11 +270,7 @@ detail::ThreadGuard& ConveyorBase::thread_guard_of(const Job& /*job*/) {
 }
 
 // The model sets nothing aside.
-void ConveyorBase::set_making_container(const Job& /*job*/, bool /*is_making*/) {}
-void ConveyorBase::set_in_handler(const Job& /*job*/, bool /*is_in_handler*/) {}
-void ConveyorBase::set_keeper(const detail::Keeper& /*keeper*/) {}
 void ConveyorBase::replay(const std::byte* /*record*/, std::size_t /*item_bytes*/, Rank /*from*/,
                           const std::function<void()>& /*pull_it*/) {}
-void ConveyorBase::note_work() {}
 
 }  // namespace relay

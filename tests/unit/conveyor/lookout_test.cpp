@@ -14,7 +14,8 @@ struct LookoutTest : testing::Test {
 
   /// The process has been making a conveyor since the clock began.
   WaitBoard::Notice notice_after(Duration stillness) {
-    while (now < Time{} + stillness) lookout.while_connecting(now += 100ms);
+    while (now < Time{} + stillness)
+      lookout.while_connecting(now += 100ms, /*is_containers=*/false);
     return generation->wait_board.read().value();
   }
 
@@ -23,7 +24,7 @@ struct LookoutTest : testing::Test {
   std::shared_ptr<Generation> generation = process->join();
   detail::PushState push;
   detail::PullState pull;
-  Station station{process, generation, 8, {}};
+  Station station{process, generation, 8, {}, nullptr};
   Lookout lookout{*generation};
   Time now{};
 };

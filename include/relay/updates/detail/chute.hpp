@@ -3,7 +3,6 @@
 // class.
 #pragma once
 
-#include <atomic>
 #include <cstddef>
 #include <functional>
 #include <optional>
@@ -28,7 +27,7 @@ enum class Offer {
 /// the others close from the last to the first, and no longer send to a mailbox.
 enum class Reach { nowhere, earlier, anywhere };
 
-class Chute {
+class Chute : public ConveyorClient {
  public:
   Chute(const Chute&) = delete;
   Chute& operator=(const Chute&) = delete;
@@ -52,9 +51,6 @@ class Chute {
   Chute(Updates& updates, Reach reach, const UpdateOptions& options);
   ~Chute();
 
-  /// Call once the conveyors have been made.
-  void note_connected();
-
   /// Whether a send may go straight to the conveyor, and if so whether it must raise the work flag.
   enum class Clearance : unsigned char { clear, clear_with_flag, none };
   Clearance clearance() const { return clearance_; }
@@ -71,17 +67,6 @@ class Chute {
   }
   /// Needs an Entry.
   void update_clearance();
-  /// A chute that is clear has an open conveyor, unless its handler may send to it.
-  [[gnu::always_inline]] static bool push_while_open(ConveyorBase& conveyor, Rank target,
-                                                     const void* item, std::size_t item_bytes) {
-    return conveyor.push_admitted(static_cast<unsigned>(target), item, item_bytes);
-  }
-  /// Makes no call, so that the caller's loop has only one for which to save its registers.
-  template <bool IsAdmitted>
-  [[gnu::always_inline]] static bool push_if_room(ConveyorBase& conveyor, Rank target,
-                                                  const void* item, std::size_t item_bytes) {
-    return conveyor.push_without_call<IsAdmitted>(target, item, item_bytes);
-  }
   /// Ask between two deliveries, and stop delivering if so.
   bool should_yield() const { return updates_.should_handler_yield_; }
   /// Sends in any state. The program waits for room; a handler, which can't, uses the backlog.
@@ -94,8 +79,8 @@ class Chute {
   void set_aside(Rank from, std::span<const std::byte> item);
   /// Hands some of those to `handle`, oldest first, and returns whether newer ones may follow.
   bool deliver_set_aside(const std::function<void(Backlog::Entry)>& handle);
-  /// The same for a handler that pulls them from the conveyor.
-  bool replay_set_aside(const std::function<void()>& pull_one);
+  /// The same for a handler that pulls them from the conveyor: see ConveyorBase::replay().
+  bool replay_set_aside(const std::function<void(const std::byte* record, Rank from)>& replay);
   bool has_set_aside() const { return !set_aside_.empty(); }
 
  private:
@@ -108,7 +93,10 @@ class Chute {
     bool is_started = false;
   };
 
-  virtual ConveyorBase& conveyor() = 0;
+  bool is_in_handler() const final;
+  Terms terms() const final;
+  Room keep_up(std::size_t allowance_bytes) final;
+
   virtual void begin(Ending ending) = 0;
   virtual Offer offer(Rank target, std::span<const std::byte> item) = 0;
   virtual Status advance(bool no_more_pushes) = 0;
@@ -135,8 +123,6 @@ class Chute {
   bool add_to_backlog(Rank target, std::span<const std::byte> item);
   /// Whether a handler's item may leave before the one for which the program waits.
   bool may_pass_program(Rank target) const;
-  /// See ConveyorBase::set_keeper().
-  Room keep_up(std::size_t allowance_bytes);
   /// Nothing, and the phase fails, if the scratch file does not give it back.
   std::optional<Backlog::Entry> oldest_set_aside();
   void drain_backlog();

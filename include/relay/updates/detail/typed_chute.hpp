@@ -6,7 +6,7 @@
 #include <span>
 #include <utility>
 
-#include "relay/conveyor.hpp"
+#include "relay/updates/detail/attached_conveyor.hpp"
 #include "relay/updates/detail/chute.hpp"
 
 namespace relay::detail {
@@ -36,17 +36,16 @@ class TypedChute final : public Chute {
   template <typename Handler>
   TypedChute(Updates& updates, Reach reach, const UpdateOptions& options, Handler handler)
       : Chute(updates, reach, options),
-        conveyor_(updates.job(), options.conveyor),
-        deliver_([this, handle = std::move(handler)]() mutable { deliver_to(handle); }) {
-    note_connected();
-  }
+        conveyor_(updates.job(), options.conveyor, this),
+        deliver_([this, handle = std::move(handler)]() mutable { deliver_to(handle); }) {}
 
   template <Target Kind = Target::any>
   [[gnu::always_inline]] void send(Rank target, const T& item) {
     {
+      // This makes no call, so the caller's loop has only one for which to save its registers.
       const ThreadGuard::Gate::Pass pass;
-      if (may_pass_gate() &&
-          push_if_room<Kind == Target::owner>(conveyor_, target, &item, sizeof item)) [[likely]] {
+      if (may_pass_gate() && conveyor_.template push_without_call<Kind == Target::owner>(
+                                 target, &item, sizeof item)) [[likely]] {
         return;
       }
     }
@@ -92,8 +91,9 @@ class TypedChute final : public Chute {
   // size. Flattening this and the loops below keeps that from happening.
   template <Target Kind>
   [[gnu::flatten]] bool push(Rank target, const T& item) {
+    // A chute that is clear has an open conveyor, unless its handler may send to it.
     if constexpr (Kind == Target::owner)
-      return push_while_open(conveyor_, target, &item, sizeof item);
+      return conveyor_.push_admitted(static_cast<unsigned>(target), &item, sizeof item);
     return conveyor_.push(target, item);
   }
 
@@ -139,7 +139,6 @@ class TypedChute final : public Chute {
     return true;
   }
 
-  ConveyorBase& conveyor() override { return conveyor_; }
   void begin(Ending ending) override { conveyor_.begin(ending); }
 
   Offer offer(Rank target, std::span<const std::byte> bytes) override {
@@ -151,7 +150,10 @@ class TypedChute final : public Chute {
   Status advance(bool no_more_pushes) override { return conveyor_.advance(no_more_pushes); }
 
   void deliver() override {
-    if (!has_set_aside() || replay_set_aside(deliver_)) deliver_();
+    const auto replay = [this](const std::byte* record, Rank from) {
+      conveyor_.replay(record, sizeof(T), from, deliver_);
+    };
+    if (!has_set_aside() || replay_set_aside(replay)) deliver_();
   }
 
   void set_arrivals_aside() override {
@@ -164,7 +166,7 @@ class TypedChute final : public Chute {
 
   std::size_t transport_bytes() const override { return statistics().memory_bound_bytes; }
 
-  Conveyor<T> conveyor_;
+  AttachedConveyor<T> conveyor_;
   std::function<void()> deliver_;
 };
 

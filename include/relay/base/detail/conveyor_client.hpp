@@ -1,0 +1,75 @@
+// How a container attaches to a conveyor: it gives the conveyor's constructor one of these. The
+// conveyor asks it what it needs to know, and keeps it going while the program waits in a plain
+// epoch. See src/conveyor/lookout.hpp.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+namespace relay {
+class Station;
+}
+
+namespace relay::detail {
+
+/// What could end a wait, which decides when it is a deadlock. See src/job/deadlock_watch.hpp.
+enum class CallerKind {
+  awaits_the_end,     ///< A call that does not return until the epoch ends.
+  awaits_items,       ///< A call that returns once items have moved.
+  has_other_threads,  ///< Any of them may make another call meanwhile.
+};
+
+/// Whether a container can set more of its arrivals aside.
+enum class Room { left, not_within_the_allowance, none };
+
+/// It serves one conveyor, and outlives it.
+class ConveyorClient {
+ public:
+  ConveyorClient(const ConveyorClient&) = delete;
+  ConveyorClient& operator=(const ConveyorClient&) = delete;
+
+  /// A handler may still refer to what it was handed, so the conveyor is not tended meanwhile.
+  virtual bool is_in_handler() const = 0;
+
+ protected:
+  /// Of the next epoch.
+  struct Terms {
+    /// The epoch fails as misuse unless all processes begin it with the same.
+    std::uint16_t revision = 0;
+    /// A process that waits for a conveyor to connect comes to no epoch. So the others give notice
+    /// as they begin, and it fails the job if its own revision is later.
+    bool gives_notice = false;
+    /// The epoch counts their items too. They must stay open until it is done.
+    std::vector<const ConveyorClient*> followers;
+  };
+
+  /// What has happened since the last advance(). The next one reads and clears them.
+  struct Notes {
+    /// Items that were set aside have been handled, so the caller is not stuck.
+    bool has_worked = false;
+    /// The caller waits for room in another conveyor, so its stream in this one has not ended.
+    bool waits_elsewhere = false;
+    std::optional<CallerKind> caller;
+  };
+
+  ConveyorClient() = default;
+  ~ConveyorClient() = default;
+
+  Notes& notes() { return notes_; }
+  /// The conveyor has been idle for so long that a loop which advances another may pass it over.
+  bool may_skip_turn() const;
+
+ private:
+  friend class relay::Station;
+
+  virtual Terms terms() const { return {}; }
+  /// Pulls and sets aside, as far as there is room.
+  virtual Room keep_up(std::size_t /*allowance_bytes*/) { return Room::left; }
+
+  Station* station_ = nullptr;
+  Notes notes_;
+};
+
+}  // namespace relay::detail

@@ -1,0 +1,23 @@
+// A conveyor as a container has it: with a client, and with the calls that a program doesn't get.
+#pragma once
+
+#include "relay/conveyor.hpp"
+
+namespace relay::detail {
+
+template <Item T>
+class AttachedConveyor : public Conveyor<T> {
+ public:
+  /// Without a client it is a plain conveyor.
+  AttachedConveyor(const Job& job, const ConveyorOptions& options, ConveyorClient* client)
+      : Conveyor<T>(job, options, client) {}
+
+  using ConveyorBase::pull_record;
+  using ConveyorBase::push_admitted;
+  using ConveyorBase::push_state;
+  using ConveyorBase::push_without_call;
+  using ConveyorBase::replay;
+  using ConveyorBase::sender_of;
+};
+
+}  // namespace relay::detail
