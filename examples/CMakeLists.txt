@@ -8,6 +8,11 @@ target_link_libraries(updates-histogram PRIVATE Relay::relay)
 add_executable(updates-gather updates_gather.cpp)
 target_link_libraries(updates-gather PRIVATE Relay::relay)
 
+foreach(example search components tips)
+  add_executable(graph-${example} graphs/${example}.cpp)
+  target_link_libraries(graph-${example} PRIVATE Relay::relay)
+endforeach()
+
 if(RELAY_BUILD_C)
   add_executable(c-histogram c_histogram.c)
   target_link_libraries(c-histogram PRIVATE Relay::c)

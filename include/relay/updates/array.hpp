@@ -44,6 +44,16 @@ class ArrayPart {
   /// The most that appends have taken so far while they waited: see UpdateOptions::buffer_bytes.
   std::size_t peak_buffer_bytes() const { return table_.peak_log_bytes(); }
 
+  /// Null unless this process has the element with that index in the whole array. Throws
+  /// MisuseError for an index beyond the array.
+  [[gnu::always_inline]] const Value* find(Key index) const {
+    const detail::Place<Key> place = place_of(index);
+    return place.owner == layout_.rank() ? answer_at(place.local_key) : nullptr;
+  }
+  [[gnu::always_inline]] Value* find(Key index) {
+    return const_cast<Value*>(std::as_const(*this).find(index));
+  }
+
   /// Calls visit(index, value) for each element, with its index in the whole array. It may change
   /// the value, and update any container. Plain values get their updates meanwhile. Those of
   /// others, such as lists, wait for the walk's end.
