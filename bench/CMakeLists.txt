@@ -8,6 +8,7 @@ endfunction()
 
 add_bench_program(relay-bench relay_bench)
 add_bench_program(relay-updates-cost updates_cost)
+add_bench_program(relay-containers containers)
 add_bench_program(relay-fairness fairness)
 add_bench_program(relay-mixes mixes)
 
