@@ -62,15 +62,16 @@ inline std::optional<Step> step_from_dead_end(Kmer kmer, Edges edges) {
 /// A read of 100 bases starts at every tenth base of a random genome.
 inline constexpr std::uint64_t bases_between_reads = 10;
 
-/// Calls add(kmer, edges) for each k-mer of that read. One base in 256 is misread.
+/// Calls add(kmer, edges) for each k-mer of that read. One site of the genome in 64 is hard to
+/// read, and a quarter of the reads get it wrong.
 void for_each_kmer(std::uint64_t read, auto add) {
   constexpr int read_bases = 100;
   Kmer kmer = 0;
   Edges to_previous = 0;
   for (int offset = 0; offset < read_bases; ++offset) {
-    const std::uint64_t noise = mix(read, offset + 1);
-    const std::uint64_t error = noise % 256 == 0 ? 1 + noise / 256 % 3 : 0;
-    const Kmer base = (mix(read * bases_between_reads + offset, 0) + error) % 4;
+    const std::uint64_t site = mix(read * bases_between_reads + offset, 0);
+    const bool is_misread = site / 4 % 64 == 0 && mix(read, offset + 1) % 4 == 0;
+    const Kmer base = (site + (is_misread ? 1 : 0)) % 4;
     const Kmer next = extended(kmer, Side::right, base);
     if (offset >= kmer_bases) {
       add(kmer, static_cast<Edges>(to_previous | edge_to(next, Side::right)));
