@@ -5,6 +5,7 @@
 // sender has a small room, and a larger item is sent only once it has been lent a hall of its size.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -29,22 +30,39 @@ inline constexpr Hall no_hall = std::numeric_limits<Hall>::max();
 inline constexpr std::size_t cell_header_bytes = sizeof(std::uint32_t) + sizeof(Hall);
 inline constexpr std::size_t first_payload_bytes = sizeof(Cell) - cell_header_bytes;
 
-/// For an item of at most first_payload_bytes. Two copies of a fixed size cost less than a call.
-[[gnu::always_inline]] inline void write_only_cell(std::byte* cell,
-                                                   std::span<const std::byte> item) {
-  const auto size = static_cast<std::uint32_t>(item.size());
-  std::memset(cell, 0, sizeof(Cell));
-  std::memcpy(cell, &size, sizeof size);
-  std::memcpy(cell + sizeof size, &no_hall, sizeof no_hall);
+constexpr std::size_t cells_for(std::size_t item_bytes) {
+  return (cell_header_bytes + item_bytes + sizeof(Cell) - 1) / sizeof(Cell);
+}
+
+/// For at most a cell's bytes. Two copies of a fixed size cost less than a call.
+[[gnu::always_inline]] inline void copy_few(std::span<const std::byte> piece, std::byte* place) {
+  const std::size_t size = piece.size();
   const auto copy_ends = [&](std::size_t bytes) {
-    std::memcpy(cell + cell_header_bytes, item.data(), bytes);
-    std::memcpy(cell + cell_header_bytes + size - bytes, item.data() + size - bytes, bytes);
+    std::memcpy(place, piece.data(), bytes);
+    std::memcpy(place + size - bytes, piece.data() + size - bytes, bytes);
   };
   if (size >= 16) return copy_ends(16);
   if (size >= 8) return copy_ends(8);
   if (size >= 4) return copy_ends(4);
   if (size >= 2) return copy_ends(2);
   if (size == 1) copy_ends(1);
+}
+
+// These write in place what a Cutter would hand out for an item without a hall.
+
+[[gnu::always_inline]] inline void write_first_cell(std::byte* cell,
+                                                    std::span<const std::byte> item) {
+  const auto size = static_cast<std::uint32_t>(item.size());
+  std::memset(cell, 0, sizeof(Cell));
+  std::memcpy(cell, &size, sizeof size);
+  std::memcpy(cell + sizeof size, &no_hall, sizeof no_hall);
+  copy_few(item.first(std::min(item.size(), first_payload_bytes)), cell + cell_header_bytes);
+}
+
+[[gnu::always_inline]] inline void write_later_cell(std::byte* cell,
+                                                    std::span<const std::byte> rest) {
+  std::memset(cell, 0, sizeof(Cell));
+  copy_few(rest.first(std::min(rest.size(), sizeof(Cell))), cell);
 }
 
 /// Hands out one item's cells.

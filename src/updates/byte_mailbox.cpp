@@ -29,6 +29,10 @@ class SizedChute final : public detail::Chute {
   }
 
   [[gnu::noinline]] void send_slowly(Rank target, std::span<const std::byte> item) {
+    {
+      const detail::ThreadGuard::Gate::Pass pass;
+      if (may_pass_gate() && items_.push_short(target, item)) return;
+    }
     if (item.size() > items_.max_item_bytes()) {
       throw MisuseError("send: an item of " + std::to_string(item.size()) +
                         " bytes, but this mailbox was made for up to " +

@@ -3,10 +3,12 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstddef>
 #include <cstring>
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "relay/updates/detail/attached_conveyor.hpp"
 #include "relay/updates/detail/chute.hpp"
@@ -29,6 +31,8 @@ class SizedConveyor {
   detail::Offer offer(Rank target, Bytes item);
   /// Takes an item of one cell, if that needs no call. No other item may be half sent.
   bool push_small(Rank target, Bytes item);
+  /// The same for one of a few cells.
+  bool push_short(Rank target, Bytes item);
   Status advance(bool no_more_pushes);
   /// Answers those who ask for room for a large item. Call it as often as advance().
   void serve();
@@ -49,10 +53,17 @@ class SizedConveyor {
   const Job& job() const { return cells_.job(); }
 
  private:
+  /// The cells of a short item, one after the other.
+  using ShortRun = std::array<std::byte, 16 * sizeof(Cell)>;
+
+  /// Reads the item that starts with `record`, which was pulled last, if its cells lie together.
+  bool pull_short(const std::byte* record, std::size_t item_bytes, ShortRun& run);
+
   std::size_t max_item_bytes_;
   /// Items up to this size take one cell, and never a hall.
   std::size_t small_bytes_ = std::min(max_item_bytes_, first_payload_bytes);
   Assembly assembly_;
+  std::size_t short_bytes_ = std::min(assembly_.room_bytes(), sizeof(ShortRun) - cell_header_bytes);
   detail::AttachedConveyor<Cell> cells_;
   std::optional<HallDesk> desk_;
 
@@ -85,18 +96,62 @@ inline detail::Offer SizedConveyor::offer(Rank target, Bytes item) {
   window.next = record + push.record_bytes;
   // In place: a copy of a cell that was just written in pieces would stall the processor.
   __builtin_prefetch(record + detail::write_ahead_bytes, /*for writing*/ 1);
-  write_only_cell(record, item);
+  write_first_cell(record, item);
   std::memcpy(record + sizeof(Cell), &turn.tag, sizeof turn.tag);
   return true;
 }
 
+inline bool SizedConveyor::push_short(Rank target, Bytes item) {
+  const detail::PushState& push = cells_.push_state();
+  if (item.size() <= first_payload_bytes || item.size() > short_bytes_ ||
+      static_cast<unsigned>(target) >= push.targets) {
+    return false;
+  }
+  const detail::Turn turn = push.turns[target];
+  detail::WriteWindow& window = push.windows[turn.link];
+  const std::size_t step = push.record_bytes;
+  const std::size_t cells = cells_for(item.size());
+  if (window.end - window.next <= static_cast<std::ptrdiff_t>((cells - 1) * step)) return false;
+
+  std::byte* record = std::exchange(window.next, window.next + cells * step);
+  write_first_cell(record, item);
+  for (item = item.subspan(first_payload_bytes);;
+       item = item.subspan(std::min(item.size(), sizeof(Cell)))) {
+    __builtin_prefetch(record + detail::write_ahead_bytes, /*for writing*/ 1);
+    std::memcpy(record + sizeof(Cell), &turn.tag, sizeof turn.tag);
+    if (item.empty()) return true;
+    record += step;
+    write_later_cell(record, item);
+  }
+}
+
+inline bool SizedConveyor::pull_short(const std::byte* record, std::size_t item_bytes,
+                                      ShortRun& run) {
+  detail::PullState& pull = cells_.pull_state();
+  const std::size_t cells = cells_for(item_bytes);
+  if (static_cast<std::size_t>(pull.end - record) < cells * pull.record_bytes) return false;
+  const Rank from = cells_.sender_of(record, sizeof(Cell));
+  for (std::size_t cell = 0; cell < cells; ++cell, record += pull.record_bytes) {
+    if (cells_.sender_of(record, sizeof(Cell)) != from) return false;
+    __builtin_prefetch(record + detail::read_ahead_bytes);
+    std::memcpy(&run[cell * sizeof(Cell)], record, sizeof(Cell));
+  }
+  pull.next = record;
+  return true;
+}
+
 void SizedConveyor::pull_each(auto take) {
+  ShortRun run;
   while (const std::byte* const record = cells_.pull_record()) {
     const Rank from = cells_.sender_of(record, sizeof(Cell));
     std::uint32_t size = 0;
     std::memcpy(&size, record, sizeof size);
     if (size <= small_bytes_ && assembly_.is_between_items(from)) {
       if (!take(Bytes{record + cell_header_bytes, size}, from)) return;
+      continue;
+    }
+    if (size <= short_bytes_ && assembly_.is_between_items(from) && pull_short(record, size, run)) {
+      if (!take(Bytes{&run[cell_header_bytes], size}, from)) return;
       continue;
     }
     Cell cell;

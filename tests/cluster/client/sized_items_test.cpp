@@ -38,6 +38,25 @@ TEST_F(SizedItems, ArriveWholeAndInOrderFromNoBytesToMoreThanABuffer) {
   }
 }
 
+// Their cells often lie together, and are then written and read at once.
+TEST_F(SizedItems, ArriveWholeAtEverySizeOfAFewCells) {
+  constexpr std::size_t sizes = 521;
+  std::vector<std::size_t> handled(ranks);
+  const auto item_of = [](std::size_t number, Word from) {
+    return labelled_bytes(number * 37 % sizes, number + from);
+  };
+  const auto check = [&](Bytes item, Rank from) {
+    ASSERT_TRUE(std::ranges::equal(item, item_of(handled[from]++, from)));
+  };
+  relay::ByteMailbox mailbox{updates, sizes, check, tight};
+  for (std::size_t number = 0; number < 2 * sizes; ++number) {
+    const auto item = item_of(number, self);
+    for (Rank target = 0; target < job.size(); ++target) mailbox.send(target, item);
+  }
+  finish();
+  EXPECT_THAT(handled, testing::Each(2 * sizes));
+}
+
 TEST_F(SizedItems, AllSendTheLargestToOneTargetWithinTheBound) {
   constexpr std::size_t max_bytes = 1 << 20;
   const auto item = labelled_bytes(max_bytes, 7);

@@ -13,6 +13,7 @@ class AttachedConveyor : public Conveyor<T> {
       : Conveyor<T>(job, options, client) {}
 
   using ConveyorBase::pull_record;
+  using ConveyorBase::pull_state;
   using ConveyorBase::push_admitted;
   using ConveyorBase::push_state;
   using ConveyorBase::push_without_call;
