@@ -41,7 +41,8 @@ class Trial:
 
     def time_gather(self, kind: str, gather: relay.Gather, amounts: np.ndarray, times: int) -> None:
         self.time(f"{kind} ask", lambda: gather.ask(self.keys), gather.source.updates.finish)
-        answers = self.time(f"{kind} take_optional_answers", gather.take_answers)
+        form = "flat" if "lists" in kind else "optional"
+        answers = self.time(f"{kind} take_{form}_answers", gather.take_answers)
         found = len(answers.elements) if "lists" in kind else answers.values.sum()
         self.check(found, self.all.all_reduce(int(amounts @ amounts)) // times)
 

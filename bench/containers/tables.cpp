@@ -44,6 +44,14 @@ void time_gather(Trial& trial, const std::string& kind, auto& gather, const auto
   trial.time(kind + " take_optional_answers", [&] { optionals = gather.take_optional_answers(); });
   check(
       optionals, [](const auto& answer) -> const auto& { return answer.value(); });
+
+  if constexpr (requires { gather.take_flat_answers(); }) {
+    relay::FlatAnswers<Word> flat;
+    gather.ask(trial.keys());
+    trial.finish();
+    trial.time(kind + " take_flat_answers", [&] { flat = gather.take_flat_answers(); });
+    trial.check(flat.elements.size(), expected);
+  }
 }
 
 void time_walk(Trial& trial, const std::string& kind, const auto& part, int times) {

@@ -58,12 +58,13 @@ Member& make_member(const UpdatesHandle& updates, auto make) {
 template <typename Value>
 class ValueColumns {
  public:
-  explicit ValueColumns(std::size_t count) { values_.reserve(count); }
+  explicit ValueColumns(std::size_t count) { detail::make_room_for(count, values_); }
 
   void add(const Value& value) {
     if constexpr (Item<Value>) {
       values_.push_back(value);
     } else {
+      detail::make_room_for(values_.size() + value.size(), values_);
       values_.insert(values_.end(), value.begin(), value.end());
       offsets_.push_back(std::ssize(values_));
     }
@@ -100,16 +101,22 @@ class TypedGather final : public GatherHandle {
 
   Table take_answers() override {
     return updates_.session->call([&] {
-      const auto answers = gather_.take_optional_answers();
-      ValueColumns<Value> values{answers.size()};
-      std::vector<std::uint8_t> found(answers.size());
-      for (std::size_t index = 0; index < answers.size(); ++index) {
-        found[index] = answers[index].has_value();
-        values.add(answers[index] ? *answers[index] : if_absent_);
+      if constexpr (Item<Value>) {
+        const auto answers = gather_.take_optional_answers();
+        std::vector<Value> values(answers.size());
+        std::vector<std::uint8_t> found(answers.size());
+        for (std::size_t index = 0; index < answers.size(); ++index) {
+          found[index] = answers[index].has_value();
+          values[index] = answers[index].value_or(if_absent_);
+        }
+        return Table{.values = elements_of(std::move(values)),
+                     .found = elements_of(std::move(found))};
+      } else {
+        auto lists = gather_.take_flat_answers();
+        return Table{.values = elements_of(std::move(lists.elements)),
+                     .offsets = elements_of(std::move(lists.offsets)),
+                     .found = elements_of(std::move(lists.found))};
       }
-      Table table = values.take();
-      table.found = elements_of(std::move(found));
-      return table;
     });
   }
 

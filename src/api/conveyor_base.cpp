@@ -1,8 +1,10 @@
 #include "relay/conveyor_base.hpp"
 
+#include <new>
 #include <string>
 #include <utility>
 
+#include "conveyor/spare_stations.hpp"
 #include "conveyor/station.hpp"
 #include "os/text.hpp"
 
@@ -12,12 +14,6 @@ namespace {
 Station& usable(const std::unique_ptr<Station>& station) {
   if (!station) throw MisuseError("this conveyor has been moved from");
   return *station;
-}
-
-/// A forked child's copy is left as it is. Its links lie in memory that the parent still uses, and
-/// its locks may be held by a thread that the child lacks.
-void abandon_if_inherited(std::unique_ptr<Station>& station) {
-  if (station && station->is_inherited()) static_cast<void>(station.release());
 }
 
 std::string two_threads_message(const Job& job) {
@@ -37,9 +33,15 @@ void require(const Entry& entry, const Job& job) {
 
 ConveyorBase::ConveyorBase(const Job& job, std::size_t max_item_bytes,
                            const ConveyorOptions& options, detail::ConveyorClient* client)
-    : job_(job),
-      station_(std::make_unique<Station>(job.process_, job.generation_, max_item_bytes, options,
-                                         client)) {
+    : job_(job) {
+  SpareStations* const spares = SpareStations::of(client);
+  if (spares != nullptr) station_ = spares->take({max_item_bytes, options}, push_, pull_);
+  if (station_) {
+    station_->take_up(*client);
+  } else {
+    station_ =
+        std::make_unique<Station>(job.process_, job.generation_, max_item_bytes, options, client);
+  }
   station_->engine().attach(push_, pull_);
 }
 
@@ -61,6 +63,13 @@ ConveyorBase& ConveyorBase::operator=(ConveyorBase&& other) noexcept {
 
 ConveyorBase::~ConveyorBase() {
   abandon_if_inherited(station_);
+  try {
+    SpareStations* const spares = station_ ? SpareStations::of(station_->client()) : nullptr;
+    if (spares != nullptr) spares->offer(std::move(station_), push_, pull_);
+  } catch (const std::bad_alloc& error) {
+    // The others count on this process to have kept it.
+    job_.process_->abort_for(*job_.generation_, error);
+  }
 }
 
 Status ConveyorBase::advance(bool no_more_pushes) {

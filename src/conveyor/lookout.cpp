@@ -77,6 +77,10 @@ void Lookout::tend(Time now) {
 
 void Lookout::review(Time now, bool is_making) {
   const Time last_review = std::exchange(reviewed_at_, now);
+  // The others may have taken up a spare conveyor that this process has not.
+  for (Station* const station : generation_.stations) {
+    if (station->is_laid_up()) station->look_ahead();
+  }
   using enum detail::CallerKind;
   const std::optional<detail::CallerKind> caller = std::exchange(caller_, std::nullopt);
   const bool is_blocked = is_making || caller == awaits_the_end || caller == awaits_items;

@@ -29,15 +29,14 @@ Station::Station(std::shared_ptr<Process> process, std::shared_ptr<Generation> g
     : process_(std::move(process)),
       generation_(std::move(generation)),
       max_item_bytes_(max_item_bytes),
+      kind_{max_item_bytes, options},
       client_(client) {
   if (max_item_bytes == 0) throw MisuseError("a conveyor's items must have at least one byte");
   if (!generation_->lookout) generation_->lookout = std::make_shared<Lookout>(*generation_);
   connect(with_environment(options));
   generation_->stations.push_back(this);
   process_->waiter().add(*this);
-  if (!is_containers()) return;
-  client_->station_ = this;
-  generation_->lookout->count_containers(1);
+  if (is_containers()) take_up(*client);
 }
 
 Station::~Station() {
@@ -45,6 +44,20 @@ Station::~Station() {
   process_->waiter().remove(*this);
   std::erase(generation_->stations, this);
   for (Station* const other : generation_->stations) other->engine().dismiss(*engine_);
+}
+
+void Station::lay_up(const Revision& revision) {
+  client_ = nullptr;
+  family_revision_ = &revision;
+  generation_->lookout->count_containers(-1);
+}
+
+void Station::take_up(detail::ConveyorClient& client) {
+  client_ = &client;
+  client.station_ = this;
+  if (std::exchange(family_revision_, nullptr) != nullptr) earlier_counts_ = engine_->statistics();
+  own_statistics_.naps = 0;
+  generation_->lookout->count_containers(1);
 }
 
 void Station::connect(const ConveyorOptions& options) {
@@ -189,6 +202,8 @@ bool Station::may_skip_turn() const {
 bool Station::look_ahead() {
   if (has_sockets_) process_->waiter().poll();
   if (is_containers()) engine_->set_revision(client_->terms().revision);
+  // Whoever has taken it up has made one more container than this process has so far.
+  if (is_laid_up()) engine_->set_revision(*family_revision_ + 1);
   return engine_->look_ahead();
 }
 
@@ -245,6 +260,11 @@ std::optional<Failure> Station::failure() const {
 
 Statistics Station::statistics() const {
   Statistics statistics = engine_->statistics();
+  for (const auto count :
+       {&Statistics::epochs_done, &Statistics::pushed, &Statistics::refused, &Statistics::pulled,
+        &Statistics::forwarded, &Statistics::frames_sent, &Statistics::wire_bytes}) {
+    statistics.*count -= earlier_counts_.*count;
+  }
   statistics.naps = own_statistics_.naps;
   statistics.hops = own_statistics_.hops;
   statistics.neighbours = own_statistics_.neighbours;

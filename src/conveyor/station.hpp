@@ -14,6 +14,14 @@ namespace relay {
 
 class Station final : private Waiter::Client {
  public:
+  /// As it was asked for. The label, which the links have checked, stands for a container's types.
+  struct Kind {
+    std::size_t max_item_bytes = 0;
+    ConveyorOptions options;
+
+    bool operator==(const Kind&) const = default;
+  };
+
   Station(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation,
           std::size_t max_item_bytes, const ConveyorOptions& options,
           detail::ConveyorClient* client);
@@ -33,9 +41,21 @@ class Station final : private Waiter::Client {
   void note_caller(detail::CallerKind kind);
   bool may_skip_turn() const;
 
+  // For spare_stations.hpp.
+
+  const Kind& kind() const { return kind_; }
+  ConveyorId id() const { return id_; }
+  detail::ConveyorClient* client() const { return client_; }
+  bool is_unfinished() const { return is_unfinished_; }
+  /// Until take_up(), it is like a plain conveyor between epochs. `revision` is its family's.
+  void lay_up(const Revision& revision);
+  /// Its statistics start again from zero.
+  void take_up(detail::ConveyorClient& client);
+
   // For the lookout.
 
   bool is_containers() const { return client_ != nullptr; }
+  bool is_laid_up() const { return family_revision_ != nullptr; }
   Time advanced_at() const { return advanced_at_; }
   /// The two halves of tending, which do nothing to a plain conveyor.
   void pass_on(Time now);
@@ -60,10 +80,13 @@ class Station final : private Waiter::Client {
   std::shared_ptr<Process> process_;
   std::shared_ptr<Generation> generation_;
   std::size_t max_item_bytes_;
+  Kind kind_;
   Duration max_nap_{};
   ConveyorId id_ = 0;
   /// Null for a plain conveyor.
   detail::ConveyorClient* client_;
+  /// Set while it is laid up.
+  const Revision* family_revision_ = nullptr;
   /// How much the client may set aside in this phase, and since when that has not been enough.
   std::size_t allowance_bytes_ = first_allowance_bytes;
   std::optional<Time> at_allowance_since_;
@@ -84,6 +107,14 @@ class Station final : private Waiter::Client {
   Time next_examination_{};
   /// Those that the engine does not keep.
   Statistics own_statistics_;
+  /// The engine's, as of take_up().
+  Statistics earlier_counts_;
 };
+
+/// A forked child's copy is left as it is. Its links lie in memory that the parent still uses, and
+/// its locks may be held by a thread that the child lacks.
+inline void abandon_if_inherited(std::unique_ptr<Station>& station) {
+  if (station && station->is_inherited()) static_cast<void>(station.release());
+}
 
 }  // namespace relay

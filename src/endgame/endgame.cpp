@@ -16,8 +16,8 @@ constexpr Duration shortest_pause = 50us;
 constexpr Duration longest_pause = 20ms;
 
 constexpr const char* revisions_differ =
-    "the processes have different numbers of containers. Make and destroy the same ones, between "
-    "the same phases, in every process";
+    "the processes have different numbers of containers, or different kinds. Make and destroy the "
+    "same ones, between the same phases, in every process";
 
 bool is_past(Revision one, Revision other) {
   return static_cast<std::make_signed_t<Revision>>(one - other) > 0;

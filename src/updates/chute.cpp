@@ -23,6 +23,7 @@ Chute::Chute(Updates& updates, Reach reach, const UpdateOptions& options)
     : updates_(updates),
       work_flag_(updates.work_flag_),
       reach_(reach),
+      label_(options.conveyor.label),
       backlog_(options.overflow_bytes.value_or(default_overflow_bytes(reach)),
                /*may_grow=*/!options.overflow_bytes),
       set_aside_(
@@ -39,7 +40,8 @@ bool Chute::is_in_handler() const {
 }
 
 Chute::Terms Chute::terms() const {
-  Terms terms{.revision = updates_.revision_, .gives_notice = this == updates_.chutes_.back()};
+  Terms terms{.revision = updates_.family_.revision,
+              .gives_notice = this == updates_.chutes_.back()};
   if (this != updates_.leader_) return terms;
   for (const Chute* const other : updates_.chutes_) {
     if (other != this && other->is_mailbox()) terms.followers.push_back(other);

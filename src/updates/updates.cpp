@@ -62,6 +62,7 @@ Status Updates::finish() {
   }
   end_phase();
   if (!failure_ && chutes_.empty()) await_the_others();
+  if (!failure_ && family_.spares) family_.spares->note_phase_done();
   return failure_ ? Status::failed : Status::done;
 }
 
@@ -80,7 +81,7 @@ void Updates::progress() {
 }
 
 std::size_t Updates::memory_bound_bytes() const {
-  std::size_t bytes = 0;
+  std::size_t bytes = family_.spares ? family_.spares->memory_bound_bytes() : 0;
   for (const Chute* const chute : chutes_) bytes += chute->memory_bound_bytes();
   for (const Holder* const holder : holders_) bytes += holder->memory_bound_bytes();
   return bytes;
@@ -108,14 +109,14 @@ void Updates::add(Chute& chute) {
     throw MisuseError("a container can't be made during a phase. Call finish() first");
   }
   chute.number_ = chutes_made_++;
-  ++revision_;
+  ++family_.revision;
   chutes_.push_back(&chute);
 }
 
 void Updates::remove(Chute& chute) {
   std::erase(chutes_, &chute);
   if (leader_ == &chute) leader_ = nullptr;
-  ++revision_;
+  ++family_.revision;
   // Its conveyor has failed the job by now. A handler that is left might still refer to it.
   if (chute.status_ == Status::working) has_given_up_ = true;
 }

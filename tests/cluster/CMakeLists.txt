@@ -238,6 +238,8 @@ add_scenarios(light SHAPES 1:1:1 4:2:2 SCENARIOS
   Maps.AGatherTellsAbsentFromZero
   Maps.AGatherBringsWholeLists
   Maps.UpdatesWaitForTheEndOfAWalk
+  Maps.TryUpdateAndProgressInAWalkLeaveItsPartStill
+  Maps.AnArrayFindsItsOwnElementsByIndex
   Maps.ListsAndACombiningMapMayBeUpdatedInTheirOwnWalks
   Maps.NothingMayMoveEntriesUnderAWalkOrAnOperation
   Maps.AFinishInAWalkThatHoldsUpdatesFailsThePhase
@@ -331,3 +333,18 @@ add_scenarios(heavy SHAPES 6:6:2 12:4:3 SCENARIOS ${loss_scenarios})
 foreach(example updates-histogram updates-gather)
   add_cluster_test(example.${example} light ${bin}/relay run -n 6 --emulate-nodes 3 ${bin}/${example})
 endforeach()
+
+add_scenarios(light SHAPES 3:1:1 5:2:2 SCENARIOS
+  SizedItems.ArriveWholeAtEverySizeOfAFewCells
+  Reuse.EachContainerIsExactAndCountsOnlyItsOwn
+  Reuse.ASpareIsTakenWithoutWaitingOrFreedInTheEnd
+  Reuse.DifferentContainersAreMisuseAndApplyNothing
+  Reuse.ALossBesideASpareFailsTheNextPhase)
+
+add_library(die-at-a-line MODULE die_at_a_line.cpp)
+target_link_libraries(die-at-a-line PRIVATE ${CMAKE_DL_LIBS})
+add_python_test(cluster.example.graphs graphs_test.py TIMEOUT 300 LABELS cluster PROCESSORS 4
+                ENVIRONMENT DIE_AT_A_LINE=$<TARGET_FILE:die-at-a-line>)
+# It checks the result of every call.
+add_cluster_test(bench.containers heavy
+  ${bin}/relay run -n 3 --emulate-nodes 2 ${bin}/relay-containers --items 200 --runs 1 --rounds 2)

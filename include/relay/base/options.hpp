@@ -46,6 +46,8 @@ struct BufferSizes {
   /// Each link to another node brings its process four times this, for its pools and for what its
   /// grants let the kernel hold.
   std::size_t socket_bytes = 0;
+
+  bool operator==(const BufferSizes&) const = default;
 };
 
 /// What carries items between nodes. See docs/fabrics.md.
@@ -82,6 +84,8 @@ struct ConveyorOptions {
   /// only the program knows what its items mean. Set it if two conveyors have items of one size.
   /// See journal/58-feedback-and-misuse.md.
   std::uint64_t label = 0;
+
+  bool operator==(const ConveyorOptions&) const = default;
 };
 
 struct RegroupOptions {

@@ -5,6 +5,8 @@
 //   if (updates.finish() == relay::Status::done) use(gather.take_answers());
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -30,7 +32,7 @@ class Gather {
       : updates_(updates),
         part_(source.local()),
         replies_(updates, detail::Reach::nowhere,
-                 detail::labelled<Reply>(options, {source.chute_.number()}),
+                 detail::labelled<Reply>(options, {source.chute_.label()}),
                  detail::Puller{[this](Conveyor<Reply>& replied) {
                    const Arrivals<Reply> batch = replied.pull_batch();
                    if (!batch.empty()) sheet_.enter(batch);
@@ -85,16 +87,33 @@ class Gather {
 
   /// After Updates::finish() has returned `done`: one answer for each key that was asked since the
   /// last take. A key that a hash map lacks is answered with the value that it would start as.
-  [[nodiscard]] std::vector<Value> take_answers() { return take().values; }
+  [[nodiscard]] std::vector<Value> take_answers() {
+    auto taken = take();
+    if constexpr (Item<Value>) {
+      return std::move(taken.values);
+    } else {
+      std::vector<Value> lists;
+      detail::make_room_for(taken.values.size(), lists);
+      while (lists.size() < taken.values.size()) lists.push_back(taken.take(lists.size()));
+      return lists;
+    }
+  }
 
   /// The same, but nothing for a key that a hash map or a set lacks.
   [[nodiscard]] std::vector<std::optional<Value>> take_optional_answers() {
-    auto [values, is_absent] = take();
-    std::vector<std::optional<Value>> answers(values.size());
-    for (std::size_t index = 0; index < values.size(); ++index) {
-      if (is_absent.empty() || !is_absent[index]) answers[index].emplace(std::move(values[index]));
+    auto taken = take();
+    std::vector<std::optional<Value>> answers;
+    detail::make_room_for(taken.values.size(), answers);
+    answers.resize(taken.values.size());
+    for (std::size_t index = 0; index < answers.size(); ++index) {
+      if (taken.is_found(index)) answers[index].emplace(taken.take(index));
     }
     return answers;
+  }
+
+  /// The same for lists, in a fraction of the time and memory if they are short.
+  [[nodiscard]] auto take_flat_answers() requires detail::ListOfItems<Value> {
+    return take().flatten();
   }
 
   /// The answers themselves come on top.
@@ -122,11 +141,10 @@ class Gather {
     return sheet_.take();
   }
 
-  [[gnu::always_inline]] void reply_to(const Question& question, Rank asker) {
+  [[gnu::always_inline]] void reply_to(const Question& question, Rank asker, const Value* value) {
     const auto send = [&](const Reply& reply) {
       replies_.template send<detail::Target::owner>(asker, reply);
     };
-    const Value* const value = part_.answer_at(question.local_key);
     if constexpr (detail::CanErase<Part>) {
       if (value == nullptr) {
         Value fresh{};
@@ -141,17 +159,43 @@ class Gather {
   bool answer(Conveyor<Question>& asked) {
     static_cast<void>(asked.pull_batch(0));  // Moves on from the last batch.
     const Arrivals<Question> batch = asked.peek_batch();
-    const auto reply = [&](const Arrival<Question>& arrival, detail::Whereabouts /*unused*/) {
+    const auto reply_with = [&](const Arrival<Question>& arrival, const Value* value) {
       static_cast<void>(asked.pull());
-      reply_to(arrival.item, arrival.from);
+      reply_to(arrival.item, arrival.from, value);
       return !questions_.should_yield();
     };
-    if (part_.is_large()) {
+    const auto reply = [&](const Arrival<Question>& arrival, detail::Whereabouts /*unused*/) {
+      return reply_with(arrival, part_.answer_at(arrival.item.local_key));
+    };
+    if (!part_.is_large()) {
+      for (std::size_t index = 0; index < batch.size() && reply(batch[index], {});) ++index;
+    } else if constexpr (Item<Value>) {
       detail::look_ahead(part_, batch, reply);
     } else {
-      for (std::size_t index = 0; index < batch.size() && reply(batch[index], {});) ++index;
+      answer_some_lists(batch, reply_with);
     }
     return !batch.empty();
+  }
+
+  /// A list's elements miss the cache once more, and only the list says where they are.
+  void answer_some_lists(const Arrivals<Question> batch, auto reply_with) {
+    std::array<const Value*, 512> lists;
+    std::size_t count = 0;
+    detail::look_ahead(part_, batch,
+                       [&](const Arrival<Question>& arrival, detail::Whereabouts /*unused*/) {
+                         lists[count] = part_.answer_at(arrival.item.local_key);
+                         return ++count < lists.size();
+                       });
+    // The heap has small pages, and misses of the TLB overlap only if the prefetches stand
+    // together.
+    for (const Value* const list : std::span{lists}.first(count)) {
+      if (list == nullptr || list->empty()) continue;
+      __builtin_prefetch(&list->front(), /*for writing*/ 0, 2);
+      __builtin_prefetch(&list->back(), /*for writing*/ 0, 2);
+    }
+    for (std::size_t index = 0; index < count; ++index) {
+      if (!reply_with(batch[index], lists[index])) return;
+    }
   }
 
   const Updates& updates_;

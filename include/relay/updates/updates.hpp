@@ -21,6 +21,7 @@
 #include <utility>
 #include <vector>
 
+#include "relay/base/detail/conveyor_client.hpp"
 #include "relay/base/detail/thread_guard.hpp"
 #include "relay/job.hpp"
 #include "relay/updates/detail/partition_map.hpp"
@@ -66,8 +67,8 @@ class Updates {
   /// are dropped at once, and finish() returns `failed`.
   const std::optional<Failure>& failure() const { return failure_; }
 
-  /// The most memory that all the containers use to move updates. Their contents come on top, and
-  /// so does backlog_bytes().
+  /// The most memory that all the containers use to move updates, with the conveyors that are kept
+  /// for later ones. Their contents come on top, and so does backlog_bytes().
   std::size_t memory_bound_bytes() const;
   /// By how much overflow memory without a cap has grown for now, and what updates take that
   /// have been set aside, in memory or in a file. Both are the program's own data.
@@ -131,8 +132,7 @@ class Updates {
   /// Of the containers that exist. No two have the same.
   std::set<std::pair<std::string, std::uint64_t>> types_and_labels_;
   std::size_t chutes_made_ = 0;
-  /// Counts each chute that is made or destroyed. All processes must begin a phase with the same.
-  std::uint16_t revision_ = 0;
+  detail::ConveyorFamily family_;
 
   State state_ = State::between_phases;
   /// The chute whose handler is running, if any.

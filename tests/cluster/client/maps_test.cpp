@@ -240,6 +240,20 @@ TEST_F(Maps, AGatherBringsWholeLists) {
     EXPECT_EQ(plain.at(key), list_at(key));
     EXPECT_EQ(optional.at(key), only_if(key == 0 || key % 5 != 0, list_at(key)));
   }
+
+  relay::FlatAnswers<Word> expected;
+  for (Word step = 0; step < 2 * count; ++step) {
+    const Word key = step % count;
+    from_keyed.ask(key);
+    std::ranges::copy(list_at(key), std::back_inserter(expected.elements));
+    expected.offsets.push_back(expected.elements.size());
+    expected.found.push_back(key == 0 || key % 5 != 0);
+  }
+  finish();
+  const auto flat = from_keyed.take_flat_answers();
+  EXPECT_EQ(flat.offsets, expected.offsets);
+  EXPECT_EQ(flat.elements, expected.elements);
+  EXPECT_EQ(flat.found, expected.found);
 }
 
 TEST_F(Maps, UpdatesWaitForTheEndOfAWalk) {
@@ -269,6 +283,42 @@ TEST_F(Maps, UpdatesWaitForTheEndOfAWalk) {
   finish();
   expect_entries(map, 4 * keys,
                  [](Word key) { return only_if<Word>(key / keys != 1, key / keys == 2 ? 11 : 1); });
+}
+
+TEST_F(Maps, TryUpdateAndProgressInAWalkLeaveItsPartStill) {
+  constexpr Word keys = 5000;
+  Counts map{updates, tight};
+  for_share_of(keys, [&](Word key) { map.add(key, 1); });
+  finish();
+  const Word own = count_own(map, keys);
+  Word visited = 0;
+  Word unchanged = 0;
+  map.local().for_each([&](Word key, Word count) {
+    unchanged += count;
+    for (const Word target : {key, key + keys}) {
+      while (!map.try_update(target, 10) && !updates.failure()) updates.progress();
+    }
+    if (++visited < own) return;
+    // The walk outlasts the arrival of everything that is meant for this part.
+    const Word all = own + count_own(map, 2 * keys);
+    while (map.statistics().pulled < all && !updates.failure()) updates.progress();
+    EXPECT_EQ(map.local().size(), own);
+    EXPECT_EQ(*map.local().find(key), 1);
+  });
+  EXPECT_EQ(unchanged, own);
+  finish();
+  expect_entries(map, 2 * keys, [](Word key) { return key < keys ? Word{11} : Word{10}; });
+}
+
+TEST_F(Maps, AnArrayFindsItsOwnElementsByIndex) {
+  constexpr Word size = 11;
+  relay::Lists<Word> lists{updates, size};
+  lists.local().fill([](Word index) { return List{index}; });
+  for (Word index = 0; index < size; ++index) {
+    const List* const found = lists.local().find(index);
+    EXPECT_EQ(found ? *found : List{}, index % ranks == self ? List{index} : List{});
+  }
+  EXPECT_THROW(lists.local().find(size), relay::MisuseError);
 }
 
 TEST_F(Maps, ListsAndACombiningMapMayBeUpdatedInTheirOwnWalks) {

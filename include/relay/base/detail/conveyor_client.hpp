@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -24,6 +25,23 @@ enum class CallerKind {
 /// Whether a container can set more of its arrivals aside.
 enum class Room { left, not_within_the_allowance, none };
 
+/// Conveyors whose containers have gone, and which later ones may take over.
+class SpareConveyors {
+ public:
+  virtual ~SpareConveyors() = default;
+
+  virtual void note_phase_done() = 0;
+  virtual std::size_t memory_bound_bytes() const = 0;
+};
+
+/// What the clients share whose epochs run together, as phases. It outlives them.
+struct ConveyorFamily {
+  /// Counts each client that is made or destroyed.
+  std::uint16_t revision = 0;
+  /// The first conveyor makes this.
+  std::unique_ptr<SpareConveyors> spares;
+};
+
 /// It serves one conveyor, and outlives it.
 class ConveyorClient {
  public:
@@ -32,6 +50,8 @@ class ConveyorClient {
 
   /// A handler may still refer to what it was handed, so the conveyor is not tended meanwhile.
   virtual bool is_in_handler() const = 0;
+  /// Without one, its conveyor is always new.
+  virtual ConveyorFamily* family() { return nullptr; }
 
  protected:
   /// Of the next epoch.

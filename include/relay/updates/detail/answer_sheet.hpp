@@ -7,11 +7,25 @@
 #include <functional>
 #include <map>
 #include <span>
+#include <type_traits>
 #include <utility>
 #include <vector>
 
-#include "relay/updates/detail/huge_pages.hpp"
+#include "relay/updates/detail/list_answers.hpp"
 #include "relay/updates/detail/update_record.hpp"
+
+namespace relay {
+
+/// Lists without a vector for each. List i has the elements from offsets[i] up to offsets[i + 1].
+template <typename Element>
+struct FlatAnswers {
+  std::vector<std::uint64_t> offsets{0};
+  std::vector<Element> elements;
+  /// 0 for a key that a hash map lacks, and otherwise 1.
+  std::vector<std::uint8_t> found;
+};
+
+}  // namespace relay
 
 namespace relay::detail {
 
@@ -26,18 +40,46 @@ struct PayloadOf<List> {
 
 template <typename Value>
 class AnswerSheet {
+  using Payload = typename PayloadOf<Value>::Type;
+
  public:
   /// A value, or one element of a list. A list's elements come in order.
   struct Reply {
     /// The question's number, and above that the marks and a list's length.
     std::uint64_t heading;
-    typename PayloadOf<Value>::Type payload;
+    Payload payload;
   };
 
   struct Answers {
-    std::vector<Value> values;
+    std::vector<std::conditional_t<Item<Value>, Value, ListExtent>> values;
+    ListAnswers<Payload> lists;
     /// Empty if every key was there.
     std::vector<bool> is_absent;
+
+    bool is_found(std::size_t index) const { return is_absent.empty() || !is_absent[index]; }
+
+    Value take(std::size_t index) {
+      if constexpr (Item<Value>) {
+        return values[index];
+      } else {
+        Value list;
+        lists.move_to_end_of(list, values[index]);
+        return list;
+      }
+    }
+
+    FlatAnswers<Payload> flatten() {
+      FlatAnswers<Payload> flat;
+      make_room_for(values.size() + 1, flat.offsets);
+      make_room_for(lists.size(), flat.elements);
+      flat.found.resize(values.size());
+      for (std::size_t index = 0; index < values.size(); ++index) {
+        lists.move_to_end_of(flat.elements, values[index]);
+        flat.offsets.push_back(flat.elements.size());
+        flat.found[index] = is_found(index);
+      }
+      return flat;
+    }
   };
 
   /// At the owner: calls send(reply) once, or once for each element of a list.
@@ -77,8 +119,7 @@ class AnswerSheet {
         const std::uint64_t left = reply.heading >> number_bits & most_left;
         completed += left == 0 ? 1 : 0;
         if ((reply.heading & empty_mark) != 0) continue;
-        if (values[number].empty()) values[number].reserve(left + 1);
-        values[number].push_back(reply.payload);
+        answers_.lists.add(values[number], reply.payload, left);
       }
     }
     answered_ += completed;
@@ -104,26 +145,15 @@ class AnswerSheet {
   static constexpr std::uint64_t empty_mark = std::uint64_t{1} << 62;
   /// A reply says how many of its list's elements follow, up to this.
   static constexpr std::uint64_t most_left = (empty_mark >> number_bits) - 1;
+  static_assert(most_left + 1 == ListExtent::long_size);
 
   static void erase(auto& vector, std::uint64_t first, std::size_t count) {
     vector.erase(vector.begin() + first, vector.begin() + first + count);
   }
 
-  /// Most of what an answer costs is the first touch of its memory. Room that is never touched
-  /// costs nothing, so it grows in large steps.
   void make_room() {
-    std::vector<Value>& values = answers_.values;
-    if constexpr (!std::same_as<Value, bool>) {
-      if (asked_ > values.capacity()) {
-        std::vector<Value> larger;
-        larger.reserve(std::max(asked_, 4 * values.capacity()));
-        ask_for_huge_pages(larger.data(), larger.capacity() * sizeof(Value));
-        larger.insert(larger.end(), std::make_move_iterator(values.begin()),
-                      std::make_move_iterator(values.end()));
-        values = std::move(larger);
-      }
-    }
-    values.resize(asked_);
+    make_room_for(asked_, answers_.values);
+    answers_.values.resize(asked_);
   }
 
   void note_absent(std::uint64_t number) {

@@ -33,8 +33,8 @@ class Chute : public ConveyorClient {
   Chute& operator=(const Chute&) = delete;
 
   std::size_t memory_bound_bytes() const { return transport_bytes() + backlog_.capacity_bytes(); }
-  /// Counts the chutes that were made before this one.
-  std::size_t number() const { return number_; }
+  /// Stands for its container's types, sizes and label.
+  std::uint64_t label() const { return label_; }
 
   Updates& updates() const { return updates_; }
   WorkFlag work_flag() const { return work_flag_; }
@@ -94,6 +94,7 @@ class Chute : public ConveyorClient {
   };
 
   bool is_in_handler() const final;
+  ConveyorFamily* family() final { return &updates_.family_; }
   Terms terms() const final;
   Room keep_up(std::size_t allowance_bytes) final;
 
@@ -139,11 +140,13 @@ class Chute : public ConveyorClient {
   ThreadGuard::Gate flag_gate_{thread_guard()};
   WorkFlag work_flag_;
   Reach reach_;
+  std::uint64_t label_;
   Backlog backlog_;
   /// Its entries name senders. They come before all that the conveyor still has.
   Spool set_aside_;
   /// Limits those if overflow memory has no cap.
   std::size_t allowance_bytes_ = 0;
+  /// Counts the chutes that were made before this one.
   std::size_t number_ = 0;
   const KeptPart* kept_part_ = nullptr;
   DeferredWork* deferred_work_ = nullptr;
