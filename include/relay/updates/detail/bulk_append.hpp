@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <bitset>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -31,7 +32,11 @@ class BulkAppend {
  public:
   // What a BufferedTable asks for.
   static constexpr std::size_t record_bytes = sizeof(LoggedKey) + sizeof(Element);
-  static std::size_t most_log_bytes(const Table& table) { return 2 * table.memory_bytes(); }
+  static std::size_t most_log_bytes(const Table& table) {
+    std::size_t bytes = 2 * table.memory_bytes();
+    if constexpr (!is_array) bytes = std::max(bytes, table.levelled_bytes());
+    return bytes;
+  }
   /// These cost more than starting a log does.
   static std::size_t least_arrivals(const Table& /*table*/) { return 16384; }
   static bool accepts(const Element& /*any*/) { return true; }
@@ -90,6 +95,17 @@ class BulkAppend {
     }
   }
 
+  /// A lane is a fair sample of the distinct keys, so it tells how far the table must grow. Its
+  /// segment then splits before it has the new lists, and the log may grow in step.
+  static void make_room(Table& table, const Blocks& blocks) {
+    // Keys that share a bit count once, so the estimate errs on the low side.
+    std::bitset<1 << 16> seen;
+    for_each_record(blocks, [&, prefix_of = table.prefixes()](const std::byte* record) {
+      seen[prefix_of(read<Key>(record)) / KeyLog::lanes % seen.size()] = true;
+    });
+    table.reserve_around(read<Key>(blocks.front().data()), seen.count() * KeyLog::lanes);
+  }
+
   /// That of each record.
   static std::vector<List*> find_lists(Table& table, std::size_t lane, const Blocks& blocks) {
     std::vector<List*> lists(blocks.size() * (KeyLog::block_bytes / record_bytes));
@@ -101,6 +117,7 @@ class BulkAppend {
         __builtin_prefetch(*next++, /*for writing*/ 1, 2);
       });
     } else {
+      make_room(table, blocks);
       // A split moves lists. The second time round, none is new.
       for (std::size_t segments = 0; segments != table.segment_count();) {
         segments = table.segment_count();

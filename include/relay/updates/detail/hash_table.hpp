@@ -76,6 +76,16 @@ class HashTable {
     }
   }
 
+  /// In a large table, splits that key's segment as far as a table of so many entries would have.
+  void reserve_around(const Key& key, std::size_t entries) {
+    const Hash hash = hash_of(key);
+    while (entries >> segments_[segment_of(hash)].depth > segment_slots_ * 3 / 4) {
+      split(segment_of(hash));
+    }
+  }
+  /// What it will take once all its segments have split as often as any has.
+  std::size_t levelled_bytes() const { return directory_.size() * segment_slots_ * sizeof(Slot); }
+
   /// Tables with the same one keep their entries in about the same order.
   std::uint64_t slot_order() const { return multiplier_; }
   /// Only for an empty table that has room for the other's entries, which would otherwise pile up.
