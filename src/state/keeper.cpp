@@ -69,6 +69,7 @@ Keeper::Keeper(const std::shared_ptr<Store>& store, Updates& updates, detail::Ke
       receipts_(makers_) {
   if (!store_.options.directory.empty()) directory_.emplace(store_.options.directory);
   enter_into(job_.custody(), store);
+  updates_.has_had_state_ = true;
   // Any other process can't know what was committed before it came.
   if (!store_.confirmed_phases && job_.first_generation() == 0) store_.confirmed_phases = 0;
 }

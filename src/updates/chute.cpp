@@ -5,6 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "updates/pending_sums.hpp"
+
 namespace relay::detail {
 namespace {
 
@@ -64,12 +66,28 @@ Room Chute::keep_up(std::size_t allowance_bytes) {
   return backlog_.may_grow() ? Room::not_within_the_allowance : Room::none;
 }
 
+void Chute::allow_sums(AdditionLayout layout) {
+  if (layout.key_bytes <= AdditionLayout::most_key_bytes &&
+      layout.amount_bytes <= sizeof(std::uint64_t) && backlog_.may_grow()) {
+    addition_ = layout;
+  }
+}
+
+/// A resumable phase counts each sender's updates, and they may come before it has begun here.
+bool Chute::may_sum() const {
+  return addition_ && !updates_.has_had_state_;
+}
+
 bool Chute::may_set_aside() const {
   const std::size_t limit = backlog_.may_grow() ? allowance_bytes_ : backlog_.capacity_bytes();
-  return !updates_.has_given_up_ && set_aside_.used_bytes() < limit;
+  return !updates_.has_given_up_ && (set_aside_.used_bytes() < limit || may_sum());
 }
 
 void Chute::set_aside(Rank from, std::span<const std::byte> item) {
+  if (!sums_ && may_sum() && set_aside_.used_bytes() >= allowance_bytes_) {
+    sums_ = std::make_unique<PendingSums>(*addition_);
+  }
+  if (sums_) return sums_->add(item);
   if (set_aside_.push(from, item)) return;
   const std::size_t used_bytes = set_aside_.used_bytes();
   // First, since the message takes memory too.
@@ -95,21 +113,28 @@ std::optional<Backlog::Entry> Chute::oldest_set_aside() {
 bool Chute::deliver_set_aside(const std::function<void(Backlog::Entry)>& handle) {
   constexpr int most_in_a_turn = 16384;
   notes().has_worked = true;
-  for (int count = 0; count < most_in_a_turn && has_set_aside() && !should_yield(); ++count) {
+  for (int count = 0; count < most_in_a_turn && !set_aside_.empty() && !should_yield(); ++count) {
     const std::optional<Backlog::Entry> entry = oldest_set_aside();
     if (!entry) return false;
     handle(*entry);
     work_flag_.raise();
     set_aside_.pop();
   }
+  // All in one turn, so that the program never sees an update without those that came before it.
+  if (sums_ && set_aside_.empty()) {
+    std::exchange(sums_, nullptr)
+        ->for_each([&, self = updates_.job().rank()](std::span<const std::byte> item) {
+          handle({self, item});
+          work_flag_.raise();
+        });
+  }
   return !has_set_aside() && !should_yield();
 }
 
 bool Chute::replay_set_aside(const std::function<void(const std::byte*, Rank)>& replay) {
-  const std::optional<Backlog::Entry> oldest = oldest_set_aside();
-  if (!oldest) return false;
-  std::vector<std::byte> record(oldest->item.size() + window_slack_bytes);
+  std::vector<std::byte> record;
   return deliver_set_aside([&](Backlog::Entry entry) {
+    record.resize(entry.item.size() + window_slack_bytes);
     std::ranges::copy(entry.item, record.begin());
     replay(record.data(), entry.target);
   });

@@ -12,6 +12,7 @@
 #include "relay/updates/detail/chute.hpp"
 #include "relay/updates/detail/holder.hpp"
 #include "relay/updates/detail/kept_part.hpp"
+#include "updates/pending_sums.hpp"
 
 namespace relay {
 
@@ -91,6 +92,7 @@ std::size_t Updates::backlog_bytes() const {
   std::size_t bytes = 0;
   for (const Chute* const chute : chutes_) {
     bytes += chute->backlog_.grown_bytes() + chute->set_aside_.used_bytes();
+    if (chute->sums_) bytes += chute->sums_->memory_bytes();
   }
   return bytes;
 }

@@ -298,6 +298,7 @@ add_scenarios(light SHAPES 3:1:1 SCENARIOS
   BesideAPhase.ATargetThatWaitsForASlowProcessHoldsItsSenderBack
   BesideAPhase.ATargetThatWaitsForItsSenderTakesAll
   BesideAPhase.ATargetThatPollsUntilItsSenderIsThroughTakesAll
+  BesideAPhase.ATargetThatPollsAddsUpWhatComesForItsCounters
   BesideAPhase.AnEpochThatNeverStandsStillHoldsUpNoUpdate)
 add_scenarios(light SHAPES 3:1:1 7:3:3 SCENARIOS
   BesideAPhase.AStreamMayFeedAContainer

@@ -262,12 +262,14 @@ def has_scratch_disk():
 
 @unittest.skipUnless(has_scratch_disk(), "no disk has room for scratch files")
 class SetAside(unittest.TestCase):
+    """The counters are floats, since integers would be added up past the allowance."""
+
     def test_a_target_in_an_epoch_takes_little_memory(self):
         def program():
             import resource
             job = relay.Job.join()
             updates = relay.Updates(job)
-            counts = relay.Array(updates, 2)
+            counts = relay.Array(updates, 2, float)
             conveyor = relay.Conveyor(job, np.int64)
             before = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
             if job.rank == 0:
@@ -288,7 +290,7 @@ class SetAside(unittest.TestCase):
             import glob
             job = relay.Job.join()
             updates = relay.Updates(job)
-            counts = relay.Array(updates, 2)
+            counts = relay.Array(updates, 2, float)
             conveyor = relay.Conveyor(job, np.int64)
             start = time.monotonic()
             conveyor.begin()
@@ -316,7 +318,7 @@ class SetAside(unittest.TestCase):
 
             job = relay.Job.join()
             updates = relay.Updates(job)
-            counts = relay.Array(updates, 2)
+            counts = relay.Array(updates, 2, float)
             conveyor = relay.Conveyor(job, np.int64)
             if job.rank == 0:
                 counts.add(np.ones(2_000_000, int))

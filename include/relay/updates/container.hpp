@@ -154,6 +154,11 @@ class Container {
                  receive(batch, operation);
                  return !batch.empty();
                }}) {
+    if constexpr (detail::is_addition<Operation> && !detail::is_erasable<Operation> &&
+                  std::integral<Value> && !std::same_as<Value, bool> &&
+                  std::same_as<Value, Argument> && std::is_standard_layout_v<Update>) {
+      chute_.allow_sums({sizeof(Update), sizeof(Key), offsetof(Update, argument), sizeof(Value)});
+    }
     part_.walk_guard().attach();
     chute_.set_deferred_work(&held_);
     // A count that has waited starts at 0.

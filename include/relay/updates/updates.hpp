@@ -120,6 +120,7 @@ class Updates {
   detail::SharedPartitionMap partition_map_ = detail::fresh_map(job_.size());
   /// A State has restored, and relies on the map.
   bool are_owners_settled_ = false;
+  bool has_had_state_ = false;
   detail::ThreadGuard& thread_guard_;
   detail::WorkFlag work_flag_;
   /// In the order in which they were made.

@@ -1,6 +1,7 @@
 // The epoch of a plain conveyor changes nothing about a phase of updates that is open.
 #include <gmock/gmock.h>
 
+#include <array>
 #include <chrono>
 #include <thread>
 #include <vector>
@@ -26,7 +27,8 @@ class BesideAPhase : public UpdatesScenario {
   /// Far more than a target may set aside at first.
   static constexpr Word flood = 4'000'000;
 
-  void send_to_rank_1(relay::Array<Word>& counts, Word count) {
+  /// Not integers, which a target adds up in place of holding their sender back.
+  void send_to_rank_1(relay::Array<double>& counts, Word count) {
     for (Word step = 0; self == 0 && step < count; ++step) counts.add(1, 1);
   }
 
@@ -64,7 +66,7 @@ TEST_F(BesideAPhase, ASlowTargetIsWaitedFor) {
 }
 
 TEST_F(BesideAPhase, ATargetThatPollsHoldsItsSenderBack) {
-  relay::Array<Word> counts{updates, ranks};
+  relay::Array<double> counts{updates, ranks};
   plain.begin();
   for (const Timer timer{3s}; self == 1 && !timer.has_run_out();)
     ASSERT_TRUE(still_working(plain, false));
@@ -77,7 +79,7 @@ TEST_F(BesideAPhase, ATargetThatPollsHoldsItsSenderBack) {
 
 // Rank 1 would be let out of its loop by the item of rank 2.
 TEST_F(BesideAPhase, ATargetThatWaitsForASlowProcessHoldsItsSenderBack) {
-  relay::Array<Word> counts{updates, ranks};
+  relay::Array<double> counts{updates, ranks};
   plain.begin();
   if (self == 2) {
     std::this_thread::sleep_for(3s);
@@ -94,7 +96,7 @@ TEST_F(BesideAPhase, ATargetThatWaitsForASlowProcessHoldsItsSenderBack) {
 
 // Without relief from a roll call, this would take three minutes.
 TEST_F(BesideAPhase, ATargetThatWaitsForItsSenderTakesAll) {
-  relay::Array<Word> counts{updates, ranks};
+  relay::Array<double> counts{updates, ranks};
   const Timer timer{60s};
   send_to_rank_1(counts, flood);
   run_epoch();
@@ -106,7 +108,7 @@ TEST_F(BesideAPhase, ATargetThatWaitsForItsSenderTakesAll) {
 // A little more than the first allowance.
 TEST_F(BesideAPhase, ATargetThatPollsUntilItsSenderIsThroughTakesAll) {
   constexpr Word count = 380'000;
-  relay::Array<Word> counts{updates, ranks, tight};
+  relay::Array<double> counts{updates, ranks, tight};
   plain.begin();
   send_to_rank_1(counts, count);
   while (self == 0 && !plain.push(1, 0)) ASSERT_TRUE(still_working(plain, false));
@@ -115,6 +117,36 @@ TEST_F(BesideAPhase, ATargetThatPollsUntilItsSenderIsThroughTakesAll) {
   finish();
   close_epoch();
   EXPECT_THAT(counts.local().values(), testing::Each(self == 1 ? count : 0));
+}
+
+// Other updates would take until the allowance had grown to hold them all.
+TEST_F(BesideAPhase, ATargetThatPollsAddsUpWhatComesForItsCounters) {
+  constexpr Word keys = 100;
+  constexpr Word count = flood / 4;
+  using Key = std::array<std::uint32_t, 3>;
+  relay::Array<Word> counts{updates, keys * ranks};
+  relay::HashMap<Key, std::int16_t> debts{updates};
+  std::vector<Key> debtors;
+  for (Key key{}; debtors.size() < keys; ++key[2]) {
+    if (debts.owner(key) == 1) debtors.push_back(key);
+  }
+  plain.begin();
+  for (Word step = 0; self == 0 && step < count; ++step) {
+    counts.add(step % keys * ranks + 1, 3);
+    debts.add(debtors[step % keys], -2);
+  }
+  while (self == 0 && !plain.push(1, 0)) ASSERT_TRUE(still_working(plain, false));
+  plain.flush();
+  while (self == 1 && !plain.pull()) ASSERT_TRUE(still_working(plain, false));
+  EXPECT_LT(updates.backlog_bytes(), 24 << 20);
+  EXPECT_THAT(counts.local().values(), testing::Each(0));
+  EXPECT_EQ(debts.local().size(), 0);
+  finish();
+  close_epoch();
+  EXPECT_EQ(updates.backlog_bytes(), 0);
+  EXPECT_THAT(counts.local().values(), testing::Each(self == 1 ? 3 * count / keys : 0));
+  EXPECT_EQ(debts.local().size(), self == 1 ? keys : 0);
+  for (const auto& [key, debt] : debts.local()) EXPECT_EQ(-debt, 2 * count / keys);
 }
 
 TEST_F(BesideAPhase, AStreamMayFeedAContainer) {

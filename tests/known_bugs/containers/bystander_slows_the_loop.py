@@ -1,4 +1,4 @@
-"""A conveyor may feed counters while a third process keeps its epoch open."""
+"""A conveyor may feed sums of floats while a third process keeps its epoch open."""
 
 import jobs
 
@@ -9,7 +9,7 @@ def work(mode):
     total = 1_500_000
     job = relay.Job.join()
     updates = relay.Updates(job)
-    counts = relay.Array(updates, 3)
+    counts = relay.Array(updates, 3, float)
     conveyor = relay.Conveyor(job, np.int64)
     conveyor.begin()
     pulled = pushed = 0

@@ -15,7 +15,7 @@ def work(mode):
     import relay
     job = relay.Job.join()
     updates = relay.Updates(job)
-    counts = relay.Array(updates, 2)
+    counts = relay.Array(updates, 2, float)
     conveyor = relay.Conveyor(job, np.int64)
     conveyor.begin()
     if job.rank == 0:

@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 
@@ -27,6 +28,18 @@ enum class Offer {
 /// the others close from the last to the first, and no longer send to a mailbox.
 enum class Reach { nowhere, earlier, anywhere };
 
+/// Of an item that only adds an integer to the value of the key with which it starts.
+struct AdditionLayout {
+  static constexpr std::size_t most_key_bytes = 16;
+
+  std::size_t item_bytes = 0;
+  std::size_t key_bytes = 0;
+  std::size_t amount_offset = 0;
+  std::size_t amount_bytes = 0;
+};
+
+class PendingSums;
+
 class Chute : public ConveyorClient {
  public:
   Chute(const Chute&) = delete;
@@ -39,6 +52,9 @@ class Chute : public ConveyorClient {
   Updates& updates() const { return updates_; }
   WorkFlag work_flag() const { return work_flag_; }
   ThreadGuard& thread_guard() const { return updates_.thread_guard_; }
+
+  /// Declares that its items may be added up while they are set aside.
+  void allow_sums(AdditionLayout layout);
 
   /// What a State saves of the container that this chute serves.
   void set_kept_part(const KeptPart* part) { kept_part_ = part; }
@@ -81,7 +97,7 @@ class Chute : public ConveyorClient {
   bool deliver_set_aside(const std::function<void(Backlog::Entry)>& handle);
   /// The same for a handler that pulls them from the conveyor: see ConveyorBase::replay().
   bool replay_set_aside(const std::function<void(const std::byte* record, Rank from)>& replay);
-  bool has_set_aside() const { return !set_aside_.empty(); }
+  bool has_set_aside() const { return !set_aside_.empty() || sums_; }
 
  private:
   friend class relay::Updates;
@@ -118,12 +134,13 @@ class Chute : public ConveyorClient {
   void brake_handler();
   /// Whether only an arrival would give it something to do.
   bool is_idle() const {
-    return !waiting_ && backlog_.empty() && set_aside_.empty() && !has_deferred_work();
+    return !waiting_ && backlog_.empty() && !has_set_aside() && !has_deferred_work();
   }
   /// Fails the phase if there is no room.
   bool add_to_backlog(Rank target, std::span<const std::byte> item);
   /// Whether a handler's item may leave before the one for which the program waits.
   bool may_pass_program(Rank target) const;
+  bool may_sum() const;
   /// Nothing, and the phase fails, if the scratch file does not give it back.
   std::optional<Backlog::Entry> oldest_set_aside();
   void drain_backlog();
@@ -144,7 +161,10 @@ class Chute : public ConveyorClient {
   Backlog backlog_;
   /// Its entries name senders. They come before all that the conveyor still has.
   Spool set_aside_;
-  /// Limits those if overflow memory has no cap.
+  std::optional<AdditionLayout> addition_;
+  /// What came after those. Null if nothing did.
+  std::unique_ptr<PendingSums> sums_;
+  /// Limits set_aside_ if overflow memory has no cap.
   std::size_t allowance_bytes_ = 0;
   /// Counts the chutes that were made before this one.
   std::size_t number_ = 0;

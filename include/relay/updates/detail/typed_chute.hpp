@@ -157,7 +157,8 @@ class TypedChute final : public Chute {
   }
 
   void set_arrivals_aside() override {
-    while (may_set_aside()) {
+    // Sums never run out of room, and the program's call has to return.
+    for (int left = 1 << 19; left > 0 && may_set_aside(); --left) {
       const auto arrival = conveyor_.pull();
       if (!arrival) return;
       set_aside(arrival->from, std::as_bytes(std::span{&arrival->item, 1}));
