@@ -11,7 +11,7 @@ from programs import clean_environment, program
 COMMANDS = ["relay run", "relay plan", "relay status", "relay-bench", "relay-fairness",
             "relay-mixes", "relay-updates-cost", "relay-chaos run", "relay-chaos client",
             "relay-chaos check", "relay-kmer count", "relay-kmer unitigs", "relay-sim",
-            "yardstick-tcp"]
+            "relay-containers", "yardstick-tcp"]
 NEED_MPI = ["yardstick-alltoallv", "yardstick-local", "yardstick-messages"]
 
 
