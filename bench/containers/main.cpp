@@ -1,10 +1,9 @@
 // Times every call of the containers on one size of input. compare.py runs it beside Python's.
 //
 //   relay run -n 6 relay-containers --part mailboxes lists
-#include <fmt/format.h>
-
 #include <CLI/CLI.hpp>
 #include <cstdlib>
+#include <iostream>
 #include <map>
 #include <string>
 #include <vector>
@@ -12,7 +11,9 @@
 #include "command_line.hpp"
 #include "containers/trial.hpp"
 
-int main(int argc, char** argv) try {
+namespace {
+
+int time_calls(int argc, char** argv) {
   const std::map<std::string, void (*)(bench::Trial&)> parts{
       {"arrays", bench::time_arrays},       {"maps", bench::time_maps},
       {"lists", bench::time_lists},         {"threads", bench::time_threads},
@@ -45,7 +46,16 @@ int main(int argc, char** argv) try {
     for (const std::string& part : chosen) parts.at(part)(trial);
   }
   trial.print();
-} catch (const std::exception& error) {
-  fmt::print(stderr, "relay-containers: {}\n", error.what());
-  return EXIT_FAILURE;
+  return EXIT_SUCCESS;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  try {
+    return time_calls(argc, argv);
+  } catch (const std::exception& error) {
+    std::cerr << "relay-containers: " << error.what() << '\n';
+    return EXIT_FAILURE;
+  }
 }

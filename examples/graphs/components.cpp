@@ -32,8 +32,8 @@ relay::Status label(const relay::Job& job, std::uint64_t vertices) {
     gather.ask(parents.local().values());
     if (updates.finish() == relay::Status::failed) return relay::Status::failed;
     const std::vector<Vertex> grandparents = gather.take_answers();
-    changes = all.all_reduce(int{!std::ranges::equal(grandparents, parents.local().values())})
-                  .value_or(0);
+    const bool is_flat = std::ranges::equal(grandparents, parents.local().values());
+    changes = all.all_reduce(is_flat ? 0 : 1).value_or(0);
     std::ranges::copy(grandparents, parents.local().values().begin());
   }
 
