@@ -93,6 +93,8 @@ struct RecoveryFlags {
   std::atomic<bool> has_notice = false;
   /// A regroup would admit somebody.
   std::atomic<bool> has_applicant = false;
+  /// The agent has been in the job from its start, so its host has not been away.
+  std::atomic<bool> is_on_a_first_host = false;
 };
 
 /// What a process shares with its agent, through all generations. There is no lock, which a stopped
@@ -176,6 +178,7 @@ class Ledger {
   std::optional<Verdict> verdict() const;
   /// The first that this process has raised itself.
   std::optional<Cause> alarm() const;
+  bool has_leavers() const;
 
   // For the thread that speaks with the agent.
 
