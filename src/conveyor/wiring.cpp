@@ -99,7 +99,6 @@ void Wiring::make_lane_pool(std::span<const Rank> peers) {
 void Wiring::make_own_memory(int hop, std::size_t bytes) {
   descriptors_[hop] = std::make_shared<os::Descriptor>(os::make_shared_memory(bytes));
   os::Mapping mapping = os::Mapping::shared(*descriptors_[hop]);
-  mapping.move_to_huge_pages();
   mappings_[{hop, generation_.self}] = std::make_shared<os::Mapping>(std::move(mapping));
 }
 

@@ -18,19 +18,46 @@ namespace {
 
 constexpr std::size_t smallest_page_bytes = 4096;
 constexpr std::size_t huge_page_bytes = 2 << 20;
+// The C library may not know these. Linux has them from 5.14 and 6.1.
+constexpr int madv_populate_write = 23;
+constexpr int madv_collapse = 25;
+
+/// Passing the limit on file sizes would raise SIGXFSZ instead of returning an error.
+bool is_too_large_for_a_file(std::size_t bytes) {
+  rlimit limit{};
+  return ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && bytes > limit.rlim_cur;
+}
+
+/// Allocates as much of new memory as it can on huge pages. Most systems give those to shared
+/// memory only by collapsing small ones, which they copy. So it is asked while each huge page has
+/// just the one small page that the kernel insists on. See journal/300-what-a-start-costs.md.
+void allocate_huge_pages(const Descriptor& memory, std::size_t bytes) {
+  bytes -= bytes % huge_page_bytes;
+  if (bytes == 0 || is_too_large_for_a_file(bytes)) return;
+  for (std::size_t end = huge_page_bytes; end <= bytes; end += huge_page_bytes) {
+    const std::byte zero{};
+    if (::pwrite(memory.number(), &zero, 1, static_cast<off_t>(end - 1)) != 1) return;
+  }
+  const Mapping mapping = Mapping::for_reading(memory);
+  // It gives up if anything else has a hold on a page just then.
+  constexpr int attempts = 3;
+  for (int attempt = 0; attempt < attempts; ++attempt) {
+    if (::madvise(mapping.bytes().data(), bytes, madv_collapse) == 0 || errno != EAGAIN) return;
+  }
+}
 
 }  // namespace
 
 Descriptor make_shared_memory(std::size_t bytes, const char* label) {
   auto memory = Descriptor::checked(::memfd_create(label, MFD_CLOEXEC), "create shared memory");
+  allocate_huge_pages(memory, bytes);
   grow_shared_memory(memory, bytes);
   return memory;
 }
 
 void grow_shared_memory(const Descriptor& memory, std::size_t bytes) {
   const std::string action = concat("allocate ", bytes, " bytes of shared memory");
-  // Passing the limit on file sizes would raise SIGXFSZ instead of returning an error.
-  if (rlimit limit{}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && bytes > limit.rlim_cur) {
+  if (is_too_large_for_a_file(bytes)) {
     errno = EFBIG;
     throw_system_error(action + " (see ulimit -f)");
   }
@@ -79,30 +106,24 @@ Mapping Mapping::shared(const Descriptor& memory, std::size_t bytes) {
 }
 
 Mapping Mapping::shared(const Descriptor& memory) {
-  return aligned(size_of_shared_memory(memory), MAP_SHARED | MAP_POPULATE, memory.number());
+  return aligned(size_of_shared_memory(memory), MAP_SHARED | MAP_POPULATE, memory.number(),
+                 PROT_READ | PROT_WRITE);
+}
+
+Mapping Mapping::for_reading(const Descriptor& memory) {
+  return aligned(size_of_shared_memory(memory), MAP_SHARED, memory.number(), PROT_READ);
 }
 
 Mapping Mapping::anonymous(std::size_t bytes) {
-  Mapping mapping = aligned(bytes, MAP_PRIVATE | MAP_ANONYMOUS, -1);
+  Mapping mapping = aligned(bytes, MAP_PRIVATE | MAP_ANONYMOUS, -1, PROT_READ | PROT_WRITE);
   ::madvise(mapping.bytes_.data(), bytes, MADV_HUGEPAGE);
+  if (::madvise(mapping.bytes_.data(), bytes, madv_populate_write) == 0) return mapping;
   for (std::size_t at = 0; at < bytes; at += smallest_page_bytes) mapping.bytes_[at] = {};
   return mapping;
 }
 
-void Mapping::move_to_huge_pages() {
-  // MADV_COLLAPSE, of Linux 6.1, which the C library may not know.
-  constexpr int collapse = 25;
-  const std::size_t bytes = bytes_.size() / huge_page_bytes * huge_page_bytes;
-  // It gives up if anything else has a hold on a page just then.
-  constexpr int attempts = 3;
-  for (int attempt = 0; attempt < attempts && bytes > 0; ++attempt) {
-    if (::madvise(bytes_.data(), bytes, collapse) == 0 || errno != EAGAIN) return;
-  }
-}
-
 /// A huge page must be aligned, so a wider range is reserved, and then trimmed at both ends.
-Mapping Mapping::aligned(std::size_t bytes, int flags, int descriptor) {
-  constexpr int access = PROT_READ | PROT_WRITE;
+Mapping Mapping::aligned(std::size_t bytes, int flags, int descriptor, int access) {
   if (bytes < huge_page_bytes) return {::mmap(nullptr, bytes, access, flags, descriptor, 0), bytes};
 
   const auto page_bytes = static_cast<std::size_t>(::sysconf(_SC_PAGESIZE));

@@ -10,7 +10,8 @@
 namespace relay::os {
 
 /// Zeroed and fully allocated, so that a shortage is an error now and not a signal later.
-/// The label shows in /proc.
+/// It lies on huge pages, as far as they fit inside it and the system gives them. The label shows
+/// in /proc.
 Descriptor make_shared_memory(std::size_t bytes, const char* label = "relay");
 void grow_shared_memory(const Descriptor& memory, std::size_t bytes);
 std::size_t size_of_shared_memory(const Descriptor& memory);
@@ -29,11 +30,10 @@ class Mapping {
   /// Throws if the memory is not of this size.
   static Mapping shared(const Descriptor& memory, std::size_t bytes);
   static Mapping shared(const Descriptor& memory);
+  /// Read-only, and mapped only as it is read.
+  static Mapping for_reading(const Descriptor& memory);
   /// On huge pages, as far as they fit inside it and the system gives them.
   static Mapping anonymous(std::size_t bytes);
-
-  /// The same for shared memory, before anyone else has it.
-  void move_to_huge_pages();
 
   std::span<std::byte> bytes() const { return bytes_; }
   /// Leaves it mapped.
@@ -41,7 +41,7 @@ class Mapping {
 
  private:
   Mapping(void* start, std::size_t bytes);
-  static Mapping aligned(std::size_t bytes, int flags, int descriptor);
+  static Mapping aligned(std::size_t bytes, int flags, int descriptor, int access);
 
   std::span<std::byte> bytes_;
 };
