@@ -9,6 +9,7 @@
 #include "bootstrap/listening.hpp"
 #include "os/environment.hpp"
 #include "os/listen_queue.hpp"
+#include "roster/shared_roster.hpp"
 
 namespace relay {
 namespace {
@@ -45,6 +46,20 @@ void tell(Channel& channel, const FromAgent& message) {
 bool is_queue_full(const Member& member) {
   const auto address = os::Address::parse(member.ip, member.port);
   return address && os::is_listen_queue_full(*address);
+}
+
+/// Null unless the notice is a roster that is worth sharing, and the memory for that can be had.
+std::shared_ptr<const os::Descriptor> share_roster(const AgentCore::Notice& notice) {
+  // The image of a smaller one would not fill a page.
+  constexpr int fewest_members = 128;
+  const auto* const packed = std::get_if<PackedRoster>(&notice.message);
+  const std::optional<Roster> roster = packed != nullptr ? packed->unpack() : std::nullopt;
+  if (!roster || roster->size() < fewest_members) return nullptr;
+  try {
+    return std::make_shared<os::Descriptor>(SharedRoster::share(*roster));
+  } catch (const Error&) {
+    return nullptr;
+  }
 }
 
 }  // namespace
@@ -485,9 +500,14 @@ bool Agent::has_exited_in_order(const Guest& guest) const {
 }
 
 void Agent::deliver(const AgentCore::Notice& notice) {
-  const wire::Bytes bytes = wire::encode(FromAgent{notice.message});
+  const auto image = share_roster(notice);
+  const wire::Bytes bytes = wire::encode(image ? RosterImage{} : FromAgent{notice.message});
   for (const std::uint64_t incarnation : notice.to) {
-    if (Channel* const channel = guest_of_.at(incarnation)->channel.get()) channel->send(bytes);
+    Guest& guest = *guest_of_.at(incarnation);
+    if (!guest.channel) continue;
+    guest.channel->send(bytes, image ? std::vector{image->number()} : std::vector<int>{});
+    if (image) guest.unsent_images.push_back(image);
+    if (guest.channel->is_flushed()) guest.unsent_images.clear();
   }
 }
 

@@ -116,6 +116,8 @@ class Agent {
     Told told = Told::nothing;
     std::uint64_t cores_key = 0;
     std::unique_ptr<Channel> channel;
+    /// Of rosters, kept open while the channel may have yet to send them.
+    std::vector<std::shared_ptr<const os::Descriptor>> unsent_images;
     std::optional<SharedLedger> ledger;
     bool has_gone = false;
     bool has_called_in_vain = false;

@@ -65,7 +65,7 @@ int Job::node_of(Rank rank) const {
 }
 
 const std::string& Job::host_of(Rank rank) const {
-  return generation_->roster.members[checked(rank, *generation_)].host;
+  return generation_->roster.members.host_of(checked(rank, *generation_));
 }
 
 int Job::generation() const {
@@ -93,14 +93,14 @@ std::atomic<bool>* Job::work_flag() const {
 }
 
 Rank Job::launch_rank(Rank rank) const {
-  return generation_->roster.members[checked(rank, *generation_)].launch_rank;
+  return generation_->roster.members.launch_rank_of(checked(rank, *generation_));
 }
 
 std::vector<Rank> Job::missing_ranks() const {
   RankSet present;
-  for (const Member& member : generation_->roster.members) {
-    if (member.launch_rank >= 0 && member.launch_rank < generation_->roster.launch_size)
-      present.insert(member.launch_rank);
+  for (Rank rank = 0; rank < size(); ++rank) {
+    const Rank at_launch = launch_rank(rank);
+    if (at_launch >= 0 && at_launch < generation_->roster.launch_size) present.insert(at_launch);
   }
   std::vector<Rank> missing;
   for (Rank rank = 0; rank < generation_->roster.launch_size; ++rank) {
@@ -116,7 +116,7 @@ std::optional<Rank> Job::previous_rank(Rank rank) const {
 }
 
 std::optional<Rank> Job::rank_of_previous(Rank previous) const {
-  const std::vector<Rank>& previous_ranks = generation_->roster.previous_ranks;
+  const std::span<const Rank> previous_ranks = generation_->roster.previous_ranks;
   const auto found = std::ranges::find(previous_ranks, previous);
   if (previous < 0 || found == previous_ranks.end()) return std::nullopt;
   return static_cast<Rank>(found - previous_ranks.begin());

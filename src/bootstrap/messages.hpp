@@ -202,7 +202,10 @@ struct Enrolled {
   static auto fields(auto& self) { return std::tie(self.member, self.applies_to, self.warning); }
 };
 
+/// Instead of a PackedRoster. It comes with the descriptor of a SharedRoster.
+using RosterImage = Signal<30>;
+
 using ToAgent = std::variant<Arrival, Enrolment, FromProcess>;
-using FromAgent = std::variant<Reached, Ticket, Enrolled, StartFailure, ToProcess>;
+using FromAgent = std::variant<Reached, Ticket, Enrolled, StartFailure, ToProcess, RosterImage>;
 
 }  // namespace relay::bootstrap

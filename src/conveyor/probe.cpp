@@ -22,8 +22,8 @@ Duration interval_for(int crowding) {
 
 }  // namespace
 
-Probe::Probe(insight::Logbook& logbook, const Roster& roster, ConveyorId conveyor, Duration max_nap,
-             int crowding)
+Probe::Probe(insight::Logbook& logbook, const SharedRoster& roster, ConveyorId conveyor,
+             Duration max_nap, int crowding)
     : logbook_(logbook),
       page_(logbook.open_page(roster.generation, conveyor, [this] { catch_up(); })),
       roster_(roster),

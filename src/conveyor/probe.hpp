@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "conveyor/engine.hpp"
+#include "roster/shared_roster.hpp"
 #include "stats/logbook.hpp"
 
 namespace relay {
@@ -24,8 +25,8 @@ class Probe final : private insight::IdleMeter::Source {
   };
 
   /// The conveyor shows as connecting until attach().
-  Probe(insight::Logbook& logbook, const Roster& roster, ConveyorId conveyor, Duration max_nap,
-        int crowding);
+  Probe(insight::Logbook& logbook, const SharedRoster& roster, ConveyorId conveyor,
+        Duration max_nap, int crowding);
   Probe(const Probe&) = delete;
   Probe& operator=(const Probe&) = delete;
   ~Probe();
@@ -51,7 +52,7 @@ class Probe final : private insight::IdleMeter::Source {
 
   insight::Logbook& logbook_;
   insight::Logbook::Page& page_;
-  const Roster& roster_;
+  const SharedRoster& roster_;
   Duration sample_interval_;
   /// No nap explains a gap between two samples that is longer than this.
   Duration absence_;

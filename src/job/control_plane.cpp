@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "membership/electorate.hpp"
 #include "os/log.hpp"
 
 namespace relay {
@@ -21,7 +20,7 @@ ControlPlane::ControlPlane(Switchboard& switchboard, Parts parts, std::function<
   if (parts_.agent.channel) {
     parts_.agent.channel->move_to(switchboard.poller);
   } else {
-    enter(Roster::first(random_number(), {parts_.self}));
+    enter(SharedRoster{Roster::first(random_number(), {parts_.self})});
   }
 }
 
@@ -53,22 +52,23 @@ void ControlPlane::hear_agent() {
   while (const auto message = channel.receive_as<bootstrap::FromAgent>()) {
     const auto* const news = std::get_if<ToProcess>(&*message);
     if (news != nullptr && !leave_by_) hear(*news);
+    if (!std::holds_alternative<bootstrap::RosterImage>(*message)) continue;
+    const std::vector<os::Descriptor> memory = channel.take_descriptors();
+    if (leave_by_ || memory.size() != 1) continue;
+    if (auto roster = SharedRoster::map(memory.front())) enter(std::move(*roster));
   }
   if (channel.needs_retry()) switchboard_.wake_by(Clock::now() + retry_after_shortage);
   if (!channel.is_closed() || leave_by_) return;
 
   refusal_ = concat("the agent on ", parts_.self.host, " has gone, and with it this node");
   if (!generation_ || generation_->ledger.verdict()) return;
-  const Electorate electorate{generation_->roster};
-  const RankSet& lost = electorate.ranks_of(electorate.number_of(parts_.self.agent).value());
+  const RankSet lost = generation_->roster.ranks_of(parts_.self.agent);
   generation_->ledger.rule({{Reason::excluded, *refusal_}, lost}, {});
 }
 
 void ControlPlane::hear(const ToProcess& message) {
   if (const auto* const packed = std::get_if<PackedRoster>(&message)) {
-    std::optional<Roster> roster = packed->unpack();
-    const Rank rank = roster ? roster->rank_of(parts_.self.incarnation) : Roster::newcomer;
-    if (rank != Roster::newcomer && roster->members[rank] == parts_.self) enter(std::move(*roster));
+    if (const std::optional<Roster> roster = packed->unpack()) enter(SharedRoster{*roster});
   } else if (const auto* const refusal = std::get_if<Refusal>(&message)) {
     refusal_ = refusal->why;
   } else if (const auto* const warning = std::get_if<Warning>(&message)) {
@@ -93,32 +93,34 @@ void ControlPlane::hear(const ToProcess& message) {
 
 void ControlPlane::take_ruling(Ruling ruling) {
   Verdict& verdict = ruling.verdict;
-  if (!verdict.lost.fits((interim_roster_ ? *interim_roster_ : generation_->roster).size()) ||
+  const SharedRoster& roster = generation_->roster;
+  const RankSet interim_seats = roster.interim_seats();
+  if (!verdict.lost.fits(roster.size() - interim_seats.count()) ||
       !verdict.lost.includes(verdict.left))
     return;
-  if (interim_roster_) {
-    verdict.left = interim_roster_->shown_ranks(verdict.left);
+  if (!interim_seats.empty()) {
+    verdict.left = roster.shown_ranks(verdict.left);
     verdict.cause = std::min(verdict.cause, interim_cause());
-    verdict.lost = interim_roster_->shown_ranks(verdict.lost) | interim_roster_->interim->seats;
+    verdict.lost = roster.shown_ranks(verdict.lost) | interim_seats;
   }
   generation_->ledger.rule(verdict_for(generation_->self, ruling), ruling.done);
 }
 
-void ControlPlane::enter(Roster roster) {
-  interim_roster_.reset();
-  if (roster.interim) interim_roster_ = std::exchange(roster, roster.shown());
+void ControlPlane::enter(SharedRoster roster) {
   const Rank rank = roster.rank_of(parts_.self.incarnation);
+  const RankSet interim_seats = roster.interim_seats();
+  if (rank == Roster::newcomer || roster.members[rank] != parts_.self ||
+      interim_seats.contains(rank))
+    return;
   deadlock_watch_.reset();
   link_broker_.reset();
   generation_ =
       std::make_shared<Generation>(std::move(roster), rank, parts_.ledger_memory, on_cause_);
   // The agents know of no loss in it, and would look for one if they were given that as the reason.
-  if (interim_roster_)
+  if (!interim_seats.empty())
     generation_->ledger.raise_alarm({Reason::regrouping, interim_cause().detail});
-  const auto is_elsewhere = [&](const Member& member) { return member.agent != parts_.self.agent; };
-  next_pace_ = std::ranges::any_of(generation_->roster.members, is_elsewhere)
-                   ? Clock::now() + Pace::interval / 4
-                   : never;
+  const int ranks_here = generation_->roster.ranks_of(parts_.self.agent).count();
+  next_pace_ = ranks_here < generation_->roster.size() ? Clock::now() + Pace::interval / 4 : never;
   link_broker_.emplace(switchboard_, *generation_, parts_.doorbell);
   deadlock_watch_.emplace(switchboard_, *generation_, *link_broker_,
                           parts_.ledger_memory->header().attendance);
@@ -164,7 +166,7 @@ void ControlPlane::ask_to_regroup(const RegroupRequest& request) {
   refusal_.reset();
   if (parts_.agent.channel) return tell_agent(request);
   generation_->ledger.rule({{Reason::regrouping, "a process called regroup()"}}, {});
-  enter(generation_->roster.after({.news = request.news}));
+  enter(SharedRoster{generation_->roster.to_roster().after({.news = request.news})});
 }
 
 void ControlPlane::tell_agent(const FromProcess& message) {
@@ -247,7 +249,7 @@ void ControlPlane::answer(Caller caller, Time now) {
     tell(*caller.channel, Later{});
     return switchboard_.hang_up(std::move(caller.channel), now);
   }
-  const Rank rank = generation_->rank_of(hello->from);
+  const Rank rank = generation_->roster.rank_of(hello->from);
   if (rank == Roster::newcomer || rank == generation_->self) return;
   link_broker_->welcome(rank, *hello, std::move(caller.channel));
   switchboard_.wake_by(now);

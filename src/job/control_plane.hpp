@@ -52,7 +52,8 @@ class ControlPlane {
 
   void hear_agent();
   void hear(const ToProcess& message);
-  void enter(Roster roster);
+  /// Does nothing unless this process is a member.
+  void enter(SharedRoster roster);
   void take_ruling(Ruling ruling);
   void report_trouble();
   void report_pace(Time now);
@@ -67,8 +68,6 @@ class ControlPlane {
   std::list<Reception> receptions_;
 
   std::shared_ptr<Generation> generation_;
-  /// The agents' roster, if the generation is an interim and so shows the application another.
-  std::optional<Roster> interim_roster_;
   std::optional<LinkBroker> link_broker_;
   std::optional<DeadlockWatch> deadlock_watch_;
   std::optional<std::string> refusal_;

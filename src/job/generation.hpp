@@ -12,7 +12,7 @@
 #include "job/wait_board.hpp"
 #include "relay/base/detail/thread_guard.hpp"
 #include "roster/ledger.hpp"
-#include "roster/roster.hpp"
+#include "roster/shared_roster.hpp"
 
 namespace relay {
 
@@ -21,27 +21,19 @@ class Station;
 
 class Generation {
  public:
-  Generation(Roster members, Rank own_rank, std::shared_ptr<LedgerMemory> memory,
+  Generation(SharedRoster members, Rank own_rank, std::shared_ptr<LedgerMemory> memory,
              std::function<void()> on_cause)
       : roster(std::move(members)),
         shape(roster.shape()),
         self(own_rank),
         ledger(*memory, on_cause),
         wait_board(own_rank == 0 ? on_cause : [] {}),
-        ledger_memory_(std::move(memory)) {
-    incarnations_.reserve(roster.members.size());
-    for (const Member& member : roster.members) incarnations_.push_back(member.incarnation);
-  }
+        ledger_memory_(std::move(memory)),
+        own_entry_(roster.members[own_rank]) {}
 
-  const Member& own_entry() const { return roster.members[self]; }
-  /// As the roster's, but quick enough to ask of every caller.
-  Rank rank_of(std::uint64_t incarnation) const {
-    const auto found = std::ranges::find(incarnations_, incarnation);
-    if (found == incarnations_.end()) return Roster::newcomer;
-    return static_cast<Rank>(found - incarnations_.begin());
-  }
+  const Member& own_entry() const { return own_entry_; }
 
-  const Roster roster;
+  const SharedRoster roster;
   const Shape shape;
   const Rank self;
   Ledger ledger;
@@ -65,7 +57,7 @@ class Generation {
 
  private:
   std::shared_ptr<LedgerMemory> ledger_memory_;
-  std::vector<std::uint64_t> incarnations_;
+  Member own_entry_;
 };
 
 }  // namespace relay

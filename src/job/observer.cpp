@@ -15,7 +15,7 @@ namespace {
 
 using namespace insight;
 
-Failure explain_by_launch_ranks(Verdict verdict, const Roster& roster) {
+Failure explain_by_launch_ranks(Verdict verdict, const SharedRoster& roster) {
   // The verdict on a crash or an abort also has those that had left in good order.
   if ((verdict.cause == crash_cause() && verdict.lost != verdict.left) ||
       verdict.cause.reason == Reason::aborted)
@@ -33,8 +33,7 @@ void announce(const Generation& generation) {
 }
 
 bool is_first_of_its_node(const Generation& generation) {
-  const Member& self = generation.own_entry();
-  return *std::ranges::find(generation.roster.members, self.node_key, &Member::node_key) == self;
+  return generation.shape.local_index(generation.self) == 0;
 }
 
 }  // namespace
@@ -128,7 +127,7 @@ std::optional<wire::Bytes> Observer::answer(std::span<const std::byte> bytes, Ti
 
 Reply Observer::reply_to(const Question& question, Time now) {
   record_failure(now, /*overlooks_exits=*/true);
-  if (std::holds_alternative<AskRoster>(question)) return current_->roster;
+  if (std::holds_alternative<AskRoster>(question)) return current_->roster.to_roster();
   return read(now);
 }
 
@@ -163,7 +162,7 @@ void Observer::record_failure(Time now, bool overlooks_exits) {
       {current_->roster.generation, 0, std::move(failure.message), std::move(failure.lost)}, now);
 }
 
-void Observer::note_newcomers(const Roster& roster) {
+void Observer::note_newcomers(const SharedRoster& roster) {
   if (roster.generation == 0) return;
   for (Rank rank = 0; rank < roster.size(); ++rank) {
     const Member& member = roster.members[rank];

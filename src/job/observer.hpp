@@ -56,7 +56,7 @@ class Observer {
   /// A program may end with exit(). That is no failure until a process needs the job again.
   void record_failure(Time now, bool overlooks_exits = false);
 
-  void note_newcomers(const Roster& roster);
+  void note_newcomers(const SharedRoster& roster);
   void write_record();
 
   const Attendance& attendance_;

@@ -34,7 +34,7 @@ Duration short_timeout_from(const JobOptions& options) {
   return has_timeout ? 0s : default_short_timeout;
 }
 
-RankSet dropped_between(const Roster& earlier, const Roster& later) {
+RankSet dropped_between(const SharedRoster& earlier, const SharedRoster& later) {
   RankSet dropped;
   for (Rank rank = 0; rank < earlier.size(); ++rank) dropped.insert(rank);
   for (const Rank previous : later.previous_ranks) {

@@ -4,6 +4,7 @@
 #include <unordered_set>
 
 #include "roster/ledger.hpp"
+#include "roster/shared_roster.hpp"
 
 namespace relay {
 namespace {
@@ -22,7 +23,8 @@ bool is_within_budget(const Roster& roster, const RankSet& lost, int spare_nodes
   return nodes <= spare_nodes && nodes < roster.shape().node_count();
 }
 
-void LossBudget::note_losses(const Roster& roster, const RankSet& lost) {
+template <typename AnyRoster>
+void LossBudget::note_losses(const AnyRoster& roster, const RankSet& lost) {
   if (lost.empty() || spare_nodes_ == RecoveryFlags::any_number) return;
   // In so small a job, copies share nodes.
   const bool is_small = roster.shape().node_count() <= spare_nodes_;
@@ -30,5 +32,8 @@ void LossBudget::note_losses(const Roster& roster, const RankSet& lost) {
     spare_nodes_ -= counted_.insert(roster.members[rank].node_key).second ? 1 : 0;
   if (is_small || spare_nodes_ < 0) *this = LossBudget{0};
 }
+
+template void LossBudget::note_losses(const Roster&, const RankSet&);
+template void LossBudget::note_losses(const SharedRoster&, const RankSet&);
 
 }  // namespace relay

@@ -15,7 +15,8 @@ class LossBudget {
  public:
   explicit LossBudget(int copies) : spare_nodes_(copies) {}
 
-  void note_losses(const Roster& roster, const RankSet& lost);
+  template <typename AnyRoster>
+  void note_losses(const AnyRoster& roster, const RankSet& lost);
   int spare_nodes() const { return spare_nodes_; }
   /// The same for losses of which that node is one. It is free if it has been counted before.
   int spare_nodes_with(std::uint64_t node_key) const {

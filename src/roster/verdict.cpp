@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "os/text.hpp"
+#include "roster/shared_roster.hpp"
 
 namespace relay {
 
@@ -26,7 +27,8 @@ std::string_view to_string(Reason reason) {
   return "unknown";
 }
 
-std::string name_ranks(const Roster& roster, const std::vector<Rank>& ranks) {
+template <typename AnyRoster>
+std::string name_ranks(const AnyRoster& roster, const std::vector<Rank>& ranks) {
   constexpr std::size_t most_hosts = 4;
   std::vector<std::string> hosts;
   std::string listed;
@@ -43,7 +45,8 @@ std::string name_ranks(const Roster& roster, const std::vector<Rank>& ranks) {
   return concat(list_named("rank", ranks), " (on ", listed, ")");
 }
 
-Failure explain(const Verdict& verdict, const Roster& roster) {
+template <typename AnyRoster>
+Failure explain(const Verdict& verdict, const AnyRoster& roster) {
   Failure failure{verdict.cause.reason, verdict.lost.ranks(), verdict.cause.detail};
   if (failure.lost.empty()) return failure;
   const std::string who = "lost " + name_ranks(roster, failure.lost);
@@ -54,5 +57,10 @@ Failure explain(const Verdict& verdict, const Roster& roster) {
   }
   return failure;
 }
+
+template std::string name_ranks(const Roster&, const std::vector<Rank>&);
+template std::string name_ranks(const SharedRoster&, const std::vector<Rank>&);
+template Failure explain(const Verdict&, const Roster&);
+template Failure explain(const Verdict&, const SharedRoster&);
 
 }  // namespace relay

@@ -57,9 +57,11 @@ struct Verdict {
 };
 
 /// "ranks 4-7 (on alpha, beta)".
-std::string name_ranks(const Roster& roster, const std::vector<Rank>& ranks);
+template <typename AnyRoster>
+std::string name_ranks(const AnyRoster& roster, const std::vector<Rank>& ranks);
 
 /// The verdict as a user sees it.
-Failure explain(const Verdict& verdict, const Roster& roster);
+template <typename AnyRoster>
+Failure explain(const Verdict& verdict, const AnyRoster& roster);
 
 }  // namespace relay

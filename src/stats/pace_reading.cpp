@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "roster/shared_roster.hpp"
+
 namespace relay::insight {
 namespace {
 
@@ -12,7 +14,8 @@ std::uint64_t growth(std::uint64_t before, std::uint64_t after) {
 
 }  // namespace
 
-Pace pace_between(const Reading& before, const Reading& after, const Roster& roster, Rank rank) {
+template <typename AnyRoster>
+Pace pace_between(const Reading& before, const Reading& after, const AnyRoster& roster, Rank rank) {
   if (before.generation != roster.generation || after.generation != roster.generation ||
       after.age <= before.age)
     return {};
@@ -42,5 +45,8 @@ Pace pace_between(const Reading& before, const Reading& after, const Roster& ros
   tidy.add(own);
   return tidy;
 }
+
+template Pace pace_between(const Reading&, const Reading&, const Roster&, Rank);
+template Pace pace_between(const Reading&, const Reading&, const SharedRoster&, Rank);
 
 }  // namespace relay::insight

@@ -7,6 +7,7 @@
 namespace relay::insight {
 
 /// Empty unless both are of the roster's generation. They may hold any values.
-Pace pace_between(const Reading& before, const Reading& after, const Roster& roster, Rank rank);
+template <typename AnyRoster>
+Pace pace_between(const Reading& before, const Reading& after, const AnyRoster& roster, Rank rank);
 
 }  // namespace relay::insight

@@ -45,7 +45,8 @@ class Surroundings {
     if (action == wait) now_ += 700ms;
     const auto& generation = plane_.generation();
     if (action == regroup && generation) plane_.ask_to_regroup({});
-    if (action == order_link && generation && generation->roster.members == roster_.members) {
+    if (action == order_link && generation &&
+        generation->roster.to_roster().members == roster_.members) {
       const auto pool = std::make_shared<os::Descriptor>(memory_holding(wire::Bytes(4096)));
       generation->ledger.await(generation->ledger.add_conveyor(), 1);
       plane_.link_broker().order(0, 0, {{.id = {0, 1}, .pool = pool}}, now_);
@@ -103,7 +104,7 @@ class Surroundings {
     }
     if (!plane_.generation()) return;
     const Generation& generation = *plane_.generation();
-    require_usable(generation.roster);
+    require_usable(generation.roster.to_roster());
     require(generation.own_entry().incarnation == 1, "a process stays itself");
     if (const auto verdict = generation.ledger.verdict()) explain(*verdict, generation.roster);
   }

@@ -18,7 +18,8 @@ void play(Script script) {
   const Attendance attendance;
   Observer observer{attendance};
   observer.open(Secret{"secret"},
-                std::make_shared<Generation>(roster, 0, std::make_shared<SharedLedger>(), [] {}));
+                std::make_shared<Generation>(SharedRoster{roster}, 0,
+                                             std::make_shared<SharedLedger>(), [] {}));
 
   for (const Step& step : script) {
     const auto reply = observer.answer(step.bytes, Clock::now());

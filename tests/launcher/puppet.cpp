@@ -33,7 +33,8 @@ void print(nlohmann::json event) {
 
 nlohmann::json describe(const Generation& generation) {
   std::vector<std::uint64_t> incarnations;
-  for (const Member& member : generation.roster.members) incarnations.push_back(member.incarnation);
+  for (const Member& member : generation.roster.to_roster().members)
+    incarnations.push_back(member.incarnation);
   return {{"event", "regrouped"},
           {"generation", generation.roster.generation},
           {"members", incarnations}};
