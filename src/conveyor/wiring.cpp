@@ -62,9 +62,9 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
   const auto order = [&](int hop, std::span<const Rank> peers) {
     make_pool(hop, peers);
     for (const Rank peer : peers) {
-      if (peer == generation.self) continue;
-      orders.push_back(
-          {{hop, peer}, is_remote(peer) ? nullptr : descriptors_.at(first_alike(hop))});
+      // A neighbour's memory has the pools of all hops that are alike.
+      if (peer == generation.self || (!is_remote(peer) && hop != first_alike(hop))) continue;
+      orders.push_back({{hop, peer}, is_remote(peer) ? nullptr : descriptors_.at(hop)});
     }
   };
   order(LinkId::tree, WaveLinks::peers_of(tree));
@@ -245,7 +245,7 @@ std::unique_ptr<Link> Wiring::make_shared_link(LinkId id) {
 
 std::shared_ptr<const Doorbell> Wiring::meet_neighbour(LinkId id) {
   if (id.peer == generation_.self) return nullptr;
-  LinkParts parts = std::move(parts_->at(id));
+  LinkParts parts = std::move(parts_->at({first_alike(id.hop), id.peer}));
   if (id.hop == first_alike(id.hop)) {
     mappings_[id] = std::make_shared<os::Mapping>(os::Mapping::shared(parts.pool));
   }
