@@ -65,12 +65,13 @@ void DeadlockWatch::step(Time now) {
   }
   if (!calls_.empty()) return;
 
-  waits_.clear();
+  waits_ = std::vector<Wait>{};
   next_start_ = std::max(next_start_, now + (now < eager_until_ ? eager_interval : interval));
 }
 
 void DeadlockWatch::conclude(Time now) {
   is_over_ = true;
+  std::rotate(waits_.begin() + 1, waits_.end() - first_, waits_.end());
   may_double_ = std::ranges::all_of(waits_, &Wait::is_blocked);
   if (std::ranges::any_of(waits_, is_at_allowance)) {
     eager_until_ = now + eagerness;
@@ -92,7 +93,9 @@ bool DeadlockWatch::start(Time now) {
   if (!own.wait) return false;
   const bool is_long = Microseconds{own.since_microseconds_ago} >= interval;
   if (!is_long && now >= eager_until_ && !is_at_allowance(*own.wait)) return false;
-  waits_.resize(generation_.roster.size());
+  // Most roll calls end at the first answer, and never touch the rest of this memory.
+  waits_.reserve(generation_.roster.size());
+  waits_.resize(1);
   asked_ = 0;
   since_ = {};
   until_ = never;
@@ -146,7 +149,10 @@ bool DeadlockWatch::record(Rank rank, WaitReport report, Time asked, Time heard)
     constexpr std::uint64_t most = Microseconds{24h * 365}.count();
     return Microseconds{std::min(microseconds, most)};
   };
-  waits_[rank] = std::move(*report.wait);
+  const int others = generation_.roster.size() - 1;
+  const std::size_t place = rank == 0 ? 0 : 1 + (rank - 1 - first_ + others) % others;
+  if (place >= waits_.size()) waits_.resize(place + 1);
+  waits_[place] = std::move(*report.wait);
   since_ = std::max(since_, heard - age(report.since_microseconds_ago));
   until_ = std::min(until_, asked - age(report.until_microseconds_ago));
   return true;

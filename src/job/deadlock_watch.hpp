@@ -51,7 +51,7 @@ class DeadlockWatch {
 
   Time next_start_{};
   Rank first_ = 0;
-  /// By rank, and empty between roll calls.
+  /// In the order of asking until all have answered, and then by rank. Empty between roll calls.
   std::vector<Wait> waits_;
   int asked_ = 0;
   /// It has come to nothing or been concluded, and only waits for its calls to end.
