@@ -42,9 +42,9 @@ std::size_t largest_cache_bytes() {
   return file >> kib && kib > 0 ? kib << 10 : usual_bytes;
 }
 
-void pin_to_core(int core) {
+void bind_to_cores(const std::vector<int>& cores) {
   CoreSet set{};
-  CPU_SET_S(core, sizeof set, set.data());
+  for (const int core : cores) CPU_SET_S(core, sizeof set, set.data());
   ::sched_setaffinity(0, sizeof set, set.data());
 }
 

@@ -14,7 +14,7 @@ int online_cores();
 /// That one core can use. A usual size if the system does not say.
 std::size_t largest_cache_bytes();
 /// Does nothing if the system refuses.
-void pin_to_core(int core);
+void bind_to_cores(const std::vector<int>& cores);
 /// Equal in processes that are allowed the same cores of the same machine, and share its ports.
 std::uint64_t cores_key();
 /// Equal for such keys if the cores are the same.

@@ -75,7 +75,7 @@ Children::~Children() {
   for (const auto& [pid, serial] : serial_of_) ::waitpid(pid, nullptr, 0);
 }
 
-void Children::spawn(const bootstrap::Ticket& ticket, std::optional<int> core) {
+void Children::spawn(const bootstrap::Ticket& ticket, const std::vector<int>& cores) {
   os::Lifeline lifeline;
   // Waiting for every child's exec would start them one by one, and the first speaks for the rest.
   const bool must_wait = spawned_count_++ == 0 || reads_input(ticket);
@@ -86,7 +86,7 @@ void Children::spawn(const bootstrap::Ticket& ticket, std::optional<int> core) {
   if (pid < 0) {
     os::throw_system_error(concat("start rank ", ticket.launch_rank, " (see ulimit -u)"));
   }
-  if (pid == 0) become_child(ticket, core, launcher, lifeline, errors.writing_end);
+  if (pid == 0) become_child(ticket, cores, launcher, lifeline, errors.writing_end);
   lifeline.let_go_of_far_end();
   lifelines_.emplace(ticket.serial, std::move(lifeline));
   serial_of_[pid] = ticket.serial;
@@ -163,7 +163,7 @@ bool Children::is_in_a_group(pid_t pid) const {
   return serial_of_.contains(pid) || serial_of_.contains(::getpgid(pid));
 }
 
-void Children::become_child(const bootstrap::Ticket& ticket, std::optional<int> core,
+void Children::become_child(const bootstrap::Ticket& ticket, const std::vector<int>& cores,
                             pid_t launcher, const os::Lifeline& lifeline,
                             const os::Descriptor& error_pipe) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -171,7 +171,7 @@ void Children::become_child(const bootstrap::Ticket& ticket, std::optional<int> 
   leave_the_launchers_group(ticket);
   lifeline.tie_own_group();
   if (!reads_input(ticket)) ::dup2(::open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
-  if (core) os::pin_to_core(*core);
+  if (!cores.empty()) os::bind_to_cores(cores);
   ticket.put_in_environment();
   signals_.unblock();
 

@@ -55,7 +55,7 @@ class Children {
   ~Children();
 
   /// Throws CannotRun if the first child can't start the program.
-  void spawn(const bootstrap::Ticket& ticket, std::optional<int> core);
+  void spawn(const bootstrap::Ticket& ticket, const std::vector<int>& cores);
   /// One that has ended, if any has. A stopped child has not.
   std::optional<Exit> reap();
   /// Call this often: the id of a group that has emptied may go to a stranger.
@@ -72,7 +72,7 @@ class Children {
   const Leftovers& leftovers() const { return leftovers_; }
 
  private:
-  [[noreturn]] void become_child(const bootstrap::Ticket& ticket, std::optional<int> core,
+  [[noreturn]] void become_child(const bootstrap::Ticket& ticket, const std::vector<int>& cores,
                                  pid_t launcher, const os::Lifeline& lifeline,
                                  const os::Descriptor& error_pipe);
 

@@ -8,6 +8,7 @@
 #include "os/cores.hpp"
 #include "os/log.hpp"
 #include "os/process_status.hpp"
+#include "run/core_binding.hpp"
 
 namespace relay::tool {
 namespace {
@@ -135,10 +136,7 @@ void Launcher::start_children() {
   const Shape shape = Shape::even(options_.process_count, options_.emulated_nodes);
   std::vector<std::uint64_t> node_keys(options_.emulated_nodes);
   std::ranges::generate(node_keys, random_number);
-  // With a core for each and none to spare, moving a process can only put it beside another.
-  const bool fills_the_cores = options_.process_count == std::ssize(cores_) &&
-                               placement.core_sharers == options_.process_count;
-  const bool pins = options_.pin.value_or(fills_the_cores);
+  const auto bindings = choose_bindings(options_, placement, cores_);
 
   for (int index = 0; index < options_.process_count + options_.spare_count; ++index) {
     const int spare = index - options_.process_count;
@@ -146,17 +144,17 @@ void Launcher::start_children() {
     Post post{
         .launch_rank = is_spare ? placement.first_spare_rank + spare : placement.first_rank + index,
         .node_key = node_keys[is_spare ? spare % shape.node_count() : shape.node_of(index)]};
-    if (pins) post.core = cores_[(placement.earlier_core_sharers + index) % cores_.size()];
+    post.cores = bindings[index];
     spawn(post, is_spare || placement.is_late);
   }
 }
 
 void Launcher::spawn(const Post& post, bool is_applicant) {
   bootstrap::Ticket ticket = agent_.expect(post.launch_rank, post.node_key, is_applicant);
-  if (post.core) ticket.pinned_cores = static_cast<int>(cores_.size());
+  if (!post.cores.empty()) ticket.pinned_cores = static_cast<int>(cores_.size());
   posts_.push_back(post);
   is_running_.push_back(false);
-  children_.spawn(ticket, post.core);
+  children_.spawn(ticket, post.cores);
   is_running_.back() = true;
 }
 

@@ -28,7 +28,8 @@ class Launcher {
   struct Post {
     Rank launch_rank = 0;
     std::uint64_t node_key = 0;
-    std::optional<int> core;
+    /// Empty if it is not bound.
+    std::vector<int> cores;
     int restarts = 0;
   };
 

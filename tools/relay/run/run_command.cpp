@@ -62,7 +62,7 @@ void add_host_flags(CLI::App& command, Flags& flags) {
       ->check(CLI::Range(1, max_processes).description(""));
   command.add_flag_function(
       "--pin,!--no-pin", [&options](std::int64_t count) { options.pin = count > 0; },
-      "Bind the processes to cores, round robin (default: if there is one for each core)");
+      "Bind the processes to cores, by NUMA domain (default: if there is one for each core)");
   auto* const restart = command.add_flag(
       "--restart", flags.restart, "Replace a process that dies of a signal, at the next regroup");
   command

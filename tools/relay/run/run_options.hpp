@@ -23,7 +23,8 @@ struct RunOptions {
   /// 32 processes made 840 million updates a second as 8 nodes, and 2,116 as one
   /// (journal/13-buffers-and-waiting.md). Use it for tests and benchmarks.
   int emulated_nodes = 1;
-  /// Left empty, it is true if there is exactly one process for each core.
+  /// Left empty, it is true if there is exactly one process for each core. False also keeps
+  /// processes from being bound to their NUMA domains.
   /// Pinning gained 4% to 7% on idle machines, but lost 27% beside other work, so it is otherwise
   /// off. Give --pin if the job has its cores to itself. See docs/tuning.md and
   /// journal/13-buffers-and-waiting.md.
