@@ -1,6 +1,7 @@
 #include "bootstrap/listening.hpp"
 
 #include "channel/handshake.hpp"
+#include "os/cores.hpp"
 #include "os/environment.hpp"
 #include "os/interface.hpp"
 #include "os/text.hpp"
@@ -19,7 +20,8 @@ bool has_only_ipv6(const std::string& host) {
 
 }  // namespace
 
-std::optional<os::Address> chosen_address(const JobOptions& options) {
+std::optional<os::Address> chosen_address(const JobOptions& options,
+                                          std::optional<Rank> launch_rank) {
   auto host = options.listen_address;
   auto interface = options.interface;
   if (!host && !interface) {
@@ -27,8 +29,10 @@ std::optional<os::Address> chosen_address(const JobOptions& options) {
     interface = os::text_from_environment("RELAY_INTERFACE");
   }
   if (host) return os::Address::resolve(*host, 0);
-  if (interface) return os::choose_interface(*interface, os::interfaces());
-  return std::nullopt;
+  if (!interface) return std::nullopt;
+  const std::vector<os::Interface> matches = os::match_interfaces(*interface, os::interfaces());
+  if (!launch_rank) return matches.front().address;
+  return os::deal_interface(matches, *launch_rank, os::allowed_cores());
 }
 
 os::Address address_for_invitations(const JobOptions& options) {

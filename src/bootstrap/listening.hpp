@@ -5,12 +5,15 @@
 
 #include "os/socket.hpp"
 #include "relay/base/options.hpp"
+#include "relay/base/rank.hpp"
 #include "roster/timeouts.hpp"
 
 namespace relay::bootstrap {
 
-/// Nothing if the user has named neither an address nor an interface.
-std::optional<os::Address> chosen_address(const JobOptions& options);
+/// Nothing if the user has named neither an address nor an interface. Several interfaces are dealt
+/// out by launch rank, and an agent, which has none, takes the first.
+std::optional<os::Address> chosen_address(const JobOptions& options,
+                                          std::optional<Rank> launch_rank = std::nullopt);
 /// Where rank 0 listens: the chosen address, or else all of the kind that this host's name has.
 os::Address address_for_invitations(const JobOptions& options);
 

@@ -33,6 +33,7 @@ class AgentClient {
   Secret secret() const { return Secret{ticket_.secret}.narrowed(ticket_.run_id); }
   /// Random, and 0 without an agent.
   std::uint64_t run_id() const { return ticket_.run_id; }
+  Rank launch_rank() const { return ticket_.launch_rank; }
   /// Where to listen, unless the user says otherwise. Numeric.
   const std::string& suggested_ip() const { return ticket_.suggested_ip; }
   /// How many of the job's processes share a core on this host, rounded up.

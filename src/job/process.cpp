@@ -57,8 +57,8 @@ bootstrap::Enrolled Process::enrol() {
   const std::uint64_t incarnation = random_number();
   std::vector<os::Socket> listeners;
   const os::Address suggested = os::Address::resolve(agent_.suggested_ip(), 0);
-  listeners.push_back(
-      bootstrap::listen_at(bootstrap::chosen_address(options_).value_or(suggested), options_));
+  const auto chosen = bootstrap::chosen_address(options_, agent_.launch_rank());
+  listeners.push_back(bootstrap::listen_at(chosen.value_or(suggested), options_));
   listeners.front().avoid_pacing();
   listeners.push_back(os::Socket::listen(local_address_of(incarnation)).value());
   const os::Address address = listeners.front().own_address();

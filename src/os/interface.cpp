@@ -3,10 +3,12 @@
 #include <arpa/inet.h>
 #include <ifaddrs.h>
 #include <net/if.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <fstream>
 #include <memory>
 
 #include "os/descriptor.hpp"
@@ -40,6 +42,30 @@ bool is_in_subnet(const Address& address, const std::string& subnet) {
   return true;
 }
 
+/// Empty unless every part matches.
+std::vector<Interface> match_all(const std::string& choice, std::span<const Interface> available) {
+  std::vector<Interface> matches;
+  std::istringstream parts{choice};
+  for (std::string part; std::getline(parts, part, '+');) {
+    const bool is_subnet = part.find('/') != std::string::npos;
+    const auto match = std::ranges::find_if(available, [&](const Interface& interface) {
+      return is_subnet ? is_in_subnet(interface.address, part) : interface.name == part;
+    });
+    if (match == available.end()) return {};
+    matches.push_back(*match);
+  }
+  return matches;
+}
+
+bool is_beside(const Interface& interface, std::span<const int> cores, const std::string& sysfs) {
+  std::string domain;
+  std::ifstream{concat(sysfs, "/class/net/", interface.name, "/device/numa_node")} >> domain;
+  return std::ranges::all_of(cores, [&](int core) {
+    return ::access(concat(sysfs, "/devices/system/node/node", domain, "/cpu", core).c_str(),
+                    F_OK) == 0;
+  });
+}
+
 }  // namespace
 
 std::vector<Interface> interfaces() {
@@ -59,14 +85,11 @@ std::vector<Interface> interfaces() {
   return found;
 }
 
-Address choose_interface(const std::string& wanted, std::span<const Interface> available) {
+std::vector<Interface> match_interfaces(const std::string& wanted,
+                                        std::span<const Interface> available) {
   std::istringstream choices{wanted};
   for (std::string choice; std::getline(choices, choice, ',');) {
-    const bool is_subnet = choice.find('/') != std::string::npos;
-    const auto match = std::ranges::find_if(available, [&](const Interface& interface) {
-      return is_subnet ? is_in_subnet(interface.address, choice) : interface.name == choice;
-    });
-    if (match != available.end()) return match->address;
+    if (auto matches = match_all(choice, available); !matches.empty()) return matches;
   }
   std::string list;
   for (const Interface& interface : available) {
@@ -75,6 +98,16 @@ Address choose_interface(const std::string& wanted, std::span<const Interface> a
   throw MisuseError(concat("RELAY_INTERFACE is \"", wanted, "\", but ", host_name(),
                            " has no such interface that is up and has an address. It has ",
                            list.empty() ? "none at all" : list));
+}
+
+Address deal_interface(std::span<const Interface> matches, int turn, std::span<const int> cores,
+                       const std::string& sysfs) {
+  if (matches.size() == 1) return matches.front().address;
+  std::vector<Interface> near;
+  std::ranges::copy_if(matches, std::back_inserter(near),
+                       [&](const Interface& match) { return is_beside(match, cores, sysfs); });
+  if (!near.empty()) matches = near;
+  return matches[turn % matches.size()].address;
 }
 
 }  // namespace relay::os

@@ -1,10 +1,13 @@
 #include "roster/packed_roster.hpp"
 
+#include <algorithm>
+#include <limits>
+
 namespace relay {
 
 bool PackedRoster::Run::can_hold(const Member& member) const {
-  return member.node_key == node_key && member.host == host && member.ip == ip &&
-         member.agent == agent;
+  return member.node_key == node_key && member.host == host && member.agent == agent &&
+         ips.size() < std::numeric_limits<decltype(Seat::ip)>::max();
 }
 
 PackedRoster::PackedRoster(const Roster& roster)
@@ -22,12 +25,15 @@ PackedRoster::PackedRoster(const Roster& roster)
   for (Rank rank = 0; rank < roster.size(); ++rank) {
     const Member& member = roster.members[rank];
     if (runs_.empty() || !runs_.back().can_hold(member)) {
-      runs_.push_back({member.node_key, member.host, member.ip, member.agent});
+      runs_.push_back({member.node_key, member.host, {}, member.agent});
     }
     Seat seat{member.incarnation, member.launch_rank, member.port};
     if (roster.previous_ranks[rank] != Roster::newcomer) {
       seat.previous_rank = roster.previous_ranks[rank];
     }
+    std::vector<std::string>& ips = runs_.back().ips;
+    seat.ip = static_cast<std::uint8_t>(std::ranges::find(ips, member.ip) - ips.begin());
+    if (seat.ip == ips.size()) ips.push_back(member.ip);
     runs_.back().seats.push_back(seat);
   }
 }
@@ -36,10 +42,12 @@ std::optional<Roster> PackedRoster::unpack() const {
   Roster roster = heading_;
   for (const Run& run : runs_) {
     // Each seat gets a copy, so a few bytes could otherwise ask for any amount of memory.
-    if (run.host.size() > max_text_bytes || run.ip.size() > max_text_bytes) return std::nullopt;
+    if (run.host.size() > max_text_bytes) return std::nullopt;
     for (const Seat& seat : run.seats) {
-      roster.members.push_back({seat.incarnation, seat.launch_rank, run.node_key, run.host, run.ip,
-                                seat.port, run.agent});
+      if (seat.ip >= run.ips.size() || run.ips[seat.ip].size() > max_text_bytes)
+        return std::nullopt;
+      roster.members.push_back({seat.incarnation, seat.launch_rank, run.node_key, run.host,
+                                run.ips[seat.ip], seat.port, run.agent});
       roster.previous_ranks.push_back(seat.previous_rank.value_or(Roster::newcomer));
     }
   }

@@ -1,4 +1,4 @@
-// A roster as it is sent. Every process gets a copy, so what those of a node have in common is
+// A roster as it is sent. Every agent gets a copy, so what those of a node have in common is
 // said once.
 #pragma once
 
@@ -31,23 +31,25 @@ class PackedRoster {
     Rank launch_rank = 0;
     std::uint16_t port = 0;
     std::optional<Rank> previous_rank;
+    /// Among those of its run.
+    std::uint8_t ip = 0;
 
     static auto fields(auto& self) {
-      return std::tie(self.incarnation, self.launch_rank, self.port, self.previous_rank);
+      return std::tie(self.incarnation, self.launch_rank, self.port, self.previous_rank, self.ip);
     }
   };
 
-  /// Consecutive ranks at one address.
+  /// Consecutive ranks on one node.
   struct Run {
     std::uint64_t node_key = 0;
     std::string host;
-    std::string ip;
+    std::vector<std::string> ips;
     AgentId agent = 0;
     std::vector<Seat> seats;
 
     bool can_hold(const Member& member) const;
     static auto fields(auto& self) {
-      return std::tie(self.node_key, self.host, self.ip, self.agent, self.seats);
+      return std::tie(self.node_key, self.host, self.ips, self.agent, self.seats);
     }
   };
 

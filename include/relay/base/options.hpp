@@ -32,6 +32,7 @@ struct JobOptions {
   std::optional<PortRange> port_range;
   /// RELAY_INTERFACE. Listen on the address that this host has on that interface, such as "ib0", or
   /// in that subnet, such as "10.1.0.0/16". Commas separate alternatives. listen_address wins.
+  /// "ib0+ib1" deals both out among the processes of a node.
   std::optional<std::string> interface;
 };
 

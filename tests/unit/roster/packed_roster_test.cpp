@@ -34,6 +34,14 @@ TEST(PackedRoster, IsAThirdOfTheSizeAtSixteenProcessesANode) {
   EXPECT_LT(packed_bytes, wire::encode(roster).size() * 35 / 100);
 }
 
+TEST(PackedRoster, SaysEachAddressOfANodeOnce) {
+  Roster roster = roster_of_nodes(2, 128);
+  const std::size_t bytes_with_one = wire::encode(PackedRoster{roster}).size();
+  for (Rank rank = 0; rank < roster.size(); rank += 2) roster.members[rank].ip += '0';
+  EXPECT_LT(wire::encode(PackedRoster{roster}).size(), bytes_with_one + 64);
+  EXPECT_EQ(PackedRoster{roster}.unpack().value().members, roster.members);
+}
+
 TEST(PackedRoster, RefusesANameThatWouldSwellWithEverySeat) {
   Roster roster = roster_of_nodes(1, 1);
   roster.members.front().host.resize(max_text_bytes + 1);
