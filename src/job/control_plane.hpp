@@ -24,6 +24,8 @@ class ControlPlane {
     std::shared_ptr<LedgerMemory> ledger_memory;
     Doorbell& doorbell;
     Observer& observer;
+    /// The agent sends its first roster without waiting for anything.
+    bool is_member = false;
   };
 
   /// `on_cause` is for the ledgers, and must wake the control thread.

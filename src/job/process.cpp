@@ -76,7 +76,7 @@ bootstrap::Enrolled Process::enrol() {
   control_ = std::make_unique<ControlThread>(
       agent_.secret(), timeouts_, *ledger_memory_, work_flag(),
       ControlPlane::Parts{enrolled.member, std::move(listeners), agent_.release(), ledger_memory_,
-                          doorbell_, observer_});
+                          doorbell_, observer_, /*is_member=*/!enrolled.applies_to});
   return enrolled;
 }
 
