@@ -63,7 +63,9 @@ std::uint64_t Plan::fingerprint() const {
                                    label_,
                                    static_cast<std::uint64_t>(has_lanes())};
   const Groups& groups = grid().groups();
+  constexpr std::size_t most_facts = 1024;
   for (Rank rank = 0; rank < groups.job_size(); ++rank) {
+    if (facts.size() >= most_facts) facts = {checksum(std::as_bytes(std::span{facts}), /*seed=*/0)};
     const Seat seat = groups.seat_of(rank);
     facts.push_back(seat.group);
     facts.push_back(seat.member);
