@@ -18,8 +18,9 @@ constexpr Duration timeout = 5s;
 /// Rank 0 of two on one node. Its agent and rank 1 say only what a test makes them say.
 class ControlPlaneTest : public testing::Test {
  protected:
-  explicit ControlPlaneTest(Duration jobs_timeout = timeout)
-      : switchboard{Secret{"sesame"}, {.timeout = jobs_timeout}} {}
+  explicit ControlPlaneTest(Duration jobs_timeout = timeout, bool is_member_from_the_start = false)
+      : is_member(is_member_from_the_start),
+        switchboard{Secret{"sesame"}, {.timeout = jobs_timeout}} {}
 
   static Member member(Rank rank) { return {.incarnation = random_number(), .launch_rank = rank}; }
 
@@ -40,7 +41,8 @@ class ControlPlaneTest : public testing::Test {
             {std::move(channel), /*is_side_process=*/true},
             memory,
             doorbell,
-            observer};
+            observer,
+            is_member};
   }
 
   /// Local sockets deliver at once, so a few rounds bring any exchange to rest. Returns the last
@@ -88,6 +90,7 @@ class ControlPlaneTest : public testing::Test {
     plane.link_broker().order(0, 0, {{.id = {0, 1}}}, now);
   }
 
+  bool is_member;
   Roster roster = Roster::first(1, {member(0), member(1)});
   const os::Address address = local_address_of(roster.members[0].incarnation);
   Switchboard switchboard;
@@ -110,6 +113,20 @@ class ControlPlaneTest : public testing::Test {
   /// What the last step left for an errand to be thrown.
   std::optional<std::string> shortage;
 };
+
+class NewMember : public ControlPlaneTest {
+ protected:
+  NewMember() : ControlPlaneTest(timeout, /*is_member_from_the_start=*/true) {}
+};
+
+TEST_F(NewMember, LetsACallerWaitForItsRoster) {
+  const auto caller = call(Purpose::link, roster.id);
+  EXPECT_FALSE(run(caller.get()));
+  const os::Descriptor image = SharedRoster::share(roster);
+  agent->send(wire::encode(bootstrap::FromAgent{bootstrap::RosterImage{}}), {image.number()});
+  EXPECT_FALSE(run(caller.get()));
+  EXPECT_EQ(caller->state(), Channel::State::open);
+}
 
 TEST_F(ControlPlaneTest, HavingNoDescriptorToCallANeighbourFailsTheJob) {
   hear(PackedRoster{roster});
