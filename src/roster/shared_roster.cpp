@@ -106,10 +106,9 @@ SharedRoster::SharedRoster(const Roster& roster) {
 }
 
 bool SharedRoster::read(std::span<const std::byte> image) {
-  constexpr std::size_t bytes_per_rank = sizeof(MemberTable::Row) + 2 * sizeof(Rank);
   if (image.size() < sizeof(std::uint64_t)) return false;
   const std::uint64_t count = take<std::uint64_t>(image, 1).front();
-  if (count == 0 || count > image.size() / bytes_per_rank) return false;
+  if (count == 0 || count > image.size() / image_bytes_per_rank) return false;
   members.rows_ = take<MemberTable::Row>(image, count);
   previous_ranks = take<Rank>(image, count);
   by_incarnation_ = take<Rank>(image, count);

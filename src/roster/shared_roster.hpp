@@ -57,6 +57,8 @@ class MemberTable {
 /// It has the ranks that programs see, as Roster::shown() has. Its names mean what Roster's do.
 class SharedRoster {
  public:
+  static constexpr std::size_t image_bytes_per_rank = sizeof(MemberTable::Row) + 2 * sizeof(Rank);
+
   static std::vector<std::byte> image_of(const Roster& roster);
   /// Shared memory that holds the image. Throws Error if there is none to be had.
   static os::Descriptor share(const Roster& roster);

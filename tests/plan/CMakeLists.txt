@@ -28,3 +28,12 @@ add_plan_test(RefusesARouteOutsideTheJob ARGS -n 16 --route 0 16 PRINTS "the ran
 # 16 x 80 million x 16 bytes, of which 255 in 256 leave the node, at 1.25 GB/s.
 add_plan_test(EstimatesThePayloadsTimeOnALink ARGS ${main_job} --link-gbit 10
               PRINTS "16.3 s  the payload alone, at 10 Gbit/s")
+add_plan_test(CountsUnder32MiBForAProcessOfAThousandFatNodes ARGS -n 128000 --nodes 1000
+              PRINTS " ([12][0-9]|3[01])\\.[0-9]+ MiB  at the peak, with this conveyor")
+
+if(NOT RELAY_SANITIZE)
+  add_executable(plan-whole-process whole_process.cpp)
+  target_link_libraries(plan-whole-process PRIVATE relay_internals)
+  add_test(NAME plan.whole_process COMMAND env -i $<TARGET_FILE:plan-whole-process> 1000 128)
+  set_tests_properties(plan.whole_process PROPERTIES LABELS cluster TIMEOUT 240)
+endif()

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "command_line.hpp"
+#include "job/process_memory.hpp"
 #include "plan/estimate.hpp"
 #include "plan/plan.hpp"
 #include "plan/plan_text.hpp"
@@ -83,6 +84,8 @@ void print_json(const Shape& shape, const Plan& plan, const std::vector<Rank>& s
                               {"frame_bytes", plan.buffers().frame_bytes},
                               {"socket_bytes", plan.buffers().socket_bytes},
                               {"route", stops}};
+  json["whole_process_bytes"] =
+      plan.max_memory_bytes() + ProcessMemory::of(shape, plan.max_neighbours()).total();
   if (estimate) {
     json["estimate"] = {{"network_s", estimate->network_s},
                         {"cpu_s", estimate->cpu_s},
@@ -106,6 +109,7 @@ void explain(const Request& request) {
     print_grid(shape, plan);
     print_route(shape, plan.fabric(), stops);
     print_memory(plan);
+    print_process_memory(shape, plan);
     if (estimate) print_estimate(request.items_per_process, request.hardware, *estimate);
   }
 }

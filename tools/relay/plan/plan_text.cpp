@@ -5,6 +5,7 @@
 #include <array>
 #include <string>
 
+#include "job/process_memory.hpp"
 #include "plan/tuning.hpp"
 #include "route/tables.hpp"
 
@@ -116,6 +117,18 @@ void print_memory(const Plan& plan) {
   print_row(use.table_bytes, "route tables");
   print_row(use.other_bytes, "everything else, with an allowance for the job itself");
   print_row(use.total(), fmt::format("in all, under a bound of {}", size_text(plan.bound_bytes())));
+}
+
+void print_process_memory(const Shape& shape, const Plan& plan) {
+  const ProcessMemory rest = ProcessMemory::of(shape, plan.max_neighbours());
+  const auto print_row = [](std::size_t bytes, const char* what) {
+    fmt::print("  {:>10}  {}\n", size_text(bytes), what);
+  };
+  fmt::print("\nMemory of a process, besides its conveyors\n");
+  print_row(rest.roster_bytes, "its share of the roster");
+  print_row(rest.system_bytes, "the control thread, page tables and sockets");
+  print_row(rest.planning_bytes, "planning, only while it makes a conveyor");
+  print_row(rest.total() + plan.max_memory_bytes(), "at the peak, with this conveyor");
 }
 
 void print_estimate(double items_per_process, const Hardware& hardware, const Estimate& estimate) {
