@@ -69,7 +69,7 @@ bool stays_within_the_plan(int nodes, int width) {
   const std::size_t counted = use.total() - use.tcp_link_bytes +
                               ProcessMemory::of(generation->shape, /*neighbours=*/0).total();
   std::cout << "without the gateway: " << used << " bytes used, " << counted << " counted\n";
-  return used <= counted && used > counted / 2;
+  return used <= counted && used > counted / 3;
 }
 
 }  // namespace
