@@ -17,7 +17,6 @@ namespace relay::os {
 namespace {
 
 constexpr std::size_t smallest_page_bytes = 4096;
-constexpr std::size_t huge_page_bytes = 2 << 20;
 // The C library may not know these. Linux has them from 5.14 and 6.1.
 constexpr int madv_populate_write = 23;
 constexpr int madv_collapse = 25;

@@ -9,6 +9,8 @@
 
 namespace relay::os {
 
+inline constexpr std::size_t huge_page_bytes = std::size_t{2} << 20;
+
 /// Zeroed and fully allocated, so that a shortage is an error now and not a signal later.
 /// It lies on huge pages, as far as they fit inside it and the system gives them. The label shows
 /// in /proc.
