@@ -72,7 +72,7 @@ SharedPool::SharedPool(Memory memory, const BufferSizes& sizes)
 void SharedPool::lay_out(const BufferSizes& sizes) {
   const std::size_t writers = header_->writers;
   const Layout layout{writers, sizes};
-  if (layout.end != memory_.bytes.size()) {
+  if (layout.end > memory_.bytes.size()) {
     throw Error(concat("a neighbour's shared memory has ", memory_.bytes.size(), " bytes, not ",
                        layout.end));
   }
