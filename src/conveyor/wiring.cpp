@@ -100,7 +100,7 @@ void Wiring::make_own_memory(int hop, std::size_t bytes) {
   // Every neighbour maps each small page, so a huge one that is nearly full is filled up. Relay
   // itself needs less than half of the job's allowance. See journal/300-what-a-start-costs.md.
   const std::size_t padding = round_up(bytes, os::huge_page_bytes) - bytes;
-  if (!getenv("NOPAD") && hop == 0 && padding <= plan_.demand_of(generation_.self).job_bytes / 2) bytes += padding;
+  if (hop == 0 && padding <= plan_.demand_of(generation_.self).job_bytes / 2) bytes += padding;
   descriptors_[hop] = std::make_shared<os::Descriptor>(os::make_shared_memory(bytes));
   os::Mapping mapping = os::Mapping::shared(*descriptors_[hop]);
   mappings_[{hop, generation_.self}] = std::make_shared<os::Mapping>(std::move(mapping));

@@ -199,7 +199,7 @@ bool ControlPlane::has_left(Time now) const {
 
 void ControlPlane::answer_callers(Time now) {
   // Callers that were put off would call again and again, and keep a busy agent from sending it.
-  if (parts_.is_member && !generation_ && !getenv("PUTOFF")) return;
+  if (parts_.is_member && !generation_) return;
   for (Reception& reception : receptions_) {
     try {
       for (Caller& caller : reception.step(now)) answer(std::move(caller), now);

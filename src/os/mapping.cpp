@@ -105,7 +105,7 @@ Mapping Mapping::shared(const Descriptor& memory, std::size_t bytes) {
 }
 
 Mapping Mapping::shared(const Descriptor& memory) {
-  return aligned(size_of_shared_memory(memory), MAP_SHARED | (getenv("LAZYMAP") ? 0 : MAP_POPULATE), memory.number(),
+  return aligned(size_of_shared_memory(memory), MAP_SHARED | MAP_POPULATE, memory.number(),
                  PROT_READ | PROT_WRITE);
 }
 
@@ -116,7 +116,6 @@ Mapping Mapping::for_reading(const Descriptor& memory) {
 Mapping Mapping::anonymous(std::size_t bytes) {
   Mapping mapping = aligned(bytes, MAP_PRIVATE | MAP_ANONYMOUS, -1, PROT_READ | PROT_WRITE);
   ::madvise(mapping.bytes_.data(), bytes, MADV_HUGEPAGE);
-  if (getenv("LAZYANON")) return mapping;
   if (::madvise(mapping.bytes_.data(), bytes, madv_populate_write) == 0) return mapping;
   for (std::size_t at = 0; at < bytes; at += smallest_page_bytes) mapping.bytes_[at] = {};
   return mapping;
