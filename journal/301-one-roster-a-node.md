@@ -41,7 +41,8 @@ the memory, the roster travels as before and each process makes the same image o
 | 1,000 x 128, one process without its gateway | 11.4 | 17.6, or 24.6 with it |
 | 1,000 x 192, the same | 17.4 | 26.2 |
 | 1,000 x 16, the same | 2.0 | 4.3 |
-REAL
+| 2 x 128, emulated, jammed at a hot target: pages, page tables and sockets of every twelfth process | 6.7 | 9.3 |
+| 4 x 192, the same | 6.3 | 9.2 |
 
 `relay-bench --check-order` verified 51 million updates at 2 x 128, and 154 million at 4 x 192.
 
