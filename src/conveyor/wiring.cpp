@@ -63,9 +63,9 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
   const auto order = [&](int hop, std::span<const Rank> peers) {
     make_pool(hop, peers);
     for (const Rank peer : peers) {
-      if (peer == generation.self) continue;
-      orders.push_back(
-          {{hop, peer}, is_remote(peer) ? nullptr : descriptors_.at(first_alike(hop))});
+      // A neighbour's memory has the pools of all hops that are alike.
+      if (peer == generation.self || (!is_remote(peer) && hop != first_alike(hop))) continue;
+      orders.push_back({{hop, peer}, is_remote(peer) ? nullptr : descriptors_.at(hop)});
     }
   };
   order(LinkId::tree, WaveLinks::peers_of(tree));
@@ -98,9 +98,12 @@ void Wiring::make_lane_pool(std::span<const Rank> peers) {
 }
 
 void Wiring::make_own_memory(int hop, std::size_t bytes) {
+  // Every neighbour maps each small page, so a huge one that is nearly full is filled up. Relay
+  // itself needs less than half of the job's allowance. See journal/300-what-a-start-costs.md.
+  const std::size_t padding = round_up(bytes, os::huge_page_bytes) - bytes;
+  if (hop == 0 && padding <= plan_.demand_of(generation_.self).job_bytes / 2) bytes += padding;
   descriptors_[hop] = std::make_shared<os::Descriptor>(os::make_shared_memory(bytes));
   os::Mapping mapping = os::Mapping::shared(*descriptors_[hop]);
-  mapping.move_to_huge_pages();
   mappings_[{hop, generation_.self}] = std::make_shared<os::Mapping>(std::move(mapping));
 }
 
@@ -247,7 +250,7 @@ std::unique_ptr<Link> Wiring::make_shared_link(LinkId id) {
 
 std::shared_ptr<const Doorbell> Wiring::meet_neighbour(LinkId id) {
   if (id.peer == generation_.self) return nullptr;
-  LinkParts parts = std::move(parts_->at(id));
+  LinkParts parts = std::move(parts_->at({first_alike(id.hop), id.peer}));
   if (id.hop == first_alike(id.hop)) {
     mappings_[id] = std::make_shared<os::Mapping>(os::Mapping::shared(parts.pool));
   }
