@@ -21,6 +21,8 @@ namespace relay {
 struct FrameHeader {
   static constexpr std::size_t max_blocks = 8;
   static constexpr std::uint32_t epoch_mask = (1 << 16) - 1;
+  static constexpr int most_backlog = (1 << 20) - 1;
+  static constexpr int most_returned_credit = (1 << 12) - 1;
 
   std::uint64_t payload_checksum = 0;
   /// Its low bits.
@@ -33,7 +35,9 @@ struct FrameHeader {
   /// How many more blocks may be sent the other way.
   std::uint32_t credit = 0;
   /// How many blocks are ready to follow this frame. Beyond its credit, this is how a sender asks.
-  std::uint32_t backlog = 0;
+  std::uint32_t backlog : 20 = 0;
+  /// Credit that its sender had booked, and gives back unused.
+  std::uint32_t returned_credit : 12 = 0;
   std::uint8_t blocks : 5 = 0;
   /// It ends a burst whose memory its sender has lent to the stream.
   std::uint8_t wants_receipt : 1 = 0;

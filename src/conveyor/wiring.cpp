@@ -1,3 +1,4 @@
+#include "os/xknob.hpp"
 #include "conveyor/wiring.hpp"
 
 #include "gateway/loopback_link.hpp"
@@ -97,6 +98,7 @@ void Wiring::make_lane_pool(std::span<const Rank> peers) {
 }
 
 void Wiring::make_own_memory(int hop, std::size_t bytes) {
+  if (XK("HUGE", 0) && bytes > (2 << 20)) bytes = round_up(bytes, 2 << 20);
   descriptors_[hop] = std::make_shared<os::Descriptor>(os::make_shared_memory(bytes));
   os::Mapping mapping = os::Mapping::shared(*descriptors_[hop]);
   mapping.move_to_huge_pages();
@@ -111,7 +113,8 @@ SharedPool::Memory Wiring::memory_of(LinkId owner) const {
   const auto& mapping = mappings_.at({first_alike(owner.hop), owner.peer});
   if (plan_.has_lanes() && owner.hop == 0) return {mapping};
   if (plan_.has_lanes() && owner.hop != LinkId::tree) {
-    return {mapping, mapping->bytes().subspan(LanePool::bytes_for(LanePool{{mapping}}.sizes()))};
+    const LanePool::Sizes lanes = LanePool{{mapping}}.sizes();
+    return {mapping, mapping->bytes().subspan(LanePool::bytes_for(lanes), SharedPool::bytes_for(lanes.writers, plan_.buffers()))};
   }
   const std::size_t bytes = mapping->bytes().size() / pools_alike(owner.hop);
   return {mapping,

@@ -1,3 +1,4 @@
+#include "os/xknob.hpp"
 #include "gateway/gateway.hpp"
 
 #include <algorithm>
@@ -70,9 +71,13 @@ void Gateway::set_time(Time now) {
 Time Gateway::serve() {
   for (NetworkLink* const link : links_) {
     while (link->read_frame()) {
+      XC("coldblocks", link->header_.blocks);
     }
     link->continue_writing();
   }
+  XC("serve", 1);
+  XC("congested", window_.is_congested());
+  if (XK("BOOK", 0) && sizes().floating > 0) book_bursts();
   const Time next_release = release_chains();
   const Time next_grant = grant_credit();
   const Time next_send = send_bursts();
@@ -132,6 +137,22 @@ int Gateway::blocks_worth_a_wake_up() const {
   return sizes().burst > sizes().standing ? std::max(sizes().pool / 2, 1) : sizes().burst;
 }
 
+void Gateway::book_bursts() {
+  const int least = std::max(sizes().burst * XK("BOOK", 0) / 100, sizes().standing + 1);
+  for (NetworkLink* const link : links_) {
+    const int held = link->blocks_held_back();
+    const bool is_worth_it = held >= least && !window_.is_congested();
+    const int booking = std::min(std::max(static_cast<int>(usual_chain_ * XK("OVER", 115) / 100), least), std::min(sizes().burst, window_.part()));
+    if (link->is_booking_granted()) {
+      usual_chain_ += (held - usual_chain_) / 8;
+      link->redeem_booking();
+      if (is_worth_it && XK("RENEW", 0)) link->rebook_ = booking;
+    } else if (is_worth_it && link->may_book() && held > link->credit_) {
+      link->book(std::max(booking, held - link->credit_));
+    }
+  }
+}
+
 Time Gateway::release_chains() {
   Time next = never;
   const int free = intake_ ? intake_->free_blocks() : pool_->free_count() - empty_links_;
@@ -145,7 +166,7 @@ Time Gateway::release_chains() {
     if (window_.is_congested() && link->blocks_held_back() >= congested_burst()) {
       link->stop_holding_back();
     }
-    const int on_their_way = link->due_blocks_ + link->leaving_.size() + link->lent_.size();
+    const int on_their_way = (link->booked_ > 0 ? link->chain_.size() : link->due_blocks_) + link->leaving_.size() + link->lent_.size();
     if (const Time stall = link->due_since_ + settings_.patience;
         on_their_way > 0 && now_ < stall) {
       soon_free += on_their_way;
@@ -229,6 +250,7 @@ Time Gateway::send_bursts() {
     if (send_within_quota()) return never;
   }
 
+  XC("ackwait", 1);
   waiting_since_ = activity_ == activity_before ? std::min(waiting_since, now_) : now_;
   const Duration wait = std::max((now_ - waiting_since_) / 2, shortest_wait_for_acknowledgements());
   next_look_ = now_ + std::min(wait, longest_look_interval);

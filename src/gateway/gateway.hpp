@@ -83,6 +83,7 @@ class Gateway {
   /// For one exit of the lanes.
   int blocks_worth_a_wake_up() const;
 
+  void book_bursts();
   // Each returns when it wants to be called again.
   Time release_chains();
   Time grant_credit();
@@ -111,6 +112,8 @@ class Gateway {
   Time waiting_since_ = never;
   Time next_look_{};
   Time last_burst_at_{};
+  /// What a chain has lately had when its booking was granted.
+  double usual_chain_ = sizes().burst;
 
   BlockPool inbox_;
   Quota grants_;

@@ -1,3 +1,4 @@
+#include "os/xknob.hpp"
 #include "gateway/gateway_sizes.hpp"
 
 #include <algorithm>
@@ -76,6 +77,7 @@ GatewaySizes GatewaySizes::for_lanes(std::size_t bytes, int links, int pool,
                      .pool = pool,
                      .packet_bytes = packet_bytes,
                      .has_lanes = true};
+  bytes = bytes * XK("CREDIT", 100) / 100;
   const auto spare_bytes = [&] { return bytes - std::min(bytes, sizes.footprint()); };
   if (links <= few_links_with_lanes && bytes / links >= ample_credit_bytes) {
     buy_credit(sizes, spare_bytes(), with_few_links.standing_percent);
@@ -89,7 +91,7 @@ GatewaySizes GatewaySizes::for_lanes(std::size_t bytes, int links, int pool,
   sizes.only_granted = static_cast<int>(spare_bytes() / one_block.footprint());
   sizes.floating += sizes.only_granted;
   sizes.burst = std::min(longest_burst(sizes, with_many_links.longest_burst_bytes),
-                         std::max(2 * pool / links, 1));
+                         std::max(XK("BURST", 200) * pool / links / 100, 1));
   return sizes;
 }
 

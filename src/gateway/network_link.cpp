@@ -1,3 +1,4 @@
+#include "os/xknob.hpp"
 #include "gateway/network_link.hpp"
 
 #include <algorithm>
@@ -165,8 +166,28 @@ void NetworkLink::stop_holding_back() {
   due_blocks_ = chain_.size();
 }
 
+void NetworkLink::book(int blocks) {
+  XC("book", 1);
+  due_since_ = gateway_.now();
+  due_blocks_ = credit_;
+  booked_ = blocks;
+  is_granted_ = false;
+  is_backlog_mistold_ = true;
+}
+
+void NetworkLink::redeem_booking() {
+  XC("redeem", 1);
+  if (due_blocks_ == 0) due_since_ = gateway_.now();
+  const int booked = std::exchange(booked_, 0);
+  due_blocks_ = std::max(due_blocks_, std::min(chain_.size(), std::max(booked, credit_)));
+  XC("redeemed", due_blocks_);
+  overbooked_ = std::max(booked - backlog(), 0);
+  is_backlog_mistold_ = true;
+}
+
 bool NetworkLink::has_news() const {
   if (is_writing()) return false;
+  if (blocks_ready() == 0 && (is_backlog_mistold_ || (overbooked_ > 0 && credit_ > gateway_.sizes().standing))) return true;
   // A single block needs no request: standing credit comes back unasked.
   const bool must_ask = credit_ == 0 && told_backlog_ == 0 && backlog() > 1;
   // A receiver that knows what is being held back here will not hurry other links' items along.
@@ -179,6 +200,13 @@ bool NetworkLink::has_news() const {
 void NetworkLink::transmit(int blocks) {
   if (blocks_asked_for() <= 0) grant(standing_owed());
   credit_ -= blocks;
+  XC("tx0", blocks == 0);
+  XC("tx1", blocks > 0 && blocks < 4);
+  XC("txN", blocks >= 4);
+  if (const int again = std::exchange(rebook_, 0); again > 0 && backlog() == 0 && has_more_) {
+    booked_ = again;
+    is_granted_ = false;
+  }
   if (blocks > 0) {
     gateway_.window().note_moved(blocks);
     looks_for_losses_left_ = looks_for_losses_after_a_burst;
@@ -236,7 +264,15 @@ void NetworkLink::append_frame(int blocks, bool is_last) {
   const bool has_borrowed = unacknowledged_.blocks > gateway_.sizes().standing;
   header.wants_acknowledgement =
       is_last && blocks > 0 && !is_lending_ && has_borrowed && gateway_.note_burst();
-  header.backlog = told_backlog_ = backlog();
+  if (is_last && backlog() == 0) {
+    const int unused = booked_ > 0 ? credit_ : std::min(overbooked_, credit_ - gateway_.sizes().standing);
+    header.returned_credit = std::clamp(unused, 0, FrameHeader::most_returned_credit);
+    credit_ -= header.returned_credit;
+    overbooked_ -= header.returned_credit;
+    XC("returned", header.returned_credit);
+  }
+  is_backlog_mistold_ = false;
+  header.backlog = told_backlog_ = std::min(std::max(backlog(), is_last ? booked_ : 0), FrameHeader::most_backlog);
   header.has_more = told_has_more_ = has_more_ || backlog() > 0;
   sequences_.sending.seal(header, std::span{parts_to_write_}.subspan(header_part + 1), checksums);
   std::memcpy(parts_to_write_[header_part].data(), &header, sizeof header);
@@ -289,6 +325,7 @@ bool NetworkLink::end_loans(int loans) {
 
 void NetworkLink::look_at_acknowledgements() {
   if (!needs_a_look()) return;
+  XC("outq", 1);
   std::size_t bytes = stream_->unacknowledged_bytes();
   for (const std::span<std::byte> part : unwritten_) bytes += part.size();
 
@@ -312,6 +349,7 @@ void NetworkLink::note_unacknowledged(int blocks, int in_flight) {
 /// A loss counts once two looks have seen it. By then TCP knows if its retransmission was needless.
 void NetworkLink::look_for_losses() {
   if (looks_for_losses_left_ == 0) return;
+  XC("losslook", 1);
   --looks_for_losses_left_;
   const std::size_t block_bytes = gateway_.sizes().block_bytes;
   const std::uint64_t seen = (stream_->lost_bytes() + block_bytes / 2) / block_bytes;
@@ -422,6 +460,7 @@ bool NetworkLink::read_frame() {
 
 bool NetworkLink::read_parts() {
   if (!stream_->is_readable() || stream_->fault() != LinkFault::none) return false;
+  XC("recv", 1);
   const std::size_t bytes = stream_->read(unread_);
   if (bytes == 0) return false;
   unread_ = skip(unread_, bytes);
@@ -436,9 +475,9 @@ bool NetworkLink::accept_header() {
   const auto fits = [&](std::uint32_t bytes) {
     return bytes > 0 && bytes <= gateway_.sizes().block_bytes;
   };
-  if (!sequences_.receiving.check_header(header_) || header_.backlog > most_blocks ||
+  if (!sequences_.receiving.check_header(header_) || header_.blocks + header_.returned_credit > peers_credit_ ||
       header_.credit > most_blocks - credit_ ||
-      header_.blocks > std::min<int>(peers_credit_, FrameHeader::max_blocks) ||
+      header_.blocks > FrameHeader::max_blocks ||
       !std::ranges::all_of(std::span{header_.block_bytes}.first(header_.blocks), fits) ||
       !end_loans(header_.receipts)) {
     note_fault(LinkFault::damaged);
@@ -464,7 +503,9 @@ bool NetworkLink::accept_header() {
   unread_ = std::span{parts_to_read_}.first(header_.blocks + 1);
 
   credit_ += static_cast<int>(header_.credit);
-  peers_credit_ -= header_.blocks;
+  is_granted_ |= header_.credit > 0;
+  peers_credit_ -= header_.blocks + header_.returned_credit;
+  granted_.blocks -= header_.returned_credit;
   peers_backlog_ = static_cast<int>(header_.backlog);
   granted_.in_flight = std::min(peers_credit_, peers_backlog_) + header_.blocks;
   if (header_.lost_blocks > 0) gateway_.window().note_lost(header_.lost_blocks);
@@ -489,6 +530,7 @@ void NetworkLink::accept_frame() {
   has_news_of_stream_ |= peer_has_more_ != (header_.has_more != 0);
   peer_has_more_ = header_.has_more != 0;
   granted_.in_flight -= header_.blocks;
+  XC("quickack", header_.wants_acknowledgement);
   if (header_.wants_acknowledgement) stream_->acknowledge();
   untold_receipts_ += header_.wants_receipt;
   granted_.moved_at = gateway_.now();
@@ -496,6 +538,7 @@ void NetworkLink::accept_frame() {
 }
 
 void NetworkLink::examine(Duration patience) {
+  XC("examine", 1);
   stream_->examine(patience);
   // What has arrived may never be pulled, and a broken connection must be reported all the same.
   if (fault_ == LinkFault::none && stream_->fault() == LinkFault::reset) fault_ = LinkFault::reset;

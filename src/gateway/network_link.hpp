@@ -52,6 +52,12 @@ class NetworkLink final : public LaneExit {
   int backlog() const { return due_blocks_ + (is_tail_due_ ? 1 : 0); }
   /// How many of those could leave now, as far as this link goes.
   int blocks_ready() const { return is_writing() ? 0 : std::min(backlog(), credit_); }
+  bool may_book() const { return booked_ == 0 && backlog() == 0 && !is_writing(); }
+  /// Asks for so many blocks before it has them. Its credit is spent on the request.
+  void book(int blocks);
+  bool is_booking_granted() const { return booked_ > 0 && is_granted_; }
+  /// Lets go of what has gathered by now.
+  void redeem_booking();
   /// Whether the peer needs to hear something even if no block can carry it.
   bool has_news() const;
   /// Sends frames with that many blocks, or one with none.
@@ -120,6 +126,12 @@ class NetworkLink final : public LaneExit {
   std::uint64_t unpacked_blocks_ = 0;
 
   int credit_ = 0;
+  int booked_ = 0;
+  bool is_granted_ = false;
+  /// By how much the last booking was too large, less what has been returned.
+  int overbooked_ = 0;
+  bool is_backlog_mistold_ = false;
+  int rebook_ = 0;
   Claim unacknowledged_;
   int looks_for_losses_left_ = 0;
   /// Since the stream began: as the last look had it, and as far as is certain.

@@ -1,3 +1,4 @@
+#include "os/xknob.hpp"
 #include "link/lane_link.hpp"
 
 #include <utility>
@@ -14,6 +15,7 @@ std::span<std::byte> LaneLink::reserve() {
     if ((pool_.waiting(exit_).load() & own_bit()) != 0) return {};
     pool_.waiting(exit_) |= own_bit();
     is_waiting_ = true;
+    XC("lanefull", 1);
     if (!pool_.is_refill_coming()) wake_gateway();
     if (!take_block()) return {};
   }
@@ -43,6 +45,7 @@ Holding LaneLink::send(std::size_t bytes, SendReason reason) {
   const bool is_cause_to_send = bytes > 0 && seal(bytes, reason == SendReason::full);
   if (reason == SendReason::last && std::exchange(is_streaming_, false)) return end_stream();
   if (reason == SendReason::overdue) {
+    XC("overdue", 1);
     outlet_->wake_gateway_later();
     return Holding::nothing;
   }

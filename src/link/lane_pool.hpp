@@ -11,6 +11,7 @@
 // keeps only the blocks that it was filling.
 #pragma once
 
+#include "os/xknob.hpp"
 #include <atomic>
 #include <cstdint>
 #include <limits>
@@ -80,7 +81,7 @@ class LanePool {
   Label& label_of(BlockNumber block) const { return labels_[block]; }
   int free_blocks() const;
   /// With no more than so many free, the gateway should send what it has.
-  int low_water() const { return sizes_.shared_blocks() / 6; }
+  int low_water() const { return sizes_.shared_blocks() * XK("LOW", 17) / 100; }
   /// An exit to a hot or paused node leaves the others enough for bursts that are worth sending.
   bool may_share(int exit) const;
   /// Those that have promised more, and those that wait for a block for that exit.

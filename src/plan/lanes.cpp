@@ -1,3 +1,4 @@
+#include "os/xknob.hpp"
 #include "plan/lanes.hpp"
 
 #include <algorithm>
@@ -73,12 +74,12 @@ void LanePlan::share_out(std::size_t bytes, std::size_t max_item_bytes) {
       std::clamp(std::bit_floor(bound_bytes_ / tuning::bound_per_open_byte / groups.count()),
                  tuning::min_lane_block_bytes, tuning::max_frame_bytes);
   buffers_.frame_bytes = stride - LanePool::margin_bytes;
-  pool_bytes_ = bytes / 100 * tuning::lane_pool_percent;
+  pool_bytes_ = bytes / 100 * XK("POOL", tuning::lane_pool_percent);
 
   const int width = groups.summary().max_width;
   const std::size_t percent =
       groups.count() <= width ? tuning::last_hop_percent_with_one_link : tuning::last_hop_percent;
-  const std::size_t ring_bytes = bytes / 100 * percent / width;
+  const std::size_t ring_bytes = bytes / 100 * XK("RING", percent) / width;
   buffers_.block_bytes =
       std::max(std::min(ring_bytes / tuning::blocks_per_ring_with_lanes, tuning::max_block_bytes),
                max_item_bytes + sizeof(detail::Tag));

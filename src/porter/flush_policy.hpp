@@ -9,6 +9,7 @@
 // are, a part-filled window leaves at once.
 #pragma once
 
+#include "os/xknob.hpp"
 #include <algorithm>
 #include <cstddef>
 
@@ -19,7 +20,7 @@ namespace relay {
 struct FlushPolicy {
   static FlushPolicy for_processes_per_core(int processes) {
     if (processes == 1) return {};
-    const auto longest = std::clamp<Duration>(processes * 64ms, 100ms, 1s);
+    const auto longest = std::clamp<Duration>(processes * 64ms, 100ms, XK("WAIT", 1) * 1s);
     return {.moves_in_batches = true,
             .wait_per_window = processes * 4ms,
             .longest_wait = longest,
