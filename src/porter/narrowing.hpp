@@ -20,7 +20,7 @@ namespace relay {
 /// forms, the processor can't predict which an item will meet.
 class FormChooser {
  public:
-  Form form() const { return {is_narrow_, constant_}; }
+  Form form() const { return is_narrow_ ? Form{true, constant_} : Form{}; }
 
   /// The second word of an item that opened a window.
   void note_sample(std::uint64_t word);

@@ -488,7 +488,7 @@ void Porter::adopt(std::size_t link, const LaneIntake::Delivery& delivery) {
   taken_ += delivery.items;
   is_flushed_ = false;
   const Holding holding =
-      dynamic_cast<LaneExit&>(*links_[link]).adopt(*delivery.block, delivery.is_full);
+      static_cast<LaneExit&>(*links_[link]).adopt(*delivery.block, delivery.is_full);
   if (delivery.is_full) {
     close_window(link, SendReason::full, holding);
   } else if (!std::exchange(outgoing_[link].has_adopted, true)) {
