@@ -36,9 +36,11 @@ struct FrameHeader {
   std::uint32_t credit = 0;
   /// How many blocks are ready to follow this frame. Beyond its credit, this is how a sender asks.
   std::uint32_t backlog : 20 = 0;
-  /// Credit that its sender had booked, and gives back unused.
+  /// Credit that its sender was offered, and has no use for.
   std::uint32_t returned_credit : 12 = 0;
-  std::uint8_t blocks : 5 = 0;
+  std::uint8_t blocks : 4 = 0;
+  /// The credit was not asked for. It is to be used or returned at once.
+  std::uint8_t is_offer : 1 = 0;
   /// It ends a burst whose memory its sender has lent to the stream.
   std::uint8_t wants_receipt : 1 = 0;
   /// Its sender can't wait for the kernel's delayed acknowledgement.

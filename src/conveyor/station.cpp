@@ -69,6 +69,7 @@ void Station::connect(const ConveyorOptions& options) {
                     std::bind_front(&Wiring::make_links, &wiring), wiring.flush_policy());
     probe_->attach(*engine_);
     has_sockets_ = wiring.has_sockets();
+    network_links_ = wiring.network_links();
     own_statistics_.memory_bound_bytes += wiring.unplanned_bytes();
     if (!BoundIsAWish::holds() && wiring.packet_bytes() < GatewaySizes::usual_packet_bytes &&
         own_statistics_.memory_bound_bytes > plan.bound_bytes()) {
@@ -99,7 +100,7 @@ void Station::poll_sockets(Time now) {
     waiter.poll_for_turn(now);
     if (adapter_ && adapter_->poll()) waiter.disarm();
     if (now >= next_examination_) {
-      for (Link* const link : engine_->links())
+      for (Link* const link : network_links_)
         link->examine(process_->timeouts().for_one_connection());
       next_examination_ = now + DeafnessWatch::look_interval;
     }

@@ -69,6 +69,7 @@ class Station final : private Waiter::Client {
   std::unique_ptr<Adapter> adapter_;
   std::optional<Engine> engine_;
   std::optional<Probe> probe_;
+  std::vector<Link*> network_links_;
   bool has_sockets_ = false;
   /// An epoch has begun, and advance() has not returned `done`.
   bool is_unfinished_ = false;

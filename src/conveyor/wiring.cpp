@@ -154,6 +154,7 @@ LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
       set.links.push_back(std::make_unique<UnmadeLink>());
     } else if (is_remote(peer)) {
       set.links.push_back(make_network_link({hop, peer}, *set.gateway, credit_bytes));
+      network_links_.push_back(set.links.back().get());
     } else if (set.intake) {
       set.links.push_back(std::make_unique<LoopbackLink>(set.intake));
     } else {
@@ -192,9 +193,12 @@ LinkSet Wiring::make_lanes(std::span<const Rank> peers) {
                                    LaneIntake::Settings{.wakes_in_turn = policy_.moves_in_batches,
                                                         .patience = policy_.longest_wait,
                                                         .promise_lasts = policy_.promise_lasts()});
+  std::vector<std::shared_ptr<LanePool>> pools;
   for (int place = 0; place < std::ssize(outlets); ++place) {
+    pools.push_back(outlets[place]->pool);
     outlets[place]->wake_gateway_later = [intake = intake_, place] { intake->wake_later(place); };
   }
+  intake_->set_pools(std::move(pools));
   // Until a gateway says otherwise. One that serves only its own node has none.
   intake_->set_burst(std::max(lane_pool_->sizes().shared_blocks() / 2, 1));
   set.intake = intake_;
@@ -258,7 +262,6 @@ std::shared_ptr<const Doorbell> Wiring::meet_neighbour(LinkId id) {
 
 std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
                                                 std::size_t credit_bytes) {
-  has_sockets_ = true;
   std::unique_ptr<Channel> connection = std::move(parts_->at(id).connection);
   os::Socket& socket = connection->socket();
   // Nothing may follow the end of a burst to show that a packet was lost.

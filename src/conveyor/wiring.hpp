@@ -26,7 +26,8 @@ class Wiring {
   /// Once for each hop, and for the tree. If the generation has failed, the links carry nothing.
   LinkSet make_links(int hop, std::span<const Rank> peers);
   const FlushPolicy& flush_policy() const { return policy_; }
-  bool has_sockets() const { return has_sockets_; }
+  bool has_sockets() const { return !network_links_.empty(); }
+  const std::vector<Link*>& network_links() const { return network_links_; }
   /// Beyond the plan's bound, if packets are so small that not even a block for each link fits it.
   std::size_t unplanned_bytes() const { return unplanned_bytes_; }
   /// The least that any link's full packets hold.
@@ -69,7 +70,7 @@ class Wiring {
   std::shared_ptr<LaneIntake> intake_;
   std::optional<std::map<LinkId, LinkParts>> parts_;
   std::shared_ptr<os::Splicer> splicer_;
-  bool has_sockets_ = false;
+  std::vector<Link*> network_links_;
   std::size_t unplanned_bytes_ = 0;
   std::size_t packet_bytes_ = GatewaySizes::usual_packet_bytes;
 };

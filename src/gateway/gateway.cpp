@@ -18,6 +18,7 @@ constexpr Duration acknowledgement_delay = 40ms;
 constexpr Duration loss_look_interval = 100ms;
 /// On a shared core, each process adds this to the interval.
 constexpr Duration loss_look_share = 5ms;
+constexpr int links_in_a_sample = 3;
 constexpr Duration shortest_look_interval = 50us;
 constexpr Duration longest_look_interval = 100ms;
 
@@ -74,12 +75,13 @@ Time Gateway::serve() {
       XC("coldblocks", link->header_.blocks);
     }
     link->continue_writing();
+    link->take_up_offer();
   }
   XC("serve", 1);
   XC("congested", window_.is_congested());
-  if (XK("BOOK", 0) && sizes().floating > 0) book_bursts();
   const Time next_release = release_chains();
   const Time next_grant = grant_credit();
+  offer_credit();
   const Time next_send = send_bursts();
   for (NetworkLink* const link : links_) {
     if (link->has_news()) link->transmit(0);
@@ -137,36 +139,20 @@ int Gateway::blocks_worth_a_wake_up() const {
   return sizes().burst > sizes().standing ? std::max(sizes().pool / 2, 1) : sizes().burst;
 }
 
-void Gateway::book_bursts() {
-  const int least = std::max(sizes().burst * XK("BOOK", 0) / 100, sizes().standing + 1);
-  for (NetworkLink* const link : links_) {
-    const int held = link->blocks_held_back();
-    const bool is_worth_it = held >= least && !window_.is_congested();
-    const int booking = std::min(std::max(static_cast<int>(usual_chain_ * XK("OVER", 115) / 100), least), std::min(sizes().burst, window_.part()));
-    if (link->is_booking_granted()) {
-      usual_chain_ += (held - usual_chain_) / 8;
-      link->redeem_booking();
-      if (is_worth_it && XK("RENEW", 0)) link->rebook_ = booking;
-    } else if (is_worth_it && link->may_book() && held > link->credit_) {
-      link->book(std::max(booking, held - link->credit_));
-    }
-  }
-}
-
 Time Gateway::release_chains() {
   Time next = never;
   const int free = intake_ ? intake_->free_blocks() : pool_->free_count() - empty_links_;
   int soon_free = free;
   const int low_water = intake_ ? intake_->low_water() : sizes().pool / low_water_divisor;
   // Chains that leave together share their wake-ups, and give a lane's writer a long turn.
-  const int high_water = intake_ ? 2 * low_water : 0;
+  const int high_water = intake_ ? XK("HIGH", 200) * low_water / 100 : 0;
   NetworkLink* longest = nullptr;
   for (NetworkLink* const link : links_) {
     // Small bursts gain nothing from long chains, and keep the wire busy only if many links ask.
     if (window_.is_congested() && link->blocks_held_back() >= congested_burst()) {
       link->stop_holding_back();
     }
-    const int on_their_way = (link->booked_ > 0 ? link->chain_.size() : link->due_blocks_) + link->leaving_.size() + link->lent_.size();
+    const int on_their_way = link->due_blocks_ + link->leaving_.size() + link->lent_.size();
     if (const Time stall = link->due_since_ + settings_.patience;
         on_their_way > 0 && now_ < stall) {
       soon_free += on_their_way;
@@ -201,8 +187,7 @@ Time Gateway::grant_credit() {
   }
   if (!is_anyone_asking) return never;
 
-  grants_.start_count(now_, window_.blocks(), window_.part());
-  for (NetworkLink* const link : links_) grants_.count(link->granted_);
+  count_grants();
   for (std::size_t visited = 0; visited < links_.size(); ++visited) {
     NetworkLink& link = *links_[next_to_grant_];
     if (const int wanted = link.blocks_asked_for(); wanted > 0) {
@@ -217,8 +202,27 @@ Time Gateway::grant_credit() {
     }
     next_to_grant_ = (next_to_grant_ + 1) % links_.size();
   }
-  const auto is_asking = [](const NetworkLink* link) { return link->blocks_asked_for() > 0; };
-  return std::ranges::any_of(links_, is_asking) ? grants_.next_stall() : never;
+  return std::ranges::any_of(links_, &NetworkLink::is_asked) ? grants_.next_stall() : never;
+}
+
+/// With an offer two bursts take three messages: the request, the peer's burst with its grant, and
+/// this end's burst. That matters where each message costs a wake-up.
+void Gateway::offer_credit() {
+  if (settings_.processes_per_core == 1 || window_.is_congested() || !XK("OFFER", 1)) return;
+  for (NetworkLink* const link : links_) {
+    const int blocks = link->blocks_worth_offering();
+    if (blocks == 0 || blocks > window_.part() || std::ranges::any_of(links_, &NetworkLink::is_asked)) continue;
+    count_grants();
+    if (!grants_.admit_offer(link->granted_, blocks)) return;
+    XC("offer", 1);
+    link->grant(blocks);
+    link->is_grant_urgent_ = link->is_grant_an_offer_ = true;
+  }
+}
+
+void Gateway::count_grants() {
+  grants_.start_count(now_, window_.blocks(), window_.part());
+  for (NetworkLink* const link : links_) grants_.count(link->granted_);
 }
 
 Time Gateway::send_bursts() {
@@ -246,7 +250,7 @@ Time Gateway::send_bursts() {
   }
   const std::uint64_t activity_before = activity_;
   for (std::optional<std::uint64_t> seen; std::exchange(seen, activity_) != activity_;) {
-    for (NetworkLink* const link : links_) link->look_at_acknowledgements();
+    look_at_acknowledgements();
     if (send_within_quota()) return never;
   }
 
@@ -257,11 +261,29 @@ Time Gateway::send_bursts() {
   return next_look_;
 }
 
+/// A link that is within its standing blocks is in no other's way, unless the window is the limit.
+void Gateway::look_at_acknowledgements() {
+  for (NetworkLink* const link : links_) {
+    if (window_.is_congested() || link->unacknowledged_.blocks > sizes().standing ||
+        link->blocks_ready() > 0) {
+      link->look_at_acknowledgements();
+    }
+  }
+}
+
+/// Congestion shows on most links at once. So until one has shown a loss, a few stand for all.
 void Gateway::look_for_losses() {
   if (now_ < next_look_for_losses_) return;
   next_look_for_losses_ =
       now_ + std::max<Duration>(loss_look_interval, settings_.processes_per_core * loss_look_share);
-  for (NetworkLink* const link : links_) link->look_for_losses();
+  int looks = 0;
+  for (std::size_t visited = 0; visited < links_.size(); ++visited) {
+    NetworkLink& link = *links_[next_to_look_at_++ % links_.size()];
+    if (link.looks_for_losses_left_ == 0) continue;
+    link.look_for_losses();
+    has_seen_a_loss_ |= link.lost_blocks_seen_ > 0;
+    if (++looks >= links_in_a_sample && !has_seen_a_loss_) return;
+  }
 }
 
 /// Pacing costs a timer and a wake-up for each large packet, but spares a shallow queue.

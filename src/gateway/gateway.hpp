@@ -83,11 +83,13 @@ class Gateway {
   /// For one exit of the lanes.
   int blocks_worth_a_wake_up() const;
 
-  void book_bursts();
   // Each returns when it wants to be called again.
   Time release_chains();
   Time grant_credit();
   Time send_bursts();
+  void offer_credit();
+  void count_grants();
+  void look_at_acknowledgements();
   void look_for_losses();
   void pace_if_congested();
   Duration shortest_wait_for_acknowledgements() const;
@@ -112,8 +114,6 @@ class Gateway {
   Time waiting_since_ = never;
   Time next_look_{};
   Time last_burst_at_{};
-  /// What a chain has lately had when its booking was granted.
-  double usual_chain_ = sizes().burst;
 
   BlockPool inbox_;
   Quota grants_;
@@ -121,6 +121,8 @@ class Gateway {
   CongestionWindow window_;
   bool is_paced_ = false;
   Time next_look_for_losses_{};
+  std::size_t next_to_look_at_ = 0;
+  bool has_seen_a_loss_ = false;
   std::size_t next_to_grant_ = 0;
 };
 

@@ -85,7 +85,7 @@ GatewaySizes GatewaySizes::for_lanes(std::size_t bytes, int links, int pool,
     sizes.burst = longest_burst(sizes, sizes.standing / 2 * block_bytes);
     return sizes;
   }
-  buy_credit(sizes, spare_bytes() * two_way_percent / 100, standing_percent_with_lanes);
+  buy_credit(sizes, spare_bytes() * XK("TWO", two_way_percent) / 100, standing_percent_with_lanes);
   const GatewaySizes one_block{
       .block_bytes = block_bytes, .floating = 1, .packet_bytes = packet_bytes, .only_granted = 1};
   sizes.only_granted = static_cast<int>(spare_bytes() / one_block.footprint());

@@ -70,6 +70,8 @@ class LaneIntake {
 
   // Its writers are also the gateways of this process's own lanes.
 
+  /// Those gateways' pools, by writer.
+  void set_pools(std::vector<std::shared_ptr<LanePool>> pools) { pools_ = std::move(pools); }
   void wake_later(int gateway) { to_wake_ |= Writers{1} << gateway; }
   /// Call once the lanes have been flushed.
   void wake_gateways();
@@ -83,6 +85,10 @@ class LaneIntake {
   LanePool::BlockNumber number_of(const Block& block) const {
     return static_cast<LanePool::BlockNumber>(&block - blocks_.data());
   }
+  /// Whether a writer that was woken now would at once be refused by another gateway.
+  bool is_another_pool_dry();
+  /// Until when to leave the writers that wait for a shared block asleep.
+  Time put_off_waking(Time now);
   Writers choose_in_turn(Writers candidates);
 
   std::shared_ptr<LanePool> pool_;
@@ -103,6 +109,12 @@ class LaneIntake {
   bool has_news_for_writers_ = false;
   Time passed_over_due_ = never;
   int last_woken_ = 0;
+  std::vector<std::shared_ptr<LanePool>> pools_;
+  /// Gateways whose pools were dry at the last look, and those that are no longer waited for.
+  Writers dry_ = 0;
+  Writers stalled_ = 0;
+  Time put_off_since_ = never;
+  Time put_off_until_ = never;
   Writers to_wake_ = 0;
 };
 

@@ -14,6 +14,8 @@ namespace {
 
 /// Enough for TCP to time out, and for two looks after that.
 constexpr int looks_for_losses_after_a_burst = 6;
+/// A chain of less than this share of a burst brings no offer, and takes none up.
+constexpr int short_chain_divisor = 4;
 
 using Parts = std::span<std::span<std::byte>>;
 
@@ -166,35 +168,26 @@ void NetworkLink::stop_holding_back() {
   due_blocks_ = chain_.size();
 }
 
-void NetworkLink::book(int blocks) {
-  XC("book", 1);
-  due_since_ = gateway_.now();
-  due_blocks_ = credit_;
-  booked_ = blocks;
-  is_granted_ = false;
-  is_backlog_mistold_ = true;
+void NetworkLink::take_up_offer() {
+  if (offered_credit_ == 0 || short_chain_divisor * chain_.size() < gateway_.sizes().burst) return;
+  if (due_blocks_ == 0) due_since_ = gateway_.now();
+  due_blocks_ = std::max(due_blocks_, std::min(chain_.size(), credit_));
 }
 
-void NetworkLink::redeem_booking() {
-  XC("redeem", 1);
-  if (due_blocks_ == 0) due_since_ = gateway_.now();
-  const int booked = std::exchange(booked_, 0);
-  due_blocks_ = std::max(due_blocks_, std::min(chain_.size(), std::max(booked, credit_)));
-  XC("redeemed", due_blocks_);
-  overbooked_ = std::max(booked - backlog(), 0);
-  is_backlog_mistold_ = true;
+int NetworkLink::credit_to_return() const {
+  if (offered_credit_ == 0 || backlog() > 0) return 0;
+  return std::clamp(credit_ - gateway_.sizes().standing, 0, offered_credit_);
 }
 
 bool NetworkLink::has_news() const {
   if (is_writing()) return false;
-  if (blocks_ready() == 0 && (is_backlog_mistold_ || (overbooked_ > 0 && credit_ > gateway_.sizes().standing))) return true;
   // A single block needs no request: standing credit comes back unasked.
   const bool must_ask = credit_ == 0 && told_backlog_ == 0 && backlog() > 1;
   // A receiver that knows what is being held back here will not hurry other links' items along.
-  const bool has_stream_begun = !told_has_more_ && blocks_held_back() > 0;
+  const bool has_stream_begun = !told_has_more_ && has_more_ && blocks_held_back() > 0 && XK("BEGUN", 1);
   const bool has_stream_ended = told_has_more_ && !has_more_ && backlog() == 0;
   return must_ask || has_stream_begun || has_stream_ended || is_grant_urgent_ ||
-         untold_receipts_ > 0;
+         untold_receipts_ > 0 || credit_to_return() > 0;
 }
 
 void NetworkLink::transmit(int blocks) {
@@ -203,10 +196,6 @@ void NetworkLink::transmit(int blocks) {
   XC("tx0", blocks == 0);
   XC("tx1", blocks > 0 && blocks < 4);
   XC("txN", blocks >= 4);
-  if (const int again = std::exchange(rebook_, 0); again > 0 && backlog() == 0 && has_more_) {
-    booked_ = again;
-    is_granted_ = false;
-  }
   if (blocks > 0) {
     gateway_.window().note_moved(blocks);
     looks_for_losses_left_ = looks_for_losses_after_a_burst;
@@ -230,6 +219,7 @@ void NetworkLink::append_frame(int blocks, bool is_last) {
                      .credit = static_cast<std::uint32_t>(std::exchange(untold_credit_, 0)),
                      .lost_blocks = std::exchange(untold_losses_, 0)};
   is_grant_urgent_ = false;
+  header.is_offer = std::exchange(is_grant_an_offer_, false);
   header.receipts = std::min<int>(untold_receipts_, std::numeric_limits<std::uint8_t>::max());
   untold_receipts_ -= header.receipts;
   header.wants_receipt = is_lending_ && is_last;
@@ -264,15 +254,11 @@ void NetworkLink::append_frame(int blocks, bool is_last) {
   const bool has_borrowed = unacknowledged_.blocks > gateway_.sizes().standing;
   header.wants_acknowledgement =
       is_last && blocks > 0 && !is_lending_ && has_borrowed && gateway_.note_burst();
-  if (is_last && backlog() == 0) {
-    const int unused = booked_ > 0 ? credit_ : std::min(overbooked_, credit_ - gateway_.sizes().standing);
-    header.returned_credit = std::clamp(unused, 0, FrameHeader::most_returned_credit);
-    credit_ -= header.returned_credit;
-    overbooked_ -= header.returned_credit;
-    XC("returned", header.returned_credit);
-  }
-  is_backlog_mistold_ = false;
-  header.backlog = told_backlog_ = std::min(std::max(backlog(), is_last ? booked_ : 0), FrameHeader::most_backlog);
+  header.returned_credit = credit_to_return();
+  XC("returned", header.returned_credit);
+  credit_ -= header.returned_credit;
+  if (backlog() == 0) offered_credit_ = 0;
+  header.backlog = told_backlog_ = std::min(backlog(), FrameHeader::most_backlog);
   header.has_more = told_has_more_ = has_more_ || backlog() > 0;
   sequences_.sending.seal(header, std::span{parts_to_write_}.subspan(header_part + 1), checksums);
   std::memcpy(parts_to_write_[header_part].data(), &header, sizeof header);
@@ -348,7 +334,6 @@ void NetworkLink::note_unacknowledged(int blocks, int in_flight) {
 
 /// A loss counts once two looks have seen it. By then TCP knows if its retransmission was needless.
 void NetworkLink::look_for_losses() {
-  if (looks_for_losses_left_ == 0) return;
   XC("losslook", 1);
   --looks_for_losses_left_;
   const std::size_t block_bytes = gateway_.sizes().block_bytes;
@@ -370,6 +355,16 @@ void NetworkLink::grant(int blocks) {
   peers_credit_ += blocks;
   untold_credit_ += blocks;
   granted_.blocks = peers_credit_ + arriving_.size() + arrived_.size();
+}
+
+/// Both chains were begun at the last exchange, so under even traffic they are about as long.
+int NetworkLink::blocks_worth_offering() const {
+  const GatewaySizes& sizes = gateway_.sizes();
+  const bool is_about_to_ask = told_backlog_ == 0 && due_blocks_ > credit_ && !is_writing();
+  if (!is_about_to_ask || short_chain_divisor * due_blocks_ < sizes.burst) return 0;
+  if (!peer_has_more_ || peers_backlog_ > 0 || granted_.blocks > sizes.standing) return 0;
+  return std::min({due_blocks_ + due_blocks_ / XK("OVER", 8) + sizes.standing, sizes.link_credit() - granted_.blocks,
+                   FrameHeader::most_returned_credit});
 }
 
 /// The few blocks that bring a request can wait for the burst that has been granted.
@@ -503,7 +498,9 @@ bool NetworkLink::accept_header() {
   unread_ = std::span{parts_to_read_}.first(header_.blocks + 1);
 
   credit_ += static_cast<int>(header_.credit);
-  is_granted_ |= header_.credit > 0;
+  if (header_.is_offer) {
+    offered_credit_ = std::min<int>(header_.credit, FrameHeader::most_returned_credit);
+  }
   peers_credit_ -= header_.blocks + header_.returned_credit;
   granted_.blocks -= header_.returned_credit;
   peers_backlog_ = static_cast<int>(header_.backlog);

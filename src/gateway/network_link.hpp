@@ -52,12 +52,10 @@ class NetworkLink final : public LaneExit {
   int backlog() const { return due_blocks_ + (is_tail_due_ ? 1 : 0); }
   /// How many of those could leave now, as far as this link goes.
   int blocks_ready() const { return is_writing() ? 0 : std::min(backlog(), credit_); }
-  bool may_book() const { return booked_ == 0 && backlog() == 0 && !is_writing(); }
-  /// Asks for so many blocks before it has them. Its credit is spent on the request.
-  void book(int blocks);
-  bool is_booking_granted() const { return booked_ > 0 && is_granted_; }
-  /// Lets go of what has gathered by now.
-  void redeem_booking();
+  /// Spends the credit that the peer has offered on what is being held back, if that is worth it.
+  void take_up_offer();
+  /// Offered credit that is due back.
+  int credit_to_return() const;
   /// Whether the peer needs to hear something even if no block can carry it.
   bool has_news() const;
   /// Sends frames with that many blocks, or one with none.
@@ -88,9 +86,12 @@ class NetworkLink final : public LaneExit {
 
   /// How many blocks the peer is waiting to be granted.
   int blocks_asked_for() const { return peers_backlog_ - peers_credit_; }
+  bool is_asked() const { return blocks_asked_for() > 0; }
   /// Standing credit that the peer has used, and could have again.
   int standing_owed() const;
   void grant(int blocks);
+  /// If this end is about to ask for a burst: how long a one the peer is likely to have for it.
+  int blocks_worth_offering() const;
   /// Returns whether it read a whole frame.
   bool read_frame();
   bool accept_header();
@@ -126,12 +127,8 @@ class NetworkLink final : public LaneExit {
   std::uint64_t unpacked_blocks_ = 0;
 
   int credit_ = 0;
-  int booked_ = 0;
-  bool is_granted_ = false;
-  /// By how much the last booking was too large, less what has been returned.
-  int overbooked_ = 0;
-  bool is_backlog_mistold_ = false;
-  int rebook_ = 0;
+  /// Of that, until it has been used or returned.
+  int offered_credit_ = 0;
   Claim unacknowledged_;
   int looks_for_losses_left_ = 0;
   /// Since the stream began: as the last look had it, and as far as is certain.
@@ -145,6 +142,7 @@ class NetworkLink final : public LaneExit {
   int untold_receipts_ = 0;
   std::uint8_t untold_losses_ = 0;
   bool is_grant_urgent_ = false;
+  bool is_grant_an_offer_ = false;
 
   /// The peer's credit, and the blocks that have arrived and are not yet released.
   Claim granted_;

@@ -1,5 +1,6 @@
 #include "link/lane_pool.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "link/footprint.hpp"
@@ -92,6 +93,11 @@ int LanePool::free_blocks() const {
   // In this order, so that the difference is never negative.
   const std::uint64_t taken = header_->taken.load();
   return static_cast<int>(header_->freed.load() - taken);
+}
+
+bool LanePool::is_dry() const {
+  const auto is_awaited = [](const Exit& exit) { return exit.waiting.load() != 0; };
+  return free_blocks() <= low_water() && std::any_of(exits_, exits_ + sizes_.exits, is_awaited);
 }
 
 bool LanePool::may_share(int exit) const {

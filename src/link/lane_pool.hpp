@@ -82,6 +82,8 @@ class LanePool {
   int free_blocks() const;
   /// With no more than so many free, the gateway should send what it has.
   int low_water() const { return sizes_.shared_blocks() * XK("LOW", 17) / 100; }
+  /// Whether it is low and a writer waits for it.
+  bool is_dry() const;
   /// An exit to a hot or paused node leaves the others enough for bursts that are worth sending.
   bool may_share(int exit) const;
   /// Those that have promised more, and those that wait for a block for that exit.

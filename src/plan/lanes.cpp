@@ -70,7 +70,7 @@ std::optional<LanePlan> LanePlan::choose(const Choice& choice,
 
 void LanePlan::share_out(std::size_t bytes, std::size_t max_item_bytes) {
   const Groups& groups = grid_->groups();
-  const std::size_t stride =
+  const std::size_t stride = XK("STRIDE", 0) ? XK("STRIDE", 0) :
       std::clamp(std::bit_floor(bound_bytes_ / tuning::bound_per_open_byte / groups.count()),
                  tuning::min_lane_block_bytes, tuning::max_frame_bytes);
   buffers_.frame_bytes = stride - LanePool::margin_bytes;
@@ -104,6 +104,7 @@ LanePool::Sizes LanePlan::pool_of(Rank rank) const {
                        .block_bytes = buffers_.frame_bytes};
   const std::size_t bytes = pool_bytes_ / groups.count() * pool.lanes();
   pool.blocks = static_cast<int>(bytes / cost_of_a_block(pool));
+  if (XK("SHARED", 0)) pool.blocks = pool.lanes() + XK("SHARED", 0);
   return pool;
 }
 

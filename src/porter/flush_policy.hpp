@@ -20,7 +20,7 @@ namespace relay {
 struct FlushPolicy {
   static FlushPolicy for_processes_per_core(int processes) {
     if (processes == 1) return {};
-    const auto longest = std::clamp<Duration>(processes * 64ms, 100ms, XK("WAIT", 1) * 1s);
+    const auto longest = std::clamp<Duration>(processes * 64ms, 100ms, 1s);
     return {.moves_in_batches = true,
             .wait_per_window = processes * 4ms,
             .longest_wait = longest,
@@ -33,6 +33,11 @@ struct FlushPolicy {
   /// fixed share of the time, and one that waits alone is soon gone.
   Duration wait_for_one_of(std::size_t windows) const {
     return std::min(wait_per_window * static_cast<Duration::rep>(windows), longest_wait);
+  }
+
+  /// The writers of a node take turns at its lanes, and a lane's block should last until the next.
+  Duration wait_for_a_lane_of(std::size_t lanes) const {
+    return std::min(wait_per_window * static_cast<Duration::rep>(lanes), batch_wait);
   }
 
   /// A peer that has promised more may be paused, so that counts only for so long.
