@@ -9,7 +9,6 @@
 #include "link/footprint.hpp"
 #include "plan/tuning.hpp"
 #include "route/tables.hpp"
-#include "route/three_hop_grid.hpp"
 
 namespace relay {
 namespace {
@@ -45,7 +44,7 @@ std::optional<LanePlan> LanePlan::choose(const Choice& choice,
   if (groups.summary().max_width > LanePool::most_writers) return std::nullopt;
 
   LanePlan plan;
-  plan.grid_ = std::make_shared<ThreeHopGrid>(groups, XK("G", 64));
+  plan.grid_ = choice.grid;
   plan.bound_bytes_ = choice.bound_bytes;
   plan.buffers_ = choice.buffers;
   const Fabric fabric = options.fabric.value_or(Fabric::tcp);
@@ -101,7 +100,7 @@ LanePool::Sizes LanePlan::pool_of(Rank rank) const {
   const Groups& groups = grid_->groups();
   const Seat seat = groups.seat_of(rank);
   LanePool::Sizes pool{.writers = width_of(rank),
-                       .exits = seat.member < XK("G", 64) ? grid_->links(1, seat).total : 0,
+                       .exits = grid_->links(1, seat).total,
                        .block_bytes = buffers_.frame_bytes};
   const std::size_t bytes = pool_bytes_ / groups.count() * pool.lanes();
   pool.blocks = static_cast<int>(bytes / cost_of_a_block(pool));

@@ -9,7 +9,7 @@ constexpr int across = 1;
 }  // namespace
 
 Seat ThreeHopGrid::gateway(int own_group, int other_group) const {
-  return {own_group, other_group % gateways_of(own_group)};
+  return {own_group, other_group % groups().width_of(own_group)};
 }
 
 int ThreeHopGrid::linked_members(Seat seat) const {
@@ -19,14 +19,14 @@ int ThreeHopGrid::linked_members(Seat seat) const {
 }
 
 int ThreeHopGrid::tag_of_far_end(int own_group, Seat far_end) const {
-  const int round = far_end.group / gateways_of(own_group);
+  const int round = far_end.group / groups().width_of(own_group);
   return round * groups().summary().max_width + far_end.member;
 }
 
 std::optional<Seat> ThreeHopGrid::far_end_of(Seat gateway, int tag) const {
   const int round = tag / groups().summary().max_width;
   const int member = tag % groups().summary().max_width;
-  const int group = round * gateways_of(gateway.group) + gateway.member;
+  const int group = round * groups().width_of(gateway.group) + gateway.member;
   if (group >= groups().count() || member >= groups().width_of(group)) return std::nullopt;
   return Seat{group, member};
 }
@@ -63,15 +63,14 @@ std::optional<Journey> ThreeHopGrid::journey_of(int hop, Seat from, Seat to, int
 
 int ThreeHopGrid::tag_count(int hop, int group) const {
   const int width = groups().width_of(group);
-  const int rounds = (groups().count() + gateways_of(group) - 1) / gateways_of(group);
+  const int rounds = (groups().count() + width - 1) / width;
   return (hop == across ? width : rounds) * groups().summary().max_width;
 }
 
 std::vector<Seat> ThreeHopGrid::peers(int hop, Seat seat) const {
   if (hop != across) return first_members(seat.group, linked_members(seat));
-  if (seat.member >= most_gateways_) return {seat};
   std::vector<Seat> peers;
-  for (int group = seat.member; group < groups().count(); group += gateways_of(seat.group)) {
+  for (int group = seat.member; group < groups().count(); group += groups().width_of(seat.group)) {
     peers.push_back(gateway(group, seat.group));
   }
   // Even a process that forwards nothing needs a link for its tables' unused entries to name.
@@ -84,8 +83,8 @@ LinkCount ThreeHopGrid::links(int hop, Seat seat) const {
 }
 
 LinkCount ThreeHopGrid::links_across(Seat seat) const {
-  if (seat.member >= std::min(groups().count(), most_gateways_)) return {.total = 1, .on_node = 1, .to_itself = true};
-  const int width = gateways_of(seat.group);
+  if (seat.member >= groups().count()) return {.total = 1, .on_node = 1, .to_itself = true};
+  const int width = groups().width_of(seat.group);
   const auto rounds_before = [&](int group) { return (group - seat.member + width - 1) / width; };
 
   LinkCount links{.total = rounds_before(groups().count())};

@@ -5,7 +5,6 @@
 // member B mod width, which got B in *round* B div width. So two groups share a single link.
 #pragma once
 
-#include <limits>
 #include <vector>
 
 #include "route/grid.hpp"
@@ -14,9 +13,7 @@ namespace relay {
 
 class ThreeHopGrid final : public Grid {
  public:
-  /// Only the first `most_gateways` members of a group are dealt any.
-  explicit ThreeHopGrid(Groups groups, int most_gateways = std::numeric_limits<int>::max())
-      : Grid(std::move(groups)), most_gateways_(most_gateways) {}
+  explicit ThreeHopGrid(Groups groups) : Grid(std::move(groups)) {}
 
   int hops() const override { return 3; }
   Step step(int hop, Journey journey) const override;
@@ -26,7 +23,6 @@ class ThreeHopGrid final : public Grid {
   LinkCount links(int hop, Seat seat) const override;
 
  private:
-  int gateways_of(int group) const { return std::min(groups().width_of(group), most_gateways_); }
   Seat gateway(int own_group, int other_group) const;
   /// How many members of its group, from the first on, a process has links to.
   int linked_members(Seat seat) const;
@@ -35,8 +31,6 @@ class ThreeHopGrid final : public Grid {
   /// Numbers the processes in all the groups that one gateway of `own_group` serves.
   int tag_of_far_end(int own_group, Seat far_end) const;
   std::optional<Seat> far_end_of(Seat gateway, int tag) const;
-
-  int most_gateways_;
 };
 
 }  // namespace relay
