@@ -73,8 +73,9 @@ AgentSet cover(const DeadLinks& links, const Cost& cost_of) {
 AgentSet name_agents(const ReportTable& reports, const Electorate& electorate, int self,
                      AgentSet named, const AgentSet& left, bool heeds_the_gone) {
   const AgentSet named_before = named;
-  AgentSet accused;
-  AgentSet vouched;
+  // An agent believes what it has seen itself, even once it is named.
+  AgentSet accused = reports[self].unreachable;
+  AgentSet vouched = reports[self].vouched;
   vouched.insert(self);
   for (int agent = 0; agent < electorate.size(); ++agent) {
     const Report& report = reports[agent];
@@ -142,6 +143,16 @@ Assessment assess(const ReportTable& reports, const Electorate& electorate, Agen
   if (!lost.empty() && cause.value().reason > Reason::lost) cause = leaving_cause();
   return {{{cause.value(), lost, left - (left - lost)}, std::move(named), std::move(done)},
           possible.value()};
+}
+
+bool exceeds(const EpochByConveyor& epochs, EpochByConveyor floor) {
+  return raise_to(floor, epochs);
+}
+
+bool are_alike(const Ruling& one, const Ruling& other) {
+  return one.verdict.lost == other.verdict.lost &&
+         one.verdict.cause.reason == other.verdict.cause.reason && !exceeds(one.done, other.done) &&
+         !exceeds(other.done, one.done);
 }
 
 Verdict verdict_for(Rank rank, const Ruling& ruling) {

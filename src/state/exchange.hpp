@@ -1,4 +1,5 @@
 // Messages of any size between any processes, an epoch at a time, on a conveyor of small cells.
+// The library's collectives run on the same conveyor in between.
 #pragma once
 
 #include <array>
@@ -8,19 +9,21 @@
 #include <string_view>
 #include <vector>
 
-#include "relay/byte_conveyor.hpp"
+#include "collectives/tree_exchange.hpp"
 #include "relay/updates/detail/encoding.hpp"
 #include "state/spare_buffers.hpp"
 
 namespace relay::state {
 
 /// Thrown by all the calls of an Exchange. The job's failure() says why.
-struct EpochFailed {};
+using collectives::EpochFailed;
 
 struct Message {
   Rank target;
   std::uint64_t tag;
   std::string_view bytes;
+  /// Its length before Exchange::send_pieces() left out its zeros, or 0.
+  std::uint64_t unpacked_size = 0;
 };
 
 class Exchange {
@@ -30,6 +33,10 @@ class Exchange {
 
   Exchange(const Job& job, const ConveyorOptions& options, SpareBuffers& spares);
 
+  const Job& job() const { return conveyor_.job(); }
+  /// Within a host, to send all takes less time than to find what need not be sent.
+  bool spans_hosts() const { return spans_hosts_; }
+
   /// A message is padded to whole cells, and each cell costs a push and a pull.
   static constexpr std::size_t small_cell_bytes = 128;
   static constexpr std::size_t large_cell_bytes = 512;
@@ -38,6 +45,10 @@ class Exchange {
   /// Returns once the conveyor has taken them all. It receives meanwhile.
   void send(std::span<const Message> messages);
   void send(const Message& message) { send(std::span{&message, 1}); }
+  /// The same for messages of at most piece_bytes. Between hosts, it leaves out words that are
+  /// zero.
+  void send_pieces(std::span<const Message> pieces);
+  void send_piece(const Message& piece) { send_pieces({&piece, 1}); }
   /// Receives what has come, for a process whose next messages depend on that.
   void poll() { advance_and_pull(/*no_more_pushes=*/false); }
   void finish();
@@ -45,12 +56,11 @@ class Exchange {
   // Each of these is a whole epoch.
   /// Returns everyone's bytes in rank 0, and nothing elsewhere.
   std::vector<detail::Bytes> gather(std::string_view bytes);
+  /// Returns rank 0's bytes.
+  detail::Bytes broadcast(std::string_view bytes);
+  void barrier();
   /// Rank 0 gives the bytes for every rank, and the others none.
   detail::Bytes scatter(std::span<const detail::Bytes> by_rank);
-  void barrier() { scatter({}); }
-
-  /// Returns rank 0's bytes. It takes a few epochs, so that nobody sends many copies.
-  detail::Bytes broadcast(detail::Bytes bytes);
 
  private:
   /// A message's first cell starts with this, and its last is padded. It fills a line of the
@@ -58,7 +68,8 @@ class Exchange {
   struct Header {
     std::uint64_t tag = 0;
     std::uint64_t size = 0;
-    std::array<std::uint64_t, 6> padding{};
+    std::uint64_t unpacked_size = 0;
+    std::array<std::uint64_t, 5> padding{};
   };
 
   /// The messages for one target, which must go one after the other.
@@ -73,14 +84,17 @@ class Exchange {
     std::size_t filled = 0;
   };
 
+  collectives::Bytes run(detail::CollectiveKind kind, std::string_view own);
   bool push_cell(Outgoing& outgoing);
   bool advance_and_pull(bool no_more_pushes);
   void take_cell(Rank from, std::string_view cell);
 
-  ByteConveyor conveyor_;
+  collectives::TreeExchange collectives_;
+  ByteConveyor& conveyor_;
   SpareBuffers& spares_;
   Receive receive_;
   std::vector<Incoming> by_sender_;
+  bool spans_hosts_ = false;
 };
 
 }  // namespace relay::state

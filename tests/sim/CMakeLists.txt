@@ -14,6 +14,21 @@ add_sim_test(batches sim --seed 1 --runs 6000 --scale mixed --batches)
 add_sim_test(taken_ports sim --seed 1 --runs 6000 --scale mixed --taken-ports)
 add_sim_test(departures sim --seed 1 --runs 2500 --scale mixed --departures)
 add_sim_test(departures_at_default_timeouts sim --seed 1 --runs 800 --scale mixed --departures --timeout 30)
+foreach(seed 633932845 633936507 633943871 633954037)
+  add_sim_test(farewell_past_the_pause_limit_${seed} sim --seed ${seed} --scale mixed)
+endforeach()
+add_sim_test(farewell_past_the_pause_limit_on_notice sim --seed 754619598 --scale mixed --departures)
+add_sim_test(farewell_past_the_pause_limit_in_a_shortage sim --seed 1533443815 --departures)
+add_sim_test(applicant_with_a_dead_link sim --seed 1058366728 --scale mixed --departures)
+foreach(seed 754632174 3395683195 754634810)
+  add_sim_test(list_of_an_evicted_host_${seed} sim --seed ${seed} --scale mixed --departures)
+endforeach()
+add_sim_test(eviction_before_a_pause sim --seed 754633297 --scale mixed --departures)
+add_sim_test(minority_goes_home_one_by_one sim --seed 754633143 --scale mixed --departures)
+add_sim_test(minorities_go_home_one_by_one sim --seed 633945357 --scale mixed)
+add_sim_test(minority_goes_home_after_a_cut sim --seed 2183920572 --scale mixed --timeout 10)
+add_sim_test(farewell_carries_the_ruling sim --seed 102011667 --scale mixed --departures)
+add_sim_test(minority_tells_its_vote sim --seed 103022998 --scale mixed)
 add_sim_test(fresh_departures campaign --runs 2000 --departures)
 add_sim_test(port_taken_before_the_close sim --seed 2853301259 --scale mixed --taken-ports)
 add_sim_test(cut_off_with_no_watch_left sim --seed 3470987877 --scale mixed --taken-ports)
@@ -188,6 +203,9 @@ foreach(timeout 10 20)
   add_sim_test(launcher-stops-in-a-cut_${timeout} sim
                --seed 1 --runs 300 --story launcher-stops-in-a-cut --timeout ${timeout})
 endforeach()
+add_sim_test(second-silent-host sim --seed 1 --runs 150 --story second-silent-host --timeout 30)
+add_sim_test(second-silent-host_sparse sim
+             --seed 1 --runs 50 --story second-silent-host --timeout 30 --sparse --most-to-broadcast 0)
 
 # Reports through a leader: what they cost in large jobs, and every kind of fault in small ones.
 add_sim_test(kill-among-200 sim --seed 1 --runs 12 --story kill-among-200 --timeout 30)
@@ -204,7 +222,7 @@ foreach(story troubled-ballots crashes-beside-a-paused-majority split-heals-at-t
 endforeach()
 
 # A sparse mesh: as large jobs have it, and so sparse that small ones have dormant pairs too.
-add_sim_test(kill-among-1000 sim --sparse --seed 1 --story kill-among-1000 --timeout 30)
+add_sim_test(kill-among-1000 sim --seed 1 --story kill-among-1000 --timeout 30)
 add_sim_test(split-among-100 sim --sparse --seed 1 --runs 6 --story split-among-100 --timeout 30)
 add_sim_test(faults-among-40 sim --sparse --seed 1 --runs 200 --story faults-among-40)
 foreach(signing none all)
@@ -220,4 +238,8 @@ add_sim_test(sparse_named_with_the_accusers sim
              --sparse --seed 800802568 --scale mixed --blocked-ports --most-to-broadcast 0)
 add_sim_test(sparse_roll_call_under_losses sim
              --sparse --seed 801506375 --story losses-under-a-pause-limit --most-to-broadcast 0)
+add_sim_test(sparse_own_word_is_taken_back sim
+             --sparse --seed 800801472 --scale mixed --blocked-ports --most-to-broadcast 0)
+add_sim_test(most-die-among-40 sim --sparse --seed 1 --runs 20 --story most-die-among-40)
+add_sim_test(flaky-hosts-among-120 sim --seed 1 --runs 10 --story flaky-hosts-among-120)
 add_subdirectory(state)

@@ -112,7 +112,8 @@ class OutcomeChecker {
                              told.rank, rank);
       }
       if (has_left_after_the_same_epoch(named, told) &&
-          !troubles_.may_name_agent(named.agent, told.time())) {
+          !troubles_.may_name_agent(named.agent, told.time()) &&
+          !troubles_.may_miss_farewell(told.record.agent, named.agent)) {
         return stage_.report("Accuracy", "rank {} names rank {}, which left in good order",
                              told.rank, rank);
       }
@@ -142,7 +143,8 @@ class OutcomeChecker {
       const bool has_crashed = body.has_crashed && body.ended_at < alarm &&
                                !body.agent.thread.was_paused_in({alarm, told.time()});
       const bool is_orphaned = body.agent.had_died_by(alarm) && body.gone_at > body.agent.ended_at;
-      if (has_crashed || is_orphaned) {
+      if ((has_crashed || is_orphaned) &&
+          !troubles_.is_behind_a_second_cut(body, told.named(), told.time())) {
         return stage_.report("P4", "rank {} does not name rank {}, which was lost", told.rank,
                              rank);
       }
@@ -266,6 +268,7 @@ class OutcomeChecker {
       const auto is_in_the_way = [&](const Interval& outage) { return outage.start <= wait.end; };
       if (body.had_died_by(wait.end) || (must_run && body.thread.was_paused_in(wait)) ||
           troubles_.has_passed_pause_limit(body.thread, wait.end) ||
+          troubles_.may_miss_farewell(told.record.agent, agent) ||
           std::ranges::any_of(troubles_.outages_between(agent, told.record.agent), is_in_the_way)) {
         continue;
       }

@@ -217,6 +217,8 @@ struct Scenario {
   Duration longest_harmless_cut = harmless_cut();
   /// After the timeout. A sparse mesh is promised 5 s, though it seldom needs more than this.
   Duration time_to_tell_a_cut = 2s;
+  /// A later cut is no excuse for late news, on the hosts that neither has cut off.
+  bool tells_the_first_cut_alone = false;
   bool has_firewalls = true;
   /// Every cut that is drawn closes ports in one direction.
   bool blocks_ports = false;
@@ -232,9 +234,7 @@ struct Scenario {
   std::uint64_t node_of(int host, Rank launch_rank) const {
     return host * nodes_per_host + launch_rank % nodes_per_host;
   }
-  bool has_sparse_mesh() const {
-    return traffic_limits.allows_sparse_mesh && host_count > traffic_limits.most_to_broadcast;
-  }
+  bool has_sparse_mesh() const { return host_count > traffic_limits.most_to_watch_all; }
   bool has_tiny_sockets() const { return messages_per_socket < 100; }
   bool can_sign(int host) const;
   /// Whether a signed call from the one host to the other gets through.
