@@ -185,20 +185,17 @@ LinkSet Wiring::make_lanes(std::span<const Rank> peers) {
                    .sends_in_batches = policy_.moves_in_batches,
                    .outlasts_the_cache = is_hop_cold_[0]}));
   }
-  for (const auto [gateway, exit] : lanes_) {
-    set.links.push_back(std::make_unique<LaneLink>(outlets[gateway], exit));
-  }
+  // With few lanes, a turn costs little to begin, and every lane soon has a full block.
+  constexpr std::size_t few_lanes = 64;
   intake_ =
       std::make_shared<LaneIntake>(lane_pool_, std::move(wakers),
                                    LaneIntake::Settings{.wakes_in_turn = policy_.moves_in_batches,
                                                         .patience = policy_.longest_wait,
-                                                        .promise_lasts = policy_.promise_lasts()});
-  std::vector<std::shared_ptr<LanePool>> pools;
-  for (int place = 0; place < std::ssize(outlets); ++place) {
-    pools.push_back(outlets[place]->pool);
-    outlets[place]->wake_gateway_later = [intake = intake_, place] { intake->wake_later(place); };
+                                                        .promise_lasts = policy_.promise_lasts(), .writes_in_long_turns = policy_.moves_in_batches && lanes_.size() > few_lanes});
+  const auto lane_writer = intake_->serve_outlets(outlets);
+  for (const auto [gateway, exit] : lanes_) {
+    set.links.push_back(std::make_unique<LaneLink>(outlets[gateway], exit, lane_writer));
   }
-  intake_->set_pools(std::move(pools));
   // Until a gateway says otherwise. One that serves only its own node has none.
   intake_->set_burst(std::max(lane_pool_->sizes().shared_blocks() / 2, 1));
   set.intake = intake_;

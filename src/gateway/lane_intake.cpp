@@ -32,6 +32,7 @@ LaneIntake::LaneIntake(std::shared_ptr<LanePool> pool, std::vector<std::function
 }
 
 void LaneIntake::look(Time now) {
+  if (own_writer_) own_writer_->set_time(now);
   // A stream counts as ended only if it had ended before the blocks were collected.
   Writers streaming = pool_->streaming().load();
   const Writers writers = collect();
@@ -90,11 +91,12 @@ void LaneIntake::give_back(Block& block) {
 }
 
 Time LaneIntake::wake_writers(Time now) {
-  const bool is_overdue = now >= passed_over_due_;
-  if (!std::exchange(has_news_for_writers_, false) && !is_overdue && now < put_off_until_) {
-    return std::min(passed_over_due_, put_off_until_);
-  }
+  if (std::exchange(has_news_for_writers_, false) || now >= passed_over_due_) wake_waiters(now);
+  return own_writer_ ? std::min(passed_over_due_, own_writer_->deadline()) : passed_over_due_;
+}
 
+void LaneIntake::wake_waiters(Time now) {
+  const bool is_overdue = now >= passed_over_due_;
   // A low pool is about to be refilled, unless its blocks are stuck. Either way the writers that
   // wait for it get their own blocks back.
   const int free = free_blocks();
@@ -113,13 +115,7 @@ Time LaneIntake::wake_writers(Time now) {
   }
   const bool has_enough_for_all = free >= pool_->sizes().shared_blocks() * 3 / 4;
   const bool wakes_all = !settings_.wakes_in_turn || is_overdue || has_enough_for_all;
-  put_off_until_ = wakes_all || sharers == 0 ? never : put_off_waking(now);
-  if (put_off_until_ == never) {
-    put_off_since_ = never;
-    woken |= wakes_all ? sharers : choose_in_turn(sharers);
-  }
-  XC("woken", std::popcount(woken));
-  XC("wokenlate", is_overdue * std::popcount(woken));
+  woken |= wakes_all ? sharers : choose_in_turn(sharers);
   passed_over_due_ =
       (sharers & ~woken) == 0 ? never : std::min(passed_over_due_, now + settings_.patience);
 
@@ -127,30 +123,21 @@ Time LaneIntake::wake_writers(Time now) {
     if ((pool_->waiting(exit).load() & woken) != 0) pool_->waiting(exit) &= ~woken;
   }
   for_each_in(woken, [&](int writer) { wakers_[writer](); });
-  return std::min(passed_over_due_, put_off_until_);
+  XC("woken", std::popcount(woken));
 }
 
-Time LaneIntake::put_off_waking(Time now) {
-  if (pools_.empty() || !XK("PUTOFF", 1)) return never;
-  // This process is a writer too, and is awake. So it has one turn at the blocks first.
-  if (put_off_since_ == never) return put_off_since_ = now;
-  if (!is_another_pool_dry()) return never;
-  const Time limit = put_off_since_ + settings_.patience / XK("PUTDIV", 4);
-  if (now < limit) return limit;
-  stalled_ = dry_;
-  return never;
-}
-
-bool LaneIntake::is_another_pool_dry() {
-  dry_ = 0;
-  for (int gateway = 0; gateway < std::ssize(pools_); ++gateway) {
-    if (pools_[gateway]->is_dry()) dry_ |= bit_of(gateway);
+std::shared_ptr<LaneWriter> LaneIntake::serve_outlets(const std::vector<std::shared_ptr<LaneOutlet>>& outlets) {
+  for (int gateway = 0; gateway < std::ssize(outlets); ++gateway) {
+    outlets[gateway]->wake_gateway_later = [this, gateway] { to_wake_ |= bit_of(gateway); };
   }
-  stalled_ &= dry_;
-  return dry_ != stalled_;
+  if (settings_.writes_in_long_turns) {
+    own_writer_ = std::make_shared<LaneWriter>(outlets, settings_.patience / 4);
+  }
+  return own_writer_;
 }
 
 void LaneIntake::wake_gateways() {
+  if (own_writer_) own_writer_->finish_turn();
   for_each_in(std::exchange(to_wake_, 0), [&](int gateway) { wakers_[gateway](); });
 }
 

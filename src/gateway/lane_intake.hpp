@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "gateway/block_pool.hpp"
-#include "link/lane_pool.hpp"
+#include "link/lane_writer.hpp"
 
 namespace relay {
 
@@ -30,6 +30,8 @@ class LaneIntake {
     Duration patience{};
     /// So may one that has promised more, which therefore counts only for this long.
     Duration promise_lasts{};
+    /// Whether this process's own lanes have a LaneWriter.
+    bool writes_in_long_turns = false;
   };
 
   struct Delivery {
@@ -70,9 +72,8 @@ class LaneIntake {
 
   // Its writers are also the gateways of this process's own lanes.
 
-  /// Those gateways' pools, by writer.
-  void set_pools(std::vector<std::shared_ptr<LanePool>> pools) { pools_ = std::move(pools); }
-  void wake_later(int gateway) { to_wake_ |= Writers{1} << gateway; }
+  /// Takes those outlets, by gateway, into its turns. Returns what their lanes are to share.
+  std::shared_ptr<LaneWriter> serve_outlets(const std::vector<std::shared_ptr<LaneOutlet>>& outlets);
   /// Call once the lanes have been flushed.
   void wake_gateways();
 
@@ -85,10 +86,7 @@ class LaneIntake {
   LanePool::BlockNumber number_of(const Block& block) const {
     return static_cast<LanePool::BlockNumber>(&block - blocks_.data());
   }
-  /// Whether a writer that was woken now would at once be refused by another gateway.
-  bool is_another_pool_dry();
-  /// Until when to leave the writers that wait for a shared block asleep.
-  Time put_off_waking(Time now);
+  void wake_waiters(Time now);
   Writers choose_in_turn(Writers candidates);
 
   std::shared_ptr<LanePool> pool_;
@@ -109,13 +107,8 @@ class LaneIntake {
   bool has_news_for_writers_ = false;
   Time passed_over_due_ = never;
   int last_woken_ = 0;
-  std::vector<std::shared_ptr<LanePool>> pools_;
-  /// Gateways whose pools were dry at the last look, and those that are no longer waited for.
-  Writers dry_ = 0;
-  Writers stalled_ = 0;
-  Time put_off_since_ = never;
-  Time put_off_until_ = never;
   Writers to_wake_ = 0;
+  std::shared_ptr<LaneWriter> own_writer_;
 };
 
 }  // namespace relay

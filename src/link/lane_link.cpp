@@ -5,10 +5,11 @@
 
 namespace relay {
 
-LaneLink::LaneLink(std::shared_ptr<LaneOutlet> outlet, int exit)
-    : outlet_(std::move(outlet)), pool_(*outlet_->pool), exit_(exit) {}
+LaneLink::LaneLink(std::shared_ptr<LaneOutlet> outlet, int exit, std::shared_ptr<LaneWriter> writer)
+    : outlet_(std::move(outlet)), writer_(std::move(writer)), pool_(*outlet_->pool), exit_(exit) {}
 
 std::span<std::byte> LaneLink::reserve() {
+  if (is_waiting_ && writer_ && XK("GATE", 1) && !writer_->may_resume()) return {};
   if (block_ == LanePool::no_block && !take_block()) {
     // The gateway looks for waiters after it has given blocks back, and this tries again after it
     // has said that it waits. So one of them sees what the other did.
@@ -38,12 +39,10 @@ bool LaneLink::take_block() {
 
 Holding LaneLink::send(std::size_t bytes, SendReason reason) {
   // A gateway that sees a block sees the promise before it, and all blocks before its end.
-  if (reason != SendReason::last && !std::exchange(is_streaming_, true) &&
-      outlet_->streams++ == 0) {
-    pool_.streaming() |= own_bit();
-  }
+  if (reason != SendReason::last && !std::exchange(is_streaming_, true)) outlet_->begin_stream();
+  if (reason == SendReason::full && writer_) writer_->note_full_block();
   const bool is_cause_to_send = bytes > 0 && seal(bytes, reason == SendReason::full);
-  if (reason == SendReason::last && std::exchange(is_streaming_, false)) return end_stream();
+  if (reason == SendReason::last) return send_last(/*has_sealed=*/bytes > 0);
   if (reason == SendReason::overdue) {
     XC("overdue", 1);
     outlet_->wake_gateway_later();
@@ -77,17 +76,17 @@ bool LaneLink::seal(std::size_t bytes, bool is_full) {
   return pool_.seal(block);
 }
 
-/// A porter ends the streams of all its lanes together, so the last of them speaks for the rest.
-Holding LaneLink::end_stream() {
-  if (--outlet_->streams > 0) return Holding::nothing;
-  const bool do_others_stream = (pool_.streaming() &= ~own_bit()) != 0;
-  // Streams tend to end at about the same time, and the last of them wakes the gateway for all. But
-  // the others may be asleep, waiting for their turn after this one.
-  bool may_hold = outlet_->sends_in_batches && do_others_stream;
-  for (int exit = 0; may_hold && exit < pool_.sizes().exits; ++exit) {
-    may_hold = pool_.waiting(exit).load() == 0;
+Holding LaneLink::send_last(bool has_sealed) {
+  if (writer_) writer_->note_end_of_stream();
+  const bool was_streaming = std::exchange(is_streaming_, false);
+  if (!writer_ || !writer_->has_promised_all()) {
+    return was_streaming ? outlet_->end_stream() : wake_gateway();
   }
-  return may_hold ? Holding::begun : wake_gateway();
+  // The writer's own promise ends last, when its turn does.
+  if (was_streaming) outlet_->end_stream();
+  if (was_streaming || has_sealed) return Holding::begun;
+  outlet_->wake_gateway_later();
+  return Holding::nothing;
 }
 
 Holding LaneLink::wake_gateway() const {

@@ -1,6 +1,5 @@
 #include "link/lane_pool.hpp"
 
-#include <algorithm>
 #include <utility>
 
 #include "link/footprint.hpp"
@@ -95,11 +94,6 @@ int LanePool::free_blocks() const {
   return static_cast<int>(header_->freed.load() - taken);
 }
 
-bool LanePool::is_dry() const {
-  const auto is_awaited = [](const Exit& exit) { return exit.waiting.load() != 0; };
-  return free_blocks() <= low_water() && std::any_of(exits_, exits_ + sizes_.exits, is_awaited);
-}
-
 bool LanePool::may_share(int exit) const {
   const int shared = sizes_.shared_blocks();
   return sizes_.exits == 1 || exits_[exit].blocks.load() < shared - shared / 4;
@@ -142,7 +136,7 @@ bool LanePool::seal(BlockNumber block) {
   } while (!header_->last_sealed.compare_exchange_weak(earlier, block));
   // The gateway is given some time to notice a low pool on a turn that it has anyway.
   return blocks % header_->burst.load(std::memory_order_relaxed) == 0 ||
-         free_blocks() + header_->leaving.load() <= low_water() / 3;
+         free_blocks() + header_->leaving.load() <= dry_water();
 }
 
 std::uint64_t LanePool::collections() const {

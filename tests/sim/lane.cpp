@@ -128,14 +128,12 @@ LinkSet Lane::make_lanes(std::span<const Rank> peers) {
       std::make_shared<LaneIntake>(lane_pool_of(post_.rank), std::move(wakers),
                                    LaneIntake::Settings{.wakes_in_turn = policy.moves_in_batches,
                                                         .patience = policy.longest_wait,
-                                                        .promise_lasts = policy.promise_lasts()});
-  for (int place = 0; place < std::ssize(outlets); ++place) {
-    outlets[place]->wake_gateway_later = [intake = intake_, place] { intake->wake_later(place); };
-  }
+                                                        .promise_lasts = policy.promise_lasts(), .writes_in_long_turns = policy.moves_in_batches && post_.rank % 3 != 0});
+  const auto lane_writer = intake_->serve_outlets(outlets);
   LinkSet set{.intake = intake_, .may_narrow = true};
   const Routes routes = draw_routes();
   for (const auto [gateway, exit] : routes.hops.front().by_lanes.lanes) {
-    set.links.push_back(std::make_unique<LaneLink>(outlets[gateway], exit));
+    set.links.push_back(std::make_unique<LaneLink>(outlets[gateway], exit, lane_writer));
   }
   return set;
 }
