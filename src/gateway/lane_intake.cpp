@@ -9,6 +9,8 @@ namespace {
 
 static_assert(LanePool::head_bytes == Block::records_offset);
 
+constexpr std::size_t few_records_bytes = 256;
+
 void for_each_in(LanePool::Writers writers, auto visit) {
   for (; writers != 0; writers &= writers - 1) visit(std::countr_zero(writers));
 }
@@ -56,6 +58,8 @@ LaneIntake::Writers LaneIntake::collect() {
     Block& block = blocks_[number];
     block.payload = block.memory.subspan(Block::records_offset, label.bytes);
     block.form = {label.is_narrow, label.constant};
+    // A few records will be copied onto their link's tail.
+    if (!label.is_full) fetch(block.payload.first(std::min(block.payload.size(), few_records_bytes)));
     arrived_.push(block);
     writers |= bit_of(label.writer);
     number = label.next;

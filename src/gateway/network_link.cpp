@@ -153,8 +153,9 @@ Block& NetworkLink::encode(Block& block) {
 
 /// The blocks of lanes are small, and trying each would cost random items a nanosecond.
 bool NetworkLink::should_try_packing() const {
-  constexpr std::uint64_t blocks_per_try = 16;
-  return gateway_.may_pack() && (!gateway_.has_lanes() || unpacked_blocks_ < blocks_per_try ||
+  constexpr std::uint64_t first_tries = 4;
+  constexpr std::uint64_t blocks_per_try = 64;
+  return gateway_.may_pack() && (!gateway_.has_lanes() || unpacked_blocks_ < first_tries ||
                                  unpacked_blocks_ % blocks_per_try == 0);
 }
 

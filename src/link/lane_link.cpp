@@ -16,6 +16,7 @@ std::span<std::byte> LaneLink::reserve() {
     if ((pool_.waiting(exit_).load() & own_bit()) != 0) return {};
     pool_.waiting(exit_) |= own_bit();
     is_waiting_ = true;
+    if (writer_) writer_->note_refusal();
     XC("lanefull", 1);
     if (!pool_.is_refill_coming()) wake_gateway();
     if (!take_block()) return {};
@@ -40,7 +41,7 @@ bool LaneLink::take_block() {
 Holding LaneLink::send(std::size_t bytes, SendReason reason) {
   // A gateway that sees a block sees the promise before it, and all blocks before its end.
   if (reason != SendReason::last && !std::exchange(is_streaming_, true)) outlet_->begin_stream();
-  if (reason == SendReason::full && writer_) writer_->note_full_block();
+  if (is_streaming_ && writer_) writer_->note_promise();
   const bool is_cause_to_send = bytes > 0 && seal(bytes, reason == SendReason::full);
   if (reason == SendReason::last) return send_last(/*has_sealed=*/bytes > 0);
   if (reason == SendReason::overdue) {
@@ -79,12 +80,11 @@ bool LaneLink::seal(std::size_t bytes, bool is_full) {
 Holding LaneLink::send_last(bool has_sealed) {
   if (writer_) writer_->note_end_of_stream();
   const bool was_streaming = std::exchange(is_streaming_, false);
-  if (!writer_ || !writer_->has_promised_all()) {
-    return was_streaming ? outlet_->end_stream() : wake_gateway();
-  }
+  const Holding holding = was_streaming ? outlet_->end_stream() : Holding::nothing;
   // The writer's own promise ends last, when its turn does.
-  if (was_streaming) outlet_->end_stream();
-  if (was_streaming || has_sealed) return Holding::begun;
+  if (writer_ && writer_->has_promised_all() && (was_streaming || has_sealed)) return Holding::begun;
+  if (was_streaming) return holding;
+  if (!outlet_->sends_in_batches) return wake_gateway();
   outlet_->wake_gateway_later();
   return Holding::nothing;
 }

@@ -29,18 +29,18 @@ Holding LaneOutlet::end_stream() {
 LaneWriter::LaneWriter(std::vector<std::shared_ptr<LaneOutlet>> outlets, Duration patience)
     : outlets_(std::move(outlets)), own_bit_(outlets_.front()->own_bit()), patience_(patience) {}
 
-void LaneWriter::note_full_block() {
+void LaneWriter::note_refusal() {
   if (!XK("ALL", 1)) return;
-  if (has_promised_all() || ++full_blocks_ < blocks_of_a_long_stream) return;
+  if (!is_streaming_ || std::exchange(has_promised_all_, true)) return;
   for (const auto& outlet : outlets_) outlet->begin_stream();
 }
 
 void LaneWriter::finish_turn() {
   if (!std::exchange(has_stream_ended_, false)) return;
-  if (has_promised_all()) {
+  if (std::exchange(has_promised_all_, false)) {
     for (const auto& outlet : outlets_) outlet->end_stream();
   }
-  full_blocks_ = 0;
+  is_streaming_ = false;
 }
 
 bool LaneWriter::may_resume() {

@@ -5,7 +5,7 @@
 // waits, for a while, until none is nearly dry.
 //
 // A lane promises more only with its first full block, and a gateway that has no promise sends all
-// its chains, however short. So a long stream promises more to all the gateways at once.
+// its chains, however short. So a writer that is refused in mid-stream promises more to all the gateways at once.
 #pragma once
 
 #include <array>
@@ -54,14 +54,14 @@ class LaneWriter {
   bool may_resume();
   Time deadline() const { return now_ < deadline_ ? deadline_ : never; }
 
-  void note_full_block();
-  bool has_promised_all() const { return full_blocks_ == blocks_of_a_long_stream; }
+  void note_promise() { is_streaming_ = true; }
+  void note_refusal();
+  bool has_promised_all() const { return has_promised_all_; }
   void note_end_of_stream() { has_stream_ended_ = true; }
   /// Call once the lanes have been flushed.
   void finish_turn();
 
  private:
-  static constexpr int blocks_of_a_long_stream = 16;
 
   /// A bit for each gateway.
   LanePool::Writers dry_pools() const;
@@ -72,7 +72,9 @@ class LaneWriter {
   Duration patience_;
   Time now_{};
   Time deadline_ = never;
-  int full_blocks_ = 0;
+  /// Some lane has promised more, and so will be told of the end.
+  bool is_streaming_ = false;
+  bool has_promised_all_ = false;
   bool has_stream_ended_ = false;
   LanePool::Writers stalled_pools_ = 0;
   /// The waiters that it has joined, of some exit.

@@ -176,7 +176,8 @@ Gateway::Settings Lane::draw_gateway(int hop, int links) const {
           .always_sorts = scenario.always_sorts,
           .may_lend = post_.rank % 2 == 1,
           .patience = random.pick<Duration>(
-              {1ms, FlushPolicy::for_processes_per_core(scenario.crowding).longest_wait})};
+              {1ms, FlushPolicy::for_processes_per_core(scenario.crowding).longest_wait}),
+          .processes_per_core = scenario.crowding};
 }
 
 std::unique_ptr<Link> Lane::make_shared_link(LinkId id) {
