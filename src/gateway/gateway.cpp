@@ -67,6 +67,7 @@ void Gateway::set_time(Time now) {
   const Time before = std::exchange(now_, now);
   if (now < before + cooling_time) return;
   for (const NetworkLink* const link : links_) fetch(std::as_bytes(std::span{link, 1}));
+  for (const NetworkLink* const link : links_) __builtin_prefetch(link->stream_.get());
 }
 
 Time Gateway::serve() {

@@ -9,7 +9,7 @@ LaneLink::LaneLink(std::shared_ptr<LaneOutlet> outlet, int exit, std::shared_ptr
     : outlet_(std::move(outlet)), writer_(std::move(writer)), pool_(*outlet_->pool), exit_(exit) {}
 
 std::span<std::byte> LaneLink::reserve() {
-  if (is_waiting_ && writer_ && XK("GATE", 1) && !writer_->may_resume()) return {};
+  if (is_waiting_ && writer_ && XK("GATE", 0) && !writer_->may_resume()) return {};
   if (block_ == LanePool::no_block && !take_block()) {
     // The gateway looks for waiters after it has given blocks back, and this tries again after it
     // has said that it waits. So one of them sees what the other did.

@@ -43,8 +43,7 @@ Plan::Plan(const Shape& shape, std::size_t max_item_bytes, const ConveyorOptions
            Occasion occasion, std::optional<bool> may_have_lanes)
     : tree_bytes_(tree_bytes_by_rank(shape)),
       choice_(choose_grid(shape, tree_bytes_, max_item_bytes, options, occasion)),
-      lanes_(may_have_lanes.value_or(!options.hops &&
-                                     shape.node_count() <= tuning::most_nodes_with_lanes)
+      lanes_(may_have_lanes.value_or(!options.hops)
                  ? LanePlan::choose(choice_, tree_bytes_, max_item_bytes, options)
                  : std::nullopt),
       may_pack_(options.packing.value_or(true)),

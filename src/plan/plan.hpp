@@ -21,9 +21,7 @@ namespace relay {
 /// Fills what the code left empty from the environment.
 ConveyorOptions with_environment(ConveyorOptions options);
 
-/// RELAY_LANES. Unless it is set, lanes are on where Relay chooses three hops for up to 64 nodes,
-/// and gain about 1.3. At 256 x 16 they gave 1.08 on even traffic but 0.64 with a hot target, so
-/// turn them on there only if the traffic is even. See journal/160-what-a-wake-up-costs.md.
+/// RELAY_LANES. Unless it is set, lanes are on where Relay chooses three hops and they fit.
 std::optional<bool> lanes_from_environment();
 
 class Plan {

@@ -61,8 +61,6 @@ inline constexpr std::size_t min_ring_bytes = 4 * kib;
 /// After a regroup, frames and rings may be smaller by this factor if nothing else fits.
 inline constexpr std::size_t tightest_squeeze = 4;
 
-/// See lanes_from_environment().
-inline constexpr int most_nodes_with_lanes = 64;
 // With lanes, these are shares of the links' memory, and the rest buys credit. A pool must outlast
 // one connection's timeout. A target's tables are cold at each turn, so its turns should be long.
 // See journal/160-what-a-wake-up-costs.md.

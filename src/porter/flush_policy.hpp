@@ -31,13 +31,9 @@ struct FlushPolicy {
 
   /// How long a window may wait, if so many of its porter's are waiting. So early windows take a
   /// fixed share of the time, and one that waits alone is soon gone.
-  Duration wait_for_one_of(std::size_t windows) const {
-    return std::min(wait_per_window * static_cast<Duration::rep>(windows), longest_wait);
-  }
-
   /// The writers of a node take turns at its lanes, and a lane's block should last until the next.
-  Duration wait_for_a_lane_of(std::size_t lanes) const {
-    return std::min(wait_per_window * static_cast<Duration::rep>(lanes), batch_wait);
+  Duration wait_for_one_of(std::size_t windows, bool are_of_lanes = false) const {
+    return std::min(wait_per_window * static_cast<Duration::rep>(windows), are_of_lanes ? batch_wait : longest_wait);
   }
 
   /// A peer that has promised more may be paused, so that counts only for so long.

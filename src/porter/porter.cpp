@@ -155,7 +155,7 @@ Time Porter::flush(bool is_more_coming) {
       if (!has_unsent(link) && !outgoing_[link].has_promised_more) return;
       send_window(link, SendReason::last);
       if (outgoing_[link].held_since != never) {
-        tails_due_ = std::min(tails_due_, now_ + policy_.wait_for_one_of(links_.size()));
+        tails_due_ = std::min(tails_due_, now_ + policy_.wait_for_one_of(links_.size(), has_lanes()));
       }
     });
     first_waiting_since_ = never;
@@ -207,7 +207,7 @@ Time Porter::send_overdue_windows() {
     outgoing_[link].waiting_since = now_;
     first_waiting_since_ = std::min(first_waiting_since_, now_);
   });
-  const Duration window_wait = has_lanes() ? policy_.wait_for_a_lane_of(open_windows_) : policy_.wait_for_one_of(open_windows_);
+  const Duration window_wait = policy_.wait_for_one_of(open_windows_, intake_ != nullptr);
   if (due_time(first_waiting_since_, first_held_since_, window_wait) <= now_) {
     first_waiting_since_ = first_held_since_ = never;
     busy_links_.for_each([&](std::size_t link) {
