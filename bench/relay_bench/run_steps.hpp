@@ -4,11 +4,6 @@
 #include <cstdint>
 #include <optional>
 #include <random>
-#include <sys/resource.h>
-#include <unistd.h>
-#include <fstream>
-#include "../../src/os/xknob.hpp"
-extern "C" char __executable_start;
 
 #include "common/job_failed.hpp"
 #include "relay/conveyor.hpp"
@@ -50,30 +45,12 @@ void agree_on_seed(relay::Conveyor<Item>& conveyor, const Settings& settings,
 void time_epochs(const auto& carrier, const Settings& settings, Progress& progress,
                  TimedRun& result, auto run_epoch) {
   const std::uint64_t wire_bytes_before = carrier.statistics().wire_bytes;
-  static rusage r0, r1;
-  static long counts[128], t0, t1;
-  getrusage(RUSAGE_THREAD, &r0);
-  std::fill_n(x_counts, 128, 0);
   result.first_push = Clock::now();
   for (std::uint64_t epoch = 0; epoch < settings.epochs; ++epoch) {
     progress.begin_epoch();
     result.got += run_epoch();
   }
   result.last_done = Clock::now();
-  getrusage(RUSAGE_THREAD, &r1);
-  std::copy_n(x_counts, 128, counts);
-  t0 = result.first_push.time_since_epoch().count();
-  t1 = result.last_done.time_since_epoch().count();
-  if (std::getenv("X_LOG")) std::atexit([] {
-    const auto us = [](timeval t) { return t.tv_sec * 1000000 + t.tv_usec; };
-    std::ofstream o{std::getenv("X_LOG"), std::ios::app};
-    o << getpid() << ' ' << reinterpret_cast<long>(&__executable_start) << ' ' << t0 << ' ' << t1
-      << " usr " << us(r1.ru_utime) - us(r0.ru_utime) << " sys " << us(r1.ru_stime) - us(r0.ru_stime)
-      << " sleeps " << r1.ru_nvcsw - r0.ru_nvcsw << " preempt " << r1.ru_nivcsw - r0.ru_nivcsw
-      << " faults " << r1.ru_minflt - r0.ru_minflt;
-    for (int i = 0; i < x_used; ++i) o << ' ' << x_names[i] << ' ' << counts[i];
-    o << '\n';
-  });
   result.statistics = carrier.statistics();
   result.statistics.wire_bytes -= wire_bytes_before;
 }

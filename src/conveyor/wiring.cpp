@@ -1,4 +1,3 @@
-#include "os/xknob.hpp"
 #include "conveyor/wiring.hpp"
 
 #include "gateway/loopback_link.hpp"
@@ -98,7 +97,6 @@ void Wiring::make_lane_pool(std::span<const Rank> peers) {
 }
 
 void Wiring::make_own_memory(int hop, std::size_t bytes) {
-  if (XK("HUGE", 0) && bytes > (2 << 20)) bytes = round_up(bytes, 2 << 20);
   descriptors_[hop] = std::make_shared<os::Descriptor>(os::make_shared_memory(bytes));
   os::Mapping mapping = os::Mapping::shared(*descriptors_[hop]);
   mapping.move_to_huge_pages();
@@ -114,7 +112,9 @@ SharedPool::Memory Wiring::memory_of(LinkId owner) const {
   if (plan_.has_lanes() && owner.hop == 0) return {mapping};
   if (plan_.has_lanes() && owner.hop != LinkId::tree) {
     const LanePool::Sizes lanes = LanePool{{mapping}}.sizes();
-    return {mapping, mapping->bytes().subspan(LanePool::bytes_for(lanes), SharedPool::bytes_for(lanes.writers, plan_.buffers()))};
+    return {mapping,
+            mapping->bytes().subspan(LanePool::bytes_for(lanes),
+                                     SharedPool::bytes_for(lanes.writers, plan_.buffers()))};
   }
   const std::size_t bytes = mapping->bytes().size() / pools_alike(owner.hop);
   return {mapping,
@@ -185,13 +185,11 @@ LinkSet Wiring::make_lanes(std::span<const Rank> peers) {
                    .sends_in_batches = policy_.moves_in_batches,
                    .outlasts_the_cache = is_hop_cold_[0]}));
   }
-  // With few lanes, a turn costs little to begin, and every lane soon has a full block.
-  constexpr std::size_t few_lanes = 64;
   intake_ =
       std::make_shared<LaneIntake>(lane_pool_, std::move(wakers),
                                    LaneIntake::Settings{.wakes_in_turn = policy_.moves_in_batches,
                                                         .patience = policy_.longest_wait,
-                                                        .promise_lasts = policy_.promise_lasts(), .writes_in_long_turns = policy_.moves_in_batches && lanes_.size() > few_lanes});
+                                                        .promise_lasts = policy_.promise_lasts()});
   const auto lane_writer = intake_->serve_outlets(outlets);
   for (const auto [gateway, exit] : lanes_) {
     set.links.push_back(std::make_unique<LaneLink>(outlets[gateway], exit, lane_writer));

@@ -1,4 +1,3 @@
-#include "os/xknob.hpp"
 #include "gateway/gateway.hpp"
 
 #include <algorithm>
@@ -73,13 +72,10 @@ void Gateway::set_time(Time now) {
 Time Gateway::serve() {
   for (NetworkLink* const link : links_) {
     while (link->read_frame()) {
-      XC("coldblocks", link->header_.blocks);
     }
     link->continue_writing();
     link->take_up_offer();
   }
-  XC("serve", 1);
-  XC("congested", window_.is_congested());
   const Time next_release = release_chains();
   const Time next_grant = grant_credit();
   offer_credit();
@@ -146,7 +142,7 @@ Time Gateway::release_chains() {
   int soon_free = free;
   const int low_water = intake_ ? intake_->low_water() : sizes().pool / low_water_divisor;
   // Chains that leave together share their wake-ups, and give a lane's writer a long turn.
-  const int high_water = intake_ ? XK("HIGH", 200) * low_water / 100 : 0;
+  const int high_water = intake_ ? 2 * low_water : 0;
   NetworkLink* longest = nullptr;
   for (NetworkLink* const link : links_) {
     // Small bursts gain nothing from long chains, and keep the wire busy only if many links ask.
@@ -209,13 +205,14 @@ Time Gateway::grant_credit() {
 /// With an offer two bursts take three messages: the request, the peer's burst with its grant, and
 /// this end's burst. That matters where each message costs a wake-up.
 void Gateway::offer_credit() {
-  if (settings_.processes_per_core == 1 || window_.is_congested() || !XK("OFFER", 1)) return;
+  if (settings_.processes_per_core == 1 || window_.is_congested()) return;
   for (NetworkLink* const link : links_) {
     const int blocks = link->blocks_worth_offering();
-    if (blocks == 0 || blocks > window_.part() || std::ranges::any_of(links_, &NetworkLink::is_asked)) continue;
+    if (blocks == 0 || blocks > window_.part() ||
+        std::ranges::any_of(links_, &NetworkLink::is_asked))
+      continue;
     count_grants();
     if (!grants_.admit_offer(link->granted_, blocks)) return;
-    XC("offer", 1);
     link->grant(blocks);
     link->is_grant_urgent_ = link->is_grant_an_offer_ = true;
   }
@@ -255,7 +252,6 @@ Time Gateway::send_bursts() {
     if (send_within_quota()) return never;
   }
 
-  XC("ackwait", 1);
   waiting_since_ = activity_ == activity_before ? std::min(waiting_since, now_) : now_;
   const Duration wait = std::max((now_ - waiting_since_) / 2, shortest_wait_for_acknowledgements());
   next_look_ = now_ + std::min(wait, longest_look_interval);

@@ -1,4 +1,3 @@
-#include "os/xknob.hpp"
 #include "gateway/gateway_sizes.hpp"
 
 #include <algorithm>
@@ -77,7 +76,6 @@ GatewaySizes GatewaySizes::for_lanes(std::size_t bytes, int links, int pool,
                      .pool = pool,
                      .packet_bytes = packet_bytes,
                      .has_lanes = true};
-  bytes = bytes * XK("CREDIT", 100) / 100;
   const auto spare_bytes = [&] { return bytes - std::min(bytes, sizes.footprint()); };
   if (links <= few_links_with_lanes && bytes / links >= ample_credit_bytes) {
     buy_credit(sizes, spare_bytes(), with_few_links.standing_percent);
@@ -85,13 +83,13 @@ GatewaySizes GatewaySizes::for_lanes(std::size_t bytes, int links, int pool,
     sizes.burst = longest_burst(sizes, sizes.standing / 2 * block_bytes);
     return sizes;
   }
-  buy_credit(sizes, spare_bytes() * XK("TWO", two_way_percent) / 100, standing_percent_with_lanes);
+  buy_credit(sizes, spare_bytes() * two_way_percent / 100, standing_percent_with_lanes);
   const GatewaySizes one_block{
       .block_bytes = block_bytes, .floating = 1, .packet_bytes = packet_bytes, .only_granted = 1};
   sizes.only_granted = static_cast<int>(spare_bytes() / one_block.footprint());
   sizes.floating += sizes.only_granted;
   sizes.burst = std::min(longest_burst(sizes, with_many_links.longest_burst_bytes),
-                         std::max(XK("BURST", 200) * pool / links / 100, 1));
+                         std::max(2 * pool / links, 1));
   return sizes;
 }
 

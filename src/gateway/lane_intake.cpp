@@ -34,7 +34,6 @@ LaneIntake::LaneIntake(std::shared_ptr<LanePool> pool, std::vector<std::function
 }
 
 void LaneIntake::look(Time now) {
-  if (own_writer_) own_writer_->set_time(now);
   // A stream counts as ended only if it had ended before the blocks were collected.
   Writers streaming = pool_->streaming().load();
   const Writers writers = collect();
@@ -59,7 +58,9 @@ LaneIntake::Writers LaneIntake::collect() {
     block.payload = block.memory.subspan(Block::records_offset, label.bytes);
     block.form = {label.is_narrow, label.constant};
     // A few records will be copied onto their link's tail.
-    if (!label.is_full) fetch(block.payload.first(std::min(block.payload.size(), few_records_bytes)));
+    if (!label.is_full) {
+      fetch(block.payload.first(std::min(block.payload.size(), few_records_bytes)));
+    }
     arrived_.push(block);
     writers |= bit_of(label.writer);
     number = label.next;
@@ -95,12 +96,9 @@ void LaneIntake::give_back(Block& block) {
 }
 
 Time LaneIntake::wake_writers(Time now) {
-  if (std::exchange(has_news_for_writers_, false) || now >= passed_over_due_) wake_waiters(now);
-  return own_writer_ ? std::min(passed_over_due_, own_writer_->deadline()) : passed_over_due_;
-}
-
-void LaneIntake::wake_waiters(Time now) {
   const bool is_overdue = now >= passed_over_due_;
+  if (!std::exchange(has_news_for_writers_, false) && !is_overdue) return passed_over_due_;
+
   // A low pool is about to be refilled, unless its blocks are stuck. Either way the writers that
   // wait for it get their own blocks back.
   const int free = free_blocks();
@@ -127,16 +125,15 @@ void LaneIntake::wake_waiters(Time now) {
     if ((pool_->waiting(exit).load() & woken) != 0) pool_->waiting(exit) &= ~woken;
   }
   for_each_in(woken, [&](int writer) { wakers_[writer](); });
-  XC("woken", std::popcount(woken));
+  return passed_over_due_;
 }
 
-std::shared_ptr<LaneWriter> LaneIntake::serve_outlets(const std::vector<std::shared_ptr<LaneOutlet>>& outlets) {
+std::shared_ptr<LaneWriter> LaneIntake::serve_outlets(
+    const std::vector<std::shared_ptr<LaneOutlet>>& outlets) {
   for (int gateway = 0; gateway < std::ssize(outlets); ++gateway) {
     outlets[gateway]->wake_gateway_later = [this, gateway] { to_wake_ |= bit_of(gateway); };
   }
-  if (settings_.writes_in_long_turns) {
-    own_writer_ = std::make_shared<LaneWriter>(outlets, settings_.patience / 4);
-  }
+  if (settings_.wakes_in_turn) own_writer_ = std::make_shared<LaneWriter>(outlets);
   return own_writer_;
 }
 

@@ -30,8 +30,6 @@ class LaneIntake {
     Duration patience{};
     /// So may one that has promised more, which therefore counts only for this long.
     Duration promise_lasts{};
-    /// Whether this process's own lanes have a LaneWriter.
-    bool writes_in_long_turns = false;
   };
 
   struct Delivery {
@@ -73,7 +71,8 @@ class LaneIntake {
   // Its writers are also the gateways of this process's own lanes.
 
   /// Takes those outlets, by gateway, into its turns. Returns what their lanes are to share.
-  std::shared_ptr<LaneWriter> serve_outlets(const std::vector<std::shared_ptr<LaneOutlet>>& outlets);
+  std::shared_ptr<LaneWriter> serve_outlets(
+      const std::vector<std::shared_ptr<LaneOutlet>>& outlets);
   /// Call once the lanes have been flushed.
   void wake_gateways();
 
@@ -86,7 +85,6 @@ class LaneIntake {
   LanePool::BlockNumber number_of(const Block& block) const {
     return static_cast<LanePool::BlockNumber>(&block - blocks_.data());
   }
-  void wake_waiters(Time now);
   Writers choose_in_turn(Writers candidates);
 
   std::shared_ptr<LanePool> pool_;

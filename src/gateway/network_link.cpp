@@ -1,4 +1,3 @@
-#include "os/xknob.hpp"
 #include "gateway/network_link.hpp"
 
 #include <algorithm>
@@ -185,7 +184,7 @@ bool NetworkLink::has_news() const {
   // A single block needs no request: standing credit comes back unasked.
   const bool must_ask = credit_ == 0 && told_backlog_ == 0 && backlog() > 1;
   // A receiver that knows what is being held back here will not hurry other links' items along.
-  const bool has_stream_begun = !told_has_more_ && has_more_ && blocks_held_back() > 0 && XK("BEGUN", 1);
+  const bool has_stream_begun = !told_has_more_ && has_more_ && blocks_held_back() > 0;
   const bool has_stream_ended = told_has_more_ && !has_more_ && backlog() == 0;
   return must_ask || has_stream_begun || has_stream_ended || is_grant_urgent_ ||
          untold_receipts_ > 0 || credit_to_return() > 0;
@@ -194,9 +193,6 @@ bool NetworkLink::has_news() const {
 void NetworkLink::transmit(int blocks) {
   if (blocks_asked_for() <= 0) grant(standing_owed());
   credit_ -= blocks;
-  XC("tx0", blocks == 0);
-  XC("tx1", blocks > 0 && blocks < 4);
-  XC("txN", blocks >= 4);
   if (blocks > 0) {
     gateway_.window().note_moved(blocks);
     looks_for_losses_left_ = looks_for_losses_after_a_burst;
@@ -256,7 +252,6 @@ void NetworkLink::append_frame(int blocks, bool is_last) {
   header.wants_acknowledgement =
       is_last && blocks > 0 && !is_lending_ && has_borrowed && gateway_.note_burst();
   header.returned_credit = credit_to_return();
-  XC("returned", header.returned_credit);
   credit_ -= header.returned_credit;
   if (backlog() == 0) offered_credit_ = 0;
   header.backlog = told_backlog_ = std::min(backlog(), FrameHeader::most_backlog);
@@ -312,7 +307,6 @@ bool NetworkLink::end_loans(int loans) {
 
 void NetworkLink::look_at_acknowledgements() {
   if (!needs_a_look()) return;
-  XC("outq", 1);
   std::size_t bytes = stream_->unacknowledged_bytes();
   for (const std::span<std::byte> part : unwritten_) bytes += part.size();
 
@@ -335,7 +329,6 @@ void NetworkLink::note_unacknowledged(int blocks, int in_flight) {
 
 /// A loss counts once two looks have seen it. By then TCP knows if its retransmission was needless.
 void NetworkLink::look_for_losses() {
-  XC("losslook", 1);
   --looks_for_losses_left_;
   const std::size_t block_bytes = gateway_.sizes().block_bytes;
   const std::uint64_t seen = (stream_->lost_bytes() + block_bytes / 2) / block_bytes;
@@ -364,8 +357,8 @@ int NetworkLink::blocks_worth_offering() const {
   const bool is_about_to_ask = told_backlog_ == 0 && due_blocks_ > credit_ && !is_writing();
   if (!is_about_to_ask || short_chain_divisor * due_blocks_ < sizes.burst) return 0;
   if (!peer_has_more_ || peers_backlog_ > 0 || granted_.blocks > sizes.standing) return 0;
-  return std::min({due_blocks_ + due_blocks_ / XK("OVER", 8) + sizes.standing, sizes.link_credit() - granted_.blocks,
-                   FrameHeader::most_returned_credit});
+  return std::min({due_blocks_ + due_blocks_ / 8 + sizes.standing,
+                   sizes.link_credit() - granted_.blocks, FrameHeader::most_returned_credit});
 }
 
 /// The few blocks that bring a request can wait for the burst that has been granted.
@@ -456,7 +449,6 @@ bool NetworkLink::read_frame() {
 
 bool NetworkLink::read_parts() {
   if (!stream_->is_readable() || stream_->fault() != LinkFault::none) return false;
-  XC("recv", 1);
   const std::size_t bytes = stream_->read(unread_);
   if (bytes == 0) return false;
   unread_ = skip(unread_, bytes);
@@ -471,9 +463,9 @@ bool NetworkLink::accept_header() {
   const auto fits = [&](std::uint32_t bytes) {
     return bytes > 0 && bytes <= gateway_.sizes().block_bytes;
   };
-  if (!sequences_.receiving.check_header(header_) || header_.blocks + header_.returned_credit > peers_credit_ ||
-      header_.credit > most_blocks - credit_ ||
-      header_.blocks > FrameHeader::max_blocks ||
+  if (!sequences_.receiving.check_header(header_) ||
+      header_.blocks + header_.returned_credit > peers_credit_ ||
+      header_.credit > most_blocks - credit_ || header_.blocks > FrameHeader::max_blocks ||
       !std::ranges::all_of(std::span{header_.block_bytes}.first(header_.blocks), fits) ||
       !end_loans(header_.receipts)) {
     note_fault(LinkFault::damaged);
@@ -528,7 +520,6 @@ void NetworkLink::accept_frame() {
   has_news_of_stream_ |= peer_has_more_ != (header_.has_more != 0);
   peer_has_more_ = header_.has_more != 0;
   granted_.in_flight -= header_.blocks;
-  XC("quickack", header_.wants_acknowledgement);
   if (header_.wants_acknowledgement) stream_->acknowledge();
   untold_receipts_ += header_.wants_receipt;
   granted_.moved_at = gateway_.now();
@@ -536,7 +527,6 @@ void NetworkLink::accept_frame() {
 }
 
 void NetworkLink::examine(Duration patience) {
-  XC("examine", 1);
   stream_->examine(patience);
   // What has arrived may never be pulled, and a broken connection must be reported all the same.
   if (fault_ == LinkFault::none && stream_->fault() == LinkFault::reset) fault_ = LinkFault::reset;

@@ -1,16 +1,12 @@
-#include "os/xknob.hpp"
 #include "job/waiter.hpp"
 
 #include <algorithm>
 #include <thread>
-#include <sys/syscall.h>
-#include <unistd.h>
 #include <utility>
 
 namespace relay {
 namespace {
 
-bool x_ticks;
 struct Manner {
   /// A caller that stays away for longer than this between two calls has work of its own.
   Duration absence;
@@ -52,12 +48,7 @@ Waiter::Waiter(Doorbell& doorbell, Attendance& attendance, int crowding)
     : doorbell_(doorbell),
       attendance_(attendance),
       crowding_(crowding),
-      bell_readiness_(poller_, doorbell.bell(), os::Readiness::Interest::reading) {
-  struct { unsigned size = 48, policy = 0; unsigned long flags = 0; int nice = 0; unsigned prio = 0; unsigned long runtime = 0, deadline = 0, period = 0; } a;
-  a.policy = XK("SCHED", 0);
-  a.runtime = XK("SLICE", 0) * 1000000UL;
-  if (a.policy || a.runtime) ::syscall(SYS_sched_setattr, 0, &a, 0);
-}
+      bell_readiness_(poller_, doorbell.bell(), os::Readiness::Interest::reading) {}
 
 void Waiter::poll() {
   // The event may be for a conveyor that has already had its look in this turn.
@@ -140,7 +131,6 @@ bool Waiter::nap(const Call& call) {
   }
   // A nap is not an absence, however long the user allows it to be.
   attendance_.last_call.store(until, std::memory_order_relaxed);
-  x_ticks = call.is_held_up && !call.is_ending;
   await_news(call.now, std::min(idle_since_ + time_to_yield(call), until), until);
   const Time woken_at = Clock::now();
   attendance_.last_call.store(woken_at, std::memory_order_relaxed);
@@ -166,7 +156,6 @@ void Waiter::await_news(Time now, Time sleep_at, Time until) {
     std::this_thread::yield();
     if (poller_.wait(0s) || !doorbell_.is_armed()) return;
   }
-  if (XK("TICK", 0) && until > now + 50ms && x_ticks) std::this_thread::sleep_for(XK("TICK", 0) * 1ms);
   poller_.wait(now < until && doorbell_.fall_asleep() ? until - now : Duration{});
 }
 

@@ -1,4 +1,3 @@
-#include "os/xknob.hpp"
 #include "link/lane_link.hpp"
 
 #include <utility>
@@ -9,7 +8,6 @@ LaneLink::LaneLink(std::shared_ptr<LaneOutlet> outlet, int exit, std::shared_ptr
     : outlet_(std::move(outlet)), writer_(std::move(writer)), pool_(*outlet_->pool), exit_(exit) {}
 
 std::span<std::byte> LaneLink::reserve() {
-  if (is_waiting_ && writer_ && XK("GATE", 0) && !writer_->may_resume()) return {};
   if (block_ == LanePool::no_block && !take_block()) {
     // The gateway looks for waiters after it has given blocks back, and this tries again after it
     // has said that it waits. So one of them sees what the other did.
@@ -17,7 +15,6 @@ std::span<std::byte> LaneLink::reserve() {
     pool_.waiting(exit_) |= own_bit();
     is_waiting_ = true;
     if (writer_) writer_->note_refusal();
-    XC("lanefull", 1);
     if (!pool_.is_refill_coming()) wake_gateway();
     if (!take_block()) return {};
   }
@@ -45,7 +42,6 @@ Holding LaneLink::send(std::size_t bytes, SendReason reason) {
   const bool is_cause_to_send = bytes > 0 && seal(bytes, reason == SendReason::full);
   if (reason == SendReason::last) return send_last(/*has_sealed=*/bytes > 0);
   if (reason == SendReason::overdue) {
-    XC("overdue", 1);
     outlet_->wake_gateway_later();
     return Holding::nothing;
   }
@@ -82,7 +78,8 @@ Holding LaneLink::send_last(bool has_sealed) {
   const bool was_streaming = std::exchange(is_streaming_, false);
   const Holding holding = was_streaming ? outlet_->end_stream() : Holding::nothing;
   // The writer's own promise ends last, when its turn does.
-  if (writer_ && writer_->has_promised_all() && (was_streaming || has_sealed)) return Holding::begun;
+  if (writer_ && writer_->has_promised_all() && (was_streaming || has_sealed))
+    return Holding::begun;
   if (was_streaming) return holding;
   if (!outlet_->sends_in_batches) return wake_gateway();
   outlet_->wake_gateway_later();

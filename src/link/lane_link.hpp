@@ -10,7 +10,8 @@ namespace relay {
 class LaneLink final : public Link {
  public:
   /// Only on a shared core is there a use for a `writer`.
-  LaneLink(std::shared_ptr<LaneOutlet> outlet, int exit, std::shared_ptr<LaneWriter> writer = nullptr);
+  LaneLink(std::shared_ptr<LaneOutlet> outlet, int exit,
+           std::shared_ptr<LaneWriter> writer = nullptr);
 
   void begin(const Cargo& cargo) override { cargo_ = cargo; }
   bool outlasts_the_cache() const override { return outlet_->outlasts_the_cache; }

@@ -136,7 +136,7 @@ bool LanePool::seal(BlockNumber block) {
   } while (!header_->last_sealed.compare_exchange_weak(earlier, block));
   // The gateway is given some time to notice a low pool on a turn that it has anyway.
   return blocks % header_->burst.load(std::memory_order_relaxed) == 0 ||
-         free_blocks() + header_->leaving.load() <= dry_water();
+         free_blocks() + header_->leaving.load() <= low_water() / 3;
 }
 
 std::uint64_t LanePool::collections() const {

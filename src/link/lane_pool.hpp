@@ -11,7 +11,6 @@
 // keeps only the blocks that it was filling.
 #pragma once
 
-#include "os/xknob.hpp"
 #include <atomic>
 #include <cstdint>
 #include <limits>
@@ -81,9 +80,7 @@ class LanePool {
   Label& label_of(BlockNumber block) const { return labels_[block]; }
   int free_blocks() const;
   /// With no more than so many free, the gateway should send what it has.
-  int low_water() const { return sizes_.shared_blocks() * XK("LOW", 17) / 100; }
-  /// Writers have then woken the gateway, unless it had released enough already.
-  bool is_nearly_dry() const { return free_blocks() <= dry_water(); }
+  int low_water() const { return sizes_.shared_blocks() / 6; }
   /// An exit to a hot or paused node leaves the others enough for bursts that are worth sending.
   bool may_share(int exit) const;
   /// Those that have promised more, and those that wait for a block for that exit.
@@ -117,7 +114,6 @@ class LanePool {
   struct Exit;
   struct Layout;
 
-  int dry_water() const { return low_water() * XK("DRY", 33) / 100; }
   void lay_out();
   std::atomic<BlockNumber>& own_block(int writer, int exit) const {
     return own_blocks_[writer * sizes_.exits + exit];

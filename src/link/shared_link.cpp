@@ -1,4 +1,3 @@
-#include "os/xknob.hpp"
 #include "link/shared_link.hpp"
 
 #include <algorithm>
@@ -50,7 +49,6 @@ std::span<std::byte> SharedLink::reserve() {
   if (fault_ != LinkFault::none) return {};
   if (out_.block == nullptr && !take_block()) {
     if (out_.queue->waiting.load() == out_.blocks + 1) return {};
-    XC("ringfull", 1);
     out_.pool->wait_for_room(out_.place, out_.blocks);
     press_peer();
     if (!take_block()) return {};

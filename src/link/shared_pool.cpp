@@ -1,4 +1,3 @@
-#include "os/xknob.hpp"
 #include "link/shared_pool.hpp"
 
 #include <algorithm>
@@ -148,7 +147,6 @@ int SharedPool::count_stream(int change) {
 }
 
 bool SharedPool::take_pressing() {
-  XC("pullturns", header_->is_pressed.load());
   return header_->is_pressed.load() && header_->is_pressed.exchange(false);
 }
 

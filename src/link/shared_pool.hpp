@@ -9,7 +9,6 @@
 // process that stops at any point keeps only the block that it was filling.
 #pragma once
 
-#include "os/xknob.hpp"
 #include <atomic>
 #include <cstdint>
 #include <memory>
@@ -89,7 +88,7 @@ class SharedPool {
     entry(place, nth) = static_cast<BlockNumber>(place);
   }
   bool take_shared_block(std::size_t place, std::uint64_t nth);
-  bool is_nearly_full() const { return free_blocks() <= shared_blocks_ * XK("FULL", 12) / 100; }
+  bool is_nearly_full() const { return free_blocks() <= shared_blocks_ / 8; }
   /// Call after any change to a queue, and before ringing.
   void stir();
   /// Has the reader look at all its queues, once it has been woken.

@@ -1,4 +1,3 @@
-#include "os/xknob.hpp"
 #include "os/poller.hpp"
 
 #include <sys/epoll.h>
@@ -61,8 +60,6 @@ int Poller::take_events(Duration limit) {
     has_fine_timeouts_ = count >= 0 || errno == EINTR;
   }
   if (!has_fine_timeouts_) count = wait_coarsely(epoll_.number(), events, limit);
-  XC("poll", 1);
-  XC("timeout", count == 0 && limit > 0s);
   if (count < 0 && errno != EINTR) throw_system_error("wait for descriptors");
 
   for (const epoll_event& event : std::span{events}.first(std::max(count, 0))) {
@@ -100,7 +97,6 @@ Bell::Bell()
     : event_(Descriptor::checked(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "create a doorbell")) {}
 
 void Bell::ring() const {
-  XC("bell", 1);
   ::eventfd_write(event_.number(), 1);
 }
 

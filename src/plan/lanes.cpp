@@ -1,4 +1,3 @@
-#include "os/xknob.hpp"
 #include "plan/lanes.hpp"
 
 #include <algorithm>
@@ -70,16 +69,16 @@ std::optional<LanePlan> LanePlan::choose(const Choice& choice,
 
 void LanePlan::share_out(std::size_t bytes, std::size_t max_item_bytes) {
   const Groups& groups = grid_->groups();
-  const std::size_t stride = XK("STRIDE", 0) ? XK("STRIDE", 0) :
+  const std::size_t stride =
       std::clamp(std::bit_floor(bound_bytes_ / tuning::bound_per_open_byte / groups.count()),
                  tuning::min_lane_block_bytes, tuning::max_frame_bytes);
   buffers_.frame_bytes = stride - LanePool::margin_bytes;
-  pool_bytes_ = bytes / 100 * XK("POOL", tuning::lane_pool_percent);
+  pool_bytes_ = bytes / 100 * tuning::lane_pool_percent;
 
   const int width = groups.summary().max_width;
   const std::size_t percent =
       groups.count() <= width ? tuning::last_hop_percent_with_one_link : tuning::last_hop_percent;
-  const std::size_t ring_bytes = bytes / 100 * XK("RING", percent) / width;
+  const std::size_t ring_bytes = bytes / 100 * percent / width;
   buffers_.block_bytes =
       std::max(std::min(ring_bytes / tuning::blocks_per_ring_with_lanes, tuning::max_block_bytes),
                max_item_bytes + sizeof(detail::Tag));
@@ -104,7 +103,6 @@ LanePool::Sizes LanePlan::pool_of(Rank rank) const {
                        .block_bytes = buffers_.frame_bytes};
   const std::size_t bytes = pool_bytes_ / groups.count() * pool.lanes();
   pool.blocks = static_cast<int>(bytes / cost_of_a_block(pool));
-  if (XK("SHARED", 0)) pool.blocks = pool.lanes() + XK("SHARED", 0);
   return pool;
 }
 

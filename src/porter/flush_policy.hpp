@@ -9,7 +9,6 @@
 // are, a part-filled window leaves at once.
 #pragma once
 
-#include "os/xknob.hpp"
 #include <algorithm>
 #include <cstddef>
 
@@ -33,7 +32,8 @@ struct FlushPolicy {
   /// fixed share of the time, and one that waits alone is soon gone.
   /// The writers of a node take turns at its lanes, and a lane's block should last until the next.
   Duration wait_for_one_of(std::size_t windows, bool are_of_lanes = false) const {
-    return std::min(wait_per_window * static_cast<Duration::rep>(windows), are_of_lanes ? batch_wait : longest_wait);
+    return std::min(wait_per_window * static_cast<Duration::rep>(windows),
+                    are_of_lanes ? batch_wait : longest_wait);
   }
 
   /// A peer that has promised more may be paused, so that counts only for so long.

@@ -155,7 +155,8 @@ Time Porter::flush(bool is_more_coming) {
       if (!has_unsent(link) && !outgoing_[link].has_promised_more) return;
       send_window(link, SendReason::last);
       if (outgoing_[link].held_since != never) {
-        tails_due_ = std::min(tails_due_, now_ + policy_.wait_for_one_of(links_.size(), has_lanes()));
+        tails_due_ =
+            std::min(tails_due_, now_ + policy_.wait_for_one_of(links_.size(), has_lanes()));
       }
     });
     first_waiting_since_ = never;

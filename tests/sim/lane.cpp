@@ -128,7 +128,7 @@ LinkSet Lane::make_lanes(std::span<const Rank> peers) {
       std::make_shared<LaneIntake>(lane_pool_of(post_.rank), std::move(wakers),
                                    LaneIntake::Settings{.wakes_in_turn = policy.moves_in_batches,
                                                         .patience = policy.longest_wait,
-                                                        .promise_lasts = policy.promise_lasts(), .writes_in_long_turns = policy.moves_in_batches && post_.rank % 3 != 0});
+                                                        .promise_lasts = policy.promise_lasts()});
   const auto lane_writer = intake_->serve_outlets(outlets);
   LinkSet set{.intake = intake_, .may_narrow = true};
   const Routes routes = draw_routes();

@@ -91,6 +91,8 @@ class Path {
   // Sums over all headers.
   long blocks = 0;
   long credit = 0;
+  long returned_credit = 0;
+  long writes = 0;
 
  private:
   /// Returns how many bytes it has dealt with.
@@ -105,6 +107,7 @@ class Path {
       const FrameHeader header = header_of(std::exchange(header_, {}));
       blocks += header.blocks;
       credit += header.credit;
+      returned_credit += header.returned_credit;
       for (const std::uint32_t block_bytes : header.block_bytes) payload_left_bytes_ += block_bytes;
     }
     return 1;
@@ -125,6 +128,7 @@ class MemoryStream final : public Stream {
 
   std::size_t write(std::span<const std::span<std::byte>> parts) override {
     std::size_t bytes = 0;
+    ++out_.writes;
     for (const std::span<std::byte> part : parts) {
       out_.is_awaited = !out_.has_room();
       if (out_.is_awaited) break;
@@ -184,7 +188,7 @@ struct End {
   }
 
   /// What this end has promised to find room for, beyond the first credit.
-  long granted_blocks() const { return out.credit - released_blocks; }
+  long granted_blocks() const { return out.credit - in.returned_credit - released_blocks; }
 
   Path& out;
   Path& in;
@@ -246,7 +250,8 @@ class Node {
     long granted = 0;
     std::size_t unacknowledged_bytes = 0;
     for (End& end : ends_) {
-      ASSERT_LE(end.out.blocks, sizes.first_credit + end.in.credit) << "it sent without credit";
+      ASSERT_LE(end.out.blocks + end.out.returned_credit, sizes.first_credit + end.in.credit)
+          << "it sent without credit";
       ASSERT_LE(sizes.first_credit + end.granted_blocks(), sizes.link_credit());
       granted += sizes.first_credit + end.granted_blocks();
       unacknowledged_bytes += end.out.unacknowledged_bytes();

@@ -300,7 +300,7 @@ TEST(Quota, AdmitsABlockWithNothingInFlightWhateverTheWindowAndItsParts) {
 /// Nodes of any sizes, all linked to all, to which anything may happen.
 class Mesh : public Rig {
  public:
-  explicit Mesh(unsigned seed) : random_(seed) {
+  Mesh(unsigned seed, int processes_per_core) : random_(seed) {
     const int size = 2 + below(4);
     while (std::ssize(nodes_) < size) {
       GatewaySizes sizes{.links = size - 1, .block_bytes = rig_block_bytes};
@@ -308,7 +308,8 @@ class Mesh : public Rig {
       sizes.standing = 1 + below(2) * below(4);
       sizes.floating = below(2) * below(60);
       sizes.burst = 1 + below(std::max(sizes.pool / 2, 1));
-      Node& node = add_node({.sizes = sizes, .patience = 10 * round_trip});
+      Node& node = add_node(
+          {.sizes = sizes, .patience = 10 * round_trip, .processes_per_core = processes_per_core});
       for (Node* const other : nodes_) {
         const Connection connection = connect(node, *other);
         flows_.push_back(connection);
@@ -349,8 +350,8 @@ class Mesh : public Rig {
 };
 
 TEST(Gateway, DeliversAllWithinItsCreditAndItsBoundOnUnacknowledgedBytes) {
-  for (unsigned seed = 0; seed < 100; ++seed) {
-    Mesh mesh{seed};
+  for (unsigned seed = 0; seed < 160; ++seed) {
+    Mesh mesh{seed, /*processes_per_core=*/seed < 100 ? 1 : 2};
     for (int step = 0; step < 60; ++step) mesh.stir();
     ASSERT_TRUE(mesh.settles()) << "seed " << seed;
   }

@@ -87,11 +87,11 @@ TEST(NetworkLink, RefusesABlockOfAnEpochThatIsNeitherThisNorTheNext) {
 TEST(NetworkLink, RefusesCountsThatWouldOverflow) {
   for (const FrameHeader& header :
        {FrameHeader{.credit = UINT32_MAX}, FrameHeader{.credit = INT32_MAX},
-        FrameHeader{.credit = 1 << 27}, FrameHeader{.backlog = UINT32_MAX},
-        FrameHeader{.backlog = 1U << 31}}) {
+        FrameHeader{.credit = 1 << 27},
+        FrameHeader{.returned_credit = FrameHeader::most_returned_credit}}) {
     Fed fed;
     for (int frame = 0; frame < 17; ++frame) fed.feed(header);
-    EXPECT_EQ(fed.outcome(), LinkFault::damaged) << header.credit << ' ' << header.backlog;
+    EXPECT_EQ(fed.outcome(), LinkFault::damaged) << header.credit << ' ' << header.returned_credit;
   }
 }
 
@@ -101,7 +101,10 @@ TEST(NetworkLink, APeerThatAsksAndOffersWithoutMeasureGetsNoMoreThanItsShare) {
   fed.victim.out.is_cut = true;
   fed.victim.to_push = endless;
   for (int frame = 0; frame < 1000; ++frame) {
-    fed.feed({.credit = 100'000, .backlog = frame % 2 * 100'000U, .has_more = 1, .lost_blocks = 1});
+    fed.feed({.credit = 100'000,
+              .backlog = frame % 2 * unsigned{FrameHeader::most_backlog},
+              .has_more = 1,
+              .lost_blocks = 1});
     fed.run_for(latency);
   }
   EXPECT_EQ(fed.outcome(), LinkFault::none);

@@ -286,8 +286,7 @@ TEST(PlanRoutes, GoByLanesWhereEachProcessIsAGatewayAndHasRoomForThem) {
   }
   const Shape largest_shape = samples::uniform(256, 16);
   EXPECT_TRUE(PlanChecker(samples::uniform(64, 16), {}).plan().has_lanes());
-  EXPECT_FALSE(PlanChecker(largest_shape, {}).plan().has_lanes());
-  PlanChecker largest{largest_shape, {}, /*may_have_lanes=*/true};
+  PlanChecker largest{largest_shape, {}};
   ASSERT_TRUE(largest.plan().has_lanes());
   ASSERT_NO_FATAL_FAILURE(largest.check({0, 1, 17, 2049, 4095}));
 
