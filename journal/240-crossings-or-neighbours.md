@@ -11,6 +11,7 @@ At 1,000 x 192 route tables took 3.6 of the 8 MiB, and bursts were 20 KiB.
 A grid that crosses once within the limit is still chosen, so those plans are unchanged. Any other is weighed against the grids that cross less often,
 with as many neighbours as memory allows. A grid costs `mean crossings x (1 + 12 KiB / burst)`, where the burst is what gathers for a link at the
 poorest gateway. So one narrow node among many wide ones still joins another's group. Forced hops keep the old choice.
+So do jobs of up to 4,096 processes, which are promised at most 64 neighbours, unless each process is alone on its node. That leaves one cliff: 512 x 8 would need 71 to cross once.
 
 Beyond 16,384 processes the default bound grows with the cube root of the job, as the neighbours do. These are from `relay plan`.
 

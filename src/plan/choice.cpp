@@ -70,7 +70,7 @@ class Search {
     least_bytes_.reset();
     int limit = tuning::neighbour_limit(lineup_->size());
     auto best = best_within(bound_bytes, limit);
-    if (best && best->network_crossings > 1 && !options_.hops) {
+    if (best && best->network_crossings > 1 && may_have_more_neighbours()) {
       return cheapest_beside(std::move(*best), limit);
     }
     // A forced hop count may pass the limit, if no grid with that many hops keeps it.
@@ -99,6 +99,12 @@ class Search {
       if (auto best = best_of(std::move(tier), {bound_bytes, limit})) return best;
     }
     return std::nullopt;
+  }
+
+  bool may_have_more_neighbours() const {
+    const bool are_all_alone = lineup_->size() == node_count_;
+    return !options_.hops &&
+           (are_all_alone || lineup_->size() > tuning::largest_job_with_firm_limit);
   }
 
   Choice cheapest_beside(Choice best, int usual_limit) {

@@ -2,7 +2,7 @@
 // crossings, then the fewest hops that leave comfortable buffers, or else the largest buffers.
 //
 // If that one crosses more than once, it is weighed by cost against those that cross less often and
-// have more neighbours, and so shorter bursts, unless the hops were forced.
+// have more neighbours, and so shorter bursts. Forced hops and a firm limit rule that out.
 #pragma once
 
 #include <cstddef>

@@ -88,7 +88,8 @@ TEST(Plan, KeepsTheDefaultBoundAndPassesTheNeighbourLimitOnlyToSaveACrossing) {
     const int size = count % 2 == 0 ? most : 1 + static_cast<int>(random() % most);
     const Shape shape = samples::ragged(size, random);
     const Plan plan = plan_for(shape);
-    if (plan.network_crossings() == 0 || plan.network_crossings() == 3) {
+    const bool is_firm = size <= 4096 && shape.node_count() < size;
+    if (is_firm || plan.network_crossings() == 0 || plan.network_crossings() == 3) {
       ASSERT_LE(plan.max_neighbours(), size <= 4096 ? 64 : 96) << samples::describe(shape);
     }
     ASSERT_LE(plan.max_memory_bytes(), 8 * mib) << samples::describe(shape);
@@ -113,9 +114,9 @@ double gathered_bytes(const Plan& plan) {
 }
 
 TEST(Plan, HasNoCliffAsNodesAreAdded) {
-  for (const auto& [width, most_nodes] : {std::pair{4, 800}, {8, 1500}, {16, 3000}}) {
+  for (const auto& [width, most_nodes] : {std::pair{8, 1500}, {16, 3000}}) {
     double before = 0;
-    for (int nodes = 400; nodes <= most_nodes; nodes += nodes / 30) {
+    for (int nodes = 4096 / width + 1; nodes <= most_nodes; nodes += nodes / 30) {
       const Plan plan = plan_for(uniform(nodes, width));
       ASSERT_EQ(plan.network_crossings(), 1) << nodes << " x " << width;
       ASSERT_GT(gathered_bytes(plan), 0.9 * before) << nodes << " x " << width;
