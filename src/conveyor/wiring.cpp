@@ -115,7 +115,10 @@ SharedPool::Memory Wiring::memory_of(LinkId owner) const {
   const auto& mapping = mappings_.at({first_alike(owner.hop), owner.peer});
   if (plan_.has_lanes() && owner.hop == 0) return {mapping};
   if (plan_.has_lanes() && owner.hop != LinkId::tree) {
-    return {mapping, mapping->bytes().subspan(LanePool::bytes_for(LanePool{{mapping}}.sizes()))};
+    const LanePool::Sizes lanes = LanePool{{mapping}}.sizes();
+    return {mapping,
+            mapping->bytes().subspan(LanePool::bytes_for(lanes),
+                                     SharedPool::bytes_for(lanes.writers, plan_.buffers()))};
   }
   const std::size_t bytes = mapping->bytes().size() / pools_alike(owner.hop);
   return {mapping,
@@ -155,6 +158,7 @@ LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
       set.links.push_back(std::make_unique<UnmadeLink>());
     } else if (is_remote(peer)) {
       set.links.push_back(make_network_link({hop, peer}, *set.gateway, credit_bytes));
+      network_links_.push_back(set.links.back().get());
     } else if (set.intake) {
       set.links.push_back(std::make_unique<LoopbackLink>(set.intake));
     } else {
@@ -185,16 +189,14 @@ LinkSet Wiring::make_lanes(std::span<const Rank> peers) {
                    .sends_in_batches = policy_.moves_in_batches,
                    .outlasts_the_cache = is_hop_cold_[0]}));
   }
-  for (const auto [gateway, exit] : lanes_) {
-    set.links.push_back(std::make_unique<LaneLink>(outlets[gateway], exit));
-  }
   intake_ =
       std::make_shared<LaneIntake>(lane_pool_, std::move(wakers),
                                    LaneIntake::Settings{.wakes_in_turn = policy_.moves_in_batches,
                                                         .patience = policy_.longest_wait,
                                                         .promise_lasts = policy_.promise_lasts()});
-  for (int place = 0; place < std::ssize(outlets); ++place) {
-    outlets[place]->wake_gateway_later = [intake = intake_, place] { intake->wake_later(place); };
+  const auto lane_writer = intake_->serve_outlets(outlets);
+  for (const auto [gateway, exit] : lanes_) {
+    set.links.push_back(std::make_unique<LaneLink>(outlets[gateway], exit, lane_writer));
   }
   // Until a gateway says otherwise. One that serves only its own node has none.
   intake_->set_burst(std::max(lane_pool_->sizes().shared_blocks() / 2, 1));
@@ -259,7 +261,6 @@ std::shared_ptr<const Doorbell> Wiring::meet_neighbour(LinkId id) {
 
 std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
                                                 std::size_t credit_bytes) {
-  has_sockets_ = true;
   std::unique_ptr<Channel> connection = std::move(parts_->at(id).connection);
   os::Socket& socket = connection->socket();
   // Nothing may follow the end of a burst to show that a packet was lost.

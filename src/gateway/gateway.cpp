@@ -17,6 +17,7 @@ constexpr Duration acknowledgement_delay = 40ms;
 constexpr Duration loss_look_interval = 100ms;
 /// On a shared core, each process adds this to the interval.
 constexpr Duration loss_look_share = 5ms;
+constexpr int links_in_a_sample = 3;
 constexpr Duration shortest_look_interval = 50us;
 constexpr Duration longest_look_interval = 100ms;
 
@@ -65,6 +66,7 @@ void Gateway::set_time(Time now) {
   const Time before = std::exchange(now_, now);
   if (now < before + cooling_time) return;
   for (const NetworkLink* const link : links_) fetch(std::as_bytes(std::span{link, 1}));
+  for (const NetworkLink* const link : links_) __builtin_prefetch(link->stream_.get());
 }
 
 Time Gateway::serve() {
@@ -72,9 +74,11 @@ Time Gateway::serve() {
     while (link->read_frame()) {
     }
     link->continue_writing();
+    link->take_up_offer();
   }
   const Time next_release = release_chains();
   const Time next_grant = grant_credit();
+  offer_credit();
   const Time next_send = send_bursts();
   for (NetworkLink* const link : links_) {
     if (link->has_news()) link->transmit(0);
@@ -180,8 +184,7 @@ Time Gateway::grant_credit() {
   }
   if (!is_anyone_asking) return never;
 
-  grants_.start_count(now_, window_.blocks(), window_.part());
-  for (NetworkLink* const link : links_) grants_.count(link->granted_);
+  count_grants();
   for (std::size_t visited = 0; visited < links_.size(); ++visited) {
     NetworkLink& link = *links_[next_to_grant_];
     if (const int wanted = link.blocks_asked_for(); wanted > 0) {
@@ -196,8 +199,28 @@ Time Gateway::grant_credit() {
     }
     next_to_grant_ = (next_to_grant_ + 1) % links_.size();
   }
-  const auto is_asking = [](const NetworkLink* link) { return link->blocks_asked_for() > 0; };
-  return std::ranges::any_of(links_, is_asking) ? grants_.next_stall() : never;
+  return std::ranges::any_of(links_, &NetworkLink::is_asked) ? grants_.next_stall() : never;
+}
+
+/// With an offer two bursts take three messages: the request, the peer's burst with its grant, and
+/// this end's burst. That matters where each message costs a wake-up.
+void Gateway::offer_credit() {
+  if (settings_.processes_per_core == 1 || window_.is_congested()) return;
+  for (NetworkLink* const link : links_) {
+    const int blocks = link->blocks_worth_offering();
+    if (blocks == 0 || blocks > window_.part() ||
+        std::ranges::any_of(links_, &NetworkLink::is_asked))
+      continue;
+    count_grants();
+    if (!grants_.admit_offer(link->granted_, blocks)) return;
+    link->grant(blocks);
+    link->is_grant_urgent_ = link->is_grant_an_offer_ = true;
+  }
+}
+
+void Gateway::count_grants() {
+  grants_.start_count(now_, window_.blocks(), window_.part());
+  for (NetworkLink* const link : links_) grants_.count(link->granted_);
 }
 
 Time Gateway::send_bursts() {
@@ -225,7 +248,7 @@ Time Gateway::send_bursts() {
   }
   const std::uint64_t activity_before = activity_;
   for (std::optional<std::uint64_t> seen; std::exchange(seen, activity_) != activity_;) {
-    for (NetworkLink* const link : links_) link->look_at_acknowledgements();
+    look_at_acknowledgements();
     if (send_within_quota()) return never;
   }
 
@@ -235,11 +258,29 @@ Time Gateway::send_bursts() {
   return next_look_;
 }
 
+/// A link that is within its standing blocks is in no other's way, unless the window is the limit.
+void Gateway::look_at_acknowledgements() {
+  for (NetworkLink* const link : links_) {
+    if (window_.is_congested() || link->unacknowledged_.blocks > sizes().standing ||
+        link->blocks_ready() > 0) {
+      link->look_at_acknowledgements();
+    }
+  }
+}
+
+/// Congestion shows on most links at once. So until one has shown a loss, a few stand for all.
 void Gateway::look_for_losses() {
   if (now_ < next_look_for_losses_) return;
   next_look_for_losses_ =
       now_ + std::max<Duration>(loss_look_interval, settings_.processes_per_core * loss_look_share);
-  for (NetworkLink* const link : links_) link->look_for_losses();
+  int looks = 0;
+  for (std::size_t visited = 0; visited < links_.size(); ++visited) {
+    NetworkLink& link = *links_[next_to_look_at_++ % links_.size()];
+    if (link.looks_for_losses_left_ == 0) continue;
+    link.look_for_losses();
+    has_seen_a_loss_ |= link.lost_blocks_seen_ > 0;
+    if (++looks >= links_in_a_sample && !has_seen_a_loss_) return;
+  }
 }
 
 /// Pacing costs a timer and a wake-up for each large packet, but spares a shallow queue.

@@ -52,6 +52,10 @@ class NetworkLink final : public LaneExit {
   int backlog() const { return due_blocks_ + (is_tail_due_ ? 1 : 0); }
   /// How many of those could leave now, as far as this link goes.
   int blocks_ready() const { return is_writing() ? 0 : std::min(backlog(), credit_); }
+  /// Spends the credit that the peer has offered on what is being held back, if that is worth it.
+  void take_up_offer();
+  /// Offered credit that is due back.
+  int credit_to_return() const;
   /// Whether the peer needs to hear something even if no block can carry it.
   bool has_news() const;
   /// Sends frames with that many blocks, or one with none.
@@ -82,9 +86,12 @@ class NetworkLink final : public LaneExit {
 
   /// How many blocks the peer is waiting to be granted.
   int blocks_asked_for() const { return peers_backlog_ - peers_credit_; }
+  bool is_asked() const { return blocks_asked_for() > 0; }
   /// Standing credit that the peer has used, and could have again.
   int standing_owed() const;
   void grant(int blocks);
+  /// If this end is about to ask for a burst: how long a one the peer is likely to have for it.
+  int blocks_worth_offering() const;
   /// Returns whether it read a whole frame.
   bool read_frame();
   bool accept_header();
@@ -120,6 +127,8 @@ class NetworkLink final : public LaneExit {
   std::uint64_t unpacked_blocks_ = 0;
 
   int credit_ = 0;
+  /// Of that, until it has been used or returned.
+  int offered_credit_ = 0;
   Claim unacknowledged_;
   int looks_for_losses_left_ = 0;
   /// Since the stream began: as the last look had it, and as far as is certain.
@@ -133,6 +142,7 @@ class NetworkLink final : public LaneExit {
   int untold_receipts_ = 0;
   std::uint8_t untold_losses_ = 0;
   bool is_grant_urgent_ = false;
+  bool is_grant_an_offer_ = false;
 
   /// The peer's credit, and the blocks that have arrived and are not yet released.
   Claim granted_;
