@@ -10,3 +10,5 @@ many start at once. The [sparse mesh](113-a-sparse-mesh.md) dials most peers onl
    what does each cost? This also tries the series before the large run, which costs six times as much.
 2. On 1,000: does the job start within a minute with `--min-nodes 950`, verify a phase at 0.6 of raw TCP, tell a kill within 5 s,
    and finish a resumed phase through a destroyed machine?
+
+No more than 500 machines could be had on the day, so the second question is put to those, with `--min-nodes 475`.
