@@ -55,6 +55,23 @@ void enter_into(Custody& custody, const std::shared_ptr<Store>& store) {
   custody.stores.push_back(store);
 }
 
+void take_up_inheritance(Custody& custody, Store& store) {
+  const std::shared_ptr<Store> inherited = std::exchange(custody.inherited, nullptr);
+  if (!inherited) return;
+  inherited->options = std::move(store.options);
+  inherited->weight = store.weight;
+  inherited->restores = store.restores;
+  store = std::move(*inherited);
+}
+
+void require_witness(std::span<const Inventory> by_rank, const Directory& directory) {
+  if (!std::ranges::all_of(by_rank, &Inventory::is_disk_unproven)) return;
+  throw Error(concat("only new hosts are left, which can't tell whether ",
+                     directory.path().string(),
+                     " has the job's last commit. Check that it is the shared directory, and "
+                     "start a new job, which will go on from it"));
+}
+
 }  // namespace
 
 Keeper::Keeper(const std::shared_ptr<Store>& store, Updates& updates, detail::KeptValues values)
@@ -67,6 +84,7 @@ Keeper::Keeper(const std::shared_ptr<Store>& store, Updates& updates, detail::Ke
       saver_(job_, store_, exchange_),
       makers_(order_makers(nodes_of(job_))),
       receipts_(makers_) {
+  times_.note("connecting");
   if (!store_.options.directory.empty()) directory_.emplace(store_.options.directory);
   enter_into(job_.custody(), store);
   // Any other process can't know what was committed before it came.
@@ -131,12 +149,15 @@ void Keeper::restore() {
 }
 
 void Keeper::run_restore() {
+  times_.resume();
+  if (!store_.untold_error) take_up_inheritance(job_.custody(), store_);
   restore_number_ = ++store_.restores;
   if (store_.untold_error) std::rethrow_exception(store_.untold_error);
   list_parts();
   for (const auto& [serial, held] : store_.commits) require_same_order(held.names);
   if (restore_once()) restore_once();
   updates_.are_owners_settled_ = true;
+  times_.report(job_, "the restore");
 }
 
 Inventory Keeper::own_inventory() {
@@ -145,6 +166,7 @@ Inventory Keeper::own_inventory() {
   Inventory own = take_inventory(store_, setup);
   own.knows_all_claims = own.commits.empty() && job_.first_generation() == 0;
   if (own.knows_all_claims) own.all_claims = job_.claims_heard();
+  own.is_disk_unproven = job_.custody().is_host_new && job_.custody().lineages == 0;
   own.needs_same_owners = updates_.are_owners_settled_;
   for (const auto& [number, part] : updates_.kept_parts(/*is_scratch=*/true)) {
     own.needs_same_owners |= part->follows_map && part->entries() > 0;
@@ -160,7 +182,10 @@ std::pair<RestorePlan::Choice, RestorePlan::Orders> Keeper::agree_on_plan() {
     inventories.push_back(decode<Inventory>(bytes));
   }
   // The next epoch is a broadcast with or without a directory, so all hear of a difference there.
-  if (job_.rank() == 0) require_same_setup(inventories);
+  if (job_.rank() == 0) {
+    require_same_setup(inventories);
+    if (directory_ && !store_.options.may_start_afresh) require_witness(inventories, *directory_);
+  }
   try {
     if (directory_) claim_directory(inventories);
   } catch (const Error& error) {
@@ -177,7 +202,7 @@ std::pair<RestorePlan::Choice, RestorePlan::Orders> Keeper::agree_on_plan() {
     RestorePlan plan = plan_restore(inventories, directory_, job);
     const std::uint64_t generation = job_.generation();
     if (plan.choice.lineage == 0)
-      plan.choice.lineage = generation << 32 | ++job_.custody().lineages;
+      plan.choice.lineage = generation << 32 | (job_.custody().lineages + 1);
     // After the choice, which may be a commit whose publisher did not live to sync its name.
     if (directory_) directory_->make_durable();
     choice = encode(plan.choice);
@@ -192,6 +217,8 @@ void Keeper::adopt(const RestorePlan::Choice& choice) {
   next_serial_ = choice.next_serial;
   has_gone_back_ |= choice.goes_back;
   store_.lineage = choice.lineage;
+  std::uint32_t& lineages = job_.custody().lineages;
+  lineages = std::max(lineages, static_cast<std::uint32_t>(choice.lineage));
   store_.first_state = choice.first_state;
   // A job that goes on from a directory makes no commit of no phases. Its values are still the
   // first ones, since a process that had loaded others would have passed those on.
@@ -214,6 +241,7 @@ bool Keeper::restore_once() {
   const auto [choice, orders] = agree_on_plan();
   align_values();
   adopt(choice);
+  times_.note("planning");
 
   Dealer dealer{job_, store_, parts_, choice, orders.tasks};
   if (choice.source != Source::nothing) {
@@ -223,7 +251,9 @@ bool Keeper::restore_once() {
   if (choice.source != Source::nothing && choice.source != Source::first_values) {
     empty_containers(choice);
     if (choice.source != Source::disk) repair(exchange_, store_, choice.manifest, orders.repair);
+    times_.note("repairing");
     dealer.deal_out(exchange_, directory_);
+    times_.note("dealing");
   }
   // A job that was killed may have left two commits, and there may be no room for a third.
   if (directory_ && job_.rank() == 0) directory_->remove_older(claim_);
@@ -235,6 +265,7 @@ bool Keeper::restore_once() {
   } else {
     commit_anew(choice, dealer);
   }
+  times_.note("saving");
   if (choice.commits_attempts &&
       have_added_much(choice.attempts, choice.manifest.attempts.size())) {
     note_progress();
