@@ -184,7 +184,7 @@ LinkSet Wiring::make_lanes(std::span<const Rank> peers) {
                    .writer = writer,
                    .wake_gateway = wakers.back(),
                    .sends_in_batches = policy_.moves_in_batches,
-                   .outlasts_the_cache = is_hop_cold_[0]}));
+                   .outlasts_the_cache = is_hop_cold_[0] && XK("ST0", 1)}));
   }
   // With few lanes, a turn costs little to begin, and every lane soon has a full block.
   constexpr std::size_t few_lanes = 64;
@@ -239,7 +239,7 @@ std::unique_ptr<Link> Wiring::make_shared_link(LinkId id) {
   const bool carries_items = id.hop != LinkId::tree;
   const SharedLink::Settings settings{.block_bytes = buffers.block_bytes,
                                       .sends_in_batches = carries_items && policy_.moves_in_batches,
-                                      .outlasts_the_cache = carries_items && is_hop_cold_[id.hop]};
+                                      .outlasts_the_cache = carries_items && is_hop_cold_[id.hop] && XK("ST2", 1)};
   const SharedLink::End self{generation_.self, pools_[id.hop]};
   if (id.peer == generation_.self)
     return std::make_unique<SharedLink>(self, self, nullptr, settings);

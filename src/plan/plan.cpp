@@ -1,3 +1,4 @@
+#include "os/xknob.hpp"
 #include "plan/plan.hpp"
 
 #include <algorithm>
@@ -72,7 +73,7 @@ std::uint64_t Plan::fingerprint() const {
 }
 
 bool Plan::lends_bursts() const {
-  return has_lanes() && fabric_ == Fabric::tcp && buffers().frame_bytes > 2 * page_bytes;
+  return has_lanes() && fabric_ == Fabric::tcp && buffers().frame_bytes > XK("LEND", 2) * page_bytes;
 }
 
 Routes Plan::routes_of(Rank rank) const {

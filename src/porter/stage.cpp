@@ -1,3 +1,4 @@
+#include "os/xknob.hpp"
 #include "porter/stage.hpp"
 
 #include <algorithm>
@@ -19,7 +20,7 @@ std::span<std::byte> Stage::open(std::span<std::byte> room, std::size_t record_b
   room_ = room;
   copied_bytes_ = 0;
   waiting_ = buffer_.data() + reinterpret_cast<std::uintptr_t>(room.data()) % line_bytes;
-  whole_window_bytes_ = window_bytes / record_bytes * record_bytes;
+  whole_window_bytes_ = (room.size() < 8192 ? XK("SW", 1024) : window_bytes) / record_bytes * record_bytes;
   return window_from(waiting_);
 }
 
