@@ -1,4 +1,6 @@
 // The calls of arrays, hash maps, sets, lists and gathers, also through thread handles.
+#include <malloc.h>
+
 #include <algorithm>
 #include <array>
 #include <numeric>
@@ -38,6 +40,8 @@ void time_gather(Trial& trial, const std::string& kind, auto& gather, const auto
   trial.time_each(kind + " ask, key by key", [&](Word key) { gather.ask(key); });
   trial.time(kind + " take_answers", [&] { answers = gather.take_answers(); });
   check(std::exchange(answers, {}), std::identity{});
+  // Or the next allocation would pay for sorting all the lists that were just freed.
+  if constexpr (requires { gather.take_flat_answers(); }) ::malloc_trim(0);
 
   decltype(gather.take_optional_answers()) optionals;
   trial.time_phase(kind + " ask", [&] { gather.ask(trial.keys()); });
