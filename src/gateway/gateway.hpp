@@ -87,6 +87,9 @@ class Gateway {
   Time release_chains();
   Time grant_credit();
   Time send_bursts();
+  void offer_credit();
+  void count_grants();
+  void look_at_acknowledgements();
   void look_for_losses();
   void pace_if_congested();
   Duration shortest_wait_for_acknowledgements() const;
@@ -118,6 +121,8 @@ class Gateway {
   CongestionWindow window_;
   bool is_paced_ = false;
   Time next_look_for_losses_{};
+  std::size_t next_to_look_at_ = 0;
+  bool has_seen_a_loss_ = false;
   std::size_t next_to_grant_ = 0;
 };
 

@@ -4,8 +4,8 @@
 
 namespace relay {
 
-LaneLink::LaneLink(std::shared_ptr<LaneOutlet> outlet, int exit)
-    : outlet_(std::move(outlet)), pool_(*outlet_->pool), exit_(exit) {}
+LaneLink::LaneLink(std::shared_ptr<LaneOutlet> outlet, int exit, std::shared_ptr<LaneWriter> writer)
+    : outlet_(std::move(outlet)), writer_(std::move(writer)), pool_(*outlet_->pool), exit_(exit) {}
 
 std::span<std::byte> LaneLink::reserve() {
   if (block_ == LanePool::no_block && !take_block()) {
@@ -14,6 +14,7 @@ std::span<std::byte> LaneLink::reserve() {
     if ((pool_.waiting(exit_).load() & own_bit()) != 0) return {};
     pool_.waiting(exit_) |= own_bit();
     is_waiting_ = true;
+    if (writer_) writer_->note_refusal();
     if (!pool_.is_refill_coming()) wake_gateway();
     if (!take_block()) return {};
   }
@@ -36,12 +37,10 @@ bool LaneLink::take_block() {
 
 Holding LaneLink::send(std::size_t bytes, SendReason reason) {
   // A gateway that sees a block sees the promise before it, and all blocks before its end.
-  if (reason != SendReason::last && !std::exchange(is_streaming_, true) &&
-      outlet_->streams++ == 0) {
-    pool_.streaming() |= own_bit();
-  }
+  if (reason != SendReason::last && !std::exchange(is_streaming_, true)) outlet_->begin_stream();
+  if (is_streaming_ && writer_) writer_->note_promise();
   const bool is_cause_to_send = bytes > 0 && seal(bytes, reason == SendReason::full);
-  if (reason == SendReason::last && std::exchange(is_streaming_, false)) return end_stream();
+  if (reason == SendReason::last) return send_last(/*has_sealed=*/bytes > 0);
   if (reason == SendReason::overdue) {
     outlet_->wake_gateway_later();
     return Holding::nothing;
@@ -74,17 +73,17 @@ bool LaneLink::seal(std::size_t bytes, bool is_full) {
   return pool_.seal(block);
 }
 
-/// A porter ends the streams of all its lanes together, so the last of them speaks for the rest.
-Holding LaneLink::end_stream() {
-  if (--outlet_->streams > 0) return Holding::nothing;
-  const bool do_others_stream = (pool_.streaming() &= ~own_bit()) != 0;
-  // Streams tend to end at about the same time, and the last of them wakes the gateway for all. But
-  // the others may be asleep, waiting for their turn after this one.
-  bool may_hold = outlet_->sends_in_batches && do_others_stream;
-  for (int exit = 0; may_hold && exit < pool_.sizes().exits; ++exit) {
-    may_hold = pool_.waiting(exit).load() == 0;
-  }
-  return may_hold ? Holding::begun : wake_gateway();
+Holding LaneLink::send_last(bool has_sealed) {
+  if (writer_) writer_->note_end_of_stream();
+  const bool was_streaming = std::exchange(is_streaming_, false);
+  const Holding holding = was_streaming ? outlet_->end_stream() : Holding::nothing;
+  // The writer's own promise ends last, when its turn does.
+  if (writer_ && writer_->has_promised_all() && (was_streaming || has_sealed))
+    return Holding::begun;
+  if (was_streaming) return holding;
+  if (!outlet_->sends_in_batches) return wake_gateway();
+  outlet_->wake_gateway_later();
+  return Holding::nothing;
 }
 
 Holding LaneLink::wake_gateway() const {
