@@ -174,7 +174,7 @@ bool NetworkLink::has_news() const {
   const bool has_stream_begun = !told_has_more_ && blocks_held_back() > 0;
   const bool has_stream_ended = told_has_more_ && !has_more_ && backlog() == 0;
   return must_ask || has_stream_begun || has_stream_ended || is_grant_urgent_ ||
-         untold_receipts_ > 0;
+         (untold_receipts_ > 0 && (!has_more_ || gateway_.now() >= receipt_at_ + TRIAL(LR, 0) * 1ms));
 }
 
 void NetworkLink::transmit(int blocks) {
@@ -491,6 +491,7 @@ void NetworkLink::accept_frame() {
   peer_has_more_ = header_.has_more != 0;
   granted_.in_flight -= header_.blocks;
   if (header_.wants_acknowledgement) stream_->acknowledge();
+  if (untold_receipts_ == 0) receipt_at_ = gateway_.now();
   untold_receipts_ += header_.wants_receipt;
   granted_.moved_at = gateway_.now();
   gateway_.window().note_moved(header_.blocks);

@@ -133,6 +133,7 @@ class NetworkLink final : public LaneExit {
   int told_backlog_ = 0;
   int untold_credit_ = 0;
   int untold_receipts_ = 0;
+  Time receipt_at_{};
   std::uint8_t untold_losses_ = 0;
   bool is_grant_urgent_ = false;
 
