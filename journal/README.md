@@ -19,11 +19,11 @@ The first whole version is commit d4a1f91, tagged `baseline`. Later versions are
 | K-mers | [counting](30-counting.md), [sharing gzip](31-sharing-gzip.md), [compaction](32-compaction.md), [recovery and output](33-recovery-and-output.md), [what is refused](99-what-relay-kmer-refuses.md), [more passes](210-more-passes.md), [counts to reuse](211-counts-to-reuse.md), [input as it comes](212-input-as-it-comes.md), [against kmc and fastk](213-against-kmc-and-fastk.md) |
 | Python | [batches, turns and leaving](54-python.md), [rules, not guesses](97-python-takes-rules-not-guesses.md) |
 | Documents | [a manual, not a record](310-a-manual-not-a-record.md) |
-| Scale | [what broke](40-scale.md) |
+| Scale | [what broke](40-scale.md), [what a start costs](300-what-a-start-costs.md), [one roster a node](301-one-roster-a-node.md), [domains and interfaces](302-domains-and-interfaces.md) |
 
 ## Independent checks
 
-Each record is by a model that had written none of the code: [the promises with notices](verification/promises-with-notices.md), [the promises with parity](verification/promises-with-parity.md), [commits](verification/commits.md), [exit codes](verification/exit-codes.md), [job names](verification/job-names.md), [kmer refusals](verification/kmer-refusals.md), [lists](verification/lists.md), [the promises](verification/promises.md), [python and threads](verification/python-and-threads.md), [statistics](verification/statistics.md), [stored types and formats](verification/stored-types-and-formats.md), [the ten rules again](verification/the-ten-rules-again.md).
+Each record is by a model that had written none of the code: [the promises with joins](verification/promises-with-joins.md), [the promises with notices](verification/promises-with-notices.md), [the promises with parity](verification/promises-with-parity.md), [commits](verification/commits.md), [exit codes](verification/exit-codes.md), [job names](verification/job-names.md), [kmer refusals](verification/kmer-refusals.md), [lists](verification/lists.md), [the promises](verification/promises.md), [python and threads](verification/python-and-threads.md), [statistics](verification/statistics.md), [stored types and formats](verification/stored-types-and-formats.md), [the ten rules again](verification/the-ten-rules-again.md).
 
 Three longer records are also by models: [how each promise is checked](verification/each-promise.md), [the numbered list of promises](verification/list-of-promises.md), and [the fault tests that changed with the agents](verification/fault-tests-for-agents.md).
 

@@ -5,6 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "updates/pending_sums.hpp"
+
 namespace relay::detail {
 namespace {
 
@@ -23,23 +25,30 @@ Chute::Chute(Updates& updates, Reach reach, const UpdateOptions& options)
     : updates_(updates),
       work_flag_(updates.work_flag_),
       reach_(reach),
+      label_(options.conveyor.label),
       backlog_(options.overflow_bytes.value_or(default_overflow_bytes(reach)),
                /*may_grow=*/!options.overflow_bytes),
       set_aside_(
           std::min(options.overflow_bytes.value_or(spool_memory_bytes), spool_memory_bytes)) {
   updates_.add(*this);
-  ConveyorBase::set_making_container(updates_.job(), true);
 }
 
 Chute::~Chute() {
-  // Its conveyor may have thrown.
-  ConveyorBase::set_making_container(updates_.job(), false);
   updates_.remove(*this);
 }
 
-void Chute::note_connected() {
-  ConveyorBase::set_making_container(updates_.job(), false);
-  conveyor().set_keeper([this](std::size_t allowance_bytes) { return keep_up(allowance_bytes); });
+bool Chute::is_in_handler() const {
+  return updates_.state_ == Updates::State::in_handler;
+}
+
+Chute::Terms Chute::terms() const {
+  Terms terms{.revision = updates_.family_.revision,
+              .gives_notice = this == updates_.chutes_.back()};
+  if (this != updates_.leader_) return terms;
+  for (const Chute* const other : updates_.chutes_) {
+    if (other != this && other->is_mailbox()) terms.followers.push_back(other);
+  }
+  return terms;
 }
 
 Room Chute::keep_up(std::size_t allowance_bytes) {
@@ -57,12 +66,28 @@ Room Chute::keep_up(std::size_t allowance_bytes) {
   return backlog_.may_grow() ? Room::not_within_the_allowance : Room::none;
 }
 
+void Chute::allow_sums(AdditionLayout layout) {
+  if (layout.key_bytes <= AdditionLayout::most_key_bytes &&
+      layout.amount_bytes <= sizeof(std::uint64_t) && backlog_.may_grow()) {
+    addition_ = layout;
+  }
+}
+
+/// A resumable phase counts each sender's updates, and they may come before it has begun here.
+bool Chute::may_sum() const {
+  return addition_ && !updates_.has_had_state_;
+}
+
 bool Chute::may_set_aside() const {
   const std::size_t limit = backlog_.may_grow() ? allowance_bytes_ : backlog_.capacity_bytes();
-  return !updates_.has_given_up_ && set_aside_.used_bytes() < limit;
+  return !updates_.has_given_up_ && (set_aside_.used_bytes() < limit || may_sum());
 }
 
 void Chute::set_aside(Rank from, std::span<const std::byte> item) {
+  if (!sums_ && may_sum() && set_aside_.used_bytes() >= allowance_bytes_) {
+    sums_ = std::make_unique<PendingSums>(*addition_);
+  }
+  if (sums_) return sums_->add(item);
   if (set_aside_.push(from, item)) return;
   const std::size_t used_bytes = set_aside_.used_bytes();
   // First, since the message takes memory too.
@@ -87,24 +112,31 @@ std::optional<Backlog::Entry> Chute::oldest_set_aside() {
 
 bool Chute::deliver_set_aside(const std::function<void(Backlog::Entry)>& handle) {
   constexpr int most_in_a_turn = 16384;
-  conveyor().note_work();
-  for (int count = 0; count < most_in_a_turn && has_set_aside() && !should_yield(); ++count) {
+  notes().has_worked = true;
+  for (int count = 0; count < most_in_a_turn && !set_aside_.empty() && !should_yield(); ++count) {
     const std::optional<Backlog::Entry> entry = oldest_set_aside();
     if (!entry) return false;
     handle(*entry);
     work_flag_.raise();
     set_aside_.pop();
   }
+  // All in one turn, so that the program never sees an update without those that came before it.
+  if (sums_ && set_aside_.empty()) {
+    std::exchange(sums_, nullptr)
+        ->for_each([&, self = updates_.job().rank()](std::span<const std::byte> item) {
+          handle({self, item});
+          work_flag_.raise();
+        });
+  }
   return !has_set_aside() && !should_yield();
 }
 
-bool Chute::replay_set_aside(const std::function<void()>& pull_one) {
-  const std::optional<Backlog::Entry> oldest = oldest_set_aside();
-  if (!oldest) return false;
-  std::vector<std::byte> record(oldest->item.size() + window_slack_bytes);
+bool Chute::replay_set_aside(const std::function<void(const std::byte*, Rank)>& replay) {
+  std::vector<std::byte> record;
   return deliver_set_aside([&](Backlog::Entry entry) {
+    record.resize(entry.item.size() + window_slack_bytes);
     std::ranges::copy(entry.item, record.begin());
-    conveyor().replay(record.data(), entry.item.size(), entry.target, pull_one);
+    replay(record.data(), entry.target);
   });
 }
 
@@ -138,7 +170,7 @@ void Chute::send_from_program(Rank target, std::span<const std::byte> item) {
       // The first turn shows which of the other chutes the program is streaming to.
       if (has_waited) {
         updates_.note_wait_for(*this);
-        conveyor().note_caller(CallerKind::awaits_items);
+        notes().caller = CallerKind::awaits_items;
       }
       updates_.take_turn(has_waited ? Updates::Turn::in_a_wait : Updates::Turn::single);
     }
@@ -224,7 +256,7 @@ void Chute::deliver_and_catch_up() {
   deliver();
   if (!wants_to_close_ || !has_deferred_work()) return;
   deferred_work_->catch_up();
-  conveyor().note_work();
+  notes().has_worked = true;
 }
 
 void Chute::update_clearance() {

@@ -32,6 +32,7 @@ struct JobOptions {
   std::optional<PortRange> port_range;
   /// RELAY_INTERFACE. Listen on the address that this host has on that interface, such as "ib0", or
   /// in that subnet, such as "10.1.0.0/16". Commas separate alternatives. listen_address wins.
+  /// "ib0+ib1" deals both out among the processes of a node.
   std::optional<std::string> interface;
 };
 
@@ -46,6 +47,8 @@ struct BufferSizes {
   /// Each link to another node brings its process four times this, for its pools and for what its
   /// grants let the kernel hold.
   std::size_t socket_bytes = 0;
+
+  bool operator==(const BufferSizes&) const = default;
 };
 
 /// What carries items between nodes. See docs/fabrics.md.
@@ -82,6 +85,8 @@ struct ConveyorOptions {
   /// only the program knows what its items mean. Set it if two conveyors have items of one size.
   /// See journal/58-feedback-and-misuse.md.
   std::uint64_t label = 0;
+
+  bool operator==(const ConveyorOptions&) const = default;
 };
 
 struct RegroupOptions {
