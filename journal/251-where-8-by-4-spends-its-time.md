@@ -16,10 +16,11 @@ from single profiles on 32 threads of Zen 3. The switches and the profiler are i
 | The kernel's copies | 2.0 | 6.8 | 2.3 | 2.9 |
 | The rest of the kernel | 4.5 | 8.9 | 9.6 | 7.0 |
 
+Each column is the better of two runs, or as good: the others gave 1,366, 861, 936 and 944.
 The last two columns also [sort in batches](250-sorting-in-batches.md), and have their pools rounded up to huge pages, which passes the bound.
 
 So of the 15 ns between the first two, **9 are the kernel's**, 3 the sort and the checksums, and 1.6 waiting. Without `splice` the prototype, in its best form, gives only 903 to 937.
-With it, a cell for each target gives 1,336 to 1,596, where tags give 1,245 to 1,430. Both pin their processes alike. The slow tail is no cause: the median process had pushed
+With it, a cell for each target gives 1,336 to 1,596, where tags give 1,245 to 1,430. Both pin their processes. The slow tail is no cause: the median process had pushed
 its last item at 0.92 of our phase, and at 0.86 to 0.89 of the prototype's.
 
 ## The options
