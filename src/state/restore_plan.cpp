@@ -140,8 +140,8 @@ bool does_commit_of_attempts_pay(const Census& commit, const Census& latest,
   const bool is_cheap_to_write =
       !options.directory.empty() && part_bytes < options.large_part_bytes;
   if (is_cheap_to_write || earlier.size() >= most_uncommitted_attempts) return true;
-  // It would only save a second loss its own keys' share, and most phases have no second.
-  if (latest.manifest.attempts.empty()) return false;
+  // After a hand-over the commit needs no repair, so to keep it costs nothing.
+  if (std::ssize(latest.salvaged) == latest.manifest.ranks) return false;
   return part_bytes * latest.salvaged.size() <= updates * bytes_worth_an_update;
 }
 
