@@ -55,6 +55,15 @@ void enter_into(Custody& custody, const std::shared_ptr<Store>& store) {
   custody.stores.push_back(store);
 }
 
+struct TakeOver {
+  Claim claim = no_claim;
+  /// Rank 0 may be a newcomer, which sees only a copy of the directory.
+  Rank claimer = 0;
+  std::vector<Claim> predecessors;
+
+  static auto fields(auto& self) { return std::tie(self.claim, self.claimer, self.predecessors); }
+};
+
 void take_up_inheritance(Custody& custody, Store& store) {
   const std::shared_ptr<Store> inherited = std::exchange(custody.inherited, nullptr);
   if (!inherited) return;
@@ -331,13 +340,16 @@ void Keeper::commit_anew(const RestorePlan::Choice& choice, Dealer& dealer) {
 
 void Keeper::claim_directory(std::span<const Inventory> by_rank) {
   const bool is_lead = job_.rank() == 0;
-  std::vector<Claim> predecessors;
-  Claim drawn = no_claim;
+  TakeOver order;
   if (is_lead) {
-    predecessors = find_predecessors(by_rank);
-    if (!directory_->is_read_only()) drawn = draw_claim(job_.run_key());
+    order.predecessors = find_predecessors(by_rank);
+    if (!directory_->is_read_only()) order.claim = draw_claim(job_.run_key());
+    const auto is_veteran = [](const Inventory& held) { return !held.commits.empty(); };
+    const auto veteran = std::ranges::find_if(by_rank, is_veteran);
+    if (veteran != by_rank.end()) order.claimer = static_cast<Rank>(veteran - by_rank.begin());
   }
-  claim_ = decode<Claim>(exchange_.broadcast(encode(drawn)));
+  order = decode<TakeOver>(exchange_.broadcast(encode(order)));
+  claim_ = order.claim;
   // A job that can only read can undo nothing.
   if (claim_ == no_claim) return;
   store_.claims.push_back(claim_);
@@ -345,15 +357,15 @@ void Keeper::claim_directory(std::span<const Inventory> by_rank) {
   // Now any survivor will know the claim for its own job's. And rank 0 was still in the job after
   // it had looked, so none of its predecessors is the claim of those who went on without it.
   exchange_.barrier();
-  if (is_lead) directory_->take_over(claim_, predecessors);
+  if (job_.rank() == order.claimer) directory_->take_over(claim_, order.predecessors);
   exchange_.barrier();
 
   if (!directory_->has_claim(claim_)) {
-    throw MisuseError(
-        concat(directory_->path().string(),
-               " is not the directory that rank 0 sees, or another job has just taken "
-               "it over. Every process must see the same directory, so on a cluster "
-               "it must be on a shared file system"));
+    throw MisuseError(concat(directory_->path().string(), " is not the directory that rank ",
+                             order.claimer,
+                             " sees, or another job has just taken "
+                             "it over. Every process must see the same directory, so on a cluster "
+                             "it must be on a shared file system"));
   }
   store_.claims = {claim_};
   exchange_.barrier();

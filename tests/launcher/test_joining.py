@@ -100,6 +100,21 @@ class Joining(GatedTest):
     def test_and_one_with_an_empty_disk(self):
         self.join_with_another_disk(lambda shared, own: own.mkdir())
 
+    def test_and_the_first_host_if_it_comes_back_with_a_recent_copy(self):
+        shared, own = self.folder / "shared", self.folder / "own"
+        self.start_job(3, "--checkpoint-dir", shared)
+        self.crash([0])
+        self.hold("making", 2, [1, 2])
+        self.release()
+        self.wait_for("held making 2", [1, 2])
+        shutil.copytree(shared, own)
+        self.join(0, self.address_by(1), "--checkpoint-dir", own)
+        os.kill(self.hosts[2].children()[0], signal.SIGKILL)
+        self.await_failure(through=1)
+        self.release("making", 2)
+        self.assert_ends(3, failing=[0])
+        self.assertIn("is not the directory that rank 2 sees", self.hosts[0].errors)
+
     def admit_and_hold(self, *flags, own_flags=()):
         """Returns once host 3 is in the job, and before it has been in a restore."""
         self.start_job(3, *flags)
