@@ -28,15 +28,19 @@ void judge_shortages(const ReportTable& reports, const Roster& roster, Verdict& 
   const Shortage* first = nullptr;
   RankSet lost = verdict.lost;
   int spare_nodes = 0;
+  bool lacks_memory = false;
   for (const Report& report : reports.all()) {
     if (report.starved.empty()) continue;
     if (first == nullptr) first = &report.shortage;
     lost.merge(report.starved);
+    lacks_memory |= report.shortage.cause == shortage_cause();
     // Each is a floor.
     spare_nodes = std::max(spare_nodes, report.shortage.spare_nodes);
   }
   if (first == nullptr) return;
-  if (2 * lost.count() < roster.size() && is_within_budget(roster, lost, spare_nodes)) {
+  // Newcomers that can't join take nothing along, however many they are.
+  const bool are_enough_left = (lacks_memory ? 2 : 1) * lost.count() < roster.size();
+  if (are_enough_left && is_within_budget(roster, lost, spare_nodes)) {
     verdict.lost = std::move(lost);
     verdict.cause = std::min(verdict.cause, first->cause);
   } else {

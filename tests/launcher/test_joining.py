@@ -100,6 +100,14 @@ class Joining(GatedTest):
     def test_and_one_with_an_empty_disk(self):
         self.join_with_another_disk(lambda shared, own: own.mkdir())
 
+    def test_even_if_it_is_half_of_the_job(self):
+        self.start_job(2, "--checkpoint-dir", self.folder / "shared")
+        self.join(2, self.address_by(1), "--checkpoint-dir", self.folder / "own")
+        self.send(signal.SIGTERM, [1])
+        self.await_failure()
+        self.release()
+        self.assert_ends(2, failing=[2])
+
     def test_and_the_first_host_if_it_comes_back_with_a_recent_copy(self):
         shared, own = self.folder / "shared", self.folder / "own"
         self.start_job(3, "--checkpoint-dir", shared)
