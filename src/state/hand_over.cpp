@@ -100,10 +100,10 @@ bool run_epochs(const Job& job, Exchange& exchange, Custody& custody, bool is_le
   Holdings own{.is_leaving = is_leaving, .is_new = custody.lineages == 0};
   for (const auto& [lineage, store] : stores) {
     const CheckpointOptions& options = store->options;
-    own.inventories.push_back(
-        take_inventory(*store, {.copies = options.copies,
-                                .has_directory = !options.directory.empty(),
-                                .may_start_afresh = options.may_start_afresh}));
+    own.inventories.push_back(take_inventory(
+        *store, {.copies = options.copies,
+                 .has_directory = static_cast<std::uint16_t>(!options.directory.empty()),
+                 .may_start_afresh = static_cast<std::uint16_t>(options.may_start_afresh)}));
   }
   leave_out_known_manifests(exchange, own.inventories);
   std::vector<Holdings> by_rank;
