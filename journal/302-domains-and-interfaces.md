@@ -15,9 +15,9 @@ At 1,000 x 128 a group has 64, which is one socket of two. A process allocates i
 
 | Option | Verdict |
 |---|---|
-| Link to hwloc | No: `relay` must run on hosts to which it was only copied. |
+| Link to hwloc if the build finds it | Chosen. `HWLOC_SYNTHETIC` tests the whole path. |
 | libnuma | It knows nothing of hardware threads, and can't be given a made-up machine for a test. |
-| Load hwloc, only where the kernel lists several domains | Chosen. `HWLOC_SYNTHETIC` tests the whole path, and a machine of one domain behaves as before. |
+| Load hwloc, only where the kernel lists several domains | Built first (ab9d4193), so that hosts would not need the library. Dropped: it took more than twice the code, and fell back quietly. |
 | Pin to single cores whenever there are several domains | No: pinning lost 27% beside other work ([13](13-buffers-and-waiting.md)). |
 | Bind to the whole domain | Chosen, if one launcher has at least half as many processes as cores, and each domain gets an exact share. With fewer, a process may have threads for the whole node. |
 

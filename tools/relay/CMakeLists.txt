@@ -6,3 +6,12 @@ set_source_files_properties(main.cpp PROPERTIES
                             COMPILE_DEFINITIONS RELAY_VERSION="${PROJECT_VERSION}")
 set_target_properties(relay-launcher PROPERTIES OUTPUT_NAME relay)
 target_link_libraries(relay-launcher PRIVATE relay_program relay_internals)
+
+find_package(PkgConfig QUIET)
+if(PKG_CONFIG_FOUND)
+  pkg_check_modules(HWLOC IMPORTED_TARGET hwloc>=2.5)
+endif()
+if(HWLOC_FOUND)
+  target_link_libraries(relay-launcher PRIVATE PkgConfig::HWLOC)
+  set_source_files_properties(run/topology.cpp PROPERTIES COMPILE_DEFINITIONS RELAY_HAS_HWLOC)
+endif()

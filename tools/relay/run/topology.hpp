@@ -1,5 +1,4 @@
-// This machine's NUMA domains, from hwloc. That is loaded only on a machine that has several, and
-// `relay` runs without it.
+// This machine's NUMA domains, from hwloc if the build found it.
 #pragma once
 
 #include <span>
