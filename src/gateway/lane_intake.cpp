@@ -9,6 +9,8 @@ namespace {
 
 static_assert(LanePool::head_bytes == Block::records_offset);
 
+constexpr std::size_t few_records_bytes = 256;
+
 void for_each_in(LanePool::Writers writers, auto visit) {
   for (; writers != 0; writers &= writers - 1) visit(std::countr_zero(writers));
 }
@@ -55,6 +57,10 @@ LaneIntake::Writers LaneIntake::collect() {
     Block& block = blocks_[number];
     block.payload = block.memory.subspan(Block::records_offset, label.bytes);
     block.form = {label.is_narrow, label.constant};
+    // A few records will be copied onto their link's tail.
+    if (!label.is_full) {
+      fetch(block.payload.first(std::min(block.payload.size(), few_records_bytes)));
+    }
     arrived_.push(block);
     writers |= bit_of(label.writer);
     number = label.next;
@@ -122,7 +128,17 @@ Time LaneIntake::wake_writers(Time now) {
   return passed_over_due_;
 }
 
+std::shared_ptr<LaneWriter> LaneIntake::serve_outlets(
+    const std::vector<std::shared_ptr<LaneOutlet>>& outlets) {
+  for (int gateway = 0; gateway < std::ssize(outlets); ++gateway) {
+    outlets[gateway]->wake_gateway_later = [this, gateway] { to_wake_ |= bit_of(gateway); };
+  }
+  if (settings_.wakes_in_turn) own_writer_ = std::make_shared<LaneWriter>(outlets);
+  return own_writer_;
+}
+
 void LaneIntake::wake_gateways() {
+  if (own_writer_) own_writer_->finish_turn();
   for_each_in(std::exchange(to_wake_, 0), [&](int gateway) { wakers_[gateway](); });
 }
 

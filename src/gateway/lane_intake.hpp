@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "gateway/block_pool.hpp"
-#include "link/lane_pool.hpp"
+#include "link/lane_writer.hpp"
 
 namespace relay {
 
@@ -70,7 +70,9 @@ class LaneIntake {
 
   // Its writers are also the gateways of this process's own lanes.
 
-  void wake_later(int gateway) { to_wake_ |= Writers{1} << gateway; }
+  /// Takes those outlets, by gateway, into its turns. Returns what their lanes are to share.
+  std::shared_ptr<LaneWriter> serve_outlets(
+      const std::vector<std::shared_ptr<LaneOutlet>>& outlets);
   /// Call once the lanes have been flushed.
   void wake_gateways();
 
@@ -104,6 +106,7 @@ class LaneIntake {
   Time passed_over_due_ = never;
   int last_woken_ = 0;
   Writers to_wake_ = 0;
+  std::shared_ptr<LaneWriter> own_writer_;
 };
 
 }  // namespace relay

@@ -13,6 +13,8 @@ namespace {
 
 /// Enough for TCP to time out, and for two looks after that.
 constexpr int looks_for_losses_after_a_burst = 6;
+/// A chain of less than this share of a burst brings no offer, and takes none up.
+constexpr int short_chain_divisor = 4;
 
 using Parts = std::span<std::span<std::byte>>;
 
@@ -150,8 +152,9 @@ Block& NetworkLink::encode(Block& block) {
 
 /// The blocks of lanes are small, and trying each would cost random items a nanosecond.
 bool NetworkLink::should_try_packing() const {
-  constexpr std::uint64_t blocks_per_try = 16;
-  return gateway_.may_pack() && (!gateway_.has_lanes() || unpacked_blocks_ < blocks_per_try ||
+  constexpr std::uint64_t first_tries = 4;
+  constexpr std::uint64_t blocks_per_try = 64;
+  return gateway_.may_pack() && (!gateway_.has_lanes() || unpacked_blocks_ < first_tries ||
                                  unpacked_blocks_ % blocks_per_try == 0);
 }
 
@@ -165,15 +168,26 @@ void NetworkLink::stop_holding_back() {
   due_blocks_ = chain_.size();
 }
 
+void NetworkLink::take_up_offer() {
+  if (offered_credit_ == 0 || short_chain_divisor * chain_.size() < gateway_.sizes().burst) return;
+  if (due_blocks_ == 0) due_since_ = gateway_.now();
+  due_blocks_ = std::max(due_blocks_, std::min(chain_.size(), credit_));
+}
+
+int NetworkLink::credit_to_return() const {
+  if (offered_credit_ == 0 || backlog() > 0) return 0;
+  return std::clamp(credit_ - gateway_.sizes().standing, 0, offered_credit_);
+}
+
 bool NetworkLink::has_news() const {
   if (is_writing()) return false;
   // A single block needs no request: standing credit comes back unasked.
   const bool must_ask = credit_ == 0 && told_backlog_ == 0 && backlog() > 1;
   // A receiver that knows what is being held back here will not hurry other links' items along.
-  const bool has_stream_begun = !told_has_more_ && blocks_held_back() > 0;
+  const bool has_stream_begun = !told_has_more_ && has_more_ && blocks_held_back() > 0;
   const bool has_stream_ended = told_has_more_ && !has_more_ && backlog() == 0;
   return must_ask || has_stream_begun || has_stream_ended || is_grant_urgent_ ||
-         untold_receipts_ > 0;
+         untold_receipts_ > 0 || credit_to_return() > 0;
 }
 
 void NetworkLink::transmit(int blocks) {
@@ -202,6 +216,7 @@ void NetworkLink::append_frame(int blocks, bool is_last) {
                      .credit = static_cast<std::uint32_t>(std::exchange(untold_credit_, 0)),
                      .lost_blocks = std::exchange(untold_losses_, 0)};
   is_grant_urgent_ = false;
+  header.is_offer = std::exchange(is_grant_an_offer_, false);
   header.receipts = std::min<int>(untold_receipts_, std::numeric_limits<std::uint8_t>::max());
   untold_receipts_ -= header.receipts;
   header.wants_receipt = is_lending_ && is_last;
@@ -236,7 +251,10 @@ void NetworkLink::append_frame(int blocks, bool is_last) {
   const bool has_borrowed = unacknowledged_.blocks > gateway_.sizes().standing;
   header.wants_acknowledgement =
       is_last && blocks > 0 && !is_lending_ && has_borrowed && gateway_.note_burst();
-  header.backlog = told_backlog_ = backlog();
+  header.returned_credit = credit_to_return();
+  credit_ -= header.returned_credit;
+  if (backlog() == 0) offered_credit_ = 0;
+  header.backlog = told_backlog_ = std::min(backlog(), FrameHeader::most_backlog);
   header.has_more = told_has_more_ = has_more_ || backlog() > 0;
   sequences_.sending.seal(header, std::span{parts_to_write_}.subspan(header_part + 1), checksums);
   std::memcpy(parts_to_write_[header_part].data(), &header, sizeof header);
@@ -311,7 +329,6 @@ void NetworkLink::note_unacknowledged(int blocks, int in_flight) {
 
 /// A loss counts once two looks have seen it. By then TCP knows if its retransmission was needless.
 void NetworkLink::look_for_losses() {
-  if (looks_for_losses_left_ == 0) return;
   --looks_for_losses_left_;
   const std::size_t block_bytes = gateway_.sizes().block_bytes;
   const std::uint64_t seen = (stream_->lost_bytes() + block_bytes / 2) / block_bytes;
@@ -332,6 +349,16 @@ void NetworkLink::grant(int blocks) {
   peers_credit_ += blocks;
   untold_credit_ += blocks;
   granted_.blocks = peers_credit_ + arriving_.size() + arrived_.size();
+}
+
+/// Both chains were begun at the last exchange, so under even traffic they are about as long.
+int NetworkLink::blocks_worth_offering() const {
+  const GatewaySizes& sizes = gateway_.sizes();
+  const bool is_about_to_ask = told_backlog_ == 0 && due_blocks_ > credit_ && !is_writing();
+  if (!is_about_to_ask || short_chain_divisor * due_blocks_ < sizes.burst) return 0;
+  if (!peer_has_more_ || peers_backlog_ > 0 || granted_.blocks > sizes.standing) return 0;
+  return std::min({due_blocks_ + due_blocks_ / 8 + sizes.standing,
+                   sizes.link_credit() - granted_.blocks, FrameHeader::most_returned_credit});
 }
 
 /// The few blocks that bring a request can wait for the burst that has been granted.
@@ -436,9 +463,9 @@ bool NetworkLink::accept_header() {
   const auto fits = [&](std::uint32_t bytes) {
     return bytes > 0 && bytes <= gateway_.sizes().block_bytes;
   };
-  if (!sequences_.receiving.check_header(header_) || header_.backlog > most_blocks ||
-      header_.credit > most_blocks - credit_ ||
-      header_.blocks > std::min<int>(peers_credit_, FrameHeader::max_blocks) ||
+  if (!sequences_.receiving.check_header(header_) ||
+      header_.blocks + header_.returned_credit > peers_credit_ ||
+      header_.credit > most_blocks - credit_ || header_.blocks > FrameHeader::max_blocks ||
       !std::ranges::all_of(std::span{header_.block_bytes}.first(header_.blocks), fits) ||
       !end_loans(header_.receipts)) {
     note_fault(LinkFault::damaged);
@@ -464,7 +491,11 @@ bool NetworkLink::accept_header() {
   unread_ = std::span{parts_to_read_}.first(header_.blocks + 1);
 
   credit_ += static_cast<int>(header_.credit);
-  peers_credit_ -= header_.blocks;
+  if (header_.is_offer) {
+    offered_credit_ = std::min<int>(header_.credit, FrameHeader::most_returned_credit);
+  }
+  peers_credit_ -= header_.blocks + header_.returned_credit;
+  granted_.blocks -= header_.returned_credit;
   peers_backlog_ = static_cast<int>(header_.backlog);
   granted_.in_flight = std::min(peers_credit_, peers_backlog_) + header_.blocks;
   if (header_.lost_blocks > 0) gateway_.window().note_lost(header_.lost_blocks);

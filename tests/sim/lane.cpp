@@ -129,13 +129,11 @@ LinkSet Lane::make_lanes(std::span<const Rank> peers) {
                                    LaneIntake::Settings{.wakes_in_turn = policy.moves_in_batches,
                                                         .patience = policy.longest_wait,
                                                         .promise_lasts = policy.promise_lasts()});
-  for (int place = 0; place < std::ssize(outlets); ++place) {
-    outlets[place]->wake_gateway_later = [intake = intake_, place] { intake->wake_later(place); };
-  }
+  const auto lane_writer = intake_->serve_outlets(outlets);
   LinkSet set{.intake = intake_, .may_narrow = true};
   const Routes routes = draw_routes();
   for (const auto [gateway, exit] : routes.hops.front().by_lanes.lanes) {
-    set.links.push_back(std::make_unique<LaneLink>(outlets[gateway], exit));
+    set.links.push_back(std::make_unique<LaneLink>(outlets[gateway], exit, lane_writer));
   }
   return set;
 }
@@ -178,7 +176,8 @@ Gateway::Settings Lane::draw_gateway(int hop, int links) const {
           .always_sorts = scenario.always_sorts,
           .may_lend = post_.rank % 2 == 1,
           .patience = random.pick<Duration>(
-              {1ms, FlushPolicy::for_processes_per_core(scenario.crowding).longest_wait})};
+              {1ms, FlushPolicy::for_processes_per_core(scenario.crowding).longest_wait}),
+          .processes_per_core = scenario.crowding};
 }
 
 std::unique_ptr<Link> Lane::make_shared_link(LinkId id) {
