@@ -61,7 +61,7 @@ bool stays_within_the_plan(int nodes, int width) {
       std::make_shared<Generation>(std::move(*roster), 0, std::make_shared<SharedLedger>(), [] {});
   generation->ledger.rule({{Reason::aborted, "there are no others"}}, {});
   constexpr std::size_t item_bytes = 16;
-  const Station station{process, generation, item_bytes, {}};
+  const Station station{process, generation, item_bytes, {}, nullptr};
 
   const std::size_t others_share = os::size_of_shared_memory(image) / width * (width - 1);
   const std::size_t used = status_bytes("VmHWM:") - status_bytes("RssFile:") - others_share;
