@@ -7,8 +7,6 @@
 #include <memory>
 
 #include "os/descriptor.hpp"
-#include "os/text.hpp"
-#include "relay/base/error.hpp"
 
 namespace relay::tool {
 
@@ -28,8 +26,8 @@ std::vector<os::Core> locate_cores(std::span<const int> numbers) {
   if (hwloc_topology_load(topology) != 0) os::throw_system_error(action);
   for (os::Core& core : cores) {
     const hwloc_obj* const unit = hwloc_get_pu_obj_by_os_index(topology, core.number);
-    if (unit == nullptr)
-      throw Error(concat("hwloc knows no core ", core.number, ". Give --no-pin"));
+    // It misses cores where it can't read /sys. That is no reason to refuse a job.
+    if (unit == nullptr) continue;
     core.numa_domain = hwloc_bitmap_first(unit->nodeset);
     core.thread = unit->parent->type == HWLOC_OBJ_CORE ? static_cast<int>(unit->sibling_rank) : 0;
   }
