@@ -109,7 +109,7 @@ AgentSet Complaints::accused_on_hearsay() const {
 
 /// It calls them before it concludes that it has no quorum, since no ballot checks that.
 AgentSet Complaints::excused() const {
-  const AgentSet agents = accused_on_hearsay();
+  AgentSet agents = accused_on_hearsay();
   if (agents.empty() ||
       !known_.is_quorum(known_.electorate.everyone() - agents - known_.gone - known_.given_up))
     return {};
@@ -143,13 +143,11 @@ void Complaints::update_doubts(const std::optional<Ruling>& decision, Time asked
   known_.own.has_doubts = false;
   const AgentSet on_hearsay = accused_on_hearsay();
   const AgentSet uncalled = excused();
+  // Whatever this agent may yet find out about those, the ruling is the same.
+  const AgentSet settled = known_.timed_out | known_.dead | known_.given_up | deferred_;
   for (int agent = 0; agent < known_.electorate.size(); ++agent) {
     const PeerStatus& status = colleagues_.status_of(agent);
-    if (status.is_gone || known_.reports[agent].has_left || known_.timed_out.contains(agent))
-      continue;
-    // Whatever this agent may yet find out, it is named.
-    if (known_.dead.contains(agent) || known_.given_up.contains(agent)) continue;
-    if (deferred_.contains(agent)) continue;
+    if (status.is_gone || known_.reports[agent].has_left || settled.contains(agent)) continue;
     if (status.is_dormant ? uncalled.contains(agent)
                           : on_hearsay.contains(agent) && (status.is_late || status.is_held_up))
       continue;
@@ -159,19 +157,8 @@ void Complaints::update_doubts(const std::optional<Ruling>& decision, Time asked
       continue;
     }
     if (doubted_before.contains(agent)) mended_at_ = now;
-    if (agent == known_.self || !known_.accused.contains(agent)) continue;
-    // What this agent knew before a long pause of its own says nothing of a later complaint.
-    const bool is_recent = status.answered_at > now - mesh_.timeout();
-    // A peer that was dormant may take calls, and be unable to call back.
-    const bool is_two_way = !status.is_distant || status.is_connected || status.is_jammed;
-    if (is_recent && ((status.answered_at >= known_.accused_at && is_two_way) ||
-                      vouched_before.contains(agent))) {
-      known_.own.vouched.insert(agent);
-    } else {
-      // Its kernel's acknowledgement of this is an answer.
-      if (status.is_told) colleagues_.send(agent, Pong{}, now);
-      known_.own.has_doubts = true;
-    }
+    if (agent != known_.self && known_.accused.contains(agent))
+      vouch_or_ask(agent, vouched_before.contains(agent), now);
   }
   if (decision) doubted_ = doubted_ - decision->named;
   known_.own.has_doubts |= !doubted_.empty();
@@ -182,6 +169,21 @@ void Complaints::update_doubts(const std::optional<Ruling>& decision, Time asked
   known_.own.doubts_only_the_accused =
       !doubted_.empty() && known_.accused.includes(doubted_ | known_.timed_out);
   if (!known_.own.has_doubts) known_.own.unreachable = known_.timed_out;
+}
+
+void Complaints::vouch_or_ask(int agent, bool has_vouched, Time now) {
+  const PeerStatus& status = colleagues_.status_of(agent);
+  // What this agent knew before a long pause of its own says nothing of a later complaint.
+  const bool is_recent = status.answered_at > now - mesh_.timeout();
+  // A peer that was dormant may take calls, and be unable to call back.
+  const bool is_two_way = !status.is_distant || status.is_connected || status.is_jammed;
+  if (is_recent && ((status.answered_at >= known_.accused_at && is_two_way) || has_vouched)) {
+    known_.own.vouched.insert(agent);
+  } else {
+    // Its kernel's acknowledgement of this is an answer.
+    if (status.is_told) colleagues_.send(agent, Pong{}, now);
+    known_.own.has_doubts = true;
+  }
 }
 
 /// Deaf links are complained of together, or the first alone would cost its healthy end. But other

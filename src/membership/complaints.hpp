@@ -48,6 +48,7 @@ class Complaints {
  private:
   std::optional<Cause> look_at_process_links(Time now);
   void update_deferred(Time now);
+  void vouch_or_ask(int agent, bool has_vouched, Time now);
   bool awaits_word_of_a_dead_link() const;
   bool awaits_word_of_deaf_links() const;
   bool awaits_unanswered_calls(Time now);
