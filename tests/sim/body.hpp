@@ -75,6 +75,7 @@ struct AgentBody {
   std::map<std::uint64_t, Time> evictions;
   /// When an agent accepted the first of those.
   Time evicted_at = never;
+  bool was_given_an_order = false;
   bool was_killed = false;
   bool must_leave = false;
 };

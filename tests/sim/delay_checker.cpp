@@ -254,7 +254,9 @@ class DelayChecker {
                                   : Interval{body.ended_at, body.ended_at + news_of_a_crash};
       if (body.agent.thread.was_paused_in(hidden)) continue;
       // The order lay unread with the sleeper.
-      if (body.agent.evicted_at >= pause.end && body.agent.evicted_at <= told.told_at) continue;
+      if (sleeper.body->was_given_an_order && body.agent.evicted_at >= pause.end &&
+          body.agent.evicted_at <= told.told_at)
+        continue;
       // One that is still there can't be named before it has passed the pause limit.
       const Time limit_at = troubles_.passes_limit_at(body.application);
       if (body.ended_at <= told.told_at || limit_at > told.told_at) return pause.start;

@@ -144,7 +144,8 @@ class OutcomeChecker {
                                !body.agent.thread.was_paused_in({alarm, told.time()});
       const bool is_orphaned = body.agent.had_died_by(alarm) && body.gone_at > body.agent.ended_at;
       if ((has_crashed || is_orphaned) &&
-          !troubles_.is_behind_a_second_cut(body, told.named(), told.time())) {
+          !troubles_.is_behind_a_second_cut(body, told.record.body->host, told.named(),
+                                            told.time())) {
         return stage_.report("P4", "rank {} does not name rank {}, which was lost", told.rank,
                              rank);
       }

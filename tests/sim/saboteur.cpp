@@ -141,6 +141,7 @@ void Saboteur::evict(Agent& agent) {
   if (!messenger.body().is_alive()) return;
   const auto id = static_cast<std::uint64_t>(faults_struck_);
   agent.body().evictions[id] = stage_.now();
+  messenger.agent().body().was_given_an_order = true;
   messenger.agent().hear(messenger, Order{id, {agent.address().id}});
 }
 

@@ -74,7 +74,8 @@ bool Troubles::may_name(Rank rank, Time time) const {
          is_unfit(*record.body, time);
 }
 
-bool Troubles::is_behind_a_second_cut(const Body& body, const RankSet& named, Time time) const {
+bool Troubles::is_behind_a_second_cut(const Body& body, int teller, const RankSet& named,
+                                      Time time) const {
   const std::span<const Cut> cuts = stage_.paths.cuts();
   const Time end = std::min(body.ended_at, body.agent.ended_at);
   return std::ranges::any_of(cuts, [&](const Cut& second) {
@@ -84,7 +85,7 @@ bool Troubles::is_behind_a_second_cut(const Body& body, const RankSet& named, Ti
       };
       return first.start + 1s < second.start && std::ranges::any_of(named.ranks(), was_taken);
     };
-    return second.side_of_host[body.host] != 0 && second.start <= end && end <= second.end &&
+    return second.separates(body.host, teller) && second.start <= end && end <= second.end &&
            time < second.start + timeout && std::ranges::any_of(cuts, is_first);
   });
 }
@@ -97,7 +98,8 @@ bool Troubles::may_miss_farewell(int agent, int leaver) const {
     return cut.separates(one.host, other.host) && cut.start <= other.parted_at &&
            mended_at(cut.end, one, other) >= other.left_at - keepalive_gap();
   };
-  return other.parted_at != never && std::ranges::any_of(one.evictions, came_before) &&
+  return one.evicted_at != never && other.parted_at != never &&
+         std::ranges::any_of(one.evictions, came_before) &&
          std::ranges::any_of(stage_.paths.cuts(), is_in_the_way);
 }
 

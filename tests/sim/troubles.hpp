@@ -31,7 +31,7 @@ class Troubles {
 
   /// Whether a cut hid that process's end, which had not lasted the timeout by then, and began well
   /// after another that took some of the `named`.
-  bool is_behind_a_second_cut(const Body& body, const RankSet& named, Time time) const;
+  bool is_behind_a_second_cut(const Body& body, int teller, const RankSet& named, Time time) const;
   /// An eviction ends every wait for a host. So a cut of any length can keep a farewell from it.
   bool may_miss_farewell(int agent, int leaver) const;
 
