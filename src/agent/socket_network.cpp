@@ -68,6 +68,7 @@ class SocketConnection final : public Connection {
     channel_->speak_first();
     return channel_->socket().is_acknowledged();
   }
+  bool is_challenged() const override { return channel_->socket().data_packets_received() > 0; }
   bool is_signed() const override { return is_signed_; }
   /// Signed packets have no timestamps, so the answer to a retry gives no round trip.
   bool keeps_back_off() const override { return is_signed_; }

@@ -46,6 +46,8 @@ class Connection {
   /// Of a call that is greeting: whether the peer's kernel has acknowledged all its bytes. If it
   /// has sent none yet, this sends some.
   virtual bool carries_data() { return true; }
+  /// Of the same: whether a program has sent its challenge, and so was running then.
+  virtual bool is_challenged() const { return false; }
   /// Whether the kernels sign each packet, with a key that is made for the agent that was called.
   /// No stranger can then answer the call, acknowledge anything new, close it or reset it.
   virtual bool is_signed() const { return false; }

@@ -17,6 +17,8 @@ struct Call {
   Time made_at{};
   /// When some kernel was seen to have answered it.
   Time taken_at{};
+  /// When it was seen to have a challenge.
+  Time challenged_at = never;
   /// When DataCheck first asked whether it carries data.
   Time tried_at = never;
   /// The same for Signing, and the answer.

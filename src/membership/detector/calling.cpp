@@ -31,8 +31,17 @@ void Calling::review_ringing_call() const {
   const bool has_stalled = liveness.is_urgent()
                                ? now >= overdue_at && heard_at >= liveness.silent_since()
                                : heard_at >= overdue_at && !needs_call();
-  if (path.outbound.is_up() && has_stalled) return path.dialer.hang_up();
+  if ((path.outbound.is_up() && has_stalled) || is_welcome_overdue()) return path.dialer.hang_up();
   path.dialer.give_up_if_dropped(path.trips, answer, path.signing.is_on(), now);
+}
+
+/// A call is kept for a peer that is paused, but one that sent a challenge was not. If it is now,
+/// the next call is kept. A first call gets longer, since all agents are busy as a job starts.
+bool Calling::is_welcome_overdue() const {
+  Call& call = path.dialer.call();
+  if (!path.outbound.has_been_up() || !call.connection->is_challenged()) return false;
+  call.challenged_at = std::min(call.challenged_at, now);
+  return now >= call.challenged_at + std::max(path.trips.allowance(), path.trips.time_to_reply());
 }
 
 void Calling::try_signing(bool with_a_look) const {

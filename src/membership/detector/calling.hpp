@@ -35,6 +35,7 @@ struct Calling {
 
  private:
   void review_ringing_call() const;
+  bool is_welcome_overdue() const;
 };
 
 }  // namespace relay::detector

@@ -12,6 +12,7 @@ class Outbound {
   /// Null if there is none.
   Connection* connection() const { return connection_.get(); }
   bool is_up() const { return connection_ != nullptr; }
+  bool has_been_up() const { return opened_at_ != Time{}; }
   Time opened_at() const { return opened_at_; }
   bool is_all_acknowledged() const { return writes_.empty(); }
   /// Something may be written without waiting behind anything else.

@@ -336,6 +336,20 @@ TEST_F(AgentAmongPeers, ForgetsNoOutsiderWhoseMessagesAreYetToBeHeard) {
   EXPECT_NO_THROW(run_for(100ms));
 }
 
+TEST_F(AgentAmongPeers, CallsAgainIfAChallengeIsNotFollowedByAWelcome) {
+  run_for(2s);
+  out[3]->state = failed;
+  run_for(300ms);
+  Line& call = network.calls_to(id_of(3)).back();
+  call.state = greeting;
+  run_for(3s);
+  ASSERT_FALSE(call.is_hung_up);
+  call.is_challenged = true;
+  run_for(2s);
+  EXPECT_TRUE(call.is_hung_up);
+  EXPECT_NE(&network.calls_to(id_of(3)).back(), &call);
+}
+
 TEST_F(AgentAmongPeers, ReportsBeforeItVotes) {
   say(1, Report{.version = 1, .cause = crash_cause(), .exited = set_of({1})});
   say(1, Proposal<Ruling>{{1, 1}});

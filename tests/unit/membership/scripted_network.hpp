@@ -21,6 +21,7 @@ struct Line {
   Time data_at{};
   bool is_hung_up = false;
   bool carries_data = true;
+  bool is_challenged = false;
   std::chrono::seconds probe_interval{};
   int forced_probes = 0;
   bool keeps_back_off = false;
@@ -92,6 +93,7 @@ class ScriptedNetwork : public Network {
     bool is_flushed() const override { return line_.is_flushed; }
     std::size_t count_unacknowledged() override { return line_.sent.size() - line_.acknowledged; }
     bool carries_data() override { return line_.carries_data; }
+    bool is_challenged() const override { return line_.is_challenged; }
     bool keeps_back_off() const override { return line_.keeps_back_off; }
     void keep_alive(std::chrono::seconds interval) override { line_.probe_interval = interval; }
     void probe_now() override { ++line_.forced_probes; }
