@@ -40,6 +40,8 @@ void Calling::review_ringing_call() const {
 bool Calling::is_welcome_overdue() const {
   Call& call = path.dialer.call();
   if (!path.outbound.has_been_up() || !call.connection->is_challenged()) return false;
+  // If the answer did not get there, DataCheck needs the call.
+  if (!call.connection->carries_data()) return false;
   call.challenged_at = std::min(call.challenged_at, now);
   return now >= call.challenged_at + std::max(path.trips.allowance(), path.trips.time_to_reply());
 }
