@@ -18,7 +18,17 @@ Late news behind a one-way firewall (800801472) had another cause. An agent that
 **From what size?** A whole mesh promises more: a split is told within the timeout plus 2 s, and every death is seen. It cost about 0.84 idle segments a second for each peer, and the aim is 100.
 So it stays up to 100 hosts. The size is the roster's, so hosts can't disagree. With 32, the size for a leader, there would be one mode less, but jobs of 33 to 100 hosts would lose those promises for nothing.
 
-FIGURES
+**Figures,** from single runs on a shared and very busy machine.
+
+| | |
+|---|---|
+| 250 real launchers, idle | 14 segments a second each |
+| 120 real launchers with `--min-nodes`, three of them with dead links | It started without just those. A kill was told after 0.5 s, and a silent host after 8.6 s at the short timeout of 8 s |
+| 58 of 128 real launchers split off, at a timeout of 2 s | The last was told 0.5 to 1.0 s after the timeout in 19 runs, and 1.8 s in one |
+| Simulated | Three splits of 1,000 were told within the timeout plus 5 s. A kill among 10,000 passed, in 369 s and 10 GB. The split of 10,000 was not run to its end again |
+
+Small jobs that are forced to be sparse break a rule more often than whole ones: 8 of 40,000 fresh runs, against 1 of 60,000. Seven of the eight were replayed on the code before this work, and five failed there too.
+Three had a firewall that refuses only calls. 132020214, with news 1.6 s late, is not traced. In 133008995 a split healed just after the timeout beside a paused leader, and the majority was refused. We don't know why.
 
 **Left, in order.** The first two are bug 560, and the third is bug 69.
 
