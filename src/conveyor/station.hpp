@@ -14,8 +14,17 @@ namespace relay {
 
 class Station final : private Waiter::Client {
  public:
+  /// As it was asked for. The label, which the links have checked, stands for a container's types.
+  struct Kind {
+    std::size_t max_item_bytes = 0;
+    ConveyorOptions options;
+
+    bool operator==(const Kind&) const = default;
+  };
+
   Station(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation,
-          std::size_t max_item_bytes, const ConveyorOptions& options);
+          std::size_t max_item_bytes, const ConveyorOptions& options,
+          detail::ConveyorClient* client);
   Station(const Station&) = delete;
   Station& operator=(const Station&) = delete;
   ~Station();
@@ -28,14 +37,25 @@ class Station final : private Waiter::Client {
   /// See Engine::look_ahead().
   bool look_ahead();
 
-  /// See ConveyorBase.
+  /// See ConveyorBase and ConveyorClient.
   void note_caller(detail::CallerKind kind);
   bool may_skip_turn() const;
-  void set_keeper(detail::Keeper keeper) { keeper_ = std::move(keeper); }
+
+  // For spare_stations.hpp.
+
+  const Kind& kind() const { return kind_; }
+  ConveyorId id() const { return id_; }
+  detail::ConveyorClient* client() const { return client_; }
+  bool is_unfinished() const { return is_unfinished_; }
+  /// Until take_up(), it is like a plain conveyor between epochs. `revision` is its family's.
+  void lay_up(const Revision& revision);
+  /// Its statistics start again from zero.
+  void take_up(detail::ConveyorClient& client);
 
   // For the lookout.
 
-  bool is_containers() const { return is_containers_; }
+  bool is_containers() const { return client_ != nullptr; }
+  bool is_laid_up() const { return family_revision_ != nullptr; }
   Time advanced_at() const { return advanced_at_; }
   /// The two halves of tending, which do nothing to a plain conveyor.
   void pass_on(Time now);
@@ -54,21 +74,27 @@ class Station final : private Waiter::Client {
 
   void connect(const ConveyorOptions& options);
   void poll_sockets(Time now);
+  void take_terms();
+  void take_notes();
 
   std::shared_ptr<Process> process_;
   std::shared_ptr<Generation> generation_;
   std::size_t max_item_bytes_;
+  Kind kind_;
   Duration max_nap_{};
   ConveyorId id_ = 0;
-  bool is_containers_;
-  detail::Keeper keeper_;
-  /// How much the keeper may set aside in this phase, and since when that has not been enough.
+  /// Null for a plain conveyor.
+  detail::ConveyorClient* client_;
+  /// Set while it is laid up.
+  const Revision* family_revision_ = nullptr;
+  /// How much the client may set aside in this phase, and since when that has not been enough.
   std::size_t allowance_bytes_ = first_allowance_bytes;
   std::optional<Time> at_allowance_since_;
   /// Null unless some of the engine's links need it.
   std::unique_ptr<Adapter> adapter_;
   std::optional<Engine> engine_;
   std::optional<Probe> probe_;
+  std::vector<Link*> network_links_;
   bool has_sockets_ = false;
   /// An epoch has begun, and advance() has not returned `done`.
   bool is_unfinished_ = false;
@@ -82,6 +108,14 @@ class Station final : private Waiter::Client {
   Time next_examination_{};
   /// Those that the engine does not keep.
   Statistics own_statistics_;
+  /// The engine's, as of take_up().
+  Statistics earlier_counts_;
 };
+
+/// A forked child's copy is left as it is. Its links lie in memory that the parent still uses, and
+/// its locks may be held by a thread that the child lacks.
+inline void abandon_if_inherited(std::unique_ptr<Station>& station) {
+  if (station && station->is_inherited()) static_cast<void>(station.release());
+}
 
 }  // namespace relay

@@ -22,6 +22,8 @@ inline std::size_t job_allowance_bytes(int job_size) {
   return std::min<std::size_t>(job_size, 4096) * 128;
 }
 
+/// Up to this size the limit below is firm, unless each process is alone on its node.
+inline constexpr int largest_job_with_firm_limit = 4096;
 /// The most distinct data peers that a process may have, unless more would save it a crossing.
 inline int neighbour_limit(int job_size) {
   if (job_size <= 4096) return 64;
@@ -61,8 +63,6 @@ inline constexpr std::size_t min_ring_bytes = 4 * kib;
 /// After a regroup, frames and rings may be smaller by this factor if nothing else fits.
 inline constexpr std::size_t tightest_squeeze = 4;
 
-/// See lanes_from_environment().
-inline constexpr int most_nodes_with_lanes = 64;
 // With lanes, these are shares of the links' memory, and the rest buys credit. A pool must outlast
 // one connection's timeout. A target's tables are cold at each turn, so its turns should be long.
 // See journal/160-what-a-wake-up-costs.md.
