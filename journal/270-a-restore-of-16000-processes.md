@@ -14,6 +14,15 @@ It took 3.7 s longer to start than a job without a `State`. The figures below ar
 
 With `RELAY_LOG=info`, rank 0 now says how long each step took.
 
+On eight hosts of two processes at 50 Mbit/s, all this changes little. These are multiples of a calm job, in single runs.
+
+| | A process | A host | Notice | Notice to three | A kill every 2 s: one phase; 100 short ones |
+|---|---|---|---|---|---|
+| faad6222 | 1.15 | 1.22 | 1.26 | 1.38 | 5.19; 6.10 |
+| Now | 1.17 | 1.21 | 1.22 | 1.33 | 4.22; 6.79 |
+
+Side by side on overloaded cores, both versions gave up the one phase after 20 regroups without progress, and took 140 and 146 s for the 100.
+
 ## What failed
 
 - **A barrier that the leavers don't come to** was the first way to fail that generation. Among 112 hosts at 10 Mbit/s the next generation then took 4.5 s to form, with a burst in which all agents seemed to call all.
