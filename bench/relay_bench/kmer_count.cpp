@@ -78,16 +78,16 @@ void finish(relay::Updates& updates) {
   if (updates.finish() == relay::Status::failed) throw JobFailed(updates.failure().value());
 }
 
-template <typename Operation>
-TimedRun run_with(const relay::Job& job, const Settings& settings,
-                  std::optional<std::uint64_t>& seed) {
+}  // namespace
+
+TimedRun run_kmer_count(const relay::Job& job, const Settings& settings,
+                        std::optional<std::uint64_t>& seed) {
   {
     relay::Conveyor<Update<16>> conveyor{job, settings.conveyor};
     agree_on_seed(conveyor, settings, seed);
   }
   relay::Updates updates{job};
-  relay::HashMap<std::uint64_t, std::uint64_t, Operation> counts{updates,
-                                                                 {.conveyor = settings.conveyor}};
+  relay::HashMap<std::uint64_t, std::uint64_t> counts{updates, {.conveyor = settings.conveyor}};
   const KeyStream draws{seed.value(), job.rank(), settings.items * settings.epochs};
   const bool has_hot_process = settings.pattern == PatternKind::hot;
   const std::uint64_t even_draws = has_hot_process ? draws.size() * 7 / 10 : draws.size();
@@ -122,15 +122,6 @@ TimedRun run_with(const relay::Job& job, const Settings& settings,
                    [&](std::uint64_t kmer) { note(result.sent[counts.owner(kmer)], kmer, 1); });
   });
   return result;
-}
-
-}  // namespace
-
-TimedRun run_kmer_count(const relay::Job& job, const Settings& settings,
-                        std::optional<std::uint64_t>& seed) {
-  if (settings.bundle) return run_with<relay::Bundling<relay::Add>>(job, settings, seed);
-  return settings.spread ? run_with<relay::Spreading<relay::Add>>(job, settings, seed)
-                         : run_with<relay::Add>(job, settings, seed);
 }
 
 }  // namespace bench

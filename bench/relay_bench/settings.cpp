@@ -85,11 +85,6 @@ void add_kmers_option(CLI::App& app, Settings& settings) {
       ->check(CLI::Range(1.0, 1e12).description(""))
       ->excludes("--values", "--work", "--item-bytes", "--spans", "--check-order", "--latency",
                  "--combine", "--resume", "--batch", "--close-early");
-  app.add_flag("--spread", settings.spread, "Have all processes merge the k-mers of a hot one")
-      ->needs("--kmers");
-  app.add_flag("--bundle", settings.bundle, "Send the k-mers of one owner together, in fewer bytes")
-      ->needs("--kmers")
-      ->excludes("--spread");
 }
 
 void check_combination(const Settings& settings) {

@@ -60,11 +60,6 @@ struct Settings : Workload {
   /// --kmers: times counting in large tables, and gains nothing. It is off because the main job's
   /// table stays in the cache. Turn it on to time HashMap. See journal/140-a-count-to-measure.md.
   std::uint64_t kmers = 0;  ///< Distinct ones for each process.
-  /// --spread: relay::Spreading says what it gains and costs, and so does
-  /// journal/147-helpers-for-a-hot-owner.md. It is off as it is in a HashMap.
-  bool spread = false;
-  /// --bundle: likewise relay::Bundling, and journal/148-counts-in-bundles.md.
-  bool bundle = false;
 
   /// --batch and --close-early measure when a part-filled block leaves, and gain nothing. They are
   /// off because the main job is a stream. Turn them on after a change to flushing. See

@@ -49,6 +49,7 @@ Room Chute::keep_up(std::size_t allowance_bytes) {
     set_arrivals_aside();
     // An item that is half sent holds room at its target, for which others may wait.
     drain_backlog();
+    serve_detours();
   } catch (...) {
     updates_.give_up(Reason::aborted, "met an error while it moved updates");
     throw;
@@ -63,6 +64,9 @@ bool Chute::may_set_aside() const {
 }
 
 void Chute::set_aside(Rank from, std::span<const std::byte> item) {
+  for (Detour* const detour : detours_) {
+    if (detour->intercept(from, item)) return;
+  }
   if (set_aside_.push(from, item)) return;
   const std::size_t used_bytes = set_aside_.used_bytes();
   // First, since the message takes memory too.
@@ -220,9 +224,26 @@ void Chute::drain_backlog() {
   }
 }
 
+std::size_t Chute::memory_bound_bytes() const {
+  std::size_t bytes = transport_bytes() + backlog_.capacity_bytes();
+  for (const Detour* const detour : detours_) bytes += detour->memory_bound_bytes();
+  return bytes;
+}
+
+bool Chute::has_deferred_work() const {
+  return (deferred_work_ != nullptr && deferred_work_->is_pending()) ||
+         std::ranges::any_of(detours_, &Detour::is_pending);
+}
+
+void Chute::serve_detours() {
+  if (status_ != Status::working || is_closed_) return;
+  for (Detour* const detour : detours_) detour->take_turn(wants_to_close_);
+}
+
 void Chute::deliver_and_catch_up() {
   deliver();
-  if (!wants_to_close_ || !has_deferred_work()) return;
+  serve_detours();
+  if (!wants_to_close_ || deferred_work_ == nullptr || !deferred_work_->is_pending()) return;
   deferred_work_->catch_up();
   conveyor().note_work();
 }

@@ -1,8 +1,6 @@
 #include "relay/updates/detail/key_bundle.hpp"
 
-#include <algorithm>
 #include <bit>
-#include <cstring>
 
 #include "relay/base/window.hpp"
 #include "relay/updates/detail/partition_map.hpp"
@@ -11,89 +9,87 @@
 namespace relay::detail {
 namespace {
 
-constexpr int half_bits = 32;
-constexpr int sorted_bits = 5;
-/// Bits are read and written a word at a time.
-using PaddedRest = std::array<std::byte, sizeof(KeyBundle::rest) + word_bytes>;
-using Buckets = std::array<std::uint8_t, std::size_t{1} << sorted_bits>;
+constexpr int unsorted_bits = 48;
+constexpr std::size_t buckets = 16;
+constexpr int mark_bits = KeyBundle::keys + buckets - 1;
+static_assert(KeyBundle::most_bins == std::uint64_t{1} << (64 - mark_bits));
+
+/// A count for each bucket, in one register.
+using Counts [[gnu::vector_size(buckets)]] = std::uint8_t;
+using CountArray = std::array<std::uint8_t, buckets>;
+
+constexpr std::array<CountArray, buckets> one_in_bucket = [] {
+  std::array<CountArray, buckets> ones{};
+  for (std::size_t bucket = 0; bucket < buckets; ++bucket) ones[bucket][bucket] = 1;
+  return ones;
+}();
 
 /// A multiplication adds up eight counts at once, since no sum exceeds a byte.
-Buckets starts_of(const Buckets& counts) {
-  auto words = std::bit_cast<std::array<std::uint64_t, sizeof(Buckets) / word_bytes>>(counts);
+CountArray starts_of(Counts counts) {
+  auto words = std::bit_cast<std::array<std::uint64_t, buckets / word_bytes>>(counts);
   std::uint64_t before = 0;
   for (std::uint64_t& word : words) {
     const std::uint64_t ends = (word + before) * 0x0101010101010101;
     before = ends >> 56;
     word = ends - word;
   }
-  return std::bit_cast<Buckets>(words);
+  return std::bit_cast<CountArray>(words);
 }
 
 }  // namespace
 
-KeyBundleCoder::KeyBundleCoder(std::uint64_t homes)
-    : homes_(homes),
-      middle_bits_(static_cast<int>(std::bit_width(UINT32_MAX / homes)) - sorted_bits),
-      keys_(std::min(KeyBundle::most_keys,
-                     8 * sizeof(KeyBundle::rest) / (half_bits + middle_bits_))) {}
+/// A counting sort in which no load follows a store to a place that is not yet known. Counters in
+/// memory make each key wait for the one before.
+KeyBundle KeyBundle::encode(const Words& hashes, std::uint64_t bin, std::uint64_t bins) {
+  const std::uint64_t first_hash = first_hash_of(bin, bins);
+  const auto bucket_of = [&](std::size_t index) {
+    return (hashes[index] - first_hash) >> unsorted_bits;
+  };
 
-KeyBundle KeyBundleCoder::encode(std::uint32_t home, const Words& hashes) const {
-  const std::uint64_t first_hash = first_hash_of(home, homes_);
-  const std::size_t count = keys_;
-  const int middle_bits = middle_bits_;
-  const auto bucket_of = [&](std::uint64_t offset) { return offset >> (half_bits + middle_bits); };
-
-  Buckets buckets{};
-  for (std::size_t index = 0; index < count; ++index)
-    ++buckets[bucket_of(hashes[index] - first_hash)];
-  buckets = starts_of(buckets);
-  Words sorted;
-  for (std::size_t index = 0; index < count; ++index) {
-    const std::uint64_t offset = hashes[index] - first_hash;
-    sorted[buckets[bucket_of(offset)]++] = offset;
+  std::array<CountArray, keys> counts_before;
+  Counts counts{};
+#pragma GCC unroll 8
+  for (std::size_t index = 0; index < keys; ++index) {
+    counts_before[index] = std::bit_cast<CountArray>(counts);
+    counts += std::bit_cast<Counts>(one_in_bucket[bucket_of(index)]);
   }
+  const CountArray starts = starts_of(counts);
 
-  PaddedRest rest{};
-  std::byte* next = rest.data() + count * sizeof(std::uint32_t);
-  std::uint64_t marks = 0;
-  std::uint64_t unwritten = 0;
-  unsigned unwritten_bits = 0;
-  for (std::size_t index = 0; index < count; ++index) {
-    const std::uint64_t offset = sorted[index];
-    marks |= std::uint64_t{1} << (bucket_of(offset) + index);
-    std::memcpy(&rest[index * sizeof(std::uint32_t)], &offset, sizeof(std::uint32_t));
-    unwritten |= (offset >> half_bits & ((1U << middle_bits) - 1)) << unwritten_bits;
-    unwritten_bits += middle_bits;
-    std::memcpy(next, &unwritten, sizeof unwritten);
-    next += unwritten_bits / 8;
-    unwritten >>= unwritten_bits / 8 * 8;
-    unwritten_bits %= 8;
-  }
   KeyBundle bundle;
-  bundle.marks = marks;
-  bundle.home = home;
-  std::memcpy(bundle.rest.data(), rest.data(), sizeof bundle.rest);
+  std::uint64_t marks = 0;
+  for (std::size_t first = 0; first < keys; first += word_bytes) {
+    std::uint64_t places = 0;
+#pragma GCC unroll 8
+    for (std::size_t step = 0; step < word_bytes; ++step) {
+      const std::uint64_t bucket = bucket_of(first + step);
+      const std::uint64_t place = starts[bucket] + counts_before[first + step][bucket];
+      marks |= std::uint64_t{1} << (bucket + place);
+      places |= place << 8 * step;
+    }
+#pragma GCC unroll 8
+    for (std::size_t step = 0; step < word_bytes; ++step) {
+      const std::uint64_t offset = hashes[first + step] - first_hash;
+      const auto place = static_cast<std::uint8_t>(places >> 8 * step);
+      bundle.lows_[place] = static_cast<std::uint32_t>(offset);
+      bundle.middles_[place] = static_cast<std::uint16_t>(offset >> 32);
+    }
+  }
+  bundle.marks_and_bin_ = bin << mark_bits | marks;
   return bundle;
 }
 
-KeyBundleCoder::Words KeyBundleCoder::decode(const KeyBundle& bundle) const {
-  const std::uint64_t first_hash = first_hash_of(bundle.home, homes_);
-  const std::size_t count = keys_;
-  const int middle_bits = middle_bits_;
-  PaddedRest rest{};
-  std::memcpy(rest.data(), bundle.rest.data(), sizeof bundle.rest);
-
-  Words keys;
-  std::uint64_t marks = bundle.marks;
-  std::size_t bit = count * half_bits;
-  for (std::size_t index = 0; index < count; ++index, marks &= marks - 1, bit += middle_bits) {
-    const std::uint64_t bucket = std::countr_zero(marks) - index;
-    const std::uint64_t middle = read_word(&rest[bit / 8]) >> bit % 8 & ((1U << middle_bits) - 1);
-    const auto lower = static_cast<std::uint32_t>(read_word(&rest[index * sizeof(std::uint32_t)]));
-    keys[index] =
-        word_with_hash(first_hash + ((bucket << middle_bits | middle) << half_bits | lower));
+KeyBundle::Words KeyBundle::decode(std::uint64_t bins) const {
+  const std::uint64_t first_hash = first_hash_of(marks_and_bin_ >> mark_bits, bins);
+  Words words;
+  std::uint64_t marks = marks_and_bin_;
+#pragma GCC unroll 4
+  for (std::size_t index = 0; index < keys; ++index, marks &= marks - 1) {
+    const std::uint64_t bucket = __builtin_ctzll(marks) - index;
+    const std::uint64_t middle = middles_[index];
+    words[index] =
+        word_with_hash(first_hash + (bucket << unsorted_bits | middle << 32 | lows_[index]));
   }
-  return keys;
+  return words;
 }
 
 }  // namespace relay::detail

@@ -142,6 +142,7 @@ void Updates::begin_phase_if_needed() {
     chute->is_closed_ = false;
     chute->wants_to_close_ = false;
     if (chute->deferred_work_ != nullptr) chute->deferred_work_->begin_phase();
+    for (detail::Detour* const detour : chute->detours_) detour->begin_phase();
   }
   set_handling(nullptr);
 }

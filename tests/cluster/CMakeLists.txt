@@ -247,12 +247,17 @@ add_scenarios(light SHAPES 1:1:1 2:2:1 SCENARIOS
   Maps.CountsThatWaitNeitherOvertakeAnEraseNorForgetTheInitialValue
   Maps.AppendsThatWaitKeepTheirOrderThroughReadsAndCaps)
 add_scenarios(light SHAPES 6:3:2 SCENARIOS Maps.AllOfItOutlivesLosses)
-add_scenarios(light SHAPES 4:2:2 SCENARIOS
-  Spreading.AHotOwnerGetsFewUpdatesAndExactValues
+add_scenarios(light SHAPES 6:2:2 SCENARIOS
+  Spreading.NobodyGetsMostUpdatesOfAHotOwnerOrAHotKey
+  Spreading.AMapWithACapSendsStraightToTheOwner
+  Spreading.AnyAmountCountsAndSumsWrap
+  Spreading.AllArrivesBeforeFinishWhileHelpersWaitInACollective
+  Spreading.AHelperThatDiesFailsThePhase
   Spreading.IsExactWhereHelpersHaveFinishedAndHandlersSend
   Spreading.AResumablePhaseIsExactThroughALoss)
-add_scenarios(light SHAPES 1:1:1 5:2:2 SCENARIOS Bundling.IsExactAmongOtherAmountsHandlersAndWalks)
-add_scenarios(light SHAPES 5:2:2 SCENARIOS Bundling.IsExactThroughLossesInAPlainAndAResumablePhase)
+add_scenarios(heavy SHAPES 64:16:3 SCENARIOS
+  Bundling.IsExactAmongOtherAmountsHandlersAndWalks
+  Bundling.IsExactThroughLossesInAPlainAndAResumablePhase)
 
 add_scenarios(light SHAPES 2:1:1 5:2:2 SCENARIOS
   LargeTables.ApplyEachUpdateOnceAndInOrderWhileTheyGrow

@@ -179,11 +179,9 @@ class KmerCount(BenchCase):
         self.assertAlmostEqual(figures["max_intake_per_s"] / figures["updates_per_s"],
                                0.3 + 0.7 / 5, delta=0.01)
 
-    def test_spread_and_bundled_counts_are_verified(self):
-        plain, spread, bundled = (
-            self.run_bench(8, 4, "--kmers", 50000, "--pattern", "hot", "--seed", 1, *flags)
-            for flags in ([], ["--spread"], ["--bundle"]))
-        self.assertEqual({spread["table_keys"], bundled["table_keys"]}, {plain["table_keys"]})
+    def test_a_count_that_is_both_spread_and_bundled_is_verified(self):
+        figures = self.run_bench(64, 16, "--kmers", 50000, "--pattern", "hot")
+        self.assertTrue(figures["verified"])
 
     def test_flags_that_would_be_ignored_are_refused(self):
         for flags in ("--pattern zipf", "--work count", "--resume", "--combine", "--batch 1"):

@@ -60,30 +60,20 @@ class Container {
                      detail::CanErase<Part>),
                 "an operation has the form void(Value&, const Argument&), or takes a const Key& "
                 "first. That of a hash map may return a relay::Fate");
-  static_assert(!detail::is_wrapped_twice<Operation>,
-                "choose one of Combining, Spreading, Bundling and Erasable");
-  static_assert(
-      !detail::is_bundling<Operation> ||
-          (detail::is_addition<Operation> && detail::CanErase<Part> && std::integral<Value> &&
-           std::same_as<Value, Argument> && sizeof(Key) == sizeof(std::uint64_t) &&
-           !detail::ChoosesPlace<Key>),
-      "Bundling is for a hash map that adds integers, under keys of 8 bytes without placed_by()");
-  static_assert((!detail::is_combining<Operation> && !detail::is_spreading<Operation>) ||
-                    std::same_as<Value, Argument>,
+  static_assert(!detail::is_wrapped<detail::Plain<Operation>>,
+                "choose one of Combining and Erasable");
+  static_assert(!detail::is_combining<Operation> || std::same_as<Value, Argument>,
                 "only an operation whose argument is a value can be combined");
 
-  /// Has the key's owner call operation(value, argument). Unless the operation is
-  /// Combining, Spreading or Bundling, one process's updates of one key are applied in the order
-  /// made.
+  /// Has the key's owner call operation(value, argument). One process's updates of one owner are
+  /// applied in the order made, unless the operation is Combining or a hash map adds integers.
   [[gnu::always_inline]] void update(const Key& key, const Argument& argument) {
     // First, so that a bad key is rejected here and not when the combiner lets go of it.
     const detail::Place<Key> place = part_.place_of(key);
     if constexpr (detail::is_combining<Operation>) {
       combine_or_send(key, place, argument);
-    } else if constexpr (has_detour) {
-      // A resumable phase counts each sender's updates at their owner.
-      if (applied_by_sender_.empty()) return detour_->send(key, argument);
-      send(place, argument);
+    } else if constexpr (is_counting) {
+      count</*MayWait=*/true>(key, argument, place.owner);
     } else {
       send(place, argument);
     }
@@ -93,6 +83,7 @@ class Container {
   /// update was not taken: call Updates::progress(), look at its failure(), and try again.
   [[nodiscard, gnu::always_inline]] bool try_update(const Key& key, const Argument& argument) {
     const detail::Place<Key> place = part_.place_of(key);
+    if constexpr (is_counting) return count</*MayWait=*/false>(key, argument, place.owner);
     return chute_.template try_send<detail::Target::owner>(place.owner,
                                                            {place.local_key, argument});
   }
@@ -128,14 +119,21 @@ class Container {
   std::size_t memory_bound_bytes() const {
     std::size_t bytes = chute_.memory_bound_bytes();
     if constexpr (detail::is_combining<Operation>) bytes += combiner_->memory_bound_bytes();
-    if constexpr (has_detour) bytes += detour_->memory_bound_bytes();
+    if constexpr (can_bundle) {
+      if (bundles_) bytes += bundles_->chute().memory_bound_bytes();
+    }
     return bytes;
   }
 
-  /// Of the conveyor underneath. The bytes on the wire include those of any second one.
+  /// Of the conveyor underneath. Its counts of items and bytes include what went in bundles.
   Statistics statistics() const {
     Statistics statistics = chute_.statistics();
-    if constexpr (has_detour) statistics.wire_bytes += detour_->statistics().wire_bytes;
+    if constexpr (can_bundle) {
+      const Statistics bundled = bundles_ ? bundles_->chute().statistics() : Statistics{};
+      statistics.pushed += bundled.pushed * detail::KeyBundle::keys;
+      statistics.pulled += bundled.pulled * detail::KeyBundle::keys;
+      statistics.wire_bytes += bundled.wire_bytes;
+    }
     return statistics;
   }
 
@@ -151,7 +149,7 @@ class Container {
                detail::labelled<Container>(options, {extent..., digest_of(initial)}),
                detail::Puller{[this, operation](Conveyor<Update>& conveyor) mutable {
                  const Arrivals<Update> batch = conveyor.pull_batch();
-                 receive(batch, operation);
+                 sort_out(batch, operation);
                  return !batch.empty();
                }}) {
     part_.walk_guard().attach();
@@ -167,17 +165,8 @@ class Container {
         send(part_.place_of(key), merged);
       };
       combiner_.emplace(updates, send_merged, operation);
-    } else if constexpr (detail::is_spreading<Operation>) {
-      detour_.emplace(updates, options, part_, chute_, operation);
-    } else if constexpr (detail::is_bundling<Operation>) {
-      detour_.emplace(
-          updates, options, part_, chute_,
-          [this, operation](Arrivals<Update> batch) mutable { receive(batch, operation); });
-    }
-    if constexpr (has_detour) {
-      kept_.updates_sent = [this, directly = kept_.updates_sent] {
-        return directly() + detour_->statistics().pushed;
-      };
+    } else if constexpr (is_counting) {
+      open_detours(options, operation);
     }
   }
 
@@ -194,11 +183,15 @@ class Container {
       (detail::is_appending<Operation> ||
        (detail::is_addition<Operation> && std::integral<Value> && std::same_as<Value, Argument>));
 
-  /// Whether some updates take another way, over a second conveyor.
-  static constexpr bool has_detour =
-      detail::is_spreading<Operation> || detail::is_bundling<Operation>;
-  using Detour = std::conditional_t<detail::is_bundling<Operation>, detail::Bundles<Part>,
-                                    detail::Replicas<Part, Operation>>;
+  /// Whether it is a hash map that only adds integers, so that its updates may take detours.
+  static constexpr bool is_counting = detail::CanErase<Part> && detail::is_addition<Operation> &&
+                                      !detail::is_wrapped<Operation> && std::integral<Value> &&
+                                      !std::same_as<Value, bool> && std::same_as<Value, Argument>;
+  static constexpr bool can_bundle =
+      is_counting && sizeof(Key) == sizeof(std::uint64_t) && !detail::ChoosesPlace<Key>;
+
+  template <bool IsPossible, typename Member>
+  using OnlyIf = std::conditional_t<IsPossible, std::optional<Member>, std::monostate>;
 
   using Update = detail::UpdateRecord<Key, Argument, detail::is_erasable<Operation>>;
 
@@ -221,6 +214,51 @@ class Container {
     chute_.template send<detail::Target::owner>(place.owner, {place.local_key, argument});
   }
 
+  void open_detours(const UpdateOptions& options, [[maybe_unused]] Operation operation) {
+    const bool has_no_cap = options.buffer_bytes == UpdateOptions{}.buffer_bytes;
+    const Job& job = chute_.updates().job();
+    chute_.add_detour(
+        replicas_.emplace(job, part_, chute_, has_no_cap && !std::getenv("NOSPREAD")));
+    if constexpr (can_bundle) {
+      if (!has_no_cap || !detail::is_worth_bundling(job)) return;
+      chute_.add_detour(bundles_.emplace(
+          options, chute_,
+          [this, operation](Arrivals<Update> batch) mutable { receive(batch, operation); },
+          [this] { return !is_in_resumable_phase(); }));
+      kept_.updates_pulled = [this] { return statistics().pulled; };
+    }
+  }
+
+  /// That counts each sender's updates at their owner, so it takes no detour.
+  bool is_in_resumable_phase() const { return !applied_by_sender_.empty(); }
+
+  /// Sends an addition by the best way. Unless it `MayWait`, false means that it was not taken.
+  template <bool MayWait>
+  [[gnu::always_inline]] bool count(const Key& key, const Argument& amount, Rank owner) {
+    Rank target = owner;
+    if (!replicas_->goes_to_owner()) [[unlikely]] {
+      if (is_in_resumable_phase()) {
+        replicas_->skip_sample();
+      } else {
+        target = replicas_->target_of(key, amount, owner);
+      }
+    }
+    if constexpr (can_bundle) {
+      using Verdict = typename detail::Bundles<Key, Value>::Verdict;
+      if (bundles_ && amount == 1 && target == owner) {
+        const Verdict verdict = bundles_->template offer<MayWait>(key);
+        if (verdict != Verdict::send_it_alone) return verdict == Verdict::taken;
+      }
+    }
+    if constexpr (MayWait) {
+      send({target, key}, amount);
+    } else if (!chute_.template try_send<detail::Target::owner>(target, {key, amount})) {
+      replicas_->note_refusal();
+      return false;
+    }
+    return true;
+  }
+
   /// The chute's gate serves the combiner too.
   [[gnu::always_inline]] void combine_or_send(const Key& key, const detail::Place<Key>& place,
                                               const Argument& argument) {
@@ -240,6 +278,14 @@ class Container {
     }
     if (verdict == Verdict::undecided && combiner_->absorb_slowly(key, argument)) return;
     send(place, argument);
+  }
+
+  void sort_out(const Arrivals<Update> batch, Operation& operation) {
+    if constexpr (is_counting) {
+      replicas_->sort_out(batch, [&](const Arrivals<Update> own) { receive(own, operation); });
+    } else {
+      receive(batch, operation);
+    }
   }
 
   void receive(const Arrivals<Update> batch, Operation& operation) {
@@ -342,7 +388,8 @@ class Container {
   detail::TypedChute<Update> chute_;
   detail::KeptPart kept_ = detail::describe_part<Operation>(part_, chute_);
   typename detail::CombinerFor<Operation, Key, Value>::Type combiner_;
-  std::conditional_t<has_detour, std::optional<Detour>, std::monostate> detour_;
+  OnlyIf<is_counting, detail::Replicas<Part>> replicas_;
+  OnlyIf<can_bundle, detail::Bundles<Key, Value>> bundles_;
 };
 
 }  // namespace relay

@@ -18,10 +18,17 @@ concept OperationOn = requires(Operation operation, Value& value, const Argument
   { operation(value, argument) } -> std::same_as<void>;
 };
 
+/// Integers wrap, signed ones too. So their sum is the same in any order, and a hash map is free to
+/// choose one: see docs/updates.md.
 struct Add {
   template <typename Value>
   void operator()(Value& value, const Value& amount) const {
-    value += amount;
+    if constexpr (std::signed_integral<Value>) {
+      using Bits = std::make_unsigned_t<Value>;
+      value = static_cast<Value>(static_cast<Bits>(value) + static_cast<Bits>(amount));
+    } else {
+      value += amount;
+    }
   }
 };
 
@@ -63,22 +70,6 @@ struct Append {
 template <typename Operation>
 struct Combining : Operation {};
 
-/// Declares the same, for many warm keys of one owner. All processes then share the work of merging
-/// that owner's updates, which arrive in finish().
-/// The owner then gets one update for each key. It is off because it takes a second conveyor, and
-/// progress() no longer delivers everything. Use it if one process may get several times its share,
-/// of keys that repeat. See journal/147-helpers-for-a-hot-owner.md.
-template <typename Operation>
-struct Spreading : Operation {};
-
-/// For a hash map that adds integers under keys of 8 bytes. Keys that get 1 wait until there are
-/// about 32 for their owner, or until finish(), and then travel together.
-/// That saves a fifth or more of the bytes between nodes. It is off because coding takes time, and
-/// needs a second conveyor. Use it if the network is the limit. See
-/// journal/148-counts-in-bundles.md.
-template <typename Operation>
-struct Bundling : Operation {};
-
 /// Gives a hash map erase(key), from any process and in order with that process's updates. It is
 /// off because every update then carries a flag, so {key, 1} takes 17 bytes and not 8. Use it if a
 /// process erases keys that it does not own. See journal/143-erasing-and-operations.md.
@@ -95,46 +86,40 @@ Initial(Value) -> Initial<Value>;
 
 namespace detail {
 
-template <typename Operation>
-inline constexpr bool is_combining = false;
-template <typename Operation>
-inline constexpr bool is_combining<Combining<Operation>> = true;
+/// An operation is a plain one, in at most one wrapper.
+enum class Wrapper : unsigned char { none, combining, erasable };
 
 template <typename Operation>
-inline constexpr bool is_spreading = false;
+struct Unwrap {
+  using Plain = Operation;
+  static constexpr Wrapper wrapper = Wrapper::none;
+};
 template <typename Operation>
-inline constexpr bool is_spreading<Spreading<Operation>> = true;
+struct Unwrap<Combining<Operation>> {
+  using Plain = Operation;
+  static constexpr Wrapper wrapper = Wrapper::combining;
+};
+template <typename Operation>
+struct Unwrap<Erasable<Operation>> {
+  using Plain = Operation;
+  static constexpr Wrapper wrapper = Wrapper::erasable;
+};
 
 template <typename Operation>
-inline constexpr bool is_bundling = false;
+using Plain = typename Unwrap<Operation>::Plain;
 template <typename Operation>
-inline constexpr bool is_bundling<Bundling<Operation>> = true;
-
+inline constexpr bool is_wrapped = Unwrap<Operation>::wrapper != Wrapper::none;
 template <typename Operation>
-inline constexpr bool is_erasable = false;
+inline constexpr bool is_combining = Unwrap<Operation>::wrapper == Wrapper::combining;
 template <typename Operation>
-inline constexpr bool is_erasable<Erasable<Operation>> = true;
-
-template <typename Operation>
-inline constexpr bool is_wrapped = is_combining<Operation> || is_spreading<Operation> ||
-                                   is_bundling<Operation> || is_erasable<Operation>;
-template <typename Operation>
-inline constexpr bool is_wrapped_twice = false;
-template <template <typename> typename Wrapper, typename Inner>
-inline constexpr bool is_wrapped_twice<Wrapper<Inner>> = (is_wrapped<Wrapper<Inner>> &&
-                                                          is_wrapped<Inner>);
+inline constexpr bool is_erasable = Unwrap<Operation>::wrapper == Wrapper::erasable;
 
 /// Whether on integers it only adds, so that nobody can tell the order of its updates. Not by
 /// inheritance, since a derived operation may do more.
 template <typename Operation>
-inline constexpr bool is_addition = std::same_as<Operation, Add>;
-template <template <typename> typename Wrapper, typename Inner>
-inline constexpr bool is_addition<Wrapper<Inner>> = (is_wrapped<Wrapper<Inner>> &&
-                                                     is_addition<Inner>);
-
+inline constexpr bool is_addition = std::same_as<Plain<Operation>, Add>;
 template <typename Operation>
-inline constexpr bool is_appending =
-    std::same_as<Operation, Append> || std::same_as<Operation, Erasable<Append>>;
+inline constexpr bool is_appending = std::same_as<Plain<Operation>, Append>;
 
 template <typename Operation, typename Result, typename... Parameters>
 concept Returns = std::same_as<std::invoke_result_t<Operation&, Parameters...>, Result>;

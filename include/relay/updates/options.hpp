@@ -30,7 +30,7 @@ struct UpdateOptions {
   bool is_scratch = false;
   /// For lists, and a hash map that adds integers: the cap on the memory in which updates wait
   /// during a phase. That is otherwise half of local().memory_bytes(), or twice it for lists. Below
-  /// 4 MiB they don't wait.
+  /// 4 MiB they don't wait. Under any cap, a hash map sends each update straight to its owner.
   std::size_t buffer_bytes = std::numeric_limits<std::size_t>::max();
   /// For an array: after a regroup, a State leaves the survivors their elements, as it leaves them
   /// the keys of a hash map. A restore then moves only the share of those that went or came, and

@@ -10,7 +10,7 @@ namespace {
 
 using Bundling = UpdatesScenario;
 using Word = std::uint64_t;
-using Counts = relay::HashMap<Word, std::uint32_t, relay::Bundling<relay::Add>>;
+using Counts = relay::HashMap<Word, std::uint32_t>;
 
 constexpr Word keys = 30'011;
 
@@ -26,28 +26,35 @@ void expect_each(const Counts& map, relay::Rank self, Word count) {
 }
 
 TEST_F(Bundling, IsExactAmongOtherAmountsHandlersAndWalks) {
+  relay::Collectives all{job};
   Counts map{updates};
   relay::Mailbox<Word> add_for_me{updates, [&](Word key, relay::Rank) { map.add(key, 1); }, tight};
-  constexpr Word rounds = 50;
+  constexpr Word rounds = 20;
   for (Word step = 0; step < rounds * keys; ++step) {
-    map.add(step % keys, 1);
+    if (self % 2 == 0) {
+      map.add(step % keys, 1);
+    } else {
+      while (!map.try_update(step % keys, 1)) updates.progress();
+    }
     if (step % rounds == 0) add_for_me.send(next_rank(), step / rounds);
   }
   finish();
   expect_each(map, job.rank(), (rounds + 1) * ranks);
-  EXPECT_LT(map.statistics().pushed, rounds * keys / 10);
+  // Alone, the updates that leave their node would take 9 bytes each.
+  EXPECT_LT(all.all_reduce(map.statistics().wire_bytes).value(), 8 * (rounds + 1) * keys * ranks);
 
   map.local().for_each([&](Word key, std::uint32_t& count) {
     count = 0;
-    for (const std::uint32_t amount : {1, 5, 1}) map.add((key + 1) % keys, amount);
+    map.add((key + 1) % keys, 5);
+    for (Word step = 0; step < 600; ++step) map.add((key + step) % keys, 1);
   });
   finish();
-  expect_each(map, job.rank(), 7);
+  expect_each(map, job.rank(), 605);
 }
 
 /// After the first loss, one home has several owners.
 TEST_F(Bundling, IsExactThroughLossesInAPlainAndAResumablePhase) {
-  constexpr Word slices = 12;
+  const Word slices = 10 * ranks;
   relay::Checkpoints checkpoints;
   const auto failure = job.run_with_recovery([&](relay::Job& now) {
     relay::Updates phases{now};
@@ -55,7 +62,7 @@ TEST_F(Bundling, IsExactThroughLossesInAPlainAndAResumablePhase) {
     relay::State state{checkpoints, phases};
     const auto make = [&](Word slice, auto update) {
       for (Word key = 0; key < keys; ++key) update(key, 1);
-      if (self > 0 && self == state.phase() && slice >= slices / 2) {
+      if (self > 0 && self == state.phase() && slice >= slices * 3 / 4) {
         static_cast<void>(std::raise(SIGKILL));
       }
     };

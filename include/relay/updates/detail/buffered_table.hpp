@@ -64,7 +64,9 @@ class BufferedTable final : public DeferredWork {
     cap_bytes_ = cap_bytes;
     flag_ = flag;
   }
-  std::size_t peak_log_bytes() const { return peak_log_bytes_; }
+  std::size_t peak_log_bytes() const { return peak_log_bytes_ + peak_held_bytes_; }
+  /// Of sums that this process holds for other owners.
+  void note_held_bytes(std::size_t bytes) { peak_held_bytes_ = std::max(peak_held_bytes_, bytes); }
 
   /// Takes as many of the first updates as can wait and are worth the wait, and returns how many.
   /// The batch is not empty.
@@ -172,6 +174,7 @@ class BufferedTable final : public DeferredWork {
   std::size_t arrivals_at_last_turn_ = 0;
   std::size_t cap_bytes_ = 0;
   std::size_t peak_log_bytes_ = 0;
+  std::size_t peak_held_bytes_ = 0;
   WorkFlag flag_{nullptr};
 };
 

@@ -8,10 +8,12 @@
 #include <functional>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "relay/conveyor_base.hpp"
 #include "relay/updates/detail/backlog.hpp"
 #include "relay/updates/detail/deferred_work.hpp"
+#include "relay/updates/detail/detour.hpp"
 #include "relay/updates/detail/spool.hpp"
 #include "relay/updates/options.hpp"
 #include "relay/updates/updates.hpp"
@@ -33,7 +35,7 @@ class Chute {
   Chute(const Chute&) = delete;
   Chute& operator=(const Chute&) = delete;
 
-  std::size_t memory_bound_bytes() const { return transport_bytes() + backlog_.capacity_bytes(); }
+  std::size_t memory_bound_bytes() const;
   /// Counts the chutes that were made before this one.
   std::size_t number() const { return number_; }
 
@@ -45,6 +47,7 @@ class Chute {
   void set_kept_part(const KeptPart* part) { kept_part_ = part; }
 
   void set_deferred_work(DeferredWork* work) { deferred_work_ = work; }
+  void add_detour(Detour& detour) { detours_.push_back(&detour); }
   /// From then on, whatever is pulled must be applied at once.
   bool is_closed() const { return is_closed_; }
 
@@ -140,9 +143,8 @@ class Chute {
   /// Nothing, and the phase fails, if the scratch file does not give it back.
   std::optional<Backlog::Entry> oldest_set_aside();
   void drain_backlog();
-  bool has_deferred_work() const {
-    return deferred_work_ != nullptr && deferred_work_->is_pending();
-  }
+  bool has_deferred_work() const;
+  void serve_detours();
   /// Calls deliver(), and takes a step of the deferred work if only that keeps the chute open.
   void deliver_and_catch_up();
   void set_clearance(Clearance clearance);
@@ -161,6 +163,7 @@ class Chute {
   std::size_t number_ = 0;
   const KeptPart* kept_part_ = nullptr;
   DeferredWork* deferred_work_ = nullptr;
+  std::vector<Detour*> detours_;
   Status status_ = Status::done;
   /// What the last advance() was told.
   bool is_closed_ = false;

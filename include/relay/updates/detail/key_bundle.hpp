@@ -1,45 +1,32 @@
-// Keys of one word that have one home, in fewer bits than they have apart. Their hashes stand for
-// them. The home says the uppermost bits, and the order of the hashes nearly says the next five, as
-// in the code of Elias and Fano. See journal/148-counts-in-bundles.md.
+// Keys of one word whose hashes lie in one of at least 4,096 equal ranges, or bins, in fewer bits
+// than they have apart. Their hashes stand for them. The bin says the uppermost 12 bits, and the
+// order of the hashes nearly says the next four, as in the code of Elias and Fano.
+// See journal/291-bundles-without-a-switch.md.
 #pragma once
 
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <span>
 
 namespace relay::detail {
 
-struct KeyBundle {
-  static constexpr std::size_t most_keys = 32;
-
-  /// Hash i, in the order of those five bits, sets the bit at their value plus i.
-  std::uint64_t marks;
-  std::uint32_t home;
-  /// The lower half of each hash, and then the rest of each. Among 4,096 homes, 32 fit exactly.
-  std::array<std::byte, 188> rest;
-};
-
-class KeyBundleCoder {
+class KeyBundle {
  public:
-  using Words = std::array<std::uint64_t, KeyBundle::most_keys>;
+  static constexpr std::size_t keys = 32;
+  static constexpr std::uint64_t fewest_bins = 1 << 12;
+  static constexpr std::uint64_t most_bins = 1 << 17;
+  using Words = std::array<std::uint64_t, keys>;
 
-  explicit KeyBundleCoder(std::uint64_t homes);
-
-  std::uint64_t homes() const { return homes_; }
-  /// Every bundle has this many.
-  std::size_t keys() const { return keys_; }
-
-  /// Of the first keys() hashes, which are from hash_key() and all of that home.
-  KeyBundle encode(std::uint32_t home, const Words& hashes) const;
+  /// The hashes are from hash_key(), and range_of(hash, bins) is `bin` for each.
+  static KeyBundle encode(const Words& hashes, std::uint64_t bin, std::uint64_t bins);
   /// The keys themselves, in any order.
-  Words decode(const KeyBundle& bundle) const;
+  Words decode(std::uint64_t bins) const;
 
  private:
-  std::uint64_t homes_;
-  /// Of a hash, between its lower half and the five bits.
-  int middle_bits_;
-  std::size_t keys_;
+  /// Hash i, in the order of those four bits, sets the bit at their value plus i. Above is the bin.
+  std::uint64_t marks_and_bin_;
+  std::array<std::uint32_t, keys> lows_;
+  std::array<std::uint16_t, keys> middles_;
 };
 
 }  // namespace relay::detail

@@ -1,93 +1,150 @@
-// Shares the work of an owner that gets too many updates. Each of its keys has a helper, which may
-// be any process. That merges the key's updates, and sends the owner one as the phase ends.
+// Shares the work of an owner that gets too many of a hash map's additions. Each of its keys has a
+// helper, which may be any process. That adds up the key's updates, and sends the owner their sum.
 //
-// Each sender decides alone which owners are hot, since either way is right for any update.
-// See journal/147-helpers-for-a-hot-owner.md.
+// Each sender decides alone which owners are hot, since either way is right for any update. All of
+// it travels in the map's own conveyor: a record is for a helper if the receiver does not own its
+// key, and is a signal if its amount is 0, -1 or -2 as well.
+// See journal/290-helpers-without-a-switch.md.
 #pragma once
 
+#include <algorithm>
+#include <array>
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <optional>
+#include <type_traits>
 #include <utility>
 
+#include "relay/updates/detail/detour.hpp"
 #include "relay/updates/detail/hash_table.hpp"
+#include "relay/updates/detail/helper_leases.hpp"
+#include "relay/updates/detail/hold_timer.hpp"
 #include "relay/updates/detail/hot_owners.hpp"
-#include "relay/updates/detail/label.hpp"
 #include "relay/updates/detail/lookahead.hpp"
 #include "relay/updates/detail/partition_map.hpp"
 #include "relay/updates/detail/typed_chute.hpp"
 #include "relay/updates/detail/update_record.hpp"
+#include "relay/updates/operations.hpp"
 
 namespace relay::detail {
 
-template <typename Part, typename Operation>
-class Replicas final : public DeferredWork {
+template <typename Part>
+class Replicas final : public Detour {
  public:
   using Key = typename Part::Key;
   using Value = typename Part::Value;
-  /// On its way to a helper, it has the key as the program gave it.
   using Update = UpdateRecord<Key, Value, /*IsErasable=*/false>;
 
-  Replicas(Updates& updates, const UpdateOptions& options, const Part& part,
-           TypedChute<Update>& to_owners, Operation operation)
-      : hot_owners_(updates.job().size()),
-        ranks_(updates.job().size()),
+  /// Unless `is_allowed`, this process seeks no help.
+  Replicas(const Job& job, Part& part, TypedChute<Update>& chute, bool is_allowed)
+      : self_(job.rank()),
+        ranks_(job.size()),
+        is_allowed_(is_allowed),
+        hot_owners_(job.size(), job.rank()),
+        leases_(job.size(), job.rank()),
         part_(part),
-        operation_(std::move(operation)),
-        to_owners_(to_owners),
-        to_helpers_(updates, Reach::earlier, labelled<Replicas>(options),
-                    Puller{[this](Conveyor<Update>& conveyor) { return receive(conveyor); }}) {
-    to_helpers_.set_deferred_work(this);
-  }
+        chute_(chute) {}
 
-  [[gnu::always_inline]] void send(const Key& key, const Value& argument) {
-    const auto place = part_.place_of(key);
-    {
-      const ThreadGuard::Gate::Pass pass;
-      if (to_owners_.may_pass_gate() && !hot_owners_.wants_sample()) [[likely]] {
-        if (!hot_owners_.is_hot(place.owner)) {
-          if (push(to_owners_, place.owner, {place.local_key, argument})) return;
-        } else if (to_helpers_.may_pass_gate() &&
-                   push(to_helpers_, helper_of(key), {key, argument})) {
-          return;
-        }
-      }
+  /// Ask once for each update. If not, target_of() says where it goes.
+  [[gnu::always_inline]] bool goes_to_owner() {
+    const std::int64_t left = unexamined_.load(std::memory_order_relaxed) - 1;
+    unexamined_.store(left, std::memory_order_relaxed);
+    return left >= 0;
+  }
+  /// An update that is tried again and again would make a slow owner look hot.
+  void note_refusal() {
+    unexamined_.store(unexamined_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+  }
+  void skip_sample() { unexamined_.store(sample_interval - 1, std::memory_order_relaxed); }
+
+  [[gnu::noinline]] Rank target_of(const Key key, const Value amount, Rank owner) {
+    const ThreadGuard::Entry entry{chute_.thread_guard()};
+    if (!entry) return owner;
+    const Rank usual = helper_of(key);
+    if (!hot_owners_.has_any() || --until_sample_ == 0) [[unlikely]] {
+      sample(key, {.owner = owner, .helper = usual});
+      return owner;
     }
-    send_slowly(key, argument);
+    // Without branches, since none of this can be predicted.
+    const Rank helper = pick(hot_owners_.is_overloaded(usual), self_, usual);
+    const unsigned is_helped = unsigned{hot_owners_.is_hot(owner)} &
+                               unsigned{leases_.is_helper(helper)} & unsigned{!is_signal(amount)};
+    return pick(is_helped != 0, helper, owner);
   }
 
-  /// The merged updates come on top.
-  std::size_t memory_bound_bytes() const {
-    return to_helpers_.memory_bound_bytes() + hot_owners_.memory_bytes();
+  /// Takes what is for a helper out of a batch, and gives receive() the rest, at least once.
+  void sort_out(const Arrivals<Update> batch, auto receive) {
+    if (batch.empty() || (!is_involved_ && !has_ask(batch))) return receive(batch);
+    for (std::size_t first = 0; first < batch.size(); first += Run::capacity) {
+      std::array<Run, 2> runs;
+      split(batch, first, runs);
+      merge(runs[1].arrivals());
+      receive(runs[0].arrivals());
+    }
   }
-  Statistics statistics() const { return to_helpers_.statistics(); }
 
-  void begin_phase() override {}
-  bool is_pending() const override { return merging_ || leaving_; }
+  /// The sums come on top.
+  std::size_t memory_bound_bytes() const override {
+    return hot_owners_.memory_bytes() + leases_.memory_bytes();
+  }
 
-  void catch_up() override {
-    if (!leaving_) {
-      // While others still send, it pays to go on merging.
-      if (std::exchange(has_news_, false)) return;
+  void begin_phase() override {
+    hot_owners_.clear();
+    leases_.begin_phase();
+    timer_ = {};
+    is_involved_ = false;
+  }
+
+  bool is_pending() const override { return leases_.is_pending() || merging_ || leaving_; }
+
+  void take_turn(bool is_ending) override {
+    if (is_ending) leases_.release_all();
+    if (leases_.has_signals()) send_signals();
+    if (merging_ && !leaving_ &&
+        (!leases_.has_clients() || timer_.is_due(HoldTimer::Clock::now()))) {
       leaving_ = std::exchange(merging_, std::nullopt);
       next_to_leave_ = leaving_->first_entry();
     }
-    for (int left = most_in_a_turn;
-         left > 0 && next_to_leave_.key != nullptr && !to_helpers_.should_yield(); --left) {
-      send_to_owner(*next_to_leave_.key, *next_to_leave_.value);
-      next_to_leave_ = leaving_->entry_after(next_to_leave_);
+    if (leaving_) send_sums();
+  }
+
+  bool intercept(Rank from, std::span<const std::byte> item) override {
+    Update update;
+    std::memcpy(&update, item.data(), sizeof update);
+    if ((!is_involved_ && update.argument != 0) || !is_foreign(update.local_key)) return false;
+    if (is_signal(update.argument)) {
+      hear(from, update);
+    } else {
+      Run run;
+      run.updates[run.size++] = update;
+      merge(run.arrivals());
     }
-    if (next_to_leave_.key == nullptr) leaving_.reset();
+    return true;
   }
 
  private:
   using Table = HashTable<Key, Value>;
+  using Bits = std::make_unsigned_t<Value>;
+  using Signal = HelperLeases::Signal;
+  using Run = UpdateRun<Update>;
 
-  static constexpr int most_in_a_turn = 16384;
+  /// A prime, so that a loop over the ranks is seldom met at the same one each time.
+  static constexpr int sample_interval = 251;
 
-  [[gnu::always_inline]] static bool push(TypedChute<Update>& chute, Rank target,
-                                          const Update& update) {
-    return chute.template push<Target::owner>(target, update);
+  static Value amount_for(Signal signal) { return static_cast<Value>(-static_cast<int>(signal)); }
+  static Bits signal_in(Value amount) { return static_cast<Bits>(0U - static_cast<Bits>(amount)); }
+  static bool is_signal(Value amount) {
+    return signal_in(amount) <= static_cast<Bits>(Signal::release);
+  }
+
+  static Rank pick(bool condition, Rank if_so, Rank if_not) {
+    return if_not ^ ((if_so ^ if_not) & -Rank{condition});
+  }
+
+  [[gnu::always_inline]] bool is_foreign(const Key& key) const {
+    return part_.place_of(key).owner != self_;
   }
 
   /// By another hash than that which gave these keys one owner.
@@ -95,62 +152,112 @@ class Replicas final : public DeferredWork {
     return static_cast<Rank>(range_of(hash_key(key, 0xbf58476d1ce4e5b9), ranks_));
   }
 
-  [[gnu::noinline]] void send_slowly(const Key key, const Value argument) {
-    const ThreadGuard::Entry entry{to_owners_.thread_guard()};
-    if (!entry) return;
-    const Rank owner = part_.place_of(key).owner;
-    hot_owners_.note_if_due(owner);
-    if (!hot_owners_.is_hot(owner)) return send_to_owner(key, argument);
-    to_helpers_.template send<Target::owner>(helper_of(key), {key, argument});
+  [[gnu::noinline]] void sample(const Key key, HotOwners::Sample sample) {
+    if (is_allowed_) hot_owners_.add(sample);
+    until_sample_ = sample_interval;
+    if (!hot_owners_.has_any()) return skip_sample();
+    if (!hot_owners_.is_hot(sample.owner) || !leases_.may_ask()) return;
+    signal_keys_.resize(ranks_);
+    signal_keys_[self_] = key;
+    is_involved_ = true;
+    leases_.ask_all_but(sample.owner);
   }
 
-  void send_to_owner(const Key& key, const Value& argument) {
-    const auto place = part_.place_of(key);
-    to_owners_.template send<Target::owner>(place.owner, {place.local_key, argument});
-  }
-
-  bool receive(Conveyor<Update>& conveyor) {
-    // Nothing may be held back any more, since the epoch could end without it.
-    if (to_helpers_.is_closed()) {
-      const auto arrival = conveyor.pull();
-      if (arrival) send_to_owner(arrival->item.local_key, arrival->item.argument);
-      return arrival.has_value();
+  /// Nothing for a helper comes before an ask, so until then no arrival needs to be hashed.
+  [[gnu::noinline]] bool has_ask(const Arrivals<Update> batch) const {
+    const std::size_t count = batch.size();
+#pragma GCC unroll 4
+    for (std::size_t index = 0; index < count; ++index) {
+      const Update update = batch[index].item;
+      if (update.argument == amount_for(Signal::ask) && is_foreign(update.local_key)) return true;
     }
-    const Arrivals<Update> batch = conveyor.pull_batch();
-    if (!batch.empty()) merge(batch);
-    return !batch.empty();
+    return false;
+  }
+
+  /// Fills the first run with this process's own updates, and the second with the others.
+  [[gnu::noinline]] void split(const Arrivals<Update> batch, std::size_t first,
+                               std::array<Run, 2>& runs) {
+    std::size_t own = 0;
+    std::size_t foreign = 0;
+    for (std::size_t index = first; index < std::min(first + Run::capacity, batch.size());
+         ++index) {
+      const Update update = batch[index].item;
+      const std::size_t is_for_helper = is_foreign(update.local_key) ? 1 : 0;
+      if (is_signal(update.argument) && is_for_helper != 0) [[unlikely]] {
+        hear(batch[index].from, update);
+        continue;
+      }
+      runs[0].updates[own] = runs[1].updates[foreign] = update;
+      own += 1 - is_for_helper;
+      foreign += is_for_helper;
+    }
+    runs[0].size = own;
+    runs[1].size = foreign;
+  }
+
+  [[gnu::noinline]] void hear(Rank from, const Update update) {
+    const auto signal = static_cast<Signal>(signal_in(update.argument));
+    if (signal == Signal::ask) {
+      signal_keys_.resize(ranks_);
+      signal_keys_[from] = update.local_key;
+      is_involved_ = true;
+    }
+    leases_.hear(from, signal, chute_.is_closed());
   }
 
   [[gnu::noinline]] void merge(const Arrivals<Update> batch) {
-    has_news_ = true;
+    if (batch.empty()) return;
+    timer_.note_news();
     Table& table = merging_ ? *merging_ : merging_.emplace();
     const auto merge_one = [&](const Arrival<Update>& arrival, const auto&... whereabouts) {
-      bool is_new = false;
-      Value& merged = table.find_or_insert(arrival.item.local_key, whereabouts...,
-                                           [&](Value& /*fresh*/) { is_new = true; });
-      if (is_new) {
-        merged = arrival.item.argument;
-      } else {
-        operation_(merged, arrival.item.argument);
-      }
+      Add{}(table.find_or_insert(arrival.item.local_key, whereabouts...), arrival.item.argument);
       return true;
     };
-    if (table.is_large()) return look_ahead(table, batch, merge_one);
-    for (const auto& arrival : batch) merge_one(arrival);
+    if (table.is_large()) {
+      look_ahead(table, batch, merge_one);
+    } else {
+      for (const auto& arrival : batch) merge_one(arrival);
+    }
+    part_.buffered_table().note_held_bytes(table.memory_bytes() +
+                                           (leaving_ ? leaving_->memory_bytes() : 0));
   }
 
-  HotOwners hot_owners_;
+  void send_signals() {
+    leases_.send([this](Rank target, Signal signal) {
+      const Key& key = signal_keys_[signal == Signal::accept ? target : self_];
+      return chute_.template push<Target::any>(target, {key, amount_for(signal)});
+    });
+  }
+
+  [[gnu::noinline]] void send_sums() {
+    for (; next_to_leave_.key != nullptr; next_to_leave_ = leaving_->entry_after(next_to_leave_)) {
+      const Update sum{*next_to_leave_.key, *next_to_leave_.value};
+      if (!chute_.template push<Target::any>(part_.place_of(sum.local_key).owner, sum)) return;
+    }
+    leaving_.reset();
+  }
+
+  /// How many more updates go to their owners unseen. It is atomic only so that it needs no gate:
+  /// two threads at once are noticed when they send.
+  std::atomic<std::int64_t> unexamined_ = sample_interval - 1;
+  /// Counts while there are hot owners, and every update is seen.
+  int until_sample_ = sample_interval;
+  Rank self_;
   std::uint64_t ranks_;
-  const Part& part_;
-  Operation operation_;
+  bool is_allowed_;
+  /// It has asked or been asked in this phase, so any arrival may be for a helper.
+  bool is_involved_ = false;
+  HotOwners hot_owners_;
+  HelperLeases leases_;
+  /// By rank, the key with which it asked. Neither it nor any that it asked owns that.
+  std::vector<Key> signal_keys_;
+  HoldTimer timer_;
   std::optional<Table> merging_;
   /// A table that is being sent to the owners. It no longer changes.
   std::optional<Table> leaving_;
   typename Table::Cursor next_to_leave_;
-  /// Something has arrived since the last catch_up().
-  bool has_news_ = false;
-  TypedChute<Update>& to_owners_;
-  TypedChute<Update> to_helpers_;
+  Part& part_;
+  TypedChute<Update>& chute_;
 };
 
 }  // namespace relay::detail

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <concepts>
 #include <cstdint>
 #include <type_traits>
@@ -32,6 +33,26 @@ struct UpdateRecord<Key, Argument, true> {
   Key local_key;
   [[no_unique_address]] Argument argument;
   Flag erases = 0;
+};
+
+/// Updates that did not arrive as they are. Their senders are forgotten: only a resumable phase
+/// asks for those, and it takes no detour.
+template <typename Update>
+struct UpdateRun {
+  static constexpr std::size_t capacity = std::clamp<std::size_t>(8192 / sizeof(Update), 1, 512);
+
+  Arrivals<Update> arrivals() const {
+    static constexpr Rank any_sender = 0;
+    return Arrivals<Update>{{.first = reinterpret_cast<const std::byte*>(updates.data()),
+                             .count = size,
+                             .item_bytes = sizeof(Update),
+                             .record_bytes = sizeof(Update),
+                             .senders = &any_sender}};
+  }
+
+  /// A tag is read past each record, and masked away.
+  std::array<Update, capacity + 1> updates;
+  std::size_t size = 0;
 };
 
 }  // namespace relay::detail
