@@ -7,6 +7,7 @@ import os
 import pathlib
 import random
 import signal
+import struct
 import unittest
 
 import reference
@@ -153,6 +154,45 @@ class Alignments(InputTest):
         self.kmer("count", "-k", 9, "r.bam", "--dump", "got")
         self.kmer("count", "-k", 9, REAL_READS, "--dump", "expected")
         self.assert_same_lines(self.read("got"), self.read("expected"))
+
+
+class SplitBam(InputTest):
+    """Its blocks end anywhere in a record, as Picard's do."""
+
+    @staticmethod
+    def record(bases, tags=b""):
+        codes = bytes.fromhex(bases.translate(str.maketrans("ACGT", "1248")))
+        body = (struct.pack("<iiBBHHHIiii", -1, -1, 2, 0, 4680, 0, 4, len(bases), -1, -1, 0)
+                + b"r\0" + codes + b"\xff" * len(bases) + tags)
+        return struct.pack("<I", len(body)) + body
+
+    @staticmethod
+    def bam(records):
+        text = b"BAM\1" + bytes(8) + b"".join(records)
+        blocks = []
+        for at in [*range(0, len(text), 9973), len(text)]:
+            member = gzip.compress(text[at:at + 9973], compresslevel=0)
+            blocks.append(member[:3] + b"\4" + member[4:10] + b"\6\0BC\2\0"
+                          + struct.pack("<H", len(member) + 7) + member[10:])
+        return b"".join(blocks)
+
+    def test_short_and_long_reads(self):
+        for self.reads in (self.reads * 8, [self.genome * 3] * 10):
+            self.write("in.bam", self.bam(map(self.record, self.reads)))
+            self.assertIn("read by 3 processes", self.check("in.bam"))
+        self.check("in.bam", "--kill", "1@reading")
+
+    def test_a_tag_that_looks_like_records_is_not_counted(self):
+        decoys = self.record("ACGT" * 10) * 1000
+        self.reads = self.reads[:10]
+        tag = b"XXBC" + struct.pack("<I", len(decoys)) + decoys
+        self.write("in.bam", self.bam(self.record(read, tag) for read in self.reads))
+        self.assertIn("read by 1 process", self.check("in.bam"))
+
+    def test_damage_in_any_range(self):
+        whole = self.bam(map(self.record, self.reads * 8))
+        for at in range(len(whole) // 6, len(whole), len(whole) // 3):
+            self.refuses("bad.*damaged", self.write("bad", whole[:at] + b"dent" + whole[at + 4:]))
 
 
 class Pipes(InputTest):

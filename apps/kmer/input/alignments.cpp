@@ -1,6 +1,6 @@
 #include "input/alignments.hpp"
 
-#include <fcntl.h>
+#include <htslib/bgzf.h>
 #include <htslib/hfile.h>
 #include <htslib/hts_log.h>
 #include <htslib/sam.h>
@@ -11,24 +11,16 @@
 #include <new>
 #include <string_view>
 
+#include "input/hts_file.hpp"
+
 namespace kmer {
 namespace {
 
-using RawFile = std::unique_ptr<hFILE, void (*)(hFILE*)>;
-
-/// By its descriptor, since the file may have no name, and htslib takes some names for addresses.
-RawFile open_raw(const File& file) {
-  const int descriptor = ::fcntl(file.descriptor(), F_DUPFD_CLOEXEC, 0);
-  if (descriptor < 0 || ::lseek(descriptor, 0, SEEK_SET) != 0)
-    throw_file_error("open", file.name());
-  RawFile raw{hdopen(descriptor, "r"), hclose_abruptly};
-  if (!raw) throw std::bad_alloc{};
-  return raw;
-}
-
 class Alignments : public ByteSource {
  public:
-  Alignments(const File& file, const std::string& reference) : file_(file), proof_(file, 0) {
+  Alignments(const File& file, const std::string& reference, const Entry& begin,
+             const std::optional<Entry>& end)
+      : file_(file), proof_(file, begin.byte()) {
     hts_set_log_level(HTS_LOG_OFF);
     // Without this, htslib would fetch a reference that it can't find from a public server.
     const char* const search_path = std::getenv("REF_PATH");
@@ -45,6 +37,11 @@ class Alignments : public ByteSource {
     if (is_cram()) prepare_cram(reference);
     header_.reset(sam_hdr_read(stream_.get()));
     if (!header_) throw Malformed("its header is damaged or truncated");
+    if ((begin.bit > 0 || end) && hts_get_format(stream_.get())->format != bam)
+      throw_changed(file.name());
+    if (begin.bit > 0 && bgzf_seek(stream_->fp.bgzf, virtual_offset_of(begin), SEEK_SET) < 0)
+      throw_changed(file.name());
+    if (end) end_ = virtual_offset_of(*end);
   }
 
   /// One record at most, so that whoever counts them knows which is the bad one.
@@ -74,8 +71,16 @@ class Alignments : public ByteSource {
     }
   }
 
+  bool is_at_end_of_share() const {
+    if (!end_) return false;
+    // The survey found that a record ends just there.
+    if (bgzf_tell(stream_->fp.bgzf) > *end_) throw_changed(file_.name());
+    return bgzf_tell(stream_->fp.bgzf) == *end_;
+  }
+
   bool next_primary_record() {
     while (!has_ended_) {
+      if (is_at_end_of_share()) return false;
       const int result = sam_read1(stream_.get(), header_.get(), record_.get());
       has_ended_ = result == -1;
       prove_up_to(has_ended_ ? file_.size() : file_offset());
@@ -120,6 +125,7 @@ class Alignments : public ByteSource {
   hFILE* raw_ = nullptr;
   std::unique_ptr<sam_hdr_t, void (*)(sam_hdr_t*)> header_{nullptr, sam_hdr_destroy};
   std::unique_ptr<bam1_t, void (*)(bam1_t*)> record_{bam_init1(), bam_destroy1};
+  std::optional<std::int64_t> end_;
   std::string text_;
   std::string_view unread_;
   bool has_ended_ = false;
@@ -131,13 +137,16 @@ std::optional<Packing> packing_of_alignments(const File& file) {
   hts_set_log_level(HTS_LOG_OFF);
   htsFormat format{};
   if (hts_detect_format(open_raw(file).get(), &format) != 0) return std::nullopt;
-  if (format.format == sam || format.format == bam) return Packing::sam_or_bam;
+  if (format.format == bam && format.compression == bgzf) return Packing::bam;
+  // BAM without blocks is read as SAM is.
+  if (format.format == sam || format.format == bam) return Packing::sam;
   if (format.format == cram) return Packing::cram;
   return std::nullopt;
 }
 
-std::unique_ptr<ByteSource> open_alignments(const File& file, const std::string& reference) {
-  return std::make_unique<Alignments>(file, reference);
+std::unique_ptr<ByteSource> open_alignments(const File& file, const std::string& reference,
+                                            const Entry& begin, const std::optional<Entry>& end) {
+  return std::make_unique<Alignments>(file, reference, begin, end);
 }
 
 }  // namespace kmer

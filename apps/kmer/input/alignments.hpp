@@ -16,7 +16,8 @@ std::optional<Packing> packing_of_alignments(const File& file);
 
 /// The reads as FASTA, as `samtools fasta` gives them: without secondary and supplementary
 /// alignments, and on the strand that was sequenced. `reference` is for CRAM, and may be empty.
-/// Throws Malformed.
-std::unique_ptr<ByteSource> open_alignments(const File& file, const std::string& reference);
+/// In BAM, it has the records from `begin` up to `end`. Throws Malformed.
+std::unique_ptr<ByteSource> open_alignments(const File& file, const std::string& reference,
+                                            const Entry& begin, const std::optional<Entry>& end);
 
 }  // namespace kmer

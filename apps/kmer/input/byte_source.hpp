@@ -16,14 +16,16 @@ class Malformed : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-/// What turns a file's bytes into text. Only the first two can be entered in the middle.
-enum class Packing : std::uint8_t { plain, gzip, libarchive, sam_or_bam, cram };
+/// What turns a file's bytes into text. Only the first two and BAM can be entered in the middle.
+enum class Packing : std::uint8_t { plain, gzip, libarchive, sam, cram, bam };
 
 /// A place where reading can start: any byte of a plain file, or a block of a gzipped one.
 struct Entry {
   std::uint64_t bit = 0;
   /// In a gzipped file: the text before it, from which later blocks may copy.
   std::string window;
+  /// In BAM: the bytes of the block that come before the record.
+  std::uint16_t skipped = 0;
 
   std::uint64_t byte() const { return bit / 8; }
 };

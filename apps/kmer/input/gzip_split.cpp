@@ -3,6 +3,8 @@
 #include <array>
 #include <string>
 
+#include "input/alignments.hpp"
+#include "input/bam_split.hpp"
 #include "input/block_finder.hpp"
 #include "team/collectives.hpp"
 
@@ -104,10 +106,16 @@ void pass_windows_on(Team& team, const Pool& pool, std::optional<Survey>& survey
 
 bool enter_gzip_ranges(Team& team, const Pool& pool, const std::optional<Range>& range,
                        std::vector<Share>& shares) {
-  std::optional<Survey> survey = range ? survey_range(team, *range) : std::nullopt;
-  if (add_up(team, range && !survey ? 1 : 0) > 0) return false;
+  std::optional<Survey> survey;
+  std::optional<Share> of_bam;
+  if (range && range->input.packing == Packing::gzip) survey = survey_range(team, *range);
+  if constexpr (has_htslib) {
+    if (range && range->input.packing == Packing::bam) of_bam = survey_bam_range(team, *range);
+  }
+  if (add_up(team, range && !survey && !of_bam ? 1 : 0) > 0) return false;
   pass_windows_on(team, pool, survey);
   if (survey) shares.push_back(survey->share);
+  if (of_bam) shares.push_back(*of_bam);
   return true;
 }
 

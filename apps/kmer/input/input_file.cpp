@@ -117,9 +117,10 @@ InputFile find_input(const std::string& path, const std::string& reference, bool
 }
 
 std::unique_ptr<ByteSource> open_source(const InputFile& input, const File& file,
-                                        const Entry& entry) {
+                                        const Entry& entry,
+                                        [[maybe_unused]] const std::optional<Entry>& end) {
   if constexpr (has_htslib) {
-    if (input.holds_alignments()) return open_alignments(file, input.reference);
+    if (input.holds_alignments()) return open_alignments(file, input.reference, entry, end);
   }
   if constexpr (has_libarchive) {
     if (input.packing == Packing::libarchive) {

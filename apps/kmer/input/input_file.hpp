@@ -23,8 +23,10 @@ struct InputTraits {
   std::uint64_t digest_of_start = 0;
 
   bool is_plain() const { return packing == Packing::plain; }
+  /// Into Ranges.
+  bool can_be_split() const { return packing == Packing::gzip || packing == Packing::bam; }
   bool holds_alignments() const {
-    return packing == Packing::sam_or_bam || packing == Packing::cram;
+    return packing == Packing::sam || packing == Packing::bam || packing == Packing::cram;
   }
 };
 
@@ -53,7 +55,8 @@ struct InputFile : InputTraits {
 /// Examines it, unless it is a pipe or this host lacks it.
 InputFile find_input(const std::string& path, const std::string& reference, bool holds_it_open);
 
+/// Only the source of BAM stops at `end`.
 std::unique_ptr<ByteSource> open_source(const InputFile& input, const File& file,
-                                        const Entry& entry);
+                                        const Entry& entry, const std::optional<Entry>& end = {});
 
 }  // namespace kmer

@@ -171,7 +171,7 @@ void Reads::add_pool(const Holders& holders, const Holders::Source& source) {
 
   const GzipPlan plan{pool.inputs, pool.size()};
   std::vector<InputFile> whole_files = plan.whole_files();
-  if (std::ranges::count(inputs_, Packing::gzip, &InputFile::packing) > 0 &&
+  if (std::ranges::any_of(inputs_, &InputFile::can_be_split) &&
       !enter_gzip_ranges(team_, pool, plan.range_of(pool.own_place), compressed)) {
     std::ranges::copy(plan.split_files(), std::back_inserter(whole_files));
   }

@@ -22,7 +22,7 @@ class ShareReader {
   ShareResult run() {
     const File file = share_.input.open();
     if (share_.input.packing != Packing::gzip) {
-      return read(file, *open_source(share_.input, file, share_.begin));
+      return read(file, *open_source(share_.input, file, share_.begin, share_.end));
     }
     Inflater source{file, share_.begin};
     if (share_.end) source.set_mark(share_.end->bit, share_.text_bytes);
@@ -36,10 +36,12 @@ class ShareReader {
 
  private:
   ShareResult read(const File& file, ByteSource& source) {
+    // The source of alignments begins and ends with whole records by itself.
+    const bool has_seams = !share_.input.holds_alignments();
     const std::uint64_t begin =
-        find_seam(team_, share_.input, file, share_.begin).value_or(end_of_file);
+        has_seams ? find_seam(team_, share_.input, file, share_.begin).value_or(end_of_file) : 0;
     const auto last_seam =
-        share_.end ? find_seam(team_, share_.input, file, *share_.end) : std::nullopt;
+        has_seams && share_.end ? find_seam(team_, share_.input, file, *share_.end) : std::nullopt;
     const std::uint64_t end = last_seam ? share_.text_bytes + *last_seam : end_of_file;
 
     source_ = &source;

@@ -62,8 +62,7 @@ GzipPlan::GzipPlan(std::span<const InputFile> inputs, int ranks) : ranks_(ranks)
   const std::uint64_t all_bytes = total_bytes(inputs, /*is_plain=*/false);
   for (const InputFile& input : inputs) {
     if (input.is_plain()) continue;
-    const bool is_worth_splitting = input.packing == Packing::gzip &&
-                                    input.bytes >= 2 * min_range_bytes &&
+    const bool is_worth_splitting = input.can_be_split() && input.bytes >= 2 * min_range_bytes &&
                                     part_of(ranks, input.bytes, all_bytes) >= 2;
     (is_worth_splitting ? split_files_ : whole_files_).push_back(input);
   }

@@ -32,7 +32,7 @@ struct Share {
   std::uint64_t file_bytes() const { return (end ? end->byte() : input.bytes) - begin.byte(); }
 };
 
-/// Bytes of a gzipped file, in which entries have yet to be found.
+/// Bytes of gzip or BAM, in which entries have yet to be found.
 struct Range {
   InputFile input;
   std::uint64_t begin = 0;
@@ -47,8 +47,8 @@ std::vector<Share> plain_shares(std::span<const InputFile> inputs, int slice, in
 /// Each file goes whole to one process, the largest to the first.
 std::vector<Share> whole_shares(std::span<const InputFile> inputs, int place, int ranks);
 
-/// A split file is inflated three times, so splitting pays only for a file that would otherwise
-/// keep one process busy for far longer than the rest.
+/// A split file is inflated two or three times, so splitting pays only for a file that would
+/// otherwise keep one process busy for far longer than the rest.
 class GzipPlan {
  public:
   GzipPlan(std::span<const InputFile> inputs, int ranks);
