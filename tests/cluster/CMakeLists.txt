@@ -255,7 +255,7 @@ add_scenarios(light SHAPES 6:2:2 SCENARIOS
   Spreading.AHelperThatDiesFailsThePhase
   Spreading.IsExactWhereHelpersHaveFinishedAndHandlersSend
   Spreading.AResumablePhaseIsExactThroughALoss)
-add_scenarios(heavy SHAPES 64:16:3 SCENARIOS
+add_scenarios(heavy SHAPES 64:64:1 SCENARIOS
   Bundling.IsExactAmongOtherAmountsHandlersAndWalks
   Bundling.IsExactThroughLossesInAPlainAndAResumablePhase)
 

@@ -180,7 +180,7 @@ class KmerCount(BenchCase):
                                0.3 + 0.7 / 5, delta=0.01)
 
     def test_a_count_that_is_both_spread_and_bundled_is_verified(self):
-        figures = self.run_bench(64, 16, "--kmers", 50000, "--pattern", "hot")
+        figures = self.run_bench(64, 64, "--kmers", 50000, "--pattern", "hot")
         self.assertTrue(figures["verified"])
 
     def test_flags_that_would_be_ignored_are_refused(self):
