@@ -170,11 +170,12 @@ class SplitBam(InputTest):
     def bam(records):
         text = b"BAM\1" + bytes(8) + b"".join(records)
         blocks = []
-        for at in [*range(0, len(text), 9973), len(text)]:
+        for at in range(0, len(text), 9973):
             member = gzip.compress(text[at:at + 9973], compresslevel=0)
             blocks.append(member[:3] + b"\4" + member[4:10] + b"\6\0BC\2\0"
                           + struct.pack("<H", len(member) + 7) + member[10:])
-        return b"".join(blocks)
+        end_block = bytes.fromhex("1f8b08040000000000ff0600424302001b000300") + bytes(8)
+        return b"".join(blocks) + end_block
 
     def test_short_and_long_reads(self):
         for self.reads in (self.reads * 8, [self.genome * 3] * 10):

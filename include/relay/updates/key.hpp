@@ -54,7 +54,8 @@ template <KeyType Key>
     const Key& key, std::uint64_t multiplier = 0x9e3779b97f4a7c15) {
   std::uint64_t hash = fold_key(key, multiplier);
   hash = (hash ^ (hash >> 32)) * 0xd6e8feb86659fd93;
-  return hash ^ (hash >> 32);
+  // By halves, so that the compiler drops the work for one that the caller does not use.
+  return (hash & 0xffffffff00000000) | static_cast<std::uint32_t>(hash ^ (hash >> 32));
 }
 
 template <typename Key>

@@ -310,7 +310,7 @@ class HashTable {
   }
   /// Never in the last bucket, so that every search has a next one to look at.
   static std::size_t first_slot_among(std::size_t slots, Hash hash) {
-    return ((hash & 0xffffffff) * (slots - bucket_slots) >> 32) & ~(bucket_slots - 1);
+    return ((hash & 0xffffffff) * (slots / bucket_slots - 1) >> 32) * bucket_slots;
   }
   std::size_t first_slot_of(Hash hash) const {
     return first_slot_among(segment_slots_, hash);

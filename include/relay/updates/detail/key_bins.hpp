@@ -51,7 +51,7 @@ class KeyBins {
   KeyBundle complete_with(std::uint64_t hash);
   void note_sent(std::uint64_t hash);
 
-  bool needs_turn() const { return may_hold_keys() || singles_ >= count_ * KeyBundle::keys; }
+  bool needs_turn() const { return may_hold_keys() || singles_ >= count_ * KeyBundle::keys / 2; }
   /// Starts or stops collecting, and offers the keys that have waited too long to `send`, until
   /// that refuses one.
   void take_turn(bool is_ending, Clock::time_point now,
