@@ -415,6 +415,21 @@ class Counters(unittest.TestCase):
         self.assertTrue(0 < free <= 16 << 20, free)
         self.assertEqual(capped, 0)
 
+    def test_others_add_up_the_counts_of_a_hot_owner(self):
+        def program():
+            job = relay.Job.join()
+            updates = relay.Updates(job)
+            counts = relay.HashMap(updates)
+            keys = np.arange(5000, dtype=np.uint64)
+            hot = keys[counts.owners(keys) == 0]
+            counts.add(np.tile(hot, 4000))
+            updates.finish()
+            values = counts.local_entries()[1]
+            assert list(values) == [5 * 4000] * (len(hot) if job.rank == 0 else 0)
+            return counts.peak_buffer_bytes()
+
+        self.assertTrue(any(run_cleanly(program, processes=5, nodes=1)[1:]))
+
     def test_keys_and_amounts_that_are_counters_are_read_as_they_were(self):
         def program():
             updates = relay.Updates(relay.Job.join())

@@ -217,8 +217,7 @@ class Container {
   void open_detours(const UpdateOptions& options, [[maybe_unused]] Operation operation) {
     const bool has_no_cap = options.buffer_bytes == UpdateOptions{}.buffer_bytes;
     const Job& job = chute_.updates().job();
-    chute_.add_detour(
-        replicas_.emplace(job, part_, chute_, has_no_cap && !std::getenv("NOSPREAD")));
+    chute_.add_detour(replicas_.emplace(job, part_, chute_, has_no_cap));
     if constexpr (can_bundle) {
       if (!has_no_cap || !detail::is_worth_bundling(job)) return;
       chute_.add_detour(bundles_.emplace(

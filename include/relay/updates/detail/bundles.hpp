@@ -18,7 +18,6 @@ namespace relay::detail {
 
 /// In a smaller job, coding takes more time than the shorter route gives back.
 inline bool is_worth_bundling(const Job& job) {
-  if (const char* trial = std::getenv("BUNDLE")) return trial[0] == '1';
   return job.node_count() >= 64;
 }
 
