@@ -19,38 +19,44 @@ std::size_t KeyBins::memory_bound_bytes() const {
   return count_ * (sizeof(Hashes) + sizeof(Rank) + 2);
 }
 
-KeyBundle KeyBins::complete_with(std::uint64_t hash) {
-  const std::uint64_t bin = range_of(hash, count_);
-  hashes_[bin].words.back() = hash;
-  return KeyBundle::encode(hashes_[bin].words, bin, count_);
+void KeyBins::add_last(std::uint64_t hash) {
+  if (const auto emptied = std::exchange(full_bin_, std::nullopt)) {
+    sizes_[*emptied] = 0;
+    was_sent_[*emptied] = true;
+    ++bundles_since_sweep_;
+    keys_gone_ += KeyBundle::keys;
+  }
+  if (try_add(hash)) return;
+  full_bin_ = range_of(hash, count_);
+  KeyBundle::Words& words = hashes_[*full_bin_].words;
+  words.back() = hash;
+  sizes_[*full_bin_] = KeyBundle::keys;
+  for (std::size_t index = 0; index < words.size(); index += 8) __builtin_prefetch(&words[index]);
+  __builtin_prefetch(&owners_[*full_bin_]);
 }
 
-void KeyBins::note_sent(std::uint64_t hash) {
-  const std::uint64_t bin = range_of(hash, count_);
-  sizes_[bin] = 0;
-  was_sent_[bin] = true;
-  ++bundles_since_sweep_;
-}
-
-void KeyBins::take_turn(bool is_ending, Clock::time_point now,
+void KeyBins::take_turn(Stream stream, Clock::time_point now,
                         const std::function<bool(Rank owner, std::uint64_t key)>& send) {
   if (!may_hold_keys()) {
-    if (needs_turn() && !is_ending && count_ <= KeyBundle::most_bins) start(now);
+    if (needs_turn() && stream != Stream::has_ended && count_ <= KeyBundle::most_bins) start(now);
     return;
   }
-  if (is_collecting_ && (is_ending || (unswept_ == 0 && now >= next_sweep_))) {
-    const bool is_fast = std::exchange(bundles_since_sweep_, 0) >= count_ / 4;
-    is_collecting_ = is_fast && !is_ending;
+  if (is_collecting_ && has_slowed(stream, now)) {
+    is_collecting_ = false;
     unswept_ = count_;
-    next_sweep_ = now + sweep_interval;
+  } else if (unswept_ == 0 && bundles_since_sweep_ >= 2 * count_) {
+    // By now, even keys have filled nearly every bin.
+    bundles_since_sweep_ = 0;
+    unswept_ = count_;
   }
   for (; unswept_ > 0; --unswept_) {
     // Each process starts at its own bins, or all would send to one owner at a time.
     const std::size_t bin = (count_ * self_ / map_->ranks() + unswept_) % count_;
     const bool is_fresh = is_collecting_ && was_sent_[bin];
     was_sent_[bin] = false;
-    if (is_fresh || owners_[bin] == several_owners) continue;
-    for (std::uint8_t& size = sizes_[bin]; size > 0; --size) {
+    if (is_fresh || sizes_[bin] == unused) continue;
+    if (bin == full_bin_) full_bin_.reset();
+    for (std::uint8_t& size = sizes_[bin]; size > 0; --size, ++keys_gone_) {
       if (!send(owners_[bin], word_with_hash(hashes_[bin].words[size - 1]))) return;
     }
   }
@@ -60,7 +66,21 @@ void KeyBins::start(Clock::time_point now) {
   if (owners_.empty()) find_owners();
   is_collecting_ = true;
   singles_ = 0;
-  next_sweep_ = now + sweep_interval;
+  keys_gone_ = keys_by_last_check_ = bundles_since_sweep_ = 0;
+  next_check_ = now + check_interval;
+}
+
+bool KeyBins::has_slowed(Stream stream, Clock::time_point now) {
+  if (stream == Stream::has_ended) return true;
+  has_waited_ = has_waited_ || stream == Stream::waits_for_room;
+  if (now < next_check_) return false;
+  next_check_ = now + check_interval;
+  std::uint64_t keys = keys_gone_;
+  for (std::size_t bin = 0; bin < count_; ++bin) {
+    if (sizes_[bin] != unused) keys += sizes_[bin];
+  }
+  const std::uint64_t new_keys = keys - std::exchange(keys_by_last_check_, keys);
+  return !std::exchange(has_waited_, false) && new_keys < 4 * count_;
 }
 
 void KeyBins::find_owners() {
@@ -73,10 +93,8 @@ void KeyBins::find_owners() {
     const std::uint64_t first = bin * partitions / count_;
     owners_[bin] = map_->owner_of_partition(first);
     for (std::uint64_t next = first + 1; next < (bin + 1) * partitions / count_; ++next) {
-      if (map_->owner_of_partition(next) != owners_[bin]) owners_[bin] = several_owners;
+      if (map_->owner_of_partition(next) != owners_[bin]) sizes_[bin] = unused;
     }
-    // So that try_add() refuses.
-    if (owners_[bin] == several_owners) sizes_[bin] = KeyBundle::keys;
   }
 }
 

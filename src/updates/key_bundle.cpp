@@ -17,6 +17,9 @@ static_assert(KeyBundle::most_bins == std::uint64_t{1} << (64 - mark_bits));
 /// A count for each bucket, in one register.
 using Counts [[gnu::vector_size(buckets)]] = std::uint8_t;
 using CountArray = std::array<std::uint8_t, buckets>;
+struct Tally {
+  Counts counts;
+};
 
 constexpr std::array<CountArray, buckets> one_in_bucket = [] {
   std::array<CountArray, buckets> ones{};
@@ -25,8 +28,8 @@ constexpr std::array<CountArray, buckets> one_in_bucket = [] {
 }();
 
 /// A multiplication adds up eight counts at once, since no sum exceeds a byte.
-CountArray starts_of(Counts counts) {
-  auto words = std::bit_cast<std::array<std::uint64_t, buckets / word_bytes>>(counts);
+CountArray starts_of(const Tally& tally) {
+  auto words = std::bit_cast<std::array<std::uint64_t, buckets / word_bytes>>(tally);
   std::uint64_t before = 0;
   for (std::uint64_t& word : words) {
     const std::uint64_t ends = (word + before) * 0x0101010101010101;
@@ -38,41 +41,33 @@ CountArray starts_of(Counts counts) {
 
 }  // namespace
 
-/// A counting sort in which no load follows a store to a place that is not yet known. Counters in
-/// memory make each key wait for the one before.
+/// A counting sort. Counters in memory would make each key wait for those before it.
 KeyBundle KeyBundle::encode(const Words& hashes, std::uint64_t bin, std::uint64_t bins) {
   const std::uint64_t first_hash = first_hash_of(bin, bins);
   const auto bucket_of = [&](std::size_t index) {
     return (hashes[index] - first_hash) >> unsorted_bits;
   };
 
-  std::array<CountArray, keys> counts_before;
+  std::array<Tally, keys + 1> before;
   Counts counts{};
 #pragma GCC unroll 8
   for (std::size_t index = 0; index < keys; ++index) {
-    counts_before[index] = std::bit_cast<CountArray>(counts);
+    before[index].counts = counts;
     counts += std::bit_cast<Counts>(one_in_bucket[bucket_of(index)]);
   }
-  const CountArray starts = starts_of(counts);
+  before[keys].counts = counts;
+  const CountArray starts = starts_of(before[keys]);
 
   KeyBundle bundle;
   std::uint64_t marks = 0;
-  for (std::size_t first = 0; first < keys; first += word_bytes) {
-    std::uint64_t places = 0;
-#pragma GCC unroll 8
-    for (std::size_t step = 0; step < word_bytes; ++step) {
-      const std::uint64_t bucket = bucket_of(first + step);
-      const std::uint64_t place = starts[bucket] + counts_before[first + step][bucket];
-      marks |= std::uint64_t{1} << (bucket + place);
-      places |= place << 8 * step;
-    }
-#pragma GCC unroll 8
-    for (std::size_t step = 0; step < word_bytes; ++step) {
-      const std::uint64_t offset = hashes[first + step] - first_hash;
-      const auto place = static_cast<std::uint8_t>(places >> 8 * step);
-      bundle.lows_[place] = static_cast<std::uint32_t>(offset);
-      bundle.middles_[place] = static_cast<std::uint16_t>(offset >> 32);
-    }
+#pragma GCC unroll 4
+  for (std::size_t index = 0; index < keys; ++index) {
+    const std::uint64_t offset = hashes[index] - first_hash;
+    const std::uint64_t bucket = offset >> unsorted_bits;
+    const std::uint64_t place = std::uint64_t{starts[bucket]} + before[index].counts[bucket];
+    marks |= std::uint64_t{1} << (bucket + place);
+    bundle.lows_[place] = static_cast<std::uint32_t>(offset);
+    bundle.middles_[place] = static_cast<std::uint16_t>(offset >> 32);
   }
   bundle.marks_and_bin_ = bin << mark_bits | marks;
   return bundle;

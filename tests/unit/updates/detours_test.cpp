@@ -92,10 +92,11 @@ class KeyBinsTest : public testing::Test {
   }
 
   /// Returns the keys that leave alone.
-  std::vector<std::uint64_t> take_turn_after_an_interval() {
+  std::vector<std::uint64_t> take_turn_after_an_interval(
+      KeyBins::Stream stream = KeyBins::Stream::free) {
     std::vector<std::uint64_t> keys;
-    now += KeyBins::sweep_interval;
-    bins.take_turn(/*is_ending=*/false, now, [&](Rank /*owner*/, std::uint64_t key) {
+    now += KeyBins::check_interval;
+    bins.take_turn(stream, now, [&](Rank /*owner*/, std::uint64_t key) {
       keys.push_back(key);
       return true;
     });
@@ -110,10 +111,11 @@ TEST_F(KeyBinsTest, ALoneKeyLeavesBesideAStreamAndTheRestAfterIt) {
   start();
   ASSERT_TRUE(bins.try_add(hash_key(std::uint64_t{1})));
   const std::uint64_t streamed = hash_key(std::uint64_t{2});
-  for (std::uint64_t step = 0; step <= bins.count() * KeyBundle::keys; ++step) {
-    if (!bins.try_add(streamed)) bins.note_sent(streamed);
+  for (std::uint64_t step = 0; step <= 2 * bins.count() * KeyBundle::keys; ++step) {
+    if (!bins.try_add(streamed)) bins.add_last(streamed);
   }
   EXPECT_THAT(take_turn_after_an_interval(), ElementsAre(1));
+  EXPECT_THAT(take_turn_after_an_interval(KeyBins::Stream::waits_for_room), IsEmpty());
   EXPECT_THAT(take_turn_after_an_interval(), ElementsAre(2));
   EXPECT_FALSE(bins.may_hold_keys());
 }
@@ -128,10 +130,16 @@ TEST_F(KeyBinsTest, ABinWithSeveralOwnersTakesNoKey) {
   for (std::uint64_t key = 0; key < 10'000; ++key) {
     const std::uint64_t hash = hash_key(key);
     const bool is_taken = bins.try_add(hash);
-    ASSERT_EQ(bins.owner_for(hash), is_taken ? map->owner_of(hash) : KeyBins::several_owners);
+    ASSERT_EQ(bins.has_one_owner(hash), is_taken);
     refused += is_taken ? 0 : 1;
   }
   EXPECT_NEAR(refused, 1000, 200);
+  int sent = 0;
+  bins.take_turn(KeyBins::Stream::has_ended, now, [&](Rank owner, std::uint64_t key) {
+    sent += owner == map->owner_of(hash_key(key)) ? 1 : 0;
+    return true;
+  });
+  EXPECT_EQ(sent + refused, 10'000);
 }
 
 }  // namespace

@@ -66,10 +66,13 @@ class Bundles final : public Detour {
 
   void take_turn(bool is_ending) override {
     if (!bins_.needs_turn()) return;
-    bins_.take_turn(
-        is_ending || !may_collect_(), KeyBins::Clock::now(), [this](Rank owner, std::uint64_t key) {
-          return singles_.template push<Target::any>(owner, {std::bit_cast<Key>(key), 1});
-        });
+    using Stream = KeyBins::Stream;
+    const bool is_held_up = std::exchange(was_refused_, false) || is_waiting_;
+    Stream stream = is_held_up ? Stream::waits_for_room : Stream::free;
+    if (is_ending || !may_collect_()) stream = Stream::has_ended;
+    bins_.take_turn(stream, KeyBins::Clock::now(), [this](Rank owner, std::uint64_t key) {
+      return singles_.template push<Target::any>(owner, {std::bit_cast<Key>(key), 1});
+    });
   }
 
   bool intercept(Rank /*from*/, std::span<const std::byte> /*item*/) override { return false; }
@@ -83,13 +86,24 @@ class Bundles final : public Detour {
     gate_.set_open(true);
     if (!bins_.is_collecting()) return Verdict::send_it_alone;
     if (bins_.try_add(hash)) return Verdict::taken;
-    const Rank owner = bins_.owner_for(hash);
-    if (owner == KeyBins::several_owners) return Verdict::send_it_alone;
-    const KeyBundle bundle = bins_.complete_with(hash);
-    if (!MayWait && !bundles_.template try_send<Target::owner>(owner, bundle)) return Verdict::busy;
-    // First, since a handler may add to this bin while the bundle waits for room.
-    bins_.note_sent(hash);
-    if (MayWait) bundles_.template send<Target::owner>(owner, bundle);
+    if (!bins_.has_one_owner(hash)) return Verdict::send_it_alone;
+    if (!bins_.has_full_bin()) {
+      bins_.add_last(hash);
+      return Verdict::taken;
+    }
+    const Rank owner = bins_.owner_of_full_bin();
+    const KeyBundle bundle = bins_.full_bundle();
+    if (!MayWait && !bundles_.template try_send<Target::owner>(owner, bundle)) {
+      was_refused_ = true;
+      return Verdict::busy;
+    }
+    // First, since a handler may add keys while the bundle waits for room.
+    bins_.add_last(hash);
+    if (MayWait) {
+      const bool was_waiting = std::exchange(is_waiting_, true);
+      bundles_.template send<Target::owner>(owner, bundle);
+      is_waiting_ = was_waiting;
+    }
     return Verdict::taken;
   }
 
@@ -110,6 +124,8 @@ class Bundles final : public Detour {
 
   ThreadGuard::Gate gate_;
   KeyBins bins_;
+  bool is_waiting_ = false;
+  bool was_refused_ = false;
   Receive receive_;
   std::function<bool()> may_collect_;
   TypedChute<Update>& singles_;

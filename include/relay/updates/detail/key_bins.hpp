@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "relay/updates/detail/key_bundle.hpp"
@@ -17,10 +18,11 @@ class KeyBins {
  public:
   using Clock = std::chrono::steady_clock;
 
-  /// A key waits for two of these at most. It is long, since a process that shares its core or
-  /// waits for room stands still for tenths of a second.
-  static constexpr std::chrono::seconds sweep_interval{1};
-  static constexpr Rank several_owners = -1;
+  /// After one of these with few keys, all leave. It is long, since a process that shares its core
+  /// stands still for tenths of a second.
+  static constexpr std::chrono::seconds check_interval{1};
+
+  enum class Stream : std::uint8_t { free, waits_for_room, has_ended };
 
   KeyBins(SharedPartitionMap map, Rank self) : self_(self) { begin_phase(std::move(map)); }
 
@@ -47,22 +49,33 @@ class KeyBins {
   }
 
   // For a hash that try_add() has refused.
-  Rank owner_for(std::uint64_t hash) const { return owners_[range_of(hash, count_)]; }
-  KeyBundle complete_with(std::uint64_t hash);
-  void note_sent(std::uint64_t hash);
+  bool has_one_owner(std::uint64_t hash) const { return sizes_[range_of(hash, count_)] != unused; }
+  /// The bin that this fills is fetched into the cache, and is only coded when the next fills.
+  /// It empties the last, so send full_bundle() too.
+  void add_last(std::uint64_t hash);
+
+  bool has_full_bin() const { return full_bin_.has_value(); }
+  Rank owner_of_full_bin() const { return owners_[*full_bin_]; }
+  KeyBundle full_bundle() const {
+    return KeyBundle::encode(hashes_[*full_bin_].words, *full_bin_, count_);
+  }
 
   bool needs_turn() const { return may_hold_keys() || singles_ >= count_ * KeyBundle::keys / 2; }
   /// Starts or stops collecting, and offers the keys that have waited too long to `send`, until
   /// that refuses one.
-  void take_turn(bool is_ending, Clock::time_point now,
+  void take_turn(Stream stream, Clock::time_point now,
                  const std::function<bool(Rank owner, std::uint64_t key)>& send);
 
  private:
+  /// The size of a bin that has several owners.
+  static constexpr std::uint8_t unused = 255;
+
   struct alignas(64) Hashes {
     KeyBundle::Words words;
   };
 
   void start(Clock::time_point now);
+  bool has_slowed(Stream stream, Clock::time_point now);
   void find_owners();
 
   std::uint64_t self_;
@@ -80,7 +93,12 @@ class KeyBins {
   std::uint64_t bundles_since_sweep_ = 0;
   /// The sweep that is under way has yet to visit this many bins.
   std::size_t unswept_ = 0;
-  Clock::time_point next_sweep_;
+  std::optional<std::size_t> full_bin_;
+  /// Since collecting began.
+  std::uint64_t keys_gone_ = 0;
+  std::uint64_t keys_by_last_check_ = 0;
+  bool has_waited_ = false;
+  Clock::time_point next_check_;
 };
 
 }  // namespace relay::detail
