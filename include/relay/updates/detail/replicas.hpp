@@ -69,8 +69,8 @@ class Replicas final : public Detour {
     }
     // Without branches, since none of this can be predicted.
     const Rank helper = pick(hot_owners_.is_overloaded(usual), self_, usual);
-    const unsigned is_helped = unsigned{hot_owners_.is_hot(owner)} &
-                               unsigned{leases_.is_helper(helper)} & unsigned{!is_signal(amount)};
+    const Rank is_helped = mask(hot_owners_.is_hot(owner)) & mask(leases_.is_helper(helper)) &
+                           mask(!is_signal(amount));
     return pick(is_helped != 0, helper, owner);
   }
 
@@ -139,8 +139,9 @@ class Replicas final : public Detour {
     return signal_in(amount) <= static_cast<Bits>(Signal::release);
   }
 
+  static Rank mask(bool condition) { return -static_cast<Rank>(condition); }
   static Rank pick(bool condition, Rank if_so, Rank if_not) {
-    return if_not ^ ((if_so ^ if_not) & -Rank{condition});
+    return if_not ^ ((if_so ^ if_not) & mask(condition));
   }
 
   [[gnu::always_inline]] bool is_foreign(const Key& key) const {
