@@ -1,8 +1,10 @@
 #include "relay/conveyor_base.hpp"
 
+#include <new>
 #include <string>
 #include <utility>
 
+#include "conveyor/spare_stations.hpp"
 #include "conveyor/station.hpp"
 #include "os/text.hpp"
 
@@ -12,12 +14,6 @@ namespace {
 Station& usable(const std::unique_ptr<Station>& station) {
   if (!station) throw MisuseError("this conveyor has been moved from");
   return *station;
-}
-
-/// A forked child's copy is left as it is. Its links lie in memory that the parent still uses, and
-/// its locks may be held by a thread that the child lacks.
-void abandon_if_inherited(std::unique_ptr<Station>& station) {
-  if (station && station->is_inherited()) static_cast<void>(station.release());
 }
 
 std::string two_threads_message(const Job& job) {
@@ -36,9 +32,16 @@ void require(const Entry& entry, const Job& job) {
 }  // namespace
 
 ConveyorBase::ConveyorBase(const Job& job, std::size_t max_item_bytes,
-                           const ConveyorOptions& options)
-    : job_(job),
-      station_(std::make_unique<Station>(job.process_, job.generation_, max_item_bytes, options)) {
+                           const ConveyorOptions& options, detail::ConveyorClient* client)
+    : job_(job) {
+  SpareStations* const spares = SpareStations::of(client);
+  if (spares != nullptr) station_ = spares->take({max_item_bytes, options}, push_, pull_);
+  if (station_) {
+    station_->take_up(*client);
+  } else {
+    station_ =
+        std::make_unique<Station>(job.process_, job.generation_, max_item_bytes, options, client);
+  }
   station_->engine().attach(push_, pull_);
 }
 
@@ -60,6 +63,13 @@ ConveyorBase& ConveyorBase::operator=(ConveyorBase&& other) noexcept {
 
 ConveyorBase::~ConveyorBase() {
   abandon_if_inherited(station_);
+  try {
+    SpareStations* const spares = station_ ? SpareStations::of(station_->client()) : nullptr;
+    if (spares != nullptr) spares->offer(std::move(station_), push_, pull_);
+  } catch (const std::bad_alloc& error) {
+    // The others count on this process to have kept it.
+    job_.process_->abort_for(*job_.generation_, error);
+  }
 }
 
 Status ConveyorBase::advance(bool no_more_pushes) {
@@ -96,27 +106,7 @@ void ConveyorBase::begin_epoch(std::size_t item_bytes, Ending ending) {
   usable(station_).begin(item_bytes, ending);
 }
 
-void ConveyorBase::set_revision(std::uint16_t revision) {
-  usable(station_).engine().set_revision(revision);
-}
-
-void ConveyorBase::give_notice(std::uint16_t revision) {
-  usable(station_).engine().give_notice(revision);
-}
-
-void ConveyorBase::note_wait_elsewhere() {
-  usable(station_).engine().note_wait_elsewhere();
-}
-
-void ConveyorBase::lead(ConveyorBase& follower) {
-  usable(station_).engine().lead(usable(follower.station_).engine());
-}
-
-void ConveyorBase::dismiss_followers() {
-  station_->engine().dismiss_followers();
-}
-
-bool ConveyorBase::may_skip_turn() const {
+bool detail::ConveyorClient::may_skip_turn() const {
   return station_->may_skip_turn();
 }
 
@@ -126,18 +116,6 @@ void ConveyorBase::note_caller(detail::CallerKind kind) {
 
 detail::ThreadGuard& ConveyorBase::thread_guard_of(const Job& job) {
   return job.generation_->thread_guard;
-}
-
-void ConveyorBase::set_making_container(const Job& job, bool is_making) {
-  job.generation_->is_making_container = is_making;
-}
-
-void ConveyorBase::set_in_handler(const Job& job, bool is_in_handler) {
-  job.generation_->is_in_handler = is_in_handler;
-}
-
-void ConveyorBase::set_keeper(const detail::Keeper& keeper) {
-  usable(station_).set_keeper(keeper);
 }
 
 void ConveyorBase::replay(const std::byte* record, std::size_t item_bytes, Rank from,
@@ -160,10 +138,6 @@ void ConveyorBase::replay(const std::byte* record, std::size_t item_bytes, Rank 
     throw;
   }
   set_replaying(false);
-}
-
-void ConveyorBase::note_work() {
-  usable(station_).engine().note_work();
 }
 
 bool ConveyorBase::admit_push(Rank target) {

@@ -26,11 +26,11 @@ Duration patience_of(Lookout::Manner manner) {
 
 }  // namespace
 
-Duration Lookout::while_connecting(Time now) {
+Duration Lookout::while_connecting(Time now, bool is_containers) {
   // The others may have begun a phase without the container that is being made.
   for (Station* const station : generation_.stations) station->look_ahead();
   // No phase is open while a container is made, so those who have begun one can wait.
-  if (!generation_.is_making_container) {
+  if (!is_containers) {
     const Activity before = activity();
     tend(now);
     if (activity() != before) tending_moved_at_ = now;
@@ -77,6 +77,10 @@ void Lookout::tend(Time now) {
 
 void Lookout::review(Time now, bool is_making) {
   const Time last_review = std::exchange(reviewed_at_, now);
+  // The others may have taken up a spare conveyor that this process has not.
+  for (Station* const station : generation_.stations) {
+    if (station->is_laid_up()) station->look_ahead();
+  }
   using enum detail::CallerKind;
   const std::optional<detail::CallerKind> caller = std::exchange(caller_, std::nullopt);
   const bool is_blocked = is_making || caller == awaits_the_end || caller == awaits_items;

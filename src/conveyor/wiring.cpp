@@ -57,14 +57,15 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
       is_hop_cold_(find_cold_hops(process, generation, plan, routes)),
       lanes_(routes.hops.front().by_lanes.lanes) {
   check_built(plan.fabric());
+  if (generation.ledger.is_halted()) return;
   if (plan.lends_bursts() && policy_.moves_in_batches) splicer_ = std::make_shared<os::Splicer>();
   std::vector<LinkOrder> orders;
   const auto order = [&](int hop, std::span<const Rank> peers) {
     make_pool(hop, peers);
     for (const Rank peer : peers) {
-      if (peer == generation.self) continue;
-      orders.push_back(
-          {{hop, peer}, is_remote(peer) ? nullptr : descriptors_.at(first_alike(hop))});
+      // A neighbour's memory has the pools of all hops that are alike.
+      if (peer == generation.self || (!is_remote(peer) && hop != first_alike(hop))) continue;
+      orders.push_back({{hop, peer}, is_remote(peer) ? nullptr : descriptors_.at(hop)});
     }
   };
   order(LinkId::tree, WaveLinks::peers_of(tree));
@@ -97,9 +98,12 @@ void Wiring::make_lane_pool(std::span<const Rank> peers) {
 }
 
 void Wiring::make_own_memory(int hop, std::size_t bytes) {
+  // Every neighbour maps each small page, so a huge one that is nearly full is filled up. Relay
+  // itself needs less than half of the job's allowance. See journal/300-what-a-start-costs.md.
+  const std::size_t padding = round_up(bytes, os::huge_page_bytes) - bytes;
+  if (hop == 0 && padding <= plan_.demand_of(generation_.self).job_bytes / 2) bytes += padding;
   descriptors_[hop] = std::make_shared<os::Descriptor>(os::make_shared_memory(bytes));
   os::Mapping mapping = os::Mapping::shared(*descriptors_[hop]);
-  mapping.move_to_huge_pages();
   mappings_[{hop, generation_.self}] = std::make_shared<os::Mapping>(std::move(mapping));
 }
 
@@ -111,7 +115,10 @@ SharedPool::Memory Wiring::memory_of(LinkId owner) const {
   const auto& mapping = mappings_.at({first_alike(owner.hop), owner.peer});
   if (plan_.has_lanes() && owner.hop == 0) return {mapping};
   if (plan_.has_lanes() && owner.hop != LinkId::tree) {
-    return {mapping, mapping->bytes().subspan(LanePool::bytes_for(LanePool{{mapping}}.sizes()))};
+    const LanePool::Sizes lanes = LanePool{{mapping}}.sizes();
+    return {mapping,
+            mapping->bytes().subspan(LanePool::bytes_for(lanes),
+                                     SharedPool::bytes_for(lanes.writers, plan_.buffers()))};
   }
   const std::size_t bytes = mapping->bytes().size() / pools_alike(owner.hop);
   return {mapping,
@@ -151,6 +158,7 @@ LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
       set.links.push_back(std::make_unique<UnmadeLink>());
     } else if (is_remote(peer)) {
       set.links.push_back(make_network_link({hop, peer}, *set.gateway, credit_bytes));
+      network_links_.push_back(set.links.back().get());
     } else if (set.intake) {
       set.links.push_back(std::make_unique<LoopbackLink>(set.intake));
     } else {
@@ -181,16 +189,14 @@ LinkSet Wiring::make_lanes(std::span<const Rank> peers) {
                    .sends_in_batches = policy_.moves_in_batches,
                    .outlasts_the_cache = is_hop_cold_[0]}));
   }
-  for (const auto [gateway, exit] : lanes_) {
-    set.links.push_back(std::make_unique<LaneLink>(outlets[gateway], exit));
-  }
   intake_ =
       std::make_shared<LaneIntake>(lane_pool_, std::move(wakers),
                                    LaneIntake::Settings{.wakes_in_turn = policy_.moves_in_batches,
                                                         .patience = policy_.longest_wait,
                                                         .promise_lasts = policy_.promise_lasts()});
-  for (int place = 0; place < std::ssize(outlets); ++place) {
-    outlets[place]->wake_gateway_later = [intake = intake_, place] { intake->wake_later(place); };
+  const auto lane_writer = intake_->serve_outlets(outlets);
+  for (const auto [gateway, exit] : lanes_) {
+    set.links.push_back(std::make_unique<LaneLink>(outlets[gateway], exit, lane_writer));
   }
   // Until a gateway says otherwise. One that serves only its own node has none.
   intake_->set_burst(std::max(lane_pool_->sizes().shared_blocks() / 2, 1));
@@ -246,7 +252,7 @@ std::unique_ptr<Link> Wiring::make_shared_link(LinkId id) {
 
 std::shared_ptr<const Doorbell> Wiring::meet_neighbour(LinkId id) {
   if (id.peer == generation_.self) return nullptr;
-  LinkParts parts = std::move(parts_->at(id));
+  LinkParts parts = std::move(parts_->at({first_alike(id.hop), id.peer}));
   if (id.hop == first_alike(id.hop)) {
     mappings_[id] = std::make_shared<os::Mapping>(os::Mapping::shared(parts.pool));
   }
@@ -255,7 +261,6 @@ std::shared_ptr<const Doorbell> Wiring::meet_neighbour(LinkId id) {
 
 std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
                                                 std::size_t credit_bytes) {
-  has_sockets_ = true;
   std::unique_ptr<Channel> connection = std::move(parts_->at(id).connection);
   os::Socket& socket = connection->socket();
   // Nothing may follow the end of a burst to show that a packet was lost.

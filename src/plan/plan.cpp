@@ -43,8 +43,7 @@ Plan::Plan(const Shape& shape, std::size_t max_item_bytes, const ConveyorOptions
            Occasion occasion, std::optional<bool> may_have_lanes)
     : tree_bytes_(tree_bytes_by_rank(shape)),
       choice_(choose_grid(shape, tree_bytes_, max_item_bytes, options, occasion)),
-      lanes_(may_have_lanes.value_or(!options.hops &&
-                                     shape.node_count() <= tuning::most_nodes_with_lanes)
+      lanes_(may_have_lanes.value_or(!options.hops)
                  ? LanePlan::choose(choice_, tree_bytes_, max_item_bytes, options)
                  : std::nullopt),
       may_pack_(options.packing.value_or(true)),
@@ -63,7 +62,9 @@ std::uint64_t Plan::fingerprint() const {
                                    label_,
                                    static_cast<std::uint64_t>(has_lanes())};
   const Groups& groups = grid().groups();
+  constexpr std::size_t most_facts = 1024;
   for (Rank rank = 0; rank < groups.job_size(); ++rank) {
+    if (facts.size() >= most_facts) facts = {checksum(std::as_bytes(std::span{facts}), /*seed=*/0)};
     const Seat seat = groups.seat_of(rank);
     facts.push_back(seat.group);
     facts.push_back(seat.member);

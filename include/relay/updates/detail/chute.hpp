@@ -3,9 +3,9 @@
 // class.
 #pragma once
 
-#include <atomic>
 #include <cstddef>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -30,18 +30,33 @@ enum class Offer {
 /// the others close from the last to the first, and no longer send to a mailbox.
 enum class Reach { nowhere, earlier, anywhere };
 
-class Chute {
+/// Of an item that only adds an integer to the value of the key with which it starts.
+struct AdditionLayout {
+  static constexpr std::size_t most_key_bytes = 16;
+
+  std::size_t item_bytes = 0;
+  std::size_t key_bytes = 0;
+  std::size_t amount_offset = 0;
+  std::size_t amount_bytes = 0;
+};
+
+class PendingSums;
+
+class Chute : public ConveyorClient {
  public:
   Chute(const Chute&) = delete;
   Chute& operator=(const Chute&) = delete;
 
   std::size_t memory_bound_bytes() const;
-  /// Counts the chutes that were made before this one.
-  std::size_t number() const { return number_; }
+  /// Stands for its container's types, sizes and label.
+  std::uint64_t label() const { return label_; }
 
   Updates& updates() const { return updates_; }
   WorkFlag work_flag() const { return work_flag_; }
   ThreadGuard& thread_guard() const { return updates_.thread_guard_; }
+
+  /// Declares that its items may be added up while they are set aside.
+  void allow_sums(AdditionLayout layout);
 
   /// What a State saves of the container that this chute serves.
   void set_kept_part(const KeptPart* part) { kept_part_ = part; }
@@ -54,9 +69,6 @@ class Chute {
  protected:
   Chute(Updates& updates, Reach reach, const UpdateOptions& options);
   ~Chute();
-
-  /// Call once the conveyors have been made.
-  void note_connected();
 
   /// Whether a send may go straight to the conveyor, and if so whether it must raise the work flag.
   enum class Clearance : unsigned char { clear, clear_with_flag, none };
@@ -74,17 +86,6 @@ class Chute {
   }
   /// Needs an Entry.
   void update_clearance();
-  /// A chute that is clear has an open conveyor, unless its handler may send to it.
-  [[gnu::always_inline]] static bool push_while_open(ConveyorBase& conveyor, Rank target,
-                                                     const void* item, std::size_t item_bytes) {
-    return conveyor.push_admitted(static_cast<unsigned>(target), item, item_bytes);
-  }
-  /// Makes no call, so that the caller's loop has only one for which to save its registers.
-  template <bool IsAdmitted>
-  [[gnu::always_inline]] static bool push_if_room(ConveyorBase& conveyor, Rank target,
-                                                  const void* item, std::size_t item_bytes) {
-    return conveyor.push_without_call<IsAdmitted>(target, item, item_bytes);
-  }
   /// Ask between two deliveries, and stop delivering if so.
   bool should_yield() const { return updates_.should_handler_yield_; }
   /// Sends in any state. The program waits for room; a handler, which can't, uses the backlog.
@@ -97,9 +98,9 @@ class Chute {
   void set_aside(Rank from, std::span<const std::byte> item);
   /// Hands some of those to `handle`, oldest first, and returns whether newer ones may follow.
   bool deliver_set_aside(const std::function<void(Backlog::Entry)>& handle);
-  /// The same for a handler that pulls them from the conveyor.
-  bool replay_set_aside(const std::function<void()>& pull_one);
-  bool has_set_aside() const { return !set_aside_.empty(); }
+  /// The same for a handler that pulls them from the conveyor: see ConveyorBase::replay().
+  bool replay_set_aside(const std::function<void(const std::byte* record, Rank from)>& replay);
+  bool has_set_aside() const { return !set_aside_.empty() || sums_; }
 
  private:
   friend class relay::Updates;
@@ -111,7 +112,11 @@ class Chute {
     bool is_started = false;
   };
 
-  virtual ConveyorBase& conveyor() = 0;
+  bool is_in_handler() const final;
+  ConveyorFamily* family() final { return &updates_.family_; }
+  Terms terms() const final;
+  Room keep_up(std::size_t allowance_bytes) final;
+
   virtual void begin(Ending ending) = 0;
   virtual Offer offer(Rank target, std::span<const std::byte> item) = 0;
   virtual Status advance(bool no_more_pushes) = 0;
@@ -132,14 +137,13 @@ class Chute {
   void brake_handler();
   /// Whether only an arrival would give it something to do.
   bool is_idle() const {
-    return !waiting_ && backlog_.empty() && set_aside_.empty() && !has_deferred_work();
+    return !waiting_ && backlog_.empty() && !has_set_aside() && !has_deferred_work();
   }
   /// Fails the phase if there is no room.
   bool add_to_backlog(Rank target, std::span<const std::byte> item);
   /// Whether a handler's item may leave before the one for which the program waits.
   bool may_pass_program(Rank target) const;
-  /// See ConveyorBase::set_keeper().
-  Room keep_up(std::size_t allowance_bytes);
+  bool may_sum() const;
   /// Nothing, and the phase fails, if the scratch file does not give it back.
   std::optional<Backlog::Entry> oldest_set_aside();
   void drain_backlog();
@@ -155,11 +159,16 @@ class Chute {
   ThreadGuard::Gate flag_gate_{thread_guard()};
   WorkFlag work_flag_;
   Reach reach_;
+  std::uint64_t label_;
   Backlog backlog_;
   /// Its entries name senders. They come before all that the conveyor still has.
   Spool set_aside_;
-  /// Limits those if overflow memory has no cap.
+  std::optional<AdditionLayout> addition_;
+  /// What came after those. Null if nothing did.
+  std::unique_ptr<PendingSums> sums_;
+  /// Limits set_aside_ if overflow memory has no cap.
   std::size_t allowance_bytes_ = 0;
+  /// Counts the chutes that were made before this one.
   std::size_t number_ = 0;
   const KeptPart* kept_part_ = nullptr;
   DeferredWork* deferred_work_ = nullptr;
