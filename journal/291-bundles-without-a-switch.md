@@ -37,3 +37,4 @@ After that, 64 x 2 on three shared cores took 6.32 bytes, with 3 million updates
 1. Run `relay run -n 4096 --emulate-nodes 256 relay-bench --kmers 100000 --items 3000000` for the bytes.
 2. Time real machines with bundles and without. `is_worth_bundling` is the whole rule. A better one would ask the gateway whether its links are congested.
 3. The second conveyor runs an epoch in every phase. A hundred tiny phases at 16 x 16 varied from 0.3 to 7 s with it and without, so its cost is unknown.
+4. Bundles that are set aside beside a plain conveyor are not added up, as single updates are.

@@ -40,8 +40,9 @@ TEST_F(Bundling, IsExactAmongOtherAmountsHandlersAndWalks) {
   }
   finish();
   expect_each(map, job.rank(), (rounds + 1) * ranks);
-  // Alone, the updates that leave their node would take 9 bytes each.
-  EXPECT_LT(all.all_reduce(map.statistics().wire_bytes).value(), 8 * (rounds + 1) * keys * ranks);
+  // Without bundles, an update takes nearly 8 bytes.
+  const Word wire_bytes = all.all_reduce(map.statistics().wire_bytes).value();
+  EXPECT_LT(wire_bytes, (rounds + 1) * keys * ranks * 15 / 2);
 
   map.local().for_each([&](Word key, std::uint32_t& count) {
     count = 0;
