@@ -9,6 +9,7 @@ The floor is 6.5 bytes for `{k-mer, 1}` at 256 x 16, at default settings. [`Bund
 - **There are always at least 4,096 bins,** which cut the homes finer in a smaller job. So every bundle has 32 keys, in fields of whole bytes: 6.28 bytes a key with the tag.
 - **Only a stream is collected:** after about 65,000 keys in a phase, and until a second in which the sender neither added 16,000 nor waited for room. Meanwhile a bin that stays unfilled
   while the others fill twice is emptied.
+- **Keys below 2^40 start no bundles.** The packer drops their zero bytes, and a hash has none. That showed only when the test of bytes passed without bundles.
 - The bundles' epoch now ends beside the map's own, not before it. Bundles as runs of the map's own records would need no second conveyor, but take 6.64 bytes with their tags.
 
 ## What was measured

@@ -14,9 +14,15 @@ using Counts = relay::HashMap<Word, std::uint32_t>;
 
 constexpr Word keys = 30'011;
 
+/// Small keys would be packed, and not bundled.
+Word wide(Word number) {
+  return relay::detail::hash_key(number % keys);
+}
+
 void expect_each(const Counts& map, relay::Rank self, Word count) {
   std::size_t own = 0;
-  for (Word key = 0; key < keys; ++key) {
+  for (Word number = 0; number < keys; ++number) {
+    const Word key = wide(number);
     if (map.owner(key) != self) continue;
     ++own;
     ASSERT_TRUE(map.local().contains(key));
@@ -32,11 +38,11 @@ TEST_F(Bundling, IsExactAmongOtherAmountsHandlersAndWalks) {
   constexpr Word rounds = 20;
   for (Word step = 0; step < rounds * keys; ++step) {
     if (self % 2 == 0) {
-      map.add(step % keys, 1);
+      map.add(wide(step), 1);
     } else {
-      while (!map.try_update(step % keys, 1)) updates.progress();
+      while (!map.try_update(wide(step), 1)) updates.progress();
     }
-    if (step % rounds == 0) add_for_me.send(next_rank(), step / rounds);
+    if (step % rounds == 0) add_for_me.send(next_rank(), wide(step / rounds));
   }
   finish();
   expect_each(map, job.rank(), (rounds + 1) * ranks);
@@ -46,8 +52,9 @@ TEST_F(Bundling, IsExactAmongOtherAmountsHandlersAndWalks) {
 
   map.local().for_each([&](Word key, std::uint32_t& count) {
     count = 0;
-    map.add((key + 1) % keys, 5);
-    for (Word step = 0; step < 600; ++step) map.add((key + step) % keys, 1);
+    const Word number = relay::detail::word_with_hash(key);
+    map.add(wide(number + 1), 5);
+    for (Word step = 0; step < 600; ++step) map.add(wide(number + step), 1);
   });
   finish();
   expect_each(map, job.rank(), 605);
@@ -62,7 +69,7 @@ TEST_F(Bundling, IsExactThroughLossesInAPlainAndAResumablePhase) {
     Counts map{phases};
     relay::State state{checkpoints, phases};
     const auto make = [&](Word slice, auto update) {
-      for (Word key = 0; key < keys; ++key) update(key, 1);
+      for (Word key = 0; key < keys; ++key) update(wide(key), 1);
       if (self > 0 && self == state.phase() && slice >= slices * 3 / 4) {
         static_cast<void>(std::raise(SIGKILL));
       }

@@ -47,7 +47,8 @@ class Bundles final : public Detour {
       const ThreadGuard::Gate::Pass pass;
       if (gate_.is_open()) [[likely]] {
         if (!bins_.is_collecting()) {
-          bins_.note_single();
+          // Smaller keys are packed into fewer bytes than their hashes would take in a bundle.
+          if (std::bit_cast<std::uint64_t>(key) >> 40 != 0) bins_.note_single();
           return Verdict::send_it_alone;
         }
         if (bins_.try_add(hash)) [[likely]] {
