@@ -18,8 +18,9 @@ Station& usable(const std::unique_ptr<Station>& station) {
 
 std::string two_threads_message(const Job& job) {
   return concat("rank ", job.rank(), " (on ", job.host_of(job.rank()),
-                ") was called by two threads at once. Give each a ThreadHandle of its own, or hold "
-                "one lock around every call on the job's conveyors and containers");
+                ") was called by two threads at once, or through another thread's handle. Let each "
+                "make a ThreadHandle of its own, or hold one lock around every call on the job's "
+                "conveyors and containers");
 }
 
 using Entry = detail::ThreadGuard::Entry;

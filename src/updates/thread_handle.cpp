@@ -24,7 +24,7 @@ void ThreadBatch::take_step() {
   limit_ = size_ + step_;
 }
 
-void ThreadBatch::flush() noexcept {
+void ThreadBatch::hand_over() noexcept {
   if (limit_ == 0) return;
   const std::scoped_lock turn{updates_.handles_turn_};
   limit_ = 0;

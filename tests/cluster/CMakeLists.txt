@@ -94,6 +94,8 @@ add_scenarios(light SHAPES 1:1:1 3:2:2 SCENARIOS
   ThreadHandles.UpdateEveryKindOfContainerExactlyAndInOrder
   ThreadHandles.AFinishIsRefusedWhileOneHoldsUpdates
   ThreadHandles.OneThatIsSharedFailsThePhase
+  ThreadHandles.AFlushByAnotherThreadFailsThePhase
+  ThreadHandles.AnotherThreadMayDestroyOne
   ThreadHandles.AHandlerThatThrowsFailsThePhaseAndNotTheThread
   Threads.MayHandAPhaseOnAsTheyExit
   Threads.APluginIsNoSecondThread)

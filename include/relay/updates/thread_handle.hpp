@@ -10,6 +10,7 @@
 //
 // A handle has its container's calls that send, and keeps their order. It gathers them, and hands
 // them over in turn with the other threads, at the latest in flush() or as it is destroyed.
+// Only the thread that made it may call it, but any may destroy it.
 #pragma once
 
 #include <concepts>
@@ -81,7 +82,7 @@ class ThreadHandle<ByteMailbox> final : private detail::ThreadBatch {
       : ThreadBatch(mailbox.updates(), step_bytes), mailbox_(mailbox) {}
   ThreadHandle(const ThreadHandle&) = delete;
   ThreadHandle& operator=(const ThreadHandle&) = delete;
-  ~ThreadHandle() { flush(); }
+  ~ThreadHandle() { hand_over(); }
 
   void send(Rank target, std::span<const std::byte> item);
   using ThreadBatch::flush;

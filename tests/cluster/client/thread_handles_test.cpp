@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <optional>
 #include <thread>
 
 #include "updates_fixture.hpp"
@@ -89,6 +90,34 @@ TEST_F(ThreadHandles, OneThatIsSharedFailsThePhase) {
   EXPECT_EQ(updates.failure()->reason, relay::Reason::misuse);
   EXPECT_THAT(updates.failure()->message, HasSubstr("ThreadHandle of its own"));
   expect_recovery(ranks);
+}
+
+TEST_F(ThreadHandles, AFlushByAnotherThreadFailsThePhase) {
+  relay::Array<Word> counts{updates, 1};
+  relay::ThreadHandle handle{counts};
+  handle.add(0, 1);
+  if (self == 0) std::thread{[&] { handle.flush(); }}.join();
+  handle.flush();
+  ASSERT_EQ(updates.finish(), Status::failed);
+  EXPECT_EQ(updates.failure()->reason, relay::Reason::misuse);
+  EXPECT_THAT(updates.failure()->message, HasSubstr("another thread's handle"));
+  expect_recovery(ranks);
+}
+
+TEST_F(ThreadHandles, AnotherThreadMayDestroyOne) {
+  Word items = 0;
+  relay::Mailbox<Word> words{updates, [&](Word, Rank) { ++items; }};
+  relay::ByteMailbox bytes{updates, 8, [&](std::span<const std::byte>, Rank) { ++items; }};
+  {
+    std::optional<relay::ThreadHandle<relay::Mailbox<Word>>> own_words;
+    std::optional<relay::ThreadHandle<relay::ByteMailbox>> own_bytes;
+    const std::jthread worker{[&] {
+      own_words.emplace(words).send(next_rank(), 1);
+      own_bytes.emplace(bytes).send(next_rank(), labelled_bytes(8, self));
+    }};
+  }
+  finish();
+  EXPECT_EQ(items, 2U);
 }
 
 TEST_F(ThreadHandles, AHandlerThatThrowsFailsThePhaseAndNotTheThread) {

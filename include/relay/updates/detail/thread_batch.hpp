@@ -17,7 +17,9 @@ class ThreadBatch {
 
   /// Waits for this thread's turn. An exception in that fails the phase and goes no further, since
   /// it would end a program inside an OpenMP loop without telling the others why.
-  void flush() noexcept;
+  void flush() noexcept {
+    if (admits_caller()) hand_over();
+  }
 
  protected:
   /// A thread tries for a turn each time that it has gathered this much more.
@@ -29,12 +31,12 @@ class ThreadBatch {
   ThreadBatch(Updates& updates, std::size_t step) : updates_(updates), step_(step) {}
   ~ThreadBatch() = default;
 
+  /// The flush of a destructor. Any thread may run that, since no other can still be adding.
+  void hand_over() noexcept;
+
   /// False if the update must be dropped. The phase then fails.
   [[gnu::always_inline]] bool make_room() {
-    if (thread_ != __builtin_thread_pointer()) [[unlikely]] {
-      updates_.thread_guard_.note_refusal();
-      return false;
-    }
+    if (!admits_caller()) return false;
     if (size_ >= limit_) [[unlikely]] {
       take_step();
     }
@@ -48,6 +50,13 @@ class ThreadBatch {
   /// Runs in this thread's turn, and with an Entry.
   virtual void send_all() = 0;
 
+  [[gnu::always_inline]] bool admits_caller() {
+    if (thread_ != __builtin_thread_pointer()) [[unlikely]] {
+      updates_.thread_guard_.note_refusal();
+      return false;
+    }
+    return true;
+  }
   void take_step();
 
   Updates& updates_;
@@ -65,7 +74,7 @@ class TypedBatch final : public ThreadBatch {
   explicit TypedBatch(TypedChute<T>& chute) : ThreadBatch(chute.updates(), step), chute_(chute) {}
   TypedBatch(const TypedBatch&) = delete;
   TypedBatch& operator=(const TypedBatch&) = delete;
-  ~TypedBatch() { flush(); }
+  ~TypedBatch() { hand_over(); }
 
   [[gnu::always_inline]] void add(Rank target, const T& item) {
     if (make_room()) items_[grow(1)] = {item, target};
