@@ -128,6 +128,12 @@ class Alignments(InputTest):
         for name in ("in.sam", "in.sam.gz", "in.bam", "in.cram"):
             self.check(name, "--forward")
 
+    def test_u_in_sam_counts_as_t(self):
+        header, records = self.read("in.sam").split("\n", 1)
+        self.check(self.write("rna.sam", header + "\n" + records.replace("T", "U")), "--forward")
+        headless = "".join(self.line(4, read.replace("T", "u")) for read in self.reads)
+        self.check(self.write("rna.sam.gz", gzip.compress(headless.encode())), "--forward")
+
     def test_from_a_pipe_and_through_a_loss(self):
         self.check("-", "--kill", "0@counting", script='cat in.bam | "$@"')
 

@@ -26,6 +26,15 @@ RawFile open_raw(const File& file) {
   return raw;
 }
 
+void replace_uracil(std::span<char> sam_line) {
+  constexpr int fields_before_bases = 9;
+  int field = 0;
+  for (char& letter : sam_line) {
+    if (letter == '\t' && ++field > fields_before_bases) return;
+    if (field == fields_before_bases && (letter == 'U' || letter == 'u')) letter = 'T';
+  }
+}
+
 class Alignments : public ByteSource {
  public:
   Alignments(const File& file, const std::string& reference) : file_(file), proof_(file, 0) {
@@ -74,9 +83,25 @@ class Alignments : public ByteSource {
     }
   }
 
+  /// As sam_read1(), which would make an N of each U in SAM's text.
+  int read_record() {
+    if (hts_get_format(stream_.get())->format != sam) {
+      return sam_read1(stream_.get(), header_.get(), record_.get());
+    }
+    // Reading the header may have left the first record here.
+    kstring_t& line = stream_->line;
+    if (line.l == 0) {
+      if (const int result = hts_getline(stream_.get(), '\n', &line); result < 0) return result;
+    }
+    replace_uracil({line.s, line.l});
+    const int result = sam_parse1(&line, header_.get(), record_.get());
+    line.l = 0;
+    return result < 0 ? -2 : 0;
+  }
+
   bool next_primary_record() {
     while (!has_ended_) {
-      const int result = sam_read1(stream_.get(), header_.get(), record_.get());
+      const int result = read_record();
       has_ended_ = result == -1;
       prove_up_to(has_ended_ ? file_.size() : file_offset());
       if (result < -1) {
