@@ -278,3 +278,6 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [472](472-channel-fuzzer-fails-by-chance.md) | `fuzz.channel` failed by chance |
 | [520](520-struct-in-a-lambda.md) | Clang's number for a lambda is in a label of format 2 |
 | [530](530-agent-of-a-killed-start.md) | The agent of a killed start answers the next job |
+| [700](700-flush-of-another-threads-handle.md) | A flush of another thread's handle lost updates |
+| [701](701-u-in-sam.md) | U in SAM was read as N |
+| [702](702-rejoined-launcher-ends-late.md) | A launcher that came back ends late |
