@@ -53,7 +53,10 @@ a set of reads. The lengths of the records were at first left out, since long re
 
 [The independent check](verification/kmer-refusals.md) then got 3,638 bytes of graph, and exit code 0, from an assembly of
 50,000 bases that was 60% repeats. So a mean record of over 30,000 bases now stops the default too. That can only add refusals, which
-cost one flag. The number was chosen to lie above usual long reads, and was not measured. A repetitive assembly in short contigs still passes.
+cost one flag. The number was chosen to lie above usual long reads, and was not measured.
+
+[A later check](verification/third-attack.md) lost 97% of a repetitive assembly in short contigs. So the limit of 90% of the distinct k-mers
+now holds as well. It needs no guess at what the input is: the default never drops nearly all of a graph.
 
 The default k follows the same rule: reads of 22 bases gave empty files and exit code 0, and now stop unless `-k` is given.
 

@@ -25,7 +25,8 @@ void refuse_default_min_count(int length, const ReadTotals& input,
   const std::uint64_t dropped = spectrum.kmers_seen(1);
   if (dropped == 0) return;
   const bool drops_most = 2 * dropped > spectrum.occurrences();
-  if (!drops_most && 2 * bases_in_long_records <= input.bases) return;
+  const bool drops_nearly_all_nodes = 10 * dropped > 9 * spectrum.distinct();
+  if (!drops_most && !drops_nearly_all_nodes && 2 * bases_in_long_records <= input.bases) return;
   throw std::runtime_error(fmt::format(
       "the default --min-count 2 would drop {} of the {} distinct {}-mers in {}, which occur only "
       "once. Give --min-count 1 for an assembly or a genome, or --min-count 2 to drop them all "

@@ -122,6 +122,13 @@ class Assemblies(MeaningTest):
         self.refuses(self.REFUSAL, "unitigs",
                      self.write("in.fa", fasta([*repeats, self.genome[:231]])), "-o", "u.fa")
 
+    def test_it_stops_if_over_nine_tenths_of_the_distinct_kmers_would_go(self):
+        repeats = [random_bases(self.rng, 130)] * 50
+        self.kmer("unitigs", self.write("in.fa", fasta([*repeats, self.genome[:930]])),
+                  "-o", "u.fa")
+        self.refuses(self.REFUSAL, "unitigs",
+                     self.write("in.fa", fasta([*repeats, self.genome[:931]])), "-o", "u.fa")
+
     def test_it_stops_at_repeats_too_if_the_records_are_longer_than_reads(self):
         genome = self.genome * 9 + random_bases(self.rng, 3001)
         self.kmer("unitigs", self.write("in.fa", fasta([genome[:-1]])), "-o", "u.fa")
