@@ -84,6 +84,21 @@ TEST_F(Spreading, AnyAmountCountsAndSumsWrap) {
   for (const auto& entry : map.local()) ASSERT_EQ(static_cast<std::uint8_t>(entry.value), sum);
 }
 
+TEST_F(Spreading, AProcessMayBeAskedBeforeItsPhaseHasBegun) {
+  constexpr Word rounds = 2000;
+  relay::Collectives all{job};
+  Counts map{updates};
+  const std::vector<Word> keys = keys_of_rank_0(map, 1000);
+  for (Word phase = 1; phase <= 2; ++phase) {
+    for (Word round = 0; self == 1 && round < rounds; ++round) {
+      for (const Word key : keys) map.add(key, 1);
+    }
+    ASSERT_EQ(all.barrier(), relay::Status::done);
+    finish();
+    expect_each(map, keys, phase * rounds, job.rank());
+  }
+}
+
 TEST_F(Spreading, AllArrivesBeforeFinishWhileHelpersWaitInACollective) {
   constexpr Word rounds = 1000;
   relay::Collectives all{job};

@@ -175,7 +175,7 @@ class Chute : public ConveyorClient {
   std::vector<Detour*> detours_;
   Status status_ = Status::done;
   /// What the last advance() was told.
-  bool is_closed_ = false;
+  bool is_closed_ = true;
   /// It is closed, or only deferred work keeps it open.
   bool wants_to_close_ = false;
   std::optional<Waiting> waiting_;

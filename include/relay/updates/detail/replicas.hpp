@@ -76,7 +76,7 @@ class Replicas final : public Detour {
 
   /// Takes what is for a helper out of a batch, and gives receive() the rest, at least once.
   void sort_out(const Arrivals<Update> batch, auto receive) {
-    if (batch.empty() || (!is_involved_ && !has_ask(batch))) return receive(batch);
+    if (batch.empty() || (!is_involved_ && !has_signal(batch))) return receive(batch);
     for (std::size_t first = 0; first < batch.size(); first += Run::capacity) {
       std::array<Run, 2> runs;
       split(batch, first, runs);
@@ -113,7 +113,8 @@ class Replicas final : public Detour {
   bool intercept(Rank from, std::span<const std::byte> item) override {
     Update update;
     std::memcpy(&update, item.data(), sizeof update);
-    if ((!is_involved_ && update.argument != 0) || !is_foreign(update.local_key)) return false;
+    if ((!is_involved_ && !is_signal(update.argument)) || !is_foreign(update.local_key))
+      return false;
     if (is_signal(update.argument)) {
       hear(from, update);
     } else {
@@ -164,13 +165,14 @@ class Replicas final : public Detour {
     leases_.ask_all_but(sample.owner);
   }
 
-  /// Nothing for a helper comes before an ask, so until then no arrival needs to be hashed.
-  [[gnu::noinline]] bool has_ask(const Arrivals<Update> batch) const {
+  /// No update for a helper comes before it has accepted, so until then only what may be a signal
+  /// needs to be hashed. A release also follows an ask that came before the phase began here.
+  [[gnu::noinline]] bool has_signal(const Arrivals<Update> batch) const {
     const std::size_t count = batch.size();
 #pragma GCC unroll 4
     for (std::size_t index = 0; index < count; ++index) {
       const Update update = batch[index].item;
-      if (update.argument == amount_for(Signal::ask) && is_foreign(update.local_key)) return true;
+      if (is_signal(update.argument) && is_foreign(update.local_key)) return true;
     }
     return false;
   }
