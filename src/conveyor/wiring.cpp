@@ -29,8 +29,9 @@ int first_alike(int hop) {
 /// costs time (porter/stage.hpp). They stay if the rings of all the processes on this machine fit
 /// half of its largest cache, or if the hop has so few that each is soon written again.
 std::vector<bool> find_cold_hops(const Process& process, const Generation& generation,
-                                 const Plan& plan, const Routes& routes) {
-  constexpr std::size_t fewest_links = 4;
+                                 const Plan& plan, const Routes& routes,
+                                 const FlushPolicy& policy) {
+  const std::size_t fewest_links = policy.moves_in_batches ? 4 : 5;
   const Shape& shape = generation.shape;
   const std::size_t processes = std::max<std::size_t>(
       shape.ranks_on(shape.node_of(generation.self)).size(), process.core_sharers());
@@ -54,11 +55,13 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
       adapter_(adapter),
       policy_(FlushPolicy::for_processes_per_core(process.waiter().crowding())),
       parent_(tree.parent),
-      is_hop_cold_(find_cold_hops(process, generation, plan, routes)),
+      is_hop_cold_(find_cold_hops(process, generation, plan, routes, policy_)),
       lanes_(routes.hops.front().by_lanes.lanes) {
   check_built(plan.fabric());
   if (generation.ledger.is_halted()) return;
-  if (plan.lends_bursts() && policy_.moves_in_batches) splicer_ = std::make_shared<os::Splicer>();
+  if (plan.lends_bursts(generation.self, policy_.moves_in_batches)) {
+    splicer_ = std::make_shared<os::Splicer>();
+  }
   std::vector<LinkOrder> orders;
   const auto order = [&](int hop, std::span<const Rank> peers) {
     make_pool(hop, peers);

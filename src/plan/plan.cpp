@@ -73,8 +73,11 @@ std::uint64_t Plan::fingerprint() const {
   return checksum(std::as_bytes(std::span{facts}), /*seed=*/0);
 }
 
-bool Plan::lends_bursts() const {
-  return has_lanes() && fabric_ == Fabric::tcp && buffers().frame_bytes > 2 * page_bytes;
+bool Plan::lends_bursts(Rank rank, bool shares_its_core) const {
+  if (fabric_ != Fabric::tcp || buffers().frame_bytes <= 2 * page_bytes) return false;
+  if (has_lanes()) return true;
+  const int links = demand_of(rank).tcp_links;
+  return !shares_its_core && links > 0 && links <= tuning::most_lending_links;
 }
 
 Routes Plan::routes_of(Rank rank) const {

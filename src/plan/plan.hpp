@@ -38,9 +38,9 @@ class Plan {
   bool has_lanes() const { return lanes_.has_value(); }
   /// Only if so.
   LanePool::Sizes lane_pool_of(Rank rank) const { return lanes_->pool_of(rank); }
-  /// Whether a gateway on a shared core does better to lend its blocks to the kernel than to have
-  /// them copied. That takes large blocks which have left the cache. See journal/161-lending.md.
-  bool lends_bursts() const;
+  /// Whether that gateway does better to lend its blocks to the kernel than to have them copied.
+  /// See journal/161-lending.md and journal/340-lending-with-a-core-each.md.
+  bool lends_bursts(Rank rank, bool shares_its_core) const;
   bool may_pack() const { return may_pack_; }
   Fabric fabric() const { return fabric_; }
   Occasion occasion() const { return occasion_; }

@@ -44,6 +44,9 @@ inline std::size_t default_bound_bytes(int job_size) {
 /// See journal/240-crossings-or-neighbours.md.
 inline constexpr std::size_t burst_overhead_bytes = 12 * kib;
 
+/// Without lanes, a gateway with more links asks for each burst, and gains nothing by lending it.
+inline constexpr int most_lending_links = 12;
+
 // All buffers grow with one number, the *unit*, each between its own minimum and cap. A ring is one
 // unit. A link to another node brings its gateway five and a half, of which the kernel's share is
 // about a quarter.

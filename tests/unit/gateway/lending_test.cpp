@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "gateway_rig.hpp"
+#include "os/streaming_copy.hpp"
 
 namespace relay::test {
 namespace {
@@ -31,6 +32,38 @@ TEST_F(Lending, ABlockIsNotFilledAgainUntilThePeerHasReadIt) {
   receiver.is_paused = false;
   EXPECT_TRUE(run_until([&] { return link.near.pulled + link.far.pulled == 40'000; }, 10s));
   EXPECT_GT(link.near.out.lent_bytes, 10'000 * rig_item_bytes);
+}
+
+TEST_F(Lending, AReceiptWaitsForAPromisedFrameButOnlyBriefly) {
+  link.far.final_reason = link.near.final_reason = SendReason::overdue;
+  link.far.to_push = link.near.to_push = 1;
+  run_for(10 * round_trip);
+  const long writes = link.far.out.writes;
+
+  link.near.to_push += 4 * items_per_block;
+  ASSERT_TRUE(run_until([&] { return link.far.pulled == link.near.to_push; }, 1s));
+  ASSERT_GT(link.near.out.lent_bytes, 0U);
+  EXPECT_EQ(link.far.out.writes, writes);
+  run_for(2ms);
+  EXPECT_EQ(link.far.out.writes, writes + 1);
+}
+
+TEST(BlockPool, TradesABlockForACopyAndHandsOutTheOriginalNext) {
+  const auto memory = os::Mapping::anonymous(BlockPool::bytes_for(2, rig_block_bytes));
+  BlockPool pool{memory.bytes(), rig_block_bytes};
+  Block& block = pool.take();
+  // Packing leaves a payload that neither begins nor ends on a line.
+  block.payload = block.memory.subspan(Block::records_offset - 7, 1001);
+  block.checksum = 42;
+  for (std::size_t at = 0; at < block.payload.size(); ++at) {
+    block.payload[at] = static_cast<std::byte>(at % 255 + 1);
+  }
+
+  Block& copy = pool.move_out_of_cache(block);
+  EXPECT_TRUE(std::ranges::equal(copy.payload, block.payload));
+  EXPECT_EQ(copy.checksum, 42U);
+  EXPECT_EQ(&pool.take() == &block, os::can_bypass_cache);
+  EXPECT_EQ(&pool.move_out_of_cache(copy), &copy) << "none was free";
 }
 
 TEST_F(Lending, AReceiptForNothingIsDamage) {

@@ -61,7 +61,8 @@ TEST(NetworkLink, PartFilledBlocksOfLanesBringNoFloodOfEmptyFrames) {
   Gateway gateway{{.sizes = {.links = 1, .block_bytes = rig_block_bytes, .pool = 96, .burst = 12}}};
   const auto link = gateway.add_link(std::make_unique<MemoryStream>(out, in), {});
   link->begin({1, rig_item_bytes, rig_item_bytes});
-  BlockPool blocks{2, rig_block_bytes};
+  const auto memory = os::Mapping::anonymous(BlockPool::bytes_for(2, rig_block_bytes));
+  BlockPool blocks{memory.bytes(), rig_block_bytes};
   while (blocks.free_count() > 0) {
     Block& block = blocks.take();
     block.payload = {block.payload.data(), rig_block_bytes - rig_item_bytes};
