@@ -45,6 +45,12 @@ So the wrapper was probably somewhat faster when hot, since its helpers did not 
 **What it costs.** In a profile of even traffic on three cores of a shared Intel machine, looking for zeros took 4% of the count. With 32 processes on those three cores, where
 nobody waits for the hot one, two hot runs took 3.23 and 2.29 s for 2.28 and 1.52 without helpers.
 
+## A wrong answer that the first version gave
+
+An independent check found keys with the value -2 in processes that did not own them. A process that waits in a collective sets arrivals aside
+before its phase begins, so it could hear an ask then. The start of the phase forgot that, and the release was taken for an update. On a new map it hung instead.
+Our tests had always begun the phase first. A signal is now known by its amount and its foreign key alone, and a chute counts as closed until its first phase.
+
 ## What is left, in order
 
 1. **8 x 4 misses its floor.** It takes 15 ns an update more than 1 x 32, and the floor needs 6 of those. [Bundles](291-bundles-without-a-switch.md) were tried for it, and lost.

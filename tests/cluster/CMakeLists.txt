@@ -256,6 +256,7 @@ add_scenarios(light SHAPES 6:2:2 SCENARIOS
   Spreading.NobodyGetsMostUpdatesOfAHotOwnerOrAHotKey
   Spreading.AMapWithACapSendsStraightToTheOwner
   Spreading.AnyAmountCountsAndSumsWrap
+  Spreading.AProcessMayBeAskedBeforeItsPhaseHasBegun
   Spreading.AllArrivesBeforeFinishWhileHelpersWaitInACollective
   Spreading.AHelperThatDiesFailsThePhase
   Spreading.IsExactWhereHelpersHaveFinishedAndHandlersSend
