@@ -22,7 +22,7 @@ So it stays up to 100 hosts. The size is the roster's, so hosts can't disagree. 
 
 | | |
 |---|---|
-| 250 real launchers, idle | 14 segments a second each |
+| 250 and 500 real launchers, idle | 14 and 9 segments a second each. 1,000 on five cores did not start within the start-up timeout |
 | 120 real launchers with `--min-nodes`, three of them with dead links | It started without just those. A kill was told after 0.5 s, and a silent host after 8.6 s at the short timeout of 8 s |
 | 58 of 128 real launchers split off, at a timeout of 2 s | The last was told 0.5 to 1.0 s after the timeout in 19 runs, and 1.8 s in one |
 | Simulated | Three splits of 1,000 were told within the timeout plus 5 s. A kill among 10,000 passed, in 369 s and 10 GB. The split of 10,000 was not run to its end again |

@@ -95,6 +95,7 @@ add_known_seed(211 Accuracy 132003266 --scale mixed --sparse --most-to-broadcast
 add_known_seed(211 Quorum 133008995 --scale mixed --departures --sparse --most-to-broadcast 0 --signing all --timeout 30)
 add_known_seed(560 P4 133000796 --scale mixed --departures --sparse --most-to-broadcast 0 --signing all --timeout 30)
 add_known_seed(142 P4 133011851 --scale mixed --departures --sparse --most-to-broadcast 0 --signing all --timeout 30)
+add_known_seed(142 P4 143011764 --scale mixed --departures)
 add_known_seed(69 Accuracy 100000013 --sparse --story faults-among-40)
 add_known_seed(560 P4 100000895 --sparse --story faults-among-40)
 add_known_seed(560 "No hang" 811 --sparse --scale mixed --round-trip 0.1 --most-to-broadcast 0)
