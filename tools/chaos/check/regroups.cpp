@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 
 #include "check/check.hpp"
 #include "check/quorum.hpp"
@@ -125,7 +126,13 @@ class RegroupCheck {
 
   /// The seats of an interim: veterans that were lost before it was formed, never joined it, and
   /// are in every list of it.
-  Ranks seats_in(const Generation& generation) const {
+  const Ranks& seats_in(const Generation& generation) const {
+    const auto [known, is_new] = seats_.try_emplace(&generation);
+    if (is_new) known->second = find_seats(generation);
+    return known->second;
+  }
+
+  Ranks find_seats(const Generation& generation) const {
     Ranks absent;
     for (Rank rank = 0; rank < generation.size(); ++rank) {
       if (generation.members[rank].stint == nullptr && !generation.lineup.is_newcomer(rank))
@@ -253,6 +260,8 @@ class RegroupCheck {
   Losses losses_;
   Quorum quorum_;
   Report& report_;
+  /// Every member asks for these, and they take a pass over all members to find.
+  mutable std::map<const Generation*, Ranks> seats_;
   Ranks everyone_;
   Ranks refused_;
 };
