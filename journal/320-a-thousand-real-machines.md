@@ -31,6 +31,9 @@ Machines had one core each, for 16 processes and a tunnel. These are single runs
 **Two machines went bad by themselves**, just before the last step on 500. The cluster's own monitor said that ten machines could not reach
 numbers 328 and 350. Relay left out exactly those two, told them why, and started after 25.6 s. That job then got through the destroyed machine, with the right answer.
 
+**The two kills are not fully checked.** The machine that we destroyed later took its records along, so the checker's verdict is a failure. It found nothing
+else wrong. Fetch before destroying. Every phase verified. The checker had also become cubic, and took over 13 minutes until it kept an interim's seats.
+
 **Raw TCP varies more than Relay does**, and its second run was a fifth faster both times. Against that one we are at 0.55.
 
 **The slowest core sets the pace.** On 272, the median machine was idle for 41% of the phase, and the busiest for 1%. The host took up to half
