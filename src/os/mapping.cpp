@@ -1,6 +1,7 @@
 #include "os/mapping.hpp"
 
 #include <fcntl.h>
+#include <malloc.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -79,6 +80,12 @@ void let_kernel_reclaim(std::span<std::byte> memory) {
   std::size_t bytes = memory.size();
   if (std::align(huge_page_bytes, huge_page_bytes, start, bytes) == nullptr) return;
   ::madvise(start, bytes / huge_page_bytes * huge_page_bytes, MADV_FREE);
+}
+
+void trim_heap() {
+#ifdef __GLIBC__
+  ::malloc_trim(0);
+#endif
 }
 
 Mapping::Mapping(void* start, std::size_t bytes) {

@@ -22,6 +22,9 @@ std::size_t size_of_shared_memory(const Descriptor& memory);
 /// them.
 void let_kernel_reclaim(std::span<std::byte> memory);
 
+/// Gives the heap's free pages back to the kernel, if the C library can.
+void trim_heap();
+
 class Mapping {
  public:
   Mapping() = default;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "os/mapping.hpp"
 #include "state/owners.hpp"
 
 namespace relay::state {
@@ -76,12 +77,14 @@ void Dealer::deal_out(Exchange& exchange, const std::optional<Directory>& direct
   // Small shards go together, or a large job would send little but headers and padding.
   constexpr std::size_t batch_bytes = 1 << 20;
   std::size_t batched_bytes = 0;
+  std::size_t all_bytes = 0;
   for (std::size_t index = 0; index < tasks_.size(); ++index) {
     const Task& task = tasks_[index];
     const Bytes& shard = bytes_of(task, directory);
     const std::size_t container = container_of(task);
     if (!shard.empty()) parts_[container]->deal(Reader{shard}, dealing_for(task));
     batched_bytes += shard.size();
+    all_bytes += shard.size();
 
     const bool has_more = index + 1 < tasks_.size() && container_of(tasks_[index + 1]) == container;
     if (has_more && batched_bytes < batch_bytes) continue;
@@ -89,6 +92,8 @@ void Dealer::deal_out(Exchange& exchange, const std::optional<Directory>& direct
     batched_bytes = 0;
   }
   exchange.finish();
+  // The batches grew on the heap, and what that kept of them would come on top of every commit.
+  if (all_bytes >= batch_bytes) os::trim_heap();
 }
 
 void Dealer::send_dealt(Exchange& exchange, std::size_t container) {

@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 #include <utility>
+
+#include "state/delta.hpp"
 
 namespace relay::state {
 namespace {
@@ -126,19 +129,23 @@ void ParityExchange::vacate(Sums& sums, std::size_t place) {
   const std::size_t piece = piece_for(sums.own_row, sums.stripe.name, place, sums.holders.size());
   if (piece == place) return;
   const std::size_t length = piece_of({sums.bytes.data(), sums.sent_bytes}, piece).size();
-  outgoing_.push_back({&sums, place, sums.bytes.substr(place * piece_bytes, length)});
+  const std::string_view sum{&sums.bytes[place * piece_bytes], length};
+  if (sum == zeros(length)) return;
+  std::optional<Bytes> packed = leave_out_zeros(sum);
+  outgoing_.push_back(packed ? Outgoing{&sums, place, std::move(*packed), length}
+                             : Outgoing{&sums, place, Bytes{sum}});
   std::fill_n(&sums.bytes[place * piece_bytes], length, 0);
 }
 
 void ParityExchange::send_outgoing() {
   for (; !outgoing_.empty(); outgoing_.pop_front()) {
-    const auto& [sums, place, bytes] = outgoing_.front();
-    if (bytes == zeros(bytes.size())) continue;
+    const auto& [sums, place, bytes, unpacked_size] = outgoing_.front();
     const ShardId name = sums->stripe.name;
     const std::size_t rows = sums->holders.size();
     const Rank holder = sums->holders[collector_of(name, place, rows)];
     exchange_.send({holder, heading_tag, detail::encode(name)});
-    send_piece(holder, piece_for(sums->own_row, name, place, rows), bytes);
+    exchange_.send(
+        {holder, flag | piece_for(sums->own_row, name, place, rows), bytes, unpacked_size});
   }
 }
 

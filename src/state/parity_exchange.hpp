@@ -64,11 +64,14 @@ class ParityExchange {
     std::vector<bool> is_vacated;
   };
 
-  /// Sums that had to make room before their turn to be sent.
+  /// Sums that had to make room before their turn to be sent. They wait without their zeros, since
+  /// no full link holds back a holder whose sums are mostly those.
   struct Outgoing {
     const Sums* sums = nullptr;
     std::size_t place = 0;
     Bytes bytes;
+    /// As in a Message.
+    std::size_t unpacked_size = 0;
   };
 
   struct Sender {

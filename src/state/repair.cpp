@@ -2,7 +2,7 @@
 #include "state/repair.hpp"
 
 #include <algorithm>
-#include <deque>
+#include <map>
 #include <utility>
 
 #include "state/shard_view.hpp"
@@ -26,36 +26,48 @@ struct Tag {
   }
 };
 
-/// The sums for one stripe's outputs. Each input's pieces come in their order.
+/// The sums for one stripe's outputs. Each input's pieces come in their order, but one input may be
+/// far ahead of another. So each block is summed only once, in the buffer that will keep it.
 class Rebuilder {
  public:
   explicit Rebuilder(const RepairOrders::Rebuild& orders)
       : orders_(&orders), pieces_by_input_(orders.inputs.size()) {
-    std::vector<BlockId> outputs(orders.outputs.size());
-    std::ranges::transform(orders.outputs, outputs.begin(), &RepairOrders::Delivery::block);
-    factors_ = solve(orders.stripe, orders.inputs, outputs);
+    for (const RepairOrders::Delivery& output : orders.outputs) {
+      sums_[output.block].reserve(orders.stripe.parity_bytes());
+    }
+    std::vector<BlockId> blocks;
+    for (const auto& [block, sum] : sums_) blocks.push_back(block);
+    factors_ = solve(orders.stripe, orders.inputs, blocks);
   }
 
   void add(std::size_t input, std::string_view piece) {
-    const std::size_t place = pieces_by_input_.at(input)++ - pieces_sent_;
-    if (place == sums_.size()) {
-      const std::size_t bytes = std::min(piece_bytes, orders_->stripe.parity_bytes());
-      sums_.emplace_back(orders_->outputs.size(), Bytes(bytes, 0));
-    }
+    const std::size_t start = pieces_by_input_.at(input)++ * piece_bytes;
+    const std::size_t end = std::min(start + piece_bytes, orders_->stripe.parity_bytes());
     std::vector<char*> targets;
-    for (Bytes& sum : sums_[place]) targets.push_back(sum.data());
+    for (auto& [block, sum] : sums_) {
+      if (sum.size() < end) sum.resize(end);
+      targets.push_back(&sum[start]);
+    }
     add_multiples(piece, factors_[input], targets);
   }
 
-  void send_finished(Exchange& exchange) {
+  /// What is for this process does not travel. It goes to keep(arrival, bytes) once it is whole.
+  void send_finished(Exchange& exchange, const auto& keep) {
+    if (is_done()) return;
+    const Rank self = exchange.job().rank();
     for (; pieces_sent_ < std::ranges::min(pieces_by_input_); ++pieces_sent_) {
-      for (std::size_t output = 0; output < orders_->outputs.size(); ++output) {
-        const auto& [block, holder, arrival] = orders_->outputs[output];
+      for (const auto& [block, holder, arrival] : orders_->outputs) {
+        if (holder == self) continue;
         const Tag tag{Tag::Kind::output_piece, arrival};
-        exchange.send_sparse({static_cast<Rank>(holder), tag.packed(), sums_.front()[output]});
+        exchange.send_sparse(
+            {static_cast<Rank>(holder), tag.packed(), piece_of(sums_.at(block), pieces_sent_)});
       }
-      sums_.pop_front();
     }
+    if (!is_done()) return;
+    for (const auto& [block, holder, arrival] : orders_->outputs) {
+      if (holder == self) keep(arrival, std::move(sums_.at(block)));
+    }
+    sums_.clear();
   }
 
   bool is_done() const { return pieces_sent_ == orders_->stripe.pieces(); }
@@ -65,8 +77,7 @@ class Rebuilder {
   std::vector<Factors> factors_;
   std::vector<std::size_t> pieces_by_input_;
   std::size_t pieces_sent_ = 0;
-  /// For each piece that has not been sent: by output.
-  std::deque<std::vector<Bytes>> sums_;
+  std::map<BlockId, Bytes> sums_;
 };
 
 class Repair {
@@ -123,7 +134,10 @@ class Repair {
   }
 
   void send_finished() {
-    for (Rebuilder& rebuilder : rebuilders_) rebuilder.send_finished(exchange_);
+    const auto keep = [this](std::size_t arrival, Bytes bytes) {
+      enter_rebuilt(orders_.arrivals.at(arrival), std::move(bytes));
+    };
+    for (Rebuilder& rebuilder : rebuilders_) rebuilder.send_finished(exchange_, keep);
   }
 
   void receive(const Tag& tag, Bytes bytes) {
@@ -137,20 +151,31 @@ class Repair {
     }
   }
 
-  /// A block that is shorter than its stripe is followed by zeros.
+  static const Stripe::Member& member_of(const RepairOrders::Arrival& arrival) {
+    return *std::ranges::find(arrival.stripe.members, arrival.block.shard, &Stripe::Member::shard);
+  }
+
+  /// A block that is shorter than its stripe is rebuilt with zeros after it.
+  static std::size_t size_of(const RepairOrders::Arrival& arrival) {
+    return arrival.block.is_parity() ? arrival.stripe.parity_bytes() : member_of(arrival).bytes;
+  }
+
   void add_piece(const RepairOrders::Arrival& arrival, Arriving& arriving, std::string_view piece) {
     if (arriving.is_whole) return;
-    const auto& [block, stripe] = arrival;
-    const auto member = std::ranges::find(stripe.members, block.shard, &Stripe::Member::shard);
-    const std::size_t size = block.is_parity() ? stripe.parity_bytes() : member->bytes;
+    const std::size_t size = size_of(arrival);
     arriving.bytes.reserve(size);
     arriving.bytes.append(piece.substr(0, size - arriving.bytes.size()));
     if (arriving.bytes.size() < size) return;
-    if (!block.is_parity() && checksum_by_pieces(arriving.bytes) != member->checksum) {
+    arriving.is_whole = true;
+    enter_rebuilt(arrival, std::move(arriving.bytes));
+  }
+
+  void enter_rebuilt(const RepairOrders::Arrival& arrival, Bytes bytes) {
+    if (bytes.size() > size_of(arrival)) bytes = bytes.substr(0, size_of(arrival));
+    if (!arrival.block.is_parity() && checksum_by_pieces(bytes) != member_of(arrival).checksum) {
       throw Error("a part of a commit that was rebuilt from its parity is not what was saved");
     }
-    arriving.is_whole = true;
-    enter(arrival, std::move(arriving.bytes));
+    enter(arrival, std::move(bytes));
   }
 
   void enter(const RepairOrders::Arrival& arrival, Bytes bytes) {
