@@ -24,6 +24,24 @@ So with `--restart` the repair is again bound by one link.
 
 Eight nodes pay with a fifth more parity. A job of seven or fewer still exceeds 3 after a loss.
 
+### The peak depended on timing
+
+The test with a replacement once gave 3.06 under load. The floor is 2.875: the table, its copy, and twice seven blocks of parity. Reading the peak after each step showed three things on top of it.
+
+| Cause | Change |
+|---|---|
+| Sparse sums are tiny on the wire, so no full link holds back a holder that is ahead. Each displaced a whole piece at its slower partner. | Displaced sums wait without their zeros. |
+| A rebuilder summed a lost shard twice, for its heir and for itself, and then sent itself a third copy. With one input far ahead, the repair came within 6 MB of the limit. | Each block is summed once, in the buffer that keeps it. |
+| The heap kept up to 5 MB that the restore had freed, on top of every later commit. | A restore that has dealt out a megabyte trims the heap. |
+
+| Two cores of a very busy machine | Calm | Calm, beside busy loops | With a replacement |
+|---|---|---|---|
+| Before, 12 runs | 2.898 to 2.955 | 2.894 to 2.944 | 2.929 to 2.970 |
+| After, 8 to 12 runs | 2.885 to 2.891 | 2.886 to 2.891 | 2.887 to 2.891 |
+
+Only the first change bears on a calm job. The other two were not measured apart, and I never saw the 3.06 again.
+Dense sums can still pile up at a slow holder, to at most half of its parity (calculated). To stop that, holders would have to tell each other how far they are.
+
 ## Time
 
 Eight hosts of two processes at 50 Mbit/s, two phases, an array of 384 MB, and a process killed after 21 s. Single runs on a very busy machine, all with right tables.
