@@ -39,6 +39,7 @@ The test with a replacement once gave 3.06 under load. The floor is 2.875: the t
 | Before, 12 runs | 2.898 to 2.955 | 2.894 to 2.944 | 2.929 to 2.970 |
 | After, 8 to 12 runs | 2.885 to 2.891 | 2.886 to 2.891 | 2.887 to 2.891 |
 
+Ten more runs beside busy loops gave at most 2.893 when calm, 2.891 with a replacement, and 2.870 without one, which had been up to 2.935.
 Only the first change bears on a calm job. The other two were not measured apart, and I never saw the 3.06 again.
 Dense sums can still pile up at a slow holder, to at most half of its parity (calculated). To stop that, holders would have to tell each other how far they are.
 
