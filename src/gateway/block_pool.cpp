@@ -18,7 +18,7 @@ std::size_t stride_of(std::size_t block_bytes) {
 
 std::size_t BlockPool::footprint(std::size_t block_bytes) {
   // Besides the block: its place in the free list, and in the list of a write's parts.
-  return stride_of(block_bytes) + sizeof(Block) + sizeof(Block*) + 2 * sizeof(std::span<std::byte>);
+  return stride_of(block_bytes) + sizeof(Block) + sizeof(void*) + 2 * sizeof(std::span<std::byte>);
 }
 
 std::size_t BlockPool::bytes_for(int blocks, std::size_t block_bytes) {
