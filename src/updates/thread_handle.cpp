@@ -4,6 +4,7 @@
 #include <exception>
 #include <mutex>
 #include <string>
+#include <utility>
 
 namespace relay {
 namespace detail {
@@ -17,33 +18,53 @@ void ThreadBatch::take_step() {
     flush();
   } else if (size_ > 0) {
     // Gathering more is better than waiting.
-    const std::unique_lock turn{updates_.handles_turn_, std::try_to_lock};
-    if (turn) flush();
+    std::unique_lock turn{updates_.handles_turn_, std::try_to_lock};
+    if (turn) hand_over(std::move(turn));
   }
   if (limit_ == 0) ++updates_.handles_with_updates_;
   limit_ = size_ + step_;
 }
 
 void ThreadBatch::hand_over() noexcept {
-  if (limit_ == 0) return;
-  const std::scoped_lock turn{updates_.handles_turn_};
+  if (limit_ != 0) hand_over(std::unique_lock{updates_.handles_turn_});
+}
+
+void ThreadBatch::hand_over(std::unique_lock<std::recursive_mutex> turn) noexcept {
   limit_ = 0;
   // A refusal fails the phase.
   if (const ThreadGuard::Entry entry{updates_.thread_guard_}) {
-    const auto fail = [&](const char* why) {
-      if (updates_.has_given_up_) return;
-      updates_.give_up(Reason::aborted, std::string{"lost the updates of a ThreadHandle: "} + why);
-    };
     try {
       send_all();
-    } catch (const std::exception& error) {
-      fail(error.what());
     } catch (...) {
-      fail("an exception was thrown");
+      fail_phase();
+    }
+  }
+  turn.unlock();
+  if (std::exchange(is_applier_, false)) {
+    try {
+      apply_after_turn();
+      --updates_.appliers_;
+    } catch (...) {
+      // First, since the thread whose turn it is may be waiting for that.
+      --updates_.appliers_;
+      turn.lock();
+      if (const ThreadGuard::Entry entry{updates_.thread_guard_}) fail_phase();
     }
   }
   size_ = 0;
   --updates_.handles_with_updates_;
+}
+
+void ThreadBatch::fail_phase() {
+  if (updates_.has_given_up_) return;
+  const std::string lost = "lost the updates of a ThreadHandle: ";
+  try {
+    throw;
+  } catch (const std::exception& error) {
+    updates_.give_up(Reason::aborted, lost + error.what());
+  } catch (...) {
+    updates_.give_up(Reason::aborted, lost + "an exception was thrown");
+  }
 }
 
 }  // namespace detail

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <exception>
 #include <new>
+#include <thread>
 
 #include "os/text.hpp"
 #include "relay/collectives/collectives.hpp"
@@ -264,6 +265,11 @@ void Updates::run_handler_of(Chute& chute) {
     return !other->backlog_.empty() && chute.may_wait_for(*other);
   };
   if (chute.reach_ != Reach::nowhere && std::ranges::any_of(chutes_, is_in_the_way)) return;
+  // A handler may read any part.
+  if (appliers_ > 0 && &chute != diverted_) {
+    if (!chute.has_set_aside() && !chute.may_have_arrivals()) return;
+    await_appliers();
+  }
 
   set_handling(&chute);
   should_handler_yield_ = has_braked_handler_ = false;
@@ -289,6 +295,11 @@ void Updates::run_handler_of(Chute& chute) {
     fail("an exception");
     throw;
   }
+}
+
+void Updates::await_appliers() const {
+  // Each has one batch to apply, and waits for no other process.
+  while (appliers_ > 0) std::this_thread::yield();
 }
 
 void Updates::set_handling(const Chute* chute) {

@@ -92,6 +92,7 @@ add_scenarios(light SHAPES 1:1:1 3:2:2 SCENARIOS
   Threads.ACallDuringAnotherFailsThePhaseEverywhere
   Threads.MayTakeTurnsUnderALock
   ThreadHandles.UpdateEveryKindOfContainerExactlyAndInOrder
+  ThreadHandles.ApplyToLargePartsSideBySideButNeverBesideAHandler
   ThreadHandles.AFinishIsRefusedWhileOneHoldsUpdates
   ThreadHandles.OneThatIsSharedFailsThePhase
   ThreadHandles.AFlushByAnotherThreadFailsThePhase

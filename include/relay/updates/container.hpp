@@ -4,6 +4,8 @@
 
 #include <concepts>
 #include <cstddef>
+#include <functional>
+#include <memory>
 #include <optional>
 #include <type_traits>
 #include <utility>
@@ -18,6 +20,7 @@
 #include "relay/updates/detail/lookahead.hpp"
 #include "relay/updates/detail/registration.hpp"
 #include "relay/updates/detail/replicas.hpp"
+#include "relay/updates/detail/stripes.hpp"
 #include "relay/updates/detail/tally_arrivals.hpp"
 #include "relay/updates/detail/typed_chute.hpp"
 #include "relay/updates/detail/update_record.hpp"
@@ -28,6 +31,9 @@ namespace relay {
 class State;
 
 namespace detail {
+
+template <typename Container, typename Operation>
+class ApplyingBatch;
 
 template <typename Part>
 concept CanErase = requires(Part part, typename Part::Key key) {
@@ -182,6 +188,13 @@ class Container {
   friend class Gather;
   friend class State;
   friend class ThreadHandle<Container>;
+  friend class detail::ApplyingBatch<Container, Operation>;
+
+  /// Whether its updates give the same result in any order, and run no code of the program's.
+  static constexpr bool commutes =
+      (detail::is_addition<Operation> || std::same_as<detail::Plain<Operation>, Min> ||
+       std::same_as<detail::Plain<Operation>, Max>)&&!detail::is_erasable<Operation> &&
+      std::integral<Value> && std::same_as<Value, Argument>;
 
   static constexpr bool may_defer =
       Part::Buffered::has_log &&
@@ -304,6 +317,7 @@ class Container {
   }
 
   [[gnu::noinline, gnu::flatten]] void take_in(const Arrivals<Update> batch, Operation& operation) {
+    if (commutes && divert_ && divert_(batch)) return;
     const detail::WalkGuard::Applying applying{part_.walk_guard()};
     chute_.work_flag().raise();
     if (!applied_by_sender_.empty()) {
@@ -394,6 +408,10 @@ class Container {
   typename detail::CombinerFor<Operation, Key, Value>::Type combiner_;
   OnlyIf<is_counting, detail::Replicas<Part>> replicas_;
   OnlyIf<can_bundle, detail::Bundles<Key, Value>> bundles_;
+  std::unique_ptr<detail::StripeLocks> stripe_locks_ =
+      commutes ? std::make_unique<detail::StripeLocks>() : nullptr;
+  /// Set in the turn of a thread that applies arrivals afterwards. Returns whether it took them.
+  std::function<bool(Arrivals<Update>)> divert_;
 };
 
 }  // namespace relay

@@ -8,18 +8,21 @@
 //   }
 //   if (updates.finish() == relay::Status::failed) report(updates.failure()->lost);
 //
-// A handle has its container's calls that send, and keeps their order. It gathers them, and hands
-// them over in turn with the other threads, at the latest in flush() or as it is destroyed.
+// A handle has its container's calls that send. It gathers them, and hands them over in turn with
+// the other threads, at the latest in flush() or as it is destroyed. It keeps their order, except
+// for Add, Min and Max of integers, which the threads apply side by side.
 // Only the thread that made it may call it, but any may destroy it.
 #pragma once
 
 #include <concepts>
 #include <cstddef>
 #include <span>
+#include <type_traits>
 #include <vector>
 
 #include "relay/updates/byte_mailbox.hpp"
 #include "relay/updates/container.hpp"
+#include "relay/updates/detail/applying_batch.hpp"
 #include "relay/updates/detail/thread_batch.hpp"
 #include "relay/updates/hash_set.hpp"
 #include "relay/updates/mailbox.hpp"
@@ -33,7 +36,8 @@ class ThreadHandle<Container<Part, Operation, Argument>> {
   using Key = typename Part::Key;
 
  public:
-  explicit ThreadHandle(Target& container) : part_(container.local()), batch_(container.chute_) {}
+  explicit ThreadHandle(Target& container)
+      : part_(container.local()), batch_(outlet_of(container)) {}
 
   [[gnu::always_inline]] void update(const Key& key, const Argument& argument) {
     const detail::Place<Key> place = part_.place_of(key);
@@ -59,8 +63,18 @@ class ThreadHandle<Container<Part, Operation, Argument>> {
   void flush() { batch_.flush(); }
 
  private:
+  static auto& outlet_of(Target& container) {
+    if constexpr (Target::commutes) {
+      return container;
+    } else {
+      return container.chute_;
+    }
+  }
+
   const Part& part_;
-  detail::TypedBatch<typename Target::Update> batch_;
+  std::conditional_t<Target::commutes, detail::ApplyingBatch<Target, Operation>,
+                     detail::TypedBatch<typename Target::Update>>
+      batch_;
 };
 
 template <Item T>

@@ -110,6 +110,8 @@ class Updates {
   /// Keeps the streams of the other chutes open for one more turn.
   void note_wait_for(const detail::Chute& full);
   void run_handler_of(detail::Chute& chute);
+  /// After this, no other thread touches a part until this thread's call is over.
+  void await_appliers() const;
   void set_handling(const detail::Chute* chute);
   void enter(State state);
   void update_clearances();
@@ -162,6 +164,10 @@ class Updates {
   /// Thread handles take turns under this.
   std::recursive_mutex handles_turn_;
   std::atomic<int> handles_with_updates_ = 0;
+  /// The threads that apply updates after their turn. It rises only in a turn.
+  std::atomic<int> appliers_ = 0;
+  /// The chute whose arrivals this turn only copies, so that it need not wait for those threads.
+  const detail::Chute* diverted_ = nullptr;
 };
 
 }  // namespace relay

@@ -69,6 +69,46 @@ TEST_F(ThreadHandles, UpdateEveryKindOfContainerExactlyAndInOrder) {
   EXPECT_EQ(whole_items, threads * steps);
 }
 
+TEST_F(ThreadHandles, ApplyToLargePartsSideBySideButNeverBesideAHandler) {
+  // Enough for the map to split its segments and double its directory while threads share it.
+  constexpr Word keys_a_rank = 300'000;
+  const Word keys = keys_a_rank * ranks;
+  relay::Array<Word> counts{updates, keys};
+  relay::HashMap<Word, Word> map{updates};
+  Word looks = 0;
+  relay::Mailbox<Word> mailbox{updates, [&](Word, Rank) {
+                                 const std::size_t entries = map.local().size();
+                                 std::this_thread::yield();
+                                 EXPECT_EQ(map.local().size(), entries);
+                                 ++looks;
+                               }};
+  constexpr Word keys_a_look = 30'000;
+  in_each_thread([&](Word thread) {
+    relay::ThreadHandle own_counts{counts};
+    relay::ThreadHandle own_map{map};
+    relay::ThreadHandle own_mailbox{mailbox};
+    const Word first = (self + thread) % ranks * keys_a_rank;
+    for (Word key = first; key < first + keys_a_rank; ++key) {
+      own_counts.add(key, key + 1);
+      own_map.add(key, key + 1);
+      if (key % keys_a_look != 0) continue;
+      own_mailbox.send(next_rank(), key);
+      own_mailbox.flush();
+    }
+  });
+  finish();
+
+  Word wrong = 0;
+  const auto check = [&](Word key, Word sum) { wrong += sum == threads * (key + 1) ? 0 : 1; };
+  counts.local().for_each(check);
+  map.local().for_each(check);
+  EXPECT_EQ(wrong, 0U);
+  EXPECT_EQ(looks, threads * keys_a_rank / keys_a_look);
+  EXPECT_EQ(counts.statistics().pushed, threads * keys_a_rank);
+  EXPECT_EQ(counts.statistics().pulled, threads * keys_a_rank);
+  EXPECT_EQ(relay::Collectives{job}.all_reduce(map.local().size()), keys);
+}
+
 TEST_F(ThreadHandles, AFinishIsRefusedWhileOneHoldsUpdates) {
   relay::Array<Word> counts{updates, 1};
   relay::ThreadHandle handle{counts};

@@ -65,6 +65,8 @@ class Chute : public ConveyorClient {
   void add_detour(Detour& detour) { detours_.push_back(&detour); }
   /// From then on, whatever is pulled must be applied at once.
   bool is_closed() const { return is_closed_; }
+  /// Keeps the next turn from taking this process for idle.
+  void note_work() { notes().has_worked = true; }
 
  protected:
   Chute(Updates& updates, Reach reach, const UpdateOptions& options);
@@ -122,6 +124,7 @@ class Chute : public ConveyorClient {
   virtual Status advance(bool no_more_pushes) = 0;
   /// Hands what has arrived to the handler.
   virtual void deliver() = 0;
+  virtual bool may_have_arrivals() { return true; }
   /// Pulls what has arrived for set_aside(), and runs no code of the program's.
   virtual void set_arrivals_aside() = 0;
   virtual std::size_t transport_bytes() const = 0;

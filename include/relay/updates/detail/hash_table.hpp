@@ -261,6 +261,8 @@ class HashTable {
  private:
   template <KeyType, typename>
   friend class BulkCount;
+  template <typename>
+  friend struct Striping;
 
   using Hash = std::uint64_t;
 
@@ -452,6 +454,11 @@ class HashTable {
   }
 
   void split(std::size_t index) {
+    split(index, [] {});
+  }
+
+  /// From before_moving() on, it touches only the two segments.
+  void split(std::size_t index, auto before_moving) {
     const std::size_t new_bit = std::size_t{1} << segments_[index].depth;
     // All memory comes first, so that nothing has changed if there is none.
     const auto scratch =
@@ -468,6 +475,7 @@ class HashTable {
     for (std::size_t entry = added.prefix; entry < directory_.size(); entry += 2 * new_bit) {
       directory_[entry] = static_cast<std::uint32_t>(segments_.size() - 1);
     }
+    before_moving();
     if (old.used == 0) return;
     if constexpr (has_plain_slots) {
       deal_out(old, added, new_bit, scratch.get());

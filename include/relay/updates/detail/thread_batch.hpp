@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <mutex>
 #include <span>
 #include <vector>
 
@@ -46,9 +47,20 @@ class ThreadBatch {
   /// Returns the size before.
   [[gnu::always_inline]] std::size_t grow(std::size_t amount) { return (size_ += amount) - amount; }
 
+  // For send_all().
+  bool is_programs_turn() const { return updates_.handling_ == nullptr && !updates_.has_given_up_; }
+  void set_diverted(const Chute* chute) { updates_.diverted_ = chute; }
+  void await_appliers() const { updates_.await_appliers(); }
+  /// Its last act, if apply_after_turn() is to follow.
+  void ask_to_apply() {
+    is_applier_ = true;
+    ++updates_.appliers_;
+  }
+
  private:
   /// Runs in this thread's turn, and with an Entry.
   virtual void send_all() = 0;
+  virtual void apply_after_turn() {}
 
   [[gnu::always_inline]] bool admits_caller() {
     if (thread_ != __builtin_thread_pointer()) [[unlikely]] {
@@ -58,6 +70,9 @@ class ThreadBatch {
     return true;
   }
   void take_step();
+  void hand_over(std::unique_lock<std::recursive_mutex> turn) noexcept;
+  /// For the exception that is being handled. Needs an Entry.
+  void fail_phase();
 
   Updates& updates_;
   /// It names the thread in every shared library alike, and costs no call.
@@ -66,6 +81,7 @@ class ThreadBatch {
   std::size_t size_ = 0;
   /// Zero while the batch is empty, or is being sent.
   std::size_t limit_ = 0;
+  bool is_applier_ = false;
 };
 
 template <Item T>

@@ -82,7 +82,15 @@ class TypedChute final : public Chute {
 
   using Chute::should_yield;
 
-  Statistics statistics() const { return conveyor_.statistics(); }
+  /// For items to this process itself that did not go through the conveyor.
+  void count_as_delivered(std::size_t items) { delivered_directly_ += items; }
+
+  Statistics statistics() const {
+    Statistics statistics = conveyor_.statistics();
+    statistics.pushed += delivered_directly_;
+    statistics.pulled += delivered_directly_;
+    return statistics;
+  }
 
   /// The two halves of send(), for a caller that holds a Pass and has work to do between them.
   using Chute::may_pass_gate;
@@ -156,6 +164,12 @@ class TypedChute final : public Chute {
     if (!has_set_aside() || replay_set_aside(replay)) deliver_();
   }
 
+  bool may_have_arrivals() override {
+    if (!conveyor_.pull()) return false;
+    conveyor_.unpull();
+    return true;
+  }
+
   void set_arrivals_aside() override {
     // Sums never run out of room, and the program's call has to return.
     for (int left = 1 << 19; left > 0 && may_set_aside(); --left) {
@@ -169,6 +183,7 @@ class TypedChute final : public Chute {
 
   AttachedConveyor<T> conveyor_;
   std::function<void()> deliver_;
+  std::uint64_t delivered_directly_ = 0;
 };
 
 }  // namespace relay::detail

@@ -41,10 +41,13 @@ template <typename Update>
 struct UpdateRun {
   static constexpr std::size_t capacity = std::clamp<std::size_t>(8192 / sizeof(Update), 1, 512);
 
-  Arrivals<Update> arrivals() const {
+  Arrivals<Update> arrivals() const { return view(updates.data(), size); }
+
+  /// There must be room for one more after them.
+  static Arrivals<Update> view(const Update* first, std::size_t count) {
     static constexpr Rank any_sender = 0;
-    return Arrivals<Update>{{.first = reinterpret_cast<const std::byte*>(updates.data()),
-                             .count = size,
+    return Arrivals<Update>{{.first = reinterpret_cast<const std::byte*>(first),
+                             .count = count,
                              .item_bytes = sizeof(Update),
                              .record_bytes = sizeof(Update),
                              .senders = &any_sender}};
