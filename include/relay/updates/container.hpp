@@ -408,8 +408,8 @@ class Container {
   typename detail::CombinerFor<Operation, Key, Value>::Type combiner_;
   OnlyIf<is_counting, detail::Replicas<Part>> replicas_;
   OnlyIf<can_bundle, detail::Bundles<Key, Value>> bundles_;
-  std::unique_ptr<detail::StripeLocks> stripe_locks_ =
-      commutes ? std::make_unique<detail::StripeLocks>() : nullptr;
+  std::shared_ptr<detail::StripeLocks> stripe_locks_ =
+      commutes ? std::make_shared<detail::StripeLocks>() : nullptr;
   /// Set in the turn of a thread that applies arrivals afterwards. Returns whether it took them.
   std::function<bool(Arrivals<Update>)> divert_;
 };

@@ -31,10 +31,16 @@ class ApplyingBatch final : public ThreadBatch {
   explicit ApplyingBatch(Container& container)
       : ThreadBatch(container.chute_.updates(), step),
         container_(container),
-        self_(container.chute_.updates().job().rank()) {}
+        locks_(container.stripe_locks_),
+        self_(container.chute_.updates().job().rank()) {
+    ++locks().handles;
+  }
   ApplyingBatch(const ApplyingBatch&) = delete;
   ApplyingBatch& operator=(const ApplyingBatch&) = delete;
-  ~ApplyingBatch() { hand_over(); }
+  ~ApplyingBatch() {
+    hand_over();
+    --locks().handles;
+  }
 
   [[gnu::always_inline]] void add(Rank target, const Update& update) {
     if (!make_room()) return;
@@ -52,7 +58,7 @@ class ApplyingBatch final : public ThreadBatch {
   static constexpr std::size_t capacity = step * steps;
 
   Table& table() { return container_.local().buffered_table().unsettled(); }
-  StripeLocks& locks() { return *container_.stripe_locks_; }
+  StripeLocks& locks() { return *locks_; }
 
   /// In a turn. A table that has users was ready when they began, and can't be read.
   bool may_apply_beside_others() {
@@ -69,7 +75,8 @@ class ApplyingBatch final : public ThreadBatch {
     own_ = {items_.get() + capacity - own_count, own_count};
     arrivals_.clear();
     auto& chute = container_.chute_;
-    if (!may_apply_beside_others()) {
+    // One thread alone does better with the part's own log.
+    if (locks().handles == 1 || !may_apply_beside_others()) {
       chute.send_all(foreign);
       return chute.send_all(own_);
     }
@@ -166,6 +173,8 @@ class ApplyingBatch final : public ThreadBatch {
   }
 
   Container& container_;
+  /// Shared, since a handle that has been flushed may outlive its container.
+  std::shared_ptr<StripeLocks> locks_;
   Operation operation_;
   Rank self_;
   /// Those for other processes fill it from the front, and this process's own from the back. It is

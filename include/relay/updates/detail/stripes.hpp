@@ -23,7 +23,8 @@ struct StripeLocks {
   std::array<Stripe, count> stripes;
   /// For adding a segment to a hash table. Take it after a stripe.
   std::mutex growth;
-  /// The threads that are at work on the table.
+  /// The container's thread handles, and those of them that are at work on the table.
+  std::atomic<int> handles = 0;
   std::atomic<int> users = 0;
 };
 
