@@ -1,5 +1,6 @@
 // The calls of arrays, hash maps, sets, lists and gathers, also through thread handles.
 #include <malloc.h>
+#include <sched.h>
 
 #include <algorithm>
 #include <array>
@@ -99,6 +100,16 @@ void time_local_calls(Trial& trial, relay::HashMapPart<Word, Word>& part) {
   trial.time("map clear", [&] { part.clear(); });
 }
 
+/// As OMP_PROC_BIND would. Some kernels leave a new thread on its parent's core for a whole phase.
+void bind_thread(const cpu_set_t& allowed, int number) {
+  cpu_set_t chosen{};
+  int left = number % CPU_COUNT(&allowed);
+  for (int core = 0; left >= 0; ++core) {
+    if (CPU_ISSET(core, &allowed) && left-- == 0) CPU_SET(core, &chosen);
+  }
+  ::sched_setaffinity(0, sizeof chosen, &chosen);
+}
+
 }  // namespace
 
 void time_arrays(Trial& trial) {
@@ -165,8 +176,11 @@ void time_lists(Trial& trial) {
 }
 
 void time_threads(Trial& trial) {
+  cpu_set_t allowed{};
+  const bool binds = ::sched_getaffinity(0, sizeof allowed, &allowed) == 0;
   const auto time_adds = [&](const char* call, auto&& counts) {
     const auto add_share = [&, items = trial.settings().items](int thread) {
+      if (binds) bind_thread(allowed, trial.job().rank() * trial.settings().threads + thread);
       relay::ThreadHandle own{counts};
       for (const Word key : trial.keys().subspan(thread * items, items)) own.add(key, 1);
     };
@@ -183,6 +197,7 @@ void time_threads(Trial& trial) {
   };
   time_adds("array add, through handles", relay::Array<Word>{trial.updates(), trial.key_limit()});
   time_adds("map add, through handles", relay::HashMap<Word, Word>{trial.updates()});
+  if (binds) ::sched_setaffinity(0, sizeof allowed, &allowed);
 }
 
 }  // namespace bench
