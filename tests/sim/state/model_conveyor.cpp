@@ -260,6 +260,10 @@ bool ConveyorBase::next_arrivals() {
   return station_->next_arrivals();
 }
 
+void ConveyorBase::unpull() {
+  pull_.next -= pull_.record_bytes;
+}
+
 // These serve to find misuse, and to save time.
 void ConveyorBase::note_caller(detail::CallerKind /*kind*/) {}
 bool detail::ConveyorClient::may_skip_turn() const {
