@@ -18,6 +18,7 @@
 #include "relay/updates/detail/lookahead.hpp"
 #include "relay/updates/detail/stripes.hpp"
 #include "relay/updates/detail/thread_batch.hpp"
+#include "relay/updates/detail/update_record.hpp"
 
 namespace relay::detail {
 
