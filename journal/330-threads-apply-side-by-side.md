@@ -48,14 +48,27 @@ On an idle Zen 3 machine, before the benchmark bound its threads, nothing made a
 for a map 96 and 95, and 92 and 93. Six processes took 15 to 17, and 29 to 35. One process of six threads took 88 to 90 for an array in both builds, six times as long.
 A third pair of runs was spoilt by the host. The jobs of six threads used only about 2.3 cores.
 On the shared machine, a program without Relay showed three new, busy threads staying on one core for 200 ms. That probably happened here, and in entry 281.
-The benchmark now binds them. **It has not yet run so on an idle machine.**
+The benchmark now binds them.
 
 In those runs a single phase of plain array additions took 22.6 and 22.8 ns, against 14.7 and 17.1 before, while a map's were alike. It followed different jobs in the two builds,
 and the samples above show no cause, but it is not explained.
 
+## On an idle machine, with the threads bound
+
+Nanoseconds on Zen 3, in three runs each, in turn. Both builds had the new benchmark.
+
+| | Array, 541d3f72 | bd8eddba | Map, 541d3f72 | bd8eddba |
+|---|---|---|---|---|
+| Six processes | 21.1, 21.1, 21.6 | 20.3, 21.3, 22.2 | 39.0, 39.4, 41.1 | 39.2, 38.9, 40.9 |
+| ... each through one handle | 21.8, 22.3, 23.8 | 24.4, 24.4, 26.0 | 36.5, 36.8, 40.2 | 39.0, 41.2, 41.3 |
+| Two of three threads | 60.3, 62.8, 72.2 | 28.1, 31.5, 33.5 | 100, 106, 117 | 65.8, 76.3, 78.5 |
+| Over six processes, by the medians | 2.98 | **1.48** | 2.68 | **1.95** |
+
+So the floor of 2 holds, for a map only just. The plain array is no slower. A lone handle pays about a tenth.
+
 ## What is left
 
-1. Measure again on an idle machine, the plain array too.
+1. Win back the lone handle's tenth.
 2. Find why two processes gain less than one. A guess: a turn waits for room until the other process is in a turn too. It could keep what was refused, and go and apply.
 3. Give each stripe of a map its lanes of the log. Segments of different stripes also share cache lines for their counts.
 4. Small parts, sets, lists and resumable phases are serial. So are arrivals that come in the turn of another container's handle.

@@ -247,7 +247,7 @@ TEST_F(Maps, AGatherBringsWholeLists) {
     from_keyed.ask(key);
     std::ranges::copy(list_at(key), std::back_inserter(expected.elements));
     expected.offsets.push_back(expected.elements.size());
-    expected.found.push_back(key == 0 || key % 5 != 0);
+    expected.found.push_back(key == 0 || key % 5 != 0 ? 1 : 0);
   }
   finish();
   const auto flat = from_keyed.take_flat_answers();
