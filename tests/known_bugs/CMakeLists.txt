@@ -75,6 +75,7 @@ endfunction()
 
 add_known_seed(76 P4 522013346 --scale mixed)
 add_known_seed(142 P4 70008152 --scale mixed --timeout 10)
+add_known_seed(142 P4 218116259 --scale mixed)
 add_known_seed(142 P4 801001257 --scale mixed --timeout 30 --blocked-ports)
 add_known_seed(142 P4 1677626766 --scale mixed --timeout 30 --signing all)
 add_known_seed(142 P4 1833695697 --scale mixed --timeout 4 --signing none)
