@@ -55,3 +55,8 @@ These were read, against faad6222, and not run.
 | The benchmark's spread and bundled count | A little weaker: it is verified, but no longer compared with a plain run. |
 | `stripe_test` | Weaker: 7 rows and not 6 on eight nodes, changed with the placement. Two more shapes and a test of peak memory offset that. |
 | `test_slow_hosts` runs alone | The assertions are the same, and its premise needs even hosts. But L10 is no longer tested under load. |
+
+## Threads that apply updates side by side
+
+Another model checked 43f4219b from the documents, on four shared cores. It ran 33 jobs of 1 to 8 processes with 2 to 13 threads, and compared
+2.39 billion updates with a replay. All were exact, also through 10 kills, and a planted extra update was caught. It did not try resumable phases or bundles.
