@@ -279,6 +279,7 @@ add_scenarios(light SHAPES 1:1:1 3:2:2 SCENARIOS
   LargeCounts.AreExactForWideKeysAndNarrowValues
   LargeCounts.ProgressAloneShowsThemToAReferenceThatWasTakenBefore
   LargeCounts.AreExactWhereAProcessOnlyFinishesAndWhereAHandlerSendsThem)
+add_scenarios(light SHAPES 1:1:1 SCENARIOS LargeCounts.AGatherSeesThoseThatWait)
 
 add_scenarios(light SHAPES 1:1:1 3:1:1 5:2:2 SCENARIOS RandomPrograms.AgreeWithTheModel)
 add_scenarios(heavy SHAPES 8:4:3 SCENARIOS RandomPrograms.AgreeWithTheModel)

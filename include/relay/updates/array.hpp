@@ -78,7 +78,11 @@ class ArrayPart {
   Value& value_at(Key local, const detail::Whereabouts& /*unused*/ = {}) {
     return table_.unsettled().values()[local];
   }
+  void settle() const { table_.settled(); }
   const Value* answer_at(Key local) const { return &values()[local]; }
+  static const Value* answer_at(Key /*local*/, const detail::Whereabouts& whereabouts) {
+    return static_cast<const Value*>(whereabouts.address);
+  }
   detail::WalkGuard& walk_guard() { return walk_guard_; }
   using Buffered =
       detail::BufferedTable<detail::ArrayTable<Value>,

@@ -159,33 +159,36 @@ class Gather {
   bool answer(Conveyor<Question>& asked) {
     static_cast<void>(asked.pull_batch(0));  // Moves on from the last batch.
     const Arrivals<Question> batch = asked.peek_batch();
+    if (batch.empty()) return false;
+    part_.settle();
     const auto reply_with = [&](const Arrival<Question>& arrival, const Value* value) {
       static_cast<void>(asked.pull());
       reply_to(arrival.item, arrival.from, value);
       return !questions_.should_yield();
     };
-    const auto reply = [&](const Arrival<Question>& arrival, detail::Whereabouts /*unused*/) {
-      return reply_with(arrival, part_.answer_at(arrival.item.local_key));
+    const auto reply = [&](const Arrival<Question>& arrival, const auto&... whereabouts) {
+      return reply_with(arrival, part_.answer_at(arrival.item.local_key, whereabouts...));
     };
     if (!part_.is_large()) {
-      for (std::size_t index = 0; index < batch.size() && reply(batch[index], {});) ++index;
+      for (std::size_t index = 0; index < batch.size() && reply(batch[index]);) ++index;
     } else if constexpr (Item<Value>) {
       detail::look_ahead(part_, batch, reply);
     } else {
       answer_some_lists(batch, reply_with);
     }
-    return !batch.empty();
+    return true;
   }
 
   /// A list's elements miss the cache once more, and only the list says where they are.
   void answer_some_lists(const Arrivals<Question> batch, auto reply_with) {
     std::array<const Value*, 512> lists;
     std::size_t count = 0;
-    detail::look_ahead(part_, batch,
-                       [&](const Arrival<Question>& arrival, detail::Whereabouts /*unused*/) {
-                         lists[count] = part_.answer_at(arrival.item.local_key);
-                         return ++count < lists.size();
-                       });
+    detail::look_ahead(
+        part_, batch,
+        [&](const Arrival<Question>& arrival, const detail::Whereabouts& whereabouts) {
+          lists[count] = part_.answer_at(arrival.item.local_key, whereabouts);
+          return ++count < lists.size();
+        });
     // The heap has small pages, and misses of the TLB overlap only if the prefetches stand
     // together.
     for (const Value* const list : std::span{lists}.first(count)) {

@@ -134,7 +134,13 @@ class HashMapPart {
   }
   [[gnu::noinline]] void erase_at(const Key key) { table_.settled().erase(key); }
 
+  /// Applies the updates that wait, so that whereabouts hold until the next update.
+  void settle() const { table_.settled(); }
   const Value* answer_at(const Key& key) const { return find(key); }
+  [[gnu::always_inline]] const Value* answer_at(const Key& key,
+                                                const detail::Whereabouts& whereabouts) const {
+    return table_.unsettled().find(key, whereabouts);
+  }
 
   // For a State.
   static const Key& key_of(const Key& local) { return local; }

@@ -49,6 +49,23 @@ TEST_F(LargeCounts, AreExactAfterEachPhase) {
   EXPECT_TRUE(ranks > 1 || map.local().peak_buffer_bytes() > 0);
 }
 
+TEST_F(LargeCounts, AGatherSeesThoseThatWait) {
+  Counts map{updates};
+  relay::Gather gather{updates, map};
+  map.reserve(keys);
+  for (Word key = 0; key < keys; ++key) {
+    if (map.owner(key) == job.rank()) map.add(key, 1);
+  }
+  const Word own = count_own(map, keys);
+  while (map.statistics().pulled < own) updates.progress();
+  for (Word key = 0; key < keys; ++key) {
+    if (map.owner(key) == job.rank()) gather.ask(key);
+  }
+  finish();
+  EXPECT_GT(map.local().peak_buffer_bytes(), 0);
+  EXPECT_EQ(std::ranges::count(gather.take_answers(), 1), own);
+}
+
 TEST_F(LargeCounts, WaitInNoMoreMemoryThanTheCap) {
   for (const std::size_t cap : {0, 5 << 20}) {
     Counts map{updates, {.buffer_bytes = cap}};

@@ -48,6 +48,28 @@ TEST(HashTable, KeepsEveryEntryThroughManySplits) {
   EXPECT_EQ(visits, std::vector(keys, 1));
 }
 
+template <typename Value>
+void expect_whereabouts_to_lead_to_the_entry(Word keys) {
+  HashTable<Word, Value> table;
+  const auto check = [&] {
+    for (Word key = 0; key < 2 * keys; ++key) {
+      Whereabouts whereabouts = table.whereabouts_of(key);
+      HashTable<Word, Value>::narrow_down(key, whereabouts);
+      ASSERT_EQ(table.find(key, whereabouts), table.find(key)) << key;
+    }
+  };
+  for (Word key = 0; key < keys; ++key) at(table, key);
+  check();
+  for (Word key = 0; key < keys; key += 3) table.erase(key);
+  check();
+}
+
+TEST(HashTable, FindsTheSameFromWhereabouts) {
+  expect_whereabouts_to_lead_to_the_entry<Word>(40'000);
+  expect_whereabouts_to_lead_to_the_entry<std::vector<Word>>(20'000);
+  expect_whereabouts_to_lead_to_the_entry<Bulky>(2500);
+}
+
 void expect_erasing_as_in_a_map(Word keys) {
   HashTable<Word, Word> table;
   std::map<Word, Word> model;

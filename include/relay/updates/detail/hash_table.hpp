@@ -116,6 +116,16 @@ class HashTable {
     return is_free(slot.key) ? nullptr : &slot.value;
   }
 
+  /// The whereabouts have been narrowed down, and the table has not changed since they were taken.
+  [[gnu::always_inline]] const Value* find(const Key& key, const Whereabouts& whereabouts) const {
+    const auto* const slot = static_cast<const Slot*>(whereabouts.address);
+    if (!is_free(key)) [[likely]] {
+      if (is_same_key(slot->key, key)) return &slot->value;
+      if (is_free(slot->key)) return nullptr;
+    }
+    return find(key);
+  }
+
   /// Moves on from the bucket to the key's slot. If the bucket is full of others, that is the start
   /// of the next one. Without branches, since none of this can be predicted.
   [[gnu::always_inline]] static void narrow_down(const Key& key, Whereabouts& whereabouts) {
