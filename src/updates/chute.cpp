@@ -5,7 +5,7 @@
 #include <utility>
 #include <vector>
 
-#include "updates/pending_sums.hpp"
+#include "updates/merged_updates.hpp"
 
 namespace relay::detail {
 namespace {
@@ -67,31 +67,28 @@ Room Chute::keep_up(std::size_t allowance_bytes) {
   return backlog_.may_grow() ? Room::not_within_the_allowance : Room::none;
 }
 
-void Chute::allow_sums(AdditionLayout layout) {
-  if (layout.key_bytes <= AdditionLayout::most_key_bytes &&
-      layout.amount_bytes <= sizeof(std::uint64_t) && backlog_.may_grow()) {
-    addition_ = layout;
-  }
+void Chute::allow_merging(const MergeRule& rule) {
+  if (backlog_.may_grow()) merge_rule_ = rule;
 }
 
 /// A resumable phase counts each sender's updates, and they may come before it has begun here.
-bool Chute::may_sum() const {
-  return addition_ && !updates_.has_had_state_;
+bool Chute::may_merge() const {
+  return merge_rule_ && !updates_.has_had_state_;
 }
 
 bool Chute::may_set_aside() const {
   const std::size_t limit = backlog_.may_grow() ? allowance_bytes_ : backlog_.capacity_bytes();
-  return !updates_.has_given_up_ && (set_aside_.used_bytes() < limit || may_sum());
+  return !updates_.has_given_up_ && (set_aside_.used_bytes() < limit || may_merge());
 }
 
 void Chute::set_aside(Rank from, std::span<const std::byte> item) {
   for (Detour* const detour : detours_) {
     if (detour->intercept(from, item)) return;
   }
-  if (!sums_ && may_sum() && set_aside_.used_bytes() >= allowance_bytes_) {
-    sums_ = std::make_unique<PendingSums>(*addition_);
+  if (!merged_ && may_merge() && set_aside_.used_bytes() >= allowance_bytes_) {
+    merged_ = std::make_unique<MergedUpdates>(*merge_rule_);
   }
-  if (sums_) return sums_->add(item);
+  if (merged_) return merged_->add(item);
   if (set_aside_.push(from, item)) return;
   const std::size_t used_bytes = set_aside_.used_bytes();
   // First, since the message takes memory too.
@@ -125,8 +122,8 @@ bool Chute::deliver_set_aside(const std::function<void(Backlog::Entry)>& handle)
     set_aside_.pop();
   }
   // All in one turn, so that the program never sees an update without those that came before it.
-  if (sums_ && set_aside_.empty()) {
-    std::exchange(sums_, nullptr)
+  if (merged_ && set_aside_.empty()) {
+    std::exchange(merged_, nullptr)
         ->for_each([&, self = updates_.job().rank()](std::span<const std::byte> item) {
           handle({self, item});
           work_flag_.raise();

@@ -13,7 +13,7 @@
 #include "relay/updates/detail/chute.hpp"
 #include "relay/updates/detail/holder.hpp"
 #include "relay/updates/detail/kept_part.hpp"
-#include "updates/pending_sums.hpp"
+#include "updates/merged_updates.hpp"
 
 namespace relay {
 
@@ -93,7 +93,7 @@ std::size_t Updates::backlog_bytes() const {
   std::size_t bytes = 0;
   for (const Chute* const chute : chutes_) {
     bytes += chute->backlog_.grown_bytes() + chute->set_aside_.used_bytes();
-    if (chute->sums_) bytes += chute->sums_->memory_bytes();
+    if (chute->merged_) bytes += chute->merged_->memory_bytes();
   }
   return bytes;
 }

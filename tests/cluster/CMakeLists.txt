@@ -310,6 +310,7 @@ add_scenarios(light SHAPES 3:1:1 SCENARIOS
   BesideAPhase.ATargetThatWaitsForItsSenderTakesAll
   BesideAPhase.ATargetThatPollsUntilItsSenderIsThroughTakesAll
   BesideAPhase.ATargetThatPollsAddsUpWhatComesForItsCounters
+  BesideAPhase.ATargetThatPollsMergesMinimaAssignmentsAndASetsChanges
   BesideAPhase.AnEpochThatNeverStandsStillHoldsUpNoUpdate)
 add_scenarios(light SHAPES 3:1:1 7:3:3 SCENARIOS
   BesideAPhase.AStreamMayFeedAContainer

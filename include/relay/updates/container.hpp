@@ -158,10 +158,8 @@ class Container {
                  sort_out(batch, operation);
                  return !batch.empty();
                }}) {
-    if constexpr (detail::is_addition<Operation> && !detail::is_erasable<Operation> &&
-                  std::integral<Value> && !std::same_as<Value, bool> &&
-                  std::same_as<Value, Argument> && std::is_standard_layout_v<Update>) {
-      chute_.allow_sums({sizeof(Update), sizeof(Key), offsetof(Update, argument), sizeof(Value)});
+    if (const auto rule = detail::merge_rule_for<Update, Operation, Value>()) {
+      chute_.allow_merging(*rule);
     }
     part_.walk_guard().attach();
     chute_.set_deferred_work(&held_);

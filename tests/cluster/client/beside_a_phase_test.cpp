@@ -149,6 +149,38 @@ TEST_F(BesideAPhase, ATargetThatPollsAddsUpWhatComesForItsCounters) {
   for (const auto& [key, debt] : debts.local()) EXPECT_EQ(-debt, 2 * count / keys);
 }
 
+TEST_F(BesideAPhase, ATargetThatPollsMergesMinimaAssignmentsAndASetsChanges) {
+  constexpr Word count = flood / 4;
+  relay::Array<double, relay::Min> least{updates, ranks};
+  relay::HashMap<Word, Word, relay::Assign> last{updates};
+  relay::HashSet<Word> set{updates};
+  std::vector<Word> keys;
+  for (Word key = 0; keys.size() < 2; ++key) {
+    if (set.owner(key) == 1) keys.push_back(key);
+  }
+  plain.begin();
+  for (Word step = 1; self == 0 && step <= count; ++step) {
+    least.update(1, step == count - 5 ? 0.5 : 2);
+    last.update(keys[0], step);
+    set.insert(keys[step % 2]);
+    set.erase(keys[1 - step % 2]);
+  }
+  while (self == 0 && !plain.push(1, 0)) ASSERT_TRUE(still_working(plain, false));
+  plain.flush();
+  while (self == 1 && !plain.pull()) {
+    ASSERT_TRUE(still_working(plain, false));
+    ASSERT_LT(updates.backlog_bytes(), 36 << 20);
+  }
+  EXPECT_EQ(last.local().size() + set.local().size(), 0);
+  finish();
+  close_epoch();
+  if (self != 1) return;
+  EXPECT_THAT(least.local().values(), testing::ElementsAre(0.5));
+  EXPECT_THAT(last.local().find(keys[0]), testing::Pointee(count));
+  EXPECT_TRUE(set.local().contains(keys[0]));
+  EXPECT_FALSE(set.local().contains(keys[1]));
+}
+
 TEST_F(BesideAPhase, AStreamMayFeedAContainer) {
   relay::Array<Word> counts{updates, ranks, tight};
   plain.begin();

@@ -14,6 +14,7 @@
 #include "relay/updates/detail/backlog.hpp"
 #include "relay/updates/detail/deferred_work.hpp"
 #include "relay/updates/detail/detour.hpp"
+#include "relay/updates/detail/merge_rule.hpp"
 #include "relay/updates/detail/spool.hpp"
 #include "relay/updates/options.hpp"
 #include "relay/updates/updates.hpp"
@@ -30,17 +31,7 @@ enum class Offer {
 /// the others close from the last to the first, and no longer send to a mailbox.
 enum class Reach { nowhere, earlier, anywhere };
 
-/// Of an item that only adds an integer to the value of the key with which it starts.
-struct AdditionLayout {
-  static constexpr std::size_t most_key_bytes = 16;
-
-  std::size_t item_bytes = 0;
-  std::size_t key_bytes = 0;
-  std::size_t amount_offset = 0;
-  std::size_t amount_bytes = 0;
-};
-
-class PendingSums;
+class MergedUpdates;
 
 class Chute : public ConveyorClient {
  public:
@@ -55,8 +46,8 @@ class Chute : public ConveyorClient {
   WorkFlag work_flag() const { return work_flag_; }
   ThreadGuard& thread_guard() const { return updates_.thread_guard_; }
 
-  /// Declares that its items may be added up while they are set aside.
-  void allow_sums(AdditionLayout layout);
+  /// Declares that its items may be merged while they are set aside.
+  void allow_merging(const MergeRule& rule);
 
   /// What a State saves of the container that this chute serves.
   void set_kept_part(const KeptPart* part) { kept_part_ = part; }
@@ -102,7 +93,7 @@ class Chute : public ConveyorClient {
   bool deliver_set_aside(const std::function<void(Backlog::Entry)>& handle);
   /// The same for a handler that pulls them from the conveyor: see ConveyorBase::replay().
   bool replay_set_aside(const std::function<void(const std::byte* record, Rank from)>& replay);
-  bool has_set_aside() const { return !set_aside_.empty() || sums_; }
+  bool has_set_aside() const { return !set_aside_.empty() || merged_; }
 
  private:
   friend class relay::Updates;
@@ -146,7 +137,7 @@ class Chute : public ConveyorClient {
   bool add_to_backlog(Rank target, std::span<const std::byte> item);
   /// Whether a handler's item may leave before the one for which the program waits.
   bool may_pass_program(Rank target) const;
-  bool may_sum() const;
+  bool may_merge() const;
   /// Nothing, and the phase fails, if the scratch file does not give it back.
   std::optional<Backlog::Entry> oldest_set_aside();
   void drain_backlog();
@@ -166,9 +157,9 @@ class Chute : public ConveyorClient {
   Backlog backlog_;
   /// Its entries name senders. They come before all that the conveyor still has.
   Spool set_aside_;
-  std::optional<AdditionLayout> addition_;
+  std::optional<MergeRule> merge_rule_;
   /// What came after those. Null if nothing did.
-  std::unique_ptr<PendingSums> sums_;
+  std::unique_ptr<MergedUpdates> merged_;
   /// Limits set_aside_ if overflow memory has no cap.
   std::size_t allowance_bytes_ = 0;
   /// Counts the chutes that were made before this one.

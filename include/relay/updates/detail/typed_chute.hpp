@@ -171,7 +171,7 @@ class TypedChute final : public Chute {
   }
 
   void set_arrivals_aside() override {
-    // Sums never run out of room, and the program's call has to return.
+    // Merged updates never run out of room, and the program's call has to return.
     for (int left = 1 << 19; left > 0 && may_set_aside(); --left) {
       const auto arrival = conveyor_.pull();
       if (!arrival) return;
