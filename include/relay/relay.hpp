@@ -9,6 +9,7 @@
 #include "relay/updates/array.hpp"
 #include "relay/updates/byte_mailbox.hpp"
 #include "relay/updates/combiner.hpp"
+#include "relay/updates/disjoint_sets.hpp"
 #include "relay/updates/fields.hpp"
 #include "relay/updates/gather.hpp"
 #include "relay/updates/hash_map.hpp"

@@ -253,6 +253,9 @@ add_scenarios(light SHAPES 1:1:1 2:2:1 SCENARIOS
   Maps.CountsThatWaitNeitherOvertakeAnEraseNorForgetTheInitialValue
   Maps.AppendsThatWaitKeepTheirOrderThroughReadsAndCaps)
 add_scenarios(light SHAPES 6:3:2 SCENARIOS Maps.AllOfItOutlivesLosses)
+add_scenarios(light SHAPES 1:1:1 5:2:2 SCENARIOS
+  DisjointSets.MergeFromPhaseToPhaseAndFromHandlers DisjointSets.ShowOnlyWhatAFinishHasFound)
+add_scenarios(light SHAPES 6:3:2 SCENARIOS DisjointSets.AStateKeepsThemThroughALoss)
 add_scenarios(light SHAPES 6:2:2 SCENARIOS
   Spreading.NobodyGetsMostUpdatesOfAHotOwnerOrAHotKey
   Spreading.AMapWithACapSendsStraightToTheOwner

@@ -73,7 +73,7 @@ def tips_of(graph):
 
 
 class Examples(unittest.TestCase):
-    def check(self, name, answer, progress=None):
+    def check(self, name, answer, progress):
         def lines_of(processes, nodes, variables=None):
             command = programs.launcher(processes, nodes) + [programs.program(name), SIZE]
             result = programs.run(command, variables)
@@ -81,13 +81,13 @@ class Examples(unittest.TestCase):
             self.assertEqual("lost" in result.stderr, variables is not None, result.stderr)
             return [line.partition(" after ")[0] for line in result.stdout.splitlines()]
 
-        kill = {"LD_PRELOAD": os.environ["DIE_AT_A_LINE"], "DIE_AT_LINE": "2"}
+        before_kill = progress[:2]
+        kill = {"LD_PRELOAD": os.environ["DIE_AT_A_LINE"], "DIE_AT_LINE": str(len(before_kill))}
         for processes, nodes, variables in [(1, 1, None), (5, 2, None), (6, 3, kill)]:
             lines = lines_of(processes, nodes, variables)
             self.assertEqual([line for line in lines if line.startswith("checksum")], [answer])
-            if progress:
-                repeated = progress[:2] if variables else []
-                self.assertCountEqual(lines, repeated + progress + [answer])
+            repeated = before_kill if variables else []
+            self.assertCountEqual(lines, repeated + progress + [answer])
 
     def test_search(self):
         distances = distances_from(0, random_graph(8 * SIZE))
@@ -101,7 +101,7 @@ class Examples(unittest.TestCase):
             if vertex not in lowest:
                 lowest |= dict.fromkeys(distances_from(vertex, neighbours), vertex)
         self.assertGreater(len(set(lowest.values())), 100)
-        self.check("graph-components", checksum(lowest.items()))
+        self.check("graph-components", checksum(lowest.items()), ["edges read"])
 
     def test_tips(self):
         graph, progress = de_bruijn_graph(), []
