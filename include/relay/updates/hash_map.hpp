@@ -15,6 +15,7 @@
 #include "relay/updates/detail/entry_iterator.hpp"
 #include "relay/updates/detail/hash_table.hpp"
 #include "relay/updates/detail/key_owners.hpp"
+#include "relay/updates/detail/table_packer.hpp"
 #include "relay/updates/detail/walk_guard.hpp"
 #include "relay/updates/key.hpp"
 
@@ -154,7 +155,7 @@ class HashMapPart {
   }
   detail::Bytes save(std::size_t shard, std::size_t shards,
                      const detail::Allocate& allocate) const {
-    return table_.settled().pack(shard, shards, allocate);
+    return detail::TablePacker<Key, Value>::pack(table_.settled(), shard, shards, allocate);
   }
 
  protected:

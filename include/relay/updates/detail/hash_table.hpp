@@ -6,21 +6,18 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
-#include <cstring>
 #include <memory>
 #include <new>
 #include <optional>
 #include <random>
 #include <span>
-#include <type_traits>
 #include <utility>
 #include <vector>
 
-#include "relay/updates/detail/encoding.hpp"
+#include "relay/updates/detail/bucket_layout.hpp"
 #include "relay/updates/detail/huge_pages.hpp"
 #include "relay/updates/detail/lookahead.hpp"
 #include "relay/updates/detail/segment_store.hpp"
@@ -33,7 +30,9 @@ struct LeaveAsItIs {
 };
 
 template <KeyType Key, typename Value>
-class HashTable {
+class HashTable : private BucketLayout<Key, Value> {
+  using Layout = BucketLayout<Key, Value>;
+
  public:
   HashTable() = default;
   HashTable(const HashTable& other)
@@ -101,13 +100,8 @@ class HashTable {
     return {segments_[segment_of(hash)].slots + first_slot_of(hash), hash};
   }
 
-  [[gnu::always_inline]] static void prefetch(const void* bucket) {
-    __builtin_prefetch(bucket, /*for writing*/ 1);
-    if constexpr (line_bytes % (bucket_slots * sizeof(Slot)) != 0) {
-      constexpr std::size_t last_byte = std::min(bucket_slots * sizeof(Slot), line_bytes) - 1;
-      __builtin_prefetch(static_cast<const std::byte*>(bucket) + last_byte, 1);
-    }
-  }
+  using Layout::narrow_down;
+  using Layout::prefetch;
 
   const Value* find(const Key& key) const {
     if (is_free(key)) return value_of_free_key_ ? &*value_of_free_key_ : nullptr;
@@ -124,19 +118,6 @@ class HashTable {
       if (is_free(slot->key)) return nullptr;
     }
     return find(key);
-  }
-
-  /// Moves on from the bucket to the key's slot. If the bucket is full of others, that is the start
-  /// of the next one. Without branches, since none of this can be predicted.
-  [[gnu::always_inline]] static void narrow_down(const Key& key, Whereabouts& whereabouts) {
-    const auto* const bucket = static_cast<const Slot*>(whereabouts.address);
-    unsigned stops = (2U + is_free(bucket[bucket_slots - 1].key)) << (bucket_slots - 1);
-#pragma GCC unroll 4
-    for (std::size_t index = 0; index < bucket_slots; ++index) {
-      stops |= static_cast<unsigned>(is_same_key(bucket[index].key, key)) << index;
-    }
-    whereabouts.address = bucket + std::countr_zero(stops);
-    __builtin_prefetch(whereabouts.address, /*for writing*/ 1);
   }
 
   /// A new value is Value{}, and is then given to start(value). If there is no memory for it, the
@@ -239,52 +220,25 @@ class HashTable {
     };
   }
   /// In a large table, an insertion moves entries only if it changes this.
-  std::size_t segment_count() const {
-    return segments_.size();
-  }
-
-  /// The keys and values, in turn, of one of several equal runs of slots.
-  Bytes pack(std::size_t run, std::size_t runs, const Allocate& allocate) const {
-    const std::size_t first = segments_.size() * segment_slots_ * run / runs;
-    const std::size_t end = segments_.size() * segment_slots_ * (run + 1) / runs;
-    const auto for_each_piece = [&](auto visit) {
-      for (std::size_t next = first, count = 0; next < end; next += count) {
-        const Segment& segment = segments_[next / segment_slots_];
-        count = std::min(end - next, segment_slots_ - next % segment_slots_);
-        visit(segment, slots_of(segment).subspan(next % segment_slots_, count));
-      }
-    };
-    const bool has_free_key = run == 0 && value_of_free_key_;
-    std::size_t bytes = has_free_key ? sizeof(Key) + encoded_size(*value_of_free_key_) : 0;
-    for_each_piece(
-        [&](const Segment& segment, auto slots) { bytes += packed_size(segment, slots); });
-
-    Bytes packed = allocate(bytes);
-    if (has_free_key) {
-      put(packed, free_key());
-      put(packed, *value_of_free_key_);
-    }
-    for_each_piece([&](const Segment& /*segment*/, auto slots) { pack_slots(slots, packed); });
-    return packed;
-  }
+  std::size_t segment_count() const { return segments_.size(); }
 
  private:
   template <KeyType, typename>
   friend class BulkCount;
   template <typename>
   friend struct Striping;
+  template <KeyType, typename>
+  friend class TablePacker;
 
-  using Hash = std::uint64_t;
+  using typename Layout::Hash;
+  using typename Layout::Slot;
 
-  struct SlotWithValue {
-    Key key = free_key();
-    Value value{};
-  };
-  struct SlotOfASet {
-    Key key = free_key();
-    static inline Value value{};
-  };
-  using Slot = std::conditional_t<std::is_empty_v<Value> && Item<Value>, SlotOfASet, SlotWithValue>;
+  using Layout::bucket_slots;
+  using Layout::first_slot_among;
+  using Layout::has_plain_slots;
+  using Layout::is_free;
+  using Layout::lasting_free_key;
+  using Layout::line_bytes;
 
   struct Segment {
     Slot* slots;
@@ -299,48 +253,19 @@ class HashTable {
   /// Beyond this, a reserve() is a mistake, and should not first use up the memory.
   static constexpr std::size_t most_bytes = std::size_t{1} << 44;
   static constexpr std::size_t fewest_slots = 256;
-  static constexpr std::size_t line_bytes = 64;
-  /// Searches start only at the first slot of a bucket, so most end within one line of the cache.
-  static constexpr std::size_t bucket_slots =
-      std::clamp<std::size_t>(std::bit_floor(line_bytes / sizeof(Slot)), 1, 4);
-  static constexpr bool has_plain_slots =
-      std::is_trivially_copyable_v<Slot> && sizeof(Slot) <= line_bytes;
   /// With few slots in each, segments would fill too unevenly.
   static constexpr std::size_t segment_bytes =
       sizeof(Slot) <= line_bytes ? huge_page_bytes / 8 : huge_page_bytes;
   static constexpr std::size_t most_slots = std::max(
       fewest_slots, ((segment_bytes - 1) / (bucket_slots * sizeof(Slot)) + 1) * bucket_slots);
 
-  /// Zero bytes mark a free slot, so that key's own value is kept aside. Key{} would not do: a
-  /// constructor may leave the bytes unset, or set them differently each time.
-  static Key free_key() {
-    return std::bit_cast<Key>(std::array<std::byte, sizeof(Key)>{});
-  }
-  static const Key& lasting_free_key() {
-    static const Key key = free_key();
-    return key;
-  }
-  static bool is_free(const Key& key) {
-    return is_same_key(key, free_key());
-  }
-
   [[gnu::always_inline]] Hash hash_of(const Key& key) const {
     return hash_key_secretly(key, multiplier_);
   }
-  std::size_t segment_of(Hash hash) const {
-    return directory_[(hash >> 32) & directory_mask_];
-  }
-  /// Never in the last bucket, so that every search has a next one to look at.
-  static std::size_t first_slot_among(std::size_t slots, Hash hash) {
-    return ((hash & 0xffffffff) * (slots / bucket_slots - 1) >> 32) * bucket_slots;
-  }
-  std::size_t first_slot_of(Hash hash) const {
-    return first_slot_among(segment_slots_, hash);
-  }
+  std::size_t segment_of(Hash hash) const { return directory_[(hash >> 32) & directory_mask_]; }
+  std::size_t first_slot_of(Hash hash) const { return first_slot_among(segment_slots_, hash); }
 
-  std::span<Slot> slots_of(const Segment& segment) const {
-    return {segment.slots, segment_slots_};
-  }
+  std::span<Slot> slots_of(const Segment& segment) const { return {segment.slots, segment_slots_}; }
 
   /// The slot that holds the key, or the free one where it belongs.
   [[gnu::always_inline]] Slot& probe(const Segment& segment, const Key& key, Hash hash) const {
@@ -386,45 +311,7 @@ class HashTable {
     --segment.used;
   }
 
-  /// An estimate, if the values are plain and the slots are only some of the segment's.
-  std::size_t packed_size(const Segment& segment, std::span<const Slot> slots) const {
-    if constexpr (Item<Value>) {
-      return segment.used * slots.size() / segment_slots_ * (sizeof(Key) + sizeof(Value));
-    }
-    std::size_t bytes = 0;
-    for (const Slot& slot : slots) {
-      if (!is_free(slot.key)) bytes += sizeof(Key) + encoded_size(slot.value);
-    }
-    return bytes;
-  }
-
-  static void pack_slots(std::span<const Slot> slots, Bytes& packed) {
-    constexpr std::size_t entry_bytes = sizeof(Key) + sizeof(Value);
-    if constexpr (Item<Value> && entry_bytes <= line_bytes) {
-      // Which slots are free can't be predicted. So each is copied, and a free one is overwritten.
-      constexpr std::size_t batch_slots = 256;
-      std::array<char, batch_slots * entry_bytes> batch;
-      for (std::size_t first = 0; first < slots.size(); first += batch_slots) {
-        std::size_t bytes = 0;
-        for (const Slot& slot : slots.subspan(first, std::min(batch_slots, slots.size() - first))) {
-          std::memcpy(&batch[bytes], &slot.key, sizeof(Key));
-          std::memcpy(&batch[bytes + sizeof(Key)], &slot.value, sizeof(Value));
-          bytes += entry_bytes * !is_free(slot.key);
-        }
-        packed.append(batch.data(), bytes);
-      }
-    } else {
-      for (const Slot& slot : slots) {
-        if (is_free(slot.key)) continue;
-        put(packed, slot.key);
-        put(packed, slot.value);
-      }
-    }
-  }
-
-  std::size_t least_limit() const {
-    return segment_slots_ * 5 / 8;
-  }
+  std::size_t least_limit() const { return segment_slots_ * 5 / 8; }
 
   /// Segments fill at the same pace. Their limits lie between 5/8 and 3/4 of their slots, or all
   /// would split at the same moment.
@@ -471,8 +358,8 @@ class HashTable {
   void split(std::size_t index, auto before_moving) {
     const std::size_t new_bit = std::size_t{1} << segments_[index].depth;
     // All memory comes first, so that nothing has changed if there is none.
-    const auto scratch =
-        std::make_unique_for_overwrite<std::byte[]>(scratch_bytes_for(segments_[index]));
+    const auto scratch = std::make_unique_for_overwrite<std::byte[]>(
+        Layout::scratch_bytes_for(segment_slots_, segments_[index].used));
     if (new_bit == directory_.size()) double_directory();
     if (segments_.size() == store_.capacity() && store_.grow()) find_segments();
     segments_.push_back(
@@ -488,15 +375,12 @@ class HashTable {
     before_moving();
     if (old.used == 0) return;
     if constexpr (has_plain_slots) {
-      deal_out(old, added, new_bit, scratch.get());
+      added.used = Layout::deal_out(slots_of(old), added.slots, new_bit, scratch.get(),
+                                    [this](const Key& key) { return hash_of(key); });
+      old.used -= added.used;
     } else {
       place_again(old);
     }
-  }
-
-  std::size_t scratch_bytes_for(const Segment& segment) const {
-    if (!has_plain_slots || segment.used == 0) return 0;
-    return 2 * segment_slots_ / bucket_slots + (segment.used + 1) * sizeof(Slot);
   }
 
   void find_segments() {
@@ -510,36 +394,6 @@ class HashTable {
     directory_.resize(2 * entries);
     std::copy_n(directory_.data(), entries, directory_.data() + entries);
     directory_mask_ = directory_.size() - 1;
-  }
-
-  /// As place_again(), without the branches that can't be predicted: which slots are free, which
-  /// half an entry goes to, and how full its bucket is.
-  void deal_out(Segment& old, Segment& added, std::size_t new_bit, std::byte* scratch) {
-    const std::size_t buckets = segment_slots_ / bucket_slots;
-    auto* const taken = reinterpret_cast<std::uint8_t*>(scratch);
-    std::byte* const entries = scratch + 2 * buckets;
-    std::fill_n(taken, 2 * buckets, 0);
-    std::byte* end = entries;
-    for (Slot& slot : slots_of(old)) {
-      std::memcpy(end, &slot, sizeof slot);
-      end += sizeof slot * !is_free(slot.key);
-      slot = Slot{};
-    }
-    const std::array<Slot*, 2> halves{old.slots, added.slots};
-    std::uint32_t moved = 0;
-    for (const std::byte* next = entries; next != end; next += sizeof(Slot)) {
-      Slot entry;
-      std::memcpy(&entry, next, sizeof entry);
-      const Hash hash = hash_of(entry.key);
-      const bool moves = ((hash >> 32) & new_bit) != 0;
-      std::size_t bucket = first_slot_of(hash) / bucket_slots;
-      while (taken[2 * bucket + moves] == bucket_slots)
-        bucket = bucket + 1 == buckets ? 0 : bucket + 1;
-      halves[moves][bucket * bucket_slots + taken[2 * bucket + moves]++] = entry;
-      moved += moves;
-    }
-    old.used -= moved;
-    added.used = moved;
   }
 
   /// Starting from a free slot, each run of entries is met from its front. So an entry that stays
