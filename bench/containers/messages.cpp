@@ -100,12 +100,15 @@ void time_steps(Trial& trial) {
   };
   const Word ranks = trial.job().size();
   Word wrong = 0;
-  time_step("one array made, used and destroyed", [&] {
-    relay::Array<Word> counts{trial.updates(), ranks};
+  const auto use_array = [&](Word size) {
+    relay::Array<Word> counts{trial.updates(), size};
     for (Word index = 0; index < ranks; ++index) counts.add(index, 1);
     trial.finish();
     wrong |= counts.local().values()[0] ^ ranks;
-  });
+  };
+  Word last_size = ranks;
+  time_step("one array of a new size", [&] { use_array(++last_size); });
+  time_step("one array made, used and destroyed", [&] { use_array(ranks); });
   const relay::Array<Word> unused{trial.updates(), ranks};
   time_step("one progress", [&] { trial.updates().progress(); });
   time_step("one finish", [&] { trial.finish(); });
