@@ -1,3 +1,4 @@
+#include "os/trial.hpp"
 #include "channel/frame.hpp"
 
 #include <sodium.h>
@@ -10,7 +11,7 @@ FrameSequence::FrameSequence(std::uint64_t key_low, std::uint64_t key_high)
     : key_{key_low, key_high}, seed_(derive(Use::seed)[0]), masks_(derive(Use::masks)) {}
 
 std::uint64_t FrameSequence::checksum_of_block(std::span<const std::byte> block) const {
-  return checksum(block, seed_);
+  return TRIAL(SUM, 1) ? checksum(block, seed_) : 0;
 }
 
 void FrameSequence::seal(FrameHeader& header, FramePayload payload,

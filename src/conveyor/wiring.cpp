@@ -1,3 +1,4 @@
+#include "os/trial.hpp"
 #include "conveyor/wiring.hpp"
 
 #include "gateway/loopback_link.hpp"
@@ -38,7 +39,7 @@ std::vector<bool> find_cold_hops(const Process& process, const Generation& gener
   const bool do_all_fit = rings * plan.buffers().ring_bytes <= os::largest_cache_bytes() / 2;
   std::vector<bool> is_cold;
   for (const HopRoutes& hop : routes.hops) {
-    is_cold.push_back(!do_all_fit && hop.peers.size() >= fewest_links);
+    is_cold.push_back(TRIAL(COLD, !do_all_fit && hop.peers.size() >= fewest_links));
   }
   return is_cold;
 }
@@ -58,7 +59,7 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
       lanes_(routes.hops.front().by_lanes.lanes) {
   check_built(plan.fabric());
   if (generation.ledger.is_halted()) return;
-  if (plan.lends_bursts() && policy_.moves_in_batches) splicer_ = std::make_shared<os::Splicer>();
+  if (TRIAL(LEND, plan.lends_bursts() && policy_.moves_in_batches)) splicer_ = std::make_shared<os::Splicer>();
   std::vector<LinkOrder> orders;
   const auto order = [&](int hop, std::span<const Rank> peers) {
     make_pool(hop, peers);
@@ -84,7 +85,7 @@ void Wiring::make_pool(int hop, std::span<const Rank> peers) {
   if (hop == first_alike(hop)) {
     make_own_memory(hop, SharedPool::bytes_for(writers.size(), buffers) * pools_alike(hop));
   }
-  const bool is_read_in_batches = hop != LinkId::tree && policy_.moves_in_batches;
+  const bool is_read_in_batches = hop != LinkId::tree && TRIAL(SHARED, policy_.moves_in_batches);
   pools_[hop] = std::make_shared<SharedPool>(
       memory_of({hop, generation_.self}), writers, buffers,
       is_read_in_batches ? SharedPool::Blocks::shared : SharedPool::Blocks::dealt_out);
@@ -101,7 +102,7 @@ void Wiring::make_own_memory(int hop, std::size_t bytes) {
   // Every neighbour maps each small page, so a huge one that is nearly full is filled up. Relay
   // itself needs less than half of the job's allowance. See journal/300-what-a-start-costs.md.
   const std::size_t padding = round_up(bytes, os::huge_page_bytes) - bytes;
-  if (hop == 0 && padding <= plan_.demand_of(generation_.self).job_bytes / 2) bytes += padding;
+  if ((hop >= 0 && TRIAL(HS, 0)) || (hop == 0 && padding <= plan_.demand_of(generation_.self).job_bytes / 2)) bytes += padding;
   descriptors_[hop] = std::make_shared<os::Descriptor>(os::make_shared_memory(bytes));
   os::Mapping mapping = os::Mapping::shared(*descriptors_[hop]);
   mappings_[{hop, generation_.self}] = std::make_shared<os::Mapping>(std::move(mapping));
@@ -300,7 +301,7 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   // Credit must not wait behind a long queue of this end's items. A short one has to be refilled
   // often, which on a shared core would cost a wake-up each time.
   constexpr std::size_t most_unsent_bytes = 16 << 10;
-  if (!policy_.moves_in_batches) socket.limit_unsent(most_unsent_bytes);
+  if (TRIAL(LOWAT, !policy_.moves_in_batches)) socket.limit_unsent(most_unsent_bytes);
   // While this process is paused its kernel must take all that was granted, or it might drop
   // packets that it had invited. The sender's retries would then grow to minutes apart.
   constexpr std::size_t overhead_of_small_packets = 4;

@@ -1,3 +1,4 @@
+#include "os/trial.hpp"
 #include "gateway/block_pool.hpp"
 
 #include "link/footprint.hpp"
@@ -18,7 +19,7 @@ std::size_t BlockPool::footprint(std::size_t block_bytes) {
 }
 
 BlockPool::BlockPool(int blocks, std::size_t block_bytes)
-    : memory_(os::Mapping::anonymous(blocks * stride_of(block_bytes))), blocks_(blocks) {
+    : memory_(os::Mapping::anonymous(round_up(blocks * stride_of(block_bytes), TRIAL(HUGE, 0) && block_bytes > 2000 ? 2 << 20 : 1))), blocks_(blocks) {
   const std::size_t stride = stride_of(block_bytes);
   free_.reserve(blocks);
   for (int index = blocks - 1; index >= 0; --index) {

@@ -1,3 +1,4 @@
+#include "os/trial.hpp"
 #include "gateway/gateway.hpp"
 
 #include <algorithm>
@@ -58,7 +59,7 @@ bool Gateway::should_sort() const {
 /// Lending saves the processor a copy and costs the network a receipt, so it is the other way
 /// round.
 bool Gateway::should_lend(int blocks) const {
-  return settings_.may_lend && blocks >= least_lent_blocks && !window_.is_congested();
+  return settings_.may_lend && blocks >= TRIAL(LENDMIN, least_lent_blocks) && !window_.is_congested();
 }
 
 void Gateway::set_time(Time now) {
@@ -71,7 +72,7 @@ void Gateway::set_time(Time now) {
 
 Time Gateway::serve() {
   for (NetworkLink* const link : links_) {
-    while (link->read_frame()) {
+    while (!(TRIAL(LAZY, 0) && !link->arrived_.empty()) && link->read_frame()) {
     }
     link->continue_writing();
     link->take_up_offer();

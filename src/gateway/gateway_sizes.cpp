@@ -1,3 +1,4 @@
+#include "os/trial.hpp"
 #include "gateway/gateway_sizes.hpp"
 
 #include <algorithm>
@@ -62,9 +63,9 @@ GatewaySizes GatewaySizes::within(std::size_t bytes, int links, std::size_t bloc
   const auto spare_bytes = [&] { return bytes - std::min(bytes, sizes.footprint()); };
   const Split split =
       links <= few_links && bytes / links >= ample_link_bytes ? with_few_links : with_many_links;
-  buy_credit(sizes, spare_bytes() * split.credit_percent / 100, split.standing_percent);
+  buy_credit(sizes, spare_bytes() * TRIAL(CREDIT, split.credit_percent) / 100, TRIAL(STANDING, split.standing_percent));
   sizes.pool += static_cast<int>(spare_bytes() / BlockPool::footprint(block_bytes));
-  sizes.burst = longest_burst(sizes, split.longest_burst_bytes);
+  sizes.burst = longest_burst(sizes, TRIAL(BURST, split.longest_burst_bytes >> 10) << 10);
   return sizes;
 }
 
@@ -78,9 +79,9 @@ GatewaySizes GatewaySizes::for_lanes(std::size_t bytes, int links, int pool,
                      .has_lanes = true};
   const auto spare_bytes = [&] { return bytes - std::min(bytes, sizes.footprint()); };
   if (links <= few_links_with_lanes && bytes / links >= ample_credit_bytes) {
-    buy_credit(sizes, spare_bytes(), with_few_links.standing_percent);
+    buy_credit(sizes, spare_bytes(), TRIAL(STANDING, 75));
     // Two bursts on standing credit, so that one is under way while the other's credit returns.
-    sizes.burst = longest_burst(sizes, sizes.standing / 2 * block_bytes);
+    sizes.burst = longest_burst(sizes, sizes.standing / TRIAL(DIV, 2) * block_bytes);
     return sizes;
   }
   buy_credit(sizes, spare_bytes() * two_way_percent / 100, standing_percent_with_lanes);
@@ -105,8 +106,8 @@ GatewaySizes GatewaySizes::in_short_bursts() const {
     return std::clamp(static_cast<int>(bytes / block_bytes), 1, blocks);
   };
   GatewaySizes sizes = *this;
-  sizes.burst = at_most(burst, short_burst_bytes);
-  sizes.write = at_most(write, short_write_bytes);
+  sizes.burst = at_most(burst, TRIAL(BURST, 96) << 10);
+  sizes.write = at_most(write, TRIAL(BURST, 48) << 10);
   return sizes;
 }
 
@@ -124,7 +125,7 @@ std::size_t GatewaySizes::kernel_bytes() const {
   constexpr std::size_t packet_overhead_bytes = 1024;
   const std::size_t padded_bytes = block_bytes * usual_packet_bytes /
                                    std::clamp<std::size_t>(packet_bytes, 1, usual_packet_bytes);
-  const std::size_t block_in_kernel = padded_bytes * 11 / 4 + packet_overhead_bytes;
+  const std::size_t block_in_kernel = padded_bytes * TRIAL(KERN, 11) / 4 + packet_overhead_bytes;
   return total_credit() * block_in_kernel - only_granted * (padded_bytes * 5 / 4) +
          links * link_kernel_bytes;
 }

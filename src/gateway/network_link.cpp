@@ -1,3 +1,4 @@
+#include "os/trial.hpp"
 #include "gateway/network_link.hpp"
 
 #include <algorithm>
@@ -154,7 +155,7 @@ Block& NetworkLink::encode(Block& block) {
 bool NetworkLink::should_try_packing() const {
   constexpr std::uint64_t first_tries = 4;
   constexpr std::uint64_t blocks_per_try = 64;
-  return gateway_.may_pack() && (!gateway_.has_lanes() || unpacked_blocks_ < first_tries ||
+  return gateway_.may_pack() && (!TRIAL(RARE, gateway_.has_lanes()) || unpacked_blocks_ < first_tries ||
                                  unpacked_blocks_ % blocks_per_try == 0);
 }
 
@@ -187,7 +188,7 @@ bool NetworkLink::has_news() const {
   const bool has_stream_begun = !told_has_more_ && has_more_ && blocks_held_back() > 0;
   const bool has_stream_ended = told_has_more_ && !has_more_ && backlog() == 0;
   return must_ask || has_stream_begun || has_stream_ended || is_grant_urgent_ ||
-         untold_receipts_ > 0 || credit_to_return() > 0;
+         (untold_receipts_ > 0 && (!has_more_ || gateway_.now() >= receipt_at_ + TRIAL(LR, 0) * 1ms)) || credit_to_return() > 0;
 }
 
 void NetworkLink::transmit(int blocks) {
@@ -227,11 +228,11 @@ void NetworkLink::append_frame(int blocks, bool is_last) {
   for (int index = 0; index < blocks; ++index) {
     Block& block = next_due_block();
     if (gateway_.has_lanes()) {
-      if (leaving_.empty()) fetch(block.payload);
+      if (TRIAL(FETCH, 1) && leaving_.empty()) fetch(block.payload);
       if ((index + 1 < blocks || !is_last) && !chain_.empty()) {
         const Block& next = chain_.front();
         if (next.next != nullptr) fetch(std::as_bytes(std::span{next.next, 1}));
-        fetch(next.payload);
+        if (TRIAL(FETCH, 1)) fetch(next.payload);
       }
       encode(block);
     }
@@ -521,6 +522,7 @@ void NetworkLink::accept_frame() {
   peer_has_more_ = header_.has_more != 0;
   granted_.in_flight -= header_.blocks;
   if (header_.wants_acknowledgement) stream_->acknowledge();
+  if (untold_receipts_ == 0) receipt_at_ = gateway_.now();
   untold_receipts_ += header_.wants_receipt;
   granted_.moved_at = gateway_.now();
   gateway_.window().note_moved(header_.blocks);

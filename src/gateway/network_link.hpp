@@ -1,3 +1,4 @@
+#include "os/trial.hpp"
 // A link to a process on another node: blocks travel in frames, and only against credit.
 //
 // The receiver has a free block for each credit, so it can always empty the stream. Credit and
@@ -25,6 +26,7 @@ class NetworkLink final : public LaneExit {
   NetworkLink(Gateway& gateway, std::unique_ptr<Stream> stream, const FrameSequences& sequences);
 
   void begin(const Cargo& cargo) override { cargo_ = cargo; }
+  bool outlasts_the_cache() const override { return TRIAL(STAGE, 0); }
   std::span<std::byte> reserve() override;
   Holding send(std::size_t bytes, SendReason reason) override;
   Holding adopt(Block& block, bool is_full) override;
@@ -140,6 +142,7 @@ class NetworkLink final : public LaneExit {
   int told_backlog_ = 0;
   int untold_credit_ = 0;
   int untold_receipts_ = 0;
+  Time receipt_at_{};
   std::uint8_t untold_losses_ = 0;
   bool is_grant_urgent_ = false;
   bool is_grant_an_offer_ = false;

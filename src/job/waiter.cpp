@@ -1,3 +1,4 @@
+#include "os/trial.hpp"
 #include "job/waiter.hpp"
 
 #include <algorithm>
@@ -57,7 +58,7 @@ void Waiter::poll() {
 
 /// Nothing is missed, since a nap ends at once for an event that came before it.
 void Waiter::poll_for_turn(Time now) {
-  if (crowding_ > 1 && now < polled_at_ + crowded_poll_interval) return;
+  if (now < polled_at_ + (crowding_ > 1 ? crowded_poll_interval : TRIAL(POLL, 0) * 1us)) return;
   polled_at_ = now;
   poll();
 }

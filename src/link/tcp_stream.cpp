@@ -1,3 +1,4 @@
+#include "os/trial.hpp"
 #include "link/tcp_stream.hpp"
 
 #include <utility>
@@ -19,7 +20,7 @@ TcpStream::TcpStream(os::Socket socket, os::Poller& poller, DeafnessWatch watch,
 std::size_t TcpStream::write(std::span<const std::span<std::byte>> parts) {
   if (!readiness_.writable) return 0;
   // A link is idle between its bursts, and Linux would then acknowledge each packet by itself.
-  socket_.delay_acknowledgements();
+  if (TRIAL(QA, 1)) socket_.delay_acknowledgements();
   const os::Transfer transfer = socket_.send_parts(parts);
   if (transfer.result == Result::would_block) readiness_.writable = false;
   if (transfer.result == Result::broken) fault_ = LinkFault::reset;
@@ -29,7 +30,7 @@ std::size_t TcpStream::write(std::span<const std::span<std::byte>> parts) {
 
 std::size_t TcpStream::lend(std::span<const std::span<std::byte>> parts) {
   if (!readiness_.writable || !splicer_) return 0;
-  socket_.delay_acknowledgements();
+  if (TRIAL(QA, 1)) socket_.delay_acknowledgements();
   const std::size_t bytes = splicer_->send(socket_, parts);
   watch_.note_write(socket_, bytes);
   return bytes;

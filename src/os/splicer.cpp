@@ -1,3 +1,4 @@
+#include "os/trial.hpp"
 #include "os/splicer.hpp"
 
 #include <fcntl.h>
@@ -22,6 +23,7 @@ Splicer::Splicer() {
   if (::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) return;
   outlet_ = Descriptor{ends[0]};
   inlet_ = Descriptor{ends[1]};
+  if (TRIAL(PIPE, 0)) ::fcntl(ends[1], F_SETPIPE_SZ, static_cast<int>(TRIAL(PIPE, 0) << 10));
 }
 
 std::size_t Splicer::send(const Socket& socket, std::span<const std::span<std::byte>> parts) {

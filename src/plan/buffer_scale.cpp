@@ -1,3 +1,4 @@
+#include "os/trial.hpp"
 #include "plan/buffer_scale.hpp"
 
 #include <algorithm>
@@ -31,7 +32,7 @@ BufferScale::BufferScale(std::size_t bound_bytes, std::size_t max_item_bytes,
       record_bytes_(max_item_bytes + sizeof(detail::Tag)),
       overrides_(overrides),
       min_socket_bytes_(least_socket_bytes),
-      max_ring_bytes_(cap_under(bound_bytes, max_ring_bytes)),
+      max_ring_bytes_(cap_under(bound_bytes, TRIAL(RING, 128) << 10)),
       max_socket_bytes_(cap_under(bound_bytes, max_socket_bytes)) {}
 
 BufferSizes BufferScale::at(std::size_t unit_bytes) const {

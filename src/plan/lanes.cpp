@@ -1,3 +1,4 @@
+#include "os/trial.hpp"
 #include "plan/lanes.hpp"
 
 #include <algorithm>
@@ -71,14 +72,14 @@ void LanePlan::share_out(std::size_t bytes, std::size_t max_item_bytes) {
   const Groups& groups = grid_->groups();
   const std::size_t stride =
       std::clamp(std::bit_floor(bound_bytes_ / tuning::bound_per_open_byte / groups.count()),
-                 tuning::min_lane_block_bytes, tuning::max_frame_bytes);
+                 tuning::min_lane_block_bytes, static_cast<std::size_t>(TRIAL(LB, 16) << 10));
   buffers_.frame_bytes = stride - LanePool::margin_bytes;
-  pool_bytes_ = bytes / 100 * tuning::lane_pool_percent;
+  pool_bytes_ = bytes / 100 * TRIAL(POOLP, tuning::lane_pool_percent);
 
   const int width = groups.summary().max_width;
   const std::size_t percent =
       groups.count() <= width ? tuning::last_hop_percent_with_one_link : tuning::last_hop_percent;
-  const std::size_t ring_bytes = bytes / 100 * percent / width;
+  const std::size_t ring_bytes = bytes / 100 * TRIAL(LASTP, percent) / width;
   buffers_.block_bytes =
       std::max(std::min(ring_bytes / tuning::blocks_per_ring_with_lanes, tuning::max_block_bytes),
                max_item_bytes + sizeof(detail::Tag));

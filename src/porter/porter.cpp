@@ -1,3 +1,4 @@
+#include "os/trial.hpp"
 #include "porter/porter.hpp"
 
 #include <algorithm>
@@ -143,7 +144,7 @@ void Porter::write_pair(detail::Turn turn, detail::WordPair item) {
 bool Porter::has_had_its_turn() const {
   constexpr std::size_t fewest_links = 8;
   return !policy_.moves_in_batches &&
-         sent_in_turn_bytes_ >= std::max(routes_.peers.size(), fewest_links) * turn_sending_bytes;
+         sent_in_turn_bytes_ >= std::max(routes_.peers.size(), fewest_links) * (TRIAL(TURN, turn_sending_bytes >> 10) << 10);
 }
 
 Time Porter::flush(bool is_more_coming) {
