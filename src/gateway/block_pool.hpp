@@ -10,7 +10,6 @@
 #include "channel/frame.hpp"
 #include "link/link.hpp"
 #include "link/packing.hpp"
-#include "os/mapping.hpp"
 
 namespace relay {
 
@@ -73,16 +72,20 @@ class BlockPool {
  public:
   /// The memory that one block costs.
   static std::size_t footprint(std::size_t block_bytes);
+  static std::size_t bytes_for(int blocks, std::size_t block_bytes);
 
-  BlockPool(int blocks, std::size_t block_bytes);
+  /// Has as many blocks as fit the memory, which must begin on a line.
+  BlockPool(std::span<std::byte> memory, std::size_t block_bytes);
 
   int free_count() const { return static_cast<int>(free_.size()); }
   /// One must be free. It comes empty, and is the one used last, which may still be in the cache.
   Block& take();
   void give_back(Block& block) { free_.push_back(&block); }
+  /// Trades a block that is ready to leave for a copy that is in no cache, if one is free. The
+  /// original is then the next to be taken.
+  Block& move_out_of_cache(Block& block);
 
  private:
-  os::Mapping memory_;
   std::vector<Block> blocks_;
   std::vector<Block*> free_;
 };

@@ -21,21 +21,31 @@ constexpr Duration loss_look_share = 5ms;
 constexpr int links_in_a_sample = 3;
 constexpr Duration shortest_look_interval = 50us;
 constexpr Duration longest_look_interval = 100ms;
+constexpr Duration longest_receipt_delay = 1ms;
+
+std::size_t own_pool_bytes(const GatewaySizes& sizes, bool has_lanes) {
+  return has_lanes ? 0 : BlockPool::bytes_for(sizes.pool, sizes.block_bytes);
+}
+
+std::size_t inbox_bytes(const GatewaySizes& sizes) {
+  return BlockPool::bytes_for(sizes.total_credit(), sizes.block_bytes);
+}
 
 }  // namespace
 
 Gateway::Gateway(const Settings& settings, std::shared_ptr<LaneIntake> intake)
     : settings_(settings),
+      memory_(os::Mapping::anonymous(own_pool_bytes(sizes(), intake != nullptr) + inbox_bytes(sizes()))),
       intake_(std::move(intake)),
       empty_links_(sizes().links),
       sends_(sizes().for_sending(), settings.patience),
-      inbox_(sizes().total_credit(), sizes().block_bytes),
+      inbox_(memory_.bytes().last(inbox_bytes(sizes())), sizes().block_bytes),
       grants_(sizes(), settings.patience),
       window_(sizes(), settings.path) {
   if (intake_) {
     intake_->set_burst(blocks_worth_a_wake_up());
   } else {
-    pool_.emplace(sizes().pool, sizes().block_bytes);
+    pool_.emplace(memory_.bytes().first(own_pool_bytes(sizes(), /*has_lanes=*/false)), sizes().block_bytes);
   }
 }
 
@@ -62,6 +72,11 @@ bool Gateway::should_lend(int blocks) const {
   return settings_.may_lend && blocks >= TRIAL(LENDMIN, least_lent_blocks) && !window_.is_congested();
 }
 
+/// On a shared core the next frame may be a long way off, and a timer would cost a wake-up.
+Duration Gateway::receipt_delay() const {
+  return settings_.processes_per_core == 1 ? TRIAL(LR, 1) * longest_receipt_delay : Duration{};
+}
+
 void Gateway::set_time(Time now) {
   // A turn visits every link several times. After a sleep, this lets all their misses overlap.
   const Time before = std::exchange(now_, now);
@@ -81,10 +96,12 @@ Time Gateway::serve() {
   const Time next_grant = grant_credit();
   offer_credit();
   const Time next_send = send_bursts();
+  Time next_receipt = never;
   for (NetworkLink* const link : links_) {
     if (link->has_news()) link->transmit(0);
+    next_receipt = std::min(next_receipt, link->receipts_due());
   }
-  return std::min({next_release, next_grant, next_send});
+  return std::min({next_release, next_grant, next_send, next_receipt});
 }
 
 LinkTraffic Gateway::traffic() const {
@@ -105,6 +122,11 @@ Block* Gateway::take_block_for(const NetworkLink& link) {
     return nullptr;
   }
   return &pool_->take();
+}
+
+/// Whoever reads a lent block takes its lines, and filling it again would have to fetch each back.
+Block& Gateway::prepare_to_lend(Block& block) {
+  return TRIAL(COOL, 1) && pool_ && should_lend(sizes().burst) ? pool_->move_out_of_cache(block) : block;
 }
 
 void Gateway::prepare_to_give_back(const BlockChain& chain) const {

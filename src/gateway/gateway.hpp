@@ -15,6 +15,7 @@
 #include "gateway/congestion_window.hpp"
 #include "gateway/network_link.hpp"
 #include "link/shared_pool.hpp"
+#include "os/mapping.hpp"
 
 namespace relay {
 
@@ -67,6 +68,8 @@ class Gateway {
   bool has_lanes() const { return intake_ != nullptr; }
   bool should_sort() const;
   bool should_lend(int blocks) const;
+  /// How long a receipt may wait for a frame that leaves anyway.
+  Duration receipt_delay() const;
   Time now() const { return now_; }
   void note_activity() { ++activity_; }
   /// Returns whether bursts follow each other so closely that this one should be acknowledged at
@@ -74,6 +77,8 @@ class Gateway {
   bool note_burst();
   /// Null if that link can't have one now.
   Block* take_block_for(const NetworkLink& link);
+  /// For a block that was filled here, and is encoded. Returns the one to send in its place.
+  Block& prepare_to_lend(Block& block);
   void prepare_to_give_back(const BlockChain& chain) const;
   void give_back(const NetworkLink& link, Block& block);
   BlockPool& inbox() { return inbox_; }
@@ -103,6 +108,9 @@ class Gateway {
   Time now_{};
   std::uint64_t activity_ = 0;
 
+  /// The pool and then the inbox. Together they are more likely to fill a huge page, which is
+  /// cheaper to lend.
+  os::Mapping memory_;
   /// It has one of these two.
   std::shared_ptr<LaneIntake> intake_;
   std::optional<BlockPool> pool_;

@@ -107,7 +107,7 @@ GatewaySizes GatewaySizes::in_short_bursts() const {
   };
   GatewaySizes sizes = *this;
   sizes.burst = at_most(burst, TRIAL(BURST, 96) << 10);
-  sizes.write = at_most(write, TRIAL(BURST, 48) << 10);
+  sizes.write = at_most(write, TRIAL(WRITE, TRIAL(BURST, 48)) << 10);
   return sizes;
 }
 

@@ -84,7 +84,7 @@ Holding NetworkLink::send(std::size_t bytes, SendReason reason) {
   has_more_ = reason != SendReason::last;
   if (bytes > 0) {
     tail_->payload = {tail_->payload.data(), tail_->payload.size() + bytes};
-    if (records_left_in_tail() == 0) chain_.push(close_tail());
+    if (records_left_in_tail() == 0) chain_.push(gateway_.prepare_to_lend(close_tail()));
   }
   if (reason == SendReason::full && blocks_held_back() < gateway_.sizes().burst) {
     return blocks_held_back() == 1 ? Holding::begun : Holding::continued;
@@ -180,6 +180,11 @@ int NetworkLink::credit_to_return() const {
   return std::clamp(credit_ - gateway_.sizes().standing, 0, offered_credit_);
 }
 
+Time NetworkLink::receipts_due() const {
+  if (untold_receipts_ == 0 || is_writing()) return never;
+  return receipts_owed_since_ + (has_more_ ? gateway_.receipt_delay() : Duration{});
+}
+
 bool NetworkLink::has_news() const {
   if (is_writing()) return false;
   // A single block needs no request: standing credit comes back unasked.
@@ -188,7 +193,7 @@ bool NetworkLink::has_news() const {
   const bool has_stream_begun = !told_has_more_ && has_more_ && blocks_held_back() > 0;
   const bool has_stream_ended = told_has_more_ && !has_more_ && backlog() == 0;
   return must_ask || has_stream_begun || has_stream_ended || is_grant_urgent_ ||
-         (untold_receipts_ > 0 && (!has_more_ || gateway_.now() >= receipt_at_ + TRIAL(LR, 0) * 1ms)) || credit_to_return() > 0;
+         gateway_.now() >= receipts_due() || credit_to_return() > 0;
 }
 
 void NetworkLink::transmit(int blocks) {
@@ -522,7 +527,7 @@ void NetworkLink::accept_frame() {
   peer_has_more_ = header_.has_more != 0;
   granted_.in_flight -= header_.blocks;
   if (header_.wants_acknowledgement) stream_->acknowledge();
-  if (untold_receipts_ == 0) receipt_at_ = gateway_.now();
+  if (untold_receipts_ == 0) receipts_owed_since_ = gateway_.now();
   untold_receipts_ += header_.wants_receipt;
   granted_.moved_at = gateway_.now();
   gateway_.window().note_moved(header_.blocks);
@@ -538,7 +543,7 @@ Transit NetworkLink::transit() {
   const bool has_blocks = !chain_.empty() || (tail_ != nullptr && !tail_->payload.empty());
   const bool may_yet_ask = blocks_held_back() > 0 && told_backlog_ == 0;
   return {.balance = traffic_.wire_bytes - read_bytes_ - stream_->unread_bytes(),
-          .may_send = is_writing() || (has_blocks && credit_ > 0) || may_yet_ask};
+          .may_send = is_writing() || (has_blocks && credit_ > 0) || may_yet_ask || untold_receipts_ > 0};
 }
 
 /// The end of a stream comes after the items that came before it.

@@ -58,6 +58,8 @@ class NetworkLink final : public LaneExit {
   void take_up_offer();
   /// Offered credit that is due back.
   int credit_to_return() const;
+  /// When the receipts that it owes need a frame of their own.
+  Time receipts_due() const;
   /// Whether the peer needs to hear something even if no block can carry it.
   bool has_news() const;
   /// Sends frames with that many blocks, or one with none.
@@ -142,7 +144,7 @@ class NetworkLink final : public LaneExit {
   int told_backlog_ = 0;
   int untold_credit_ = 0;
   int untold_receipts_ = 0;
-  Time receipt_at_{};
+  Time receipts_owed_since_{};
   std::uint8_t untold_losses_ = 0;
   bool is_grant_urgent_ = false;
   bool is_grant_an_offer_ = false;
