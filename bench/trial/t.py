@@ -21,10 +21,16 @@ def one(case, v, scale, profile):
         env.update(N=str(case.nodes), P=str(case.per_node), ITEMS=str(items), HOT=str(int('hot' in case.name))); cmd = ['/tmp/flow']
     else:
         f = OLD if 'old' in parts else NEW
+        if 'cap' in parts:
+            env['PATH'] = f + ':' + env['PATH']
+            subprocess.run(['python3', '/tmp/hosts' + env['T_Q'] + '.py', 'c', '--each', '4', '--limit', '20', '--rate', env['T_RATE'], '--program', f'relay-bench --json --items {items} {case.flags}'], env=env, capture_output=True, cwd='/tmp')
+            log = open('/tmp/runs/c/log').read() if os.path.exists('/tmp/runs/c/log') else ''
+            m = re.search(r'"updates_per_s": *([0-9.e+]+)', log)
+            return '%.1f' % (float(m[1]) / 1e6) if m and re.search('"verified": *true', log) else 'FAIL' + log[-80:]
         cmd = [f + '/relay', 'run', '-n', str(case.nodes * case.per_node), '--emulate-nodes', str(case.nodes), f + '/relay-bench', '--json', '--items', str(items), *case.flags.split()]
     data = f'/tmp/perf{os.getpid()}.data'
     if profile: cmd = ['perf', 'record', '-q', '-B', '-N', '-e', 'cpu-clock', '-c', '1000000', '-o', data, '--'] + cmd
-    try: r = subprocess.run(['timeout', '90'] + cmd, env=env, capture_output=True, text=True)
+    try: r = subprocess.run(['timeout', '20'] + cmd, env=env, capture_output=True, text=True)
     except Exception as e: return str(e)
     if r.returncode: return 'FAIL ' + r.stderr[-100:]
     if proto: out = r.stdout.split()[0]

@@ -2,6 +2,7 @@
 #include "conveyor/wiring.hpp"
 
 #include "gateway/loopback_link.hpp"
+#include "gateway/trunks.hpp"
 #include "link/footprint.hpp"
 #include "link/lane_link.hpp"
 #include "link/shared_link.hpp"
@@ -66,6 +67,7 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
     for (const Rank peer : peers) {
       // A neighbour's memory has the pools of all hops that are alike.
       if (peer == generation.self || (!is_remote(peer) && hop != first_alike(hop))) continue;
+      if (has_trunks(hop) && is_remote(peer) && (peer - generation.self) % width() != 0) continue;
       orders.push_back({{hop, peer}, is_remote(peer) ? nullptr : descriptors_.at(hop)});
     }
   };
@@ -83,7 +85,7 @@ void Wiring::make_pool(int hop, std::span<const Rank> peers) {
   if (plan_.has_lanes() && hop == 1) return;
   const BufferSizes& buffers = buffers_of(hop);
   if (hop == first_alike(hop)) {
-    make_own_memory(hop, SharedPool::bytes_for(writers.size(), buffers) * pools_alike(hop));
+    make_own_memory(hop, SharedPool::bytes_for(writers.size(), buffers) * pools_alike(hop) + (has_trunks(hop) ? Trunks::inbox_bytes(width()) : 0));
   }
   const bool is_read_in_batches = hop != LinkId::tree && TRIAL(SHARED, policy_.moves_in_batches);
   pools_[hop] = std::make_shared<SharedPool>(
@@ -130,7 +132,54 @@ bool Wiring::is_remote(Rank peer) const {
   return !generation_.shape.share_node(generation_.self, peer);
 }
 
+bool Wiring::has_trunks(int hop) const {
+  return TRIAL(DIRECT, 0) && hop == 0 && plan_.hops() == 1;
+}
+
+int Wiring::width() const {
+  return static_cast<int>(generation_.shape.ranks_on(0).size());
+}
+
+LinkSet Wiring::make_trunks() {
+  const int size = generation_.shape.size(), member = generation_.self % width();
+  const auto all = std::make_shared<Trunks>(size / width() - 1, width());
+  all->self = generation_.self;
+  all->is_crowded = policy_.moves_in_batches;
+  LinkSet set{.pool = pools_[0]};
+  set.links.resize(size);
+  for (int other = 0; other < width(); ++other) {
+    const Rank peer = generation_.self - member + other;
+    set.links[peer] = make_shared_link({0, peer});
+    all->press.push_back([link = static_cast<SharedLink*>(set.links[peer].get())] { link->press_peer(); });
+    all->outs.push_back(Trunks::ring_in(memory_of({0, peer}).bytes, width(), member));
+    all->ins.push_back(Trunks::ring_in(memory_of({0, generation_.self}).bytes, width(), other));
+  }
+  std::vector<TrunkLink*> links;
+  for (Rank first = 0; first < size; first += width()) {
+    if (!is_remote(first)) continue;
+    auto connection = std::move(parts_->at({0, first + member}).connection);
+    connection->socket().reset_on_close();
+    connection->socket().widen_receive_buffer(4 * all->out * all->cell);
+    DeafnessWatch watch{process_.late_at(generation_.roster.members[first].agent),
+                        &process_.agent_ran_at(), [] {}, [] {}};
+    auto& trunk = all->add(std::make_unique<TcpStream>(std::move(*connection).dismantle(),
+                                                       process_.waiter().poller(), watch, splicer_));
+    for (int other = 0; other < width(); ++other) {
+      links.push_back(new TrunkLink{*all, trunk, first + other, other});
+      set.links[first + other].reset(links.back());
+    }
+    network_links_.push_back(links.back());
+  }
+  set.serve_trunks = [all, links] {
+    all->serve();
+    for (TrunkLink* const link : links) if (link->is_due_) link->seal();
+    return all->activity;
+  };
+  return set;
+}
+
 LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
+  if (has_trunks(hop) && parts_) return make_trunks();
   if (plan_.has_lanes() && hop == 0) return make_lanes(peers);
   // With one hop on one node, widening the items costs more than was saved on their way.
   const bool does_narrowing_pay = plan_.hops() > 1 || plan_.network_crossings() > 0;

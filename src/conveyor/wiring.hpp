@@ -41,6 +41,9 @@ class Wiring {
   void make_own_memory(int hop, std::size_t bytes);
   /// Maps a neighbour's memory if this is the first link to need it.
   std::shared_ptr<const Doorbell> meet_neighbour(LinkId id);
+  bool has_trunks(int hop) const;
+  int width() const;
+  LinkSet make_trunks();
   LinkSet make_lanes(std::span<const Rank> peers);
   int pools_alike(int hop) const;
   SharedPool::Memory memory_of(LinkId owner) const;

@@ -8,6 +8,7 @@
 // another. So neither the receiver nor either kernel needs room for a burst on every link at once.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -144,6 +145,7 @@ struct LinkSet {
   std::vector<std::unique_ptr<Link>> links;
   /// About what this end sends. It reads narrow blocks either way.
   bool may_narrow = false;
+  std::function<std::uint64_t()> serve_trunks;
 };
 
 }  // namespace relay

@@ -1,3 +1,4 @@
+#include "os/trial.hpp"
 #include "job/agent_client.hpp"
 
 #include <algorithm>
@@ -47,7 +48,7 @@ AgentClient::AgentClient(const JobOptions& options, const std::optional<Group>& 
 }
 
 int AgentClient::crowding() const {
-  if (ticket_.agent.empty()) return 1;
+  if (ticket_.agent.empty() || TRIAL(ALONE, 0)) return 1;
   const auto cores =
       ticket_.pinned_cores > 0 ? ticket_.pinned_cores : std::ssize(os::allowed_cores());
   // A machine's only core must run its network too.

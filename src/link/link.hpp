@@ -129,6 +129,7 @@ class Link {
   virtual bool is_pressing() { return true; }
   /// The oldest records not yet released, or none for now.
   virtual std::span<const std::byte> peek() = 0;
+  virtual int next_to_read() { return -1; }
   /// Of the records last peeked.
   const Form& peeked_form() const { return peeked_form_; }
   /// Whether the peer had said, by the last peek(), that more is coming than has arrived.

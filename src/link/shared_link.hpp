@@ -37,6 +37,7 @@ class SharedLink final : public Link {
   std::span<const std::byte> peek() override;
   bool has_more() const override { return has_more_; }
   void release(std::size_t bytes) override;
+  void press_peer();
 
  private:
   /// This end's place in one direction's queue.
@@ -68,7 +69,6 @@ class SharedLink final : public Link {
   void lay_out_block(Cursor& cursor, const Form& form) const;
   /// Returns whether it has come to the end of a block.
   bool move_on(Cursor& cursor, std::size_t bytes) const;
-  void press_peer();
   void look_for_records();
 
   Settings settings_;

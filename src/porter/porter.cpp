@@ -30,7 +30,7 @@ std::uintptr_t address_of(const std::byte* byte) {
 }  // namespace
 
 Porter::Porter(HopRoutes routes, LinkSet links, const FlushPolicy& policy)
-    : routes_(std::move(routes)),
+    : serve_trunks_(links.serve_trunks), routes_(std::move(routes)),
       gateway_(std::move(links.gateway)),
       pool_(std::move(links.pool)),
       intake_(std::move(links.intake)),
@@ -74,7 +74,7 @@ void Porter::begin(std::uint64_t epoch, std::size_t item_bytes) {
   // There may be hundreds of lanes, so each begins only when it is asked for room.
   if (has_lanes()) {
     if (intake_) intake_->begin(cargo_);
-  } else if (pool_ && !gateway_ && is_flushed_ && links_with_more_ == 0) {
+  } else if (pool_ && !gateway_ && !serve_trunks_ && is_flushed_ && links_with_more_ == 0) {
     have_links_begun_ = false;
     pool_->settle();
   } else {
@@ -184,6 +184,7 @@ void Porter::press_held_tails() {
 }
 
 Time Porter::serve() {
+  if (serve_trunks_) trunk_activity_ = serve_trunks_();
   const Time next_waking = pool_ ? wake_writers() : never;
   const Time next_serving = gateway_ ? gateway_->serve() : never;
   if (intake_ && has_lanes()) intake_->wake_gateways();
@@ -247,7 +248,7 @@ std::uint64_t Porter::count_taken() const {
 
 std::uint64_t Porter::activity() const {
   // Sent items count too, since a window that leaves for this very process rings no doorbell.
-  return passed_on_ + sent_items_ + (gateway_ ? gateway_->activity() : 0);
+  return trunk_activity_ + passed_on_ + sent_items_ + (gateway_ ? gateway_->activity() : 0);
 }
 
 void Porter::forward_to(Porter& next) {
@@ -298,8 +299,11 @@ bool Porter::next_arrivals(detail::PullState& pull) {
 std::span<const std::byte> Porter::find_arrivals() {
   if (!is_time_to_read()) return {};
   if (pulled_in_turn_bytes_ < turn_pulling_bytes * links_.size()) {
-    for (std::size_t visited = 0; visited < links_.size(); ++visited) {
-      if (!std::exchange(keeps_its_turn_, false)) reading_link_ = link_after(reading_link_);
+    for (std::size_t visited = 0; visited < links_.size() + (serve_trunks_ ? 1 : 0); ++visited) {
+      if (!std::exchange(keeps_its_turn_, false)) {
+        const int hint = serve_trunks_ && visited == 0 ? links_[reading_link_]->next_to_read() : -1;
+        reading_link_ = hint >= 0 ? hint : (round_link_ = link_after(round_link_));
+      }
       const std::span<const std::byte> records = peek(reading_link_);
       if (records.empty()) continue;
       read_ahead(records);

@@ -167,6 +167,9 @@ class Porter {
     return link + 1 == links_.size() ? 0 : link + 1;
   }
 
+  std::function<std::uint64_t()> serve_trunks_;
+  std::uint64_t trunk_activity_ = 0;
+  std::size_t round_link_ = 0;
   HopRoutes routes_;
   std::unique_ptr<Gateway> gateway_;
   std::shared_ptr<SharedPool> pool_;
