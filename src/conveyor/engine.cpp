@@ -1,3 +1,4 @@
+#include "os/trial.hpp"
 #include "conveyor/engine.hpp"
 
 #include <algorithm>
@@ -341,7 +342,7 @@ bool Engine::is_caller_streaming(Time now) {
 
 /// Where deliveries can't push, a vote means that there is nothing left to move.
 bool Engine::may_have_items_to_move() const {
-  return !endgame_.has_voted() || ending_ == Ending::when_quiet;
+  return TRIAL(DIRECT, 0) || !endgame_.has_voted() || ending_ == Ending::when_quiet;
 }
 
 void Engine::move_items(Time now, bool is_caller_streaming) {

@@ -1,3 +1,4 @@
+#include "os/trial.hpp"
 #include "conveyor/station.hpp"
 
 #include <algorithm>
@@ -65,7 +66,13 @@ void Station::connect(const ConveyorOptions& options) {
   // Newcomers must choose alike, and they do not know what shapes the job has had.
   const bool may_squeeze = generation.roster.generation > 0 && !BoundIsAWish::holds();
   const Occasion occasion = may_squeeze ? Occasion::regroup : Occasion::launch;
-  const Plan plan{generation.shape, max_item_bytes_, options, occasion};
+  ConveyorOptions tried = options;
+  if (TRIAL(DIRECT, 0) && max_item_bytes_ == 16) {
+    tried.hops = 1;
+    tried.memory_bytes = 512 << 20;
+    tried.buffers.ring_bytes = TRIAL(NEAR, 64) << 10;
+  }
+  const Plan plan{generation.shape, max_item_bytes_, tried, occasion};
   max_nap_ = std::min(options.max_nap.value_or(default_max_nap), longest_max_nap);
   own_statistics_ = {.hops = plan.hops(),
                      .neighbours = plan.neighbours_of(generation.self),

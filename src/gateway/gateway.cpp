@@ -69,7 +69,7 @@ bool Gateway::should_sort() const {
 /// Lending saves the processor a copy and costs the network a receipt, so it is the other way
 /// round.
 bool Gateway::should_lend(int blocks) const {
-  return settings_.may_lend && blocks >= TRIAL(LENDMIN, least_lent_blocks) && !window_.is_congested();
+  return settings_.may_lend && !(TRIAL(SHY, 0) && is_paced_) && blocks >= TRIAL(LENDMIN, least_lent_blocks) && !window_.is_congested();
 }
 
 /// On a shared core the next frame may be a long way off, and a timer would cost a wake-up.
