@@ -141,6 +141,7 @@ struct Trunks {
         Cell* const arrived = reinterpret_cast<Cell*>(ring.cells + slot * cell);
         if (TRIAL(VG, 1) && arrived->sum != arrived->summed()) std::abort();
         ring.is_whole[slot] = 1;
+        ++t.read;
       }
       is_ending = is_ending || t.in.presses;
       for (std::size_t target = 0; target < outs.size(); ++target) {
