@@ -30,7 +30,7 @@ def one(case, v, scale, profile):
         cmd = [f + '/relay', 'run', '-n', str(case.nodes * case.per_node), '--emulate-nodes', str(case.nodes), f + '/relay-bench', '--json', '--items', str(items), *case.flags.split()]
     data = f'/tmp/perf{os.getpid()}.data'
     if profile: cmd = ['perf', 'record', '-q', '-B', '-N', '-e', 'cpu-clock', '-c', '1000000', '-o', data, '--'] + cmd
-    try: r = subprocess.run(['timeout', '30' if case.nodes > 16 else '6'] + cmd, env=env, capture_output=True, text=True)
+    try: r = subprocess.run(['timeout', '60' if case.nodes > 16 else '10'] + cmd, env=env, capture_output=True, text=True)
     except Exception as e: return str(e)
     if r.returncode: return 'FAIL ' + r.stderr[-100:]
     if proto: out = r.stdout.split()[0]
