@@ -35,4 +35,4 @@ The first needs nothing to be kept, the second all, and a plain call may not run
 and a fast one makes the first fill the memory or the disk. The fix of bug 38 stays, because the documented loop hung without it. `known_bugs.169-bystander_slows_the_loop` shows the crawl,
 and `169-closed_loop_sets_updates_aside` the memory, with `TMPDIR` in memory.
 
-**Later mended for integer counters**, whose updates [are added up](../284-sums-for-a-waiting-target.md).
+**Later mended for integer counters**, whose updates [are added up](../284-sums-for-a-waiting-target.md). [Those of sets, `Min`, `Max` and `Assign` are merged too](../366-more-than-counters-merge.md).
