@@ -17,7 +17,7 @@ PROGRAMS = ["relay run", "relay plan", "relay status", "relay report", "relay-be
 PLUMBING = {"place_of", "value_at", "answer_at", "walk_guard", "whereabouts_of", "is_large",
             "prefetch", "narrow_down", "follow", "layout", "partition_map", "save", "key_of",
             "drop_entries", "buffered_table", "operator", "bool",
-            "erase_at", "initial", "reserve_share_of",
+            "erase_at", "initial", "reserve_share_of", "settle",
             "relay_fields", "relay_field_names", "relay_list_every_field"}
 
 
