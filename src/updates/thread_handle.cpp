@@ -38,6 +38,8 @@ void ThreadBatch::hand_over(std::unique_lock<std::recursive_mutex> turn) noexcep
     } catch (...) {
       fail_phase();
     }
+  } else {
+    drop_all();
   }
   turn.unlock();
   if (std::exchange(is_applier_, false)) {

@@ -167,7 +167,7 @@ class Container {
     chute_.set_deferred_work(&held_);
     // A count that has waited starts at 0.
     if (may_defer && !initial.is_given()) {
-      part_.buffered_table().allow_log(options.buffer_bytes, chute_.work_flag());
+      part_.buffered_table().allow_log(options.buffer_bytes, chute_.work_flag(), &chute_);
     }
     kept_.enter(options, updates.partition_map());
     chute_.set_kept_part(&kept_);

@@ -144,6 +144,40 @@ TEST_F(ThreadHandles, AFlushByAnotherThreadFailsThePhase) {
   expect_recovery(ranks);
 }
 
+TEST_F(ThreadHandles, OneThatOverlapsAPlainCallFailsThePhaseAndMayGoOn) {
+  relay::Array<Word> counts{updates, ranks};
+  relay::Mailbox<Word> in_a_call{updates, [&](Word, Rank) {
+                                   in_each_thread([&](Word /*thread*/) {
+                                     relay::ThreadHandle handle{counts};
+                                     for (Word step = 0; step < 1'000'000; ++step)
+                                       handle.add(step % ranks, 1);
+                                   });
+                                 }};
+  if (self == 0) in_a_call.send(0, 0);
+  ASSERT_EQ(updates.finish(), Status::failed);
+  EXPECT_EQ(updates.failure()->reason, relay::Reason::misuse);
+  expect_recovery(ranks);
+}
+
+/// Such a read would apply the counts that wait, so it is no less a write than an update is.
+TEST_F(ThreadHandles, AReadOfALargePartThatOverlapsACallFailsThePhase) {
+  relay::HashMap<Word, Word> map{updates};
+  bool has_read = false;
+  relay::Mailbox<Word> in_a_call{updates, [&](Word, Rank) {
+                                   std::thread{[&] { (void)map.local().size(); }}.join();
+                                   has_read = true;
+                                 }};
+  for (Word key = 0; map.local().peak_buffer_bytes() == 0; ++key) map.add(key, 1);
+  in_a_call.send(0, 0);
+  for (Word key = 0; !has_read; ++key) {
+    map.add(key, 1);
+    if (key % 10'000 == 0) updates.progress();
+  }
+  ASSERT_EQ(updates.finish(), Status::failed);
+  EXPECT_THAT(updates.failure()->message, HasSubstr("two threads at once"));
+  expect_recovery(ranks);
+}
+
 TEST_F(ThreadHandles, AnotherThreadMayDestroyOne) {
   Word items = 0;
   relay::Mailbox<Word> words{updates, [&](Word, Rank) { ++items; }};

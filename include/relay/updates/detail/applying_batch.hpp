@@ -105,6 +105,8 @@ class ApplyingBatch final : public ThreadBatch {
     ask_to_apply();
   }
 
+  void drop_all() override { own_count_ = 0; }
+
   void divert(std::function<bool(Arrivals<Update>)> taker) {
     set_diverted(taker ? &container_.chute_ : nullptr);
     container_.divert_ = std::move(taker);

@@ -14,6 +14,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "relay/updates/detail/chute.hpp"
 #include "relay/updates/detail/deferred_work.hpp"
 #include "relay/updates/detail/key_log.hpp"
 #include "relay/updates/detail/work_flag.hpp"
@@ -60,7 +61,9 @@ class BufferedTable final : public DeferredWork {
   Table& unsettled() { return table_; }
   const Table& unsettled() const { return table_; }
 
-  void allow_log(std::size_t cap_bytes, WorkFlag flag) {
+  /// `chute` is that of the container, if the table has one.
+  void allow_log(std::size_t cap_bytes, WorkFlag flag, const Chute* chute = nullptr) {
+    chute_ = chute;
     cap_bytes_ = cap_bytes;
     flag_ = flag;
   }
@@ -158,9 +161,18 @@ class BufferedTable final : public DeferredWork {
     Bulk::apply_lane(table_, *log_, log_->next_turn(), flag_);
   }
 
+  /// This makes a read a write, so it fails the phase if another thread is in a call.
   [[gnu::noinline]] void settle() const {
     const std::scoped_lock lock{readers_};
     if (!is_pending()) return;
+    if (chute_ == nullptr) return apply_log();
+    if (const ThreadGuard::Entry entry{chute_->thread_guard()}) {
+      chute_->await_appliers();
+      apply_log();
+    }
+  }
+
+  void apply_log() const {
     while (!log_->empty()) apply_next_lane();
     end_log();
   }
@@ -176,6 +188,7 @@ class BufferedTable final : public DeferredWork {
   std::size_t peak_log_bytes_ = 0;
   std::size_t peak_held_bytes_ = 0;
   WorkFlag flag_{nullptr};
+  const Chute* chute_ = nullptr;
 };
 
 }  // namespace relay::detail

@@ -54,6 +54,7 @@ class Chute : public ConveyorClient {
   Updates& updates() const { return updates_; }
   WorkFlag work_flag() const { return work_flag_; }
   ThreadGuard& thread_guard() const { return updates_.thread_guard_; }
+  void await_appliers() const { updates_.await_appliers(); }
 
   /// Declares that its items may be added up while they are set aside.
   void allow_sums(AdditionLayout layout);

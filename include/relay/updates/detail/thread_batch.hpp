@@ -61,6 +61,8 @@ class ThreadBatch {
   /// Runs in this thread's turn, and with an Entry.
   virtual void send_all() = 0;
   virtual void apply_after_turn() {}
+  /// Runs in place of send_all() if the thread was refused.
+  virtual void drop_all() {}
 
   [[gnu::always_inline]] bool admits_caller() {
     if (thread_ != __builtin_thread_pointer()) [[unlikely]] {
