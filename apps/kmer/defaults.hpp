@@ -10,6 +10,6 @@ namespace kmer {
 /// Throws if a flag that was not given would leave out most of the input. For the lead, which has
 /// the totals and the spectrum. See journal/99-what-relay-kmer-refuses.md.
 void refuse_unfit_defaults(const Settings& settings, const ReadTotals& input,
-                           std::uint64_t bases_in_long_records, const Spectrum& spectrum);
+                           std::uint64_t longest_record, const Spectrum& spectrum);
 
 }  // namespace kmer

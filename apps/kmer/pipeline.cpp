@@ -190,7 +190,7 @@ class Pipeline {
   void check_restored_graph() {
     if (add_up(team_, kept_.is_graph_checked ? 1 : 0) > 0) return;
     const Census census = reads_.take_census();
-    const std::uint64_t long_bases = reads_.bases_in_long_records();
+    const std::uint64_t longest = reads_.longest_record();
     if (team_.is_lead()) {
       if (census.kmers != spectrum_.occurrences()) {
         throw std::runtime_error(
@@ -200,7 +200,7 @@ class Pipeline {
                         with_commas(spectrum_.occurrences()), with_commas(census.kmers),
                         settings_.checkpoint_directory));
       }
-      refuse_unfit_defaults(settings_, census.totals, long_bases, spectrum_);
+      refuse_unfit_defaults(settings_, census.totals, longest, spectrum_);
     }
     barrier(team_);
     kept_.is_graph_checked = true;
@@ -229,9 +229,9 @@ class Pipeline {
   void merge_counts(const Intake& own) {
     spectrum_ = spectrum_.merged(team_);
     const auto [all, readers, resumed_items, passes] = reads_.conclude(own);
-    const std::uint64_t long_bases =
-        settings_.command == Command::unitigs ? reads_.bases_in_long_records() : 0;
-    if (team_.is_lead()) refuse_unfit_defaults(settings_, all, long_bases, spectrum_);
+    const std::uint64_t longest =
+        settings_.command == Command::unitigs ? reads_.longest_record() : 0;
+    if (team_.is_lead()) refuse_unfit_defaults(settings_, all, longest, spectrum_);
     if (resumed_items > 0) {
       summary_.add(
           "resumed",

@@ -210,7 +210,9 @@ void add_unitigs_command(CLI::App& app, Settings& settings) {
           ->check(CLI::IsMember({"fasta", "gfa"}))
           ->option_text("NAME");
   const CLI::Option* const min_count = add_min_count(
-      command, settings, fmt::format("Leave out rarer k-mers ({})", default_unitig_min_count));
+      command, settings,
+      fmt::format("Leave out rarer k-mers ({} for short reads; give 1 for assemblies)",
+                  default_unitig_min_count));
   command.add_flag("--clean", settings.cleans, "Clip weak tips and pop bubbles");
   command
       .add_option("--clean-ratio", settings.clean_ratio,

@@ -135,6 +135,15 @@ class Alignments(InputTest):
         headless = "".join(self.line(4, read.replace("T", "u")) for read in self.reads)
         self.check(self.write("rna.sam.gz", gzip.compress(headless.encode())), "--forward")
 
+    def test_rna_whose_u_was_stored_as_n_is_refused(self):
+        lines = [self.line(4, read.replace("T", "N")) for read in self.reads]
+        self.write("n.sam", "@HD\tVN:1.6\n" + "".join(lines))
+        for name in ("n.bam", "n.cram"):
+            self.refuses(f"{name}.*but no T", name, "-k", 31,
+                         script=f'samtools view -o {name} n.sam && exec "$@"')
+        self.write("late.sam", self.read("n.sam") + self.line(4, self.reads[0]))
+        self.assertEqual(self.count("late.sam").returncode, 0)
+
     def test_from_a_pipe_and_through_a_loss(self):
         self.check("-", "--kill", "0@counting", script='cat in.bam | "$@"')
 

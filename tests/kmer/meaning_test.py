@@ -123,29 +123,35 @@ class Assemblies(MeaningTest):
                      self.write("in.fa", fasta([*repeats, self.genome[:231]])), "-o", "u.fa")
 
     def test_it_stops_if_over_nine_tenths_of_the_distinct_kmers_would_go(self):
-        repeats = [random_bases(self.rng, 130)] * 50
-        self.kmer("unitigs", self.write("in.fa", fasta([*repeats, self.genome[:930]])),
+        records = [random_bases(self.rng, 130)] * 50 + [self.genome[:600]]
+        self.kmer("unitigs", self.write("in.fa", fasta([*records, self.genome[570:930]])),
                   "-o", "u.fa")
         self.refuses(self.REFUSAL, "unitigs",
-                     self.write("in.fa", fasta([*repeats, self.genome[:931]])), "-o", "u.fa")
+                     self.write("in.fa", fasta([*records, self.genome[570:931]])), "-o", "u.fa")
 
     def test_it_stops_at_repeats_too_if_the_records_are_longer_than_reads(self):
-        genome = self.genome * 9 + random_bases(self.rng, 3001)
+        genome = self.genome[:60] * 9 + random_bases(self.rng, 61)
         self.kmer("unitigs", self.write("in.fa", fasta([genome[:-1]])), "-o", "u.fa")
         words = ["unitigs", self.write("in.fa", fasta([genome])), "-o", "u.fa"]
         self.refuses(self.REFUSAL, *words)
         self.kmer(*words, "--checkpoint", "saved", "--min-count", 2)
         self.refuses(self.REFUSAL, *words, "--checkpoint", "saved")
 
-    def test_the_records_that_hold_most_bases_decide_on_any_number_of_processes(self):
-        genome = self.genome * 9 + random_bases(self.rng, 3001)
-        contigs = [self.genome[:1000]] * 15 + [""] * 5
-        for processes in (1, 7):
-            words = ("unitigs", "in.fa", "-o", "u.fa")
-            self.write("in.fa", fasta([*contigs, genome, *contigs], 60))
-            self.refuses(self.REFUSAL, *words, shape=(processes, 1))
-            self.write("in.fa", fasta([*contigs, genome, *contigs, "A"], 60))
-            self.kmer(*words, shape=(processes, 1))
+    def test_one_long_record_decides_wherever_the_processes_divide_it(self):
+        words = ("unitigs", "in.fa", "-o", "u.fa")
+        for place in range(3):
+            for processes in (1, 7):
+                contigs = [self.genome[:500]] * 2
+                contigs.insert(place, self.genome[:601])
+                self.write("in.fa", fasta(contigs, 60))
+                self.refuses(self.REFUSAL, *words, shape=(processes, 1))
+        self.write("in.fa", fasta([self.genome[:600]] * 4 + [self.genome[1:601]], 60))
+        self.kmer(*words, shape=(7, 1))
+
+    def test_it_stops_at_several_small_genomes_of_one_species(self):
+        strains = [self.genome[:at] + self.genome[at + 1:] for at in range(100, 3000, 500)]
+        for text in (fasta(strains), fastq(strains)):
+            self.refuses(self.REFUSAL, "unitigs", self.write("in", text), "-o", "u.fa")
 
     def test_reads_pass_though_most_of_their_distinct_kmers_are_errors(self):
         counts = list(reference.count(self.reads, 31).values())

@@ -66,6 +66,13 @@ class Alignments : public ByteSource {
 
   std::uint64_t file_offset() const override { return htell(raw_); }
 
+  /// The next record's, in place of read().
+  std::optional<std::string_view> next_bases() {
+    if (!next_primary_record()) return std::nullopt;
+    spell_record();
+    return unread_.substr(unread_.find('\n') + 1);
+  }
+
  private:
   bool is_cram() const { return hts_get_format(stream_.get())->format == cram; }
 
@@ -156,6 +163,26 @@ class Alignments : public ByteSource {
   bool has_ended_ = false;
 };
 
+/// BAM and CRAM have no code for U, and htslib 1.16 stores an N in its place.
+bool has_n_in_place_of_t(const File& file, const std::string& reference) {
+  constexpr std::size_t bases_to_look_at = 1'000'000;
+  Alignments reads{file, reference, Entry{}, std::nullopt};
+  std::string bases{reads.next_bases().value_or("")};
+  const auto has = [&](char letter) { return bases.find(letter) != std::string::npos; };
+  if (has('T')) return false;
+  try {
+    while (bases.size() < bases_to_look_at) {
+      const std::optional<std::string_view> read = reads.next_bases();
+      if (!read) break;
+      bases += *read;
+    }
+  } catch (const Malformed&) {
+    // The reading itself reports that, with the record's number.
+    return false;
+  }
+  return !has('T') && std::ranges::all_of(std::string_view{"ACGN"}, has);
+}
+
 }  // namespace
 
 std::optional<Packing> packing_of_alignments(const File& file) {
@@ -171,6 +198,12 @@ std::optional<Packing> packing_of_alignments(const File& file) {
 
 std::unique_ptr<ByteSource> open_alignments(const File& file, const std::string& reference,
                                             const Entry& begin, const std::optional<Entry>& end) {
+  if (begin.bit == 0 && has_n_in_place_of_t(file, reference)) {
+    throw Malformed(
+        "the reads have A, C, G and N but no T, as if each U of RNA had been stored as N. Give the "
+        "FASTQ or SAM that has the Us, or the output of `samtools fasta` to count these as they "
+        "are");
+  }
   return std::make_unique<Alignments>(file, reference, begin, end);
 }
 

@@ -104,7 +104,7 @@ ReadTotals Reads::scan(std::span<const Share> shares, Checksums& checksums,
   for (const Share& share : shares) {
     const ShareResult result = read_share(team_, share, k_, scan_and_report);
     totals += result.totals;
-    scanned_.push_back({share.input.number, share.begin.bit, result.long_records});
+    scanned_.push_back({share.input.number, share.begin.bit, result.longest_record});
     if (result.checksums) checksums = *result.checksums;
     finished_bytes_ += share.file_bytes();
   }
@@ -121,13 +121,13 @@ void Reads::verify_compressed() const {
   barrier(team_);
 }
 
-std::uint64_t Reads::bases_in_long_records() const {
+std::uint64_t Reads::longest_record() const {
   std::vector<Scanned> shares = gather_all(team_, scanned_);
   std::ranges::sort(shares, {}, [](const Scanned& share) {
     return std::pair{share.input, share.first_bit};
   });
-  LongRecords all;
-  for (const Scanned& share : shares) all.append(share.long_records);
+  LongestRecord all;
+  for (const Scanned& share : shares) all.append(share.longest_record);
   return all.bases();
 }
 

@@ -96,7 +96,7 @@ class Reads {
   }
 
   /// Collective, after a whole pass. Only the lead gets the number.
-  std::uint64_t bases_in_long_records() const;
+  std::uint64_t longest_record() const;
 
   /// Collective, in place of the other scans: reads everything, and only adds up. The lead gets
   /// the sums.
@@ -115,7 +115,7 @@ class Reads {
   struct Scanned {
     std::size_t input = 0;
     std::uint64_t first_bit = 0;
-    LongRecords long_records;
+    LongestRecord longest_record;
   };
 
   void add_pool(const Holders& holders, const Holders::Source& source);

@@ -48,16 +48,16 @@ class ShareReader {
     LineReader lines{source};
     while (lines.consumed() < begin && lines.next()) team_.attend();
     ReadTotals totals;
-    LongRecords long_records;
+    LongestRecord longest_record;
     while (lines.consumed() < end) {
       const auto piece = lines.next();
       if (!piece) break;
       const std::string_view letters = parser_.take(*piece);
       if (parser_.records() > totals.records) {
         append("\n");
-        long_records.begin_record();
+        longest_record.begin_record();
       }
-      long_records.add_bases(letters.size());
+      longest_record.add_bases(letters.size());
       append(letters);
       totals.records = parser_.records();
       totals.bases += letters.size();
@@ -66,7 +66,7 @@ class ShareReader {
     parser_.finish();
     if (share_.input.format == Format::fasta) append_overhang(lines);
     hand_over();
-    return {totals, long_records};
+    return {totals, longest_record};
   }
 
   /// A FASTA share may end within a record. Its last k-mers then reach into the next share.

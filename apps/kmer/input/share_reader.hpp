@@ -7,7 +7,7 @@
 
 #include "dna/text_block.hpp"
 #include "input/inflater.hpp"
-#include "input/long_records.hpp"
+#include "input/longest_record.hpp"
 #include "input/shares.hpp"
 #include "team/team.hpp"
 
@@ -28,7 +28,7 @@ using BlockHandler = std::function<void(const TextBlock& block, std::uint64_t by
 
 struct ShareResult {
   ReadTotals totals;
-  LongRecords long_records;
+  LongestRecord longest_record;
   /// If the share is a part of a gzipped file.
   std::optional<Checksums> checksums;
 };
