@@ -100,7 +100,10 @@ add_scenarios(light SHAPES 1:1:1 3:2:2 SCENARIOS
   ThreadHandles.AHandlerThatThrowsFailsThePhaseAndNotTheThread
   Threads.MayHandAPhaseOnAsTheyExit
   Threads.APluginIsNoSecondThread)
-add_scenarios(light SHAPES 3:1:1 SCENARIOS ThreadHandles.OutliveALoss)
+add_scenarios(light SHAPES 3:1:1 SCENARIOS ThreadHandles.OutliveALoss
+  ThreadHandles.OneThatOverlapsAPlainCallFailsThePhaseAndMayGoOn)
+add_scenarios(light SHAPES 1:1:1 SCENARIOS
+  ThreadHandles.AReadOfALargePartThatOverlapsACallFailsThePhase)
 add_scenarios(light SHAPES 3:1:1 SCENARIOS Threads.APartOfALargerJobIsRefused)
 
 add_scenarios(light SHAPES 4:2:2 SCENARIOS
@@ -262,7 +265,7 @@ add_scenarios(light SHAPES 6:2:2 SCENARIOS
   Spreading.AHelperThatDiesFailsThePhase
   Spreading.IsExactWhereHelpersHaveFinishedAndHandlersSend
   Spreading.AResumablePhaseIsExactThroughALoss)
-add_scenarios(heavy SHAPES 64:64:1 SCENARIOS
+add_scenarios(heavy SHAPES 64:64:1 80:64:3 SCENARIOS
   Bundling.IsExactAmongOtherAmountsHandlersAndWalks
   Bundling.IsExactThroughLossesInAPlainAndAResumablePhase)
 

@@ -14,6 +14,11 @@ constexpr Duration time_to_apply = 1s;
 /// For a running agent to act on its last process's leaving.
 constexpr Duration time_to_say_farewell = 500ms;
 
+bool was_evicted_by(const AgentBody& agent, Time time) {
+  return std::ranges::any_of(agent.evictions,
+                             [&](const auto& order) { return order.second <= time; });
+}
+
 class RegroupChecker {
  public:
   RegroupChecker(Population& population, const Cohort& cohort, const Troubles& troubles)
@@ -124,7 +129,7 @@ class RegroupChecker {
           body.id >= next.roster.launch_size && body.gone_at > next.founded_at &&
           body.started_at + time_to_apply + 10 * stage_.scenario.round_trip < next.founded_at &&
           body.agent.ended_at > next.founded_at && !body.agent.has_notice &&
-          body.agent.evictions.empty() && !stage_.scenario.pause_limit &&
+          !was_evicted_by(body.agent, next.founded_at) && !stage_.scenario.pause_limit &&
           cohort_.unmade_links.empty();
       if (!is_waiting || std::ranges::count(shown.members, process->member().launch_rank,
                                             &Member::launch_rank) > 0) {
@@ -301,7 +306,7 @@ class RegroupChecker {
     AgentSet agents;
     for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
       const AgentBody& body = *cohort_.agents[agent].body;
-      if (body.had_died_by(time) || !body.evictions.empty() || cut.separates(host, body.host))
+      if (body.had_died_by(time) || was_evicted_by(body, time) || cut.separates(host, body.host))
         agents.insert(agent);
     }
     return agents;
