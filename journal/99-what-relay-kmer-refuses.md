@@ -57,6 +57,7 @@ cost one flag. The number was chosen to lie above usual long reads, and was not 
 
 [A later check](verification/third-attack.md) lost 97% of a repetitive assembly in short contigs. So the limit of 90% of the distinct k-mers
 now holds as well. It needs no guess at what the input is: the default never drops nearly all of a graph.
+The limit on lengths is now [any record of over 600 bases](bugs/722-assemblies-pass-for-reads.md).
 
 The default k follows the same rule: reads of 22 bases gave empty files and exit code 0, and now stop unless `-k` is given.
 

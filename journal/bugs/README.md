@@ -281,3 +281,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [700](700-flush-of-another-threads-handle.md) | A flush of another thread's handle lost updates |
 | [701](701-u-in-sam.md) | U in SAM was read as N |
 | [702](702-rejoined-launcher-ends-late.md) | A launcher that came back ends late |
+| [720](720-refused-handle-overruns.md) | A handle that was refused wrote outside its batch |
+| [721](721-read-beside-an-update.md) | A thread that watched a map's size corrupted the map |
+| [722](722-assemblies-pass-for-reads.md) | Assemblies with contigs under 30,000 bases passed for reads |
+| [723](723-rna-in-bam.md) | RNA in BAM or CRAM gave nearly no k-mers |
