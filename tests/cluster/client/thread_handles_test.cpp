@@ -169,9 +169,9 @@ TEST_F(ThreadHandles, AReadOfALargePartThatOverlapsACallFailsThePhase) {
                                  }};
   for (Word key = 0; map.local().peak_buffer_bytes() == 0; ++key) map.add(key, 1);
   in_a_call.send(0, 0);
-  for (Word key = 0; !has_read; ++key) {
-    map.add(key, 1);
-    if (key % 10'000 == 0) updates.progress();
+  while (!has_read) {
+    for (Word key = 0; key < 10'000; ++key) map.add(key, 1);
+    updates.progress();
   }
   ASSERT_EQ(updates.finish(), Status::failed);
   EXPECT_THAT(updates.failure()->message, HasSubstr("two threads at once"));
