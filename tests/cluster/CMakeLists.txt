@@ -256,6 +256,9 @@ add_scenarios(light SHAPES 1:1:1 2:2:1 SCENARIOS
   Maps.CountsThatWaitNeitherOvertakeAnEraseNorForgetTheInitialValue
   Maps.AppendsThatWaitKeepTheirOrderThroughReadsAndCaps)
 add_scenarios(light SHAPES 6:3:2 SCENARIOS Maps.AllOfItOutlivesLosses)
+add_scenarios(light SHAPES 1:1:1 5:2:2 SCENARIOS
+  DisjointSets.MergeFromPhaseToPhaseAndFromHandlers DisjointSets.ShowOnlyWhatAFinishHasFound)
+add_scenarios(light SHAPES 6:3:2 SCENARIOS DisjointSets.AStateKeepsThemThroughALoss)
 add_scenarios(light SHAPES 6:2:2 SCENARIOS
   Spreading.NobodyGetsMostUpdatesOfAHotOwnerOrAHotKey
   Spreading.AMapWithACapSendsStraightToTheOwner
@@ -282,6 +285,7 @@ add_scenarios(light SHAPES 1:1:1 3:2:2 SCENARIOS
   LargeCounts.AreExactForWideKeysAndNarrowValues
   LargeCounts.ProgressAloneShowsThemToAReferenceThatWasTakenBefore
   LargeCounts.AreExactWhereAProcessOnlyFinishesAndWhereAHandlerSendsThem)
+add_scenarios(light SHAPES 1:1:1 SCENARIOS LargeCounts.AGatherSeesThoseThatWait)
 
 add_scenarios(light SHAPES 1:1:1 3:1:1 5:2:2 SCENARIOS RandomPrograms.AgreeWithTheModel)
 add_scenarios(heavy SHAPES 8:4:3 SCENARIOS RandomPrograms.AgreeWithTheModel)
@@ -312,6 +316,7 @@ add_scenarios(light SHAPES 3:1:1 SCENARIOS
   BesideAPhase.ATargetThatWaitsForItsSenderTakesAll
   BesideAPhase.ATargetThatPollsUntilItsSenderIsThroughTakesAll
   BesideAPhase.ATargetThatPollsAddsUpWhatComesForItsCounters
+  BesideAPhase.ATargetThatPollsMergesMinimaAssignmentsAndASetsChanges
   BesideAPhase.AnEpochThatNeverStandsStillHoldsUpNoUpdate)
 add_scenarios(light SHAPES 3:1:1 7:3:3 SCENARIOS
   BesideAPhase.AStreamMayFeedAContainer

@@ -15,6 +15,7 @@
 #include "relay/updates/detail/entry_iterator.hpp"
 #include "relay/updates/detail/hash_table.hpp"
 #include "relay/updates/detail/key_owners.hpp"
+#include "relay/updates/detail/table_packer.hpp"
 #include "relay/updates/detail/walk_guard.hpp"
 #include "relay/updates/key.hpp"
 
@@ -134,7 +135,13 @@ class HashMapPart {
   }
   [[gnu::noinline]] void erase_at(const Key key) { table_.settled().erase(key); }
 
+  /// Applies the updates that wait, so that whereabouts hold until the next update.
+  void settle() const { table_.settled(); }
   const Value* answer_at(const Key& key) const { return find(key); }
+  [[gnu::always_inline]] const Value* answer_at(const Key& key,
+                                                const detail::Whereabouts& whereabouts) const {
+    return table_.unsettled().find(key, whereabouts);
+  }
 
   // For a State.
   static const Key& key_of(const Key& local) { return local; }
@@ -148,7 +155,7 @@ class HashMapPart {
   }
   detail::Bytes save(std::size_t shard, std::size_t shards,
                      const detail::Allocate& allocate) const {
-    return table_.settled().pack(shard, shards, allocate);
+    return detail::TablePacker<Key, Value>::pack(table_.settled(), shard, shards, allocate);
   }
 
  protected:
