@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "os/trial.hpp"
-
 namespace relay {
 namespace {
 
@@ -41,11 +39,11 @@ double least_bytes_of_tcp(const GatewaySizes& sizes, const CongestionWindow::Pat
 CongestionWindow::CongestionWindow(const GatewaySizes& sizes, const Path& path)
     : block_bytes_(static_cast<double>(sizes.block_bytes)),
       blocks_in_a_packet_(static_cast<int>(path.packet_bytes / sizes.block_bytes)),
-      least_bytes_(std::max({(TRIAL(WIN) ? TRIAL(WIN) * 1024.0 : least_bytes_of_a_node) / path.gateways, least_bytes_of_a_gateway,
+      least_bytes_(std::max({least_bytes_of_a_node / path.gateways, least_bytes_of_a_gateway,
                              least_packets * static_cast<double>(path.packet_bytes)})),
       clear_again_bytes_(clear_again * least_bytes_),
       most_bytes_(std::max(2 * sizes.total_credit() * block_bytes_, clear_again_bytes_)),
-      is_left_to_tcp_(!TRIAL(WIN) && least_bytes_of_tcp(sizes, path) < least_bytes_of_a_node),
+      is_left_to_tcp_(least_bytes_of_tcp(sizes, path) < least_bytes_of_a_node),
       bytes_(first_bytes) {}
 
 int CongestionWindow::part() const {

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "os/trial.hpp"
-
 namespace relay {
 namespace {
 
@@ -102,16 +100,7 @@ Time Gateway::serve() {
   Time next_receipt = never;
   for (NetworkLink* const link : links_) {
     if (link->has_news()) link->transmit(0);
-    if (now_ >= link->next_nudge_) {
-      link->next_nudge_ = never;
-      const int nudges = link->nudges_ + 1;
-      if (nudges <= 6 && !link->is_writing() && link->stream_->unacknowledged_bytes() > 0) {
-        link->transmit(0);
-        link->nudges_ = nudges;
-        link->next_nudge_ = now_ + (TRIAL(NUDGE) << nudges) * 1us;
-      }
-    }
-    next_receipt = std::min({next_receipt, link->receipts_due(), link->next_nudge_});
+    next_receipt = std::min(next_receipt, link->receipts_due());
   }
   return std::min({next_release, next_grant, next_send, next_receipt});
 }

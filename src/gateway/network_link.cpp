@@ -8,8 +8,6 @@
 #include "gateway/gateway.hpp"
 #include "link/runs.hpp"
 
-#include "os/trial.hpp"
-
 namespace relay {
 namespace {
 
@@ -205,8 +203,6 @@ void NetworkLink::transmit(int blocks) {
     looks_for_losses_left_ = looks_for_losses_after_a_burst;
     due_since_ = gateway_.now();
   }
-  if (TRIAL(NUDGE) && gateway_.window().is_congested()) next_nudge_ = gateway_.now() + TRIAL(NUDGE) * 1us;
-  nudges_ = 0;
   parts_to_write_.clear();
   is_lending_ = gateway_.should_lend(blocks);
   do {
@@ -346,7 +342,6 @@ void NetworkLink::look_for_losses() {
   if (certain <= lost_blocks_) return;
   const auto blocks = static_cast<int>(certain - std::exchange(lost_blocks_, certain));
   gateway_.window().note_lost(blocks);
-  stream_->retry_sooner();
   constexpr int most_in_a_frame = std::numeric_limits<std::uint8_t>::max();
   untold_losses_ = static_cast<std::uint8_t>(std::min(untold_losses_ + blocks, most_in_a_frame));
 }
@@ -509,7 +504,6 @@ bool NetworkLink::accept_header() {
   peers_backlog_ = static_cast<int>(header_.backlog);
   granted_.in_flight = std::min(peers_credit_, peers_backlog_) + header_.blocks;
   if (header_.lost_blocks > 0) gateway_.window().note_lost(header_.lost_blocks);
-  if (header_.lost_blocks > 0) stream_->retry_sooner();
   if (arriving_.empty()) accept_frame();
   return true;
 }

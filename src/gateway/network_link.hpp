@@ -132,8 +132,6 @@ class NetworkLink final : public LaneExit {
   /// Of that, until it has been used or returned.
   int offered_credit_ = 0;
   Claim unacknowledged_;
-  Time next_nudge_ = never;
-  int nudges_ = 0;
   int looks_for_losses_left_ = 0;
   /// Since the stream began: as the last look had it, and as far as is certain.
   std::uint64_t lost_blocks_seen_ = 0;

@@ -37,7 +37,6 @@ class Stream {
 
   /// Has it leave gaps between packets from now on.
   virtual void start_pacing() {}
-  virtual void retry_sooner() {}
   /// Has the kernel acknowledge what has arrived, if it is still waiting to.
   virtual void acknowledge() {}
 

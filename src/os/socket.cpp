@@ -15,8 +15,6 @@
 #include "os/disposal.hpp"
 #include "os/tcp_loss.hpp"
 
-#include "os/trial.hpp"
-
 namespace relay::os {
 namespace {
 
@@ -283,8 +281,6 @@ void Socket::limit_buffers(std::size_t bytes) {
 /// Linux grows a buffer to hold its low-water mark, and leaves it so. Unlike SO_RCVBUF, that is not
 /// capped by net.core.rmem_max, which is often only 208 KiB.
 void Socket::widen_receive_buffer(std::size_t bytes) {
-  if (TRIAL(RTO)) set_option(IPPROTO_TCP, 45, TRIAL(RTO) * 1000);
-  if (TRIAL(ACK)) set_option(IPPROTO_TCP, 46, TRIAL(ACK) * 1000);
   set_option(SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(std::min(bytes, largest_buffer_bytes)));
   set_option(SOL_SOCKET, SO_RCVLOWAT, 1);
 }
@@ -293,17 +289,11 @@ void Socket::retry_steadily() {
   set_option(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
 }
 
-void Socket::retry_sooner() {
-  if (TRIAL(LINK)) set_option(IPPROTO_TCP, 45, TRIAL(LINK) * 1000);
-}
-
 void Socket::limit_unsent(std::size_t bytes) {
   set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(bytes));
 }
 
 void Socket::avoid_pacing() {
-  if (TRIAL(RTO0)) set_option(IPPROTO_TCP, 45, TRIAL(RTO0) * 1000);
-  if (TRIAL(BBR)) return;
   const int number = descriptor_.number();
   std::array<char, 16> current{};
   socklen_t length = current.size() - 1;
@@ -316,9 +306,6 @@ void Socket::avoid_pacing() {
 
 /// Any limit on the rate turns pacing on, and this one is never reached.
 void Socket::start_pacing() {
-  if (TRIAL(RTOC)) set_option(IPPROTO_TCP, 45, TRIAL(RTOC) * 1000);
-  if (TRIAL(BBRC)) ::setsockopt(descriptor_.number(), IPPROTO_TCP, TCP_CONGESTION, "bbr", 3);
-  if (TRIAL(NOPACE)) return;
   const std::uint64_t bytes_per_s = std::numeric_limits<std::uint64_t>::max() - 1;
   ::setsockopt(descriptor_.number(), SOL_SOCKET, SO_MAX_PACING_RATE, &bytes_per_s,
                sizeof bytes_per_s);
@@ -370,7 +357,6 @@ void Socket::acknowledge_now() {
 }
 
 void Socket::delay_acknowledgements() {
-  if (TRIAL(NODELAY)) return;
   if (!is_local_) set_option(IPPROTO_TCP, TCP_QUICKACK, 0);
 }
 
