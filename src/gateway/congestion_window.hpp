@@ -32,6 +32,7 @@ class CongestionWindow {
   CongestionWindow(const GatewaySizes& sizes, const Path& path);
 
   bool is_congested() const { return is_congested_; }
+  bool is_left_to_tcp() const { return is_left_to_tcp_; }
   int blocks() const { return in_blocks(limit_bytes()); }
   /// The most that one link should get at a time, so that a slow peer leaves the wire to others.
   int part() const;

@@ -307,10 +307,15 @@ void Gateway::look_for_losses() {
   }
 }
 
-/// Pacing costs a timer and a wake-up for each large packet, but spares a shallow queue.
+/// Pacing costs a timer and a wake-up for each large packet, but spares a shallow queue. With few
+/// connections, quick retries do as much for that queue, and pacing slows a link that loses at
+/// random.
 void Gateway::pace_if_congested() {
   if (!window_.is_congested() || std::exchange(is_paced_, true)) return;
-  for (NetworkLink* const link : links_) link->stream_->start_pacing();
+  for (NetworkLink* const link : links_) {
+    Stream& stream = *link->stream_;
+    if (!window_.is_left_to_tcp() || !stream.can_retry_sooner()) stream.start_pacing();
+  }
 }
 
 /// The others on a shared core keep the wire busy meanwhile, unless their windows are small.

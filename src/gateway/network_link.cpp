@@ -341,9 +341,16 @@ void NetworkLink::look_for_losses() {
   if (seen == certain && unacknowledged_.blocks == 0) looks_for_losses_left_ = 0;
   if (certain <= lost_blocks_) return;
   const auto blocks = static_cast<int>(certain - std::exchange(lost_blocks_, certain));
-  gateway_.window().note_lost(blocks);
+  note_lost(blocks);
   constexpr int most_in_a_frame = std::numeric_limits<std::uint8_t>::max();
   untold_losses_ = static_cast<std::uint8_t>(std::min(untold_losses_ + blocks, most_in_a_frame));
+}
+
+/// While TCP waits to retry, this link's blocks fill the pool and the whole job stops. Both ends
+/// come here. Links that lose nothing keep the long wait, which saves them acknowledgements.
+void NetworkLink::note_lost(int blocks) {
+  gateway_.window().note_lost(blocks);
+  if (!std::exchange(is_lossy_, true)) stream_->retry_sooner();
 }
 
 int NetworkLink::standing_owed() const {
@@ -503,7 +510,7 @@ bool NetworkLink::accept_header() {
   granted_.blocks -= header_.returned_credit;
   peers_backlog_ = static_cast<int>(header_.backlog);
   granted_.in_flight = std::min(peers_credit_, peers_backlog_) + header_.blocks;
-  if (header_.lost_blocks > 0) gateway_.window().note_lost(header_.lost_blocks);
+  if (header_.lost_blocks > 0) note_lost(header_.lost_blocks);
   if (arriving_.empty()) accept_frame();
   return true;
 }

@@ -83,6 +83,8 @@ class NetworkLink final : public LaneExit {
   void look_at_acknowledgements();
   void note_unacknowledged(int blocks, int in_flight);
   void look_for_losses();
+  /// In either direction.
+  void note_lost(int blocks);
 
   // Receiving.
 
@@ -136,6 +138,7 @@ class NetworkLink final : public LaneExit {
   /// Since the stream began: as the last look had it, and as far as is certain.
   std::uint64_t lost_blocks_seen_ = 0;
   std::uint64_t lost_blocks_ = 0;
+  bool is_lossy_ = false;
   bool has_more_ = false;
   // As the last frame had it, or for the next.
   bool told_has_more_ = false;

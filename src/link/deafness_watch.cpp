@@ -25,10 +25,10 @@ std::size_t large_packet_bytes(const os::PeerSigns& signs) {
 }
 
 /// Hurried retries may all fall into one spell of congestion, so they get as long as the kernel
-/// would have taken over the six that make a link deaf.
-Duration time_for_slowing_retries(const os::PeerSigns& signs, Duration patience) {
+/// would have taken over so many.
+Duration time_for_slowing_retries(int retries, const os::PeerSigns& signs, Duration patience) {
   Duration time{};
-  for (int retry = 0; retry < os::PeerSigns::most_unanswered; ++retry)
+  for (int retry = 0; retry < retries; ++retry)
     time += std::min(signs.first_retry * (1 << retry), DeafnessWatch::longest_back_off(patience));
   return time;
 }
@@ -146,11 +146,17 @@ bool DeafnessWatch::look(const os::PeerSigns& signs, Duration patience, Time now
   const Duration waited = now - waiting_since_ + look_interval;
   if (on_stall_ && now > waiting_since_ && waited >= patience / 10) on_stall_();
   const bool had_its_chance = !needs_fair_tries_ || fair_tries_ >= fair_tries_to_fail;
-  if (had_its_chance && waited >= patience / 2 && signs.unanswered >= fair_tries_to_fail &&
+  const bool has_tried_enough =
+      signs.unanswered >= fair_tries_to_fail &&
+      (!signs.is_resending ||
+       signs.silence >= time_for_slowing_retries(fair_tries_to_fail, signs, patience));
+  if (had_its_chance && waited >= patience / 2 && has_tried_enough &&
       signs.backlog_bytes >= large_packet_bytes(signs))
     report_silence(signs);
   if (!signs.is_deaf(patience) || waited < patience) return false;
-  if (signs.is_resending && waited < time_for_slowing_retries(signs, patience)) return false;
+  if (signs.is_resending &&
+      waited < time_for_slowing_retries(os::PeerSigns::most_unanswered, signs, patience))
+    return false;
   return had_its_chance ||
          (signs.unanswered >= hopeless_tries && waited / hopeless_patiences >= patience);
 }

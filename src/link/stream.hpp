@@ -37,6 +37,9 @@ class Stream {
 
   /// Has it leave gaps between packets from now on.
   virtual void start_pacing() {}
+  /// Has it send a lost packet again within a few milliseconds from now on, if it can.
+  virtual void retry_sooner() {}
+  virtual bool can_retry_sooner() const { return false; }
   /// Has the kernel acknowledge what has arrived, if it is still waiting to.
   virtual void acknowledge() {}
 

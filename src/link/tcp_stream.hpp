@@ -24,6 +24,8 @@ class TcpStream final : public Stream {
   std::uint64_t lost_bytes() override { return socket_.lost_bytes(); }
   std::size_t unread_bytes() override { return socket_.unread_bytes(); }
   void start_pacing() override { socket_.start_pacing(); }
+  void retry_sooner() override { socket_.retry_sooner(); }
+  bool can_retry_sooner() const override { return socket_.can_retry_sooner(); }
   void acknowledge() override { socket_.acknowledge_now(); }
   void examine(Duration patience) override;
 

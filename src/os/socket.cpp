@@ -24,6 +24,8 @@ constexpr std::size_t largest_buffer_bytes = 1 << 30;
 constexpr int takes_descriptors = 83;
 /// TCP_RTO_MAX_MS, likewise.
 constexpr int longest_retry_ms = 44;
+/// TCP_RTO_MIN_US, likewise.
+constexpr int shortest_retry_us = 45;
 /// Of tcpi_snd_wnd, likewise.
 constexpr std::size_t peers_window_offset = 228;
 
@@ -287,6 +289,19 @@ void Socket::widen_receive_buffer(std::size_t bytes) {
 
 void Socket::retry_steadily() {
   set_option(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+}
+
+/// Linux refuses less than two of its ticks, and then the longer wait stays.
+void Socket::retry_sooner() {
+  for (const Duration wait : {20ms, 5ms}) {
+    set_option(IPPROTO_TCP, shortest_retry_us, static_cast<int>(wait / 1us));
+  }
+}
+
+bool Socket::can_retry_sooner() const {
+  int wait_us = 0;
+  socklen_t length = sizeof wait_us;
+  return ::getsockopt(descriptor_.number(), IPPROTO_TCP, shortest_retry_us, &wait_us, &length) == 0;
 }
 
 void Socket::limit_unsent(std::size_t bytes) {

@@ -112,6 +112,10 @@ class Socket {
   /// Keeps the kernel from backing off while fewer than four packets are unacknowledged: for six
   /// retries if the peer is silent, and for as long as it answers that it has no room.
   void retry_steadily();
+  /// Lowers the least wait before a retry from 200 ms to a few, from Linux 6.15. Acknowledgements
+  /// are then held back for less than that, so both ends should call it.
+  void retry_sooner();
+  bool can_retry_sooner() const;
   /// Has it take no more while about this much has yet to be sent for the first time.
   void limit_unsent(std::size_t bytes);
   /// Changes from BBR, if that is the host's default, to a plain loss-based congestion control.

@@ -88,6 +88,8 @@ class Path {
   std::uint64_t lost_bytes = 0;
   std::size_t lent_bytes = 0;
   bool is_paced = false;
+  bool can_retry_sooner = false;
+  bool retries_sooner = false;
   // Sums over all headers.
   long blocks = 0;
   long credit = 0;
@@ -143,6 +145,8 @@ class MemoryStream final : public Stream {
     return out_.lent_bytes - before;
   }
   void start_pacing() override { out_.is_paced = true; }
+  void retry_sooner() override { out_.retries_sooner = out_.can_retry_sooner; }
+  bool can_retry_sooner() const override { return out_.can_retry_sooner; }
   bool is_readable() const override { return in_.has_arrivals(); }
   std::size_t read(std::span<const std::span<std::byte>> parts) override {
     std::size_t bytes = 0;

@@ -258,6 +258,20 @@ TEST_F(Watched, HurriedRetriesGetAsLongAsSlowingOnes) {
   EXPECT_EQ(signs.silence, 12s);
 }
 
+TEST_F(Watched, QuickRetriesAreReportedNoSoonerThanSlowingOnes) {
+  constexpr Duration short_patience = 2s;
+  send();
+  signs.is_resending = true;
+  signs.first_retry = 200ms;
+  signs.unanswered = signs.tries = 5;
+  signs.silence = 500ms;
+  watch.look(signs, short_patience, agent_ran_at = now += 1s);
+  EXPECT_EQ(reports, 0);
+  signs.silence += 1s;
+  EXPECT_FALSE(watch.look(signs, short_patience, agent_ran_at = now += 1s));
+  EXPECT_EQ(reports, 1);
+}
+
 TEST_F(Watched, TheKernelsTicksDoNotMakeAnOldAcknowledgementNew) {
   signs = {.is_waiting = true};
   for (Duration waited{}; waited < patience; waited += 1s) {

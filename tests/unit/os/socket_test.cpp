@@ -101,6 +101,20 @@ TEST(Socket, BacksOffNoFurtherThanItsLimit) {
   EXPECT_LE(std::chrono::microseconds{facts.tcpi_rto}, 1100ms);
 }
 
+TEST(Socket, CanBeMadeToRetrySooner) {
+  constexpr int shortest_retry_us = 45;
+  const Socket listener = test::listen_on_loopback();
+  Socket sender = test::connect_to(listener.own_address());
+  sender.retry_sooner();
+  int wait_us = 0;
+  socklen_t size = sizeof wait_us;
+  const bool is_known = ::getsockopt(sender.descriptor().number(), IPPROTO_TCP, shortest_retry_us,
+                                     &wait_us, &size) == 0;
+  EXPECT_EQ(sender.can_retry_sooner(), is_known);
+  if (!is_known) GTEST_SKIP() << "this needs Linux 6.15";
+  EXPECT_LE(std::chrono::microseconds{wait_us}, 20ms);
+}
+
 // See Socket::open.
 TEST(Socket, WindowsAreCountedInStepsSmallerThanAnyFrame) {
   Socket listener = test::listen_on_loopback();
