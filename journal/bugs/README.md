@@ -281,3 +281,4 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [700](700-flush-of-another-threads-handle.md) | A flush of another thread's handle lost updates |
 | [701](701-u-in-sam.md) | U in SAM was read as N |
 | [702](702-rejoined-launcher-ends-late.md) | A launcher that came back ends late |
+| [730](730-late-host-of-another-size.md) | A late host must have node rank 0's `-n` |
