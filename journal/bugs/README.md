@@ -285,3 +285,4 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [721](721-read-beside-an-update.md) | A thread that watched a map's size corrupted the map |
 | [722](722-assemblies-pass-for-reads.md) | Assemblies with contigs under 30,000 bases passed for reads |
 | [723](723-rna-in-bam.md) | RNA in BAM or CRAM gave nearly no k-mers |
+| [730](730-late-host-of-another-size.md) | A late host must have node rank 0's `-n` |
