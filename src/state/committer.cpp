@@ -1,0 +1,106 @@
+#include "state/committer.hpp"
+
+#include <utility>
+
+#include "state/owners.hpp"
+
+namespace relay::state {
+
+Keeper::Committer::Committer(Job& job, Store& store, Exchange& exchange, Contents& contents,
+                             DiskWriter& disk)
+    : job_(job),
+      store_(store),
+      exchange_(exchange),
+      contents_(contents),
+      disk_(disk),
+      saver_(job, store, exchange) {}
+
+void Keeper::Committer::go_on_with(std::uint64_t next_serial, bool goes_back) {
+  next_serial_ = next_serial;
+  has_gone_back_ |= goes_back;
+}
+
+void Keeper::Committer::commit_phase() {
+  job_.show_life_during([this] {
+    contents_.align_values(exchange_);
+    HeldCommit& commit = save(phases_ + 1, {});
+    disk_.write(commit);
+    confirm(commit);
+  });
+  note_progress();
+  job_.note_commit();
+}
+
+/// A job that has started afresh only does again what it had done, and might for ever.
+void Keeper::Committer::note_progress() {
+  if (!has_gone_back_) job_.note_progress();
+}
+
+HeldCommit Keeper::Committer::start(std::uint64_t phases, std::vector<Attempt> attempts) {
+  HeldCommit commit{{next_serial_++,
+                     phases,
+                     job_.size(),
+                     contents_.parts().size(),
+                     contents_.types().label(),
+                     {},
+                     std::move(attempts),
+                     encode_owners(*contents_.updates().partition_map())},
+                    job_.rank()};
+  commit.writer = disk_.claim();
+  contents_.receipts().save_only_from(phases);
+  for (const detail::KeptPart* const part : contents_.parts()) {
+    store_.tables[commit.names.size()] = {part->entries(), part->slot_order()};
+    commit.names.push_back(part->name);
+    commit.sizes.push_back({part->entries()});
+  }
+  contents_.values().save(commit.manifest.values);
+  return commit;
+}
+
+HeldCommit& Keeper::Committer::save(std::uint64_t phases, std::vector<Attempt> attempts) {
+  const std::uint64_t serial = next_serial_;
+  return saver_.save(start(phases, std::move(attempts)), contents_.parts(),
+                     [&] { free_all_but(serial); });
+}
+
+void Keeper::Committer::confirm(HeldCommit& commit) {
+  last_commit_ = &commit;
+  unresumed_life_.reset();
+  commit.is_confirmed = true;
+  sent_at_last_commit_.clear();
+  for (const auto* part : contents_.parts()) sent_at_last_commit_.push_back(part->updates_sent());
+  store_.confirmed_phases = phases_ = commit.manifest.phases;
+  if (phases_ == 0) store_.first_state = commit.manifest;
+  contents_.receipts().drop_those_before(phases_);
+  free_all_but(commit.manifest.serial);
+}
+
+void Keeper::Committer::free_all_but(std::uint64_t serial) {
+  const std::uint64_t base = store_.commits.at(serial).manifest.sequel_of;
+  bool has_freed = false;
+  for (auto next = store_.commits.begin(); next != store_.commits.end();) {
+    const auto held = next++;
+    if (held->first == base) held->second.salvaged.clear();
+    if (held->first == serial || held->first == base) continue;
+    if (!std::exchange(has_freed, true)) store_.spares.clear();
+    if (&held->second == last_commit_) last_commit_ = nullptr;
+    auto older = store_.commits.extract(held);
+    for (auto& [id, shard] : older.mapped().shards) store_.spares.give(std::move(shard));
+    for (auto& [id, parity] : older.mapped().parities) store_.spares.give(std::move(parity.bytes));
+  }
+  job_.note_secured(store_);
+}
+
+void Keeper::Committer::note_unresumed(const detail::KeptPart& part) {
+  unresumed_ = &part;
+  unresumed_life_ = part.life;
+  seen_at_restore_ = part.updates_seen();
+}
+
+bool Keeper::Committer::take_unresumed() {
+  if (std::exchange(unresumed_life_, {}).expired()) return false;
+  // Updates of another kind may have come, which a resumable phase would have refused.
+  return unresumed_->updates_seen() == seen_at_restore_;
+}
+
+}  // namespace relay::state

@@ -1,0 +1,66 @@
+// The steps of a commit, and what a process knows of its last one.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "state/contents.hpp"
+#include "state/disk_writer.hpp"
+#include "state/saver.hpp"
+
+namespace relay::state {
+
+class Keeper::Committer {
+ public:
+  Committer(Job& job, Store& store, Exchange& exchange, Contents& contents, DiskWriter& disk);
+
+  /// Takes what a restore has chosen.
+  void go_on_with(std::uint64_t next_serial, bool goes_back);
+
+  void commit_phase();
+  void note_progress();
+
+  // The single steps, for a restore.
+  HeldCommit start(std::uint64_t phases, std::vector<Attempt> attempts);
+  Saver& saver() { return saver_; }
+  /// Starts and saves a commit, and may free the last one.
+  HeldCommit& save(std::uint64_t phases, std::vector<Attempt> attempts);
+  void confirm(HeldCommit& commit);
+
+  /// Until the next commit, that container alone has the work of the last one's attempts.
+  void note_unresumed(const detail::KeptPart& part);
+  /// Forgets that. Returns whether the container still has just that work.
+  bool take_unresumed();
+
+  /// Null once it has been freed for the next.
+  HeldCommit* last() const { return last_commit_; }
+  std::uint64_t phases() const { return phases_; }
+  std::uint64_t sent_at_last_commit(std::size_t container) const {
+    return sent_at_last_commit_[container];
+  }
+
+ private:
+  /// Frees every commit but that one, and the one of which it is a sequel.
+  void free_all_but(std::uint64_t serial);
+
+  Job& job_;
+  Store& store_;
+  Exchange& exchange_;
+  Contents& contents_;
+  DiskWriter& disk_;
+  Saver saver_;
+  HeldCommit* last_commit_ = nullptr;
+  const detail::KeptPart* unresumed_ = nullptr;
+  /// Its KeptPart::life.
+  std::weak_ptr<const void> unresumed_life_;
+  std::uint64_t seen_at_restore_ = 0;
+  /// By container.
+  std::vector<std::uint64_t> sent_at_last_commit_;
+  std::uint64_t phases_ = 0;
+  std::uint64_t next_serial_ = 0;
+  bool has_gone_back_ = false;
+};
+
+}  // namespace relay::state

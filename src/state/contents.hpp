@@ -1,0 +1,57 @@
+// The containers and values that a State keeps, and the checks that they stay the same.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "state/keeper.hpp"
+#include "state/kept_types.hpp"
+#include "state/receipts.hpp"
+#include "state/saver.hpp"
+
+namespace relay::state {
+
+class Keeper::Contents {
+ public:
+  Contents(Store& store, Updates& updates, detail::KeptValues values);
+
+  /// From now on, no older State on the same Store may go on.
+  void count_restore() { restore_number_ = ++store_.restores; }
+  bool is_of_last_restore() const { return restore_number_ == store_.restores; }
+  void list_parts();
+  void align_values(Exchange& exchange) const;
+
+  void require_unchanged() const;
+  void require_types_of(const WrittenCommit& written) const;
+  void require_same_order(std::span<const std::uint64_t> saved_names) const;
+
+  /// The program's containers and then the receipts, in a commit's order.
+  Parts parts() const { return parts_; }
+  /// The number of parts, if it is none of them.
+  std::size_t index_of(const detail::KeptPart& part) const;
+  std::uint64_t digest_of_places() const;
+
+  Updates& updates() const { return updates_; }
+  const detail::KeptValues& values() const { return values_; }
+  const KeptTypes& types() const { return types_; }
+  Receipts& receipts() { return receipts_; }
+  /// Which of each round's slices this process makes.
+  std::uint64_t place_in_round() const;
+
+ private:
+  Store& store_;
+  Updates& updates_;
+  detail::KeptValues values_;
+  /// The program's, as the restore found them.
+  std::map<std::size_t, const detail::KeptPart*> parts_by_number_;
+  std::vector<const detail::KeptPart*> parts_;
+  KeptTypes types_;
+  std::vector<Rank> makers_;
+  Receipts receipts_;
+  /// Of those that the Store has seen.
+  std::uint64_t restore_number_ = 0;
+};
+
+}  // namespace relay::state

@@ -1,0 +1,41 @@
+// The epochs in which the processes of a job claim a directory, and write a commit to it.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "state/census.hpp"
+#include "state/contents.hpp"
+#include "state/directory.hpp"
+
+namespace relay::state {
+
+class Keeper::DiskWriter {
+ public:
+  DiskWriter(Job& job, Store& store, Exchange& exchange, const Contents& contents);
+
+  const std::optional<Directory>& directory() const { return directory_; }
+  Claim claim() const { return claim_; }
+
+  /// Only rank 0 has the inventories.
+  void claim_directory(std::span<const Inventory> by_rank);
+  /// It does nothing without a directory.
+  void write(const HeldCommit& commit);
+  bool try_to_replace(const HeldCommit& commit);
+
+ private:
+  std::vector<Claim> find_predecessors(std::span<const Inventory> by_rank) const;
+  std::vector<Extent> write_own_shards(const HeldCommit& commit) const;
+  /// Only rank 0 gets the extents.
+  WrittenCommit gather_written(const HeldCommit& commit, const std::vector<Extent>& extents);
+
+  Job& job_;
+  Store& store_;
+  Exchange& exchange_;
+  const Contents& contents_;
+  std::optional<Directory> directory_;
+  Claim claim_ = no_claim;
+};
+
+}  // namespace relay::state

@@ -1,0 +1,242 @@
+#include "state/restorer.hpp"
+
+#include <algorithm>
+#include <exception>
+#include <map>
+
+#include "job/custody.hpp"
+#include "os/text.hpp"
+#include "state/known_manifests.hpp"
+#include "state/owners.hpp"
+#include "state/placement.hpp"
+#include "state/repair.hpp"
+
+namespace relay::state {
+
+using detail::decode;
+using detail::encode;
+using detail::Reader;
+
+namespace {
+
+/// Whether the attempts after the first few have applied a fiftieth of all. Losses may come more
+/// often than a round ends, but work that is only done again and again soon falls below that.
+bool have_added_much(std::span<const Attempt> attempts, std::size_t first_few) {
+  std::uint64_t all = 0;
+  std::uint64_t added = 0;
+  for (const Attempt& attempt : attempts) all += attempt.updates;
+  for (const Attempt& attempt : attempts.subspan(first_few)) added += attempt.updates;
+  return added > all / 50;
+}
+
+void take_up_inheritance(Custody& custody, Store& store) {
+  const std::shared_ptr<Store> inherited = std::exchange(custody.inherited, nullptr);
+  if (!inherited) return;
+  inherited->options = std::move(store.options);
+  inherited->weight = store.weight;
+  inherited->restores = store.restores;
+  store = std::move(*inherited);
+}
+
+void require_witness(std::span<const Inventory> by_rank, const Directory& directory) {
+  if (!std::ranges::all_of(by_rank, &Inventory::is_disk_unproven)) return;
+  throw Error(concat("only new hosts are left, which can't tell whether ",
+                     directory.path().string(),
+                     " has the job's last commit. Check that it is the shared directory, and "
+                     "start a new job, which will go on from it"));
+}
+
+}  // namespace
+
+Keeper::Restorer::Restorer(Job& job, Store& store, Exchange& exchange, Contents& contents,
+                           DiskWriter& disk, Committer& committer, StepTimes& times)
+    : job_(job),
+      store_(store),
+      exchange_(exchange),
+      contents_(contents),
+      updates_(contents.updates()),
+      disk_(disk),
+      directory_(disk.directory()),
+      committer_(committer),
+      times_(times) {}
+
+void Keeper::Restorer::run() {
+  times_.resume();
+  if (!store_.untold_error) take_up_inheritance(job_.custody(), store_);
+  contents_.count_restore();
+  if (store_.untold_error) std::rethrow_exception(store_.untold_error);
+  contents_.list_parts();
+  for (const auto& [serial, held] : store_.commits) contents_.require_same_order(held.names);
+  if (restore_once()) restore_once();
+  updates_.are_owners_settled_ = true;
+  times_.report(job_, "the restore");
+}
+
+Inventory Keeper::Restorer::own_inventory() {
+  const Setup setup{contents_.types().label(), contents_.digest_of_places(), store_.options.copies,
+                    directory_.has_value(), store_.options.may_start_afresh};
+  Inventory own = take_inventory(store_, setup);
+  own.knows_all_claims = own.commits.empty() && job_.first_generation() == 0;
+  if (own.knows_all_claims) own.all_claims = job_.claims_heard();
+  own.is_disk_unproven = job_.custody().is_host_new && job_.custody().lineages == 0;
+  own.needs_same_owners = updates_.are_owners_settled_;
+  for (const auto& [number, part] : updates_.kept_parts(/*is_scratch=*/true)) {
+    own.needs_same_owners |= part->follows_map && part->entries() > 0;
+  }
+  return own;
+}
+
+std::pair<RestorePlan::Choice, RestorePlan::Orders> Keeper::Restorer::agree_on_plan() {
+  Inventory own = own_inventory();
+  leave_out_known_manifests(exchange_, {&own, 1});
+  std::vector<Inventory> inventories;
+  for (const Bytes& bytes : exchange_.gather(encode(own))) {
+    inventories.push_back(decode<Inventory>(bytes));
+  }
+  // The next epoch is a broadcast with or without a directory, so all hear of a difference there.
+  if (job_.rank() == 0) {
+    require_same_setup(inventories);
+    if (directory_ && !store_.options.may_start_afresh) require_witness(inventories, *directory_);
+  }
+  try {
+    if (directory_) disk_.claim_directory(inventories);
+  } catch (const Error& error) {
+    // Its host may have an old or empty disk in place of the shared one.
+    job_.drop_out_if_new(error.what());
+    throw;
+  }
+
+  Bytes choice;
+  std::vector<Bytes> orders_by_rank;
+  if (job_.rank() == 0) {
+    const Circumstances job{nodes_of(job_), store_.options,
+                            encode_owners(*updates_.partition_map())};
+    RestorePlan plan = plan_restore(inventories, directory_, job);
+    const std::uint64_t generation = job_.generation();
+    if (plan.choice.lineage == 0)
+      plan.choice.lineage = generation << 32 | (job_.custody().lineages + 1);
+    // After the choice, which may be a commit whose publisher did not live to sync its name.
+    if (directory_) directory_->make_durable();
+    choice = encode(plan.choice);
+    for (const auto& orders : plan.by_rank) orders_by_rank.push_back(encode(orders));
+  }
+  choice = exchange_.broadcast(choice);
+  return {decode<RestorePlan::Choice>(choice),
+          decode<RestorePlan::Orders>(exchange_.scatter(orders_by_rank))};
+}
+
+void Keeper::Restorer::adopt(const RestorePlan::Choice& choice) {
+  committer_.go_on_with(choice.next_serial, choice.goes_back);
+  store_.lineage = choice.lineage;
+  std::uint32_t& lineages = job_.custody().lineages;
+  lineages = std::max(lineages, static_cast<std::uint32_t>(choice.lineage));
+  store_.first_state = choice.first_state;
+  // A job that goes on from a directory makes no commit of no phases. Its values are still the
+  // first ones, since a process that had loaded others would have passed those on.
+  if (choice.source == Source::disk && store_.first_state.serial == 0) {
+    Manifest first{choice.manifest.serial,    0,  job_.size(), contents_.parts().size(),
+                   contents_.types().label(), {}, {}};
+    contents_.values().save(first.values);
+    store_.first_state = std::move(first);
+  }
+
+  // Those that are newer are not whole, and never will be. A sequel may still say who had which
+  // keys.
+  const std::uint64_t newest = std::max(choice.manifest.serial, choice.sequel.serial);
+  std::erase_if(store_.commits, [&](const auto& numbered) {
+    return numbered.first > newest &&
+           !(choice.keeps_commit && numbered.second.manifest.is_sequel());
+  });
+}
+
+bool Keeper::Restorer::restore_once() {
+  const auto [choice, orders] = agree_on_plan();
+  contents_.align_values(exchange_);
+  adopt(choice);
+  times_.note("planning");
+
+  Dealer dealer{job_, store_, contents_.parts(), choice, orders.tasks};
+  if (choice.source != Source::nothing) {
+    contents_.types().require_label_of(choice.manifest);
+    contents_.values().load(Reader{choice.manifest.values});
+  }
+  if (choice.source != Source::nothing && choice.source != Source::first_values) {
+    empty_containers(choice);
+    if (choice.source != Source::disk) repair(exchange_, store_, choice.manifest, orders.repair);
+    times_.note("repairing");
+    dealer.deal_out(exchange_, directory_);
+    times_.note("dealing");
+  }
+  // A job that was killed may have left two commits, and there may be no room for a third.
+  if (directory_ && job_.rank() == 0) directory_->remove_older(disk_.claim());
+
+  committer_.saver().go_on_from(choice.manifest.serial, orders.copies);
+  if (choice.keeps_commit) {
+    drop_surplus(store_, choice.manifest, orders.repair);
+    add_sequel(choice, dealer);
+  } else {
+    commit_anew(choice, dealer);
+  }
+  times_.note("saving");
+  if (choice.commits_attempts &&
+      have_added_much(choice.attempts, choice.manifest.attempts.size())) {
+    committer_.note_progress();
+  }
+  return choice.must_weigh_again;
+}
+
+void Keeper::Restorer::empty_containers(const RestorePlan::Choice& choice) {
+  store_.spares.clear();
+  const detail::SharedPartitionMap map = decode_owners(choice.owners, job_.size());
+  updates_.partition_map_ = map;
+  for (const bool is_scratch : {false, true}) {
+    for (const auto& [number, part] : updates_.kept_parts(is_scratch)) {
+      if (part->follows_map) part->follow(map);
+    }
+  }
+  // A little less, or a table that was nearly full would come back twice as large.
+  const double share = map->share_of(job_.rank()) * 7 / 8;
+  for (std::size_t container = 0; container < contents_.parts().size(); ++container) {
+    const auto entries =
+        static_cast<double>(choice.entries.empty() ? 0 : choice.entries[container]);
+    const auto room = static_cast<std::uint64_t>(entries * share);
+    const SavedTable& saved = store_.tables[container];
+    const bool has_room = saved.entries <= room + room / 5;
+    contents_.parts()[container]->clear(room, has_room ? saved.slot_order : 0);
+  }
+}
+
+void Keeper::Restorer::add_sequel(const RestorePlan::Choice& choice, Dealer& dealer) {
+  const std::map<std::size_t, SavedTable> tables = store_.tables;
+  HeldCommit started = committer_.start(choice.manifest.phases, choice.attempts);
+  // The containers still lack what was salvaged.
+  store_.tables = tables;
+  started.manifest.sequel_of = choice.manifest.serial;
+  HeldCommit& sequel = committer_.saver().save_sequel(std::move(started), contents_.parts());
+  dealer.take_back_salvage();
+  committer_.confirm(sequel);
+  if (choice.attempts.size() == choice.manifest.attempts.size()) return;
+
+  committer_.note_unresumed(*contents_.parts()[choice.attempts.back().progress.container]);
+  if (!choice.commits_attempts) return;
+  HeldCommit& commit = committer_.save(committer_.phases(), choice.attempts);
+  if (directory_) disk_.try_to_replace(commit);
+  committer_.confirm(commit);
+}
+
+void Keeper::Restorer::commit_anew(const RestorePlan::Choice& choice, Dealer& dealer) {
+  // What has been dealt out is not freed before the disk has had its turn.
+  HeldCommit& commit = committer_.saver().save(
+      committer_.start(choice.manifest.phases, choice.attempts), contents_.parts(), [] {});
+  if (choice.source == Source::memory && !commit.manifest.is_untouched()) {
+    if (choice.is_written) {
+      disk_.try_to_replace(commit);
+    } else {
+      disk_.write(commit);
+    }
+  }
+  if (choice.source == Source::both && !disk_.try_to_replace(commit)) dealer.keep_dealt();
+  committer_.confirm(commit);
+}
+
+}  // namespace relay::state
