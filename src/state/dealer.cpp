@@ -4,6 +4,7 @@
 
 #include "os/mapping.hpp"
 #include "state/owners.hpp"
+#include "state/receipts.hpp"
 
 namespace relay::state {
 
@@ -26,6 +27,10 @@ const Manifest& Dealer::latest() const {
 
 std::size_t Dealer::container_of(const Task& task) const {
   return choice_.manifest.container_of(task.shard);
+}
+
+bool Dealer::has_receipts_of_attempts(const Task& task) const {
+  return !choice_.attempts.empty() && container_of(task) + 1 == parts_.size();
 }
 
 bool Dealer::is_put_off(const Task& task) const {
@@ -80,6 +85,7 @@ void Dealer::deal_out(Exchange& exchange, const std::optional<Directory>& direct
   std::size_t all_bytes = 0;
   for (std::size_t index = 0; index < tasks_.size(); ++index) {
     const Task& task = tasks_[index];
+    if (has_receipts_of_attempts(task)) continue;
     const Bytes& shard = bytes_of(task, directory);
     const std::size_t container = container_of(task);
     if (!shard.empty()) parts_[container]->deal(Reader{shard}, dealing_for(task));
@@ -92,6 +98,7 @@ void Dealer::deal_out(Exchange& exchange, const std::optional<Directory>& direct
     batched_bytes = 0;
   }
   exchange.finish();
+  if (!choice_.attempts.empty()) deal_receipts(exchange, directory);
   // The batches grew on the heap, and what that kept of them would come on top of every commit.
   if (all_bytes >= batch_bytes) os::trim_heap();
 }
@@ -102,6 +109,18 @@ void Dealer::send_dealt(Exchange& exchange, std::size_t container) {
     if (!by_owner_[owner].empty()) messages.push_back({owner, container, by_owner_[owner]});
   }
   exchange.send_sparse(messages);
+  for (Bytes& entries : by_owner_) Bytes{}.swap(entries);
+}
+
+/// Each process has about one for every other, so in a large job they are most of what is dealt.
+void Dealer::deal_receipts(Exchange& exchange, const std::optional<Directory>& directory) {
+  const detail::KeptPart& receipts = *parts_.back();
+  for (const Task& task : tasks_) {
+    if (!has_receipts_of_attempts(task)) continue;
+    receipts.deal(Reader{bytes_of(task, directory)}, {rank_, by_owner_});
+  }
+  exchange.all_to_all(by_owner_, Receipts::receipt_bytes,
+                      [&](std::string_view receipt) { receipts.load(Reader{receipt}); });
   for (Bytes& entries : by_owner_) Bytes{}.swap(entries);
 }
 

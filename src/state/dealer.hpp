@@ -20,7 +20,7 @@ class Dealer {
   Dealer(const Job& job, Store& store, std::span<const detail::KeptPart* const> parts,
          const RestorePlan::Choice& choice, std::span<const Task> tasks);
 
-  /// The epoch in which entries go to their owners. If the commit is kept, it leaves out those of
+  /// The epochs in which entries go to their owners. If the commit is kept, they leave out those of
   /// salvaged parts that stay in this process.
   void deal_out(Exchange& exchange, const std::optional<Directory>& directory);
   /// Loads those, and frees each shard as it goes, so that the part is never there twice. Call it
@@ -33,10 +33,12 @@ class Dealer {
   /// The one that has the salvaged parts.
   const Manifest& latest() const;
   std::size_t container_of(const Task& task) const;
+  bool has_receipts_of_attempts(const Task& task) const;
   bool is_put_off(const Task& task) const;
   const Bytes& bytes_of(const Task& task, const std::optional<Directory>& directory);
   detail::Dealing dealing_for(const Task& task);
   void send_dealt(Exchange& exchange, std::size_t container);
+  void deal_receipts(Exchange& exchange, const std::optional<Directory>& directory);
 
   Rank rank_;
   Store& store_;

@@ -135,6 +135,23 @@ Bytes Exchange::scatter(std::span<const Bytes> by_rank) {
   return own;
 }
 
+void Exchange::all_to_all(std::span<const Bytes> by_rank, std::size_t record_bytes,
+                          const std::function<void(std::string_view record)>& receive) {
+  const auto take = [&](Rank /*from*/, std::string_view record) { receive(record); };
+  conveyor_.begin(record_bytes);
+  for (Rank step = 0; step < job().size(); ++step) {
+    const Rank target = (job().rank() + step) % job().size();
+    for (auto left = std::as_bytes(std::span{by_rank[target]}); !left.empty();
+         left = left.subspan(record_bytes)) {
+      while (!conveyor_.push(target, left.first(record_bytes))) {
+        advance_and_pull(/*no_more_pushes=*/false, take);
+      }
+    }
+  }
+  while (advance_and_pull(/*no_more_pushes=*/true, take)) {
+  }
+}
+
 bool Exchange::push_cell(Outgoing& outgoing) {
   if (outgoing.messages.empty()) return false;
   const Message& message = outgoing.messages.front();
@@ -168,11 +185,16 @@ bool Exchange::push_cell(Outgoing& outgoing) {
 }
 
 bool Exchange::advance_and_pull(bool no_more_pushes) {
+  return advance_and_pull(no_more_pushes,
+                          [this](Rank from, std::string_view cell) { take_cell(from, cell); });
+}
+
+bool Exchange::advance_and_pull(bool no_more_pushes, const auto& take) {
   const Status status = conveyor_.advance(no_more_pushes);
   if (status == Status::failed) throw EpochFailed{};
   while (const auto arrival = conveyor_.pull()) {
-    take_cell(arrival->from,
-              {reinterpret_cast<const char*>(arrival->item.data()), arrival->item.size()});
+    take(arrival->from,
+         {reinterpret_cast<const char*>(arrival->item.data()), arrival->item.size()});
   }
   return status == Status::working;
 }

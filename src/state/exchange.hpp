@@ -60,6 +60,10 @@ class Exchange {
   void barrier();
   /// Rank 0 gives the bytes for every rank, and the others none.
   detail::Bytes scatter(std::span<const detail::Bytes> by_rank);
+  /// For a few small records from each process to each. They travel with no header or padding, and
+  /// receive() gets them one by one.
+  void all_to_all(std::span<const detail::Bytes> by_rank, std::size_t record_bytes,
+                  const std::function<void(std::string_view record)>& receive);
 
  private:
   /// A message's first cell starts with this, and its last is padded. It fills a line of the
@@ -86,6 +90,7 @@ class Exchange {
   collectives::Bytes run(detail::CollectiveKind kind, std::string_view own);
   bool push_cell(Outgoing& outgoing);
   bool advance_and_pull(bool no_more_pushes);
+  bool advance_and_pull(bool no_more_pushes, const auto& take);
   void take_cell(Rank from, std::string_view cell);
 
   collectives::TreeExchange collectives_;

@@ -26,6 +26,8 @@ using SkipCounts = std::vector<std::vector<detail::Tally>>;
 
 class Receipts {
  public:
+  static constexpr std::size_t receipt_bytes = 32;
+
   /// Slice s is made by makers[s % makers.size()].
   explicit Receipts(std::span<const Rank> makers);
   Receipts(const Receipts&) = delete;
@@ -55,6 +57,7 @@ class Receipts {
     Rank owner;
     std::uint64_t applied;
   };
+  static_assert(sizeof(Receipt) == receipt_bytes);
 
   std::span<const Rank> makers_;
   std::vector<Receipt> receipts_;
