@@ -261,6 +261,8 @@ class HashTable {
  private:
   template <KeyType, typename>
   friend class BulkCount;
+  template <KeyType, typename>
+  friend class BulkLoad;
   template <typename>
   friend struct Striping;
 
