@@ -261,8 +261,6 @@ class HashTable {
  private:
   template <KeyType, typename>
   friend class BulkCount;
-  template <KeyType, typename>
-  friend class BulkLoad;
   template <typename>
   friend struct Striping;
 

@@ -2,14 +2,15 @@
 // has what is dealt.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
 #include <string_view>
 
-#include "relay/updates/detail/bulk_load.hpp"
 #include "relay/updates/detail/dealing.hpp"
 #include "relay/updates/detail/encoding.hpp"
+#include "relay/updates/detail/lookahead.hpp"
 
 namespace relay::detail {
 
@@ -31,7 +32,7 @@ class MapShards {
   [[gnu::flatten]] static void deal(Part& part, Reader shard, const Dealing& dealing) {
     std::optional<HashOwners> earlier;
     if (dealing.earlier) earlier.emplace(dealing.earlier);
-    BulkLoad<Key, Value> loader{part.buffered_table().unsettled()};
+    Loader loader{part};
     while (!shard.empty()) {
       const std::string_view entry = take_entry(shard);
       const auto key = decode<Key>(entry);
@@ -48,7 +49,7 @@ class MapShards {
   }
 
   [[gnu::flatten]] static void load(Part& part, Reader dealt) {
-    BulkLoad<Key, Value> loader{part.buffered_table().unsettled()};
+    Loader loader{part};
     while (!dealt.empty()) loader.add(take_entry(dealt));
     loader.finish();
   }
@@ -60,6 +61,31 @@ class MapShards {
   }
 
  private:
+  /// Inserts each entry a little later, when its slot has reached the cache.
+  class Loader {
+   public:
+    explicit Loader(Part& part) : part_(part) {}
+
+    void add(std::string_view entry) {
+      Part::prefetch(part_.whereabouts_of(decode<Key>(entry)).address);
+      insert(std::exchange(waiting_[added_++ % waiting_.size()], entry));
+    }
+    void finish() {
+      for (const std::string_view entry : waiting_) insert(entry);
+    }
+
+   private:
+    void insert(std::string_view entry) {
+      if (entry.empty()) return;
+      Reader reader{entry};
+      reader.take_into(part_.value_at(reader.take<Key>()));
+    }
+
+    Part& part_;
+    std::array<std::string_view, 16> waiting_{};
+    std::size_t added_ = 0;
+  };
+
   static std::string_view take_entry(Reader& reader) {
     const std::string_view key = reader.take_bytes(sizeof(Key));
     return {key.data(), key.size() + reader.skip<Value>()};
