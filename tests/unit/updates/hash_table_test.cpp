@@ -116,6 +116,21 @@ TEST(HashTable, DoesNotGrowWithinWhatWasReserved) {
   }
 }
 
+TEST(HashTable, TheInsertionForNewKeysAlsoFindsOldOnesAndGrows) {
+  HashTable<Word, Word> table;
+  std::map<Word, Word> expected;
+  for (Word turn = 0; turn < 200'000; ++turn) {
+    const Word key = turn % 1000 == 0 ? 0 : hash_key(turn) % 100'000;
+    table.insert_or_find(key, table.whereabouts_of(key).hash) += turn;
+    expected[key] += turn;
+  }
+  EXPECT_EQ(table.size(), expected.size());
+  for (const auto& [key, sum] : expected) {
+    ASSERT_NE(table.find(key), nullptr) << key;
+    ASSERT_EQ(*table.find(key), sum) << key;
+  }
+}
+
 TEST(HashTable, WhereaboutsOutlastSplits) {
   // A slot of 24 bytes, so that buckets lie across lines.
   HashTable<Word, std::array<Word, 2>> table;

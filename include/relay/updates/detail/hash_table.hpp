@@ -154,6 +154,26 @@ class HashTable {
     return search_or_insert(key, whereabouts.hash, start);
   }
 
+  /// As find_or_insert(), but faster for a key that is new. `hash` is that of its whereabouts.
+  [[gnu::always_inline]] Value& insert_or_find(const Key& key, std::uint64_t hash) {
+    Segment& segment = segments_[segment_of(hash)];
+    Slot* const bucket = segment.slots + first_slot_of(hash);
+    // Without branches, since how full the bucket is can't be predicted.
+    unsigned stops = 1U << bucket_slots;
+#pragma GCC unroll 4
+    for (std::size_t index = 0; index < bucket_slots; ++index) {
+      const Key& held = bucket[index].key;
+      stops |= (unsigned{is_free(held)} | unsigned{is_same_key(held, key)}) << index;
+    }
+    Slot& slot = bucket[std::countr_zero(stops)];
+    if (!is_free(slot.key) || is_free(key) || segment.used >= segment.limit) [[unlikely]] {
+      return find_or_insert(key, Whereabouts{bucket, hash});
+    }
+    ++segment.used;
+    slot.key = key;
+    return slot.value;
+  }
+
   /// Returns whether the key was there. Its slot is free again, but the table does not shrink.
   bool erase(const Key& key) {
     if (is_free(key)) return std::exchange(value_of_free_key_, std::nullopt).has_value();

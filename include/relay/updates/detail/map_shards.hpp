@@ -67,22 +67,29 @@ class MapShards {
     explicit Loader(Part& part) : part_(part) {}
 
     void add(std::string_view entry) {
-      Part::prefetch(part_.whereabouts_of(decode<Key>(entry)).address);
-      insert(std::exchange(waiting_[added_++ % waiting_.size()], entry));
+      const Whereabouts whereabouts = part_.whereabouts_of(decode<Key>(entry));
+      Part::prefetch(whereabouts.address);
+      insert(std::exchange(waiting_[added_++ % waiting_.size()], {entry, whereabouts.hash}));
     }
     void finish() {
-      for (const std::string_view entry : waiting_) insert(entry);
+      for (const Waiting& waiting : waiting_) insert(waiting);
     }
 
    private:
-    void insert(std::string_view entry) {
-      if (entry.empty()) return;
-      Reader reader{entry};
-      reader.take_into(part_.value_at(reader.take<Key>()));
+    struct Waiting {
+      std::string_view entry;
+      std::uint64_t hash = 0;
+    };
+
+    void insert(const Waiting& waiting) {
+      if (waiting.entry.empty()) return;
+      Reader reader{waiting.entry};
+      auto& table = part_.buffered_table().unsettled();
+      reader.take_into(table.insert_or_find(reader.take<Key>(), waiting.hash));
     }
 
     Part& part_;
-    std::array<std::string_view, 16> waiting_{};
+    std::array<Waiting, 32> waiting_{};
     std::size_t added_ = 0;
   };
 
