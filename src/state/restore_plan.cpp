@@ -61,10 +61,15 @@ bool is_superseded(const Census& latest, ShardId shard) {
                                      : latest.salvaged.contains(latest.manifest.origin_of(shard));
 }
 
+/// A process saves all its receipts in the first of their shards.
+bool is_always_empty(const Manifest& manifest, ShardId shard) {
+  return manifest.container_of(shard) + 1 == manifest.containers && shard % shards_per_part != 0;
+}
+
 void deal_attempt(RestorePlan& plan, const Census& latest) {
   const Manifest& manifest = latest.manifest;
   for (ShardId shard = 0; shard < manifest.shard_count(); ++shard) {
-    if (!is_of_attempt(latest, shard)) continue;
+    if (!is_of_attempt(latest, shard) || is_always_empty(manifest, shard)) continue;
     const Rank origin = manifest.origin_of(shard);
     const auto add_task = [&](std::span<const Rank> holders, From from) {
       const Rank dealer = choose_dealer(holders, latest.survivors[origin], shard);
