@@ -9,6 +9,7 @@
 #include "os/streaming_copy.hpp"
 #include "relay/updates/key.hpp"
 #include "state/delta.hpp"
+#include "state/zero_bytes.hpp"
 
 namespace relay::state {
 namespace {
@@ -106,10 +107,10 @@ collectives::Bytes Exchange::run(detail::CollectiveKind kind, std::string_view o
 }
 
 std::vector<Bytes> Exchange::gather(std::string_view bytes) {
-  const collectives::Bytes all = run(detail::CollectiveKind::gather, bytes);
+  const collectives::Bytes all = run(detail::CollectiveKind::gather, drop_zero_bytes(bytes));
   std::vector<Bytes> by_rank;
   for (const auto part : detail::split_by_rank(all, job().size(), /*sizes_may_differ=*/true)) {
-    by_rank.push_back(copy_of(part));
+    by_rank.push_back(restore_zero_bytes(copy_of(part)));
   }
   return by_rank;
 }
@@ -123,16 +124,18 @@ void Exchange::barrier() {
 }
 
 Bytes Exchange::scatter(std::span<const Bytes> by_rank) {
+  std::vector<Bytes> packed(by_rank.size());
   std::vector<Message> messages;
   for (Rank rank = 0; rank < std::ssize(by_rank); ++rank) {
-    messages.push_back({rank, 0, by_rank[rank]});
+    packed[rank] = drop_zero_bytes(by_rank[rank]);
+    messages.push_back({rank, 0, packed[rank]});
   }
   Bytes own;
   begin(small_cell_bytes,
         [&](Rank /*from*/, std::uint64_t /*tag*/, Bytes got) { own = std::move(got); });
-  send_sparse(messages);
+  send(messages);
   finish();
-  return own;
+  return restore_zero_bytes(own);
 }
 
 void Exchange::all_to_all(std::span<const Bytes> by_rank, std::size_t record_bytes,
