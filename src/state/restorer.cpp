@@ -74,7 +74,8 @@ void Keeper::Restorer::run() {
 
 Inventory Keeper::Restorer::own_inventory() {
   const Setup setup{contents_.types().label(), contents_.digest_of_places(), store_.options.copies,
-                    directory_.has_value(), store_.options.may_start_afresh};
+                    static_cast<std::uint16_t>(directory_.has_value()),
+                    static_cast<std::uint16_t>(store_.options.may_start_afresh)};
   Inventory own = take_inventory(store_, setup);
   own.knows_all_claims = own.commits.empty() && job_.first_generation() == 0;
   if (own.knows_all_claims) own.all_claims = job_.claims_heard();

@@ -101,13 +101,16 @@ std::uint64_t Keeper::Resumer::run_rounds(const detail::Feed& feed, Progress& pr
       skipped_digest += digest_of_skipped(slice, counts);
     }
     if (contents_.updates().finish() == Status::failed) throw EpochFailed{};
-    if (feed.applied_by_sender != nullptr) {
-      progress.digest += receipts_.digest_of_applied(progress.rounds_done, *feed.applied_by_sender);
-      for (const detail::Tally& tally : *feed.applied_by_sender) updates_applied_ += tally.count;
-      const std::uint64_t slices_done = first_slice + job_.size();
-      if (slices_done > most_slices_done(earlier_attempts())) committer_.note_progress();
-    }
+    if (feed.applied_by_sender != nullptr) note_round(progress, *feed.applied_by_sender);
   }
+}
+
+void Keeper::Resumer::note_round(Progress& progress,
+                                 std::span<const detail::Tally> applied_by_sender) {
+  progress.digest += receipts_.digest_of_applied(progress.rounds_done, applied_by_sender);
+  for (const detail::Tally& tally : applied_by_sender) updates_applied_ += tally.count;
+  const std::uint64_t slices_done = (progress.rounds_done + 1) * job_.size();
+  if (slices_done > most_slices_done(earlier_attempts())) committer_.note_progress();
 }
 
 void Keeper::Resumer::require_same_updates(std::uint64_t skipped_digest) {

@@ -33,6 +33,7 @@ class Keeper::Resumer {
   void require_same_feed(const Progress& progress);
   /// Returns the digest of the updates that this process has skipped.
   std::uint64_t run_rounds(const detail::Feed& feed, Progress& progress);
+  void note_round(Progress& progress, std::span<const detail::Tally> applied_by_sender);
   void require_same_updates(std::uint64_t skipped_digest);
   void salvage(Progress progress, std::span<const detail::Tally> applied_by_sender);
 
