@@ -65,12 +65,8 @@ class KffDump : public Dump<Word> {
                                                     1 << 12, 1 << 26)),
         sorter_(settings.k, 0) {
     if (file != nullptr) {
+      layout_.emplace(*file, settings);
       buffers_.emplace(team, *file);
-      layout_.emplace(
-          [this](std::uint64_t offset, std::string_view bytes) {
-            buffers_->write_at(sender_, offset, bytes);
-          },
-          settings);
     }
     plan_next_run();
   }
@@ -98,8 +94,8 @@ class KffDump : public Dump<Word> {
     send_section();
     end_pass();
     if (!layout_) return;
-    layout_->finish();
     buffers_->flush();
+    layout_->finish();
   }
 
  private:
@@ -140,7 +136,6 @@ class KffDump : public Dump<Word> {
     const auto write = [this](const Chunk& chunk, relay::Rank from) {
       std::uint64_t& offset = offsets_[from];
       if (chunk.section_records > 0) {
-        sender_ = from;
         offset = layout_->add_section(chunk.section_records);
       }
       buffers_->write_at(from, offset, {chunk.bytes.data(), chunk.size});
@@ -159,11 +154,9 @@ class KffDump : public Dump<Word> {
   std::uint64_t sent_entries_ = 0;
   std::optional<ChunkEpoch> epoch_;
   Chunk chunk_;
-  /// These four for the lead.
+  /// These three for the lead.
   std::optional<KffFile> layout_;
   std::optional<WriteBuffers> buffers_;
-  /// Of the latest section, whose head goes through the same buffer as its records.
-  relay::Rank sender_ = lead;
   std::vector<std::uint64_t> offsets_ = std::vector<std::uint64_t>(team_.size());
 };
 

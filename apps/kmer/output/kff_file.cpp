@@ -3,7 +3,6 @@
 #include <bit>
 #include <initializer_list>
 #include <string>
-#include <utility>
 
 namespace kmer {
 namespace {
@@ -32,8 +31,7 @@ int kff_count_bytes(const Settings& settings) {
   return static_cast<int>(std::bit_width(settings.max_count) + 7) / 8;
 }
 
-KffFile::KffFile(Write write, const Settings& settings)
-    : write_(std::move(write)), settings_(settings) {
+KffFile::KffFile(OutputFile& file, const Settings& settings) : file_(file), settings_(settings) {
   constexpr char codes_of_acgt = 0b00'01'10'11;
   constexpr char are_unique = 1;
   const char are_canonical = settings.strands == Strands::both ? 1 : 0;
@@ -71,7 +69,7 @@ void KffFile::finish() {
 }
 
 void KffFile::append(std::string_view bytes) {
-  write_(end_, bytes);
+  file_.write_at(end_, bytes);
   end_ += bytes.size();
 }
 

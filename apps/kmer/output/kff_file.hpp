@@ -3,10 +3,10 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <string_view>
 #include <vector>
 
+#include "output/output_file.hpp"
 #include "settings.hpp"
 
 namespace kmer {
@@ -16,9 +16,7 @@ int kff_count_bytes(const Settings& settings);
 
 class KffFile {
  public:
-  using Write = std::function<void(std::uint64_t offset, std::string_view bytes)>;
-
-  KffFile(Write write, const Settings& settings);
+  KffFile(OutputFile& file, const Settings& settings);
 
   /// Returns where the caller is to write the records: each a k-mer in (k + 3) / 4 bytes and its
   /// count, both with the highest byte first.
@@ -34,7 +32,7 @@ class KffFile {
   void append(std::string_view bytes);
   void append_section(std::string_view bytes);
 
-  Write write_;
+  OutputFile& file_;
   const Settings& settings_;
   std::uint64_t end_ = 0;
   std::vector<Section> sections_;

@@ -10,7 +10,6 @@
 #include <array>
 #include <atomic>
 #include <cerrno>
-#include <chrono>
 #include <csignal>
 #include <iterator>
 #include <random>
@@ -195,11 +194,8 @@ void StagedFile::write_at(std::uint64_t offset, std::string_view bytes) {
   constexpr std::uint64_t bytes_per_nudge = 8 << 20;
   unflushed_bytes_ += bytes.size();
   if (unflushed_bytes_ < bytes_per_nudge) return;
-  if (nudge_.valid() && nudge_.wait_for(std::chrono::seconds{0}) == std::future_status::timeout)
-    return;
   unflushed_bytes_ = 0;
-  nudge_ =
-      std::async([this] { ::sync_file_range(file_.descriptor(), 0, 0, SYNC_FILE_RANGE_WRITE); });
+  ::sync_file_range(file_.descriptor(), 0, 0, SYNC_FILE_RANGE_WRITE);
 }
 
 void StagedFile::sync() const {

@@ -6,7 +6,6 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <future>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -64,8 +63,6 @@ class StagedFile final : public OutputFile {
   File file_;
   std::uint64_t size_ = 0;
   std::uint64_t unflushed_bytes_ = 0;
-  /// Hands what has been written to the disk, which takes as long as writing it did.
-  std::future<void> nudge_;
   /// Of the hidden name. Empty until announce().
   std::string tag_;
   /// Their tags.
