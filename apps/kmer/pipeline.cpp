@@ -120,8 +120,10 @@ class Pipeline {
     return {chosen_.data(), size};
   }
 
+  bool writes_kff() const { return content_named_by(settings_.result_path) == Content::kff; }
+
   std::unique_ptr<Dump<Word>> open_dump(std::uint64_t most_bytes) {
-    if (content_named_by(settings_.result_path) == Content::kff) {
+    if (writes_kff()) {
       return kff_dump<Word>(team_, outputs_.result_file(), settings_, most_bytes);
     }
     if (settings_.sorts)
@@ -135,7 +137,8 @@ class Pipeline {
     const std::unique_ptr<Dump<Word>> dump = open_dump(room / 4);
     const auto add = [&](Counts counts) { dump->add(within_limits(counts)); };
     const Intake intake =
-        count(room - room / 4, {.take = add, .end_pass = [&] { dump->end_pass(); }});
+        count(room - room / 4,
+              {.take = add, .end_pass = [&] { dump->end_pass(); }, .occupies_lead = writes_kff()});
     team_.move_to(Step::writing);
     dump->finish();
     outputs_.result()->finish();

@@ -57,7 +57,10 @@ ReadTotals file_round(Team& team, Reads& reads, Filing<Word>& filing, int round)
 template <KmerWord Word>
 Intake count_super_kmers(Team& team, Reads& reads, Filing<Word>& filing, std::uint64_t most_bytes,
                          const CountsHandler<Word>& handler) {
-  filing.open(team, reads, most_bytes);
+  // See journal/370-the-lead-only-writes.md.
+  constexpr int least_ranks_to_spare_one = 16;
+  filing.open(team, reads, most_bytes,
+              handler.occupies_lead && team.size() >= least_ranks_to_spare_one);
   Intake intake{.resumed_items = filing.buckets().item_count(), .passes = 0};
   BucketCounter<Word> counter{team, reads.k(), reads.strands()};
   do {

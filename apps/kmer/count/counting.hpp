@@ -17,6 +17,8 @@ struct CountsHandler {
   std::function<void(std::span<const CountedKmer<Word>> counts)> take;
   /// Collective. It must end any epoch that `take` has begun.
   std::function<void()> end_pass = [] {};
+  /// Whether the lead has work to do on what everybody takes.
+  bool occupies_lead = false;
 };
 
 /// Sends super-k-mers to the homes of their minimizers, and keeps up to `most_bytes` of them at a

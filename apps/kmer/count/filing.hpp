@@ -28,7 +28,8 @@ class Filing {
 
   /// Collective. Keeps the rounds that are done and shares out the buckets of the lost. If the
   /// survivors have nothing to go on from, it starts afresh. `most_bytes` is for the buckets.
-  void open(Team& team, const Reads& reads, std::uint64_t most_bytes);
+  /// A lead that is spared gets no new ones.
+  void open(Team& team, const Reads& reads, std::uint64_t most_bytes, bool spares_lead);
 
   /// Collective, when the epoch of the next round is done. All then have the same range of buckets.
   void end_round(Team& team);

@@ -16,7 +16,8 @@ void Partition::follow_regroup(const relay::Job& job) {
   }
 }
 
-void Partition::add_layer(int ranks, std::uint64_t bases) {
+void Partition::add_layer(relay::Rank first, relay::Rank end, std::uint64_t bases) {
+  const int ranks = end - first;
   // The table for one bucket should stay in a core's cache.
   constexpr double bases_per_bucket = 64 * 1024;
   // Filing slows down once the ends of all buckets no longer fit there. Later layers get fewer, so
@@ -24,7 +25,7 @@ void Partition::add_layer(int ranks, std::uint64_t bases) {
   const double max_buckets = layers_.empty() ? 8192 : 2048;
   const double wanted = homeless_share() * static_cast<double>(bases) / ranks / bases_per_bucket;
   std::vector<int> owners(ranks);
-  std::iota(owners.begin(), owners.end(), 0);
+  std::iota(owners.begin(), owners.end(), first);
   append_layer(static_cast<int>(std::min(wanted + 1, max_buckets)), /*rounds_filed=*/0, owners);
 }
 

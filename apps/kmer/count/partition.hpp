@@ -44,8 +44,9 @@ class Partition {
 
   /// Gives the slots their processes' new ranks. Call it once for each regroup.
   void follow_regroup(const relay::Job& job);
-  /// Shares out the minimizers that have no home. `bases` are those of the whole input.
-  void add_layer(int ranks, std::uint64_t bases);
+  /// Shares out the minimizers that have no home among a range of ranks. `bases` are those of the
+  /// whole input.
+  void add_layer(relay::Rank first, relay::Rank end, std::uint64_t bases);
   /// Every bucket has at least so many by now.
   void note_rounds_filed(int rounds);
 

@@ -47,6 +47,7 @@ std::uint64_t KffFile::add_section(std::uint64_t records) {
   append_section('r' + big_endian(records));
   const std::uint64_t offset = end_;
   end_ += records * ((settings_.k + 3) / 4 + kff_count_bytes(settings_));
+  file_.expect(offset, end_ - offset);
   return offset;
 }
 

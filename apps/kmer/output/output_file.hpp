@@ -11,6 +11,8 @@ class OutputFile {
  public:
   virtual ~OutputFile() = default;
 
+  /// A hint that all of these bytes will be written.
+  virtual void expect(std::uint64_t /*offset*/, std::uint64_t /*bytes*/) {}
   virtual void write_at(std::uint64_t offset, std::string_view bytes) = 0;
   virtual std::uint64_t size() const = 0;
   void append(std::string_view bytes) { write_at(size(), bytes); }

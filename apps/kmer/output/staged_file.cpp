@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <poll.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -185,6 +187,14 @@ File StagedFile::open_staging_file(const std::string& name) {
   }
   if (descriptor < 0) throw_file_error("create", name);
   return {descriptor, name};
+}
+
+/// That spares ext4 a third of the work of writing. Elsewhere it may cost: Btrfs would not compress
+/// those bytes, and NFS would ask its server. A full disk is left for the writes to report.
+void StagedFile::expect(std::uint64_t offset, std::uint64_t bytes) {
+  struct statfs system {};
+  if (::fstatfs(file_.descriptor(), &system) != 0 || system.f_type != EXT4_SUPER_MAGIC) return;
+  ::fallocate(file_.descriptor(), 0, static_cast<off_t>(offset), static_cast<off_t>(bytes));
 }
 
 void StagedFile::write_at(std::uint64_t offset, std::string_view bytes) {

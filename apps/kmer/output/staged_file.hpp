@@ -29,6 +29,7 @@ class StagedFile final : public OutputFile {
   StagedFile& operator=(const StagedFile&) = delete;
   ~StagedFile() override;
 
+  void expect(std::uint64_t offset, std::uint64_t bytes) override;
   void write_at(std::uint64_t offset, std::string_view bytes) override;
   std::uint64_t size() const override { return size_; }
   const File& file() const { return file_; }
