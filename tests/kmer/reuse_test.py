@@ -65,6 +65,13 @@ class Dumps(RealReadsTest):
         self.assert_same(self.read_kff("out.kff"), expected)
         self.assert_same(self.lines("out.gz"), expected)
 
+    def test_kff_from_so_many_processes_that_rank_0_only_writes(self):
+        expected = self.jellyfish(31)
+        for drills in ((), ("--kill", "0@reading", "--kill", "2@writing")):
+            self.kmer("count", "in.fa", *drills, "--dump", "out.kff", shape=(17, 1))
+            self.assert_same(self.read_kff("out.kff"), expected)
+            (self.directory / "out.kff").unlink()
+
     def test_kff_without_kmers_and_of_one_strand(self):
         self.kmer("count", "in.fa", "--min-count", 10**6, "--dump", "none.kff")
         self.assertEqual(self.read_kff("none.kff"), [])
@@ -103,14 +110,35 @@ class Passes(RealReadsTest):
     def setUp(self):
         super().setUp()
         self.write("deep.fa", self.read("in.fa") * self.COPIES)
-        self.expected = [f"{kmer} {int(count) * self.COPIES}"
-                         for kmer, count in map(str.split, self.jellyfish(21))]
+        self.expected = self.deepened(self.jellyfish(21))
+
+    def deepened(self, lines):
+        return [f"{kmer} {int(count) * self.COPIES}" for kmer, count in map(str.split, lines)]
 
     def count(self, *flags, reads="deep.fa", processes=2):
         summary = self.kmer("count", "-k", 21, reads, *self.LIMIT, *flags,
                             shape=(processes, 1)).stderr
         self.assertRegex(summary, r"in \d+ passes")
         self.assertLessEqual(figure("at most # MiB", summary), 48)
+        return figure("in # passes", summary)
+
+    def test_reads_that_repeat_take_only_two_passes(self):
+        self.assertEqual(self.count("--dump", "out", "--sorted", "--forward"), 2)
+        self.assert_same(self.lines("out"), self.deepened(self.jellyfish(21, ())))
+
+    def test_reads_that_never_repeat_take_many_passes_and_outlast_a_loss_in_a_later_one(self):
+        generator = random.Random(1)
+        self.write("thin.fa", b">r\n" + generator.randbytes(6_000_000).translate(b"ACGT" * 64))
+        self.write("both", "thin.fa\nin.fa\n")
+        words = ("--min-count", 2, "--dump")
+        self.kmer("count", "-k", 21, "@both", "--histo", "all", *words, "expected", "--sorted")
+        for flags in (("out.kff",), ("sorted", "--sorted"), ("out",)):
+            passes = self.count("--histo", "histo", *words, *flags, "--kill", "0@counting",
+                                reads="@both")
+            self.assertGreaterEqual(passes, 5)
+            self.assertEqual(self.read("histo"), self.read("all"))
+        for lines in (self.read_kff("out.kff"), self.lines("sorted"), sorted(self.lines("out"))):
+            self.assert_same(lines, self.lines("expected"))
 
     def test_every_output_is_the_same_in_several_passes(self):
         self.count("--dump", "out", "--sorted")

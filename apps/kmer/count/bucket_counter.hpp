@@ -25,13 +25,22 @@ class BucketCounter {
 
   /// Valid until the next call.
   std::span<const CountedKmer<Word>> count(const BucketStore<Item>& buckets, int bucket) {
-    buckets.for_each_span(bucket, [&](std::span<const Item> items) { add_items(items); });
+    buckets.for_each_span(bucket, [&](std::span<const Item> items) {
+      add_items(items);
+      team_.tick();
+    });
     if (strands_ == Strands::both) {
       add_kmers<Strands::both>(items_.take_all());
     } else {
       add_kmers<Strands::forward>(items_.take_all());
     }
     return kmers_.take_all();
+  }
+
+  /// Valid until the next call of either. It does not attend, so it may run within an epoch.
+  std::span<const CountedKmer<Item>> count_items(const BucketStore<Item>& buckets, int bucket) {
+    buckets.for_each_span(bucket, [&](std::span<const Item> items) { add_items(items); });
+    return items_.take_all();
   }
 
  private:
@@ -42,9 +51,8 @@ class BucketCounter {
     const bool joins_strands = strands_ == Strands::both;
     CountedKmer<Item>* end = item_batch_.data();
     for (const Item& item : items)
-      *end++ = {joins_strands ? item.on_lower_strand(length) : item, 1};
+      *end++ = {(joins_strands ? item.on_lower_strand(length) : item).one_copy(), item.weight()};
     items_.add({item_batch_.data(), end});
-    team_.tick();
   }
 
   template <Strands Counted>
@@ -53,7 +61,7 @@ class BucketCounter {
     CountedKmer<Word>* const begin = kmer_batch_.data();
     CountedKmer<Word>* end = begin;
     for (const auto& [item, copies] : items) {
-      end = item.template expand<Counted>(length, copies * item.weight(), end);
+      end = item.template expand<Counted>(length, copies, end);
       if (end - begin >= batch_size) {
         kmers_.add({begin, end});
         end = begin;

@@ -1,5 +1,6 @@
-// Keeps items in many buckets that all grow at once, without ever moving them. When its memory is
-// full, it gives up its highest buckets to make room for the others.
+// Keeps items in many buckets that all grow at once. When its memory is full, it gives up its
+// highest bucket. From then on it first has the others squeezed, and gives up more only if that no
+// longer pays. See journal/371-squeezing-buckets.md.
 #pragma once
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "dna/kmer.hpp"
 #include "system/pages.hpp"
 
 namespace kmer {
@@ -29,6 +31,7 @@ class BucketStore {
   void grow_to(int buckets, std::size_t most_bytes) {
     tails_.resize(buckets);
     chunks_.resize(buckets);
+    squeezed_chunks_.resize(buckets);
     range_ = {0, buckets};
     most_chunks_ = most_bytes / chunk_bytes;
   }
@@ -44,10 +47,12 @@ class BucketStore {
     range_ = range;
   }
 
-  void add(int bucket, const T& item) {
+  /// `squeeze(bucket)` returns the distinct items of any bucket, each with its number of copies.
+  template <typename Squeeze>
+  void add(int bucket, const T& item, const Squeeze& squeeze) {
     Tail& tail = tails_[bucket];
     if (tail.next == tail.end) [[unlikely]] {
-      if (!extend(bucket)) return;
+      if (!extend(bucket, squeeze)) return;
     }
     // Too many buckets grow at once for the processor to foresee this.
     __builtin_prefetch(tail.next + 64 / sizeof(T), /*for writing*/ 1);
@@ -103,19 +108,50 @@ class BucketStore {
   };
 
   /// False if the bucket is out of range, as it may be by now.
-  [[gnu::noinline]] bool extend(int bucket) {
+  template <typename Squeeze>
+  [[gnu::noinline]] bool extend(int bucket, const Squeeze& squeeze) {
     while (range_.contains(bucket) && free_chunks_.empty()) {
       if (chunk_count_ < most_chunks_ || range_.size() == 1) {
         add_slab();
       } else {
-        empty(--range_.end);
+        squeeze_next(squeeze);
+        if (free_chunks_.empty()) empty(--range_.end);
       }
     }
     if (!range_.contains(bucket)) return false;
+    if (tails_[bucket].next == tails_[bucket].end) add_chunk(bucket);
+    return true;
+  }
+
+  void add_chunk(int bucket) {
     T* const chunk = chunks_[bucket].emplace_back(free_chunks_.back());
     free_chunks_.pop_back();
     tails_[bucket] = {chunk, chunk + chunk_items};
-    return true;
+  }
+
+  /// The buckets take turns, but for those that have not grown by half since their last.
+  template <typename Squeeze>
+  void squeeze_next(const Squeeze& squeeze) {
+    // Until a bucket is given up, roll_back() needs the items as they came.
+    if (range_.size() == std::ssize(tails_)) return;
+    for (int left = range_.size(); left > 0; --left) {
+      if (!range_.contains(++turn_)) turn_ = range_.begin;
+      if (2 * chunks_[turn_].size() <= 3 * squeezed_chunks_[turn_]) continue;
+      return replace(turn_, squeeze(turn_));
+    }
+  }
+
+  /// That takes no more items than the bucket had.
+  void replace(int bucket, std::span<const CountedKmer<T>> distinct) {
+    empty(bucket);
+    Tail& tail = tails_[bucket];
+    for (const auto& [item, copies] : distinct) {
+      item.for_copies(copies, [&](const T& scaled) {
+        if (tail.next == tail.end) add_chunk(bucket);
+        *tail.next++ = scaled;
+      });
+    }
+    squeezed_chunks_[bucket] = chunks_[bucket].size();
   }
 
   void add_slab() {
@@ -131,12 +167,16 @@ class BucketStore {
     const std::vector<T*> chunks = std::move(chunks_[bucket]);
     free_chunks_.insert(free_chunks_.end(), chunks.begin(), chunks.end());
     tails_[bucket] = {};
+    squeezed_chunks_[bucket] = 0;
   }
 
   BucketRange range_;
   std::vector<Tail> tails_;
   std::vector<Tail> marked_tails_;
   std::vector<std::vector<T*>> chunks_;
+  /// What each bucket had after it was last squeezed.
+  std::vector<std::size_t> squeezed_chunks_;
+  int turn_ = 0;
   std::vector<Pages> slabs_;
   std::vector<T*> free_chunks_;
   std::size_t chunk_count_ = 0;

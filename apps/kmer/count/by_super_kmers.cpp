@@ -14,11 +14,13 @@ namespace {
 
 /// One epoch. The last round is that of the compressed files.
 template <KmerWord Word>
-ReadTotals file_round(Team& team, Reads& reads, Filing<Word>& filing, int round) {
+ReadTotals file_round(Team& team, Reads& reads, Filing<Word>& filing, BucketCounter<Word>& counter,
+                      int round) {
   using Item = SuperKmer<Word>;
   BucketStore<Item>& buckets = filing.buckets();
+  const auto squeeze = [&](int bucket) { return counter.count_items(buckets, bucket); };
   auto epoch = begin_epoch<Item>(
-      team, [&](const Item& item, relay::Rank) { buckets.add(item.bucket(), item); });
+      team, [&](const Item& item, relay::Rank) { buckets.add(item.bucket(), item, squeeze); });
   const auto send = [&](relay::Rank rank, const Item& item) { epoch.send(rank, item); };
   RepeatFilter<Word, decltype(send)> filter{send};
 
@@ -67,7 +69,7 @@ Intake count_super_kmers(Team& team, Reads& reads, Filing<Word>& filing, std::ui
     team.move_to(Step::reading);
     reads.restart();
     for (int round = 0; round <= filing.plain_rounds(); ++round) {
-      const ReadTotals totals = file_round(team, reads, filing, round);
+      const ReadTotals totals = file_round(team, reads, filing, counter, round);
       if (intake.passes == 0) intake.add_own(totals);
     }
 

@@ -49,11 +49,8 @@ class RepeatFilter {
   };
 
   [[gnu::noinline]] void send_repeats(Slot& slot) {
-    for (int scale = 0; slot.repeats > 0; ++scale, slot.repeats /= 4) {
-      for (auto left = slot.repeats % 4; left > 0; --left) {
-        send_(slot.rank, slot.item.scaled(scale));
-      }
-    }
+    slot.item.for_copies(std::exchange(slot.repeats, 0),
+                         [&](const Item& scaled) { send_(slot.rank, scaled); });
   }
 
   Send send_;

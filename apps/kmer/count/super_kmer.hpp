@@ -33,8 +33,16 @@ class SuperKmer {
 
   /// How many copies it stands for.
   std::uint64_t weight() const { return std::uint64_t{1} << 2 * (header() >> scale_shift); }
-  /// Turns one copy into 4 to the power of `scale`.
-  SuperKmer scaled(int scale) const { return {first_, rest_ | Word(scale << scale_shift)}; }
+  SuperKmer one_copy() const { return {first_, rest_ & ~Word(max_scale << scale_shift)}; }
+
+  /// Of one copy. `take` gets the fewest items whose weights add up to `copies`.
+  template <typename Take>
+  void for_copies(std::uint64_t copies, Take take) const {
+    for (int scale = 0; copies > 0; ++scale, copies /= 4) {
+      for (; scale == max_scale ? copies > 0 : copies % 4 != 0; --copies)
+        take(SuperKmer{first_, rest_ | Word(scale << scale_shift)});
+    }
+  }
 
   /// The same for a super-k-mer and its reverse complement.
   SuperKmer on_lower_strand(int length) const {
