@@ -128,13 +128,14 @@ class Passes(RealReadsTest):
 
     def test_reads_that_never_repeat_take_many_passes_and_outlast_a_loss_in_a_later_one(self):
         generator = random.Random(1)
-        self.write("thin.fa", b">r\n" + generator.randbytes(6_000_000).translate(b"ACGT" * 64))
+        self.write("thin.fa", b">r\n" + generator.randbytes(12_000_000).translate(b"ACGT" * 64))
         self.write("both", "thin.fa\nin.fa\n")
         words = ("--min-count", 2, "--dump")
         self.kmer("count", "-k", 21, "@both", "--histo", "all", *words, "expected", "--sorted")
-        for flags in (("out.kff",), ("sorted", "--sorted"), ("out",)):
-            passes = self.count("--histo", "histo", *words, *flags, "--kill", "0@counting",
-                                reads="@both")
+        for processes, *flags in ((1, "out.kff"), (1, "sorted", "--sorted"),
+                                  (2, "out", "--kill", "0@counting")):
+            passes = self.count("--histo", "histo", *words, *flags, reads="@both",
+                                processes=processes)
             self.assertGreaterEqual(passes, 5)
             self.assertEqual(self.read("histo"), self.read("all"))
         for lines in (self.read_kff("out.kff"), self.lines("sorted"), sorted(self.lines("out"))):

@@ -2,6 +2,8 @@
 // If the buckets don't all fit the memory, the input is read again for those that were left out.
 #include <algorithm>
 #include <memory>
+#include <span>
+#include <vector>
 
 #include "count/bucket_counter.hpp"
 #include "count/counting.hpp"
@@ -11,6 +13,18 @@
 
 namespace kmer {
 namespace {
+
+/// Which runs a pass wants can't be foreseen, so nothing branches on it here.
+std::span<const Run> choose_runs(std::span<const Run> runs, const Partition& partition,
+                                 BucketRange wanted, std::span<Run> room) {
+  if (wanted.size() == partition.buckets_per_rank()) return runs;
+  std::size_t count = 0;
+  for (const Run& run : runs) {
+    room[count] = run;
+    count += wanted.contains(partition.home_of(run.minimizer).bucket) ? 1 : 0;
+  }
+  return room.first(count);
+}
 
 /// One epoch. The last round is that of the compressed files.
 template <KmerWord Word>
@@ -30,8 +44,9 @@ ReadTotals file_round(Team& team, Reads& reads, Filing<Word>& filing, BucketCoun
   const bool is_first_pass = wanted.begin == 0;
   const std::unique_ptr<Scanner> scanner =
       std::make_unique<Scanner>(k, filing.partition().minimizer_length(k));
+  std::vector<Run> room(TextBlock::capacity);
   const auto send_block = [&](const TextBlock& block) {
-    for (const Run& run : scanner->scan(block)) {
+    for (const Run& run : choose_runs(scanner->scan(block), filing.partition(), wanted, room)) {
       const Home home = filing.partition().home_of(run.minimizer);
       if (!wanted.contains(home.bucket) || (round < home.rounds_filed && is_first_pass)) continue;
       const int end = run.start + run.kmers;
