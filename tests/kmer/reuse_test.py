@@ -136,7 +136,8 @@ class Passes(RealReadsTest):
                                   (2, "out", "--kill", "0@counting")):
             passes = self.count("--histo", "histo", *words, *flags, reads="@both",
                                 processes=processes)
-            self.assertGreaterEqual(passes, 5)
+            # The drill strikes at the middle bucket, which is then past the first pass.
+            self.assertGreaterEqual(passes, 3)
             self.assertEqual(self.read("histo"), self.read("all"))
         for lines in (self.read_kff("out.kff"), self.lines("sorted"), sorted(self.lines("out"))):
             self.assert_same(lines, self.lines("expected"))
