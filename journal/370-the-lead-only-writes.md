@@ -30,3 +30,27 @@ On another such machine, whose host was often busy. These are the two quieter ru
 
 Rank 0 is spared from 16 processes on, where that gives the others at most a fifteenth more. That number was not tuned.
 Space is set aside only on ext4, the one file system that was measured.
+
+## Where it stands
+
+**The final code was not timed in turn with KMC, and k = 127 is unconfirmed:** it needs 1.68 s. All three series at that k were disturbed.
+With both changes, and the disk nudged every 32 MiB for today's 8, it took 1.43, 1.82 and 2.01 s. With 8 it took 2.13 to 3.52, in runs whose reading was 1.7 to 5 times as slow as usual.
+
+On the quiet machine, cef35c67 was 1.8 to 5.3 times as fast as KMC with KFF, in less memory, in one run each of k = 4, 5, 7, 9 to 15, 17 and 19.
+From two gzipped files it took 1.53, 2.46 and 2.51 s at k = 21, 63 and 127, and one run of KMC 8.46, 9.02 and 8.22.
+
+FastK 13b5f7e ran once, in turn with 77d20831, on 4 cores of a shared machine:
+
+| k | Histogram | KFF | FastK, without a table |
+|---|---|---|---|
+| 21 | 2.79 | 3.18 | 16.28 |
+| 31 | 2.06 | 2.79 | 17.51 |
+| 63 | 2.05 | 4.14 | 21.85 |
+| 127 | 1.65 | 3.65 | 15.45 |
+
+## What is left, in order
+
+1. Run `bench/kmer/compare kff -k 127` on a quiet machine.
+2. An unsorted dump in text occupies rank 0 too, and may gain from `occupies_lead`.
+3. Try `fallocate` on XFS.
+4. Unitigs against Cuttlefish.

@@ -29,3 +29,11 @@ Squeezing begins only after the first bucket has gone. Until then a loss may tak
 | And a pass chooses its runs without a branch | 3 | 13.0 |
 
 In two more pairs the last change saved 8% and 4% of the processor time.
+
+## What is left, in order
+
+1. **The 2 Gbases were not run again on 32 threads.** Use `-n 10 --max-memory 102M` against `kmc -m2 -w`.
+2. Input that would just fit when squeezed still takes two passes. One would do, if a loss then started afresh.
+3. Weights are powers of 4, so two or three copies save nothing.
+
+A trap: squeezing runs within an epoch, so it must not call `Team::tick()`.
