@@ -2,6 +2,8 @@
 // If the buckets don't all fit the memory, the input is read again for those that were left out.
 #include <algorithm>
 #include <memory>
+#include <span>
+#include <vector>
 
 #include "count/bucket_counter.hpp"
 #include "count/counting.hpp"
@@ -12,13 +14,27 @@
 namespace kmer {
 namespace {
 
+/// Which runs a pass wants can't be foreseen, so nothing branches on it here.
+std::span<const Run> choose_runs(std::span<const Run> runs, const Partition& partition,
+                                 BucketRange wanted, std::span<Run> room) {
+  if (wanted.size() == partition.buckets_per_rank()) return runs;
+  std::size_t count = 0;
+  for (const Run& run : runs) {
+    room[count] = run;
+    count += wanted.contains(partition.home_of(run.minimizer).bucket) ? 1 : 0;
+  }
+  return room.first(count);
+}
+
 /// One epoch. The last round is that of the compressed files.
 template <KmerWord Word>
-ReadTotals file_round(Team& team, Reads& reads, Filing<Word>& filing, int round) {
+ReadTotals file_round(Team& team, Reads& reads, Filing<Word>& filing, BucketCounter<Word>& counter,
+                      int round) {
   using Item = SuperKmer<Word>;
   BucketStore<Item>& buckets = filing.buckets();
+  const auto squeeze = [&](int bucket) { return counter.count_items(buckets, bucket); };
   auto epoch = begin_epoch<Item>(
-      team, [&](const Item& item, relay::Rank) { buckets.add(item.bucket(), item); });
+      team, [&](const Item& item, relay::Rank) { buckets.add(item.bucket(), item, squeeze); });
   const auto send = [&](relay::Rank rank, const Item& item) { epoch.send(rank, item); };
   RepeatFilter<Word, decltype(send)> filter{send};
 
@@ -28,8 +44,9 @@ ReadTotals file_round(Team& team, Reads& reads, Filing<Word>& filing, int round)
   const bool is_first_pass = wanted.begin == 0;
   const std::unique_ptr<Scanner> scanner =
       std::make_unique<Scanner>(k, filing.partition().minimizer_length(k));
+  std::vector<Run> room(TextBlock::capacity);
   const auto send_block = [&](const TextBlock& block) {
-    for (const Run& run : scanner->scan(block)) {
+    for (const Run& run : choose_runs(scanner->scan(block), filing.partition(), wanted, room)) {
       const Home home = filing.partition().home_of(run.minimizer);
       if (!wanted.contains(home.bucket) || (round < home.rounds_filed && is_first_pass)) continue;
       const int end = run.start + run.kmers;
@@ -57,14 +74,17 @@ ReadTotals file_round(Team& team, Reads& reads, Filing<Word>& filing, int round)
 template <KmerWord Word>
 Intake count_super_kmers(Team& team, Reads& reads, Filing<Word>& filing, std::uint64_t most_bytes,
                          const CountsHandler<Word>& handler) {
-  filing.open(team, reads, most_bytes);
+  // See journal/370-the-lead-only-writes.md.
+  constexpr int least_ranks_to_spare_one = 16;
+  filing.open(team, reads, most_bytes,
+              handler.occupies_lead && team.size() >= least_ranks_to_spare_one);
   Intake intake{.resumed_items = filing.buckets().item_count(), .passes = 0};
   BucketCounter<Word> counter{team, reads.k(), reads.strands()};
   do {
     team.move_to(Step::reading);
     reads.restart();
     for (int round = 0; round <= filing.plain_rounds(); ++round) {
-      const ReadTotals totals = file_round(team, reads, filing, round);
+      const ReadTotals totals = file_round(team, reads, filing, counter, round);
       if (intake.passes == 0) intake.add_own(totals);
     }
 

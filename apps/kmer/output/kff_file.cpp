@@ -3,7 +3,6 @@
 #include <bit>
 #include <initializer_list>
 #include <string>
-#include <utility>
 
 namespace kmer {
 namespace {
@@ -32,8 +31,7 @@ int kff_count_bytes(const Settings& settings) {
   return static_cast<int>(std::bit_width(settings.max_count) + 7) / 8;
 }
 
-KffFile::KffFile(Write write, const Settings& settings)
-    : write_(std::move(write)), settings_(settings) {
+KffFile::KffFile(OutputFile& file, const Settings& settings) : file_(file), settings_(settings) {
   constexpr char codes_of_acgt = 0b00'01'10'11;
   constexpr char are_unique = 1;
   const char are_canonical = settings.strands == Strands::both ? 1 : 0;
@@ -49,6 +47,7 @@ std::uint64_t KffFile::add_section(std::uint64_t records) {
   append_section('r' + big_endian(records));
   const std::uint64_t offset = end_;
   end_ += records * ((settings_.k + 3) / 4 + kff_count_bytes(settings_));
+  file_.expect(offset, end_ - offset);
   return offset;
 }
 
@@ -71,7 +70,7 @@ void KffFile::finish() {
 }
 
 void KffFile::append(std::string_view bytes) {
-  write_(end_, bytes);
+  file_.write_at(end_, bytes);
   end_ += bytes.size();
 }
 

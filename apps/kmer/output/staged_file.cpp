@@ -2,15 +2,16 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <poll.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
 #include <cerrno>
-#include <chrono>
 #include <csignal>
 #include <iterator>
 #include <random>
@@ -188,6 +189,14 @@ File StagedFile::open_staging_file(const std::string& name) {
   return {descriptor, name};
 }
 
+/// That spares ext4 a third of the work of writing. Elsewhere it may cost: Btrfs would not compress
+/// those bytes, and NFS would ask its server. A full disk is left for the writes to report.
+void StagedFile::expect(std::uint64_t offset, std::uint64_t bytes) {
+  struct statfs system {};
+  if (::fstatfs(file_.descriptor(), &system) != 0 || system.f_type != EXT4_SUPER_MAGIC) return;
+  ::fallocate(file_.descriptor(), 0, static_cast<off_t>(offset), static_cast<off_t>(bytes));
+}
+
 void StagedFile::write_at(std::uint64_t offset, std::string_view bytes) {
   file_.write_at(offset, bytes);
   size_ = std::max(size_, offset + bytes.size());
@@ -195,11 +204,8 @@ void StagedFile::write_at(std::uint64_t offset, std::string_view bytes) {
   constexpr std::uint64_t bytes_per_nudge = 8 << 20;
   unflushed_bytes_ += bytes.size();
   if (unflushed_bytes_ < bytes_per_nudge) return;
-  if (nudge_.valid() && nudge_.wait_for(std::chrono::seconds{0}) == std::future_status::timeout)
-    return;
   unflushed_bytes_ = 0;
-  nudge_ =
-      std::async([this] { ::sync_file_range(file_.descriptor(), 0, 0, SYNC_FILE_RANGE_WRITE); });
+  ::sync_file_range(file_.descriptor(), 0, 0, SYNC_FILE_RANGE_WRITE);
 }
 
 void StagedFile::sync() const {

@@ -6,7 +6,6 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <future>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -30,6 +29,7 @@ class StagedFile final : public OutputFile {
   StagedFile& operator=(const StagedFile&) = delete;
   ~StagedFile() override;
 
+  void expect(std::uint64_t offset, std::uint64_t bytes) override;
   void write_at(std::uint64_t offset, std::string_view bytes) override;
   std::uint64_t size() const override { return size_; }
   const File& file() const { return file_; }
@@ -64,8 +64,6 @@ class StagedFile final : public OutputFile {
   File file_;
   std::uint64_t size_ = 0;
   std::uint64_t unflushed_bytes_ = 0;
-  /// Hands what has been written to the disk, which takes as long as writing it did.
-  std::future<void> nudge_;
   /// Of the hidden name. Empty until announce().
   std::string tag_;
   /// Their tags.
