@@ -30,14 +30,19 @@ std::set<Borders> partitions(const Lineup& lineup, int max_neighbours, int max_i
   const auto is_too_narrow = [&](int width) {
     return lineup.size() / widest_group / width > max_neighbours + 1;
   };
+  // So they would if no group is wider than this. Those partitions take the longest to cut.
+  const auto are_too_many = [&](int widest) {
+    return lineup.size() / widest / widest > max_neighbours + 1;
+  };
 
   std::set<Borders> found;
   for (const int min_width : widths) {
     if (is_too_narrow(2 * min_width)) continue;
-    found.insert(lineup.cut_evenly(min_width));
+    if (!are_too_many(2 * min_width)) found.insert(lineup.cut_evenly(min_width));
     for (const int max_width : widths) {
       if (max_width < min_width) continue;
-      found.insert(lineup.cut_by_node(min_width, max_width));
+      if (!are_too_many(std::max(max_width, 2 * min_width)))
+        found.insert(lineup.cut_by_node(min_width, max_width));
       if (max_width >= widest_node) break;
     }
   }

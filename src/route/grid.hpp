@@ -34,10 +34,11 @@ struct LinkCount {
   int total = 0;
   /// Those to processes on its node, itself included. The rest are TCP.
   int on_node = 0;
-  bool to_itself = false;
+  /// 1 or 0. With a bool, each return of this struct stalls the planner.
+  int to_itself = 0;
 
   int over_network() const { return total - on_node; }
-  int to_others() const { return total - (to_itself ? 1 : 0); }
+  int to_others() const { return total - to_itself; }
 };
 
 class Grid {
