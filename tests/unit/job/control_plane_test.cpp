@@ -354,6 +354,23 @@ TEST_F(TurnedAwayAt30s, InSilenceFromTheEndOfAPauseHasTheWholeTimeout) {
   EXPECT_TRUE(is_reported_within(4s, [] {}));
 }
 
+class TurnedAwayAmong500Nodes : public TurnedAwayAt30s {
+ protected:
+  TurnedAwayAmong500Nodes() {
+    std::vector<Member> members = roster.members;
+    for (Rank rank = 2; rank < 500; ++rank) members.emplace_back(member(rank)).node_key = rank;
+    roster = Roster::first(roster.id, std::move(members));
+  }
+};
+
+TEST_F(TurnedAwayAmong500Nodes, ASlowHandshakeTroublesNoAgentAndSilenceIsStillADeadLink) {
+  is_peer_running = true;
+  EXPECT_FALSE(is_reported_within(1500ms, [] {}));
+  EXPECT_EQ(times_emptied, 0U);
+  EXPECT_FALSE(is_reported_within(28500ms, [] {}));
+  EXPECT_TRUE(is_reported_within(4s, [] {}));
+}
+
 TEST_F(TurnedAway, InSilenceBeforeAPauseIsNotHeldAgainstThePeerWhenTheJobHalts) {
   is_peer_running = true;
   EXPECT_FALSE(is_reported_within(timeout, [] {}));
