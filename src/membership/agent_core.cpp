@@ -320,6 +320,8 @@ void AgentCore::enter(Roster next, Time now, std::optional<Succession> successio
     for (const int agent : membership_->known().dead.ranks())
       dead.push_back(electorate().id_of(agent));
     close_generation(ranks);
+  } else if (roster()) {
+    leaving_.note_unmet_members();
   }
   lineage_.advance(std::move(next), std::move(succession));
   mesh_.set_members(electorate().list());

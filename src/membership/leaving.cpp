@@ -4,6 +4,12 @@
 
 namespace relay {
 
+void Leaving::note_unmet_members() {
+  for (const AgentAddress& agent : context_.roster().agents) {
+    if (!context_.mesh.has_met(agent.id)) unmet_.insert(agent.id);
+  }
+}
+
 void Leaving::begin(Time now) {
   if (farewell_) return;
   for (const auto& [incarnation, process] : context_.processes)
@@ -65,6 +71,8 @@ bool Leaving::is_over(const std::map<AgentId, Time>& dropped_early) const {
     // The job did not wait out its silence, and so neither does the farewell.
     if (dropped_early.contains(peer) &&
         (status.is_late || status.answered_at < dropped_early.at(peer)))
+      return true;
+    if (unmet_.contains(peer) && !status.is_connected && !context_.electorate().number_of(peer))
       return true;
     // A distant one may have ended long ago, and has had the farewell or has no need of it.
     return status.is_told || status.has_closed || status.is_absent() ||

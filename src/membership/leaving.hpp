@@ -1,6 +1,8 @@
 // An agent's own farewell: whom it tells, and when it may end.
 #pragma once
 
+#include <set>
+
 #include "membership/agent_context.hpp"
 #include "membership/farewell_relay.hpp"
 
@@ -12,6 +14,9 @@ class Leaving {
   Leaving(const AgentContext& context, FarewellRelay& farewells)
       : context_(context), farewells_(farewells) {}
 
+  /// Call before an applicant goes on to the next generation. It can't see the death of a member
+  /// that it never had a connection with, such as the one that it replaces.
+  void note_unmet_members();
   /// Any process that is still here is lost.
   void begin(Time now);
   bool has_begun() const { return farewell_.has_value(); }
@@ -27,6 +32,8 @@ class Leaving {
 
   AgentContext context_;
   FarewellRelay& farewells_;
+  /// Unless they are members or connected, nobody waits for these.
+  std::set<AgentId> unmet_;
   /// Once it leaves.
   std::optional<Farewell> farewell_;
   /// Until another has passed it on, it tells nobody itself.

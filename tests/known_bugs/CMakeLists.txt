@@ -47,7 +47,6 @@ add_known_bug_script(352 hosts/heavy_loss_names_a_host.sh)
 add_known_bug_script(424 launcher/wrapped_rank_is_stopped_by_the_terminal.sh)
 add_known_bug_script(463 launcher/pause_limit_of_the_host_before.sh)
 add_known_bug_script(530 launcher/agent_of_a_killed_start_answers.sh)
-add_known_bug_script(702 launcher/rejoined_launcher_ends_late.sh)
 add_known_bug_script(520 state/struct_in_a_lambda.sh)
 set_tests_properties(known_bugs.65-many_agents_told_late
                      PROPERTIES RUN_SERIAL ON)

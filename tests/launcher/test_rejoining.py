@@ -130,6 +130,20 @@ class NodeZero(ThreePairs):
         self.assertGreater(time.monotonic() - began, 0.7)
 
 
+class Successor(ThreePairs):
+    def launch(self, node, count=2, **place):
+        return super().launch(node, count, RELAY_TIMEOUT_S="10000", **place)
+
+    def test_it_ends_with_its_job_and_does_not_wait_for_the_one_that_it_replaced(self):
+        self.start_job()
+        self.kill_launcher(2)
+        self.tell([0, 1], "await-failure")
+        self.assert_applies(self.launch(2), 2, generation=0)
+        self.regroup_nodes([0, 1, 2], 1, new=[2])
+        self.tell([0, 1, 2], "exit 0")
+        self.assertEqual([launcher.finish() for launcher in self.launchers], [0, 0, 0])
+
+
 class RealProgram(LauncherTest):
     # The launchers of one job have the same command.
     until = time.time() + 10000
