@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "collectives/tree_exchange.hpp"
-#include "conveyor/light_traffic.hpp"
 #include "os/text.hpp"
 
 namespace relay {
@@ -19,11 +18,6 @@ using detail::CollectiveKind;
 
 /// Where sizes may differ, it comes before each process's bytes in a gather.
 using Length = std::uint64_t;
-
-std::unique_ptr<TreeExchange> make_exchange(const Job& job, const ConveyorOptions& options) {
-  const LightTraffic light;
-  return std::make_unique<TreeExchange>(job, options);
-}
 
 void append(Bytes& bytes, std::span<const std::byte> more) {
   bytes.insert(bytes.end(), more.begin(), more.end());
@@ -136,7 +130,7 @@ std::vector<std::span<const std::byte>> detail::split_by_rank(std::span<const st
 }
 
 Collectives::Collectives(const Job& job, const ConveyorOptions& options)
-    : exchange_(make_exchange(job, options)) {}
+    : exchange_(std::make_unique<TreeExchange>(job, options)) {}
 
 Collectives::Collectives(Collectives&& other) noexcept = default;
 Collectives& Collectives::operator=(Collectives&& other) noexcept = default;

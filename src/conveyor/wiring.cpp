@@ -1,6 +1,5 @@
 #include "conveyor/wiring.hpp"
 
-#include "conveyor/light_traffic.hpp"
 #include "gateway/loopback_link.hpp"
 #include "link/footprint.hpp"
 #include "link/lane_link.hpp"
@@ -258,9 +257,7 @@ std::shared_ptr<const Doorbell> Wiring::meet_neighbour(LinkId id) {
   if (id.peer == generation_.self) return nullptr;
   LinkParts parts = std::move(parts_->at({first_alike(id.hop), id.peer}));
   if (id.hop == first_alike(id.hop)) {
-    mappings_[id] = std::make_shared<os::Mapping>(LightTraffic::is_expected()
-                                                      ? os::Mapping::on_demand(parts.pool)
-                                                      : os::Mapping::shared(parts.pool));
+    mappings_[id] = std::make_shared<os::Mapping>(os::Mapping::shared(parts.pool));
   }
   return process_.doorbell_of(generation_.roster.members[id.peer], parts);
 }

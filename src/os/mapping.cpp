@@ -116,11 +116,6 @@ Mapping Mapping::shared(const Descriptor& memory) {
                  PROT_READ | PROT_WRITE);
 }
 
-Mapping Mapping::on_demand(const Descriptor& memory) {
-  return aligned(size_of_shared_memory(memory), MAP_SHARED, memory.number(),
-                 PROT_READ | PROT_WRITE);
-}
-
 Mapping Mapping::for_reading(const Descriptor& memory) {
   return aligned(size_of_shared_memory(memory), MAP_SHARED, memory.number(), PROT_READ);
 }

@@ -35,8 +35,6 @@ class Mapping {
   /// Throws if the memory is not of this size.
   static Mapping shared(const Descriptor& memory, std::size_t bytes);
   static Mapping shared(const Descriptor& memory);
-  /// Mapped only as it is touched.
-  static Mapping on_demand(const Descriptor& memory);
   /// Read-only, and mapped only as it is read.
   static Mapping for_reading(const Descriptor& memory);
   /// On huge pages, as far as they fit inside it and the system gives them.
