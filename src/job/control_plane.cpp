@@ -8,6 +8,8 @@ namespace relay {
 namespace {
 
 constexpr Duration retry_after_shortage = 100ms;
+/// To a caller that waits for this process's roster it looks paused, so that must not last.
+constexpr int early_calls_per_timeout = 8;
 
 }  // namespace
 
@@ -114,6 +116,7 @@ void ControlPlane::enter(SharedRoster roster) {
     return;
   deadlock_watch_.reset();
   link_broker_.reset();
+  is_regrouping_ = false;
   generation_ =
       std::make_shared<Generation>(std::move(roster), rank, parts_.ledger_memory, on_cause_);
   // The agents know of no loss in it, and would look for one if they were given that as the reason.
@@ -164,6 +167,7 @@ void ControlPlane::report_pace(Time now) {
 
 void ControlPlane::ask_to_regroup(const RegroupRequest& request) {
   refusal_.reset();
+  is_regrouping_ = true;
   if (parts_.agent.channel) return tell_agent(request);
   generation_->ledger.rule({{Reason::regrouping, "a process called regroup()"}}, {});
   enter(SharedRoster{generation_->roster.to_roster().after({.news = request.news})});
@@ -190,6 +194,7 @@ void ControlPlane::leave(Time now, Leave notice) {
   deadlock_watch_.reset();
   link_broker_.reset();
   receptions_.clear();
+  early_callers_.clear();
 }
 
 bool ControlPlane::has_left(Time now) const {
@@ -202,6 +207,7 @@ void ControlPlane::answer_callers(Time now) {
   if (parts_.is_member && !generation_) return;
   for (Reception& reception : receptions_) {
     try {
+      answer_early_callers(now);
       for (Caller& caller : reception.step(now)) answer(std::move(caller), now);
       switchboard_.wake_by(reception.deadline());
     } catch (const os::Exhausted& error) {
@@ -215,6 +221,24 @@ void ControlPlane::answer_callers(Time now) {
     is_asked_about_queue_ = false;
     tell_agent(QueueEmptied{});
   }
+}
+
+void ControlPlane::answer_early_callers(Time now) {
+  const bool awaits_roster = is_regrouping_ && !refusal_;
+  while (!early_callers_.empty()) {
+    const Time until = early_callers_.front().until;
+    if (awaits_roster && now < until) return switchboard_.wake_by(until);
+    Caller caller = std::move(early_callers_.front().caller);
+    early_callers_.pop_front();
+    // A caller says nothing more before it is answered. One that has hung up will call again.
+    if (caller.channel->receive() || caller.channel->is_closed()) continue;
+    awaits_roster ? put_off(std::move(caller), now) : answer(std::move(caller), now);
+  }
+}
+
+void ControlPlane::put_off(Caller caller, Time now) {
+  tell(*caller.channel, Later{});
+  switchboard_.hang_up(std::move(caller.channel), now);
 }
 
 void ControlPlane::take_order(const Order& order, std::unique_ptr<Channel> channel) {
@@ -248,8 +272,10 @@ void ControlPlane::answer(Caller caller, Time now) {
   const Hello* const hello = message ? std::get_if<Hello>(&*message) : nullptr;
   if (hello == nullptr || hello->to != parts_.self.incarnation) return;
   if (!generation_ || hello->roster_id != generation_->roster.id) {
-    tell(*caller.channel, Later{});
-    return switchboard_.hang_up(std::move(caller.channel), now);
+    if (!is_regrouping_ || refusal_) return put_off(std::move(caller), now);
+    const Time until = now + switchboard_.timeouts.timeout / early_calls_per_timeout;
+    early_callers_.push_back({std::move(caller), until});
+    return switchboard_.wake_by(until);
   }
   const Rank rank = generation_->roster.rank_of(hello->from);
   if (rank == Roster::newcomer || rank == generation_->self) return;

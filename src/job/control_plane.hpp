@@ -52,6 +52,11 @@ class ControlPlane {
     bool awaits_drain = false;
   };
 
+  struct EarlyCaller {
+    Caller caller;
+    Time until;
+  };
+
   void hear_agent();
   void hear(const ToProcess& message);
   /// Does nothing unless this process is a member.
@@ -61,6 +66,8 @@ class ControlPlane {
   void report_pace(Time now);
   void answer_callers(Time now);
   void answer(Caller caller, Time now);
+  void answer_early_callers(Time now);
+  void put_off(Caller caller, Time now);
   void take_order(const Order& order, std::unique_ptr<Channel> channel);
   void answer_order(const OrderReply& reply);
 
@@ -73,6 +80,9 @@ class ControlPlane {
   std::optional<LinkBroker> link_broker_;
   std::optional<DeadlockWatch> deadlock_watch_;
   std::optional<std::string> refusal_;
+  bool is_regrouping_ = false;
+  /// They may have the next roster already, and each call again would cost a whole handshake.
+  std::list<EarlyCaller> early_callers_;
   bool is_asked_about_queue_ = false;
   /// Never in a job of one host.
   Time next_pace_ = never;

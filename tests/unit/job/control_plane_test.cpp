@@ -501,6 +501,24 @@ TEST_F(ControlPlaneTest, ACallerOfAnotherGenerationIsNotAccepted) {
   EXPECT_TRUE(std::holds_alternative<Later>(run(call(Purpose::link, roster.id + 1).get()).value()));
 }
 
+TEST_F(ControlPlaneTest, InARegroupACallerOfTheNextGenerationNeedNotCallAgain) {
+  hear(PackedRoster{roster});
+  plane.ask_to_regroup({});
+  const Roster next = roster.after({});
+  const auto caller = call(Purpose::link, next.id);
+  EXPECT_FALSE(run(caller.get(), 7));
+  hear(PackedRoster{next});
+  order_link();
+  EXPECT_TRUE(std::holds_alternative<Accepted>(run(caller.get()).value()));
+}
+
+TEST_F(ControlPlaneTest, InARegroupThatLastsACallerIsPutOff) {
+  hear(PackedRoster{roster});
+  plane.ask_to_regroup({});
+  const auto caller = call(Purpose::link, roster.id + 1);
+  EXPECT_TRUE(std::holds_alternative<Later>(run(caller.get(), 20).value()));
+}
+
 TEST_F(ControlPlaneTest, IgnoresARosterWithoutItselfAndARulingOnStrangers) {
   hear(PackedRoster{roster.after({test::set_of({0})})});
   EXPECT_FALSE(plane.generation());
