@@ -20,7 +20,7 @@ The first whole version is commit d4a1f91, tagged `baseline`. Later versions are
 | Python | [batches, turns and leaving](54-python.md), [rules, not guesses](97-python-takes-rules-not-guesses.md) |
 | Real machines | [toward a thousand](320-a-thousand-real-machines.md) |
 | Documents | [a manual, not a record](310-a-manual-not-a-record.md) |
-| Scale | [what broke](40-scale.md), [what a start costs](300-what-a-start-costs.md), [one roster a node](301-one-roster-a-node.md), [domains and interfaces](302-domains-and-interfaces.md) |
+| Scale | [what broke](40-scale.md), [what a start costs](300-what-a-start-costs.md), [one roster a node](301-one-roster-a-node.md), [domains and interfaces](302-domains-and-interfaces.md), [half the empty job](360-half-the-empty-job.md), [what a regroup costs](361-what-a-regroup-costs.md) |
 
 ## Independent checks
 
