@@ -1,5 +1,6 @@
 // For a conveyor that will use only a few of its links, such as that of the collectives.
 #pragma once
+#include <cstdlib>
 
 namespace relay {
 
@@ -7,7 +8,7 @@ namespace relay {
 /// touch them. The pages are allocated all the same. See journal/360-half-the-empty-job.md.
 class LightTraffic {
  public:
-  LightTraffic() { is_expected_ = true; }
+  LightTraffic() { is_expected_ = !std::getenv("TRIAL_FULL"); }
   ~LightTraffic() { is_expected_ = false; }
   LightTraffic(const LightTraffic&) = delete;
   LightTraffic& operator=(const LightTraffic&) = delete;
