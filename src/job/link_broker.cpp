@@ -244,7 +244,7 @@ void LinkBroker::count_neglect(Rank peer, Call& call, Duration waited, Time now)
   if (!neglect.shown_of) {
     const Duration first =
         std::max(longest_wait_to_ask, generation_.shape.node_count() * wait_to_ask_per_node);
-    const Duration rare = neglect.first_count ? neglect.pending / 4 : first;
+    const Duration rare = neglect.first_count ? neglect.pending / 4 : std::getenv("TRIAL_ASK") ? longest_wait_to_ask : first;
     wanted = std::max(wanted, std::min(rare, timeout() / 16));
   }
   if (neglect.since_query < wanted || std::exchange(call.awaits_queue_state, true)) return;
