@@ -20,8 +20,8 @@ These are single runs on a quiet Zen 3 of 32 cores, with the first change below.
 A node must shake hands once with every other. Two things added more handshakes just when those were slow:
 
 1. **A caller asked the callee's agent about any handshake that took half a second.** In a sparse mesh those two agents must first connect.
-   Among many nodes the first question now waits longer: 20 ms a node, and at most a sixteenth of the timeout. So a path that passes no challenge
-   is found up to 1.4 s later at the default timeout. Up to 25 nodes nothing changes.
+   Among more than 100 nodes the first question now waits 2 s, and at most a sixteenth of the timeout. So a path that passes no challenge
+   is found up to 1.4 s later at the default timeout. Smaller jobs are promised their news sooner, and do not change.
 2. **A process that had no new roster yet told callers to try later,** after a whole handshake. They did, from 2 ms on, and so kept its agent from the core.
    While it waits in `regroup()` it now keeps such a caller, for up to an eighth of the timeout. To leave them in the queue, as at the start, would also have silenced `relay status`.
 
