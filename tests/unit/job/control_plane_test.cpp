@@ -354,6 +354,23 @@ TEST_F(TurnedAwayAt30s, InSilenceFromTheEndOfAPauseHasTheWholeTimeout) {
   EXPECT_TRUE(is_reported_within(4s, [] {}));
 }
 
+class TurnedAwayAmong500Nodes : public TurnedAwayAt30s {
+ protected:
+  TurnedAwayAmong500Nodes() {
+    std::vector<Member> members = roster.members;
+    for (Rank rank = 2; rank < 500; ++rank) members.emplace_back(member(rank)).node_key = rank;
+    roster = Roster::first(roster.id, std::move(members));
+  }
+};
+
+TEST_F(TurnedAwayAmong500Nodes, ASlowHandshakeTroublesNoAgentAndSilenceIsStillADeadLink) {
+  is_peer_running = true;
+  EXPECT_FALSE(is_reported_within(1500ms, [] {}));
+  EXPECT_EQ(times_emptied, 0U);
+  EXPECT_FALSE(is_reported_within(28500ms, [] {}));
+  EXPECT_TRUE(is_reported_within(4s, [] {}));
+}
+
 TEST_F(TurnedAway, InSilenceBeforeAPauseIsNotHeldAgainstThePeerWhenTheJobHalts) {
   is_peer_running = true;
   EXPECT_FALSE(is_reported_within(timeout, [] {}));
@@ -482,6 +499,24 @@ TEST_F(ControlPlaneTest, AConnectionServesOnlyThePurposeThatItWasMadeFor) {
 TEST_F(ControlPlaneTest, ACallerOfAnotherGenerationIsNotAccepted) {
   hear(PackedRoster{roster});
   EXPECT_TRUE(std::holds_alternative<Later>(run(call(Purpose::link, roster.id + 1).get()).value()));
+}
+
+TEST_F(ControlPlaneTest, InARegroupACallerOfTheNextGenerationNeedNotCallAgain) {
+  hear(PackedRoster{roster});
+  plane.ask_to_regroup({});
+  const Roster next = roster.after({});
+  const auto caller = call(Purpose::link, next.id);
+  EXPECT_FALSE(run(caller.get(), 7));
+  hear(PackedRoster{next});
+  order_link();
+  EXPECT_TRUE(std::holds_alternative<Accepted>(run(caller.get()).value()));
+}
+
+TEST_F(ControlPlaneTest, InARegroupThatLastsACallerIsPutOff) {
+  hear(PackedRoster{roster});
+  plane.ask_to_regroup({});
+  const auto caller = call(Purpose::link, roster.id + 1);
+  EXPECT_TRUE(std::holds_alternative<Later>(run(caller.get(), 20).value()));
 }
 
 TEST_F(ControlPlaneTest, IgnoresARosterWithoutItselfAndARulingOnStrangers) {
