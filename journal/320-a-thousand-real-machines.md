@@ -15,7 +15,7 @@ No more than 500 machines could be had on the day, so the second question is put
 
 ## The answers
 
-Machines had one core each, for 16 processes and a tunnel. These are single runs in seconds, and [the records](../bench/results/scaling/272-and-500.jsonl) have the rest.
+Machines had one core each, for 16 processes and a tunnel. These are single runs in seconds, and [the records](../bench/results/scaling/earlier/272-and-500.jsonl) have the rest.
 
 | | 272 machines, b3cc6136 | 500 machines, 51e421e0 | Wanted |
 |---|---|---|---|

@@ -15,3 +15,28 @@ Then, on the final code:
 5. What share of a link of 160 Mbit/s does Relay use, and how long is an empty epoch? It was 51 ms.
 6. What do a destroyed machine and five with notice cost a phase of about 35 s? The floor is 1.45 times.
 7. On the most machines that can be had: is the record of a kill right when none of it is lost, and is the regroup still 7 s?
+
+## The first run
+
+This is cef35c67 on 256 machines of one core, for 41 core-hours. Every run verified, and [the records](../bench/results/scaling/earlier/one-a-machine.jsonl) have the rest.
+
+| One process a machine | MB/s a node |
+|---|---|
+| Raw TCP, before, between and after | 29.3, 45.9, 35.7 |
+| **8 MiB, one crossing: the default** | **8.0** |
+| 8 MiB, two crossings | 7.4 |
+| 16 MiB | 13.1 |
+| 32 MiB | 22.9 |
+| 64 MiB | 26.4, 26.2 |
+| 128 MiB | 29.9 |
+| For comparison, 16 processes of 8 MiB | 30.6 |
+
+**We had blamed the second crossing for 0.21 of raw TCP, and were wrong.** [Saving it](240-crossings-or-neighbours.md) gained 8%. What counts is a node's memory for each
+other node, since that sets the length of a burst and what can be under way. With the 128 MiB that sixteen processes have together, one is as fast as they are.
+The manual had advised `RELAY_HOPS=2` as an alternative to more memory, which it is not.
+
+The options were a default that grows for a lone process, or 8 MiB and advice. We kept 8 MiB, which is what users were promised. The larger default would
+also apply to each container, and to emulated nodes: at 100 x 1 on one busy machine, 64 MiB took a tiny job from 13 to 52 MiB a process and from 1.2 to 7.7 s. A thousand
+emulated nodes would open a million connections. So **the floor of 0.5 holds from 32 MiB on, and is missed at the default**, where it is 0.22.
+
+The count of 25 Gbases took 17.2 s and was right. The fullest process of a phase held 7.3 MiB, without the benchmark's table. An empty epoch took 24.2 ms.

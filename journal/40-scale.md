@@ -2,7 +2,7 @@
 
 A minute on 1,000 machines costs 17 core-hours, so the runs were scripted (`bench/scale`) and
 rehearsed first: in the simulator, emulated on one machine, and on 32 one-core machines.
-[The results](../bench/results/scaling/README.md) have the figures.
+[The results](../bench/results/scaling/earlier/README.md) have the figures.
 
 On one shared machine of 32 cores, 4,096 processes as 256 nodes made their first push after 6.2 s
 and finished a verified phase. 9,984 as 624 nodes, tried once, had not finished a small phase when

@@ -34,7 +34,7 @@ them from `State::run`, and the documents say when to prefer that.
 ## What a loss costs
 
 Seconds for the main job, in turn, and all verified. Each row is one pass of `bench/scale/run.py`.
-[resume.jsonl](../bench/results/scaling/resume.jsonl) has the records of the real machines.
+[resume.jsonl](../bench/results/scaling/earlier/resume.jsonl) has the records of the real machines.
 
 | | Commit | Plain | `--resume` | Killed at about 50% | Killed at about 90% |
 |---|---|---|---|---|---|

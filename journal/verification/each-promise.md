@@ -38,7 +38,7 @@ for: exactly once, in order, no early `done`, and losses named while pauses only
 | P7: progress under any traffic; no conveyor stalls another | Floods at one target, and two conveyors with one neglected. Any hang is a finding | `cluster.Deadlock`, `cluster.Progress` | |
 | P7: `push` and `pull` never block; naps are bounded | The audit times every `advance` | `cluster.Sleep` | `push` and `pull` are not timed |
 | P8: an item arrives without more pushes or a close | A lone token laps the ranks, in both | `cluster.Progress`; `Porter` and `Gateway` on a virtual clock | The 100 ms, on a real clock |
-| P9: memory is bounded, the kernel's included | `long_pause`, `long_wait`, summed over each host | `cluster.memory`; [on 256 machines](../../bench/results/scaling/README.md) | |
+| P9: memory is bounded, the kernel's included | `long_pause`, `long_wait`, summed over each host | `cluster.memory`; [on 256 machines](../../bench/results/scaling/earlier/README.md) | |
 | P10: only the secret gets in; bad bytes do no harm | `impostor`, `strangers`, `damaged_frame` | `hostile`, `fuzz`, `Handshake`, `MessageMac`, `Frame` | The handshake has had [a review](#a-review-of-the-handshake), but not by a cryptographer |
 | P11: committed state is back whole, or all are told | Not by the audit or the soak, but by [the checks below](#checks-against-the-list-of-promises) | `state`, `fault.state-*`, `sim.state`; [real power loss](#committed-state) | Faults between real hosts; a directory on a network file system |
 
@@ -110,7 +110,7 @@ From [the guarantees](../../docs/guarantees.md#when-things-go-wrong) and [the re
 | `relay-chaos` notices a broken promise | [Fault tests](../../docs/chaos.md) | No | `fault`, with planted records |
 | Each way of installing works, without root | [Installing](../../docs/installing.md) | No | `packaging` |
 | The samples run, and the names in these pages exist | [The index](../../docs/README.md) | No | `docs` |
-| Rates, and 31 neighbours in 8 MiB at 4,096 processes | [README](../../README.md) | No | Measured: [performance](../../bench/results/compare/README.md), [scaling](../../bench/results/scaling/README.md). No test asserts a speed |
+| Rates, and 31 neighbours in 8 MiB at 4,096 processes | [README](../../README.md) | No | Measured: [performance](../../bench/results/compare/README.md), [scaling](../../bench/results/scaling/earlier/README.md). No test asserts a speed |
 
 ## Untested by anyone
 
