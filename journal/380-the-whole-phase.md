@@ -40,3 +40,8 @@ also apply to each container, and to emulated nodes: at 100 x 1 on one busy mach
 emulated nodes would open a million connections. So **the floor of 0.5 holds from 32 MiB on, and is missed at the default**, where it is 0.22.
 
 The count of 25 Gbases took 17.2 s and was right. The fullest process of a phase held 7.3 MiB, without the benchmark's table. An empty epoch took 24.2 ms.
+
+## Do quick retries harm a clean network?
+
+Written before the run. [Retrying after milliseconds](375-a-lossy-link-retries-sooner.md) was tried only between namespaces. On machines whose cores are stolen for tens of milliseconds,
+it might retry packets that were not lost, and slow the main job. We time it in turn with cef35c67 on 64 machines, and take it out if it loses.
