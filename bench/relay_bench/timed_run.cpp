@@ -1,5 +1,14 @@
 #include "relay_bench/timed_run.hpp"
 
+#include <sched.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+#include <fstream>
+#include <sstream>
+#include "../../src/os/trial.hpp"
+extern "C" char __executable_start;
+static std::string trial_log;
 #include <concepts>
 #include <variant>
 
@@ -58,7 +67,34 @@ class Runner {
       return settings_.spans ? probed.by_span(part) : probed.by_item(part);
     };
     time_epochs(conveyor, settings_, progress, result_,
-                [&] { return run_epoch(keys.take(items_per_epoch_)); });
+                [&] {
+      static int epoch = 0;
+      if (!std::getenv("X_EPOCHS")) return run_epoch(keys.take(items_per_epoch_));
+      static std::istringstream all{std::getenv("X_EPOCHS")};
+      trial::load();
+      for (int number, value; all >> number >> value && number >= 0;) trial::values[number] = value;
+      struct { unsigned size, policy; unsigned long flags; int nice; unsigned prio; unsigned long runtime, deadline, period; }
+          attr{48, unsigned(KNOB(0, BATCH, 0) ? 3 : 0), 0, 0, 0, KNOB(1, SLICE, 0) * 1000000UL, 0, 0};
+      syscall(SYS_sched_setattr, 0, &attr, 0);
+      std::ranges::fill(trial::counts, 0);
+      rusage a, z;
+      getrusage(RUSAGE_THREAD, &a);
+      const auto began = Clock::now();
+      const Tally got = run_epoch(keys.take(KNOB(2, ITEMS, items_per_epoch_)));
+      const auto ended = Clock::now();
+      getrusage(RUSAGE_THREAD, &z);
+      const auto counts = std::to_array(trial::counts);
+      Tally none;
+      wait_for_the_others(conveyor, none);
+      std::ostringstream o;
+      o << epoch << ' ' << getpid() << ' ' << (size_t)&__executable_start << ' ' << began.time_since_epoch().count() << ' '
+        << ended.time_since_epoch().count() << " sleep " << z.ru_nvcsw - a.ru_nvcsw << " preempt " << z.ru_nivcsw - a.ru_nivcsw;
+      for (int i = 0; i < 32; ++i) if (counts[i]) o << ' ' << i << ' ' << counts[i];
+      trial_log += o.str() + "\n";
+      if (epoch++ == 0) std::atexit([] { std::ofstream{std::getenv("X_LOG"), std::ios::app} << trial_log; });
+      wait_for_the_others(conveyor, none);
+      return got;
+    });
   }
 
   template <typename Pattern>

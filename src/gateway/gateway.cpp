@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include "os/trial.hpp"
 
 namespace relay {
 namespace {
@@ -87,6 +88,7 @@ void Gateway::set_time(Time now) {
 }
 
 Time Gateway::serve() {
+  COUNT(0, turn) += has_lanes();
   for (NetworkLink* const link : links_) {
     while (link->read_frame()) {
     }
@@ -166,7 +168,7 @@ Time Gateway::release_chains() {
   int soon_free = free;
   const int low_water = intake_ ? intake_->low_water() : sizes().pool / low_water_divisor;
   // Chains that leave together share their wake-ups, and give a lane's writer a long turn.
-  const int high_water = intake_ ? 2 * low_water : 0;
+  const int high_water = intake_ ? KNOB(11, HIGH, 20) * low_water / 10 : 0;
   NetworkLink* longest = nullptr;
   for (NetworkLink* const link : links_) {
     // Small bursts gain nothing from long chains, and keep the wire busy only if many links ask.

@@ -7,6 +7,7 @@
 
 #include "gateway/gateway.hpp"
 #include "link/runs.hpp"
+#include "os/trial.hpp"
 
 namespace relay {
 namespace {
@@ -189,13 +190,22 @@ bool NetworkLink::has_news() const {
   // A single block needs no request: standing credit comes back unasked.
   const bool must_ask = credit_ == 0 && told_backlog_ == 0 && backlog() > 1;
   // A receiver that knows what is being held back here will not hurry other links' items along.
-  const bool has_stream_begun = !told_has_more_ && has_more_ && blocks_held_back() > 0;
+  const bool has_stream_begun = !told_has_more_ && has_more_ && blocks_held_back() > 0 && KNOB(12, ANN, 1);
   const bool has_stream_ended = told_has_more_ && !has_more_ && backlog() == 0;
   return must_ask || has_stream_begun || has_stream_ended || is_grant_urgent_ ||
          gateway_.now() >= receipts_due() || credit_to_return() > 0;
 }
 
 void NetworkLink::transmit(int blocks) {
+  if (!gateway_.has_lanes()) ++COUNT(1, tree);
+  else if (blocks > 24) ++COUNT(2, long), COUNT(3, longB) += blocks;
+  else if (blocks > 2) ++COUNT(4, short), COUNT(5, shortB) += blocks;
+  else if (backlog() > blocks && told_backlog_ == 0) ++COUNT(6, ask);
+  else if (blocks > 0) ++COUNT(7, tiny);
+  else if (is_grant_urgent_) ++(peers_backlog_ ? COUNT(8, grant) : COUNT(9, standing));
+  else if (!told_has_more_ && has_more_) ++COUNT(10, begun);
+  else if (told_has_more_ && !has_more_) ++COUNT(11, ended);
+  else ++COUNT(12, other);
   if (blocks_asked_for() <= 0) grant(standing_owed());
   credit_ -= blocks;
   if (blocks > 0) {
@@ -312,6 +322,7 @@ bool NetworkLink::end_loans(int loans) {
 
 void NetworkLink::look_at_acknowledgements() {
   if (!needs_a_look()) return;
+  ++COUNT(14, outq);
   std::size_t bytes = stream_->unacknowledged_bytes();
   for (const std::span<std::byte> part : unwritten_) bytes += part.size();
 
@@ -454,6 +465,7 @@ bool NetworkLink::read_frame() {
 
 bool NetworkLink::read_parts() {
   if (!stream_->is_readable() || stream_->fault() != LinkFault::none) return false;
+  ++COUNT(13, recv);
   const std::size_t bytes = stream_->read(unread_);
   if (bytes == 0) return false;
   unread_ = skip(unread_, bytes);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 #include <utility>
+#include "os/trial.hpp"
 
 namespace relay {
 namespace {
@@ -116,7 +117,7 @@ void Waiter::disarm() {
 }
 
 bool Waiter::nap(const Call& call) {
-  Time until = call.now + std::min(shortest_nap_, call.max_nap);
+  Time until = call.now + std::min(shortest_nap_, call.max_nap * KNOB(13, NAP, 1));
   for (Client* const client : clients_) {
     if (has_moved(*client)) {
       stay_awake(call.now);
@@ -153,6 +154,7 @@ Duration Waiter::time_to_yield(const Call& call) const {
 /// Each return of the core finds the caches cold, so this looks at far less than a turn would.
 void Waiter::await_news(Time now, Time sleep_at, Time until) {
   for (; now < sleep_at; now = Clock::now()) {
+    ++COUNT(21, yield);
     std::this_thread::yield();
     if (poller_.wait(0s) || !doorbell_.is_armed()) return;
   }

@@ -1,6 +1,7 @@
 #include "link/lane_link.hpp"
 
 #include <utility>
+#include "os/trial.hpp"
 
 namespace relay {
 
@@ -14,6 +15,7 @@ std::span<std::byte> LaneLink::reserve() {
     if ((pool_.waiting(exit_).load() & own_bit()) != 0) return {};
     pool_.waiting(exit_) |= own_bit();
     is_waiting_ = true;
+    ++COUNT(18, dry);
     if (writer_) writer_->note_refusal();
     if (!pool_.is_refill_coming()) wake_gateway();
     if (!take_block()) return {};

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <new>
 #include <utility>
+#include "os/trial.hpp"
 
 namespace relay {
 namespace {
@@ -49,6 +50,7 @@ std::span<std::byte> SharedLink::reserve() {
   if (fault_ != LinkFault::none) return {};
   if (out_.block == nullptr && !take_block()) {
     if (out_.queue->waiting.load() == out_.blocks + 1) return {};
+    ++COUNT(19, full);
     out_.pool->wait_for_room(out_.place, out_.blocks);
     press_peer();
     if (!take_block()) return {};

@@ -7,6 +7,7 @@
 #include "os/text.hpp"
 #include "relay/base/error.hpp"
 #include "relay/base/window.hpp"
+#include "os/trial.hpp"
 
 namespace relay {
 namespace {
@@ -147,7 +148,7 @@ int SharedPool::count_stream(int change) {
 }
 
 bool SharedPool::take_pressing() {
-  return header_->is_pressed.load() && header_->is_pressed.exchange(false);
+  return header_->is_pressed.load() && header_->is_pressed.exchange(false) && ++COUNT(20, pressed);
 }
 
 /// The writer tries again after this, and wake_writers() looks only after freeing. So one of them

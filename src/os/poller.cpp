@@ -9,6 +9,7 @@
 #include <array>
 #include <cerrno>
 #include <span>
+#include "os/trial.hpp"
 
 namespace relay::os {
 namespace {
@@ -55,11 +56,13 @@ int Poller::take_events(Duration limit) {
   limit = std::clamp<Duration>(limit, 0s, 1h);
   std::array<epoll_event, events_at_once> events;
   int count = -1;
+  ++COUNT(16, poll);
   if (has_fine_timeouts_) {
     count = wait_finely(epoll_.number(), events, limit);
     has_fine_timeouts_ = count >= 0 || errno == EINTR;
   }
   if (!has_fine_timeouts_) count = wait_coarsely(epoll_.number(), events, limit);
+  COUNT(17, timeout) += count == 0 && limit > 0s;
   if (count < 0 && errno != EINTR) throw_system_error("wait for descriptors");
 
   for (const epoll_event& event : std::span{events}.first(std::max(count, 0))) {
@@ -97,6 +100,7 @@ Bell::Bell()
     : event_(Descriptor::checked(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "create a doorbell")) {}
 
 void Bell::ring() const {
+  ++COUNT(15, bell);
   ::eventfd_write(event_.number(), 1);
 }
 
