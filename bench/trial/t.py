@@ -17,7 +17,8 @@ parse = lambda t: dict(kv.split('=', 1) for kv in t.split(',') if kv)
 for variant in sys.argv[1:]:
     job, *epochs = variant.split(':')  # The job's settings, and then each epoch's.
     v = dict(n=256, p=16, i=1000000, f='', bin='build/bin') | parse(job)
-    es = [parse(e) for e in epochs]
+    es = [{'ITEMS': v['i']} | parse(e) for e in epochs]
+    if es: es[0]['ITEMS'] = int(es[0]['ITEMS']) - sum(int(e['ITEMS']) for e in es) % len(es)
     env = os.environ | {(k if k.startswith('RELAY') else 'X_K' + knobs[k]): x for k, x in v.items() if k.isupper()} | {'X_LOG': tmp}
     if es: env['X_EPOCHS'] = ' '.join(' '.join(f'{knobs[k]} {x}' for k, x in e.items() if k.isupper()) + ' -1 0' for e in es)
     items = [int(e.get('ITEMS', v['i'])) for e in es or [{}]]
