@@ -1,6 +1,8 @@
 #include "relay_bench/timed_run.hpp"
 
 #include <sched.h>
+#include <dlfcn.h>
+#include <sys/auxv.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -87,7 +89,7 @@ class Runner {
       Tally none;
       wait_for_the_others(conveyor, none);
       std::ostringstream o;
-      o << epoch << ' ' << getpid() << ' ' << (size_t)&__executable_start << ' ' << began.time_since_epoch().count() << ' '
+      o << epoch << ' ' << getpid() << ' ' << (size_t)&__executable_start << ',' << (size_t)dlsym(RTLD_DEFAULT, "memcpy") << ',' << getauxval(AT_SYSINFO_EHDR) << ' ' << began.time_since_epoch().count() << ' '
         << ended.time_since_epoch().count() << " sleep " << z.ru_nvcsw - a.ru_nvcsw << " preempt " << z.ru_nivcsw - a.ru_nivcsw;
       for (int i = 0; i < 32; ++i) if (counts[i]) o << ' ' << i << ' ' << counts[i];
       trial_log += o.str() + "\n";

@@ -13,6 +13,7 @@ root = os.path.dirname(os.path.abspath(__file__)) + '/../..'
 text = sp.run(['grep', '-rhE', 'KNOB|COUNT', root + '/src', root + '/bench/relay_bench'], capture_output=True, text=True).stdout
 knobs = {name: n for n, name in re.findall(r'KNOB\((\d+), (\w+)', text)}
 counters = dict(re.findall(r'COUNT\((\d+), (\w+)', text))
+libs = {}
 parse = lambda t: dict(kv.split('=', 1) for kv in t.split(',') if kv)
 for variant in sys.argv[1:]:
     job, *epochs = variant.split(':')  # The job's settings, and then each epoch's.
@@ -38,7 +39,7 @@ for variant in sys.argv[1:]:
     cs, base, t0, t1 = [collections.Counter() for _ in es], {}, [1 << 63] * len(es), [0] * len(es)
     for l in open(tmp):
         e, pid, b, a, z, *rest = l.split(); e = int(e)
-        base[int(pid)] = int(b); t0[e] = min(t0[e], int(a)); t1[e] = max(t1[e], int(z))
+        base[int(pid)], *libs[int(pid)] = map(int, b.split(',')); t0[e] = min(t0[e], int(a)); t1[e] = max(t1[e], int(z))
         for k, x in zip(rest[::2], rest[1::2]): cs[e][counters.get(k, k)] += int(x)
     hs, lines = [collections.Counter() for _ in es], [collections.Counter() for _ in es]
     for ip, pid, _, t in struct.iter_unpack('QIIQ', raw):
@@ -48,7 +49,7 @@ for variant in sys.argv[1:]:
         elif pid not in base: name = 'others'
         elif ip >> 63: name = 'k:' + kernel[1][bisect.bisect(kernel[0], ip) - 1][:22] if 'top' in es[e] else 'k:'
         elif 0 <= ip - base[pid] < user[0][-1]: name = names[bisect.bisect(user[0], ip - base[pid]) - 1]
-        else: name = 'libs'
+        else: name = 'memcpy' if 0 <= ip - libs[pid][0] < 2000 else 'vdso' if 0 <= ip - libs[pid][1] < 8192 else 'libs'
         hs[e][name] += 1
         if name in ('idle', 'pull_items', 'push_items'): lines[e][name, (t - t0[e]) * 20 // (t1[e] - t0[e])] += 1
     for e, h in enumerate(hs):

@@ -129,6 +129,7 @@ Holding SharedLink::send(std::size_t bytes, SendReason reason) {
                                                                : Holding::continued;
     }
   }
+  if (settings_.sends_in_batches) ++(reason == SendReason::full ? COUNT(22, pfull) : reason == SendReason::last ? COUNT(23, plast) : COUNT(24, pdue));
   press_peer();
   return Holding::nothing;
 }
