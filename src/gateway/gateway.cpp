@@ -221,7 +221,7 @@ Time Gateway::grant_credit() {
       link.grant(blocks);
       link.is_grant_urgent_ |= blocks > 0;
       // Bursts that cross share packets: this grant brings a request, and the peer's burst a grant.
-      if (blocks > 0 && 2 * link.blocks_held_back() >= sizes().burst) link.stop_holding_back();
+      if (blocks > 0 && KNOB(22, CROSS, 2) * link.blocks_held_back() >= sizes().burst) link.stop_holding_back();
     }
     next_to_grant_ = (next_to_grant_ + 1) % links_.size();
   }

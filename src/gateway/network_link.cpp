@@ -170,7 +170,7 @@ void NetworkLink::stop_holding_back() {
 }
 
 void NetworkLink::take_up_offer() {
-  if (offered_credit_ == 0 || short_chain_divisor * chain_.size() < gateway_.sizes().burst) return;
+  if (offered_credit_ == 0 || KNOB(20, UP, 4) * chain_.size() < gateway_.sizes().burst) return;
   if (due_blocks_ == 0) due_since_ = gateway_.now();
   due_blocks_ = std::max(due_blocks_, std::min(chain_.size(), credit_));
 }
@@ -246,7 +246,7 @@ void NetworkLink::append_frame(int blocks, bool is_last) {
       if ((index + 1 < blocks || !is_last) && !chain_.empty()) {
         const Block& next = chain_.front();
         if (next.next != nullptr) fetch(std::as_bytes(std::span{next.next, 1}));
-        fetch(next.payload);
+        fetch(next.payload.first(std::min<std::size_t>(next.payload.size(), KNOB(21, FETCH, 99999))));
       }
       encode(block);
     }

@@ -80,6 +80,7 @@ class LanePool {
   }
   Label& label_of(BlockNumber block) const { return labels_[block]; }
   int free_blocks() const;
+  int leaving() const;
   /// With no more than so many free, the gateway should send what it has.
   int low_water() const { return sizes_.shared_blocks() / KNOB(10, LOW, 6); }
   /// An exit to a hot or paused node leaves the others enough for bursts that are worth sending.

@@ -6,6 +6,7 @@
 
 #include "link/footprint.hpp"
 #include "os/streaming_copy.hpp"
+#include "os/trial.hpp"
 
 namespace relay {
 
@@ -45,6 +46,10 @@ std::span<std::byte> Stage::refill(std::byte* next) {
 void Stage::close(const std::byte* next) {
   // After a refill the rest begins on a line. Before one, the few records had better stay cached.
   const auto bytes = static_cast<std::size_t>(next - waiting_);
+  if (KNOB(15, TAIL, 0) && copied_bytes_ > 0) {
+    os::copy_past_cache(room_.data() + copied_bytes_, waiting_, round_up(bytes, line_bytes));
+    return os::order_copies();
+  }
   const std::size_t whole_lines_bytes = copied_bytes_ > 0 ? bytes / line_bytes * line_bytes : 0;
   std::byte* const rest = room_.data() + copied_bytes_;
   os::copy_past_cache(rest, waiting_, whole_lines_bytes);
