@@ -80,18 +80,22 @@ class Runner {
       syscall(SYS_sched_setattr, 0, &attr, 0);
       std::ranges::fill(trial::counts, 0);
       rusage a, z;
+      long ran[2]{}, waited[2]{};
+      if (job_.rank() < 16) std::ifstream{"/proc/thread-self/schedstat"} >> ran[0] >> waited[0];
       getrusage(RUSAGE_THREAD, &a);
       const auto began = Clock::now();
       const Tally got = run_epoch(keys.take(KNOB(2, ITEMS, items_per_epoch_)));
       const auto ended = Clock::now();
       getrusage(RUSAGE_THREAD, &z);
       const auto counts = std::to_array(trial::counts);
+      if (job_.rank() < 16) std::ifstream{"/proc/thread-self/schedstat"} >> ran[1] >> waited[1];
       Tally none;
       wait_for_the_others(conveyor, none);
       std::ostringstream o;
       o << epoch << ' ' << getpid() << ' ' << (size_t)&__executable_start << ',' << (size_t)dlsym(RTLD_DEFAULT, "memcpy") << ',' << getauxval(AT_SYSINFO_EHDR) << ' ' << began.time_since_epoch().count() << ' '
         << ended.time_since_epoch().count() << " sleep " << z.ru_nvcsw - a.ru_nvcsw << " preempt " << z.ru_nivcsw - a.ru_nivcsw;
       for (int i = 0; i < 32; ++i) if (counts[i]) o << ' ' << i << ' ' << counts[i];
+      if (job_.rank() == 0 || job_.rank() == 5) o << " @" << job_.rank() << ":run" << (ran[1] - ran[0]) / 1000000 << ",wait" << (waited[1] - waited[0]) / 1000000 << ",sl" << z.ru_nvcsw - a.ru_nvcsw << ",y" << counts[21] << " 1";
       trial_log += o.str() + "\n";
       if (epoch++ == 0) std::atexit([] { std::ofstream{std::getenv("X_LOG"), std::ios::app} << trial_log; });
       wait_for_the_others(conveyor, none);
@@ -131,14 +135,7 @@ TimedRun run_as_set(const relay::Job& job, const Settings& settings,
   if (settings.kmers > 0) return run_kmer_count(job, settings, seed);
   if (settings.batch > 0) return run_requests_and_replies(job, settings, seed);
   if (settings.close_early) return run_closed_early(job, settings, seed);
-  if (settings.combine && settings.work == WorkKind::count) {
-    return Runner<CountedUpdate, CountWork>{job, settings}.run(seed);
-  }
-  if (settings.combine) return Runner<CountedUpdate, TableWork>{job, settings}.run(seed);
-  if (settings.values == Values::one) return Runner<KmerUpdate, TableWork>{job, settings}.run(seed);
-  return visit_item_and_work(settings, [&]<typename Item, typename Work>() {
-    return Runner<Item, Work>{job, settings}.run(seed);
-  });
+  return Runner<Update<16>, TableWork>{job, settings}.run(seed);
 }
 
 }  // namespace

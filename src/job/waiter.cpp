@@ -148,14 +148,14 @@ Duration Waiter::time_to_yield(const Call& call) const {
   if (crowding_ == 1) return {};
   if (call.is_ending && crowding_ > most_yielders) return {};
   if (call.is_ending) return std::min(crowding_ * wave_time_per_process, longest_wave_time);
-  return call.is_held_up && short_naps_ >= naps_remembered / 2 ? short_nap : Duration{};
+  return call.is_held_up && short_naps_ >= naps_remembered / 2 ? KNOB(27, YUS, 1000) * 1us : Duration{};
 }
 
 /// Each return of the core finds the caches cold, so this looks at far less than a turn would.
 void Waiter::await_news(Time now, Time sleep_at, Time until) {
   for (; now < sleep_at; now = Clock::now()) {
     ++COUNT(21, yield);
-    std::this_thread::yield();
+    if (!KNOB(26, SPIN, 0)) std::this_thread::yield();
     if (poller_.wait(0s) || !doorbell_.is_armed()) return;
   }
   poller_.wait(now < until && doorbell_.fall_asleep() ? until - now : Duration{});

@@ -176,14 +176,14 @@ void SharedPool::free_block(std::size_t place) {
     free_[bit / bits_per_word] |= std::uint64_t{1} << bit % bits_per_word;
   }
   freed.store(nth + 1);
-  if (++freed_since_waking_ > shared_blocks_ / 4) wake_writers();
+  if (++freed_since_waking_ > shared_blocks_ / KNOB(25, WW, 4)) wake_writers();
 }
 
 void SharedPool::wake_writers() {
   if (std::exchange(freed_since_waking_, 0) == 0 || !header_->has_waiters.load()) return;
   // Each writer may be in the middle of a block.
   const bool is_empty = free_blocks() + queues_.size() >= shared_blocks_;
-  wake_waiters(/*wakes_all=*/is_empty);
+  wake_waiters(is_empty || KNOB(24, ALL, 0));
 }
 
 void SharedPool::wake_passed_over() {

@@ -20,6 +20,7 @@
 #include "os/mapping.hpp"
 #include "relay/base/options.hpp"
 #include "relay/base/rank.hpp"
+#include "os/trial.hpp"
 
 namespace relay {
 
@@ -88,7 +89,7 @@ class SharedPool {
     entry(place, nth) = static_cast<BlockNumber>(place);
   }
   bool take_shared_block(std::size_t place, std::uint64_t nth);
-  bool is_nearly_full() const { return free_blocks() <= shared_blocks_ / 8; }
+  bool is_nearly_full() const { return free_blocks() <= shared_blocks_ / KNOB(23, NEAR, 8); }
   /// Call after any change to a queue, and before ringing.
   void stir();
   /// Has the reader look at all its queues, once it has been woken.
