@@ -9,6 +9,7 @@
 #include "link/runs.hpp"
 #include "os/trial.hpp"
 
+extern long trial_ahead;
 namespace relay {
 namespace {
 
@@ -246,9 +247,11 @@ void NetworkLink::append_frame(int blocks, bool is_last) {
       if ((index + 1 < blocks || !is_last) && !chain_.empty()) {
         const Block& next = chain_.front();
         if (next.next != nullptr) fetch(std::as_bytes(std::span{next.next, 1}));
+        if (KNOB(21, FETCH, 1) == 0) trial_ahead = next.payload.data() - block.payload.data();
         fetch(next.payload.first(std::min<std::size_t>(next.payload.size(), KNOB(21, FETCH, 99999))));
       }
       encode(block);
+      trial_ahead = 384;
     }
     ++sent_blocks_;
     block.loan_end = header.wants_receipt && index + 1 == blocks ? sent_blocks_ : 0;

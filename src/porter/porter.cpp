@@ -5,6 +5,7 @@
 
 #include "link/footprint.hpp"
 #include "porter/sorting.hpp"
+#include "os/trial.hpp"
 
 namespace relay {
 namespace {
@@ -16,7 +17,7 @@ constexpr std::size_t turn_pulling_bytes = 128 << 10;
 
 /// Starts on the lines that the reader's own prefetch, some way ahead of it, will not ask for.
 void read_ahead(std::span<const std::byte> records) {
-  const std::size_t bytes = std::min(records.size(), detail::read_ahead_bytes);
+  const std::size_t bytes = std::min<std::size_t>(records.size(), KNOB(29, RA, 3072));
   for (std::size_t offset = 0; offset < bytes; offset += Stage::line_bytes) {
     __builtin_prefetch(&records[offset]);
   }
@@ -503,7 +504,7 @@ bool Porter::forward_link(std::size_t link, Porter& next) {
   for (auto records = peek(link); !records.empty(); records = peek(link)) {
     Moved moved;
     if (moved_bytes < turn_forwarding_bytes) {
-      read_ahead(records);
+      if (!gateway_ || KNOB(30, GRA, 1)) read_ahead(records);
       moved = sort_onto(next, records, cargo_, links_[link]->peeked_form(), routes_.turns[link]);
     }
     release(link, moved);

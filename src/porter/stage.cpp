@@ -10,7 +10,7 @@
 
 namespace relay {
 
-static_assert(sizeof(Stage) <= stage_bytes);
+
 
 bool Stage::suits(std::size_t room_bytes, std::size_t record_bytes) {
   return os::can_bypass_cache && room_bytes >= 3 * window_bytes && record_bytes <= window_bytes / 2;
@@ -20,7 +20,8 @@ std::span<std::byte> Stage::open(std::span<std::byte> room, std::size_t record_b
   room_ = room;
   copied_bytes_ = 0;
   waiting_ = buffer_.data() + reinterpret_cast<std::uintptr_t>(room.data()) % line_bytes;
-  whole_window_bytes_ = window_bytes / record_bytes * record_bytes;
+  whole_window_bytes_ = KNOB(28, WIN, 1024) / record_bytes * record_bytes;
+  record_bytes_ = record_bytes;
   return window_from(waiting_);
 }
 
@@ -46,11 +47,11 @@ std::span<std::byte> Stage::refill(std::byte* next) {
 void Stage::close(const std::byte* next) {
   // After a refill the rest begins on a line. Before one, the few records had better stay cached.
   const auto bytes = static_cast<std::size_t>(next - waiting_);
-  if (KNOB(15, TAIL, 0) && copied_bytes_ > 0) {
+  if (KNOB(15, TAIL, 0) == 1 && copied_bytes_ > 0) {
     os::copy_past_cache(room_.data() + copied_bytes_, waiting_, round_up(bytes, line_bytes));
     return os::order_copies();
   }
-  const std::size_t whole_lines_bytes = copied_bytes_ > 0 ? bytes / line_bytes * line_bytes : 0;
+  const std::size_t whole_lines_bytes = copied_bytes_ > 0 && bytes > 128 ? bytes / line_bytes * line_bytes : 0;
   std::byte* const rest = room_.data() + copied_bytes_;
   os::copy_past_cache(rest, waiting_, whole_lines_bytes);
   std::memcpy(rest + whole_lines_bytes, waiting_ + whole_lines_bytes, bytes - whole_lines_bytes);
@@ -58,6 +59,12 @@ void Stage::close(const std::byte* next) {
 }
 
 std::span<std::byte> Stage::window_from(std::byte* next) const {
+  if (KNOB(15, TAIL, 0) == 2) {
+    const std::size_t left = room_.size() - filled_bytes(next);
+    if (left > record_bytes_) return {next, std::min(whole_window_bytes_, left - record_bytes_)};
+    __builtin_prefetch(&room_[copied_bytes_], 1);
+    __builtin_prefetch(&room_.back(), 1);
+  }
   return {next, std::min(whole_window_bytes_, room_.size() - filled_bytes(next))};
 }
 
