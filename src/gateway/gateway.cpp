@@ -91,6 +91,7 @@ Time Gateway::serve() {
   COUNT(0, turn) += has_lanes();
   for (NetworkLink* const link : links_) {
     while (link->read_frame()) {
+      ++COUNT(26, ahead);
     }
     link->continue_writing();
     link->take_up_offer();

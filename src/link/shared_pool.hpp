@@ -92,6 +92,7 @@ class SharedPool {
   bool is_nearly_full() const { return free_blocks() <= shared_blocks_ / KNOB(23, NEAR, 8); }
   /// Call after any change to a queue, and before ringing.
   void stir();
+  void warm() const { __builtin_prefetch(header_); }
   /// Has the reader look at all its queues, once it has been woken.
   void press();
   /// Changes the number of writers that have more to send in batches, and returns it.
