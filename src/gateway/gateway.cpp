@@ -85,11 +85,15 @@ void Gateway::set_time(Time now) {
   if (now < before + cooling_time) return;
   for (const NetworkLink* const link : links_) fetch(std::as_bytes(std::span{link, 1}));
   for (const NetworkLink* const link : links_) __builtin_prefetch(link->stream_.get());
+  for (NetworkLink* const link : links_) {
+    if (link->muted_until_ != never) link->muted_until_ = never, link->stream_->mute(false);
+  }
 }
 
 Time Gateway::serve() {
   COUNT(0, turn) += has_lanes();
   for (NetworkLink* const link : links_) {
+    if (now_ >= link->muted_until_) link->muted_until_ = never, link->stream_->mute(false);
     while (link->read_frame()) {
       ++COUNT(26, ahead);
     }
@@ -103,7 +107,7 @@ Time Gateway::serve() {
   Time next_receipt = never;
   for (NetworkLink* const link : links_) {
     if (link->has_news()) link->transmit(0);
-    next_receipt = std::min(next_receipt, link->receipts_due());
+    next_receipt = std::min({next_receipt, link->receipts_due(), link->muted_until_});
   }
   return std::min({next_release, next_grant, next_send, next_receipt});
 }

@@ -208,6 +208,7 @@ void NetworkLink::transmit(int blocks) {
   else if (told_has_more_ && !has_more_) ++COUNT(11, ended);
   else ++COUNT(12, other);
   if (blocks_asked_for() <= 0) grant(standing_owed());
+  const bool mutes = KNOB(32, MUTE, 0) && untold_credit_ > 8 && peers_backlog_ > 8 && blocks_asked_for() <= 0 && backlog() == blocks && has_more_;
   credit_ -= blocks;
   if (blocks > 0) {
     gateway_.window().note_moved(blocks);
@@ -224,6 +225,11 @@ void NetworkLink::transmit(int blocks) {
   unwritten_ = parts_to_write_;
   if (is_lending_ && fault_ == LinkFault::none) note_written(stream_->lend(unwritten_));
   continue_writing();
+  if (mutes && !is_writing()) {
+    ++COUNT(27, mute);
+    stream_->mute(true);
+    muted_until_ = gateway_.now() + KNOB(32, MUTE, 0) * 1ms;
+  }
 }
 
 void NetworkLink::append_frame(int blocks, bool is_last) {

@@ -91,6 +91,12 @@ Readiness::Readiness(Poller& poller, const Descriptor& descriptor, Interest inte
   poller_.watched_count_.fetch_add(1, std::memory_order_relaxed);
 }
 
+void Readiness::mute(bool is_muted) {
+  epoll_event event{.events = (is_muted ? 0U : unsigned(EPOLLIN)) | EPOLLRDHUP | EPOLLET | (is_muted && writable ? 0U : unsigned(EPOLLOUT)), .data = {.ptr = this}};
+  ::epoll_ctl(poller_.epoll_.number(), EPOLL_CTL_MOD, watched_, &event);
+  readable |= !is_muted;
+}
+
 Readiness::~Readiness() {
   ::epoll_ctl(poller_.epoll_.number(), EPOLL_CTL_DEL, watched_, nullptr);
   poller_.watched_count_.fetch_sub(1, std::memory_order_relaxed);
