@@ -54,8 +54,8 @@ for variant in sys.argv[1:]:
         if name in ('idle', 'pull_items', 'push_items'): lines[e][name, (t - t0[e]) * 20 // (t1[e] - t0[e])] += 1
     for e, h in enumerate(hs):
         m = items[e] * n / 1e6; ns = period / m / 1e6
-        print('#', epochs[e], '=> %.0f' % (m * 1e9 / (t1[e] - t0[e])), 'kern %.1f' % (ns * sum(x for k, x in h.items() if k[:2] == 'k:')), *(f'{k[:4]} {h[k] * ns:.1f}' for k in ('pull_items', 'push_items', 'idle', 'others')),
-              ' '.join(f'{k} {x / m:.0f}' for k, x in sorted(cs[e].items()) if x / m >= 2), *(k for k in cs[e] if k[0] == '@' and v['f']))
+        print('#', epochs[e], '=> %.0f' % (m * 1e9 / (t1[e] - t0[e])), 'all %.1f stage %.1f sort %.1f sum %.1f' % tuple(ns * sum(x for k, x in h.items() if re.search(p, k)) for p in ('', 'Stage|copy_wide|_window|Lane(Link|Pool)::(seal|take)|SharedLink::send', 'rt_batches', 'withSeed|append_frame')), 'kern %.1f' % (ns * sum(x for k, x in h.items() if k[:2] == 'k:')), *(f'{k[:4]} {h[k] * ns:.1f}' for k in ('pull_items', 'push_items', 'idle', 'others')),
+              ' '.join(f'{k} {x / m:.0f}' for k, x in sorted(cs[e].items()) if x / m >= 2 and k in 'ask grant long short sleep dry pressed stg'.split()), *(k for k in cs[e] if k[0] == '@' and v['f']))
         if 'top' not in es[e]: continue
         each = (t1[e] - t0[e]) / 20 / period * len(os.sched_getaffinity(0)) / 100
         for w in ('idle', 'pull_items', 'push_items'): print(w[:4] + '%', *(round(lines[e][w, x] / each) for x in range(20)))

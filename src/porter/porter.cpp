@@ -110,7 +110,16 @@ bool Porter::renew_window(std::size_t link) {
   links_[link]->prefer(chooser_.form());
   const std::span<std::byte> room = links_[link]->reserve();
   load_of(link).is_full = room.empty();
-  if (room.empty()) return false;
+  if (room.empty()) return was_refused_ = true, false;
+  if (std::exchange(was_refused_, false) && has_lanes() && KNOB(35, STG, 0)) {
+    ++COUNT(28, stg);
+    fetch(std::as_bytes(std::span{windows_}));
+    fetch(std::as_bytes(std::span{outgoing_}));
+    fetch(std::as_bytes(std::span{origins_}));
+    for (const auto& stage : stages_) if (stage) fetch(std::as_bytes(std::span{stage.get(), 1}));
+    for (const auto& lane : links_) fetch({reinterpret_cast<const std::byte*>(lane.get()), 192});
+    if (KNOB(35, STG, 0) == 2) for (const auto& outgoing : outgoing_) if (outgoing.stage) outgoing.stage->warm();
+  }
 
   const Form& form = links_[link]->room_form();
   const std::size_t record_bytes = cargo_.in(form).record_bytes;

@@ -189,6 +189,7 @@ class Porter {
   Time now_{};
   Cargo cargo_{.record_bytes = 1};
   bool may_narrow_;
+  bool was_refused_ = false;
   FormChooser chooser_;
 
   std::vector<detail::WriteWindow> windows_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <cstring>
+#include <immintrin.h>
 
 #include "link/footprint.hpp"
 #include "os/streaming_copy.hpp"
@@ -12,12 +13,21 @@ namespace relay {
 
 
 
+[[gnu::target("avx2")]] static void copy_wide(std::byte* to, const std::byte* from, std::size_t bytes) {
+  for (std::size_t at = 0; at < bytes; at += 64) {
+    const __m256i low = _mm256_loadu_si256((const __m256i*)(from + at)), high = _mm256_loadu_si256((const __m256i*)(from + at + 32));
+    _mm256_stream_si256((__m256i*)(to + at), low);
+    _mm256_stream_si256((__m256i*)(to + at + 32), high);
+  }
+}
+
 bool Stage::suits(std::size_t room_bytes, std::size_t record_bytes) {
   return os::can_bypass_cache && room_bytes >= 3 * window_bytes && record_bytes <= window_bytes / 2;
 }
 
 std::span<std::byte> Stage::open(std::span<std::byte> room, std::size_t record_bytes) {
   room_ = room;
+  if (KNOB(34, TLB, 0)) __builtin_prefetch((void*)std::min(std::uintptr_t(room.data()) | 4095, std::uintptr_t(&room.back())), 1);
   copied_bytes_ = 0;
   waiting_ = buffer_.data() + reinterpret_cast<std::uintptr_t>(room.data()) % line_bytes;
   whole_window_bytes_ = KNOB(28, WIN, 1024) / record_bytes * record_bytes;
@@ -37,7 +47,13 @@ std::span<std::byte> Stage::refill(std::byte* next) {
   }
   const auto waiting_bytes = static_cast<std::size_t>(next - waiting_);
   const std::size_t whole_lines_bytes = waiting_bytes / line_bytes * line_bytes;
+  if (KNOB(33, AVX, 0)) copy_wide(room_.data() + copied_bytes_, waiting_, whole_lines_bytes); else
   os::copy_past_cache(room_.data() + copied_bytes_, waiting_, whole_lines_bytes);
+  if (KNOB(34, TLB, 0)) {
+    const auto at = reinterpret_cast<std::uintptr_t>(room_.data() + copied_bytes_ + whole_lines_bytes);
+    const auto end = reinterpret_cast<std::uintptr_t>(&room_.back());
+    if ((at - 1) / 4096 != std::min(at + 1400, end) / 4096) __builtin_prefetch((void*)std::min((at + 1400) | 4095, end), 0, 0);
+  }
   copied_bytes_ += whole_lines_bytes;
   std::memcpy(buffer_.data(), waiting_ + whole_lines_bytes, line_bytes);
   waiting_ = buffer_.data();

@@ -34,6 +34,7 @@ class Stage {
     return copied_bytes_ + static_cast<std::size_t>(next - waiting_);
   }
 
+  void warm() const { __builtin_prefetch(&room_.back()); }
  private:
   std::span<std::byte> window_from(std::byte* next) const;
 
