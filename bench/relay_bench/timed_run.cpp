@@ -1,16 +1,5 @@
 #include "relay_bench/timed_run.hpp"
 
-#include <sched.h>
-#include <dlfcn.h>
-#include <sys/auxv.h>
-#include <sys/resource.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-#include <fstream>
-#include <sstream>
-#include "../../src/os/trial.hpp"
-extern "C" char __executable_start;
-static std::string trial_log;
 #include <concepts>
 #include <variant>
 
@@ -69,38 +58,7 @@ class Runner {
       return settings_.spans ? probed.by_span(part) : probed.by_item(part);
     };
     time_epochs(conveyor, settings_, progress, result_,
-                [&] {
-      static int epoch = 0;
-      if (!std::getenv("X_EPOCHS")) return run_epoch(keys.take(items_per_epoch_));
-      static std::istringstream all{std::getenv("X_EPOCHS")};
-      trial::load();
-      for (int number, value; all >> number >> value && number >= 0;) trial::values[number] = value;
-      struct { unsigned size, policy; unsigned long flags; int nice; unsigned prio; unsigned long runtime, deadline, period; }
-          attr{48, unsigned(KNOB(0, BATCH, 0) ? 3 : 0), 0, 0, 0, KNOB(1, SLICE, 0) * 1000000UL, 0, 0};
-      syscall(SYS_sched_setattr, 0, &attr, 0);
-      std::ranges::fill(trial::counts, 0);
-      rusage a, z;
-      long ran[2]{}, waited[2]{};
-      if (job_.rank() < 16) std::ifstream{"/proc/thread-self/schedstat"} >> ran[0] >> waited[0];
-      getrusage(RUSAGE_THREAD, &a);
-      const auto began = Clock::now();
-      const Tally got = run_epoch(keys.take(KNOB(2, ITEMS, items_per_epoch_)));
-      const auto ended = Clock::now();
-      getrusage(RUSAGE_THREAD, &z);
-      const auto counts = std::to_array(trial::counts);
-      if (job_.rank() < 16) std::ifstream{"/proc/thread-self/schedstat"} >> ran[1] >> waited[1];
-      Tally none;
-      wait_for_the_others(conveyor, none);
-      std::ostringstream o;
-      o << epoch << ' ' << getpid() << ' ' << (size_t)&__executable_start << ',' << (size_t)dlsym(RTLD_DEFAULT, "memcpy") << ',' << getauxval(AT_SYSINFO_EHDR) << ' ' << began.time_since_epoch().count() << ' '
-        << ended.time_since_epoch().count() << " sleep " << z.ru_nvcsw - a.ru_nvcsw << " preempt " << z.ru_nivcsw - a.ru_nivcsw;
-      for (int i = 0; i < 32; ++i) if (counts[i]) o << ' ' << i << ' ' << counts[i];
-      if (job_.rank() == 0 || job_.rank() == 5) o << " @" << job_.rank() << ":run" << (ran[1] - ran[0]) / 1000000 << ",wait" << (waited[1] - waited[0]) / 1000000 << ",sl" << z.ru_nvcsw - a.ru_nvcsw << ",y" << counts[21] << " 1";
-      trial_log += o.str() + "\n";
-      if (epoch++ == 0) std::atexit([] { std::ofstream{std::getenv("X_LOG"), std::ios::app} << trial_log; });
-      wait_for_the_others(conveyor, none);
-      return got;
-    });
+                [&] { return run_epoch(keys.take(items_per_epoch_)); });
   }
 
   template <typename Pattern>
@@ -135,7 +93,14 @@ TimedRun run_as_set(const relay::Job& job, const Settings& settings,
   if (settings.kmers > 0) return run_kmer_count(job, settings, seed);
   if (settings.batch > 0) return run_requests_and_replies(job, settings, seed);
   if (settings.close_early) return run_closed_early(job, settings, seed);
-  return Runner<Update<16>, TableWork>{job, settings}.run(seed);
+  if (settings.combine && settings.work == WorkKind::count) {
+    return Runner<CountedUpdate, CountWork>{job, settings}.run(seed);
+  }
+  if (settings.combine) return Runner<CountedUpdate, TableWork>{job, settings}.run(seed);
+  if (settings.values == Values::one) return Runner<KmerUpdate, TableWork>{job, settings}.run(seed);
+  return visit_item_and_work(settings, [&]<typename Item, typename Work>() {
+    return Runner<Item, Work>{job, settings}.run(seed);
+  });
 }
 
 }  // namespace

@@ -5,8 +5,6 @@
 #include <cstddef>
 #include <cstdint>
 
-long trial_ahead = 384;
-#define XXH_PREFETCH_DIST trial_ahead
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 

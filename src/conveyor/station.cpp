@@ -6,7 +6,6 @@
 #include "conveyor/wiring.hpp"
 #include "os/text.hpp"
 #include "plan/wish.hpp"
-#include "os/trial.hpp"
 
 namespace relay {
 namespace {
@@ -185,16 +184,7 @@ Status Station::advance(bool no_more_pushes) {
   }
   lookout.note_advance(now, max_nap_);
   const Waiter::Call call{now, is_ending, is_held_up, engine_->leaves_arrivals(), max_nap};
-  if (waiter.rest(*this, call)) {
-    if (KNOB(31, WARM, 0)) {
-      fetch(std::as_bytes(std::span{this, 1}));
-      fetch(std::as_bytes(std::span{&lookout, 1}));
-      fetch(std::as_bytes(engine_->porters()));
-      for (Porter& porter : engine_->porters()) porter.warm();
-      for (Porter& porter : engine_->porters()) porter.warm2();
-    }
-    ++own_statistics_.naps;
-  }
+  if (waiter.rest(*this, call)) ++own_statistics_.naps;
   // A sample must end where the count of idleness does, or the difference would pass for work.
   probe_->observe({waiter.last_return(), status, no_more_pushes, is_held_up});
   return Status::working;

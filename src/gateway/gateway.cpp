@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <utility>
-#include "os/trial.hpp"
 
 namespace relay {
 namespace {
@@ -85,17 +84,11 @@ void Gateway::set_time(Time now) {
   if (now < before + cooling_time) return;
   for (const NetworkLink* const link : links_) fetch(std::as_bytes(std::span{link, 1}));
   for (const NetworkLink* const link : links_) __builtin_prefetch(link->stream_.get());
-  for (NetworkLink* const link : links_) {
-    if (link->muted_until_ != never) link->muted_until_ = never, link->stream_->mute(false);
-  }
 }
 
 Time Gateway::serve() {
-  COUNT(0, turn) += has_lanes();
   for (NetworkLink* const link : links_) {
-    if (now_ >= link->muted_until_) link->muted_until_ = never, link->stream_->mute(false);
     while (link->read_frame()) {
-      ++COUNT(26, ahead);
     }
     link->continue_writing();
     link->take_up_offer();
@@ -107,7 +100,7 @@ Time Gateway::serve() {
   Time next_receipt = never;
   for (NetworkLink* const link : links_) {
     if (link->has_news()) link->transmit(0);
-    next_receipt = std::min({next_receipt, link->receipts_due(), link->muted_until_});
+    next_receipt = std::min(next_receipt, link->receipts_due());
   }
   return std::min({next_release, next_grant, next_send, next_receipt});
 }
@@ -173,7 +166,7 @@ Time Gateway::release_chains() {
   int soon_free = free;
   const int low_water = intake_ ? intake_->low_water() : sizes().pool / low_water_divisor;
   // Chains that leave together share their wake-ups, and give a lane's writer a long turn.
-  const int high_water = intake_ ? KNOB(11, HIGH, 20) * low_water / 10 : 0;
+  const int high_water = intake_ ? 2 * low_water : 0;
   NetworkLink* longest = nullptr;
   for (NetworkLink* const link : links_) {
     // Small bursts gain nothing from long chains, and keep the wire busy only if many links ask.
@@ -226,7 +219,7 @@ Time Gateway::grant_credit() {
       link.grant(blocks);
       link.is_grant_urgent_ |= blocks > 0;
       // Bursts that cross share packets: this grant brings a request, and the peer's burst a grant.
-      if (blocks > 0 && KNOB(22, CROSS, 2) * link.blocks_held_back() >= sizes().burst) link.stop_holding_back();
+      if (blocks > 0 && 2 * link.blocks_held_back() >= sizes().burst) link.stop_holding_back();
     }
     next_to_grant_ = (next_to_grant_ + 1) % links_.size();
   }

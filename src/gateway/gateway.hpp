@@ -59,7 +59,6 @@ class Gateway {
   /// Changes whenever a byte moves.
   std::uint64_t activity() const { return activity_; }
   LinkTraffic traffic() const;
-  void warm() const { fetch(std::as_bytes(std::span{links_})); }
 
  private:
   friend class NetworkLink;

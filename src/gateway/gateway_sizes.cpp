@@ -4,7 +4,6 @@
 
 #include "gateway/block_pool.hpp"
 #include "link/footprint.hpp"
-#include "os/trial.hpp"
 
 namespace relay {
 namespace {
@@ -84,13 +83,13 @@ GatewaySizes GatewaySizes::for_lanes(std::size_t bytes, int links, int pool,
     sizes.burst = longest_burst(sizes, sizes.standing / 2 * block_bytes);
     return sizes;
   }
-  buy_credit(sizes, spare_bytes() * KNOB(7, TWO, two_way_percent) / 100, KNOB(8, STAND, standing_percent_with_lanes));
+  buy_credit(sizes, spare_bytes() * two_way_percent / 100, standing_percent_with_lanes);
   const GatewaySizes one_block{
       .block_bytes = block_bytes, .floating = 1, .packet_bytes = packet_bytes, .only_granted = 1};
   sizes.only_granted = static_cast<int>(spare_bytes() / one_block.footprint());
   sizes.floating += sizes.only_granted;
   sizes.burst = std::min(longest_burst(sizes, with_many_links.longest_burst_bytes),
-                         std::max(KNOB(9, BURST, 20) * pool / links / 10, 1));
+                         std::max(2 * pool / links, 1));
   return sizes;
 }
 

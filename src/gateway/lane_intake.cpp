@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 #include <utility>
-#include "os/trial.hpp"
 
 namespace relay {
 namespace {
@@ -100,12 +99,6 @@ Time LaneIntake::wake_writers(Time now) {
   const bool is_overdue = now >= passed_over_due_;
   if (!std::exchange(has_news_for_writers_, false) && !is_overdue) return passed_over_due_;
 
-  if (KNOB(16, GATE, 0) && own_writer_) {
-    if (!own_writer_->are_all_stocked()) return own_writer_->wake_the_low(), never;
-    const Writers waiters = own_writer_->waiters();
-    if ((waiters & own_writer_->own_bit()) == 0) for_each_in(choose_in_turn(waiters), [&](int writer) { ++COUNT(25, wakew); wakers_[writer](); });
-    return passed_over_due_ = never;
-  }
   // A low pool is about to be refilled, unless its blocks are stuck. Either way the writers that
   // wait for it get their own blocks back.
   const int free = free_blocks();
@@ -124,8 +117,7 @@ Time LaneIntake::wake_writers(Time now) {
   }
   const bool has_enough_for_all = free >= pool_->sizes().shared_blocks() * 3 / 4;
   const bool wakes_all = !settings_.wakes_in_turn || is_overdue || has_enough_for_all;
-  woken |= wakes_all ? sharers : KNOB(18, SELF, 0) && sharers && (own_writer_->waiters() & own_writer_->own_bit()) ? 0 : choose_in_turn(sharers);
-  COUNT(25, wakew) += std::popcount(woken);
+  woken |= wakes_all ? sharers : choose_in_turn(sharers);
   passed_over_due_ =
       (sharers & ~woken) == 0 ? never : std::min(passed_over_due_, now + settings_.patience);
 

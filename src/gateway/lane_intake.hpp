@@ -58,7 +58,6 @@ class LaneIntake {
   std::optional<int> mismatched_writer() const { return mismatched_writer_; }
   bool is_awaited(int exit) const { return pool_->waiting(exit).load() != 0; }
 
-  void warm() const { __builtin_prefetch(&pool_->streaming()); }
   int free_blocks() const { return pool_->free_blocks(); }
   int low_water() const { return pool_->low_water(); }
   /// Before giving back many, so that their cache misses overlap.

@@ -7,9 +7,7 @@
 
 #include "gateway/gateway.hpp"
 #include "link/runs.hpp"
-#include "os/trial.hpp"
 
-extern long trial_ahead;
 namespace relay {
 namespace {
 
@@ -171,7 +169,7 @@ void NetworkLink::stop_holding_back() {
 }
 
 void NetworkLink::take_up_offer() {
-  if (offered_credit_ == 0 || KNOB(20, UP, 4) * chain_.size() < gateway_.sizes().burst) return;
+  if (offered_credit_ == 0 || short_chain_divisor * chain_.size() < gateway_.sizes().burst) return;
   if (due_blocks_ == 0) due_since_ = gateway_.now();
   due_blocks_ = std::max(due_blocks_, std::min(chain_.size(), credit_));
 }
@@ -191,24 +189,14 @@ bool NetworkLink::has_news() const {
   // A single block needs no request: standing credit comes back unasked.
   const bool must_ask = credit_ == 0 && told_backlog_ == 0 && backlog() > 1;
   // A receiver that knows what is being held back here will not hurry other links' items along.
-  const bool has_stream_begun = !told_has_more_ && has_more_ && blocks_held_back() > 0 && KNOB(12, ANN, 1);
+  const bool has_stream_begun = !told_has_more_ && has_more_ && blocks_held_back() > 0;
   const bool has_stream_ended = told_has_more_ && !has_more_ && backlog() == 0;
   return must_ask || has_stream_begun || has_stream_ended || is_grant_urgent_ ||
          gateway_.now() >= receipts_due() || credit_to_return() > 0;
 }
 
 void NetworkLink::transmit(int blocks) {
-  if (!gateway_.has_lanes()) ++COUNT(1, tree);
-  else if (blocks > 24) ++COUNT(2, long), COUNT(3, longB) += blocks;
-  else if (blocks > 2) ++COUNT(4, short), COUNT(5, shortB) += blocks;
-  else if (backlog() > blocks && told_backlog_ == 0) ++COUNT(6, ask);
-  else if (blocks > 0) ++COUNT(7, tiny);
-  else if (is_grant_urgent_) ++(peers_backlog_ ? COUNT(8, grant) : COUNT(9, standing));
-  else if (!told_has_more_ && has_more_) ++COUNT(10, begun);
-  else if (told_has_more_ && !has_more_) ++COUNT(11, ended);
-  else ++COUNT(12, other);
   if (blocks_asked_for() <= 0) grant(standing_owed());
-  const bool mutes = KNOB(32, MUTE, 0) && untold_credit_ > 8 && peers_backlog_ > 8 && blocks_asked_for() <= 0 && backlog() == blocks && has_more_;
   credit_ -= blocks;
   if (blocks > 0) {
     gateway_.window().note_moved(blocks);
@@ -225,11 +213,6 @@ void NetworkLink::transmit(int blocks) {
   unwritten_ = parts_to_write_;
   if (is_lending_ && fault_ == LinkFault::none) note_written(stream_->lend(unwritten_));
   continue_writing();
-  if (mutes && !is_writing()) {
-    ++COUNT(27, mute);
-    stream_->mute(true);
-    muted_until_ = gateway_.now() + KNOB(32, MUTE, 0) * 1ms;
-  }
 }
 
 void NetworkLink::append_frame(int blocks, bool is_last) {
@@ -253,11 +236,9 @@ void NetworkLink::append_frame(int blocks, bool is_last) {
       if ((index + 1 < blocks || !is_last) && !chain_.empty()) {
         const Block& next = chain_.front();
         if (next.next != nullptr) fetch(std::as_bytes(std::span{next.next, 1}));
-        if (KNOB(21, FETCH, 1) == 0) trial_ahead = next.payload.data() - block.payload.data();
-        fetch(next.payload.first(std::min<std::size_t>(next.payload.size(), KNOB(21, FETCH, 99999))));
+        fetch(next.payload);
       }
       encode(block);
-      trial_ahead = 384;
     }
     ++sent_blocks_;
     block.loan_end = header.wants_receipt && index + 1 == blocks ? sent_blocks_ : 0;
@@ -331,7 +312,6 @@ bool NetworkLink::end_loans(int loans) {
 
 void NetworkLink::look_at_acknowledgements() {
   if (!needs_a_look()) return;
-  ++COUNT(14, outq);
   std::size_t bytes = stream_->unacknowledged_bytes();
   for (const std::span<std::byte> part : unwritten_) bytes += part.size();
 
@@ -474,7 +454,6 @@ bool NetworkLink::read_frame() {
 
 bool NetworkLink::read_parts() {
   if (!stream_->is_readable() || stream_->fault() != LinkFault::none) return false;
-  ++COUNT(13, recv);
   const std::size_t bytes = stream_->read(unread_);
   if (bytes == 0) return false;
   unread_ = skip(unread_, bytes);

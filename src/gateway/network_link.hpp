@@ -129,7 +129,6 @@ class NetworkLink final : public LaneExit {
   std::uint64_t unpacked_blocks_ = 0;
 
   int credit_ = 0;
-  Time muted_until_ = never;
   /// Of that, until it has been used or returned.
   int offered_credit_ = 0;
   Claim unacknowledged_;

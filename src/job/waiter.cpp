@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <thread>
 #include <utility>
-#include "os/trial.hpp"
 
 namespace relay {
 namespace {
@@ -117,7 +116,7 @@ void Waiter::disarm() {
 }
 
 bool Waiter::nap(const Call& call) {
-  Time until = call.now + std::min(shortest_nap_, call.max_nap * KNOB(13, NAP, 1));
+  Time until = call.now + std::min(shortest_nap_, call.max_nap);
   for (Client* const client : clients_) {
     if (has_moved(*client)) {
       stay_awake(call.now);
@@ -148,14 +147,13 @@ Duration Waiter::time_to_yield(const Call& call) const {
   if (crowding_ == 1) return {};
   if (call.is_ending && crowding_ > most_yielders) return {};
   if (call.is_ending) return std::min(crowding_ * wave_time_per_process, longest_wave_time);
-  return call.is_held_up && short_naps_ >= naps_remembered / 2 ? KNOB(27, YUS, 1000) * 1us : Duration{};
+  return call.is_held_up && short_naps_ >= naps_remembered / 2 ? short_nap : Duration{};
 }
 
 /// Each return of the core finds the caches cold, so this looks at far less than a turn would.
 void Waiter::await_news(Time now, Time sleep_at, Time until) {
   for (; now < sleep_at; now = Clock::now()) {
-    ++COUNT(21, yield);
-    if (!KNOB(26, SPIN, 0)) std::this_thread::yield();
+    std::this_thread::yield();
     if (poller_.wait(0s) || !doorbell_.is_armed()) return;
   }
   poller_.wait(now < until && doorbell_.fall_asleep() ? until - now : Duration{});

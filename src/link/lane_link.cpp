@@ -1,7 +1,6 @@
 #include "link/lane_link.hpp"
 
 #include <utility>
-#include "os/trial.hpp"
 
 namespace relay {
 
@@ -9,16 +8,13 @@ LaneLink::LaneLink(std::shared_ptr<LaneOutlet> outlet, int exit, std::shared_ptr
     : outlet_(std::move(outlet)), writer_(std::move(writer)), pool_(*outlet_->pool), exit_(exit) {}
 
 std::span<std::byte> LaneLink::reserve() {
-  if (KNOB(16, GATE, 0) && is_waiting_ && writer_ && !writer_->are_all_stocked()) return {};
   if (block_ == LanePool::no_block && !take_block()) {
     // The gateway looks for waiters after it has given blocks back, and this tries again after it
     // has said that it waits. So one of them sees what the other did.
     if ((pool_.waiting(exit_).load() & own_bit()) != 0) return {};
     pool_.waiting(exit_) |= own_bit();
     is_waiting_ = true;
-    ++COUNT(18, dry);
     if (writer_) writer_->note_refusal();
-    if (KNOB(16, GATE, 0) && writer_) writer_->wake_the_low();
     if (!pool_.is_refill_coming()) wake_gateway();
     if (!take_block()) return {};
   }

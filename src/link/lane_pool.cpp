@@ -5,7 +5,6 @@
 #include "link/footprint.hpp"
 #include "os/text.hpp"
 #include "relay/base/error.hpp"
-#include "os/trial.hpp"
 
 namespace relay {
 namespace {
@@ -95,8 +94,6 @@ int LanePool::free_blocks() const {
   return static_cast<int>(header_->freed.load() - taken);
 }
 
-int LanePool::leaving() const { return header_->leaving.load(); }
-
 bool LanePool::may_share(int exit) const {
   const int shared = sizes_.shared_blocks();
   return sizes_.exits == 1 || exits_[exit].blocks.load() < shared - shared / 4;
@@ -139,7 +136,7 @@ bool LanePool::seal(BlockNumber block) {
   } while (!header_->last_sealed.compare_exchange_weak(earlier, block));
   // The gateway is given some time to notice a low pool on a turn that it has anyway.
   return blocks % header_->burst.load(std::memory_order_relaxed) == 0 ||
-         free_blocks() + header_->leaving.load() <= low_water() * KNOB(17, RING, 33) / 100;
+         free_blocks() + header_->leaving.load() <= low_water() / 3;
 }
 
 std::uint64_t LanePool::collections() const {

@@ -18,7 +18,6 @@
 
 #include "link/packing.hpp"
 #include "link/shared_pool.hpp"
-#include "os/trial.hpp"
 
 namespace relay {
 
@@ -80,9 +79,8 @@ class LanePool {
   }
   Label& label_of(BlockNumber block) const { return labels_[block]; }
   int free_blocks() const;
-  int leaving() const;
   /// With no more than so many free, the gateway should send what it has.
-  int low_water() const { return sizes_.shared_blocks() / KNOB(10, LOW, 6); }
+  int low_water() const { return sizes_.shared_blocks() / 6; }
   /// An exit to a hot or paused node leaves the others enough for bursts that are worth sending.
   bool may_share(int exit) const;
   /// Those that have promised more, and those that wait for a block for that exit.

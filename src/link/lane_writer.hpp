@@ -13,7 +13,6 @@
 
 #include "link/lane_pool.hpp"
 #include "link/link.hpp"
-#include "os/trial.hpp"
 
 namespace relay {
 
@@ -49,23 +48,6 @@ class LaneWriter {
 
   void note_promise() { is_streaming_ = true; }
   void note_refusal();
-  bool are_all_stocked() const {
-    for (const auto& outlet : outlets_)
-      if (outlet->pool->free_blocks() < outlet->pool->low_water() * KNOB(16, GATE, 0) / 10) return false;
-    return true;
-  }
-  void wake_the_low() const {
-    for (const auto& outlet : outlets_)
-      if (outlet->pool->free_blocks() + outlet->pool->leaving() < outlet->pool->low_water() * KNOB(16, GATE, 0) / 10) outlet->wake_gateway();
-  }
-  LanePool::Writers waiters() const {
-    LanePool::Writers all = 0;
-    for (const auto& outlet : outlets_)
-      for (int exit = 0; exit < outlet->pool->sizes().exits; ++exit)
-        if (outlet->pool->may_share(exit)) all |= outlet->pool->waiting(exit).load();
-    return all;
-  }
-  LanePool::Writers own_bit() const { return outlets_[0]->own_bit(); }
   bool has_promised_all() const { return has_promised_all_; }
   void note_end_of_stream() { has_stream_ended_ = true; }
   /// Call once the lanes have been flushed.

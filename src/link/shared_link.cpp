@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <new>
 #include <utility>
-#include "os/trial.hpp"
 
 namespace relay {
 namespace {
@@ -50,7 +49,6 @@ std::span<std::byte> SharedLink::reserve() {
   if (fault_ != LinkFault::none) return {};
   if (out_.block == nullptr && !take_block()) {
     if (out_.queue->waiting.load() == out_.blocks + 1) return {};
-    ++COUNT(19, full);
     out_.pool->wait_for_room(out_.place, out_.blocks);
     press_peer();
     if (!take_block()) return {};
@@ -129,7 +127,6 @@ Holding SharedLink::send(std::size_t bytes, SendReason reason) {
                                                                : Holding::continued;
     }
   }
-  if (settings_.sends_in_batches) ++(reason == SendReason::full ? COUNT(22, pfull) : reason == SendReason::last ? COUNT(23, plast) : COUNT(24, pdue));
   press_peer();
   return Holding::nothing;
 }

@@ -7,7 +7,6 @@
 #include "os/text.hpp"
 #include "relay/base/error.hpp"
 #include "relay/base/window.hpp"
-#include "os/trial.hpp"
 
 namespace relay {
 namespace {
@@ -148,7 +147,7 @@ int SharedPool::count_stream(int change) {
 }
 
 bool SharedPool::take_pressing() {
-  return header_->is_pressed.load() && header_->is_pressed.exchange(false) && ++COUNT(20, pressed);
+  return header_->is_pressed.load() && header_->is_pressed.exchange(false);
 }
 
 /// The writer tries again after this, and wake_writers() looks only after freeing. So one of them
@@ -176,14 +175,14 @@ void SharedPool::free_block(std::size_t place) {
     free_[bit / bits_per_word] |= std::uint64_t{1} << bit % bits_per_word;
   }
   freed.store(nth + 1);
-  if (++freed_since_waking_ > shared_blocks_ / KNOB(25, WW, 4)) wake_writers();
+  if (++freed_since_waking_ > shared_blocks_ / 4) wake_writers();
 }
 
 void SharedPool::wake_writers() {
   if (std::exchange(freed_since_waking_, 0) == 0 || !header_->has_waiters.load()) return;
   // Each writer may be in the middle of a block.
   const bool is_empty = free_blocks() + queues_.size() >= shared_blocks_;
-  wake_waiters(is_empty || KNOB(24, ALL, 0));
+  wake_waiters(/*wakes_all=*/is_empty);
 }
 
 void SharedPool::wake_passed_over() {

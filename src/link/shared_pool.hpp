@@ -20,7 +20,6 @@
 #include "os/mapping.hpp"
 #include "relay/base/options.hpp"
 #include "relay/base/rank.hpp"
-#include "os/trial.hpp"
 
 namespace relay {
 
@@ -89,10 +88,9 @@ class SharedPool {
     entry(place, nth) = static_cast<BlockNumber>(place);
   }
   bool take_shared_block(std::size_t place, std::uint64_t nth);
-  bool is_nearly_full() const { return free_blocks() <= shared_blocks_ / KNOB(23, NEAR, 8); }
+  bool is_nearly_full() const { return free_blocks() <= shared_blocks_ / 8; }
   /// Call after any change to a queue, and before ringing.
   void stir();
-  void warm() const { __builtin_prefetch(header_); }
   /// Has the reader look at all its queues, once it has been woken.
   void press();
   /// Changes the number of writers that have more to send in batches, and returns it.

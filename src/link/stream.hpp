@@ -16,7 +16,6 @@ class Stream {
   Stream(const Stream&) = delete;
   Stream& operator=(const Stream&) = delete;
   virtual ~Stream() = default;
-  virtual void mute(bool) {}
 
   /// Returns how many bytes it took. The rest stay in place, and are offered again.
   virtual std::size_t write(std::span<const std::span<std::byte>> parts) = 0;

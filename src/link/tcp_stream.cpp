@@ -1,7 +1,6 @@
 #include "link/tcp_stream.hpp"
 
 #include <utility>
-#include "os/trial.hpp"
 
 namespace relay {
 
@@ -20,7 +19,7 @@ TcpStream::TcpStream(os::Socket socket, os::Poller& poller, DeafnessWatch watch,
 std::size_t TcpStream::write(std::span<const std::span<std::byte>> parts) {
   if (!readiness_.writable) return 0;
   // A link is idle between its bursts, and Linux would then acknowledge each packet by itself.
-  if (KNOB(19, QA, 1)) socket_.delay_acknowledgements();
+  socket_.delay_acknowledgements();
   const os::Transfer transfer = socket_.send_parts(parts);
   if (transfer.result == Result::would_block) readiness_.writable = false;
   if (transfer.result == Result::broken) fault_ = LinkFault::reset;

@@ -27,7 +27,6 @@ class TcpStream final : public Stream {
   void acknowledge() override { socket_.acknowledge_now(); }
   void examine(Duration patience) override;
 
-  void mute(bool is_muted) override { readiness_.mute(is_muted); }
  private:
   os::Socket socket_;
   os::Readiness readiness_;

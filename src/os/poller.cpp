@@ -9,7 +9,6 @@
 #include <array>
 #include <cerrno>
 #include <span>
-#include "os/trial.hpp"
 
 namespace relay::os {
 namespace {
@@ -56,13 +55,11 @@ int Poller::take_events(Duration limit) {
   limit = std::clamp<Duration>(limit, 0s, 1h);
   std::array<epoll_event, events_at_once> events;
   int count = -1;
-  ++COUNT(16, poll);
   if (has_fine_timeouts_) {
     count = wait_finely(epoll_.number(), events, limit);
     has_fine_timeouts_ = count >= 0 || errno == EINTR;
   }
   if (!has_fine_timeouts_) count = wait_coarsely(epoll_.number(), events, limit);
-  COUNT(17, timeout) += count == 0 && limit > 0s;
   if (count < 0 && errno != EINTR) throw_system_error("wait for descriptors");
 
   for (const epoll_event& event : std::span{events}.first(std::max(count, 0))) {
@@ -91,12 +88,6 @@ Readiness::Readiness(Poller& poller, const Descriptor& descriptor, Interest inte
   poller_.watched_count_.fetch_add(1, std::memory_order_relaxed);
 }
 
-void Readiness::mute(bool is_muted) {
-  epoll_event event{.events = (is_muted ? 0U : unsigned(EPOLLIN)) | EPOLLRDHUP | EPOLLET | (is_muted && writable ? 0U : unsigned(EPOLLOUT)), .data = {.ptr = this}};
-  ::epoll_ctl(poller_.epoll_.number(), EPOLL_CTL_MOD, watched_, &event);
-  readable |= !is_muted;
-}
-
 Readiness::~Readiness() {
   ::epoll_ctl(poller_.epoll_.number(), EPOLL_CTL_DEL, watched_, nullptr);
   poller_.watched_count_.fetch_sub(1, std::memory_order_relaxed);
@@ -106,7 +97,6 @@ Bell::Bell()
     : event_(Descriptor::checked(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "create a doorbell")) {}
 
 void Bell::ring() const {
-  ++COUNT(15, bell);
   ::eventfd_write(event_.number(), 1);
 }
 

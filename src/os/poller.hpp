@@ -41,7 +41,6 @@ class Readiness {
   Readiness(const Readiness&) = delete;
   Readiness& operator=(const Readiness&) = delete;
   ~Readiness();
-  void mute(bool is_muted);
 
   bool readable = false;
   bool writable = false;

@@ -8,7 +8,6 @@
 #include "link/footprint.hpp"
 #include "plan/tuning.hpp"
 #include "route/tables.hpp"
-#include "os/trial.hpp"
 
 namespace relay {
 namespace {
@@ -59,7 +58,7 @@ std::optional<LanePlan> LanePlan::choose(const Choice& choice,
 
   for (Rank rank = 0; rank < groups.job_size(); ++rank) {
     const LanePool::Sizes pool = plan.pool_of(rank);
-    if (pool.shared_blocks() < pool.lanes() / 3) return std::nullopt;
+    if (pool.shared_blocks() < pool.lanes()) return std::nullopt;
     const Demand demand = demand_of(plan.grid(), tree_bytes, fabric, rank);
     plan.max_neighbours_ = std::max(plan.max_neighbours_, demand.neighbours);
     plan.max_memory_bytes_ =
@@ -72,16 +71,16 @@ void LanePlan::share_out(std::size_t bytes, std::size_t max_item_bytes) {
   const Groups& groups = grid_->groups();
   const std::size_t stride =
       std::clamp(std::bit_floor(bound_bytes_ / tuning::bound_per_open_byte / groups.count()),
-                 std::size_t(KNOB(3, BLOCK, 4096)), tuning::max_frame_bytes);
+                 tuning::min_lane_block_bytes, tuning::max_frame_bytes);
   buffers_.frame_bytes = stride - LanePool::margin_bytes;
-  pool_bytes_ = bytes / 100 * KNOB(4, POOL, 46);
+  pool_bytes_ = bytes / 100 * tuning::lane_pool_percent;
 
   const int width = groups.summary().max_width;
   const std::size_t percent =
       groups.count() <= width ? tuning::last_hop_percent_with_one_link : tuning::last_hop_percent;
-  const std::size_t ring_bytes = bytes / 100 * KNOB(5, LAST, percent) / width;
+  const std::size_t ring_bytes = bytes / 100 * percent / width;
   buffers_.block_bytes =
-      std::max(std::min(ring_bytes / KNOB(6, RB, 8), tuning::max_block_bytes),
+      std::max(std::min(ring_bytes / tuning::blocks_per_ring_with_lanes, tuning::max_block_bytes),
                max_item_bytes + sizeof(detail::Tag));
   buffers_.ring_bytes = std::max(ring_bytes / buffers_.block_bytes, tuning::min_blocks_per_ring) *
                         buffers_.block_bytes;

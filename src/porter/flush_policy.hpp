@@ -13,14 +13,13 @@
 #include <cstddef>
 
 #include "os/clock.hpp"
-#include "os/trial.hpp"
 
 namespace relay {
 
 struct FlushPolicy {
   static FlushPolicy for_processes_per_core(int processes) {
     if (processes == 1) return {};
-    const auto longest = std::clamp<Duration>(processes * 64ms, 100ms, KNOB(14, TIME, 1) * 1s);
+    const auto longest = std::clamp<Duration>(processes * 64ms, 100ms, 1s);
     return {.moves_in_batches = true,
             .wait_per_window = processes * 4ms,
             .longest_wait = longest,

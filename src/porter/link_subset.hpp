@@ -12,7 +12,6 @@ class LinkSubset {
  public:
   explicit LinkSubset(std::size_t links) : words_((links + word_bits - 1) / word_bits) {}
 
-  void warm() const { __builtin_prefetch(words_.data()); }
   void insert(std::size_t link) { words_[link / word_bits] |= bit_of(link); }
   void erase(std::size_t link) { words_[link / word_bits] &= ~bit_of(link); }
 

@@ -5,7 +5,6 @@
 
 #include "link/footprint.hpp"
 #include "porter/sorting.hpp"
-#include "os/trial.hpp"
 
 namespace relay {
 namespace {
@@ -17,7 +16,7 @@ constexpr std::size_t turn_pulling_bytes = 128 << 10;
 
 /// Starts on the lines that the reader's own prefetch, some way ahead of it, will not ask for.
 void read_ahead(std::span<const std::byte> records) {
-  const std::size_t bytes = std::min<std::size_t>(records.size(), KNOB(29, RA, 3072));
+  const std::size_t bytes = std::min(records.size(), detail::read_ahead_bytes);
   for (std::size_t offset = 0; offset < bytes; offset += Stage::line_bytes) {
     __builtin_prefetch(&records[offset]);
   }
@@ -110,16 +109,7 @@ bool Porter::renew_window(std::size_t link) {
   links_[link]->prefer(chooser_.form());
   const std::span<std::byte> room = links_[link]->reserve();
   load_of(link).is_full = room.empty();
-  if (room.empty()) return was_refused_ = true, false;
-  if (std::exchange(was_refused_, false) && has_lanes() && KNOB(35, STG, 0)) {
-    ++COUNT(28, stg);
-    fetch(std::as_bytes(std::span{windows_}));
-    fetch(std::as_bytes(std::span{outgoing_}));
-    fetch(std::as_bytes(std::span{origins_}));
-    for (const auto& stage : stages_) if (stage) fetch(std::as_bytes(std::span{stage.get(), 1}));
-    for (const auto& lane : links_) fetch({reinterpret_cast<const std::byte*>(lane.get()), 192});
-    if (KNOB(35, STG, 0) == 2) for (const auto& outgoing : outgoing_) if (outgoing.stage) outgoing.stage->warm();
-  }
+  if (room.empty()) return false;
 
   const Form& form = links_[link]->room_form();
   const std::size_t record_bytes = cargo_.in(form).record_bytes;
@@ -513,7 +503,7 @@ bool Porter::forward_link(std::size_t link, Porter& next) {
   for (auto records = peek(link); !records.empty(); records = peek(link)) {
     Moved moved;
     if (moved_bytes < turn_forwarding_bytes) {
-      if (!gateway_ || KNOB(30, GRA, 1)) read_ahead(records);
+      read_ahead(records);
       moved = sort_onto(next, records, cargo_, links_[link]->peeked_form(), routes_.turns[link]);
     }
     release(link, moved);

@@ -41,18 +41,6 @@ class Porter {
   /// Call at the start of each turn.
   void set_time(Time now);
 
-  void warm() const {
-    if (gateway_) fetch(std::as_bytes(std::span{gateway_.get(), 1})), fetch(std::as_bytes(std::span{links_})), fetch(std::as_bytes(std::span{forwarding_order_})), fetch(std::as_bytes(std::span{moved_links_}));
-    if (pool_) fetch(std::as_bytes(std::span{pool_.get(), 1})), fetch(std::as_bytes(std::span{windows_}));
-    if (has_lanes() && intake_) fetch(std::as_bytes(std::span{intake_.get(), 1}));
-    if (!has_lanes()) fetch(std::as_bytes(std::span{more_until_}));
-    newly_opened_.warm();
-  }
-  void warm2() const {
-    if (gateway_) gateway_->warm();
-    if (pool_) pool_->warm();
-    if (has_lanes() && intake_) intake_->warm();
-  }
   // Sending.
 
   /// Lends them to a writer that keeps no count, so that taken() has to look at each.
@@ -189,7 +177,6 @@ class Porter {
   Time now_{};
   Cargo cargo_{.record_bytes = 1};
   bool may_narrow_;
-  bool was_refused_ = false;
   FormChooser chooser_;
 
   std::vector<detail::WriteWindow> windows_;

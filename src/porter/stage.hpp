@@ -34,18 +34,16 @@ class Stage {
     return copied_bytes_ + static_cast<std::size_t>(next - waiting_);
   }
 
-  void warm() const { __builtin_prefetch(&room_.back()); }
  private:
   std::span<std::byte> window_from(std::byte* next) const;
 
   /// A byte has the same place in its line here as it will have in the room.
-  alignas(line_bytes) std::array<std::byte, 1344 + 2 * line_bytes> buffer_;
+  alignas(line_bytes) std::array<std::byte, window_bytes + 2 * line_bytes> buffer_;
   std::span<std::byte> room_;
   std::size_t copied_bytes_ = 0;
   /// The first byte of the buffer that is yet to be copied.
   std::byte* waiting_ = nullptr;
   std::size_t whole_window_bytes_ = 0;
-  std::size_t record_bytes_ = 0;
 };
 
 }  // namespace relay
