@@ -76,12 +76,14 @@ void LanePlan::share_out(std::size_t bytes, std::size_t max_item_bytes) {
   pool_bytes_ = bytes / 100 * tuning::lane_pool_percent;
 
   const int width = groups.summary().max_width;
+  const bool has_one_link = groups.count() <= width;
+  const std::size_t blocks =
+      has_one_link ? tuning::blocks_per_ring_with_one_link : tuning::blocks_per_ring;
   const std::size_t percent =
-      groups.count() <= width ? tuning::last_hop_percent_with_one_link : tuning::last_hop_percent;
+      has_one_link ? tuning::last_hop_percent_with_one_link : tuning::last_hop_percent;
   const std::size_t ring_bytes = bytes / 100 * percent / width;
-  buffers_.block_bytes =
-      std::max(std::min(ring_bytes / tuning::blocks_per_ring_with_lanes, tuning::max_block_bytes),
-               max_item_bytes + sizeof(detail::Tag));
+  buffers_.block_bytes = std::max(std::min(ring_bytes / blocks, tuning::max_block_bytes),
+                                  max_item_bytes + sizeof(detail::Tag));
   buffers_.ring_bytes = std::max(ring_bytes / buffers_.block_bytes, tuning::min_blocks_per_ring) *
                         buffers_.block_bytes;
 }

@@ -72,7 +72,8 @@ inline constexpr std::size_t tightest_squeeze = 4;
 inline constexpr std::size_t lane_pool_percent = 46;
 inline constexpr std::size_t last_hop_percent = 24;
 inline constexpr std::size_t last_hop_percent_with_one_link = 32;
-inline constexpr std::size_t blocks_per_ring_with_lanes = 8;
+/// Otherwise it is blocks_per_ring. See journal/350-what-is-left-at-256-by-16.md.
+inline constexpr std::size_t blocks_per_ring_with_one_link = 8;
 // Every process has a block open for each lane, and those should be a small part of the bound.
 inline constexpr std::size_t bound_per_open_byte = 8;
 inline constexpr std::size_t min_lane_block_bytes = page_bytes;
