@@ -19,6 +19,7 @@
 #include "output/outputs.hpp"
 #include "output/wording.hpp"
 #include "system/host.hpp"
+#include "system/memory.hpp"
 #include "team/collectives.hpp"
 
 namespace kmer {
@@ -308,6 +309,7 @@ class Pipeline {
 
 Summary run_pipeline(Team& team, const Settings& settings, Carryover& kept) {
   std::apply([&](auto&... filing) { (filing.follow_regroup(team.job()), ...); }, kept.filings);
+  if (team.job().generation() > 0) return_freed_memory();
   require_same_settings(team, settings);
   start_pulse_if_limited(team);
   return with_word_for(settings.k, [&]<KmerWord Word>(Word) {

@@ -1,6 +1,7 @@
 #include "system/memory.hpp"
 
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include <algorithm>
 #include <array>
@@ -104,6 +105,13 @@ std::string need_beyond(std::uint64_t limit_bytes) {
 std::optional<std::uint64_t> mapped_private_bytes() {
   const auto data_kib = read_figure("/proc/self/status", "VmData:");
   return data_kib ? std::optional{*data_kib * kib} : std::nullopt;
+}
+
+void return_freed_memory() {
+#ifdef __GLIBC__
+  ::mallopt(M_MMAP_THRESHOLD, static_cast<int>(mib));
+  ::malloc_trim(0);
+#endif
 }
 
 MemoryGuard::MemoryGuard(std::optional<std::uint64_t> limit_bytes)

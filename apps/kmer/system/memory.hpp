@@ -24,6 +24,10 @@ std::string need_beyond(std::uint64_t limit_bytes);
 /// What RLIMIT_DATA counts, touched or not.
 std::optional<std::uint64_t> mapped_private_bytes();
 
+/// Once a failed attempt has freed large tables, glibc would grow the next ones in its heap, where
+/// each size that they outgrow stays resident. This has it unmap large blocks from now on.
+void return_freed_memory();
+
 struct GroupLayout;
 
 /// Linux grants memory that it does not have, and then kills a process. The survivors would redo
