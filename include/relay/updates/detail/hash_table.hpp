@@ -240,7 +240,9 @@ class HashTable : private BucketLayout<Key, Value> {
     };
   }
   /// In a large table, an insertion moves entries only if it changes this.
-  std::size_t segment_count() const { return segments_.size(); }
+  std::size_t segment_count() const {
+    return segments_.size();
+  }
 
  private:
   template <KeyType, typename>
@@ -282,10 +284,16 @@ class HashTable : private BucketLayout<Key, Value> {
   [[gnu::always_inline]] Hash hash_of(const Key& key) const {
     return hash_key_secretly(key, multiplier_);
   }
-  std::size_t segment_of(Hash hash) const { return directory_[(hash >> 32) & directory_mask_]; }
-  std::size_t first_slot_of(Hash hash) const { return first_slot_among(segment_slots_, hash); }
+  std::size_t segment_of(Hash hash) const {
+    return directory_[(hash >> 32) & directory_mask_];
+  }
+  std::size_t first_slot_of(Hash hash) const {
+    return first_slot_among(segment_slots_, hash);
+  }
 
-  std::span<Slot> slots_of(const Segment& segment) const { return {segment.slots, segment_slots_}; }
+  std::span<Slot> slots_of(const Segment& segment) const {
+    return {segment.slots, segment_slots_};
+  }
 
   /// The slot that holds the key, or the free one where it belongs.
   [[gnu::always_inline]] Slot& probe(const Segment& segment, const Key& key, Hash hash) const {
@@ -331,7 +339,9 @@ class HashTable : private BucketLayout<Key, Value> {
     --segment.used;
   }
 
-  std::size_t least_limit() const { return segment_slots_ * 5 / 8; }
+  std::size_t least_limit() const {
+    return segment_slots_ * 5 / 8;
+  }
 
   /// Segments fill at the same pace. Their limits lie between 5/8 and 3/4 of their slots, or all
   /// would split at the same moment.
