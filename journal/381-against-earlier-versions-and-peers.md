@@ -123,3 +123,17 @@ Seconds for a billion bases on Zen 3, with KMC 3.2.1. These runs were only timed
 | ... 10 of 102 MiB | | 5.59, 6.22, 5.35 | 1.1 |
 
 In the last two, KMC took 1.9 GiB, and `relay-kmer` 0.64 and 0.70.
+
+A second series, of 7f71c6f8 on another Zen 3, covers every case of the floor of 3. Both programs found as many distinct k-mers in each run.
+For the histogram KMC ran with `-w`, so it wrote nothing. **KFF at k = 127 only just holds**, and one of its three pairs gave 2.94.
+
+| k, input | Histogram: KMC | `relay-kmer` | Ratio | KFF: KMC | `relay-kmer` | Ratio |
+|---|---|---|---|---|---|---|
+| 21, plain | 5.31, 5.31, 5.30 | 0.83, 0.78, 0.90 | 6.4 | 5.29, 5.36, 5.49 | 1.08, 0.99, 0.95 | 5.4 |
+| 31, plain | 5.32, 5.33, 5.37 | 0.68, 0.71, 0.82 | 7.5 | 5.82, 5.30, 5.35 | 1.03, 1.09, 1.14 | 4.9 |
+| 63, plain | 5.72, 5.45, 5.76 | 0.72, 0.77, 0.73 | 7.8 | 8.30, 5.57, 5.61 | 1.56, 1.54, 1.52 | 3.6 |
+| 127, plain | 4.85, 4.85, 5.05 | 0.63, 0.68, 0.79 | 7.1 | 5.16, 5.12, 5.05 | 1.70, 1.74, 1.57 | 3.0 |
+| 21, gzip | 7.92, 7.96, 8.35 | 1.03, 1.06, 1.00 | 7.7 | 7.84, 8.17, 8.28 | 1.27, 1.31, 1.23 | 6.4 |
+| 31, gzip | 8.16, 8.41, 8.25 | 0.92, 0.90, 1.09 | 9.0 | 8.34, 8.49, 8.15 | 1.35, 1.30, 1.30 | 6.4 |
+| 63, gzip | 8.38, 8.54, 8.56 | 1.04, 1.00, 1.13 | 8.2 | 8.37, 9.63, 8.49 | 1.68, 1.71, 1.92 | 5.0 |
+| 127, gzip | 7.54, 7.65, 7.70 | 0.92, 0.92, 1.11 | 8.3 | 7.89, 8.14, 8.21 | 1.87, 1.79, 2.13 | 4.4 |
