@@ -55,9 +55,10 @@ void KeyBins::take_turn(Stream stream, Clock::time_point now,
     const bool is_fresh = is_collecting_ && was_sent_[bin];
     was_sent_[bin] = false;
     if (is_fresh || sizes_[bin] == unused) continue;
-    if (bin == full_bin_) full_bin_.reset();
     for (std::uint8_t& size = sizes_[bin]; size > 0; --size, ++keys_gone_) {
       if (!send(owners_[bin], word_with_hash(hashes_[bin].words[size - 1]))) return;
+      // Only now, since a bin whose first key is refused is still full.
+      if (bin == full_bin_) full_bin_.reset();
     }
   }
 }
