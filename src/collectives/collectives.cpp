@@ -75,10 +75,12 @@ Bytes prefix_sum(TreeExchange& exchange, const CollectiveCall& call) {
   }
   send_up(exchange, sum);
 
-  Bytes below = tree.parent ? exchange.receive(*tree.parent) : Bytes(call.own.size());
+  Bytes below(call.sizes_may_differ ? 0 : call.own.size());
+  if (tree.parent) below = exchange.receive(*tree.parent);
   for (std::size_t left = tree.children.size(); left > 0; --left) {
-    sum = below;
-    call.combine(sum, partial_sums[left - 1]);
+    // Rank 0's zero is nobody's value, and a type's own addition need not ignore it.
+    sum = tree.parent ? below : partial_sums[left - 1];
+    if (tree.parent) call.combine(sum, partial_sums[left - 1]);
     exchange.send({&tree.children[left - 1], 1}, sum);
   }
   return below;

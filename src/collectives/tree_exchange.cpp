@@ -50,6 +50,7 @@ TreeExchange::TreeExchange(const Job& job, const ConveyorOptions& options,
 void TreeExchange::begin(const detail::CollectiveCall& call) {
   ByteConveyor::begin(cell_bytes);
   signature_ = signature_of(call);
+  operation_ = CodeLocation::of(call.operation_address);
   for (Inbox& inbox : inboxes_) inbox = {.from = inbox.from};
 }
 
@@ -64,7 +65,7 @@ Bytes TreeExchange::receive(Rank neighbour) {
 void TreeExchange::send(std::span<const Rank> neighbours, std::span<const std::byte> bytes) {
   if (neighbours.empty()) return;
   std::array<std::byte, cell_bytes> cell{};
-  const Header header{signature_, bytes.size()};
+  const Header header{signature_, bytes.size(), operation_};
   std::memcpy(cell.data(), &header, sizeof header);
   std::size_t used = sizeof header;
   do {
@@ -115,7 +116,9 @@ void TreeExchange::take_cell(Rank from, std::span<const std::byte> cell) {
   Inbox& inbox = inbox_of(from);
   if (!inbox.size) {
     const auto header = detail::value_of_bytes<Header>(cell);
-    if (header.signature != signature_) return reject(from, header.signature);
+    if (header.signature != signature_ || header.operation.surely_differs_from(operation_)) {
+      return reject(from, header.signature);
+    }
     cell = cell.subspan(sizeof header);
     inbox.size = header.size;
     inbox.bytes.reserve(header.size);

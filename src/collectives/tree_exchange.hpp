@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "collectives/code_location.hpp"
 #include "collectives/rank_tree.hpp"
 #include "relay/byte_conveyor.hpp"
 #include "relay/collectives/detail/call.hpp"
@@ -46,6 +47,7 @@ class TreeExchange : private ByteConveyor {
     /// The lowest byte is the kind of call, and the rest a hash of what must be alike in it.
     std::uint64_t signature = 0;
     std::uint64_t size = 0;
+    CodeLocation operation;
   };
 
   struct Inbox {
@@ -66,6 +68,7 @@ class TreeExchange : private ByteConveyor {
   /// By ascending rank.
   std::vector<Inbox> inboxes_;
   std::uint64_t signature_ = 0;
+  CodeLocation operation_;
   bool has_aborted_ = false;
 };
 

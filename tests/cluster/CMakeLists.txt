@@ -175,13 +175,16 @@ add_drivers(heavy bench Shapes.test_many_processes)
 add_cluster_test(example.histogram light ${bin}/relay run -n 6 --emulate-nodes 3 ${bin}/histogram)
 
 add_scenarios(light SHAPES 1:1:1 5:2:2 SCENARIOS
-  Collectives.AgreeWithSerialAnswers Collectives.CarryValuesLargerThanTheBuffers)
-add_scenarios(heavy SHAPES 35:5:3 SCENARIOS Collectives.AgreeWithSerialAnswers)
+  Collectives.AgreeWithSerialAnswers Collectives.CarryValuesLargerThanTheBuffers
+  Collectives.CombineStringsWhole Collectives.APrefixSumAddsOnlyWhatRanksGave)
+add_scenarios(heavy SHAPES 35:5:3 SCENARIOS Collectives.AgreeWithSerialAnswers
+  Collectives.CombineStringsWhole Collectives.ANaNInAnyRankHidesNoOtherValue)
 add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Collectives.ABarrierAndAFinishWithoutContainersWaitForAll
   Collectives.MayBeCalledInAPhase
   Collectives.DifferentCallsAreMisuse
   Collectives.DifferentLengthsAreMisuse
+  Collectives.DifferentOperationsAreMisuse
   Collectives.DifferentRootsAreMisuse
   Collectives.AFirstContainerInOneProcessIsMisuse
   Collectives.AnOperationThatThrowsFailsAll
@@ -217,6 +220,7 @@ add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Containers.TryUpdateOfASecondUpdatesTakesNothing
   Containers.ACopyOfAMapAndAPlainArrayMayBeWalkedWhileTheyAreUpdated
   Combining.IsExactWhileHotKeysComeAndGo
+  Combining.ANaNHidesNoOtherValue
   Combining.HotKeysHardlyTravel
   Combining.FollowsHotKeysThatChange
   Combining.FindsManyKeysThatAreOnlyWarm

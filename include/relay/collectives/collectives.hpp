@@ -47,8 +47,9 @@ class Collectives {
     return run_for<Value>(call);
   }
 
-  /// Combines all values in the order of the ranks, and vectors element by element. The operation
-  /// is Add, Min, Max or an associative `void(T&, const T&)`. All get the same bits.
+  /// Combines all values in the order of the ranks: vectors element by element, and strings whole.
+  /// The operation is Add, Min, Max or an associative `void(T&, const T&)`, and must be the same
+  /// function, class or lambda in every process. All get the same bits.
   template <CollectiveValue Value, typename Operation = Add>
   [[nodiscard]] std::optional<Value> all_reduce(const Value& value, Operation operation = {}) {
     return reduce(Kind::all_reduce, value, operation);
@@ -105,14 +106,18 @@ class Collectives {
 
   template <typename Value, typename Operation>
   std::optional<Value> reduce(Kind kind, const Value& value, Operation& operation) {
-    using Element = typename detail::ElementsOf<Value>::Element;
-    static_assert(OperationOn<Operation, Element, Element>,
+    using Operand = detail::OperandOf<Value>;
+    static_assert(OperationOn<Operation, Operand, Operand>,
                   "an operation changes its first argument and returns nothing, like relay::Add");
     detail::CollectiveCall call = call_for(kind, value);
-    call.operation_name = detail::name_of_operation<Operation>();
-    call.sizes_may_differ = false;
-    call.combine = [&operation](std::span<std::byte> sum, std::span<const std::byte> next) {
-      detail::combine_elements<Element>(operation, sum, next);
+    detail::identify_operation(call, operation);
+    call.sizes_may_differ = std::same_as<Operand, std::string>;
+    call.combine = [&operation](std::vector<std::byte>& sum, std::span<const std::byte> next) {
+      if constexpr (std::same_as<Operand, std::string>) {
+        detail::combine_strings(operation, sum, next);
+      } else {
+        detail::combine_elements<Operand>(operation, sum, next);
+      }
     };
     return run_for<Value>(call);
   }

@@ -1,6 +1,8 @@
 // What an update does at its target: operation(value, argument) changes the value in place.
 #pragma once
 
+#include <cmath>
+#include <compare>
 #include <concepts>
 #include <limits>
 #include <memory>
@@ -32,19 +34,45 @@ struct Add {
   }
 };
 
-/// A number starts as the greatest of its type, or infinity. Other values need an Initial.
+namespace detail {
+
+/// Min and Max must not depend on the order of values that `<` does not tell apart. So a NaN, or a
+/// value that compares as one, gives way to any other, and -0.0 is less than 0.0.
+template <bool IsMin, typename Value>
+[[gnu::always_inline]] inline bool wins_tie(const Value& offered, const Value& held) {
+  if constexpr (std::floating_point<Value>) {
+    return std::isnan(held) || (offered == held && std::signbit(offered) == IsMin);
+  } else if constexpr (requires {
+                         { held <=> offered } -> std::same_as<std::partial_ordering>;
+                       }) {
+    const auto are_unordered = [](const Value& one, const Value& other) {
+      return one <=> other == std::partial_ordering::unordered;
+    };
+    return are_unordered(held, offered) && are_unordered(held, held);
+  } else {
+    return false;
+  }
+}
+
+}  // namespace detail
+
+/// It ignores NaN. A number starts as the greatest of its type, or infinity. Other values need an
+/// Initial.
 struct Min {
   template <typename Value>
   void operator()(Value& least, const Value& offered) const {
-    if (offered < least) least = offered;
+    if (offered < least || detail::wins_tie</*IsMin=*/true>(offered, least)) least = offered;
   }
 };
 
-/// A number starts as the lowest of its type, or minus infinity. Other values need an Initial.
+/// It ignores NaN. A number starts as the lowest of its type, or minus infinity. Other values need
+/// an Initial.
 struct Max {
   template <typename Value>
   void operator()(Value& greatest, const Value& offered) const {
-    if (greatest < offered) greatest = offered;
+    if (greatest < offered || detail::wins_tie</*IsMin=*/false>(offered, greatest)) {
+      greatest = offered;
+    }
   }
 };
 

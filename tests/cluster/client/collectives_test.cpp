@@ -1,8 +1,11 @@
 // The collectives against serial answers, with calls that differ, and through a loss.
 #include <gmock/gmock.h>
 
+#include <array>
 #include <chrono>
+#include <cmath>
 #include <csignal>
+#include <functional>
 #include <numeric>
 #include <string>
 #include <thread>
@@ -76,6 +79,42 @@ TEST_F(Collectives, AgreeWithSerialAnswers) {
   EXPECT_EQ(all.barrier(), Status::done);
 }
 
+TEST_F(Collectives, ANaNInAnyRankHidesNoOtherValue) {
+  using Pair = std::array<double, 2>;
+  for (Word absent = 0; absent < ranks; ++absent) {
+    const double own = self == absent ? NAN : static_cast<double>(self);
+    const auto greatest = static_cast<double>(ranks - (absent == ranks - 1 ? 2 : 1));
+    EXPECT_EQ(all.all_reduce(own, relay::Max{}), greatest);
+    EXPECT_EQ(all.all_reduce(std::vector{-own}, relay::Min{}), std::vector{-greatest});
+    EXPECT_EQ(all.all_reduce(Pair{own, 1}, relay::Max{}), (Pair{greatest, 1}));
+  }
+  EXPECT_TRUE(std::isnan(all.all_reduce(NAN, relay::Min{}).value()));
+  EXPECT_TRUE(std::signbit(all.all_reduce(self == 1 ? -0.0 : 0.0, relay::Min{}).value()));
+  EXPECT_FALSE(std::signbit(all.all_reduce(self == 1 ? 0.0 : -0.0, relay::Max{}).value()));
+}
+
+TEST_F(Collectives, CombineStringsWhole) {
+  std::vector<std::string> texts;
+  for (Word rank = 0; rank < ranks; ++rank) texts.push_back(std::to_string((rank + 3) * 47 % 131));
+  EXPECT_EQ(all.all_reduce(texts[self], relay::Min{}), std::ranges::min(texts));
+  EXPECT_EQ(all.all_reduce(texts[self], relay::Max{}), std::ranges::max(texts));
+  EXPECT_EQ(all.all_reduce(self == ranks - 1 ? "" : texts[self], relay::Min{}), "");
+  const auto joined = [&](relay::Rank end) {
+    return std::accumulate(texts.begin(), texts.begin() + end, std::string{});
+  };
+  EXPECT_EQ(all.all_reduce(texts[self]), joined(job.size()));
+  EXPECT_EQ(all.prefix_sum(texts[self]), joined(job.rank()));
+}
+
+TEST_F(Collectives, APrefixSumAddsOnlyWhatRanksGave) {
+  struct Shortest {
+    Word length;
+
+    void operator+=(const Shortest& other) { length = std::min(length, other.length); }
+  };
+  EXPECT_EQ(all.prefix_sum(Shortest{100 - self}).value().length, self == 0 ? 0 : 101 - self);
+}
+
 TEST_F(Collectives, CarryValuesLargerThanTheBuffers) {
   const auto bytes_of = [](Word rank) { return labelled_bytes(100'003 + rank, rank); };
   EXPECT_TRUE(all.broadcast(bytes_of(self), job.size() - 1) == bytes_of(ranks - 1));
@@ -113,6 +152,36 @@ TEST_F(Collectives, DifferentCallsAreMisuse) {
 TEST_F(Collectives, DifferentLengthsAreMisuse) {
   EXPECT_FALSE(all.all_reduce(Words(self == 2 ? 3 : 4)));
   expect_failure(relay::Reason::misuse, "another type, length, operation or root");
+}
+
+void keep_any(Word& bits, const Word& next) {
+  bits |= next;
+}
+
+void keep_common(Word& bits, const Word& next) {
+  bits &= next;
+}
+
+TEST_F(Collectives, DifferentOperationsAreMisuse) {
+  relay::Job now = job;
+  const auto expect_misuse = [&](const auto usual, const auto other) {
+    {
+      relay::Collectives fresh{now};
+      EXPECT_TRUE(fresh.all_reduce(self, usual));
+      ASSERT_FALSE(self == 2 ? fresh.all_reduce(self, other) : fresh.all_reduce(self, usual));
+      EXPECT_EQ(fresh.failure().value().reason, relay::Reason::misuse);
+    }
+    now = now.regroup();
+  };
+  const auto any = [](Word& bits, const Word& next) { bits |= next; };
+  const auto common = [](Word& bits, const Word& next) { bits &= next; };
+  expect_misuse(relay::Min{}, relay::Max{});
+  expect_misuse(KeepLargest{}, relay::Assign{});
+  expect_misuse(any, common);
+  expect_misuse(keep_any, keep_common);
+  expect_misuse(std::function{any}, std::function{common});
+  expect_misuse(std::function{keep_any}, std::function{keep_common});
+  EXPECT_EQ(relay::Collectives{now}.barrier(), Status::done);
 }
 
 TEST_F(Collectives, DifferentRootsAreMisuse) {

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <deque>
 #include <functional>
 #include <optional>
@@ -218,6 +219,21 @@ TEST_F(Combining, DestroyingACombinerThatHoldsUpdatesFailsThePhase) {
   ASSERT_EQ(updates.finish(), relay::Status::failed);
   EXPECT_EQ(updates.failure()->reason, relay::Reason::misuse);
   expect_recovery(ranks);
+}
+
+TEST_F(Combining, ANaNHidesNoOtherValue) {
+  relay::Array<double, relay::Combining<relay::Min>> least{updates, ranks};
+  relay::HashMap<std::uint64_t, float, relay::Combining<relay::Max>> greatest{updates};
+  for (int step = 0; step <= 5000; ++step) {
+    const float sample = step % 7 == 0 ? NAN : static_cast<float>(step);
+    for (std::uint64_t key = 0; key < ranks; ++key) {
+      least.update(key, -sample);
+      greatest.update(key, sample);
+    }
+  }
+  finish();
+  EXPECT_EQ(least.local().values()[0], -5000);
+  for (const auto& entry : greatest.local()) EXPECT_EQ(entry.value, 5000);
 }
 
 }  // namespace

@@ -9,6 +9,8 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <type_traits>
+#include <typeinfo>
 #include <vector>
 
 #include "relay/conveyor.hpp"
@@ -31,12 +33,14 @@ struct CollectiveCall {
   Rank root = 0;
   std::string_view type_name;
   std::string_view operation_name;
+  /// If the operation is a plain function, whose type does not say which.
+  std::uintptr_t operation_address = 0;
   /// Otherwise the sizes of `own` must be alike too.
   bool sizes_may_differ = false;
 
   std::span<const std::byte> own;
   /// For the two that reduce. `next` is from higher ranks than `sum`.
-  std::function<void(std::span<std::byte> sum, std::span<const std::byte> next)> combine;
+  std::function<void(std::vector<std::byte>& sum, std::span<const std::byte> next)> combine;
 };
 
 template <typename Value>
@@ -73,6 +77,20 @@ Value value_of_bytes(std::span<const std::byte> bytes) {
   return value;
 }
 
+/// What an operation is given: each element of a vector, and any other value whole.
+template <typename Value>
+using OperandOf = std::conditional_t<std::same_as<Value, std::string>, Value,
+                                     typename ElementsOf<Value>::Element>;
+
+template <typename Operation>
+void combine_strings(Operation& operation, std::vector<std::byte>& sum,
+                     std::span<const std::byte> next) {
+  auto text = value_of_bytes<std::string>(sum);
+  operation(text, value_of_bytes<std::string>(next));
+  const std::span<const std::byte> bytes = bytes_of_value(text);
+  sum.assign(bytes.begin(), bytes.end());
+}
+
 template <typename Element, typename Operation>
 void combine_elements(Operation& operation, std::span<std::byte> sum,
                       std::span<const std::byte> next) {
@@ -83,12 +101,28 @@ void combine_elements(Operation& operation, std::span<std::byte> sum,
   }
 }
 
-/// A program's own operations count as one, since two lambdas may well do the same.
 template <typename Operation>
-constexpr std::string_view name_of_operation() {
-  if (std::same_as<Operation, Add>) return "Add";
-  if (std::same_as<Operation, Min>) return "Min";
-  return std::same_as<Operation, Max> ? "Max" : "";
+std::string_view name_of_operation() {
+  if (std::same_as<Plain<Operation>, Add>) return "Add";
+  if (std::same_as<Plain<Operation>, Min>) return "Min";
+  return std::same_as<Plain<Operation>, Max> ? "Max" : typeid(Operation).name();
+}
+
+/// Fills in that by which the processes compare their operations.
+template <typename Operation>
+void identify_operation(CollectiveCall& call, const Operation& operation) {
+  call.operation_name = name_of_operation<Operation>();
+  if constexpr (std::is_pointer_v<Operation>) {
+    call.operation_address = reinterpret_cast<std::uintptr_t>(operation);
+  }
+}
+
+template <typename Signature>
+void identify_operation(CollectiveCall& call, const std::function<Signature>& operation) {
+  call.operation_name = operation.target_type().name();
+  if (const auto* const function = operation.template target<Signature*>()) {
+    identify_operation(call, *function);
+  }
 }
 
 /// Cuts the result of a gather into each rank's bytes.

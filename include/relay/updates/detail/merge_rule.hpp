@@ -2,7 +2,6 @@
 // and whatever the key's value is. See journal/366-more-than-counters-merge.md.
 #pragma once
 
-#include <cmath>
 #include <concepts>
 #include <cstddef>
 #include <cstdint>
@@ -38,10 +37,6 @@ MergeRule::Field merge_numbers(MergeRule::Field earlier, MergeRule::Field later)
   Number next{};
   std::memcpy(&merged, &earlier, sizeof merged);
   std::memcpy(&next, &later, sizeof next);
-  if constexpr (std::floating_point<Number>) {
-    // Min and Max ignore a NaN that is offered, but would never replace one.
-    if (std::isnan(merged)) return later;
-  }
   Operation{}(merged, next);
   std::memcpy(&earlier, &merged, sizeof merged);
   return earlier;
