@@ -66,10 +66,15 @@ class Starting(AsSlurmUser, SiteTest):
         self.assertIn('"processes":1,', (self.home / "out").read_text())
 
     def test_what_is_typed_at_the_prompt_of_a_step_does_not_wait_for_its_other_tasks(self):
+        # An input that never ends. At its end `script` would type an end-of-file, which becomes a
+        # NUL if srun has yet to make the terminal raw, and which the task's terminal echoes as ^@.
+        self.succeed(self.start("mkfifo", "keyboard"))
+
         def at_a_terminal(*task):
             """srun needs one for --pty."""
             command = shlex.join(map(str, ["srun", "-N3", "-n3", "--wait=0", "--pty", *task]))
-            return self.start("script", "--quiet", "--return", "--command", command, "/dev/null")
+            return self.start("sh", "-c", 'exec "$@" <>keyboard', "-",
+                              "script", "--quiet", "--return", "--command", command, "/dev/null")
 
         def typed(line):
             return at_a_terminal("bash", "--norc", "-ic", f"test -t 0 || exit 0; {line}; exit")
