@@ -1,6 +1,8 @@
 // Collectives for Python. Values cross as bytes, which python/relay/collectives.py makes and reads.
 #include <cstdint>
 #include <memory>
+#include <optional>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -14,11 +16,54 @@ namespace {
 
 namespace py = pybind11;
 
+/// How a process needs integers to be read. Those of all processes are joined bit by bit.
+enum class Sign : std::uint8_t { either = 0, is_signed = 1, is_unsigned = 2, both = 3 };
+
+/// Reduces arrays whose shapes, and whose integers' signs, are known only at run time.
+class ArrayCollectives : public Collectives {
+ public:
+  using Collectives::Collectives;
+
+  /// A Sign follows the numbers, in `bytes` and in the result.
+  std::optional<std::vector<std::byte>> reduce_array(const std::string& bytes, bool is_float,
+                                                     const std::string& shape,
+                                                     const std::string& operation) {
+    using enum detail::CollectiveKind;
+    const std::string type_name = (is_float ? "floats " : "integers ") + shape;
+    const auto combine = [&](std::span<std::byte> sum, std::span<const std::byte> next) {
+      const auto sign = static_cast<Sign>(sum.back() |= next.back());
+      sum = sum.first(sum.size() - 1);
+      if (is_float) return combine_as<double>(operation, sum, next);
+      // Sums have the same bits either way, and only unsigned ones may wrap around.
+      const bool is_ordered = operation == "min" || operation == "max";
+      if (is_ordered && sign == Sign::is_signed) {
+        return combine_as<std::int64_t>(operation, sum, next);
+      }
+      combine_as<std::uint64_t>(operation, sum, next);
+    };
+    return run({.kind = operation == "prefix_sum" ? prefix_sum : all_reduce,
+                .type_name = type_name,
+                .operation_name = operation,
+                .own = detail::bytes_of_value(bytes),
+                .combine = combine});
+  }
+
+ private:
+  template <typename Number>
+  static void combine_as(const std::string& name, std::span<std::byte> sum,
+                         std::span<const std::byte> next) {
+    const auto by = [&](auto operation) { detail::combine_elements<Number>(operation, sum, next); };
+    if (name == "min") return by(Min{});
+    if (name == "max") return by(Max{});
+    by(Add{});
+  }
+};
+
 class CollectivesHandle {
  public:
   CollectivesHandle(const JobHandle& job, const ConveyorOptions& options)
       : session_(job.session), all_(session_->wait_for([job, options] {
-          return job.session->make<Collectives>(job.job, options);
+          return job.session->make<ArrayCollectives>(job.job, options);
         })) {}
 
   void barrier() const {
@@ -38,20 +83,19 @@ class CollectivesHandle {
     return {by_rank.begin(), by_rank.end()};
   }
 
-  template <typename Number>
-  py::bytes reduce(const std::string& bytes, const std::string& operation) const {
-    auto numbers = detail::value_of_bytes<std::vector<Number>>(detail::bytes_of_value(bytes));
-    const auto result = run([own = std::move(numbers), operation](Collectives& all) {
-      if (operation == "min") return all.all_reduce(own, Min{});
-      if (operation == "max") return all.all_reduce(own, Max{});
-      return operation == "add" ? all.all_reduce(own, Add{}) : all.prefix_sum(own);
+  std::pair<py::bytes, Sign> reduce(std::string bytes, bool is_float, Sign sign,
+                                    const std::string& shape, const std::string& operation) const {
+    bytes.push_back(static_cast<char>(sign));
+    const std::vector<std::byte> result = run([=, own = std::move(bytes)](ArrayCollectives& all) {
+      return all.reduce_array(own, is_float, shape, operation);
     });
-    return detail::value_of_bytes<std::string>(detail::bytes_of_value(result));
+    return {py::bytes{reinterpret_cast<const char*>(result.data()), result.size() - 1},
+            static_cast<Sign>(result.back())};
   }
 
  private:
   template <typename Call>
-  typename std::invoke_result_t<Call, Collectives&>::value_type run(Call call) const {
+  typename std::invoke_result_t<Call, ArrayCollectives&>::value_type run(Call call) const {
     return session_->wait_for([all = all_, call = std::move(call)] {
       auto result = call(*all);
       if (!result) throw JobFailed{all->failure().value()};
@@ -60,20 +104,23 @@ class CollectivesHandle {
   }
 
   Session* session_;
-  std::shared_ptr<Collectives> all_;
+  std::shared_ptr<ArrayCollectives> all_;
 };
 
 }  // namespace
 
 void bind_collectives(py::module_& module) {
+  py::enum_<Sign>(module, "Sign")
+      .value("either", Sign::either)
+      .value("is_signed", Sign::is_signed)
+      .value("is_unsigned", Sign::is_unsigned)
+      .value("both", Sign::both);
   py::class_<CollectivesHandle>(module, "Collectives")
       .def(py::init<const JobHandle&, const ConveyorOptions&>())
       .def("barrier", &CollectivesHandle::barrier)
       .def("broadcast", &CollectivesHandle::broadcast)
       .def("all_gather", &CollectivesHandle::all_gather)
-      .def("reduce_int64", &CollectivesHandle::reduce<std::int64_t>)
-      .def("reduce_uint64", &CollectivesHandle::reduce<std::uint64_t>)
-      .def("reduce_float64", &CollectivesHandle::reduce<double>);
+      .def("reduce", &CollectivesHandle::reduce);
 }
 
 }  // namespace relay::python

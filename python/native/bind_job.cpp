@@ -59,9 +59,10 @@ void abort_job(JobHandle& self, const std::string& message) {
   self.session->call([&] { self.job.abort(message); });
 }
 
-void give_up_at_next_call(const JobHandle& self, const std::string& message) {
-  self.session->defer([job = self.job, message]() mutable {
-    if (!job.failure()) job.abort(message, Reason::misuse);
+void give_up_at_next_call(const JobHandle& self, const std::string& message, bool is_own_trouble) {
+  self.session->defer([job = self.job, why = GivingUp{message, is_own_trouble}]() mutable {
+    if (!job.failure()) why.spare_the_others(job);
+    if (!job.failure()) job.abort(why.message, Reason::misuse);
   });
 }
 
@@ -114,6 +115,10 @@ void bind_job(py::module_& module) {
       .def("set_max_regroups",
            [](const JobHandle& self, std::optional<int> limit) {
              return self.session->set_max_regroups(limit);
+           })
+      .def("restore_max_regroups",
+           [](const JobHandle& self, std::optional<int> limit) {
+             self.session->restore_max_regroups(limit);
            })
       .def("leave", [](const JobHandle& self) { self.session->leave(); });
 }

@@ -63,7 +63,9 @@ class FeedHandle {
     feed_->give({.ends_slice = true});
   }
 
-  void give_up(const std::string& why) { feed_->give_up(why); }
+  void give_up(const std::string& why, bool is_own_trouble) {
+    feed_->give_up({why, is_own_trouble});
+  }
 
  private:
   template <typename Bits>

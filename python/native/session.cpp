@@ -139,6 +139,13 @@ void Session::leave() {
   });
 }
 
+void Session::restore_max_regroups(std::optional<int> limit) {
+  if (::getpid() != process_id_) return;
+  // In any case, so that it comes after an earlier one that is still put off.
+  defer([this, limit] { job_.set_max_regroups(limit); });
+  if (const Turn turn{turn_, std::try_to_lock}) job_.set_max_regroups(limit);
+}
+
 void Session::defer(std::function<void()> chore) {
   const std::scoped_lock lock{deferring_};
   deferred_.push_back(std::move(chore));

@@ -11,6 +11,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <string>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -104,6 +105,9 @@ class Session {
   std::optional<int> set_max_regroups(std::optional<int> limit) {
     return call([&] { return job_.set_max_regroups(limit); });
   }
+  /// Undoes that. It is no call, since an exception may be on its way out of the script: it waits
+  /// for nothing, and runs nothing that has been put off.
+  void restore_max_regroups(std::optional<int> limit);
 
  private:
   using Turn = std::unique_lock<std::timed_mutex>;
@@ -137,6 +141,18 @@ class Stint {
 
   const Session& session_;
   Clock::time_point end_ = Clock::now() + signal_interval;
+};
+
+/// Why a script gives up a phase or an epoch.
+struct GivingUp {
+  std::string message;
+  /// It was interrupted, is exiting or lacks memory, which is no reason for the others to stop.
+  bool is_own_trouble = false;
+
+  /// After its own trouble a process leaves, as its script's end would, and so is only lost.
+  void spare_the_others(Job job) const {
+    if (is_own_trouble && job.size() > 1) job.leave_at_exit();
+  }
 };
 
 /// What Python holds of a job.

@@ -3,8 +3,6 @@
 #include <chrono>
 #include <utility>
 
-#include "session.hpp"
-
 namespace relay::python {
 
 void SliceFeed::ask_for(std::uint64_t slice) {
@@ -14,14 +12,24 @@ void SliceFeed::ask_for(std::uint64_t slice) {
 }
 
 SliceFeed::Batch SliceFeed::take(Updates& updates) {
+  using Clock = std::chrono::steady_clock;
   constexpr std::chrono::microseconds turn_interval{200};
+  // Serving counts as a sign of the program's life, so it must not outlast that by much.
+  const Clock::time_point end_of_service = Clock::now() + std::chrono::seconds{1};
+  const auto is_serving = [&] { return Clock::now() < end_of_service; };
+  const auto has_news = [&] { return batch_ || why_given_up_ || updates.failure(); };
   Lock lock{mutex_};
-  while (!changed_.wait_for(lock, turn_interval, [this] { return batch_ || why_given_up_; })) {
+  while (!changed_.wait_for(lock, is_serving() ? turn_interval : signal_interval, has_news)) {
     lock.unlock();
-    updates.progress();
+    if (is_serving() || updates.job().failure()) updates.progress();
     lock.lock();
   }
-  if (!batch_) throw Error(why_given_up_.value());
+  if (const std::optional<GivingUp> why = why_given_up_) {
+    lock.unlock();
+    why->spare_the_others(updates.job());
+    throw Error(why->message);
+  }
+  if (updates.failure()) return {.ends_slice = true};
   changed_.notify_all();
   return std::exchange(batch_, std::nullopt).value();
 }
@@ -40,12 +48,12 @@ SliceFeed::Lock SliceFeed::wait_until(const std::function<bool()>& is_ready) {
     check_signals();
     lock.lock();
   }
+  if (error_) std::rethrow_exception(error_);
   return lock;
 }
 
 std::optional<std::uint64_t> SliceFeed::next_slice() {
   const Lock lock = wait_until([this] { return wanted_slice_ && !why_given_up_; });
-  if (error_) std::rethrow_exception(error_);
   return has_ended_ ? std::nullopt : std::exchange(wanted_slice_, std::nullopt);
 }
 
@@ -55,7 +63,7 @@ void SliceFeed::give(Batch batch) {
   changed_.notify_all();
 }
 
-void SliceFeed::give_up(const std::string& why) {
+void SliceFeed::give_up(const GivingUp& why) {
   const Lock lock{mutex_};
   why_given_up_ = why;
   changed_.notify_all();

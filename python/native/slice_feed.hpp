@@ -9,10 +9,10 @@
 #include <functional>
 #include <mutex>
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "relay/state/state.hpp"
+#include "session.hpp"
 
 namespace relay::python {
 
@@ -28,7 +28,8 @@ class SliceFeed {
 
   // For the phase's thread.
   void ask_for(std::uint64_t slice);
-  /// Serves the other processes while it waits. Throws Error if Python has given up.
+  /// Serves the other processes for a while as it waits. Ends the slice if the phase has failed,
+  /// and throws Error if Python has given up.
   Batch take(Updates& updates);
   /// With the exception that ended the phase, if any.
   void end(std::exception_ptr error);
@@ -36,9 +37,10 @@ class SliceFeed {
   // For Python's thread, without the GIL. Those that wait let signals through.
   /// Nothing once the phase has ended. It then throws what that threw.
   std::optional<std::uint64_t> next_slice();
+  /// This throws it too.
   void give(Batch batch);
-  /// Has the job aborted at the next batch that the phase wants.
-  void give_up(const std::string& why);
+  /// Takes effect at the next batch that the phase wants.
+  void give_up(const GivingUp& why);
 
  private:
   using Lock = std::unique_lock<std::mutex>;
@@ -49,7 +51,7 @@ class SliceFeed {
   std::condition_variable changed_;
   std::optional<std::uint64_t> wanted_slice_;
   std::optional<Batch> batch_;
-  std::optional<std::string> why_given_up_;
+  std::optional<GivingUp> why_given_up_;
   bool has_ended_ = false;
   std::exception_ptr error_;
 };

@@ -4,13 +4,16 @@ import datetime
 import hashlib
 import numbers
 import weakref
+from typing import Any
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from relay import _native
 
 _NUMBER_KINDS = "biufc"
 _NUMBER_TYPES = (int, float, complex, np.bool_, np.number)
+_INTEGER_TYPES = (numbers.Integral, np.bool_)
 _LISTS = (list, tuple, range)
 
 _holders_of_parts = weakref.WeakValueDictionary()
@@ -64,8 +67,11 @@ def _not_one_array(what, dtype):
 def _require_unmasked(values):
     if isinstance(values, np.ma.MaskedArray) and any(np.ma.getmask(values).tobytes()):
         raise ValueError("masked values can't be sent. Leave them out, or use filled()")
-    if isinstance(values, (list, tuple)) and type(np.ma.masked) in set(map(type, values)):
-        _require_unmasked(np.ma.masked)
+    if isinstance(values, (list, tuple)):
+        kinds = set(map(type, values))
+        if any(issubclass(kind, (list, tuple, np.ma.MaskedArray)) for kind in kinds):
+            for part in values:
+                _require_unmasked(part)
 
 
 def _require_unrounded(integers, converted):
@@ -103,7 +109,7 @@ def _is_nearest(value, result):
     """An integer must stay exact. A fraction such as 0.1 is exact in no float, so it may be
     rounded, but not to infinity.
     """
-    if isinstance(value, (numbers.Integral, np.bool_)):
+    if isinstance(value, _INTEGER_TYPES):
         return np.isfinite(result) and int(result.real) == int(value)
     if value.imag and not np.iscomplexobj(result):
         return False
@@ -113,13 +119,51 @@ def _is_nearest(value, result):
 
 
 def as_array(values):
-    """As np.asarray, which would make floats of a list of integers on both sides of 2**63."""
+    """As np.asarray, which would alter some members of a list to give them all one dtype."""
     _require_unmasked(values)
     array = np.asarray(values)
-    has_become_floats = array.dtype.kind == "f" and isinstance(values, (list, tuple))
-    if has_become_floats and all(isinstance(value, numbers.Integral) for value in values):
-        return items(values, np.dtype(np.uint64))
+    if hasattr(values, "dtype") or array.dtype.kind not in "fcSU" or array.size == 0:
+        return array
+    members = _members_of(values)
+    if all(issubclass(kind, _INTEGER_TYPES) for kind in set(map(type, members))):
+        members = list(map(int, members))
+        dtype = np.dtype(np.int64 if min(members) < 0 else np.uint64)
+        return items(members, dtype).reshape(array.shape)
+    if array.dtype.kind in "fc":
+        _require_unrounded_members(members, array)
+        return array
+    for member, text in zip(members, array.ravel().tolist()):
+        if member != text:
+            raise TypeError(f"NumPy would make {text!r} of the {type(member).__name__} {member!r}. "
+                            "Give texts of one type, and bytes as np.frombuffer(data, np.uint8)")
     return array
+
+
+def _members_of(values: ArrayLike) -> list[Any]:
+    """At every depth, each as it was given."""
+    members = np.array(values, object).ravel().tolist()
+    if np.ndarray in set(map(type, members)):
+        return [member.item() if type(member) is np.ndarray else member for member in members]
+    return members
+
+
+def _require_unrounded_members(members: list[Any], converted: np.ndarray) -> None:
+    results = converted.ravel().real
+    for index in np.flatnonzero(np.abs(results) >= 2.0**np.finfo(results.dtype).nmant):
+        member = members[index]
+        if isinstance(member, _INTEGER_TYPES) and not _is_nearest(member, results[index]):
+            raise ValueError(f"{member} does not fit in {converted.dtype}")
+
+
+def floats(values: ArrayLike, dtype: np.dtype) -> np.ndarray:
+    """As amounts for such a dtype, except that an integer must stay exact."""
+    converted = amounts(values, dtype)
+    array = np.asarray(values) if hasattr(values, "dtype") else None
+    if array is None or array.dtype == object:
+        _require_unrounded_members(_members_of(values), converted)
+    elif array.dtype.kind in "iu":
+        _require_unrounded(array, converted)
+    return converted
 
 
 def amounts(values, dtype):

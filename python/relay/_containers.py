@@ -17,9 +17,11 @@ def view(elements: Any, dtype: DTypeLike) -> np.ndarray:
 
 
 def exact_values(values: ArrayLike, dtype: np.dtype) -> np.ndarray:
-    """As amounts, except that an integer does not wrap around."""
-    array = values if dtype.kind == "f" else _arguments.as_array(values)
-    if isinstance(array, np.ndarray) and array.size > 0 and dtype.kind != "f":
+    """As amounts, except that an integer neither wraps around nor is rounded."""
+    if dtype.kind == "f":
+        return _arguments.floats(values, dtype)
+    array = _arguments.as_array(values)
+    if array.size > 0:
         if array.dtype.kind not in "biu":
             raise TypeError(f"can't put values of {array.dtype} in a container of {dtype}")
         if not np.can_cast(array.dtype, dtype):

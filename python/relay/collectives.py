@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 
 from relay import _arguments, _native
+from relay.errors import MisuseError
 from relay.job import Job
 
 _WIDEST = {"b": np.int64, "i": np.int64, "u": np.uint64, "f": np.float64}
@@ -49,17 +50,31 @@ class Collectives:
         if array.dtype.kind not in _WIDEST or array.dtype.itemsize > 8:
             raise TypeError(f"give integers or floats of at most 64 bits, not {array.dtype}")
         dtype = np.dtype(_WIDEST[array.dtype.kind])
-        reduce = getattr(self._native, f"reduce_{dtype.name}")
-        return _value_of(reduce(array.astype(dtype).tobytes(), operation), dtype, array.shape)
+        is_float = dtype.kind == "f"
+        sign = _native.Sign.either if is_float else _sign_of(value, array)
+        result, sign = self._native.reduce(array.astype(dtype).tobytes(), is_float, sign,
+                                           str(array.shape), operation)
+        if sign == _native.Sign.both:
+            raise MisuseError("some processes gave signed integers and others unsigned ones, and no "
+                              "dtype holds both. Give the same dtype in every process")
+        if sign == _native.Sign.is_unsigned:
+            dtype = np.dtype(np.uint64)
+        return _value_of(result, dtype, array.shape)
+
+
+def _sign_of(value: Any, integers: np.ndarray) -> Any:
+    """Python's own integers have no dtype, so small ones take that of the other processes."""
+    if integers.dtype.kind == "u":
+        return _native.Sign.is_unsigned
+    is_signed = hasattr(value, "dtype") or (integers < 0).any()
+    return _native.Sign.is_signed if is_signed else _native.Sign.either
 
 
 def _encode(value: Any) -> bytes:
     if value is None:
         return b""
     array = _arguments.as_array(value)
-    # NumPy would drop the zeros at the end of bytes or of a string.
-    is_altered = isinstance(value, (bytes, str)) and array.item() != value
-    if array.dtype.hasobject or is_altered:
+    if array.dtype.hasobject:
         raise TypeError(f"NumPy can't hold this {type(value).__name__}. Give a number of at most "
                         "64 bits, a string or an array, such as np.frombuffer(data, np.uint8)")
     header = repr((np.lib.format.dtype_to_descr(array.dtype), array.shape))

@@ -8,6 +8,7 @@ import numpy as np
 
 from relay import _arguments, _native
 from relay.errors import JobFailed, MisuseError
+from relay.job import OWN_TROUBLES
 
 # With its senders, such a batch fits in a core's own cache.
 _BATCH_BYTES = 512 * 1024
@@ -228,7 +229,8 @@ class Conveyor:
         how = "left its loop early" if isinstance(cause, GeneratorExit) else f"raised {cause!r}"
         rank = self.job.rank
         self.job._native.give_up_at_next_call(
-            f"rank {rank} (on {self.job.host_of(rank)}) gave up an epoch: it {how}")
+            f"rank {rank} (on {self.job.host_of(rank)}) gave up an epoch: it {how}",
+            isinstance(cause, OWN_TROUBLES))
 
     def _drive(self, batch, next_item, room, caller):
         # The look is dear, and only a wait of many calls can be taken for a deadlock.

@@ -8,6 +8,9 @@ from relay import _native
 from relay._arguments import duration
 from relay.errors import JobFailed
 
+# What ends one process, and says nothing against the program that the others run.
+OWN_TROUBLES = (KeyboardInterrupt, SystemExit, MemoryError)
+
 
 class Job:
     """Made by join() and regroup(). The process leaves in good order when the script ends."""
@@ -114,7 +117,7 @@ class Job:
                 except JobFailed:
                     self._native = self._native.recover(options, max_regroups)
         finally:
-            self._native.set_max_regroups(outer_limit)
+            self._native.restore_max_regroups(outer_limit)
 
     def leave(self):
         """Leaves. An epoch that the others are in, or begin later, names this process lost.

@@ -12,6 +12,7 @@ import numpy as np
 from relay import _arguments, _native
 from relay.counters import Array, HashMap
 from relay.errors import JobFailed, MisuseError
+from relay.job import OWN_TROUBLES
 
 # The only key of a JSON object that stands for a tuple, or for a dict with other keys than strings.
 _TUPLE = "\0tuple"
@@ -82,7 +83,8 @@ class State:
 
         For each slice, one process calls make(slice, add). That must call add(keys, amounts=1) with
         the same updates in the same order every time, and use the job in no other way. An exception
-        from it aborts the job.
+        from it aborts the job, but Ctrl-C, sys.exit() and MemoryError lose only this process. After
+        a failure, add raises JobFailed.
         """
         if operator.index(slices) < 0:
             raise ValueError(f"a phase can't have {slices} slices")
@@ -92,7 +94,7 @@ class State:
             while (number := feed.next_slice()) is not None:
                 _make_slice(feed, counters, make, number)
         except BaseException as error:
-            feed.give_up(ascii(error))
+            feed.give_up(ascii(error), isinstance(error, OWN_TROUBLES))
             # The others should hear why before this process ends. Ctrl-C does not wait for that.
             if isinstance(error, Exception):
                 with contextlib.suppress(JobFailed, MisuseError):

@@ -39,6 +39,47 @@ class Collectives(unittest.TestCase):
             [6, 1.5, 2**63, [[800, 800]], below, "two\n", [[], [1], [2, 2], [3, 3, 3]]]
             for below in (0, 1, 3, 6)])
 
+    def test_members_of_lists_come_back_exactly_or_are_refused(self):
+        def program():
+            team, key = relay.Collectives(relay.Job.join()), 2**63 + 1
+            for rows in ([[key, 1]], [(np.uint64(key), np.int64(1))], [[np.array(key), np.True_]]):
+                assert team.broadcast(rows).tolist() == [[key, 1]]
+                assert team.all_gather(rows)[1].tolist() == [[key, 1]]
+                assert team.all_reduce(rows, "max").tolist() == [[key, 1]]
+            assert team.broadcast([np.array([key]), np.array([1])]).tolist() == [[key], [1]]
+            assert team.broadcast(range(key - 2, key + 1)).tolist() == [key - 2, key - 1, key]
+            assert team.broadcast([np.uint64(2**53 + 1), -1]).tolist() == [2**53 + 1, -1]
+            assert team.broadcast((2**63, 0.1)).tolist() == [2**63, 0.1]
+            assert team.broadcast([["a", "bc"]]).tolist() == [["a", "bc"]]
+            for mixed in ((key, 0.5), [[0.5], [2**53 + 1]], [np.array([key]), np.array([1j])]):
+                raises(ValueError, "does not fit", team.all_gather, mixed)
+            raises(OverflowError, "does not fit", team.all_reduce, [[key, -1]])
+            for texts in ([b"a\0", b"bc"], [1, "a"], [b"a", "b"]):
+                raises(TypeError, "NumPy would make", team.broadcast, texts)
+            raises(ValueError, "masked", team.all_reduce, [np.ma.masked_equal([1, 2], 2)])
+
+        run_cleanly(program, processes=2)
+
+    def test_plain_integers_take_the_sign_that_the_other_processes_need(self):
+        def program():
+            job = relay.Job.join()
+            team, large = relay.Collectives(job), [7, 2**63 + 5, 1, 2][job.rank]
+            raises(relay.MisuseError, "unsigned", team.all_reduce, large - 2, "min")
+            return [*(team.all_reduce(large, name) for name in ("min", "max", "add")),
+                    team.prefix_sum(large), team.all_reduce(1 - job.rank, "min")]
+
+        self.assertEqual(run_cleanly(program), [[1, 2**63 + 5, 2**63 + 15, below, -2]
+                                                for below in (0, 7, 2**63 + 12, 2**63 + 13)])
+
+    def test_arrays_of_different_shapes_are_not_combined(self):
+        def program():
+            job = relay.Job.join()
+            with raises(relay.JobFailed, "another type") as caught:
+                relay.Collectives(job).all_reduce(np.ones((2, 3) if job.rank else (3, 2)))
+            return caught.exception.reason
+
+        self.assertEqual(run(program, processes=2).results, {0: "misuse", 1: "misuse"})
+
     def test_a_loss_fails_them_and_the_survivors_go_on(self):
         def program():
             job = relay.Job.join()

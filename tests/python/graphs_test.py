@@ -145,6 +145,22 @@ class Graphs(unittest.TestCase):
 
         self.assertEqual(run_alone(program), [-1.5])
 
+    def test_containers_of_floats_round_an_integer_only_in_a_sum(self):
+        def program():
+            updates = relay.Updates(relay.Job.join())
+            lists = relay.KeyedLists(updates, np.float32)
+            table = relay.HashMap(updates, np.float64, operation="assign")
+            for send, odd in [(lists.append, 2**24 + 1), (table.update, 2**63 + 1)]:
+                for values in (odd, [0.5, odd], np.array([odd, odd]), np.uint64(odd),
+                               [1, 2**70 + 1], np.array([1, odd], object)):
+                    raises(ValueError, "does not fit", send, [1, 1], values)
+            lists.append([1] * 4, [2**70, -1, 2**63, np.inf])
+            lists.append(1, np.int64(2**24))
+            updates.finish()
+            return lists.local_entries().elements.tolist()
+
+        self.assertEqual(run_alone(program), [2**70, -1, 2**63, float("inf"), 2**24])
+
     def test_what_would_be_stored_wrongly_is_refused(self):
         def program():
             updates = relay.Updates(relay.Job.join())

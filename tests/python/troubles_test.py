@@ -1,0 +1,135 @@
+"""A script that is interrupted, exits, lacks memory or hangs costs the job only its own process."""
+
+import unittest
+
+from harness import run
+
+# The functions below run from their source, with the names of harness.PRELUDE.
+# flake8: noqa: F821
+
+
+def meet_trouble(call, trouble):
+    """Rank 2 meets it once two phases are committed."""
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    checkpoints = relay.Checkpoints()
+    strike = {"Ctrl-C": lambda: signal.raise_signal(signal.SIGINT), "exit": lambda: sys.exit(3),
+              "memory": lambda: np.empty(1 << 60, np.uint8)}[trouble]
+
+    def attempt(job):
+        updates = relay.Updates(job)
+        counts = relay.Array(updates, 1)
+        conveyor = relay.Conveyor(job, np.int64)
+        state = relay.State(checkpoints, updates)
+        for number in state.phases(3):
+            def make(_slice, add):
+                add(0)
+                if number == launch_rank == 2:
+                    strike()
+                add(0)
+
+            if call == "run_resumable":
+                state.run_resumable(counts, 6, make)
+                continue
+            try:
+                with conveyor.stream([(job.rank, range(job.rank, 6, job.size))]) as arrivals:
+                    for items, _ in arrivals:
+                        for item in items:
+                            make(item, counts.add)
+            finally:
+                if call == "stream and another":
+                    conveyor.statistics()
+        return counts.local.tolist(), job.size
+
+    return relay.Job.join().run_with_recovery(attempt)
+
+
+def make_slices(trouble):
+    """Three processes have a slice each, which in the first generation does not end by itself."""
+    checkpoints = relay.Checkpoints()
+    signal.alarm(60)
+
+    def attempt(job):
+        updates = relay.Updates(job)
+        counts = relay.Array(updates, 1)
+        state = relay.State(checkpoints, updates)
+        is_first = job.generation == 0
+        announce("began" if is_first else "regrouped")
+
+        def make(_slice, add):
+            announce(f"making {launch_rank}")
+            if launch_rank == 2:
+                wait_for("regrouped" if trouble == "hang" else "making 0")
+                wait_for("making 1")
+                os.kill(os.getpid(), signal.SIGKILL)
+            for _ in range(2000):
+                add(0)
+                time.sleep(0.1 if is_first and trouble == "crash" else 0)
+
+        for _ in state.phases(1):
+            state.run_resumable(counts, 3, make)
+        return counts.local.tolist()
+
+    return relay.Job.join().run_with_recovery(attempt)
+
+
+class Troubles(unittest.TestCase):
+    def test_the_others_finish_with_their_commits(self):
+        for call in ("run_resumable", "stream", "stream and another"):
+            for trouble in ("Ctrl-C", "exit", "memory"):
+                with self.subTest(call=call, trouble=trouble):
+                    outcome = run(meet_trouble, call, trouble, processes=3, nodes=3)
+                    self.assertEqual(outcome.results, {0: [[36], 2], 1: [[], 2]})
+
+    def test_add_ends_its_slice_after_a_failure(self):
+        self.assertEqual(run(make_slices, "crash", processes=3, nodes=3).results,
+                         {0: [6000], 1: []})
+
+    def test_the_pause_limit_names_a_process_that_hangs_in_a_slice(self):
+        outcome = run(make_slices, "hang", processes=3, nodes=3, flags=["--pause-limit", "5"])
+        self.assertEqual(outcome.results, {0: [6000], 1: []})
+        self.assertRegex(outcome.stderr, "lost rank 2.*pause limit")
+
+    def test_ctrl_c_ends_a_wait_under_recovery(self):
+        def program():
+            signal.signal(signal.SIGINT, signal.default_int_handler)
+            signal.alarm(60)
+
+            def attempt(job):
+                updates = relay.Updates(job)
+                counts = relay.Array(updates, 2)
+                if job.rank == 1:
+                    counts.add(0)
+                    while not (folder / "interrupted").exists():
+                        updates.progress()
+                    sys.exit()
+
+                # Nothing but finish() can apply that update.
+                def interrupt():
+                    while local[0] == 0:
+                        time.sleep(0.01)
+                    os.kill(os.getpid(), signal.SIGINT)
+
+                local = counts.local
+                threading.Thread(target=interrupt).start()
+                updates.finish()
+
+            raises(KeyboardInterrupt, "", relay.Job.join().run_with_recovery, attempt)
+            announce("interrupted")
+            return "interrupted"
+
+        self.assertEqual(run(program, processes=2).results.get(0), "interrupted")
+
+    def test_a_forked_child_may_exit_inside_a_phase(self):
+        def program():
+            def attempt(_job):
+                if os.fork() == 0:
+                    sys.exit(7)
+                return os.waitstatus_to_exitcode(os.wait()[1])
+
+            return relay.Job.join().run_with_recovery(attempt)
+
+        self.assertEqual(run(program, processes=2).results, {0: 7, 1: 7})
+
+
+if __name__ == "__main__":
+    unittest.main()
