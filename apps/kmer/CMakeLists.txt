@@ -3,8 +3,10 @@
 find_path(ZLIB_INCLUDE_DIR zlib.h REQUIRED)
 find_library(ZLIB_ARCHIVE NAMES libz.a z REQUIRED)
 
-file(GLOB_RECURSE kmer_sources CONFIGURE_DEPENDS *.cpp)
-list(FILTER kmer_sources EXCLUDE REGEX "/input/(alignments|bam_split|unpacker)\\.cpp$")
+set(htslib_sources input/alignments.cpp input/bam_split.cpp input/binary_records.cpp
+                   input/cram_reference.cpp input/reference_files.cpp input/sam_records.cpp)
+file(GLOB_RECURSE kmer_sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp)
+list(REMOVE_ITEM kmer_sources ${htslib_sources} input/unpacker.cpp)
 add_executable(relay-kmer ${kmer_sources})
 target_include_directories(relay-kmer PRIVATE ${CMAKE_CURRENT_SOURCE_DIR} ${ZLIB_INCLUDE_DIR}
                                               ${XXHASH_INCLUDE_DIR})
@@ -33,6 +35,6 @@ function(use_if_found name header library purpose)
   endif()
 endfunction()
 
-use_if_found(HTSLIB htslib/sam.h hts "SAM, BAM and CRAM" input/alignments.cpp input/bam_split.cpp)
+use_if_found(HTSLIB htslib/sam.h hts "SAM, BAM and CRAM" ${htslib_sources})
 use_if_found(LIBARCHIVE archive.h archive "zstd, xz, bzip2 and lz4" input/unpacker.cpp)
 use_if_found(ISAL isa-l/igzip_lib.h isal "faster gzip")

@@ -164,6 +164,27 @@ class Alignments(InputTest):
             self.refuses("bad.*damaged", self.write("bad", whole[:-900] + bytes(9) + whole[-891:]))
         self.refuses("bad.*damaged", self.write("bad", self.read("in.sam")[:-30]))
 
+    def test_sam_that_ends_within_a_line_is_refused(self):
+        tagged = self.read("in.sam").replace("\t*\n", "\t*\tNM:i:12\n").encode()
+        for cut in (tagged[:-1], tagged[:-2], tagged[:-9], b"@HD\tVN:1."):
+            for pack in (bytes, gzip.compress):
+                self.refuses("bad.*has no end.*truncated", self.write("bad", pack(cut)))
+        self.refuses("bad.*0x00", self.write("bad", tagged[:-400] + bytes(399) + b"\n"))
+        self.succeed(["samtools", "view", "-h", "-o", "in.sam.gz", "in.sam"])
+        blocks = (self.directory / "in.sam.gz").read_bytes()
+        self.refuses("bad.*end block", self.write("bad", blocks[:-28]))
+        self.check("in.sam.gz")
+
+    def test_sam_in_any_packing_and_as_tools_leave_it(self):
+        text = self.read("in.sam").encode()
+        for other in (lzma.compress(text), bz2.compress(text), text + b"\n \n",
+                      text.replace(b"\n", b"\r\n"), text.split(b"\n", 1)[1]):
+            self.check(self.write("other", other), "--forward")
+        for name in ("in.bam", "in.cram"):
+            packed = lzma.compress((self.directory / name).read_bytes())
+            self.refuses("other, record 1: it is binary data", self.write("other", packed))
+        self.refuses("calmd", self.write("other", self.line(0, "AC==T")))
+
     def test_real_reads_in_bam(self):
         self.succeed(["samtools", "import", "-0", REAL_READS, "-O", "bam,level=1", "-o", "r.bam"])
         self.kmer("count", "-k", 9, "r.bam", "--dump", "got")

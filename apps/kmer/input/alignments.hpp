@@ -3,21 +3,22 @@
 
 #include <memory>
 #include <optional>
-#include <string>
+#include <string_view>
 
-#include "input/byte_source.hpp"
+#include "input/input_file.hpp"
 
 namespace kmer {
 
 inline constexpr bool has_htslib = KMER_HAS_HTSLIB != 0;
 
-/// Nothing if the file is none of them.
-std::optional<Packing> packing_of_alignments(const File& file);
+/// Nothing if the file is neither BAM nor CRAM.
+std::optional<Packing> packing_of_binary_alignments(const File& file);
+bool is_sam(std::string_view start_of_text);
 
 /// The reads as FASTA, as `samtools fasta` gives them: without secondary and supplementary
-/// alignments, and on the strand that was sequenced. `reference` is for CRAM, and may be empty.
-/// In BAM, it has the records from `begin` up to `end`. Throws Malformed.
-std::unique_ptr<ByteSource> open_alignments(const File& file, const std::string& reference,
-                                            const Entry& begin, const std::optional<Entry>& end);
+/// alignments, and on the strand that was sequenced. See open_source(). Throws Malformed.
+std::unique_ptr<ByteSource> open_alignments(const InputFile& input, const File& file,
+                                            const Entry& begin, const std::optional<Entry>& end,
+                                            Team* team);
 
 }  // namespace kmer

@@ -17,7 +17,7 @@ class Malformed : public std::runtime_error {
 };
 
 /// What turns a file's bytes into text. Only the first two and BAM can be entered in the middle.
-enum class Packing : std::uint8_t { plain, gzip, libarchive, sam, cram, bam };
+enum class Packing : std::uint8_t { plain, gzip, libarchive, sam, cram, bam, bam_without_blocks };
 
 /// A place where reading can start: any byte of a plain file, or a block of a gzipped one.
 struct Entry {

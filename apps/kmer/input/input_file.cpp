@@ -34,15 +34,36 @@ std::string start_of_text(const InputFile& input, const File& file) {
   return text;
 }
 
-Packing packing_of(const File& file, std::string_view head) {
-  if constexpr (has_htslib) {
-    if (const auto packing = packing_of_alignments(file)) return *packing;
-  }
-  if (head.starts_with("\x1f\x8b")) return Packing::gzip;
+Packing packing_of_text(const File& file) {
+  if (sample_at(file, 0).starts_with("\x1f\x8b")) return Packing::gzip;
   if constexpr (has_libarchive) {
     if (open_unpacker(file)) return Packing::libarchive;
   }
   return Packing::plain;
+}
+
+void find_packing(InputFile& input, const File& file) {
+  if constexpr (has_htslib) {
+    if (const auto packing = packing_of_binary_alignments(file)) {
+      input.packing = *packing;
+      return;
+    }
+  }
+  input.packing = packing_of_text(file);
+  if constexpr (has_htslib) {
+    if (is_sam(start_of_text(input, file))) input.packing = Packing::sam;
+  }
+}
+
+std::unique_ptr<ByteSource> open_text(Packing packing, const File& file, const Entry& entry) {
+  if constexpr (has_libarchive) {
+    if (packing == Packing::libarchive) {
+      if (auto unpacker = open_unpacker(file)) return unpacker;
+      throw_changed(file.name());
+    }
+  }
+  if (packing == Packing::gzip) return std::make_unique<Inflater>(file, entry);
+  return std::make_unique<PlainSource>(file, entry.byte());
 }
 
 [[noreturn]] void throw_unknown_format(std::string_view line) {
@@ -84,7 +105,7 @@ void InputFile::examine(File file, bool holds_it_open) {
   const std::string head = sample_at(file, 0);
   fingerprint = bytes + hash_text(head + sample_at(file, bytes - head.size()));
   try {
-    packing = packing_of(file, head);
+    find_packing(*this, file);
     // For the first record of CRAM, every process would load a chromosome.
     const bool is_cram = packing == Packing::cram;
     digest_of_start = is_cram ? fingerprint : hash_text(start_of_text(*this, file));
@@ -118,18 +139,21 @@ InputFile find_input(const std::string& path, const std::string& reference, bool
 
 std::unique_ptr<ByteSource> open_source(const InputFile& input, const File& file,
                                         const Entry& entry,
-                                        [[maybe_unused]] const std::optional<Entry>& end) {
+                                        [[maybe_unused]] const std::optional<Entry>& end,
+                                        [[maybe_unused]] Team* team) {
   if constexpr (has_htslib) {
-    if (input.holds_alignments()) return open_alignments(file, input.reference, entry, end);
+    if (input.holds_alignments()) return open_alignments(input, file, entry, end, team);
   }
-  if constexpr (has_libarchive) {
-    if (input.packing == Packing::libarchive) {
-      if (auto unpacker = open_unpacker(file)) return unpacker;
-      throw_changed(file.name());
-    }
-  }
-  if (input.packing == Packing::gzip) return std::make_unique<Inflater>(file, entry);
-  return std::make_unique<PlainSource>(file, entry.byte());
+  return open_text(input.packing, file, entry);
+}
+
+std::unique_ptr<ByteSource> open_whole_text(const File& file) {
+  const Packing packing = packing_of_text(file);
+  if (packing != Packing::gzip) return open_text(packing, file, {});
+  auto inflater = std::make_unique<Inflater>(file, Entry{});
+  // Only FASTQ may lack the end block of BGZF.
+  inflater->look_for_cuts(Format::fasta);
+  return inflater;
 }
 
 }  // namespace kmer

@@ -9,6 +9,8 @@
 
 namespace kmer {
 
+class Team;
+
 enum class Origin : std::uint8_t { file, pipe, standard_input };
 
 /// What every process knows of an input, even one that lacks it.
@@ -26,7 +28,8 @@ struct InputTraits {
   /// Into Ranges.
   bool can_be_split() const { return packing == Packing::gzip || packing == Packing::bam; }
   bool holds_alignments() const {
-    return packing == Packing::sam || packing == Packing::bam || packing == Packing::cram;
+    return packing == Packing::sam || packing == Packing::bam || packing == Packing::cram ||
+           packing == Packing::bam_without_blocks;
   }
 };
 
@@ -55,8 +58,12 @@ struct InputFile : InputTraits {
 /// Examines it, unless it is a pipe or this host lacks it.
 InputFile find_input(const std::string& path, const std::string& reference, bool holds_it_open);
 
-/// Only the source of BAM stops at `end`.
+/// Only the source of BAM stops at `end`. The team attends while CRAM's reference is read.
 std::unique_ptr<ByteSource> open_source(const InputFile& input, const File& file,
-                                        const Entry& entry, const std::optional<Entry>& end = {});
+                                        const Entry& entry, const std::optional<Entry>& end = {},
+                                        Team* team = nullptr);
+
+/// The file's bytes, unpacked if they are packed.
+std::unique_ptr<ByteSource> open_whole_text(const File& file);
 
 }  // namespace kmer

@@ -40,9 +40,10 @@ LinePiece LineReader::take(std::size_t bytes, bool ends_line) {
   std::string_view text = unread_.substr(0, bytes);
   unread_.remove_prefix(bytes);
   consumed_ += bytes;
-  if (ends_line && text.ends_with('\n')) text.remove_suffix(1);
+  const bool lacks_newline = ends_line && !text.ends_with('\n');
+  if (ends_line && !lacks_newline) text.remove_suffix(1);
   if (ends_line) text = without_trailing_blanks(text);
-  return {text, std::exchange(is_at_line_start_, ends_line), ends_line};
+  return {text, std::exchange(is_at_line_start_, ends_line), ends_line, lacks_newline};
 }
 
 bool LineReader::refill() {

@@ -14,6 +14,7 @@ struct LinePiece {
   std::string_view text;  ///< Without the line's end and blanks before it. Valid until next().
   bool starts_line = true;
   bool ends_line = true;
+  bool lacks_newline = false;  ///< The line ends only because the text does.
 };
 
 class LineReader {

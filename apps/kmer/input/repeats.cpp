@@ -55,7 +55,7 @@ std::vector<std::size_t> find_suspects(std::span<const InputFile> inputs) {
 std::uint64_t digest_text(Team& team, const InputFile& input) {
   constexpr std::size_t block_bytes = std::size_t{1} << 20;
   const File file = input.open();
-  const std::unique_ptr<ByteSource> source = open_source(input, file, {});
+  const std::unique_ptr<ByteSource> source = open_source(input, file, {}, {}, &team);
   std::vector<char> room(block_bytes);
   std::uint64_t digest = 0;
   while (const std::size_t bytes = source->fill(room)) {

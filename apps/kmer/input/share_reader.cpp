@@ -22,7 +22,7 @@ class ShareReader {
   ShareResult run() {
     const File file = share_.input.open();
     if (share_.input.packing != Packing::gzip) {
-      return read(file, *open_source(share_.input, file, share_.begin, share_.end));
+      return read(file, *open_source(share_.input, file, share_.begin, share_.end, &team_));
     }
     Inflater source{file, share_.begin};
     if (share_.end) source.set_mark(share_.end->bit, share_.text_bytes);

@@ -1,0 +1,34 @@
+// The records of SAM, BAM or CRAM, one by one, in htslib's form.
+#pragma once
+
+#include <htslib/sam.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "input/byte_source.hpp"
+
+namespace kmer {
+
+class Team;
+
+class AlignmentRecords {
+ public:
+  virtual ~AlignmentRecords() = default;
+
+  /// False at the end. Throws Malformed.
+  virtual bool read(bam1_t& record) = 0;
+  virtual std::uint64_t file_offset() const = 0;
+};
+
+std::unique_ptr<AlignmentRecords> open_sam_records(std::unique_ptr<ByteSource> text);
+
+/// Of BAM or CRAM. See open_source() for the arguments.
+std::unique_ptr<AlignmentRecords> open_binary_records(const File& file,
+                                                      const std::string& reference,
+                                                      const Entry& begin,
+                                                      const std::optional<Entry>& end, Team* team);
+
+}  // namespace kmer

@@ -1,0 +1,50 @@
+// The sequences that a CRAM file is decoded with. htslib compares them only with the MD5 of each
+// slice, and a slice that spans several sequences has none. So this finds each where htslib does,
+// and compares it with the length and the MD5 in the file's header.
+#pragma once
+
+#include <htslib/sam.h>
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "input/reference_files.hpp"
+
+namespace kmer {
+
+class Team;
+
+class CramReference {
+ public:
+  /// Make it before the first record is read. `given` is --reference, and may be empty. The team,
+  /// if there is one, attends while references are read. Throws Malformed.
+  CramReference(htsFile& stream, sam_hdr_t& header, const std::string& given, Team* team);
+
+  /// Call it with each record's number of a sequence. Throws Malformed.
+  void verify_sequence(int number);
+
+ private:
+  struct Sequence {
+    std::string name;
+    /// Its MD5 is empty if the header has none.
+    SequenceDigest digest;
+    /// The file that the header names, unless that is on a server.
+    std::string fasta;
+  };
+
+  Sequence sequence_in_header(int number) const;
+  void index_files_in_header() const;
+  const IndexedFasta* fasta_with(const std::string& name) const;
+  void verify(const Sequence& sequence);
+  void attend_during(const std::function<void()>& work) const;
+
+  sam_hdr_t& header_;
+  Team* team_;
+  /// In the order in which htslib has opened them. The first that has a name provides it.
+  std::vector<IndexedFasta> fastas_;
+  std::vector<bool> is_verified_;
+};
+
+}  // namespace kmer
