@@ -55,8 +55,8 @@ class Collectives:
         result, sign = self._native.reduce(array.astype(dtype).tobytes(), is_float, sign,
                                            str(array.shape), operation)
         if sign == _native.Sign.both:
-            raise MisuseError("some processes gave signed integers and others unsigned ones, and no "
-                              "dtype holds both. Give the same dtype in every process")
+            raise MisuseError("some processes gave signed integers and others unsigned ones, and "
+                              "no dtype holds both. Give the same dtype in every process")
         if sign == _native.Sign.is_unsigned:
             dtype = np.dtype(np.uint64)
         return _value_of(result, dtype, array.shape)

@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
-#include <cstdio>
 #include <cstdlib>
 #include <filesystem>
 #include <new>
@@ -90,7 +89,8 @@ void IndexedFasta::index_if_needed(const std::string& path) {
   // Only FASTA from bgzip has a .gzi. Whoever finds the .fai must find that too.
   for (const char* const ending : {".gzi", ".fai"}) {
     if (is_built && !is_readable(path + ".fai")) {
-      std::rename((draft + ending).c_str(), (path + ending).c_str());
+      std::error_code told_by_opening;
+      std::filesystem::rename(draft + ending, path + ending, told_by_opening);
     }
     ::unlink((draft + ending).c_str());
   }
