@@ -1,9 +1,12 @@
 #include "input/alignments.hpp"
 
+#include <fcntl.h>
 #include <htslib/hts_log.h>
-#include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <climits>
 #include <new>
 #include <string_view>
 #include <utility>
@@ -96,10 +99,22 @@ bool has_n_in_place_of_t(Alignments reads) {
   return !has('T') && std::ranges::all_of(std::string_view{"ACGN"}, has);
 }
 
-htsFormat format_of(const File& file) {
+htsFormat format_of(const RawFile& raw) {
   hts_set_log_level(HTS_LOG_OFF);
   htsFormat format{};
-  return hts_detect_format(open_raw(file).get(), &format) == 0 ? format : htsFormat{};
+  return hts_detect_format(raw.get(), &format) == 0 ? format : htsFormat{};
+}
+
+/// Through a pipe, since htslib would load all its plug-ins to read from memory.
+RawFile open_start_of(std::string_view text) {
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC) != 0) throw_file_error("create", "a pipe");
+  const File writing_end{ends[1], "a pipe"};
+  RawFile raw{hdopen(ends[0], "r"), hclose_abruptly};
+  if (!raw) throw std::bad_alloc{};
+  text = text.substr(0, PIPE_BUF);
+  if (::write(ends[1], text.data(), text.size()) < 0) throw_file_error("write", "a pipe");
+  return raw;
 }
 
 }  // namespace
@@ -109,7 +124,7 @@ std::optional<Packing> packing_of_binary_alignments(const File& file) {
   constexpr char first_byte_of_xz = '\xfd';
   if (char first = 0; file.read_at(0, {&first, 1}) == 1 && first == first_byte_of_xz)
     return std::nullopt;
-  const htsFormat format = format_of(file);
+  const htsFormat format = format_of(open_raw(file));
   if (format.format == bam) {
     return format.compression == bgzf ? Packing::bam : Packing::bam_without_blocks;
   }
@@ -118,10 +133,7 @@ std::optional<Packing> packing_of_binary_alignments(const File& file) {
 }
 
 bool is_sam(std::string_view start_of_text) {
-  const File sample{::memfd_create("sample", MFD_CLOEXEC), "a sample of the input"};
-  if (sample.descriptor() < 0) throw_file_error("create", sample.name());
-  sample.write_at(0, start_of_text);
-  const htsFormat format = format_of(sample);
+  const htsFormat format = format_of(open_start_of(start_of_text));
   return format.format == sam && format.compression == no_compression;
 }
 
