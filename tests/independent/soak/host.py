@@ -18,6 +18,10 @@ import subprocess
 import sys
 import time
 
+sys.dont_write_bytecode = True
+
+import clock
+
 TICK_S = 0.05
 # Waits are counted in ticks, which stand still while this host is frozen.
 RELAUNCH_TICKS = 20
@@ -34,7 +38,7 @@ class Host:
         self.news = open(self.path, "rb")
         first_line = self.news.readline()
         self.news.seek(0, os.SEEK_END)
-        self.began = float(first_line.split()[0]) if first_line else time.time()
+        self.began = float(first_line.split()[0]) if first_line else clock.now()
         self.until = self.began + options.seconds
         self.random = random.Random(f"{options.seed} {options.index} {self.news.tell()}")
         self.unread = b""
@@ -44,18 +48,18 @@ class Host:
         self.note(0, "soak", options.hosts, options.per_host, options.timeout, self.until)
 
     def note(self, pid, *words):
-        self.record.write(f"{time.time():.4f} {pid} {' '.join(map(str, words))}\n".encode())
+        self.record.write(f"{clock.now():.4f} {pid} {' '.join(map(str, words))}\n".encode())
 
     def run(self):
         """Returns whether the job ended by itself."""
-        while time.time() < self.until:
+        while clock.now() < self.until:
             self.launch()
             ended = self.watch()
             self.end_launcher()
             if not ended:
                 return False
             for _ in range(RELAUNCH_TICKS):
-                time.sleep(TICK_S * (time.time() < self.until))
+                time.sleep(TICK_S * (clock.now() < self.until))
         return True
 
     def launch(self):
@@ -87,7 +91,7 @@ class Host:
             time.sleep(TICK_S)
             crew = set(self.handles)
             self.follow_processes()
-            now = time.time()
+            now = clock.now()
             self.resume([pid for pid, due in self.resumptions.items() if due < now])
             if next_fault < now:
                 self.strike()
@@ -132,7 +136,7 @@ class Host:
         """None falls in the first or the last tenth, so that the job can form and can end."""
         gap_s = self.random.expovariate(1 / (self.options.fault_gap * self.options.hosts))
         calm_s = self.options.seconds / 10
-        due = max(time.time(), self.began + calm_s) + gap_s
+        due = max(clock.now(), self.began + calm_s) + gap_s
         return due if due < self.until - calm_s else float("inf")
 
     def strike(self):
@@ -148,7 +152,7 @@ class Host:
         else:
             self.send(signal.SIGSTOP, "paused", victims)
             length_s = self.options.timeout * self.random.choice((0.02, 0.1, 0.3, 1.2, 2))
-            self.resumptions.update(dict.fromkeys(victims, time.time() + length_s))
+            self.resumptions.update(dict.fromkeys(victims, clock.now() + length_s))
 
     def kill_launcher(self):
         self.note(0, "killed")

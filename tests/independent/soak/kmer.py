@@ -18,6 +18,7 @@ sys.dont_write_bytecode = True
 HERE = pathlib.Path(__file__).resolve().parent
 sys.path.append(str(HERE.parent))
 
+import clock
 import kmer_answers
 
 COPIES_IN_THE_FILE = 100
@@ -65,7 +66,7 @@ class Run:
         environment = {"RELAY_SECRET": f"the secret of run {self.options.seed}",
                        "RELAY_JOB_NAME": f"k-mers {self.options.seed}", "RELAY_COMMANDS_DIFFER": "1",
                        "RELAY_JOIN_DIR": str((self.folder / "join").resolve()), **os.environ}
-        self.note(started=time.time())
+        self.note(started=clock.now())
         with open(self.folder / "log", "w") as log:
             try:
                 code = subprocess.run(list(map(str, self.command())), cwd=self.outputs,
@@ -73,13 +74,17 @@ class Run:
                                       stderr=log, timeout=self.options.limit).returncode
             except subprocess.TimeoutExpired:
                 code = "overdue"
-        self.note(ended=time.time(), code=code, published=self.judge_outputs(),
+        self.note(ended=clock.now(), code=code, published=self.judge_outputs(),
                   regrouped="regroup" in (self.folder / "log").read_text())
         (self.folder / "reads").unlink()
 
     def judge_outputs(self):
-        return {path.name: {"time": path.stat().st_ctime, "is_right": self.is_right(path)}
+        return {path.name: {"time": self.time_of(path), "is_right": self.is_right(path)}
                 for path in self.outputs.iterdir()}
+
+    def time_of(self, path):
+        """A file is dated by the wall clock."""
+        return clock.now() - max(0, time.time() - path.stat().st_ctime)
 
     def is_right(self, path):
         counts = kmer_answers.count_kmers(self.reads, self.k, COPIES_IN_THE_FILE * self.repeats)

@@ -23,6 +23,7 @@ HERE = pathlib.Path(__file__).resolve().parent
 sys.path.append(str(HERE.parent))
 
 import check
+import clock
 from network import MAX_HOSTS, Network, address, shell
 
 
@@ -88,7 +89,7 @@ class Rehearsal:
         self.random = random.Random(options.seed)
         self.soaks = {}  # By host, for those that are not destroyed.
         self.faults = []
-        self.until = time.time() + options.seconds
+        self.until = clock.now() + options.seconds
 
     def run(self):
         for host in range(self.options.hosts):
@@ -105,7 +106,7 @@ class Rehearsal:
             soak.wait()
 
     def share_left(self):
-        return (self.until - time.time()) / self.options.seconds
+        return (self.until - clock.now()) / self.options.seconds
 
     def start(self, host):
         options = self.options
@@ -124,13 +125,13 @@ class Rehearsal:
         time.sleep(self.options.timeout * self.random.uniform(1, 2))
 
     def inflict(self, fault, begin, length_s=0, end=lambda: None):
-        start = time.time()
+        start = clock.now()
         begin()
-        begun = time.time()
+        begun = clock.now()
         time.sleep(length_s)
-        ending = time.time()
+        ending = clock.now()
         end()
-        uncertainty_s = max(begun - start, time.time() - ending)
+        uncertainty_s = max(begun - start, clock.now() - ending)
         self.faults.append({**fault, "start": start, "end": ending, "uncertainty_s": uncertainty_s})
 
     def draw_hosts(self, most=1):

@@ -188,6 +188,7 @@ int run_campaign(const CampaignSettings& settings) {
     scenario.setup.timeout = settings.timeout.value_or(scenario.setup.timeout);
   }
 
+  fix_clock_offset();
   handle_ending_signals([](int number) { ending_signal = number; });
   const bool have_all_passed = Campaign{settings}.run(scenarios);
   if (obstacle) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdio>
+#include <string>
 
 #include "round.hpp"
 
@@ -17,12 +18,15 @@ class LastWords {
   ~LastWords();
 
  private:
+  static ssize_t on_print(void* self, const char* bytes, std::size_t count);
   static ssize_t on_flush(void* self, const char* bytes, std::size_t count);
   void record();
 
   Round& round_;
-  int real_stderr_;
-  int printed_;  ///< A file in memory, in place of standard error.
+  std::string printed_;
+  /// The flush may come much later, since leaving takes up to the timeout during a cut.
+  Word printed_ns_ = now_ns();
+  std::FILE* real_stderr_ = stderr;
   std::FILE* stream_;
 };
 

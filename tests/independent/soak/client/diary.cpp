@@ -5,6 +5,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <numeric>
 #include <utility>
 
@@ -15,14 +16,11 @@ namespace {
 constexpr Word prime = 16'777'213;
 constexpr std::size_t balance_count = 3;
 
-/// Tries until nothing came between the readings, so that a host's processes agree.
-Word measure_unix_minus_steady_ns() {
-  constexpr Word precision_ns = 20'000;
-  for (;;) {
-    const Word before_ns = now_ns();
-    const std::chrono::nanoseconds since_1970 = std::chrono::system_clock::now().time_since_epoch();
-    if (now_ns() - before_ns < precision_ns) return since_1970.count() - before_ns;
-  }
+/// As ../clock.py has measured it for the whole soak, unless this client runs without one.
+Word unix_minus_steady_ns() {
+  if (const char* offset = std::getenv("SOAK_CLOCK_OFFSET_NS")) return std::stoull(offset);
+  const std::chrono::nanoseconds since_1970 = std::chrono::system_clock::now().time_since_epoch();
+  return since_1970.count() - now_ns();
 }
 
 /// Such as "0-5,7", or "-" for none.
@@ -52,7 +50,7 @@ Roster::Roster(const relay::Job& job) : generation(job.generation()), rank(job.r
 Diary::Diary(const std::string& path, int processes_per_host)
     : file_(std::fopen(path.c_str(), "ae"), std::fclose),
       processes_per_host_(processes_per_host),
-      unix_minus_steady_ns_(measure_unix_minus_steady_ns()) {
+      unix_minus_steady_ns_(unix_minus_steady_ns()) {
   if (!file_) throw std::system_error(errno, std::generic_category(), path);
 }
 

@@ -2,8 +2,12 @@
 
 import argparse
 import os
+import pathlib
 import sys
-import time
+
+sys.path.append(str(pathlib.Path(__file__).resolve().parents[1]))
+
+import clock
 
 
 def parse_options():
@@ -20,7 +24,7 @@ def main():
     options = parse_options()
     launch_rank = os.environ.get("RELAY_RANK", 0)
     with open(options.record, "a") as record:
-        record.write(f"{time.time():.4f} {os.getpid()} started {launch_rank}\n")
+        record.write(f"{clock.now():.4f} {os.getpid()} started {launch_rank}\n")
     # NumPy takes seconds to load on a crowded core, and host.py ends a launcher whose processes
     # are slow to report.
     import life

@@ -4,10 +4,10 @@ Each sender has several slots at each owner, and an amount counts for more in a 
 that lands on the wrong key upsets the balance too.
 """
 
-import time
-
 import numpy as np
 import relay
+
+import clock
 
 SLOTS = 5
 BATCH_ITEMS = 4000
@@ -91,9 +91,9 @@ class Counters:
                     self.tallies[index].add_batch(ledgers[index], random, hot_share)
                 if random.random() < 0.1:
                     self.updates.progress()
-                last_call = time.time()
+                last_call = clock.now()
             before_finish()
-            last_call = time.time()
+            last_call = clock.now()
             self.updates.finish()
         except relay.JobFailed as error:
             failure = error

@@ -1,9 +1,10 @@
 """Writes the soak's record, whose format is in ../README.md."""
 
 import os
-import time
 
 import numpy as np
+
+import clock
 
 PRIME = 16_777_213  # As in ../delivery.py.
 BALANCE_COUNT = 3
@@ -33,7 +34,7 @@ class Ledger:
         self.failure = None
 
     def end(self, failure=None):
-        self.ended, self.failure = time.time(), failure
+        self.ended, self.failure = clock.now(), failure
 
 
 class Diary:
@@ -45,7 +46,7 @@ class Diary:
 
     def note(self, *words, when=None):
         text = " ".join(map(str, words)).replace("\n", " ")
-        self.file.write(f"{when or time.time():.4f} {os.getpid()} {text}\n".encode())
+        self.file.write(f"{when or clock.now():.4f} {os.getpid()} {text}\n".encode())
 
     def complain(self, promise, text):
         if not self.has_complained:

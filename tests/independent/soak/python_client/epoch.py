@@ -1,10 +1,9 @@
 """One process's traffic in one epoch, by each of the three ways to run a conveyor."""
 
-import time
-
 import numpy as np
 import relay
 
+import clock
 from items import Items, mix
 
 BATCH_BYTES = 200_000
@@ -35,11 +34,11 @@ class Epoch:
 
     @property
     def has_more(self):
-        return self.owed > 0 or time.time() < self.flood_until
+        return self.owed > 0 or clock.now() < self.flood_until
 
     def draw_batch(self):
         """Returns its targets in two forms: as an array, and as they are passed."""
-        most = self.batch_items if time.time() < self.flood_until else self.owed
+        most = self.batch_items if clock.now() < self.flood_until else self.owed
         count = self.random.integers(min(most, self.batch_items)) + 1 if most else 0
         targets = self.random.integers(self.job.size, size=count)
         targets[self.random.random(count) < self.hot_share] = self.hot_rank
@@ -55,7 +54,7 @@ class Epoch:
     def deliver(self):
         if (self.ledger.delivered != self.items.pulled).any():
             self.ledger.delivered[:] = self.items.pulled
-            self.ledger.last_delivery = time.time()
+            self.ledger.last_delivery = clock.now()
 
     def begin(self, until_quiet=False):
         self.until_quiet = until_quiet
@@ -125,7 +124,7 @@ class Epoch:
         targets = self.random.permutation(np.repeat(ranks, sent))
         items = self.items.next_for(targets, self.ledger.accepted)
         self.book(targets)
-        self.ledger.last_delivery = time.time()
+        self.ledger.last_delivery = clock.now()
         try:
             self.items.receive(*self.conveyor.exchange(targets, items))
         except relay.JobFailed as failure:

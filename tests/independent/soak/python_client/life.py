@@ -1,10 +1,10 @@
 """One process's life: phase after phase, with a regroup after each failure."""
 
-import time
 import traceback
 
 import relay
 
+import clock
 import phases
 from diary import Diary
 
@@ -21,7 +21,7 @@ def run_generation(job, options, diary):
         if round_.number % ROUNDS_BETWEEN_VOTES == 0:
             # Every planted round is played, however short the soak.
             has_more_plants = options.plant and round_.number < phases.PLANTED_COUNTER_ROUND
-            is_time_up = phases.vote(round_, time.time() > options.until and not has_more_plants)
+            is_time_up = phases.vote(round_, clock.now() > options.until and not has_more_plants)
         elif not (options.plant and phases.run_planted_phase(round_)):
             phases.run_drawn_phase(round_)
         if (failure := round_.end()) or is_time_up:

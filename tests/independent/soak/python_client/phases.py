@@ -11,6 +11,7 @@ import time
 import numpy as np
 import relay
 
+import clock
 from counters import Counters
 from diary import Ledger
 from epoch import Epoch
@@ -61,7 +62,7 @@ class Round:
 
     def draw_end_of_flood(self):
         """Each process floods for a time of its own."""
-        return time.time() + random.uniform(0, LONGEST_FLOOD_S)
+        return clock.now() + random.uniform(0, LONGEST_FLOOD_S)
 
     def single_out(self):
         """Rank 0 as often as all others together. Returns whether this is the one."""
