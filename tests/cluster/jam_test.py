@@ -64,14 +64,22 @@ def packets_refused():
 
 
 @contextlib.contextmanager
-def paused(pids):
+def signalled(pids, before, after):
     for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
+        os.kill(pid, before)
     try:
         yield
     finally:
         for pid in pids:
-            os.kill(pid, signal.SIGCONT)
+            os.kill(pid, after)
+
+
+def paused(pids):
+    return signalled(pids, signal.SIGSTOP, signal.SIGCONT)
+
+
+def resumed(pids):
+    return signalled(pids, signal.SIGCONT, signal.SIGSTOP)
 
 
 class Jam(unittest.TestCase):
@@ -206,20 +214,21 @@ class PauseWithGrants(Jam):
         shell(f"{SET_UP} && echo 0 >/proc/sys/net/ipv4/tcp_moderate_rcvbuf && {self.PACKETS}")
         load = self.start_load(self.PROCESSES, RELAY_MEMORY_BYTES=self.MEMORY_BYTES)
         target, *senders = load.hear("pid")
-        for _ in range(self.MOST_ROUNDS):
-            self.watch(0.5)
-            held_bytes = self.pause_with_grants(target, senders)
-            print("a connection of the paused target held", held_bytes)
-            if held_bytes > self.LEAST_BYTES:
-                break
+        self.watch(0.5)
+        # A grant is as large as the backlog that was told, and a starved sender has none while the
+        # target runs. So they only run in turn from here on, and each round leaves a backlog.
+        with paused(senders):
+            for _ in range(self.MOST_ROUNDS):
+                held_bytes = self.pause_with_grants(target, senders)
+                print("a connection of the paused target held", held_bytes)
+                if held_bytes > self.LEAST_BYTES:
+                    break
         self.assert_finishes(load)
         self.assertGreater(held_bytes, self.LEAST_BYTES, "too little was granted to test anything")
 
     def pause_with_grants(self, target, senders):
-        with contextlib.ExitStack() as pause:
-            with paused(senders):
-                time.sleep(0.5)
-                pause.enter_context(paused([target]))
+        time.sleep(0.5)
+        with paused([target]), resumed(senders):
             self.watch(PAUSE_S)
             self.assert_kernels_took_all()
             inodes = programs.socket_inodes(target)

@@ -25,8 +25,8 @@ add_test(NAME independent.soak.Stories
   COMMAND ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/soak/stories_test.py)
 set_tests_properties(independent.soak.Stories PROPERTIES LABELS fault TIMEOUT 300)
 
-# The last two need root, and are reported as skipped without it.
-foreach(case PlantedItems Kmer NarrowPortRange Rehearsal)
+# The last three need root, and are reported as skipped without it.
+foreach(case PlantedItems Kmer Harness NarrowPortRange Rehearsal)
   add_test(NAME independent.soak.${case}
     COMMAND ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/soak/soak_test.py ${case}
             --bin ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})

@@ -51,17 +51,19 @@ class Machines(Network):
         shell("ip", "-n", self.names[host], "-batch", "-", feed="\n".join(commands))
 
     def send(self, number, host):
-        """Goes on until nobody has been started meanwhile."""
+        """Goes on until nobody has been started meanwhile. Children die first: orphans are woken."""
         reached = set()
         while pids := set(shell("ip", "netns", "pids", self.names[host]).split()) - reached:
-            for pid in sorted(map(int, pids)):
+            for pid in sorted(map(int, pids), reverse=number == signal.SIGKILL):
                 with contextlib.suppress(ProcessLookupError):
                     os.kill(pid, number)
             reached |= pids
 
     def power_off(self, host):
-        """The cable goes first, so that no connection is closed."""
+        """The cable goes first, so that no connection is closed. Then all stop before any dies,
+        or one might see its agent go, and record that it left by itself."""
         shell("ip", "-n", self.hub, "link", "set", f"port{host}", "nomaster")
+        self.send(signal.SIGSTOP, host)
         self.send(signal.SIGKILL, host)
 
     def power_on(self, host):

@@ -12,11 +12,14 @@ import socket
 import subprocess
 import sys
 import tempfile
+import time
 import unittest
+import unittest.mock
 
 sys.dont_write_bytecode = True
 
 import check
+import clock
 import kmer
 import kmer_check
 import local
@@ -24,6 +27,7 @@ from history import Account, History, Stint, read_records
 from world import Fault
 
 SKIPPED = 77
+NEED_ROOT = ("Harness", "NarrowPortRange", "Rehearsal")
 
 
 def can_make_namespaces():
@@ -135,6 +139,29 @@ class Kmer(unittest.TestCase):
         started = self.records[0]["started"]
         cut = Fault("partition", started - 60, started + 60, sides=[[0], [1, 2]])
         self.assertIn("published by a minority", self.findings(cut))
+
+
+class Harness(unittest.TestCase):
+    def test_nobody_sees_a_neighbour_die_in_a_power_loss_however_slow_the_kills(self):
+        def slow_kill(pid, number, kill=os.kill):
+            kill(pid, number)
+            time.sleep(0.3)
+
+        with local.Machines(1) as machines:
+            command = [*machines.on(0), "sh", "-c",
+                       "{ echo; exec sleep 999; } | { read _; echo up; read _; echo it died; }"]
+            host = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+            self.assertEqual(host.stdout.readline(), "up\n")
+            with unittest.mock.patch("os.kill", slow_kill):
+                machines.power_off(0)
+        self.assertEqual(host.communicate()[0], "")
+
+    def test_a_process_that_starts_after_a_step_of_the_wall_clock_tells_the_same_time(self):
+        script = ("import time; time.time = time.time_ns = lambda: 0;"
+                  "import clock; print(clock.now())")
+        before = clock.now()
+        told = float(subprocess.check_output([sys.executable, "-Bc", script], cwd=local.HERE))
+        self.assertTrue(before <= told <= clock.now())
 
 
 class NarrowPortRange(unittest.TestCase):
@@ -278,10 +305,10 @@ LIES = {
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bin", type=pathlib.Path, required=True)
-    parser.add_argument("case", choices=("PlantedItems", "Kmer", "NarrowPortRange", "Rehearsal"))
+    parser.add_argument("case", choices=("PlantedItems", "Kmer", *NEED_ROOT))
     arguments = parser.parse_args()
     BIN = arguments.bin
-    if arguments.case in ("NarrowPortRange", "Rehearsal") and not can_make_namespaces():
+    if arguments.case in NEED_ROOT and not can_make_namespaces():
         print("SKIPPED: the rehearsal of a soak needs root, iproute2 and nftables")
         sys.exit(SKIPPED)
     unittest.main(argv=[sys.argv[0], arguments.case])
