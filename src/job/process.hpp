@@ -104,7 +104,7 @@ class Process {
   int first_generation_ = 0;
   std::vector<std::uint64_t> claims_heard_;
   state::Custody custody_;
-  RecoveryTracker recovery_{ledger_memory_->header().recovery, options_};
+  RecoveryTracker recovery_{ledger_memory_->header().recovery};
   std::optional<Shortage> lasting_shortage_;
   std::atomic<bool> has_worked_ = false;
   /// Null before joining and after leaving.

@@ -12,9 +12,6 @@
 namespace relay {
 namespace {
 
-/// Twice the longest silence that was seen under load. See journal/191-not-standing-idle.md.
-constexpr Duration default_short_timeout = 8s;
-
 struct Registry {
   std::mutex mutex;
   std::vector<RecoveryTracker*> trackers;
@@ -25,13 +22,6 @@ struct Registry {
 Registry& registry() {
   static auto* const instance = new Registry;
   return *instance;
-}
-
-/// Whoever chooses a timeout knows the network, and gets just that.
-Duration short_timeout_from(const JobOptions& options) {
-  if (const auto chosen = os::seconds_from_environment("RELAY_SHORT_TIMEOUT_S")) return *chosen;
-  const bool has_timeout = options.timeout || os::text_from_environment("RELAY_TIMEOUT_S");
-  return has_timeout ? 0s : default_short_timeout;
 }
 
 RankSet dropped_between(const SharedRoster& earlier, const SharedRoster& later) {
@@ -45,8 +35,10 @@ RankSet dropped_between(const SharedRoster& earlier, const SharedRoster& later) 
 
 }  // namespace
 
-RecoveryTracker::RecoveryTracker(RecoveryFlags& flags, const JobOptions& options)
-    : flags_(flags), process_id_(::getpid()), short_timeout_(short_timeout_from(options)) {
+RecoveryTracker::RecoveryTracker(RecoveryFlags& flags)
+    : flags_(flags),
+      process_id_(::getpid()),
+      short_timeout_(os::seconds_from_environment("RELAY_SHORT_TIMEOUT_S").value_or(0s)) {
   const std::scoped_lock lock{registry().mutex};
   registry().trackers.push_back(this);
   flags_.has_checkpoints = registry().checkpoints > 0;

@@ -7,7 +7,6 @@
 #include <optional>
 
 #include "job/generation.hpp"
-#include "relay/base/options.hpp"
 #include "roster/loss_budget.hpp"
 
 namespace relay {
@@ -16,7 +15,7 @@ namespace relay {
 class RecoveryTracker {
  public:
   /// `flags` must outlive it.
-  RecoveryTracker(RecoveryFlags& flags, const JobOptions& options);
+  explicit RecoveryTracker(RecoveryFlags& flags);
   RecoveryTracker(const RecoveryTracker&) = delete;
   RecoveryTracker& operator=(const RecoveryTracker&) = delete;
   ~RecoveryTracker();
@@ -46,6 +45,8 @@ class RecoveryTracker {
 
   RecoveryFlags& flags_;
   const int process_id_;
+  /// Off by default. It shortens the wait for a dead host, but gives up live ones behind cuts that
+  /// the timeout would outlast. See journal/bugs/950-early-drops-by-default.md.
   const Duration short_timeout_;
   std::shared_ptr<const Generation> generation_;
   bool is_newcomer_ = true;

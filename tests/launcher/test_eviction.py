@@ -71,9 +71,9 @@ class SilentHosts(GatedTest):
         self.assertEqual(self.give_order("evict", [2], through=1).returncode, 0)
         self.assert_ends(6, failing=[2])
 
-    def test_by_default_one_is_dropped_early_and_is_told_when_it_comes_back(self):
+    def test_one_that_is_dropped_early_is_told_when_it_comes_back(self):
         self.make_machines(4)
-        self.start_job(4)
+        self.start_job(4, "--short-timeout", 8)
         self.hold("making", 2, [1, 2, 3])
         self.cut_off([0])
         self.release()
@@ -84,21 +84,24 @@ class SilentHosts(GatedTest):
         self.assert_ends(6, failing=[0])
         self.assertIn("for 8 s, and the job can recover without it", self.log)
 
-    def assert_waits_for(self, hosts, count, *flags):
+    def assert_waits_for(self, hosts, count, *flags, seconds=10):
         self.make_machines(count)
-        self.start_job(count, "--short-timeout", 5, *flags)
+        self.start_job(count, *flags)
         self.cut_off(hosts)
         self.release()
-        time.sleep(10)
+        time.sleep(seconds)
         self.machines.filter([])
         self.assert_ends(2 * count)
         self.assertEqual(self.numbers_after("restored"), [(0, 2 * count)])
 
+    def test_by_default_a_cut_of_half_the_timeout_costs_no_host(self):
+        self.assert_waits_for([0], 4, seconds=15)
+
     def test_the_job_waits_if_the_commit_would_be_lost(self):
-        self.assert_waits_for([3, 4], 5, "--copies", 1)
+        self.assert_waits_for([3, 4], 5, "--short-timeout", 5, "--copies", 1)
 
     def test_the_job_waits_if_it_would_not_regroup(self):
-        self.assert_waits_for([2], 3, "--max-regroups", 0)
+        self.assert_waits_for([2], 3, "--short-timeout", 5, "--max-regroups", 0)
 
 
 if __name__ == "__main__":

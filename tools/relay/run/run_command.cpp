@@ -139,7 +139,7 @@ void add_environment_flags(CLI::App& command) {
   };
   add("--timeout", "SECONDS", "RELAY_TIMEOUT_S", "a host that is silent this long is lost (30)");
   add("--short-timeout", "SECONDS", "RELAY_SHORT_TIMEOUT_S",
-      "or this long, if the job can recover without it (8; never if 0, or after --timeout)");
+      "or this long, if the job can recover without it (never)");
   // Off by default: see JobOptions, and journal/bugs/43-pause-limit-expels-healthy.md.
   add("--pause-limit", "SECONDS", "RELAY_PAUSE_LIMIT_S",
       "so is a process paused this long (never)");
