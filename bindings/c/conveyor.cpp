@@ -4,6 +4,7 @@
 #include <utility>
 #include <variant>
 
+#include "api/two_threads.hpp"
 #include "elastic_conveyor.hpp"
 #include "errors.hpp"
 #include "fixed_conveyor.hpp"
@@ -43,11 +44,22 @@ auto with_conveyor(Handle* handle, Body body) noexcept {
   return guarded([&] { return std::visit(body, required(handle, "the conveyor")->kind); });
 }
 
-/// The same, and with its item size.
+/// The same inside the thread guard, for a call that has no way to say "not now".
+template <typename Body>
+auto with_conveyor_alone(relay_conveyor* handle, Body body) noexcept {
+  return with_conveyor(handle, [&](auto& conveyor) {
+    const auto entry = conveyor.enter();
+    if (!entry) throw MisuseError(relay::two_threads_message(conveyor.job()));
+    return body(conveyor);
+  });
+}
+
+/// For a push or a pull, which also gets the item size. Beside another thread it moves nothing.
 template <typename Body>
 auto with_items(relay_conveyor* handle, Body body) noexcept {
   return with_conveyor(handle, [&](auto& conveyor) {
-    return conveyor.with_item_bytes([&](auto bytes) { return body(conveyor, bytes); });
+    const auto entry = conveyor.enter();
+    return entry ? conveyor.with_item_bytes([&](auto bytes) { return body(conveyor, bytes); }) : 0;
   });
 }
 
@@ -123,7 +135,7 @@ void relay_conveyor_free(relay_conveyor* conveyor) {
 }
 
 int relay_begin(relay_conveyor* handle, size_t item_bytes, relay_ending ending) {
-  return with_conveyor(handle, [&](auto& conveyor) -> int {
+  return with_conveyor_alone(handle, [&](auto& conveyor) -> int {
     conveyor.begin(item_bytes, ending == RELAY_WHEN_QUIET ? relay::Ending::when_quiet
                                                           : relay::Ending::when_closed);
     return RELAY_OK;
@@ -131,7 +143,7 @@ int relay_begin(relay_conveyor* handle, size_t item_bytes, relay_ending ending) 
 }
 
 int relay_advance(relay_conveyor* handle, bool no_more_pushes) {
-  return with_conveyor(handle, [&](auto& conveyor) -> int {
+  return with_conveyor_alone(handle, [&](auto& conveyor) -> int {
     const relay::Status status = conveyor.advance(no_more_pushes);
     if (status == relay::Status::failed) {
       return relay::c::report(RELAY_FAILED, conveyor.job().failure().value().message);
@@ -153,7 +165,7 @@ int relay_advance(relay_conveyor* handle, bool no_more_pushes) {
 }
 
 int relay_unpull(relay_conveyor* handle) {
-  return with_conveyor(handle, [](auto& conveyor) -> int {
+  return with_conveyor_alone(handle, [](auto& conveyor) -> int {
     conveyor.unpull();
     return RELAY_OK;
   });
@@ -187,7 +199,9 @@ ptrdiff_t relay_pull_batch(relay_conveyor* handle, relay_batch* batch, int* send
     required(batch, "the place for the batch");
     FixedConveyor* const fixed = as_fixed(required(handle, "the conveyor"));
     if (fixed == nullptr) throw MisuseError("an elastic conveyor has no batches to lend");
-    const relay::detail::Records records = fixed->pull_records(fixed->item_bytes(), max_items);
+    const auto entry = fixed->enter();
+    const auto records =
+        entry ? fixed->pull_records(fixed->item_bytes(), max_items) : relay::detail::Records{};
     *batch = {records.first, records.record_bytes};
     const relay::Arrivals<std::span<const std::byte>> arrivals{records};
     for (std::size_t index = 0; senders != nullptr && index < records.count; ++index) {
@@ -203,19 +217,25 @@ void relay_conveyor_lend_windows(relay_conveyor* handle, relay_windows* windows)
   // windows.cpp checks that the layouts agree.
   windows->push = reinterpret_cast<const relay_push_state*>(&fixed->push_state());
   windows->pull = reinterpret_cast<relay_pull_state*>(&fixed->pull_state());
+  windows->gate = reinterpret_cast<const relay_gate*>(&fixed->gate());
+  windows->find_marks = [] {
+    return reinterpret_cast<relay_thread_marks*>(&relay::detail::own_marks);
+  };
 }
 
 int relay_push_sized(relay_conveyor* handle, int target, const void* item, size_t bytes) {
   return guarded([&]() -> int {
     if (bytes > 0) required(item, "the item");
-    return elastic(handle).push(target, item, bytes);
+    const auto entry = elastic(handle).enter();
+    return entry && elastic(handle).push(target, item, bytes);
   });
 }
 
 int relay_pull_sized(relay_conveyor* handle, relay_item* item) {
   return guarded([&] {
     required(item, "the place for the item");
-    const auto arrival = elastic(handle).pull();
+    const auto entry = elastic(handle).enter();
+    const auto arrival = entry ? elastic(handle).pull() : std::nullopt;
     if (arrival) *item = {arrival->item.data(), arrival->item.size(), arrival->from};
     return arrival ? 1 : 0;
   });

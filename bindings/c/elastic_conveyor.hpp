@@ -35,6 +35,8 @@ class ElasticConveyor {
 
   Statistics statistics() const;
   const Job& job() const { return items_.job(); }
+  /// Every call that changes the conveyor needs one.
+  auto enter() { return items_.enter(); }
 
  private:
   enum class Phase { idle, open, closed, failed };

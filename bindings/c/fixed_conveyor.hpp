@@ -12,6 +12,8 @@ namespace relay::c {
 class FixedConveyor : public ByteConveyor {
  public:
   using ByteConveyor::ByteConveyor;
+  using ByteConveyor::enter;
+  using ByteConveyor::gate;
   using ByteConveyor::pull_records;
   using ByteConveyor::pull_state;
   using ByteConveyor::push_state;
@@ -27,30 +29,37 @@ class FixedConveyor : public ByteConveyor {
     return body(item_bytes());
   }
 
+  // These two need an Entry.
   [[gnu::always_inline]] bool push(Rank target, const void* item, std::size_t bytes) {
     return push_item(target, item, bytes);
   }
 
   [[gnu::always_inline]] bool pull(void* item, Rank* from, std::size_t bytes) {
     const std::byte* const record = pull_record();
-    if (record == nullptr) return false;
-    if (from != nullptr) *from = sender_of(record, bytes);
-    std::memcpy(item, record, bytes);
-    return true;
+    if (record != nullptr) read(record, item, from, bytes);
+    return record != nullptr;
   }
 
   // These two give up where they would have to make a call, so their caller needs no stack frame.
   bool push_at_once(Rank target, const void* item) {
     return with_item_bytes(
-        [&](auto bytes) { return is_constant(bytes) && push_without_call(target, item, bytes); });
+        [&](auto bytes) { return is_constant(bytes) && push_quickly(target, item, bytes); });
   }
 
   bool pull_at_once(void* item, Rank* from) {
-    return with_item_bytes(
-        [&](auto bytes) { return is_constant(bytes) && has_arrival() && pull(item, from, bytes); });
+    return with_item_bytes([&](auto bytes) {
+      return is_constant(bytes) &&
+             pull_quickly([&](const std::byte* record) { read(record, item, from, bytes); });
+    });
   }
 
  private:
+  [[gnu::always_inline]] void read(const std::byte* record, void* item, Rank* from,
+                                   std::size_t bytes) const {
+    if (from != nullptr) *from = sender_of(record, bytes);
+    std::memcpy(item, record, bytes);
+  }
+
   template <std::size_t Bytes>
   using Constant = std::integral_constant<std::size_t, Bytes>;
 

@@ -1,6 +1,7 @@
 // window.h must describe the very bytes that window.hpp does.
 #include <cstddef>
 
+#include "relay/base/detail/thread_guard.hpp"
 #include "relay/base/window.h"
 #include "relay/base/window.hpp"
 
@@ -27,6 +28,7 @@ RELAY_SAME_FIELD(PullState, relay_pull_state, senders);
 RELAY_SAME_FIELD(PullState, relay_pull_state, record_bytes);
 RELAY_SAME_FIELD(PullState, relay_pull_state, tag_mask);
 
+static_assert(offsetof(ThreadMarks, passing) == offsetof(relay_thread_marks, passing));
 static_assert(escape_word == relay_escape_word);
 static_assert(write_ahead_bytes == relay_write_ahead_bytes);
 static_assert(read_ahead_bytes == relay_read_ahead_bytes);

@@ -122,9 +122,8 @@ void Conveyor::open_windows() {
 }
 
 void Conveyor::close_windows() {
-  static constexpr relay_push_state no_room{};
-  static relay_pull_state no_arrivals{};
-  windows_ = {.push = &no_room, .pull = &no_arrivals};
+  static constexpr relay_gate closed{};
+  windows_ = {.gate = &closed};
 }
 
 int Conveyor::make_room_for(std::size_t item_bytes) {

@@ -30,14 +30,20 @@ class ByteConveyor : public ConveyorBase {
     if (item.size() != item_bytes_) [[unlikely]] {
       reject_size(item.size());
     }
-    return push_item(target, item.data(), item_bytes_);
+    if (push_quickly(target, item.data(), item.size())) [[likely]] {
+      return true;
+    }
+    const Entry entry = enter();
+    return entry && push_item(target, item.data(), item.size());
   }
 
   /// The bytes are unaligned, and valid until the next pull() or advance().
   [[nodiscard]] std::optional<Arrival<std::span<const std::byte>>> pull() {
-    const std::byte* const record = pull_record();
-    if (record == nullptr) return std::nullopt;
-    return {{{record, item_bytes_}, sender_of(record, item_bytes_)}};
+    std::optional<Arrival<std::span<const std::byte>>> arrival;
+    pull_guarded([&](const std::byte* record) {
+      arrival = {{record, item_bytes_}, sender_of(record, item_bytes_)};
+    });
+    return arrival;
   }
 
   [[nodiscard]] Arrivals<std::span<const std::byte>> pull_batch(std::size_t max_items = SIZE_MAX) {

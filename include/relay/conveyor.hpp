@@ -43,31 +43,31 @@ class Conveyor : public ConveyorBase {
 
   /// False means busy: the item was not taken. Pull and advance, then try again.
   [[nodiscard, gnu::always_inline]] bool push(Rank target, const T& item) {
-    return push_item(target, &item, sizeof(T));
+    if (push_quickly(target, &item, sizeof(T))) [[likely]] {
+      return true;
+    }
+    return push_slowly(target, item);
   }
 
   /// Pushes items to one target until one is refused, and returns how many were accepted.
   [[nodiscard]] std::size_t push(Rank target, std::span<const T> items) {
-    std::size_t accepted = 0;
-    while (accepted < items.size() && push(target, items[accepted])) ++accepted;
-    return accepted;
+    return push_each(items.data(), items.size(), sizeof(T), [=](std::size_t) { return target; });
   }
 
   /// The same, with items[i] going to targets[i].
   [[nodiscard]] std::size_t push(std::span<const Rank> targets, std::span<const T> items) {
     if (targets.size() != items.size()) throw MisuseError("push: give one target for each item");
-    std::size_t accepted = 0;
-    while (accepted < items.size() && push(targets[accepted], items[accepted])) ++accepted;
-    return accepted;
+    return push_each(items.data(), items.size(), sizeof(T),
+                     [=](std::size_t index) { return targets[index]; });
   }
 
   /// The next item that has arrived, or nothing for now.
   [[nodiscard, gnu::always_inline]] std::optional<Arrival<T>> pull() {
-    const std::byte* const record = pull_record();
-    if (record == nullptr) return std::nullopt;
     Arrival<T> arrival;
-    std::memcpy(&arrival.item, record, sizeof(T));
-    arrival.from = sender_of(record, sizeof(T));
+    const auto read = [&](const std::byte* record) __attribute__((always_inline)) {
+      read_into(arrival, record);
+    };
+    if (!pull_guarded(read)) return std::nullopt;
     return arrival;
   }
 
@@ -87,19 +87,36 @@ class Conveyor : public ConveyorBase {
     if (!senders.empty() && senders.size() < items.size()) {
       throw MisuseError("pull: give room for as many senders as items, or for none");
     }
-    std::size_t count = 0;
-    for (; count < items.size(); ++count) {
-      const std::byte* const record = pull_record();
-      if (record == nullptr) break;
-      std::memcpy(&items[count], record, sizeof(T));
-      if (!senders.empty()) senders[count] = sender_of(record, sizeof(T));
-    }
-    return count;
+    return pull_each(items.data(), items.size(), sizeof(T), senders);
   }
 
  protected:
   Conveyor(const Job& job, const ConveyorOptions& options, detail::ConveyorClient* client)
       : ConveyorBase(job, sizeof(T), options, client) {}
+
+  /// As pull(), for a caller that has been through the thread guard.
+  [[gnu::always_inline]] std::optional<Arrival<T>> pull_item() {
+    const std::byte* const record = pull_record();
+    if (record == nullptr) return std::nullopt;
+    Arrival<T> arrival;
+    read_into(arrival, record);
+    return arrival;
+  }
+
+ private:
+  /// A small item goes by value, so that it need not be in memory on the fast path.
+  using Argument =
+      std::conditional_t<sizeof(T) <= 64 && std::is_copy_constructible_v<T>, T, const T&>;
+
+  [[gnu::noinline]] bool push_slowly(Rank target, Argument item) {
+    const Entry entry = enter();
+    return entry && push_item(target, &item, sizeof(T));
+  }
+
+  [[gnu::always_inline]] void read_into(Arrival<T>& arrival, const std::byte* record) const {
+    std::memcpy(&arrival.item, record, sizeof(T));
+    arrival.from = sender_of(record, sizeof(T));
+  }
 };
 
 }  // namespace relay

@@ -4,9 +4,11 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <utility>
 
 #include "relay/base/detail/conveyor_client.hpp"
@@ -56,6 +58,71 @@ class ConveyorBase {
 
   void begin_epoch(std::size_t item_bytes, Ending ending);
 
+  /// An entry of the job's thread guard, which opens this conveyor's gate for the calls after it.
+  struct Entry : detail::ThreadGuard::Entry {
+    explicit Entry(detail::ThreadGuard::Gate& gate);
+    ~Entry();
+  };
+  /// If it is false, another thread is in a call, and the next advance() fails the job.
+  Entry enter() { return Entry{gate_}; }
+
+  /// A whole push by the cheaper way in, the gate. False means that it takes an Entry.
+  [[gnu::always_inline]] bool push_quickly(Rank target, const void* item, std::size_t item_bytes) {
+    const detail::ThreadGuard::Gate::Pass pass{gate_};
+    return gate_.is_open() && push_without_call(target, item, item_bytes);
+  }
+
+  /// The same for a pull, which calls read(record).
+  [[gnu::always_inline]] bool pull_quickly(auto read) {
+    const detail::ThreadGuard::Gate::Pass pass{gate_};
+    if (!gate_.is_open() || pull_.next == pull_.end) [[unlikely]] {
+      return false;
+    }
+    read(pull_record());
+    return true;
+  }
+
+  /// A whole pull, by either way in. Returns whether it called read(record).
+  [[gnu::always_inline]] bool pull_guarded(auto read) {
+    if (pull_quickly(read)) [[likely]] {
+      return true;
+    }
+    const Entry entry = enter();
+    const std::byte* const record = entry ? pull_record() : nullptr;
+    if (record != nullptr) read(record);
+    return record != nullptr;
+  }
+
+  /// Pushes items that lie end to end until one is refused, and returns how many were accepted.
+  [[gnu::always_inline]] std::size_t push_each(const void* items, std::size_t count,
+                                               std::size_t item_bytes, auto target_of) {
+    const Entry entry = enter();
+    if (!entry) return 0;
+    const auto* item = static_cast<const std::byte*>(items);
+    std::size_t accepted = 0;
+    for (; accepted < count && push_item(target_of(accepted), item, item_bytes); ++accepted) {
+      item += item_bytes;
+    }
+    return accepted;
+  }
+
+  /// Copies up to `room` items, and their senders unless `senders` is empty, and returns how many.
+  [[gnu::always_inline]] std::size_t pull_each(void* items, std::size_t room,
+                                               std::size_t item_bytes, std::span<Rank> senders) {
+    const Entry entry = enter();
+    if (!entry) return 0;
+    std::size_t count = 0;
+    for (; count < room; ++count) {
+      const std::byte* const record = pull_record();
+      if (record == nullptr) break;
+      std::memcpy(static_cast<std::byte*>(items) + count * item_bytes, record, item_bytes);
+      if (!senders.empty()) senders[count] = sender_of(record, item_bytes);
+    }
+    return count;
+  }
+
+  // Those of one item below are for a caller that has come in by one of those ways.
+
   // Compilers stop inlining in a large source file, and a call an item halves the speed.
   [[gnu::always_inline]] bool push_item(Rank target, const void* item, std::size_t item_bytes) {
     const auto index = static_cast<unsigned>(target);
@@ -97,6 +164,8 @@ class ConveyorBase {
   /// The records that have arrived in one piece of buffer, if any. They are not pulled yet. A piece
   /// that is used up may still be on loan, so only a pull or an advance moves on from it.
   detail::Records peek_records(std::size_t item_bytes) {
+    const Entry entry = enter();
+    if (!entry) return {};
     was_peek_empty_ = pull_.next == pull_.end && (pull_.next != nullptr || !next_arrivals());
     if (was_peek_empty_) return {};
     return {.first = pull_.next,
@@ -108,6 +177,8 @@ class ConveyorBase {
   }
 
   detail::Records pull_records(std::size_t item_bytes, std::size_t max_count) {
+    const Entry entry = enter();
+    if (!entry) return {};
     // A caller may work on a peek and then discard it with this, so the two must agree.
     const bool must_be_empty = std::exchange(was_peek_empty_, false);
     if (pull_.next == pull_.end && (!next_arrivals() || must_be_empty)) return {};
@@ -128,8 +199,6 @@ class ConveyorBase {
     return detail::try_write(push_.windows[turn.link], item, item_bytes, turn.tag,
                              push_.record_bytes);
   }
-  /// Whether pull_record() would succeed without a call.
-  bool has_arrival() const { return pull_.next != pull_.end; }
 
   /// Valid for the record pulled last.
   Rank sender_of(const std::byte* record, std::size_t item_bytes) const {
@@ -139,6 +208,7 @@ class ConveyorBase {
   /// For a binding with an inline push and pull of its own. Valid until this conveyor is moved.
   const detail::PushState& push_state() const { return push_; }
   detail::PullState& pull_state() { return pull_; }
+  const detail::ThreadGuard::Gate& gate() const { return gate_; }
 
   /// Says who makes the next advance(), if that is no plain loop of the program's own.
   void note_caller(detail::CallerKind kind);
@@ -152,6 +222,7 @@ class ConveyorBase {
   friend class Updates;
 
   static detail::ThreadGuard& thread_guard_of(const Job& job);
+  void take_station_of(ConveyorBase& other) noexcept;
 
   // The slow halves of push and pull, which run once a buffer, or for an escape.
   bool admit_push(Rank target);
@@ -165,6 +236,7 @@ class ConveyorBase {
   bool was_peek_empty_ = false;
   bool is_replaying_ = false;
   Job job_;
+  detail::ThreadGuard::Gate gate_{thread_guard_of(job_)};
   std::unique_ptr<Station> station_;
 };
 

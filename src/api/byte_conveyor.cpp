@@ -1,31 +1,20 @@
 #include "relay/byte_conveyor.hpp"
 
-#include <algorithm>
-#include <cstring>
-
 #include "os/text.hpp"
 
 namespace relay {
 
 std::size_t ByteConveyor::push_many(Rank target, std::span<const std::byte> items) {
   const std::size_t count = count_items(items.size());
-  std::size_t accepted = 0;
-  while (accepted < count && push_item(target, &items[accepted * item_bytes_], item_bytes_)) {
-    ++accepted;
-  }
-  return accepted;
+  return push_each(items.data(), count, item_bytes_, [=](std::size_t) { return target; });
 }
 
 std::size_t ByteConveyor::push_many(std::span<const Rank> targets,
                                     std::span<const std::byte> items) {
   const std::size_t count = count_items(items.size());
   if (targets.size() != count) throw MisuseError("push_many: give one target for each item");
-  std::size_t accepted = 0;
-  while (accepted < count &&
-         push_item(targets[accepted], &items[accepted * item_bytes_], item_bytes_)) {
-    ++accepted;
-  }
-  return accepted;
+  return push_each(items.data(), count, item_bytes_,
+                   [=](std::size_t index) { return targets[index]; });
 }
 
 std::size_t ByteConveyor::pull_many(std::span<std::byte> items, std::span<Rank> senders) {
@@ -34,14 +23,7 @@ std::size_t ByteConveyor::pull_many(std::span<std::byte> items, std::span<Rank> 
   if (!senders.empty() && senders.size() < room) {
     throw MisuseError("pull_many: give room for as many senders as items, or for none");
   }
-  std::size_t count = 0;
-  for (; count < room; ++count) {
-    const std::byte* const record = pull_record();
-    if (record == nullptr) break;
-    std::memcpy(&items[count * item_bytes_], record, item_bytes_);
-    if (!senders.empty()) senders[count] = sender_of(record, item_bytes_);
-  }
-  return count;
+  return pull_each(items.data(), room, item_bytes_, senders);
 }
 
 std::size_t ByteConveyor::count_items(std::size_t bytes) const {

@@ -1,12 +1,11 @@
 #include "relay/conveyor_base.hpp"
 
 #include <new>
-#include <string>
 #include <utility>
 
+#include "api/two_threads.hpp"
 #include "conveyor/spare_stations.hpp"
 #include "conveyor/station.hpp"
-#include "os/text.hpp"
 
 namespace relay {
 namespace {
@@ -16,25 +15,24 @@ Station& usable(const std::unique_ptr<Station>& station) {
   return *station;
 }
 
-std::string two_threads_message(const Job& job) {
-  return concat("rank ", job.rank(), " (on ", job.host_of(job.rank()),
-                ") was called by two threads at once, or through another thread's handle. Let each "
-                "make a ThreadHandle of its own, or hold one lock around every call on the job's "
-                "conveyors and containers");
-}
-
-using Entry = detail::ThreadGuard::Entry;
-
 /// For the calls that have no way to say "not now".
-void require(const Entry& entry, const Job& job) {
+void require(const detail::ThreadGuard::Entry& entry, const Job& job) {
   if (!entry) throw MisuseError(two_threads_message(job));
 }
 
 }  // namespace
 
+ConveyorBase::Entry::Entry(detail::ThreadGuard::Gate& gate)
+    : detail::ThreadGuard::Entry(gate.guard()) {
+  if (*this) gate.set_open(true);
+}
+
+ConveyorBase::Entry::~Entry() = default;
+
 ConveyorBase::ConveyorBase(const Job& job, std::size_t max_item_bytes,
                            const ConveyorOptions& options, detail::ConveyorClient* client)
     : job_(job) {
+  gate_.guard().reject_if_inherited();
   SpareStations* const spares = SpareStations::of(client);
   if (spares != nullptr) station_ = spares->take({max_item_bytes, options}, push_, pull_);
   if (station_) {
@@ -46,20 +44,26 @@ ConveyorBase::ConveyorBase(const Job& job, std::size_t max_item_bytes,
   station_->engine().attach(push_, pull_);
 }
 
-ConveyorBase::ConveyorBase(ConveyorBase&& other) noexcept : job_(other.job_) {
-  *this = std::move(other);
+ConveyorBase::ConveyorBase(ConveyorBase&& other) noexcept
+    : job_(other.job_), gate_(std::move(other.gate_)) {
+  take_station_of(other);
 }
 
 ConveyorBase& ConveyorBase::operator=(ConveyorBase&& other) noexcept {
+  take_station_of(other);
+  gate_ = std::move(other.gate_);
+  job_ = other.job_;
+  return *this;
+}
+
+void ConveyorBase::take_station_of(ConveyorBase& other) noexcept {
   // First, since the old station takes its last counts from the cursors.
   abandon_if_inherited(station_);
   station_ = std::move(other.station_);
   push_ = std::exchange(other.push_, {});
   pull_ = std::exchange(other.pull_, {});
   was_peek_empty_ = other.was_peek_empty_;
-  job_ = other.job_;
   if (station_) station_->engine().attach(push_, pull_);
-  return *this;
 }
 
 ConveyorBase::~ConveyorBase() {
@@ -74,9 +78,9 @@ ConveyorBase::~ConveyorBase() {
 }
 
 Status ConveyorBase::advance(bool no_more_pushes) {
-  const Entry entry{thread_guard_of(job_)};
+  const detail::ThreadGuard::Entry entry{gate_.guard()};
   require(entry, job_);
-  if (thread_guard_of(job_).has_refused() && !job_.generation_->ledger.is_halted()) {
+  if (gate_.guard().has_refused() && !job_.generation_->ledger.is_halted()) {
     job_.abort(two_threads_message(job_), Reason::misuse);
   }
   was_peek_empty_ = false;
@@ -84,12 +88,14 @@ Status ConveyorBase::advance(bool no_more_pushes) {
 }
 
 void ConveyorBase::flush() {
-  const Entry entry{thread_guard_of(job_)};
+  const detail::ThreadGuard::Entry entry{gate_.guard()};
   require(entry, job_);
   usable(station_).engine().flush(Clock::now());
 }
 
 void ConveyorBase::unpull() {
+  const detail::ThreadGuard::Entry entry{gate_.guard()};
+  require(entry, job_);
   usable(station_).engine().unpull();
 }
 
@@ -102,7 +108,7 @@ Statistics ConveyorBase::statistics() const {
 }
 
 void ConveyorBase::begin_epoch(std::size_t item_bytes, Ending ending) {
-  const Entry entry{thread_guard_of(job_)};
+  const detail::ThreadGuard::Entry entry{gate_.guard()};
   require(entry, job_);
   usable(station_).begin(item_bytes, ending);
 }
@@ -142,22 +148,22 @@ void ConveyorBase::replay(const std::byte* record, std::size_t item_bytes, Rank 
 }
 
 bool ConveyorBase::admit_push(Rank target) {
-  const Entry entry{thread_guard_of(job_)};
+  const detail::ThreadGuard::Entry entry{gate_.guard()};
   return entry && usable(station_).engine().admit_push(target);
 }
 
 bool ConveyorBase::renew_window(std::size_t link) {
-  const Entry entry{thread_guard_of(job_)};
+  const detail::ThreadGuard::Entry entry{gate_.guard()};
   return entry && station_->engine().renew_window(link);
 }
 
 bool ConveyorBase::push_pair(std::uint16_t link, detail::Tag tag, detail::WordPair item) {
-  const Entry entry{thread_guard_of(job_)};
+  const detail::ThreadGuard::Entry entry{gate_.guard()};
   return entry && station_->engine().push_pair({link, tag}, item);
 }
 
 bool ConveyorBase::next_arrivals() {
-  const Entry entry{thread_guard_of(job_)};
+  const detail::ThreadGuard::Entry entry{gate_.guard()};
   if (!entry) return false;
   was_peek_empty_ = false;
   return !is_replaying_ && usable(station_).engine().next_arrivals();

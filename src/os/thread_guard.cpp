@@ -2,31 +2,22 @@
 #include "relay/base/detail/thread_guard.hpp"
 
 #include <linux/membarrier.h>
+#include <pthread.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <chrono>
 #include <mutex>
 #include <thread>
+
+#include "relay/base/error.hpp"
 
 namespace relay::detail {
 namespace {
 
 /// Taking over costs system calls, so threads that take turns under a lock must stay unfavoured.
 constexpr int entries_in_a_row_for_favour = 1024;
-
-struct Registry {
-  /// Covers `guards`, each one's gates, and every change of favour. A favoured thread takes it as
-  /// it exits, so whoever holds it may read that thread's marks.
-  std::mutex mutex;
-  std::vector<ThreadGuard*> guards;
-};
-
-/// Never destroyed, since threads and jobs may outlive main().
-Registry& registry() {
-  static auto* const instance = new Registry;
-  return *instance;
-}
 
 bool ask_membarrier(int command) {
   return ::syscall(SYS_membarrier, command, 0, 0) == 0;
@@ -48,16 +39,41 @@ thread_local bool is_exiting = false;
 
 }  // namespace
 
+struct ThreadGuard::Registry {
+  Registry() {
+    ::pthread_atfork([] { registry().mutex.lock(); }, [] { registry().mutex.unlock(); },
+                     [] { registry().shut_out_child(); });
+  }
+
+  void shut_out_child() {
+    // A handler may have forked.
+    own_marks.inside = nullptr;
+    for (ThreadGuard* const guard : guards) {
+      guard->is_inherited_ = true;
+      guard->end_favour();
+    }
+    mutex.unlock();
+  }
+
+  /// Covers `guards`, each one's gates, and every change of favour. A favoured thread takes it as
+  /// it exits, so whoever holds it may read that thread's marks.
+  std::mutex mutex;
+  std::vector<ThreadGuard*> guards;
+};
+
+/// Never destroyed, since threads and jobs may outlive main().
+ThreadGuard::Registry& ThreadGuard::registry() {
+  static auto* const instance = new Registry;
+  return *instance;
+}
+
 /// A thread's marks go with it, and a later thread's may get the same address.
 struct ThreadGuard::ThreadExit {
   ~ThreadExit() {
     is_exiting = true;
     const std::scoped_lock lock{registry().mutex};
     for (ThreadGuard* const guard : registry().guards) {
-      if (guard->favoured_ != &own_marks) continue;
-      guard->open_to_ = nullptr;
-      guard->close_gates();
-      guard->favoured_ = nullptr;
+      if (guard->favoured_ == &own_marks) guard->end_favour();
     }
   }
 };
@@ -76,11 +92,20 @@ ThreadMarks& ThreadGuard::find_marks() const {
   return own_marks;
 }
 
-ThreadGuard::Admission ThreadGuard::admit_unfavoured() {
-  if (is_taken_.exchange(true, std::memory_order_acquire)) return refuse();
+void ThreadGuard::reject_if_inherited() const {
+  if (!is_inherited_) return;
+  throw MisuseError(
+      "this process is a fork of the one that joined the job, and can't use it. Have the child "
+      "hand its results to its parent");
+}
+
+ThreadGuard::Admission ThreadGuard::admit_unfavoured(const ThreadGuard* outer) {
+  if (is_inherited_) own_marks.inside = outer;
+  reject_if_inherited();
+  if (is_taken_.exchange(true, std::memory_order_acquire)) return refuse(outer);
   const ThreadMarks* const favoured = favoured_;
   if (favoured != nullptr && favoured != &own_marks && !take_over()) {
-    const Admission refusal = refuse();
+    const Admission refusal = refuse(outer);
     is_taken_.store(false, std::memory_order_release);
     return refusal;
   }
@@ -88,7 +113,8 @@ ThreadGuard::Admission ThreadGuard::admit_unfavoured() {
   return Admission::holds_the_flag;
 }
 
-ThreadGuard::Admission ThreadGuard::refuse() {
+ThreadGuard::Admission ThreadGuard::refuse(const ThreadGuard* outer) {
+  own_marks.inside = outer;
   has_refused_ = true;
   return Admission::refused;
 }
@@ -103,7 +129,9 @@ bool ThreadGuard::take_over() {
   // Only now, since a thread that is inside may open gates.
   if (close_gates() || has_refused()) {
     fence_all_threads();
-    if (favoured->is_past_a_gate.load(std::memory_order_acquire)) return false;
+    // It may be passing a gate of another job.
+    const void* const passing = favoured->passing.load(std::memory_order_acquire);
+    if (std::ranges::find(gates_, passing) != gates_.end()) return false;
   }
   favoured_ = nullptr;
   return true;
@@ -129,6 +157,13 @@ bool ThreadGuard::close_gates() {
   bool was_any_open = false;
   for (Gate* const gate : gates_) was_any_open |= gate->key_.exchange(Gate::closed) != Gate::closed;
   return was_any_open;
+}
+
+/// The favoured thread must be outside.
+void ThreadGuard::end_favour() {
+  open_to_ = nullptr;
+  close_gates();
+  favoured_ = nullptr;
 }
 
 void ThreadGuard::add(Gate& gate) {

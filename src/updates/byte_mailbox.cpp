@@ -20,7 +20,7 @@ class SizedChute final : public detail::Chute {
 
   [[gnu::always_inline]] void send(Rank target, std::span<const std::byte> item) {
     {
-      const detail::ThreadGuard::Gate::Pass pass;
+      const detail::ThreadGuard::Gate::Pass pass{gate()};
       if (may_pass_gate() && items_.push_small(target, item)) [[likely]] {
         return;
       }
@@ -30,7 +30,7 @@ class SizedChute final : public detail::Chute {
 
   [[gnu::noinline]] void send_slowly(Rank target, std::span<const std::byte> item) {
     {
-      const detail::ThreadGuard::Gate::Pass pass;
+      const detail::ThreadGuard::Gate::Pass pass{gate()};
       if (may_pass_gate() && items_.push_short(target, item)) return;
     }
     if (item.size() > items_.max_item_bytes()) {

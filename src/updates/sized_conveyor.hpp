@@ -51,6 +51,7 @@ class SizedConveyor {
   /// Counts cells and not items. The memory bound covers everything here.
   Statistics statistics() const;
   const Job& job() const { return cells_.job(); }
+  auto enter() { return cells_.enter(); }
 
  private:
   /// The cells of a short item, one after the other.

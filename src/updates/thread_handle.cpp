@@ -10,6 +10,7 @@ namespace relay {
 namespace detail {
 
 void ThreadBatch::take_step() {
+  updates_.thread_guard_.reject_if_inherited();
   // What a handler gathered during finish() would miss the phase.
   if (own_marks.inside.load(std::memory_order_relaxed) == &updates_.thread_guard_) {
     throw MisuseError("a handler can't use a ThreadHandle. Let it use the container itself");
@@ -26,7 +27,9 @@ void ThreadBatch::take_step() {
 }
 
 void ThreadBatch::hand_over() noexcept {
-  if (limit_ != 0) hand_over(std::unique_lock{updates_.handles_turn_});
+  // In a forked child, the updates are its parent's to send.
+  if (limit_ == 0 || updates_.thread_guard_.is_inherited()) return;
+  hand_over(std::unique_lock{updates_.handles_turn_});
 }
 
 void ThreadBatch::hand_over(std::unique_lock<std::recursive_mutex> turn) noexcept {

@@ -9,6 +9,8 @@ add_executable(relay-test relay_test.c harness.c)
 target_link_libraries(relay-test PRIVATE Relay::c)
 add_executable(convey-test convey_test.c harness.c)
 target_link_libraries(convey-test PRIVATE Relay::convey)
+add_executable(threads-test threads_test.c harness.c)
+target_link_libraries(threads-test PRIVATE Relay::convey Threads::Threads)
 add_executable(convey-victim convey_victim.c harness.c)
 target_link_libraries(convey-victim PRIVATE Relay::convey)
 
@@ -69,6 +71,13 @@ add_c_scenarios(convey SHAPES 1:1 6:3 SCENARIOS
 add_c_scenarios(convey SHAPES 6:3 SCENARIOS
   an_item_beyond_a_small_bound_is_misuse
   items_that_outgrow_only_one_conveyor_are_misuse)
+
+add_c_scenarios(threads SHAPES 1:1 SCENARIOS
+  an_inline_push_beside_another_is_misuse
+  a_fixed_push_beside_another_is_misuse
+  an_elastic_push_beside_another_is_misuse
+  an_inline_pull_beside_another_is_misuse
+  a_fixed_pull_beside_another_is_misuse)
 
 add_c_script(convey.failure convey_failure_test.py)
 add_c_script(convey.small_packets convey_small_packets_test.py)

@@ -88,6 +88,9 @@ add_scenarios(light SHAPES 3:1:1 3:3:1 5:2:1 4:2:2 6:2:2 8:4:3 8:4:3:lanes SCENA
   Progress.FlushedItemsArriveWhileTheirSenderStaysAway)
 
 add_scenarios(light SHAPES 1:1:1 3:2:2 SCENARIOS
+  PlainThreads.PushingAtOnceAreNeverDoneAndWrong
+  PlainThreads.PullingAtOnceAreNeverDoneAndWrong
+  PlainThreads.MayTakeTurnsUnderALock
   Threads.AtOnceAreNeverDoneAndWrong
   Threads.ACallDuringAnotherFailsThePhaseEverywhere
   Threads.MayTakeTurnsUnderALock
@@ -108,6 +111,8 @@ add_scenarios(light SHAPES 3:1:1 SCENARIOS Threads.APartOfALargerJobIsRefused)
 
 add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Lifetime.AForkedChildMayDestroyItsCopies
+  Lifetime.AForkedChildIsRefusedByAConveyor
+  Lifetime.AForkedChildIsRefusedByContainers
   Lifetime.AForkedChildNeitherLeavesNorAbortsTheJob)
 
 add_drivers(light disagreement Disagreement)

@@ -44,29 +44,59 @@ RELAY_INLINE void relay_write_record(relay_write_window* window, const void* ite
   __builtin_memcpy(record + bytes, &tag, sizeof tag);
 }
 
-RELAY_INLINE int relay_convey_push(convey_t* conveyor, const void* item, int64_t pe) {
-  if (__builtin_expect(conveyor != NULL && item != NULL, 1)) {
-    const relay_push_state* const push = relay_windows_of(conveyor)->push;
-    if (__builtin_expect((uint64_t)pe < push->targets, 1)) {
-      const relay_turn turn = push->turns[pe];
-      relay_write_window* const window = &push->windows[turn.link];
-      if (__builtin_expect(window->next < window->end, 1)) {
-        const size_t bytes = relay_windows_of(conveyor)->item_bytes;
-        relay_write_record(window, item, bytes, turn.tag, push->record_bytes);
-        return convey_OK;
-      }
-      if (window->next < window->narrow_end && relay_suits(window, item)) {
-        relay_write_record(window, item, 8, turn.tag, push->record_bytes - 8);
-        return convey_OK;
-      }
-    }
-  }
-  return convey_push(conveyor, item, pe);
+/* The library's marks for this thread, once a call in this source file has asked for them. */
+static __thread relay_thread_marks* relay_known_marks __attribute__((unused));
+
+RELAY_INLINE void relay_leave_gate(relay_thread_marks* marks) {
+  __atomic_store_n(&marks->passing, (const relay_gate*)NULL, __ATOMIC_RELEASE);
 }
 
-RELAY_INLINE bool relay_has_arrival(const convey_t* conveyor) {
-  if (conveyor == NULL) return false;
-  return relay_windows_of(conveyor)->pull->next != relay_windows_of(conveyor)->pull->end;
+/* As a Pass in detail/thread_guard.hpp. Returns what to give to relay_leave_gate(), or null if the
+ * gate is closed to this thread. */
+RELAY_INLINE relay_thread_marks* relay_pass_gate(const convey_t* conveyor) {
+  relay_thread_marks* const marks = relay_known_marks;
+  const relay_windows* const windows = relay_windows_of(conveyor);
+  const relay_gate* gate;
+  if (__builtin_expect(conveyor == NULL, 0)) return NULL;
+  if (__builtin_expect(marks == NULL, 0)) {
+    if (windows->find_marks != NULL) relay_known_marks = windows->find_marks();
+    return NULL;
+  }
+  gate = windows->gate;
+  __atomic_store_n(&marks->passing, gate, __ATOMIC_RELEASE);
+  __atomic_signal_fence(__ATOMIC_SEQ_CST);
+  if (__builtin_expect(__atomic_load_n(&gate->key, __ATOMIC_RELAXED) == (uintptr_t)marks, 1)) {
+    return marks;
+  }
+  relay_leave_gate(marks);
+  return NULL;
+}
+
+RELAY_INLINE bool relay_try_write(const relay_windows* windows, const void* item, int64_t pe) {
+  const relay_push_state* const push = windows->push;
+  if (__builtin_expect((uint64_t)pe < push->targets, 1)) {
+    const relay_turn turn = push->turns[pe];
+    relay_write_window* const window = &push->windows[turn.link];
+    if (__builtin_expect(window->next < window->end, 1)) {
+      relay_write_record(window, item, windows->item_bytes, turn.tag, push->record_bytes);
+      return true;
+    }
+    if (window->next < window->narrow_end && relay_suits(window, item)) {
+      relay_write_record(window, item, 8, turn.tag, push->record_bytes - 8);
+      return true;
+    }
+  }
+  return false;
+}
+
+RELAY_INLINE int relay_convey_push(convey_t* conveyor, const void* item, int64_t pe) {
+  relay_thread_marks* const marks = item != NULL ? relay_pass_gate(conveyor) : NULL;
+  if (__builtin_expect(marks != NULL, 1)) {
+    const bool is_written = relay_try_write(relay_windows_of(conveyor), item, pe);
+    relay_leave_gate(marks);
+    if (__builtin_expect(is_written, 1)) return convey_OK;
+  }
+  return convey_push(conveyor, item, pe);
 }
 
 RELAY_INLINE void relay_take_arrival(const relay_windows* windows, void* item, int64_t* from) {
@@ -83,21 +113,24 @@ RELAY_INLINE void relay_take_arrival(const relay_windows* windows, void* item, i
   }
 }
 
+RELAY_INLINE bool relay_try_pull(convey_t* conveyor, void* item, int64_t* from) {
+  const relay_windows* const windows = relay_windows_of(conveyor);
+  relay_thread_marks* const marks = item != NULL ? relay_pass_gate(conveyor) : NULL;
+  bool has_arrival;
+  if (__builtin_expect(marks == NULL, 0)) return false;
+  has_arrival = windows->pull->next != windows->pull->end;
+  if (__builtin_expect(has_arrival, 1)) relay_take_arrival(windows, item, from);
+  relay_leave_gate(marks);
+  return has_arrival;
+}
+
 RELAY_INLINE int relay_convey_pull(convey_t* conveyor, void* item, int64_t* from) {
-  if (__builtin_expect(item == NULL || !relay_has_arrival(conveyor), 0)) {
-    return convey_pull(conveyor, item, from);
-  }
-  relay_take_arrival(relay_windows_of(conveyor), item, from);
-  return convey_OK;
+  return relay_try_pull(conveyor, item, from) ? convey_OK : convey_pull(conveyor, item, from);
 }
 
 RELAY_INLINE void* relay_convey_apull(convey_t* conveyor, int64_t* from) {
-  void* item;
-  if (__builtin_expect(!relay_has_arrival(conveyor), 0)) return convey_apull(conveyor, from);
-  item = relay_windows_of(conveyor)->aligned_item;
-  if (item == NULL) __builtin_unreachable();
-  relay_take_arrival(relay_windows_of(conveyor), item, from);
-  return item;
+  void* const item = conveyor != NULL ? relay_windows_of(conveyor)->aligned_item : NULL;
+  return relay_try_pull(conveyor, item, from) ? item : convey_apull(conveyor, from);
 }
 
 #undef RELAY_INLINE

@@ -35,13 +35,24 @@ typedef struct relay_pull_state {
   uint16_t tag_mask;
 } relay_pull_state;
 
-/* The first member of a convey_t. The pointers are never null: where the library has to see every
- * call, they lead to states without room and without arrivals. */
+/* The beginnings of a Gate and of ThreadMarks, in detail/thread_guard.hpp. */
+typedef struct relay_gate {
+  uintptr_t key; /* The address of the marks of the one thread that may pass. */
+} relay_gate;
+
+typedef struct relay_thread_marks {
+  const relay_gate* passing;
+} relay_thread_marks;
+
+/* The first member of a convey_t. Where the library has to see every call, the gate is one that
+ * never opens, and the other pointers are null. */
 typedef struct relay_windows {
   const relay_push_state* push;
   relay_pull_state* pull;
   size_t item_bytes; /* A multiple of 8. */
   void* aligned_item;
+  const relay_gate* gate;
+  relay_thread_marks* (*find_marks)(void); /* Those of the calling thread. */
 } relay_windows;
 
 #endif

@@ -44,7 +44,7 @@ class Combiner final : public detail::Holder {
   /// False means that the update was not taken: send it as it is.
   [[nodiscard, gnu::always_inline]] bool absorb(const Key& key, const Value& value) {
     {
-      const detail::ThreadGuard::Gate::Pass pass;
+      const detail::ThreadGuard::Gate::Pass pass{gate_};
       if (gate_.is_open()) [[likely]] {
         const Verdict verdict = absorb_quickly(key, value);
         if (verdict != Verdict::undecided) return verdict == Verdict::taken;

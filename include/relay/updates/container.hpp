@@ -280,7 +280,7 @@ class Container {
     using Verdict = typename Combiner<Key, Value, Operation>::Verdict;
     Verdict verdict = Verdict::undecided;
     {
-      const detail::ThreadGuard::Gate::Pass pass;
+      const detail::ThreadGuard::Gate::Pass pass{chute_.gate()};
       if (chute_.may_pass_gate()) [[likely]] {
         verdict = combiner_->absorb_quickly(key, argument);
         if (verdict == Verdict::taken) return;

@@ -45,7 +45,7 @@ class Gather {
   [[gnu::always_inline]] void ask(const Key& key) {
     const detail::Place<Key> place = part_.place_of(key);
     {
-      const detail::ThreadGuard::Gate::Pass pass;
+      const detail::ThreadGuard::Gate::Pass pass{questions_.gate()};
       if (questions_.may_pass_gate() && questions_.template push<detail::Target::owner>(
                                             place.owner, {sheet_.next_number(), place.local_key}))
           [[likely]] {

@@ -115,6 +115,63 @@ TEST(Lifetime, AForkedChildMayDestroyItsCopies) {
   }
 }
 
+/// Ends the child with code 1 unless the call is refused.
+void require_refusal(auto call) {
+  try {
+    call();
+  } catch (const relay::MisuseError& error) {
+    if (std::string_view{error.what()}.find("fork") != std::string_view::npos) return;
+  }
+  ::_exit(1);
+}
+
+TEST(Lifetime, AForkedChildIsRefusedByAConveyor) {
+  const relay::Job job = relay::Job::join();
+  relay::Conveyor<int> conveyor{job};
+  const relay::Rank target = (job.rank() + 1) % job.size();
+  conveyor.begin();
+  while (!conveyor.push(target, 1)) still_working(conveyor, false);
+  run_in_a_child([&] {
+    require_refusal([&] { return conveyor.push(target, 100); });
+    require_refusal([&] { return conveyor.pull(); });
+    require_refusal([&] { return conveyor.pull_batch(); });
+    require_refusal([&] { conveyor.flush(); });
+    require_refusal([&] { return conveyor.advance(true); });
+    require_refusal([&] { const relay::Conveyor<int> another{job}; });
+  });
+  while (!conveyor.push(target, 2)) still_working(conveyor, false);
+  std::vector<int> pulled;
+  while (still_working(conveyor, true)) {
+    while (const auto arrival = conveyor.pull()) pulled.push_back(arrival->item);
+  }
+  EXPECT_EQ(pulled, (std::vector{1, 2}));
+}
+
+TEST(Lifetime, AForkedChildIsRefusedByContainers) {
+  using Counts = relay::Array<std::uint64_t>;
+  const relay::Job job = relay::Job::join();
+  relay::Updates updates{job};
+  Counts counts{updates, static_cast<std::uint64_t>(job.size())};
+  const std::uint64_t key = (job.rank() + 1) % job.size();
+  const auto add = [&] { counts.add(key, 100); };
+  relay::Mailbox<int> forking{updates, [&](int /*item*/, relay::Rank /*from*/) {
+                                run_in_a_child([&] { require_refusal(add); });
+                              }};
+  std::optional<decltype(relay::ThreadHandle{counts})> handle{std::in_place, counts};
+  counts.add(key, 1);
+  handle->add(key, 1);
+  run_in_a_child([&] {
+    require_refusal(add);
+    require_refusal([&] { handle->flush(); });
+    handle.reset();
+    require_refusal([&] { return updates.finish(); });
+  });
+  handle.reset();
+  forking.send(job.rank(), 0);
+  ASSERT_EQ(updates.finish(), relay::Status::done);
+  EXPECT_EQ(counts.local().values()[0], 2);
+}
+
 // A guard may do the first on its way out, and a combiner that holds updates does the second.
 TEST(Lifetime, AForkedChildNeitherLeavesNorAbortsTheJob) {
   relay::Job job = relay::Job::join();

@@ -4,6 +4,7 @@
 // stores: it marks itself as inside, and then checks that it is still favoured. Any other thread
 // takes an atomic flag, withdraws the favour, forces a memory barrier on every thread, and reads
 // the mark. So one of the two always sees the other, before the second has changed anything.
+// A forked child may not enter at all, since it would write to its parent's queues.
 // See journal/98-two-threads-at-once.md.
 #pragma once
 
@@ -17,7 +18,8 @@ class ThreadGuard;
 
 /// What one thread is in the middle of. Only that thread writes it. Its address names the thread.
 struct ThreadMarks {
-  std::atomic<bool> is_past_a_gate = false;
+  /// The gate of its Pass. It comes first, for base/convey_inline.h.
+  std::atomic<const void*> passing = nullptr;
   std::atomic<const ThreadGuard*> inside = nullptr;
   /// Its own address, once it has opened a gate. Reading that costs less than working it out.
   std::uintptr_t key = 0;
@@ -42,9 +44,17 @@ class ThreadGuard {
   bool has_refused() const { return has_refused_.load(std::memory_order_relaxed); }
   void note_refusal() { has_refused_ = true; }
 
+  /// This process is a forked child of the one that made the guard.
+  bool is_inherited() const { return is_inherited_; }
+  /// Throws MisuseError if so.
+  void reject_if_inherited() const;
+
  private:
   enum class Admission : unsigned char { refused, admitted, holds_the_flag };
   struct ThreadExit;
+  struct Registry;
+
+  static Registry& registry();
 
   [[gnu::always_inline]] ThreadMarks& marks() const {
     if (open_to_.load(std::memory_order_relaxed) == &own_marks) [[likely]] {
@@ -55,14 +65,15 @@ class ThreadGuard {
 
   // Virtual, so that they run in the copy of Relay that made this guard.
   virtual ThreadMarks& find_marks() const;
-  virtual Admission admit_unfavoured();
+  virtual Admission admit_unfavoured(const ThreadGuard* outer);
   virtual void add(Gate& gate);
   virtual void remove(Gate& gate);
 
-  Admission refuse();
+  Admission refuse(const ThreadGuard* outer);
   bool take_over();
   void count_entry();
   bool close_gates();
+  void end_favour();
 
   /// The favoured thread, or null from the moment at which another tries to take over.
   std::atomic<const ThreadMarks*> open_to_ = nullptr;
@@ -70,6 +81,7 @@ class ThreadGuard {
   std::atomic<const ThreadMarks*> favoured_ = nullptr;
   std::atomic<bool> is_taken_ = false;
   std::atomic<bool> has_refused_ = false;
+  bool is_inherited_ = false;
   /// The unfavoured thread that entered last, and how many entries in a row it still needs.
   const ThreadMarks* candidate_ = nullptr;
   int entries_to_favour_ = 0;
@@ -77,6 +89,7 @@ class ThreadGuard {
 };
 
 /// Lasts for one call. Entries may nest. If it is false, the caller must touch nothing.
+/// In a forked child it throws MisuseError.
 class ThreadGuard::Entry {
  public:
   [[gnu::always_inline]] explicit Entry(ThreadGuard& guard)
@@ -88,8 +101,7 @@ class ThreadGuard::Entry {
     // Its partner is the barrier in take_over().
     std::atomic_signal_fence(std::memory_order_seq_cst);
     if (guard.open_to_.load(std::memory_order_relaxed) != &marks_) [[unlikely]] {
-      admission_ = guard.admit_unfavoured();
-      if (admission_ == Admission::refused) marks_.inside.store(outer_);
+      admission_ = guard.admit_unfavoured(outer_);
     }
   }
   Entry(const Entry&) = delete;
@@ -117,25 +129,30 @@ class ThreadGuard::Entry {
 class ThreadGuard::Gate {
  public:
   /// Make one before asking is_open(), and keep it for as long as the answer is relied on. Passes
-  /// don't nest, so no handler may run meanwhile.
+  /// don't nest, so no handler may run meanwhile. It holds for all gates of that gate's guard.
   struct Pass {
-    [[gnu::always_inline]] Pass() {
-      own_marks.is_past_a_gate.store(true, std::memory_order_relaxed);
+    [[gnu::always_inline]] explicit Pass(const Gate& gate) {
+      own_marks.passing.store(&gate, std::memory_order_release);
       // Its partner is the second barrier in take_over().
       std::atomic_signal_fence(std::memory_order_seq_cst);
     }
     Pass(const Pass&) = delete;
     Pass& operator=(const Pass&) = delete;
     /// Its partner is in take_over().
-    [[gnu::always_inline]] ~Pass() {
-      own_marks.is_past_a_gate.store(false, std::memory_order_release);
-    }
+    [[gnu::always_inline]] ~Pass() { own_marks.passing.store(nullptr, std::memory_order_release); }
   };
 
-  explicit Gate(ThreadGuard& guard) : guard_(guard) { guard_.add(*this); }
-  Gate(const Gate&) = delete;
-  Gate& operator=(const Gate&) = delete;
-  ~Gate() { guard_.remove(*this); }
+  explicit Gate(ThreadGuard& guard) : guard_(&guard) { guard_->add(*this); }
+  /// These leave both gates closed. The room that `other` had in its guard is reused.
+  Gate(Gate&& other) noexcept { take_place_of(other); }
+  Gate& operator=(Gate&& other) noexcept {
+    guard_->remove(*this);
+    take_place_of(other);
+    return *this;
+  }
+  ~Gate() { guard_->remove(*this); }
+
+  ThreadGuard& guard() const { return *guard_; }
 
   [[gnu::always_inline]] bool is_open() const {
 #if defined(__x86_64__)
@@ -150,8 +167,8 @@ class ThreadGuard::Gate {
   }
   /// Opening needs an Entry, and has no effect unless this thread is favoured.
   void set_open(bool is_open) {
-    ThreadMarks& marks = guard_.marks();
-    const bool is_favoured = guard_.open_to_.load(std::memory_order_relaxed) == &marks;
+    ThreadMarks& marks = guard_->marks();
+    const bool is_favoured = guard_->open_to_.load(std::memory_order_relaxed) == &marks;
     marks.key = reinterpret_cast<std::uintptr_t>(&marks);
     key_.store(is_open && is_favoured ? marks.key : closed, std::memory_order_relaxed);
   }
@@ -161,8 +178,16 @@ class ThreadGuard::Gate {
 
   static constexpr std::uintptr_t closed = 1;
 
+  void take_place_of(Gate& other) {
+    guard_ = other.guard_;
+    guard_->remove(other);
+    key_ = other.key_ = closed;
+    guard_->add(*this);
+  }
+
+  /// It comes first, for base/convey_inline.h.
   std::atomic<std::uintptr_t> key_ = closed;
-  ThreadGuard& guard_;
+  ThreadGuard* guard_ = nullptr;
 };
 
 }  // namespace relay::detail

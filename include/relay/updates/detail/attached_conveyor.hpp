@@ -12,6 +12,13 @@ class AttachedConveyor : public Conveyor<T> {
   AttachedConveyor(const Job& job, const ConveyorOptions& options, ConveyorClient* client)
       : Conveyor<T>(job, options, client) {}
 
+  // Their callers have been through the thread guard.
+  [[nodiscard, gnu::always_inline]] bool push(Rank target, const T& item) {
+    return this->push_item(target, &item, sizeof(T));
+  }
+  [[nodiscard, gnu::always_inline]] std::optional<Arrival<T>> pull() { return this->pull_item(); }
+
+  using ConveyorBase::enter;
   using ConveyorBase::pull_record;
   using ConveyorBase::pull_state;
   using ConveyorBase::push_admitted;

@@ -44,7 +44,7 @@ class Bundles final : public Detour {
   [[gnu::always_inline]] Verdict offer(const Key& key) {
     const std::uint64_t hash = hash_key(key);
     {
-      const ThreadGuard::Gate::Pass pass;
+      const ThreadGuard::Gate::Pass pass{gate_};
       if (gate_.is_open()) [[likely]] {
         if (!bins_.is_collecting()) {
           // Smaller keys are packed into fewer bytes than their hashes would take in a bundle.

@@ -45,6 +45,8 @@ class Chute : public ConveyorClient {
   Updates& updates() const { return updates_; }
   WorkFlag work_flag() const { return work_flag_; }
   ThreadGuard& thread_guard() const { return updates_.thread_guard_; }
+  /// For a Pass.
+  const ThreadGuard::Gate& gate() const { return clear_gate_; }
   void await_appliers() const { updates_.await_appliers(); }
 
   /// Declares that its items may be merged while they are set aside.

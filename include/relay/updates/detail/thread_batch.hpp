@@ -18,7 +18,8 @@ class ThreadBatch {
 
   /// Waits for this thread's turn. An exception in that fails the phase and goes no further, since
   /// it would end a program inside an OpenMP loop without telling the others why.
-  void flush() noexcept {
+  void flush() {
+    updates_.thread_guard_.reject_if_inherited();
     if (admits_caller()) hand_over();
   }
 

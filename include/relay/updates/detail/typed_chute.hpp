@@ -43,7 +43,7 @@ class TypedChute final : public Chute {
   [[gnu::always_inline]] void send(Rank target, const T& item) {
     {
       // This makes no call, so the caller's loop has only one for which to save its registers.
-      const ThreadGuard::Gate::Pass pass;
+      const ThreadGuard::Gate::Pass pass{gate()};
       if (may_pass_gate() && conveyor_.template push_without_call<Kind == Target::owner>(
                                  target, &item, sizeof item)) [[likely]] {
         return;
@@ -56,7 +56,7 @@ class TypedChute final : public Chute {
   template <Target Kind = Target::any>
   [[gnu::always_inline]] bool try_send(Rank target, const T& item) {
     {
-      const ThreadGuard::Gate::Pass pass;
+      const ThreadGuard::Gate::Pass pass{gate()};
       if (is_clear()) [[likely]] {
         return push<Kind>(target, item);
       }
@@ -130,7 +130,7 @@ class TypedChute final : public Chute {
   /// By value, so that the item need not be in memory on the fast path.
   [[gnu::noinline]] void send_copy(Rank target, T item) {
     {
-      const ThreadGuard::Gate::Pass pass;
+      const ThreadGuard::Gate::Pass pass{gate()};
       if (may_pass_gate() && push<Target::any>(target, item)) return;
     }
     send_bytes(target, std::as_bytes(std::span{&item, 1}));
