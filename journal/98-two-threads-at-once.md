@@ -50,6 +50,8 @@ It had also caught a part that was assigned from a larger job, so that assignmen
 
 ## A plain conveyor's push has no check
 
+[It has one now](bugs/951-two-threads-in-a-plain-conveyor.md). This was the reason to go without.
+
 | | Instructions | Time |
 |---|---|---|
 | As it is | 36.6 | 3.0 ns |
