@@ -9,6 +9,19 @@ The second thread's push or pull moves nothing, and the next `advance` fails the
 
 A pass now marks which gate it is at. Before, a thread that handed one job on in mid-phase and went on with another could be taken for being inside the first.
 
+## What it costs
+
+`relay-bench` ran four times at 40e7e104 and at 1af4e213, in turn, on an idle AMD EPYC with 32 threads. Every run verified. The rates are in millions of updates a second.
+
+| Case | Before | After | Ratio of medians |
+|---|---|---|---|
+| 1 x 32, `--items 150000000` | 2,572, 2,741, 2,736, 2,749 | 2,524, 2,524, 2,445, 2,552 | 0.92 |
+| 1 x 32, `--items 100000000 --spans` | 2,491, 2,469, 2,506, 2,461 | 2,195, 2,228, 2,116, 2,197 | 0.89 |
+| 1 x 32, `--kmers 3000000` | 398, 733, 683, 692 | 723, 682, 658, 669 | 0.98 |
+| 256 x 16, `--items 500000` | 488, 469, 489, 475 | 460, 433, 450, 450 | 0.93 |
+
+Spans take one entry a call and no check an item, so their loss is not the check's. It was not traced.
+
 ## The cheaper design is not sound
 
 It tests the owner and stores nothing. A second thread gives itself a copy of the windows, and a later `advance` looks whether the old ones have moved. But the first thread may be
