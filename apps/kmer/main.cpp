@@ -46,7 +46,7 @@ int run(const Settings& settings, std::span<char* const> arguments) {
   if (!job) job = relay::Job::join();
   // Only --checkpoint, which has read it, checks that a directory is of the same reads.
   ::unsetenv("RELAY_CHECKPOINT_DIR");
-  return run_with_recovery(*job, settings) ? EXIT_SUCCESS : EXIT_FAILURE;
+  return run_with_recovery(*job, settings);
 }
 
 }  // namespace

@@ -1,6 +1,9 @@
 #include "recovery.hpp"
 
 #include <fmt/format.h>
+#include <sysexits.h>
+
+#include <cstdlib>
 
 #include "output/wording.hpp"
 #include "pipeline.hpp"
@@ -25,13 +28,20 @@ class Recovery {
         memory_(settings.max_memory_bytes),
         fatal_step_(fatal_step_of(job, settings)) {}
 
-  bool run() {
+  int run() {
     const auto phase = [this](const relay::Job&) { return attempt(); };
-    return !job_.run_with_recovery(phase, {.report = print_notice});
+    const auto failure = job_.run_with_recovery(phase, {.report = print_notice});
+    if (!failure) return EXIT_SUCCESS;
+    if (failure->reason != relay::Reason::excluded || !was_beside_the_printer_) return EXIT_FAILURE;
+    print_notice("this host has left the job, so its standard output may lack the result");
+    // After a drain, `relay run` passes on no other code.
+    return EX_TEMPFAIL;
   }
 
  private:
   relay::Status attempt() {
+    was_beside_the_printer_ |=
+        settings_.outputs_to_print() > 0 && job_.node_of(job_.rank()) == job_.node_of(0);
     std::optional<Team> team;
     try {
       errors_.run(job_, [&] {
@@ -62,12 +72,14 @@ class Recovery {
   MemoryGuard memory_;
   ErrorGuard errors_;
   std::optional<Step> fatal_step_;
+  /// Its node was to print the result, in some attempt.
+  bool was_beside_the_printer_ = false;
   Clock::time_point began_ = Clock::now();
 };
 
 }  // namespace
 
-bool run_with_recovery(relay::Job& job, const Settings& settings) {
+int run_with_recovery(relay::Job& job, const Settings& settings) {
   return Recovery{job, settings}.run();
 }
 

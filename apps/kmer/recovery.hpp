@@ -7,7 +7,7 @@
 
 namespace kmer {
 
-/// True if the output has been published.
-bool run_with_recovery(relay::Job& job, const Settings& settings);
+/// Returns the exit code, which is 0 if the output has been published.
+int run_with_recovery(relay::Job& job, const Settings& settings);
 
 }  // namespace kmer

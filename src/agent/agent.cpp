@@ -279,6 +279,8 @@ Agent::Program Agent::program(int serial) const {
           .is_drained = conduct.is_drained,
           .has_checkpoints = guest.ledger->recovery().has_checkpoints,
           .has_left_work_undone = conduct.has_left_work_undone,
+          .generation_after_loss = conduct.generation_after_loss,
+          .working_generation = conduct.working_generation,
           .caller = guest.caller};
 }
 

@@ -53,6 +53,8 @@ class Agent {
     /// As in RecoveryFlags.
     bool has_checkpoints = false;
     bool has_left_work_undone = false;
+    int generation_after_loss = 0;
+    int working_generation = 0;
     /// Its process id as it is seen from here, or zero.
     int caller = 0;
   };

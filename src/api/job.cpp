@@ -21,9 +21,10 @@ Job::Job(std::shared_ptr<Process> process, std::shared_ptr<Generation> generatio
 
 Job Job::join(const JobOptions& options) {
   try {
-    auto process = std::make_shared<Process>(options);
-    auto generation = process->join();
-    return enter(std::move(process), std::move(generation));
+    const auto process = std::make_shared<Process>(options);
+    Job job = enter(process, process->join());
+    process->forget_work();
+    return job;
   } catch (const std::exception&) {
     bootstrap::show_failure_to_join();
     throw;
@@ -144,8 +145,7 @@ void Job::abort(const std::string& message, Reason reason) {
         concat("abort: give aborted, misuse or overflow as the reason, not ", to_string(reason)));
   }
   if (process_->is_inherited() || generation_->is_starved) return;
-  generation_->ledger.raise_alarm({reason, message});
-  process_->note_failure(*generation_);
+  process_->abort(*generation_, {reason, message});
 }
 
 void Job::abort_for_memory(const std::string& message) {

@@ -298,7 +298,7 @@ void Formation::place_nodes() {
   if (const auto objection = objection_to_starting()) return abandon(*objection);
   // An agent may have outlived the processes that it was started for.
   if (takes_arrivals_) std::erase_if(seats_, [](const Seat& seat) { return seat.ranks.empty(); });
-  RankLayout layout{.run_id = random_number()};
+  RankLayout layout{.run_id = random_number(), .settings = seats_.front().node.settings};
   for (Seat& seat : seats_) {
     if (takes_arrivals_) seat.node.process_count = static_cast<int>(seat.ranks.size());
     if (!seat.channel && !takes_arrivals_) {

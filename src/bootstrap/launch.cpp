@@ -190,6 +190,27 @@ const Launcher* find_launcher() {
   throw MisuseError(concat("RELAY_LAUNCHER is \"", *chosen, "\", but must be ", names, "or none"));
 }
 
+/// What shows that a launcher which Relay can't work with has started several processes.
+std::optional<std::string> sign_of_an_unknown_launcher() {
+  constexpr std::array<std::pair<const char*, const char*>, 3> ranks_and_sizes{
+      {{"RANK", "WORLD_SIZE"}, {"HOROVOD_RANK", "HOROVOD_SIZE"}, {"MP_CHILD", "MP_PROCS"}}};
+  if (is_set("RELAY_LAUNCHER")) return std::nullopt;
+  for (const auto& [rank, size] : ranks_and_sizes) {
+    if (is_set(rank) && os::text_from_environment(size).value_or("1") != "1")
+      return concat(rank, " and ", size);
+  }
+  if (is_set("PMI_ID") && !is_set("PMI_SIZE")) return "PMI_ID";
+  return std::nullopt;
+}
+
+void refuse_an_unknown_launcher(const char* advice) {
+  const auto sign = sign_of_an_unknown_launcher();
+  if (!sign) return;
+  throw MisuseError(concat("a launcher that Relay does not know has set ", *sign, " on ",
+                           os::host_name(), ", and each of its processes would run a job of its ",
+                           "own. ", advice));
+}
+
 Step step_of(const Launcher& launcher) {
   Step step = launcher.step();
   if (!step.name.empty()) step.name = concat(launcher.name, ' ', step.name);
@@ -204,6 +225,7 @@ Step Step::from_environment() {
 }
 
 void refuse_to_be_one_of_many(const char* advice) {
+  refuse_an_unknown_launcher(advice);
   const Launcher* const launcher = find_launcher();
   if (launcher == nullptr) return;
   const int size = os::count_from_environment(launcher->size).value_or(1);
@@ -216,6 +238,11 @@ void refuse_to_be_one_of_many(const char* advice) {
 
 std::optional<Launch> Launch::from_environment() {
   const Launcher* const launcher = find_launcher();
+  if (launcher == nullptr || os::count_from_environment(launcher->size) == 1) {
+    refuse_an_unknown_launcher(
+        "For one job, set PMI_RANK, PMI_SIZE and RELAY_JOB_NAME. For a job of one, set "
+        "RELAY_LAUNCHER=none");
+  }
   if (launcher == nullptr) return std::nullopt;
   const auto rank = os::count_from_environment(launcher->rank);
   const auto size = os::count_from_environment(launcher->size);

@@ -67,12 +67,15 @@ struct Announcement {
   int min_nodes = 0;
   /// --join: it starts no job, and any launcher of the running one may answer. See entrance.hpp.
   bool is_joining = false;
+  /// As in RankLayout.
+  std::vector<std::string> settings{};
 
   RankLayout::Share share() const { return {process_count, spare_count, cores_key, kernel_key}; }
   static auto fields(auto& self) {
     return std::tie(self.node_rank, self.node_count, self.process_count, self.spare_count,
                     self.host, self.cores_key, self.job, self.identity, self.may_rejoin,
-                    self.is_name_spent, self.kernel_key, self.min_nodes, self.is_joining);
+                    self.is_name_spent, self.kernel_key, self.min_nodes, self.is_joining,
+                    self.settings);
   }
 };
 

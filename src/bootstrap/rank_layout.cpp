@@ -37,7 +37,8 @@ std::vector<Placement> RankLayout::placements() const {
   Placement next{.run_id = run_id,
                  .agent_count = static_cast<int>(shares.size()),
                  .ranks_on_node_zero = shares.front().process_count,
-                 .server_ip = server_ip};
+                 .server_ip = server_ip,
+                 .settings = settings};
   std::unordered_map<std::uint64_t, int> core_sharers;
   std::unordered_map<std::uint64_t, int> ports;
   std::unordered_map<std::uint64_t, int> agents;

@@ -33,6 +33,8 @@ struct Placement {
   int ports_on_host = 0;
   /// This one too, in whatever namespaces and on whatever cores.
   int agents_on_kernel = 1;
+  /// As in RankLayout.
+  std::vector<std::string> settings{};
 
   /// Whether this host's kernel has few enough connections between agents to sign them all. With
   /// twice as many launchers, their probes take so much of 32 cores that no news gets through.
@@ -42,7 +44,7 @@ struct Placement {
     return std::tie(self.run_id, self.job_size, self.agent_count, self.first_rank,
                     self.first_spare_rank, self.ranks_on_node_zero, self.core_sharers,
                     self.earlier_core_sharers, self.server_ip, self.is_late, self.ports_on_host,
-                    self.agents_on_kernel);
+                    self.agents_on_kernel, self.settings);
   }
 };
 
@@ -65,6 +67,8 @@ struct RankLayout {
   std::vector<Share> shares;
   /// That of all the job's enrolments, once it has formed.
   std::string command{};
+  /// Node rank 0's values, at the start, of the variables that a late launcher must have alike.
+  std::vector<std::string> settings{};
 
   /// Check this before asking for the placements.
   bool is_well_formed() const;
@@ -74,7 +78,7 @@ struct RankLayout {
   int count_ranks() const;
 
   static auto fields(auto& self) {
-    return std::tie(self.run_id, self.server_ip, self.shares, self.command);
+    return std::tie(self.run_id, self.server_ip, self.shares, self.command, self.settings);
   }
 };
 

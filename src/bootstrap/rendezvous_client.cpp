@@ -179,6 +179,7 @@ bool RendezvousClient::accept_descriptor(JobDescriptor descriptor) {
 
 bool RendezvousClient::accept_placement(const Placement& placement) {
   if (placement_ || !fits(placement, config_.node)) return false;
+  if (placement.is_late && config_.adopt_settings) config_.adopt_settings(placement.settings);
   placement_ = placement;
   // From here on the call is not made again, so a long cut must not end it.
   channel_->socket().stop_keeping_alive();

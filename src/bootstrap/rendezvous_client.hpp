@@ -30,6 +30,8 @@ class RendezvousClient {
     bool is_invited = false;
     /// Of a job on several hosts under `relay run`. It is spent as the job forms.
     std::optional<NameRecord> name_record{};
+    /// Gets RankLayout::settings if the job is already running, before the placement shows.
+    std::function<void(const std::vector<std::string>&)> adopt_settings{};
   };
 
   /// The job has formed. The channel goes with it, for a RendezvousWatch to keep.

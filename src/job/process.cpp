@@ -133,6 +133,9 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation, const Regro
   if (next->roster.has_only_leavers && !generation.roster.has_only_leavers) {
     conduct().has_left_work_undone = !has_finished();
   }
+  if (const auto verdict = generation.ledger.verdict(); verdict && verdict->lost != verdict->left)
+    conduct().generation_after_loss = next->roster.generation;
+  has_successors_ = news.asks_for_hand_over && !next->roster.has_only_leavers;
   latest_generation_ = next->roster.generation;
   conduct().unfinished = 0;
   recovery_.enter(next);
@@ -210,11 +213,19 @@ void Process::count_unfinished(Generation& generation, int change) {
   // Every other process is bound to come to this epoch, so none can end its phase unaware.
   if (change > 0 && recovery_.should_admit())
     generation.ledger.raise_alarm({Reason::regrouping, "new processes wait to be admitted"});
-  if (generation.roster.generation == latest_generation_) conduct().unfinished += change;
+  if (generation.roster.generation != latest_generation_) return;
+  conduct().unfinished += change;
+  if (change < 0) note_work();
+}
+
+void Process::note_work() {
+  if (has_successors_ || !recovery_.flags().is_regrouping)
+    conduct().working_generation = latest_generation_;
 }
 
 void Process::note_progress() {
   conduct().has_seen_progress = true;
+  note_work();
   recovery_.publish();
 }
 
@@ -242,6 +253,17 @@ void Process::abort_for(Generation& generation, const std::exception& error) {
                            dynamic_cast<const std::bad_alloc*>(&error) != nullptr;
   if (is_shortage && report_lack_of_memory(generation, message)) return;
   generation.ledger.raise_alarm({Reason::aborted, message});
+}
+
+void Process::abort(Generation& generation, const Cause& cause) {
+  generation.ledger.raise_alarm(cause);
+  if (control_) {
+    control_->run([&](ControlPlane& plane, Time) {
+      if (plane.generation().get() == &generation) plane.tell_agent(Abort{cause});
+      return true;
+    });
+  }
+  note_failure(generation);
 }
 
 void Process::note_failure(const Generation& generation) {

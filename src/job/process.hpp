@@ -44,6 +44,10 @@ class Process {
 
   /// An epoch has begun (1), or the application has been told that it is done (-1).
   void count_unfinished(Generation& generation, int change);
+  /// A hand-over that a newcomer has taken part in is no work of its program.
+  void forget_work() { conduct().working_generation = 0; }
+  /// Fails the generation, or the next if this one has already failed and the job would go on.
+  void abort(Generation& generation, const Cause& cause);
   /// The application has been told that this generation failed.
   void note_failure(const Generation& generation);
   /// Whether it has no open epoch, and no failure that the job has yet to make up for.
@@ -89,6 +93,8 @@ class Process {
 
  private:
   Conduct& conduct() { return ledger_memory_->header().conduct; }
+  /// Tells the launcher that earlier losses are made up for, unless this is only a hand-over.
+  void note_work();
 
   JobOptions options_;
   Timeouts timeouts_;
@@ -102,6 +108,8 @@ class Process {
   int latest_generation_ = -1;
   int last_failure_reported_ = -1;
   int first_generation_ = 0;
+  /// It has come to its latest generation in order to leave, and others go on.
+  bool has_successors_ = false;
   std::vector<std::uint64_t> claims_heard_;
   state::Custody custody_;
   RecoveryTracker recovery_{ledger_memory_->header().recovery, options_};

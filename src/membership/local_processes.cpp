@@ -11,6 +11,10 @@ namespace relay {
 void LocalProcesses::hear(LocalProcess& process, const FromProcess& message, Time now) {
   if (const auto* const cause = std::get_if<Cause>(&message)) {
     if (process.rank && !process.request) raise_alarm(*cause);
+  } else if (const auto* const abort = std::get_if<Abort>(&message)) {
+    if (!process.rank || membership_->is_excluded(*process.rank)) return;
+    keep_least(abort_, abort->cause);
+    if (!has_told_ruling_) raise_alarm(abort->cause);
   } else if (const auto* const request = std::get_if<RegroupRequest>(&message)) {
     process.request = *request;
     process.asked_at = now;
@@ -113,9 +117,6 @@ void LocalProcesses::admit(const RanksByIncarnation& ranks) {
     process.rank = found->second;
     process.standing = {.member = process.standing.member,
                         .generation = roster().generation,
-                        .working_generation = roster().has_only_leavers
-                                                  ? process.standing.working_generation
-                                                  : roster().generation,
                         .is_carrying_on = is_waiting};
     process.is_new = false;
     process.was_refused &= !is_waiting;
@@ -124,6 +125,8 @@ void LocalProcesses::admit(const RanksByIncarnation& ranks) {
     if (!is_waiting) absent.push_back(&process);
   }
   for (const LocalProcess* const process : absent) report_exit(*process);
+  abort_ = roster().late_abort;
+  if (abort_) raise_alarm(*abort_);
   tell_members(PackedRoster{roster()});
 }
 
@@ -190,6 +193,8 @@ void LocalProcesses::publish_lateness(const Mesh& mesh, Time now) {
 Wishes LocalProcesses::wishes() const {
   Wishes wishes{.is_ready = true, .allow_minority = true};
   if (!membership_->ruling()) return {};
+  // The reasons from `lost` on are those that a program takes for a call to go on.
+  if (membership_->ruling()->verdict.cause.reason >= Reason::lost) wishes.news.late_abort = abort_;
   for (const auto& [incarnation, process] : processes_) {
     if (!process.is_member() || membership_->is_excluded(*process.rank)) continue;
     if (!process.request) return {};

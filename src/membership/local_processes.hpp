@@ -19,8 +19,6 @@ struct Standing {
   bool is_applicant = false;
   /// The last that it was a member of.
   int generation = 0;
-  /// The last of those in which any process went on with the job.
-  int working_generation = 0;
   /// The application has been told that this generation failed.
   bool has_failed = false;
   /// Not once it has gone, nor from a failure until it asks to regroup.
@@ -120,6 +118,8 @@ class LocalProcesses {
   /// What they have been told of this generation.
   std::optional<Leavers> leavers_;
   bool has_told_ruling_ = false;
+  /// What this generation was aborted with here, whether or not the ruling says so.
+  std::optional<Cause> abort_;
   bool is_a_first_host_ = false;
 };
 

@@ -380,15 +380,22 @@ struct Leave {
   static auto fields(auto& self) { return std::tie(self.is_implicit); }
 };
 
+/// Job::abort(). Unlike any other cause, it counts even after the ruling.
+struct Abort {
+  Cause cause;
+
+  static auto fields(auto& self) { return std::tie(self.cause); }
+};
+
 /// The application has been told that the generation failed.
 using FailureSeen = Signal<4>;
 /// In reply to a QueueQuery: it has sent a challenge on every call that had reached it by then.
 using QueueEmptied = Signal<9>;
 
 /// A Cause raises the alarm.
-using FromProcess =
-    std::variant<Cause, DeadLink, RegroupRequest, Leave, FailureSeen, QueueQuery, SilentLink,
-                 ProvenLink, QueueEmptied, UnansweredCall, StalledLink, Shortage, Order, Pace>;
+using FromProcess = std::variant<Cause, DeadLink, RegroupRequest, Leave, FailureSeen, QueueQuery,
+                                 SilentLink, ProvenLink, QueueEmptied, UnansweredCall, StalledLink,
+                                 Shortage, Order, Pace, Abort>;
 
 // From an agent to one of its processes.
 

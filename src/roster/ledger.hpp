@@ -71,6 +71,10 @@ struct Conduct {
   std::atomic<bool> is_drained = false;
   /// It did not finish a generation, and only leavers came to the next.
   std::atomic<bool> has_left_work_undone = false;
+  /// The last generation that it regrouped into after a loss.
+  std::atomic<int> generation_after_loss = 0;
+  /// The last in which its program got work done, or handed over to others that go on.
+  std::atomic<int> working_generation = 0;
 };
 
 /// How a process stands towards a regroup, and what its agent wants of the next.

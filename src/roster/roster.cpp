@@ -92,6 +92,7 @@ Roster Roster::after(const Succession& succession) const {
     if (staying.contains(agent)) next.departing.push_back(agent);
   }
   next.has_only_leavers = succession.news.is_only_of_leavers();
+  next.late_abort = succession.news.late_abort;
   next.id = checksum(std::as_bytes(std::span{incarnations}), id);
   for (const auto* const known : {&agents, &succession.agents}) {
     for (const AgentAddress& agent : *known) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "relay/base/rank.hpp"
+#include "roster/cause.hpp"
 #include "roster/rank_set.hpp"
 #include "route/shape.hpp"
 
@@ -58,6 +59,8 @@ struct RegroupNews {
   bool is_unaware = false;
   /// A process means to go on with the job.
   bool goes_on = false;
+  /// A process has aborted the job, and the ruling came too early to say so.
+  std::optional<Cause> late_abort{};
 
   bool is_only_of_leavers() const { return asks_for_hand_over && !goes_on; }
   void merge(const RegroupNews& other) {
@@ -65,10 +68,12 @@ struct RegroupNews {
     asks_for_hand_over |= other.asks_for_hand_over;
     is_unaware |= other.is_unaware;
     goes_on |= other.goes_on;
+    keep_least(late_abort, other.late_abort);
   }
   bool operator==(const RegroupNews&) const = default;
   static auto fields(auto& self) {
-    return std::tie(self.has_progressed, self.asks_for_hand_over, self.is_unaware, self.goes_on);
+    return std::tie(self.has_progressed, self.asks_for_hand_over, self.is_unaware, self.goes_on,
+                    self.late_abort);
   }
 };
 
@@ -139,6 +144,8 @@ struct Roster {
   std::vector<AgentId> departing;
   /// Nobody goes on with the job in it, so it makes up for no failure.
   bool has_only_leavers = false;
+  /// As in RegroupNews. This generation fails with it at once.
+  std::optional<Cause> late_abort{};
 
   static constexpr Rank newcomer = -1;
 
@@ -168,7 +175,7 @@ struct Roster {
     return std::tie(self.id, self.generation, self.launch_size, self.members, self.previous_id,
                     self.previous_ranks, self.agents, self.interim, self.fruitless_regroups,
                     self.begins_with_hand_over, self.first_added_rank, self.departing,
-                    self.has_only_leavers);
+                    self.has_only_leavers, self.late_abort);
   }
 };
 

@@ -1,24 +1,15 @@
 // Why a generation failed, and who was lost.
 #pragma once
 
-#include <compare>
 #include <string>
 #include <tuple>
 
 #include "relay/base/outcome.hpp"
+#include "roster/cause.hpp"
 #include "roster/rank_set.hpp"
 #include "roster/roster.hpp"
 
 namespace relay {
-
-/// Of several causes, the least is kept: by reason, and then by text so that all keep the same.
-struct Cause {
-  Reason reason = Reason::lost;
-  std::string detail;
-
-  auto operator<=>(const Cause&) const = default;
-  static auto fields(auto& self) { return std::tie(self.reason, self.detail); }
-};
 
 inline Cause leaving_cause() {
   return {Reason::lost, "left the job while others still needed it"};

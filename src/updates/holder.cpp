@@ -14,6 +14,8 @@ Holder::~Holder() {
 }
 
 void Holder::fail_phase(Reason reason, const std::string& what) {
+  // A program may walk away from the phase of a job that has failed.
+  if (reason == Reason::misuse && updates_.job().failure()) return;
   if (!has_given_up()) updates_.give_up(reason, what);
 }
 

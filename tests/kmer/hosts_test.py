@@ -22,14 +22,14 @@ UNITIGS = ["unitigs", "--min-count", 3, "--clean", REAL_READS, "-o"]
 
 
 class Hosts(GatedTest):
-    def start_kmer(self, arguments, step, ending=".histo"):
+    def start_kmer(self, arguments, step, ending=".histo", prints=False):
         """Returns once a process of the second of three hosts is held in that step."""
         self.expected, self.output = self.folder / f"expected{ending}", self.folder / f"out{ending}"
         result = run([*launcher(2), KMER, *arguments, self.expected])
         self.assertEqual(result.returncode, 0, result.stderr)
         self.command = ["env", f"LD_PRELOAD={os.environ['KMER_FAULTS_LIBRARY']}",
                         "KMER_FAULTS=hold-at-drill", f"KMER_NOTES={self.folder}",
-                        KMER, *arguments, self.output, "--kill", f"3@{step}"]
+                        KMER, *arguments, "-" if prints else self.output, "--kill", f"3@{step}"]
         self.count = 3
         for host in range(self.count):
             self.launch(host)
@@ -52,6 +52,14 @@ class Hosts(GatedTest):
         self.start_kmer(COUNT, "reading")
         self.give_notice([0])
         self.assert_right_after(4)
+
+    def test_the_host_that_was_to_print_does_not_leave_with_code_0(self):
+        self.start_kmer(COUNT, "reading", prints=True)
+        self.give_notice([0, 2])
+        (self.folder / "released").touch()
+        self.assertEqual(self.finish(), {0: os.EX_TEMPFAIL, 1: 0, 2: 0}, self.log)
+        self.assertIn("standard output may lack the result", self.hosts[0].errors)
+        self.assertEqual(self.said, [(1, line) for line in self.expected.read_text().splitlines()])
 
     def test_most_hosts_leave_a_resumable_count(self):
         reads = self.folder / "reads.fq"

@@ -89,6 +89,9 @@ class Puppet {
  private:
   Generation& latest() { return *generations_.rbegin()->second; }
   Generation& enter(const std::shared_ptr<Generation>& generation) {
+    // It stands for a program that gets an epoch done in each generation.
+    process_.count_unfinished(*generation, 1);
+    process_.count_unfinished(*generation, -1);
     return *(generations_[generation->roster.generation] = generation);
   }
 

@@ -68,5 +68,31 @@ TEST(Launch, AJobThatCannotBeToldFromOthersNeedsAName) {
   EXPECT_EQ(Launch::from_environment()->size, 2);
 }
 
+TEST(Launch, ARankOfAnUnknownLauncherIsNoJobOfOneUnlessTheUserSaysSo) {
+  const auto is_refused =
+      testing::ThrowsMessage<MisuseError>(testing::HasSubstr("RELAY_LAUNCHER=none"));
+  {
+    const ScopedVariable id{"PMI_ID", "1"};
+    EXPECT_THAT(Launch::from_environment, is_refused);
+  }
+  const ScopedVariable rank{"RANK", "0"};
+  const ScopedVariable size{"WORLD_SIZE", "4"};
+  EXPECT_THAT(Launch::from_environment, is_refused);
+  EXPECT_THROW(refuse_to_be_one_of_many(""), MisuseError);
+
+  const ScopedVariable task{"SLURM_PROCID", "0"};
+  const ScopedVariable tasks{"SLURM_STEP_NUM_TASKS", "1"};
+  EXPECT_THAT(Launch::from_environment, is_refused);
+  const ScopedVariable choice{"RELAY_LAUNCHER", "none"};
+  EXPECT_FALSE(Launch::from_environment());
+}
+
+TEST(Launch, ARankWithoutASizeOrInAWorldOfOneShowsNoLauncher) {
+  const ScopedVariable rank{"RANK", "species"};
+  EXPECT_FALSE(Launch::from_environment());
+  const ScopedVariable size{"WORLD_SIZE", "1"};
+  EXPECT_FALSE(Launch::from_environment());
+}
+
 }  // namespace
 }  // namespace relay::bootstrap

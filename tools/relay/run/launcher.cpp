@@ -1,5 +1,7 @@
 #include "run/launcher.hpp"
 
+#include <sysexits.h>
+
 #include <algorithm>
 #include <csignal>
 #include <map>
@@ -9,6 +11,7 @@
 #include "os/log.hpp"
 #include "os/process_status.hpp"
 #include "run/core_binding.hpp"
+#include "run/job_settings.hpp"
 
 namespace relay::tool {
 namespace {
@@ -83,6 +86,8 @@ Agent::Config Launcher::agent_config() {
                                       }}};
   options_.naming.apply_to(config.rendezvous);
   config.rendezvous.node.min_nodes = options_.min_nodes;
+  config.rendezvous.node.settings = read_job_settings();
+  config.rendezvous.adopt_settings = adopt_job_settings;
   config.is_ending_with_zero = [this](pid_t pid) { return children_.is_ending_with_zero(pid); };
   config.serial_of_process = [this](pid_t pid) { return children_.serial_of_process(pid); };
   config.expects_replacement = [this] { return expects_replacement(); };
@@ -440,7 +445,9 @@ int Launcher::exit_code() const {
   for (const Exit& exit : exits_) {
     if (agent_.standing(exit.serial).is_applicant) continue;
     has_had_member = true;
-    if (has_ended_well(exit) || is_forgiven(exit.serial)) continue;
+    if (owes_a_result(exit)) return EX_TEMPFAIL;
+    if (has_ended_well(exit) || has_any_worked_after(agent_.standing(exit.serial).generation))
+      continue;
     if (exit.code != 0) return exit.code;
     os::write_log_line(concat("the job failed, although rank ", posts_[exit.serial].launch_rank,
                               " exited with code 0: ", shortcoming_of(exit)));
@@ -451,6 +458,12 @@ int Launcher::exit_code() const {
   if (ending_signal_) return 128 + *ending_signal_;
   os::write_log_line("the job was already running, and admitted none of this launcher's processes");
   return 1;
+}
+
+/// The one exit code of a drained program that counts: whoever reads its output gets too little.
+bool Launcher::owes_a_result(const Exit& exit) const {
+  const Agent::Program program = agent_.program(exit.serial);
+  return program.is_drained && (exit.code == EX_TEMPFAIL || program.exit_code == EX_TEMPFAIL);
 }
 
 bool Launcher::has_ended_well(const Exit& exit) const {
@@ -473,6 +486,8 @@ const char* Launcher::shortcoming_of(const Exit& exit) const {
   if (program.has_unfinished_epoch) return "its program did not finish an epoch that it began";
   if (program.has_left_work_undone)
     return "its program left after a failure or within an epoch, and no process went on";
+  if (!has_any_worked_after(program.generation_after_loss - 1))
+    return "its program regrouped after a loss, and then finished no epoch";
   if (program.process_id != exit.pid && !program.has_chosen_to_end)
     return "that was a wrapper, and its program neither left the job nor called exit()";
   if (program.has_called_in_vain)
@@ -487,11 +502,10 @@ const char* Launcher::shortcoming_of(const Exit& exit) const {
   return nullptr;
 }
 
-/// The job went on here without it. Those that went on answer for themselves.
-bool Launcher::is_forgiven(int serial) const {
-  const int generation = agent_.standing(serial).generation;
-  for (int other = 0; other < std::ssize(posts_); ++other) {
-    if (agent_.standing(other).working_generation > generation) return true;
+/// That makes up for the generation's losses. Those that went on answer for themselves.
+bool Launcher::has_any_worked_after(int generation) const {
+  for (int serial = 0; serial < std::ssize(posts_); ++serial) {
+    if (agent_.program(serial).working_generation > generation) return true;
   }
   return false;
 }

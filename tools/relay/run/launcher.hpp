@@ -73,9 +73,10 @@ class Launcher {
   std::string describe(const std::vector<pid_t>& processes) const;
 
   int exit_code() const;
+  bool owes_a_result(const Exit& exit) const;
   bool has_ended_well(const Exit& exit) const;
   const char* shortcoming_of(const Exit& exit) const;
-  bool is_forgiven(int serial) const;
+  bool has_any_worked_after(int generation) const;
 
   /// This thread is also the node's agent.
   os::BackgroundLog log_;

@@ -1,0 +1,19 @@
+# Bug 894: a drain left a pipeline with no output and the exit code 0
+
+**Found by** an independent check of `relay-kmer`.
+
+**How it showed.** Node rank 0 ran `relay-kmer count --dump - | NEXT` and was drained. The lines went to another launcher's
+output, and all launchers exited with 0.
+
+**Cause.** The launcher ignored the exit code of a drained rank, since most programs exit with 1 after any failure. A program
+could not say that its host still owed something.
+
+**Fix.** The launcher passes on one code of a drained rank, 75 (`EX_TEMPFAIL`). With an output named `-`, the processes of
+`relay-kmer` that have shared a node with rank 0 exit with it when they are excluded.
+
+**Not chosen.** To refuse the drain, and make SIGTERM an ordinary loss. The pipeline would fail all the same, and the hand-over
+would be lost.
+
+**Cost.** None. The drain still hands over, and the job finishes.
+
+**Test.** `kmer.hosts.Hosts`.
