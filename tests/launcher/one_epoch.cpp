@@ -90,6 +90,8 @@ int main(int argc, char** argv) {
     if (is_told("quit-when-told")) std::_Exit(3);
     if (std::getenv("REGROUP") == nullptr) return 3;
     job = job.regroup({.allow_minority = std::getenv("REGROUP") == std::string{"minority"}});
+    // Only work makes up for a loss.
+    if (job.run_with_recovery([](relay::Job&) { return relay::Status::done; })) return 3;
   }
   std::puts("done");
   std::fflush(stdout);

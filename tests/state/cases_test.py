@@ -356,7 +356,8 @@ class Restores(CaseTest):
                                       [f"key {key}" for key in range(12)])
 
     def test_a_part_is_not_salvaged_after_its_operation_threw(self):
-        self.assertEqual(lines_of(2, "half-apply", self.folder / "kill"), ["waiting", "count 1"])
+        self.assertEqual(lines_of(2, "half-apply", self.folder / "kill"),
+                         ["waiting", "aborted", "count 1"])
 
 
 class DifferingCalls(CaseTest):

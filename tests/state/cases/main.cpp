@@ -354,6 +354,12 @@ int half_apply(const Arguments& arguments) {
         std::raise(SIGKILL);
       }}.detach();
     }
+    if (job.generation() == 1) {
+      // The exception has aborted this generation, and the program goes on regardless.
+      while (!job.failure()) std::this_thread::sleep_for(std::chrono::milliseconds{5});
+      fmt::print("{}\n", to_string(job.failure()->reason));
+      job = job.regroup();
+    }
     relay::Updates updates{job};
     relay::Array<int, AddAndThrow> counts{updates, 1, {}, {throw_after_the_loss}};
     relay::State state{checkpoints, updates};
