@@ -344,6 +344,9 @@ static void recovery_redoes_a_phase_up_to_its_bound(void) {
   /* The phase that was done has reset the count. */
   CHECK(relay_job_generation(job) == 3 && error_mentions("max_regroups is 2"));
   CHECK(relay_job_regroup(job, NULL) == RELAY_OK);
+  losses_due = 0;
+  CHECK(relay_job_run_with_recovery(job, lose_a_rank_while_any_are_due, &losses_due, NULL) ==
+        RELAY_DONE);
 }
 
 static void an_abort_reaches_everyone(void) {

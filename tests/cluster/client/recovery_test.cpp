@@ -58,9 +58,11 @@ class Recovery : public testing::Test {
     EXPECT_EQ(reports, std::vector(job.rank() == 0 ? 1 : 0, failure.message));
   }
 
-  /// Without a regroup the launcher would fail the job.
+  /// Without a regroup and an epoch after it, the launcher would fail the job.
   void TearDown() override {
-    if (job.failure()) job = job.regroup();
+    if (!job.failure()) return;
+    job = job.regroup();
+    EXPECT_EQ(run_empty_epoch(job), Status::done);
   }
 
   Job job = Job::join();
