@@ -16,6 +16,18 @@ UpdateOptions with_own_label(UpdateOptions options) {
   return options;
 }
 
+constexpr std::uint64_t usual_asks = 1024;
+constexpr std::uint64_t short_walk = 16;
+constexpr std::uint64_t longest_lap = (1 << 16) - 1;
+constexpr std::uint64_t most_laps = (1 << 14) - 1;
+
+/// All may ask one process, whose answers should then fit in half of a cap.
+std::uint64_t most_open_asks(const Job& job, const UpdateOptions& options) {
+  constexpr std::uint64_t answer_bytes = 24;
+  const std::uint64_t share_bytes = options.overflow_bytes.value_or(SIZE_MAX) / 2 / job.size();
+  return std::clamp<std::uint64_t>(share_bytes / answer_bytes, 1, usual_asks);
+}
+
 }  // namespace
 
 DisjointSets::DisjointSets(Updates& updates, std::uint64_t size, const UpdateOptions& options)
@@ -23,20 +35,99 @@ DisjointSets::DisjointSets(Updates& updates, std::uint64_t size, const UpdateOpt
       drops_(updates, size, with_own_label(options)),
       parents_drops_(updates, drops_, options),
       links_(
-          updates, [this](Link link, Rank /*from*/) { follow(link); }, options),
-      all_(updates.job(), options.conveyor) {}
+          updates, [this](Link link, Rank /*from*/) { handle(link); }, options),
+      all_(updates.job(), options.conveyor),
+      most_asks_(most_open_asks(updates.job(), options)),
+      lap_steps_(std::min(64 + 4 * (size / updates.job().size() / most_asks_), longest_lap)) {}
+
+void DisjointSets::handle(Link link) {
+  switch (link.kind) {
+    case joins:
+      return follow(link);
+    case starts_round:
+      return want_round(link.laps);
+    case asks_for_parent:
+      return give_parent(link);
+    default:
+      return take_grandparent(link);
+  }
+}
 
 /// The upper end takes the lower of two parents, and has those joined.
 void DisjointSets::follow(Link link) {
   std::uint64_t& drop = *drops_.local().find(link.upper);
   const Member parent = link.upper - drop;
-  drop = link.upper - std::min(parent, link.lower);
-  if (parent != link.upper && parent != link.lower) join(parent, link.lower);
+  const Member lower = link.lower;
+  drop = link.upper - std::min(parent, lower);
+  if (parent == link.upper || parent == lower) return;
+  count_step(link);
+  link.upper = std::max(parent, lower);
+  link.lower = std::min(parent, lower);
+  links_.send(owner(link.upper), link);
+}
+
+/// Members that were joined in order make a deep tree, in which a join takes a trip for each. So a
+/// round halves all depths whenever long walks have cost about as much as it does: in the trips of
+/// one walk, or in the items of many.
+void DisjointSets::count_step(Link& link) {
+  if (++link.steps == lap_steps_) {
+    link.steps = 0;
+    if (link.laps < most_laps) want_round(++link.laps);
+  } else if (link.steps > short_walk && ++long_steps_ > 4 * drops_.local().size() + usual_asks) {
+    want_round(std::min(rounds_done_ + 1, most_laps));
+  }
+}
+
+/// The news spreads over a binary tree of the ranks.
+void DisjointSets::want_round(std::uint64_t round) {
+  if (round <= rounds_wanted_) return;
+  rounds_wanted_ = round;
+  long_steps_ = 0;
+  const Rank self = updates_.job().rank();
+  for (const Rank next : {(self - 1) / 2, 2 * self + 1, 2 * self + 2}) {
+    if (next < updates_.job().size()) links_.send(next, {.laps = round, .kind = starts_round});
+  }
+  continue_round();
+}
+
+void DisjointSets::continue_round() {
+  const std::span<const std::uint64_t> drops = drops_.local().values();
+  for (; rounds_done_ < rounds_wanted_; ++rounds_done_) {
+    for (; next_to_ask_ < drops.size() && open_asks_ < most_asks_; ++next_to_ask_) {
+      const Member member = drops_.local().key_of(next_to_ask_);
+      const Member parent = member - drops[next_to_ask_];
+      if (parent == member || parent == known_root_) continue;
+      ++open_asks_;
+      links_.send(owner(parent), {.upper = member, .lower = parent, .kind = asks_for_parent});
+    }
+    if (open_asks_ > 0) return;
+    next_to_ask_ = 0;
+    known_root_.reset();
+  }
+}
+
+/// The answer has made no step if it comes from a root.
+void DisjointSets::give_parent(Link ask) {
+  const std::uint64_t drop = *drops_.local().find(ask.lower);
+  links_.send(owner(ask.upper), {.upper = ask.upper,
+                                 .steps = drop == 0 ? 0U : 1U,
+                                 .lower = ask.lower - drop,
+                                 .kind = gives_parent});
+}
+
+/// If the member has got another parent meanwhile, that is being joined to the one that it asked.
+void DisjointSets::take_grandparent(Link answer) {
+  std::uint64_t& drop = *drops_.local().find(answer.upper);
+  drop = std::max<std::uint64_t>(drop, answer.upper - answer.lower);
+  if (answer.steps == 0) known_root_ = Member{answer.lower};
+  --open_asks_;
+  continue_round();
 }
 
 Status DisjointSets::finish() {
   const Status joined = updates_.finish();
   lowest_.reset();
+  rounds_wanted_ = rounds_done_ = 0;
   if (joined == Status::failed || flatten() == Status::failed) return Status::failed;
   lowest_.emplace(drops_.local()).for_each([](Member member, Member& drop) {
     drop = member - drop;

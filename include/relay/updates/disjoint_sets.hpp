@@ -28,8 +28,8 @@ class DisjointSets {
 
   /// An update, which a handler may make too. Throws MisuseError for a number beyond the size.
   void join(Member one, Member other) {
-    const Link link{std::max(one, other), std::min(one, other)};
-    links_.send(owner(link.upper), link);
+    const Member upper = std::max(one, other);
+    links_.send(owner(upper), {.upper = upper, .lower = std::min(one, other)});
   }
 
   /// As Updates::finish(), and then it runs a few phases in which each member learns its set.
@@ -42,12 +42,25 @@ class DisjointSets {
   const ArrayPart<Member>& local() const;
 
  private:
+  enum Kind : std::uint8_t { joins, starts_round, asks_for_parent, gives_parent };
+
+  /// No array that fits in memory has more members than these fields can number.
   struct Link {
-    Member upper;
-    Member lower;
+    Member upper : 48;
+    /// How far a join has walked, in whole laps and in steps beyond those.
+    Member steps : 16;
+    Member lower : 48;
+    Member laps : 14;
+    Member kind : 2;
   };
 
+  void handle(Link link);
   void follow(Link link);
+  void count_step(Link& link);
+  void want_round(std::uint64_t round);
+  void continue_round();
+  void give_parent(Link ask);
+  void take_grandparent(Link answer);
   /// Makes every parent a root.
   Status flatten();
 
@@ -57,6 +70,18 @@ class DisjointSets {
   Gather<ArrayPart<std::uint64_t>> parents_drops_;
   Mailbox<Link> links_;
   Collectives all_;
+
+  // Rounds in which every member takes its grandparent, while the joins go on.
+  std::uint64_t most_asks_;
+  std::uint64_t lap_steps_;
+  std::uint64_t long_steps_ = 0;
+  std::uint64_t rounds_wanted_ = 0;
+  std::uint64_t rounds_done_ = 0;
+  std::uint64_t next_to_ask_ = 0;
+  std::uint64_t open_asks_ = 0;
+  /// Its children need not ask in this round, which spares the owner of a large set's root.
+  std::optional<Member> known_root_;
+
   /// Apart from the trees, which the next joins may change while the program reads this.
   std::optional<ArrayPart<Member>> lowest_;
 };

@@ -1,7 +1,11 @@
 // Each member of disjoint sets learns the lowest that it has been joined to.
 #include <gmock/gmock.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
 
 #include <csignal>
+#include <numeric>
+#include <random>
 #include <utility>
 
 #include "updates_fixture.hpp"
@@ -13,6 +17,18 @@ using relay::Status;
 using Word = std::uint64_t;
 
 constexpr Word members = 3000;
+
+/// By all of this process's open connections.
+Word packets_sent() {
+  Word packets = 0;
+  for (int descriptor = 0; descriptor < 1024; ++descriptor) {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    if (::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) == 0)
+      packets += info.tcpi_data_segs_out;
+  }
+  return packets;
+}
 
 class DisjointSets : public UpdatesScenario {
  protected:
@@ -43,6 +59,44 @@ TEST_F(DisjointSets, MergeFromPhaseToPhaseAndFromHandlers) {
   joiner.send(next_rank(), members - 1);
   ASSERT_EQ(sets.finish(), Status::done);
   expect_sets(sets, job, 1);
+}
+
+TEST_F(DisjointSets, LongWalksAmongOtherJoinsAgreeWithASerialAnswer) {
+  constexpr Word size = 40'000;
+  for (Word seed = 1; seed <= 4; ++seed) {
+    relay::DisjointSets sets{updates, size, seed % 2 == 0 ? tight : relay::UpdateOptions{}};
+    std::vector<Word> parents(size);
+    std::iota(parents.begin(), parents.end(), 0);
+    const auto lowest_of = [&](Word member) {
+      while (parents[member] != member) member = parents[member] = parents[parents[member]];
+      return member;
+    };
+    std::mt19937_64 random{seed};
+    const auto join = [&](Word one, Word other) {
+      if (random() % ranks == self) sets.join(one, other);
+      const auto [lower, upper] = std::minmax({lowest_of(one), lowest_of(other)});
+      parents[upper] = lower;
+    };
+    for (Word member = seed; member < size; ++member) {
+      if (random() % 2000 != 0) join(member - seed, member);
+      if (random() % 4000 == 0) join(member, random() % size);
+    }
+    finish();
+    for (int step = 0; step < 5; ++step) join(size - 1 - step * size / 5, random() % size);
+    ASSERT_EQ(sets.finish(), Status::done);
+    sets.local().for_each([&](Word member, Word lowest) { ASSERT_EQ(lowest, lowest_of(member)); });
+  }
+}
+
+TEST_F(DisjointSets, AJoinThatClosesALongPathTakesFarFewerTripsThanItHasMembers) {
+  constexpr Word size = 200'000;
+  relay::DisjointSets sets{updates, size};
+  for (Word member = self + 1; member < size; member += ranks) sets.join(member - 1, member);
+  finish();
+  if (self == 0) sets.join(size - 1, 0);
+  ASSERT_EQ(sets.finish(), Status::done);
+  EXPECT_THAT(sets.local().values(), testing::Each(0));
+  EXPECT_LT(packets_sent(), size / ranks / 2);
 }
 
 TEST_F(DisjointSets, ShowOnlyWhatAFinishHasFound) {
