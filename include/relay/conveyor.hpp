@@ -12,6 +12,7 @@
 // docs/reference.md has the operations, the states and the contract.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -24,10 +25,24 @@
 
 namespace relay {
 
-/// An item is copied as bytes into another process, where a pointer would mean nothing.
+namespace detail {
+
 template <typename T>
-concept Item =
-    std::is_trivially_copyable_v<T> && std::is_default_constructible_v<T> && !std::is_pointer_v<T>;
+inline constexpr bool is_address = std::is_pointer_v<T> || std::ranges::enable_borrowed_range<T>;
+template <typename T>
+concept HoldsAddress = is_address<std::remove_cv_t<std::remove_all_extents_t<T>>>;
+template <typename T, std::size_t Size>
+inline constexpr bool is_address<std::array<T, Size>> = HoldsAddress<T>;
+template <typename T>
+inline constexpr bool is_address<std::optional<T>> = HoldsAddress<T>;
+
+}  // namespace detail
+
+/// An item is copied as bytes into another process, where a pointer would mean nothing, and so
+/// would a view such as std::string_view. For text, use a std::array<char, N>.
+template <typename T>
+concept Item = std::is_trivially_copyable_v<T> && std::is_default_constructible_v<T> &&
+    !detail::HoldsAddress<T>;
 
 template <Item T>
 class Conveyor : public ConveyorBase {

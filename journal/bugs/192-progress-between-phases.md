@@ -16,3 +16,11 @@ tells it to, kept all that it was sent, whatever `overflow_bytes` said. Both are
 **Given up.** Promise U4, as it is worded, stays broken. [The page](../../docs/updates.md#phases) and the header now say what happens.
 
 **Tests.** `known_bugs.192-progress_between_phases` is expected to fail. `cluster.Containers.ProgressServesForAProcessThatMakesNoUpdate` is a program that a fix would hang.
+
+**The two runs that look alike.** In both, rank 1 adds to rank 0's element in the next phase, and rank 0 holds a reference to that element from before.
+
+    finish();  for (int i = 0; i < n; ++i) progress();  use(element);   // wants the old value
+    finish();  while (element == 0) progress();                         // wants the new one
+
+Up to call n, Relay sees the same calls and the same arrivals in both, and it can't see a read. If it applies the update at some call, the first is wrong for a larger n. If it never does, the second hangs.
+Only a new call that begins a phase would part them, and every program of the second kind would hang until it was given that call.

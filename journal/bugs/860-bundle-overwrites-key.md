@@ -11,3 +11,9 @@ but `add_last` took it for one of 31, and its next key replaced the last. The en
 **Fix.** A bin stops being the full one only when a key has left it. That costs nothing.
 
 **Tests.** `KeyBinsModel.AFullBinWhoseSweepIsRefusedLosesNoKey` has the very steps. `KeyBinsModel.SkewedKeysLeaveOnceThroughRandomRefusals` finds them by chance.
+`SlowRanks.ACountOfSkewedKeysIsExactBesideAPausedRank` checks every entry on 64 nodes, and runs at any size. The other `SlowRanks` scenarios compare each other holder of updates with a model.
+Those can't be had without a conveyor, so their refusals come from small buffers and from ranks that rest at random.
+
+**So that the next such loss is told.** The bins, a helper's sums, a table's buffer, the updates that wait for a walk, and combiners now count what goes in and what comes out.
+If the two differ when a process closes its conveyor, the phase fails before anybody is done (`Miscounts`). That costs an increment for each key that is binned.
+A combiner counts its entries and not its merges, which would slow its fast path. Overflow memory, what is set aside and thread handles have no second count.

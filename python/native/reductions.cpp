@@ -14,7 +14,8 @@ namespace relay::python {
 template <typename Bits>
 class Reduce {
  public:
-  explicit Reduce(const Recipe& recipe) : kind_(recipe.kind), verb_(verb_of(recipe.operation)) {}
+  explicit Reduce(const Recipe& recipe)
+      : kind_(recipe.kind), verb_(verb_of(recipe.operation)), may_erase_(recipe.is_erasable) {}
 
   [[gnu::always_inline]] void operator()(Bits& bits, Bits argument) const {
     dispatch([&]<typename Number>(auto operation, Number /*type*/) {
@@ -35,6 +36,19 @@ class Reduce {
       bits = std::bit_cast<Bits>(number);
     });
     return {bits};
+  }
+
+  /// Null if updates that are set aside can't be merged.
+  detail::MergeRule::Merge merge_of_arguments() const {
+    detail::MergeRule::Merge merge = nullptr;
+    dispatch([&]<typename Operation, typename Number>(Operation /*operation*/, Number /*type*/) {
+      if constexpr (detail::MergesNumbers<Operation, Number>) {
+        merge = detail::merge_numbers<Operation, Number>;
+      } else if constexpr (std::is_same_v<Operation, Assign>) {
+        merge = detail::keep_later;
+      }
+    });
+    return may_erase_ ? nullptr : merge;
   }
 
  private:
@@ -61,6 +75,7 @@ class Reduce {
 
   char kind_;
   Verb verb_;
+  bool may_erase_;
 };
 
 namespace {

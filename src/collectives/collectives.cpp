@@ -2,7 +2,6 @@
 // pass up is never left out, so that calls which differ always meet on some edge.
 #include "relay/collectives/collectives.hpp"
 
-#include <exception>
 #include <utility>
 
 #include "collectives/tree_exchange.hpp"
@@ -147,16 +146,18 @@ std::optional<Bytes> Collectives::run(const CollectiveCall& call) {
     throw MisuseError(concat("broadcast: rank ", job().rank(), " named rank ", call.root,
                              " as the root, but the job's ranks are 0 to ", job().size() - 1));
   }
+  const auto entry = exchange_->enter();
+  if (!entry) {
+    exchange_->note_refused_thread();
+    return std::nullopt;
+  }
   exchange_->begin(call);
   try {
     return collectives::complete(*exchange_, call);
   } catch (const collectives::EpochFailed&) {
     return std::nullopt;
-  } catch (const std::exception& error) {
-    exchange_->abandon(error.what());
-    throw;
   } catch (...) {
-    exchange_->abandon("its type is unknown");
+    exchange_->abandon();
     throw;
   }
 }

@@ -6,6 +6,8 @@
 #include <string_view>
 #include <utility>
 
+#include "api/abort_for_exception.hpp"
+#include "api/two_threads.hpp"
 #include "channel/checksum.hpp"
 #include "os/text.hpp"
 
@@ -86,11 +88,15 @@ void TreeExchange::finish() {
   }
 }
 
-void TreeExchange::abandon(const char* why) {
+std::optional<Failure> TreeExchange::failure() const {
+  if (!has_refused_thread_) return ByteConveyor::failure();
+  return job().failure().value_or(
+      Failure{.reason = Reason::misuse, .message = two_threads_message(job())});
+}
+
+void TreeExchange::abandon() {
   has_aborted_ = true;
-  const Rank self = job().rank();
-  job_to_abort_.abort(concat("rank ", self, " (on ", job().host_of(self),
-                             ") met an exception in a collective: ", why));
+  abort_for_exception(job_to_abort_, "met an exception in a collective");
   while (advance(/*no_more_pushes=*/true) == Status::working) {
   }
 }

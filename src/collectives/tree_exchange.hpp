@@ -2,6 +2,7 @@
 // size travel as cells, and each says which call its sender is in.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -24,9 +25,13 @@ class TreeExchange : private ByteConveyor {
   TreeExchange(const Job& job, const ConveyorOptions& options,
                std::size_t max_item_bytes = cell_bytes);
 
-  using ByteConveyor::failure;
+  using ByteConveyor::enter;
   using ByteConveyor::job;
   using ByteConveyor::statistics;
+
+  /// Another thread was in a call. That one fails the job, and this one may touch nothing.
+  void note_refused_thread() { has_refused_thread_ = true; }
+  std::optional<Failure> failure() const;
 
   const RankTree& tree() const { return tree_; }
   /// For other epochs between the collectives.
@@ -36,8 +41,8 @@ class TreeExchange : private ByteConveyor {
   Bytes receive(Rank neighbour);
   void send(std::span<const Rank> neighbours, std::span<const std::byte> bytes);
   void finish();
-  /// Fails the job, and waits until the epoch has failed.
-  void abandon(const char* why);
+  /// Fails the job for the exception that is being handled, and waits until the epoch has failed.
+  void abandon();
 
  private:
   static constexpr std::size_t cell_bytes = 64;
@@ -70,6 +75,7 @@ class TreeExchange : private ByteConveyor {
   std::uint64_t signature_ = 0;
   CodeLocation operation_;
   bool has_aborted_ = false;
+  std::atomic<bool> has_refused_thread_ = false;
 };
 
 /// The rest of a collective after begin(). If it throws, the caller must see that the job fails.

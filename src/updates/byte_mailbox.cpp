@@ -83,16 +83,13 @@ ByteMailbox::ByteMailbox(Updates& updates, std::size_t max_item_bytes, Handler h
     : registration_(updates, typeid(ByteMailbox), options),
       chute_(std::make_unique<SizedChute>(
           updates, max_item_bytes, std::move(handler),
-          detail::labelled<ByteMailbox>(options, {max_item_bytes, options.assembly_bytes}))) {}
+          detail::labelled<ByteMailbox>(options, {max_item_bytes, options.assembly_bytes}))),
+      anchor_(updates) {}
 
 ByteMailbox::~ByteMailbox() = default;
 
 void ByteMailbox::send(Rank target, std::span<const std::byte> item) {
   chute_->send(target, item);
-}
-
-Updates& ByteMailbox::updates() const {
-  return chute_->updates();
 }
 
 std::size_t ByteMailbox::max_unasked_bytes() const {

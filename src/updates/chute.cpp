@@ -60,7 +60,7 @@ Room Chute::keep_up(std::size_t allowance_bytes) {
     drain_backlog();
     serve_detours();
   } catch (...) {
-    updates_.give_up(Reason::aborted, "met an error while it moved updates");
+    updates_.give_up_for_exception("met an error while it moved updates");
     throw;
   }
   if (may_set_aside()) return Room::left;
@@ -68,12 +68,22 @@ Room Chute::keep_up(std::size_t allowance_bytes) {
 }
 
 void Chute::allow_merging(const MergeRule& rule) {
-  if (backlog_.may_grow()) merge_rule_ = rule;
+  merge_rule_ = rule;
+  allow_merging([this](std::span<const std::byte> item) { merge(item); });
+}
+
+void Chute::allow_merging(std::function<void(std::span<const std::byte>)> merge) {
+  if (backlog_.may_grow()) merge_ = std::move(merge);
+}
+
+void Chute::merge(std::span<const std::byte> item) {
+  if (!merged_) merged_ = std::make_unique<MergedUpdates>(merge_rule_.value());
+  merged_->add(item);
 }
 
 /// A resumable phase counts each sender's updates, and they may come before it has begun here.
 bool Chute::may_merge() const {
-  return merge_rule_ && !updates_.has_had_state_;
+  return merge_ && !updates_.has_had_state_;
 }
 
 bool Chute::may_set_aside() const {
@@ -85,10 +95,7 @@ void Chute::set_aside(Rank from, std::span<const std::byte> item) {
   for (Detour* const detour : detours_) {
     if (detour->intercept(from, item)) return;
   }
-  if (!merged_ && may_merge() && set_aside_.used_bytes() >= allowance_bytes_) {
-    merged_ = std::make_unique<MergedUpdates>(*merge_rule_);
-  }
-  if (merged_) return merged_->add(item);
+  if (merged_ || (may_merge() && set_aside_.used_bytes() >= allowance_bytes_)) return merge_(item);
   if (set_aside_.push(from, item)) return;
   const std::size_t used_bytes = set_aside_.used_bytes();
   // First, since the message takes memory too.
@@ -161,8 +168,8 @@ void Chute::send_bytes(Rank target, std::span<const std::byte> item) {
 /// keeps the order, and admits new work only as old work leaves.
 void Chute::send_from_program(Rank target, std::span<const std::byte> item) {
   updates_.begin_phase_if_needed();
+  show_life();
   if (updates_.failure()) return;
-  work_flag_.raise();
   waiting_ = {.entry = {target, item}, .entries_ahead = backlog_.size()};
   set_clearance(Clearance::none);
   try {

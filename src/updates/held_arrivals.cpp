@@ -53,6 +53,7 @@ void HeldArrivals::release(const std::function<void(const Records&)>& apply) {
     const std::span<const std::byte> run = spool_.front().item;
     senders.resize(run.size() / (item_bytes_ + overhead_bytes));
     std::memcpy(senders.data(), &run[senders.size() * record_bytes], senders.size() * sizeof(Rank));
+    held_ -= senders.size();
     apply({.first = run.data(),
            .count = senders.size(),
            .item_bytes = item_bytes_,
@@ -81,6 +82,10 @@ void HeldArrivals::begin_phase() {
 
 bool HeldArrivals::is_pending() const {
   return !empty() || (table_work_ != nullptr && table_work_->is_pending());
+}
+
+bool HeldArrivals::is_balanced() const {
+  return has_failed_ || (held_ == 0 && (table_work_ == nullptr || table_work_->is_balanced()));
 }
 
 void HeldArrivals::catch_up() {

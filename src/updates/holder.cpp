@@ -1,6 +1,5 @@
 #include "relay/updates/detail/holder.hpp"
 
-#include <exception>
 #include <utility>
 
 namespace relay::detail {
@@ -17,15 +16,8 @@ void Holder::fail_phase(Reason reason, const std::string& what) {
   if (!has_given_up()) updates_.give_up(reason, what);
 }
 
-void Holder::fail_phase_for_exception(const char* thrower) {
-  const std::string what = std::string{"has a combiner whose "} + thrower + " threw an exception";
-  try {
-    throw;
-  } catch (const std::exception& error) {
-    fail_phase(Reason::aborted, what + ": " + error.what());
-  } catch (...) {
-    fail_phase(Reason::aborted, what);
-  }
+void Holder::fail_phase_for_exception(const char* what) {
+  if (!has_given_up()) updates_.give_up_for_exception(what);
 }
 
 void Holder::update_allowance(bool could_hold) {

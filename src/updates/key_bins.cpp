@@ -24,12 +24,12 @@ void KeyBins::add_last(std::uint64_t hash) {
     sizes_[*emptied] = 0;
     was_sent_[*emptied] = true;
     ++bundles_since_sweep_;
-    keys_gone_ += KeyBundle::keys;
   }
   if (try_add(hash)) return;
   full_bin_ = range_of(hash, count_);
   KeyBundle::Words& words = hashes_[*full_bin_].words;
   words.back() = hash;
+  ++keys_taken_;
   sizes_[*full_bin_] = KeyBundle::keys;
   for (std::size_t index = 0; index < words.size(); index += 8) __builtin_prefetch(&words[index]);
   __builtin_prefetch(&owners_[*full_bin_]);
@@ -55,7 +55,7 @@ void KeyBins::take_turn(Stream stream, Clock::time_point now,
     const bool is_fresh = is_collecting_ && was_sent_[bin];
     was_sent_[bin] = false;
     if (is_fresh || sizes_[bin] == unused) continue;
-    for (std::uint8_t& size = sizes_[bin]; size > 0; --size, ++keys_gone_) {
+    for (std::uint8_t& size = sizes_[bin]; size > 0; --size) {
       if (!send(owners_[bin], word_with_hash(hashes_[bin].words[size - 1]))) return;
       // Only now, since a bin whose first key is refused is still full.
       if (bin == full_bin_) full_bin_.reset();
@@ -67,7 +67,8 @@ void KeyBins::start(Clock::time_point now) {
   if (owners_.empty()) find_owners();
   is_collecting_ = true;
   singles_ = 0;
-  keys_gone_ = keys_by_last_check_ = bundles_since_sweep_ = 0;
+  bundles_since_sweep_ = 0;
+  keys_by_last_check_ = keys_taken_;
   next_check_ = now + check_interval;
 }
 
@@ -76,11 +77,7 @@ bool KeyBins::has_slowed(Stream stream, Clock::time_point now) {
   has_waited_ = has_waited_ || stream == Stream::waits_for_room;
   if (now < next_check_) return false;
   next_check_ = now + check_interval;
-  std::uint64_t keys = keys_gone_;
-  for (std::size_t bin = 0; bin < count_; ++bin) {
-    if (sizes_[bin] != unused) keys += sizes_[bin];
-  }
-  const std::uint64_t new_keys = keys - std::exchange(keys_by_last_check_, keys);
+  const std::uint64_t new_keys = keys_taken_ - std::exchange(keys_by_last_check_, keys_taken_);
   return !std::exchange(has_waited_, false) && new_keys < 4 * count_;
 }
 

@@ -96,6 +96,7 @@ std::vector<std::span<const std::byte>> KeyLog::blocks_of(std::size_t lane,
 }
 
 void KeyLog::pop(std::size_t lane, std::size_t bytes) {
+  popped_bytes_ += bytes;
   Chain& chain = chains_[lane];
   if (bytes < front(lane).size()) {
     chain.first_key += bytes;

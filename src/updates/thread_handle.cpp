@@ -1,15 +1,42 @@
 #include "relay/updates/thread_handle.hpp"
 
 #include <cstring>
-#include <exception>
 #include <mutex>
-#include <string>
 #include <utility>
 
 namespace relay {
 namespace detail {
+namespace {
+
+/// While one exists and is true, the container is not destroyed.
+class Visit {
+ public:
+  explicit Visit(HandleAnchor::Shared& anchor) : anchor_(anchor) { ++anchor_.visitors; }
+  Visit(const Visit&) = delete;
+  Visit& operator=(const Visit&) = delete;
+  ~Visit() { --anchor_.visitors; }
+
+  explicit operator bool() const { return !anchor_.is_gone; }
+
+ private:
+  HandleAnchor::Shared& anchor_;
+};
+
+}  // namespace
+
+void ThreadBatch::reject_orphan() {
+  throw MisuseError(
+      "this ThreadHandle's container has been destroyed. Make a new handle for each container");
+}
+
+void ThreadBatch::count_as_holding(int change) {
+  anchor_->handles_with_updates += change;
+  updates_.handles_with_updates_ += change;
+}
 
 void ThreadBatch::take_step() {
+  const Visit visit{*anchor_};
+  if (!visit) reject_orphan();
   updates_.thread_guard_.reject_if_inherited();
   // What a handler gathered during finish() would miss the phase.
   if (own_marks.inside.load(std::memory_order_relaxed) == &updates_.thread_guard_) {
@@ -22,13 +49,15 @@ void ThreadBatch::take_step() {
     std::unique_lock turn{updates_.handles_turn_, std::try_to_lock};
     if (turn) hand_over(std::move(turn));
   }
-  if (limit_ == 0) ++updates_.handles_with_updates_;
+  if (limit_ == 0) count_as_holding(1);
   limit_ = size_ + step_;
 }
 
 void ThreadBatch::hand_over() noexcept {
+  if (limit_ == 0) return;
+  const Visit visit{*anchor_};
   // In a forked child, the updates are its parent's to send.
-  if (limit_ == 0 || updates_.thread_guard_.is_inherited()) return;
+  if (!visit || updates_.thread_guard_.is_inherited()) return;
   hand_over(std::unique_lock{updates_.handles_turn_});
 }
 
@@ -57,19 +86,12 @@ void ThreadBatch::hand_over(std::unique_lock<std::recursive_mutex> turn) noexcep
     }
   }
   size_ = 0;
-  --updates_.handles_with_updates_;
+  count_as_holding(-1);
 }
 
 void ThreadBatch::fail_phase() {
   if (updates_.has_given_up_) return;
-  const std::string lost = "lost the updates of a ThreadHandle: ";
-  try {
-    throw;
-  } catch (const std::exception& error) {
-    updates_.give_up(Reason::aborted, lost + error.what());
-  } catch (...) {
-    updates_.give_up(Reason::aborted, lost + "an exception was thrown");
-  }
+  updates_.give_up_for_exception("lost the updates of a ThreadHandle");
 }
 
 }  // namespace detail
@@ -77,6 +99,7 @@ void ThreadBatch::fail_phase() {
 using ItemHeader = detail::Addressed<std::size_t>;
 
 void ThreadHandle<ByteMailbox>::send(Rank target, std::span<const std::byte> item) {
+  require_container();
   if (!make_room()) return;
   const ItemHeader header{item.size(), target};
   bytes_.resize(std::max(bytes_.size(), size() + sizeof header + item.size()));

@@ -3,10 +3,9 @@
 #include <algorithm>
 #include <atomic>
 #include <chrono>
-#include <exception>
-#include <new>
 #include <thread>
 
+#include "api/abort_for_exception.hpp"
 #include "os/text.hpp"
 #include "relay/collectives/collectives.hpp"
 #include "relay/conveyor_base.hpp"
@@ -65,6 +64,7 @@ Status Updates::finish() {
   end_phase();
   if (!failure_ && chutes_.empty()) await_the_others();
   if (!failure_ && family_.spares) family_.spares->note_phase_done();
+  has_returned_failure_ = failure_.has_value();
   return failure_ ? Status::failed : Status::done;
 }
 
@@ -183,27 +183,26 @@ void Updates::note_wait_for(const Chute& full) {
 }
 
 bool Updates::take_turn(Turn turn) {
-  if (failure_) return false;
-  // A conveyor that was left in the middle of a step may have lost items.
-  const auto fail = [&](const char* what, const char* cause = "", bool is_for_memory = false) {
-    set_handling(nullptr);
-    if (!has_given_up_) give_up(Reason::aborted, std::string{what} + cause, is_for_memory);
-    set_handling(nullptr);
-  };
+  if (failure_) {
+    show_life();
+    return false;
+  }
   try {
     return serve_chutes(turn);
-  } catch (const std::bad_alloc& error) {
-    fail("has too little memory: ",
-         cause_of(error, "the system refused an allocation while updates moved"),
-         /*is_for_memory=*/true);
-    throw;
   } catch (...) {
-    fail("met an error while it moved updates");
+    // A conveyor that was left in the middle of a step may have lost items.
+    set_handling(nullptr);
+    if (!has_given_up_) give_up_for_exception("met an error while it moved updates");
+    set_handling(nullptr);
     throw;
   }
 }
 
 bool Updates::serve_chutes(Turn turn) {
+  // Updates that were absorbed have moved no item, but their loop is not idle.
+  for (Holder* const holder : holders_) {
+    if (holder->has_been_offered_more() && !chutes_.empty()) chutes_.back()->note_work();
+  }
   const bool is_finishing = turn == Turn::in_finish;
   const bool may_skip = std::exchange(has_served_any_, false) && turn != Turn::single;
   const auto is_leader_working = [&] {
@@ -244,6 +243,7 @@ bool Updates::serve(Chute& chute, bool may_close, Turn turn) {
     chute.wants_to_close_ = may_close && !holds_items(&chute) &&
                             (&chute != leader_ || std::ranges::none_of(chutes_, holds_mail));
     chute.is_closed_ = chute.wants_to_close_ && !chute.has_deferred_work();
+    if (chute.is_closed_) check_counts_of(chute);
   }
   if (turn == Turn::in_finish) chute.notes().caller = detail::CallerKind::awaits_the_end;
   chute.status_ = chute.advance(chute.is_closed_);
@@ -260,6 +260,19 @@ bool Updates::serve(Chute& chute, bool may_close, Turn turn) {
   return true;
 }
 
+void Updates::check_counts_of(const Chute& chute) {
+  if (!std::ranges::all_of(chute.detours_, &detail::Detour::is_balanced)) {
+    give_up_for_miscount("the bins or sums of a hash map");
+  } else if (chute.deferred_work_ != nullptr && !chute.deferred_work_->is_balanced()) {
+    give_up_for_miscount("the buffer of a table");
+  }
+}
+
+void Updates::give_up_for_miscount(const char* holder) {
+  give_up(Reason::aborted, concat("found that other updates came out of ", holder,
+                                  " than went in. That is a bug in Relay, or damaged memory"));
+}
+
 void Updates::run_handler_of(Chute& chute) {
   const auto is_in_the_way = [&](const Chute* other) {
     return !other->backlog_.empty() && chute.may_wait_for(*other);
@@ -273,26 +286,13 @@ void Updates::run_handler_of(Chute& chute) {
 
   set_handling(&chute);
   should_handler_yield_ = has_braked_handler_ = false;
-  // The item that a handler throws on is lost, so the phase must not be done, even if the program
-  // catches the exception.
-  const auto fail = [&](const std::string& what) {
-    give_up(Reason::aborted, "has a handler that threw " + what);
-    set_handling(nullptr);
-  };
   try {
     chute.deliver_and_catch_up();
-  } catch (const std::bad_alloc& error) {
-    give_up(Reason::aborted,
-            std::string{"has too little memory: "} +
-                cause_of(error, "the system refused an allocation for an update"),
-            /*is_for_memory=*/true);
-    set_handling(nullptr);
-    throw;
-  } catch (const std::exception& error) {
-    fail(std::string{"an exception: "} + error.what());
-    throw;
   } catch (...) {
-    fail("an exception");
+    // The item that a handler throws on is lost, so the phase must not be done, even if the program
+    // catches the exception.
+    give_up_for_exception("has a handler that threw an exception");
+    set_handling(nullptr);
     throw;
   }
 }
@@ -330,14 +330,14 @@ bool Updates::may_send_on(const Chute& chute) const {
   return handling_->reach_ == Reach::earlier && handling_->may_wait_for(chute);
 }
 
-void Updates::give_up(Reason reason, const std::string& what, bool is_for_memory) {
-  has_given_up_ = true;
-  has_met_error_ = true;
-  should_handler_yield_ = true;
-  const Rank rank = job_.rank();
-  const std::string message =
-      "rank " + std::to_string(rank) + " (on " + job_.host_of(rank) + ") " + what;
-  is_for_memory ? job_.abort_for_memory(message) : job_.abort(message, reason);
+void Updates::give_up(Reason reason, const std::string& what) {
+  has_given_up_ = has_met_error_ = should_handler_yield_ = true;
+  job_.abort(concat("rank ", job_.rank(), " (on ", job_.host_of(job_.rank()), ") ", what), reason);
+}
+
+void Updates::give_up_for_exception(const char* what) {
+  has_given_up_ = has_met_error_ = should_handler_yield_ = true;
+  abort_for_exception(job_, what);
 }
 
 }  // namespace relay

@@ -100,6 +100,8 @@ add_scenarios(light SHAPES 1:1:1 3:2:2 SCENARIOS
   ThreadHandles.OneThatIsSharedFailsThePhase
   ThreadHandles.AFlushByAnotherThreadFailsThePhase
   ThreadHandles.AnotherThreadMayDestroyOne
+  ThreadHandles.OneThatOutlivesItsContainerIsRefused
+  ThreadHandles.AContainerThatGoesWhileOneHoldsUpdatesFailsTheJob
   ThreadHandles.AHandlerThatThrowsFailsThePhaseAndNotTheThread
   Threads.MayHandAPhaseOnAsTheyExit
   Threads.APluginIsNoSecondThread)
@@ -226,6 +228,8 @@ add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Containers.ACopyOfAMapAndAPlainArrayMayBeWalkedWhileTheyAreUpdated
   Combining.IsExactWhileHotKeysComeAndGo
   Combining.ANaNHidesNoOtherValue
+  Combining.ALongChainDoesNotNestAsDeepAsItIsLong
+  Combining.ALoopWhoseUpdatesAreAbsorbedIsNotTakenForIdle
   Combining.HotKeysHardlyTravel
   Combining.FollowsHotKeysThatChange
   Combining.FindsManyKeysThatAreOnlyWarm
@@ -266,7 +270,10 @@ add_scenarios(light SHAPES 1:1:1 2:2:1 SCENARIOS
   Maps.AppendsThatWaitKeepTheirOrderThroughReadsAndCaps)
 add_scenarios(light SHAPES 6:3:2 SCENARIOS Maps.AllOfItOutlivesLosses)
 add_scenarios(light SHAPES 1:1:1 5:2:2 SCENARIOS
-  DisjointSets.MergeFromPhaseToPhaseAndFromHandlers DisjointSets.ShowOnlyWhatAFinishHasFound)
+  DisjointSets.MergeFromPhaseToPhaseAndFromHandlers DisjointSets.ShowOnlyWhatAFinishHasFound
+  DisjointSets.LongWalksAmongOtherJoinsAgreeWithASerialAnswer)
+add_scenarios(heavy SHAPES 3:3:1 SCENARIOS
+  DisjointSets.AJoinThatClosesALongPathTakesFarFewerTripsThanItHasMembers)
 add_scenarios(light SHAPES 6:3:2 SCENARIOS DisjointSets.AStateKeepsThemThroughALoss)
 add_scenarios(light SHAPES 6:2:2 SCENARIOS
   Spreading.NobodyGetsMostUpdatesOfAHotOwnerOrAHotKey
@@ -279,7 +286,19 @@ add_scenarios(light SHAPES 6:2:2 SCENARIOS
   Spreading.AResumablePhaseIsExactThroughALoss)
 add_scenarios(heavy SHAPES 64:64:1 80:64:3 SCENARIOS
   Bundling.IsExactAmongOtherAmountsHandlersAndWalks
-  Bundling.IsExactThroughLossesInAPlainAndAResumablePhase)
+  Bundling.IsExactThroughLossesInAPlainAndAResumablePhase
+  SlowRanks.ACountOfSkewedKeysIsExactBesideAPausedRank)
+add_scenarios(heavy SHAPES 64:64:1 SCENARIOS
+  Bundling.ALoopWhoseKeysGoIntoBinsIsNotTakenForIdle
+  Bundling.ATargetThatPollsAddsUpWhatComesInBundles
+  SlowRanks.AHandlersCountsNeedNoRoomForABundleUnderACap)
+add_scenarios(heavy SHAPES 6:2:2 SCENARIOS SlowRanks.SumsForAHotOwnerAgreeWithTheModel)
+add_scenarios(light SHAPES 3:2:2 SCENARIOS
+  SlowRanks.CombinersAndOverflowMemoryAgreeWithTheModel
+  SlowRanks.UpdatesThatAreSetAsideOrWaitForAWalkAgreeWithTheModel
+  SlowRanks.ATablesBufferAndThreadHandlesAgreeWithTheModel
+  Miscounts.OfADetourFailThePhase
+  Miscounts.OfATablesBufferFailThePhase)
 
 add_scenarios(light SHAPES 2:1:1 5:2:2 SCENARIOS
   LargeTables.ApplyEachUpdateOnceAndInOrderWhileTheyGrow
@@ -315,7 +334,8 @@ add_scenarios(light SHAPES 1:1:1 3:1:1 5:2:2 SCENARIOS
   Handlers.WithoutACapOverflowMemoryGrowsAndKeepsTheOrder
   Handlers.WithoutACapAGatherTakesValuesOfAnySize)
 # Heavy, since a sanitizer ends a process whose allocation fails.
-add_scenarios(heavy SHAPES 3:1:1 SCENARIOS Handlers.WhenMemoryRunsOutThePhaseFailsEverywhere)
+add_scenarios(heavy SHAPES 3:1:1 SCENARIOS Handlers.WhenMemoryRunsOutThePhaseFailsEverywhere
+  RefusedMemory.InACollective RefusedMemory.InACombiner RefusedMemory.InAThreadHandle)
 
 add_scenarios(light SHAPES 3:1:1 SCENARIOS
   BesideAPhase.AnEpochRunsNoHandler

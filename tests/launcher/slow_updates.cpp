@@ -68,6 +68,8 @@ Status run_phase(relay::Job& job, const std::string& way) {
   if (way == "update") slowly([&] { array.add(0, 1); });
   if (way == "try-update") slowly([&] { static_cast<void>(array.try_update(0, 1)); });
   if (way == "byte-send") slowly([&] { bytes.send(0, item); });
+  if (relay::ThreadHandle own{array}; way == "handle") slowly([&] { own.add(0, 1); });
+  if (relay::ThreadHandle own{bytes}; way == "byte-handle") slowly([&] { own.send(0, item); });
   if (way == "hot-key") repeat(20000, [&] { combined.add(0, 1); });
   if (way == "hot-key" || way == "survey") slowly([&] { combined.add(0, 1); });
   if (way == "stuck-program") hang(job, [] {});
@@ -78,6 +80,31 @@ Status run_phase(relay::Job& job, const std::string& way) {
     hang(job, [&] { repeat(1 << 16, [&] { static_cast<void>(array.try_update(1, 1)); }); });
   }
   return updates.finish();
+}
+
+/// On 64 nodes, a burst has the later keys wait in bins.
+Status count_in_bundles(relay::Job& job) {
+  relay::Updates updates{job};
+  relay::HashMap<std::uint64_t, long> counts{updates};
+  const auto add = [&counts, key = std::uint64_t{1} << 60]() mutable { counts.add(++key, 1); };
+  if (job.rank() == 1) {
+    repeat(70'000, add);
+    updates.progress();
+    repeat(3, [&] { slowly(add); });
+  }
+  return updates.finish();
+}
+
+/// Rank 2 crashes, and rank 1 comes to the end of a long loop before it looks.
+void work_through_a_failure(relay::Job& job, bool has_updates) {
+  relay::Updates updates{job};
+  relay::Array<long> array{updates, 3};
+  if (job.rank() == 2) std::raise(SIGKILL);
+  while (!updates.failure()) updates.progress();
+  if (job.rank() == 1) slowly([&] { has_updates ? array.add(0, 1) : updates.progress(); });
+  static_cast<void>(updates.finish());
+  job = job.regroup();
+  if (job.rank() == 0) std::printf("regrouped with %d\n", job.size());
 }
 
 /// Rank 2 crashes once slice 0 has been applied, so that its replay sends nothing.
@@ -121,6 +148,10 @@ int main(int /*argc*/, char** argv) {
     ignore_a_failure(job);
     return 0;
   }
+  if (way.ends_with("-after-a-failure")) {
+    work_through_a_failure(job, way.starts_with("update"));
+    return 0;
+  }
   if (way == "replay") {
     relay::Checkpoints checkpoints;
     const auto failure =
@@ -128,6 +159,6 @@ int main(int /*argc*/, char** argv) {
     if (job.rank() == 0) std::printf("%s with %d\n", failure ? "failed" : "done", job.size());
     return 0;
   }
-  const Status status = run_phase(job, way);
+  const Status status = way == "bundles" ? count_in_bundles(job) : run_phase(job, way);
   if (job.rank() == 0) std::puts(status == Status::done ? "done" : job.failure()->message.c_str());
 }

@@ -23,6 +23,18 @@ class PauseLimit(LauncherTest):
     def test_updates_that_fill_no_buffer_are_no_pause(self):
         self.expect("^done$", "update", "try-update", "byte-send", "survey", "hot-key")
 
+    def test_updates_through_a_thread_handle_are_no_pause(self):
+        self.expect("^done$", "handle", "byte-handle")
+
+    def test_keys_that_wait_for_a_bundle_are_no_pause(self):
+        launcher = self.start("-n", 64, "--emulate-nodes", 64, "--no-pin", "--pause-limit", 10,
+                              SLOW_UPDATES, "bundles")
+        self.assertEqual(launcher.lines(1)[0], "done")
+
+    def test_a_loop_that_runs_to_its_end_after_a_failure_is_no_pause(self):
+        self.expect("^regrouped with 2$", "update-after-a-failure", "progress-after-a-failure",
+                    size=3)
+
     def test_a_replay_that_sends_nothing_is_no_pause(self):
         self.expect("^done with 2$", "replay", size=3)
 

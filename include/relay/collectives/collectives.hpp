@@ -9,7 +9,6 @@
 #include <cstddef>
 #include <memory>
 #include <optional>
-#include <ranges>
 #include <typeinfo>
 #include <vector>
 
@@ -21,10 +20,9 @@ namespace collectives {
 class TreeExchange;
 }
 
-/// An item, a std::vector of items, or a std::string. A view would carry only its address.
+/// An item, a std::vector of items, or a std::string.
 template <typename Value>
-concept CollectiveValue = Item<typename detail::ElementsOf<Value>::Element> &&
-    !std::ranges::borrowed_range<typename detail::ElementsOf<Value>::Element>;
+concept CollectiveValue = Item<typename detail::ElementsOf<Value>::Element>;
 
 /// Every process makes the same calls in the same order, or all fail with Reason::misuse. A call
 /// returns once every process has made it. It returns nothing if the job has failed, and the

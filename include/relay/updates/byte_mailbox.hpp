@@ -6,6 +6,7 @@
 #include <memory>
 #include <span>
 
+#include "relay/updates/detail/handle_anchor.hpp"
 #include "relay/updates/detail/registration.hpp"
 #include "relay/updates/options.hpp"
 #include "relay/updates/updates.hpp"
@@ -36,10 +37,9 @@ class ByteMailbox {
  private:
   friend class ThreadHandle<ByteMailbox>;
 
-  Updates& updates() const;
-
   detail::Registration registration_;
   std::unique_ptr<SizedChute> chute_;
+  detail::HandleAnchor anchor_;
 };
 
 }  // namespace relay

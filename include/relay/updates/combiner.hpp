@@ -98,13 +98,13 @@ class Combiner final : public detail::Holder {
     try {
       operation_(held, value);
     } catch (...) {
-      fail_phase_for_exception("operation");
+      fail_phase_for_exception("has a combiner whose operation threw an exception");
       throw;
     }
   }
 
   bool absorb_outside_a_watch(Key key, Value value) {
-    if (is_letting_go() || has_given_up()) return false;
+    if (is_letting_go() || is_nested_too_deep() || has_given_up()) return false;
     work_flag().raise();
     if (!hot_keys_.empty()) {
       if (watches_left_ > 0 && merged_in_watch_ >= fewest_merged_) {
@@ -113,7 +113,11 @@ class Combiner final : public detail::Holder {
       }
       release();
     }
-    survey_.add(key, value, std::bind_front(&Combiner::merge, this));
+    ++entries_held_;
+    survey_.add(key, value, [this](Value& held, const Value& next) {
+      merge(held, next);
+      --entries_held_;
+    });
     if (survey_.is_complete()) start_stretch();
     return true;
   }
@@ -151,17 +155,19 @@ class Combiner final : public detail::Holder {
     survey_.clear();
     for (const auto& seat : hot_keys_.seats()) let_go(seat.key, seat.value);
     hot_keys_.clear();
+    check_count(entries_held_);
   }
 
   /// After an exception, what has left is still on the books, and must not be sent again.
   void let_go(const Key& key, const Value& value) {
     if (has_given_up()) return;
     work_flag().raise();
+    --entries_held_;
     const LettingGo letting_go{*this};
     try {
       send_(key, value);
     } catch (...) {
-      fail_phase_for_exception("send function");
+      fail_phase_for_exception("has a combiner whose send function threw an exception");
       throw;
     }
   }
@@ -173,6 +179,7 @@ class Combiner final : public detail::Holder {
   std::int64_t merged_in_watch_ = 0;
   /// With fewer in a watch, the hot keys have probably changed.
   std::int64_t fewest_merged_ = 0;
+  std::int64_t entries_held_ = 0;
   detail::HotKeys<Key, Value> hot_keys_;
   detail::Survey<Key, Value> survey_;
   Send send_;

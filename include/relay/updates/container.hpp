@@ -14,6 +14,7 @@
 
 #include "relay/updates/combiner.hpp"
 #include "relay/updates/detail/bundles.hpp"
+#include "relay/updates/detail/handle_anchor.hpp"
 #include "relay/updates/detail/held_arrivals.hpp"
 #include "relay/updates/detail/kept_part.hpp"
 #include "relay/updates/detail/label.hpp"
@@ -158,7 +159,7 @@ class Container {
                  sort_out(batch, operation);
                  return !batch.empty();
                }}) {
-    if (const auto rule = detail::merge_rule_for<Update, Operation, Value>()) {
+    if (const auto rule = detail::merge_rule_of<Update, Value>(operation)) {
       chute_.allow_merging(*rule);
     }
     part_.walk_guard().attach();
@@ -410,6 +411,7 @@ class Container {
       commutes ? std::make_shared<detail::StripeLocks>() : nullptr;
   /// Set in the turn of a thread that applies arrivals afterwards. Returns whether it took them.
   std::function<bool(Arrivals<Update>)> divert_;
+  detail::HandleAnchor anchor_{chute_.updates()};
 };
 
 }  // namespace relay

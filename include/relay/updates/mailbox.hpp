@@ -9,6 +9,7 @@
 #include <cstddef>
 #include <utility>
 
+#include "relay/updates/detail/handle_anchor.hpp"
 #include "relay/updates/detail/label.hpp"
 #include "relay/updates/detail/registration.hpp"
 #include "relay/updates/detail/typed_chute.hpp"
@@ -24,7 +25,8 @@ class Mailbox {
   Mailbox(Updates& updates, Handler handler, const UpdateOptions& options = {})
       : registration_(updates, typeid(Mailbox), options),
         chute_(updates, detail::Reach::anywhere, detail::labelled<Mailbox>(options),
-               std::move(handler)) {}
+               std::move(handler)),
+        anchor_(updates) {}
 
   /// Items from one process to one target are handled in the order sent.
   [[gnu::always_inline]] void send(Rank target, const T& item) { chute_.send(target, item); }
@@ -39,6 +41,7 @@ class Mailbox {
 
   detail::Registration registration_;
   detail::TypedChute<T> chute_;
+  detail::HandleAnchor anchor_;
 };
 
 }  // namespace relay

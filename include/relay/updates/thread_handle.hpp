@@ -37,9 +37,10 @@ class ThreadHandle<Container<Part, Operation, Argument>> {
 
  public:
   explicit ThreadHandle(Target& container)
-      : part_(container.local()), batch_(outlet_of(container)) {}
+      : part_(container.local()), batch_(container.anchor_, outlet_of(container)) {}
 
   [[gnu::always_inline]] void update(const Key& key, const Argument& argument) {
+    batch_.require_container();
     const detail::Place<Key> place = part_.place_of(key);
     batch_.add(place.owner, {place.local_key, argument});
   }
@@ -56,6 +57,7 @@ class ThreadHandle<Container<Part, Operation, Argument>> {
     update(key, {});
   }
   void erase(const Key& key) requires detail::is_erasable<Operation> {
+    batch_.require_container();
     const detail::Place<Key> place = part_.place_of(key);
     batch_.add(place.owner, {place.local_key, Argument{}, 1});
   }
@@ -80,9 +82,12 @@ class ThreadHandle<Container<Part, Operation, Argument>> {
 template <Item T>
 class ThreadHandle<Mailbox<T>> {
  public:
-  explicit ThreadHandle(Mailbox<T>& mailbox) : batch_(mailbox.chute_) {}
+  explicit ThreadHandle(Mailbox<T>& mailbox) : batch_(mailbox.anchor_, mailbox.chute_) {}
 
-  [[gnu::always_inline]] void send(Rank target, const T& item) { batch_.add(target, item); }
+  [[gnu::always_inline]] void send(Rank target, const T& item) {
+    batch_.require_container();
+    batch_.add(target, item);
+  }
   void flush() { batch_.flush(); }
 
  private:
@@ -93,7 +98,7 @@ template <>
 class ThreadHandle<ByteMailbox> final : private detail::ThreadBatch {
  public:
   explicit ThreadHandle(ByteMailbox& mailbox)
-      : ThreadBatch(mailbox.updates(), step_bytes), mailbox_(mailbox) {}
+      : ThreadBatch(mailbox.anchor_, step_bytes), mailbox_(mailbox) {}
   ThreadHandle(const ThreadHandle&) = delete;
   ThreadHandle& operator=(const ThreadHandle&) = delete;
   ~ThreadHandle() { hand_over(); }

@@ -35,6 +35,7 @@ class ThreadHandle;
 
 namespace detail {
 class Chute;
+class HandleAnchor;
 class Holder;
 class Registration;
 class ThreadBatch;
@@ -81,6 +82,7 @@ class Updates {
 
  private:
   friend class detail::Chute;
+  friend class detail::HandleAnchor;
   friend class detail::Holder;
   friend class detail::Registration;
   friend class detail::ThreadBatch;
@@ -98,6 +100,14 @@ class Updates {
   void end_phase();
   void await_the_others();
   void reject_if_in_handler(const char* call) const;
+  /// For a pause limit: the program has made an update or a call. Those of a handler don't count,
+  /// nor those of a program that has been given `failed` and ignores it.
+  void show_life() const {
+    if (handling_ == nullptr && !has_returned_failure_) work_flag_.raise();
+  }
+  /// The endgame counts only what was pushed, and can't see updates that were lost above it.
+  void check_counts_of(const detail::Chute& chute);
+  void give_up_for_miscount(const char* holder);
 
   /// In a loop of Relay's own, the next turn is moments away, so idle chutes may be passed over.
   enum class Turn : std::uint8_t { single, in_a_wait, in_finish };
@@ -116,7 +126,9 @@ class Updates {
   void enter(State state);
   void update_clearances();
   bool may_send_on(const detail::Chute& chute) const;
-  void give_up(Reason reason, const std::string& what, bool is_for_memory = false);
+  void give_up(Reason reason, const std::string& what);
+  /// Inside a catch block.
+  void give_up_for_exception(const char* what);
 
   Job job_;
   detail::SharedPartitionMap partition_map_ = detail::fresh_map(job_.size());
@@ -130,6 +142,7 @@ class Updates {
   /// The first mailbox. Its epoch is done once all mailboxes are quiet.
   detail::Chute* leader_ = nullptr;
   std::vector<detail::Holder*> holders_;
+  int holders_letting_go_ = 0;
   /// Made by the first finish() that has no container, and so no epoch to wait for.
   std::unique_ptr<Collectives> barrier_;
   /// Of the containers that exist. No two have the same.
@@ -160,6 +173,7 @@ class Updates {
   /// It gave up for a reason of this process's own, whatever the verdict says.
   bool has_met_error_ = false;
   std::optional<Failure> failure_;
+  bool has_returned_failure_ = false;
 
   /// Thread handles take turns under this.
   std::recursive_mutex handles_turn_;

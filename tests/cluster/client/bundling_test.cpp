@@ -3,6 +3,7 @@
 
 #include <csignal>
 
+#include "board.hpp"
 #include "updates_fixture.hpp"
 
 namespace cluster {
@@ -58,6 +59,34 @@ TEST_F(Bundling, IsExactAmongOtherAmountsHandlersAndWalks) {
   });
   finish();
   expect_each(map, job.rank(), 605);
+}
+
+TEST_F(Bundling, ALoopWhoseKeysGoIntoBinsIsNotTakenForIdle) {
+  Counts map{updates};
+  // Enough for the bins to be used, and too few to fill one.
+  for (Word step = 0; self == 0 && step < 3 * keys; ++step) {
+    map.add(wide(step), 1);
+    if (step > 2 * keys && step % 5 == 0) updates.progress();
+  }
+  EXPECT_LT(map.statistics().naps, 10);
+  finish();
+  expect_each(map, job.rank(), 3);
+}
+
+TEST_F(Bundling, ATargetThatPollsAddsUpWhatComesInBundles) {
+  constexpr Word rounds = 3000;
+  relay::Conveyor<Word> plain{job};
+  Milestone sent{job};
+  Counts map{updates};
+  plain.begin();
+  for (Word step = 0; self % 16 == 0 && step < rounds * keys / 2; ++step) map.add(wide(step), 1);
+  for (sent.reach(); !sent.is_reached_by_all();) {
+    self == 1 ? static_cast<void>(still_working(plain, false)) : updates.progress();
+  }
+  while (still_working(plain, true)) continue;
+  EXPECT_LT(updates.backlog_bytes(), 12 << 20);
+  finish();
+  expect_each(map, job.rank(), rounds / 2 * (ranks / 16));
 }
 
 /// After the first loss, one home has several owners.

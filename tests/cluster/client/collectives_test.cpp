@@ -22,6 +22,8 @@ using Word = std::uint64_t;
 using Words = std::vector<Word>;
 
 static_assert(!relay::CollectiveValue<std::string_view> && !relay::CollectiveValue<std::span<int>>);
+static_assert(!relay::KeyType<std::string_view> && !relay::Item<std::span<const int>>);
+static_assert(!relay::Item<std::array<std::optional<std::string_view>, 2>>);
 
 class Collectives : public UpdatesScenario {
  protected:
@@ -207,6 +209,19 @@ TEST_F(Collectives, AnOperationThatThrowsFailsAll) {
     EXPECT_FALSE(reduce());
   }
   expect_failure(relay::Reason::aborted, "too large");
+}
+
+TEST_F(Collectives, OneInASecondThreadFailsTheJobAndThrowsNothing) {
+  relay::Mailbox<int> in_a_call{updates, [&](int /*item*/, relay::Rank /*from*/) {
+                                  const std::jthread second{[&] {
+                                    EXPECT_FALSE(all.all_reduce(1));
+                                    EXPECT_EQ(all.failure().value().reason, relay::Reason::misuse);
+                                  }};
+                                }};
+  if (self == 0) in_a_call.send(0, 0);
+  EXPECT_EQ(updates.finish(), Status::failed);
+  EXPECT_EQ(all.barrier(), Status::failed);
+  expect_failure(relay::Reason::misuse, "two threads at once");
 }
 
 TEST_F(Collectives, SurvivorsAgreeOnWhichCallALossFailed) {

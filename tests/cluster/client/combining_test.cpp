@@ -236,5 +236,37 @@ TEST_F(Combining, ANaNHidesNoOtherValue) {
   for (const auto& entry : greatest.local()) EXPECT_EQ(entry.value, 5000);
 }
 
+TEST_F(Combining, ALoopWhoseUpdatesAreAbsorbedIsNotTakenForIdle) {
+  constexpr Word steps = 30'000;
+  relay::Array<Word, relay::Combining<relay::Add>> total{updates, 1};
+  for (Word step = 0; step < steps; ++step) {
+    total.add(0, 1);
+    updates.progress();
+  }
+  EXPECT_LT(total.statistics().naps, 10);
+  finish();
+  for (const Word sum : total.local().values()) EXPECT_EQ(sum, steps * ranks);
+}
+
+TEST_F(Combining, ALongChainDoesNotNestAsDeepAsItIsLong) {
+  constexpr std::size_t length = 500;
+  constexpr Word keys = 3000;
+  relay::Array<Word> totals{updates, keys};
+  std::deque<relay::Combiner<Word, Word>> chain;
+  std::size_t depth = 0;
+  std::size_t deepest = 0;
+  const auto offer = [&](std::size_t link, Word key, Word sum) {
+    deepest = std::max(deepest, ++depth);
+    if (link == length || !chain[link].absorb(key, sum)) totals.add(key, sum);
+    --depth;
+  };
+  while (chain.size() < length)
+    chain.emplace_back(updates, std::bind_front(offer, chain.size() + 1));
+  for (Word key = 0; key < keys; ++key) offer(0, key, 1);
+  finish();
+  EXPECT_LT(deepest, 100);
+  EXPECT_THAT(totals.local().values(), testing::Each(ranks));
+}
+
 }  // namespace
 }  // namespace cluster

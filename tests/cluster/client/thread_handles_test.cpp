@@ -221,5 +221,39 @@ TEST_F(ThreadHandles, OutliveALoss) {
   expect_recovery(ranks - 1);
 }
 
+TEST_F(ThreadHandles, OneThatOutlivesItsContainerIsRefused) {
+  std::optional<relay::Array<Word>> counts{std::in_place, updates, 1};
+  std::optional<relay::Mailbox<Word>> words{std::in_place, updates, [](Word, Rank) {}};
+  std::optional<relay::ByteMailbox> bytes{std::in_place, updates, 8, [](auto, Rank) {}};
+  relay::ThreadHandle own_counts{*counts};
+  relay::ThreadHandle own_words{*words};
+  relay::ThreadHandle own_bytes{*bytes};
+  finish();
+  bytes.reset();
+  words.reset();
+  counts.reset();
+  EXPECT_THROW(own_counts.add(0, 1), relay::MisuseError);
+  EXPECT_THROW(own_words.send(0, 1), relay::MisuseError);
+  EXPECT_THROW(own_bytes.send(0, {}), relay::MisuseError);
+  own_counts.flush();
+  finish();
+}
+
+TEST_F(ThreadHandles, AContainerThatGoesWhileOneHoldsUpdatesFailsTheJob) {
+  {
+    auto phases = std::make_unique<relay::Updates>(job);
+    auto counts = std::make_unique<relay::Array<Word>>(*phases, 1);
+    relay::ThreadHandle handle{*counts};
+    ASSERT_EQ(phases->finish(), Status::done);
+    handle.add(0, 1);
+    counts.reset();
+    phases.reset();
+  }
+  ASSERT_EQ(updates.finish(), Status::failed);
+  EXPECT_EQ(updates.failure()->reason, relay::Reason::misuse);
+  EXPECT_THAT(updates.failure()->message, HasSubstr("ThreadHandle still held updates"));
+  expect_recovery(ranks);
+}
+
 }  // namespace
 }  // namespace cluster

@@ -29,8 +29,8 @@ class ApplyingBatch final : public ThreadBatch {
       decltype(std::declval<Container&>().local().buffered_table().unsettled())>;
 
  public:
-  explicit ApplyingBatch(Container& container)
-      : ThreadBatch(container.chute_.updates(), step),
+  ApplyingBatch(const HandleAnchor& anchor, Container& container)
+      : ThreadBatch(anchor, step),
         container_(container),
         locks_(container.stripe_locks_),
         self_(container.chute_.updates().job().rank()) {

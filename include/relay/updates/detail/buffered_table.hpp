@@ -79,7 +79,8 @@ class BufferedTable final : public DeferredWork {
     if (!log_ && !start_log()) return 0;
     const auto lane_of = Bulk::lanes_in(table_);
     for (std::size_t taken = 0;;) {
-      taken = append(batch, taken);
+      const std::size_t first = std::exchange(taken, append(batch, taken));
+      owed_bytes_ += (taken - first) * Bulk::record_bytes;
       if (taken == batch.size() || !can_wait(batch[taken].item)) return taken;
       if (!make_room_in(lane_of(batch[taken].item.local_key))) return taken;
     }
@@ -87,6 +88,7 @@ class BufferedTable final : public DeferredWork {
 
   void begin_phase() override { arrivals_ = 0; }
   bool is_pending() const override { return is_pending_.load(std::memory_order_acquire); }
+  bool is_balanced() const override { return owed_bytes_ == 0; }
 
   void catch_up() override {
     if constexpr (has_log) {
@@ -123,6 +125,7 @@ class BufferedTable final : public DeferredWork {
   }
 
   void end_log() const {
+    owed_bytes_ -= log_->popped_bytes();
     log_.reset();
     arrivals_ = 0;
     // Its partner is the load in is_pending().
@@ -183,6 +186,8 @@ class BufferedTable final : public DeferredWork {
   mutable std::atomic<bool> is_pending_ = false;
   mutable std::mutex readers_;
   mutable std::size_t arrivals_ = 0;
+  /// What went into logs, less what came out of those that have ended.
+  mutable std::size_t owed_bytes_ = 0;
   std::size_t arrivals_at_last_turn_ = 0;
   std::size_t cap_bytes_ = 0;
   std::size_t peak_log_bytes_ = 0;

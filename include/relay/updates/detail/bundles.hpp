@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <functional>
 #include <utility>
 
@@ -32,12 +33,16 @@ class Bundles final : public Detour {
   Bundles(const UpdateOptions& options, TypedChute<Update>& singles, Receive receive,
           std::function<bool()> may_collect)
       : gate_(singles.thread_guard()),
+        has_pause_limit_(singles.work_flag().is_watched()),
         bins_(singles.updates().partition_map(), singles.updates().job().rank()),
         receive_(std::move(receive)),
         may_collect_(std::move(may_collect)),
         singles_(singles),
         bundles_(singles.updates(), Reach::nowhere, labelled<Bundles>(options),
-                 Puller{[this](Conveyor<KeyBundle>& conveyor) { return unpack(conveyor); }}) {}
+                 Puller{[this](Conveyor<KeyBundle>& conveyor) { return unpack(conveyor); }}) {
+    if (!singles.has_merge_rule()) return;
+    bundles_.allow_merging([this](std::span<const std::byte> item) { merge_with_singles(item); });
+  }
 
   /// For a key that gets 1. If it `MayWait`, it is never busy.
   template <bool MayWait>
@@ -52,6 +57,7 @@ class Bundles final : public Detour {
           return Verdict::send_it_alone;
         }
         if (bins_.try_add(hash)) [[likely]] {
+          if (has_pause_limit_) singles_.show_life();
           return Verdict::taken;
         }
       }
@@ -64,15 +70,21 @@ class Bundles final : public Detour {
 
   void begin_phase() override { bins_.begin_phase(singles_.updates().partition_map()); }
   bool is_pending() const override { return bins_.may_hold_keys(); }
+  bool is_balanced() const override { return keys_sent_ == bins_.keys_taken(); }
 
   void take_turn(bool is_ending) override {
     if (!bins_.needs_turn()) return;
+    // Keys that went into bins have moved no item, but their loop is not idle.
+    if (std::exchange(keys_by_last_turn_, bins_.keys_taken()) != bins_.keys_taken())
+      singles_.note_work();
     using Stream = KeyBins::Stream;
     const bool is_held_up = std::exchange(was_refused_, false) || is_waiting_;
     Stream stream = is_held_up ? Stream::waits_for_room : Stream::free;
     if (is_ending || !may_collect_()) stream = Stream::has_ended;
     bins_.take_turn(stream, KeyBins::Clock::now(), [this](Rank owner, std::uint64_t key) {
-      return singles_.template push<Target::any>(owner, {std::bit_cast<Key>(key), 1});
+      if (!singles_.template push<Target::any>(owner, {std::bit_cast<Key>(key), 1})) return false;
+      ++keys_sent_;
+      return true;
     });
   }
 
@@ -86,6 +98,18 @@ class Bundles final : public Detour {
     if (!entry) return Verdict::taken;
     gate_.set_open(true);
     if (!bins_.is_collecting()) return Verdict::send_it_alone;
+    if (singles_.is_in_handler()) {
+      // A bundle in overflow memory would take more room than the handler's one update may.
+      const Verdict verdict = collect</*MayWait=*/false>(hash);
+      return verdict == Verdict::busy ? Verdict::send_it_alone : verdict;
+    }
+    const Verdict verdict = collect<MayWait>(hash);
+    if (verdict == Verdict::taken) singles_.show_life();
+    return verdict;
+  }
+
+  template <bool MayWait>
+  Verdict collect(std::uint64_t hash) {
     if (bins_.try_add(hash)) return Verdict::taken;
     if (!bins_.has_one_owner(hash)) return Verdict::send_it_alone;
     if (!bins_.has_full_bin()) {
@@ -98,6 +122,7 @@ class Bundles final : public Detour {
       was_refused_ = true;
       return Verdict::busy;
     }
+    keys_sent_ += KeyBundle::keys;
     // First, since a handler may add keys while the bundle waits for room.
     bins_.add_last(hash);
     if (MayWait) {
@@ -123,8 +148,20 @@ class Bundles final : public Detour {
     return true;
   }
 
+  void merge_with_singles(std::span<const std::byte> item) {
+    KeyBundle bundle;
+    std::memcpy(&bundle, item.data(), sizeof bundle);
+    for (const std::uint64_t key : bundle.decode(bins_.count())) {
+      const Update update{std::bit_cast<Key>(key), 1};
+      singles_.merge(std::as_bytes(std::span{&update, 1}));
+    }
+  }
+
   ThreadGuard::Gate gate_;
+  bool has_pause_limit_;
   KeyBins bins_;
+  std::uint64_t keys_sent_ = 0;
+  std::uint64_t keys_by_last_turn_ = 0;
   bool is_waiting_ = false;
   bool was_refused_ = false;
   Receive receive_;

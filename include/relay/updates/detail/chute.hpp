@@ -51,6 +51,11 @@ class Chute : public ConveyorClient {
 
   /// Declares that its items may be merged while they are set aside.
   void allow_merging(const MergeRule& rule);
+  /// The same for items that stand for another chute's, and which `merge` hands to that one.
+  void allow_merging(std::function<void(std::span<const std::byte> item)> merge);
+  bool has_merge_rule() const { return merge_rule_.has_value(); }
+  /// Sets an arrival aside by the MergeRule.
+  void merge(std::span<const std::byte> item);
 
   /// What a State saves of the container that this chute serves.
   void set_kept_part(const KeptPart* part) { kept_part_ = part; }
@@ -61,6 +66,8 @@ class Chute : public ConveyorClient {
   bool is_closed() const { return is_closed_; }
   /// Keeps the next turn from taking this process for idle.
   void note_work() { notes().has_worked = true; }
+  void show_life() const { updates_.show_life(); }
+  bool is_in_handler() const final;
 
  protected:
   Chute(Updates& updates, Reach reach, const UpdateOptions& options);
@@ -108,7 +115,6 @@ class Chute : public ConveyorClient {
     bool is_started = false;
   };
 
-  bool is_in_handler() const final;
   ConveyorFamily* family() final { return &updates_.family_; }
   Terms terms() const final;
   Room keep_up(std::size_t allowance_bytes) final;
@@ -161,6 +167,8 @@ class Chute : public ConveyorClient {
   /// Its entries name senders. They come before all that the conveyor still has.
   Spool set_aside_;
   std::optional<MergeRule> merge_rule_;
+  /// Empty unless its items may be merged.
+  std::function<void(std::span<const std::byte>)> merge_;
   /// What came after those. Null if nothing did.
   std::unique_ptr<MergedUpdates> merged_;
   /// Limits set_aside_ if overflow memory has no cap.

@@ -15,6 +15,8 @@ class Detour {
   virtual void begin_phase() = 0;
   /// Whether it may yet have to push.
   virtual bool is_pending() const = 0;
+  /// Whether as much has come out as went in. Asked once nothing is pending.
+  virtual bool is_balanced() const = 0;
   /// Pushes what is due, as far as there is room. `is_ending` says that neither the program nor a
   /// handler will send any more in this phase. Not called once the chute has closed.
   virtual void take_turn(bool is_ending) = 0;

@@ -30,6 +30,7 @@ class HeldArrivals final : public DeferredWork {
   template <typename T>
   [[gnu::noinline]] void hold(const Arrivals<T> batch) {
     item_bytes_ = sizeof(T);
+    held_ += batch.size();
     for (std::size_t next = 0; next < batch.size();) {
       const std::size_t count = start_run(batch.size() - next);
       std::byte* record = run_.data();
@@ -54,6 +55,7 @@ class HeldArrivals final : public DeferredWork {
 
   void begin_phase() override;
   bool is_pending() const override;
+  bool is_balanced() const override;
   void catch_up() override;
 
  private:
@@ -67,6 +69,7 @@ class HeldArrivals final : public DeferredWork {
   std::optional<std::size_t> cap_bytes_;
   DeferredWork* table_work_;
   std::size_t item_bytes_ = 0;
+  std::size_t held_ = 0;
   /// Records that are tagged with their indices, and then the sender of each.
   std::vector<std::byte> run_;
   /// Its items are runs.

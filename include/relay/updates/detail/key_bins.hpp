@@ -33,6 +33,7 @@ class KeyBins {
 
   bool is_collecting() const { return is_collecting_; }
   bool may_hold_keys() const { return is_collecting_ || unswept_ > 0; }
+  std::uint64_t keys_taken() const { return keys_taken_; }
   /// A key went alone, since none are being collected.
   void note_single() { ++singles_; }
 
@@ -45,6 +46,7 @@ class KeyBins {
     }
     hashes_[bin].words[size] = hash;
     sizes_[bin] = static_cast<std::uint8_t>(size + 1);
+    ++keys_taken_;
     return true;
   }
 
@@ -94,8 +96,7 @@ class KeyBins {
   /// The sweep that is under way has yet to visit this many bins.
   std::size_t unswept_ = 0;
   std::optional<std::size_t> full_bin_;
-  /// Since collecting began.
-  std::uint64_t keys_gone_ = 0;
+  std::uint64_t keys_taken_ = 0;
   std::uint64_t keys_by_last_check_ = 0;
   bool has_waited_ = false;
   Clock::time_point next_check_;

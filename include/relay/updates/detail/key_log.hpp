@@ -44,6 +44,7 @@ class KeyLog {
   std::vector<std::span<const std::byte>> blocks_of(std::size_t lane, std::size_t most) const;
   /// Removes that many bytes of front().
   void pop(std::size_t lane, std::size_t bytes);
+  std::size_t popped_bytes() const { return popped_bytes_; }
 
  private:
   /// A block starts with the address of the next, and ends with its last key.
@@ -64,6 +65,7 @@ class KeyLog {
   std::vector<std::unique_ptr<std::byte, Unmap>> pages_;
   std::byte* free_block_ = nullptr;
   std::size_t used_blocks_ = 0;
+  std::size_t popped_bytes_ = 0;
   std::size_t upcoming_lane_ = 0;
 };
 

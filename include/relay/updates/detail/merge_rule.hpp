@@ -19,12 +19,13 @@ struct MergeRule {
 
   /// Starts with the bytes of that field.
   using Field = std::uint64_t;
+  using Merge = Field (*)(Field earlier, Field later);
 
   std::size_t item_bytes = 0;
   std::size_t key_bytes = 0;
   std::size_t field_offset = 0;
   std::size_t field_bytes = 0;
-  Field (*merge)(Field earlier, Field later) = nullptr;
+  Merge merge = nullptr;
 };
 
 inline MergeRule::Field keep_later(MergeRule::Field /*earlier*/, MergeRule::Field later) {
@@ -46,9 +47,15 @@ MergeRule::Field merge_numbers(MergeRule::Field earlier, MergeRule::Field later)
 template <typename Operation, typename Value>
 concept MergesNumbers = std::is_arithmetic_v<Value> &&
     (std::same_as<Operation, Min> || std::same_as<Operation, Max> ||
-     (std::same_as<Operation, Add> && std::integral<Value> && !std::same_as<Value, bool>));
+     (is_addition<Operation> && std::integral<Value> && !std::same_as<Value, bool>));
 
 /// `Update` is an UpdateRecord.
+template <typename Update>
+constexpr MergeRule rule_for_arguments(MergeRule::Merge merge) {
+  return {sizeof(Update), sizeof(Update::local_key), offsetof(Update, argument),
+          sizeof(Update::argument), merge};
+}
+
 template <typename Update, typename Operation, typename Value>
 constexpr std::optional<MergeRule> merge_rule_for() {
   constexpr std::size_t key_bytes = sizeof(Update::local_key);
@@ -56,8 +63,7 @@ constexpr std::optional<MergeRule> merge_rule_for() {
   if constexpr (std::is_standard_layout_v<Update> && key_bytes <= MergeRule::most_key_bytes &&
                 std::same_as<Value, decltype(Update::argument)> &&
                 sizeof(Value) <= sizeof(MergeRule::Field)) {
-    MergeRule rule{sizeof(Update), key_bytes, offsetof(Update, argument), sizeof(Value),
-                   keep_later};
+    MergeRule rule = rule_for_arguments<Update>(keep_later);
     if constexpr (is_erasable<Operation>) {
       // In a set, the last insertion or erasure decides.
       rule.field_offset = offsetof(Update, erases);
@@ -71,6 +77,17 @@ constexpr std::optional<MergeRule> merge_rule_for() {
     }
   }
   return std::nullopt;
+}
+
+/// A binding's operation is known only at run time, and says itself how its arguments merge.
+template <typename Update, typename Value, typename Operation>
+std::optional<MergeRule> merge_rule_of([[maybe_unused]] const Operation& operation) {
+  if constexpr (requires { MergeRule::Merge{operation.merge_of_arguments()}; }) {
+    if (operation.merge_of_arguments() == nullptr) return std::nullopt;
+    return rule_for_arguments<Update>(operation.merge_of_arguments());
+  } else {
+    return merge_rule_for<Update, Operation, Value>();
+  }
 }
 
 }  // namespace relay::detail

@@ -98,6 +98,7 @@ class Replicas final : public Detour {
   }
 
   bool is_pending() const override { return leases_.is_pending() || merging_ || leaving_; }
+  bool is_balanced() const override { return amount_held_ == 0; }
 
   void take_turn(bool is_ending) override {
     if (is_ending) leases_.release_all();
@@ -214,6 +215,7 @@ class Replicas final : public Detour {
     Table& table = merging_ ? *merging_ : merging_.emplace();
     const auto merge_one = [&](const Arrival<Update>& arrival, const auto&... whereabouts) {
       Add{}(table.find_or_insert(arrival.item.local_key, whereabouts...), arrival.item.argument);
+      amount_held_ += static_cast<Bits>(arrival.item.argument);
       return true;
     };
     if (table.is_large()) {
@@ -236,6 +238,7 @@ class Replicas final : public Detour {
     for (; next_to_leave_.key != nullptr; next_to_leave_ = leaving_->entry_after(next_to_leave_)) {
       const Update sum{*next_to_leave_.key, *next_to_leave_.value};
       if (!chute_.template push<Target::any>(part_.place_of(sum.local_key).owner, sum)) return;
+      amount_held_ -= static_cast<Bits>(sum.argument);
     }
     leaving_.reset();
   }
@@ -259,6 +262,8 @@ class Replicas final : public Detour {
   /// A table that is being sent to the owners. It no longer changes.
   std::optional<Table> leaving_;
   typename Table::Cursor next_to_leave_;
+  /// What both should add up to. It wraps, as they do.
+  Bits amount_held_ = 0;
   Part& part_;
   TypedChute<Update>& chute_;
 };

@@ -3,10 +3,12 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <memory>
 #include <mutex>
 #include <span>
 #include <vector>
 
+#include "relay/updates/detail/handle_anchor.hpp"
 #include "relay/updates/detail/typed_chute.hpp"
 
 namespace relay::detail {
@@ -19,8 +21,16 @@ class ThreadBatch {
   /// Waits for this thread's turn. An exception in that fails the phase and goes no further, since
   /// it would end a program inside an OpenMP loop without telling the others why.
   void flush() {
+    if (is_orphan()) return;
     updates_.thread_guard_.reject_if_inherited();
     if (admits_caller()) hand_over();
+  }
+
+  /// Call it before an update touches the container.
+  [[gnu::always_inline]] void require_container() const {
+    if (is_orphan()) [[unlikely]] {
+      reject_orphan();
+    }
   }
 
  protected:
@@ -30,7 +40,11 @@ class ThreadBatch {
   static constexpr std::size_t steps = 8;
 
   /// `step` is in the units of size().
-  ThreadBatch(Updates& updates, std::size_t step) : updates_(updates), step_(step) {}
+  ThreadBatch(const HandleAnchor& anchor, std::size_t step)
+      : updates_(anchor.updates()),
+        anchor_(anchor.shared()),
+        work_flag_(updates_.work_flag_),
+        step_(step) {}
   ~ThreadBatch() = default;
 
   /// The flush of a destructor. Any thread may run that, since no other can still be adding.
@@ -42,6 +56,7 @@ class ThreadBatch {
     if (size_ >= limit_) [[unlikely]] {
       take_step();
     }
+    work_flag_.raise_beside_others();
     return true;
   }
   std::size_t size() const { return size_; }
@@ -72,12 +87,17 @@ class ThreadBatch {
     }
     return true;
   }
+  bool is_orphan() const { return anchor_->is_gone.load(std::memory_order_relaxed); }
+  [[noreturn]] static void reject_orphan();
   void take_step();
+  void count_as_holding(int change);
   void hand_over(std::unique_lock<std::recursive_mutex> turn) noexcept;
   /// For the exception that is being handled. Needs an Entry.
   void fail_phase();
 
   Updates& updates_;
+  std::shared_ptr<HandleAnchor::Shared> anchor_;
+  WorkFlag work_flag_;
   /// It names the thread in every shared library alike, and costs no call.
   const void* thread_ = __builtin_thread_pointer();
   std::size_t step_;
@@ -90,7 +110,8 @@ class ThreadBatch {
 template <Item T>
 class TypedBatch final : public ThreadBatch {
  public:
-  explicit TypedBatch(TypedChute<T>& chute) : ThreadBatch(chute.updates(), step), chute_(chute) {}
+  TypedBatch(const HandleAnchor& anchor, TypedChute<T>& chute)
+      : ThreadBatch(anchor, step), chute_(chute) {}
   TypedBatch(const TypedBatch&) = delete;
   TypedBatch& operator=(const TypedBatch&) = delete;
   ~TypedBatch() { hand_over(); }

@@ -16,6 +16,10 @@ class WorkFlag {
   [[gnu::always_inline]] void raise() const {
     if (flag_ != nullptr) flag_->store(true, std::memory_order_relaxed);
   }
+  /// For many threads at once, which then only share the flag's cache line.
+  [[gnu::always_inline]] void raise_beside_others() const {
+    if (flag_ != nullptr && !flag_->load(std::memory_order_relaxed)) raise();
+  }
 
  private:
   std::atomic<bool>* flag_;

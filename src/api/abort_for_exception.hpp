@@ -1,0 +1,29 @@
+// What becomes of a job when an exception has cut short a step of Relay's.
+#pragma once
+
+#include <exception>
+#include <new>
+#include <string>
+
+#include "os/text.hpp"
+#include "relay/job.hpp"
+
+namespace relay {
+
+/// Call it in a catch block. A process that was refused memory is lost, and the others go on. Any
+/// other exception aborts the job. `what` follows the name of this process in the message.
+inline void abort_for_exception(Job& job, const char* what) {
+  const std::string who = concat("rank ", job.rank(), " (on ", job.host_of(job.rank()), ") ");
+  try {
+    throw;
+  } catch (const std::bad_alloc& error) {
+    job.abort_for_memory(concat(
+        who, "has too little memory: ", cause_of(error, "the system refused an allocation")));
+  } catch (const std::exception& error) {
+    job.abort(concat(who, what, ": ", error.what()));
+  } catch (...) {
+    job.abort(who + what);
+  }
+}
+
+}  // namespace relay

@@ -1,0 +1,76 @@
+// Wherever a process is refused memory, it alone is lost, and the others go on.
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <functional>
+#include <new>
+
+#include "relay/relay.hpp"
+
+namespace cluster {
+namespace {
+
+using Word = std::uint64_t;
+
+class RefusedMemory : public testing::Test {
+ protected:
+  /// `work` is that of the first generation.
+  void expect_loss_of_rank_0(const std::function<void(relay::Updates&)>& work) {
+    const auto failure = job.run_with_recovery([&](relay::Job& now) {
+      relay::Updates updates{now};
+      try {
+        if (now.generation() == 0) work(updates);
+      } catch (const std::bad_alloc&) {
+        EXPECT_EQ(self, 0);
+      }
+      return updates.finish();
+    });
+    EXPECT_EQ(failure.has_value(), self == 0);
+    EXPECT_EQ(job.size(), self == 0 ? ranks : ranks - 1);
+  }
+
+  relay::Job job = relay::Job::join();
+  const relay::Rank self = job.rank();
+  const int ranks = job.size();
+};
+
+TEST_F(RefusedMemory, InACollective) {
+  expect_loss_of_rank_0([&](relay::Updates& /*updates*/) {
+    const auto refuse = [](int& /*sum*/, const int& /*next*/) { throw std::bad_alloc{}; };
+    EXPECT_FALSE(relay::Collectives{job}.all_reduce(1, refuse));
+  });
+}
+
+TEST_F(RefusedMemory, InACombiner) {
+  expect_loss_of_rank_0([&](relay::Updates& updates) {
+    relay::Combiner<Word, Word> combiner{updates, [](Word, Word) { throw std::bad_alloc{}; }};
+    updates.progress();
+    EXPECT_TRUE(self != 0 || combiner.absorb(0, 1));
+    EXPECT_EQ(updates.finish(), relay::Status::failed);
+  });
+}
+
+/// With two handles, a large table grows after a handle's turn.
+TEST_F(RefusedMemory, InAThreadHandle) {
+  expect_loss_of_rank_0([&](relay::Updates& updates) {
+    relay::HashMap<Word, Word> map{updates};
+    if (self == 0) {
+      map.local().reserve(1'000'000);
+      const relay::ThreadHandle other{map};
+      relay::ThreadHandle handle{map};
+      rlim_t pages = 0;
+      std::ifstream{"/proc/self/statm"} >> pages;
+      const rlimit limit{pages * ::getpagesize() + (32 << 20), RLIM_INFINITY};
+      ASSERT_EQ(::setrlimit(RLIMIT_AS, &limit), 0);
+      for (Word key = 0; key < 100'000'000 && !updates.failure(); ++key) {
+        if (map.owner(key) == 0) handle.add(key, 1);
+      }
+    }
+    EXPECT_EQ(updates.finish(), relay::Status::failed);
+  });
+}
+
+}  // namespace
+}  // namespace cluster
