@@ -1,6 +1,8 @@
 // The functions of relay.h that deal with a conveyor.
 // Those that move items are flattened, or each lambda on the way would cost a call.
 #include <cstddef>
+#include <cstring>
+#include <type_traits>
 #include <utility>
 #include <variant>
 
@@ -136,6 +138,12 @@ void relay_conveyor_free(relay_conveyor* conveyor) {
 
 int relay_begin(relay_conveyor* handle, size_t item_bytes, relay_ending ending) {
   return with_conveyor_alone(handle, [&](auto& conveyor) -> int {
+    // C lets an enum hold any int, which C++ may not read as that enum.
+    std::underlying_type_t<relay_ending> number = 0;
+    std::memcpy(&number, &ending, sizeof number);
+    if (number != RELAY_WHEN_CLOSED && number != RELAY_WHEN_QUIET) {
+      throw MisuseError("begin: give RELAY_WHEN_CLOSED or RELAY_WHEN_QUIET as the ending");
+    }
     conveyor.begin(item_bytes, ending == RELAY_WHEN_QUIET ? relay::Ending::when_quiet
                                                           : relay::Ending::when_closed);
     return RELAY_OK;

@@ -34,9 +34,10 @@ ConveyorBase::ConveyorBase(const Job& job, std::size_t max_item_bytes,
     : job_(job) {
   gate_.guard().reject_if_inherited();
   SpareStations* const spares = SpareStations::of(client);
-  if (spares != nullptr) station_ = spares->take({max_item_bytes, options}, push_, pull_);
+  if (spares != nullptr)
+    station_ = spares->take(Station::Kind::of(max_item_bytes, options), push_, pull_);
   if (station_) {
-    station_->take_up(*client);
+    station_->take_up(*client, options);
   } else {
     station_ =
         std::make_unique<Station>(job.process_, job.generation_, max_item_bytes, options, client);

@@ -63,6 +63,10 @@ void Engine::attach(detail::PushState& push, detail::PullState& pull) {
   pull_ = &pull;
 }
 
+void Engine::set_packing(bool is_on) {
+  for (Porter& porter : porters_) porter.set_packing(is_on);
+}
+
 void Engine::begin(std::size_t item_bytes, Ending ending) {
   if (is_running()) {
     throw MisuseError("begin: the last epoch has not ended. Call advance() until it does");

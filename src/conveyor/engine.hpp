@@ -29,6 +29,7 @@ class Engine {
 
   /// Where the inline push and pull keep their state. Call again if that moves.
   void attach(detail::PushState& push, detail::PullState& pull);
+  void set_packing(bool is_on);
 
   // The operations of relay/conveyor_base.hpp. Misuse throws MisuseError.
   void begin(std::size_t item_bytes, Ending ending);

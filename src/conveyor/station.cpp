@@ -21,6 +21,10 @@ constexpr std::size_t relief_bytes = 32 << 20;
 constexpr std::size_t trickle_bytes = 1 << 20;
 constexpr Duration trickle_interval = 2s;
 
+Duration max_nap_of(const ConveyorOptions& options) {
+  return std::min(options.max_nap.value_or(default_max_nap), longest_max_nap);
+}
+
 }  // namespace
 
 Station::Station(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation,
@@ -29,14 +33,14 @@ Station::Station(std::shared_ptr<Process> process, std::shared_ptr<Generation> g
     : process_(std::move(process)),
       generation_(std::move(generation)),
       max_item_bytes_(max_item_bytes),
-      kind_{max_item_bytes, options},
+      kind_(Kind::of(max_item_bytes, options)),
       client_(client) {
   if (max_item_bytes == 0) throw MisuseError("a conveyor's items must have at least one byte");
   if (!generation_->lookout) generation_->lookout = std::make_shared<Lookout>(*generation_);
   connect(with_environment(options));
   generation_->stations.push_back(this);
   process_->waiter().add(*this);
-  if (is_containers()) take_up(*client);
+  if (is_containers()) take_up(*client, options);
 }
 
 Station::~Station() {
@@ -52,12 +56,18 @@ void Station::lay_up(const Revision& revision) {
   generation_->lookout->count_containers(-1);
 }
 
-void Station::take_up(detail::ConveyorClient& client) {
+void Station::take_up(detail::ConveyorClient& client, const ConveyorOptions& options) {
+  adopt_own_options(with_environment(options));
   client_ = &client;
   client.station_ = this;
   if (std::exchange(family_revision_, nullptr) != nullptr) earlier_counts_ = engine_->statistics();
   own_statistics_.naps = 0;
   generation_->lookout->count_containers(1);
+}
+
+void Station::adopt_own_options(const ConveyorOptions& options) {
+  max_nap_ = max_nap_of(options);
+  engine_->set_packing(options.packing.value_or(true));
 }
 
 void Station::connect(const ConveyorOptions& options) {
@@ -66,7 +76,6 @@ void Station::connect(const ConveyorOptions& options) {
   const bool may_squeeze = generation.roster.generation > 0 && !BoundIsAWish::holds();
   const Occasion occasion = may_squeeze ? Occasion::regroup : Occasion::launch;
   const Plan plan{generation.shape, max_item_bytes_, options, occasion};
-  max_nap_ = std::min(options.max_nap.value_or(default_max_nap), longest_max_nap);
   own_statistics_ = {.hops = plan.hops(),
                      .neighbours = plan.neighbours_of(generation.self),
                      .memory_bound_bytes = plan.memory_bytes_of(generation.self)};
@@ -79,13 +88,14 @@ void Station::connect(const ConveyorOptions& options) {
     return generation.lookout->while_connecting(Clock::now(), is_containers());
   };
   try {
-    probe_.emplace(process_->logbook(), generation.roster, conveyor, max_nap_,
+    probe_.emplace(process_->logbook(), generation.roster, conveyor, max_nap_of(options),
                    process_->waiter().crowding());
     Routes routes = plan.routes_of(generation.self);
     const TreePosition tree = tree_position(generation.shape, generation.self);
     Wiring wiring{*process_, generation, conveyor, plan, routes, tree, adapter_, meanwhile};
     engine_.emplace(generation.ledger, conveyor, generation.self, std::move(routes), tree,
                     std::bind_front(&Wiring::make_links, &wiring), wiring.flush_policy());
+    adopt_own_options(options);
     probe_->attach(*engine_);
     has_sockets_ = wiring.has_sockets();
     network_links_ = wiring.network_links();

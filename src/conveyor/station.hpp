@@ -16,6 +16,13 @@ class Station final : private Waiter::Client {
  public:
   /// As it was asked for. The label, which the links have checked, stands for a container's types.
   struct Kind {
+    /// Leaves out the options that may differ between processes.
+    static Kind of(std::size_t max_item_bytes, ConveyorOptions options) {
+      options.max_nap.reset();
+      options.packing.reset();
+      return {max_item_bytes, options};
+    }
+
     std::size_t max_item_bytes = 0;
     ConveyorOptions options;
 
@@ -50,7 +57,7 @@ class Station final : private Waiter::Client {
   /// Until take_up(), it is like a plain conveyor between epochs. `revision` is its family's.
   void lay_up(const Revision& revision);
   /// Its statistics start again from zero.
-  void take_up(detail::ConveyorClient& client);
+  void take_up(detail::ConveyorClient& client, const ConveyorOptions& options);
 
   // For the lookout.
 
@@ -73,6 +80,8 @@ class Station final : private Waiter::Client {
   Time deadline() const override { return engine_->deadline(); }
 
   void connect(const ConveyorOptions& options);
+  /// Those that are not in its Kind.
+  void adopt_own_options(const ConveyorOptions& options);
   void poll_sockets(Time now);
   void take_terms();
   void take_notes();

@@ -53,6 +53,7 @@ class Gateway {
 
   /// Call before using the links, whenever some time may have passed.
   void set_time(Time now);
+  void set_packing(bool is_on) { settings_.may_pack = is_on; }
   /// Reads all that has come, grants credit and sends what is due. Returns when to call again if no
   /// stream stirs.
   Time serve();

@@ -254,8 +254,11 @@ void NetworkLink::append_frame(int blocks, bool is_last) {
   }
 
   const bool has_borrowed = unacknowledged_.blocks > gateway_.sizes().standing;
-  header.wants_acknowledgement =
-      is_last && blocks > 0 && !is_lending_ && has_borrowed && gateway_.note_burst();
+  // The peer may wait for the rest of its grant before it sends anything.
+  const bool holds_back_the_rest =
+      unacknowledged_.blocks >= gateway_.sizes().for_sending().link_credit() && blocks_ready() > 0;
+  header.wants_acknowledgement = is_last && blocks > 0 && !is_lending_ &&
+                                 ((has_borrowed && gateway_.note_burst()) || holds_back_the_rest);
   header.returned_credit = credit_to_return();
   credit_ -= header.returned_credit;
   if (backlog() == 0) offered_credit_ = 0;

@@ -96,6 +96,12 @@ void Porter::take_windows_back() {
   are_windows_lent_ = false;
 }
 
+void Porter::set_packing(bool is_on) {
+  is_packing_ = is_on;
+  if (!is_on) chooser_ = {};
+  if (gateway_) gateway_->set_packing(is_on);
+}
+
 void Porter::set_time(Time now) {
   now_ = now;
   if (gateway_) gateway_->set_time(now);
@@ -132,7 +138,7 @@ void Porter::note_opened(std::size_t link) {
 }
 
 void Porter::write_pair(detail::Turn turn, detail::WordPair item) {
-  if (may_narrow_ && filled_bytes(turn.link) == 0) chooser_.note_sample(item.second);
+  if (may_narrow_ && is_packing_ && filled_bytes(turn.link) == 0) chooser_.note_sample(item.second);
   detail::WriteWindow& window = windows_[turn.link];
   if (detail::try_write(window, &item, sizeof item, turn.tag, cargo_.record_bytes)) return;
   write_escape(window, item, turn.tag, cargo_.record_bytes - detail::word_bytes);

@@ -38,6 +38,8 @@ class Porter {
   Porter(HopRoutes routes, LinkSet links, const FlushPolicy& policy);
 
   void begin(std::uint64_t epoch, std::size_t item_bytes);
+  /// For what it sends from now on. It reads packed blocks either way.
+  void set_packing(bool is_on);
   /// Call at the start of each turn.
   void set_time(Time now);
 
@@ -177,6 +179,7 @@ class Porter {
   Time now_{};
   Cargo cargo_{.record_bytes = 1};
   bool may_narrow_;
+  bool is_packing_ = true;
   FormChooser chooser_;
 
   std::vector<detail::WriteWindow> windows_;

@@ -230,6 +230,7 @@ static void misuse_conveyor(relay_conveyor* conveyor) {
   CHECK(relay_pull(conveyor, items, NULL) == RELAY_ERROR_MISUSE);
   CHECK(relay_advance(conveyor, true) == RELAY_ERROR_MISUSE);
   CHECK(relay_unpull(conveyor) == RELAY_ERROR_MISUSE);
+  CHECK(relay_begin(conveyor, 1, (relay_ending)99) == RELAY_ERROR_MISUSE);
   CHECK(relay_begin(conveyor, largest_item_bytes + 1, RELAY_WHEN_CLOSED) == RELAY_ERROR_MISUSE);
 
   CHECK(relay_begin(conveyor, sizeof items[0], RELAY_WHEN_CLOSED) == RELAY_OK);

@@ -366,6 +366,7 @@ add_scenarios(light SHAPES 3:1:1 5:2:2 SCENARIOS
   SizedItems.ArriveWholeAtEverySizeOfAFewCells
   Reuse.EachContainerIsExactAndCountsOnlyItsOwn
   Reuse.ASpareIsTakenWithoutWaitingOrFreedInTheEnd
+  Reuse.OneProcessMayChangeTheOptionsThatAreItsOwn
   Reuse.DifferentContainersAreMisuseAndApplyNothing
   Reuse.ALossBesideASpareFailsTheNextPhase)
 

@@ -66,6 +66,21 @@ TEST_F(Reuse, ASpareIsTakenWithoutWaitingOrFreedInTheEnd) {
   EXPECT_EQ(updates.memory_bound_bytes(), 0);
 }
 
+TEST_F(Reuse, OneProcessMayChangeTheOptionsThatAreItsOwn) {
+  leave_spares(updates, {0});
+  for (const relay::ConveyorOptions& own :
+       {relay::ConveyorOptions{.max_nap = std::chrono::microseconds{0}}, {.packing = false}}) {
+    {
+      Counts counts{updates, ranks, {.conveyor = self == 0 ? own : relay::ConveyorOptions{}}};
+      counts.add(next_rank(), 7);
+      finish();
+      EXPECT_THAT(counts.local().values(), testing::ElementsAre(7));
+      EXPECT_FALSE(self == 0 && own.max_nap && counts.statistics().naps > 0);
+    }
+    finish();
+  }
+}
+
 // The odd one takes another spare, or makes a new conveyor.
 TEST_F(Reuse, DifferentContainersAreMisuseAndApplyNothing) {
   for (const Word odd_label : {1, 2}) {

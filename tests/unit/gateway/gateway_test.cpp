@@ -175,6 +175,20 @@ TEST(Gateway, DoesNotWaitOutTheKernelsDelayedAcknowledgements) {
   EXPECT_GE(items_sent(40ms), items_sent(0ms) * 3 / 4);
 }
 
+TEST(Gateway, NorDoesOneThatMayHaveLessUnacknowledgedThanItIsGranted) {
+  const auto items_sent = [](Duration acknowledgement_delay) {
+    Rig rig;
+    Node& poor = rig.add_node(
+        {.sizes = {.links = 1, .block_bytes = rig_block_bytes, .pool = 3}, .patience = patience});
+    const auto [near, far] = rig.connect(poor, rig.add_node(roomy(1)));
+    near.out.acknowledgement_delay = acknowledgement_delay;
+    near.to_push = endless;
+    rig.run_for(10 * patience);
+    return far.pulled;
+  };
+  EXPECT_GE(items_sent(40ms), items_sent(0ms) * 3 / 4);
+}
+
 TEST(Gateway, CreditOvertakesABurstThatASlowStreamHasNotYetTaken) {
   Star star;
   const auto [near, far] = star.to[0];
