@@ -230,6 +230,7 @@ static void misuse_conveyor(relay_conveyor* conveyor) {
   CHECK(relay_pull(conveyor, items, NULL) == RELAY_ERROR_MISUSE);
   CHECK(relay_advance(conveyor, true) == RELAY_ERROR_MISUSE);
   CHECK(relay_unpull(conveyor) == RELAY_ERROR_MISUSE);
+  CHECK(relay_begin(conveyor, 1, (relay_ending)99) == RELAY_ERROR_MISUSE);
   CHECK(relay_begin(conveyor, largest_item_bytes + 1, RELAY_WHEN_CLOSED) == RELAY_ERROR_MISUSE);
 
   CHECK(relay_begin(conveyor, sizeof items[0], RELAY_WHEN_CLOSED) == RELAY_OK);
@@ -344,6 +345,9 @@ static void recovery_redoes_a_phase_up_to_its_bound(void) {
   /* The phase that was done has reset the count. */
   CHECK(relay_job_generation(job) == 3 && error_mentions("max_regroups is 2"));
   CHECK(relay_job_regroup(job, NULL) == RELAY_OK);
+  losses_due = 0;
+  CHECK(relay_job_run_with_recovery(job, lose_a_rank_while_any_are_due, &losses_due, NULL) ==
+        RELAY_DONE);
 }
 
 static void an_abort_reaches_everyone(void) {
