@@ -1,7 +1,7 @@
 """Unix time that never steps: the steady clock, plus one reading of the wall clock.
 
-The first process to import this takes the reading, and all that it starts inherit it. So they agree,
-even if the wall clock is set between their starts. client/diary.cpp reads the same variable.
+The first process to import this takes the reading, and all that it starts inherit it. So they
+agree, even if the wall clock is set between their starts. client/diary.cpp reads the same variable.
 """
 
 import os
