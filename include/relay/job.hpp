@@ -28,6 +28,7 @@ class Session;
 namespace state {
 class Keeper;
 struct Custody;
+struct JobAccess;
 struct Store;
 }  // namespace state
 
@@ -80,8 +81,8 @@ class Job {
   /// Fails the job in every process, with this message. Returns at once. The reason is `aborted`,
   /// `misuse` or `overflow`: the others are for Relay to find.
   void abort(const std::string& message, Reason reason = Reason::aborted);
-  /// For a process that has been refused memory. Inside run_with_recovery(), only this one is lost,
-  /// if most processes and every commit outlive that. Otherwise it is abort(message).
+  /// For a process that has been refused memory. Only this one is lost, as if it had been killed.
+  /// If most processes call it, or the job would not regroup, it is abort(message).
   void abort_for_memory(const std::string& message);
 
   /// Returns a new job of the survivors, and of any replacements and spares that are waiting.
@@ -114,6 +115,7 @@ class Job {
   friend class Updates;
   friend class python::Session;
   friend class state::Keeper;
+  friend struct state::JobAccess;
 
   Job(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation);
 
@@ -124,8 +126,13 @@ class Job {
   bool hand_over();
   /// Hands over and leaves, because the host has notice. Returns what to tell the program.
   Failure leave_on_notice();
-  /// Call before an abort. A newcomer that has yet to get through a restore is only lost.
+  /// Call before an abort, in a process that holds nothing but copies. Unless it was in the job
+  /// from the start, it is then only lost.
   void drop_out_if_new(const std::string& message);
+  /// As abort_for_memory().
+  void abort_for_descriptors(const std::string& message);
+  /// Fails the generation with `regrouping`, so that nobody is lost.
+  void interrupt(const std::string& message);
   /// See RecoveryTracker for these three.
   std::optional<int> set_max_regroups(std::optional<int> max_regroups);
   void note_secured(const state::Store& store);

@@ -152,10 +152,18 @@ void Job::abort_for_memory(const std::string& message) {
   if (!process_->report_lack_of_memory(*generation_, message)) abort(message);
 }
 
+void Job::abort_for_descriptors(const std::string& message) {
+  if (!process_->report_lack_of_descriptors(*generation_, message)) abort(message);
+}
+
+void Job::interrupt(const std::string& message) {
+  generation_->ledger.raise_alarm({Reason::regrouping, message});
+}
+
 void Job::drop_out_if_new(const std::string& message) {
   if (!process_->recovery().is_fresh_newcomer()) return;
   const Cause cause{Reason::lost, concat("could not join the state: ", message)};
-  process_->report_for_good(*generation_, {cause, message, RecoveryFlags::any_number});
+  process_->report_for_good(*generation_, {cause, message, /*is_new=*/true});
 }
 
 void Job::leave() {

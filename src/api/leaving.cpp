@@ -44,8 +44,10 @@ Job Job::enter(std::shared_ptr<Process> process, std::shared_ptr<Generation> gen
   Job job{std::move(process), std::move(generation)};
   job.custody().is_host_new =
       job.first_generation() > 0 && !job.process_->recovery().flags().is_on_a_first_host;
-  const bool is_due = job.generation_->roster.begins_with_hand_over;
-  if (is_due && state::take_part_in_hand_over(job, job.custody())) {
+  const SharedRoster& roster = job.generation_->roster;
+  if (!roster.begins_with_hand_over && !roster.begins_with_catch_up) return job;
+  const state::HandOver hand_over = state::take_part_in_hand_over(job, job.custody(), false);
+  if (roster.begins_with_hand_over && hand_over.outcome != state::HandOver::Outcome::interrupted) {
     job.note_progress();
     job.show_life_during([&] { fail_once_left(job.generation_->ledger); });
   }

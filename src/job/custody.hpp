@@ -10,6 +10,11 @@ namespace relay::state {
 struct Store;
 
 struct Custody {
+  /// If so, newcomers must catch up.
+  bool knows_of_checkpoints() const { return !stores.empty(); }
+
+  /// This generation begins with a catch-up, which has not been done.
+  bool awaits_catch_up = false;
   /// Of each Checkpoints that a State of this job has used, for as long as the program keeps it.
   std::vector<std::weak_ptr<Store>> stores;
   /// The job's first, if leavers have given it to this process before its first restore.

@@ -93,6 +93,7 @@ std::shared_ptr<Generation> Process::await_admission(const bootstrap::Enrolled& 
     throw NotAdmitted(concat("rank ", self.launch_rank, " was not admitted: ", *plane.refusal()));
   });
   latest_generation_ = generation->roster.generation;
+  custody_.awaits_catch_up = generation->roster.begins_with_catch_up;
   recovery_.enter(generation);
   observer_.open(agent_.secret(), generation);
   return generation;
@@ -108,6 +109,8 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation, const Regro
   const Duration wait = chosen.value_or(time_to_start_a_replacement);
   news.has_progressed = generation.has_progressed;
   news.goes_on = !news.asks_for_hand_over;
+  news.has_checkpoints = custody_.knows_of_checkpoints();
+  news.awaits_catch_up = custody_.awaits_catch_up;
   const RegroupRequest request{static_cast<std::uint64_t>(std::max<Duration>(wait, 0s) / 1ms),
                                options.allow_minority, news,
                                /*waits_only_for_expected=*/!chosen};
@@ -135,6 +138,7 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation, const Regro
   }
   latest_generation_ = next->roster.generation;
   conduct().unfinished = 0;
+  custody_.awaits_catch_up = next->roster.begins_with_catch_up;
   recovery_.enter(next);
   observer_.enter(next);
   if (lasting_shortage_) report_shortage(*next, *lasting_shortage_);
@@ -220,10 +224,7 @@ void Process::note_progress() {
 
 bool Process::report_shortage(Generation& generation, const Shortage& shortage) {
   if (generation.is_starved) return true;
-  // In a hand-over, the leavers must hear that there is no room for their state.
-  if (shortage.cause == shortage_cause() && recovery_.flags().is_regrouping) return false;
-  if (!control_ || is_inherited() || generation.roster.size() == 1 ||
-      !recovery_.flags().will_recover)
+  if (!control_ || is_inherited() || generation.roster.size() == 1 || !recovery_.may_regroup())
     return false;
   control_->run([&](ControlPlane& plane, Time) {
     if (plane.generation().get() == &generation) plane.tell_agent(shortage);
@@ -238,9 +239,12 @@ bool Process::report_shortage(Generation& generation, const Shortage& shortage) 
 void Process::abort_for(Generation& generation, const std::exception& error) {
   const std::string message =
       concat(name_ranks(generation.roster, {generation.self}), ' ', error.what());
-  const bool is_shortage = dynamic_cast<const os::OutOfMemory*>(&error) != nullptr ||
-                           dynamic_cast<const std::bad_alloc*>(&error) != nullptr;
-  if (is_shortage && report_lack_of_memory(generation, message)) return;
+  if (dynamic_cast<const os::OutOfMemory*>(&error) != nullptr ||
+      dynamic_cast<const std::bad_alloc*>(&error) != nullptr) {
+    if (report_lack_of_memory(generation, message)) return;
+  } else if (dynamic_cast<const os::Exhausted*>(&error) != nullptr) {
+    if (report_lack_of_descriptors(generation, message)) return;
+  }
   generation.ledger.raise_alarm({Reason::aborted, message});
 }
 

@@ -59,10 +59,13 @@ class Process {
     if (report_shortage(generation, shortage)) lasting_shortage_ = shortage;
   }
   bool report_lack_of_memory(Generation& generation, const std::string& message) {
-    return report_shortage(generation,
-                           {shortage_cause(), message, recovery_.spare_nodes_with_own()});
+    return report_shortage(generation, {shortage_cause(), message, recovery_.is_fresh_newcomer()});
   }
-  /// The same for an error that is a shortage of memory. Any other aborts the generation.
+  bool report_lack_of_descriptors(Generation& generation, const std::string& message) {
+    const Cause cause{Reason::lost, "ran out of descriptors"};
+    return report_shortage(generation, {cause, message, recovery_.is_fresh_newcomer()});
+  }
+  /// The same for an error that is a shortage of either. Any other aborts the generation.
   void abort_for(Generation& generation, const std::exception& error);
 
   void show_life();

@@ -94,22 +94,25 @@ bool RecoveryTracker::should_admit() {
   return std::exchange(is_just_after_commit_, false) && flags_.will_recover && flags_.has_applicant;
 }
 
+bool RecoveryTracker::may_regroup() const {
+  if (max_regroups_) return flags_.will_recover;
+  return flags_.has_checkpoints || generation_->roster.generation > 0;
+}
+
 void RecoveryTracker::publish() {
   if (process_id_ != ::getpid()) return;
   const int regroups = generation_->has_progressed ? 0 : generation_->roster.fruitless_regroups;
   flags_.will_recover = regroups < max_regroups_.value_or(0);
   flags_.short_timeout = flags_.will_recover ? short_timeout_ : 0s;
-  flags_.spare_nodes = spare_nodes(/*is_own_among_them=*/false);
+  flags_.spare_nodes = spare_nodes();
 }
 
-int RecoveryTracker::spare_nodes(bool is_own_among_them) const {
+int RecoveryTracker::spare_nodes() const {
   int least = RecoveryFlags::any_number;
   int known = 0;
   for (const auto& [store, budget] : budgets_) {
     if (store.expired()) continue;
-    least = std::min(least, is_own_among_them
-                                ? budget.spare_nodes_with(generation_->own_entry().node_key)
-                                : budget.spare_nodes());
+    least = std::min(least, budget.spare_nodes());
     ++known;
   }
   // The others may hold commits of which it has yet to hear.

@@ -34,15 +34,15 @@ class RecoveryTracker {
   void note_commit() { is_just_after_commit_ = true; }
   /// Call as an epoch begins. Returns whether to fail it, so that a regroup admits somebody.
   bool should_admit();
-  /// As in RecoveryFlags, for losses of which this process is one.
-  int spare_nodes_with_own() const { return spare_nodes(/*is_own_among_them=*/true); }
+  /// Outside run_with_recovery(), a program that keeps state or has regrouped may do so by itself.
+  bool may_regroup() const;
   /// It was admitted at a regroup, and no restore or commit has been done since.
   bool is_fresh_newcomer() const { return is_newcomer_ && budgets_.empty(); }
   /// Call when the generation has progressed.
   void publish();
 
  private:
-  int spare_nodes(bool is_own_among_them) const;
+  int spare_nodes() const;
 
   RecoveryFlags& flags_;
   const int process_id_;

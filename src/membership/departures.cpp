@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "roster/loss_budget.hpp"
-
 namespace relay {
 
 AgentSet departing_in(const Roster& roster, const Electorate& electorate) {
@@ -27,20 +25,16 @@ AgentSet choose_departing(const ReportTable& reports, const Electorate& electora
 void judge_shortages(const ReportTable& reports, const Roster& roster, Verdict& verdict) {
   const Shortage* first = nullptr;
   RankSet lost = verdict.lost;
-  int spare_nodes = 0;
-  bool lacks_memory = false;
+  int starved_veterans = 0;
   for (const Report& report : reports.all()) {
     if (report.starved.empty()) continue;
     if (first == nullptr) first = &report.shortage;
     lost.merge(report.starved);
-    lacks_memory |= report.shortage.cause == shortage_cause();
-    // Each is a floor.
-    spare_nodes = std::max(spare_nodes, report.shortage.spare_nodes);
+    if (!report.shortage.is_new) starved_veterans += report.starved.count();
   }
   if (first == nullptr) return;
-  // Newcomers that can't join take nothing along, however many they are.
-  const bool are_enough_left = (lacks_memory ? 2 : 1) * lost.count() < roster.size();
-  if (are_enough_left && is_within_budget(roster, lost, spare_nodes)) {
+  // An abort is sure to lose the commits in memory, and a loss only might.
+  if (2 * starved_veterans <= roster.size() && lost.count() < roster.size()) {
     verdict.lost = std::move(lost);
     verdict.cause = std::min(verdict.cause, first->cause);
   } else {

@@ -15,7 +15,8 @@ AgentSet departing_in(const Roster& roster, const Electorate& electorate);
 AgentSet choose_departing(const ReportTable& reports, const Electorate& electorate,
                           const AgentSet& named, const AgentSet& left);
 
-/// Adds the starved to the lost, if most processes and all commits are left. Otherwise aborts.
+/// Adds the starved to the lost. It aborts if they are most of the job, not counting newcomers, or
+/// if nobody would be left.
 void judge_shortages(const ReportTable& reports, const Roster& roster, Verdict& verdict);
 
 }  // namespace relay

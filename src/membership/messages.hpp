@@ -44,11 +44,11 @@ struct Shortage {
   /// For the loss, and for the abort.
   Cause cause;
   std::string message;
-  /// As in RecoveryFlags.
-  int spare_nodes = 0;
+  /// A newcomer that has been through no restore.
+  bool is_new = false;
 
   bool operator==(const Shortage&) const = default;
-  static auto fields(auto& self) { return std::tie(self.cause, self.message, self.spare_nodes); }
+  static auto fields(auto& self) { return std::tie(self.cause, self.message, self.is_new); }
 };
 
 /// All that one agent knows at first hand. It goes to every other whenever it has changed,

@@ -18,10 +18,6 @@ class LossBudget {
   template <typename AnyRoster>
   void note_losses(const AnyRoster& roster, const RankSet& lost);
   int spare_nodes() const { return spare_nodes_; }
-  /// The same for losses of which that node is one. It is free if it has been counted before.
-  int spare_nodes_with(std::uint64_t node_key) const {
-    return spare_nodes_ + (counted_.contains(node_key) ? 1 : 0);
-  }
 
  private:
   int spare_nodes_;

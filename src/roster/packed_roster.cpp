@@ -21,7 +21,8 @@ PackedRoster::PackedRoster(const Roster& roster)
                .begins_with_hand_over = roster.begins_with_hand_over,
                .first_added_rank = roster.first_added_rank,
                .departing = roster.departing,
-               .has_only_leavers = roster.has_only_leavers} {
+               .has_only_leavers = roster.has_only_leavers,
+               .begins_with_catch_up = roster.begins_with_catch_up} {
   for (Rank rank = 0; rank < roster.size(); ++rank) {
     const Member& member = roster.members[rank];
     if (runs_.empty() || !runs_.back().can_hold(member)) {

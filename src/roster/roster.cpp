@@ -92,6 +92,9 @@ Roster Roster::after(const Succession& succession) const {
     if (staying.contains(agent)) next.departing.push_back(agent);
   }
   next.has_only_leavers = succession.news.is_only_of_leavers();
+  const bool has_newcomers = std::ranges::count(next.previous_ranks, newcomer) > 0;
+  next.begins_with_catch_up =
+      succession.news.awaits_catch_up || (succession.news.has_checkpoints && has_newcomers);
   next.id = checksum(std::as_bytes(std::span{incarnations}), id);
   for (const auto* const known : {&agents, &succession.agents}) {
     for (const AgentAddress& agent : *known) {

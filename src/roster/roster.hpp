@@ -58,6 +58,10 @@ struct RegroupNews {
   bool is_unaware = false;
   /// A process means to go on with the job.
   bool goes_on = false;
+  /// A process has made a Checkpoints, so any newcomer must catch up.
+  bool has_checkpoints = false;
+  /// The generation that ends has failed before its newcomers had caught up.
+  bool awaits_catch_up = false;
 
   bool is_only_of_leavers() const { return asks_for_hand_over && !goes_on; }
   void merge(const RegroupNews& other) {
@@ -65,10 +69,13 @@ struct RegroupNews {
     asks_for_hand_over |= other.asks_for_hand_over;
     is_unaware |= other.is_unaware;
     goes_on |= other.goes_on;
+    has_checkpoints |= other.has_checkpoints;
+    awaits_catch_up |= other.awaits_catch_up;
   }
   bool operator==(const RegroupNews&) const = default;
   static auto fields(auto& self) {
-    return std::tie(self.has_progressed, self.asks_for_hand_over, self.is_unaware, self.goes_on);
+    return std::tie(self.has_progressed, self.asks_for_hand_over, self.is_unaware, self.goes_on,
+                    self.has_checkpoints, self.awaits_catch_up);
   }
 };
 
@@ -139,6 +146,8 @@ struct Roster {
   std::vector<AgentId> departing;
   /// Nobody goes on with the job in it, so it makes up for no failure.
   bool has_only_leavers = false;
+  /// It begins with a hand-over for the sake of newcomers, whether or not anyone leaves.
+  bool begins_with_catch_up = false;
 
   static constexpr Rank newcomer = -1;
 
@@ -168,7 +177,7 @@ struct Roster {
     return std::tie(self.id, self.generation, self.launch_size, self.members, self.previous_id,
                     self.previous_ranks, self.agents, self.interim, self.fruitless_regroups,
                     self.begins_with_hand_over, self.first_added_rank, self.departing,
-                    self.has_only_leavers);
+                    self.has_only_leavers, self.begins_with_catch_up);
   }
 };
 

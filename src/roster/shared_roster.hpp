@@ -83,6 +83,7 @@ class SharedRoster {
   int fruitless_regroups = 0;
   bool begins_with_hand_over = false;
   bool has_only_leavers = false;
+  bool begins_with_catch_up = false;
   MemberTable members;
   std::span<const Rank> previous_ranks;
 

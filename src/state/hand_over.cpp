@@ -171,36 +171,47 @@ std::optional<std::string> try_until_settled(Custody& custody,
     } catch (const RegroupRefused& refusal) {
       return refusal.what();
     }
-    if (const auto is_all_taken = try_epochs(*job, custody, /*is_leaving=*/true)) {
-      if (*is_all_taken) return std::nullopt;
-      return "no process stays in the job that could take it. Give the Checkpoints a directory, "
-             "so that a new job can go on. If the work is finished, end without leave(), or "
-             "destroy the Checkpoints first";
-    }
-    if (has_ended(*job) || tries_left == 0) return job->failure().value().message;
+    const auto [outcome, why_not] = take_part_in_hand_over(*job, custody, /*is_leaving=*/true);
+    if (outcome == HandOver::Outcome::done) return std::nullopt;
+    if (outcome != HandOver::Outcome::interrupted || has_ended(*job) || tries_left == 0)
+      return why_not;
   }
 }
 
 }  // namespace
 
-bool take_part_in_hand_over(const Job& job, Custody& custody) {
-  return try_epochs(job, custody, /*is_leaving=*/false).has_value();
+HandOver take_part_in_hand_over(const Job& job, Custody& custody, bool is_leaving) {
+  const std::optional<bool> is_all_taken = try_epochs(job, custody, is_leaving);
+  if (!is_all_taken) return {HandOver::Outcome::interrupted, job.failure().value().message};
+  custody.awaits_catch_up = false;
+  if (*is_all_taken) return {};
+  return {HandOver::Outcome::no_heir,
+          "no process stays in the job that could take it. Give the Checkpoints a directory, so "
+          "that a new job can go on. If the work is finished, end without leave(), or destroy the "
+          "Checkpoints first"};
 }
 
-void hand_over(const Job& job, Custody& custody, bool has_finished,
-               const std::function<Job()>& regroup) {
-  const Stores stores = list_stores(custody);
+bool must_hand_over(const Job& job, const Custody& custody, bool has_finished) {
   const auto is_at_risk = [](const auto& entry) {
     return has_commits_only_in_memory(*entry.second);
   };
   const bool leaves_a_phase_to_others =
       !has_finished && !std::ranges::all_of(custody.stores, &std::weak_ptr<Store>::expired);
-  if (std::ranges::none_of(stores, is_at_risk) && !leaves_a_phase_to_others) return;
-  if (has_ended(job)) return;
+  return (std::ranges::any_of(list_stores(custody), is_at_risk) || leaves_a_phase_to_others) &&
+         !has_ended(job);
+}
+
+bool would_be_missed(const Custody& custody) {
+  return std::ranges::any_of(list_stores(custody),
+                             [](const auto& entry) { return is_needed(*entry.second); });
+}
+
+void hand_over(const Job& job, Custody& custody, bool has_finished,
+               const std::function<Job()>& regroup) {
+  if (!must_hand_over(job, custody, has_finished)) return;
   const std::optional<std::string> why_not = try_until_settled(custody, regroup);
-  const auto is_missed = [](const auto& entry) { return is_needed(*entry.second); };
   // An abort may have been on its way when this began.
-  if (!why_not || has_ended(job) || std::ranges::none_of(stores, is_missed)) return;
+  if (!why_not || has_ended(job) || !would_be_missed(custody)) return;
   throw Error(concat("rank ", job.rank(), " (on ", job.host_of(job.rank()),
                      ") has left without handing over its committed state: ", *why_not));
 }

@@ -5,16 +5,40 @@
 // other that has lost a member. See journal/96-leaving-with-a-commit.md.
 #pragma once
 
+#include <cstdint>
 #include <functional>
+#include <string>
 
 #include "job/custody.hpp"
 #include "relay/job.hpp"
 
 namespace relay::state {
 
-/// Call it first in a generation that begins with a hand-over. If that fails, so has the job.
-/// Returns whether it was done.
-bool take_part_in_hand_over(const Job& job, Custody& custody);
+/// How one try has ended, which is the same in all processes that stay in the job.
+struct HandOver {
+  enum class Outcome : std::uint8_t {
+    /// The leavers may go.
+    done,
+    /// After these two the generation is healthy, and the leavers still hold every shard.
+    no_heir,
+    no_room,
+    /// The generation has failed.
+    interrupted
+  };
+
+  Outcome outcome = Outcome::done;
+  std::string why_not = {};
+};
+
+/// Every member calls it first in a generation that begins with a hand-over or a catch-up.
+HandOver take_part_in_hand_over(const Job& job, Custody& custody, bool is_leaving);
+
+/// False if this process holds nothing that others would miss. One that has not finished hands over
+/// even if a directory has its commits, since only that shows whether the job goes on.
+bool must_hand_over(const Job& job, const Custody& custody, bool has_finished);
+
+/// Whether it is an error to leave after a hand-over that was not done.
+bool would_be_missed(const Custody& custody);
 
 /// Returns once this process may leave, which is at once if it holds nothing that others would
 /// miss. `regroup` must return the next generation, having asked for a hand-over in it.

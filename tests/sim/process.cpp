@@ -59,7 +59,7 @@ void Process::step_application() {
     body_.starved_at = std::min(body_.starved_at, stage_.now());
     Time& aborted_at = generation_->post.cohort.aborted_at;
     aborted_at = std::min(aborted_at, stage_.now());
-    agent_.hear(*this, Shortage{shortage_cause(), "it was refused memory", flags().spare_nodes});
+    agent_.hear(*this, Shortage{shortage_cause(), "it was refused memory"});
     generation_->ledger.raise_alarm(shortage_cause());
   }
   if (stage_.scenario.admits_early && !is_handing_over_ && flags().has_applicant &&

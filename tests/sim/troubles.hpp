@@ -25,8 +25,7 @@ class Troubles {
 
   /// Whether it may be named alone, although it runs: for a pause, or for want of memory.
   bool is_unfit(const Body& body, Time time) const {
-    return has_passed_pause_limit(body.application, time) ||
-           (body.starved_at <= time && stage_.scenario.spare_nodes > 0);
+    return has_passed_pause_limit(body.application, time) || body.starved_at <= time;
   }
 
   /// Whether a cut hid that process's end, which had not lasted the timeout by then, and began well

@@ -48,6 +48,10 @@ void Job::abort_for_memory(const std::string& message) {
   abort(message);
 }
 
+void Job::abort_for_descriptors(const std::string& message) {
+  abort(message);
+}
+
 Rank Job::rank() const {
   return generation_->rank_of(*process_);
 }
