@@ -161,7 +161,7 @@ void Job::interrupt(const std::string& message) {
 }
 
 void Job::drop_out_if_new(const std::string& message) {
-  if (!process_->recovery().is_fresh_newcomer()) return;
+  if (first_generation() == 0) return;
   const Cause cause{Reason::lost, concat("could not join the state: ", message)};
   process_->report_for_good(*generation_, {cause, message, /*is_new=*/true});
 }

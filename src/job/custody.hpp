@@ -2,25 +2,54 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <tuple>
 #include <vector>
+
+#include "job/checkpoint_numbers.hpp"
 
 namespace relay::state {
 
 struct Store;
 
+/// Which of the job's Checkpoints have been restored. The place of one is the number that the job's
+/// first processes gave it, or would have given.
+struct UsedPlaces {
+  /// Those that this adds are unused.
+  void extend_to(std::int64_t place);
+  void note_used(std::int64_t place);
+  bool is_used(std::int64_t place) const;
+  std::int64_t count() const { return made - std::ssize(unused); }
+
+  std::int64_t made = 0;
+  std::vector<std::int64_t> unused = {};
+  /// It comes from the job's first processes with no gap, so an unused place has no commit.
+  bool is_complete = false;
+
+  static auto fields(auto& self) { return std::tie(self.made, self.unused, self.is_complete); }
+};
+
 struct Custody {
   /// If so, newcomers must catch up.
-  bool knows_of_checkpoints() const { return !stores.empty(); }
+  bool knows_of_checkpoints() const { return used.made > 0 || checkpoints_made() > 0; }
 
+  /// Of each Checkpoints that a State of this job has used, for as long as the program keeps it,
+  /// and the inherited.
+  std::vector<std::weak_ptr<Store>> stores;
+  /// By lineage: those that a restore has matched with a Checkpoints, until all have destroyed it.
+  std::map<std::uint64_t, std::weak_ptr<Store>> matched;
+  /// By lineage: those that a hand-over has brought, and that the program has yet to restore.
+  std::map<std::uint64_t, std::shared_ptr<Store>> inherited;
+  /// By number, of each Checkpoints that has been matched. A newcomer's program may skip some.
+  std::map<std::int64_t, std::int64_t> places;
+  /// A Checkpoints may come with the commits of an earlier job.
+  UsedPlaces used{last_checkpoints_used()};
   /// This generation begins with a catch-up, which has not been done.
   bool awaits_catch_up = false;
-  /// Of each Checkpoints that a State of this job has used, for as long as the program keeps it.
-  std::vector<std::weak_ptr<Store>> stores;
-  /// The job's first, if leavers have given it to this process before its first restore.
-  std::shared_ptr<Store> inherited;
-  /// How many the job has named, as far as this process knows. See Store::lineage.
-  std::uint32_t lineages = 0;
+  /// It was refused memory in a hand-over, so it takes nothing in the next try.
+  bool has_no_room = false;
+  bool has_restored = false;
   /// Its host has joined or come back since the start, perhaps with an old or empty disk.
   bool is_host_new = false;
 };

@@ -66,21 +66,23 @@ Inventory take_inventory(const Store& store, const Setup& setup) {
   return inventory;
 }
 
+void require_same_setup(const Setup& own, const Setup& other, Rank rank_of_other) {
+  const auto require_same = [&](auto Setup::*field, const char* what) {
+    if (other.*field == own.*field) return;
+    throw MisuseError(concat("its State differs from that of rank ", rank_of_other, " in ", what,
+                             ". All processes must keep the same containers, and equal values, "
+                             "with the same options"));
+  };
+  require_same(&Setup::has_directory, "the option directory");
+  require_same(&Setup::copies, "the option copies");
+  require_same(&Setup::may_start_afresh, "the option may_start_afresh");
+  require_same(&Setup::places, "which containers are scratch");
+  require_same(&Setup::label, "its types or sizes");
+}
+
 void require_same_setup(std::span<const Inventory> by_rank) {
-  const Setup& first = by_rank.front().setup;
   for (Rank rank = 1; rank < std::ssize(by_rank); ++rank) {
-    const Setup& other = by_rank[rank].setup;
-    const auto require_same = [&](auto Setup::*field, const char* what) {
-      if (other.*field == first.*field) return;
-      throw MisuseError(concat("its State differs from that of rank ", rank, " in ", what,
-                               ". All processes must keep the same containers, and equal values, "
-                               "with the same options"));
-    };
-    require_same(&Setup::has_directory, "the option directory");
-    require_same(&Setup::copies, "the option copies");
-    require_same(&Setup::may_start_afresh, "the option may_start_afresh");
-    require_same(&Setup::places, "which containers are scratch");
-    require_same(&Setup::label, "its types or sizes");
+    require_same_setup(by_rank.front().setup, by_rank[rank].setup, rank);
   }
 }
 

@@ -65,20 +65,24 @@ struct Inventory {
   std::uint16_t weight = Checkpoints::default_weight;
   /// It has entries that the restore won't replace, so no key may change its owner.
   bool needs_same_owners = false;
-  /// Nothing shows that the directory which it sees is the job's.
-  bool is_disk_unproven = false;
+  DirectoryProof directory_proof = DirectoryProof::none;
+  int first_generation = 0;
+  /// Of the newest commit in the directory that it sees, if it can only read that. Otherwise 0.
+  std::uint64_t read_only_serial = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.commits, self.confirmed_phases, self.claims, self.setup,
                     self.knows_all_claims, self.all_claims, self.first_state, self.lineage,
                     self.dealt_serial, self.dealt_writer, self.dealt_shards, self.weight,
-                    self.needs_same_owners, self.is_disk_unproven);
+                    self.needs_same_owners, self.directory_proof, self.first_generation,
+                    self.read_only_serial);
   }
 };
 
 Inventory take_inventory(const Store& store, const Setup& setup);
 
-/// Throws MisuseError if two processes differ.
+/// These throw MisuseError if two processes differ.
+void require_same_setup(const Setup& own, const Setup& other, Rank rank_of_other);
 void require_same_setup(std::span<const Inventory> by_rank);
 
 /// No restore may go back to fewer phases.

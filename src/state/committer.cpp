@@ -15,7 +15,9 @@ Keeper::Committer::Committer(Job& job, Store& store, Exchange& exchange, Content
       disk_(disk),
       saver_(job, store, exchange) {}
 
-void Keeper::Committer::go_on_with(std::uint64_t next_serial, bool goes_back) {
+void Keeper::Committer::go_on_with(std::uint64_t next_serial, bool goes_back,
+                                   std::uint64_t first_digest) {
+  first_digest_ = first_digest;
   next_serial_ = next_serial;
   has_gone_back_ |= goes_back;
 }
@@ -46,6 +48,7 @@ HeldCommit Keeper::Committer::start(std::uint64_t phases, std::vector<Attempt> a
                      std::move(attempts),
                      encode_owners(*contents_.updates().partition_map())},
                     job_.rank()};
+  commit.manifest.first_digest = first_digest_;
   commit.writer = disk_.claim();
   contents_.receipts().save_only_from(phases);
   for (const detail::KeptPart* const part : contents_.parts()) {

@@ -79,6 +79,15 @@ std::uint64_t Keeper::Contents::digest_of_places() const {
   return digest;
 }
 
+std::uint64_t Keeper::Contents::digest_of_entries() const {
+  std::uint64_t digest = 0;
+  std::uint64_t container = 0;
+  for (const auto& [number, part] : parts_by_number_) {
+    digest += part->digest() * (detail::hash_key(++container) | 1);
+  }
+  return digest;
+}
+
 std::uint64_t Keeper::Contents::place_in_round() const {
   return std::ranges::find(makers_, updates_.job().rank()) - makers_.begin();
 }

@@ -32,6 +32,8 @@ class Keeper::Contents {
   /// The number of parts, if it is none of them.
   std::size_t index_of(const detail::KeptPart& part) const;
   std::uint64_t digest_of_places() const;
+  /// The sum over the job does not depend on who owns which.
+  std::uint64_t digest_of_entries() const;
 
   Updates& updates() const { return updates_; }
   const detail::KeptValues& values() const { return values_; }

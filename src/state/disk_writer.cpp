@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "job/custody.hpp"
+#include "os/file.hpp"
 #include "os/text.hpp"
 
 namespace relay::state {
@@ -10,65 +12,96 @@ namespace relay::state {
 using detail::decode;
 using detail::encode;
 
-namespace {
-
-struct TakeOver {
-  Claim claim = no_claim;
-  /// Rank 0 may be a newcomer, which sees only a copy of the directory.
+struct Keeper::DiskWriter::TakeOver {
+  /// It has the best proof. Rank 0 may be a newcomer, which sees only a copy of the directory.
   Rank claimer = 0;
-  std::vector<Claim> predecessors;
+  /// As in its Inventory. If that is set, there is no claim.
+  std::uint64_t read_only_serial = 0;
+  Claim claim = no_claim;
+  std::vector<Claim> predecessors = {};
+  /// The job holds nothing and goes on from the directory, so it can undo nothing.
+  bool holds_nothing = false;
 
-  static auto fields(auto& self) { return std::tie(self.claim, self.claimer, self.predecessors); }
+  static auto fields(auto& self) {
+    return std::tie(self.claimer, self.read_only_serial, self.claim, self.predecessors,
+                    self.holds_nothing);
+  }
 };
-
-}  // namespace
 
 Keeper::DiskWriter::DiskWriter(Job& job, Store& store, Exchange& exchange, const Contents& contents)
     : job_(job), store_(store), exchange_(exchange), contents_(contents) {
   if (!store_.options.directory.empty()) directory_.emplace(store_.options.directory);
 }
 
+bool Keeper::DiskWriter::has_heard(Claim claim) const {
+  return std::ranges::count(job_.claims_heard(), claim) > 0;
+}
+
+void Keeper::DiskWriter::describe_directory(Inventory& own) const {
+  using enum DirectoryProof;
+  own.directory_proof =
+      std::max(store_.directory_proof, job_.custody().is_host_new ? none : presumed);
+  if (own.directory_proof != proven && job_.first_generation() > 0 &&
+      has_heard(directory_->current_claim())) {
+    own.directory_proof = fresh_claim;
+  }
+  if (directory_->is_read_only()) own.read_only_serial = directory_->highest_serial();
+}
+
+void Keeper::DiskWriter::require_proof(std::span<const Inventory> by_rank) const {
+  const auto has_none = [](const Inventory& held) {
+    return held.directory_proof == DirectoryProof::none;
+  };
+  if (!std::ranges::all_of(by_rank, has_none)) return;
+  throw Error(concat("only new hosts are left, which can't tell whether ",
+                     directory_->path().string(),
+                     " has the job's last commit. Check that it is the shared directory, and "
+                     "start a new job, which will go on from it"));
+}
+
 void Keeper::DiskWriter::claim_directory(std::span<const Inventory> by_rank) {
   const bool is_lead = job_.rank() == 0;
-  TakeOver order;
-  if (is_lead) {
-    order.predecessors = find_predecessors(by_rank);
-    if (!directory_->is_read_only()) order.claim = draw_claim(job_.run_key());
-    const auto is_veteran = [](const Inventory& held) { return !held.commits.empty(); };
-    const auto veteran = std::ranges::find_if(by_rank, is_veteran);
-    if (veteran != by_rank.end()) order.claimer = static_cast<Rank>(veteran - by_rank.begin());
-  }
-  order = decode<TakeOver>(exchange_.broadcast(encode(order)));
+  const bool is_newcomer =
+      job_.first_generation() > 0 && store_.directory_proof != DirectoryProof::proven;
+  const auto order =
+      decode<TakeOver>(exchange_.broadcast(encode(is_lead ? plan_take_over(by_rank) : TakeOver{})));
   claim_ = order.claim;
   // A job that can only read can undo nothing.
-  if (claim_ == no_claim) return;
-  store_.claims.push_back(claim_);
-  job_.claims_heard().push_back(claim_);
-  // Now any survivor will know the claim for its own job's. And rank 0 was still in the job after
-  // it had looked, so none of its predecessors is the claim of those who went on without it.
-  exchange_.barrier();
-  if (job_.rank() == order.claimer) directory_->take_over(claim_, order.predecessors);
-  exchange_.barrier();
-
-  if (!directory_->has_claim(claim_)) {
-    throw MisuseError(concat(directory_->path().string(), " is not the directory that rank ",
-                             order.claimer,
-                             " sees, or another job has just taken "
-                             "it over. Every process must see the same directory, so on a cluster "
-                             "it must be on a shared file system"));
+  if (claim_ == no_claim) {
+    if (is_newcomer && directory_->highest_serial() != order.read_only_serial)
+      report_other_directory(order.claimer);
+    store_.directory_proof = DirectoryProof::proven;
+    return;
+  }
+  take_over(order);
+  if (!directory_->has_claim(claim_)) report_other_directory(order.claimer);
+  if (is_newcomer && os::is_read_only(directory_->path())) {
+    throw Error(concat(directory_->path().string(),
+                       " is read-only on this host, but the job commits to it. Make it writable"));
   }
   store_.claims = {claim_};
+  store_.directory_proof = DirectoryProof::proven;
   exchange_.barrier();
   if (is_lead) directory_->discard_unfinished(claim_);
 }
 
 /// It changes nothing, so a job that is refused here does not stop the one that has the directory.
-std::vector<Claim> Keeper::DiskWriter::find_predecessors(std::span<const Inventory> by_rank) const {
+Keeper::DiskWriter::TakeOver Keeper::DiskWriter::plan_take_over(
+    std::span<const Inventory> by_rank) const {
+  const auto claimer = std::ranges::max_element(by_rank, {}, [](const Inventory& held) {
+    // Of newcomers alone, one that can't write must not decide for the others.
+    const bool may_decide = held.first_generation == 0 || held.read_only_serial == 0;
+    return std::tuple{held.directory_proof, may_decide, -held.first_generation};
+  });
+  TakeOver order{static_cast<Rank>(claimer - by_rank.begin()), claimer->read_only_serial};
+  if (order.read_only_serial == 0) order.claim = draw_claim(job_.run_key());
+
   directory_->require_own();
   std::set<Claim> claims;
   for (const Inventory& held : by_rank) claims.insert(held.claims.begin(), held.claims.end());
-  // A job that holds nothing goes on from the directory, and so can undo nothing.
-  if (std::ranges::all_of(by_rank, [](const Inventory& held) { return held.commits.empty(); })) {
+  order.holds_nothing =
+      std::ranges::all_of(by_rank, [](const Inventory& held) { return held.commits.empty(); });
+  if (order.holds_nothing) {
     if (const auto written = directory_->newest()) contents_.require_types_of(*written);
     const Claim current = directory_->current_claim();
     const auto has_missed_it = [&](const Inventory& held) {
@@ -78,7 +111,32 @@ std::vector<Claim> Keeper::DiskWriter::find_predecessors(std::span<const Invento
                                     std::ranges::any_of(by_rank, has_missed_it);
     if (!is_of_another_side) claims.insert(current);
   }
-  return {claims.begin(), claims.end()};
+  order.predecessors.assign(claims.begin(), claims.end());
+  return order;
+}
+
+void Keeper::DiskWriter::take_over(TakeOver order) {
+  const bool is_claimer = job_.rank() == order.claimer;
+  // Rank 0 may have looked at another directory.
+  if (is_claimer && job_.rank() != 0 && order.holds_nothing) {
+    const Claim current = directory_->current_claim();
+    if (has_heard(current) || !is_of_run(current, job_.run_key()))
+      order.predecessors.push_back(current);
+  }
+  store_.claims.push_back(claim_);
+  job_.claims_heard().push_back(claim_);
+  // Now any survivor will know the claim for its own job's. And whoever has looked was still in the
+  // job after that, so none of the predecessors is the claim of those who went on without it.
+  exchange_.barrier();
+  if (is_claimer) directory_->take_over(claim_, order.predecessors);
+  exchange_.barrier();
+}
+
+void Keeper::DiskWriter::report_other_directory(Rank claimer) const {
+  throw MisuseError(
+      concat(directory_->path().string(), " is not the directory that rank ", claimer,
+             " sees, or another job has just taken it over. Every process must see "
+             "the same directory, so on a cluster it must be on a shared file system"));
 }
 
 std::vector<Extent> Keeper::DiskWriter::write_own_shards(const HeldCommit& commit) const {

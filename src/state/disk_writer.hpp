@@ -18,6 +18,9 @@ class Keeper::DiskWriter {
   const std::optional<Directory>& directory() const { return directory_; }
   Claim claim() const { return claim_; }
 
+  void describe_directory(Inventory& own) const;
+  /// Throws Error unless some process has reason to take its directory for the job's.
+  void require_proof(std::span<const Inventory> by_rank) const;
   /// Only rank 0 has the inventories.
   void claim_directory(std::span<const Inventory> by_rank);
   /// It does nothing without a directory.
@@ -25,7 +28,12 @@ class Keeper::DiskWriter {
   bool try_to_replace(const HeldCommit& commit);
 
  private:
-  std::vector<Claim> find_predecessors(std::span<const Inventory> by_rank) const;
+  struct TakeOver;
+
+  TakeOver plan_take_over(std::span<const Inventory> by_rank) const;
+  void take_over(TakeOver order);
+  bool has_heard(Claim claim) const;
+  [[noreturn]] void report_other_directory(Rank claimer) const;
   std::vector<Extent> write_own_shards(const HeldCommit& commit) const;
   /// Only rank 0 gets the extents.
   WrittenCommit gather_written(const HeldCommit& commit, const std::vector<Extent>& extents);

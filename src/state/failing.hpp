@@ -9,6 +9,9 @@ namespace relay::state {
 /// Call it in a catch block.
 Failure describe_exception();
 
+/// Call it only once the generation has been failed.
+Failure await_failure(const Job& job);
+
 /// Returns once the job's failure() is set, as it is after an epoch that failed. False means that
 /// a failure came first after which the job may well go on.
 bool abort_for(Job job, const Failure& error);

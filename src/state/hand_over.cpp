@@ -7,9 +7,12 @@
 #include <utility>
 
 #include "os/text.hpp"
+#include "state/directory.hpp"
 #include "state/exchange.hpp"
 #include "state/failing.hpp"
 #include "state/hand_over_plan.hpp"
+#include "state/job_access.hpp"
+#include "state/keeper.hpp"
 #include "state/known_manifests.hpp"
 #include "state/placement.hpp"
 #include "state/repair.hpp"
@@ -64,95 +67,145 @@ void pass_on_salvage(Exchange& exchange, const Manifest& manifest, const Bequest
   if (!arrived.empty()) store.hold(manifest).salvaged.merge(arrived);
 }
 
-/// Without a Store, a process only passes on the traffic of others.
-void carry_out(Exchange& exchange, const Estate& estate, const Bequest& bequest, Store* own) {
-  Store none;
-  Store& store = own != nullptr ? *own : none;
-  store.confirmed_phases = std::max(store.confirmed_phases, estate.confirmed_phases);
-  if (estate.first_state.serial > store.first_state.serial) {
-    store.first_state = Manifest{estate.first_state};
-  }
+void carry_out(Exchange& exchange, const Estate& estate, const Bequest& bequest, Store& store) {
   repair(exchange, store, estate.manifest, bequest.repair);
-  drop_surplus(store, estate.manifest, bequest.repair);
+  // A leaver may yet have to stay.
+  if (bequest.is_heir) drop_surplus(store, estate.manifest, bequest.repair);
   if (estate.is_confirmed) store.hold(estate.manifest).is_confirmed = true;
   if (estate.sequel.is_sequel()) repair(exchange, store, estate.sequel, bequest.repair_of_sequel);
   pass_on_salvage(exchange, estate.sequel.is_sequel() ? estate.sequel : estate.manifest, bequest,
                   store);
 }
 
-Store& inherit(Custody& custody, const Estate& estate) {
-  const auto store = std::make_shared<Store>();
-  store->lineage = estate.lineage;
-  store->claims = estate.claims;
-  // Only another hand-over reads these, before the program's own take their place.
-  store->options.copies = estate.setup.copies;
-  store->options.may_start_afresh =
-      estate.setup.may_start_afresh != 0 || estate.setup.has_directory != 0;
-  custody.stores.push_back(store);
-  custody.inherited = store;
-  custody.lineages = 1;
-  return *store;
+void learn_from(const Estate& estate, Store& store) {
+  store.confirmed_phases = std::max(store.confirmed_phases, estate.confirmed_phases);
+  if (estate.first_state.serial > store.first_state.serial) {
+    store.first_state = Manifest{estate.first_state};
+  }
+  store.claims = std::vector{estate.claims};
 }
 
-/// Returns whether every commit that this process needs has an heir.
-bool run_epochs(const Job& job, Exchange& exchange, Custody& custody, bool is_leaving) {
-  const Stores stores = list_stores(custody);
-  Holdings own{.is_leaving = is_leaving, .is_new = custody.lineages == 0};
+std::shared_ptr<Store> inherit(Custody& custody, const Estate& estate) {
+  auto store = std::make_shared<Store>();
+  store->lineage = estate.lineage;
+  store->place = estate.terms.place;
+  store->options.copies = estate.terms.copies;
+  store->options.may_start_afresh = estate.terms.may_start_afresh;
+  store->options.directory = estate.terms.directory;
+  custody.stores.push_back(store);
+  custody.inherited[estate.lineage] = store;
+  return store;
+}
+
+Holdings list_holdings(const Job& job, const Custody& custody, const Stores& stores) {
+  Holdings own{report_stores(custody, JobAccess{job}.first_generation(), checkpoints_made()),
+               custody.has_no_room, custody.has_restored};
   for (const auto& [lineage, store] : stores) {
     const CheckpointOptions& options = store->options;
-    own.inventories.push_back(take_inventory(
-        *store, {.copies = options.copies,
-                 .has_directory = static_cast<std::uint16_t>(!options.directory.empty()),
-                 .may_start_afresh = static_cast<std::uint16_t>(options.may_start_afresh)}));
+    own.inventories.push_back(take_inventory(*store, {}));
+    own.standings.push_back({{store->place, options.copies, options.may_start_afresh,
+                              store->has_run_to_the_end, options.directory.string()},
+                             is_needed(*store),
+                             store->directory_proof == DirectoryProof::proven});
   }
-  leave_out_known_manifests(exchange, own.inventories);
+  return own;
+}
+
+HandOverPlan make_plan(const Job& job, std::span<const Bytes> gathered) {
   std::vector<Holdings> by_rank;
-  for (const Bytes& bytes : exchange.gather(encode(own))) {
-    by_rank.push_back(decode<Holdings>(bytes));
+  for (const Bytes& bytes : gathered) by_rank.push_back(decode<Holdings>(bytes));
+  HandOverPlan plan = plan_hand_over(by_rank, nodes_of(job));
+  for (Estate& estate : plan.will.estates) {
+    if (estate.claimer != nobody) estate.fresh_claim = draw_claim(JobAccess{job}.run_key());
   }
-  const HandOverPlan plan =
-      job.rank() == 0 ? plan_hand_over(by_rank, nodes_of(job)) : HandOverPlan{};
+  return plan;
+}
+
+/// No copy of the directory that was made before this has the fresh claim.
+void renew_claim(Exchange& exchange, const Estate& estate, Store& store) {
+  store.claims.push_back(estate.fresh_claim);
+  JobAccess{exchange.job()}.claims_heard().push_back(estate.fresh_claim);
+  // Now any survivor will know the claim for its own job's.
+  exchange.barrier();
+  if (exchange.job().rank() != estate.claimer) return;
+  try {
+    Directory{store.options.directory}.take_over(estate.fresh_claim, estate.claims);
+  } catch (const std::runtime_error&) {
+    // The program may be done with the directory. If not, its next restore reports the trouble.
+  }
+}
+
+HandOver::Outcome run_epochs(const Job& job, Exchange& exchange, Custody& custody,
+                             bool is_leaving) {
+  Stores stores = list_stores(custody);
+  for (const auto& [lineage, store] : stores) {
+    if (is_leaving && store->keeper != nullptr) store->keeper->salvage_unresumed();
+  }
+  Holdings own = list_holdings(job, custody, stores);
+  own.report.is_leaving = is_leaving;
+  leave_out_known_manifests(exchange, own.inventories);
+  const std::vector<Bytes> gathered = exchange.gather(encode(own));
+  const HandOverPlan plan = job.rank() == 0 ? make_plan(job, gathered) : HandOverPlan{};
   std::vector<Bytes> bequests_by_rank;
   for (const auto& bequests : plan.by_rank) bequests_by_rank.push_back(encode(bequests));
-  const auto estates = decode<std::vector<Estate>>(exchange.broadcast(encode(plan.estates)));
-  const auto bequests = decode<std::vector<Bequest>>(exchange.scatter(bequests_by_rank));
+  const auto will = decode<HandOverPlan::Will>(exchange.broadcast(encode(plan.will)));
+  for (const Estate& estate : will.estates) {
+    std::shared_ptr<Store>& store = stores[estate.lineage];
+    if (!store) store = inherit(custody, estate);
+    if (store->number == 0) store->has_run_to_the_end = estate.terms.has_run_to_the_end;
+    learn_from(estate, *store);
+  }
+  take_news(custody, will.news);
 
-  bool is_all_taken = true;
-  for (std::size_t index = 0; index < estates.size(); ++index) {
-    const Estate& estate = estates[index];
-    const auto found = stores.find(estate.lineage);
-    Store* store = found != stores.end() ? found->second.get() : nullptr;
-    if (estate.goes_to_newcomers && own.is_new && !is_leaving) store = &inherit(custody, estate);
-    if (estate.has_heirs) {
-      carry_out(exchange, estate, bequests[index], store);
-    } else if (store != nullptr && is_needed(*store)) {
-      is_all_taken = false;
-    }
+  const auto bequests = decode<std::vector<Bequest>>(exchange.scatter(bequests_by_rank));
+  for (std::size_t index = 0; index < will.estates.size(); ++index) {
+    const Estate& estate = will.estates[index];
+    Store& store = *stores.at(estate.lineage);
+    if (estate.claimer != nobody) renew_claim(exchange, estate, store);
+    if (estate.manifest.serial != 0) carry_out(exchange, estate, bequests[index], store);
   }
   // Once this is done for a leaver, every heir has put its shards into its Store.
   exchange.barrier();
-  return is_all_taken;
+  return will.outcome;
 }
 
-/// Nothing if the job has failed. An error in this process aborts it.
-std::optional<bool> try_epochs(const Job& job, Custody& custody, bool is_leaving) {
+/// The first refusal costs a regroup. One that comes although the process takes nothing is its end.
+void decline(const Job& job, Custody& custody) {
+  const Failure error = describe_exception();
+  if (std::exchange(custody.has_no_room, true)) {
+    abort_for(job, error);
+    return;
+  }
+  JobAccess{job}.interrupt(concat("rank ", job.rank(), " (on ", job.host_of(job.rank()),
+                                  ") declines its share in a hand-over: ", error.message));
+  await_failure(job);
+}
+
+/// Any error in this process fails the generation.
+HandOver::Outcome try_epochs(const Job& job, Custody& custody, bool is_leaving) {
   StepTimes times;
   SpareBuffers spares;
-  // It outlives the abort, or all would be told of an abandoned epoch instead.
+  // It outlives the failure, or all would be told of an abandoned epoch instead.
   std::optional<Exchange> exchange;
+  HandOver::Outcome outcome = HandOver::Outcome::interrupted;
   try {
     exchange.emplace(job, ConveyorOptions{}, spares);
     times.note("connecting");
-    const bool is_all_taken = run_epochs(job, *exchange, custody, is_leaving);
+    JobAccess{job}.show_life_during(
+        [&] { outcome = run_epochs(job, *exchange, custody, is_leaving); });
+    custody.awaits_catch_up = false;
+    custody.has_no_room = false;
     times.note("moving");
     times.report(job, "the hand-over");
-    return is_all_taken;
+    return outcome;
   } catch (const EpochFailed&) {
-    return std::nullopt;
+    // The job knows why.
+  } catch (const std::bad_alloc&) {
+    decline(job, custody);
   } catch (const std::exception&) {
     abort_for(job, describe_exception());
-    return std::nullopt;
   }
+  return outcome;
 }
 
 /// Whether the others give up, and so will never ask for the state.
@@ -164,16 +217,19 @@ bool has_ended(const Job& job) {
 /// Returns why not, if the commits could not be handed over.
 std::optional<std::string> try_until_settled(Custody& custody,
                                              const std::function<Job()>& regroup) {
-  for (int tries_left = RecoveryOptions{}.max_regroups;; --tries_left) {
+  constexpr int most_tries = 5;
+  for (int tries = 0;;) {
     std::optional<Job> job;
     try {
       job = regroup();
     } catch (const RegroupRefused& refusal) {
       return refusal.what();
     }
+    // A generation that only names more of the lost has failed from the start.
+    if (!job->failure()) ++tries;
     const auto [outcome, why_not] = take_part_in_hand_over(*job, custody, /*is_leaving=*/true);
     if (outcome == HandOver::Outcome::done) return std::nullopt;
-    if (outcome != HandOver::Outcome::interrupted || has_ended(*job) || tries_left == 0)
+    if (outcome != HandOver::Outcome::interrupted || has_ended(*job) || tries == most_tries)
       return why_not;
   }
 }
@@ -181,11 +237,12 @@ std::optional<std::string> try_until_settled(Custody& custody,
 }  // namespace
 
 HandOver take_part_in_hand_over(const Job& job, Custody& custody, bool is_leaving) {
-  const std::optional<bool> is_all_taken = try_epochs(job, custody, is_leaving);
-  if (!is_all_taken) return {HandOver::Outcome::interrupted, job.failure().value().message};
-  custody.awaits_catch_up = false;
-  if (*is_all_taken) return {};
-  return {HandOver::Outcome::no_heir,
+  using enum HandOver::Outcome;
+  const HandOver::Outcome outcome = try_epochs(job, custody, is_leaving);
+  if (outcome == done || !is_leaving) return {outcome};
+  if (outcome == interrupted) return {outcome, await_failure(job).message};
+  if (outcome == no_room) return {outcome, "those that stay have too little memory for it"};
+  return {outcome,
           "no process stays in the job that could take it. Give the Checkpoints a directory, so "
           "that a new job can go on. If the work is finished, end without leave(), or destroy the "
           "Checkpoints first"};

@@ -3,6 +3,9 @@
 // It regroups with them, and the new generation begins with a hand-over, in which every member
 // takes part before its program goes on. The leavers then go, so that generation fails like any
 // other that has lost a member. See journal/96-leaving-with-a-commit.md.
+//
+// A generation that admits newcomers begins in the same way, so that they catch up: they learn of
+// every Store, and get whatever copies it lacks. See journal/800-which-store-is-it.md.
 #pragma once
 
 #include <cstdint>
@@ -27,6 +30,7 @@ struct HandOver {
   };
 
   Outcome outcome = Outcome::done;
+  /// Only a leaver is told.
   std::string why_not = {};
 };
 
@@ -42,9 +46,7 @@ bool would_be_missed(const Custody& custody);
 
 /// Returns once this process may leave, which is at once if it holds nothing that others would
 /// miss. `regroup` must return the next generation, having asked for a hand-over in it.
-/// One that has not finished regroups even if a directory has its commits, since only that shows
-/// whether the job goes on. Throws Error if nobody can take a commit that the program may still
-/// need.
+/// Throws Error if nobody can take a commit that the program may still need.
 void hand_over(const Job& job, Custody& custody, bool has_finished,
                const std::function<Job()>& regroup);
 

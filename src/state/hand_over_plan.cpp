@@ -24,33 +24,70 @@ void bequeath_salvage(const Census& latest, Heirs& heirs, std::span<Bequest> by_
   }
 }
 
-/// Fills in the estate, which has only its lineage, and returns the bequests by rank.
-std::vector<Bequest> plan_for(Estate& estate, std::span<const Holdings> by_rank,
-                              std::span<const int> node_of_rank) {
-  std::vector<Inventory> inventories(by_rank.size());
+/// By rank. Processes share their machine's memory, so all decline with one, if that leaves any.
+std::vector<bool> find_heirs(std::span<const Holdings> by_rank, std::span<const int> node_of_rank) {
+  std::set<int> staying_nodes;
+  std::set<int> full_nodes;
+  for (std::size_t rank = 0; rank < by_rank.size(); ++rank) {
+    if (by_rank[rank].report.is_leaving) continue;
+    staying_nodes.insert(node_of_rank[rank]);
+    if (by_rank[rank].has_no_room) full_nodes.insert(node_of_rank[rank]);
+  }
+  if (full_nodes == staying_nodes) full_nodes.clear();
   std::vector<bool> is_heir(by_rank.size());
   for (std::size_t rank = 0; rank < by_rank.size(); ++rank) {
-    const auto held =
-        std::ranges::find(by_rank[rank].inventories, estate.lineage, &Inventory::lineage);
-    if (held == by_rank[rank].inventories.end()) continue;
-    inventories[rank] = *held;
-    is_heir[rank] = !by_rank[rank].is_leaving;
-    estate.setup = held->setup;
+    is_heir[rank] = !by_rank[rank].report.is_leaving && !by_rank[rank].has_no_room &&
+                    !full_nodes.contains(node_of_rank[rank]);
   }
-  // A newcomer can't tell which of its Checkpoints any but the job's first will be.
-  estate.goes_to_newcomers = static_cast<std::uint32_t>(estate.lineage) == 1 &&
-                             std::count(is_heir.begin(), is_heir.end(), true) == 0;
-  if (estate.goes_to_newcomers) {
-    std::set<Claim> claims;
-    for (std::size_t rank = 0; rank < by_rank.size(); ++rank) {
-      is_heir[rank] = !by_rank[rank].is_leaving && by_rank[rank].is_new;
-      claims.insert(inventories[rank].claims.begin(), inventories[rank].claims.end());
+  return is_heir;
+}
+
+HandOver::Outcome judge(std::span<const Holdings> by_rank, const std::vector<bool>& is_heir,
+                        const HandOverPlan::Will& will) {
+  bool is_any_needed = false;
+  // A newcomer's program starts with the first Checkpoints, unless a veteran tells it better.
+  bool can_be_matched = will.news.used.count() <= std::ssize(will.estates);
+  std::ptrdiff_t staying = 0;
+  for (const Holdings& holdings : by_rank) {
+    if (!holdings.report.is_leaving) {
+      ++staying;
+      can_be_matched |= holdings.has_restored || !holdings.report.kept.empty();
+      continue;
     }
-    estate.claims.assign(claims.begin(), claims.end());
+    for (std::size_t index = 0; index < holdings.standings.size(); ++index) {
+      is_any_needed |=
+          holdings.standings[index].is_needed &&
+          !std::ranges::binary_search(will.news.retired, holdings.inventories[index].lineage);
+    }
   }
-  const int copies = estate.setup.copies;
-  Heirs heirs{node_of_rank, std::move(is_heir)};
-  estate.has_heirs = !heirs.empty();
+  if (staying == 0) return HandOver::Outcome::no_heir;
+  if (!is_any_needed) return HandOver::Outcome::done;
+  if (!can_be_matched) return HandOver::Outcome::no_heir;
+  // A restore for which most have no memory aborts the job.
+  const bool has_room = 2 * std::count(is_heir.begin(), is_heir.end(), true) >= staying;
+  return has_room ? HandOver::Outcome::done : HandOver::Outcome::no_room;
+}
+
+/// Fills in the estate, which has only its lineage, and returns the bequests by rank.
+std::vector<Bequest> plan_for(Estate& estate, std::span<const Holdings> by_rank,
+                              std::span<const int> node_of_rank, const std::vector<bool>& is_heir) {
+  std::vector<Inventory> inventories(by_rank.size());
+  std::set<Claim> claims;
+  std::size_t proven = 0;
+  for (Rank rank = 0; rank < std::ssize(by_rank); ++rank) {
+    const Holdings& holdings = by_rank[rank];
+    const auto held = std::ranges::find(holdings.inventories, estate.lineage, &Inventory::lineage);
+    if (held == holdings.inventories.end()) continue;
+    inventories[rank] = *held;
+    claims.insert(held->claims.begin(), held->claims.end());
+    const Holdings::Standing& standing = holdings.standings[held - holdings.inventories.begin()];
+    estate.terms = standing.terms;
+    if (standing.may_claim && proven++ == 0) estate.claimer = rank;
+  }
+  estate.claims.assign(claims.begin(), claims.end());
+  if (proven == by_rank.size() || claims.empty()) estate.claimer = nobody;
+  const int copies = estate.terms.copies;
+  Heirs heirs{node_of_rank, is_heir};
   estate.confirmed_phases = most_confirmed(inventories);
   estate.first_state = latest_first_state(inventories);
   const Censuses censuses = take_census(inventories);
@@ -66,6 +103,7 @@ std::vector<Bequest> plan_for(Estate& estate, std::span<const Holdings> by_rank,
   RepairPlan of_sequel = &latest != commit ? plan_repair(latest, heirs, copies) : RepairPlan{};
   for (std::size_t rank = 0; rank < bequests.size(); ++rank) {
     Bequest& bequest = bequests[rank];
+    bequest.is_heir = is_heir[rank];
     bequest.repair = std::move(repair.by_rank[rank]);
     if (&latest != commit) bequest.repair_of_sequel = std::move(of_sequel.by_rank[rank]);
   }
@@ -77,19 +115,24 @@ std::vector<Bequest> plan_for(Estate& estate, std::span<const Holdings> by_rank,
 
 HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, std::span<const int> node_of_rank) {
   std::set<std::uint64_t> lineages;
+  std::vector<StoreReport> reports;
   for (const Holdings& holdings : by_rank) {
-    if (!holdings.is_leaving) continue;
+    reports.push_back(holdings.report);
     for (const Inventory& inventory : holdings.inventories) lineages.insert(inventory.lineage);
   }
   HandOverPlan plan;
+  plan.will.news = merge_reports(reports);
+  for (const std::uint64_t lineage : plan.will.news.retired) lineages.erase(lineage);
   plan.by_rank.resize(by_rank.size());
+  const std::vector<bool> is_heir = find_heirs(by_rank, node_of_rank);
   for (const std::uint64_t lineage : lineages) {
-    Estate& estate = plan.estates.emplace_back(Estate{.lineage = lineage});
-    std::vector<Bequest> bequests = plan_for(estate, by_rank, node_of_rank);
+    Estate& estate = plan.will.estates.emplace_back(Estate{.lineage = lineage});
+    std::vector<Bequest> bequests = plan_for(estate, by_rank, node_of_rank, is_heir);
     for (std::size_t rank = 0; rank < by_rank.size(); ++rank) {
       plan.by_rank[rank].push_back(std::move(bequests[rank]));
     }
   }
+  plan.will.outcome = judge(by_rank, is_heir, plan.will);
   return plan;
 }
 

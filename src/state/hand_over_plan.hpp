@@ -1,39 +1,67 @@
-// Who gives which shards to whom before some processes leave. The commit that a restore would
-// choose gets all its copies among those that stay, so a loss that follows costs no more than ever.
-// Rank 0 decides, from what every process says that it holds.
+// Who gives which shards to whom before some processes leave, or after some have come. The commit
+// that a restore would choose gets all its copies among those that stay, so a loss that follows
+// costs no more than ever. Rank 0 decides, from what every process says that it holds.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string>
 #include <tuple>
 #include <vector>
 
+#include "state/hand_over.hpp"
+#include "state/identity.hpp"
 #include "state/repair_plan.hpp"
 #include "state/store.hpp"
 
 namespace relay::state {
 
-struct Holdings {
-  bool is_leaving = false;
-  /// It has been in no restore.
-  bool is_new = false;
-  /// One for each of its Stores.
-  std::vector<Inventory> inventories = {};
+/// What an heir must know of a Store that its program has yet to restore.
+struct StoreTerms {
+  std::int64_t place = 0;
+  int copies = 0;
+  bool may_start_afresh = false;
+  bool has_run_to_the_end = false;
+  std::string directory = {};
 
   static auto fields(auto& self) {
-    return std::tie(self.is_leaving, self.is_new, self.inventories);
+    return std::tie(self.place, self.copies, self.may_start_afresh, self.has_run_to_the_end,
+                    self.directory);
+  }
+};
+
+struct Holdings {
+  struct Standing {
+    StoreTerms terms;
+    /// It would be an error to lose the Store.
+    bool is_needed = false;
+    /// This process has proved its directory.
+    bool may_claim = false;
+
+    static auto fields(auto& self) { return std::tie(self.terms, self.is_needed, self.may_claim); }
+  };
+
+  StoreReport report;
+  bool has_no_room = false;
+  bool has_restored = false;
+  /// Both have one for each of its Stores.
+  std::vector<Inventory> inventories = {};
+  std::vector<Standing> standings = {};
+
+  static auto fields(auto& self) {
+    return std::tie(self.report, self.has_no_room, self.has_restored, self.inventories,
+                    self.standings);
   }
 };
 
 /// What all are told about one Store.
 struct Estate {
   std::uint64_t lineage = 0;
-  bool has_heirs = false;
-  /// Nobody stays that has the Store, so the new processes keep it for their first restore.
-  bool goes_to_newcomers = false;
-  /// For those.
-  Setup setup = {};
+  StoreTerms terms = {};
+  /// Unless it is nobody, it renames the directory's claim, by which newcomers prove theirs.
+  Rank claimer = nobody;
+  Claim fresh_claim = no_claim;
   std::vector<Claim> claims = {};
   /// The most that anyone knows, since the leavers may be the only ones.
   std::optional<std::uint64_t> confirmed_phases = {};
@@ -45,7 +73,7 @@ struct Estate {
   Manifest sequel = {};
 
   static auto fields(auto& self) {
-    return std::tie(self.lineage, self.has_heirs, self.goes_to_newcomers, self.setup, self.claims,
+    return std::tie(self.lineage, self.terms, self.claimer, self.fresh_claim, self.claims,
                     self.confirmed_phases, self.first_state, self.manifest, self.is_confirmed,
                     self.sequel);
   }
@@ -58,6 +86,7 @@ struct Bequest {
     std::int64_t heir = 0;
   };
 
+  bool is_heir = false;
   RepairOrders repair = {};
   RepairOrders repair_of_sequel = {};
   /// The shards of salvaged parts.
@@ -66,17 +95,27 @@ struct Bequest {
   std::vector<Salvage> salvaged = {};
 
   static auto fields(auto& self) {
-    return std::tie(self.repair, self.repair_of_sequel, self.to_send, self.salvaged);
+    return std::tie(self.is_heir, self.repair, self.repair_of_sequel, self.to_send, self.salvaged);
   }
 };
 
 struct HandOverPlan {
-  /// One for each Store that a leaver has.
-  std::vector<Estate> estates;
+  /// What all are told.
+  struct Will {
+    HandOver::Outcome outcome = HandOver::Outcome::done;
+    StoreNews news = {};
+    /// One for each Store that the job may restore again.
+    std::vector<Estate> estates = {};
+
+    static auto fields(auto& self) { return std::tie(self.outcome, self.news, self.estates); }
+  };
+
+  Will will;
   /// Each has one for each estate.
   std::vector<std::vector<Bequest>> by_rank;
 };
 
+/// The caller draws the fresh claims.
 HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, std::span<const int> node_of_rank);
 
 }  // namespace relay::state

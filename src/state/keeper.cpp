@@ -29,16 +29,16 @@ Keeper::Keeper(const std::shared_ptr<Store>& store, Updates& updates, detail::Ke
   times_.note("connecting");
   enter_into(job_.custody(), store);
   updates.has_had_state_ = true;
-  // Any other process can't know what was committed before it came.
-  if (!store->confirmed_phases && job_.first_generation() == 0) store->confirmed_phases = 0;
 }
 
 Keeper::~Keeper() {
   salvage_unresumed();
+  if (store_->keeper == this) store_->keeper = nullptr;
 }
 
 void Keeper::restore() {
-  Restorer restorer{job_, *store_, exchange_, *contents_, *disk_, *committer_, times_};
+  store_->keeper = this;
+  Restorer restorer{job_, store_, exchange_, *contents_, *disk_, *committer_, times_};
   job_.show_life_during([&] { restorer.run(); });
 }
 

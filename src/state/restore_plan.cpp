@@ -278,7 +278,6 @@ RestorePlan plan_restore(std::span<const Inventory> by_rank,
   plan.choice.next_serial =
       1 + std::max(censuses.empty() ? 0 : censuses.begin()->first, serial_on_disk);
   plan.choice.first_state = latest_first_state(by_rank);
-  plan.choice.lineage = std::ranges::max_element(by_rank, {}, &Inventory::lineage)->lineage;
   const std::optional<std::uint64_t> confirmed = most_confirmed(by_rank);
 
   const Census* const newest = newest_whole(censuses, confirmed);
@@ -299,7 +298,9 @@ RestorePlan plan_restore(std::span<const Inventory> by_rank,
   plan.choice.goes_back = confirmed ? plan.choice.manifest.phases < *confirmed : !directory;
   if (job.options.may_start_afresh) return plan;
   if (!confirmed && !directory) {
-    report_gone("all the processes that knew of it, or knew that there was none, have been lost");
+    report_gone(
+        "all the processes that knew which commit is of this Checkpoints, or knew that there was "
+        "none, have been lost");
   }
   if (plan.choice.manifest.phases < confirmed) {
     report_gone(

@@ -17,8 +17,8 @@ namespace relay::state {
 
 enum class Source : std::uint8_t {
   nothing,
-  /// Of a first state that is not whole. The program has made its containers again, but a value may
-  /// have outlived the attempt, and be as a phase left it.
+  /// Of a first state that is not whole. The program must have filled its containers alike, but a
+  /// value may have outlived the attempt, and be as a phase left it.
   first_values,
   memory,
   disk,
@@ -53,8 +53,6 @@ struct RestorePlan {
     std::uint64_t next_serial = 0;
     /// Passed on, since the processes that saw it may all be replaced.
     Manifest first_state = {};
-    /// 0 if no process has one yet.
-    std::uint64_t lineage = 0;
     /// Committed phases are gone, and the program may start afresh.
     bool goes_back = false;
     /// Of a commit from memory: the directory has its phases, so it need not be written again.
@@ -68,8 +66,8 @@ struct RestorePlan {
 
     static auto fields(auto& self) {
       return std::tie(self.source, self.manifest, self.sequel, self.attempts, self.owners,
-                      self.entries, self.writer, self.next_serial, self.first_state, self.lineage,
-                      self.goes_back, self.is_written, self.keeps_commit, self.commits_attempts,
+                      self.entries, self.writer, self.next_serial, self.first_state, self.goes_back,
+                      self.is_written, self.keeps_commit, self.commits_attempts,
                       self.must_weigh_again);
     }
   };

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "job/custody.hpp"
-#include "os/text.hpp"
+#include "state/identity.hpp"
 #include "state/known_manifests.hpp"
 #include "state/owners.hpp"
 #include "state/placement.hpp"
@@ -29,29 +29,52 @@ bool have_added_much(std::span<const Attempt> attempts, std::size_t first_few) {
   return added > all / 50;
 }
 
-void take_up_inheritance(Custody& custody, Store& store) {
-  const std::shared_ptr<Store> inherited = std::exchange(custody.inherited, nullptr);
-  if (!inherited) return;
-  inherited->options = std::move(store.options);
-  inherited->weight = store.weight;
-  inherited->restores = store.restores;
-  store = std::move(*inherited);
-}
+/// What each process says first in a restore.
+struct Testimony {
+  Identity identity;
+  Setup setup;
+  StoreReport report;
 
-void require_witness(std::span<const Inventory> by_rank, const Directory& directory) {
-  if (!std::ranges::all_of(by_rank, &Inventory::is_disk_unproven)) return;
-  throw Error(concat("only new hosts are left, which can't tell whether ",
-                     directory.path().string(),
-                     " has the job's last commit. Check that it is the shared directory, and "
-                     "start a new job, which will go on from it"));
+  static auto fields(auto& self) { return std::tie(self.identity, self.setup, self.report); }
+};
+
+/// The identity and the setup are those of the witness.
+struct Agreement {
+  Rank witness = 0;
+  Identity identity = {};
+  Setup setup = {};
+  StoreNews news = {};
+
+  static auto fields(auto& self) {
+    return std::tie(self.witness, self.identity, self.setup, self.news);
+  }
+};
+
+Agreement weigh(std::span<const Bytes> testimonies) {
+  std::vector<Identity> identities;
+  std::vector<Setup> setups;
+  std::vector<StoreReport> reports;
+  for (const Bytes& bytes : testimonies) {
+    auto testimony = decode<Testimony>(bytes);
+    identities.push_back(testimony.identity);
+    setups.push_back(testimony.setup);
+    reports.push_back(std::move(testimony.report));
+  }
+  const Rank witness = choose_witness(identities, reports);
+  Identity identity = identities[witness];
+  // At random, since a Checkpoints may meet those of another job.
+  if (identity.lineage == 0) identity.lineage = draw_claim(/*run_key=*/0);
+  return {witness, identity, setups[witness], merge_reports(reports)};
 }
 
 }  // namespace
 
-Keeper::Restorer::Restorer(Job& job, Store& store, Exchange& exchange, Contents& contents,
-                           DiskWriter& disk, Committer& committer, StepTimes& times)
+Keeper::Restorer::Restorer(Job& job, const std::shared_ptr<Store>& store, Exchange& exchange,
+                           Contents& contents, DiskWriter& disk, Committer& committer,
+                           StepTimes& times)
     : job_(job),
-      store_(store),
+      shared_store_(store),
+      store_(*store),
       exchange_(exchange),
       contents_(contents),
       updates_(contents.updates()),
@@ -62,24 +85,56 @@ Keeper::Restorer::Restorer(Job& job, Store& store, Exchange& exchange, Contents&
 
 void Keeper::Restorer::run() {
   times_.resume();
-  if (!store_.untold_error) take_up_inheritance(job_.custody(), store_);
   contents_.count_restore();
   if (store_.untold_error) std::rethrow_exception(store_.untold_error);
   contents_.list_parts();
+  agree_on_store();
   for (const auto& [serial, held] : store_.commits) contents_.require_same_order(held.names);
   if (restore_once()) restore_once();
   updates_.are_owners_settled_ = true;
+  store_.is_latecomer = false;
+  job_.custody().has_restored = true;
   times_.report(job_, "the restore");
 }
 
+void Keeper::Restorer::drop_out_on_error(const std::function<void()>& step) {
+  try {
+    step();
+  } catch (const Error& error) {
+    if (store_.is_latecomer || !job_.custody().has_restored) job_.drop_out_if_new(error.what());
+    throw;
+  }
+}
+
+Setup Keeper::Restorer::own_setup() const {
+  return {contents_.types().label(), contents_.digest_of_places(), store_.options.copies,
+          static_cast<std::uint16_t>(directory_.has_value()),
+          static_cast<std::uint16_t>(store_.options.may_start_afresh)};
+}
+
+void Keeper::Restorer::agree_on_store() {
+  Custody& custody = job_.custody();
+  const int first_generation = job_.first_generation();
+  const std::int64_t made = checkpoints_made();
+  const Testimony own{identify(custody, store_, first_generation, made), own_setup(),
+                      report_stores(custody, first_generation, made)};
+  const std::vector<Bytes> all = exchange_.gather(encode(own));
+  const auto agreed =
+      decode<Agreement>(exchange_.broadcast(job_.rank() == 0 ? encode(weigh(all)) : Bytes{}));
+  // Differences among the job's first processes are for rank 0 to tell.
+  if (first_generation > 0) {
+    drop_out_on_error([&] { require_same_setup(own.setup, agreed.setup, agreed.witness); });
+  }
+  take_news(custody, agreed.news);
+  match(custody, shared_store_, agreed.identity);
+}
+
 Inventory Keeper::Restorer::own_inventory() {
-  const Setup setup{contents_.types().label(), contents_.digest_of_places(), store_.options.copies,
-                    static_cast<std::uint16_t>(directory_.has_value()),
-                    static_cast<std::uint16_t>(store_.options.may_start_afresh)};
-  Inventory own = take_inventory(store_, setup);
+  Inventory own = take_inventory(store_, own_setup());
+  own.first_generation = job_.first_generation();
+  if (directory_) drop_out_on_error([&] { disk_.describe_directory(own); });
   own.knows_all_claims = own.commits.empty() && job_.first_generation() == 0;
   if (own.knows_all_claims) own.all_claims = job_.claims_heard();
-  own.is_disk_unproven = job_.custody().is_host_new && job_.custody().lineages == 0;
   own.needs_same_owners = updates_.are_owners_settled_;
   for (const auto& [number, part] : updates_.kept_parts(/*is_scratch=*/true)) {
     own.needs_same_owners |= part->follows_map && part->entries() > 0;
@@ -97,15 +152,10 @@ std::pair<RestorePlan::Choice, RestorePlan::Orders> Keeper::Restorer::agree_on_p
   // The next epoch is a broadcast with or without a directory, so all hear of a difference there.
   if (job_.rank() == 0) {
     require_same_setup(inventories);
-    if (directory_ && !store_.options.may_start_afresh) require_witness(inventories, *directory_);
+    if (directory_) disk_.require_proof(inventories);
   }
-  try {
-    if (directory_) disk_.claim_directory(inventories);
-  } catch (const Error& error) {
-    // Its host may have an old or empty disk in place of the shared one.
-    job_.drop_out_if_new(error.what());
-    throw;
-  }
+  // Its host may have an old or empty disk in place of the shared one.
+  if (directory_) drop_out_on_error([&] { disk_.claim_directory(inventories); });
 
   Bytes choice;
   std::vector<Bytes> orders_by_rank;
@@ -113,9 +163,6 @@ std::pair<RestorePlan::Choice, RestorePlan::Orders> Keeper::Restorer::agree_on_p
     const Circumstances job{nodes_of(job_), store_.options,
                             encode_owners(*updates_.partition_map())};
     RestorePlan plan = plan_restore(inventories, directory_, job);
-    const std::uint64_t generation = job_.generation();
-    if (plan.choice.lineage == 0)
-      plan.choice.lineage = generation << 32 | (job_.custody().lineages + 1);
     // After the choice, which may be a commit whose publisher did not live to sync its name.
     if (directory_) directory_->make_durable();
     choice = encode(plan.choice);
@@ -126,11 +173,25 @@ std::pair<RestorePlan::Choice, RestorePlan::Orders> Keeper::Restorer::agree_on_p
           decode<RestorePlan::Orders>(exchange_.scatter(orders_by_rank))};
 }
 
+/// A first state that is not whole is no loss if the program has made the very same again.
+std::uint64_t Keeper::Restorer::agree_on_first_digest(const RestorePlan::Choice& choice) {
+  const bool is_made_again = choice.source == Source::first_values;
+  if (choice.source != Source::nothing && !is_made_again) return choice.manifest.first_digest;
+  std::uint64_t digest = 0;
+  for (const Bytes& bytes : exchange_.gather(encode(contents_.digest_of_entries()))) {
+    digest += decode<std::uint64_t>(bytes);
+  }
+  if (job_.rank() == 0 && is_made_again && digest != choice.manifest.first_digest &&
+      !store_.options.may_start_afresh) {
+    throw Error(
+        "the committed state is gone: every copy of some of what the first restore had saved was "
+        "lost, and the containers have other contents now. Start the job again");
+  }
+  return decode<std::uint64_t>(exchange_.broadcast(encode(digest)));
+}
+
 void Keeper::Restorer::adopt(const RestorePlan::Choice& choice) {
-  committer_.go_on_with(choice.next_serial, choice.goes_back);
-  store_.lineage = choice.lineage;
-  std::uint32_t& lineages = job_.custody().lineages;
-  lineages = std::max(lineages, static_cast<std::uint32_t>(choice.lineage));
+  committer_.go_on_with(choice.next_serial, choice.goes_back, agree_on_first_digest(choice));
   store_.first_state = choice.first_state;
   // A job that goes on from a directory makes no commit of no phases. Its values are still the
   // first ones, since a process that had loaded others would have passed those on.

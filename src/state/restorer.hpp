@@ -1,6 +1,8 @@
 // One process's steps in a restore.
 #pragma once
 
+#include <functional>
+#include <memory>
 #include <utility>
 
 #include "state/committer.hpp"
@@ -11,22 +13,28 @@ namespace relay::state {
 
 class Keeper::Restorer {
  public:
-  Restorer(Job& job, Store& store, Exchange& exchange, Contents& contents, DiskWriter& disk,
-           Committer& committer, StepTimes& times);
+  Restorer(Job& job, const std::shared_ptr<Store>& store, Exchange& exchange, Contents& contents,
+           DiskWriter& disk, Committer& committer, StepTimes& times);
 
   void run();
 
  private:
   /// Returns whether it must be done again.
   bool restore_once();
+  /// An Error in that step costs only this process, if it is new to the job or to the Store.
+  void drop_out_on_error(const std::function<void()>& step);
+  Setup own_setup() const;
+  void agree_on_store();
   Inventory own_inventory();
   std::pair<RestorePlan::Choice, RestorePlan::Orders> agree_on_plan();
   void adopt(const RestorePlan::Choice& choice);
+  std::uint64_t agree_on_first_digest(const RestorePlan::Choice& choice);
   void empty_containers(const RestorePlan::Choice& choice);
   void add_sequel(const RestorePlan::Choice& choice, Dealer& dealer);
   void commit_anew(const RestorePlan::Choice& choice, Dealer& dealer);
 
   Job& job_;
+  std::shared_ptr<Store> shared_store_;
   Store& store_;
   Exchange& exchange_;
   Contents& contents_;

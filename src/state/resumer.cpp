@@ -36,7 +36,7 @@ void Keeper::Resumer::run(const detail::Feed& feed) {
   } catch (const EpochFailed&) {
     // An operation that threw may have left a value half changed.
     if (feed.applied_by_sender != nullptr && !contents_.updates().has_met_error_) {
-      salvage(progress, *feed.applied_by_sender);
+      try_to_salvage(progress, feed.applied_by_sender);
     }
     throw;
   }
@@ -136,6 +136,19 @@ void Keeper::Resumer::require_same_updates(std::uint64_t skipped_digest) {
   }
 }
 
+/// Without tallies, this attempt has applied nothing.
+void Keeper::Resumer::try_to_salvage(const Progress& progress,
+                                     const std::vector<detail::Tally>* applied_by_sender) noexcept {
+  try {
+    const std::vector<detail::Tally> none(applied_by_sender == nullptr ? job_.size() : 0);
+    job_.show_life_during(
+        [&] { salvage(progress, applied_by_sender != nullptr ? *applied_by_sender : none); });
+  } catch (const std::exception&) {
+    // There is no room. This part's share of the phase is done again, as that of the lost is.
+    store_.spares.clear();
+  }
+}
+
 /// The commit stays as it is. So a restore gets this part either as it is now, with its receipts,
 /// or as it was, without them.
 void Keeper::Resumer::salvage(Progress progress, std::span<const detail::Tally> applied_by_sender) {
@@ -172,11 +185,7 @@ void Keeper::Resumer::salvage_unresumed() noexcept {
   if (!committer_.take_unresumed()) return;
   if (committer_.last() == nullptr || !contents_.is_of_last_restore()) return;
   const Progress& earlier = earlier_attempts().back().progress;
-  try {
-    salvage({earlier.container, earlier.slices}, std::vector<detail::Tally>(job_.size()));
-  } catch (const std::exception&) {
-    store_.untold_error = std::current_exception();
-  }
+  try_to_salvage({earlier.container, earlier.slices}, nullptr);
 }
 
 }  // namespace relay::state

@@ -35,6 +35,8 @@ class Keeper::Resumer {
   std::uint64_t run_rounds(const detail::Feed& feed, Progress& progress);
   void note_round(Progress& progress, std::span<const detail::Tally> applied_by_sender);
   void require_same_updates(std::uint64_t skipped_digest);
+  void try_to_salvage(const Progress& progress,
+                      const std::vector<detail::Tally>* applied_by_sender) noexcept;
   void salvage(Progress progress, std::span<const detail::Tally> applied_by_sender);
 
   Job& job_;

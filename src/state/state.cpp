@@ -4,6 +4,7 @@
 #include <exception>
 #include <new>
 
+#include "job/checkpoint_numbers.hpp"
 #include "job/recovery_tracker.hpp"
 #include "os/text.hpp"
 #include "state/failing.hpp"
@@ -23,6 +24,7 @@ Checkpoints::Checkpoints(CheckpointOptions options) : store_(std::make_shared<st
     options.directory = absolute;
   }
   store_->options = std::move(options);
+  store_->number = state::number_new_checkpoints();
   RecoveryTracker::count_checkpoints(1);
 }
 

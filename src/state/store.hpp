@@ -21,6 +21,8 @@ namespace relay::state {
 
 using detail::Bytes;
 
+class Keeper;
+
 /// A process saves each container as this many shards, whose copies go to as many processes. So a
 /// commit uses all of a node's gateways, and many serve a loss.
 constexpr std::size_t shards_per_part = 16;
@@ -86,10 +88,12 @@ struct Manifest {
   /// A restore that keeps a commit adds a sequel, which has that one's serial here. A sequel has
   /// the ranks, the owners, the attempts and the receipts of the new job, and no other shards.
   std::uint64_t sequel_of = 0;
+  /// Of what the containers held in the first state. It is not written to disk.
+  std::uint64_t first_digest = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.serial, self.phases, self.ranks, self.containers, self.label, self.values,
-                    self.attempts, self.owners, self.sequel_of);
+                    self.attempts, self.owners, self.sequel_of, self.first_digest);
   }
 
   bool is_sequel() const { return sequel_of != 0; }
@@ -178,6 +182,17 @@ struct SavedTable {
   std::uint64_t slot_order = 0;
 };
 
+/// Why a process takes the directory that it sees for the job's. The best reason comes last.
+enum class DirectoryProof : std::uint8_t {
+  none,
+  /// As in a new job: its host was there at the start, or the job has committed nothing there.
+  presumed,
+  /// The directory has a claim that was drawn after this process was admitted.
+  fresh_claim,
+  /// It has been through a restore's claim.
+  proven
+};
+
 struct Store {
   /// The commit of that manifest. It is added, with nothing in it, if this process had none of it.
   HeldCommit& hold(const Manifest& manifest) {
@@ -188,16 +203,23 @@ struct Store {
   CheckpointOptions options;
   std::uint16_t weight = Checkpoints::default_weight;
   /// The same in every process, and never that of another Store of the job. 0 before a restore.
-  /// Its lower half counts the Stores of the job, from 1.
   std::uint64_t lineage = 0;
+  /// Of its Checkpoints in this process, or 0 while it is only inherited.
+  std::int64_t number = 0;
+  /// See UsedPlaces.
+  std::int64_t place = 0;
+  /// The job had it before this process did, which has yet to get through a restore of it.
+  bool is_latecomer = false;
+  DirectoryProof directory_proof = DirectoryProof::none;
+  /// Of the last restore, while its State exists.
+  Keeper* keeper = nullptr;
   /// State::run() has committed its last phase, so it is no error if all leave.
   bool has_run_to_the_end = false;
   /// By serial. One whose epoch failed is kept too, since it may have been done for a lost process.
   std::map<std::uint64_t, HeldCommit> commits;
   /// Kept until the directory has a newer commit.
   DealtShards dealt;
-  /// No restore may go back to fewer phases. Empty in a process that was not in the job from its
-  /// start, until it has seen a commit done.
+  /// No restore may go back to fewer phases. Empty in a newcomer that has not been told.
   std::optional<std::uint64_t> confirmed_phases;
   /// Of the last commit of no phases, or of the state that the job had before it read a directory.
   /// A fresh start takes its values, when the commit is long gone.

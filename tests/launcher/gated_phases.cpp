@@ -7,6 +7,7 @@
 //   making     It begins a slice of that phase, after a round of it is done.
 //   failed     That generation has failed, and the process has not regrouped.
 //   restoring  It is about to restore in that generation.
+// One that finds a file leave-LAUNCH_RANK after a restore leaves at once.
 #include <fmt/format.h>
 
 #include <chrono>
@@ -79,6 +80,10 @@ class Program {
     relay::State state{checkpoints_, updates};
     if (state.restore() == Status::failed) return Status::failed;
     if (job_.rank() == 0) fmt::print("restored {} with {}\n", state.phase(), job_.size());
+    if (std::filesystem::exists(gates_ / fmt::format("leave-{}", launch_rank_))) {
+      job_.leave();
+      return Status::done;
+    }
 
     while (state.phase() < phases_) {
       const auto make = [&, phase = state.phase()](std::uint64_t slice, auto update) {

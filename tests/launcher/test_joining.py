@@ -12,7 +12,7 @@ from harness import RELAY, SECRET, TIME_TO_APPLY_S
 from programs import new_job, reserve_port, run, wait_until
 
 
-class Joining(GatedTest):
+class JoiningTest(GatedTest):
     def address_by(self, host):
         status = run([RELAY, "status", "--pid", self.hosts[host].pid, "--json", "--interval", 0.1,
                       "--wait", 30])
@@ -29,10 +29,12 @@ class Joining(GatedTest):
                    "its processes have applied")
         time.sleep(TIME_TO_APPLY_S)
 
-    def join(self, host, address, *flags):
-        self.follow(host, self.knock(host, address, *flags))
+    def join(self, host, address, *flags, **environment):
+        self.follow(host, self.knock(host, address, *flags, **environment))
         self.await_application(host)
 
+
+class Joining(JoiningTest):
     def test_two_hosts_are_added_at_the_next_commit(self):
         self.start_job(2)
         self.join(2, self.address_by(1))
@@ -157,6 +159,16 @@ class Joining(GatedTest):
 
     def test_and_goes_on_in_their_directory(self):
         self.leave_all_to_the_newcomer("--checkpoint-dir", self.folder / "shared")
+
+    def test_one_that_leaves_just_after_the_restore_hands_over_its_half_of_the_phase(self):
+        self.start_job(4)
+        for rank in [2, 3]:
+            (self.folder / f"leave-{rank}").touch()
+        self.send(signal.SIGTERM, [3])
+        self.await_failure()
+        self.release()
+        self.assert_ends(4)
+        self.assert_nothing_was_redone()
 
     def test_strangers_are_told_why_not(self):
         self.start_job(2)

@@ -24,11 +24,18 @@ class NoMemory(GatedTest):
         told = [line for _, line in self.said if line.startswith("failed")]
         self.assertEqual(sum("too little memory" in line for line in told), 6, self.log)
 
-    def test_the_job_is_aborted_if_its_commit_would_be_lost(self):
+    def test_it_is_lost_as_if_killed_even_without_copies(self):
         self.starve([3], 3, "--copies", 0)
-        self.assert_all_are_told()
+        self.assertNotIn(0, self.finish().values())
+        told = [line for _, line in self.said if line.startswith("failed")]
+        self.assertEqual(sum("the committed state is gone" in line for line in told), 5, self.log)
+        self.assertIn("ran out of memory", self.log)
 
-    def test_and_if_it_would_not_regroup(self):
+    def test_half_of_the_job_may_be_lost(self):
+        self.starve([2, 3], 2)
+        self.assert_ends(2, failing=[1])
+
+    def test_the_job_is_aborted_if_it_would_not_regroup(self):
         self.starve([3], 3, "--max-regroups", 0)
         self.assert_all_are_told()
 

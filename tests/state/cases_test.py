@@ -305,8 +305,12 @@ class Strangers(CaseTest):
 
 
 class Restores(CaseTest):
+    def test_newcomers_alone_go_on_from_what_they_got_at_their_admission(self):
+        lines = lines_of(2, "replace-everyone", 2, flags=["--restart"])
+        self.assertEqual(lines, ["phase 3", "phase 4"])
+
     def test_newcomers_alone_are_told_that_the_state_is_gone(self):
-        lines = lines_of(2, "replace-everyone", flags=["--restart"])
+        lines = lines_of(2, "replace-everyone", 0, flags=["--restart"])
         self.assert_all_fail(lines, 2, "aborted: .*the committed state is gone")
 
     def test_nothing_is_gone_after_losses_before_the_first_state(self):

@@ -231,8 +231,34 @@ class NoRoom(EventTest):
         result = self.run_job(6, 6, 2, "starve committed 1 5", "leave committed 1 0 1 2 3 4",
                               ENTRIES=str(16 << 20))
         self.assertEqual(result.stdout.count("without handing over"), 5, result)
-        self.assertEqual(result.stdout.count("too little memory"), 6, result)
+        self.assertEqual(result.stdout.count("too little memory"), 5, result)
+        self.assertIn("threw: std::bad_alloc", result.stdout)
         self.assertNotEqual(result.returncode, 0)
+
+    def test_an_heir_without_room_declines_and_the_others_take_over(self):
+        result = self.run_job(6, 6, 2, "starve committed 1 5", "leave committed 1 0 1 2",
+                              ENTRIES=str(16 << 20))
+        self.assertIn("declines its share", result.stderr)
+        self.assertEqual(result.stdout.splitlines().count("left"), 3, result)
+        self.assertRegex(result.stdout, "restored 1\n(.|\n)*ended with", result)
+        self.assertNotIn("wrong", result.stdout)
+
+    def test_a_phase_that_there_is_no_room_to_salvage_is_done_again(self):
+        result = self.run_job(4, 4, 2, "kill making 0 3", "starve restored 0 0 1 2",
+                              "relieve failed 0 0 1 2", ENTRIES=str(32 << 20))
+        self.assert_ends(result, 3, restored=[0])
+
+    def test_a_process_without_descriptors_for_its_conveyors_is_only_lost(self):
+        result = self.run_job(5, 5, 2, "kill committed 1 4", "exhaust attempt 1 2")
+        self.assertIn("ran out of descriptors", result.stderr)
+        self.assertRegex(result.stdout, "restored 1\n(.|\n)*ended with 3", result)
+        self.assertNotIn("wrong", result.stdout)
+
+    def test_so_is_one_that_has_none_for_its_file(self):
+        result = self.run_job(4, 4, 2, "exhaust committed 1 2", DIRECTORY=temporary_folder(self))
+        self.assertIn("ran out of descriptors", result.stderr)
+        self.assertRegex(result.stdout, "restored 1\n(.|\n)*ended with 3", result)
+        self.assertNotIn("wrong", result.stdout)
 
 
 class CountOfRegroups(EventTest):

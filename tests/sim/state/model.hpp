@@ -57,6 +57,7 @@ class Process {
   int first_generation = 0;
   std::vector<std::uint64_t> claims_heard;
   state::Custody custody;
+  std::int64_t checkpoints_made = 0;
   /// It will leave after its next commit, restore or failure.
   bool has_notice = false;
   bool asks_for_hand_over = false;
@@ -82,6 +83,7 @@ class Generation {
   std::size_t serial = 0;
   /// If there are any, it begins with a hand-over.
   std::size_t leavers = 0;
+  bool begins_with_catch_up = false;
   /// By rank.
   std::vector<Process*> members;
   std::vector<int> nodes;

@@ -13,15 +13,32 @@ Rank Generation::rank_of(const Process& process) const {
   return static_cast<Rank>(std::ranges::find(members, &process) - members.begin());
 }
 
+std::int64_t state::number_new_checkpoints() {
+  return ++World::current->running()->checkpoints_made;
+}
+
+std::int64_t state::checkpoints_made() {
+  return World::current->running()->checkpoints_made;
+}
+
+/// A process is in one job only.
+void state::note_checkpoints_used(std::int64_t /*number*/) {}
+std::int64_t state::last_checkpoints_used() {
+  return 0;
+}
+
 Job::Job(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation)
     : process_(std::move(process)), generation_(std::move(generation)) {}
 
 Job Job::enter(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation) {
   Job job{std::move(process), std::move(generation)};
-  if (job.generation_->leavers > 0 && !job.process_->asks_for_hand_over) {
+  const Generation& entered = *job.generation_;
+  job.custody().awaits_catch_up = entered.begins_with_catch_up;
+  if ((entered.leavers > 0 || entered.begins_with_catch_up) && !job.process_->asks_for_hand_over) {
     const sim::InLibrary in_library{true};
     job.generation_->records[job.rank()].has_seen_hand_over =
-        state::take_part_in_hand_over(job, job.custody());
+        state::take_part_in_hand_over(job, job.custody(), /*is_leaving=*/false).outcome !=
+        state::HandOver::Outcome::interrupted;
   }
   return job;
 }
@@ -50,6 +67,15 @@ void Job::abort_for_memory(const std::string& message) {
 
 void Job::abort_for_descriptors(const std::string& message) {
   abort(message);
+}
+
+/// It waits as abort() does.
+void Job::interrupt(const std::string& /*message*/) {
+  const sim::InLibrary in_library{false};
+  process_->has_untold_error = false;
+  World::current->halt(*generation_);
+  World::current->step();
+  while (!failure()) World::current->wait();
 }
 
 Rank Job::rank() const {

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "state/hand_over.hpp"
-#include "state/store.hpp"
 
 namespace relay::sim {
 namespace {
@@ -13,15 +12,6 @@ namespace {
 /// Long enough for the others to regroup, restore and commit.
 constexpr int longest_pause = 8000;
 constexpr Turn turns_in_hang = 10 * longest_pause;
-
-bool may_inherit(const Process& process) {
-  const auto has_been_restored = [](const std::weak_ptr<state::Store>& known) {
-    const auto store = known.lock();
-    return store && store->lineage != 0;
-  };
-  return !process.asks_for_hand_over &&
-         std::ranges::any_of(process.custody.stores, has_been_restored);
-}
 
 }  // namespace
 
@@ -121,18 +111,16 @@ void World::form_generation(const std::vector<Process*>& members, const Generati
     if (member->generation) generation->previous_ranks.back() = before->rank_of(*member);
     generation->records.push_back({.process = member->id, .node = fmt::to_string(member->node)});
     if (!member->generation) member->first_generation = generation->number;
+    generation->begins_with_catch_up |=
+        before != nullptr && (!member->generation || member->custody.awaits_catch_up);
+    generation->records.back().is_heir =
+        !member->asks_for_hand_over && !member->custody.has_no_room;
     generation->leavers += member->asks_for_hand_over ? 1 : 0;
     member->generation = generation;
     member->is_regrouping = false;
     member->conveyors_made = 0;
     if (member->is_lost()) halt(*generation);
     names.push_back(fmt::format("p{}@{}", member->id, member->node));
-  }
-  const bool are_all_new =
-      std::ranges::none_of(members, [](const Process* member) { return may_inherit(*member); });
-  for (std::size_t rank = 0; rank < members.size() && generation->leavers > 0; ++rank) {
-    generation->records[rank].is_heir =
-        are_all_new ? !members[rank]->asks_for_hand_over : may_inherit(*members[rank]);
   }
   trace("generation {} is {}", generation->serial, fmt::join(names, " "));
 }
@@ -230,7 +218,9 @@ bool World::refuses_allocation() {
   if (++allocations_ != scenario_.refused_allocation) return false;
   const InLibrary in_library{false};
   trace("p{} is refused an allocation", running_->id);
-  running_->has_untold_error = true;
+  // Once it has been told of a failure it only salvages, which it may give up.
+  const Generation& own = *running_->generation;
+  running_->has_untold_error = !own.failure || now_ < own.told_at[own.rank_of(*running_)];
   const auto is_another = [&](const Process* member) {
     return member != running_.get() && member->is_running() && !member->is_lost();
   };

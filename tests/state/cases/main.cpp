@@ -38,15 +38,17 @@ void kill_in(const relay::Job& job, int generation, relay::Rank rank) {
   if (job.generation() == generation && job.rank() == rank) std::raise(SIGKILL);
 }
 
-/// Both processes are replaced in turn, and the first replacement fails before it has a State.
-int replace_everyone(const Arguments& /*arguments*/) {
-  relay::Checkpoints checkpoints;
+/// Argument: COPIES. Both processes are replaced in turn, the second before the first replacement
+/// has a State.
+int replace_everyone(const Arguments& arguments) {
+  relay::Checkpoints checkpoints{{.copies = std::stoi(arguments.at(0))}};
   return recover([&](relay::Job& job) {
     relay::Updates updates{job};
     relay::Array<int> counts{updates, 10};
     kill_in(job, 1, 0);
     if (updates.finish() == Status::failed) return Status::failed;
     return relay::State{checkpoints, updates}.run(5, [&](std::uint64_t phase) {
+      if (job.generation() > 0) say(job, fmt::format("phase {}", phase));
       if (phase == 3) kill_in(job, 0, 1);
     });
   });

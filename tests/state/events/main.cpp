@@ -4,7 +4,9 @@
 //   WHAT  kill, leave, or starve, after which large allocations are refused.
 //         `doom` is a kill that strikes replacements too, and `damage` spoils the directory's
 //         files whose names begin with DAMAGED. After `fill`, no file can grow in that restore.
-//   WHEN  committed  That many phases have just been committed.
+//         `relieve` undoes a starve. After `exhaust`, no descriptor can be opened.
+//   WHEN  attempt    The attempt in the generation of that number begins.
+//         committed  That many phases have just been committed.
 //         making     In the middle of that phase, or when it fails if that comes first.
 //         slice      At a slice of that number or a higher one, in any phase.
 //         failed     That phase has failed, and the process has not regrouped.
@@ -68,12 +70,22 @@ void starve() {
   ::setrlimit(RLIMIT_AS, &limit);
 }
 
+void set_limit(decltype(RLIMIT_AS) resource, rlim_t most) {
+  rlimit limit{};
+  ::getrlimit(resource, &limit);
+  limit.rlim_cur = std::min(most, limit.rlim_max);
+  ::setrlimit(resource, &limit);
+}
+
 void limit_files(rlim_t bytes) {
   static_cast<void>(std::signal(SIGXFSZ, SIG_IGN));
-  rlimit limit{};
-  ::getrlimit(RLIMIT_FSIZE, &limit);
-  limit.rlim_cur = std::min(bytes, limit.rlim_max);
-  ::setrlimit(RLIMIT_FSIZE, &limit);
+  set_limit(RLIMIT_FSIZE, bytes);
+}
+
+void exhaust_descriptors() {
+  set_limit(RLIMIT_NOFILE, 256);
+  while (::dup(STDOUT_FILENO) >= 0) {
+  }
 }
 
 void damage_files() {
@@ -129,6 +141,8 @@ class Program {
       if (event.what == "damage") damage_files();
       if (event.what == "fill") limit_files(0);
       if (event.what == "starve") starve();
+      if (event.what == "relieve") set_limit(RLIMIT_AS, RLIM_INFINITY);
+      if (event.what == "exhaust") exhaust_descriptors();
       is_leaving_ |= event.what == "leave";
     }
   }
@@ -149,6 +163,7 @@ class Program {
   }
 
   Status attempt() {
+    pass("attempt", job_.generation());
     relay::Updates updates{job_};
     relay::Array<std::uint64_t> table{updates, entries_};
     is_restoring_ = true;

@@ -9,6 +9,7 @@
 #include <functional>
 #include <memory>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "relay/updates/detail/array_shards.hpp"
@@ -16,6 +17,7 @@
 #include "relay/updates/detail/encoding.hpp"
 #include "relay/updates/detail/map_shards.hpp"
 #include "relay/updates/detail/stored_type.hpp"
+#include "relay/updates/detail/tally.hpp"
 #include "relay/updates/options.hpp"
 
 namespace relay::detail {
@@ -52,6 +54,8 @@ struct KeptPart {
   std::function<std::uint64_t()> slot_order = [] { return 0; };
   /// How many this process has.
   std::function<std::uint64_t()> entries = [] { return 0; };
+  /// The sum of a hash of each of those, with its key.
+  std::function<std::uint64_t()> digest;
   /// Places keys by that map from now on. If that changes an owner, what the part holds is void.
   std::function<void(const SharedPartitionMap& map)> follow;
   std::function<StoredType()> stored_type;
@@ -76,6 +80,18 @@ concept IsArrayPart = requires(const Part& part) {
 template <typename Part>
 using ShardsOf = std::conditional_t<IsArrayPart<Part>, ArrayShards<Part>, MapShards<Part>>;
 
+template <typename Value>
+void digest_saved(std::uint64_t& digest, const Value& value) {
+  if constexpr (Sequence<Value>) {
+    digest_word(digest, value.size());
+    for (const auto& element : value) digest_saved(digest, element);
+  } else if constexpr (has_known_fields<Value>()) {
+    digest_value(digest, value);
+  } else {
+    digest_bytes(digest, value);
+  }
+}
+
 template <typename Operation, typename Part>
 KeptPart describe_part(Part& part, const auto& chute) {
   using Shards = ShardsOf<Part>;
@@ -96,6 +112,15 @@ KeptPart describe_part(Part& part, const auto& chute) {
         Shards::release(part, shard, shards);
       };
     }
+    kept.digest = [&part] {
+      std::uint64_t sum = 0;
+      std::as_const(part).for_each([&](const auto& key, const auto&... value) {
+        std::uint64_t digest = hash_key(key);
+        (digest_saved(digest, value), ...);  // A set has none.
+        sum += hash_key(digest);
+      });
+      return sum;
+    };
     kept.deal = [&part](Reader shard, const Dealing& how) { Shards::deal(part, shard, how); };
     kept.load = [&part](Reader entries) { Shards::load(part, entries); };
     if constexpr (!IsArrayPart<Part>) {

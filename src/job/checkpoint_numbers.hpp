@@ -1,0 +1,15 @@
+// A process numbers its Checkpoints from 1, in the order in which any thread makes them.
+#pragma once
+
+#include <cstdint>
+
+namespace relay::state {
+
+std::int64_t number_new_checkpoints();
+std::int64_t checkpoints_made();
+
+void note_checkpoints_used(std::int64_t number);
+/// The highest number of those that any job has restored, or 0.
+std::int64_t last_checkpoints_used();
+
+}  // namespace relay::state

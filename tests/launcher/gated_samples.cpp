@@ -1,0 +1,116 @@
+// launcher-gated-samples GATES MODE counts three samples, each with a Checkpoints of its own, in
+// containers of the same types. The modes are:
+//   again        All three exist from the start, and each attempt begins with the first.
+//   told         The same, but an attempt begins with the sample that the veterans are at.
+//   in-turn      As that, and each Checkpoints is made when the one before has been destroyed.
+//   filled-once  As `again`, but only generation 0 fills the map before its restore.
+// Its gates are numbered 10 times the sample, which counts from 0, plus:
+//   making       the phase
+//   restoring    the generation
+//   counted      nothing. A process that finds a file "leave-LAUNCH_RANK" then leaves.
+#include <fmt/format.h>
+
+#include <array>
+#include <chrono>
+#include <cstdio>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <thread>
+#include <utility>
+
+#include "relay/relay.hpp"
+
+namespace {
+
+using relay::Status;
+
+constexpr int samples = 3;
+constexpr int phases = 3;
+constexpr int keys = 1000;
+constexpr long prefilled = 7;
+
+class Program {
+ public:
+  Program(std::filesystem::path gates, std::string mode)
+      : gates_(std::move(gates)), mode_(std::move(mode)) {
+    for (int sample = 0; sample < samples && mode_ != "in-turn"; ++sample) {
+      checkpoints_.at(sample).emplace();
+    }
+  }
+
+  int run() {
+    const auto failure = job_.run_with_recovery([&](relay::Job& /*job*/) { return attempt(); });
+    if (failure) fmt::print("failed: {}\n", failure->message);
+    return failure ? 1 : 0;
+  }
+
+ private:
+  void pass(const char* moment, std::uint64_t number) const {
+    number += std::uint64_t{10} * sample_;
+    const auto gate = gates_ / fmt::format("{}-{}-{}", moment, number, launch_rank_);
+    if (std::filesystem::exists(gate)) fmt::print("held {} {}\n", moment, number);
+    while (std::filesystem::exists(gate))
+      std::this_thread::sleep_for(std::chrono::milliseconds{10});
+  }
+
+  Status attempt() {
+    relay::Collectives all{job_};
+    const bool is_told = mode_ == "told" || mode_ == "in-turn";
+    const std::optional<int> first = all.all_reduce(is_told ? sample_ : 0, relay::Max{});
+    if (!first) return Status::failed;
+    for (sample_ = *first; sample_ < samples; ++sample_) {
+      std::optional<relay::Checkpoints>& checkpoints = checkpoints_.at(sample_);
+      if (!checkpoints) checkpoints.emplace();
+      if (count(*checkpoints, all) == Status::failed) return Status::failed;
+      pass("counted", 0);
+      if (std::filesystem::exists(gates_ / fmt::format("leave-{}", launch_rank_))) {
+        job_.leave();
+        return Status::done;
+      }
+      if (mode_ == "in-turn") checkpoints.reset();
+    }
+    return all.barrier();
+  }
+
+  Status count(relay::Checkpoints& checkpoints, relay::Collectives& all) {
+    pass("restoring", job_.generation());
+    relay::Updates updates{job_};
+    relay::HashMap<std::uint64_t, long> counts{updates};
+    if (job_.rank() == 0 && (mode_ != "filled-once" || job_.generation() == 0)) {
+      counts.add(keys, prefilled);
+    }
+    relay::State state{checkpoints, updates};
+    if (state.restore() == Status::failed) return Status::failed;
+    if (job_.rank() == 0) fmt::print("restored {} at {}\n", sample_, state.phase());
+    const auto add = [&](std::uint64_t phase) {
+      pass("making", phase);
+      for (int key = job_.rank(); key < keys; key += job_.size()) counts.add(key, sample_ + 1);
+    };
+    if (state.run(phases, add) == Status::failed) return Status::failed;
+    long own = 0;
+    for (const auto& [key, value] : counts.local()) own += value;
+    const std::optional<long> total = all.all_reduce(own);
+    if (total && job_.rank() == 0) fmt::print("total {} is {}\n", sample_, *total);
+    return total ? Status::done : Status::failed;
+  }
+
+  std::filesystem::path gates_;
+  std::string mode_;
+  relay::Job job_ = relay::Job::join();
+  relay::Rank launch_rank_ = job_.launch_rank(job_.rank());
+  std::array<std::optional<relay::Checkpoints>, samples> checkpoints_;
+  int sample_ = 0;
+};
+
+}  // namespace
+
+int main(int /*argc*/, char** argv) {
+  static_cast<void>(std::setvbuf(stdout, nullptr, _IOLBF, 0));
+  try {
+    return Program{argv[1], argv[2]}.run();
+  } catch (const std::exception& error) {
+    std::printf("threw: %s\n", error.what());
+    return 2;
+  }
+}

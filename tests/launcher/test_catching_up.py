@@ -1,0 +1,165 @@
+"""A restore gives the last commit of that very Checkpoints, whoever has come and gone, or fails."""
+
+import os
+import shutil
+import signal
+import unittest
+
+from programs import program, run, skip_case
+from test_joining import JoiningTest
+
+
+class CatchingUp(JoiningTest):
+    """gated_samples.cpp explains the modes and the numbers of its gates."""
+
+    def start_samples(self, mode, *flags, hosts=2):
+        self.command = [program("launcher-gated-samples"), self.folder, mode]
+        self.start_job(hosts, *flags)
+
+    def go_on_to(self, moment, number, hosts, held_at=("making", 1)):
+        self.hold(moment, number, hosts)
+        self.release(*held_at)
+        self.wait_for(f"held {moment} {number}", hosts)
+
+    def admit_in_the_second_sample(self, *flags, before=lambda: None):
+        """Returns once host 2 is in the job, and all are about to restore that sample."""
+        self.go_on_to("making", 11, [0, 1])
+        before()
+        self.join(2, self.address_by(1), *flags)
+        self.go_on_to("restoring", 11, [0, 1, 2], held_at=("making", 11))
+
+    def kill_processes(self, hosts):
+        for pid in [pid for host in hosts for pid in self.hosts[host].children()]:
+            os.kill(pid, signal.SIGKILL)
+
+    def lose_the_old(self):
+        self.kill_processes([0, 1])
+        self.release("restoring", 11)
+
+    def drain_the_old(self, held_at):
+        self.send(signal.SIGTERM, [0, 1])
+        for host in [0, 1]:
+            self.hosts[host].wait_for_error("has notice")
+        self.await_failure(through=2)
+        self.release(*held_at)
+
+    def assert_counted(self, failing=()):
+        codes = self.finish()
+        self.assertEqual(set(self.numbers_after("total")), {(0, 3007), (1, 6007), (2, 9007)},
+                         self.log)
+        self.assertLessEqual({host for host, code in codes.items() if code}, set(failing), self.log)
+
+    def assert_no_sample_began_twice(self):
+        begun = [sample for sample, phase in self.numbers_after("restored") if phase == 0]
+        self.assertCountEqual(begun, [0, 1, 2], self.log)
+
+    def assert_newcomer_refuses(self, words):
+        self.assertNotEqual(self.finish()[2], 0, self.log)
+        self.assertIn(words, self.hosts[2].errors, self.log)
+        self.assertEqual([seen for seen in self.numbers_after("restored") if seen != (0, 3)],
+                         [(0, 0), (1, 0)], self.log)
+
+    def test_a_leavers_sample_does_not_become_the_next(self):
+        self.start_samples("in-turn", hosts=3)
+        self.go_on_to("counted", 0, range(3))
+        self.join(3, self.address_by(1))
+        for rank in [4, 5]:
+            (self.folder / f"leave-{rank}").touch()
+        self.release("counted", 0)
+        self.assert_counted()
+
+    def test_nor_does_one_that_only_the_drained_had_restored(self):
+        self.start_samples("told")
+        self.admit_in_the_second_sample()
+        self.go_on_to("making", 12, [0, 1, 2], held_at=("restoring", 11))
+        self.join(3, self.address_by(2))
+        self.drain_the_old(held_at=("making", 12))
+        self.assert_counted()
+        self.assert_no_sample_began_twice()
+
+    def test_a_newcomer_inherits_every_sample_and_begins_the_next(self):
+        self.start_samples("again")
+        self.go_on_to("making", 11, [0, 1])
+        self.join(2, self.address_by(1))
+        self.go_on_to("restoring", 1, [0, 1, 2], held_at=("making", 11))
+        self.drain_the_old(held_at=("restoring", 1))
+        self.assert_counted()
+        self.assert_no_sample_began_twice()
+
+    def outlive_the_old(self, mode, *flags):
+        self.start_samples(mode, *flags)
+        self.admit_in_the_second_sample(*flags)
+        self.lose_the_old()
+        self.assert_counted(failing=[0, 1])
+        self.assert_no_sample_began_twice()
+
+    def test_it_has_its_copies_before_its_first_restore(self):
+        self.outlive_the_old("told")
+
+    def test_and_the_proof_of_its_directory(self):
+        self.outlive_the_old("told", "--checkpoint-dir", self.folder / "shared")
+
+    def test_an_old_copy_of_the_second_directory_is_refused(self):
+        shared, own = self.folder / "shared", self.folder / "own"
+        second = shared / "checkpoints-2"
+        self.start_samples("again", "--checkpoint-dir", shared)
+        self.admit_in_the_second_sample("--checkpoint-dir", shared,
+                                        before=lambda: shutil.copytree(second, own))
+        shutil.rmtree(second)
+        own.rename(second)
+        self.lose_the_old()
+        self.assert_newcomer_refuses("only new hosts are left")
+
+    def test_a_drain_does_not_vouch_for_an_old_disk(self):
+        shared, own = self.folder / "shared", self.folder / "own"
+        self.start_samples("again", "--checkpoint-dir", shared)
+        shutil.copytree(shared, own)
+        self.join(2, self.address_by(1), "--checkpoint-dir", own)
+        self.go_on_to("restoring", 1, [0, 1, 2])
+        self.drain_the_old(held_at=("restoring", 1))
+        self.assertNotEqual(self.finish()[2], 0, self.log)
+        self.assertEqual(self.numbers_after("restored"), [(0, 0)], self.log)
+        self.assertIn("only new hosts are left", self.hosts[2].errors)
+
+    def test_a_newcomer_that_cannot_tell_the_samples_apart_refuses(self):
+        self.start_samples("in-turn")
+        self.admit_in_the_second_sample()
+        self.lose_the_old()
+        self.assert_newcomer_refuses("the committed state is gone")
+
+    def test_a_newcomer_that_cannot_write_is_turned_away(self):
+        shared = self.folder / "shared"
+        read_only = ["unshare", "-rm", "sh", "-c", 'mount --bind -o ro "$0" "$0" && exec "$@"',
+                     shared]
+        shared.mkdir()
+        if run([*read_only, "true"]).returncode != 0:
+            skip_case(self, "it can't mount a file system of its own")
+        self.start_samples("again", "--checkpoint-dir", shared)
+        self.join(2, self.address_by(1), "--checkpoint-dir", shared, prefix=read_only)
+        self.release()
+        self.assert_counted(failing=[2])
+        self.assertIn("is read-only on this host", self.hosts[2].errors)
+
+    def lose_a_part_of_the_first_state(self, mode):
+        self.command = [program("launcher-gated-samples"), self.folder, mode]
+        self.count = 3
+        self.hold("making", 0, range(3))
+        for host in range(3):
+            self.launch(host, "--copies", 0)
+        self.wait_for("held making 0", range(3))
+        self.kill_processes([2])
+        self.release("making", 0)
+
+    def test_a_first_state_that_is_gone_does_not_come_back_empty(self):
+        self.lose_a_part_of_the_first_state("filled-once")
+        self.assertNotEqual(self.finish()[0], 0, self.log)
+        self.assertEqual(self.numbers_after("total"), [])
+        self.assertIn("the committed state is gone", self.hosts[0].errors)
+
+    def test_one_that_the_program_makes_again_is_no_loss(self):
+        self.lose_a_part_of_the_first_state("again")
+        self.assert_counted(failing=[2])
+
+
+if __name__ == "__main__":
+    unittest.main()
