@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "os/log.hpp"
 #include "os/text.hpp"
 #include "state/directory.hpp"
 #include "state/exchange.hpp"
@@ -176,8 +177,11 @@ void decline(const Job& job, Custody& custody) {
     abort_for(job, error);
     return;
   }
-  JobAccess{job}.interrupt(concat("rank ", job.rank(), " (on ", job.host_of(job.rank()),
-                                  ") declines its share in a hand-over: ", error.message));
+  const std::string message = concat("rank ", job.rank(), " (on ", job.host_of(job.rank()),
+                                     ") declines its share in a hand-over: ", error.message);
+  // The rank that speaks for the job may be a leaver, which reports no failure.
+  os::log(os::LogLevel::warn, message);
+  JobAccess{job}.interrupt(message);
   await_failure(job);
 }
 

@@ -236,10 +236,10 @@ class NoRoom(EventTest):
         self.assertNotEqual(result.returncode, 0)
 
     def test_an_heir_without_room_declines_and_the_others_take_over(self):
-        result = self.run_job(6, 6, 2, "starve committed 1 5", "leave committed 1 0 1 2",
+        result = self.run_job(6, 6, 2, "starve committed 1 5", "leave committed 1 0 1 2 3",
                               ENTRIES=str(16 << 20))
         self.assertIn("declines its share", result.stderr)
-        self.assertEqual(result.stdout.splitlines().count("left"), 3, result)
+        self.assertEqual(result.stdout.splitlines().count("left"), 4, result)
         self.assertRegex(result.stdout, "restored 1\n(.|\n)*ended with", result)
         self.assertNotIn("wrong", result.stdout)
 
@@ -257,7 +257,7 @@ class NoRoom(EventTest):
     def test_so_is_one_that_has_none_for_its_file(self):
         result = self.run_job(4, 4, 2, "exhaust committed 1 2", DIRECTORY=temporary_folder(self))
         self.assertIn("ran out of descriptors", result.stderr)
-        self.assertRegex(result.stdout, "restored 1\n(.|\n)*ended with 3", result)
+        self.assertRegex(result.stdout, "restored 2\n(.|\n)*ended with 3", result)
         self.assertNotIn("wrong", result.stdout)
 
 
