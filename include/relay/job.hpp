@@ -88,7 +88,7 @@ class Job {
   /// Returns a new job of the survivors, and of any replacements and spares that are waiting.
   /// Every survivor must call it or leave, and it waits for those that are paused. Conveyors stay
   /// with the old job, so make new ones. Throws RegroupRefused on a minority side.
-  /// On a host that has notice, it hands over and leaves instead, and then throws that too.
+  /// On a host that has notice it hands over, leaves and throws that too, unless nobody takes over.
   [[nodiscard]] Job regroup(const RegroupOptions& options = {});
 
   /// Runs the phase until it returns `done`, and then returns nothing. After `lost`, `broken_link`
@@ -122,10 +122,10 @@ class Job {
   Failure await_failure();
   /// A generation may begin with a hand-over, which comes before all that the program does.
   static Job enter(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation);
-  /// Returns false if a regroup was refused or the job has ended, so that nobody has taken over.
-  bool hand_over();
-  /// Hands over and leaves, because the host has notice. Returns what to tell the program.
-  Failure leave_on_notice();
+  void hand_over();
+  /// Becomes the next generation's job. On a host that has notice it tries to hand over there, and
+  /// if it has left, returns what to tell the program.
+  std::optional<Failure> regroup_or_leave(const RegroupOptions& options);
   /// Call before an abort, in a process that holds nothing but copies. Unless it was in the job
   /// from the start, it is then only lost.
   void drop_out_if_new(const std::string& message);

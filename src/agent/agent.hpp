@@ -91,8 +91,9 @@ class Agent {
   bool has_members_left() const { return roster() != nullptr && core_->has_members_left(); }
   bool is_regroup_overdue(Time now) const { return core_ && core_->is_regroup_overdue(now); }
   void give_notice(Time now) { core_->give_notice(now); }
-  bool has_notice() const { return core_ && core_->has_notice(); }
-  bool has_heir() const { return core_ && core_->has_heir(); }
+  bool has_notice() const { return core_ && core_->drain().has_notice(); }
+  /// Only while it has notice.
+  const Drain& drain() const { return core_->drain(); }
   bool have_all_gone() const { return core_->have_all_gone(); }
   bool is_hung(int serial, Time now) const;
   /// It is hung, and not just because it was named lost: nobody would have it named.

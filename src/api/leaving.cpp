@@ -7,7 +7,6 @@
 #include "job/process.hpp"
 #include "os/text.hpp"
 #include "relay/job.hpp"
-#include "state/failing.hpp"
 #include "state/hand_over.hpp"
 #include "state/store.hpp"
 
@@ -47,7 +46,7 @@ Job Job::enter(std::shared_ptr<Process> process, std::shared_ptr<Generation> gen
   const SharedRoster& roster = job.generation_->roster;
   if (!roster.begins_with_hand_over && !roster.begins_with_catch_up) return job;
   const state::HandOver hand_over = state::take_part_in_hand_over(job, job.custody(), false);
-  if (roster.begins_with_hand_over && hand_over.outcome != state::HandOver::Outcome::interrupted) {
+  if (roster.begins_with_hand_over && hand_over.outcome == state::HandOver::Outcome::done) {
     job.note_progress();
     job.show_life_during([&] { fail_once_left(job.generation_->ledger); });
   }
@@ -55,25 +54,56 @@ Job Job::enter(std::shared_ptr<Process> process, std::shared_ptr<Generation> gen
 }
 
 Job Job::regroup(const RegroupOptions& options) {
-  if (process_->recovery().flags().has_notice && process_->latest_generation() == generation_)
-    throw RegroupRefused(leave_on_notice().message);
-  const Regrouping regrouping{*process_};
-  const RegroupNews news{.is_unaware = !generation_->has_told_failure};
-  return enter(process_, process_->regroup(*generation_, options, news));
+  Job next = *this;
+  if (const auto departure = next.regroup_or_leave(options)) throw RegroupRefused(departure->message);
+  return next;
 }
 
-bool Job::hand_over() {
-  if (custody().stores.empty()) return true;
-  std::shared_ptr<Generation> latest = process_->latest_generation();
-  if (!latest) return false;
+std::optional<Failure> Job::regroup_or_leave(const RegroupOptions& options) {
   const Regrouping regrouping{*process_};
-  bool is_member = true;
+  const std::atomic<bool>& has_notice = process_->recovery().flags().has_notice;
+  const bool is_leaving = has_notice;
+  const RegroupNews news{.asks_for_hand_over = is_leaving,
+                         .is_unaware = !generation_->has_told_failure,
+                         .has_notice = is_leaving};
+  const std::shared_ptr<Generation> generation = process_->regroup(*generation_, options, news);
+  if (!is_leaving) {
+    *this = enter(process_, generation);
+    return std::nullopt;
+  }
+
+  Job next{process_, generation};
+  const state::HandOver hand_over =
+      state::take_part_in_hand_over(next, custody(), /*is_leaving=*/true);
+  if (hand_over.outcome != state::HandOver::Outcome::done) {
+    // An interim has failed before it begins, and so is no try.
+    if (generation->roster.interim_seats().empty())
+      process_->report_failed_hand_over(hand_over.why_not);
+  } else if (has_notice) {
+    process_->note_drained();
+    process_->leave();
+    return Failure{Reason::excluded,
+                   {rank()},
+                   concat(name_ranks(generation_->roster, {rank()}),
+                          " has handed over and left, since its host had notice")};
+  } else {
+    // The agent has taken the notice back, since the heirs have gone or must go too.
+    next.note_progress();
+    show_life_during([&] { fail_once_left(generation->ledger); });
+  }
+  *this = next;
+  return std::nullopt;
+}
+
+void Job::hand_over() {
+  if (custody().stores.empty()) return;
+  std::shared_ptr<Generation> latest = process_->latest_generation();
+  if (!latest) return;
+  const Regrouping regrouping{*process_};
   const auto regroup_with_the_rest = [&] {
     // Whether to wait for replacements is for those that stay.
     const RegroupOptions options{.replacement_wait = std::chrono::seconds{0}};
-    is_member = false;
     latest = process_->regroup(*latest, options, {.asks_for_hand_over = true});
-    is_member = true;
     return Job{process_, latest};
   };
   try {
@@ -85,29 +115,6 @@ bool Job::hand_over() {
     leave_at_exit();
     throw;
   }
-  const std::optional<Verdict> verdict = latest->ledger.verdict();
-  return is_member && (!verdict || state::is_cured_by_regroup(verdict->cause.reason));
-}
-
-Failure Job::leave_on_notice() {
-  Failure failure{Reason::excluded, {rank()}, name_ranks(generation_->roster, {rank()})};
-  try {
-    const std::optional<Failure> known = this->failure();
-    const bool may_go_on = !known || state::is_cured_by_regroup(known->reason);
-    // The agent takes the notice back once no host is left that could go on.
-    if (may_go_on && hand_over() && process_->recovery().flags().has_notice) {
-      process_->note_drained();
-      process_->leave();
-      failure.message += " has handed over and left, since its host had notice";
-      return failure;
-    }
-    failure.message += " has left on its host's notice, and nobody could take over";
-  } catch (const Error& error) {
-    failure.message = error.what();
-  }
-  if (const auto latest = process_->latest_generation()) process_->note_failure(*latest);
-  leave_at_exit();
-  return failure;
 }
 
 void Job::note_secured(const state::Store& store) {

@@ -63,12 +63,14 @@ std::optional<Failure> Job::run_with_recovery(const std::function<Status(Job&)>&
     Failure failure = await_failure();
     const bool speaks = speaks_of(failure, rank());
     const int regroups = generation_->has_progressed ? 0 : generation_->roster.fruitless_regroups;
-    auto ending = why_not_retry(failure.reason, regroups, limit_in_force(options.max_regroups));
-    if (!ending && process_->recovery().flags().has_notice) return leave_on_notice();
+    std::optional<std::string> ending;
+    if (!is_orderly(generation_->ledger.verdict().value().cause,
+                    generation_->roster.begins_with_hand_over))
+      ending = why_not_retry(failure.reason, regroups, limit_in_force(options.max_regroups));
     if (!ending) {
       if (speaks) report(options, failure.message + ". Regrouping to start again");
       try {
-        *this = regroup(options.regrouping);
+        if (auto departure = regroup_or_leave(options.regrouping)) return departure;
         continue;
       } catch (const RegroupRefused& refusal) {
         ending = concat("; then ", refusal.what());

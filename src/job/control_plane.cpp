@@ -169,7 +169,7 @@ void ControlPlane::ask_to_regroup(const RegroupRequest& request) {
   refusal_.reset();
   is_regrouping_ = true;
   if (parts_.agent.channel) return tell_agent(request);
-  generation_->ledger.rule({{Reason::regrouping, "a process called regroup()"}}, {});
+  generation_->ledger.rule({regroup_cause()}, {});
   enter(SharedRoster{generation_->roster.to_roster().after({.news = request.news})});
 }
 

@@ -222,6 +222,13 @@ void Process::note_progress() {
   recovery_.publish();
 }
 
+void Process::report_failed_hand_over(const std::string& why) {
+  control_->run([&](ControlPlane& plane, Time) {
+    plane.tell_agent(FailedHandOver{why});
+    return true;
+  });
+}
+
 bool Process::report_shortage(Generation& generation, const Shortage& shortage) {
   if (generation.is_starved) return true;
   if (!control_ || is_inherited() || generation.roster.size() == 1 || !recovery_.may_regroup())

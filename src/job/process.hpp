@@ -51,6 +51,7 @@ class Process {
   /// Tells the launcher.
   void note_progress();
   void note_drained() { conduct().is_drained = true; }
+  void report_failed_hand_over(const std::string& why);
   /// Fails the generation, and leaves it to the agents whether this process is lost or aborts it.
   /// Returns false, and does nothing, if the job would not go on in either case.
   bool report_shortage(Generation& generation, const Shortage& shortage);

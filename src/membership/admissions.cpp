@@ -14,6 +14,7 @@ constexpr Duration request_delay = 50ms;
 void Admissions::hear(AgentId from, const PeerMessage::Body& message, Time now) {
   const auto* const request = std::get_if<JoinRequest>(&message);
   if (request == nullptr || context_.electorate().number_of(from)) return;
+  about_to_ask_.erase(from);
   if (join_requests_.insert_or_assign(from, *request).second) introduce(from, now);
 }
 
@@ -26,12 +27,16 @@ void Admissions::repeat_to(AgentId peer, Time now) {
 void Admissions::pass_on(const Succession& succession, Time now) {
   for (const auto& [outsider, request] : join_requests_)
     context_.lineage.send(outsider, succession, now);
+  about_to_ask_.clear();
+  for (const Member& applicant : succession.applicants) about_to_ask_.insert(applicant.agent);
 }
 
 void Admissions::open_generation() {
   std::erase_if(join_requests_, [&](const auto& entry) {
     return context_.electorate().number_of(entry.first).has_value();
   });
+  std::erase_if(about_to_ask_,
+                [&](AgentId agent) { return context_.electorate().number_of(agent).has_value(); });
   own_request_ = {};
 }
 
@@ -82,6 +87,12 @@ Succession Admissions::outsiders() const {
   return admitted;
 }
 
+bool Admissions::is_any_outsider_waiting() const {
+  return !about_to_ask_.empty() || std::ranges::any_of(join_requests_, [](const auto& entry) {
+    return !entry.second.applicants.empty();
+  });
+}
+
 std::vector<AgentId> Admissions::drop_absent_outsiders() {
   std::vector<AgentId> dropped;
   const bool is_roster_new =
@@ -95,6 +106,7 @@ std::vector<AgentId> Admissions::drop_absent_outsiders() {
     if (is_regrouping && !context_.mesh.status_of(peer).is_gone) continue;
     if (!context_.mesh.status_of(peer).is_gone || is_roster_new) context_.mesh.forget(peer);
     join_requests_.erase(peer);
+    about_to_ask_.erase(peer);
     dropped.push_back(peer);
   }
   return dropped;

@@ -2,6 +2,8 @@
 // agents, and which outsiders one of those would admit.
 #pragma once
 
+#include <set>
+
 #include "membership/agent_context.hpp"
 
 namespace relay {
@@ -31,6 +33,8 @@ class Admissions {
   /// Tells them whether a regroup would admit somebody.
   void announce_applicants();
   Succession outsiders() const;
+  /// Whether any outsider has an applicant, even if it is still connecting with the others.
+  bool is_any_outsider_waiting() const;
 
  private:
   void introduce(AgentId outsider, Time now);
@@ -39,6 +43,8 @@ class Admissions {
   /// What outsiders ask of this agent, and what it has asked as one.
   std::map<AgentId, JoinRequest> join_requests_;
   JoinRequest own_request_;
+  /// Those that the last succession left outside with applicants, and that have yet to ask.
+  std::set<AgentId> about_to_ask_;
   std::uint64_t tidied_roster_ = 0;
   Time request_due_ = never;
 };

@@ -64,9 +64,12 @@ void AgentCore::hear(std::uint64_t incarnation, const FromProcess& message, Time
   } else if (const auto* const order = std::get_if<Order>(&message)) {
     std::optional<std::string> objection = "the process that was asked is no longer in the job";
     if (process.rank)
-      objection = order->is_drain() ? drain_.order(now)
+      objection = order->is_drain() ? drain_.order(now, order->to_drain)
                                     : evictor_.evict(order->to_evict, processes_.spare_nodes());
+    if (order->is_drain() && !objection) drain_.reply_through(incarnation, *order);
     processes_.tell({{incarnation}, OrderReply{order->id, objection.value_or("")}});
+  } else if (const auto* const failure = std::get_if<FailedHandOver>(&message)) {
+    if (process.rank) drain_.hear(*failure, now);
   } else if (process.rank) {
     hear_of_a_link(*process.rank, message, now);
   }
@@ -135,6 +138,7 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
   survey_.step(now);
   queues_.answer_for_the_gone();
   processes_.publish_lateness(mesh_, now);
+  drain_.keep_applicants_out();
   while (membership_) {
     if (const auto cause = membership_->look_for_trouble(now)) processes_.raise_alarm(*cause);
     watch_for_pauses(now);
@@ -145,7 +149,7 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
     // Nobody needs to know of them until there is a regroup.
     if (Report& report = membership_->own_report(); report.cause) {
       report.applicants = processes_.applicants();
-      report.expects_applicant = expects_applicant_;
+      report.expects_applicant = expects_applicant_ && !drain_.has_notice();
     }
     Wishes wishes = processes_.wishes();
     if (wishes.is_ready) wishes.outsiders = admissions_.outsiders();

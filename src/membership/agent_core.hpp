@@ -70,9 +70,7 @@ class AgentCore {
   void give_notice(Time now) { drain_.give_notice(now); }
   /// Has it take notice once its host sets the job's pace.
   void drain_if_slow() { slow_hosts_.drain_if_slow(); }
-  bool has_notice() const { return drain_.has_notice(); }
-  /// See Findings.
-  bool has_heir() const { return membership_ && membership_->known().has_heir(); }
+  const Drain& drain() const { return drain_; }
 
   /// Call after any of the above, after anything on the network, and at the deadline.
   std::vector<Notice> step(Time now);
@@ -127,7 +125,7 @@ class AgentCore {
   FarewellRelay farewells_{mesh_};
   Leaving leaving_{context_, farewells_};
   Admissions admissions_{context_};
-  Drain drain_{context_};
+  Drain drain_{context_, admissions_};
   Evictor evictor_{context_};
   SlowHostWatch slow_hosts_{context_, drain_};
   QueueQueries queues_;

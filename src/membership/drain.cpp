@@ -10,43 +10,97 @@ namespace {
 
 /// Notices come in groups, and one to all hosts must not fail an epoch. The job runs on meanwhile.
 constexpr Duration time_to_gather_notices = 500ms;
+/// For an heir to finish starting or connecting, or to find room.
+constexpr Duration time_between_tries = 1s;
+constexpr const char* lack_of_an_heir = "no other host stays in the job that could take over";
 
 }  // namespace
 
-std::optional<std::string> Drain::order(Time now) {
+void Drain::give_notice(Time now) {
+  notice_at_ = std::min(notice_at_, now);
+  must_go_ = true;
+  companions_.clear();
+}
+
+std::optional<std::string> Drain::order(Time now, const std::vector<AgentId>& companions) {
   const auto regroups = [](const auto& entry) {
     const LocalProcess& process = entry.second;
     return process.is_member() && (process.flags().has_checkpoints || process.flags().will_recover);
   };
   if (std::ranges::none_of(context_.processes, regroups))
     return "the program has no Checkpoints and is not in run_with_recovery(), so the job would end";
-  if (!context_.membership->known().has_heir())
-    return "no other host stays in the job that could take over";
-  give_notice(now);
-  return std::nullopt;
+  std::set<AgentId> leavers{companions.begin(), companions.end()};
+  if (!has_heir(leavers)) return lack_of_an_heir;
+  if (!has_notice()) companions_ = std::move(leavers);
+  notice_at_ = std::min(notice_at_, now);
+  return failure_;
+}
+
+void Drain::hear(const FailedHandOver& failure, Time now) {
+  if (!has_notice() || failure_ || std::exchange(has_failed_in_generation_, true)) return;
+  notice_due_ = now + time_between_tries;
+  if (++failed_tries_ == most_tries)
+    give_up(concat(most_tries, " hand-overs have failed. The last: ", failure.why));
+}
+
+bool Drain::has_heir(const std::set<AgentId>& companions, bool counts_those_that_may_stay) const {
+  const Findings& known = context_.membership->known();
+  return admissions_.is_any_outsider_waiting() ||
+         std::ranges::any_of(known.possible_heirs().ranks(), [&](int agent) {
+           const Report& report = known.reports[agent];
+           if (companions.contains(context_.electorate().id_of(agent))) return false;
+           return !report.has_notice || (counts_those_that_may_stay && report.may_stay);
+         });
+}
+
+void Drain::give_up(const std::string& why) {
+  notice_due_ = never;
+  tell_processes(/*is_leaving=*/false);
+  for (const auto& [id, process] : std::exchange(orders_, {}))
+    context_.processes.tell({{process}, OrderReply{id, why}});
+  if (must_go_) return void(failure_ = why);
+  notice_at_ = never;
+  failed_tries_ = 0;
+  Report& report = context_.membership->own_report();
+  report.has_notice = report.may_stay = false;
+  keep_applicants_out();
+}
+
+void Drain::tell_processes(bool is_leaving) {
+  for (auto& [incarnation, process] : context_.processes) {
+    if (process.is_member()) process.flags().has_notice = is_leaving;
+  }
+}
+
+void Drain::keep_applicants_out() {
+  context_.processes.hold_applicants(has_notice());
+  if (is_over()) context_.processes.refuse_applicants("this host is leaving the job");
 }
 
 void Drain::step(Time now) {
-  if (!has_notice()) return;
+  if (!has_notice() || failure_) return;
   Report& report = context_.membership->own_report();
+  report.may_stay = !must_go_ && !is_over();
   // Each generation must hear afresh who else has notice.
   if (!std::exchange(report.has_notice, true)) notice_due_ = now + time_to_gather_notices;
   if (now >= notice_due_) notice_due_ = never;
+  if (is_over()) return;
+  // One that must go waits for the others to call off their orders.
+  if (!has_heir(companions_, /*counts_those_that_may_stay=*/must_go_)) return give_up(lack_of_an_heir);
+
   // A failure cuts the gathering short for good. A process that has handed over in the next
-  // generation would take a lowered flag to mean that no host stays.
+  // generation would take a lowered flag to mean that it is to stay.
   const auto was_told = [](auto& entry) {
     return entry.second.is_member() && entry.second.flags().has_notice;
   };
   const bool is_due = report.cause || now >= notice_at_ + time_to_gather_notices ||
                       std::ranges::any_of(context_.processes, was_told);
-  const bool is_leaving = is_due && context_.membership->known().has_heir();
-  if (is_leaving) context_.processes.refuse_applicants("this host is leaving the job");
+  const bool is_leaving = is_due && has_heir(companions_);
+  tell_processes(is_leaving);
+  if (!is_leaving || report.cause || notice_due_ != never) return;
   for (auto& [incarnation, process] : context_.processes) {
-    if (!process.is_member()) continue;
-    process.flags().has_notice = is_leaving;
-    if (!is_leaving || report.cause || notice_due_ != never) continue;
     // An alarm would fail the very hand-over that it asks for.
-    if (process.flags().is_regrouping) continue;
+    if (!process.is_member() || process.flags().is_regrouping) continue;
     context_.processes.raise_alarm(
         {Reason::regrouping,
          concat(process.standing.member.host, " has notice, and hands over before it leaves")});

@@ -1,31 +1,61 @@
-// A host's notice to leave: when it fails the generation, and when the processes hand over.
-// See journal/190-notice.md.
+// A host's notice to leave: when it fails the generation, when the processes hand over, and when it
+// is given up. See journal/190-notice.md and journal/830-a-leaver-stays-until-it-has-handed-over.md.
 #pragma once
 
-#include "membership/agent_context.hpp"
+#include "membership/admissions.hpp"
 
 namespace relay {
 
 class Drain {
  public:
-  /// What it refers to must outlive this.
-  explicit Drain(const AgentContext& context) : context_(context) {}
+  static constexpr int most_tries = 5;
 
-  void give_notice(Time now) { notice_at_ = std::min(notice_at_, now); }
-  /// The same, if the job would go on. Otherwise returns why not.
-  std::optional<std::string> order(Time now);
+  /// What these refer to must outlive it.
+  Drain(const AgentContext& context, const Admissions& admissions)
+      : context_(context), admissions_(admissions) {}
+
+  /// The host goes in any case, as for SIGTERM.
+  void give_notice(Time now);
+  /// The host goes only if it can hand over, to others than its `companions`. Returns why not, if that is plain already.
+  std::optional<std::string> order(Time now, const std::vector<AgentId>& companions = {});
+  /// If the order is called off, that process is told why.
+  void reply_through(std::uint64_t process, const Order& order) { orders_[order.id] = process; }
+  void hear(const FailedHandOver& failure, Time now);
+
   bool has_notice() const { return notice_at_ != never; }
+  /// It has notice and no member left, so nothing will keep it in the job.
+  bool is_over() const { return has_notice() && !context_.processes.has_member(); }
+  /// Set once a host that must go has given up handing over: why.
+  const std::optional<std::string>& failure() const { return failure_; }
 
+  /// Call before anything that asks for seats.
+  void keep_applicants_out();
   /// While the agent has members.
   void step(Time now);
   Time deadline() const { return notice_due_; }
-  void close_generation() { notice_due_ = never; }
+  void close_generation() {
+    notice_due_ = never;
+    has_failed_in_generation_ = false;
+  }
 
  private:
+  /// Whether another host could take over that has no notice, or else one that `may_stay`.
+  bool has_heir(const std::set<AgentId>& companions, bool counts_those_that_may_stay = false) const;
+  void give_up(const std::string& why);
+  void tell_processes(bool is_leaving);
+
   AgentContext context_;
+  const Admissions& admissions_;
   Time notice_at_ = never;
   /// When the notice is to fail this generation, until that time has come.
   Time notice_due_ = never;
+  bool must_go_ = false;
+  std::set<AgentId> companions_;
+  /// The processes that wait for an answer, by their orders' ids.
+  std::map<std::uint64_t, std::uint64_t> orders_;
+  int failed_tries_ = 0;
+  bool has_failed_in_generation_ = false;
+  std::optional<std::string> failure_;
 };
 
 }  // namespace relay

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "membership/departures.hpp"
-
 namespace relay {
 
 Findings::Findings(const Roster& members, const Electorate& agents, int own_number)
@@ -12,8 +10,6 @@ Findings::Findings(const Roster& members, const Electorate& agents, int own_numb
       self(own_number),
       reports(agents.size()),
       heard_at(agents.size()),
-      departing(departing_in(members, agents)),
-      left(departing),
       staying(agents.everyone()) {}
 
 void Findings::merge(std::span<const int> authors, const Report& report, Duration timeout,
@@ -67,11 +63,18 @@ bool Findings::has_quitter() const {
   return std::ranges::any_of(reports.all(), &Report::has_quitter);
 }
 
-bool Findings::has_heir() const {
-  return std::ranges::any_of(electorate.everyone().ranks(), [&](int agent) {
-    return agent != self && !reports[agent].has_notice &&
-           !lost.includes(electorate.ranks_of(agent));
-  });
+AgentSet Findings::possible_heirs() const {
+  AgentSet heirs;
+  const AgentSet out = gone | given_up | (told ? told->named : AgentSet{});
+  for (const int agent : (electorate.everyone() - out).ranks()) {
+    const Report& report = reports[agent];
+    if (agent == self || report.has_left) continue;
+    // A report tells of applicants only once it has a cause.
+    if (!lost.includes(electorate.ranks_of(agent)) || !report.cause ||
+        !report.applicants.empty() || report.expects_applicant)
+      heirs.insert(agent);
+  }
+  return heirs;
 }
 
 bool Findings::have_all_gone() const {

@@ -24,8 +24,8 @@ struct Findings {
   std::optional<Leavers> leavers() const;
   /// In any agent's Report.
   bool has_quitter() const;
-  /// Whether some agent without notice has a process left, which could take over from the rest.
-  bool has_heir() const;
+  /// The other agents that have a member left, or may have a spare or a replacement.
+  AgentSet possible_heirs() const;
   /// Whether every member is known to have gone. Nobody can then regroup.
   bool have_all_gone() const;
   /// Whether any agent's processes have asked to regroup, and wait for newcomers.
@@ -52,9 +52,7 @@ struct Findings {
 
   std::optional<Cause> alarm;
   AgentSet reported;
-  /// The roster's and the decided ruling's, so the same for all that propose a succession.
-  AgentSet departing;
-  /// Those, and those that have said farewell.
+  /// Those that have said farewell.
   AgentSet left;
   /// Those that have told their processes a ruling of their own.
   AgentSet ruled_alone;

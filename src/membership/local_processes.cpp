@@ -15,10 +15,10 @@ void LocalProcesses::hear(LocalProcess& process, const FromProcess& message, Tim
     process.request = *request;
     process.asked_at = now;
     process.standing.is_carrying_on = true;
-    const char* const why = request->news.asks_for_hand_over
-                                ? "a process is leaving, and hands over its state first"
-                                : "a process called regroup()";
-    if (!has_told_ruling_) raise_alarm({Reason::regrouping, why});
+    const Cause hand_over{Reason::regrouping,
+                          "a process is leaving, and hands over its state first"};
+    if (!has_told_ruling_)
+      raise_alarm(request->news.asks_for_hand_over ? hand_over : regroup_cause());
   } else if (const auto* const shortage = std::get_if<Shortage>(&message)) {
     if (!process.rank) return;
     Report& report = membership_->own_report();
@@ -208,6 +208,7 @@ Wishes LocalProcesses::wishes() const {
 
 std::vector<Member> LocalProcesses::applicants() const {
   std::vector<Member> members;
+  if (are_applicants_held_) return members;
   for (const auto& [incarnation, process] : processes_) {
     if (process.is_waiting_to_join()) members.push_back(process.standing.member);
   }

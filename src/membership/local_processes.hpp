@@ -2,6 +2,7 @@
 // goes from those into the agent's report, and what they are to be told.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <unordered_map>
 
@@ -101,6 +102,11 @@ class LocalProcesses {
   /// Without the outsiders.
   Wishes wishes() const;
   std::vector<Member> applicants() const;
+  /// While the host is to leave, they wait and ask for no seat.
+  void hold_applicants(bool are_held) { are_applicants_held_ = are_held; }
+  bool has_member() const {
+    return std::ranges::any_of(processes_, [](const auto& entry) { return entry.second.is_member(); });
+  }
 
   void tell(Notice notice) { notices_.push_back(std::move(notice)); }
   /// Who has left, the ruling, and who can't regroup.
@@ -120,6 +126,7 @@ class LocalProcesses {
   /// What they have been told of this generation.
   std::optional<Leavers> leavers_;
   bool has_told_ruling_ = false;
+  bool are_applicants_held_ = false;
   bool is_a_first_host_ = false;
 };
 

@@ -124,7 +124,7 @@ bool Membership::is_well_formed(const Report& report) const {
 
 bool Membership::is_well_formed(const Ruling& ruling) const {
   return ruling.verdict.lost.fits(roster_.size()) && ruling.verdict.left.fits(roster_.size()) &&
-         ruling.named.fits(electorate_.size()) && ruling.departing.fits(electorate_.size());
+         ruling.named.fits(electorate_.size());
 }
 
 void Membership::repeat_to(int agent, Time now) {
@@ -270,7 +270,6 @@ void Membership::seek_ruling(Time now) {
   bool is_unexplained = false;
   if (!judging_.decision() && has_settled(now)) {
     Ruling own = known_.assessment->ruling;
-    own.departing = choose_departing(known_.reports, electorate_, own.named, known_.left);
     judge_shortages(known_.reports, roster_, own.verdict);
     const Verdict& verdict = own.verdict;
     // A paused agent may be the only one to know that an epoch was done, or what the trouble is.
@@ -311,8 +310,6 @@ void Membership::take_ruling(const Ruling& ruling, Time now) {
   if (std::exchange(has_taken_decision_, true)) return;
   known_.assessment.reset();
   known_.lost.merge(ruling.verdict.lost);
-  known_.departing.merge(ruling.departing);
-  known_.left.merge(known_.departing);
   // Their links to the proposer may be the dead ones.
   for (const int agent : ruling.named.ranks()) {
     if (!status_of(agent).is_dormant) send(agent, ruling, now);
@@ -401,7 +398,7 @@ void Membership::pursue(Paxos<Value>& paxos, std::optional<Value> value, Time re
     }
   }
   const auto is_quorum = [&](const AgentSet& voters, const AgentSet& left) {
-    return electorate_.is_quorum(voters, left | known_.departing) ||
+    return electorate_.is_quorum(voters, left) ||
            (needed == Voters::quorum_or_all && voters.includes(known_.staying));
   };
   if (!paxos.proposal()) return;

@@ -29,12 +29,10 @@ struct Ruling {
   /// The agents that are lost with all their processes.
   AgentSet named;
   EpochByConveyor done;
-  /// Once this is decided, these count neither for a quorum nor against one.
-  AgentSet departing;
 
   bool operator==(const Ruling&) const = default;
   static auto fields(auto& self) {
-    return std::tie(self.verdict, self.named, self.done, self.departing);
+    return std::tie(self.verdict, self.named, self.done);
   }
 };
 
@@ -116,6 +114,8 @@ struct Report {
   bool is_suspect = false;
   /// Its host is to leave, once its processes have handed over.
   bool has_notice = false;
+  /// If so, it would rather stay than leave the job without a host.
+  bool may_stay = false;
   /// Its processes that have a shortage, and what the first of them has said.
   RankSet starved;
   Shortage shortage;
@@ -128,7 +128,7 @@ struct Report {
                     self.unreachable, self.vouched, self.has_doubts, self.doubts_only_the_accused,
                     self.told, self.is_ready, self.news, self.awaits_replacements, self.applicants,
                     self.has_left, self.made_by_leavers, self.has_quitter, self.is_suspect,
-                    self.left, self.withdrawn, self.expects_applicant, self.has_notice,
+                    self.left, self.withdrawn, self.expects_applicant, self.has_notice, self.may_stay,
                     self.starved, self.shortage, self.dropped_early, self.silent_later, self.voted);
   }
 };
@@ -380,6 +380,13 @@ struct Leave {
   static auto fields(auto& self) { return std::tie(self.is_implicit); }
 };
 
+/// Nobody took over as this generation began, so the process has stayed in spite of its notice.
+struct FailedHandOver {
+  std::string why;
+
+  static auto fields(auto& self) { return std::tie(self.why); }
+};
+
 /// The application has been told that the generation failed.
 using FailureSeen = Signal<4>;
 /// In reply to a QueueQuery: it has sent a challenge on every call that had reached it by then.
@@ -388,7 +395,7 @@ using QueueEmptied = Signal<9>;
 /// A Cause raises the alarm.
 using FromProcess =
     std::variant<Cause, DeadLink, RegroupRequest, Leave, FailureSeen, QueueQuery, SilentLink,
-                 ProvenLink, QueueEmptied, UnansweredCall, StalledLink, Shortage, Order, Pace>;
+                 ProvenLink, QueueEmptied, UnansweredCall, StalledLink, Shortage, Order, Pace, FailedHandOver>;
 
 // From an agent to one of its processes.
 

@@ -7,8 +7,8 @@ namespace relay {
 Succession draw_succession(const Findings& known, const Wishes& wishes, const Ruling& ruling,
                            bool is_minority) {
   Succession succession = wishes.outsiders;
-  for (const int agent : known.departing.ranks())
-    succession.departing.push_back(known.electorate.id_of(agent));
+  succession.is_orderly =
+      !known.roster.interim && is_orderly(ruling.verdict.cause, known.roster.begins_with_hand_over);
   succession.news = known.own.news;
   for (const Report& report : known.reports.all()) succession.news.merge(report.news);
   if (is_minority)
@@ -27,8 +27,8 @@ Succession draw_succession(const Findings& known, const Wishes& wishes, const Ru
     const std::vector<Member>& applicants = known.reports[agent].applicants;
     succession.applicants.insert(succession.applicants.end(), applicants.begin(), applicants.end());
   }
-  // If only leavers ask, the job is ending, and a newcomer would be left to begin it again.
-  if (succession.news.is_only_of_leavers()) succession.applicants.clear();
+  // A newcomer would be left to begin the job again.
+  if (succession.news.ends_the_job()) succession.applicants.clear();
   if (model == nullptr) model = &ruling;
   // To call leave() instead of regrouping is how a job shrinks. Any other end is in a list.
   succession.unlisted = succession.lost - known.own.withdrawn;

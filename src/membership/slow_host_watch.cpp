@@ -38,7 +38,9 @@ void SlowHostWatch::hear_too_slow(Time now) {
   // If host after host is the slowest, the cause is not in them.
   const int rest = context_.roster().size() -
                    context_.electorate().ranks_of(context_.membership->self()).count();
-  if (drains_if_slow_ && 2 * rest >= context_.roster().launch_size) drain_.order(now);
+  if (!drains_if_slow_ || 2 * rest < context_.roster().launch_size) return;
+  // A drain that is called off must not be begun again and again.
+  if (!drain_.order(now)) drains_if_slow_ = false;
 }
 
 }  // namespace relay

@@ -15,9 +15,11 @@ struct Order {
   std::uint64_t id = 0;
   /// Those to evict. Without any, the agent that gets the order is to drain its own host.
   std::vector<AgentId> to_evict;
+  /// All that are drained together. None of them is an heir to another.
+  std::vector<AgentId> to_drain;
 
   bool is_drain() const { return to_evict.empty(); }
-  static auto fields(auto& self) { return std::tie(self.id, self.to_evict); }
+  static auto fields(auto& self) { return std::tie(self.id, self.to_evict, self.to_drain); }
 };
 
 struct OrderReply {

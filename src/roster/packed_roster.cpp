@@ -20,7 +20,6 @@ PackedRoster::PackedRoster(const Roster& roster)
                .fruitless_regroups = roster.fruitless_regroups,
                .begins_with_hand_over = roster.begins_with_hand_over,
                .first_added_rank = roster.first_added_rank,
-               .departing = roster.departing,
                .has_only_leavers = roster.has_only_leavers,
                .begins_with_catch_up = roster.begins_with_catch_up} {
   for (Rank rank = 0; rank < roster.size(); ++rank) {

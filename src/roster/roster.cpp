@@ -54,6 +54,8 @@ Roster Roster::after(const Succession& succession) const {
   auto free_seats = launch_size - std::ranges::count_if(seats, [this](const Seat& seat) {
                       return !is_added(*seat.member);
                     });
+  // The leavers can't give up their seats before somebody has taken over.
+  if (succession.news.is_only_of_leavers()) free_seats = launch_size;
   for (const Member& applicant : applicants) {
     if (free_seats <= 0 && !is_added(applicant)) continue;
     if (!launch_ranks.insert(applicant.launch_rank).second) continue;
@@ -86,12 +88,9 @@ Roster Roster::after(const Succession& succession) const {
     next.interim = std::move(held);
   }
   next.fruitless_regroups =
-      (succession.news.has_progressed ? 0 : fruitless_regroups) + (next.interim ? 0 : 1);
+      (succession.news.has_progressed ? 0 : fruitless_regroups) + (next.interim || succession.is_orderly ? 0 : 1);
   next.begins_with_hand_over = succession.news.asks_for_hand_over;
-  for (const AgentId agent : succession.departing) {
-    if (staying.contains(agent)) next.departing.push_back(agent);
-  }
-  next.has_only_leavers = succession.news.is_only_of_leavers();
+  next.has_only_leavers = succession.news.ends_the_job();
   const bool has_newcomers = std::ranges::count(next.previous_ranks, newcomer) > 0;
   next.begins_with_catch_up =
       succession.news.awaits_catch_up || (succession.news.has_checkpoints && has_newcomers);

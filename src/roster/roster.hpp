@@ -62,8 +62,11 @@ struct RegroupNews {
   bool has_checkpoints = false;
   /// The generation that ends has failed before its newcomers had caught up.
   bool awaits_catch_up = false;
+  /// A process hands over for its host's notice, and goes on with the job if nobody takes over.
+  bool has_notice = false;
 
   bool is_only_of_leavers() const { return asks_for_hand_over && !goes_on; }
+  bool ends_the_job() const { return is_only_of_leavers() && !has_notice; }
   void merge(const RegroupNews& other) {
     has_progressed |= other.has_progressed;
     asks_for_hand_over |= other.asks_for_hand_over;
@@ -71,11 +74,12 @@ struct RegroupNews {
     goes_on |= other.goes_on;
     has_checkpoints |= other.has_checkpoints;
     awaits_catch_up |= other.awaits_catch_up;
+    has_notice |= other.has_notice;
   }
   bool operator==(const RegroupNews&) const = default;
   static auto fields(auto& self) {
     return std::tie(self.has_progressed, self.asks_for_hand_over, self.is_unaware, self.goes_on,
-                    self.has_checkpoints, self.awaits_catch_up);
+                    self.has_checkpoints, self.awaits_catch_up, self.has_notice);
   }
 };
 
@@ -91,8 +95,8 @@ struct Succession {
   /// Those of the lost that are not in the survivors' list, but for any that left on purpose.
   RankSet unlisted;
   RegroupNews news;
-  /// The agents that no longer count toward a quorum, since they are about to leave.
-  std::vector<AgentId> departing;
+  /// Nothing has gone wrong: the generation ends only so that processes can come or go.
+  bool is_orderly = false;
 
   /// Whether it can follow a generation of that size, of which somebody must be left.
   bool fits(int size, int agent_count) const {
@@ -102,7 +106,7 @@ struct Succession {
 
   static auto fields(auto& self) {
     return std::tie(self.lost, self.applicants, self.agents, self.minority, self.unlisted,
-                    self.news, self.departing);
+                    self.news, self.is_orderly);
   }
 };
 
@@ -137,13 +141,11 @@ struct Roster {
   /// Those that have members, or applicants that an interim keeps waiting.
   std::vector<AgentAddress> agents;
   std::optional<Interim> interim;
-  /// Since the last progress. One that was needed only to name more of the lost does not count.
+  /// Since the last progress. One that is orderly, or only names more of the lost, does not count.
   int fruitless_regroups = 0;
   bool begins_with_hand_over = false;
   /// Launch ranks from here on are of hosts that were added, and don't count toward `launch_size`.
   Rank first_added_rank = std::numeric_limits<Rank>::max();
-  /// As in the succession that led to it.
-  std::vector<AgentId> departing;
   /// Nobody goes on with the job in it, so it makes up for no failure.
   bool has_only_leavers = false;
   /// It begins with a hand-over for the sake of newcomers, whether or not anyone leaves.
@@ -176,7 +178,7 @@ struct Roster {
   static auto fields(auto& self) {
     return std::tie(self.id, self.generation, self.launch_size, self.members, self.previous_id,
                     self.previous_ranks, self.agents, self.interim, self.fruitless_regroups,
-                    self.begins_with_hand_over, self.first_added_rank, self.departing,
+                    self.begins_with_hand_over, self.first_added_rank,
                     self.has_only_leavers, self.begins_with_catch_up);
   }
 };

@@ -46,6 +46,16 @@ inline Cause deafness_cause() {
           "had links that went deaf again after a regroup. Check the MTU and the fabric"};
 }
 
+inline Cause regroup_cause() {
+  return {Reason::regrouping, "a process called regroup()"};
+}
+
+/// Whether Relay itself has ended the generation, only so that processes can come or go.
+inline bool is_orderly(const Cause& cause, bool began_with_hand_over) {
+  if (cause.reason == Reason::regrouping) return cause != regroup_cause();
+  return began_with_hand_over && cause == leaving_cause();
+}
+
 struct Verdict {
   Cause cause;
   RankSet lost;

@@ -57,6 +57,15 @@ class Joining(GatedTest):
         self.release("making", 2)
         self.assert_ends(4, failing=[0])
 
+    def test_a_waiting_host_takes_over_from_all_the_others(self):
+        self.start_job(2)
+        self.join(2, self.address_by(1))
+        self.send(signal.SIGTERM, [0, 1])
+        self.await_failure()
+        self.release()
+        self.assert_ends(2)
+        self.assert_nothing_was_redone()
+
     def test_a_late_replacement_gets_in_at_the_next_commit(self):
         self.start_job(3)
         self.crash([2])

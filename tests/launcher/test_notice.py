@@ -6,7 +6,7 @@ import unittest
 from pathlib import Path
 
 from gated import GatedTest
-from programs import finish, started, state_of, wait_until
+from programs import finish, run, started, state_of, wait_until
 
 
 class NoticeTest(GatedTest):
@@ -15,6 +15,12 @@ class NoticeTest(GatedTest):
         for host in hosts:
             self.hosts[host].wait_for_error("has notice")
         self.await_failure()
+
+    def kill_processes(self, host, ranks=None):
+        for pid in self.hosts[host].children():
+            variables = Path(f"/proc/{pid}/environ").read_text().split("\0")
+            if ranks is None or any(f"RELAY_RANK={rank}" in variables for rank in ranks):
+                os.kill(pid, signal.SIGKILL)
 
 
 class Sigterm(NoticeTest):
@@ -48,14 +54,52 @@ class Sigterm(NoticeTest):
         self.assert_ends(4, failing=[1])
 
 
-class Crashes(NoticeTest):
-    def test_leavers_whose_time_runs_out_do_not_take_the_quorum_along(self):
-        self.start_job(3)
-        self.give_notice([0, 1])
-        self.await_failure(through=2)
-        self.crash([0, 1])
+class Heirs(NoticeTest):
+    def test_the_replacements_of_the_only_heir_take_over(self):
+        self.start_job(3, "--restart")
+        self.give_notice([1, 2])
+        self.kill_processes(0)
         self.release()
-        self.assert_ends(2, failing=[0, 1])
+        self.assert_ends(2)
+
+    def test_spares_take_over_although_no_seat_is_free(self):
+        self.start_job(2, "--spares", 2)
+        for launcher in self.hosts.values():
+            wait_until(lambda: launcher.errors.count("waits for a regroup") == 2, "spares apply")
+        self.kill_processes(1, ranks=[2, 3])
+        # The spares of host 0 have the launch ranks of a third host.
+        self.hold("making", 2, [0, 2])
+        self.release()
+        self.wait_for("held making 2", [0])
+        self.give_notice([0])
+        self.release("making", 2)
+        self.assert_ends(2)
+
+    def test_a_drain_needs_no_regroups_to_spare(self):
+        self.start_job(3, "--max-regroups", 0)
+        self.give_notice([1])
+        self.release()
+        self.assert_ends(4)
+
+    def test_and_uses_up_none(self):
+        self.start_job(4, "--max-regroups", 1)
+        self.hold("restoring", 2, [0, 2, 3])
+        self.give_notice([1])
+        self.release()
+        self.wait_for("held restoring 2", [0, 2, 3])
+        self.crash([3])
+        self.release("restoring", 2)
+        self.assert_ends(4, failing=[3])
+
+
+class Crashes(NoticeTest):
+    def test_a_leaver_keeps_its_vote_until_it_has_gone(self):
+        self.start_job(3)
+        self.give_notice([2])
+        self.await_failure(through=1)
+        self.crash([0])
+        self.release()
+        self.assert_ends(2, failing=[0])
 
     def test_a_host_that_stays_crashes_before_the_hand_over(self):
         self.start_job(6)
@@ -117,6 +161,24 @@ class Drain(NoticeTest):
             self.assertIn("ended before it had handed over", finish(drain).stderr)
         self.release()
         self.assert_ends(4, failing=[2])
+
+    def test_a_drain_of_all_hosts_is_refused_and_leaves_no_trace(self):
+        self.start_job(3, "--restart")
+        result = run([*self.order_command("drain", range(3), through=0), "--wait", 20])
+        self.assertIn("no other host stays", result.stderr)
+        self.kill_processes(1)
+        self.release()
+        self.assert_ends(6)
+
+    def test_it_is_called_off_when_the_heir_is_lost(self):
+        self.start_job(3, "--restart")
+        with started([*self.order_command("drain", [1, 2], through=1), "--wait", 20]) as drain:
+            self.await_failure()
+            self.crash([0])
+            self.assertIn("no other host stays", finish(drain).stderr)
+        self.kill_processes(2, ranks=[4])
+        self.release()
+        self.assert_ends(4, failing=[0])
 
     def test_the_only_host_and_an_unknown_one_are_refused(self):
         self.start_job(1)

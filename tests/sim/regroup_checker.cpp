@@ -36,7 +36,6 @@ class RegroupChecker {
       for (const Cohort* const rival : successors_) check_rivals(*rival, next);
       successors_.push_back(&next);
     }
-    check_departing();
     check_refusals();
     check_vacated_nodes();
     check_job_goes_on();
@@ -49,7 +48,12 @@ class RegroupChecker {
 
   /// Ranks are dense and mapped from the old ones, and the job does not outgrow its launch.
   void check_seats(const Roster& roster) {
-    if (roster.shown().size() > most_seats())
+    // Heirs get the seats of those that are about to leave.
+    const auto is_leaving = [&](const Member& member) {
+      return population_.processes[process_of(member.incarnation)]->body().agent.has_notice;
+    };
+    const std::vector<Member> seated = roster.shown().members;
+    if (std::ssize(seated) - std::ranges::count_if(seated, is_leaving) > most_seats())
       stage_.report("regroup", "the job has outgrown its launch");
     std::map<std::uint64_t, Rank> old_ranks;
     for (const Member& member : cohort_.roster.members) {
@@ -115,10 +119,7 @@ class RegroupChecker {
   /// No seat stays empty while a spare or a replacement could have had it.
   void check_applicants(const Cohort& next) {
     const Roster shown = next.roster.shown();
-    if (shown.size() == most_seats() || !stage_.paths.cuts().empty()) return;
-    // If only leavers ask, the job is ending.
-    const auto has_notice = [](const AgentRecord& agent) { return agent.body->has_notice; };
-    if (std::ranges::all_of(next.agents, has_notice)) return;
+    if (shown.size() >= most_seats() || !stage_.paths.cuts().empty()) return;
     const auto was_paused = [](const auto& agent) {
       return !agent->body().thread.pauses().empty();
     };
@@ -163,19 +164,6 @@ class RegroupChecker {
     }
   }
 
-  /// Those that the roster or the ruling does not count.
-  AgentSet departing() const {
-    return troubles_.departing() | cohort_.decision.value_or(Ruling{}).departing;
-  }
-
-  void check_departing() {
-    for (const int agent : departing().ranks()) {
-      const AgentBody& body = *cohort_.agents[agent].body;
-      if (!body.has_notice)
-        stage_.report("Quorum", "agent {} lost its vote without notice", body.id);
-    }
-  }
-
   /// Each vote takes an agent that lived to see a request, and could then reach one that goes on.
   void check_quorum(const Cohort& next) {
     const Time first_request =
@@ -194,8 +182,7 @@ class RegroupChecker {
       }
     }
     // Those that left may have voted first.
-    if (troubles_.is_quorum(voters, (left - voters) | departing()) ||
-        troubles_.is_quorum(voters, left | departing()))
+    if (troubles_.is_quorum(voters, left - voters) || troubles_.is_quorum(voters, left))
       return;
     stage_.report("Quorum", "generation {:x} was formed by a minority", next.roster.id);
   }
@@ -221,7 +208,7 @@ class RegroupChecker {
         out = dead_or_across(*cut, record.body->host, time);
       }
       if (out.contains(record.agent)) continue;
-      if (!stage_.scenario.allows_minority && !is_quorum_without(out, time, record.told_at))
+      if (!stage_.scenario.allows_minority && !is_quorum_without(out, time))
         continue;
       return stage_.report("Quorum", "process {} was refused, but not in a minority",
                            record.body->id);
@@ -271,7 +258,7 @@ class RegroupChecker {
   void check_job_goes_on() {
     const std::span<const Cut> cuts = stage_.paths.cuts();
     const auto was_killed = [](const AgentRecord& agent) {
-      return agent.body->was_killed || agent.body->has_notice || !agent.body->evictions.empty();
+      return agent.body->was_killed || !agent.body->evictions.empty();
     };
     if (cuts.size() != 1 || std::ranges::any_of(cohort_.agents, was_killed) ||
         stage_.scenario.pause_limit || !cohort_.unmade_links.empty()) {
@@ -313,17 +300,14 @@ class RegroupChecker {
   }
 
   /// The death of processes never costs a vote, so an agent counts as gone only if it had to go.
-  bool is_quorum_without(const AgentSet& out, Time time, Time told_at) const {
+  bool is_quorum_without(const AgentSet& out, Time time) const {
     AgentSet voters;
     AgentSet left;
     for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
       if (out.contains(agent)) continue;
       (cohort_.agents[agent].body->left_at <= time ? left : voters).insert(agent);
     }
-    // A cut or the proposer's death may have kept the ruling from it.
-    const bool knows_the_ruling = stage_.paths.cuts().empty() && doubtful_agents(told_at).empty();
-    return troubles_.is_quorum(voters, left | departing()) &&
-           (knows_the_ruling || troubles_.is_quorum(voters, left));
+    return troubles_.is_quorum(voters, left);
   }
 
   Population& population_;

@@ -44,11 +44,6 @@ Troubles::Troubles(const Stage& stage, const Cohort& cohort) : stage_(stage), co
       nameable_from_.back() = cohort.founded_at;
     }
   }
-  for (int agent = 0; agent < std::ssize(cohort.agents); ++agent) {
-    if (std::ranges::count(cohort.roster.departing, id_of(*cohort.agents[agent].body)) > 0)
-      departing_.insert(agent);
-  }
-  if (departing_.count() == std::ssize(cohort.agents)) departing_ = {};
   const auto blame = [&](int agent, int other, Time time) {
     // Against the dead, there is no call to name the living.
     for (const auto& [end, other_end] : {std::pair{agent, other}, std::pair{other, agent}}) {
@@ -194,7 +189,7 @@ bool Troubles::is_quorum(const AgentSet& voters, const AgentSet& left) const {
   int margin = 0;
   std::optional<bool> has_lowest;
   for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
-    if (left.contains(agent) || departing_.contains(agent)) continue;
+    if (left.contains(agent)) continue;
     margin += (voters.contains(agent) ? 1 : -1) * cohort_.agents[agent].nodes;
     if (!has_lowest) has_lowest = voters.contains(agent);
   }

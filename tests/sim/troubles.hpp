@@ -40,8 +40,6 @@ class Troubles {
   /// else could have a live agent named. Otherwise null.
   const Cut* sole_cut(Time time) const;
 
-  /// Those whose notice an earlier generation has agreed on, unless that is all.
-  const AgentSet& departing() const { return departing_; }
   /// More than half of the other nodes that have not left, or half with the lowest.
   bool is_quorum(const AgentSet& voters, const AgentSet& left) const;
 
@@ -61,7 +59,6 @@ class Troubles {
   const Cohort& cohort_;
   std::vector<Time> nameable_from_;
   Time first_alarm_ = never;
-  AgentSet departing_;
 };
 
 }  // namespace relay::sim

@@ -60,7 +60,8 @@ class Target {
     if (!silent.empty())
       fail("drain", "no process on a host answers. If it is dead, use `relay evict`");
 
-    const std::vector<Response> ends = ask(ranks_, Order{.id = random_number()}, patience);
+    const Order order{.id = random_number(), .to_drain = {agents_.begin(), agents_.end()}};
+    const std::vector<Response> ends = ask(ranks_, order, patience);
     if (std::ranges::count(ends, Response::gone) > 0)
       fail("drain", "a process there ended before it had handed over, which is a loss like any");
     if (std::ranges::count(ends, Response::replied) < std::ssize(ends))

@@ -220,7 +220,7 @@ int Launcher::fruitless_restarts(int serial) const {
 }
 
 bool Launcher::may_restart(int serial) const {
-  return !ending_signal_ && !is_dismissing_ && !agent_.has_notice() &&
+  return !ending_signal_ && !is_dismissing_ && !(agent_.has_notice() && agent_.drain().is_over()) &&
          fruitless_restarts(serial) < options_.max_restarts;
 }
 

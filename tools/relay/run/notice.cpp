@@ -30,15 +30,16 @@ bool Notice::take_sigterm(Time now) {
 
 bool Notice::step() {
   if (!agent_.has_notice() || is_drained()) return false;
-  if (agent_.has_heir() && !std::exchange(has_announced_, true)) {
+  const std::optional<std::string>& failure = agent_.drain().failure();
+  if (!failure && !std::exchange(has_announced_, true)) {
     os::write_log_line(concat(os::host_name(), " has notice, and leaves once it has handed over",
                               is_holding_sigterm_ ? ". A second signal ends it at once" : ""));
   }
   if (!is_holding_sigterm_) return false;
   if (has_any(holds_state) || has_any(has_handed_over)) {
-    if (agent_.has_heir()) return false;
+    if (!failure) return false;
     os::write_log_line(concat("no host stays that could take the state of ", os::host_name(),
-                              ", so SIGTERM is passed on"));
+                              ", so SIGTERM is passed on: ", *failure));
   }
   is_holding_sigterm_ = false;
   return true;

@@ -1,0 +1,90 @@
+// When a host's notice is given up, and what is then left of it.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "agent_among_peers.hpp"
+
+namespace relay::test {
+namespace {
+
+class AgentWithNotice : public AgentAmongPeers {
+ protected:
+  AgentWithNotice() { flags.has_checkpoints = true; }
+
+  void say_now(int agent, PeerMessage::Body body) {
+    const PeerMessage message{core.roster()->id, core.roster()->generation, std::move(body)};
+    in[agent]->inbox.push_back(wire::encode(message));
+  }
+
+  /// Returns how many the agent has asked for.
+  int fail_every_hand_over() {
+    int tries = 0;
+    for (run_for(2s); is_halted() && tries < 100; run_for(2s)) {
+      ++tries;
+      EXPECT_TRUE(flags.has_notice);
+      core.hear(process, RegroupRequest{}, now);
+      say_now(1, Succession{});
+      step();
+      core.hear(process, FailedHandOver{"no room"}, now);
+    }
+    return tries;
+  }
+
+  std::string last_objection() const {
+    std::string objection;
+    for (const ToProcess& notice : notices) {
+      if (const auto* const reply = std::get_if<OrderReply>(&notice)) objection = reply->objection;
+    }
+    return objection;
+  }
+
+  RecoveryFlags& flags = ledger.header().recovery;
+
+ private:
+  bool is_halted() { return ledger.header().is_halted; }
+};
+
+TEST_F(AgentWithNotice, CallsAnOrderOffAfterAFewFailedHandOvers) {
+  for (const std::uint64_t id : {1, 2}) {
+    core.hear(process, Order{.id = id}, now);
+    EXPECT_EQ(fail_every_hand_over(), Drain::most_tries);
+    EXPECT_THAT(last_objection(), testing::HasSubstr("no room"));
+    EXPECT_FALSE(flags.has_notice);
+    EXPECT_FALSE(last_report().has_notice);
+    EXPECT_FALSE(core.drain().has_notice());
+  }
+}
+
+TEST_F(AgentWithNotice, ThatMustGoGivesUpAfterAsManyAndIsNoHeir) {
+  core.give_notice(now);
+  EXPECT_EQ(fail_every_hand_over(), Drain::most_tries);
+  EXPECT_TRUE(core.drain().failure());
+  EXPECT_TRUE(last_report().has_notice);
+}
+
+TEST_F(AgentWithNotice, ThatMustGoWaitsForAnotherToCallOffItsOrder) {
+  for (const int agent : {1, 2, 3})
+    say(agent, Report{.version = 1, .has_notice = true, .may_stay = agent == 3});
+  core.give_notice(now);
+  run_for(1s);
+  EXPECT_FALSE(core.drain().failure());
+  EXPECT_FALSE(flags.has_notice);
+  say(3, Report{.version = 2});
+  run_for(1s);
+  EXPECT_TRUE(flags.has_notice);
+}
+
+TEST_F(AgentWithNotice, KeepsItsSpareForAnOrderThatIsCalledOff) {
+  EmptyLedger spare_ledger;
+  core.enrol({.incarnation = 99, .launch_rank = 4, .agent = id_of(0)}, /*is_applicant=*/true, {30s},
+             spare_ledger);
+  core.hear(process, Order{.id = 1}, now);
+  run_for(1s);
+  EXPECT_THAT(last_report().applicants, testing::IsEmpty());
+  for (const int agent : {1, 2, 3}) say(agent, Report{.version = 1, .has_notice = true});
+  run_for(1s);
+  EXPECT_THAT(last_report().applicants, testing::SizeIs(1));
+}
+
+}  // namespace
+}  // namespace relay::test
