@@ -55,7 +55,8 @@ Job Job::enter(std::shared_ptr<Process> process, std::shared_ptr<Generation> gen
 
 Job Job::regroup(const RegroupOptions& options) {
   Job next = *this;
-  if (const auto departure = next.regroup_or_leave(options)) throw RegroupRefused(departure->message);
+  if (const auto departure = next.regroup_or_leave(options))
+    throw RegroupRefused(departure->message);
   return next;
 }
 

@@ -86,7 +86,8 @@ void Drain::step(Time now) {
   if (now >= notice_due_) notice_due_ = never;
   if (is_over()) return;
   // One that must go waits for the others to call off their orders.
-  if (!has_heir(companions_, /*counts_those_that_may_stay=*/must_go_)) return give_up(lack_of_an_heir);
+  if (!has_heir(companions_, /*counts_those_that_may_stay=*/must_go_))
+    return give_up(lack_of_an_heir);
 
   // A failure cuts the gathering short for good. A process that has handed over in the next
   // generation would take a lowered flag to mean that it is to stay.

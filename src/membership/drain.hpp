@@ -1,5 +1,6 @@
 // A host's notice to leave: when it fails the generation, when the processes hand over, and when it
-// is given up. See journal/190-notice.md and journal/830-a-leaver-stays-until-it-has-handed-over.md.
+// is given up. See journal/190-notice.md and
+// journal/830-a-leaver-stays-until-it-has-handed-over.md.
 #pragma once
 
 #include "membership/admissions.hpp"
@@ -16,7 +17,8 @@ class Drain {
 
   /// The host goes in any case, as for SIGTERM.
   void give_notice(Time now);
-  /// The host goes only if it can hand over, to others than its `companions`. Returns why not, if that is plain already.
+  /// The host goes only if it can hand over, to others than its `companions`. Returns why not, if
+  /// that is plain already.
   std::optional<std::string> order(Time now, const std::vector<AgentId>& companions = {});
   /// If the order is called off, that process is told why.
   void reply_through(std::uint64_t process, const Order& order) { orders_[order.id] = process; }

@@ -70,8 +70,8 @@ AgentSet Findings::possible_heirs() const {
     const Report& report = reports[agent];
     if (agent == self || report.has_left) continue;
     // A report tells of applicants only once it has a cause.
-    if (!lost.includes(electorate.ranks_of(agent)) || !report.cause ||
-        !report.applicants.empty() || report.expects_applicant)
+    if (!lost.includes(electorate.ranks_of(agent)) || !report.cause || !report.applicants.empty() ||
+        report.expects_applicant)
       heirs.insert(agent);
   }
   return heirs;

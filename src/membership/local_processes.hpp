@@ -105,7 +105,8 @@ class LocalProcesses {
   /// While the host is to leave, they wait and ask for no seat.
   void hold_applicants(bool are_held) { are_applicants_held_ = are_held; }
   bool has_member() const {
-    return std::ranges::any_of(processes_, [](const auto& entry) { return entry.second.is_member(); });
+    return std::ranges::any_of(processes_,
+                               [](const auto& entry) { return entry.second.is_member(); });
   }
 
   void tell(Notice notice) { notices_.push_back(std::move(notice)); }

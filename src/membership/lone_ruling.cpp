@@ -16,9 +16,7 @@ constexpr Duration time_for_the_other_side = 1s;
 /// healed, or only the processes' links are dead.
 AgentSet LoneRuling::accused_but_in_touch() const {
   AgentSet agents;
-  for (const int agent :
-       (known_.timed_out - known_.gone - known_.given_up - known_.left)
-           .ranks()) {
+  for (const int agent : (known_.timed_out - known_.gone - known_.given_up - known_.left).ranks()) {
     if (!colleagues_.status_of(agent).is_unreachable() && !colleagues_.status_of(agent).is_gone)
       agents.insert(agent);
   }

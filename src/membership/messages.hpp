@@ -31,9 +31,7 @@ struct Ruling {
   EpochByConveyor done;
 
   bool operator==(const Ruling&) const = default;
-  static auto fields(auto& self) {
-    return std::tie(self.verdict, self.named, self.done);
-  }
+  static auto fields(auto& self) { return std::tie(self.verdict, self.named, self.done); }
 };
 
 /// A process lacks what it needs, such as memory. It is lost if the job can do without it, and else
@@ -128,8 +126,9 @@ struct Report {
                     self.unreachable, self.vouched, self.has_doubts, self.doubts_only_the_accused,
                     self.told, self.is_ready, self.news, self.awaits_replacements, self.applicants,
                     self.has_left, self.made_by_leavers, self.has_quitter, self.is_suspect,
-                    self.left, self.withdrawn, self.expects_applicant, self.has_notice, self.may_stay,
-                    self.starved, self.shortage, self.dropped_early, self.silent_later, self.voted);
+                    self.left, self.withdrawn, self.expects_applicant, self.has_notice,
+                    self.may_stay, self.starved, self.shortage, self.dropped_early,
+                    self.silent_later, self.voted);
   }
 };
 
@@ -393,9 +392,9 @@ using FailureSeen = Signal<4>;
 using QueueEmptied = Signal<9>;
 
 /// A Cause raises the alarm.
-using FromProcess =
-    std::variant<Cause, DeadLink, RegroupRequest, Leave, FailureSeen, QueueQuery, SilentLink,
-                 ProvenLink, QueueEmptied, UnansweredCall, StalledLink, Shortage, Order, Pace, FailedHandOver>;
+using FromProcess = std::variant<Cause, DeadLink, RegroupRequest, Leave, FailureSeen, QueueQuery,
+                                 SilentLink, ProvenLink, QueueEmptied, UnansweredCall, StalledLink,
+                                 Shortage, Order, Pace, FailedHandOver>;
 
 // From an agent to one of its processes.
 

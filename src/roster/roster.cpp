@@ -87,8 +87,8 @@ Roster Roster::after(const Succession& succession) const {
     }
     next.interim = std::move(held);
   }
-  next.fruitless_regroups =
-      (succession.news.has_progressed ? 0 : fruitless_regroups) + (next.interim || succession.is_orderly ? 0 : 1);
+  next.fruitless_regroups = (succession.news.has_progressed ? 0 : fruitless_regroups) +
+                            (next.interim || succession.is_orderly ? 0 : 1);
   next.begins_with_hand_over = succession.news.asks_for_hand_over;
   next.has_only_leavers = succession.news.ends_the_job();
   const bool has_newcomers = std::ranges::count(next.previous_ranks, newcomer) > 0;

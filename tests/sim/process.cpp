@@ -117,7 +117,9 @@ void Process::end_program(Status outcome) {
   flags().is_regrouping = true;
   send(RegroupRequest{static_cast<std::uint64_t>(scenario.replacement_wait() / 1ms),
                       scenario.allows_minority || scenario.plant == Plant::minority_goes_on,
-                      {.asks_for_hand_over = is_handing_over_, .goes_on = !is_handing_over_, .has_notice = is_handing_over_}});
+                      {.asks_for_hand_over = is_handing_over_,
+                       .goes_on = !is_handing_over_,
+                       .has_notice = is_handing_over_}});
   stage_.on_moment(Moment::regroup, body_.id);
 }
 

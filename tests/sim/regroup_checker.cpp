@@ -182,8 +182,7 @@ class RegroupChecker {
       }
     }
     // Those that left may have voted first.
-    if (troubles_.is_quorum(voters, left - voters) || troubles_.is_quorum(voters, left))
-      return;
+    if (troubles_.is_quorum(voters, left - voters) || troubles_.is_quorum(voters, left)) return;
     stage_.report("Quorum", "generation {:x} was formed by a minority", next.roster.id);
   }
 
@@ -208,8 +207,7 @@ class RegroupChecker {
         out = dead_or_across(*cut, record.body->host, time);
       }
       if (out.contains(record.agent)) continue;
-      if (!stage_.scenario.allows_minority && !is_quorum_without(out, time))
-        continue;
+      if (!stage_.scenario.allows_minority && !is_quorum_without(out, time)) continue;
       return stage_.report("Quorum", "process {} was refused, but not in a minority",
                            record.body->id);
     }

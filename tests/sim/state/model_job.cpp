@@ -21,7 +21,8 @@ Job Job::enter(std::shared_ptr<Process> process, std::shared_ptr<Generation> gen
   if (job.generation_->leavers > 0 && !job.process_->asks_for_hand_over) {
     const sim::InLibrary in_library{true};
     job.generation_->records[job.rank()].has_seen_hand_over =
-        state::take_part_in_hand_over(job, job.custody());
+        state::take_part_in_hand_over(job, job.custody(), false).outcome !=
+        state::HandOver::Outcome::interrupted;
   }
   return job;
 }
