@@ -23,9 +23,12 @@ A lineage is a random number. The first two epochs of a restore choose the proce
 2. One that knows it to be unused, as every first process does.
 3. One that can match it with an inheritance, by the order in which the program makes them.
 
-A newcomer's program may skip the `Checkpoints` of earlier stages. It can have skipped at most as many as the job has made more than it,
-and one match tells how many it did. If that leaves one place, it is known. If all places that it leaves are unused, the store is new. Otherwise
-it is unknown, and the restore fails, starts afresh if the program allows that, or reads a proved directory.
+A newcomer that has made fewer `Checkpoints` than the job may have skipped some, so it matches nothing by itself. If nobody knows,
+the restore fails, starts afresh if the program allows that, or reads a proved directory.
+
+**A wrong guess.** The first design let a newcomer skip: its first `Checkpoints` became whichever the veterans restored, and it
+remembered the offset. But a replacement that runs a loop over samples from the top makes the very same calls as one that was told
+to skip, and it added the first sample's updates to the second (bug 807). So a newcomer with another number is now dropped.
 
 To match by types was not chosen, since samples have equal types. Names would be exact, but no existing program gives any.
 

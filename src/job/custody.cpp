@@ -4,17 +4,17 @@
 
 namespace relay::state {
 
-void UsedPlaces::extend_to(std::int64_t place) {
-  for (; made < place; ++made) unused.push_back(made + 1);
+void UsedNumbers::extend_to(std::int64_t number) {
+  for (; made < number; ++made) unused.push_back(made + 1);
 }
 
-void UsedPlaces::note_used(std::int64_t place) {
-  extend_to(place);
-  std::erase(unused, place);
+void UsedNumbers::note_used(std::int64_t number) {
+  extend_to(number);
+  std::erase(unused, number);
 }
 
-bool UsedPlaces::is_used(std::int64_t place) const {
-  return place <= made && !std::ranges::binary_search(unused, place);
+bool UsedNumbers::is_used(std::int64_t number) const {
+  return number <= made && !std::ranges::binary_search(unused, number);
 }
 
 }  // namespace relay::state

@@ -13,18 +13,17 @@ namespace relay::state {
 
 struct Store;
 
-/// Which of the job's Checkpoints have been restored. The place of one is the number that the job's
-/// first processes gave it, or would have given.
-struct UsedPlaces {
+/// Which of the job's Checkpoints have been restored, by their numbers.
+struct UsedNumbers {
   /// Those that this adds are unused.
-  void extend_to(std::int64_t place);
-  void note_used(std::int64_t place);
-  bool is_used(std::int64_t place) const;
+  void extend_to(std::int64_t number);
+  void note_used(std::int64_t number);
+  bool is_used(std::int64_t number) const;
   std::int64_t count() const { return made - std::ssize(unused); }
 
   std::int64_t made = 0;
   std::vector<std::int64_t> unused = {};
-  /// It comes from the job's first processes with no gap, so an unused place has no commit.
+  /// It comes from the job's first processes with no gap, so an unused one has no commit.
   bool is_complete = false;
 
   static auto fields(auto& self) { return std::tie(self.made, self.unused, self.is_complete); }
@@ -41,10 +40,8 @@ struct Custody {
   std::map<std::uint64_t, std::weak_ptr<Store>> matched;
   /// By lineage: those that a hand-over has brought, and that the program has yet to restore.
   std::map<std::uint64_t, std::shared_ptr<Store>> inherited;
-  /// By number, of each Checkpoints that has been matched. A newcomer's program may skip some.
-  std::map<std::int64_t, std::int64_t> places;
   /// A Checkpoints may come with the commits of an earlier job.
-  UsedPlaces used{last_checkpoints_used()};
+  UsedNumbers used{last_checkpoints_used()};
   /// This generation begins with a catch-up, which has not been done.
   bool awaits_catch_up = false;
   /// It was refused memory in a hand-over, so it takes nothing in the next try.

@@ -89,7 +89,7 @@ void learn_from(const Estate& estate, Store& store) {
 std::shared_ptr<Store> inherit(Custody& custody, const Estate& estate) {
   auto store = std::make_shared<Store>();
   store->lineage = estate.lineage;
-  store->place = estate.terms.place;
+  store->number = estate.terms.number;
   store->options.copies = estate.terms.copies;
   store->options.may_start_afresh = estate.terms.may_start_afresh;
   store->options.directory = estate.terms.directory;
@@ -104,7 +104,7 @@ Holdings list_holdings(const Job& job, const Custody& custody, const Stores& sto
   for (const auto& [lineage, store] : stores) {
     const CheckpointOptions& options = store->options;
     own.inventories.push_back(take_inventory(*store, {}));
-    own.standings.push_back({{store->place, options.copies, options.may_start_afresh,
+    own.standings.push_back({{store->number, options.copies, options.may_start_afresh,
                               store->has_run_to_the_end, options.directory.string()},
                              is_needed(*store),
                              store->directory_proof == DirectoryProof::proven});
@@ -153,7 +153,8 @@ HandOver::Outcome run_epochs(const Job& job, Exchange& exchange, Custody& custod
   for (const Estate& estate : will.estates) {
     std::shared_ptr<Store>& store = stores[estate.lineage];
     if (!store) store = inherit(custody, estate);
-    if (store->number == 0) store->has_run_to_the_end = estate.terms.has_run_to_the_end;
+    if (custody.inherited.contains(estate.lineage))
+      store->has_run_to_the_end = estate.terms.has_run_to_the_end;
     learn_from(estate, *store);
   }
   take_news(custody, will.news);

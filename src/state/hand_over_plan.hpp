@@ -19,14 +19,14 @@ namespace relay::state {
 
 /// What an heir must know of a Store that its program has yet to restore.
 struct StoreTerms {
-  std::int64_t place = 0;
+  std::int64_t number = 0;
   int copies = 0;
   bool may_start_afresh = false;
   bool has_run_to_the_end = false;
   std::string directory = {};
 
   static auto fields(auto& self) {
-    return std::tie(self.place, self.copies, self.may_start_afresh, self.has_run_to_the_end,
+    return std::tie(self.number, self.copies, self.may_start_afresh, self.has_run_to_the_end,
                     self.directory);
   }
 };

@@ -1,7 +1,6 @@
 #include "state/identity.hpp"
 
 #include <algorithm>
-#include <iterator>
 #include <set>
 #include <utility>
 
@@ -14,26 +13,6 @@ using Kind = Identity::Kind;
 
 constexpr const char* must_give_the_same = ". All processes must give their State the same one";
 
-std::int64_t skipped_before(const std::pair<const std::int64_t, std::int64_t>& matched) {
-  const auto [number, place] = matched;
-  return place - number;
-}
-
-struct PlaceRange {
-  std::int64_t first = 0;
-  std::int64_t last = 0;
-};
-
-/// A program makes its Checkpoints in one order, but a newcomer's may skip those of earlier stages.
-PlaceRange possible_places(const Custody& custody, std::int64_t number, std::int64_t made) {
-  const auto later = custody.places.upper_bound(number);
-  const std::int64_t fewest =
-      later == custody.places.begin() ? 0 : skipped_before(*std::prev(later));
-  const std::int64_t most =
-      later == custody.places.end() ? custody.used.made - made : skipped_before(*later);
-  return {number + fewest, number + std::max(fewest, most)};
-}
-
 void take_up(Store& store, Store& inherited) {
   store.commits = std::move(inherited.commits);
   store.confirmed_phases = inherited.confirmed_phases;
@@ -45,12 +24,8 @@ void take_up(Store& store, Store& inherited) {
 
 StoreReport report_stores(const Custody& custody, int first_generation, std::int64_t made) {
   StoreReport report{.first_generation = first_generation, .used = custody.used};
-  if (first_generation == 0) {
-    report.used.is_complete = true;
-    report.used.extend_to(made);
-  } else if (!custody.places.empty()) {
-    report.used.extend_to(made + skipped_before(*custody.places.rbegin()));
-  }
+  report.used.is_complete |= first_generation == 0;
+  if (first_generation == 0 || custody.has_restored) report.used.extend_to(made);
   for (const auto& [lineage, store] : custody.matched) {
     (store.expired() ? report.destroyed : report.kept).push_back(lineage);
   }
@@ -76,7 +51,7 @@ StoreNews merge_reports(std::span<const StoreReport> by_rank) {
 }
 
 void take_news(Custody& custody, const StoreNews& news) {
-  custody.used = UsedPlaces{news.used};
+  custody.used = UsedNumbers{news.used};
   for (const std::uint64_t lineage : news.retired) {
     custody.inherited.erase(lineage);
     const auto own = custody.matched.find(lineage);
@@ -86,20 +61,19 @@ void take_news(Custody& custody, const StoreNews& news) {
 
 Identity identify(const Custody& custody, const Store& store, int first_generation,
                   std::int64_t made) {
-  if (store.lineage != 0) return {Kind::restored, store.lineage, store.place};
-  const auto [first, last] = possible_places(custody, store.number, made);
-  if (first_generation == 0) return {Kind::unused, 0, first};
+  const std::int64_t number = store.number;
+  if (store.lineage != 0) return {Kind::restored, store.lineage, number};
+  if (first_generation == 0) return {Kind::unused, 0, number};
+  // With fewer Checkpoints than the job had made, its program may have skipped some.
+  if (made < custody.used.made) return {Kind::unknown, 0, number};
   for (const auto& [lineage, inherited] : custody.inherited) {
-    if (first == last && inherited->place == first) return {Kind::inherited, lineage, first};
+    if (inherited->number == number) return {Kind::inherited, lineage, number};
   }
-  // A newcomer that begins with more Checkpoints than the job has made does not follow its order.
+  // Nor does it follow the job's order if it begins with one that the job has not made.
   const bool is_out_of_step =
-      custody.places.empty() && first > custody.used.made && !custody.inherited.empty();
-  bool is_unused = custody.used.is_complete && !is_out_of_step;
-  for (std::int64_t place = first; place <= last; ++place) {
-    is_unused &= !custody.used.is_used(place);
-  }
-  return {is_unused ? Kind::unused : Kind::unknown, 0, first};
+      !custody.has_restored && number > custody.used.made && !custody.inherited.empty();
+  const bool is_unused = custody.used.is_complete && !custody.used.is_used(number);
+  return {is_unused && !is_out_of_step ? Kind::unused : Kind::unknown, 0, number};
 }
 
 Rank choose_witness(std::span<const Identity> by_rank, std::span<const StoreReport> reports) {
@@ -112,15 +86,20 @@ Rank choose_witness(std::span<const Identity> by_rank, std::span<const StoreRepo
   }
   for (Rank rank = 0; rank < std::ssize(by_rank); ++rank) {
     const Identity& own = by_rank[rank];
-    if (own.lineage == 0 || own.lineage == by_rank[witness].lineage) continue;
-    const bool is_overruled = own.kind == Kind::inherited &&
-                              (by_rank[witness].kind == Kind::restored ||
-                               reports[witness].first_generation < reports[rank].first_generation);
-    if (is_overruled) continue;
+    if (own.kind != Kind::restored || own.lineage == by_rank[witness].lineage) continue;
     throw MisuseError(concat("rank ", rank, " restores another Checkpoints than rank ", witness,
                              must_give_the_same));
   }
   return witness;
+}
+
+void require_same_number(const Store& store, const Identity& agreed) {
+  if (store.lineage != 0 || store.number == agreed.number) return;
+  throw MisuseError(concat(
+      "it restores number ", store.number, " of its Checkpoints, and the job is at number ",
+      agreed.number,
+      ". A newcomer must make every Checkpoints in the same order as the others, and find out "
+      "from them which is next"));
 }
 
 void match(Custody& custody, const std::shared_ptr<Store>& store, const Identity& agreed) {
@@ -128,14 +107,12 @@ void match(Custody& custody, const std::shared_ptr<Store>& store, const Identity
     throw MisuseError(concat("it restores a new Checkpoints, and others one that it had before",
                              must_give_the_same));
   }
-  custody.places[store->number] = agreed.place;
-  custody.used.note_used(agreed.place);
+  custody.used.note_used(agreed.number);
   note_checkpoints_used(store->number);
   if (store->lineage != 0) return;
 
   // Nothing below can throw.
   store->lineage = agreed.lineage;
-  store->place = agreed.place;
   store->is_latecomer = agreed.kind == Kind::inherited || agreed.kind == Kind::restored;
   if (agreed.kind == Kind::unused) {
     store->confirmed_phases = 0;

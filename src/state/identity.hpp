@@ -1,5 +1,5 @@
 // Which of the job's Stores a restore is of. A process that has restored that Checkpoints before
-// knows. If none is left, the order in which the program makes them must leave no doubt.
+// knows. A newcomer goes by the order in which the program makes them.
 // See journal/800-which-store-is-it.md.
 #pragma once
 
@@ -18,7 +18,7 @@ namespace relay::state {
 struct StoreReport {
   int first_generation = 0;
   bool is_leaving = false;
-  UsedPlaces used = {};
+  UsedNumbers used = {};
   /// Lineages of the Checkpoints that its program still has, and of those that it has destroyed.
   std::vector<std::uint64_t> kept = {};
   std::vector<std::uint64_t> destroyed = {};
@@ -30,7 +30,7 @@ struct StoreReport {
 
 /// What all know after a restore or a hand-over.
 struct StoreNews {
-  UsedPlaces used = {};
+  UsedNumbers used = {};
   /// Lineages that the job will not restore again.
   std::vector<std::uint64_t> retired = {};
 
@@ -49,7 +49,7 @@ struct Identity {
   Kind kind = Kind::unknown;
   /// Of the unknown and the unused, it is 0 until rank 0 has drawn one.
   std::uint64_t lineage = 0;
-  std::int64_t place = 0;
+  std::int64_t number = 0;
 };
 
 /// What this process alone can tell.
@@ -58,6 +58,9 @@ Identity identify(const Custody& custody, const Store& store, int first_generati
 
 /// Returns the rank that knows best. Throws MisuseError if two are sure of different Stores.
 Rank choose_witness(std::span<const Identity> by_rank, std::span<const StoreReport> reports);
+
+/// For a newcomer, whose program may be at another stage than the job. Throws MisuseError if so.
+void require_same_number(const Store& store, const Identity& agreed);
 
 /// Makes the Store the one that all have agreed on, with what this process has inherited of it.
 /// Throws MisuseError if that is another of its Checkpoints.

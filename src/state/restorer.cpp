@@ -123,7 +123,10 @@ void Keeper::Restorer::agree_on_store() {
       decode<Agreement>(exchange_.broadcast(job_.rank() == 0 ? encode(weigh(all)) : Bytes{}));
   // Differences among the job's first processes are for rank 0 to tell.
   if (first_generation > 0) {
-    drop_out_on_error([&] { require_same_setup(own.setup, agreed.setup, agreed.witness); });
+    drop_out_on_error([&] {
+      require_same_number(store_, agreed.identity);
+      require_same_setup(own.setup, agreed.setup, agreed.witness);
+    });
   }
   take_news(custody, agreed.news);
   match(custody, shared_store_, agreed.identity);

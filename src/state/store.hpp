@@ -204,10 +204,8 @@ struct Store {
   std::uint16_t weight = Checkpoints::default_weight;
   /// The same in every process, and never that of another Store of the job. 0 before a restore.
   std::uint64_t lineage = 0;
-  /// Of its Checkpoints in this process, or 0 while it is only inherited.
+  /// Of its Checkpoints: see checkpoint_numbers.hpp.
   std::int64_t number = 0;
-  /// See UsedPlaces.
-  std::int64_t place = 0;
   /// The job had it before this process did, which has yet to get through a restore of it.
   bool is_latecomer = false;
   DirectoryProof directory_proof = DirectoryProof::none;

@@ -3,6 +3,7 @@
 //   again        All three exist from the start, and each attempt begins with the first.
 //   told         The same, but an attempt begins with the sample that the veterans are at.
 //   in-turn      As that, and each Checkpoints is made when the one before has been destroyed.
+//   untold       As `told`, but a newcomer is not told, and begins with the first.
 //   filled-once  As `again`, but only generation 0 fills the map before its restore.
 // Its gates are numbered 10 times the sample, which counts from 0, plus:
 //   making       the phase
@@ -59,7 +60,8 @@ class Program {
     const bool is_told = mode_ == "told" || mode_ == "in-turn";
     const std::optional<int> first = all.all_reduce(is_told ? sample_ : 0, relay::Max{});
     if (!first) return Status::failed;
-    for (sample_ = *first; sample_ < samples; ++sample_) {
+    if (mode_ != "untold") sample_ = *first;
+    for (; sample_ < samples; ++sample_) {
       std::optional<relay::Checkpoints>& checkpoints = checkpoints_.at(sample_);
       if (!checkpoints) checkpoints.emplace();
       if (count(*checkpoints, all) == Status::failed) return Status::failed;

@@ -66,7 +66,15 @@ class CatchingUp(JoiningTest):
         for rank in [4, 5]:
             (self.folder / f"leave-{rank}").touch()
         self.release("counted", 0)
-        self.assert_counted()
+        self.assert_counted(failing=[3])
+
+    def test_a_newcomer_that_begins_with_another_sample_is_turned_away(self):
+        self.start_samples("untold")
+        self.go_on_to("making", 11, [0, 1])
+        self.join(2, self.address_by(1))
+        self.release("making", 11)
+        self.assert_counted(failing=[2])
+        self.assertIn("the job is at number 2", self.hosts[2].errors)
 
     def test_nor_does_one_that_only_the_drained_had_restored(self):
         self.start_samples("told")

@@ -276,6 +276,11 @@ detail::ThreadGuard& ConveyorBase::thread_guard_of(const Job& /*job*/) {
   return *guard;
 }
 
+ConveyorBase::Entry::Entry(detail::ThreadGuard::Gate& gate)
+    : detail::ThreadGuard::Entry(gate.guard()) {}
+
+ConveyorBase::Entry::~Entry() = default;
+
 // The model sets nothing aside.
 void ConveyorBase::replay(const std::byte* /*record*/, std::size_t /*item_bytes*/, Rank /*from*/,
                           const std::function<void()>& /*pull_it*/) {}

@@ -13,14 +13,14 @@ std::shared_ptr<Store> numbered(std::int64_t number) {
   return store;
 }
 
-/// The job has made and used that many Checkpoints. A lineage is 100 times its place.
-Custody newcomer_to(std::int64_t made, const std::vector<std::int64_t>& live_places) {
+/// The job has made and used that many Checkpoints. A lineage is 100 times its number.
+Custody newcomer_to(std::int64_t made, const std::vector<std::int64_t>& live_numbers) {
   Custody custody;
   custody.used = {.made = made, .is_complete = true};
-  for (const std::int64_t place : live_places) {
-    auto& store = custody.inherited[100 * place] = std::make_shared<Store>();
-    store->place = place;
-    store->confirmed_phases = place;
+  for (const std::int64_t number : live_numbers) {
+    auto& store = custody.inherited[100 * number] = std::make_shared<Store>();
+    store->number = number;
+    store->confirmed_phases = number;
   }
   return custody;
 }
@@ -44,13 +44,17 @@ TEST(Identity, NorDoesOneThatHasMadeMoreThanTheJob) {
   EXPECT_EQ(identity_of(newcomer_to(1, {1}), 2, 2).kind, Kind::unknown);
 }
 
-TEST(Identity, OneMatchTellsHowManyItHasSkipped) {
-  Custody custody = newcomer_to(5, {5});
+TEST(Identity, ANewcomerAtAnotherStageIsRefused) {
+  EXPECT_THROW(require_same_number(*numbered(1), {Kind::restored, 200, 2}), MisuseError);
+}
+
+TEST(Identity, TheOneAfterAnInheritanceIsUnused) {
+  Custody custody = newcomer_to(1, {1});
   const auto store = numbered(1);
-  match(custody, store, {Kind::restored, 500, 5});
-  EXPECT_EQ(store->confirmed_phases, 5U);
+  match(custody, store, {Kind::restored, 100, 1});
+  custody.has_restored = true;
+  EXPECT_EQ(store->confirmed_phases, 1U);
   EXPECT_EQ(identity_of(custody, 2, 2).kind, Kind::unused);
-  EXPECT_EQ(identity_of(custody, 2, 2).place, 6);
 }
 
 TEST(Identity, OneThatHasNotCaughtUpTakesNothingForUnused) {
