@@ -59,7 +59,7 @@ void Process::step_application() {
     body_.starved_at = std::min(body_.starved_at, stage_.now());
     Time& aborted_at = generation_->post.cohort.aborted_at;
     aborted_at = std::min(aborted_at, stage_.now());
-    agent_.hear(*this, Shortage{shortage_cause(), "it was refused memory", flags().spare_nodes});
+    agent_.hear(*this, Shortage{shortage_cause(), "it was refused memory"});
     generation_->ledger.raise_alarm(shortage_cause());
   }
   if (stage_.scenario.admits_early && !is_handing_over_ && flags().has_applicant &&
@@ -117,7 +117,9 @@ void Process::end_program(Status outcome) {
   flags().is_regrouping = true;
   send(RegroupRequest{static_cast<std::uint64_t>(scenario.replacement_wait() / 1ms),
                       scenario.allows_minority || scenario.plant == Plant::minority_goes_on,
-                      {.asks_for_hand_over = is_handing_over_, .goes_on = !is_handing_over_}});
+                      {.asks_for_hand_over = is_handing_over_,
+                       .goes_on = !is_handing_over_,
+                       .has_notice = is_handing_over_}});
   stage_.on_moment(Moment::regroup, body_.id);
 }
 
