@@ -25,8 +25,7 @@ class Troubles {
 
   /// Whether it may be named alone, although it runs: for a pause, or for want of memory.
   bool is_unfit(const Body& body, Time time) const {
-    return has_passed_pause_limit(body.application, time) ||
-           (body.starved_at <= time && stage_.scenario.spare_nodes > 0);
+    return has_passed_pause_limit(body.application, time) || body.starved_at <= time;
   }
 
   /// Whether a cut hid that process's end, which had not lasted the timeout by then, and began well
@@ -41,8 +40,6 @@ class Troubles {
   /// else could have a live agent named. Otherwise null.
   const Cut* sole_cut(Time time) const;
 
-  /// Those whose notice an earlier generation has agreed on, unless that is all.
-  const AgentSet& departing() const { return departing_; }
   /// More than half of the other nodes that have not left, or half with the lowest.
   bool is_quorum(const AgentSet& voters, const AgentSet& left) const;
 
@@ -62,7 +59,6 @@ class Troubles {
   const Cohort& cohort_;
   std::vector<Time> nameable_from_;
   Time first_alarm_ = never;
-  AgentSet departing_;
 };
 
 }  // namespace relay::sim
