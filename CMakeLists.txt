@@ -13,8 +13,7 @@ option(RELAY_BUILD_C "Build the libraries behind relay.h and convey.h" ${relay_i
 # Off because users install it with pip. Turn it on to work on it. See journal/54-python.md.
 option(RELAY_BUILD_PYTHON "Build the Python package; see docs/python.md" OFF)
 option(RELAY_INSTALL "Have `cmake --install` install Relay" ${relay_is_top_level})
-# Turn it on to work on Relay. Leave it off for users: with UCX it adds an unsafe transport
-# (journal/bugs/44-ucx-tcp.md).
+# Off because users don't need them. Turn it on to work on Relay.
 option(RELAY_BUILD_TESTS "Build the tests" OFF)
 # Off because they need those launchers. Turn it on where they are. See journal/51-survivors.md.
 option(RELAY_BUILD_SITE_TESTS "With them, those that need Slurm, Open MPI and MPICH" OFF)

@@ -64,11 +64,6 @@ if(RELAY_WITH_UCX)
   target_include_directories(relay_objects SYSTEM PRIVATE ${UCX_INCLUDE_DIR})
   set_source_files_properties(link/ucx/library.cpp PROPERTIES
                               COMPILE_DEFINITIONS RELAY_UCX_LIBRARY="${UCX_LIBRARY}")
-  # Only they may have UCX's TCP transport, which lets strangers write to a process's memory.
-  if(RELAY_BUILD_TESTS)
-    set_source_files_properties(link/ucx/context.cpp PROPERTIES
-                                COMPILE_DEFINITIONS RELAY_BUILD_TESTS)
-  endif()
 endif()
 
 # For `relay`, the C library and the tests, which reach below the public headers.

@@ -16,3 +16,13 @@ other, making a conveyor throws before UCX is started, whether the choice came f
 
 **Attempt to break it.** With `context.cpp` compiled as for users, `ucx-tcp` is refused, and `UCX_TLS=tcp` with `ucx` does
 not bring it back. A build with tests still has the fabric, as intended. No whole build for users was tried.
+
+## Again: the README installed such a build
+
+**Found by** an independent inventory of known faults. `scripts/test` leaves a build with tests and UCX in `build/`, and the README's next command installs that.
+
+**Fix.** No build of the library allows the transport by itself. It looks for a symbol that only `tests/fabric/allow_ucx_tcp.cpp` defines, which the tests link or
+preload, and which is never installed. So a build with tests installs what any other would. Refusing the install was the other way, but the tests
+that install would have needed a way round the refusal, and users could have taken it too. It costs nothing.
+
+**Test.** `packaging.install` asks an installed `relay-bench` for `ucx-tcp`, which ran before the fix.

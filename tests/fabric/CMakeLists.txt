@@ -1,11 +1,17 @@
 # The promises over UCX, on its TCP transport, with names that start with `fabric.`: the scenarios of
 # tests/cluster/ and relay-chaos as they are, and tests of what only UCX has.
 
+# It is preloaded into Python and other programs too, which have no sanitizer's runtime.
+add_library(allow-ucx-tcp MODULE allow_ucx_tcp.cpp)
+target_compile_options(allow-ucx-tcp PRIVATE -fno-sanitize=all)
+target_link_options(allow-ucx-tcp PRIVATE -fno-sanitize=all)
+set(over_ucx_tcp RELAY_FABRIC=ucx-tcp LD_PRELOAD=$<TARGET_FILE:allow-ucx-tcp>)
+
 function(add_fabric_drivers processors script)
   foreach(case IN LISTS ARGN)
     add_python_test(fabric.${case} ${script} ARGS ${case} LABELS fabric TIMEOUT 900
       PROCESSORS ${processors} IMPORTS ${PROJECT_SOURCE_DIR}/tests/cluster
-      ENVIRONMENT RELAY_FABRIC=ucx-tcp)
+      ENVIRONMENT ${over_ucx_tcp})
   endforeach()
 endfunction()
 
@@ -15,7 +21,7 @@ function(add_fabric_scenarios processes nodes hops)
     add_test(NAME ${name} COMMAND
       ${bin}/relay run -n ${processes} --emulate-nodes ${nodes} ${bin}/cluster-client ${scenario})
     set_tests_properties(${name} PROPERTIES LABELS fabric TIMEOUT 900 PROCESSORS 4
-                         ENVIRONMENT "RELAY_FABRIC=ucx-tcp;RELAY_HOPS=${hops}")
+                         ENVIRONMENT "${over_ucx_tcp};RELAY_HOPS=${hops}")
   endforeach()
 endfunction()
 
@@ -25,14 +31,14 @@ if(NOT RELAY_WITH_UCX)
   return()
 endif()
 
-add_executable(ucx-tests inbox_test.cpp ucx_stream_test.cpp)
+add_executable(ucx-tests inbox_test.cpp ucx_stream_test.cpp allow_ucx_tcp.cpp)
+set_target_properties(ucx-tests PROPERTIES ENABLE_EXPORTS ON)
 target_include_directories(ucx-tests SYSTEM PRIVATE ${UCX_INCLUDE_DIR})
 target_link_libraries(ucx-tests PRIVATE relay_internals GTest::gtest_main)
 gtest_discover_tests(ucx-tests TEST_PREFIX fabric. DISCOVERY_MODE PRE_TEST
                      PROPERTIES LABELS unit TIMEOUT 300)
 
-add_executable(ucx-users-tests users_build_test.cpp ${PROJECT_SOURCE_DIR}/src/link/ucx/context.cpp)
-target_include_directories(ucx-users-tests SYSTEM PRIVATE ${UCX_INCLUDE_DIR})
+add_executable(ucx-users-tests users_build_test.cpp)
 target_link_libraries(ucx-users-tests PRIVATE relay_internals GTest::gtest_main)
 gtest_discover_tests(ucx-users-tests TEST_PREFIX fabric. DISCOVERY_MODE PRE_TEST
                      PROPERTIES LABELS unit TIMEOUT 300)
@@ -73,6 +79,6 @@ foreach(scenario
     pause-process pause-while-connecting pause-beside-crash
     partition-uneven dead-link-one-way cut-heals-in-time reset-connection damaged-frame)
   add_test(NAME fabric.${scenario} COMMAND ${bin}/relay-chaos run ${scenario})
-  set_tests_properties(fabric.${scenario} PROPERTIES ENVIRONMENT RELAY_FABRIC=ucx-tcp
+  set_tests_properties(fabric.${scenario} PROPERTIES ENVIRONMENT "${over_ucx_tcp}"
                        LABELS "fabric;fault" TIMEOUT 900 SKIP_RETURN_CODE 77 PROCESSORS 2)
 endforeach()

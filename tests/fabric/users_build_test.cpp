@@ -1,4 +1,4 @@
-// This is linked with ucx/context.cpp as it is compiled in a build without the tests.
+// This is linked as a user's program is, without allow_ucx_tcp.cpp.
 #include <gtest/gtest.h>
 
 #include "link/adapter.hpp"

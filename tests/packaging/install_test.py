@@ -62,6 +62,13 @@ class Installed(unittest.TestCase):
         self.user.run(self.launcher, "run", "-n", "2", self.prefix / "bin/relay-bench",
                       "--items", "1000")
 
+    def test_a_build_with_tests_installs_no_transport_that_is_open_to_strangers(self):
+        ended = self.user.attempt(self.launcher, "run", "-n", "2", "--emulate-nodes", "2",
+                                  self.prefix / "bin/relay-bench", "--items", "1000",
+                                  RELAY_FABRIC="ucx-tcp")
+        self.assertNotEqual(ended.returncode, 0)
+        self.assertRegex(ended.stderr, "could take this process over|-DRELAY_WITH_UCX=ON")
+
     def test_the_launcher_tells_its_version(self):
         [version] = self.pkg_config("--modversion", "relay")
         self.assertRegex(self.user.run(self.launcher, "--version"),

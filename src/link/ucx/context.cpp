@@ -1,5 +1,6 @@
 #include "link/ucx/context.hpp"
 
+#include <dlfcn.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 
@@ -18,11 +19,10 @@ namespace {
 
 // UCX's TCP transport lets the link be tested without RDMA, and gains no speed. It is off because a
 // stranger can write to any address through it. Only tests need it. See journal/bugs/44-ucx-tcp.md.
-#ifdef RELAY_BUILD_TESTS
-constexpr bool has_tcp_transport = true;
-#else
-constexpr bool has_tcp_transport = false;
-#endif
+// They turn it on with code that is never installed: tests/fabric/allow_ucx_tcp.cpp.
+bool has_tcp_transport() {
+  return ::dlsym(RTLD_DEFAULT, "relay_tests_allow_ucx_tcp") != nullptr;
+}
 
 /// Starts from the UCX_ variables of the environment.
 class Configuration {
@@ -143,10 +143,10 @@ void configure_tcp(Configuration& configuration, const Adapter::Settings& settin
 }  // namespace
 
 Context make_context(const Adapter::Settings& settings, bool may_lack_device) {
-  if (settings.fabric != Fabric::ucx && !has_tcp_transport) {
+  if (settings.fabric != Fabric::ucx && !has_tcp_transport()) {
     throw MisuseError(
         "can't use UCX's TCP transport: whoever reached its port could take this process over, so "
-        "only a build for Relay's own tests has it. Set the option fabric (RELAY_FABRIC) to tcp or "
+        "only Relay's own tests may use it. Set the option fabric (RELAY_FABRIC) to tcp or "
         "ucx");
   }
   Configuration configuration;
