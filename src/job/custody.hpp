@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <string>
 #include <tuple>
 #include <vector>
 
@@ -42,6 +43,8 @@ struct Custody {
   std::map<std::uint64_t, std::shared_ptr<Store>> inherited;
   /// A Checkpoints may come with the commits of an earlier job.
   UsedNumbers used{last_checkpoints_used()};
+  /// The first of the launcher's directories that this process has seen claimed.
+  std::string first_launch_directory;
   /// This generation begins with a catch-up, which has not been done.
   bool awaits_catch_up = false;
   /// It was refused memory in a hand-over, so it takes nothing in the next try.

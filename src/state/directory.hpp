@@ -59,9 +59,10 @@ class Directory {
   std::optional<WrittenCommit> newest() const;
   Bytes read_shard(std::uint64_t serial, Claim writer, Rank origin, const Extent& extent) const;
 
+  [[noreturn]] void report_taken() const;
+
  private:
   void require_claim(Claim claim) const;
-  [[noreturn]] void report_taken() const;
 
   std::filesystem::path path_;
   ClaimFolder claims_;

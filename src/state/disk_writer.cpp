@@ -6,6 +6,7 @@
 #include "job/custody.hpp"
 #include "os/file.hpp"
 #include "os/text.hpp"
+#include "state/launch_directory.hpp"
 
 namespace relay::state {
 
@@ -81,8 +82,21 @@ void Keeper::DiskWriter::claim_directory(std::span<const Inventory> by_rank) {
   }
   store_.claims = {claim_};
   store_.directory_proof = DirectoryProof::proven;
+  std::string& first = job_.custody().first_launch_directory;
+  if (store_.made_after_phases && first.empty()) first = directory_->path().string();
   exchange_.barrier();
-  if (is_lead) directory_->discard_unfinished(claim_);
+  if (!is_lead) return;
+  directory_->discard_unfinished(claim_);
+  if (store_.made_after_phases) note_made_after(*directory_, *store_.made_after_phases);
+}
+
+/// A job that has lost one of the launcher's directories to another has lost them all.
+void Keeper::DiskWriter::require_no_successor() const {
+  const std::string& first = job_.custody().first_launch_directory;
+  if (first.empty()) return;
+  const Directory directory{first};
+  const Claim current = directory.current_claim();
+  if (current != no_claim && !has_heard(current)) directory.report_taken();
 }
 
 /// It changes nothing, so a job that is refused here does not stop the one that has the directory.
@@ -102,6 +116,10 @@ Keeper::DiskWriter::TakeOver Keeper::DiskWriter::plan_take_over(
   order.holds_nothing =
       std::ranges::all_of(by_rank, [](const Inventory& held) { return held.commits.empty(); });
   if (order.holds_nothing) {
+    if (store_.made_after_phases) {
+      require_no_successor();
+      require_made_after(*directory_, *store_.made_after_phases);
+    }
     if (const auto written = directory_->newest()) contents_.require_types_of(*written);
     const Claim current = directory_->current_claim();
     const auto has_missed_it = [&](const Inventory& held) {

@@ -32,6 +32,7 @@ class Keeper::DiskWriter {
 
   TakeOver plan_take_over(std::span<const Inventory> by_rank) const;
   void take_over(TakeOver order);
+  void require_no_successor() const;
   bool has_heard(Claim claim) const;
   [[noreturn]] void report_other_directory(Rank claimer) const;
   std::vector<Extent> write_own_shards(const HeldCommit& commit) const;

@@ -9,12 +9,14 @@
 #include "os/text.hpp"
 #include "state/failing.hpp"
 #include "state/keeper.hpp"
+#include "state/launch_directory.hpp"
 #include "state/launch_settings.hpp"
 
 namespace relay {
 
 Checkpoints::Checkpoints(CheckpointOptions options) : store_(std::make_shared<state::Store>()) {
-  state::apply_launch_settings(options);
+  if (state::apply_launch_settings(options))
+    store_->made_after_phases = state::phases_of_all_checkpoints();
   if (options.copies < 0) throw MisuseError("the number of copies can't be negative");
   // The program may change its working directory.
   if (!options.directory.empty()) {
@@ -29,6 +31,7 @@ Checkpoints::Checkpoints(CheckpointOptions options) : store_(std::make_shared<st
 }
 
 Checkpoints::~Checkpoints() {
+  state::count_phases(*store_, 0);
   RecoveryTracker::count_checkpoints(-1);
 }
 

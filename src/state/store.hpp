@@ -209,6 +209,9 @@ struct Store {
   /// The job had it before this process did, which has yet to get through a restore of it.
   bool is_latecomer = false;
   DirectoryProof directory_proof = DirectoryProof::none;
+  /// Only if its directory is the launcher's. For both, see launch_directory.hpp.
+  std::optional<std::uint64_t> made_after_phases;
+  std::uint64_t counted_phases = 0;
   /// Of the last restore, while its State exists.
   Keeper* keeper = nullptr;
   /// State::run() has committed its last phase, so it is no error if all leave.

@@ -3,6 +3,7 @@
 //   again        All three exist from the start, and each attempt begins with the first.
 //   told         The same, but an attempt begins with the sample that the veterans are at.
 //   in-turn      As that, and each Checkpoints is made when the one before has been destroyed.
+//   nested       Each sample is a phase of an outer State, and makes its Checkpoints there.
 //   untold       As `told`, but a newcomer is not told, and begins with the first.
 //   filled-once  As `again`, but only generation 0 fills the map before its restore.
 // Its gates are numbered 10 times the sample, which counts from 0, plus:
@@ -35,7 +36,7 @@ class Program {
  public:
   Program(std::filesystem::path gates, std::string mode)
       : gates_(std::move(gates)), mode_(std::move(mode)) {
-    for (int sample = 0; sample < samples && mode_ != "in-turn"; ++sample) {
+    for (int sample = 0; sample < samples && mode_ != "in-turn" && mode_ != "nested"; ++sample) {
       checkpoints_.at(sample).emplace();
     }
   }
@@ -57,6 +58,7 @@ class Program {
 
   Status attempt() {
     relay::Collectives all{job_};
+    if (mode_ == "nested") return count_in_phases(all);
     const bool is_told = mode_ == "told" || mode_ == "in-turn";
     const std::optional<int> first = all.all_reduce(is_told ? sample_ : 0, relay::Max{});
     if (!first) return Status::failed;
@@ -73,6 +75,16 @@ class Program {
       if (mode_ == "in-turn") checkpoints.reset();
     }
     return all.barrier();
+  }
+
+  Status count_in_phases(relay::Collectives& all) {
+    relay::Checkpoints of_samples;
+    relay::Updates none{job_};
+    return relay::State{of_samples, none}.run(samples, [&](std::uint64_t sample) {
+      sample_ = static_cast<int>(sample);
+      relay::Checkpoints checkpoints;
+      static_cast<void>(count(checkpoints, all));  // After a failure, the outer commit fails too.
+    });
   }
 
   Status count(relay::Checkpoints& checkpoints, relay::Collectives& all) {
