@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "membership/traffic_limits.hpp"
 #include "os/sweep.hpp"
 #include "os/text.hpp"
 
@@ -20,6 +19,7 @@ constexpr Duration shortest_pause = 1s;
 constexpr Duration time_to_empty_a_queue = 250ms;
 constexpr Duration longest_wait_to_ask = 500ms;
 constexpr Duration longest_wait_to_ask_among_many = 2s;
+constexpr int most_nodes_to_ask_soon = 100;
 /// On a lossy path a few attempts in a row fail by chance, and can take up a short timeout.
 constexpr int fewest_neglected_attempts = 6;
 /// For any network to answer a call, and between two mentions of one that it has not.
@@ -240,10 +240,10 @@ void LinkBroker::count_neglect(Rank peer, Call& call, Duration waited, Time now)
   // Most calls need no question, and in a pause questions grow rare.
   Duration wanted = neglect.shown_of && !neglect.first_count ? 0s : time_to_empty_a_queue;
   if (!neglect.shown_of) {
-    // A node shakes hands with every other at once, which takes seconds among hundreds. In a sparse
-    // mesh each question adds the agents' calls. See journal/361-what-a-regroup-costs.md.
-    const bool is_sparse = generation_.shape.node_count() > TrafficLimits{}.most_to_watch_all;
-    const Duration first = is_sparse ? longest_wait_to_ask_among_many : longest_wait_to_ask;
+    // A node shakes hands with every other at once, which takes seconds among hundreds, and each
+    // question adds to the agents' work. See journal/361-what-a-regroup-costs.md.
+    const bool are_many = generation_.shape.node_count() > most_nodes_to_ask_soon;
+    const Duration first = are_many ? longest_wait_to_ask_among_many : longest_wait_to_ask;
     const Duration rare = neglect.first_count ? neglect.pending / 4 : first;
     wanted = std::max(wanted, std::min(rare, timeout() / 16));
   }

@@ -412,7 +412,7 @@ void Membership::pursue(Paxos<Value>& paxos, std::optional<Value> value, Time re
   // It takes seconds to show that one is paused that has no room or no connection. Whoever took
   // over meanwhile would have to start on that afresh, so this agent shows that it is still at
   // work.
-  if (mesh_.is_sparse() && value && !is_fresh && needed != Voters::all &&
+  if (value && !is_fresh && needed != Voters::all &&
       !paxos.proposal()->value &&
       now < paxos.proposed_at() + mesh_.timing().keepalive + time_to_decide &&
       deadline_.has_come(std::max(repeated_at_, paxos.proposed_at()) + repeat_interval +

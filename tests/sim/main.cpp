@@ -222,7 +222,10 @@ void add_options(CLI::App& app, Settings& settings) {
                  "Among more agents, reports go through a leader. Default: as in a real job")
       ->check(CLI::NonNegativeNumber);
   app.add_flag("--sparse", settings.is_sparse_with_a_leader,
-               "Among more, the mesh is sparse too, as it is in any job of over 100");
+               "Among more, the mesh is sparse too, as it is in any job of over 512");
+  app.add_option("--most-to-watch-all", settings.traffic_limits.most_to_watch_all,
+                 "Among more agents, the mesh is sparse. Default: as in a real job")
+      ->check(CLI::NonNegativeNumber);
   app.add_option("--neighbours", settings.traffic_limits.neighbours_a_side,
                  "There, each agent watches so many on either side. Default: as in a real job")
       ->check(CLI::PositiveNumber);
