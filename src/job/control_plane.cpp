@@ -243,7 +243,9 @@ void ControlPlane::put_off(Caller caller, Time now) {
 
 void ControlPlane::take_order(const Order& order, std::unique_ptr<Channel> channel) {
   operators_[order.id] = {std::move(channel), order.is_drain()};
-  if (parts_.agent.channel) return tell_agent(order);
+  Order stamped = order;
+  stamped.received_ticks = Clock::now().time_since_epoch().count();
+  if (parts_.agent.channel) return tell_agent(stamped);
   answer_order({order.id, "the job has only one process"});
 }
 

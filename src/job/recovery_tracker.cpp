@@ -105,6 +105,8 @@ void RecoveryTracker::publish() {
   flags_.will_recover = regroups < max_regroups_.value_or(0);
   flags_.short_timeout = flags_.will_recover ? short_timeout_ : 0s;
   flags_.spare_nodes = spare_nodes();
+  has_seen_progress_ |= generation_->has_progressed;
+  flags_.holds_nothing = is_fresh_newcomer() && !has_seen_progress_;
 }
 
 int RecoveryTracker::spare_nodes() const {

@@ -49,6 +49,7 @@ class RecoveryTracker {
   const Duration short_timeout_;
   std::shared_ptr<const Generation> generation_;
   bool is_newcomer_ = true;
+  bool has_seen_progress_ = false;
   std::optional<int> max_regroups_;
   std::map<std::weak_ptr<const void>, LossBudget, std::owner_less<>> budgets_;
   bool is_just_after_commit_ = false;

@@ -62,18 +62,22 @@ void AgentCore::hear(std::uint64_t incarnation, const FromProcess& message, Time
   } else if (const auto* const pace = std::get_if<Pace>(&message)) {
     if (process.rank) slow_hosts_.hear_process(*pace, now);
   } else if (const auto* const order = std::get_if<Order>(&message)) {
-    std::optional<std::string> objection = "the process that was asked is no longer in the job";
-    if (process.rank)
-      objection = order->is_drain() ? drain_.order(now, order->to_drain)
-                                    : evictor_.evict(order->to_evict, processes_.spare_nodes());
-    if (order->is_drain() && !objection) drain_.reply_through(incarnation, *order);
-    processes_.tell({{incarnation}, OrderReply{order->id, objection.value_or("")}});
+    take_order(process, *order, now);
   } else if (const auto* const failure = std::get_if<FailedHandOver>(&message)) {
     if (process.rank) drain_.hear(*failure, now);
   } else if (process.rank) {
     hear_of_a_link(*process.rank, message, now);
   }
   processes_.hear(process, message, now);
+}
+
+void AgentCore::take_order(const LocalProcess& process, const Order& order, Time now) {
+  const std::uint64_t incarnation = process.standing.member.incarnation;
+  if (process.rank && !order.is_drain()) return evictor_.take(incarnation, order, now);
+  std::optional<std::string> objection = "the process that was asked is no longer in the job";
+  if (process.rank) objection = drain_.order(now, order.to_drain);
+  if (!objection) drain_.reply_through(incarnation, order);
+  processes_.tell({{incarnation}, OrderReply{order.id, objection.value_or("")}});
 }
 
 void AgentCore::hear_of_a_link(Rank rank, const FromProcess& message, Time now) {
@@ -142,18 +146,21 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
   while (membership_) {
     if (const auto cause = membership_->look_for_trouble(now)) processes_.raise_alarm(*cause);
     watch_for_pauses(now);
-    evictor_.apply_short_timeout(now);
+    evictor_.make_requests(now);
     drain_.step(now);
     admissions_.announce_applicants();
     judge_silent_links(now);
     // Nobody needs to know of them until there is a regroup.
     if (Report& report = membership_->own_report(); report.cause) {
+      report.spare_nodes = processes_.spare_nodes();
+      report.holds_nothing = processes_.hold_nothing();
       report.applicants = processes_.applicants();
       report.expects_applicant = expects_applicant_ && !drain_.has_notice();
     }
     Wishes wishes = processes_.wishes();
     if (wishes.is_ready) wishes.outsiders = admissions_.outsiders();
     membership_->step(wishes, now);
+    evictor_.hear_ruling(now);
     // The ruling may have taken the last heir, and the processes are about to act on it.
     if (membership_->ruling()) drain_.step(now);
     processes_.tell_news();
@@ -323,6 +330,7 @@ void AgentCore::enter(Roster next, Time now, std::optional<Succession> successio
   if (membership_) {
     for (const int agent : membership_->known().dead.ranks())
       dead.push_back(electorate().id_of(agent));
+    evictor_.close_generation(now);
     close_generation(ranks);
   } else if (roster()) {
     leaving_.note_unmet_members();
@@ -341,7 +349,7 @@ void AgentCore::enter(Roster next, Time now, std::optional<Succession> successio
     pauses_.emplace(*roster(), *membership_, timeouts_);
     processes_.admit(ranks);
   }
-  evictor_.open_generation();
+  evictor_.open_generation(now);
   for (const AgentId id : dead) {
     const std::optional<int> agent = electorate().number_of(id);
     if (!membership_ || !agent || id == mesh_.self().id) continue;
@@ -358,7 +366,6 @@ void AgentCore::close_generation(const LocalProcesses::RanksByIncarnation& stayi
   if (membership_->complaints().has_blamed_alone())
     deaf_links_.note_doubtful_blame(roster()->generation);
   has_judged_links_ = false;
-  evictor_.close_generation();
   slow_hosts_.close_generation();
   drain_.close_generation();
   queues_.close_generation();

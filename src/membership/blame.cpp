@@ -11,12 +11,13 @@ namespace {
 /// For each agent that has a dead link, the other ends.
 using DeadLinks = std::map<int, AgentSet>;
 
-/// The less, the better the job can spare them. One that has no process left costs nothing. A
-/// suspect goes first, and then one that has not complained, since it is paused or on its way out.
-/// The lowest agent breaks a tie.
+/// The less, the better the job can spare them. One that has no process left costs nothing, and any
+/// number that hold nothing cost less than one that holds state. A suspect goes first, and then one
+/// that has not complained, since it is paused or on its way out. The lowest agent breaks a tie.
 struct Cost {
-  std::tuple<int, int, int, int> operator()(const AgentSet& agents) const {
-    return {electorate.votes_of(agents - vacant), (agents - suspect).count() - agents.count(),
+  std::tuple<int, int, int, int, int> operator()(const AgentSet& agents) const {
+    return {electorate.votes_of(agents - vacant - holding_nothing),
+            electorate.votes_of(agents - vacant), (agents - suspect).count() - agents.count(),
             (agents - uncomplaining).count(), agents.empty() ? 0 : -agents.ranks().front()};
   }
 
@@ -24,6 +25,7 @@ struct Cost {
   AgentSet uncomplaining;
   AgentSet vacant;
   AgentSet suspect;
+  AgentSet holding_nothing;
 };
 
 /// The smaller side of each group of linked agents. Nothing, if a group does not fall into two.
@@ -49,21 +51,23 @@ std::optional<AgentSet> smaller_sides(const DeadLinks& links, const Cost& cost_o
   return blamed;
 }
 
-/// The agent with the most dead links, the highest among equals, until no link is left.
-AgentSet worst_agents(const DeadLinks& links) {
+/// The agent with the most dead links, the highest among equals, until no link is left. Those that
+/// hold nothing come before all others.
+AgentSet worst_agents(const DeadLinks& links, const AgentSet& holding_nothing) {
   AgentSet blamed;
   while (true) {
-    std::pair worst{0, 0};
+    std::optional<std::tuple<bool, int, int>> worst;
     for (const auto& [agent, ends] : links) {
-      if (!blamed.contains(agent)) worst = std::max(worst, {(ends - blamed).count(), agent});
+      const std::tuple candidate{holding_nothing.contains(agent), (ends - blamed).count(), agent};
+      if (!blamed.contains(agent) && !blamed.includes(ends) && candidate > worst) worst = candidate;
     }
-    if (worst.first == 0) return blamed;
-    blamed.insert(worst.second);
+    if (!worst) return blamed;
+    blamed.insert(std::get<2>(*worst));
   }
 }
 
 AgentSet cover(const DeadLinks& links, const Cost& cost_of) {
-  const AgentSet worst = worst_agents(links);
+  const AgentSet worst = worst_agents(links, cost_of.holding_nothing);
   const std::optional<AgentSet> smaller = smaller_sides(links, cost_of);
   return smaller && cost_of(*smaller) <= cost_of(worst) ? *smaller : worst;
 }
@@ -101,6 +105,7 @@ AgentSet name_agents(const ReportTable& reports, const Electorate& electorate, i
   Cost cost{electorate};
   for (const int agent : (electorate.everyone() - named).ranks()) {
     if (reports[agent].unreachable.empty()) cost.uncomplaining.insert(agent);
+    if (reports[agent].holds_nothing) cost.holding_nothing.insert(agent);
     if (reports[agent].is_suspect) cost.suspect.insert(agent);
     if (reports[agent].exited.includes(electorate.ranks_of(agent))) cost.vacant.insert(agent);
     for (const int end : (reports[agent].unreachable - named).ranks()) {

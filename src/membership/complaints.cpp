@@ -28,13 +28,6 @@ bool Complaints::complain_of(int agent, Time now) {
   return true;
 }
 
-bool Complaints::drop_early(int agent, Duration silence, Time now) {
-  if (!complain_of(agent, now)) return false;
-  known_.own.dropped_early.insert(agent);
-  known_.later_silences.note_timeout(now - silence);
-  return true;
-}
-
 std::optional<Cause> Complaints::look_for_trouble(Time now) {
   std::optional<Cause> cause;
   // A further complaint of those would only put off the ruling.
@@ -136,6 +129,7 @@ void Complaints::update_deferred(Time now) {
 
 void Complaints::update_doubts(const std::optional<Ruling>& decision, Time asked_at, Time now) {
   update_deferred(now);
+  deferred_.merge(known_.to_remove);
   // Some packet is always being lost in a large job, so an answer since the news is enough.
   const Time news_at = std::max({known_.evidence_at, known_.alarmed_at, asked_at});
   const AgentSet doubted_before = std::exchange(doubted_, {});

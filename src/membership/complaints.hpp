@@ -19,8 +19,6 @@ class Complaints {
   /// A connection with that agent or its processes has had no answer for the timeout. Returns
   /// whether that is news.
   bool complain_of(int agent, Time now);
-  /// The same after a shorter silence.
-  bool drop_early(int agent, Duration silence, Time now);
   /// A process here could not call that rank for the timeout.
   void note_dead_link(Rank peer) { uncallable_.insert(peer); }
   void note_unanswered_call(Rank peer, Time now) { unanswered_at_[peer] = now; }
@@ -40,7 +38,7 @@ class Complaints {
   AgentSet accused_on_hearsay() const;
   /// Those of them that it does not even call.
   AgentSet excused() const;
-  /// Those that the ruling does without, and that only the succession waits for.
+  /// Those that the next decision does without: it removes them, or leaves them to the succession.
   const AgentSet& deferred() const { return deferred_; }
   /// When a silent agent last answered again. What it had to say may take a moment longer.
   Time mended_at() const { return mended_at_; }

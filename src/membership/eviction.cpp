@@ -1,7 +1,6 @@
 #include "membership/eviction.hpp"
 
-#include "os/text.hpp"
-#include "roster/loss_budget.hpp"
+#include "membership/removals.hpp"
 
 namespace relay {
 namespace {
@@ -14,21 +13,9 @@ constexpr Duration longest_delay = 1s;
 constexpr int round_trips_to_mend = 6;
 
 std::optional<std::string> objection_to(const AgentSet& agents, const AgentSet& late,
-                                        const Membership& membership, const Roster& roster,
-                                        int spare_nodes) {
-  const Electorate& electorate = membership.electorate();
-  const AgentSet out = agents | late | membership.known().written_off();
-  const RankSet lost = membership.lost() | electorate.ranks_of(out);
-  const auto without_them = [&](const char* consequence) {
-    return concat("without ", name_ranks(roster.shown(), roster.shown_ranks(lost).ranks()),
-                  lost == electorate.ranks_of(agents) ? "" : ", of which some are lost or late",
-                  ", ", consequence);
-  };
-  if (!membership.known().is_quorum(electorate.everyone() - out))
-    return without_them("the rest would have no quorum");
-  if (!is_within_budget(roster, lost, spare_nodes))
-    return without_them("the last commit could be lost");
-  return std::nullopt;
+                                        const Membership& membership, int spare_nodes) {
+  const Findings& known = membership.known();
+  return objection_to_removing(agents, late | known.written_off(), known, spare_nodes);
 }
 
 /// Each peer is probed at its own times, so another that the same cut took may not be late yet.
@@ -43,15 +30,15 @@ bool have_the_rest_answered(const Membership& membership, Time since) {
 }  // namespace
 
 std::optional<std::string> objection_to_losing(const AgentSet& agents, const Membership& membership,
-                                               const Roster& roster, int spare_nodes) {
+                                               int spare_nodes) {
   AgentSet late;
   for (int agent = 0; agent < membership.electorate().size(); ++agent) {
     if (membership.status_of(agent).is_late) late.insert(agent);
   }
-  return objection_to(agents, late, membership, roster, spare_nodes);
+  return objection_to(agents, late, membership, spare_nodes);
 }
 
-AgentSet ShortTimeout::review(const Membership& membership, const Roster& roster, Duration limit,
+AgentSet ShortTimeout::review(const Membership& membership, Duration limit,
                               int spare_nodes, Time now) {
   if (limit <= 0s || now - longest_delay > deadline_) late_since_.clear();
   deadline_ = never;
@@ -72,11 +59,11 @@ AgentSet ShortTimeout::review(const Membership& membership, const Roster& roster
         have_the_rest_answered(membership, late_since))
       overdue.insert(agent);
   }
-  if (!silent.empty() && objection_to(silent, {}, membership, roster, spare_nodes))
+  if (!silent.empty() && objection_to(silent, {}, membership, spare_nodes))
     has_had_to_wait_ = true;
   if (late_since_.empty()) has_had_to_wait_ = false;
   if (overdue.empty() || has_had_to_wait_) return {};
-  return objection_to_losing(overdue, membership, roster, spare_nodes) ? AgentSet{} : overdue;
+  return objection_to_losing(overdue, membership, spare_nodes) ? AgentSet{} : overdue;
 }
 
 }  // namespace relay

@@ -1,5 +1,5 @@
-// Going on without a host before its timeout: on an operator's word, or after a shorter silence.
-// Either needs a quorum and every commit to be left. See journal/191-not-standing-idle.md.
+// When an agent asks to go on without a host before its timeout. A request fails the generation, so
+// none is made that removals.hpp would plainly refuse. See journal/191-not-standing-idle.md.
 #pragma once
 
 #include <map>
@@ -13,14 +13,14 @@ namespace relay {
 /// Why the job can't do without those agents, if it can't. All that are lost or late count as gone
 /// too. `spare_nodes` is as in RecoveryFlags.
 std::optional<std::string> objection_to_losing(const AgentSet& agents, const Membership& membership,
-                                               const Roster& roster, int spare_nodes);
+                                               int spare_nodes);
 
 /// Finds the agents of one generation that have been silent for the shorter timeout, if the job can
 /// do without them.
 class ShortTimeout {
  public:
   /// Call at every step. A `limit` of zero finds none.
-  AgentSet review(const Membership& membership, const Roster& roster, Duration limit,
+  AgentSet review(const Membership& membership, Duration limit,
                   int spare_nodes, Time now);
   Time deadline() const { return deadline_; }
 

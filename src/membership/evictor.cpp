@@ -3,61 +3,126 @@
 #include <algorithm>
 #include <utility>
 
+#include "membership/removals.hpp"
 #include "os/text.hpp"
 
 namespace relay {
 
-std::optional<std::string> Evictor::evict(const std::vector<AgentId>& ids, int spare_nodes) {
-  AgentSet agents;
-  for (const AgentId id : ids) {
-    if (const std::optional<int> agent = context_.electorate().number_of(id)) agents.insert(*agent);
-  }
-  if (agents.empty()) return std::nullopt;
-  if (agents.contains(context_.membership->self())) return "a host can't evict itself";
-  if (auto objection =
-          objection_to_losing(agents, *context_.membership, context_.roster(), spare_nodes))
-    return objection;
-  context_.membership->evict(agents);
-  evicted_.insert(evicted_.end(), ids.begin(), ids.end());
-  context_.processes.raise_alarm({Reason::lost, "was evicted"});
-  return std::nullopt;
+void Evictor::take(std::uint64_t process, const Order& order, Time now) {
+  // This agent may have been paused since.
+  const Time given_at = order.received_at().value_or(now);
+  const Eviction eviction{process, order, std::min(given_at, now) + Order::life_of_an_eviction};
+  if (settle(eviction, plain_objection_to(order), now)) return;
+  if (order.is_trial) return context_.processes.tell({{process}, OrderReply{order.id}});
+  evictions_.push_back(eviction);
 }
 
-void Evictor::apply_short_timeout(Time now) {
+AgentSet Evictor::targets_of(const Order& order) const {
+  AgentSet agents;
+  for (const AgentId id : order.to_evict) {
+    if (const std::optional<int> agent = context_.electorate().number_of(id)) agents.insert(*agent);
+  }
+  if (!context_.membership || !context_.membership->decision()) return agents;
+  return agents - context_.membership->decision()->named;
+}
+
+std::optional<std::string> Evictor::plain_objection_to(const Order& order) const {
+  const std::optional<Membership>& membership = context_.membership;
+  if (!membership ||
+      (membership->decision() && membership->decision()->named.contains(membership->self())))
+    return "the host that was asked is no longer in the job";
+  const AgentSet agents = targets_of(order);
+  if (agents.empty()) return std::nullopt;
+  if (agents.contains(membership->self())) return "a host can't evict itself";
+  return objection_to_losing(agents, *membership, context_.processes.spare_nodes());
+}
+
+bool Evictor::settle(const Eviction& eviction, const std::optional<std::string>& objection,
+                     Time now) {
+  OrderReply reply{eviction.order.id};
+  if (!targets_of(eviction.order).empty()) {
+    if (!objection && now < eviction.expires_at) return false;
+    reply.objection = objection.value_or("the order expired before the job could decide on it");
+  }
+  context_.processes.tell({{eviction.process}, std::move(reply)});
+  return true;
+}
+
+void Evictor::make_requests(Time now) {
+  std::vector<RemovalRequest> requests;
+  for (Eviction& eviction : evictions_) {
+    eviction.has_expired = now >= eviction.expires_at;
+    if (!eviction.has_expired) requests.push_back({targets_of(eviction.order), "was evicted"});
+  }
+  if (auto request = apply_short_timeout(now)) requests.push_back(std::move(*request));
+  if (!requests.empty())
+    context_.processes.raise_alarm({Reason::regrouping, "was to drop a host, which stays after all"});
+  context_.membership->own_report().requests = std::move(requests);
+}
+
+std::optional<RemovalRequest> Evictor::apply_short_timeout(Time now) {
   // Only one that is connected with all can tell how many are silent.
-  if (context_.mesh.is_sparse() && !context_.mesh.hubs().contains(context_.membership->self()))
-    return void(short_timeout_ = {});
+  if (context_.mesh.is_sparse() && !context_.mesh.hubs().contains(context_.membership->self())) {
+    short_timeout_ = {};
+    return std::nullopt;
+  }
   std::optional<Duration> limit;
   for (const auto& [incarnation, process] : context_.processes) {
     const Duration own =
         process.flags().has_checkpoints ? process.flags().short_timeout.load() : 0s;
     if (process.is_member()) limit = std::min(own, limit.value_or(own));
   }
-  const AgentSet overdue =
-      short_timeout_.review(*context_.membership, context_.roster(), limit.value_or(0s),
-                            context_.processes.spare_nodes(), now);
-  for (const int agent : overdue.ranks()) {
-    if (context_.membership->lost().includes(context_.electorate().ranks_of(agent)) ||
-        !context_.membership->complaints().drop_early(agent, limit.value(), now))
-      continue;
-    context_.processes.raise_alarm(
-        {Reason::lost, concat("did not answer the network for ", to_seconds(limit.value()),
-                              " s, and the job can recover without it")});
+  const AgentSet overdue = short_timeout_.review(*context_.membership, limit.value_or(0s),
+                                                 context_.processes.spare_nodes(), now) -
+                           context_.membership->known().given_up;
+  if (overdue.empty()) return std::nullopt;
+  return RemovalRequest{overdue, concat("did not answer the network for ", to_seconds(limit.value()),
+                                        " s, and the job can recover without it")};
+}
+
+void Evictor::hear_ruling(Time now) {
+  Membership& membership = *context_.membership;
+  if (!membership.decision() || std::exchange(has_heard_ruling_, true)) return;
+  note_removal(membership.decision()->removed, now);
+  // An order that only came too late for the ruling is left to the succession.
+  std::erase_if(evictions_, [&](const Eviction& eviction) {
+    std::optional<std::string> objection = plain_objection_to(eviction.order);
+    if (!objection) {
+      objection = objection_to_removing(targets_of(eviction.order),
+                                        membership.decision()->named | membership.unheard(now),
+                                        membership.known());
+    }
+    return settle(eviction, objection, now);
+  });
+}
+
+Time Evictor::deadline() const {
+  Time deadline = short_timeout_.deadline();
+  for (const Eviction& eviction : evictions_) {
+    if (!eviction.has_expired) deadline = std::min(deadline, eviction.expires_at);
   }
+  return deadline;
 }
 
-void Evictor::close_generation() {
-  for (const auto& [agent, time] : context_.membership->known().dropped_early)
-    dropped_early_[context_.electorate().id_of(agent)] = time;
+void Evictor::note_removal(const AgentSet& agents, Time now) {
+  for (const int agent : agents.ranks()) removed_.try_emplace(context_.electorate().id_of(agent), now);
+}
+
+void Evictor::close_generation(Time now) {
+  if (const std::optional<Succession>& succession = context_.membership->succession())
+    note_removal(succession->removed, now);
+  dropped_early_.merge(std::exchange(removed_, {}));
   short_timeout_ = {};
+  has_heard_ruling_ = false;
 }
 
-void Evictor::open_generation() {
+void Evictor::open_generation(Time now) {
   std::erase_if(dropped_early_, [&](const auto& entry) {
     return context_.electorate().number_of(entry.first).has_value();
   });
-  // A succession may have overtaken the order. Nothing has been committed since it was judged.
-  if (context_.membership) evict(std::exchange(evicted_, {}), RecoveryFlags::any_number);
+  // Its processes have yet to count what the commits have lost, so the order can't be judged again.
+  for (const Eviction& eviction : std::exchange(evictions_, {}))
+    settle(eviction, "the job has regrouped meanwhile, and kept it. Try again", now);
 }
 
 }  // namespace relay

@@ -1,4 +1,4 @@
-// Names hosts before their timeout, where the rules of eviction.hpp allow it, and remembers which.
+// This agent's requests to remove hosts before their timeout, and the answers to the operator.
 #pragma once
 
 #include "membership/agent_context.hpp"
@@ -11,23 +11,43 @@ class Evictor {
   /// What it refers to must outlive this.
   explicit Evictor(const AgentContext& context) : context_(context) {}
 
-  /// Returns why not, if it does not. `spare_nodes` is as in RecoveryFlags.
-  std::optional<std::string> evict(const std::vector<AgentId>& ids, int spare_nodes);
-  /// At every step, while the agent has members.
-  void apply_short_timeout(Time now);
-  Time deadline() const { return short_timeout_.deadline(); }
+  /// That member gets a reply once the job has decided, or at once if there is a plain objection.
+  void take(std::uint64_t process, const Order& order, Time now);
 
-  void close_generation();
-  void open_generation();
-  /// Peers that an earlier generation went on without, before their timeout, and since when.
+  // At every step while the agent has members: before the membership's, and after it.
+  void make_requests(Time now);
+  void hear_ruling(Time now);
+  Time deadline() const;
+
+  void close_generation(Time now);
+  void open_generation(Time now);
+  /// Peers that the job went on without, before their timeout, and since when.
   const std::map<AgentId, Time>& dropped_early() const { return dropped_early_; }
 
  private:
+  struct Eviction {
+    std::uint64_t process = 0;
+    Order order;
+    Time expires_at;
+    /// It is no longer requested, but a ballot that is under way may yet grant it.
+    bool has_expired = false;
+  };
+
+  /// Those of them that are still in the job.
+  AgentSet targets_of(const Order& order) const;
+  std::optional<std::string> plain_objection_to(const Order& order) const;
+  std::optional<RemovalRequest> apply_short_timeout(Time now);
+  /// Call only at a decision. Returns whether it has replied, and that order is over.
+  bool settle(const Eviction& eviction, const std::optional<std::string>& objection, Time now);
+  void note_removal(const AgentSet& agents, Time now);
+
   AgentContext context_;
   ShortTimeout short_timeout_;
-  /// By this agent, in this generation.
-  std::vector<AgentId> evicted_;
+  std::vector<Eviction> evictions_;
+  bool has_heard_ruling_ = false;
   std::map<AgentId, Time> dropped_early_;
+  /// The same, of this generation.
+  std::map<AgentId, Time> removed_;
 };
 
 }  // namespace relay

@@ -27,18 +27,22 @@ void Findings::merge(std::span<const int> authors, const Report& report, Duratio
     evidence_at = now;
   lost.merge(ranks);
   gone.merge(report.gone);
-  for (const int agent : report.dropped_early.ranks()) dropped_early.try_emplace(agent, now);
   silent_later.merge(report.silent_later);
   dead.merge(report.dead);
   given_up.merge(report.given_up);
   if (authors.front() != self) vouched.merge(report.vouched);
   if (!alarm) alarm = report.cause;
-  if (!(accused | timed_out).includes(report.unreachable - report.dropped_early))
+  if (!(accused | timed_out).includes(report.unreachable))
     later_silences.note_timeout(now - timeout);
   if (accused.merge(report.unreachable)) accused_at = now;
   const auto shared = std::make_shared<const Report>(report);
   for (const int author : authors) {
     if (report.unreachable != reports[author].unreachable) evidence_at = now;
+    if (report.requests != reports[author].requests) {
+      evidence_at = now;
+      requesting.erase(author);
+      if (!report.requests.empty()) requesting.insert(author);
+    }
     if (report.is_final() && reported.insert(author)) reported_at = now;
     reports.set(author, shared);
   }

@@ -2,7 +2,6 @@
 // Membership share this, and keep only their own few fields.
 #pragma once
 
-#include <map>
 #include <span>
 
 #include "membership/blame.hpp"
@@ -17,6 +16,8 @@ struct Findings {
   /// Takes in a report that all those have made, unless it is an old one.
   void merge(std::span<const int> authors, const Report& report, Duration timeout, Time now);
 
+  /// This agent's own is the one that it has yet to send.
+  const Report& report_of(int agent) const { return agent == self ? own : reports[agent]; }
   bool is_quorum(const AgentSet& agents) const { return electorate.is_quorum(agents, left); }
   /// Those that a report has named or accused, or that this agent has complained of.
   AgentSet written_off() const { return gone | accused | timed_out | given_up | own.given_up; }
@@ -56,8 +57,9 @@ struct Findings {
   AgentSet left;
   /// Those that have told their processes a ruling of their own.
   AgentSet ruled_alone;
-  /// Those that did not get their timeout, and when a report first said so.
-  std::map<int, Time> dropped_early;
+  /// Those whose reports have requests, and whom the next decision would remove as things stand.
+  AgentSet requesting;
+  AgentSet to_remove;
 
   // As in a Report, for all that there have been.
   AgentSet gone;

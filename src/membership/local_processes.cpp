@@ -120,6 +120,8 @@ void LocalProcesses::admit(const RanksByIncarnation& ranks) {
     process.is_new = false;
     process.was_refused &= !is_waiting;
     process.ledger->reset();
+    // Until the process has counted what this generation lacks.
+    if (roster().generation > 0) process.flags().spare_nodes = 0;
     process.flags().is_on_a_first_host = is_a_first_host_;
     if (!is_waiting) absent.push_back(&process);
   }
@@ -133,6 +135,13 @@ int LocalProcesses::spare_nodes() const {
     if (process.is_member()) most = std::max<int>(most, process.flags().spare_nodes);
   }
   return most;
+}
+
+bool LocalProcesses::hold_nothing() const {
+  return has_member() && std::ranges::all_of(processes_, [](const auto& entry) {
+    const RecoveryFlags& flags = entry.second.flags();
+    return !entry.second.is_member() || flags.holds_nothing;
+  });
 }
 
 void LocalProcesses::raise_alarm(const Cause& cause) {

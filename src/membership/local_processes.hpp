@@ -98,6 +98,7 @@ class LocalProcesses {
   bool is_carrying_on() const;
   /// As in RecoveryFlags, by the member that knows best.
   int spare_nodes() const;
+  bool hold_nothing() const;
   Presence presence(Time now) const;
   /// Without the outsiders.
   Wishes wishes() const;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "membership/departures.hpp"
+#include "membership/removals.hpp"
 
 namespace relay {
 namespace {
@@ -119,12 +120,13 @@ bool Membership::is_well_formed(const Report& report) const {
          (!report.told || is_well_formed(*report.told)) &&
          (!report.voted || is_well_formed(*report.voted)) &&
          are_agents(report.gone, report.dead, report.given_up, report.unreachable, report.vouched,
-                    report.dropped_early, report.silent_later);
+                    report.silent_later) &&
+ std::ranges::all_of(report.requests, are_agents, &RemovalRequest::agents);
 }
 
 bool Membership::is_well_formed(const Ruling& ruling) const {
   return ruling.verdict.lost.fits(roster_.size()) && ruling.verdict.left.fits(roster_.size()) &&
-         ruling.named.fits(electorate_.size());
+         ruling.named.fits(electorate_.size()) && ruling.named.includes(ruling.removed);
 }
 
 void Membership::repeat_to(int agent, Time now) {
@@ -137,12 +139,6 @@ void Membership::repeat_to(int agent, Time now) {
   forwarder_.repeat_to(agent, now);
   repeat(judging_);
   repeat(regrouping_);
-}
-
-void Membership::evict(const AgentSet& agents) {
-  known_.own.given_up.merge(agents);
-  known_.own.dropped_early.merge(agents);
-  published_at_ = {};
 }
 
 std::optional<Cause> Membership::look_for_trouble(Time now) {
@@ -193,14 +189,41 @@ void Membership::step(const Wishes& wishes, Time now) {
 void Membership::update_doubts(Time now) {
   const Time asked_at =
       std::max({alone_.pinged_at(), judging_.proposed_at(), regrouping_.proposed_at()});
+  judge_requests(now);
   complaints_.update_doubts(decision(), asked_at, now);
-  if (!known_.own.has_doubts ||
+  const bool is_any_request_open = !(known_.requesting - known_.written_off()).empty();
+  if (!(known_.own.has_doubts || is_any_request_open) ||
       !deadline_.has_come(std::max(reminded_at_, published_at_) + reminder_interval(), now))
     return;
   reminded_at_ = now;
+  if (is_any_request_open) deadline_.step_by(now + reminder_interval());
   if (sender_.is_broadcasting()) return sender_.broadcast(Pong{}, now);
   // A leader passes on only reports, and this makes the same one new.
   known_.own.version = known_.reports[self_].version + 1;
+}
+
+AgentSet Membership::unheard(Time now) {
+  AgentSet agents = electorate_.everyone() - known_.reported;
+  const Duration limit = patience();
+  for (const int agent : known_.reported.ranks()) {
+    if (deadline_.has_come(known_.heard_at[agent] + limit, now)) agents.insert(agent);
+  }
+  agents.erase(self_);
+  return agents;
+}
+
+void Membership::judge_requests(Time now) {
+  // The ruling may have to be one that some have told already.
+  const bool may_grant = !known_.requesting.empty() && (decision() || known_.ruled_alone.empty());
+  AgentSet granted = may_grant ? grant_removals(known_, name_the_lost(), unheard(now)) : AgentSet{};
+  // Doubts about one that is to stay after all take a moment to be reported.
+  if (!granted.includes(known_.to_remove) && !decision()) known_.evidence_at = now;
+  known_.to_remove = std::move(granted);
+}
+
+AgentSet Membership::name_the_lost() const {
+  return name_agents(known_.reports, electorate_, self_,
+                     decision() ? decision()->named : AgentSet{}, known_.left, mesh_.is_sparse());
 }
 
 void Membership::publish(Time now) {
@@ -231,10 +254,7 @@ bool Membership::has_settled(Time now) {
       known_.own.vouched != sent.vouched)
     return false;
   if (!known_.assessment) {
-    const AgentSet named = judging_.decision() ? judging_.decision()->named : AgentSet{};
-    known_.assessment = assess(
-        known_.reports, electorate_,
-        name_agents(known_.reports, electorate_, self_, named, known_.left, mesh_.is_sparse()));
+    known_.assessment = assess(known_.reports, electorate_, name_the_lost());
     known_.staying = electorate_.everyone() - known_.assessment->ruling.named;
     // An accuser's word may count for nothing, once it is named itself.
     known_.vouched.merge(known_.accused - known_.assessment->ruling.named);
@@ -252,32 +272,43 @@ bool Membership::has_settled(Time now) {
   // But its pauses stop its clock, which must not keep the others from naming whom they accuse.
   const Time cleared_by =
       known_.accused.empty() ? never : known_.accused_at + time_to_clear + 2 * latency();
-  const Duration patience = 3 * reminder_interval() + 2 * latency() + sender_.longest_detour();
-  const AgentSet awaited =
-      electorate_.everyone() - known_.timed_out - known_.gone - complaints_.deferred();
+  const Duration limit = patience();
+  const AgentSet awaited = electorate_.everyone() - known_.timed_out - known_.gone -
+                           complaints_.deferred() - (decision() ? decision()->removed : AgentSet{});
   return std::ranges::all_of(awaited.ranks(), [&](int agent) {
     return (status_of(agent).answered_at >= known_.alarmed_at ||
             sender_.has_answered_a_leader(agent) || !known_.staying.contains(agent)) &&
            (!known_.reports[agent].has_doubts ||
             (known_.reports[agent].doubts_only_the_accused && !known_.accused.contains(agent) &&
              deadline_.has_come(cleared_by, now)) ||
-            deadline_.has_come(known_.heard_at[agent] + patience, now));
+            deadline_.has_come(known_.heard_at[agent] + limit, now));
   });
+}
+
+Assessment Membership::draw_ruling() const {
+  Assessment drawn = *known_.assessment;
+  if (!known_.to_remove.empty()) {
+    const Cause cause = std::min(drawn.ruling.verdict.cause, cause_of_removals(known_));
+    drawn = assess(known_.reports, electorate_, drawn.ruling.named | known_.to_remove);
+    drawn.ruling.verdict.cause = cause;
+    drawn.ruling.removed = known_.to_remove;
+  }
+  judge_shortages(known_.reports, roster_, drawn.ruling.verdict);
+  return drawn;
 }
 
 void Membership::seek_ruling(Time now) {
   std::optional<Ruling> ruling;
   bool is_unexplained = false;
   if (!judging_.decision() && has_settled(now)) {
-    Ruling own = known_.assessment->ruling;
-    judge_shortages(known_.reports, roster_, own.verdict);
+    auto [own, possible] = draw_ruling();
     const Verdict& verdict = own.verdict;
     // A paused agent may be the only one to know that an epoch was done, or what the trouble is.
     is_unexplained = verdict.lost.empty() && (verdict.cause.reason == Reason::broken_link ||
                                               verdict.cause.reason == Reason::lost);
     const bool needs_all =
-        is_unexplained || exceeds(known_.assessment->possible, known_.assessment->ruling.done);
-    if (known_.reported.includes(known_.staying - known_.timed_out -
+        is_unexplained || exceeds(possible, own.done);
+    if (known_.reported.includes(known_.staying - known_.timed_out - known_.to_remove -
                                  (needs_all ? AgentSet{} : complaints_.deferred())) ||
         (!needs_all && deadline_.has_come(known_.reported_at + time_to_report, now))) {
       ruling = known_.precedent().value_or(std::move(own));
@@ -310,6 +341,9 @@ void Membership::take_ruling(const Ruling& ruling, Time now) {
   if (std::exchange(has_taken_decision_, true)) return;
   known_.assessment.reset();
   known_.lost.merge(ruling.verdict.lost);
+  known_.given_up.merge(ruling.removed);
+  // A request that is now refused must not be in any report that the succession is drawn from.
+  known_.own.requests.clear();
   // Their links to the proposer may be the dead ones.
   for (const int agent : ruling.named.ranks()) {
     if (!status_of(agent).is_dormant) send(agent, ruling, now);
@@ -364,7 +398,7 @@ void Membership::seek_succession(const Wishes& wishes, Time now) {
     return agent == self_ ? known_.own.is_ready : known_.reports[agent].is_ready;
   };
   if (succession && (!wishes.replacements_due || !is_well_formed(*succession) ||
-                     !std::ranges::all_of(known_.staying.ranks(), is_ready))) {
+                     !std::ranges::all_of((known_.staying - known_.to_remove).ranks(), is_ready))) {
     succession.reset();
   }
   succession_ready_at_ = succession ? std::min(succession_ready_at_, now) : never;

@@ -15,6 +15,8 @@
 // report, lone_ruling.hpp rules without a ballot, and next_generation.hpp draws the succession.
 #pragma once
 
+#include <map>
+
 #include "membership/lone_ruling.hpp"
 #include "membership/next_generation.hpp"
 #include "membership/traffic_limits.hpp"
@@ -52,8 +54,8 @@ class Membership {
   void send(int agent, PeerMessage::Body message, Time now) {
     colleagues_.send(agent, std::move(message), now);
   }
-  /// Names them on an operator's word, in a report that goes out at the next step.
-  void evict(const AgentSet& agents);
+  /// Those that have not reported, or not lately shown that they run. All do while any has a request.
+  AgentSet unheard(Time now);
   /// As Mesh::is_paused().
   bool is_paused(int agent, Time since, Time now) {
     return colleagues_.is_paused(agent, since, now);
@@ -107,13 +109,21 @@ class Membership {
   bool needs_broadcast() const;
 
   void update_doubts(Time now);
+  void judge_requests(Time now);
   /// The others wait for an agent with doubts only while it shows that it is running. The news is
   /// due 2 s after the timeout, however long that is, but signs must not fill a slow link.
   Duration reminder_interval() const {
     return std::min<Duration>(mesh_.timeout() / 8, 500ms + 2 * latency());
   }
+  Duration patience() const {
+    return 3 * reminder_interval() + 2 * latency() + sender_.longest_detour();
+  }
+  /// By the decision, and by the reports as they stand.
+  AgentSet name_the_lost() const;
   /// Whether the reports can be judged. If so, assessment_ is up to date.
   bool has_settled(Time now);
+  /// The assessment, with the removals and the shortages.
+  Assessment draw_ruling() const;
   void seek_ruling(Time now);
   /// The most that a slow network adds to a round trip with any that stay.
   Duration latency() const { return colleagues_.latency_of(known_.staying); }

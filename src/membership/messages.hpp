@@ -29,9 +29,11 @@ struct Ruling {
   /// The agents that are lost with all their processes.
   AgentSet named;
   EpochByConveyor done;
+  /// Those of the named that go on request, and did not get their timeout.
+  AgentSet removed;
 
   bool operator==(const Ruling&) const = default;
-  static auto fields(auto& self) { return std::tie(self.verdict, self.named, self.done); }
+  static auto fields(auto& self) { return std::tie(self.verdict, self.named, self.done, self.removed); }
 };
 
 /// A process lacks what it needs, such as memory. It is lost if the job can do without it, and else
@@ -45,6 +47,16 @@ struct Shortage {
 
   bool operator==(const Shortage&) const = default;
   static auto fields(auto& self) { return std::tie(self.cause, self.message, self.is_new); }
+};
+
+/// To go on without all those agents before their timeout. See removals.hpp.
+struct RemovalRequest {
+  AgentSet agents;
+  /// The detail of the cause, if it is granted.
+  std::string why;
+
+  bool operator==(const RemovalRequest&) const = default;
+  static auto fields(auto& self) { return std::tie(self.agents, self.why); }
 };
 
 /// All that one agent knows at first hand. It goes to every other whenever it has changed,
@@ -77,13 +89,15 @@ struct Report {
   AgentSet gone;
   /// Of those, the ones that said no farewell, and so have ended and have nothing more to say.
   AgentSet dead;
-  /// Agents that have passed the pause limit or were evicted; or itself, if it can't stay in the
-  /// job.
+  /// Agents that have passed the pause limit; or itself, if it can't stay in the job.
   AgentSet given_up;
   /// Agents that have not answered it for the timeout. That is never taken back.
   AgentSet unreachable;
-  /// Of those two sets, the ones that did not get their timeout: by an eviction, or the short one.
-  AgentSet dropped_early;
+  /// Unlike those, these may be taken back.
+  std::vector<RemovalRequest> requests;
+  /// As in RecoveryFlags: by the member that knows best, and of all its members.
+  int spare_nodes = 0;
+  bool holds_nothing = false;
   /// Of those that others find unreachable, the ones that do answer it.
   AgentSet vouched;
   /// Agents that fell silent well after those that it finds unreachable. No ruling waits for them.
@@ -127,7 +141,7 @@ struct Report {
                     self.told, self.is_ready, self.news, self.awaits_replacements, self.applicants,
                     self.has_left, self.made_by_leavers, self.has_quitter, self.is_suspect,
                     self.left, self.withdrawn, self.expects_applicant, self.has_notice,
-                    self.may_stay, self.starved, self.shortage, self.dropped_early,
+                    self.may_stay, self.starved, self.shortage, self.requests, self.spare_nodes, self.holds_nothing,
                     self.silent_later, self.voted);
   }
 };

@@ -1,23 +1,61 @@
 #include "membership/next_generation.hpp"
 
 #include <algorithm>
+#include <set>
 
 namespace relay {
+namespace {
+
+/// A host votes from its admission, before anything shows that it works. So those that hold the
+/// state must be a quorum without the newcomers. The rest wait for the next commit.
+void limit_added_hosts(const Findings& known, Succession& succession) {
+  if (succession.applicants.empty()) return;
+  const Roster& roster = known.roster;
+  int holders = 0;
+  int newcomers = 0;
+  std::optional<Rank> lowest_holder;
+  for (const int agent : (known.staying - known.to_remove).ranks()) {
+    const RankSet running = known.electorate.ranks_of(agent) - known.lost;
+    if (running.empty()) continue;
+    ++(known.report_of(agent).holds_nothing ? newcomers : holders);
+    if (holders == 1 && newcomers == 0)
+      lowest_holder = roster.members[running.ranks().front()].launch_rank;
+  }
+
+  const Roster next = roster.after({known.lost, succession.applicants});
+  const bool wins_a_tie = lowest_holder && next.members.front().launch_rank == *lowest_holder;
+  // A job of one host can grow in no other way.
+  const int most = std::max(holders - (wins_a_tie ? 0 : 1), 1) - newcomers;
+  // Those that only fill the seats of the lost come first, and are never kept waiting.
+  std::set<AgentId> admitted;
+  for (Rank rank = 0; rank < next.size(); ++rank) {
+    const Member& member = next.members[rank];
+    if (next.previous_ranks[rank] == Roster::newcomer &&
+        (!roster.is_added(member) || std::ssize(admitted) < most))
+      admitted.insert(member.agent);
+  }
+  std::erase_if(succession.applicants,
+                [&](const Member& applicant) { return roster.is_added(applicant) && !admitted.contains(applicant.agent); });
+}
+
+}  // namespace
 
 Succession draw_succession(const Findings& known, const Wishes& wishes, const Ruling& ruling,
                            bool is_minority) {
   Succession succession = wishes.outsiders;
+  succession.removed = ruling.removed | known.to_remove;
   succession.is_orderly =
       !known.roster.interim && is_orderly(ruling.verdict.cause, known.roster.begins_with_hand_over);
   succession.news = known.own.news;
   for (const Report& report : known.reports.all()) succession.news.merge(report.news);
+  if (succession.news.has_checkpoints) limit_added_hosts(known, succession);
   if (is_minority)
     succession.minority = known.electorate.everyone() - (known.accused - known.staying);
-  succession.lost = known.lost | known.own.exited | known.electorate.ranks_of(known.own.given_up) |
+  succession.lost = known.lost | known.own.exited | known.electorate.ranks_of(known.own.given_up | known.to_remove) |
                     known.assessment->ruling.verdict.lost;
   // Without a quorum, those go on that were told the same as the lowest with a process.
   const Ruling* model = nullptr;
-  for (const int agent : known.staying.ranks()) {
+  for (const int agent : (known.staying - known.to_remove).ranks()) {
     const std::optional<Ruling>& told =
         agent == known.self ? known.own.told : known.reports[agent].told;
     if (is_minority && told && !succession.lost.includes(known.electorate.ranks_of(agent))) {
@@ -42,14 +80,14 @@ bool has_waited_enough(const Findings& known, const Wishes& wishes, const Succes
                        Deadline& deadline, Time now) {
   // Replacements can be expected for those that exited, but not for those that were cut off.
   const auto is_complete = [&] {
-    RankSet expelled = known.electorate.ranks_of(known.accused - known.staying);
+    RankSet expelled = known.electorate.ranks_of((known.accused - known.staying) | succession.removed);
     for (const Report& report : known.reports.all())
       expelled.merge(report.expelled | known.electorate.ranks_of(report.given_up));
     return known.roster.after(succession).full_size() >=
            known.roster.full_size() - expelled.count();
   };
   const auto is_any_expected = [&] {
-    return std::ranges::any_of(known.staying.ranks(), [&](int agent) {
+    return std::ranges::any_of((known.staying - known.to_remove).ranks(), [&](int agent) {
       const Report& report = agent == known.self ? known.own : known.reports[agent];
       return report.expects_applicant && !report.has_left;
     });

@@ -85,6 +85,8 @@ struct RecoveryFlags {
   std::atomic<bool> is_regrouping = false;
   /// How many of this generation's nodes its commits are sure to outlive.
   std::atomic<int> spare_nodes = 0;
+  /// It is a newcomer that has been through no restore or hand-over, and has finished no phase.
+  std::atomic<bool> holds_nothing = false;
   /// What a silent host gets while the job can do without it. Zero for the whole timeout.
   std::atomic<Duration> short_timeout{};
 

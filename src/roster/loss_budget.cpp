@@ -17,10 +17,11 @@ int count_nodes(const Roster& roster, const RankSet& ranks) {
 
 }  // namespace
 
-bool is_within_budget(const Roster& roster, const RankSet& lost, int spare_nodes) {
+bool is_within_budget(const Roster& roster, const RankSet& lost, const RankSet& holders, int spare_nodes) {
+  if (holders.empty()) return false;
   if (lost.count() <= spare_nodes) return true;
   const int nodes = count_nodes(roster, lost);
-  return nodes <= spare_nodes && nodes < roster.shape().node_count();
+  return nodes <= spare_nodes && nodes < count_nodes(roster, lost | holders);
 }
 
 template <typename AnyRoster>

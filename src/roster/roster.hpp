@@ -97,16 +97,18 @@ struct Succession {
   RegroupNews news;
   /// Nothing has gone wrong: the generation ends only so that processes can come or go.
   bool is_orderly = false;
+  /// The agents that go on request, by this decision or by the ruling.
+  AgentSet removed;
 
   /// Whether it can follow a generation of that size, of which somebody must be left.
   bool fits(int size, int agent_count) const {
-    return lost.fits(size) && lost.count() < size && minority.fits(agent_count) &&
+    return lost.fits(size) && lost.count() < size && minority.fits(agent_count) && removed.fits(agent_count) &&
            lost.includes(unlisted);
   }
 
   static auto fields(auto& self) {
     return std::tie(self.lost, self.applicants, self.agents, self.minority, self.unlisted,
-                    self.news, self.is_orderly);
+                    self.news, self.is_orderly, self.removed);
   }
 };
 

@@ -69,13 +69,17 @@ class Target {
     fmt::print("{} handed over and left\n", name_ranks(view_.roster, ranks_));
   }
 
-  /// All orders go to the same agent while that answers, so that it judges each with the others.
+  /// Only one agent gets the order itself, so none is left with a sleeper after a refusal.
   void evict() const {
-    const Order order{random_number(), {agents_.begin(), agents_.end()}};
+    const Order order{.id = random_number(), .to_evict = {agents_.begin(), agents_.end()}};
+    const Order trial{.id = random_number(), .to_evict = order.to_evict, .is_trial = true};
     const std::vector<Rank> candidates = messengers();
     if (candidates.empty()) fail("evict", "no host would be left");
     for (const Rank rank : candidates) {
-      if (ask({rank}, order, time_to_answer).front() != Response::replied) continue;
+      if (ask({rank}, trial, time_to_answer).front() != Response::replied) continue;
+      const Duration patience = Order::life_of_an_eviction + time_to_answer;
+      if (ask({rank}, order, patience).front() != Response::replied)
+        fail("evict", "no decision has come back. See `relay status` for whether it is still there");
       fmt::print("evicted {}\n", name_ranks(view_.roster, ranks_));
       return;
     }

@@ -1,0 +1,69 @@
+#include "membership/removals.hpp"
+
+#include <algorithm>
+
+#include "os/text.hpp"
+#include "roster/loss_budget.hpp"
+
+namespace relay {
+
+std::optional<std::string> objection_to_removing(const AgentSet& agents, const AgentSet& doubtful,
+                                                 const Findings& known, int spare_nodes) {
+  const Electorate& electorate = known.electorate;
+  const AgentSet rest = electorate.everyone() - agents - doubtful;
+  RankSet lost = known.lost | electorate.ranks_of(agents | doubtful);
+  RankSet holders;
+  bool has_heir = false;
+  for (const int agent : rest.ranks()) {
+    const Report& report = known.report_of(agent);
+    lost.merge(report.exited | report.starved);
+    const RankSet running = electorate.ranks_of(agent) - lost;
+    if (!report.holds_nothing) holders.merge(running);
+    // Each is a floor.
+    spare_nodes = std::max(spare_nodes, report.spare_nodes);
+    has_heir |= (!report.has_notice || report.may_stay) &&
+                (!running.empty() || !report.applicants.empty());
+  }
+
+  const auto without_them = [&](const char* consequence) {
+    const Roster& roster = known.roster;
+    return concat("without ", name_ranks(roster.shown(), roster.shown_ranks(lost).ranks()),
+                  lost == electorate.ranks_of(agents) ? "" : ", of which some are lost or late",
+                  ", ", consequence);
+  };
+  if (!known.is_quorum(rest)) return without_them("the rest would have no quorum");
+  if (!is_within_budget(known.roster, lost, holders, spare_nodes))
+    return without_them("the last commit could be lost");
+  if (!has_heir) return without_them("no host would stay to take over from those with notice");
+  return std::nullopt;
+}
+
+AgentSet grant_removals(const Findings& known, const AgentSet& named, const AgentSet& unheard) {
+  AgentSet granted;
+  std::vector<AgentSet> refused;
+  for (const int author : (known.requesting - named - unheard).ranks()) {
+    if (granted.contains(author)) continue;
+    for (const RemovalRequest& request : known.report_of(author).requests) {
+      const AgentSet agents = request.agents - named;
+      // Every agent may be asking for the same.
+      if (granted.includes(agents) || std::ranges::count(refused, agents) > 0) continue;
+      if (objection_to_removing(granted | agents, named | unheard, known)) {
+        refused.push_back(agents);
+      } else {
+        granted.merge(agents);
+      }
+    }
+  }
+  return granted;
+}
+
+Cause cause_of_removals(const Findings& known) {
+  for (const int author : known.requesting.ranks()) {
+    for (const RemovalRequest& request : known.report_of(author).requests) {
+      if (request.agents - known.to_remove != request.agents) return {Reason::lost, request.why};
+    }
+  }
+  return {Reason::lost, "was removed on request"};
+}
+
+}  // namespace relay
