@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "membership/traffic_limits.hpp"
 #include "os/sweep.hpp"
 #include "os/text.hpp"
 
@@ -19,7 +20,6 @@ constexpr Duration shortest_pause = 1s;
 constexpr Duration time_to_empty_a_queue = 250ms;
 constexpr Duration longest_wait_to_ask = 500ms;
 constexpr Duration longest_wait_to_ask_among_many = 2s;
-constexpr int most_nodes_to_ask_soon = 100;
 /// On a lossy path a few attempts in a row fail by chance, and can take up a short timeout.
 constexpr int fewest_neglected_attempts = 6;
 /// For any network to answer a call, and between two mentions of one that it has not.
@@ -242,7 +242,7 @@ void LinkBroker::count_neglect(Rank peer, Call& call, Duration waited, Time now)
   if (!neglect.shown_of) {
     // A node shakes hands with every other at once, which takes seconds among hundreds, and each
     // question adds to the agents' work. See journal/361-what-a-regroup-costs.md.
-    const bool are_many = generation_.shape.node_count() > most_nodes_to_ask_soon;
+    const bool are_many = generation_.shape.node_count() > most_hosts_of_a_small_job;
     const Duration first = are_many ? longest_wait_to_ask_among_many : longest_wait_to_ask;
     const Duration rare = neglect.first_count ? neglect.pending / 4 : first;
     wanted = std::max(wanted, std::min(rare, timeout() / 16));

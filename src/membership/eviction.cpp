@@ -38,8 +38,8 @@ std::optional<std::string> objection_to_losing(const AgentSet& agents, const Mem
   return objection_to(agents, late, membership, spare_nodes);
 }
 
-AgentSet ShortTimeout::review(const Membership& membership, Duration limit,
-                              int spare_nodes, Time now) {
+AgentSet ShortTimeout::review(const Membership& membership, Duration limit, int spare_nodes,
+                              Time now) {
   if (limit <= 0s || now - longest_delay > deadline_) late_since_.clear();
   deadline_ = never;
   if (limit <= 0s) return {};
@@ -59,8 +59,7 @@ AgentSet ShortTimeout::review(const Membership& membership, Duration limit,
         have_the_rest_answered(membership, late_since))
       overdue.insert(agent);
   }
-  if (!silent.empty() && objection_to(silent, {}, membership, spare_nodes))
-    has_had_to_wait_ = true;
+  if (!silent.empty() && objection_to(silent, {}, membership, spare_nodes)) has_had_to_wait_ = true;
   if (late_since_.empty()) has_had_to_wait_ = false;
   if (overdue.empty() || has_had_to_wait_) return {};
   return objection_to_losing(overdue, membership, spare_nodes) ? AgentSet{} : overdue;

@@ -20,8 +20,7 @@ std::optional<std::string> objection_to_losing(const AgentSet& agents, const Mem
 class ShortTimeout {
  public:
   /// Call at every step. A `limit` of zero finds none.
-  AgentSet review(const Membership& membership, Duration limit,
-                  int spare_nodes, Time now);
+  AgentSet review(const Membership& membership, Duration limit, int spare_nodes, Time now);
   Time deadline() const { return deadline_; }
 
  private:

@@ -56,7 +56,8 @@ void Evictor::make_requests(Time now) {
   }
   if (auto request = apply_short_timeout(now)) requests.push_back(std::move(*request));
   if (!requests.empty())
-    context_.processes.raise_alarm({Reason::regrouping, "was to drop a host, which stays after all"});
+    context_.processes.raise_alarm(
+        {Reason::regrouping, "was to drop a host, which stays after all"});
   context_.membership->own_report().requests = std::move(requests);
 }
 
@@ -76,8 +77,9 @@ std::optional<RemovalRequest> Evictor::apply_short_timeout(Time now) {
                                                  context_.processes.spare_nodes(), now) -
                            context_.membership->known().given_up;
   if (overdue.empty()) return std::nullopt;
-  return RemovalRequest{overdue, concat("did not answer the network for ", to_seconds(limit.value()),
-                                        " s, and the job can recover without it")};
+  return RemovalRequest{overdue,
+                        concat("did not answer the network for ", to_seconds(limit.value()),
+                               " s, and the job can recover without it")};
 }
 
 void Evictor::hear_ruling(Time now) {
@@ -105,7 +107,8 @@ Time Evictor::deadline() const {
 }
 
 void Evictor::note_removal(const AgentSet& agents, Time now) {
-  for (const int agent : agents.ranks()) removed_.try_emplace(context_.electorate().id_of(agent), now);
+  for (const int agent : agents.ranks())
+    removed_.try_emplace(context_.electorate().id_of(agent), now);
 }
 
 void Evictor::close_generation(Time now) {

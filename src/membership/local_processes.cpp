@@ -139,9 +139,9 @@ int LocalProcesses::spare_nodes() const {
 
 bool LocalProcesses::hold_nothing() const {
   return has_member() && std::ranges::all_of(processes_, [](const auto& entry) {
-    const RecoveryFlags& flags = entry.second.flags();
-    return !entry.second.is_member() || flags.holds_nothing;
-  });
+           const RecoveryFlags& flags = entry.second.flags();
+           return !entry.second.is_member() || flags.holds_nothing;
+         });
 }
 
 void LocalProcesses::raise_alarm(const Cause& cause) {

@@ -121,7 +121,7 @@ bool Membership::is_well_formed(const Report& report) const {
          (!report.voted || is_well_formed(*report.voted)) &&
          are_agents(report.gone, report.dead, report.given_up, report.unreachable, report.vouched,
                     report.silent_later) &&
- std::ranges::all_of(report.requests, are_agents, &RemovalRequest::agents);
+         std::ranges::all_of(report.requests, are_agents, &RemovalRequest::agents);
 }
 
 bool Membership::is_well_formed(const Ruling& ruling) const {
@@ -306,8 +306,7 @@ void Membership::seek_ruling(Time now) {
     // A paused agent may be the only one to know that an epoch was done, or what the trouble is.
     is_unexplained = verdict.lost.empty() && (verdict.cause.reason == Reason::broken_link ||
                                               verdict.cause.reason == Reason::lost);
-    const bool needs_all =
-        is_unexplained || exceeds(possible, own.done);
+    const bool needs_all = is_unexplained || exceeds(possible, own.done);
     if (known_.reported.includes(known_.staying - known_.timed_out - known_.to_remove -
                                  (needs_all ? AgentSet{} : complaints_.deferred())) ||
         (!needs_all && deadline_.has_come(known_.reported_at + time_to_report, now))) {
@@ -446,8 +445,8 @@ void Membership::pursue(Paxos<Value>& paxos, std::optional<Value> value, Time re
   // It takes seconds to show that one is paused that has no room or no connection. Whoever took
   // over meanwhile would have to start on that afresh, so this agent shows that it is still at
   // work.
-  if (value && !is_fresh && needed != Voters::all &&
-      !paxos.proposal()->value &&
+  const bool are_many = mesh_.is_sparse() || electorate_.size() > most_hosts_of_a_small_job;
+  if (are_many && value && !is_fresh && needed != Voters::all && !paxos.proposal()->value &&
       now < paxos.proposed_at() + mesh_.timing().keepalive + time_to_decide &&
       deadline_.has_come(std::max(repeated_at_, paxos.proposed_at()) + repeat_interval +
                              electorate_.size() * turn_per_agent,

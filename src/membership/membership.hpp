@@ -54,7 +54,8 @@ class Membership {
   void send(int agent, PeerMessage::Body message, Time now) {
     colleagues_.send(agent, std::move(message), now);
   }
-  /// Those that have not reported, or not lately shown that they run. All do while any has a request.
+  /// Those that have not reported, or not lately shown that they run. All do while any has a
+  /// request.
   AgentSet unheard(Time now);
   /// As Mesh::is_paused().
   bool is_paused(int agent, Time since, Time now) {

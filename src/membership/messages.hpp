@@ -33,7 +33,9 @@ struct Ruling {
   AgentSet removed;
 
   bool operator==(const Ruling&) const = default;
-  static auto fields(auto& self) { return std::tie(self.verdict, self.named, self.done, self.removed); }
+  static auto fields(auto& self) {
+    return std::tie(self.verdict, self.named, self.done, self.removed);
+  }
 };
 
 /// A process lacks what it needs, such as memory. It is lost if the job can do without it, and else
@@ -141,8 +143,8 @@ struct Report {
                     self.told, self.is_ready, self.news, self.awaits_replacements, self.applicants,
                     self.has_left, self.made_by_leavers, self.has_quitter, self.is_suspect,
                     self.left, self.withdrawn, self.expects_applicant, self.has_notice,
-                    self.may_stay, self.starved, self.shortage, self.requests, self.spare_nodes, self.holds_nothing,
-                    self.silent_later, self.voted);
+                    self.may_stay, self.starved, self.shortage, self.requests, self.spare_nodes,
+                    self.holds_nothing, self.silent_later, self.voted);
   }
 };
 

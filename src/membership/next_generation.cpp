@@ -34,8 +34,9 @@ void limit_added_hosts(const Findings& known, Succession& succession) {
         (!roster.is_added(member) || std::ssize(admitted) < most))
       admitted.insert(member.agent);
   }
-  std::erase_if(succession.applicants,
-                [&](const Member& applicant) { return roster.is_added(applicant) && !admitted.contains(applicant.agent); });
+  std::erase_if(succession.applicants, [&](const Member& applicant) {
+    return roster.is_added(applicant) && !admitted.contains(applicant.agent);
+  });
 }
 
 }  // namespace
@@ -51,7 +52,8 @@ Succession draw_succession(const Findings& known, const Wishes& wishes, const Ru
   if (succession.news.has_checkpoints) limit_added_hosts(known, succession);
   if (is_minority)
     succession.minority = known.electorate.everyone() - (known.accused - known.staying);
-  succession.lost = known.lost | known.own.exited | known.electorate.ranks_of(known.own.given_up | known.to_remove) |
+  succession.lost = known.lost | known.own.exited |
+                    known.electorate.ranks_of(known.own.given_up | known.to_remove) |
                     known.assessment->ruling.verdict.lost;
   // Without a quorum, those go on that were told the same as the lowest with a process.
   const Ruling* model = nullptr;
@@ -80,7 +82,8 @@ bool has_waited_enough(const Findings& known, const Wishes& wishes, const Succes
                        Deadline& deadline, Time now) {
   // Replacements can be expected for those that exited, but not for those that were cut off.
   const auto is_complete = [&] {
-    RankSet expelled = known.electorate.ranks_of((known.accused - known.staying) | succession.removed);
+    RankSet expelled =
+        known.electorate.ranks_of((known.accused - known.staying) | succession.removed);
     for (const Report& report : known.reports.all())
       expelled.merge(report.expelled | known.electorate.ranks_of(report.given_up));
     return known.roster.after(succession).full_size() >=

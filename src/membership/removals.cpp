@@ -21,8 +21,8 @@ std::optional<std::string> objection_to_removing(const AgentSet& agents, const A
     if (!report.holds_nothing) holders.merge(running);
     // Each is a floor.
     spare_nodes = std::max(spare_nodes, report.spare_nodes);
-    has_heir |= (!report.has_notice || report.may_stay) &&
-                (!running.empty() || !report.applicants.empty());
+    has_heir |=
+        (!report.has_notice || report.may_stay) && (!running.empty() || !report.applicants.empty());
   }
 
   const auto without_them = [&](const char* consequence) {

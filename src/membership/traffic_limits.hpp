@@ -4,6 +4,9 @@
 
 namespace relay {
 
+/// Among more, a round of calls or votes may take seconds, and those who wait for it are patient.
+inline constexpr int most_hosts_of_a_small_job = 100;
+
 struct TrafficLimits {
   /// Among so many agents or fewer, each reports straight to all: that is two hops quicker, and a
   /// round is under a thousand messages.

@@ -17,7 +17,8 @@ int count_nodes(const Roster& roster, const RankSet& ranks) {
 
 }  // namespace
 
-bool is_within_budget(const Roster& roster, const RankSet& lost, const RankSet& holders, int spare_nodes) {
+bool is_within_budget(const Roster& roster, const RankSet& lost, const RankSet& holders,
+                      int spare_nodes) {
   if (holders.empty()) return false;
   if (lost.count() <= spare_nodes) return true;
   const int nodes = count_nodes(roster, lost);

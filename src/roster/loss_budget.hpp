@@ -8,7 +8,8 @@
 namespace relay {
 
 /// `spare_nodes` is as in RecoveryFlags. The `holders` are left, and had their share of the copies.
-bool is_within_budget(const Roster& roster, const RankSet& lost, const RankSet& holders, int spare_nodes);
+bool is_within_budget(const Roster& roster, const RankSet& lost, const RankSet& holders,
+                      int spare_nodes);
 
 /// What is left of one commit's copies, from one generation to the next.
 class LossBudget {

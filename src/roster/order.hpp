@@ -30,7 +30,9 @@ struct Order {
     return received_ticks ? std::optional{Time{Duration{*received_ticks}}} : std::nullopt;
   }
   bool is_drain() const { return to_evict.empty(); }
-  static auto fields(auto& self) { return std::tie(self.id, self.to_evict, self.to_drain, self.is_trial, self.received_ticks); }
+  static auto fields(auto& self) {
+    return std::tie(self.id, self.to_evict, self.to_drain, self.is_trial, self.received_ticks);
+  }
 };
 
 struct OrderReply {

@@ -102,8 +102,8 @@ struct Succession {
 
   /// Whether it can follow a generation of that size, of which somebody must be left.
   bool fits(int size, int agent_count) const {
-    return lost.fits(size) && lost.count() < size && minority.fits(agent_count) && removed.fits(agent_count) &&
-           lost.includes(unlisted);
+    return lost.fits(size) && lost.count() < size && minority.fits(agent_count) &&
+           removed.fits(agent_count) && lost.includes(unlisted);
   }
 
   static auto fields(auto& self) {

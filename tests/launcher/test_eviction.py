@@ -49,6 +49,28 @@ class Evict(GatedTest):
         self.release("restoring", 1)
         self.assert_ends(10, failing=[1, 3])
 
+    def test_a_paused_launcher_counts_as_a_loss_and_keeps_no_order(self):
+        self.start_job(7)
+        self.send(signal.SIGSTOP, [0])
+        result = self.give_order("evict", [2, 4], through=1)
+        self.send(signal.SIGCONT, [0])
+        self.assertIn("the last commit could be lost", result.stderr)
+        self.release()
+        self.assert_ends(14)
+
+    def test_a_host_that_holds_up_the_regroup_is_evicted_after_the_ruling(self):
+        self.start_job(5)
+        self.hold("failed", 0, [3])
+        self.crash([4])
+        self.release()
+        self.wait_for("held failed 0", [3])
+        self.hold("making", 2, range(3))
+        self.assertEqual(self.give_order("evict", [3]).returncode, 0)
+        self.wait_for("held making 2", range(3))
+        self.release("failed", 0)
+        self.release("making", 2)
+        self.assert_ends(6, failing=[3, 4])
+
     def test_it_is_refused_if_it_would_leave_no_quorum(self):
         self.start_job(3)
         self.assert_refused([1, 2], "no quorum")
@@ -99,6 +121,28 @@ class SilentHosts(GatedTest):
 
     def test_the_job_waits_if_the_commit_would_be_lost(self):
         self.assert_waits_for([3, 4], 5, "--short-timeout", 5, "--copies", 1)
+
+    def test_dead_links_do_not_add_up_past_the_copies(self):
+        self.make_machines(5)
+        self.start_job(5, "--short-timeout", 5, "--copies", 1)
+        self.machines.filter([f"iifname port{one} oifname port{other} drop"
+                              for one, other in [(0, 1), (1, 0), (2, 3), (3, 2)]])
+        self.await_failure(through=4)
+        time.sleep(3)
+        self.machines.filter([])
+        self.release()
+        codes = self.finish()
+        self.assertLessEqual(sum(map(bool, codes.values())), 1, self.log)
+
+    def test_the_only_heir_of_a_host_with_notice_is_not_dropped(self):
+        self.make_machines(2)
+        self.start_job(2, "--short-timeout", 5)
+        self.cut_off([1])
+        self.send(signal.SIGTERM, [0])
+        self.release()
+        time.sleep(10)
+        self.machines.filter([])
+        self.assert_ends(2)
 
     def test_the_job_waits_if_it_would_not_regroup(self):
         self.assert_waits_for([2], 3, "--short-timeout", 5, "--max-regroups", 0)

@@ -43,6 +43,17 @@ class Joining(GatedTest):
         self.assert_nothing_was_redone()
         self.assertNotIn((5, "applied 0"), self.said)
 
+    def test_newcomers_never_outnumber_the_hosts_that_hold_the_state(self):
+        self.start_job(2)
+        for host in 2, 3, 4:
+            self.join(host, self.address_by(1))
+        self.hold("restoring", 1, range(5))
+        self.release()
+        self.wait_for("held restoring 1", range(4))
+        self.crash([2, 3, 4])
+        self.release("restoring", 1)
+        self.assert_ends(4, failing=[2, 3, 4])
+
     def test_all_the_first_hosts_can_be_replaced(self):
         self.start_job(3)
         self.crash([0])

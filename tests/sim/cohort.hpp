@@ -100,6 +100,8 @@ struct Cohort {
   std::vector<std::tuple<Rank, Rank, Time>> unmade_links;
   bool was_wait_logged = false;
   bool was_failed_to_admit = false;
+  /// Some agent has asked for an eviction or an early drop.
+  bool was_removal_requested = false;
 
   /// By conveyor, hop, writer and reader.
   using Direction = std::tuple<ConveyorId, int, Rank, Rank>;

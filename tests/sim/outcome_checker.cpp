@@ -70,7 +70,7 @@ class OutcomeChecker {
   }
 
   bool was_regroup_wanted() const {
-    return cohort_.was_failed_to_admit ||
+    return cohort_.was_failed_to_admit || cohort_.was_removal_requested ||
            std::ranges::any_of(cohort_.agents,
                                [](const AgentRecord& agent) { return agent.body->has_notice; });
   }

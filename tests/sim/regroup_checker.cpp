@@ -36,6 +36,7 @@ class RegroupChecker {
       for (const Cohort* const rival : successors_) check_rivals(*rival, next);
       successors_.push_back(&next);
     }
+    check_removals();
     check_refusals();
     check_vacated_nodes();
     check_job_goes_on();
@@ -164,6 +165,36 @@ class RegroupChecker {
     }
   }
 
+  /// Evictions and early drops, all together, leave a quorum and stay within the commits' copies.
+  /// A crash from before the alarm counts, whether or not any agent has told of it.
+  void check_removals() {
+    if (!cohort_.decision || cohort_.decision->removed.empty()) return;
+    AgentSet rest;
+    AgentSet left;
+    for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
+      if (!cohort_.decision->named.contains(agent)) {
+        rest.insert(agent);
+      } else if (cohort_.agents[agent].body->left_at != never) {
+        left.insert(agent);
+      }
+    }
+    if (!troubles_.is_quorum(rest, left - cohort_.decision->removed))
+      stage_.report("Chosen losses", "removals have cost the quorum");
+
+    int processes = 0;
+    std::set<std::uint64_t> nodes;
+    for (Rank rank = 0; rank < cohort_.roster.size(); ++rank) {
+      const Body& body = cohort_.body_of(rank);
+      const bool had_crashed = body.has_crashed && body.ended_at < troubles_.first_alarm();
+      if (!had_crashed && !cohort_.decision->verdict.lost.contains(rank)) continue;
+      ++processes;
+      nodes.insert(cohort_.roster.members[rank].node_key);
+    }
+    if (std::ssize(nodes) > stage_.scenario.spare_nodes)
+      stage_.report("Chosen losses", "removals have cost {} processes on {} nodes", processes,
+                    nodes.size());
+  }
+
   /// Each vote takes an agent that lived to see a request, and could then reach one that goes on.
   void check_quorum(const Cohort& next) {
     const Time first_request =
@@ -255,9 +286,7 @@ class RegroupChecker {
   /// other.
   void check_job_goes_on() {
     const std::span<const Cut> cuts = stage_.paths.cuts();
-    const auto was_killed = [](const AgentRecord& agent) {
-      return agent.body->was_killed || !agent.body->evictions.empty();
-    };
+    const auto was_killed = [](const AgentRecord& agent) { return agent.body->was_killed; };
     if (cuts.size() != 1 || std::ranges::any_of(cohort_.agents, was_killed) ||
         stage_.scenario.pause_limit || !cohort_.unmade_links.empty()) {
       return;
@@ -267,6 +296,7 @@ class RegroupChecker {
       for (const MemberRecord& record : cohort_.records) {
         const bool is_there = cuts.front().side_of_host[record.body->host] == side;
         if (is_there && record.refused_at != never &&
+            !was_evicted_by(record.body->agent, record.refused_at) &&
             !troubles_.is_unfit(*record.body, record.refused_at))
           refused.insert(record.agent);
       }

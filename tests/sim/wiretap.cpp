@@ -129,6 +129,12 @@ void Wiretap::examine(const PeerMessage& message) {
                 std::visit([](const auto& body) { return text_of(body); }, message.body));
   }
 
+  const auto* const submission = std::get_if<Submission>(&message.body);
+  const Report* const report =
+      submission ? &submission->report : std::get_if<Report>(&message.body);
+  if (report != nullptr && !report->requests.empty())
+    population_.find_cohort(message.roster_id)->was_removal_requested = true;
+
   const auto* const ruling = std::get_if<Ruling>(&message.body);
   if (ruling == nullptr) return;
   std::optional<Ruling>& decision = population_.find_cohort(message.roster_id)->decision;

@@ -79,7 +79,8 @@ class Target {
       if (ask({rank}, trial, time_to_answer).front() != Response::replied) continue;
       const Duration patience = Order::life_of_an_eviction + time_to_answer;
       if (ask({rank}, order, patience).front() != Response::replied)
-        fail("evict", "no decision has come back. See `relay status` for whether it is still there");
+        fail("evict",
+             "no decision has come back. See `relay status` for whether it is still there");
       fmt::print("evicted {}\n", name_ranks(view_.roster, ranks_));
       return;
     }

@@ -1,0 +1,69 @@
+// Which requests to remove hosts are granted, given all the reports.
+#include "membership/removals.hpp"
+
+#include <gtest/gtest.h>
+
+#include "jobs.hpp"
+
+namespace relay::test {
+namespace {
+
+/// As agent 0 sees a job with two copies, and one process on each host.
+class Judge {
+ public:
+  explicit Judge(int hosts) : roster_(spread_roster(hosts)) { known_.own.spare_nodes = 2; }
+
+  void hear(int author, Report report) {
+    report.version = 1;
+    known_.merge({&author, 1}, report, 30s, Time{});
+  }
+  void request(int author, const AgentSet& agents) { hear(author, {.requests = {{agents}}}); }
+  Report& own() { return known_.own; }
+  AgentSet granted(const AgentSet& unheard = {}) const {
+    return grant_removals(known_, {}, unheard);
+  }
+
+ private:
+  Roster roster_;
+  Electorate electorate_{roster_};
+  Findings known_{roster_, electorate_, 0};
+};
+
+TEST(Removals, DoNotAddUpPastTheCopies) {
+  Judge judge{7};
+  for (const int author : {1, 3, 5}) judge.request(author, set_of({author + 1}));
+  EXPECT_EQ(judge.granted(), set_of({2, 4}));
+}
+
+TEST(Removals, OfEachOtherCostOneHost) {
+  Judge judge{7};
+  judge.request(1, set_of({2}));
+  judge.request(2, set_of({1}));
+  EXPECT_EQ(judge.granted(), set_of({2}));
+}
+
+TEST(Removals, CountAnAgentThatHasNotSpokenAsLostAndIgnoreItsRequest) {
+  Judge judge{7};
+  judge.request(1, set_of({2, 3}));
+  judge.request(5, set_of({6}));
+  EXPECT_EQ(judge.granted(set_of({5})), AgentSet{});
+}
+
+TEST(Removals, LeaveAnHeir) {
+  Judge judge{3};
+  judge.hear(1, {.requests = {{set_of({2})}}, .has_notice = true});
+  EXPECT_EQ(judge.granted(), set_of({2}));
+  judge.own().has_notice = true;
+  EXPECT_EQ(judge.granted(), AgentSet{});
+}
+
+TEST(Removals, LeaveAHostThatHoldsTheState) {
+  Judge judge{3};
+  judge.hear(1, {.requests = {{set_of({2})}}, .holds_nothing = true});
+  EXPECT_EQ(judge.granted(), set_of({2}));
+  judge.own().holds_nothing = true;
+  EXPECT_EQ(judge.granted(), AgentSet{});
+}
+
+}  // namespace
+}  // namespace relay::test
