@@ -53,7 +53,7 @@ struct Findings {
 
   std::optional<Cause> alarm;
   AgentSet reported;
-  /// Those that have said farewell.
+  /// Those that no longer count: they have said farewell, or the decided ruling names them.
   AgentSet left;
   /// Those that have told their processes a ruling of their own.
   AgentSet ruled_alone;

@@ -58,7 +58,7 @@ void Membership::hear(int from, const PeerMessage::Body& message, Time now) {
     }
     merge(from, farewell->report, now);
     if (farewell->decision && !decision()) hear_about(judging_, from, *farewell->decision, now);
-    if (farewell->is_out) return void(last_votes_.insert_or_assign(from, farewell->on_succession));
+    if (farewell->is_out) return;
     known_.left.insert(from);
     judging_.hear_last(from, farewell->on_ruling, now);
     regrouping_.hear_last(from, farewell->on_succession, now);
@@ -175,7 +175,6 @@ void Membership::step(const Wishes& wishes, Time now) {
   if (known_.own.cause) seek_ruling(now);
   if (known_.own.cause && known_.told) {
     if (!complaints_.deferred().empty()) update_doubts(now);
-    let_the_named_leave(now);
     seek_succession(wishes, now);
     publish(now);
   }
@@ -349,22 +348,9 @@ void Membership::take_ruling(const Ruling& ruling, Time now) {
   }
   if (!known_.told) known_.told = ruling;
   if (ruling.named.contains(self_)) return;
+  known_.left.merge(ruling.named);
   // Its processes can't go on with others that were told something else.
   if (!are_alike(*known_.told, ruling)) known_.own.given_up.insert(self_);
-}
-
-/// One that the decision named, and that has left, must not count against those that it kept.
-void Membership::let_the_named_leave(Time now) {
-  const std::optional<Ruling>& decision = judging_.decision();
-  if (!decision || decision->named.contains(self_)) return;
-  for (const auto& [agent, vote] : std::exchange(last_votes_, {})) {
-    if (!decision->named.contains(agent)) continue;
-    // What a side without a quorum has voted for must not come to bind this one.
-    if (vote.value && !vote.value->minority.empty()) continue;
-    known_.left.insert(agent);
-    regrouping_.hear_last(agent, vote, now);
-    known_.assessment.reset();
-  }
 }
 
 void Membership::seek_succession(const Wishes& wishes, Time now) {
@@ -430,8 +416,11 @@ void Membership::pursue(Paxos<Value>& paxos, std::optional<Value> value, Time re
       sender_.broadcast(*paxos.proposal(), now);
     }
   }
+  // Only the succession is voted on after the ruling. None is proposed before, but by a minority,
+  // so all its quorums lie among the same agents. tests/model/regroup.pml has the rule.
+  const AgentSet named = decision() ? decision()->named : AgentSet{};
   const auto is_quorum = [&](const AgentSet& voters, const AgentSet& left) {
-    return electorate_.is_quorum(voters, left) ||
+    return electorate_.is_quorum(voters, left | named) ||
            (needed == Voters::quorum_or_all && voters.includes(known_.staying));
   };
   if (!paxos.proposal()) return;

@@ -5,7 +5,7 @@
 // job through a leader (report_sender.hpp). Once the
 // reports have held still for a moment, a pure function of them gives a ruling (blame.hpp), the
 // lowest agent that has reported proposes it, and Paxos fixes it. Once every agent that stays is
-// ready, a second instance fixes the succession.
+// ready, a second instance fixes the succession. Those that the ruling names have no vote in that.
 //
 // Those that stay and are a quorum tell their processes only what has been decided, however long
 // that takes. An agent that finds no quorum gives them the ruling that another on its side has
@@ -14,8 +14,6 @@
 // This holds the ballots. findings.hpp has what is known, complaints.hpp writes this agent's
 // report, lone_ruling.hpp rules without a ballot, and next_generation.hpp draws the succession.
 #pragma once
-
-#include <map>
 
 #include "membership/lone_ruling.hpp"
 #include "membership/next_generation.hpp"
@@ -129,7 +127,6 @@ class Membership {
   /// The most that a slow network adds to a round trip with any that stay.
   Duration latency() const { return colleagues_.latency_of(known_.staying); }
   void take_ruling(const Ruling& ruling, Time now);
-  void let_the_named_leave(Time now);
   void seek_succession(const Wishes& wishes, Time now);
 
   const Roster& roster_;
@@ -156,8 +153,6 @@ class Membership {
   Paxos<Succession> regrouping_;
   /// To send at the next step, and to whom.
   std::vector<std::pair<int, PeerMessage::Body>> votes_;
-  /// Of those that left because they were out of the job.
-  std::map<int, Vote<Succession>> last_votes_;
   bool has_taken_decision_ = false;
   std::optional<int> minority_;
 };

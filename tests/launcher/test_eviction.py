@@ -79,6 +79,18 @@ class Evict(GatedTest):
         self.assertEqual(self.numbers_after("restored"), [(0, 6)])
 
 
+class Quorum(GatedTest):
+    def test_hosts_that_the_ruling_has_named_no_longer_count(self):
+        self.start_job(3)
+        self.crash([2])
+        self.hold("failed", 0, range(2))
+        self.release()
+        self.wait_for("held failed 0", range(2))
+        self.crash([1])
+        self.release("failed", 0)
+        self.assert_ends(2, failing=[1, 2])
+
+
 @needs_namespaces
 class SilentHosts(GatedTest):
     def cut_off(self, hosts):

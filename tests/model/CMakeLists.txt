@@ -18,6 +18,8 @@ add_model_test(chain_with_an_item_and_a_fault epoch -DPUSHES=1 -DFAULTS=1 -DBALL
 add_model_test(chain_with_rival_ballots epoch -DPUSHES=0 -DFAULTS=1 -DBALLOTS=2 -DCHAIN)
 add_model_test(invited_chain_with_a_fault ${one_fault} -DCHAIN -DINVITED)
 add_model_test(regroup ${regroup})
+add_model_test(regroup_without_the_lowest ${regroup} -DNAMED=1)
+add_model_test(regroup_without_a_half ${regroup} -DNAMED=12)
 
 # Each planted bug must break the promise that it is aimed at.
 function(add_model_bug name promise)
@@ -38,4 +40,7 @@ add_model_bug(leavers_done_forgotten P6 ${two_faults})
 add_model_bug(contradicted_agent_stays P6 ${two_faults})
 foreach(bug any_half leavers_promise_ignored leavers_value_ignored)
   add_model_bug(${bug} one_decision ${regroup})
+endforeach()
+foreach(bug early_list_counts proposal_without_the_ruling)
+  add_model_bug(${bug} one_decision ${regroup} -DNAMED=1)
 endforeach()

@@ -20,7 +20,12 @@
 #endif
 #define is_majority(voters, counted) (2 * COUNT(voters) > COUNT(counted) || \
     (2 * COUNT(voters) == COUNT(counted) && wins_tie(voters, counted)))
-#define is_quorum(voters, gone) is_majority((voters) & ~(gone), EVERYONE & ~(gone))
+/* Those that this agent leaves out of every quorum, although they may still vote and lead. */
+#ifndef uncounted
+#define uncounted 0
+#endif
+#define is_quorum(voters, gone) \
+    is_majority((voters) & ~((gone) | uncounted), EVERYONE & ~((gone) | uncounted))
 
 typedef Acceptor { unsigned promised : 3; unsigned accepted : 3; unsigned value : 5 }
 

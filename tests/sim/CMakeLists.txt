@@ -110,6 +110,8 @@ add_sim_test(ports-taken-before-the-closes sim
 foreach(timeout 2 10 30)
   add_sim_test(timeout_${timeout} sim --seed 1 --runs 4000 --scale mixed --timeout ${timeout})
 endforeach()
+add_sim_test(the_named_do_not_count sim --seed 633024101 --scale mixed --timeout 10)
+add_sim_test(a_leaver_keeps_its_vote sim --seed 121007718 --scale mixed --departures)
 add_sim_test(named_node_leaves sim --seed 27170 --story troubled-ballots)
 # Early votes take the place of half the full waves in the runs above, and change that seed's story.
 add_sim_test(named_node_leaves_after_full_waves sim

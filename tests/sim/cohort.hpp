@@ -100,6 +100,8 @@ struct Cohort {
   std::vector<std::tuple<Rank, Rank, Time>> unmade_links;
   bool was_wait_logged = false;
   bool was_failed_to_admit = false;
+  /// When each agent first showed that it knew the decision, by its id.
+  std::map<int, Time> announcers;
   /// Some agent has asked for an eviction or an early drop.
   bool was_removal_requested = false;
 

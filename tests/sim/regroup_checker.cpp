@@ -195,6 +195,9 @@ class RegroupChecker {
                     nodes.size());
   }
 
+  /// Those that the decided ruling has taken out of the quorum.
+  AgentSet named() const { return cohort_.decision.value_or(Ruling{}).named; }
+
   /// Each vote takes an agent that lived to see a request, and could then reach one that goes on.
   void check_quorum(const Cohort& next) {
     const Time first_request =
@@ -213,7 +216,9 @@ class RegroupChecker {
       }
     }
     // Those that left may have voted first.
-    if (troubles_.is_quorum(voters, left - voters) || troubles_.is_quorum(voters, left)) return;
+    if (troubles_.is_quorum(voters, (left - voters) | named()) ||
+        troubles_.is_quorum(voters, left | named()))
+      return;
     stage_.report("Quorum", "generation {:x} was formed by a minority", next.roster.id);
   }
 
@@ -238,7 +243,7 @@ class RegroupChecker {
         out = dead_or_across(*cut, record.body->host, time);
       }
       if (out.contains(record.agent)) continue;
-      if (!stage_.scenario.allows_minority && !is_quorum_without(out, time)) continue;
+      if (!stage_.scenario.allows_minority && !is_quorum_without(out, record)) continue;
       return stage_.report("Quorum", "process {} was refused, but not in a minority",
                            record.body->id);
     }
@@ -328,13 +333,17 @@ class RegroupChecker {
   }
 
   /// The death of processes never costs a vote, so an agent counts as gone only if it had to go.
-  bool is_quorum_without(const AgentSet& out, Time time) const {
+  bool is_quorum_without(const AgentSet& out, const MemberRecord& refused) const {
+    const Time time = refused.refused_at;
     AgentSet voters;
     AgentSet left;
     for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
       if (out.contains(agent)) continue;
       (cohort_.agents[agent].body->left_at <= time ? left : voters).insert(agent);
     }
+    if (cohort_.announcers.contains(refused.body->agent.id) &&
+        cohort_.announcers.at(refused.body->agent.id) <= refused.told_at)
+      left.merge(named());
     return troubles_.is_quorum(voters, left);
   }
 

@@ -138,6 +138,7 @@ void Wiretap::examine(const PeerMessage& message) {
   const auto* const ruling = std::get_if<Ruling>(&message.body);
   if (ruling == nullptr) return;
   std::optional<Ruling>& decision = population_.find_cohort(message.roster_id)->decision;
+  population_.find_cohort(message.roster_id)->announcers.try_emplace(sender_.id, stage.now());
   if (!decision) decision = *ruling;
   if (Ruling::fields(std::as_const(*decision)) != Ruling::fields(*ruling)) {
     stage.report("Quorum", "agent {} announces a second ruling", sender_.id);

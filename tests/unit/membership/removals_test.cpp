@@ -22,6 +22,7 @@ class Judge {
   AgentSet granted(const AgentSet& unheard = {}) const {
     return grant_removals(known_, {}, unheard);
   }
+  AgentSet named() const { return name_agents(known_.reports, electorate_, 0, {}); }
 
  private:
   Roster roster_;
@@ -63,6 +64,15 @@ TEST(Removals, LeaveAHostThatHoldsTheState) {
   EXPECT_EQ(judge.granted(), set_of({2}));
   judge.own().holds_nothing = true;
   EXPECT_EQ(judge.granted(), AgentSet{});
+}
+
+TEST(Removals, ADeadLinkCostsTheEndsThatHoldNothing) {
+  Judge judge{7};
+  judge.hear(1, {.vouched = set_of({2, 3, 4})});
+  judge.hear(4, {.unreachable = set_of({2, 3})});
+  for (const int agent : {2, 3})
+    judge.hear(agent, {.unreachable = set_of({4}), .holds_nothing = true});
+  EXPECT_EQ(judge.named(), set_of({2, 3}));
 }
 
 }  // namespace
