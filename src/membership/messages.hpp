@@ -402,6 +402,13 @@ struct FailedHandOver {
   static auto fields(auto& self) { return std::tie(self.why); }
 };
 
+/// Job::abort(). Unlike any other cause, it counts even after the ruling.
+struct Abort {
+  Cause cause;
+
+  static auto fields(auto& self) { return std::tie(self.cause); }
+};
+
 /// The application has been told that the generation failed.
 using FailureSeen = Signal<4>;
 /// In reply to a QueueQuery: it has sent a challenge on every call that had reached it by then.
@@ -410,7 +417,7 @@ using QueueEmptied = Signal<9>;
 /// A Cause raises the alarm.
 using FromProcess = std::variant<Cause, DeadLink, RegroupRequest, Leave, FailureSeen, QueueQuery,
                                  SilentLink, ProvenLink, QueueEmptied, UnansweredCall, StalledLink,
-                                 Shortage, Order, Pace, FailedHandOver>;
+                                 Shortage, Order, Pace, FailedHandOver, Abort>;
 
 // From an agent to one of its processes.
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "relay/base/rank.hpp"
+#include "roster/cause.hpp"
 #include "roster/rank_set.hpp"
 #include "route/shape.hpp"
 
@@ -64,6 +65,8 @@ struct RegroupNews {
   bool awaits_catch_up = false;
   /// A process hands over for its host's notice, and goes on with the job if nobody takes over.
   bool has_notice = false;
+  /// A process has aborted the job, and the ruling came too early to say so.
+  std::optional<Cause> late_abort{};
 
   bool is_only_of_leavers() const { return asks_for_hand_over && !goes_on; }
   bool ends_the_job() const { return is_only_of_leavers() && !has_notice; }
@@ -75,11 +78,12 @@ struct RegroupNews {
     has_checkpoints |= other.has_checkpoints;
     awaits_catch_up |= other.awaits_catch_up;
     has_notice |= other.has_notice;
+    keep_least(late_abort, other.late_abort);
   }
   bool operator==(const RegroupNews&) const = default;
   static auto fields(auto& self) {
     return std::tie(self.has_progressed, self.asks_for_hand_over, self.is_unaware, self.goes_on,
-                    self.has_checkpoints, self.awaits_catch_up, self.has_notice);
+                    self.has_checkpoints, self.awaits_catch_up, self.has_notice, self.late_abort);
   }
 };
 
@@ -152,6 +156,8 @@ struct Roster {
   bool has_only_leavers = false;
   /// It begins with a hand-over for the sake of newcomers, whether or not anyone leaves.
   bool begins_with_catch_up = false;
+  /// As in RegroupNews. This generation fails with it at once.
+  std::optional<Cause> late_abort{};
 
   static constexpr Rank newcomer = -1;
 
@@ -181,7 +187,7 @@ struct Roster {
     return std::tie(self.id, self.generation, self.launch_size, self.members, self.previous_id,
                     self.previous_ranks, self.agents, self.interim, self.fruitless_regroups,
                     self.begins_with_hand_over, self.first_added_rank, self.has_only_leavers,
-                    self.begins_with_catch_up);
+                    self.begins_with_catch_up, self.late_abort);
   }
 };
 
