@@ -86,9 +86,26 @@ def check_majority(world, view):
     counted = world.history.hosts_of(parent, set(range(parent.size)) - seats_in(world, parent))
     counted |= voters & hosts_with_replacements(world, parent)
     counted |= hosts_with_replacements(world, parent, surely_waiting=True)
-    if not (has_majority(voters, electorate, left)
-            or has_majority(voters & counted, counted, left)):
+    named = hosts_named(world, view) - voters
+    if not (may_regroup(voters, electorate, left, named)
+            or may_regroup(voters & counted, counted, left, named)):
         yield f"a minority regrouped: hosts {as_ranges(voters)} of {as_ranges(electorate)}"
+
+
+def hosts_named(world, view):
+    """Those that are whole in the list of everyone who has gone on to that view."""
+    parent = view.parent
+    lists = [set(stint.failure.lost) for stint in parent.told if stint.next_view is view]
+    lost = set.intersection(*lists) if lists else set()
+    return (world.history.hosts_of(parent, lost)
+            - world.history.hosts_of(parent, set(range(parent.size)) - lost))
+
+
+def may_regroup(voters, electorate, left, named):
+    """The named no longer count, if the rest could decide that list."""
+    rest = electorate - named
+    return (has_majority(voters, electorate, left)
+            or has_majority(rest, electorate, left) and has_majority(voters, rest, left))
 
 
 def has_majority(voters, electorate, left):

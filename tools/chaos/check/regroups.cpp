@@ -117,9 +117,16 @@ class RegroupCheck {
     const Ranks without_vote = running | losses_.surely_without_agent(old.rank, asked_at, time);
     const Nodes voters =
         quorum_.nodes_of(veterans) | (quorum_.nodes() - quorum_.nodes_of(without_vote));
+    const auto is_met_by = [&](const Nodes& nodes, const Nodes& uncounted) {
+      return quorum_.is_met(nodes, uncounted) ||
+             quorum_.is_met(nodes, uncounted | quorum_.left_by(time));
+    };
+    // Those that the list names with their agents no longer count, if the rest could decide it.
+    const Nodes named = quorum_.nodes_of((old.failure ? old.failure->lost : Ranks{}) &
+                                         losses_.maybe_without_agent(old.rank, asked_at));
     const auto is_met_without = [&](const Nodes& uncounted) {
-      return quorum_.is_met(voters, uncounted) ||
-             quorum_.is_met(voters, uncounted | quorum_.left_by(time));
+      return is_met_by(voters, uncounted) || (is_met_by(quorum_.nodes() - named, uncounted) &&
+                                              is_met_by(voters, uncounted | named));
     };
     return is_met_without({}) || is_met_without(doubtful_nodes() - (voters - unreplaced_nodes()));
   }
