@@ -240,10 +240,10 @@ void LinkBroker::count_neglect(Rank peer, Call& call, Duration waited, Time now)
   // Most calls need no question, and in a pause questions grow rare.
   Duration wanted = neglect.shown_of && !neglect.first_count ? 0s : time_to_empty_a_queue;
   if (!neglect.shown_of) {
-    // A node shakes hands with every other at once, which takes seconds among hundreds. In a sparse
-    // mesh each question adds the agents' calls. See journal/361-what-a-regroup-costs.md.
-    const bool is_sparse = generation_.shape.node_count() > TrafficLimits{}.most_to_watch_all;
-    const Duration first = is_sparse ? longest_wait_to_ask_among_many : longest_wait_to_ask;
+    // A node shakes hands with every other at once, which takes seconds among hundreds, and each
+    // question adds to the agents' work. See journal/361-what-a-regroup-costs.md.
+    const bool are_many = generation_.shape.node_count() > most_hosts_of_a_small_job;
+    const Duration first = are_many ? longest_wait_to_ask_among_many : longest_wait_to_ask;
     const Duration rare = neglect.first_count ? neglect.pending / 4 : first;
     wanted = std::max(wanted, std::min(rare, timeout() / 16));
   }

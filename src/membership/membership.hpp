@@ -5,7 +5,7 @@
 // job through a leader (report_sender.hpp). Once the
 // reports have held still for a moment, a pure function of them gives a ruling (blame.hpp), the
 // lowest agent that has reported proposes it, and Paxos fixes it. Once every agent that stays is
-// ready, a second instance fixes the succession.
+// ready, a second instance fixes the succession. Those that the ruling names have no vote in that.
 //
 // Those that stay and are a quorum tell their processes only what has been decided, however long
 // that takes. An agent that finds no quorum gives them the ruling that another on its side has
@@ -52,8 +52,9 @@ class Membership {
   void send(int agent, PeerMessage::Body message, Time now) {
     colleagues_.send(agent, std::move(message), now);
   }
-  /// Names them on an operator's word, in a report that goes out at the next step.
-  void evict(const AgentSet& agents);
+  /// Those that have not reported, or not lately shown that they run. All do while any has a
+  /// request.
+  AgentSet unheard(Time now);
   /// As Mesh::is_paused().
   bool is_paused(int agent, Time since, Time now) {
     return colleagues_.is_paused(agent, since, now);
@@ -107,18 +108,25 @@ class Membership {
   bool needs_broadcast() const;
 
   void update_doubts(Time now);
+  void judge_requests(Time now);
   /// The others wait for an agent with doubts only while it shows that it is running. The news is
   /// due 2 s after the timeout, however long that is, but signs must not fill a slow link.
   Duration reminder_interval() const {
     return std::min<Duration>(mesh_.timeout() / 8, 500ms + 2 * latency());
   }
+  Duration patience() const {
+    return 3 * reminder_interval() + 2 * latency() + sender_.longest_detour();
+  }
+  /// By the decision, and by the reports as they stand.
+  AgentSet name_the_lost() const;
   /// Whether the reports can be judged. If so, assessment_ is up to date.
   bool has_settled(Time now);
+  /// The assessment, with the removals and the shortages.
+  Assessment draw_ruling() const;
   void seek_ruling(Time now);
   /// The most that a slow network adds to a round trip with any that stay.
   Duration latency() const { return colleagues_.latency_of(known_.staying); }
   void take_ruling(const Ruling& ruling, Time now);
-  void let_the_named_leave(Time now);
   void seek_succession(const Wishes& wishes, Time now);
 
   const Roster& roster_;
@@ -145,8 +153,6 @@ class Membership {
   Paxos<Succession> regrouping_;
   /// To send at the next step, and to whom.
   std::vector<std::pair<int, PeerMessage::Body>> votes_;
-  /// Of those that left because they were out of the job.
-  std::map<int, Vote<Succession>> last_votes_;
   bool has_taken_decision_ = false;
   std::optional<int> minority_;
 };
