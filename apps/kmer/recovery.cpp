@@ -3,11 +3,14 @@
 #include <fmt/format.h>
 #include <sysexits.h>
 
+#include <algorithm>
 #include <cstdlib>
+#include <string_view>
 
 #include "output/wording.hpp"
 #include "pipeline.hpp"
 #include "system/memory_gate.hpp"
+#include "team/collectives.hpp"
 
 namespace kmer {
 namespace {
@@ -18,6 +21,11 @@ std::optional<Step> fatal_step_of(const relay::Job& job, const Settings& setting
     if (drill.launch_rank == job.launch_rank(job.rank()) && !is_replacement) return drill.step;
   }
   return std::nullopt;
+}
+
+bool is_under_the_first_launcher() {
+  const char* const node_rank = std::getenv("RELAY_NODE_RANK");
+  return node_rank != nullptr && std::string_view{node_rank} == "0";
 }
 
 class Recovery {
@@ -31,22 +39,22 @@ class Recovery {
   int run() {
     const auto phase = [this](const relay::Job&) { return attempt(); };
     const auto failure = job_.run_with_recovery(phase, {.report = print_notice});
-    if (!failure) return EXIT_SUCCESS;
-    if (failure->reason != relay::Reason::excluded || !was_beside_the_printer_) return EXIT_FAILURE;
-    print_notice("this host has left the job, so its standard output may lack the result");
+    const bool has_moved =
+        failure ? failure->reason == relay::Reason::excluded : is_printer_elsewhere_;
+    if (!owes_output_ || !has_moved) return failure ? EXIT_FAILURE : EXIT_SUCCESS;
+    print_notice("rank 0 has left this host, so its standard output may lack the result");
     // After a drain, `relay run` passes on no other code.
     return EX_TEMPFAIL;
   }
 
  private:
   relay::Status attempt() {
-    was_beside_the_printer_ |=
-        settings_.outputs_to_print() > 0 && job_.node_of(job_.rank()) == job_.node_of(0);
     std::optional<Team> team;
     try {
       errors_.run(job_, [&] {
         team.emplace(job_, memory_, errors_, fatal_step_, settings_.is_quiet);
         const MemoryGate gate{memory_, team->processes_on_host()};
+        if (settings_.outputs_to_print() > 0) find_the_printer(*team);
         Summary summary = run_pipeline(*team, settings_, kept_);
         add_job(summary);
         if (team->is_lead() && !settings_.is_quiet) summary.print();
@@ -55,6 +63,14 @@ class Recovery {
       return relay::Status::failed;
     }
     return relay::Status::done;
+  }
+
+  /// It is the lead of this attempt, unless that of an earlier one has printed.
+  void find_the_printer(Team& team) {
+    const bool has_printed_elsewhere = kept_.printing == Printing::done && is_printer_elsewhere_;
+    const bool knows_so = has_printed_elsewhere || (team.is_lead() && !owes_output_);
+    const auto votes = gather(team, static_cast<int>(knows_so));
+    is_printer_elsewhere_ = broadcast(team, std::ranges::count(votes, 1)) > 0;
   }
 
   void add_job(Summary& summary) const {
@@ -72,8 +88,9 @@ class Recovery {
   MemoryGuard memory_;
   ErrorGuard errors_;
   std::optional<Step> fatal_step_;
-  /// Its node was to print the result, in some attempt.
-  bool was_beside_the_printer_ = false;
+  /// A pipeline awaits the result from this process's launcher.
+  bool owes_output_ = settings_.outputs_to_print() > 0 && is_under_the_first_launcher();
+  bool is_printer_elsewhere_ = false;
   Clock::time_point began_ = Clock::now();
 };
 

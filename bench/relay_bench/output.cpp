@@ -5,10 +5,11 @@
 #include <unistd.h>
 
 #include <cstdio>
-#include <fstream>
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 #include <string>
+
+#include "output_path.hpp"
 
 namespace bench {
 namespace {
@@ -194,10 +195,11 @@ void write_report(const std::filesystem::path& directory, const Outcome& outcome
 
   // A process that was named lost and its replacement share a rank, but not a draft.
   const auto draft = directory / fmt::format(".{}.{}.draft", outcome.rank, ::getpid());
-  std::ofstream file{draft};
-  file << as_line(json);
-  file.close();
-  if (!file) throw std::runtime_error("could not write " + draft.string() + "; check --report-dir");
+  try {
+    relay::cli::write_output(draft, as_line(json));
+  } catch (const relay::Error& error) {
+    throw std::runtime_error(std::string{error.what()} + "; check --report-dir");
+  }
   std::filesystem::rename(draft, directory / fmt::format("{}.json", outcome.rank));
 }
 

@@ -1,4 +1,4 @@
-# Bug 382: a rank behind a Python driver outlives its killed launcher (open)
+# Bug 382: a rank behind a Python driver outlives its killed launcher
 
 **Found by** a tester of the operator's tools.
 
@@ -10,6 +10,9 @@
 That ended the ranks. But a tester found that it also killed programs that were right: behind a plain Python driver, one that saves on SIGTERM lost its 2 s to do so,
 and one in a PID namespace was killed with exit code 0. To lose output in plain use is worse than this bug.
 
-**Left to try.** The same, with the usual 2 s at any exit code, and with programs known by the id that the launcher sees.
+**Fix.** A program that has inherited no lifeline makes one, and sends both ends with its enrolment. It ties itself once it has been enrolled.
+A launcher that ends in good order unties it first, so only the launcher's death kills it.
 
-**Test.** `known_bugs.382-rank_outlives_its_launcher`, expected to fail.
+**Cost.** Two descriptors in the launcher for each such rank. A program that has yet to join is not tied, and fails when it tries.
+
+**Test.** `launcher.test_signals`.

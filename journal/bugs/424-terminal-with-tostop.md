@@ -1,4 +1,4 @@
-# Bug 424: A job hung on a terminal with `stty tostop` (narrowed)
+# Bug 424: A job hung on a terminal with `stty tostop`
 
 **Found by** a tester of the operator's tools.
 
@@ -12,6 +12,8 @@
 
 **Test.** `launcher.test_signals`, `test_every_rank_writes_to_a_terminal_that_stops_background_jobs`.
 
-**What is left,** found by a tester attacking the fix. GNU `timeout` sets SIGTTOU back to its default in its child, so `relay run -n 2 timeout 4 echo hi` still stops rank 1.
-So is a rank stopped that writes to `/dev/tty` while its output and errors go elsewhere. No fix was built. Left to try: block the signal, though a shell may clear the mask,
-or give every rank a session of its own, which takes `/dev/tty` from it. `known_bugs.424-wrapped_rank_is_stopped_by_the_terminal` is expected to fail.
+**What was left,** found by a tester attacking the fix. GNU `timeout` sets SIGTTOU back to its default in its child, so `relay run -n 2 timeout 4 echo hi` still stops rank 1.
+So is a rank stopped that writes to `/dev/tty` while its output and errors go elsewhere.
+
+**Second fix.** Each rank gives up its controlling terminal with `TIOCNOTTY`, in place of ignoring the signal. It keeps its session and its streams, but can't open `/dev/tty`.
+`test_so_does_one_whose_wrapper_resets_its_signals` shows it.

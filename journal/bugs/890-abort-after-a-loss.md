@@ -19,3 +19,6 @@ process ends after `abort()` or by the handler's exception.
 **Cost.** The protocol. Survivors first get `lost`, and the abort after their regroup.
 
 **Test.** `launcher.test_after_a_loss`.
+
+**Attempt to break it.** An independent check aborted through a copy of the job from before the regroup, and that was dropped too.
+`abort()` now goes to the process's latest generation.

@@ -16,3 +16,6 @@ one that has finished.
 **Cost.** A program that regroups after a loss and then ends without an epoch has the exit code 1.
 
 **Test.** `launcher.test_after_a_loss`.
+
+**Attempt to break it.** The first fix also counted the regroup inside `leave()`, so a finished job failed if one rank ended before the
+others left. Only the regroup of a process that means to go on counts now.

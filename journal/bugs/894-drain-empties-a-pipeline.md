@@ -17,3 +17,6 @@ would be lost.
 **Cost.** None. The drain still hands over, and the job finishes.
 
 **Test.** `kmer.hosts.Hosts`.
+
+**Attempt to break it.** With a spare, node rank 0 stayed in the job after rank 0 had moved, and exited with 0. So the rule is now about the launcher,
+which a process knows by `RELAY_NODE_RANK`: those of node rank 0 exit with 75 if they are excluded, or if another launcher's process has printed.

@@ -82,6 +82,10 @@ Agent::Agent(os::Poller& poller, Config config, Time now)
 
 Agent::~Agent() {
   if (network_) network_->die();
+  // A launcher that ends in good order has seen to its processes by its own rules.
+  for (const Guest& guest : guests_) {
+    if (guest.lifeline) guest.lifeline->untie();
+  }
 }
 
 void Agent::step(Time now) {
@@ -109,6 +113,7 @@ void Agent::step(Time now) {
   next_retry_ = std::ranges::any_of(guests_, needs_retry) ? now + retry_interval : never;
   if (watch_) watch_->step(now, may_carry_on() ? roster() : nullptr);
   if (server_ && roster() != nullptr) server_->note_roster(*roster());
+  if (server_ && has_lost_its_start()) server_->stop_taking_calls();
   if (server_) server_->step(now);
   answer_joiners(now);
   // Only `relay run` can be started again.
@@ -155,11 +160,29 @@ void Agent::follow_start_up(Time now) {
   if (is_side_process_) return;
   entrance_.emplace(client_.config().node.identity, outcome->layout);
   network_->expect_joiners(Secret{client_.config().secret});
-  if (client_.config().node.is_joining) return;
-  watch_.emplace(poller_,
-                 RendezvousWatch::Config{outcome->server_address, Secret{client_.config().secret},
-                                         client_.config().node, outcome->layout},
-                 std::move(outcome->channel));
+  watch_the_rendezvous(std::move(*outcome));
+}
+
+void Agent::watch_the_rendezvous(RendezvousClient::Outcome outcome) {
+  const RendezvousClient::Config& own = client_.config();
+  RendezvousWatch::Config config{own.address, outcome.server_address, Secret{own.secret}, own.node,
+                                 outcome.layout};
+  if (own.node.is_joining) {
+    // It has called some other launcher.
+    outcome.channel.reset();
+    config.address.reset();
+    config.rendezvous = RendezvousAddress::parse(outcome.layout.rendezvous);
+  }
+  if (own.node.is_joining && own.node.node_rank == 0) {
+    if (auto listener = config.rendezvous.listen_if_own()) {
+      server_.emplace(poller_, std::move(*listener), config.secret,
+                      RendezvousServer::Expecting{.node_count = own.node.node_count,
+                                                  .identity = own.node.identity,
+                                                  .min_nodes = own.node.min_nodes});
+      server_->resume_with(outcome.layout, *roster());
+    }
+  }
+  watch_.emplace(poller_, std::move(config), std::move(outcome.channel));
 }
 
 void Agent::call_the_others(Time now) {
@@ -366,6 +389,11 @@ void Agent::take_calls(Time now) {
   }
 }
 
+/// Whoever calls now may be of the next job, and have read this one's invitation.
+bool Agent::has_lost_its_start() const {
+  return is_side_process_ && roster() == nullptr && has_had_processes() && !has_processes();
+}
+
 void Agent::greet(Caller caller) {
   const auto message = wire::decode<ToAgent>(caller.introduction);
   const auto* const arrival = message ? std::get_if<Arrival>(&*message) : nullptr;
@@ -377,6 +405,7 @@ void Agent::greet(Caller caller) {
   if (is_side_process_ && arrival != nullptr && failure() &&
       std::ranges::any_of(guests_, has_its_rank))
     return;
+  if (has_lost_its_start()) return;
   std::optional<std::string> objection =
       arrival != nullptr
           ? concat("the job on ", os::host_name(), " already has a rank ", arrival->rank,
@@ -409,7 +438,7 @@ std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment
     return who + " has already joined or ended. Each process that `relay run` starts may join once";
   }
   std::vector<os::Descriptor> descriptors = channel.take_descriptors();
-  if (!core_ || descriptors.size() != 1 || enrolment.incarnation == 0 ||
+  if (!core_ || descriptors.empty() || enrolment.incarnation == 0 ||
       guest_of_.contains(enrolment.incarnation) ||
       !os::Address::parse(enrolment.ip, enrolment.port)) {
     return who + " sent an enrolment that makes no sense";
@@ -431,6 +460,8 @@ std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment
             enrolment.port,
             id_};
   guest_of_[member.incarnation] = &guest;
+  if (descriptors.size() == 3)
+    guest.lifeline.emplace(std::move(descriptors[1]), std::move(descriptors[2]));
   Timeouts timeouts{enrolment.timeout_ms * 1ms};
   if (enrolment.pause_limit_ms)
     timeouts.pause_limit = std::max(*enrolment.pause_limit_ms, 1U) * 1ms;

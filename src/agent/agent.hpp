@@ -14,6 +14,7 @@
 #include "bootstrap/rendezvous_watch.hpp"
 #include "bootstrap/shared_ledger.hpp"
 #include "membership/agent_core.hpp"
+#include "os/lifeline.hpp"
 
 namespace relay {
 
@@ -122,6 +123,8 @@ class Agent {
     /// Of rosters, kept open while the channel may have yet to send them.
     std::vector<std::shared_ptr<const os::Descriptor>> unsent_images;
     std::optional<SharedLedger> ledger;
+    /// Of a process whose wrapper has closed the one that it should have inherited.
+    std::optional<os::Lifeline> lifeline;
     bool has_gone = false;
     bool has_called_in_vain = false;
     /// The id of the process that has enrolled, as it is seen from here, or zero.
@@ -136,11 +139,13 @@ class Agent {
   /// On this host, leaving out that for this agent's signed calls.
   int count_needed_ports() const;
   void follow_start_up(Time now);
+  void watch_the_rendezvous(bootstrap::RendezvousClient::Outcome outcome);
   void call_the_others(Time now);
   /// Whether a process here goes on with the job, or may yet ask to.
   bool may_carry_on() const;
   void answer_joiners(Time now);
   void take_calls(Time now);
+  bool has_lost_its_start() const;
   void greet(Caller caller);
   /// Returns why not, if it can't be.
   std::optional<std::string> enrol(Guest& guest, const bootstrap::Enrolment& enrolment,

@@ -14,6 +14,12 @@ Rank checked(Rank rank, const Generation& generation) {
   throw MisuseError(concat("there is no rank ", rank, " in a job of ", generation.roster.size()));
 }
 
+/// A program may abort through a copy of its Job from before a regroup.
+std::shared_ptr<Generation> latest_or(Process& process, const std::shared_ptr<Generation>& own) {
+  const std::shared_ptr<Generation> latest = process.latest_generation();
+  return latest ? latest : own;
+}
+
 }  // namespace
 
 Job::Job(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation)
@@ -144,12 +150,13 @@ void Job::abort(const std::string& message, Reason reason) {
     throw MisuseError(
         concat("abort: give aborted, misuse or overflow as the reason, not ", to_string(reason)));
   }
-  if (process_->is_inherited() || generation_->is_starved) return;
-  process_->abort(*generation_, {reason, message});
+  const auto latest = latest_or(*process_, generation_);
+  if (process_->is_inherited() || latest->is_starved) return;
+  process_->abort(*latest, {reason, message});
 }
 
 void Job::abort_for_memory(const std::string& message) {
-  if (!process_->report_lack_of_memory(*generation_, message)) abort(message);
+  if (!process_->report_lack_of_memory(*latest_or(*process_, generation_), message)) abort(message);
 }
 
 void Job::abort_for_descriptors(const std::string& message) {

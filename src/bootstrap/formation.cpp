@@ -25,6 +25,11 @@ void broadcast(std::vector<Seat>& seats, const FromServer& message) {
   }
 }
 
+void note_server_ip(const Seat& seat, RankLayout& layout) {
+  const os::Address reached = seat.channel->socket().own_address().unmapped();
+  if (!reached.is_local() && !reached.is_loopback()) layout.server_ip = reached.ip();
+}
+
 Formation::Formation(std::vector<Seat>& seats, int job_size, int min_nodes,
                      Duration startup_timeout)
     : seats_(seats),
@@ -304,15 +309,15 @@ void Formation::place_nodes() {
     if (!seat.channel && !takes_arrivals_) {
       // Its ranks are kept for it, as many as node rank 0 has. It shares nothing with the others.
       const Announcement& first = seats_.front().node;
-      layout.shares.push_back(
-          {first.process_count, first.spare_count, random_number(), random_number()});
+      layout.shares.push_back({first.process_count, first.spare_count, random_number(),
+                               random_number(), /*is_guess=*/true});
       seat.trouble = Trouble::absent;
       continue;
     }
     layout.shares.push_back(seat.node.share());
     if (!seat.channel) continue;
-    const os::Address reached = seat.channel->socket().own_address();
-    if (!reached.is_local() && !reached.is_loopback()) layout.server_ip = reached.ip();
+    layout.rendezvous = seat.node.rendezvous;
+    note_server_ip(seat, layout);
   }
   if (!layout.is_well_formed()) {
     return abandon({concat("a job can have at most ", max_processes, " processes")});

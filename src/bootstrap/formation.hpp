@@ -32,6 +32,8 @@ struct Seat {
 };
 
 void broadcast(std::vector<Seat>& seats, const FromServer& message);
+/// Where that seat's agent has reached the rendezvous, unless it came by loopback.
+void note_server_ip(const Seat& seat, RankLayout& layout);
 
 class Formation {
  public:

@@ -117,11 +117,23 @@ bool began_with(int process, const char* variable) {
   return !value || os::was_started_with(process, concat(variable, '=', *value));
 }
 
+/// The process that Slurm has started for this step. SLURM_TASK_PID may be a batch script's, which
+/// mpiexec passes on, so it counts only for a daemon that has left its parents.
+std::optional<int> slurms_task() {
+  if (!is_set("SLURM_STEP_ID")) return std::nullopt;
+  std::optional<int> task;
+  for (int process = ::getppid(); process > 0; process = os::parent_of(process)) {
+    if (began_with(process, "SLURM_STEP_ID") && began_with(process, "SLURM_JOB_ID")) task = process;
+  }
+  if (!task) task = os::count_from_environment("SLURM_TASK_PID");
+  return task && began_with(*task, "SLURM_STEP_ID") ? task : std::nullopt;
+}
+
 /// The others start their own daemons with srun, or are started from its shell. That step is not
 /// the job's if its task is seen to have begun without their variables.
 Launchers without_an_outer_step(const Launchers& present) {
-  const auto task = os::count_from_environment("SLURM_TASK_PID");
-  if (!task || !is_set("SLURM_STEP_ID") || !began_with(*task, "SLURM_STEP_ID")) return present;
+  const auto task = slurms_task();
+  if (!task) return present;
   Launchers inner = present;
   std::erase_if(inner, [&](const Launcher* each) {
     return began_with(*task, each->sign) && began_with(*task, each->rank) &&
@@ -151,10 +163,17 @@ bool was_typed_at_slurms_prompt() {
   return tasks_group > 0 && tasks_group != ::getpgrp();
 }
 
+/// MPI_Init() without a launcher gives its own process the variables of a rank 0, but no size.
+bool was_set_by_a_lone_mpi(const Launcher& launcher) {
+  return launcher.is_generic && os::text_from_environment(launcher.rank) == "0" &&
+         !is_set(launcher.size) && !began_with(::getpid(), launcher.rank);
+}
+
 const Launcher* detect_launcher() {
   Launchers present;
   for (const Launcher& launcher : launchers) {
     if (launcher.step == slurm_step && was_typed_at_slurms_prompt()) continue;
+    if (was_set_by_a_lone_mpi(launcher)) continue;
     if (is_set(launcher.sign) && (!launcher.is_generic || present.empty()))
       present.push_back(&launcher);
   }

@@ -1,5 +1,7 @@
 #include "bootstrap/listening.hpp"
 
+#include <algorithm>
+
 #include "channel/handshake.hpp"
 #include "os/cores.hpp"
 #include "os/environment.hpp"
@@ -9,13 +11,22 @@
 namespace relay::bootstrap {
 namespace {
 
-bool has_only_ipv6(const std::string& host) {
+/// Nothing if the name says nothing of how others reach this host.
+std::optional<os::Address> outward_address_of(const std::string& own_name) {
   try {
-    return os::Address::resolve(host, 0).family() == AF_INET6;
+    const os::Address address = os::Address::resolve(own_name, 0);
+    if (address.family() == AF_INET && address.is_loopback()) return std::nullopt;
+    return address;
   } catch (const Error&) {
     // A job on one host does not need that host's name to resolve.
-    return false;
+    return std::nullopt;
   }
+}
+
+bool has_outward_ipv6() {
+  return std::ranges::any_of(os::interfaces(), [](const os::Interface& each) {
+    return each.address.family() == AF_INET6 && !each.address.is_loopback();
+  });
 }
 
 }  // namespace
@@ -35,9 +46,15 @@ std::optional<os::Address> chosen_address(const JobOptions& options,
   return os::deal_interface(matches, *launch_rank, os::allowed_cores());
 }
 
+os::Address wildcard_for(const std::string& own_name) {
+  const auto outward = outward_address_of(own_name);
+  const bool may_be_ipv6 = outward ? outward->family() == AF_INET6 : has_outward_ipv6();
+  return os::Address::resolve(may_be_ipv6 ? "::" : "0.0.0.0", 0);
+}
+
 os::Address address_for_invitations(const JobOptions& options) {
   if (const auto chosen = chosen_address(options)) return *chosen;
-  return os::Address::resolve(has_only_ipv6(os::host_name()) ? "::" : "0.0.0.0", 0);
+  return wildcard_for(os::host_name());
 }
 
 os::Socket listen_at(const os::Address& address, const JobOptions& options) {

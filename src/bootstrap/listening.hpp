@@ -10,6 +10,9 @@
 
 namespace relay::bootstrap {
 
+/// Where to listen for all who call this host by that name.
+os::Address wildcard_for(const std::string& own_name);
+
 /// Nothing if the user has named neither an address nor an interface. Several interfaces are dealt
 /// out by launch rank, and an agent, which has none, takes the first.
 std::optional<os::Address> chosen_address(const JobOptions& options,

@@ -67,15 +67,16 @@ struct Announcement {
   int min_nodes = 0;
   /// --join: it starts no job, and any launcher of the running one may answer. See entrance.hpp.
   bool is_joining = false;
-  /// As in RankLayout.
+  /// These two are as in RankLayout.
   std::vector<std::string> settings{};
+  std::string rendezvous{};
 
   RankLayout::Share share() const { return {process_count, spare_count, cores_key, kernel_key}; }
   static auto fields(auto& self) {
     return std::tie(self.node_rank, self.node_count, self.process_count, self.spare_count,
                     self.host, self.cores_key, self.job, self.identity, self.may_rejoin,
                     self.is_name_spent, self.kernel_key, self.min_nodes, self.is_joining,
-                    self.settings);
+                    self.settings, self.rendezvous);
   }
 };
 
@@ -173,7 +174,8 @@ using ToServer = std::variant<Announcement, Arrival, AgentAddress, Connected, En
 using FromServer = std::variant<Placement, Directory, JobDescriptor, StartFailure, DescriptorWanted,
                                 EndedWell, OtherJob, SeatProbe>;
 
-/// Comes with the descriptor of the process's SharedLedger.
+/// Comes with the descriptor of the process's SharedLedger, and the ends of any Lifeline of its
+/// own.
 struct Enrolment {
   /// From the process's ticket.
   int serial = 0;

@@ -22,11 +22,11 @@ class NameRecord {
   bool is_spent() const;
 
   /// These throw Error if the folder takes no record. Only one caller's claim ever succeeds.
-  void prepare() const;
   bool claim() const;
   void spend() const;
 
  private:
+  void prepare() const;
   void delete_old_neighbours() const;
 
   std::filesystem::path path_;

@@ -57,6 +57,7 @@ std::vector<Placement> RankLayout::placements() const {
     next.earlier_core_sharers = earlier_core_sharers[os::cores_of(share.cores_key)];
     next.ports_on_host = ports[os::ports_of(share.cores_key)];
     next.agents_on_kernel = agents[share.kernel_key];
+    next.most_spares = share.spare_count;
     placements.push_back(next);
     earlier_core_sharers[os::cores_of(share.cores_key)] += share.process_count;
     next.first_rank += share.process_count;

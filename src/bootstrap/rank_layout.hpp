@@ -33,6 +33,7 @@ struct Placement {
   int ports_on_host = 0;
   /// This one too, in whatever namespaces and on whatever cores.
   int agents_on_kernel = 1;
+  int most_spares = 0;
   /// As in RankLayout.
   std::vector<std::string> settings{};
 
@@ -44,7 +45,7 @@ struct Placement {
     return std::tie(self.run_id, self.job_size, self.agent_count, self.first_rank,
                     self.first_spare_rank, self.ranks_on_node_zero, self.core_sharers,
                     self.earlier_core_sharers, self.server_ip, self.is_late, self.ports_on_host,
-                    self.agents_on_kernel, self.settings);
+                    self.agents_on_kernel, self.most_spares, self.settings);
   }
 };
 
@@ -54,10 +55,13 @@ struct RankLayout {
     int spare_count = 0;
     std::uint64_t cores_key = 0;
     std::uint64_t kernel_key = 0;
+    /// The job formed before it had heard from that node.
+    bool is_guess = false;
 
     bool is_well_formed() const;
     static auto fields(auto& self) {
-      return std::tie(self.process_count, self.spare_count, self.cores_key, self.kernel_key);
+      return std::tie(self.process_count, self.spare_count, self.cores_key, self.kernel_key,
+                      self.is_guess);
     }
   };
 
@@ -69,6 +73,8 @@ struct RankLayout {
   std::string command{};
   /// Node rank 0's values, at the start, of the variables that a late launcher must have alike.
   std::vector<std::string> settings{};
+  /// HOST:PORT, as the last of the first launchers was given it. Node rank 0 may have a wildcard.
+  std::string rendezvous{};
 
   /// Check this before asking for the placements.
   bool is_well_formed() const;
@@ -78,7 +84,8 @@ struct RankLayout {
   int count_ranks() const;
 
   static auto fields(auto& self) {
-    return std::tie(self.run_id, self.server_ip, self.shares, self.command, self.settings);
+    return std::tie(self.run_id, self.server_ip, self.shares, self.command, self.settings,
+                    self.rendezvous);
   }
 };
 

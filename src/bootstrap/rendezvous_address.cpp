@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "bootstrap/listening.hpp"
 #include "channel/handshake.hpp"
 #include "os/text.hpp"
 
@@ -43,15 +44,14 @@ RendezvousAddress RendezvousAddress::on_this_host() {
 
 RendezvousAddress RendezvousAddress::of_listener(const os::Address& address) {
   if (!address.is_wildcard()) return RendezvousAddress{address};
-  const char* const loopback = address.family() == AF_INET6 ? "::1" : "127.0.0.1";
-  return RendezvousAddress{*os::Address::parse(loopback, address.port())};
+  return RendezvousAddress{*os::Address::parse("127.0.0.1", address.port())};
 }
 
 os::Socket RendezvousAddress::listen() const {
   os::Address address = resolve();
   // A host's own name often resolves to loopback there, and to something else everywhere else.
   if (!fixed_ || !is_own(address)) {
-    address = *os::Address::parse(address.family() == AF_INET6 ? "::" : "0.0.0.0", port_);
+    address = wildcard_for(host_).with_port(port_);
   }
   auto listener = os::Socket::listen(address);
   if (!listener) {
@@ -60,6 +60,15 @@ os::Socket RendezvousAddress::listen() const {
                               "launcher has node rank 0, or choose another port"));
   }
   return std::move(*listener);
+}
+
+std::optional<os::Socket> RendezvousAddress::listen_if_own() const {
+  try {
+    if (!is_own(resolve())) return std::nullopt;
+    return listen();
+  } catch (const Error&) {
+    return std::nullopt;
+  }
 }
 
 os::Address RendezvousAddress::resolve() const {

@@ -20,6 +20,10 @@ class RendezvousAddress {
 
   /// Listens on the host's address if it is numeric and this host's own, and otherwise on all.
   os::Socket listen() const;
+  /// Nothing if it is another host's, or in use.
+  std::optional<os::Socket> listen_if_own() const;
+  /// Nothing if the host is a name.
+  const std::optional<os::Address>& numeric() const { return fixed_; }
   /// May ask a name server. Throws Error if the host is unknown, which may pass.
   os::Address resolve() const;
   const std::string& to_string() const { return text_; }

@@ -19,12 +19,13 @@ constexpr Duration patience_for_the_names = 2s;
 
 bool fits(const Placement& placement, const Announcement& node) {
   const auto is_within = [](int value, int low, int high) { return value >= low && value <= high; };
-  return is_within(placement.job_size, node.process_count, max_processes) &&
-         is_within(placement.first_rank, 0,
-                   (node.is_joining ? max_processes : placement.job_size) - node.process_count) &&
+  const int most_ranks = placement.is_late ? max_processes : placement.job_size;
+  return is_within(placement.job_size, 1, max_processes) &&
+         is_within(placement.first_rank, 0, most_ranks - node.process_count) &&
+         is_within(placement.most_spares, 0, max_processes) &&
          is_within(placement.first_spare_rank, placement.job_size, max_processes) &&
          is_within(placement.ranks_on_node_zero, 1, placement.job_size) &&
-         is_within(placement.core_sharers, 1, placement.job_size) &&
+         is_within(placement.core_sharers, 1, most_ranks) &&
          is_within(placement.earlier_core_sharers, 0, placement.job_size) &&
          is_within(placement.ports_on_host, 0, 3 * max_processes) &&
          (placement.server_ip.empty() || os::Address::parse(placement.server_ip, 0));

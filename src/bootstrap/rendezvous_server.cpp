@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "bootstrap/entrance.hpp"
 #include "os/log.hpp"
 #include "os/sweep.hpp"
 
@@ -32,8 +33,14 @@ RendezvousServer::RendezvousServer(os::Poller& poller, os::Socket listener, cons
 void RendezvousServer::step(Time now) {
   // Seats first, so that a launcher that has gone is not mistaken for its successor's twin.
   for (Seat& seat : seats_) serve(seat);
+  sweep(witnesses_, [&](Seat& witness) {
+    serve(witness);
+    return !witness.channel;
+  });
   if (phase() == Phase::announcing && layout_) resume_job(now);
-  for (Caller& caller : reception_.step(now)) greet(std::move(caller), now);
+  if (takes_calls_) {
+    for (Caller& caller : reception_.step(now)) greet(std::move(caller), now);
+  }
   sweep(claims_, [&](Claim& claim) { return settle(claim, now); });
   next_review_ = claims_.empty() ? never : now + review_interval;
 
@@ -46,12 +53,18 @@ void RendezvousServer::step(Time now) {
 }
 
 Time RendezvousServer::deadline() const {
-  return std::min(
-      {reception_.deadline(), next_review_, has_formed_ ? never : formation_.deadline()});
+  return std::min({takes_calls_ ? reception_.deadline() : never, next_review_,
+                   has_formed_ ? never : formation_.deadline()});
 }
 
 void RendezvousServer::note_roster(const Roster& roster) {
   if (roster.generation > roster_.generation) roster_ = roster;
+}
+
+void RendezvousServer::resume_with(const RankLayout& layout, const Roster& roster) {
+  layout_ = layout;
+  roster_ = roster;
+  enter_formed_phase();
 }
 
 void RendezvousServer::say_ended_well() {
@@ -68,6 +81,8 @@ bool RendezvousServer::is_flushed() const {
 void RendezvousServer::greet(Caller caller, Time now) {
   const auto message = wire::decode<ToServer>(caller.introduction);
   const Announcement* const node = message ? std::get_if<Announcement>(&*message) : nullptr;
+  if (node != nullptr && node->is_joining && node->job)
+    return take_witness({std::move(caller.channel), *node, now});
   if (node != nullptr && node->is_joining) return joiners_.push_back(std::move(caller));
   if (node == nullptr || !is_well_formed(*node)) return;
   caller.channel->socket().keep_alive(probe_interval);
@@ -98,7 +113,7 @@ bool RendezvousServer::settle(Claim& claim, Time now) {
     turn_away(claim, *objection);
     return true;
   }
-  const Seat& seat = seats_[claim.node.node_rank];
+  Seat& seat = seats_[claim.node.node_rank];
   const Duration silence = seat.channel ? seat.channel->socket().peer_signs().silence : Duration{};
   if (seat.channel && silence < silence_of_a_dead_host) {
     // A dead launcher's socket answers keepalives until its FIN gets through, but takes no data.
@@ -112,7 +127,7 @@ bool RendezvousServer::settle(Claim& claim, Time now) {
               concat("node rank ", claim.node.node_rank, " is already taken by a launcher on ",
                      seat.node.host, ". Give each launcher its own --node-rank"));
   } else if (claim.node.job) {
-    seat_survivor(std::move(claim));
+    seat_survivor(std::move(claim), seat);
   } else {
     seat_newcomer(std::move(claim));
   }
@@ -146,13 +161,9 @@ std::optional<std::string> RendezvousServer::objection_to(const Announcement& no
     return concat("the job of this name is running. To return to it as node rank ", node.node_rank,
                   ", give --rejoin or RELAY_REJOIN=1. ", advice_on_spent_names);
   }
-  const RankLayout::Share& share = layout_->shares[node.node_rank];
-  if (node.process_count != share.process_count || node.spare_count != share.spare_count) {
-    return concat(
-        "the job is running, and node rank ", node.node_rank,
-        seats_[node.node_rank].trouble ? " has a place in it with -n " : " joined it with -n ",
-        share.process_count, " --spares ", share.spare_count, ". Restart it with the same");
-  }
+  if (node.job) return std::nullopt;
+  const auto place = place_joiner(*layout_, node);
+  if (const auto* const objection = std::get_if<std::string>(&place)) return *objection;
   return std::nullopt;
 }
 
@@ -175,23 +186,30 @@ void RendezvousServer::seat_newcomer(Claim claim) {
   seat.channel = std::move(claim.channel);
   if (is_late) {
     seat.trouble.reset();
-    seat.placement.is_late = true;
+    seat.placement = std::get<Placement>(place_joiner(*layout_, seat.node));
     seat.channel->send(wire::encode(FromServer{seat.placement}));
     seat.channel->send(wire::encode(FromServer{JobDescriptor{*layout_, PackedRoster{roster_}}}));
   }
   serve(seat);
 }
 
-void RendezvousServer::seat_survivor(Claim claim) {
+void RendezvousServer::seat_survivor(Claim claim, Seat& seat) {
   const RunningJob job = *claim.node.job;
   const bool is_of_this_job = phase() == Phase::formed && job.run_id == layout_->run_id;
   if (phase() != Phase::announcing && !is_of_this_job) return;
-  Seat& seat = seats_[claim.node.node_rank];
   seat.node = std::move(claim.node);
   seat.channel = std::move(claim.channel);
   if (!is_of_this_job || job.generation > roster_.generation) {
     seat.channel->send(wire::encode(FromServer{DescriptorWanted{}}));
   }
+}
+
+void RendezvousServer::take_witness(Claim claim) {
+  if (takes_arrivals_ || !is_for_this_job(claim) ||
+      claim.node.identity.command != identity_.command)
+    return;
+  claim.channel->socket().keep_alive(probe_interval);
+  seat_survivor(std::move(claim), witnesses_.emplace_back());
 }
 
 void RendezvousServer::serve(Seat& seat) {
@@ -212,7 +230,7 @@ bool RendezvousServer::handle(Seat& seat, ToServer message) {
   }
   // The rest may have crossed with the answer.
   if (phase() == Phase::formed || phase() == Phase::abandoned) return true;
-  return formation_.hear(seat, std::move(message));
+  return !seat.node.is_joining && formation_.hear(seat, std::move(message));
 }
 
 bool RendezvousServer::note_descriptor(const Seat& seat, JobDescriptor descriptor) {
@@ -225,6 +243,8 @@ bool RendezvousServer::note_descriptor(const Seat& seat, JobDescriptor descripto
   if (!is_sound) return false;
   if (!layout_) {
     layout_ = layout;
+    // This host may have come back at another address.
+    note_server_ip(seat, *layout_);
     roster_ = std::move(*roster);
     return true;
   }
@@ -242,10 +262,7 @@ void RendezvousServer::vacate(Seat& seat) {
 
 /// Those who were waiting for a new job claim their seats again, this time in the running one.
 void RendezvousServer::resume_job(Time now) {
-  const std::vector<Placement> placements = layout_->placements();
-  for (std::size_t node = 0; node < seats_.size(); ++node) {
-    Seat& seat = seats_[node];
-    seat.placement = placements[node];
+  for (Seat& seat : seats_) {
     if (seat.channel) claims_.push_back({std::move(seat.channel), seat.node, now});
   }
   enter_formed_phase();

@@ -43,10 +43,14 @@ class RendezvousServer {
   const std::string& shortfall() const { return formation_.shortfall(); }
   /// Keeps it for restarted launchers, if it is of a later generation than the one it has.
   void note_roster(const Roster& roster);
+  /// For a node rank 0 that is already in the job, and need not wait for a survivor to call.
+  void resume_with(const RankLayout& layout, const Roster& roster);
   /// Launchers with --join, which are for an Entrance to answer.
   std::vector<Caller> take_joiners() { return std::exchange(joiners_, {}); }
   /// The job ended well on this node, so the others must not look for this rendezvous again.
   void say_ended_well();
+  /// Later callers get no answer, as if it had already gone.
+  void stop_taking_calls() { takes_calls_ = false; }
   /// Whether all that it has said has reached the other hosts.
   bool is_flushed() const;
 
@@ -69,7 +73,8 @@ class RendezvousServer {
   std::optional<std::string> objection_to(const Announcement& node) const;
   void turn_away(const Claim& claim, const std::string& objection);
   void seat_newcomer(Claim claim);
-  void seat_survivor(Claim claim);
+  void seat_survivor(Claim claim, Seat& seat);
+  void take_witness(Claim claim);
   void serve(Seat& seat);
   /// Returns whether the message made sense.
   bool handle(Seat& seat, ToServer message);
@@ -85,9 +90,12 @@ class RendezvousServer {
   bool takes_arrivals_;
   JobIdentity identity_;
   std::vector<Seat> seats_;
+  /// Launchers that came in by --join. They tell of the job as survivors do, but hold no node rank.
+  std::list<Seat> witnesses_;
   int min_nodes_;
   Formation formation_;
   bool has_formed_ = false;
+  bool takes_calls_ = true;
   std::list<Claim> claims_;
   std::vector<Caller> joiners_;
   Time next_review_ = never;

@@ -1,6 +1,7 @@
 #include "bootstrap/rendezvous_watch.hpp"
 
 #include <algorithm>
+#include <thread>
 
 #include "bootstrap/rendezvous_client.hpp"
 
@@ -13,13 +14,14 @@ constexpr Duration interval_for_each_node = 20ms;
 constexpr Duration shortest_interval = 500ms;
 /// Just short of the kernel's first retry, so that a call to a silent host is one packet.
 constexpr Duration patience_with_a_silent_host = 900ms;
+constexpr Duration lookup_interval = 2s;
 
 }  // namespace
 
 RendezvousWatch::RendezvousWatch(os::Poller& poller, Config config,
                                  std::unique_ptr<Channel> channel)
     : poller_(poller), config_(std::move(config)), channel_(std::move(channel)) {
-  watch_the_host();
+  if (channel_) watch_the_host();
 }
 
 void RendezvousWatch::step(Time now, const Roster* running) {
@@ -43,8 +45,10 @@ void RendezvousWatch::say_ended_well() {
 
 void RendezvousWatch::call(Time now, const Roster& running) {
   deadline_ = now + patience_with_a_silent_host;
+  look_up_the_name(now);
+  if (!config_.address) return;
   try {
-    channel_ = call_server(poller_, config_.address, config_.secret);
+    channel_ = call_server(poller_, *config_.address, config_.secret);
   } catch (const os::Exhausted&) {
     // The job can do without this call, and there will be another.
   }
@@ -52,6 +56,26 @@ void RendezvousWatch::call(Time now, const Roster& running) {
   watch_the_host();
   config_.node.job = RunningJob{config_.layout.run_id, running.generation};
   channel_->send(wire::encode(ToServer{config_.node}));
+}
+
+/// Its host may come back at another address. A name server that is down must not hold up the
+/// launcher, nor its end, so nothing ever waits for the thread.
+void RendezvousWatch::look_up_the_name(Time now) {
+  if (config_.rendezvous.numeric()) {
+    config_.address = config_.rendezvous.numeric();
+    return;
+  }
+  try {
+    if (lookup_.valid() && lookup_.wait_for(0s) == std::future_status::ready)
+      config_.address = lookup_.get();
+    if (lookup_.valid() || now < next_lookup_) return;
+    next_lookup_ = now + lookup_interval;
+    std::packaged_task<os::Address()> task{[name = config_.rendezvous] { return name.resolve(); }};
+    lookup_ = task.get_future();
+    std::thread{std::move(task)}.detach();
+  } catch (const std::exception&) {
+    // The last address stays, and there will be another try.
+  }
 }
 
 bool RendezvousWatch::listen(Time now, const Roster* running) {

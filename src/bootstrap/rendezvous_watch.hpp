@@ -2,9 +2,11 @@
 // goes, it calls that address for as long as the job runs here, and tells a new one of the job.
 #pragma once
 
+#include <future>
 #include <memory>
 
 #include "bootstrap/messages.hpp"
+#include "bootstrap/rendezvous_address.hpp"
 #include "channel/channel.hpp"
 
 namespace relay::bootstrap {
@@ -12,13 +14,15 @@ namespace relay::bootstrap {
 class RendezvousWatch {
  public:
   struct Config {
-    /// Not a name, since a name server that is down would hold up the whole launcher.
-    os::Address address;
+    RendezvousAddress rendezvous;
+    /// Where that was last found, if it has been.
+    std::optional<os::Address> address;
     Secret secret;
     Announcement node;
     RankLayout layout;
   };
 
+  /// A launcher that came in by --join has no channel yet.
   RendezvousWatch(os::Poller& poller, Config config, std::unique_ptr<Channel> channel);
 
   /// Call after every wait on the poller. `running` is the latest roster, or null if no process
@@ -32,6 +36,7 @@ class RendezvousWatch {
   void call(Time now, const Roster& running);
   /// Returns whether the channel is of any more use.
   bool listen(Time now, const Roster* running);
+  void look_up_the_name(Time now);
   void watch_the_host();
   Duration draw_interval() const;
 
@@ -40,6 +45,8 @@ class RendezvousWatch {
   std::unique_ptr<Channel> channel_;
   /// When to give up a call that is still connecting, or to make the next.
   Time deadline_ = never;
+  std::future<os::Address> lookup_;
+  Time next_lookup_{};
   bool has_ended_well_ = false;
 };
 

@@ -35,7 +35,7 @@ Message from_front_of(std::span<const std::byte> bytes) {
 /// The same at both ends.
 std::string text_of(const os::Address& address) {
   if (address.is_local()) return {reinterpret_cast<const char*>(address.data()), address.length()};
-  return address.to_plain_string();
+  return address.unmapped().to_string();
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "os/log.hpp"
 #include "os/sweep.hpp"
@@ -21,9 +22,9 @@ constexpr Duration look_at_the_queue = 2ms;
 constexpr Duration memory_of_a_crowd = 10s;
 constexpr std::size_t most_admissions_in_a_step = 256;
 
-/// A quarter of the descriptors, so that strangers never crowd out the job's own connections.
-std::size_t room_for_strangers() {
-  return static_cast<std::size_t>(std::clamp(::sysconf(_SC_OPEN_MAX) / 4, 4L, 2048L));
+std::atomic<long>& receptions_of_this_process() {
+  static std::atomic<long> count = 0;
+  return count;
 }
 
 }  // namespace
@@ -35,7 +36,21 @@ Reception::Reception(os::Poller& poller, os::Socket listener, const Secret& secr
       readiness_(poller, listener_.descriptor(), os::Readiness::Interest::reading),
       secret_(secret),
       answers_to_(std::move(answers_to)),
-      max_strangers_(room_for_strangers()) {}
+      descriptor_limit_(::sysconf(_SC_OPEN_MAX)) {
+  ++receptions_of_this_process();
+}
+
+Reception::~Reception() {
+  listener_.stop_listening();
+  --receptions_of_this_process();
+}
+
+/// All together get half of the descriptors, and none over a quarter, so that strangers never crowd
+/// out the job's own connections.
+std::size_t Reception::room_for_strangers() const {
+  const long sharers = std::max(2L, receptions_of_this_process().load());
+  return static_cast<std::size_t>(std::clamp(descriptor_limit_ / 2 / sharers, 4L, 2048L));
+}
 
 std::vector<Caller> Reception::step(Time now) {
   std::vector<Caller> callers;
@@ -71,11 +86,13 @@ Time Reception::deadline() const {
 }
 
 void Reception::admit(Time now) {
-  std::size_t room = max_strangers_;
+  std::size_t room = room_for_strangers();
   // Few enough that a caller is heard before it must make way, and that the owner gets its turn.
-  const std::size_t most = std::min(max_strangers_ / 2, most_admissions_in_a_step);
+  const std::size_t most = std::min(room / 2, most_admissions_in_a_step);
   for (std::size_t count = 0; count < most && readiness_.readable; ++count) {
-    if (strangers_.size() >= room && !make_way(now)) return;
+    while (strangers_.size() >= room) {
+      if (!make_way(now)) return;
+    }
     std::optional<os::Socket> socket;
     try {
       socket = listener_.accept();

@@ -22,7 +22,9 @@ struct Caller {
 class Reception {
  public:
   Reception(os::Poller& poller, os::Socket listener, const Secret& secret, Callees answers_to);
-  ~Reception() { listener_.stop_listening(); }
+  Reception(const Reception&) = delete;
+  Reception& operator=(const Reception&) = delete;
+  ~Reception();
 
   /// Call after every wait on the poller. A genuine caller may be dropped before it is introduced,
   /// if it is slow or among many strangers, and should call again.
@@ -59,6 +61,7 @@ class Reception {
 
   /// Returns whether it is a stranger no longer, one way or the other.
   bool hear(Stranger& stranger, std::vector<Caller>& callers, Time now);
+  std::size_t room_for_strangers() const;
   void admit(Time now);
   /// Returns false if the next caller must wait until next_admission_.
   bool make_way(Time now);
@@ -74,7 +77,7 @@ class Reception {
   std::optional<Secret> rendezvous_secret_;
   Callees answers_to_;
   std::function<void(const os::Socket&)> watcher_;
-  std::size_t max_strangers_;
+  long descriptor_limit_;
   /// Oldest first.
   Strangers strangers_;
   Sources sources_;

@@ -136,16 +136,21 @@ Enrolled AgentClient::enrol(std::uint64_t incarnation, const std::string& ip, st
   Enrolment enrolment{ticket_.serial, incarnation, ip, port, in_milliseconds(timeouts.timeout)};
   if (timeouts.pause_limit) enrolment.pause_limit_ms = in_milliseconds(*timeouts.pause_limit);
   if (!is_side_process_) enrolment.command = fingerprint_of_own_command();
+  std::vector<int> descriptors{ledger.descriptor()};
+  std::optional<os::Lifeline> lifeline;
+  if (!is_side_process_ && !os::Lifeline::is_inherited())
+    std::ranges::copy(lifeline.emplace().ends(), std::back_inserter(descriptors));
   for (Duration interval = first_call_interval;;
        interval = std::min(2 * interval, last_call_interval)) {
     if (!is_side_process_)
       channel_ = Channel::dial(poller_, os::Address::local(ticket_.agent), secret(),
                                agent_at(ticket_.agent));
-    channel_->send(wire::encode(ToAgent{enrolment}), {ledger.descriptor()});
+    channel_->send(wire::encode(ToAgent{enrolment}), descriptors);
     const Time deadline =
         is_side_process_ ? Clock::now() + invited_timeout() + patience_with_the_agent : never;
     if (const auto enrolled = await<Enrolled>(deadline)) {
       if (!enrolled->warning.empty()) os::log(os::LogLevel::warn, enrolled->warning);
+      if (lifeline) lifeline->tie_own_process();
       return *enrolled;
     }
 

@@ -136,7 +136,8 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation, const Regro
   if (next->roster.has_only_leavers && !generation.roster.has_only_leavers) {
     conduct().has_left_work_undone = !has_finished();
   }
-  if (const auto verdict = generation.ledger.verdict(); verdict && verdict->lost != verdict->left)
+  const std::optional<Verdict> verdict = generation.ledger.verdict();
+  if (news.goes_on && verdict && verdict->lost != verdict->left)
     conduct().generation_after_loss = next->roster.generation;
   has_successors_ = news.asks_for_hand_over && !next->roster.has_only_leavers;
   latest_generation_ = next->roster.generation;

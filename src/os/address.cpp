@@ -119,11 +119,11 @@ std::string Address::to_string() const {
   return family() == AF_INET6 ? concat('[', ip(), "]:", port()) : concat(ip(), ':', port());
 }
 
-std::string Address::to_plain_string() const {
+Address Address::unmapped() const {
   constexpr std::string_view mapped = "::ffff:";
   const std::string text = ip();
   const auto plain = text.starts_with(mapped) ? parse(text.substr(mapped.size()), port()) : *this;
-  return plain.value_or(*this).to_string();
+  return plain.value_or(*this);
 }
 
 std::string host_name() {

@@ -29,7 +29,7 @@ class Address {
   Address with_port(std::uint16_t port) const;
   std::string to_string() const;
   /// The same at both ends, although a socket of IPv6 sees an IPv4 address in another form.
-  std::string to_plain_string() const;
+  Address unmapped() const;
 
   int family() const { return storage_.ss_family; }
   const sockaddr* data() const { return reinterpret_cast<const sockaddr*>(&storage_); }

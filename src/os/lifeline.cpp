@@ -71,8 +71,19 @@ void Lifeline::tie_if_strayed() {
   const std::array<std::byte, 1> anything{};
   const std::array near_end{own.near_end_.number()};
   if (way.send(anything, near_end).result != Transfer::Result::moved) return;
-  const int kept = ::fcntl(own.far_end_.number(), F_DUPFD_CLOEXEC, lowest_number);
-  tie(kept, ::getpid());
+  own.tie_own_process();
+}
+
+bool Lifeline::is_inherited() {
+  return inherited_end().has_value();
+}
+
+void Lifeline::tie_own_process() const {
+  tie(::fcntl(far_end_.number(), F_DUPFD_CLOEXEC, lowest_number), ::getpid());
+}
+
+void Lifeline::untie() const {
+  ::fcntl(far_end_.number(), F_SETFL, O_NONBLOCK);
 }
 
 }  // namespace relay::os

@@ -9,6 +9,9 @@
 // all its other readers.
 #pragma once
 
+#include <array>
+#include <utility>
+
 #include "os/descriptor.hpp"
 
 namespace relay::os {
@@ -16,6 +19,9 @@ namespace relay::os {
 class Lifeline {
  public:
   Lifeline();
+  /// In the launcher: one that a process has made for itself, for want of an inherited one.
+  Lifeline(Descriptor near_end, Descriptor far_end)
+      : near_end_(std::move(near_end)), far_end_(std::move(far_end)) {}
 
   /// In a forked child that leads a process group: ties the group, and leaves the far end to be
   /// inherited.
@@ -28,6 +34,14 @@ class Lifeline {
   /// Ties this process if it has inherited a lifeline but left the tied group, as it does under
   /// `timeout` or a debugger. The tie lasts until the process ends.
   static void tie_if_strayed();
+  static bool is_inherited();
+
+  /// For the launcher, near end first.
+  std::array<int, 2> ends() const { return {near_end_.number(), far_end_.number()}; }
+  /// Call once the launcher has the near end. The tie outlasts this object.
+  void tie_own_process() const;
+  /// In a launcher that has both ends: lets the process live on.
+  void untie() const;
 
  private:
   Descriptor near_end_;

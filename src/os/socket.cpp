@@ -114,6 +114,7 @@ std::optional<Socket> Socket::listen(const Address& address) {
   // It may be handed to another process, so closing it here must not shut it down.
   socket.exposure_ = Exposure::none;
   if (!address.is_local()) socket.set_option(SOL_SOCKET, SO_REUSEADDR, 1);
+  if (address.family() == AF_INET6) socket.set_option(IPPROTO_IPV6, IPV6_V6ONLY, 0);
   const int number = socket.descriptor_.number();
   if (::bind(number, address.data(), address.length()) == 0 && ::listen(number, backlog) == 0) {
     return socket;

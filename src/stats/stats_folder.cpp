@@ -7,9 +7,9 @@
 #include <cerrno>
 #include <fstream>
 #include <locale>
-#include <utility>
 
 #include "channel/handshake.hpp"
+#include "os/output.hpp"
 #include "os/text.hpp"
 
 namespace relay::insight {
@@ -19,7 +19,6 @@ namespace fs = std::filesystem;
 
 constexpr const char* latest_run_file = "relay-latest-run";
 constexpr std::string_view latest_run_opening = "Relay's latest run: ";
-constexpr int most_links = 40;
 
 std::string head_of(const fs::path& path) {
   std::string head(128, ' ');
@@ -50,12 +49,6 @@ fs::path unused_name_beside(const fs::path& path) {
 }
 
 }  // namespace
-
-StatsFolder::StatsFolder(fs::path path) : path_(std::move(path)) {
-  std::error_code absent;
-  for (int links = 0; links < most_links && fs::is_symlink(path_, absent); ++links)
-    path_ = path_.parent_path() / fs::read_symlink(path_);
-}
 
 fs::path StatsFolder::folder_of(const std::string& run) const {
   return path_ / concat(run_prefix, run);
@@ -92,6 +85,8 @@ os::Descriptor StatsFolder::open_node_file(const std::string& run, std::uint64_t
 void StatsFolder::make() const {
   replace_file_by_folder();
   make_folder(path_);
+  // Another user may have taken the name first.
+  os::place_of_output(path_);
 }
 
 /// An empty file goes, and one of format 1 moves into the folder. Many processes do this at once,

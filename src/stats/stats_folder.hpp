@@ -11,6 +11,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "os/descriptor.hpp"
 
@@ -21,8 +22,8 @@ class StatsFolder {
   static constexpr std::string_view run_prefix = "run-";
   static constexpr std::string_view node_suffix = ".jsonl";
 
-  /// A link stands for what it leads to, even if that does not exist yet.
-  explicit StatsFolder(std::filesystem::path path);
+  /// To write there, give it the result of os::follow_output_links().
+  explicit StatsFolder(std::filesystem::path path) : path_(std::move(path)) {}
 
   const std::filesystem::path& path() const { return path_; }
   std::filesystem::path folder_of(const std::string& run) const;

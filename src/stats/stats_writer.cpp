@@ -1,8 +1,6 @@
 #include "stats/stats_writer.hpp"
 
 #include <fcntl.h>
-#include <linux/magic.h>
-#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -12,6 +10,7 @@
 #include "os/clock.hpp"
 #include "os/environment.hpp"
 #include "os/log.hpp"
+#include "os/output.hpp"
 #include "os/signals.hpp"
 #include "os/text.hpp"
 #include "stats/stats_folder.hpp"
@@ -30,15 +29,9 @@ constexpr Duration pause_after_a_piece = 2ms;
 
 /// The link in /proc through which `path` leads, as /dev/stdout and /dev/fd/3 do. It stands for an
 /// open stream. That may be a log, which holds more than statistics.
-std::optional<fs::path> stream_behind(fs::path path) {
-  constexpr int most_links = 40;
-  std::error_code unreachable;
-  for (int links = 0; links < most_links && fs::is_symlink(path, unreachable); ++links) {
-    struct statfs system {};
-    const fs::path folder = path.parent_path();
-    if (::statfs(folder.c_str(), &system) == 0 && system.f_type == PROC_SUPER_MAGIC) return path;
-    path = folder / fs::read_symlink(path, unreachable);
-  }
+std::optional<fs::path> stream_behind(const fs::path& path) {
+  fs::path place = os::follow_output_links(path);
+  if (std::error_code unreachable; fs::is_symlink(place, unreachable)) return place;
   return std::nullopt;
 }
 
@@ -71,7 +64,7 @@ os::Descriptor open_stream(const fs::path& path) {
   if (fs::is_block_file(path)) throw Error(concat(path, " is a disk. Name another path"));
   // A plain open() would wait for a FIFO's reader for ever, and the job with it.
   for (const Time limit = Clock::now() + patience;; std::this_thread::sleep_for(poll_interval)) {
-    os::Descriptor stream{::open(path.c_str(), O_WRONLY | O_APPEND | O_NONBLOCK | O_CLOEXEC)};
+    os::Descriptor stream = os::open_output(path, O_APPEND | O_NONBLOCK);
     if (stream) {
       ::fcntl(stream.number(), F_SETFL, O_APPEND);
       return stream;
@@ -79,14 +72,6 @@ os::Descriptor open_stream(const fs::path& path) {
     if (errno != ENXIO || !fs::is_fifo(path)) os::throw_system_error(action);
     if (Clock::now() >= limit)
       throw Error(concat("nobody reads the FIFO ", path, ". Start its reader before the job"));
-  }
-}
-
-void write_all(const os::Descriptor& file, std::string_view text, const fs::path& path) {
-  while (!text.empty()) {
-    const ssize_t put = ::write(file.number(), text.data(), text.size());
-    if (put < 0 && errno != EINTR) os::throw_system_error(concat("write ", path));
-    if (put > 0) text.remove_prefix(put);
   }
 }
 
@@ -105,7 +90,7 @@ std::optional<fs::path> stats_path_from_environment() {
 void retire_earlier_stats() {
   try {
     const std::optional<fs::path> path = stats_path_from_environment();
-    if (path && !is_stream(*path)) StatsFolder{*path}.retire_latest_run();
+    if (path && !is_stream(*path)) StatsFolder{os::follow_output_links(*path)}.retire_latest_run();
   } catch (const std::exception& error) {
     os::log(os::LogLevel::warn, "`relay report` may show an earlier run: ", error.what());
   }
@@ -113,7 +98,7 @@ void retire_earlier_stats() {
 
 void StatsWriter::announce(const std::string& run, std::uint64_t node_key) const {
   const os::MutedSignal muted{SIGXFSZ};
-  if (!is_stream(path_)) StatsFolder{path_}.open_node_file(run, node_key);
+  if (!is_stream(path_)) StatsFolder{os::follow_output_links(path_)}.open_node_file(run, node_key);
 }
 
 void StatsWriter::write(const Record& record) {
@@ -123,13 +108,14 @@ void StatsWriter::write(const Record& record) {
   if (stream_) {
     for (const std::string& piece : pieces_of(record)) {
       // A pipe keeps each short write whole.
-      write_all(stream_, piece, path_);
+      os::write_text(stream_, piece, path_);
       std::this_thread::sleep_for(pause_after_a_piece);
     }
     return;
   }
-  os::Descriptor file = StatsFolder{path_}.open_node_file(record.run, record.node_key);
-  write_all(file, line_of(record), path_);
+  os::Descriptor file =
+      StatsFolder{os::follow_output_links(path_)}.open_node_file(record.run, record.node_key);
+  os::write_text(file, line_of(record), path_);
   // NFS tells of a full disk only now.
   if (::close(file.release()) != 0) os::throw_system_error(concat("write ", path_));
 }

@@ -33,7 +33,8 @@ def listed_among(held):
                 yield row[4].replace("@", "\0", 1)
             elif any(word[4:] in held for word in row if word.startswith("ino:")):
                 ip, _, port = row[3].rpartition(":")
-                yield ip, int(port)
+                # A star stands for all addresses of both families.
+                yield "127.0.0.1" if ip == "*" else ip, int(port)
 
 
 def can_sign():

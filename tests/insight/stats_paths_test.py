@@ -6,8 +6,8 @@ import subprocess
 import unittest
 from pathlib import Path
 
-from harness import ONE_EPOCH, RELAY, LauncherTest, values
-from programs import PATIENCE_S, clean_environment, run, skip_case
+from harness import ONE_EPOCH, RELAY, SECRET, LauncherTest, values
+from programs import PATIENCE_S, clean_environment, new_job, run, skip_case
 from subjects import merged, relay
 
 FORMAT_1 = (Path(__file__).parent / "data" / "format-1.json").read_text()
@@ -25,6 +25,64 @@ class PathTest(LauncherTest):
 
     def assert_whole(self, path, size=2):
         self.assertEqual(values(merged(path)["processes"], "reported"), [True] * size)
+
+
+class OtherUsers(PathTest):
+    STRANGER = 12345
+
+    def setUp(self):
+        super().setUp()
+        if os.geteuid() != 0:
+            skip_case(self, "needs root")
+        self.planted = self.folder / "open-to-all" / "name"
+        self.planted.parent.mkdir()
+        self.planted.parent.chmod(0o1777)
+        self.marker = self.folder / "marker"
+        self.marker.touch()
+
+    def plant_link(self):
+        self.planted.symlink_to(self.marker)
+        os.lchown(self.planted, self.STRANGER, self.STRANGER)
+
+    def test_their_link_is_not_followed(self):
+        self.plant_link()
+        for name in (self.planted, f"{self.planted}/"):
+            self.assertIn("another user's link", self.errors_of_job(name))
+            self.assertEqual(self.marker.read_text(), "")
+
+    def test_nor_by_the_page(self):
+        self.plant_link()
+        self.errors_of_job(self.path)
+        answer = relay("report", self.path, "--output", self.planted)
+        self.assertEqual((answer.returncode, self.marker.read_text()), (1, ""))
+        self.assertIn("another user's link", answer.stderr)
+
+    def test_their_folder_gets_nothing(self):
+        self.planted.mkdir()
+        os.chown(self.planted, self.STRANGER, self.STRANGER)
+        self.assertIn("is another user's", self.errors_of_job(self.planted))
+        self.assertEqual(list(self.planted.iterdir()), [])
+
+
+class ExitCodes(PathTest):
+    def test_a_launcher_that_could_not_join_leaves_the_last_run_the_last(self):
+        self.errors_of_job(self.path)
+        joiner = self.start("-n", 1, "--nodes", 2, "--node-rank", 2, "--stats", self.path,
+                            "--join", f"127.0.0.1:{self.port}", "--startup-timeout", 0.1,
+                            ONE_EPOCH, RELAY_SECRET=SECRET, **new_job())
+        self.assertEqual(joiner.finish(), 1)
+        self.assertIn("no running job", joiner.errors)
+        self.assert_whole(self.path)
+
+    def test_a_command_fails_if_its_output_is_lost(self):
+        self.errors_of_job(self.path)
+        job = self.start("-n", 2, *self.obedient_puppet)
+        job.events("joined", 2)
+        for command in (["status", "--json", "--pid", job.pid, "--wait", 60],
+                        ["plan", "-n", 4], ["report", "--json", self.path]):
+            answer = run(["sh", "-c", '"$@" >/dev/full', "-", RELAY, *command])
+            self.assertEqual(answer.returncode, 1, answer.stderr)
+            self.assertIn("No space left", answer.stderr)
 
 
 class Folders(PathTest):

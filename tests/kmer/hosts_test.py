@@ -22,7 +22,7 @@ UNITIGS = ["unitigs", "--min-count", 3, "--clean", REAL_READS, "-o"]
 
 
 class Hosts(GatedTest):
-    def start_kmer(self, arguments, step, ending=".histo", prints=False):
+    def start_kmer(self, arguments, step, ending=".histo", prints=False, first_hosts_flags=()):
         """Returns once a process of the second of three hosts is held in that step."""
         self.expected, self.output = self.folder / f"expected{ending}", self.folder / f"out{ending}"
         result = run([*launcher(2), KMER, *arguments, self.expected])
@@ -32,7 +32,7 @@ class Hosts(GatedTest):
                         KMER, *arguments, "-" if prints else self.output, "--kill", f"3@{step}"]
         self.count = 3
         for host in range(self.count):
-            self.launch(host)
+            self.launch(host, *(() if host else first_hosts_flags))
         wait_until((self.folder / "held").exists, "a process is held")
 
     def assert_right_after(self, processes, failing=()):
@@ -60,6 +60,13 @@ class Hosts(GatedTest):
         self.assertEqual(self.finish(), {0: os.EX_TEMPFAIL, 1: 0, 2: 0}, self.log)
         self.assertIn("standard output may lack the result", self.hosts[0].errors)
         self.assertEqual(self.said, [(1, line) for line in self.expected.read_text().splitlines()])
+
+    def test_nor_does_it_end_with_code_0_if_only_its_spares_are_left(self):
+        self.start_kmer(COUNT, "reading", prints=True, first_hosts_flags=["--spares", 1])
+        self.hosts[0].wait_for_error("waits for a regroup")
+        self.kill([{"pid": pid} for pid in self.hosts[0].children()[:EACH]])
+        (self.folder / "released").touch()
+        self.assertEqual(self.finish(), {0: os.EX_TEMPFAIL, 1: 0, 2: 0}, self.log)
 
     def test_most_hosts_leave_a_resumable_count(self):
         reads = self.folder / "reads.fq"

@@ -6,6 +6,9 @@
 //   overflow         It sends more than its overflow memory holds.
 //   walk-away        Nothing, but each process leaves a combiner behind with updates in it.
 //   regroup-only     Nothing, but the survivors regroup and leave.
+//   old-copy         Nothing, but in the next generation it aborts through a copy of the first job.
+//   finished         There is no such phase. The last rank exits after a commit, and the rest
+//   leave.
 #include <unistd.h>
 
 #include <chrono>
@@ -64,13 +67,31 @@ Status walk_away(relay::Job& job) {
   return Status::failed;
 }
 
+int finish_and_leave(relay::Job& job) {
+  relay::Checkpoints checkpoints;
+  {
+    relay::Updates updates{job};
+    relay::Array<int> counts{updates, 1};
+    relay::State state{checkpoints, updates};
+    if (state.run(1, [&](std::uint64_t /*phase*/) { counts.add(0, 1); }) != Status::done) return 1;
+  }
+  if (job.rank() == job.size() - 1) std::_Exit(0);
+  await_failure(job);
+  job.leave();
+  return 0;
+}
+
 int run(const std::string& deed) {
   auto job = relay::Job::join();
+  relay::Job copy = job;
+  if (deed == "finished") return finish_and_leave(job);
   if (deed == "regroup-only") {
     if (run_phase(job, deed) == Status::failed) job.regroup().leave();
     return 0;
   }
   const auto failure = job.run_with_recovery([&](relay::Job& now) {
+    if (deed == "old-copy" && now.generation() > 0 && now.rank() == 1)
+      copy.abort("the input is corrupt");
     return deed == "walk-away" && now.generation() == 0 ? walk_away(now) : run_phase(now, deed);
   });
   std::cout << (failure ? std::string{to_string(failure->reason)} + ": " + failure->message + '\n'

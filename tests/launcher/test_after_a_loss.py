@@ -29,6 +29,12 @@ class AfterALoss(LauncherTest):
     def test_an_abort_ends_the_job(self):
         self.assert_ends_the_job("aborted", "^aborted: the input is corrupt")
 
+    def test_so_does_one_through_a_copy_of_the_job_from_before_the_regroup(self):
+        self.assert_ends_the_job("old-copy", "^aborted: the input is corrupt")
+
+    def test_those_that_have_finished_and_leave_have_nothing_to_make_up_for(self):
+        self.assertEqual(self.run_on_hosts(2, "finished"), ([0, 0], []), self.log)
+
     def test_misuse_ends_the_job(self):
         self.assert_ends_the_job("misuse", "^misuse: the input is corrupt")
 

@@ -134,6 +134,19 @@ class AbsentHosts(ShortStart):
         time.sleep(TIME_TO_APPLY_S)
         self.regroup(puppets, 1, newcomers=puppets[late])
 
+    def test_late_hosts_may_have_more_or_fewer_processes_than_node_rank_0(self):
+        nodes = [self.launch(node, *self.obedient_puppet) for node in range(3)]
+        puppets = {launcher: launcher.events("joined", 2) for launcher in nodes}
+        newcomers = []
+        for node, count in ((3, 7), (4, 1)):
+            late = self.start_node(node, 5, "-n", count, "--spares", 1, "--min-nodes", 3,
+                                   *self.obedient_puppet)
+            puppets[late] = late.events("joined", count)
+            newcomers += puppets[late]
+            late.wait_for_error("has kept room for 0 of its 1 spares")
+        time.sleep(TIME_TO_APPLY_S)
+        self.regroup(puppets, 1, newcomers)
+
     def test_hosts_that_were_left_out_start_no_second_job_of_that_name(self):
         folders = [{"RELAY_JOIN_DIR": new_job()["RELAY_JOIN_DIR"]} for _ in range(5)]
         command = on_rank(8, "exit 1")

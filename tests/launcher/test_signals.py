@@ -78,10 +78,15 @@ class Signals(LauncherTest):
         self.assertEqual(os.waitpid(pid, 0)[1], 0)
 
     def test_every_rank_writes_to_a_terminal_that_stops_background_jobs(self):
+        self.assert_ends_on_a_terminal('stty tostop; exec "$0" run -n 2 "$1"')
+
+    def test_so_does_one_whose_wrapper_resets_its_signals(self):
+        self.assert_ends_on_a_terminal('stty tostop; exec "$0" run -n 2 timeout 1000 "$1"')
+
+    def assert_ends_on_a_terminal(self, script):
         pid, terminal = pty.fork()
         if pid == 0:
             signal.alarm(PATIENCE_S)
-            script = 'stty tostop; exec "$0" run -n 2 "$1"'
             os.execve("/bin/sh", ["sh", "-c", script, RELAY, PUPPET], clean_environment())
         self.addCleanup(os.close, terminal)
         self.assertEqual(os.waitpid(pid, 0)[1], 0)
@@ -106,6 +111,13 @@ class NothingLeftBehind(LauncherTest):
     def test_a_member_that_left_its_process_group_dies_with_it(self):
         launcher = self.start("-n", 2, "sh", "-c", 'setsid "$@"; true', "sh", *self.obedient_puppet)
         self.assert_killing_the_launcher_ends(launcher, values(launcher.events("joined", 2), "pid"))
+
+    def test_so_does_one_whose_wrapper_has_also_closed_its_descriptors(self):
+        driver = "import subprocess, sys; subprocess.run(sys.argv[1:], start_new_session=True)"
+        launcher = self.start("-n", 2, sys.executable, "-c", driver, *self.obedient_puppet)
+        puppets = launcher.events("joined", 2)
+        self.addCleanup(lambda: self.kill([each for each in puppets if is_alive(each["pid"])]))
+        self.assert_killing_the_launcher_ends(launcher, values(puppets, "pid"))
 
     def test_no_two_ties_share_a_pipe_or_a_socket(self):
         """Before Linux 5.6, the first to close its end of a shared pipe would kill the other."""

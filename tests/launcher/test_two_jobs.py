@@ -101,11 +101,19 @@ class Names(TwoJobs):
         self.finish_job(disk="shared")
         self.assert_refused(self.launch(1, disk="shared"), "already started a job")
 
-    def test_a_start_that_failed_does_not_spend_one(self):
+    def test_a_start_that_failed_is_tried_again_only_with_rejoin(self):
         self.assert_refused(
             self.start_node(1, 2, "-n", 1, "--startup-timeout", 0.1, PUPPET, RELAY_REJOIN="",
                             RELAY_JOIN_DIR=str(self.folder / "disk1")), "timed out")
-        self.finish_job()
+        self.assert_refused(self.launch(1), "already tried.*give --rejoin")
+        self.finish_job("--rejoin")
+
+    def test_the_next_input_does_not_take_the_place_of_a_launcher_that_was_killed_as_it_waited(self):
+        waiting = self.launch(1)
+        self.launch(0, RELAY_JOB_NAME="another")
+        waiting.wait_for_error(WAITS)
+        waiting.close()
+        self.assert_refused(self.launch(1, SAMPLE="2"), "node rank 1 has already tried")
 
     def test_a_launcher_that_could_not_remember_one_does_not_start(self):
         self.assert_refused(self.launch(0, disk="no/parent"), "remember.*RELAY_JOIN_DIR")
@@ -119,16 +127,19 @@ class Names(TwoJobs):
                 record.touch()
                 os.utime(record, (time.time() - days * 86400,) * 2)
         self.finish_job()
-        self.assertEqual([len(list(records.glob(f"*-{days}"))) for days in (29, 31)], [256, 255])
+        swept = {record.name[:2] for record in records.iterdir() if "-" not in record.name}
+        self.assertIn(len(swept), (1, 2))
+        self.assertEqual([len(list(records.glob(f"*-{days}"))) for days in (29, 31)],
+                         [256, 256 - len(swept)])
 
 
 class Commands(TwoJobs):
     def test_a_launcher_with_another_is_refused_and_the_rest_wait(self):
         first = self.launch(0, command=sample("a"))
-        for flags in ([], ["--commands-differ"]):
+        for flags in ([], ["--rejoin", "--commands-differ"]):
             self.assert_refused(self.launch(1, *flags, command=sample("b")),
                                 "another command.*RELAY_COMMANDS_DIFFER=1")
-        self.assert_one_new_job(first, self.launch(1, command=sample("a")))
+        self.assert_one_new_job(first, self.launch(1, "--rejoin", command=sample("a")))
 
     def test_unless_all_say_that_they_differ(self):
         self.assert_one_new_job(self.launch(0, "--commands-differ", command=sample("a")),

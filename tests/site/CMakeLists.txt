@@ -2,7 +2,7 @@
 find_package(PkgConfig REQUIRED)
 
 set(programs $<TARGET_FILE:relay-bench> $<TARGET_FILE:relay-launcher>
-             ${PROJECT_SOURCE_DIR}/examples/relay.sbatch)
+             $<TARGET_FILE:launcher-puppet> ${PROJECT_SOURCE_DIR}/examples/relay.sbatch)
 # FindMPI finds only one, and the same library must work with both.
 foreach(mpi ompi-c mpich)
   pkg_check_modules(site_${mpi} REQUIRED IMPORTED_TARGET ${mpi})
@@ -18,7 +18,7 @@ if(RELAY_BUILD_C)
 endif()
 list(JOIN programs ":" programs)
 
-foreach(name slurm slurm_losses mpi mpi_losses start_faults ipv6)
+foreach(name slurm slurm_losses mpi mpi_losses start_faults ipv6 names batch)
   add_python_test(site.${name} ${name}_test.py LABELS site TIMEOUT 900 PROCESSORS 4
                   ENVIRONMENT SITE_PROGRAMS=${programs})
 endforeach()

@@ -3,10 +3,9 @@
 import os
 import signal
 
-from losses import agents_on
 from mpi import MPIEXEC, MPIRUN, OVER_TCP, TEAMS, teams_in
 from programs import skip_case
-from site_harness import BIN, BRIEFLY, HOSTS, SiteTest, main, wait_until, with_last_rank_held
+from site_harness import BIN, BRIEFLY, HOSTS, SiteTest, main, with_last_rank_held
 
 
 class EitherMpi:
@@ -79,8 +78,6 @@ class Mpich(EitherMpi, SiteTest):
         self.wait_for_invitations(1)
         os.kill(int((self.home / "pid-0").read_text()), signal.SIGKILL)
         killed.finish()
-        # What its agents do to the next job is known_bugs.530.
-        wait_until(lambda: not any(map(agents_on, HOSTS)), "only the invitation is left")
         self.wait_for_invitations(1)
         # The next job has an invitation of the same name, so none is left after it.
         rank_zero_is_late = ["sh", "-c", '[ $PMI_RANK != 0 ] || sleep 1; exec "$@"', "-"]

@@ -11,6 +11,7 @@
 #include "channel/handshake.hpp"
 #include "command_line.hpp"
 #include "order/order_commands.hpp"
+#include "os/descriptor.hpp"
 #include "plan/plan_command.hpp"
 #include "report/report_command.hpp"
 #include "run/run_command.hpp"
@@ -32,6 +33,8 @@ int main(int argc, char** argv) {
 
   try {
     relay::cli::parse(app, argc, argv);
+    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
+      relay::os::throw_system_error("write the standard output");
   } catch (const CLI::ParseError& error) {
     return app.exit(error);
   } catch (const std::exception& error) {

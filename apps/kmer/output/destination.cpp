@@ -4,10 +4,8 @@
 #include <fmt/format.h>
 #include <linux/capability.h>
 #include <linux/limits.h>
-#include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
-#include <sys/vfs.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
@@ -16,34 +14,20 @@
 #include <fstream>
 #include <stdexcept>
 
+#include "output_path.hpp"
+
 namespace kmer {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int most_links = 40;
+using relay::cli::may_be_planted;
+
 constexpr const char* access_list = "system.posix_acl_access";
 
 [[noreturn]] void throw_not_regular(const std::string& name) {
   throw std::runtime_error(
       fmt::format("{} is not a regular file. Name a file, or - for standard output", name));
-}
-
-/// Such as /dev/stdout leads to. It stands for an open stream, and not for the name that it shows.
-bool is_link_of_the_kernel(const File& link) {
-  struct statfs system {};
-  return ::fstatfs(link.descriptor(), &system) == 0 && system.f_type == PROC_SUPER_MAGIC;
-}
-
-/// The kernel's own rule for folders such as /tmp, which it can't apply to a link that is read, nor
-/// to a file that is replaced.
-bool may_be_planted(const struct stat& found, const fs::path& place) {
-  struct stat folder {};
-  if (found.st_uid == ::geteuid()) return false;
-  if (::stat(fs::absolute(place).parent_path().c_str(), &folder) != 0) return true;
-  const mode_t writers = S_ISLNK(found.st_mode) ? S_IWOTH : S_IWOTH | S_IWGRP;
-  return (folder.st_mode & S_ISVTX) != 0 && (folder.st_mode & writers) != 0 &&
-         folder.st_uid != found.st_uid;
 }
 
 /// For when the group's bits would be for other people, who get no more than everyone had.
@@ -68,14 +52,6 @@ bool may_act_as_any_owner() {
          (sets[0].effective & 1U << CAP_FOWNER) != 0;
 }
 
-fs::path target_of(const File& link) {
-  std::string target(PATH_MAX, '\0');
-  const ssize_t size = ::readlinkat(link.descriptor(), "", target.data(), target.size());
-  if (size < 0) throw_file_error("create", link.name());
-  target.resize(size);
-  return target;
-}
-
 /// False if the file may be left with another list than that of `older`.
 bool copy_access_list(const File& file, const fs::path& older) {
   std::string list(XATTR_SIZE_MAX, '\0');
@@ -87,27 +63,13 @@ bool copy_access_list(const File& file, const fs::path& older) {
 
 }  // namespace
 
-/// Each name is opened once, so what is judged is what is followed, whoever swaps it meanwhile.
 fs::path destination_of(const std::string& path) {
-  fs::path place = fs::absolute(path);
-  for (int links = 0; links <= most_links; ++links) {
-    const int descriptor = ::open(place.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC);
-    if (descriptor < 0 && errno != ENOENT) throw_file_error("create", path);
-    if (descriptor < 0) return place;
-    const File found{descriptor, path};
-    struct stat status {};
-    if (::fstat(descriptor, &status) != 0) throw_file_error("examine", path);
-    if (S_ISREG(status.st_mode)) return place;
-    if (!S_ISLNK(status.st_mode) || is_link_of_the_kernel(found)) throw_not_regular(path);
-    if (may_be_planted(status, place)) {
-      throw std::runtime_error(fmt::format(
-          "{} leads through another user's link in a folder that is open to all. Use another name",
-          path));
-    }
-    place = place.parent_path() / target_of(found);
-  }
-  errno = ELOOP;
-  throw_file_error("create", path);
+  fs::path place = relay::cli::follow_output_links(path);
+  struct stat status {};
+  const bool exists = ::lstat(place.c_str(), &status) == 0;
+  if (!exists && errno != ENOENT) throw_file_error("create", path);
+  if (exists && !S_ISREG(status.st_mode)) throw_not_regular(path);
+  return place;
 }
 
 bool is_kept_by_sticky_folder(const fs::path& place) {

@@ -87,6 +87,13 @@ TEST(Launch, ARankOfAnUnknownLauncherIsNoJobOfOneUnlessTheUserSaysSo) {
   EXPECT_FALSE(Launch::from_environment());
 }
 
+TEST(Launch, TheRankThatALoneMpiInitSetsShowsNoLauncher) {
+  const ScopedVariable rank{"PMIX_RANK", "0"};
+  EXPECT_FALSE(Launch::from_environment());
+  const ScopedVariable other{"PMIX_RANK", "1"};
+  EXPECT_THROW(Launch::from_environment(), MisuseError);
+}
+
 TEST(Launch, ARankWithoutASizeOrInAWorldOfOneShowsNoLauncher) {
   const ScopedVariable rank{"RANK", "species"};
   EXPECT_FALSE(Launch::from_environment());

@@ -183,6 +183,20 @@ TEST_F(ReceptionTest, AShortageThatHasPassedLeavesTheRoomAsLargeAsBefore) {
   EXPECT_EQ(std::ranges::count_if(crowd, is_dropped), 0);
 }
 
+TEST_F(ReceptionTest, CrowdsAtAllOfAProcessesListenersHoldOnlyHalfOfItsDescriptors) {
+  Reception second = open_small_reception();
+  Reception third = open_small_reception();
+  std::vector<os::Socket> crowd;
+  for (Reception* const each : {&reception, &second, &third}) {
+    for (int call = 0; call < 40; ++call) crowd.push_back(test::connect_to(each->address()));
+    for (int round = 0; round < 40; ++round, now += 300ms) {
+      poller.wait(0s);
+      each->step(now);
+    }
+  }
+  EXPECT_LE(std::ssize(crowd) - std::ranges::count_if(crowd, is_dropped), 64 / 2);
+}
+
 TEST_F(ReceptionTest, HavingNoDescriptorsAtAllIsAnError) {
   const os::Socket caller = test::connect_to(reception.address());
   const test::LoweredLimit limit{RLIMIT_NOFILE, 0};

@@ -8,6 +8,7 @@
 
 #include "os/descriptor.hpp"
 #include "os/log.hpp"
+#include "os/output.hpp"
 #include "os/text.hpp"
 #include "report/page.hpp"
 #include "report/source.hpp"
@@ -79,7 +80,6 @@ void write_report(const Request& request) {
   const nlohmann::ordered_json merged = merge(request);
   if (request.wants_json) {
     fmt::print("{}\n", merged.dump());
-    if (std::fflush(stdout) != 0) os::throw_system_error("write the standard output");
     return;
   }
   const std::string page = render_page(stats_of(merged));
@@ -91,8 +91,7 @@ void write_report(const Request& request) {
   if (holds_other_than_a_report(path)) {
     throw Error(path.string() + " is not a report. Remove it, or name another file with --output");
   }
-  std::ofstream file{path};
-  if (!(file << page).flush()) os::throw_system_error("write " + path.string());
+  os::write_output(path, page);
   fmt::print("{}\n", path.string());
 }
 

@@ -1,9 +1,9 @@
 #include "run/children.hpp"
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
-#include <termios.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -38,9 +38,11 @@ bool reads_input(const bootstrap::Ticket& ticket) {
   return ticket.launch_rank == 0;
 }
 
-bool stops_background_writers(int stream) {
-  termios settings{};
-  return ::tcgetattr(stream, &settings) == 0 && (settings.c_lflag & TOSTOP) != 0;
+/// After `stty tostop`, a controlling terminal would stop a rank for good at its first line. This
+/// keeps the session, by which the kernel may share out processor time.
+void give_up_controlling_terminal() {
+  const os::Descriptor terminal{::open("/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC)};
+  if (terminal) ::ioctl(terminal.number(), TIOCNOTTY);
 }
 
 void leave_the_launchers_group(const bootstrap::Ticket& ticket) {
@@ -49,9 +51,7 @@ void leave_the_launchers_group(const bootstrap::Ticket& ticket) {
     ::setsid();
   } else {
     ::setpgid(0, 0);
-    // After `stty tostop`, the first line that it printed would stop it for good.
-    if (stops_background_writers(STDOUT_FILENO) || stops_background_writers(STDERR_FILENO))
-      std::signal(SIGTTOU, SIG_IGN);
+    give_up_controlling_terminal();
   }
 }
 

@@ -9,7 +9,8 @@
 
 namespace relay::tool {
 
-JobNaming JobNaming::settle(const std::vector<std::string>& command, const std::string& secret) {
+JobNaming JobNaming::settle(const std::vector<std::string>& command, const std::string& secret,
+                            int node_rank) {
   // A name stands alone, so that a launcher can return from another step.
   const auto name = os::text_from_environment("RELAY_JOB_NAME");
   const bootstrap::Step step =
@@ -20,9 +21,11 @@ JobNaming JobNaming::settle(const std::vector<std::string>& command, const std::
         "and each job its own, such as run7-$sample");
   }
   // Jobs with different secrets never meet, so those may share a name.
-  const bootstrap::NameRecord record{concat(secret, ' ', step.name, '\n', step.occasion)};
+  const std::string key = concat(secret, ' ', step.name, '\n', step.occasion);
+  const bootstrap::NameRecord record{key};
+  bool is_first_try = false;
   try {
-    record.prepare();
+    is_first_try = bootstrap::NameRecord{concat(key, "\nnode rank ", node_rank)}.claim();
   } catch (const Error& error) {
     throw MisuseError(concat("the launcher on ", os::host_name(),
                              " has nowhere to remember the job's name: ", error.what(),
@@ -33,11 +36,20 @@ JobNaming JobNaming::settle(const std::vector<std::string>& command, const std::
       .may_rejoin = bootstrap::is_switched_on("RELAY_REJOIN"),
       .is_spent = record.is_spent(),
       .record = record};
+  const std::string subject = name ? concat("the name \"", *name, '"') : "this step";
   if (naming.is_spent && !naming.may_rejoin) {
-    throw MisuseError(concat(name ? concat("the name \"", *name, '"') : "this step",
-                             " has already started a job, as the launcher on ", os::host_name(),
+    throw MisuseError(concat(subject, " has already started a job, as the launcher on ",
+                             os::host_name(),
                              " knows. If that is running, give --rejoin or RELAY_REJOIN=1 to ",
                              "return to it. ", bootstrap::advice_on_spent_names));
+  }
+  // The others may still be waiting for the first try, and a loop's next input must not join them.
+  if (!is_first_try && !naming.may_rejoin) {
+    throw MisuseError(
+        concat("node rank ", node_rank, " has already tried to start a job with ", subject,
+               ", as the launcher on ", os::host_name(),
+               " knows. To try that same job again, give --rejoin or RELAY_REJOIN=1. ",
+               bootstrap::advice_on_spent_names));
   }
   return naming;
 }

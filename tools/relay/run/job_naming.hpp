@@ -22,7 +22,8 @@ struct JobNaming {
 
   /// From the environment. Throws MisuseError without a name, or if that has had its job and this
   /// launcher may not rejoin.
-  static JobNaming settle(const std::vector<std::string>& command, const std::string& secret);
+  static JobNaming settle(const std::vector<std::string>& command, const std::string& secret,
+                          int node_rank);
   void apply_to(bootstrap::RendezvousClient::Config& config) const;
 };
 

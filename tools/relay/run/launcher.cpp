@@ -26,6 +26,8 @@ constexpr Duration hang_poll = 1s;
 constexpr Duration time_to_clean_up = 2s;
 /// Processes that stop on one error end within this, and get one line that won't bury the error.
 constexpr Duration time_to_gather_exits = 1s;
+/// It grows with each try, so that ten outlast a shortage of over a minute.
+constexpr Duration pause_after_failed_spawn = 2s;
 /// A line names no more processes than this.
 constexpr std::size_t most_named = 8;
 
@@ -48,7 +50,7 @@ int Launcher::run() {
                               options_.node_rank));
   }
   while (!children_.is_empty() || awaits_an_orphan()) {
-    wait_and_step(std::min({dismissal_, report_due_, Clock::now() + hang_poll}));
+    wait_and_step(std::min({dismissal_, report_due_, next_spawn_, Clock::now() + hang_poll}));
     if (children_.is_empty() || Clock::now() >= report_due_) report_exits();
     replace_the_dead();
     dismiss_stragglers(Clock::now());
@@ -87,6 +89,7 @@ Agent::Config Launcher::agent_config() {
   options_.naming.apply_to(config.rendezvous);
   config.rendezvous.node.min_nodes = options_.min_nodes;
   config.rendezvous.node.settings = read_job_settings();
+  if (options_.node_count > 1) config.rendezvous.node.rendezvous = options_.address.to_string();
   config.rendezvous.adopt_settings = adopt_job_settings;
   config.is_ending_with_zero = [this](pid_t pid) { return children_.is_ending_with_zero(pid); };
   config.serial_of_process = [this](pid_t pid) { return children_.serial_of_process(pid); };
@@ -143,7 +146,13 @@ void Launcher::start_children() {
   std::ranges::generate(node_keys, random_number);
   const auto bindings = choose_bindings(options_, placement, cores_);
 
-  for (int index = 0; index < options_.process_count + options_.spare_count; ++index) {
+  const int spare_count = std::min(options_.spare_count, placement.most_spares);
+  if (spare_count < options_.spare_count) {
+    os::write_log_line(concat("the job started without ", os::host_name(),
+                              ", and has kept room for ", spare_count, " of its ",
+                              options_.spare_count, " spares"));
+  }
+  for (int index = 0; index < options_.process_count + spare_count; ++index) {
     const int spare = index - options_.process_count;
     const bool is_spare = spare >= 0;
     Post post{
@@ -244,6 +253,12 @@ bool Launcher::expects_replacement() const {
 }
 
 void Launcher::replace_the_dead() {
+  if (Clock::now() >= next_spawn_) {
+    next_spawn_ = never;
+    for (const int serial : std::exchange(not_spawned_, {})) {
+      if (may_restart(serial)) to_replace_.push_back(serial);
+    }
+  }
   if (to_replace_.empty() || !agent_.roster()) return;
   const bool may_job_go_on = !ending_signal_ && (options_.node_count > 1 || has_running_member());
   for (const int serial : std::exchange(to_replace_, {})) {
@@ -257,8 +272,10 @@ void Launcher::replace_the_dead() {
     try {
       spawn(post, /*is_applicant=*/true);
     } catch (const Error& error) {
-      // The survivors can do without it.
+      // The survivors can do without it meanwhile. The next try counts as another restart.
       os::write_log_line(error.what());
+      not_spawned_.push_back(static_cast<int>(posts_.size()) - 1);
+      next_spawn_ = std::min(next_spawn_, Clock::now() + post.restarts * pause_after_failed_spawn);
     }
     dismissal_ = never;
   }
@@ -320,6 +337,9 @@ void Launcher::dismiss_stragglers(Time now) {
     signal_stragglers(SIGCONT);
     is_dismissing_ = true;
     dismissal_ = now + time_to_clean_up;
+  } else if (notice_.is_drained()) {
+    // Its spares get less time than its members had.
+    dismissal_ = std::min(dismissal_, now + patience->time);
   }
 }
 
@@ -337,6 +357,11 @@ void Launcher::signal_stragglers(int signal) const {
 std::optional<Launcher::Patience> Launcher::patience_with_stragglers() const {
   if (is_dismissing_) return Patience{time_to_clean_up, "SIGTERM was not enough"};
   if (agent_.failure()) return Patience{time_to_leave, "the job did not start"};
+  if (notice_.is_drained() && has_running_member()) {
+    return Patience{
+        options_.exit_timeout,
+        "this host has handed over. If its ranks need longer to end, raise --exit-timeout"};
+  }
   if (notice_.is_drained())
     return Patience{time_to_leave, "this host has handed over, and is leaving"};
   if (has_running_member()) return std::nullopt;
@@ -468,7 +493,7 @@ bool Launcher::owes_a_result(const Exit& exit) const {
 
 bool Launcher::has_ended_well(const Exit& exit) const {
   // Its program was told of a failure, so that it would not take its part for the result.
-  if (agent_.program(exit.serial).is_drained) return true;
+  if (agent_.program(exit.serial).is_drained) return !dismissed_.contains(exit.serial);
   return exit.code == 0 && shortcoming_of(exit) == nullptr;
 }
 

@@ -98,6 +98,9 @@ class Launcher {
   Time report_due_ = never;
   /// Serials of the killed, until it is known whether the job formed.
   std::vector<int> to_replace_;
+  /// Serials of replacements that could not be started, and when to try again.
+  std::vector<int> not_spawned_;
+  Time next_spawn_ = never;
   /// Serials of those that the launcher had to end.
   std::set<int> dismissed_;
   /// Serials of those whose program outlived its wrapper, and did not exit with 0.

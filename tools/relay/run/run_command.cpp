@@ -269,14 +269,17 @@ RunOptions settle(const Flags& flags, bool has_node_rank) {
   os::count_from_environment("RELAY_MAX_REGROUPS");
   os::ports_from_environment("RELAY_PORT_RANGE");
   os::bytes_from_environment("RELAY_MEMORY_BYTES");
-  if (options.node_count > 1) options.naming = JobNaming::settle(options.command, options.secret);
+  if (options.node_count > 1)
+    options.naming = JobNaming::settle(options.command, options.secret, options.node_rank);
   return options;
 }
 
 int run(RunOptions options) {
   os::reserve_standard_streams();
   os::raise_descriptor_limit();
-  insight::retire_earlier_stats();
+  ::setenv("RELAY_NODE_RANK", concat(options.node_rank).c_str(), 1);
+  // One that can only enter a running job begins no run, whether or not it gets in.
+  if (!options.is_joining && !options.naming.is_spent) insight::retire_earlier_stats();
   try {
     return Launcher{std::move(options)}.run();
   } catch (const CannotRun& error) {
