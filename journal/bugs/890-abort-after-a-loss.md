@@ -22,3 +22,5 @@ process ends after `abort()` or by the handler's exception.
 
 **Attempt to break it.** An independent check aborted through a copy of the job from before the regroup, and that was dropped too.
 `abort()` now goes to the process's latest generation.
+It also raised an exception in a Python `make` just after a loss. The phase's thread had gone by then, so nobody aborted. `run_resumable` now does
+that itself, unless the exception came while a `JobFailed` was handled. `python.test_resume` shows it.

@@ -60,6 +60,7 @@ class State:
         # Sorted, so that all processes see one order before the restore, and make counters alike.
         self.values = {name: _decode(text) for name, (_, text) in sorted(self._keywords.items())}
         self._native = _native.State(checkpoints._native, updates._native)
+        self._job = updates.job
         self._was_restored = False
 
     @property
@@ -90,10 +91,14 @@ class State:
             raise ValueError(f"a phase can't have {slices} slices")
         feed = self._native.start_resumable(counters._native.resumable_phase(), slices,
                                             *self._encoded_values())
+        number, own_error = None, None
         try:
             while (number := feed.next_slice()) is not None:
                 _make_slice(feed, counters, make, number)
+                number = None
         except BaseException as error:
+            if number is not None and _should_abort(error):
+                own_error = ascii(error)
             feed.give_up(ascii(error), isinstance(error, OWN_TROUBLES))
             # The others should hear why before this process ends. Ctrl-C does not wait for that.
             if isinstance(error, Exception):
@@ -102,6 +107,9 @@ class State:
             raise
         finally:
             self._native.stop_making()
+            # After a loss, the phase may have ended before it could hear of the error.
+            if own_error and (job := self._job).failure:
+                job.abort(f"rank {job.rank} (on {job.host_of(job.rank)}): {own_error}")
 
     def phases(self, end):
         """Restores if need be. Then yields each phase that is left below `end`, and commits it."""
@@ -127,6 +135,13 @@ class State:
             self._keywords[name] = (value, now)
         text = _encode(self.values, "values", paths={})
         return text, hashlib.sha256(_sorted(text).encode()).hexdigest()
+
+
+def _should_abort(error: BaseException) -> bool:
+    """Not if it is this process's own trouble, or has only followed from the job's failure."""
+    if not isinstance(error, Exception) or isinstance(error, (JobFailed, *OWN_TROUBLES)):
+        return False
+    return error.__context__ is None or _should_abort(error.__context__)
 
 
 def _make_slice(feed: Any, counters: Any, make: Callable[..., object], number: int) -> None:

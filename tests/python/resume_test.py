@@ -32,6 +32,11 @@ def count(kind, dtype, slices, slice_updates, victims, flaw):
                 os.kill(os.getpid(), signal.SIGKILL)
             if flaw == "raises" and number == 5:
                 raise KeyError("no such slice")
+            if flaw == "raises late" and launch_rank == 1 and generation == 0:
+                with raises(relay.JobFailed, "lost"):
+                    while True:
+                        add(0)
+                raise KeyError("no such slice")
             keys, amounts = updates_of(number)
             add(keys[:100], amounts[:100] + (generation if flaw == "changes" else 0))
             add(keys[100:], amounts[100:])
@@ -93,6 +98,10 @@ class Resuming(unittest.TestCase):
         told = sorted(self.results({}, flaw="raises"))
         self.assertEqual([text.split(":")[0] for text in told], ["JobFailed"] * 3 + ["KeyError"])
         self.assertTrue(all("no such slice" in text for text in told), told)
+
+    def test_so_does_one_that_follows_a_loss(self):
+        told = sorted(self.results({3: 0}, flaw="raises late"), key=str)
+        self.assertTrue(len(told) == 3 and all("no such slice" in text for text in told), told)
 
     def test_misuse(self):
         self.assertEqual(run(use_the_job_in_a_slice, processes=1, nodes=1).results, {0: None})
