@@ -1,4 +1,4 @@
-# Bug 249: a pause fills the overflow memory of a handler that feeds its own mailbox (open)
+# Bug 249: a pause fills the overflow memory of a handler that feeds its own mailbox
 
 **Found by** the comparison of the documents with the brief: row D3 of [the list of promises](../verification/list-of-promises.md).
 
@@ -7,14 +7,27 @@
 
 **Cause.** Such a handler only slows down, and never stops. If it did, two processes that send to each other could each wait for the other to take its items.
 
-**Given up.** Three rules that stop such a handler under a cap were built, and run with a cap of 16 MiB and pauses of 5 s. None was kept.
+**Tries that failed.** Three rules that stop such a handler under a cap were built, and run with a cap of 16 MiB and pauses of 5 s. None was kept.
 
 - *Stop at seven eighths of the cap.* Every pause only delayed the phase. But two processes that each sent the other 99% of a cap hung, and that program ends well without the rule.
 - *Stop only when no further item fits.* That program ended, and a pause only delayed a handler that sends one item. One that sends three still failed, since it can't stop in the middle of a call.
   And two processes that really outgrew their caps hung, in place of `overflow`.
 - *The same, but only for a target of a higher rank,* so that waits can't form a circle. Nothing hung on one hop, but a pause of a lower rank failed the phase as before.
 
-A [roll call](169-polling-target-takes-all.md) could end those hangs only while no process polls with `progress()`. To end them all, a probe would have to follow the waits from process to process and through
-the hops between. That is a new protocol, and was not built. Without a cap, a scratch file would only move the limit to the disk.
+A [roll call](169-polling-target-takes-all.md) could end those hangs only while no process polls with `progress()`. It seemed that a probe would have to follow the waits from process to process, and the bug was given up.
 
-**Test.** `known_bugs.249-pause_fills_overflow_memory` is expected to fail.
+**Fix.** There is no need to follow the waits. A pause differs from a circle in that somebody does not run. So the handler stops at a mark: half of the cap, or 64 MiB without one.
+If no item leaves, its process asks rank 0, whose control thread asks every process, in three rounds, until each has called Relay again. If still none has left, the mark rises by three quarters of what is free, or doubles.
+So a circle gets all of its cap and then `overflow`, and a pause gets nothing, wherever on the route it is. The patience before a question triples with each rise, up to 1 s, which spares a target that is only slow.
+
+**Cost.** Nothing below the mark. Above it, a circle also waits for a process that computes and has no part in it. Handlers that send four items for each, on 4 cores, one run each:
+
+| | Before | After |
+|---|---|---|
+| 4 processes, no cap, a peak of 270 MiB | 2.00 s | 2.08 s |
+| 64 processes, within a cap of 16 MiB | 0.82 s | 0.89 s |
+| 64 processes, until `overflow` at that cap | 3.7 s | 9.0 s |
+
+**What is left.** One call of a handler can't be stopped, so it must fit in the half of the cap that is free.
+
+**Tests.** The scenarios `OverflowStop`.

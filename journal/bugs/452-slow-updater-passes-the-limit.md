@@ -1,4 +1,4 @@
-# Bug 452: a process that makes a trickle of updates is neither named nor logged (open)
+# Bug 452: a process that makes a trickle of updates is neither named nor logged
 
 **Found by** someone attacking the fix of [bug 451](451-updates-taken-for-a-pause.md), which caused it.
 
@@ -9,8 +9,10 @@ And a process without a limit of its own gives no such sign, so it can be named 
 
 **Cause.** An update shows life, but takes no turn.
 
-**Left to try.** The control thread could ask for a turn ten times a second, which the next update would take. That changes when handlers run, and was not built.
+**Fix.** The rule is now that the limit names a process if, and only if, its program has made no update and no call for that long. A hung loop with updates makes the same calls as a slow one, so neither is named.
+Such a process now logs, after 10 s and each time that doubles, that others may be waiting for it. Every process [has the job's limit](463-pause-limit-of-the-host-before.md), and so gives the signs.
+[Updates after a failure](871-held-updates-show-no-life.md) count too.
 
-**Test.** `known_bugs.452-slow_updater_passes_the_limit`.
+Having the next update take a turn by the clock was not built. Handlers would then run at other times with a limit than without.
 
-**Beside it.** Updates after a failure show no life, or one that ignores the failure would hang the regroup. So a healthy process that goes on updating past the limit is then named, as it was before bug 451. That has no case of its own.
+**Tests.** `launcher.test_slow_updates`. The old case, which wanted such a process named, contradicted the rule and bug 451's test, and is gone.

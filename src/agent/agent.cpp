@@ -432,12 +432,13 @@ std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment
             id_};
   guest_of_[member.incarnation] = &guest;
   Timeouts timeouts{enrolment.timeout_ms * 1ms};
-  if (enrolment.pause_limit_ms)
-    timeouts.pause_limit = std::max(*enrolment.pause_limit_ms, 1U) * 1ms;
-  guest.pause_limit = timeouts.pause_limit;
+  // A newcomer takes the job's.
+  if (!guest.is_applicant) timeouts.pause_limit = pause_limit_from(enrolment.pause_limit_ms);
   core_->enrol(member, guest.is_applicant, timeouts, *guest.ledger);
   command_ = enrolment.command;
   if (!enrolments_) enrolments_ = {.members = {}, .command = enrolment.command};
+  enrolments_->pause_limit_ms =
+      shorter_limit(enrolments_->pause_limit_ms, enrolment.pause_limit_ms);
   if (!guest.is_applicant) enrolments_->members.push_back(member);
   return std::nullopt;
 }
@@ -454,6 +455,7 @@ void Agent::answer(int serial) {
   if (guest.told == Told::reached && core_) give(Told::ticket, ticket_for(serial));
   if (roster() == nullptr || !guest.ledger) return;
   const std::optional<int> generation = roster()->generation;
+  guest.pause_limit = pause_limit_from(roster()->pause_limit_ms);
   Enrolled enrolled{guest.member, guest.is_applicant ? generation : std::nullopt};
   if (server_ && guest.member.launch_rank == 0 && !guest.is_applicant)
     enrolled.warning = server_->shortfall();

@@ -118,6 +118,14 @@ bool detail::ConveyorClient::may_skip_turn() const {
   return station_->may_skip_turn();
 }
 
+std::uint64_t detail::ConveyorClient::ask_for_presence() {
+  return station_->wait_board().ask_for_presence();
+}
+
+bool detail::ConveyorClient::is_presence_confirmed(std::uint64_t ticket) const {
+  return station_->wait_board().is_presence_confirmed(ticket);
+}
+
 void ConveyorBase::note_caller(detail::CallerKind kind) {
   usable(station_).note_caller(kind);
 }

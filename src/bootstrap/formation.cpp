@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "os/text.hpp"
+#include "roster/timeouts.hpp"
 
 namespace relay::bootstrap {
 namespace {
@@ -58,6 +59,7 @@ bool Formation::hear(Seat& seat, ToServer message) {
   // It may bring ranks that came too late to be placed.
   if (seat.trouble == Trouble::late_to_join) return true;
   if (auto* const enrolments = std::get_if<Enrolments>(&message)) {
+    pause_limit_ms_ = shorter_limit(pause_limit_ms_, enrolments->pause_limit_ms);
     if (!enrolled_command_) enrolled_command_ = {enrolments->command, seat.node.host};
     layout_.command = enrolled_command_->first;
     if (enrolments->command == enrolled_command_->first)
@@ -365,6 +367,7 @@ void Formation::form_job(const LeftOut& left_out) {
     }
   }
   roster_ = Roster::first(random_number(), std::move(members), std::move(agents));
+  roster_.pause_limit_ms = pause_limit_ms_;
   roster_.launch_size = static_cast<int>(std::exchange(members_, {}).size());
   if (!takes_arrivals_) roster_.first_added_rank = layout_.count_ranks();
   phase_ = Phase::formed;

@@ -106,6 +106,7 @@ class Formation {
   std::vector<std::string> commands_;
   /// The first that an agent has enrolled, and its host.
   std::optional<std::pair<std::string, std::string>> enrolled_command_;
+  std::optional<std::uint32_t> pause_limit_ms_;
   int arrived_count_ = 0;
   /// A program that never joins may end when it likes, so an absence counts only once some process
   /// waits for the job.

@@ -110,8 +110,10 @@ struct Enrolments {
   std::vector<Member> members;
   /// That of all their enrolments.
   std::string command{};
+  /// The shortest of them.
+  std::optional<std::uint32_t> pause_limit_ms{};
 
-  static auto fields(auto& self) { return std::tie(self.members, self.command); }
+  static auto fields(auto& self) { return std::tie(self.members, self.command, self.pause_limit_ms); }
 };
 
 /// A process ended before the job formed.

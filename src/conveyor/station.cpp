@@ -139,6 +139,7 @@ void Station::take_notes() {
   const auto notes = std::exchange(client_->notes_, {});
   if (notes.has_worked) engine_->note_work();
   if (notes.waits_elsewhere) engine_->note_wait_elsewhere();
+  stance_.is_closed = notes.wants_to_close;
   if (notes.caller) note_caller(*notes.caller);
 }
 
@@ -184,7 +185,7 @@ Status Station::advance(bool no_more_pushes) {
   if (std::exchange(activity_when_advanced_, activity) != activity) moved_at_ = now;
   stance_.is_advanced = true;
   stance_.is_awaited = stance_.is_awaited || is_held_up;
-  stance_.is_closed = no_more_pushes;
+  stance_.is_closed = no_more_pushes || (is_containers() && stance_.is_closed);
   Lookout& lookout = *generation_->lookout;
   Duration max_nap = max_nap_;
   if (!is_containers()) {

@@ -47,6 +47,7 @@ class Station final : private Waiter::Client {
   /// See ConveyorBase and ConveyorClient.
   void note_caller(detail::CallerKind kind);
   bool may_skip_turn() const;
+  WaitBoard& wait_board() const { return generation_->wait_board; }
 
   // For spare_stations.hpp.
 

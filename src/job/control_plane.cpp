@@ -40,6 +40,7 @@ void ControlPlane::step(Time now) {
         switchboard_.wake_by(now);
       }
       deadlock_watch_->step(now);
+      presence_check_->step(now);
       report_trouble();
       report_pace(now);
       if (generation_->ledger.has_news()) parts_.doorbell.ring();
@@ -114,6 +115,7 @@ void ControlPlane::enter(SharedRoster roster) {
   if (rank == Roster::newcomer || roster.members[rank] != parts_.self ||
       interim_seats.contains(rank))
     return;
+  presence_check_.reset();
   deadlock_watch_.reset();
   link_broker_.reset();
   is_regrouping_ = false;
@@ -125,6 +127,7 @@ void ControlPlane::enter(SharedRoster roster) {
   const int ranks_here = generation_->roster.ranks_of(parts_.self.agent).count();
   next_pace_ = ranks_here < generation_->roster.size() ? Clock::now() + Pace::interval / 4 : never;
   link_broker_.emplace(switchboard_, *generation_, parts_.doorbell);
+  presence_check_.emplace(switchboard_, *generation_, parts_.ledger_memory->header().attendance);
   deadlock_watch_.emplace(switchboard_, *generation_, *link_broker_,
                           parts_.ledger_memory->header().attendance);
   os::log(os::LogLevel::debug, "launch rank ", parts_.self.launch_rank, " is rank ", rank, " of ",
@@ -191,6 +194,7 @@ void ControlPlane::leave(Time now, Leave notice) {
   }
   if (generation_)
     generation_->ledger.rule({{Reason::misuse, "this process has left the job"}}, {});
+  presence_check_.reset();
   deadlock_watch_.reset();
   link_broker_.reset();
   receptions_.clear();
@@ -267,6 +271,11 @@ void ControlPlane::answer(Caller caller, Time now) {
   if (const AskWait* const ask = message ? std::get_if<AskWait>(&*message) : nullptr) {
     const bool is_ours = generation_ && ask->roster_id == generation_->roster.id;
     tell(*caller.channel, is_ours ? deadlock_watch_->answer(*ask, Clock::now()) : WaitReport{});
+    return switchboard_.hang_up(std::move(caller.channel), now);
+  }
+  if (const auto* const ask = message ? std::get_if<AskPresence>(&*message) : nullptr) {
+    if (!presence_check_ || ask->roster_id != generation_->roster.id) return;
+    tell(*caller.channel, presence_check_->answer(*ask, Clock::now()));
     return switchboard_.hang_up(std::move(caller.channel), now);
   }
   const Hello* const hello = message ? std::get_if<Hello>(&*message) : nullptr;

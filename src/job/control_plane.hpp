@@ -12,6 +12,7 @@
 #include "job/deadlock_watch.hpp"
 #include "job/link_broker.hpp"
 #include "job/observer.hpp"
+#include "job/presence_check.hpp"
 
 namespace relay {
 
@@ -79,6 +80,7 @@ class ControlPlane {
   std::shared_ptr<Generation> generation_;
   std::optional<LinkBroker> link_broker_;
   std::optional<DeadlockWatch> deadlock_watch_;
+  std::optional<PresenceCheck> presence_check_;
   std::optional<std::string> refusal_;
   bool is_regrouping_ = false;
   /// They may have the next roster already, and each call again would cost a whole handshake.

@@ -5,7 +5,6 @@
 #include <cstdlib>
 #include <utility>
 
-#include "job/deadlock_watch.hpp"
 #include "os/log.hpp"
 #include "os/signals.hpp"
 
@@ -25,9 +24,9 @@ std::thread start_without_signals(Work work) {
 }  // namespace
 
 ControlThread::ControlThread(const Secret& secret, const Timeouts& timeouts, SharedLedger& ledger,
-                             std::atomic<bool>* work_flag, ControlPlane::Parts parts)
+                             std::atomic<bool>& work_flag, ControlPlane::Parts parts)
     : attendance_(parts.ledger_memory->header().attendance),
-      work_flag_(work_flag),
+      work_watch_(attendance_, work_flag),
       switchboard_(secret, timeouts),
       bell_(std::make_shared<os::Bell>()),
       bell_readiness_(switchboard_.poller, bell_->descriptor(), os::Readiness::Interest::reading),
@@ -94,17 +93,9 @@ void ControlThread::serve(SharedLedger& ledger) {
 }
 
 void ControlThread::look_at_work_flag(Time now) {
-  if (work_flag_ == nullptr) return;
-  // The work is dated to the last look, which is too long ago to pass for a wait in a deadlock.
-  constexpr Duration interval = DeadlockWatch::longest_absence + 1ms;
-  if (now >= next_look_) {
-    next_look_ = now + interval;
-    Time last_call = attendance_.last_call.load();
-    // If the exchange fails, the application has just given a later sign.
-    if (work_flag_->exchange(false, std::memory_order_relaxed) && last_call < now - interval)
-      attendance_.last_call.compare_exchange_strong(last_call, now - interval);
-  }
-  switchboard_.wake_by(next_look_);
+  const std::shared_ptr<Generation>& generation = plane_.generation();
+  if (!generation || !generation->roster.pause_limit_ms()) return;
+  switchboard_.wake_by(work_watch_.look(generation->self, now));
 }
 
 void ControlThread::continue_errand(Time now) {

@@ -11,6 +11,7 @@
 
 #include "bootstrap/shared_ledger.hpp"
 #include "job/control_plane.hpp"
+#include "job/work_watch.hpp"
 
 namespace relay {
 
@@ -21,7 +22,7 @@ class ControlThread {
 
   /// `ledger` is the memory that `parts` has. For `work_flag`, see detail::WorkFlag.
   ControlThread(const Secret& secret, const Timeouts& timeouts, SharedLedger& ledger,
-                std::atomic<bool>* work_flag, ControlPlane::Parts parts);
+                std::atomic<bool>& work_flag, ControlPlane::Parts parts);
   /// Leaves the job in good order.
   ~ControlThread();
   /// What the destructor tells the agent.
@@ -38,8 +39,7 @@ class ControlThread {
   void finish_errand(std::exception_ptr error);
 
   Attendance& attendance_;
-  std::atomic<bool>* work_flag_;
-  Time next_look_{};
+  WorkWatch work_watch_;
   Switchboard switchboard_;
   /// Shared with the ledgers, which may outlive this.
   std::shared_ptr<os::Bell> bell_;

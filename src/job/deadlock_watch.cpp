@@ -4,6 +4,7 @@
 #include <chrono>
 #include <utility>
 
+#include "job/question.hpp"
 #include "os/sweep.hpp"
 
 namespace relay {
@@ -17,8 +18,6 @@ constexpr Duration eagerness = 5s;
 /// In this time, processes that run have seen all that is not on the network.
 constexpr Duration shortest_deadlock = 3s;
 constexpr std::size_t most_calls_at_once = 8;
-/// A call has no time limit, since each would stay in the queue of a paused process.
-constexpr std::chrono::seconds keepalive = 30s;
 
 bool is_at_allowance(const Wait& wait) {
   return std::ranges::any_of(wait.stances, &Stance::is_at_allowance);
@@ -132,14 +131,7 @@ void DeadlockWatch::make_calls(Time now) {
 }
 
 void DeadlockWatch::call(Rank rank, const AskWait& ask, Time now) {
-  const Member& member = generation_.roster.members[rank];
-  const os::Address address = address_of(member, generation_.own_entry());
-  auto channel = Channel::dial(switchboard_.poller, address, switchboard_.secret,
-                               {Purpose::link, member.incarnation});
-  channel->socket().reset_on_close();
-  if (!address.is_local()) channel->socket().keep_alive(keepalive);
-  tell(*channel, ask);
-  calls_.push_back({rank, now, std::move(channel)});
+  calls_.push_back({rank, now, put_question(switchboard_, generation_, rank, ask)});
   switchboard_.wake_by(now);
 }
 

@@ -27,7 +27,7 @@ class Generation {
         shape(roster.shape()),
         self(own_rank),
         ledger(*memory, on_cause),
-        wait_board(own_rank == 0 ? on_cause : [] {}),
+        wait_board(on_cause, /*calls_the_roll=*/own_rank == 0),
         ledger_memory_(std::move(memory)),
         own_entry_(roster.members[own_rank]) {}
 

@@ -55,7 +55,24 @@ struct WaitReport {
   }
 };
 
-using Message = std::variant<Hello, Accepted, Later, AskWait, WaitReport>;
+/// See presence_check.hpp.
+struct AskPresence {
+  std::uint64_t roster_id = 0;
+  /// For rank 0.
+  std::uint64_t rounds_wanted = 0;
+
+  static auto fields(auto& self) { return std::tie(self.roster_id, self.rounds_wanted); }
+};
+
+struct PresenceReport {
+  std::uint64_t absent_microseconds = 0;
+  std::uint64_t rounds_done = 0;
+
+  static auto fields(auto& self) { return std::tie(self.absent_microseconds, self.rounds_done); }
+};
+
+using Message =
+    std::variant<Hello, Accepted, Later, AskWait, WaitReport, AskPresence, PresenceReport>;
 
 inline void tell(Channel& channel, const Message& message, std::vector<int> descriptors = {}) {
   channel.send(wire::encode(message), std::move(descriptors));

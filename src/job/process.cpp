@@ -38,8 +38,8 @@ void Process::show_life() {
 }
 
 void Process::show_life_during(const std::function<void()>& work) {
-  if (!timeouts_.pause_limit) return work();
-  const SignsOfLife signs{ledger_memory_->header().attendance, *timeouts_.pause_limit};
+  if (!pause_limit_) return work();
+  const SignsOfLife signs{ledger_memory_->header().attendance, *pause_limit_};
   work();
 }
 
@@ -50,6 +50,11 @@ bool Process::is_inherited() const {
 std::shared_ptr<Generation> Process::join() {
   auto generation = await_admission(enrol());
   first_generation_ = generation->roster.generation;
+  pause_limit_ = pause_limit_from(generation->roster.pause_limit_ms());
+  if (timeouts_.pause_limit && (!pause_limit_ || *pause_limit_ > *timeouts_.pause_limit + 1ms)) {
+    os::log(os::LogLevel::warn, "rank ", generation->self,
+            " asks for a shorter pause limit than the job began with, and does not get it");
+  }
   return generation;
 }
 
@@ -74,7 +79,7 @@ bootstrap::Enrolled Process::enrol() {
   if (agent_.is_launcher()) witness_exit_code(*ledger_memory_);
   observer_.note_run(agent_.secret(), enrolled.member);
   control_ = std::make_unique<ControlThread>(
-      agent_.secret(), timeouts_, *ledger_memory_, work_flag(),
+      agent_.secret(), timeouts_, *ledger_memory_, has_worked_,
       ControlPlane::Parts{enrolled.member, std::move(listeners), agent_.release(), ledger_memory_,
                           doorbell_, observer_, /*is_member=*/!enrolled.applies_to});
   return enrolled;

@@ -76,7 +76,7 @@ class Process {
   void show_life();
   void show_life_during(const std::function<void()>& work);
   /// Null without a pause limit.
-  std::atomic<bool>* work_flag() { return timeouts_.pause_limit ? &has_worked_ : nullptr; }
+  std::atomic<bool>* work_flag() { return pause_limit_ ? &has_worked_ : nullptr; }
 
   int first_generation() const { return first_generation_; }
   std::vector<std::uint64_t>& claims_heard() { return claims_heard_; }
@@ -102,6 +102,8 @@ class Process {
 
   JobOptions options_;
   Timeouts timeouts_;
+  /// The job's, which need not be the one that this process asked for.
+  std::optional<Duration> pause_limit_;
   int process_id_;
   AgentClient agent_;
   Doorbell doorbell_;

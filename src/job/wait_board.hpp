@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <cstdint>
 #include <functional>
 #include <mutex>
 #include <optional>
@@ -21,8 +22,9 @@ class WaitBoard {
     Time until;
   };
 
-  /// `on_notice` must wake the control thread.
-  explicit WaitBoard(std::function<void()> on_notice) : on_notice_(std::move(on_notice)) {}
+  /// `wake` wakes the control thread. Only one that calls the roll needs that for a notice.
+  WaitBoard(std::function<void()> wake, bool calls_the_roll)
+      : wake_(std::move(wake)), calls_the_roll_(calls_the_roll) {}
 
   void post(std::optional<Notice> notice) {
     const bool is_news = notice.has_value();
@@ -30,7 +32,7 @@ class WaitBoard {
       const std::scoped_lock lock{mutex_};
       notice_ = std::move(notice);
     }
-    if (is_news) on_notice_();
+    if (is_news && calls_the_roll_) wake_();
   }
 
   std::optional<Notice> read() const {
@@ -41,9 +43,22 @@ class WaitBoard {
   void give_relief(Relief relief) { relief_ = relief; }
   Relief take_relief() { return relief_.exchange(Relief::none); }
 
+  /// Starts a PresenceCheck, in place of any that is under way, and returns its ticket.
+  std::uint64_t ask_for_presence() {
+    const std::uint64_t ticket = ++presence_ticket_;
+    wake_();
+    return ticket;
+  }
+  std::uint64_t presence_ticket() const { return presence_ticket_; }
+  void confirm_presence(std::uint64_t ticket) { confirmed_ticket_ = ticket; }
+  bool is_presence_confirmed(std::uint64_t ticket) const { return ticket <= confirmed_ticket_; }
+
  private:
+  std::atomic<std::uint64_t> presence_ticket_ = 0;
+  std::atomic<std::uint64_t> confirmed_ticket_ = 0;
   std::atomic<Relief> relief_ = Relief::none;
-  std::function<void()> on_notice_;
+  std::function<void()> wake_;
+  bool calls_the_roll_;
   mutable std::mutex mutex_;
   std::optional<Notice> notice_;
 };

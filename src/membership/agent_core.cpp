@@ -43,10 +43,7 @@ void AgentCore::enrol(const Member& member, bool is_applicant, const Timeouts& t
   processes_.enrol(member, is_applicant, ledger);
   if (!std::exchange(has_own_timeouts_, true)) timeouts_ = timeouts;
   timeouts_.timeout = std::min(timeouts_.timeout, timeouts.timeout);
-  if (timeouts.pause_limit) {
-    timeouts_.pause_limit =
-        std::min(*timeouts.pause_limit, timeouts_.pause_limit.value_or(Duration::max()));
-  }
+  timeouts_.pause_limit = shorter_limit(timeouts_.pause_limit, timeouts.pause_limit);
   mesh_.set_timeout(timeouts_.timeout);
 }
 
@@ -338,6 +335,8 @@ void AgentCore::enter(Roster next, Time now, std::optional<Succession> successio
 
   if (electorate().number_of(mesh_.self().id)) {
     membership_.emplace(*roster(), electorate(), mesh_, most_to_broadcast_);
+    if (roster()->pause_limit_ms)
+      timeouts_.pause_limit = pause_limit_from(roster()->pause_limit_ms);
     pauses_.emplace(*roster(), *membership_, timeouts_);
     processes_.admit(ranks);
   }

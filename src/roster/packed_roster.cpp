@@ -14,6 +14,7 @@ PackedRoster::PackedRoster(const Roster& roster)
     : heading_{.id = roster.id,
                .generation = roster.generation,
                .launch_size = roster.launch_size,
+               .pause_limit_ms = roster.pause_limit_ms,
                .previous_id = roster.previous_id,
                .agents = roster.agents,
                .interim = roster.interim,

@@ -66,6 +66,7 @@ Roster Roster::after(const Succession& succession) const {
 
   Roster next{.generation = generation + 1,
               .launch_size = launch_size,
+              .pause_limit_ms = pause_limit_ms,
               .previous_id = id,
               .first_added_rank = first_added_rank};
   std::vector<std::uint64_t> incarnations;

@@ -137,6 +137,8 @@ struct Roster {
   int generation = 0;
   /// The size of generation 0. Spares are admitted only up to it.
   int launch_size = 0;
+  /// The shortest that any process gave as the job formed.
+  std::optional<std::uint32_t> pause_limit_ms;
   /// By rank.
   std::vector<Member> members;
   /// The generation before, and each member's shown rank in it or `newcomer`.
@@ -182,7 +184,7 @@ struct Roster {
   bool is_well_formed() const;
 
   static auto fields(auto& self) {
-    return std::tie(self.id, self.generation, self.launch_size, self.members, self.previous_id,
+    return std::tie(self.id, self.generation, self.launch_size, self.pause_limit_ms, self.members, self.previous_id,
                     self.previous_ranks, self.agents, self.interim, self.fruitless_regroups,
                     self.begins_with_hand_over, self.first_added_rank, self.has_only_leavers,
                     self.begins_with_catch_up, self.late_abort);

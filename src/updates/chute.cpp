@@ -204,15 +204,32 @@ void Chute::send_from_handler(Rank target, std::span<const std::byte> item) {
   if (!add_to_backlog(target, item)) return;
   if (updates_.handling_->may_wait_for(*this)) {
     updates_.should_handler_yield_ = true;
-  } else if (backlog_.used_bytes() > brake_bytes_) {
-    brake_handler();
+    return;
+  }
+  if (backlog_.used_bytes() > brake_bytes_) brake_handler();
+  if (backlog_.used_bytes() > stop_.bytes) {
+    updates_.should_handler_yield_ = true;
+    std::vector<Chute*>& stops = updates_.handling_->stopped_by_;
+    if (std::ranges::find(stops, this) == stops.end()) stops.push_back(this);
   }
 }
 
-/// This handler can't stop, or all might wait for each other. So it slows to an item a turn, which
-/// holds back those who send to it. If it fans out, that would only put the growth off, so the
-/// brake gives way for as long as items leave. Between two mailboxes, the other may be the one that
-/// fans out. See journal/207-the-brake-gives-way.md.
+bool Chute::stops_handlers() {
+  if (backlog_.used_bytes() <= stop_.bytes) return false;
+  const auto now = std::chrono::steady_clock::now();
+  if (!stop_.standstill) stop_.standstill = {.since = now};
+  std::optional<std::uint64_t>& ticket = stop_.standstill->ticket;
+  if (!ticket && now >= stop_.standstill->since + stop_.patience)
+    ticket = ask_for_presence();
+  if (!ticket || !is_presence_confirmed(*ticket)) return true;
+  stop_.rise(backlog_);
+  return false;
+}
+
+/// To stop this handler is dear, since all might wait for each other. So first it slows to an item
+/// a turn, which holds back those who send to it. If it fans out, that would only put the growth
+/// off, so the brake gives way for as long as items leave. Between two mailboxes, the other may be
+/// the one that fans out. See journal/207-the-brake-gives-way.md.
 void Chute::brake_handler() {
   constexpr std::size_t step_bytes = std::size_t{1} << 20;
   const bool may_fan_out =
@@ -255,6 +272,7 @@ void Chute::drain_backlog() {
     } else {
       backlog_.pop();
       has_drained_ = true;
+      stop_.standstill.reset();
       if (waiting_) --waiting_->entries_ahead;
     }
   }

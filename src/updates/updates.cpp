@@ -137,6 +137,8 @@ void Updates::begin_phase_if_needed() {
   for (Chute* const chute : chutes_) {
     chute->begin(chute == leader_ ? Ending::when_quiet : Ending::when_closed);
     chute->brake_bytes_ = chute->backlog_.capacity_bytes() / 2;
+    chute->stop_.begin_phase(chute->backlog_);
+    chute->stopped_by_.clear();
     chute->status_ = Status::working;
     chute->is_closed_ = false;
     chute->wants_to_close_ = false;
@@ -246,6 +248,7 @@ bool Updates::serve(Chute& chute, bool may_close, Turn turn) {
     if (chute.is_closed_) check_counts_of(chute);
   }
   if (turn == Turn::in_finish) chute.notes().caller = detail::CallerKind::awaits_the_end;
+  chute.notes().wants_to_close = chute.wants_to_close_;
   chute.status_ = chute.advance(chute.is_closed_);
   if (chute.status_ == Status::failed) {
     failure_ = job_.failure().value();
@@ -278,6 +281,8 @@ void Updates::run_handler_of(Chute& chute) {
     return !other->backlog_.empty() && chute.may_wait_for(*other);
   };
   if (chute.reach_ != Reach::nowhere && std::ranges::any_of(chutes_, is_in_the_way)) return;
+  std::erase_if(chute.stopped_by_, [](Chute* full) { return !full->stops_handlers(); });
+  if (!chute.stopped_by_.empty()) return;
   // A handler may read any part.
   if (appliers_ > 0 && &chute != diverted_) {
     if (!chute.has_set_aside() && !chute.may_have_arrivals()) return;
@@ -302,7 +307,7 @@ void Updates::await_appliers() const {
   while (appliers_ > 0) std::this_thread::yield();
 }
 
-void Updates::set_handling(const Chute* chute) {
+void Updates::set_handling(Chute* chute) {
   handling_ = chute;
   enter(chute == nullptr ? State::in_phase : State::in_handler);
 }

@@ -333,6 +333,9 @@ add_scenarios(light SHAPES 1:1:1 3:1:1 5:2:2 SCENARIOS
   Handlers.NoItemOfAnySizeOvertakesOrCutsIntoOneForWhichTheProgramWaits
   Handlers.WithoutACapOverflowMemoryGrowsAndKeepsTheOrder
   Handlers.WithoutACapAGatherTakesValuesOfAnySize)
+add_scenarios(light SHAPES 5:1:1 5:2:2 SCENARIOS OverflowStop.APauseOnlyDelaysUnderACap
+  OverflowStop.ACircleMayFillNearlyAllOfItsCap OverflowStop.ACircleThatOutgrowsItsCapFailsAndDoesNotHang)
+add_scenarios(heavy SHAPES 5:5:1 SCENARIOS OverflowStop.APauseTakesBoundedMemoryWithoutACap)
 # Heavy, since a sanitizer ends a process whose allocation fails.
 add_scenarios(heavy SHAPES 3:1:1 SCENARIOS Handlers.WhenMemoryRunsOutThePhaseFailsEverywhere
   RefusedMemory.InACollective RefusedMemory.InACombiner RefusedMemory.InAThreadHandle)
@@ -362,7 +365,8 @@ function(add_standstill scenario nodes)
   set_tests_properties(cluster.Standstill.${scenario} PROPERTIES TIMEOUT 300 LABELS cluster
                        PROCESSORS 1)
 endfunction()
-foreach(scenario AnExtraConveyorBeforeAFinish NotWhileOneSpinsUntilAClockRunsOut
+foreach(scenario AnExtraConveyorBeforeAFinish ABarrierBeforeAFinishOfOneThatHasHelpers
+    NotWhileOneSpinsUntilAClockRunsOut
     NotWhileOneComputesBetweenItsAdvances NotWhileAnotherThreadComputes NotWhileOneIsAway)
   add_standstill(${scenario} 2)
 endforeach()

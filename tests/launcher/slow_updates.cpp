@@ -104,7 +104,9 @@ void work_through_a_failure(relay::Job& job, bool has_updates) {
   if (job.rank() == 1) slowly([&] { has_updates ? array.add(0, 1) : updates.progress(); });
   static_cast<void>(updates.finish());
   job = job.regroup();
-  if (job.rank() == 0) std::printf("regrouped with %d\n", job.size());
+  // One that was named during the regroup would fail this generation at once.
+  const bool is_done = relay::Updates{job}.finish() == Status::done;
+  if (job.rank() == 0) std::printf("%s with %d\n", is_done ? "regrouped" : "failed", job.size());
 }
 
 /// Rank 2 crashes once slice 0 has been applied, so that its replay sends nothing.

@@ -30,6 +30,18 @@ class PauseLimit(LauncherTest):
         launcher = self.start("-n", 64, "--emulate-nodes", 64, "--no-pin", "--pause-limit", 10,
                               SLOW_UPDATES, "bundles")
         self.assertEqual(launcher.lines(1)[0], "done")
+        launcher.wait_for_error("rank 1 has worked for 10 s without serving the others")
+
+    def test_a_process_without_a_limit_of_its_own_shows_life_too(self):
+        launcher = self.start("-n", 2, "--no-pin", "sh", "-c",
+                              '[ "$RELAY_RANK" = 0 ] && export RELAY_PAUSE_LIMIT_S=2; exec "$@"',
+                              "sh", SLOW_UPDATES, "update")
+        self.assertEqual(launcher.lines(1)[0], "done")
+
+    def test_the_limit_of_any_host_is_that_of_the_job(self):
+        launchers = [self.start_node(node, 2, "-n", 1, *limit, SLOW_UPDATES, "stuck-program")
+                     for node, limit in enumerate([[], ["--pause-limit", 2]])]
+        self.assertRegex(launchers[0].lines(1)[0], "rank 1 .*pause limit")
 
     def test_a_loop_that_runs_to_its_end_after_a_failure_is_no_pause(self):
         self.expect("^regrouped with 2$", "update-after-a-failure", "progress-after-a-failure",

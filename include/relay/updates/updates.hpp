@@ -122,7 +122,7 @@ class Updates {
   void run_handler_of(detail::Chute& chute);
   /// After this, no other thread touches a part until this thread's call is over.
   void await_appliers() const;
-  void set_handling(const detail::Chute* chute);
+  void set_handling(detail::Chute* chute);
   void enter(State state);
   void update_clearances();
   bool may_send_on(const detail::Chute& chute) const;
@@ -152,7 +152,7 @@ class Updates {
 
   State state_ = State::between_phases;
   /// The chute whose handler is running, if any.
-  const detail::Chute* handling_ = nullptr;
+  detail::Chute* handling_ = nullptr;
   /// The running handler has had to leave items in overflow memory, and should get no more for now.
   bool should_handler_yield_ = false;
   /// A send of that handler has met a brake, so any further one comes from the same call.

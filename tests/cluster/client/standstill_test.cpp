@@ -39,6 +39,21 @@ TEST_F(Standstill, AnExtraConveyorBeforeAFinish) {
   expect_misuse("waits for rank 0 to finish a phase");
 }
 
+TEST_F(Standstill, ABarrierBeforeAFinishOfOneThatHasHelpers) {
+  relay::Collectives all{job};
+  relay::HashMap<Word, Word> counts{updates};
+  std::vector<Word> hot;
+  for (Word key = 0; hot.size() < 100; ++key) {
+    if (counts.owner(key) == 0) hot.push_back(key);
+  }
+  for (Word step = 0; self == 1 && step < 1'000'000; ++step) counts.add(hot[step % hot.size()], 1);
+  // The helpers accept, and their conveyors then stay open for rank 1.
+  for (const Timer timer{1s}; !timer.has_run_out();) updates.progress();
+  if (self == 1) (void)all.barrier();
+  EXPECT_EQ(updates.finish(), relay::Status::failed);
+  expect_misuse("waits for rank 1 to finish a phase");
+}
+
 TEST_F(Standstill, MoreThanACapForATargetInAConstructor) {
   relay::Array<Word> counts{updates, ranks, {.conveyor = tiny_buffers, .overflow_bytes = 4096}};
   for (Word step = 0; self == 0 && step < 200'000; ++step) counts.add(1, 1);

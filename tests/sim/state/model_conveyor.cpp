@@ -281,6 +281,15 @@ ConveyorBase::Entry::Entry(detail::ThreadGuard::Gate& gate)
 
 ConveyorBase::Entry::~Entry() = default;
 
+// The model has no pauses that a handler would have to wait for.
+std::uint64_t detail::ConveyorClient::ask_for_presence() {
+  return 1;
+}
+
+bool detail::ConveyorClient::is_presence_confirmed(std::uint64_t /*ticket*/) const {
+  return true;
+}
+
 // The model sets nothing aside.
 void ConveyorBase::replay(const std::byte* /*record*/, std::size_t /*item_bytes*/, Rank /*from*/,
                           const std::function<void()>& /*pull_it*/) {}

@@ -71,6 +71,8 @@ class ConveyorClient {
     bool has_worked = false;
     /// The caller waits for room in another conveyor, so its stream in this one has not ended.
     bool waits_elsewhere = false;
+    /// The caller has sent all, and waits for the epoch's end although the conveyor is still open.
+    bool wants_to_close = false;
     std::optional<CallerKind> caller;
   };
 
@@ -80,6 +82,9 @@ class ConveyorClient {
   Notes& notes() { return notes_; }
   /// The conveyor has been idle for so long that a loop which advances another may pass it over.
   bool may_skip_turn() const;
+  /// Returns a ticket. Some time after every process has called Relay again, it is confirmed.
+  std::uint64_t ask_for_presence();
+  bool is_presence_confirmed(std::uint64_t ticket) const;
 
  private:
   friend class relay::Station;

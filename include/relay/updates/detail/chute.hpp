@@ -15,6 +15,7 @@
 #include "relay/updates/detail/deferred_work.hpp"
 #include "relay/updates/detail/detour.hpp"
 #include "relay/updates/detail/merge_rule.hpp"
+#include "relay/updates/detail/overflow_stop.hpp"
 #include "relay/updates/detail/spool.hpp"
 #include "relay/updates/options.hpp"
 #include "relay/updates/updates.hpp"
@@ -138,6 +139,7 @@ class Chute : public ConveyorClient {
     return is_mailbox() == other.is_mailbox() ? other.number_ < number_ : is_mailbox();
   }
   void brake_handler();
+  bool stops_handlers();
   /// Whether only an arrival would give it something to do.
   bool is_idle() const {
     return !waiting_ && backlog_.empty() && !has_set_aside() && !has_deferred_work();
@@ -188,6 +190,9 @@ class Chute : public ConveyorClient {
   std::size_t brake_bytes_ = 0;
   /// An item has left overflow memory since the brake last gave way.
   bool has_drained_ = false;
+  OverflowStop stop_;
+  /// The chutes that this one's handler has filled past their stops.
+  std::vector<Chute*> stopped_by_;
 };
 
 }  // namespace relay::detail

@@ -1,0 +1,102 @@
+// A pause fills no overflow memory, and a circle of handlers still gets all of its cap and no more.
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <chrono>
+#include <csignal>
+#include <thread>
+
+#include "board.hpp"
+#include "updates_fixture.hpp"
+
+namespace cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using relay::Rank;
+using Word = std::uint64_t;
+
+class OverflowStop : public UpdatesScenario {
+ protected:
+  static constexpr Word cap_items = 1 << 16;
+  static inline const relay::UpdateOptions capped{.conveyor = tiny_buffers,
+                                                  .overflow_bytes = cap_items * 16};
+
+  /// Rank 1 feeds rank 2, whose handler sends copies to rank 3, and that passes them on to `last`.
+  /// That one is stopped until the handlers are, three times. Returns the peak of backlog_bytes().
+  std::size_t send_through_pauses_of(Rank last, Word items, Word copies,
+                                     const relay::UpdateOptions& options) {
+    relay::Collectives all{job};
+    const pid_t process = all.broadcast(::getpid(), last).value();
+    const Board board{job, 1};
+    Counter& passed_on = board.counters()[0];
+    Word received = 0;
+    std::size_t peak_bytes = 0;
+    relay::Mailbox<Word> post{updates,
+                              [&](Word item, Rank /*from*/) {
+                                if (job.rank() == last) return static_cast<void>(++received);
+                                if (self == 3) post.send(last, item);
+                                for (Word copy = 0; self == 2 && copy < copies; ++copy)
+                                  post.send(3, item);
+                                peak_bytes = std::max(peak_bytes, updates.backlog_bytes());
+                                ++passed_on;
+                              },
+                              options};
+    std::jthread pauser{[&] {
+      for (Word pause = 0; self == 1 && pause < 3; ++pause) {
+        while (passed_on < pause * items * copies / 3 && !job.failure())
+          std::this_thread::sleep_for(1ms);
+        ::kill(process, SIGSTOP);
+        for (Word seen = -1; std::exchange(seen, passed_on.load()) != passed_on;) {
+          std::this_thread::sleep_for(500ms);
+        }
+        ::kill(process, SIGCONT);
+      }
+    }};
+    for (Word item = 0; self == 1 && item < items; ++item) post.send(2, item);
+    finish();
+    // Nobody may exit while it can still get a signal.
+    pauser.join();
+    EXPECT_EQ(all.barrier(), relay::Status::done);
+    EXPECT_EQ(received, job.rank() == last ? items * copies : 0);
+    return peak_bytes;
+  }
+
+  /// Ranks 1 and 2 each answer that many of the other's items with two.
+  /// The others only poll, so no wait is certain.
+  relay::Status grow_a_circle(Word items) {
+    Milestone end{job};
+    Word sent = 0;
+    relay::Mailbox<Word> post{updates,
+                              [&](Word item, Rank from) {
+                                if (++sent > items) return end.reach();
+                                post.send(from, item);
+                                post.send(from, item);
+                              },
+                              capped};
+    if (self == 1) post.send(2, 0);
+    while (!end.is_reached_by_any() && !updates.failure()) updates.progress();
+    return updates.finish();
+  }
+};
+
+TEST_F(OverflowStop, APauseOnlyDelaysUnderACap) {
+  for (const Rank paused : {4, 0}) send_through_pauses_of(paused, 2 * cap_items, 3, capped);
+}
+
+TEST_F(OverflowStop, APauseTakesBoundedMemoryWithoutACap) {
+  EXPECT_LT(send_through_pauses_of(4, 100'000, 100, {}), 70 << 20);
+}
+
+TEST_F(OverflowStop, ACircleMayFillNearlyAllOfItsCap) {
+  EXPECT_EQ(grow_a_circle(cap_items * 9 / 10), relay::Status::done);
+}
+
+TEST_F(OverflowStop, ACircleThatOutgrowsItsCapFailsAndDoesNotHang) {
+  ASSERT_EQ(grow_a_circle(cap_items * 10), relay::Status::failed);
+  EXPECT_EQ(updates.failure().value().reason, relay::Reason::overflow);
+  expect_recovery(ranks);
+}
+
+}  // namespace
+}  // namespace cluster
