@@ -52,5 +52,5 @@ larger. Merging at the receiver would have saved the memory, but not that proces
 1. Every pass parses and scans all input: 27.8 of those 29.9 s. For many passes, or BAM, a spill would win.
 2. A loss in a later pass starts again from the first.
 3. The graph, and the map of `--updates`, must still fit.
-4. There are at most 8,192 buckets in a process. If one's table outgrows an eighth of the memory, the run can still stop with the error.
+4. There are at most 8,192 buckets in a process. One that outgrew the memory was [bug 928](bugs/928-large-buckets.md).
 5. A control group was only simulated, through the files that report it.

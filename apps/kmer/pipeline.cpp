@@ -5,6 +5,7 @@
 
 #include <cstdlib>
 #include <stdexcept>
+#include <utility>
 
 #include "count/counting.hpp"
 #include "defaults.hpp"
@@ -173,12 +174,15 @@ class Pipeline {
 
   Segments build_graph() {
     KmerBuckets<Word> solid;
+    std::vector<CountedKmer<Word>> bucket;
     const auto keep = [&](Counts counts) {
       counts = within_limits(counts);
-      solid.emplace_back(counts.begin(), counts.end());
+      bucket.insert(bucket.end(), counts.begin(), counts.end());
     };
+    const auto end_bucket = [&] { solid.push_back(std::exchange(bucket, {})); };
     // If the k-mers that are kept took more than half, their graph would not fit anyway.
-    const Intake intake = count(beside_the_tables(agree_on_room()) / 2, {.take = keep});
+    const Intake intake =
+        count(beside_the_tables(agree_on_room()) / 2, {.take = keep, .end_bucket = end_bucket});
     merge_counts(intake);
     filing_.discard();
 

@@ -1,10 +1,12 @@
 // Keeps items in many buckets that all grow at once. When its memory is full, it gives up its
 // highest bucket. From then on it first has the others squeezed, and gives up more only if that no
-// longer pays. See journal/371-squeezing-buckets.md.
+// longer pays. See journal/371-squeezing-buckets.md. A bucket that would take most of the memory
+// by itself can't be helped by that, and is turned away for good.
 #pragma once
 
 #include <algorithm>
 #include <cstddef>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -36,8 +38,13 @@ class BucketStore {
     most_chunks_ = most_bytes / chunk_bytes;
   }
 
-  /// The buckets that have all that was added to them. The others have nothing.
+  /// The buckets that have all that was added to them, but for any that were turned away. The
+  /// others have nothing.
   BucketRange range() const { return range_; }
+
+  /// None is before some bucket has been given up.
+  const std::set<int>& turned_away() const { return turned_away_; }
+  void never_turn_away() { may_turn_away_ = false; }
 
   /// Empties the buckets that are not in the new range.
   void set_range(BucketRange range) {
@@ -47,7 +54,8 @@ class BucketStore {
     range_ = range;
   }
 
-  /// `squeeze(bucket)` returns the distinct items of any bucket, each with its number of copies.
+  /// `squeeze(bucket)` returns the distinct items of any bucket, each with its number of copies,
+  /// or nothing if they are too many.
   template <typename Squeeze>
   void add(int bucket, const T& item, const Squeeze& squeeze) {
     Tail& tail = tails_[bucket];
@@ -107,18 +115,21 @@ class BucketStore {
     T* end = nullptr;
   };
 
-  /// False if the bucket is out of range, as it may be by now.
+  bool is_open(int bucket) const {
+    return range_.contains(bucket) && !turned_away_.contains(bucket);
+  }
+
+  /// False if the bucket is not open, as it may not be by now.
   template <typename Squeeze>
   [[gnu::noinline]] bool extend(int bucket, const Squeeze& squeeze) {
-    while (range_.contains(bucket) && free_chunks_.empty()) {
-      if (chunk_count_ < most_chunks_ || range_.size() == 1) {
+    while (is_open(bucket) && free_chunks_.empty()) {
+      if (chunk_count_ < most_chunks_) {
         add_slab();
       } else {
-        squeeze_next(squeeze);
-        if (free_chunks_.empty()) empty(--range_.end);
+        make_room(squeeze);
       }
     }
-    if (!range_.contains(bucket)) return false;
+    if (!is_open(bucket)) return false;
     if (tails_[bucket].next == tails_[bucket].end) add_chunk(bucket);
     return true;
   }
@@ -129,15 +140,44 @@ class BucketStore {
     tails_[bucket] = {chunk, chunk + chunk_items};
   }
 
-  /// The buckets take turns, but for those that have not grown by half since their last.
+  template <typename Squeeze>
+  void make_room(const Squeeze& squeeze) {
+    // Until a bucket is given up, roll_back() needs the items as they came.
+    if (range_.size() < std::ssize(tails_)) {
+      squeeze_next(squeeze);
+      if (free_chunks_.empty() && may_turn_away_) curb_largest(squeeze);
+    }
+    if (!free_chunks_.empty()) return;
+    if (range_.size() == 1) return add_slab();
+    empty(--range_.end);
+  }
+
+  /// The buckets take turns.
   template <typename Squeeze>
   void squeeze_next(const Squeeze& squeeze) {
-    // Until a bucket is given up, roll_back() needs the items as they came.
-    if (range_.size() == std::ssize(tails_)) return;
     for (int left = range_.size(); left > 0; --left) {
       if (!range_.contains(++turn_)) turn_ = range_.begin;
-      if (2 * chunks_[turn_].size() <= 3 * squeezed_chunks_[turn_]) continue;
-      return replace(turn_, squeeze(turn_));
+      if (squeeze_if_grown(turn_, squeeze)) return;
+    }
+  }
+
+  /// False if the bucket has not grown by half since the last time.
+  template <typename Squeeze>
+  bool squeeze_if_grown(int bucket, const Squeeze& squeeze) {
+    if (2 * chunks_[bucket].size() <= 3 * squeezed_chunks_[bucket]) return false;
+    if (const auto distinct = squeeze(bucket)) replace(bucket, *distinct);
+    squeezed_chunks_[bucket] = chunks_[bucket].size();
+    return true;
+  }
+
+  template <typename Squeeze>
+  void curb_largest(const Squeeze& squeeze) {
+    const auto has_most = [&](int bucket) { return 2 * chunks_[bucket].size() > chunk_count_; };
+    for (int bucket = range_.begin; bucket < range_.end; ++bucket) {
+      if (has_most(bucket)) squeeze_if_grown(bucket, squeeze);
+      if (!has_most(bucket)) continue;
+      turned_away_.insert(bucket);
+      empty(bucket);
     }
   }
 
@@ -151,7 +191,6 @@ class BucketStore {
         *tail.next++ = scaled;
       });
     }
-    squeezed_chunks_[bucket] = chunks_[bucket].size();
   }
 
   void add_slab() {
@@ -176,6 +215,8 @@ class BucketStore {
   std::vector<std::vector<T*>> chunks_;
   /// What each bucket had after it was last squeezed.
   std::vector<std::size_t> squeezed_chunks_;
+  std::set<int> turned_away_;
+  bool may_turn_away_ = true;
   int turn_ = 0;
   std::vector<Pages> slabs_;
   std::vector<T*> free_chunks_;

@@ -1,5 +1,7 @@
 // Counting in two steps: file super-k-mers in buckets as they arrive, then count bucket by bucket.
 // If the buckets don't all fit the memory, the input is read again for those that were left out.
+// The k-mers of a bucket that does not fit even by itself come last. They are filed one by one, and
+// spread over all processes by their own hashes.
 #include <algorithm>
 #include <memory>
 #include <span>
@@ -9,6 +11,7 @@
 #include "count/counting.hpp"
 #include "count/repeat_filter.hpp"
 #include "count/scanner.hpp"
+#include "team/collectives.hpp"
 #include "team/epoch.hpp"
 
 namespace kmer {
@@ -26,10 +29,83 @@ std::span<const Run> choose_runs(std::span<const Run> runs, const Partition& par
   return room.first(count);
 }
 
+/// Calls send(rank, item) for the super-k-mers of a block that belong in the wanted buckets.
+template <KmerWord Word>
+class ByMinimizer {
+ public:
+  ByMinimizer(const Partition& partition, int k)
+      : partition_(partition),
+        k_(k),
+        scanner_(std::make_unique<Scanner>(k, partition.minimizer_length(k))) {}
+
+  void cut(const TextBlock& block, BucketRange wanted, int round, const auto& send) {
+    const int k = k_;
+    const int most_kmers = std::min(k, SuperKmer<Word>::max_kmers);
+    const bool is_first_pass = wanted.begin == 0;
+    Scanner& scanner = *scanner_;
+    for (const Run& run : choose_runs(scanner.scan(block), partition_, wanted, room_)) {
+      const Home home = partition_.home_of(run.minimizer);
+      if (!wanted.contains(home.bucket) || (round < home.rounds_filed && is_first_pass)) continue;
+      const int end = run.start + run.kmers;
+      // Only in a repeat does one minimizer last for more than one item.
+      for (int start = run.start; start < end; start += most_kmers) {
+        send(home.rank,
+             {scanner.bases_at<Word>(start) & mask_of<Word>(k), scanner.bases_at<Word>(start + k),
+              std::min(end - start, most_kmers), home.bucket});
+      }
+    }
+  }
+
+ private:
+  const Partition& partition_;
+  int k_;
+  std::unique_ptr<Scanner> scanner_;
+  std::vector<Run> room_ = std::vector<Run>(TextBlock::capacity);
+};
+
+std::uint64_t name_of_bucket(relay::Rank rank, int bucket) {
+  return static_cast<std::uint64_t>(rank) << 32 | bucket;
+}
+
+/// The same for each k-mer of the buckets of `first` that were turned away, with its home in
+/// `second`.
+template <KmerWord Word>
+class OneByOne {
+ public:
+  /// `turned_away` has their names, ascending.
+  OneByOne(const Partition& first, std::span<const std::uint64_t> turned_away,
+           const Partition& second, int k)
+      : first_(first),
+        turned_away_(turned_away),
+        second_(second),
+        k_(k),
+        scanner_(std::make_unique<Scanner>(k, first.minimizer_length(k))) {}
+
+  void cut(const TextBlock& block, BucketRange wanted, int /*round*/, const auto& send) {
+    for (const Run& run : scanner_->scan(block)) {
+      const Home old = first_.home_of(run.minimizer);
+      if (!std::ranges::binary_search(turned_away_, name_of_bucket(old.rank, old.bucket))) continue;
+      for (int start = run.start; start < run.start + run.kmers; ++start) {
+        const Word bases = scanner_->bases_at<Word>(start) & mask_of<Word>(k_);
+        const Word either_strand = std::min(bases, reverse_complement(bases, k_));
+        const Home home = second_.home_of(static_cast<Minimizer>(spreading_hash(either_strand)));
+        if (wanted.contains(home.bucket)) send(home.rank, {bases, 0, 1, home.bucket});
+      }
+    }
+  }
+
+ private:
+  const Partition& first_;
+  std::span<const std::uint64_t> turned_away_;
+  const Partition& second_;
+  int k_;
+  std::unique_ptr<Scanner> scanner_;
+};
+
 /// One epoch. The last round is that of the compressed files.
 template <KmerWord Word>
 ReadTotals file_round(Team& team, Reads& reads, Filing<Word>& filing, BucketCounter<Word>& counter,
-                      int round) {
+                      auto& cutter, int round) {
   using Item = SuperKmer<Word>;
   BucketStore<Item>& buckets = filing.buckets();
   const auto squeeze = [&](int bucket) { return counter.count_items(buckets, bucket); };
@@ -38,25 +114,10 @@ ReadTotals file_round(Team& team, Reads& reads, Filing<Word>& filing, BucketCoun
   const auto send = [&](relay::Rank rank, const Item& item) { epoch.send(rank, item); };
   RepeatFilter<Word, decltype(send)> filter{send};
 
-  const int k = reads.k();
-  const int most_kmers = std::min(k, Item::max_kmers);
   const BucketRange wanted = buckets.range();
-  const bool is_first_pass = wanted.begin == 0;
-  const std::unique_ptr<Scanner> scanner =
-      std::make_unique<Scanner>(k, filing.partition().minimizer_length(k));
-  std::vector<Run> room(TextBlock::capacity);
   const auto send_block = [&](const TextBlock& block) {
-    for (const Run& run : choose_runs(scanner->scan(block), filing.partition(), wanted, room)) {
-      const Home home = filing.partition().home_of(run.minimizer);
-      if (!wanted.contains(home.bucket) || (round < home.rounds_filed && is_first_pass)) continue;
-      const int end = run.start + run.kmers;
-      // Only in a repeat does one minimizer last for more than one item.
-      for (int start = run.start; start < end; start += most_kmers) {
-        filter.add(home.rank, {scanner->bases_at<Word>(start) & mask_of<Word>(k),
-                               scanner->bases_at<Word>(start + k),
-                               std::min(end - start, most_kmers), home.bucket});
-      }
-    }
+    cutter.cut(block, wanted, round,
+               [&](relay::Rank rank, const Item& item) { filter.add(rank, item); });
     epoch.poll_while_busy();
   };
   const ReadTotals totals = round < filing.plain_rounds()
@@ -69,6 +130,39 @@ ReadTotals file_round(Team& team, Reads& reads, Filing<Word>& filing, BucketCoun
   return totals;
 }
 
+/// Fills and counts all buckets of a filing that has been opened with `most_bytes`.
+template <KmerWord Word>
+void make_passes(Team& team, Reads& reads, Filing<Word>& filing, std::uint64_t most_bytes,
+                 auto cutter, BucketCounter<Word>& counter, const CountsHandler<Word>& handler,
+                 Intake& intake) {
+  const std::uint64_t table_bytes = most_bytes / 8;
+  counter.allow_bytes(table_bytes);
+  do {
+    team.move_to(Step::reading);
+    reads.restart();
+    for (int round = 0; round <= filing.plain_rounds(); ++round) {
+      const ReadTotals totals = file_round(team, reads, filing, counter, cutter, round);
+      if (intake.passes == 0) intake.add_own(totals);
+    }
+
+    team.move_to(Step::counting);
+    const BucketRange range = filing.buckets().range();
+    const int buckets = filing.partition().buckets_per_rank();
+    if (range.size() == buckets) {
+      // No later pass will need what the buckets have left.
+      counter.allow_bytes(table_bytes + most_bytes -
+                          std::min(filing.buckets().bytes(), most_bytes));
+    }
+    for (int bucket = range.begin; bucket < range.end; ++bucket) {
+      counter.count(filing.buckets(), bucket, handler.take);
+      handler.end_bucket();
+      team.report(bucket + 1, buckets);
+    }
+    handler.end_pass();
+    ++intake.passes;
+  } while (filing.begin_next_pass());
+}
+
 }  // namespace
 
 template <KmerWord Word>
@@ -76,27 +170,27 @@ Intake count_super_kmers(Team& team, Reads& reads, Filing<Word>& filing, std::ui
                          const CountsHandler<Word>& handler) {
   // See journal/370-the-lead-only-writes.md.
   constexpr int least_ranks_to_spare_one = 16;
-  filing.open(team, reads, most_bytes,
-              handler.occupies_lead && team.size() >= least_ranks_to_spare_one);
+  const bool spares_lead = handler.occupies_lead && team.size() >= least_ranks_to_spare_one;
+  filing.open(team, reads, reads.estimate_bases(), most_bytes, spares_lead);
   Intake intake{.resumed_items = filing.buckets().item_count(), .passes = 0};
   BucketCounter<Word> counter{team, reads.k(), reads.strands()};
-  do {
-    team.move_to(Step::reading);
-    reads.restart();
-    for (int round = 0; round <= filing.plain_rounds(); ++round) {
-      const ReadTotals totals = file_round(team, reads, filing, counter, round);
-      if (intake.passes == 0) intake.add_own(totals);
-    }
+  make_passes(team, reads, filing, most_bytes, ByMinimizer<Word>{filing.partition(), reads.k()},
+              counter, handler, intake);
+  if (intake.passes == 1) return intake;
 
-    team.move_to(Step::counting);
-    const BucketRange range = filing.buckets().range();
-    for (int bucket = range.begin; bucket < range.end; ++bucket) {
-      handler.take(counter.count(filing.buckets(), bucket));
-      team.report(bucket + 1, filing.partition().buckets_per_rank());
-    }
-    handler.end_pass();
-    ++intake.passes;
-  } while (filing.begin_next_pass());
+  std::vector<std::uint64_t> turned_away;
+  for (const int bucket : filing.buckets().turned_away()) {
+    turned_away.push_back(name_of_bucket(team.rank(), bucket));
+  }
+  turned_away = broadcast(team, gather_all(team, turned_away));
+  if (turned_away.empty()) return intake;
+  filing.discard();
+  Filing<Word> rest;
+  rest.open(team, reads, add_up(team, intake.totals.bases), most_bytes, spares_lead);
+  rest.buckets().never_turn_away();
+  make_passes(team, reads, rest, most_bytes,
+              OneByOne<Word>{filing.partition(), turned_away, rest.partition(), reads.k()}, counter,
+              handler, intake);
   return intake;
 }
 

@@ -23,6 +23,11 @@ class CountTable {
  public:
   using Entry = CountedKmer<Key>;
 
+  /// Just while both the entries and the slots grow.
+  static constexpr std::size_t most_bytes_per_entry() {
+    return 5 * sizeof(Entry) / 2 + 3 * slots_per_entry * sizeof(std::uint32_t);
+  }
+
   void add(std::span<const Entry> batch) {
     make_room(size_ + batch.size());
     std::uint32_t* const slots = slots_.data();
@@ -47,6 +52,14 @@ class CountTable {
       }
     }
     size_ = next - 1;
+  }
+
+  std::size_t size() const { return size_; }
+
+  void erase_if(const auto& is_doomed) {
+    const auto first = entries_.begin() + 1;
+    size_ = static_cast<std::uint32_t>(std::remove_if(first, first + size_, is_doomed) - first);
+    rehash(slot_count_);
   }
 
   /// Empties the table. What it held is valid until the next add().

@@ -15,6 +15,8 @@ namespace kmer {
 template <KmerWord Word>
 struct CountsHandler {
   std::function<void(std::span<const CountedKmer<Word>> counts)> take;
+  /// After the last batch of each bucket, even an empty one.
+  std::function<void()> end_bucket = [] {};
   /// Collective. It must end any epoch that `take` has begun.
   std::function<void()> end_pass = [] {};
   /// Whether the lead has work to do on what everybody takes.
@@ -22,7 +24,8 @@ struct CountsHandler {
 };
 
 /// Sends super-k-mers to the homes of their minimizers, and keeps up to `most_bytes` of them at a
-/// time. It goes on from what an earlier attempt has left. Each batch is one bucket, in order.
+/// time. It goes on from what an earlier attempt has left. The buckets come in order.
+/// Any beyond those of the partition hold k-mers whose own buckets were too large, in any process.
 template <KmerWord Word>
 Intake count_super_kmers(Team& team, Reads& reads, Filing<Word>& filing, std::uint64_t most_bytes,
                          const CountsHandler<Word>& handler);

@@ -38,8 +38,8 @@ Decision decide(std::span<const Report> by_rank) {
 }  // namespace
 
 template <KmerWord Word>
-void Filing<Word>::open(Team& team, const Reads& reads, std::uint64_t most_bytes,
-                        bool spares_lead) {
+void Filing<Word>::open(Team& team, const Reads& reads, std::uint64_t bases,
+                        std::uint64_t most_bytes, bool spares_lead) {
   if (buckets_.range().size() < partition_.buckets_per_rank()) discard();
   if (generation_ && reads.fingerprint_of_rounds() != fingerprint_) discard();
   const std::vector<Report> reports =
@@ -53,7 +53,7 @@ void Filing<Word>::open(Team& team, const Reads& reads, std::uint64_t most_bytes
     *this = {};
     plain_rounds_ = reads.count_rounds(least_slice_bytes);
   }
-  partition_.add_layer(spares_lead ? lead + 1 : lead, team.size(), reads.estimate_bases());
+  partition_.add_layer(spares_lead ? lead + 1 : lead, team.size(), bases);
   buckets_.grow_to(partition_.buckets_per_rank(), most_bytes);
   buckets_.mark();
   fingerprint_ = reads.fingerprint_of_rounds();

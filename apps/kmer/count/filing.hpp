@@ -28,8 +28,10 @@ class Filing {
 
   /// Collective. Keeps the rounds that are done and shares out the buckets of the lost. If the
   /// survivors have nothing to go on from, it starts afresh. `most_bytes` is for the buckets.
-  /// A lead that is spared gets no new ones.
-  void open(Team& team, const Reads& reads, std::uint64_t most_bytes, bool spares_lead);
+  /// Their number follows `bases`, those of the whole input. A lead that is spared gets no new
+  /// ones.
+  void open(Team& team, const Reads& reads, std::uint64_t bases, std::uint64_t most_bytes,
+            bool spares_lead);
 
   /// Collective, when the epoch of the next round is done. All then have the same range of buckets.
   void end_round(Team& team);

@@ -20,13 +20,16 @@ void Partition::add_layer(relay::Rank first, relay::Rank end, std::uint64_t base
   const int ranks = end - first;
   // The table for one bucket should stay in a core's cache.
   constexpr double bases_per_bucket = 64 * 1024;
+  // Passes divide only whole buckets, and a small file may unpack to many more bases than expected.
+  constexpr double min_buckets = 256;
   // Filing slows down once the ends of all buckets no longer fit there. Later layers get fewer, so
   // that a bucket's number fits 16 bits after any number of regroups that a run allows.
   const double max_buckets = layers_.empty() ? 8192 : 2048;
   const double wanted = homeless_share() * static_cast<double>(bases) / ranks / bases_per_bucket;
   std::vector<int> owners(ranks);
   std::iota(owners.begin(), owners.end(), first);
-  append_layer(static_cast<int>(std::min(wanted + 1, max_buckets)), /*rounds_filed=*/0, owners);
+  append_layer(static_cast<int>(std::clamp(wanted + 1, min_buckets, max_buckets)),
+               /*rounds_filed=*/0, owners);
 }
 
 void Partition::note_rounds_filed(int rounds) {

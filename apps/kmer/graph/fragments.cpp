@@ -15,6 +15,29 @@
 namespace kmer {
 namespace {
 
+/// Leaves only the partition's buckets. All processes have as many beyond those.
+template <KmerWord Word>
+void send_home(Team& team, KmerBuckets<Word>& buckets, const Partition& partition, int k) {
+  if (std::ssize(buckets) == partition.buckets_per_rank()) return;
+  struct Parcel {
+    CountedKmer<Word> entry;
+    std::uint16_t bucket = 0;
+  };
+  auto epoch = begin_epoch<Parcel>(team, [&](const Parcel& parcel, relay::Rank) {
+    buckets[parcel.bucket].push_back(parcel.entry);
+  });
+  std::vector<EndMinimizers> ends;
+  for (; std::ssize(buckets) > partition.buckets_per_rank(); buckets.pop_back()) {
+    find_end_minimizers<Word>(buckets.back(), k, partition.minimizer_length(k), ends);
+    for (auto next = ends.begin(); const CountedKmer<Word>& entry : buckets.back()) {
+      const auto [first, last] = *next++;
+      const Home home = partition.home_of(std::min(first, last));
+      epoch.send(home.rank, {entry, home.bucket});
+    }
+  }
+  epoch.finish();
+}
+
 /// By bucket: the junctions at which k-mers of other buckets may dock.
 template <KmerWord Word>
 using Borders = std::vector<std::vector<Word>>;
@@ -136,6 +159,7 @@ class Gluer {
 
 template <KmerWord Word>
 Segments glue_fragments(Team& team, KmerBuckets<Word> buckets, const Partition& partition, int k) {
+  send_home(team, buckets, partition, k);
   const Borders<Word> borders = find_borders(team, buckets, partition, k);
   Segments fragments{k};
   Gluer<Word> gluer{k};

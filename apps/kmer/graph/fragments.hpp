@@ -10,7 +10,8 @@
 
 namespace kmer {
 
-/// This process's k-mers, by the bucket of their minimizer.
+/// This process's k-mers, by the bucket of their minimizer. Buckets beyond those of the
+/// partition may hold any k-mers.
 template <KmerWord Word>
 using KmerBuckets = std::vector<std::vector<CountedKmer<Word>>>;
 
