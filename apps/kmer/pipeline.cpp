@@ -69,6 +69,7 @@ class Pipeline {
       write_unitigs(unitigs);
     }
     add_memory();
+    reads_.verify_unchanged();
     team_.move_to(Step::publishing);
     const std::vector<std::string> names = outputs_.publish(spectrum_);
     team_.move_to(std::nullopt);

@@ -9,3 +9,8 @@ FASTQ, or anywhere in a gzip member, is an error.
 reads, and that one must be counted. A missing last line end is no evidence, since many programs and editors write sound files so,
 and a cut can fall just after one. An index beside the file is none either, as it may be of an earlier version.
 `known_bugs.258-cut_plain_fasta` shows it.
+
+**Looked at again,** when SAM came to need its last newline ([bug 922](922-sam-cut-in-tags.md)). SAM's definition demands that, and FASTA has none. These two runs read the same bytes:
+
+    printf '>a\nACGTAC' | relay-kmer count -k 5 -                    # whole
+    printf '>a\nACGTACGT\n' | head -c 9 | relay-kmer count -k 5 -    # cut

@@ -14,3 +14,6 @@ if any record has over 600 bases, no k-mer is dropped unless `--min-count` was g
 Five of the 30 still pass, in which every contig was cut to 500 bases. Such a file could be reads, and `docs/limits.md` says so.
 
 The tests are `Assemblies` in `tests/kmer/meaning_test.py`.
+
+**Looked at again.** `known_bugs.722-genes_pass_for_reads` has three records of 500 bases, one with a changed base. As three genes, the right graph has four unitigs.
+As three merged reads of one amplicon, with one error, it has one. The files are the same, so only a command without a default can be right for both.

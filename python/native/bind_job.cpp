@@ -10,6 +10,7 @@ namespace {
 namespace py = pybind11;
 
 JobHandle join(const JobOptions& options) {
+  Session::clear_up();
   const Job job = [&] {
     const WithoutGil released;
     return run_interruptibly([options] { return Job::join(options); });
@@ -113,14 +114,14 @@ void bind_job(py::module_& module) {
       .def("recover", recover)
       .def("note_done", note_done)
       .def("set_max_regroups",
-           [](const JobHandle& self, std::optional<int> limit) {
-             return self.session->set_max_regroups(limit);
+           [](JobHandle& self, std::optional<int> limit) {
+             return self.session->set_max_regroups(self.job, limit);
            })
       .def("restore_max_regroups",
-           [](const JobHandle& self, std::optional<int> limit) {
-             self.session->restore_max_regroups(limit);
+           [](JobHandle& self, std::optional<int> limit) {
+             self.session->restore_max_regroups(self.job, limit);
            })
-      .def("leave", [](const JobHandle& self) { self.session->leave(); });
+      .def("leave", [](const JobHandle& self) { self.session->leave(self.job); });
 }
 
 }  // namespace relay::python

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "bindings.hpp"
+#include "relay/collectives/collectives.hpp"
 #include "relay/updates/updates.hpp"
 #include "session.hpp"
 
@@ -19,13 +21,23 @@ struct Phases {
     if (updates.failure()) throw JobFailed{*updates.failure()};
   }
 
-  void progress() {
-    updates.progress();
+  void progress(bool is_blocked = false) {
+    is_blocked ? updates.progress_while_blocked() : updates.progress();
     throw_if_failed();
   }
 
+  /// Collective, between phases. Destroys the older gathers whose users have gone in all processes.
+  void add_gather(std::shared_ptr<void> gather, std::weak_ptr<void> user);
+
+  struct UsedGather {
+    std::shared_ptr<void> gather;
+    std::weak_ptr<void> user;
+  };
+
   Updates updates;
   std::vector<std::shared_ptr<void>> containers;
+  std::vector<UsedGather> gathers;
+  std::optional<Collectives> collectives;
 };
 
 struct UpdatesHandle {

@@ -92,12 +92,12 @@ void Session::leave_all() {
   const std::vector<Session*> sessions = all_sessions();
   const WithoutGil released;
   for (Session* const session : sessions) {
-    if (session->process_id_ != ::getpid()) continue;
+    if (session->process_id_ != ::getpid() || session->has_left_) continue;
     run_interruptibly([session] {
       const Waiting waiting{session->waiting_threads_};
       const Turn place{session->queue_, patience_at_exit};
       const Turn turn{session->turn_, patience_at_exit};
-      if (turn) session->job_.leave_at_exit();
+      if (turn && session->job_) session->job_->leave_at_exit();
     });
   }
 }
@@ -130,20 +130,30 @@ void Session::reject_if_making_slices() const {
       "run_resumable: of the job, make(slice, add) may use only the add that it gets");
 }
 
-void Session::leave() {
+void Session::leave(Job job) {
   reject_if_making_slices();
   const WithoutGil released;
-  run_interruptibly([this] {
+  run_interruptibly([this, job = std::move(job)]() mutable {
     const Turn turn = wait_for_turn([] {});
-    job_.leave();
+    Job{std::move(job)}.leave();
+    job_.reset();
+    has_left_ = true;
+    run_deferred();
   });
 }
 
-void Session::restore_max_regroups(std::optional<int> limit) {
+void Session::clear_up() {
+  const std::vector<Session*> sessions = all_sessions();
+  for (Session* const session : sessions) {
+    if (session->has_left_ && session->process_id_ == ::getpid()) session->call([] {});
+  }
+}
+
+void Session::restore_max_regroups(Job& job, std::optional<int> limit) {
   if (::getpid() != process_id_) return;
   // In any case, so that it comes after an earlier one that is still put off.
-  defer([this, limit] { job_.set_max_regroups(limit); });
-  if (const Turn turn{turn_, std::try_to_lock}) job_.set_max_regroups(limit);
+  defer([job, limit]() mutable { job.set_max_regroups(limit); });
+  if (const Turn turn{turn_, std::try_to_lock}) job.set_max_regroups(limit);
 }
 
 void Session::defer(std::function<void()> chore) {

@@ -100,14 +100,18 @@ class Session {
   /// While this thread makes the slices of a phase that has the turn, its calls are refused.
   void set_making_slices(bool is_making);
 
-  void leave();
+  /// From then on, only what Python holds of the job keeps it alive.
+  void leave(Job job);
+  /// Destroys what has been dropped of the jobs that this process has left.
+  static void clear_up();
+
   /// While Python runs the phase of its own run_with_recovery(). Returns what it was before.
-  std::optional<int> set_max_regroups(std::optional<int> limit) {
-    return call([&] { return job_.set_max_regroups(limit); });
+  std::optional<int> set_max_regroups(Job& job, std::optional<int> limit) {
+    return call([&] { return job.set_max_regroups(limit); });
   }
   /// Undoes that. It is no call, since an exception may be on its way out of the script: it waits
   /// for nothing, and runs nothing that has been put off.
-  void restore_max_regroups(std::optional<int> limit);
+  void restore_max_regroups(Job& job, std::optional<int> limit);
 
  private:
   using Turn = std::unique_lock<std::timed_mutex>;
@@ -118,7 +122,8 @@ class Session {
   void reject_if_making_slices() const;
   void run_deferred();
 
-  Job job_;
+  std::optional<Job> job_;
+  std::atomic<bool> has_left_ = false;
   int process_id_;
   /// Held while waiting for the turn, so that a thread that has just had one can't jump the queue.
   std::timed_mutex queue_;

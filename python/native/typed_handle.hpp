@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "buffers.hpp"
@@ -12,6 +13,7 @@
 #include "relay/updates/gather.hpp"
 #include "relay/updates/hash_map.hpp"
 #include "session.hpp"
+#include "ways_in.hpp"
 
 namespace relay::python {
 
@@ -31,16 +33,20 @@ template <typename... Types>
 template <typename... Types>
 void offer_all(const UpdatesHandle& updates, auto try_one, std::size_t count,
                Column<Types>... columns) {
+  bool stood_still = false;
   for (std::size_t next = 0; next < count; check_signals()) {
-    next = updates.session->call([&, row = next]() mutable {
+    // The look is dear, and only a wait of many stints can be taken for a deadlock.
+    const bool is_blocked = stood_still && !may_be_entered_otherwise();
+    const std::size_t end = updates.session->call([&, row = next]() mutable {
       const Stint stint{*updates.session};
       do {
         row += offer_until_refused(try_one, count - row, columns.from(row)...);
         // After the last row too, so that the others have room while this process is in Python.
-        updates.phases->progress();
+        updates.phases->progress(is_blocked && row == next);
       } while (row < count && !stint.is_over());
       return row;
     });
+    stood_still = std::exchange(next, end) == end;
   }
 }
 
@@ -87,9 +93,12 @@ class TypedGather final : public GatherHandle {
 
   TypedGather(const UpdatesHandle& updates, const auto& source, const UpdateOptions& options)
       : updates_(updates),
-        gather_(make_member<Gather<Part>>(updates, [source = &source, options](Updates& phases) {
-          return std::make_shared<Gather<Part>>(phases, *source, options);
-        })) {
+        gather_(*updates.session->wait_for(
+            [phases = updates.phases, source = &source, options, user = std::weak_ptr{use_}] {
+              const auto gather = std::make_shared<Gather<Part>>(phases->updates, *source, options);
+              phases->add_gather(gather, user);
+              return gather.get();
+            })) {
     if constexpr (detail::CanErase<Part>) source.local().initial().start(if_absent_);
   }
 
@@ -122,6 +131,7 @@ class TypedGather final : public GatherHandle {
 
  private:
   UpdatesHandle updates_;
+  std::shared_ptr<void> use_ = std::make_shared<char>();
   Gather<Part>& gather_;
   Value if_absent_{};
 };

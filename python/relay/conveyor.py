@@ -55,6 +55,14 @@ class _Batch(NamedTuple):
     item_bytes: np.ndarray
 
 
+def _layout_of(dtype: np.dtype) -> tuple[object, ...]:
+    """The same for equal dtypes, however they were spelled."""
+    base = dtype.base
+    fields = sorted((field[1], name, _layout_of(field[0]))
+                    for name, field in (base.fields or {}).items() if name in (base.names or ()))
+    return base.str, dtype.shape, fields
+
+
 def _room_for(count, dtype):
     return Arrivals(np.empty(count, dtype), np.empty(count, np.int32))
 
@@ -143,7 +151,8 @@ class Conveyor:
     """Every process makes its conveyors in the same order, with the same dtype and options.
 
     The options are memory_bytes, hops, max_nap (in seconds), packing, fabric and label, as in C++.
-    A label may be a string.
+    A label may be a string. The processes compare their dtypes too, unless it is a number: that is
+    the whole label, as a process in C or C++ has it.
     """
 
     def __init__(self, job, dtype, **options):
@@ -154,6 +163,8 @@ class Conveyor:
                             "Use one of a fixed size, without Python objects")
         self._batch_items = max(1, _BATCH_BYTES // self.dtype.itemsize)
         self._stood_still = False
+        if isinstance(label := options.get("label", ""), str):
+            options["label"] = ascii((str(label), _layout_of(self.dtype)))
         self._native = _native.Conveyor(job._native, self.dtype.itemsize,
                                         _arguments.conveyor_options(**options))
 

@@ -86,7 +86,10 @@ class Job:
         return self._native.rank_of_previous(previous)
 
     def abort(self, message):
-        """Fails the job in every process, with this message. Returns at once."""
+        """Fails the job in every process, with this message.
+
+        It waits for no other process, but does take its turn after a call of another thread.
+        """
         self._native.abort(message)
 
     # Both are off by default, here and below: see RegroupOptions in include/relay/base/options.hpp,

@@ -82,6 +82,11 @@ void Updates::progress() {
   take_turn(Turn::single);
 }
 
+void Updates::progress_while_blocked() {
+  for (Chute* const chute : chutes_) chute->notes().caller = detail::CallerKind::awaits_items;
+  progress();
+}
+
 std::size_t Updates::memory_bound_bytes() const {
   std::size_t bytes = family_.spares ? family_.spares->memory_bound_bytes() : 0;
   for (const Chute* const chute : chutes_) bytes += chute->memory_bound_bytes();

@@ -213,6 +213,7 @@ ssize_t pread(int file, void* room, std::size_t bytes, off_t offset) {
 ssize_t pwrite(int file, const void* bytes, std::size_t count, off_t offset) {
   const std::string_view text{static_cast<const char*>(bytes), count};
   if (wants("full-at-manifest") && text.starts_with('{')) return fail_with(ENOSPC);
+  if (has_read && wants("stop-at-write") && leave_note("stopped")) std::raise(SIGSTOP);
   return ::syscall(SYS_pwrite64, file, bytes, count, offset);
 }
 

@@ -336,6 +336,15 @@ class ChangingInput(FaultTest):
         self.assert_one_error(self.count_while(overwrite), "reads.fa on .* changed during the run")
         self.assertNotIn("dump", self.files())
 
+    def test_a_write_to_bytes_that_have_been_read_is_an_error_too(self):
+        with self.started([*launcher(3), *self.faulty("stop-at-write"), "count", "reads.fa",
+                           "--sorted", "--dump", "dump"]) as job:
+            writer = self.stopped_process()
+            self.succeed(["sh", "-c", "tr A C <reads.fa >newer.fa && cat newer.fa 1<>reads.fa"])
+            os.kill(writer, signal.SIGCONT)
+            self.assert_one_error(finish(job), "reads.fa on .* changed during the run")
+        self.assertNotIn("dump", self.files())
+
     def test_a_file_that_is_replaced_is_not_mixed_in(self):
         self.assert_one_error(self.count_while(lambda reads, newer: newer.replace(reads)),
                               "reads.fa on .* changed during the run")
@@ -583,6 +592,15 @@ class PauseLimit(FaultTest):
 
     def test_syncing(self):
         self.assert_none_is_named("slow-sync", "count", "reads.fa", "--dump", "dump")
+
+    def test_printing_for_longer_than_a_disk_may_be_silent(self):
+        self.write("in.fa", fasta([random_bases(self.rng, 300_030)]))
+        sip = ("for _ in $(seq 66); do dd bs=128k count=1 iflag=fullblock status=none; "
+               "sleep 0.5; done; cat")
+        result = self.succeed(["bash", "-o", "pipefail", "-c", f'"$@" | ({sip}) | wc -l', "-",
+                               *launcher(3), "--pause-limit", 5, KMER, "count", "in.fa", "--dump",
+                               "-"])
+        self.assertEqual(int(result.stdout), 300_000)
 
     def test_syncing_a_checkpoint(self):
         self.assert_none_is_named("slow-sync", "unitigs", "reads.fa", "-o", "out.fa", "--checkpoint",

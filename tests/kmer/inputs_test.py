@@ -62,6 +62,23 @@ class Packed(InputTest):
             packed = pack(self.text[:5001]) + pack(self.text[5001:])
             self.check(self.write("in", packed), self.write("empty", pack(b"")))
 
+    def packed_by(self, command, text):
+        self.succeed(["sh", "-c", f"cat {self.write('text', text)} | {command} >packed"])
+        return (self.directory / "packed").read_bytes()
+
+    def test_empty_and_skippable_frames_and_long_windows(self):
+        skippable = b"\x53\x2a\x4d\x18\3\0\0\0abc"
+        for command in ("lz4", "lz4 -B4 -BD", "lz4 -l", "zstd", "zstd --long=31"):
+            empty, first, last = (self.packed_by(command, text)
+                                  for text in (b"", self.text[:5001], self.text[5001:]))
+            for frames in ([first, empty, last, empty], [skippable, first, skippable, last]):
+                with self.subTest(command=command, is_skippable=frames[0] == skippable):
+                    self.check(self.write("in", b"".join(frames)), self.write("empty", empty))
+            for bad in (first + last[:-1], first + last[:5], first + last + skippable[:-1],
+                        first + last + b">r\nACGT\n"):
+                with self.subTest(command=command, size=len(bad)):
+                    self.refuses(r"in, record \d+: .*damaged", self.write("in", bad))
+
     def test_through_a_loss(self):
         self.assertIn("after 1 regroup",
                       self.check(self.write("in", self.zstd(self.text)), "--kill", "0@reading"))
@@ -242,7 +259,7 @@ class Pipes(InputTest):
         self.write("b.fa", fasta(self.reads[1::2]))
 
     def test_standard_input_is_shared_out(self):
-        for name in ("-", "/dev/stdin"):
+        for name in ("-", "/dev/stdin", "/dev/fd/0", "/proc/self/fd/0"):
             self.assertIn("read by 3 processes", self.check(name, script=self.PIPED))
         self.check("-", "b.fa", script='gzip <a.fq | "$@"')
         self.check(script='"$@" <(cat a.fq) <(xz <b.fa)')

@@ -82,6 +82,18 @@ class RepeatedInput(MeaningTest):
                                  "reads.fa", other, "--histo", "h", shape=shape)
         self.kmer("count", "plain", "fast.gz", "--allow-repeats")
 
+    def test_nor_does_another_way_to_write_the_same_reads(self):
+        def written(form):
+            return "".join(form(f"r{number}", read) for number, read in enumerate(self.reads))
+
+        self.write("plain", written(lambda name, read: f">{name}\n{read}\n"))
+        for form in (lambda name, read: f">{name} note\r\n{read[:9]}\r\n{read[9:].lower()}\r\n",
+                     lambda name, read: f"@{name}\n{read}\n+\n{'I' * len(read)}\n",
+                     lambda name, read: f"{name}\t4\t*\t0\t0\t*\t*\t0\t0\t{read}\t*\n"):
+            self.refuses("plain is given twice", "count", "plain",
+                         self.write("other", written(form)))
+        self.kmer("count", "plain", self.write("other", self.read("plain").replace(">r99", ">s99")))
+
     def test_a_gzipped_file_that_only_begins_alike_is_counted_unless_it_is_cut(self):
         changed = [*self.reads[:-1], reference.flip(self.reads[-1])]
         packed = gzip.compress(fasta(changed).encode())

@@ -27,8 +27,8 @@ class LargeBuckets(KmerTest):
         self.succeed(["jellyfish", "dump", "-c", "-L", 2, "-o", "expected", "mer_counts.jf"])
 
     def check(self, k, *arguments, processes=2):
-        summary = self.kmer("count", "-k", k, "--histo", "histo", "--min-count", 2, "--dump", "dump",
-                            "--max-memory", "56M", *arguments, shape=(processes, 1)).stderr
+        summary = self.kmer("count", "-k", k, "--histo", "histo", "--min-count", 2, "--dump",
+                            "dump", "--max-memory", "56M", *arguments, shape=(processes, 1)).stderr
         self.assertEqual(self.read("histo"), self.read("all.histo"))
         self.assert_same_lines(self.read("dump"), self.read("expected"))
         return summary

@@ -268,6 +268,22 @@ class Misuse(unittest.TestCase):
 
         self.assertEqual(run(program, processes=1, nodes=1).results, {0: True})
 
+    def test_items_of_one_size_and_another_meaning_are_misuse(self):
+        def program(*dtypes):
+            job = relay.Job.join()
+            conveyor = relay.Conveyor(job, dtypes[job.rank])
+            try:
+                return len(conveyor.exchange(1 - job.rank, np.ones(1, conveyor.dtype)).items)
+            except relay.JobFailed as failure:
+                return failure.reason
+
+        edge = [("source", "u4"), ("target", "u4")]
+        for dtypes in [("i8", "f8"), ("<u8", ">u8"), ("M8[s]", "M8[ms]"), ("(2,3)u1", "(3,2)u1"),
+                       (edge, edge[::-1]), ([("edge", edge)], [("edge", edge[::-1])])]:
+            self.assertEqual(run(program, *dtypes, processes=2).results, {0: "misuse", 1: "misuse"})
+        aligned = {"names": ["source", "target"], "formats": ["I", "<u4"], "aligned": True}
+        self.assertEqual(run_cleanly(program, edge, aligned, processes=2), [1, 1])
+
     def test_a_second_block_is_refused_and_not_taken_for_an_empty_epoch(self):
         def program():
             stream = relay.Conveyor(relay.Job.join(), np.int64).stream([(0, [1])])

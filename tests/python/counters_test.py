@@ -339,6 +339,18 @@ class SetAside(unittest.TestCase):
 class Mismatches(unittest.TestCase):
     """The alarm ends a process that hangs."""
 
+    def test_scripts_that_wait_for_each_other_in_add_are_misuse(self):
+        def program():
+            signal.alarm(100)
+            job = relay.Job.join()
+            arrays = [relay.Array(relay.Updates(job), 1 << 22) for _ in range(2)]
+            with raises(relay.JobFailed, "wait") as caught:
+                while True:
+                    arrays[job.rank].add(np.arange(1 << 22))
+            return caught.exception.reason
+
+        self.assertEqual(run(program, processes=2).results, {0: "misuse", 1: "misuse"})
+
     def test_a_first_container_in_only_one_process_is_misuse(self):
         """See journal/bugs/56-extra-container.md."""
         def program():

@@ -145,6 +145,27 @@ class Graphs(unittest.TestCase):
 
         self.assertEqual(run_alone(program), [-1.5])
 
+    def test_a_gather_is_freed_once_every_process_has_dropped_it(self):
+        def program():
+            job = relay.Job.join()
+            updates = relay.Updates(job)
+            table = relay.Array(updates, 30)
+            table.local[:] = table.local_indices
+            kept = relay.Gather(updates, table)
+            if job.rank > 0:
+                del kept
+            descriptors = []
+            for number in range(30):
+                lookups = [relay.Gather(updates, table)] + ([kept] if job.rank == 0 else [])
+                for lookup in lookups:
+                    lookup.ask([number])
+                updates.finish()
+                assert all(lookup.take_answers().values.tolist() == [number] for lookup in lookups)
+                descriptors.append(len(os.listdir("/proc/self/fd")))
+            return descriptors[-1] - max(descriptors[:15])
+
+        self.assertLess(max(run_cleanly(program)), 15)
+
     def test_containers_of_floats_round_an_integer_only_in_a_sum(self):
         def program():
             updates = relay.Updates(relay.Job.join())

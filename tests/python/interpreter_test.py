@@ -127,6 +127,28 @@ class Signals(unittest.TestCase):
         self.assertIn("KeyboardInterrupt", outcome.stderr)
 
 
+class Leaving(unittest.TestCase):
+    def test_jobs_that_have_been_left_keep_no_descriptors(self):
+        def program():
+            def take_part():
+                job = relay.Job.join()
+                conveyor = relay.Conveyor(job, np.int64)
+                job.run_with_recovery(lambda _: conveyor.exchange(0, [1]))
+                job.leave()
+
+            # Without a launcher, each is a job of one.
+            for name in [name for name in os.environ if name.startswith("RELAY_")]:
+                del os.environ[name]
+            os.environ["RELAY_LAUNCHER"] = "none"
+            take_part()
+            before = len(os.listdir("/proc/self/fd"))
+            for _ in range(30):
+                take_part()
+            return len(os.listdir("/proc/self/fd")) - before
+
+        self.assertLess(run(program, processes=1, nodes=1).results[0], 30)
+
+
 class Forks(unittest.TestCase):
     def test_a_forked_child_is_refused_and_its_exit_disturbs_nobody(self):
         def program():

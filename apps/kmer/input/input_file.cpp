@@ -10,6 +10,7 @@
 #include "dna/hash.hpp"
 #include "input/alignments.hpp"
 #include "input/inflater.hpp"
+#include "input/read_digest.hpp"
 #include "input/unpacker.hpp"
 
 namespace kmer {
@@ -24,7 +25,7 @@ std::string sample_at(const File& file, std::uint64_t offset) {
 }
 
 /// Nothing if that is damaged. Whoever reads the records will name the bad one.
-std::string start_of_text(const InputFile& input, const File& file) {
+[[maybe_unused]] std::string start_of_text(const InputFile& input, const File& file) {
   std::string text(sample_bytes, '\0');
   try {
     text.resize(open_source(input, file, {})->fill(text));
@@ -32,6 +33,14 @@ std::string start_of_text(const InputFile& input, const File& file) {
     text.clear();
   }
   return text;
+}
+
+std::uint64_t digest_first_reads(const InputFile& input, const File& file) {
+  try {
+    return digest_reads(input, file, /*team=*/nullptr, sample_bytes);
+  } catch (const Malformed&) {
+    return input.fingerprint;
+  }
 }
 
 Packing packing_of_text(const File& file) {
@@ -68,13 +77,13 @@ std::unique_ptr<ByteSource> open_text(Packing packing, const File& file, const E
 
 [[noreturn]] void throw_unknown_format(std::string_view line) {
   const auto is_binary = [](unsigned char byte) { return byte < '\t' || byte > '~'; };
-  throw Malformed(
-      fmt::format("it {}. Give FASTA or FASTQ, plain or gzipped. zstd, xz, bzip2 and lz4 {}. SAM, "
-                  "BAM and CRAM {}",
-                  std::ranges::any_of(line, is_binary) ? "is binary data, or text that is not ASCII"
-                                                       : "starts with neither '>' nor '@'",
-                  has_libarchive ? "will do too" : "need a build with libarchive",
-                  has_htslib ? "are also read" : "need a build with htslib"));
+  throw Malformed(fmt::format(
+      "it {}. Give FASTA or FASTQ, plain or gzipped. zstd, xz, bzip2 and lz4 {}. SAM, "
+      "BAM and CRAM {}",
+      std::ranges::any_of(line, is_binary) ? "is binary data, or text that is not ASCII"
+                                           : "starts with neither '>' nor '@'",
+      has_libarchive ? "will do too" : "need a build with libarchive, libzstd and liblz4",
+      has_htslib ? "are also read" : "need a build with htslib"));
 }
 
 /// Nothing if there are no records.
@@ -108,11 +117,11 @@ void InputFile::examine(File file, bool holds_it_open) {
     find_packing(*this, file);
     // For the first record of CRAM, every process would load a chromosome.
     const bool is_cram = packing == Packing::cram;
-    digest_of_start = is_cram ? fingerprint : hash_text(start_of_text(*this, file));
     const std::optional<Format> found =
         is_cram ? Format::fasta : format_of(LineReader{*open_source(*this, file, {})});
     has_records = found.has_value();
     format = found.value_or(Format::fasta);
+    digest_of_start = is_cram ? fingerprint : digest_first_reads(*this, file);
   } catch (const Malformed& malformed) {
     throw std::runtime_error(fmt::format("{}, record 1: {}", path, malformed.what()));
   }
@@ -126,7 +135,7 @@ InputFile find_input(const std::string& path, const std::string& reference, bool
   input.reference = reference;
   std::error_code told_by_opening;
   const fs::file_type type = fs::status(path, told_by_opening).type();
-  if (path == "-" || path == "/dev/stdin") {
+  if (path == "-" || path == "/dev/stdin" || path == "/dev/fd/0" || path == "/proc/self/fd/0") {
     input.path = "standard input";
     input.origin = Origin::standard_input;
   } else if (type == fs::file_type::fifo) {

@@ -21,7 +21,7 @@ struct InputTraits {
   bool has_records = false;
   /// Of the size and the first and last few kilobytes: a quick way to notice most bad copies.
   std::uint64_t fingerprint = 0;
-  /// Of the first few kilobytes of its text, packed or not.
+  /// Of the first few kilobytes of its reads, in whatever form. See digest_reads().
   std::uint64_t digest_of_start = 0;
 
   bool is_plain() const { return packing == Packing::plain; }

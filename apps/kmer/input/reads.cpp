@@ -27,6 +27,22 @@ std::uint64_t hash_of_pools(const Holders& holders) {
   return hash;
 }
 
+void read_part_if_touched(Team& team, const InputFile& input, std::uint64_t part,
+                          std::uint64_t parts) {
+  const PinnedContent& content = *input.content;
+  const std::uint64_t end = content.digests.size() * (part + 1) / parts;
+  std::uint64_t block = content.digests.size() * part / parts;
+  const bool is_gone = !input.held && !FileVersion::at(input.path);
+  if (block == end || is_gone) return;
+  const File file = input.open();
+  if (file.version().has_times_of(content.version)) return;
+  // A read of one byte checks its whole block.
+  for (char byte = 0; block < end; ++block) {
+    file.read_at(block * content.block_bytes, {&byte, 1});
+    team.attend();
+  }
+}
+
 }  // namespace
 
 Reads::Reads(Team& team, const Settings& settings, KnownInputs& known)
@@ -116,6 +132,16 @@ void Reads::verify_compressed() const {
   for (const auto& [pool, compressed, checksums] : pools_) {
     if (const std::optional<int> place = find_bad_checksum(team_, pool, checksums)) {
       report_first_fault(team_, GzipPlan{pool.inputs, pool.size()}.range_of(*place)->input);
+    }
+  }
+  barrier(team_);
+}
+
+void Reads::verify_unchanged() const {
+  for (const auto& [pool, compressed, checksums] : pools_) {
+    for (const InputFile& input : pool.inputs) {
+      read_part_if_touched(team_, input, (pool.own_place + input.number) % pool.size(),
+                           pool.size());
     }
   }
   barrier(team_);

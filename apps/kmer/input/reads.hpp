@@ -95,6 +95,10 @@ class Reads {
     scanned_.clear();
   }
 
+  /// Collective. A read notices a change only to the bytes that it reads. So this reads any file
+  /// again whose times have moved, and throws if it differs.
+  void verify_unchanged() const;
+
   /// Collective, after a whole pass. Only the lead gets the number.
   std::uint64_t longest_record() const;
 

@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-#include "dna/hash.hpp"
+#include "input/read_digest.hpp"
 #include "input/share_reader.hpp"
 #include "team/collectives.hpp"
 
@@ -41,28 +41,13 @@ std::vector<std::size_t> find_suspects(std::span<const InputFile> inputs) {
   for (std::size_t index = 0; index < inputs.size(); ++index) {
     if (inputs[index].has_records) groups[inputs[index].digest_of_start].push_back(index);
   }
-  const auto is_packed = [&](std::size_t index) { return !inputs[index].is_plain(); };
   std::vector<std::size_t> suspects;
   for (const auto& [digest, group] : groups) {
-    if (group.size() > 1 && std::ranges::any_of(group, is_packed)) {
+    if (group.size() > 1) {
       suspects.insert(suspects.end(), group.begin(), group.end());
     }
   }
   return suspects;
-}
-
-/// Throws Malformed.
-std::uint64_t digest_text(Team& team, const InputFile& input) {
-  constexpr std::size_t block_bytes = std::size_t{1} << 20;
-  const File file = input.open();
-  const std::unique_ptr<ByteSource> source = open_source(input, file, {}, {}, &team);
-  std::vector<char> room(block_bytes);
-  std::uint64_t digest = 0;
-  while (const std::size_t bytes = source->fill(room)) {
-    digest = hash_of(digest + digest_of_block({room.data(), bytes}));
-    team.attend();
-  }
-  return digest;
 }
 
 }  // namespace
@@ -84,7 +69,7 @@ void refuse_same_text(Team& team, std::span<const InputFile> inputs, const Holde
     if (readers[place % readers.size()] != team.rank()) continue;
     const InputFile& input = inputs[suspects[place]];
     try {
-      own.push_back({suspects[place], digest_text(team, input)});
+      own.push_back({suspects[place], digest_reads(input, input.open(), &team)});
     } catch (const Malformed&) {
       report_first_fault(team, input);
     }
@@ -97,7 +82,7 @@ void refuse_same_text(Team& team, std::span<const InputFile> inputs, const Holde
   for (const TextDigest& digest : own) epoch.send(lead, digest);
   epoch.finish();
   for (auto& [digest, group] : groups) std::ranges::sort(group);
-  refuse_pairs(inputs, groups, "text");
+  refuse_pairs(inputs, groups, "text, or the same reads in another form");
   barrier(team);
 }
 

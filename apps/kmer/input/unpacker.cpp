@@ -8,6 +8,8 @@
 #include <new>
 #include <vector>
 
+#include "input/frames.hpp"
+
 namespace kmer {
 namespace {
 
@@ -15,10 +17,8 @@ class Unpacker : public ByteSource {
  public:
   explicit Unpacker(const File& file) : packed_(file, 0) {
     if (!archive_) throw std::bad_alloc{};
-    archive_read_support_filter_zstd(archive_.get());
     archive_read_support_filter_xz(archive_.get());
     archive_read_support_filter_bzip2(archive_.get());
-    archive_read_support_filter_lz4(archive_.get());
     archive_read_support_format_raw(archive_.get());
     archive_read_support_format_empty(archive_.get());
     check(archive_read_open(archive_.get(), this, nullptr, refill, nullptr));
@@ -71,6 +71,7 @@ class Unpacker : public ByteSource {
 }  // namespace
 
 std::unique_ptr<ByteSource> open_unpacker(const File& file) {
+  if (auto frames = open_frames(file)) return frames;
   auto unpacker = std::make_unique<Unpacker>(file);
   return unpacker->is_packed() ? std::move(unpacker) : nullptr;
 }

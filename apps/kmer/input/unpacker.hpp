@@ -1,4 +1,4 @@
-// Files that are compressed with zstd, xz, bzip2 or lz4, through libarchive.
+// Files that are compressed with xz or bzip2, through libarchive, or with zstd or lz4.
 #pragma once
 
 #include <memory>

@@ -36,9 +36,9 @@ void Spool::write_at(std::uint64_t offset, std::string_view bytes) {
   size_ = std::max(size_, offset + bytes.size());
 }
 
-void Spool::copy_to_standard_output() const {
+void Spool::copy_to_standard_output(std::atomic<std::uint64_t>& offset) const {
   std::string room(1 << 16, '\0');
-  for (std::uint64_t offset = 0; offset < size_; offset += room.size()) {
+  for (; offset < size_; offset += room.size()) {
     print_all({room.data(), file_.read_at(offset, room)});
   }
 }
@@ -64,12 +64,14 @@ void StandardOutput::print() {
   // No byte is printed before every process knows that some may have been.
   barrier(team_);
   if (!spool_) return;
-  team_.attend_during([&] {
+  std::atomic<std::uint64_t> printed_bytes = 0;
+  const auto copy = [&] {
     // If a write fails, this process must not vouch that nothing was printed.
     printing_ = Printing::left_to_another;
-    spool_->copy_to_standard_output();
+    spool_->copy_to_standard_output(printed_bytes);
     printing_ = Printing::done;
-  });
+  };
+  team_.attend_during(copy, printed_bytes);
 }
 
 }  // namespace kmer

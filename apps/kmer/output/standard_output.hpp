@@ -24,7 +24,8 @@ class Spool : public OutputFile {
   void announce() override {}
   void publish() override {}
 
-  void copy_to_standard_output() const;
+  /// From `offset` on, which it moves along.
+  void copy_to_standard_output(std::atomic<std::uint64_t>& offset) const;
 
  private:
   File file_;

@@ -51,8 +51,7 @@ std::optional<FileVersion> FileVersion::at(const std::string& path) {
 }
 
 bool FileVersion::is_same_file(const FileVersion& other) const {
-  const bool is_alike = bytes_ == other.bytes_ && modified_ns_ == other.modified_ns_ &&
-                        changed_ns_ == other.changed_ns_;
+  const bool is_alike = bytes_ == other.bytes_ && has_times_of(other);
   return inode_ == other.inode_ && (device_ == other.device_ || is_alike);
 }
 

@@ -20,6 +20,9 @@ class FileVersion {
   bool is_same_file(const FileVersion& other) const;
   /// The same file, of the same size.
   bool may_be_unchanged_since(const FileVersion& earlier) const;
+  bool has_times_of(const FileVersion& other) const {
+    return modified_ns_ == other.modified_ns_ && changed_ns_ == other.changed_ns_;
+  }
   std::uint64_t bytes() const { return bytes_; }
 
   /// Equal in two processes, on any hosts, only if they see the same version of the same file.

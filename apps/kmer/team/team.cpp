@@ -2,6 +2,7 @@
 
 #include <csignal>
 #include <future>
+#include <utility>
 
 #include "system/memory_brake.hpp"
 
@@ -62,13 +63,16 @@ void Team::attend_in_epoch() {
   if (is_check_due()) check_self();
 }
 
-void Team::attend_during(const std::function<void()>& call) {
+void Team::attend_during(const std::function<void()>& call,
+                         const std::atomic<std::uint64_t>& progress) {
   if (!pulse_) return call();
   std::future<void> result = std::async(std::launch::async, call);
-  const Clock::time_point began = Clock::now();
-  while (result.wait_for(check_interval) != std::future_status::ready &&
-         Clock::now() - began < pause_limits_for_a_disk * pause_limit_) {
-    attend();
+  Clock::time_point moved_at = Clock::now();
+  std::uint64_t seen = 0;
+  while (result.wait_for(check_interval) != std::future_status::ready) {
+    const std::uint64_t latest = progress;
+    if (std::exchange(seen, latest) != latest) moved_at = Clock::now();
+    if (Clock::now() - moved_at < pause_limits_for_a_disk * pause_limit_) attend();
   }
   result.get();
 }

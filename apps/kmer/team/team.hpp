@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -48,8 +49,10 @@ class Team {
   void attend_in_epoch();
 
   /// Attends while `call`, which must not use the team, waits for a disk. After some pause
-  /// limits it stops, so that a disk that never answers counts as a pause.
-  void attend_during(const std::function<void()>& call);
+  /// limits it stops, so that a disk that never answers counts as a pause. Those start again
+  /// whenever the call changes `progress`.
+  void attend_during(const std::function<void()>& call,
+                     const std::atomic<std::uint64_t>& progress = {});
 
   /// Both are collective. Between them, attend() shows Relay that this process is at work, which a
   /// pause limit would otherwise take for a pause. It does so by advancing an empty epoch.

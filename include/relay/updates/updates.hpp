@@ -62,6 +62,8 @@ class Updates {
   /// this is only for a process that computes for long between them while others are sending.
   /// Between phases it starts the next, as an update does.
   void progress();
+  /// For a binding: the same as one turn of its wait for room, which nothing else can end.
+  void progress_while_blocked();
 
   /// Set once a phase is known to have failed, which may be before finish(). From then on updates
   /// are dropped at once, and finish() returns `failed`.
