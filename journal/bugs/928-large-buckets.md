@@ -18,3 +18,5 @@ Each sweep takes the whole bucket apart again, so its cost grows with the square
 A loss after a bucket was turned away starts again from the first pass, as any in a later pass does.
 
 The tests are in `tests/kmer/skew_test.py`.
+
+Near the least memory, filing one by one can take very many passes. 400,000 barcodes between flanks of 70 bases, on 2 processes of 52 MiB, took 5 at k = 31, 55 at k = 63 and 235 at k = 65. All gave the right counts.

@@ -47,7 +47,7 @@ class Rna(MeaningTest):
 
     def test_a_checkpoint_of_rna_opens_on_any_shape_and_through_a_loss(self):
         rna = [read.replace("T", "U") for read in self.reads * 20] + ["ACGUN" * 9, "ACGU" * 3000]
-        words = ["unitigs", self.write("rna.fa", fasta(rna, 60)),
+        words = ["unitigs", self.write("rna.fa", fasta(rna, 60)), "--allow-repeats",
                  self.write("rna.gz", gzip.compress(fastq(rna).encode())), "--checkpoint", "saved"]
         self.kmer(*words, "-o", "first.fa")
         for shape, *flags in ([(1, 1)], [(7, 3)], [(4, 2), "--kill", "0@reading"],

@@ -1,6 +1,7 @@
 """Input whose k-mers crowd into a few buckets is counted within the same memory as any other."""
 
 import random
+import re
 import unittest
 
 from harness import KmerTest
@@ -39,10 +40,22 @@ class LargeBuckets(KmerTest):
         self.expect(31)
         self.check(31, "in.fa")
 
-    def test_tails_of_one_base_or_a_short_repeat_through_a_loss(self):
+    def write_reads_with_tails(self, count):
         tails = ["G", "AC", "AGG", "TTAGGG"]
         self.write_reads((self.bases(self.rng.randrange(40, 110)) + tails[number % 4] * 110)[:150]
-                         for number in range(60_000))
+                         for number in range(count))
+
+    def test_survivors_take_no_more_memory_than_a_job_of_their_size(self):
+        def peak_mib(processes, *flags):
+            summary = self.kmer("count", "-k", 65, "in.fa", "--max-memory", "300M", "--min-count",
+                                2, "--dump", "dump", *flags, shape=(processes, 1)).stderr
+            return float(re.search(r"at most ([\d.]+) MiB", summary)[1])
+
+        self.write_reads_with_tails(100_000)
+        self.assertLess(peak_mib(4, "--kill", "1@writing"), peak_mib(3) + 16)
+
+    def test_tails_of_one_base_or_a_short_repeat_through_a_loss(self):
+        self.write_reads_with_tails(60_000)
         self.expect(65)
         self.check(65, "in.fa", "--kill", "1@writing", processes=4)
 

@@ -13,8 +13,8 @@ namespace kmer {
 /// Throws if two inputs have the same bytes, of which `digests` has one digest for each.
 void refuse_same_bytes(std::span<const InputFile> inputs, std::span<const std::uint64_t> digests);
 
-/// Collective. It returns nowhere if a compressed input unpacks to the text of another input. Only
-/// inputs whose texts begin alike are read for that.
+/// Collective. It returns nowhere if two inputs hold the same reads, by digest_reads(). Only inputs
+/// that begin alike are read for that.
 void refuse_same_text(Team& team, std::span<const InputFile> inputs, const Holders& holders);
 
 }  // namespace kmer
