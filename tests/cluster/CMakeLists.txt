@@ -88,6 +88,9 @@ add_scenarios(light SHAPES 3:1:1 3:3:1 5:2:1 4:2:2 6:2:2 8:4:3 8:4:3:lanes SCENA
   Progress.FlushedItemsArriveWhileTheirSenderStaysAway)
 
 add_scenarios(light SHAPES 1:1:1 3:2:2 SCENARIOS
+  PlainThreads.PushingAtOnceAreNeverDoneAndWrong
+  PlainThreads.PullingAtOnceAreNeverDoneAndWrong
+  PlainThreads.MayTakeTurnsUnderALock
   Threads.AtOnceAreNeverDoneAndWrong
   Threads.ACallDuringAnotherFailsThePhaseEverywhere
   Threads.MayTakeTurnsUnderALock
@@ -108,6 +111,8 @@ add_scenarios(light SHAPES 3:1:1 SCENARIOS Threads.APartOfALargerJobIsRefused)
 
 add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Lifetime.AForkedChildMayDestroyItsCopies
+  Lifetime.AForkedChildIsRefusedByAConveyor
+  Lifetime.AForkedChildIsRefusedByContainers
   Lifetime.AForkedChildNeitherLeavesNorAbortsTheJob)
 
 add_drivers(light disagreement Disagreement)
@@ -175,13 +180,16 @@ add_drivers(heavy bench Shapes.test_many_processes)
 add_cluster_test(example.histogram light ${bin}/relay run -n 6 --emulate-nodes 3 ${bin}/histogram)
 
 add_scenarios(light SHAPES 1:1:1 5:2:2 SCENARIOS
-  Collectives.AgreeWithSerialAnswers Collectives.CarryValuesLargerThanTheBuffers)
-add_scenarios(heavy SHAPES 35:5:3 SCENARIOS Collectives.AgreeWithSerialAnswers)
+  Collectives.AgreeWithSerialAnswers Collectives.CarryValuesLargerThanTheBuffers
+  Collectives.CombineStringsWhole Collectives.APrefixSumAddsOnlyWhatRanksGave)
+add_scenarios(heavy SHAPES 35:5:3 SCENARIOS Collectives.AgreeWithSerialAnswers
+  Collectives.CombineStringsWhole Collectives.ANaNInAnyRankHidesNoOtherValue)
 add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Collectives.ABarrierAndAFinishWithoutContainersWaitForAll
   Collectives.MayBeCalledInAPhase
   Collectives.DifferentCallsAreMisuse
   Collectives.DifferentLengthsAreMisuse
+  Collectives.DifferentOperationsAreMisuse
   Collectives.DifferentRootsAreMisuse
   Collectives.AFirstContainerInOneProcessIsMisuse
   Collectives.AnOperationThatThrowsFailsAll
@@ -217,6 +225,7 @@ add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Containers.TryUpdateOfASecondUpdatesTakesNothing
   Containers.ACopyOfAMapAndAPlainArrayMayBeWalkedWhileTheyAreUpdated
   Combining.IsExactWhileHotKeysComeAndGo
+  Combining.ANaNHidesNoOtherValue
   Combining.HotKeysHardlyTravel
   Combining.FollowsHotKeysThatChange
   Combining.FindsManyKeysThatAreOnlyWarm
