@@ -15,6 +15,7 @@
 #include "command_line.hpp"
 #include "dna/hash.hpp"
 #include "dna/kmer.hpp"
+#include "input/line_reader.hpp"
 #include "output/names.hpp"
 
 namespace kmer {
@@ -276,6 +277,7 @@ void append_listed(const std::string& list, std::vector<std::string>& names) {
   if (fs::is_regular_file(list, unreachable)) file.open(list);
   const std::size_t earlier = names.size();
   for (std::string line; std::getline(file, line);) {
+    line = std::string{without_byte_order_mark(line)};
     if (line.find('\0') != std::string::npos || line.starts_with('>') || line.starts_with('@')) {
       throw CLI::ValidationError(
           fmt::format("@{0} is no list of names. If it holds reads, write {0}", list));

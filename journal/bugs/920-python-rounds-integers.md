@@ -11,6 +11,9 @@ Reductions had two faults of the same kind. Shapes were not compared, so (2, 3) 
 And a Python integer took its sign from its value, so 7 in one rank and 2^63 + 5 in another failed the job. Now one byte travels with the numbers, and says
 whether any rank needs them signed, or unsigned. If both, the call raises `MisuseError`. Reducing in 128 bits was not chosen, since it doubles every array.
 
+The first fix let a prefix sum see only the lower ranks' signs, so that a second check got 2^64 - 5 for -5. A prefix sum of integers now takes a second collective, for the signs.
+That check also found that a time in nanoseconds came back as a bare number. It now stays NumPy's.
+
 It costs a pass in Python over lists that become floats or texts. Arrays are passed as before.
 
 The tests are three in `tests/python/collectives_test.py`, and `test_containers_of_floats_round_an_integer_only_in_a_sum` in `graphs_test.py`.

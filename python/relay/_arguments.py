@@ -122,7 +122,8 @@ def as_array(values):
     """As np.asarray, which would alter some members of a list to give them all one dtype."""
     _require_unmasked(values)
     array = np.asarray(values)
-    if hasattr(values, "dtype") or array.dtype.kind not in "fcSU" or array.size == 0:
+    is_kept = hasattr(values, "dtype") and not isinstance(values, (bytes, str))
+    if is_kept or array.dtype.kind not in "fcSU" or array.size == 0:
         return array
     members = _members_of(values)
     if all(issubclass(kind, _INTEGER_TYPES) for kind in set(map(type, members))):

@@ -54,6 +54,9 @@ class Collectives:
         sign = _native.Sign.either if is_float else _sign_of(value, array)
         result, sign = self._native.reduce(array.astype(dtype).tobytes(), is_float, sign,
                                            str(array.shape), operation)
+        if operation == "prefix_sum" and not is_float:
+            # That was the sign of the lower ranks only.
+            _, sign = self._native.reduce(b"", False, _sign_of(value, array), "signs", "add")
         if sign == _native.Sign.both:
             raise MisuseError("some processes gave signed integers and others unsigned ones, and "
                               "no dtype holds both. Give the same dtype in every process")
@@ -94,4 +97,8 @@ def _layout_of(header: bytes) -> tuple[np.dtype, tuple[int, ...]]:
 
 def _value_of(contents: bytes, dtype: np.dtype, shape: tuple[int, ...]) -> Any:
     array = np.frombuffer(contents, dtype).reshape(shape)
-    return array.copy() if shape else array.item()
+    if shape:
+        return array.copy()
+    # A time that Python's own types can't hold would become a bare number, or None.
+    is_altered = dtype.kind in "mM" and isinstance(array.item(), (int, type(None)))
+    return array[()] if is_altered else array.item()

@@ -387,7 +387,6 @@ class ChangingInput(FaultTest):
         """The new letters are in the share of that process alone."""
         reads = [random_bases(self.rng, 150) for _ in range(20_000)]
         newer = [*reads[:19_000], "N" * 150, *reads[19_001:]]
-        self.kmer("count", "-k", 9, self.write("newer.fa", fasta(newer)), "--dump", "right")
         for flags in ((), ("--updates", "--resume")):
             self.write("reads.fa", fasta(reads))
             (self.notes / "stopped").unlink(missing_ok=True)
@@ -398,13 +397,13 @@ class ChangingInput(FaultTest):
                     file.write(fasta(newer))
                 os.kill(victim, signal.SIGKILL)
                 result = finish(job)
-            self.assertEqual(result.returncode, 0, result.stderr)
-            self.assert_same_lines(self.read("dump"), self.read("right"))
+            self.assertNotEqual(result.returncode, 0)
+            self.assertRegex(result.stderr, "reads.fa on .* changed during the run")
+            self.assertNotIn("dump", self.files())
 
     def test_nor_is_it_kept_if_the_write_has_moved_no_time(self):
         reads = [random_bases(self.rng, 150) for _ in range(20_000)]
         newer = fasta([*reads[:19_000], "N" * 150, *reads[19_001:]]).encode()
-        self.kmer("count", "-k", 9, self.write("newer.fa", newer), "--dump", "right")
         for flags in ((), ("--updates", "--resume")):
             self.write("reads.fa", fasta(reads))
             (self.notes / "stopped").unlink(missing_ok=True)
@@ -417,8 +416,9 @@ class ChangingInput(FaultTest):
                     text[:] = newer
                     os.kill(victim, signal.SIGKILL)
                     result = finish(job)
-            self.assertEqual(result.returncode, 0, result.stderr)
-            self.assert_same_lines(self.read("dump"), self.read("right"))
+            self.assertNotEqual(result.returncode, 0)
+            self.assertRegex(result.stderr, "reads.fa on .* changed during the run")
+            self.assertNotIn("dump", self.files())
 
     def count_beside_a_loss(self, command, script, *flags, options=(), then=signal.SIGCONT):
         """Runs the script while a process is stopped, and `then` signals that process."""
@@ -468,6 +468,40 @@ class ChangingInput(FaultTest):
             self.succeed(["sh", "-c", script])
             os.kill(reader, signal.SIGCONT)
             return finish(job)
+
+    def test_a_process_that_comes_back_to_another_file_does_not_count_that(self):
+        text = fasta(["A" * 150] * 20_000)
+        for stale in ("", "\0" * 999, text[:len(text) // 2], text[:9000] + "C" + text[9001:]):
+            for copies in ("1", "12"):
+                for rank in "012":
+                    shutil.rmtree(self.directory / rank, ignore_errors=True)
+                    (self.directory / rank).mkdir()
+                for rank in copies:
+                    self.write(f"{rank}/reads.fa", text)
+                self.write("1/stale", stale)
+                swap = 'cd $RELAY_RANK; [ -e ran ] && mv stale reads.fa; touch ran; exec "$@"'
+                result = self.attempt([*launcher(3), "--restart", "--replacement-wait", 60, "sh",
+                                       "-c", swap, "sh", KMER, "count", "reads.fa", "--dump",
+                                       self.directory / "dump", "--kill", "1@counting"])
+                self.assertFalse((self.directory / "1/stale").exists())
+                if copies == "1":
+                    self.assertNotEqual(result.returncode, 0)
+                    self.assertRegex(result.stderr, "as it was at first|changed during the run")
+                    self.assertNotIn("dump", self.files())
+                else:
+                    self.assert_all_is_counted(result)
+                    (self.directory / "dump").unlink()
+
+    def test_what_a_second_writer_puts_into_a_pipe_is_not_dropped_in_silence(self):
+        os.mkfifo(self.directory / "pipe")
+        with self.started([*launcher(3), *self.faulty("stop-at-death"), "count", "pipe", "--dump",
+                           "dump", "--kill", "2@counting"]) as job:
+            self.write("pipe", fasta(self.reads[:20]))
+            victim = self.stopped_process()
+            self.write("pipe", fasta(self.reads[20:]))
+            os.kill(victim, signal.SIGKILL)
+            self.assertIn("pipe got more after its end", finish(job).stderr)
+        self.assertNotIn("dump", self.files())
 
     def test_a_copy_may_be_touched(self):
         self.assert_all_is_counted(self.count_copies_while("touch -d @1 0/reads.fa 1/reads.fa"))

@@ -16,6 +16,17 @@ from programs import launcher
 from reads import REAL_READS, fasta, fastq, random_bases, sequence_with_errors
 
 
+def in_blocks(texts):
+    """BGZF that is not compressed."""
+    blocks = []
+    for text in texts:
+        member = gzip.compress(text, compresslevel=0)
+        blocks.append(member[:3] + b"\4" + member[4:10] + b"\6\0BC\2\0"
+                      + struct.pack("<H", len(member) + 7) + member[10:])
+    end_block = bytes.fromhex("1f8b08040000000000ff0600424302001b000300") + bytes(8)
+    return b"".join(blocks) + end_block
+
+
 class InputTest(KmerTest):
     def setUp(self):
         super().setUp()
@@ -111,6 +122,12 @@ class Lists(InputTest):
             self.write(name, fastq(self.reads[index::3]))
         self.check("@" + self.write("list", "a.fq \r\n\nb c.fq"), "./@d.fq")
 
+    def test_byte_order_marks_are_skipped(self):
+        mark = b"\xef\xbb\xbf"
+        self.write("a.fa", b"".join(mark + fasta([read]).encode() for read in self.reads[::2]))
+        self.write("b.fq", mark + fastq(self.reads[1::2]).encode())
+        self.check("@" + self.write("list", mark + b"a.fa\r\nb.fq\r\n"))
+
     def test_bad_lists(self):
         self.write("a.fq", self.text)
         self.refuses("absent must be a readable file", "@absent")
@@ -192,6 +209,19 @@ class Alignments(InputTest):
         self.refuses("bad.*end block", self.write("bad", blocks[:-28]))
         self.check("in.sam.gz")
 
+    def test_a_damaged_block_of_sam_is_not_skipped(self):
+        text = self.read("in.sam").replace("\t*\n", "\t*\tXX:Z:abcdef\n").encode()
+        blocks = bytearray(in_blocks([text[:9000], text[9000:text.index(b"def\n", 18000)],
+                                      text[text.index(b"def\n", 18000):][:4]]))
+        self.assertEqual(self.count(self.write("good", bytes(blocks))).returncode, 0)
+        (self.directory / "dump").unlink()
+        blocks[blocks.rindex(b"def\n")] ^= 4
+        self.refuses("bad.*damaged", self.write("bad", bytes(blocks)))
+
+    def test_sam_without_a_header_is_not_replaced_by_an_output(self):
+        self.write("lane.txt", self.line(4, self.reads[0]))
+        self.refuses("lane.txt .*looks like reads", "--histo", "lane.txt", "in.sam")
+
     def test_sam_in_any_packing_and_as_tools_leave_it(self):
         text = self.read("in.sam").encode()
         for other in (lzma.compress(text), bz2.compress(text), text + b"\n \n",
@@ -222,13 +252,7 @@ class SplitBam(InputTest):
     @staticmethod
     def bam(records):
         text = b"BAM\1" + bytes(8) + b"".join(records)
-        blocks = []
-        for at in range(0, len(text), 9973):
-            member = gzip.compress(text[at:at + 9973], compresslevel=0)
-            blocks.append(member[:3] + b"\4" + member[4:10] + b"\6\0BC\2\0"
-                          + struct.pack("<H", len(member) + 7) + member[10:])
-        end_block = bytes.fromhex("1f8b08040000000000ff0600424302001b000300") + bytes(8)
-        return b"".join(blocks) + end_block
+        return in_blocks(text[at:at + 9973] for at in range(0, len(text), 9973))
 
     def test_short_and_long_reads(self):
         for self.reads in (self.reads * 8, [self.genome * 3] * 10):

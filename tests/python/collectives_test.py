@@ -51,10 +51,12 @@ class Collectives(unittest.TestCase):
             assert team.broadcast([np.uint64(2**53 + 1), -1]).tolist() == [2**53 + 1, -1]
             assert team.broadcast((2**63, 0.1)).tolist() == [2**63, 0.1]
             assert team.broadcast([["a", "bc"]]).tolist() == [["a", "bc"]]
+            moment = np.datetime64("2020-01-01T00:00:00.000000001")
+            assert repr(team.broadcast(moment)) == repr(moment)
             for mixed in ((key, 0.5), [[0.5], [2**53 + 1]], [np.array([key]), np.array([1j])]):
                 raises(ValueError, "does not fit", team.all_gather, mixed)
             raises(OverflowError, "does not fit", team.all_reduce, [[key, -1]])
-            for texts in ([b"a\0", b"bc"], [1, "a"], [b"a", "b"]):
+            for texts in ([b"a\0", b"bc"], [1, "a"], [b"a", "b"], np.bytes_(b"a\0")):
                 raises(TypeError, "NumPy would make", team.broadcast, texts)
             raises(ValueError, "masked", team.all_reduce, [np.ma.masked_equal([1, 2], 2)])
 
@@ -65,6 +67,7 @@ class Collectives(unittest.TestCase):
             job = relay.Job.join()
             team, large = relay.Collectives(job), [7, 2**63 + 5, 1, 2][job.rank]
             raises(relay.MisuseError, "unsigned", team.all_reduce, large - 2, "min")
+            raises(relay.MisuseError, "unsigned", team.prefix_sum, [-5, 0, 0, 2**63][job.rank])
             return [*(team.all_reduce(large, name) for name in ("min", "max", "add")),
                     team.prefix_sum(large), team.all_reduce(1 - job.rank, "min")]
 

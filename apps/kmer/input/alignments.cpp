@@ -133,7 +133,7 @@ std::optional<Packing> packing_of_binary_alignments(const File& file) {
 }
 
 bool is_sam(std::string_view start_of_text) {
-  const htsFormat format = format_of(open_start_of(start_of_text));
+  const htsFormat format = format_of(open_start_of(without_byte_order_mark(start_of_text)));
   return format.format == sam && format.compression == no_compression;
 }
 

@@ -83,9 +83,22 @@ std::vector<std::uint64_t> digest_blocks(Team& team, std::span<const InputFile> 
   return parts;
 }
 
-/// Only the lead gets the digest of all the content.
-std::uint64_t compare_digests(Team& team, std::span<const InputFile> inputs, const Holders& holders,
-                              std::span<const std::uint64_t> own_parts, bool may_repeat) {
+struct Copy {
+  std::uint64_t input = 0;
+  std::int64_t view = 0;
+};
+
+struct Comparison {
+  /// By input.
+  std::vector<std::uint64_t> digests;
+  /// Those that differ from what the job first saw. If there are any, the digests don't count.
+  std::vector<Copy> stale;
+};
+
+/// Only the lead gets it. `first` are those of FirstContent.
+Comparison compare_digests(Team& team, std::span<const InputFile> inputs, const Holders& holders,
+                           std::span<const std::uint64_t> own_parts,
+                           std::span<const std::uint64_t> first) {
   // By input, and then by view.
   std::vector<std::map<relay::Rank, std::uint64_t>> digests(inputs.size());
   auto epoch = begin_epoch<Digest>(team, [&](const Digest& digest, relay::Rank from) {
@@ -96,24 +109,27 @@ std::uint64_t compare_digests(Team& team, std::span<const InputFile> inputs, con
   }
   epoch.finish();
 
-  std::uint64_t whole = 0;
-  std::vector<std::uint64_t> by_input;
-  for (std::size_t index = 0; index < inputs.size(); ++index) {
+  Comparison found;
+  for (std::size_t index = 0; index < inputs.size() && team.is_lead(); ++index) {
     const relay::Rank source = holders.source_by_input[index].view;
-    by_input.push_back(digests[index][source]);
+    found.digests.push_back(first.empty() ? digests[index][source] : first[index]);
+    std::size_t good_copies = digests[index].size();
     for (const auto& [view, digest] : digests[index]) {
-      if (digest != by_input.back()) throw_difference(team, inputs[index], source, view);
+      if (digest == found.digests.back()) continue;
+      if (first.empty()) throw_difference(team, inputs[index], source, view);
+      if (--good_copies == 0) throw_changed(inputs[index].path, team.job().host_of(view));
+      found.stale.push_back({index, view});
     }
-    whole = hash_of(whole + by_input.back());
   }
-  if (team.is_lead() && !may_repeat) refuse_same_bytes(inputs, by_input);
-  return whole;
+  return found;
 }
 
 }  // namespace
 
-std::uint64_t pin_content(Team& team, std::span<InputFile> inputs, const Holders& holders,
-                          bool may_repeat, std::span<const relay::Rank> left_out) {
+std::optional<std::uint64_t> pin_content(Team& team, std::span<InputFile> inputs,
+                                         const Holders& holders, bool may_repeat,
+                                         std::span<const relay::Rank> left_out,
+                                         FirstContent& first) {
   if (!left_out.empty() && holders.ranks_of(lead).size() < holders.view_by_rank.size()) {
     throw std::runtime_error(fmt::format(
         "the job has started without some hosts, such as that of launch rank {}, and each host has "
@@ -135,9 +151,18 @@ std::uint64_t pin_content(Team& team, std::span<InputFile> inputs, const Holders
     if (!inputs[index].is_here()) continue;
     inputs[index].content = std::make_shared<PinnedContent>(std::move(contents[index]));
   }
-  const std::uint64_t whole =
-      broadcast(team, compare_digests(team, inputs, holders, own_parts, may_repeat));
+  const Comparison found = compare_digests(team, inputs, holders, own_parts, first.digests);
+  if (const std::vector<Copy> stale = broadcast(team, found.stale); !stale.empty()) {
+    for (const Copy& copy : stale) {
+      if (copy.view == holders.view_by_rank[team.rank()]) inputs[copy.input].disown();
+    }
+    return std::nullopt;
+  }
+  if (team.is_lead() && !may_repeat) refuse_same_bytes(inputs, found.digests);
+  first.digests = broadcast(team, found.digests);
   if (!may_repeat) refuse_same_text(team, inputs, holders);
+  std::uint64_t whole = 0;
+  for (const std::uint64_t digest : first.digests) whole = hash_of(whole + digest);
   return whole;
 }
 

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 
+#include "input/first_content.hpp"
 #include "input/holders.hpp"
 #include "team/team.hpp"
 
@@ -15,7 +17,10 @@ namespace kmer {
 /// passed on before it was lost is known to be of that content. Returns a digest of all of it.
 /// Unless `may_repeat`, it also returns nowhere if two of the inputs have the same reads.
 /// Nor if the hosts have copies, and the job has started without the launch ranks `left_out`.
-std::uint64_t pin_content(Team& team, std::span<InputFile> inputs, const Holders& holders,
-                          bool may_repeat, std::span<const relay::Rank> left_out);
+/// If some copies differ from `first` and others don't, it disowns those and returns nothing.
+std::optional<std::uint64_t> pin_content(Team& team, std::span<InputFile> inputs,
+                                         const Holders& holders, bool may_repeat,
+                                         std::span<const relay::Rank> left_out,
+                                         FirstContent& first);
 
 }  // namespace kmer

@@ -47,8 +47,8 @@ std::vector<relay::Rank> find_views(Team& team, std::span<const InputFile> input
 [[noreturn]] void throw_absent(const Team& team, const InputFile& input) {
   if (team.job().generation() > 0) {
     throw std::runtime_error(fmt::format(
-        "no process that is left can read {}. Start again. Only input that several hosts have as a "
-        "file survives every loss",
+        "no process that is left can read {} as it was at first. Start again. Only input that "
+        "several hosts have as a file survives every loss",
         input.path));
   }
   errno = ENOENT;

@@ -49,6 +49,12 @@ struct InputFile : InputTraits {
 
   const InputTraits& traits() const { return *this; }
   bool is_here() const { return content != nullptr; }
+  /// From now on this process lacks it.
+  void disown() {
+    content.reset();
+    held.reset();
+    identity = 0;
+  }
   /// Throws if the file holds no reads in a known format. An empty file has no records.
   void examine(File file, bool holds_it_open);
   /// This and every read throw if the file is no longer the one that was examined.

@@ -43,6 +43,7 @@ LinePiece LineReader::take(std::size_t bytes, bool ends_line) {
   const bool lacks_newline = ends_line && !text.ends_with('\n');
   if (ends_line && !lacks_newline) text.remove_suffix(1);
   if (ends_line) text = without_trailing_blanks(text);
+  if (is_at_line_start_) text = without_byte_order_mark(text);
   return {text, std::exchange(is_at_line_start_, ends_line), ends_line, lacks_newline};
 }
 

@@ -10,6 +10,12 @@
 
 namespace kmer {
 
+/// Some editors put one before the text, and `cat` then moves it to any line.
+inline std::string_view without_byte_order_mark(std::string_view line) {
+  constexpr std::string_view mark = "\xef\xbb\xbf";
+  return line.starts_with(mark) ? line.substr(mark.size()) : line;
+}
+
 struct LinePiece {
   std::string_view text;  ///< Without the line's end and blanks before it. Valid until next().
   bool starts_line = true;

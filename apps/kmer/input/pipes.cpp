@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -88,6 +89,17 @@ void Pipes::copy_and_share(Team& team, std::span<InputFile> inputs) {
     if (inputs[index].origin == Origin::pipe && has_reader)
       refuse_unread_pipe(inputs[index], offer);
     if (offer != nullptr) take_up(*offer, inputs[index]);
+  }
+}
+
+void Pipes::require_no_more() const {
+  for (const Copy& copy : copies_) {
+    int bytes = 0;
+    const int pipe = copy.pipe.descriptor();
+    if (::isatty(pipe) != 0 || ::ioctl(pipe, FIONREAD, &bytes) != 0 || bytes <= 0) continue;
+    throw std::runtime_error(fmt::format(
+        "{} got more after its end. Keep it open between writers, as with `(cat A; cat B) > PIPE`",
+        copy.pipe.name()));
   }
 }
 

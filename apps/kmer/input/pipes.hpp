@@ -19,6 +19,8 @@ class Pipes {
 
   /// Collective. Examines the copies of those inputs that are pipes, where they can be reached.
   void copy_and_share(Team& team, std::span<InputFile> inputs);
+  /// Throws if a pipe has got more since it ended, which would go uncounted.
+  void require_no_more() const;
 
  private:
   struct Copy {

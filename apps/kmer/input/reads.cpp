@@ -27,6 +27,22 @@ std::uint64_t hash_of_pools(const Holders& holders) {
   return hash;
 }
 
+/// A file that is not what the job first saw counts as absent, even if it holds no reads at all.
+InputFile find_own_copy(const Settings& settings, std::size_t index, const FirstContent& first) {
+  const std::string& path = settings.reads[index];
+  const auto find = [&] { return find_input(path, settings.reference, index < most_held_inputs); };
+  if (first.fingerprints.empty()) return find();
+  try {
+    InputFile input = find();
+    if (input.fingerprint != first.fingerprints[index]) input.disown();
+    return input;
+  } catch (const std::runtime_error&) {
+    InputFile absent;
+    absent.path = path;
+    return absent;
+  }
+}
+
 void read_part_if_touched(Team& team, const InputFile& input, std::uint64_t part,
                           std::uint64_t parts) {
   const PinnedContent& content = *input.content;
@@ -47,16 +63,27 @@ void read_part_if_touched(Team& team, const InputFile& input, std::uint64_t part
 
 Reads::Reads(Team& team, const Settings& settings, KnownInputs& known)
     : team_(team), k_(settings.k), strands_(settings.strands) {
+  if (team.job().generation() > 0) known.first.share(team);
   for (std::size_t index = known.files.size(); index < settings.reads.size(); ++index) {
-    known.files.push_back(
-        find_input(settings.reads[index], settings.reference, index < most_held_inputs));
+    known.files.push_back(find_own_copy(settings, index, known.first));
     known.files.back().number = index;
     team.attend();
   }
   known.pipes.copy_and_share(team, known.files);
-  inputs_ = known.files;
-  const Holders holders = find_holders(team, inputs_);
-  fingerprint_ = pin_content(team, inputs_, holders, settings.may_repeat_reads, known.left_out);
+  Holders holders;
+  std::optional<std::uint64_t> digest;
+  while (!digest) {
+    inputs_ = known.files;
+    holders = find_holders(team, inputs_);
+    known.first.fingerprints.resize(inputs_.size());
+    std::ranges::transform(inputs_, known.first.fingerprints.begin(), &InputFile::fingerprint);
+    digest =
+        pin_content(team, inputs_, holders, settings.may_repeat_reads, known.left_out, known.first);
+    for (const InputFile& input : inputs_) {
+      if (!input.is_here()) known.files[input.number].disown();
+    }
+  }
+  fingerprint_ = *digest;
   fingerprint_of_rounds_ = fingerprint_ + hash_of_pools(holders);
   add_pool(holders, {});
   if (!std::ranges::all_of(holders.source_by_input, &Holders::Source::is_everywhere)) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "input/first_content.hpp"
 #include "input/holders.hpp"
 #include "input/pipes.hpp"
 #include "input/share_reader.hpp"
@@ -48,6 +49,7 @@ struct KnownInputs {
   }
 
   std::vector<InputFile> files;
+  FirstContent first;
   Pipes pipes;
   /// The launch ranks that the job has started without.
   std::vector<relay::Rank> left_out;

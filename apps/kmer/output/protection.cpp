@@ -12,6 +12,7 @@
 #include <stdexcept>
 #include <string_view>
 
+#include "input/alignments.hpp"
 #include "system/file.hpp"
 #include "system/host.hpp"
 
@@ -54,6 +55,9 @@ bool looks_like_reads(std::string_view head) {
   const auto begins_with = [head](std::string_view bytes) { return head.starts_with(bytes); };
   if (std::ranges::any_of(packed_beginnings, begins_with)) return true;
   if (std::ranges::any_of(head, is_never_in_text)) return true;
+  if constexpr (has_htslib) {
+    if (is_sam(head)) return true;
+  }
   constexpr std::string_view blanks_and_byte_order_mark = " \t\r\n\xef\xbb\xbf";
   const std::size_t first = head.find_first_not_of(blanks_and_byte_order_mark);
   return first != std::string_view::npos && (head[first] == '>' || head[first] == '@');

@@ -32,11 +32,11 @@ void throw_file_error(std::string_view action, std::string_view name) {
                                        is_full ? ". Make room, or write to another disk" : ""));
 }
 
-void throw_changed(std::string_view name) {
+void throw_changed(std::string_view name, std::string_view host) {
   throw std::runtime_error(fmt::format(
       "{} on {} changed during the run, or a host has misread it. Start again once nothing writes "
       "to it",
-      name, host_name()));
+      name, host));
 }
 
 File File::open_to_read(const std::string& path) {

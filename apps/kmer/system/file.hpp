@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "system/host.hpp"
 #include "system/pinned_content.hpp"
 
 namespace kmer {
@@ -16,7 +17,7 @@ namespace kmer {
 /// Throws "cannot ACTION NAME on HOST: the text of errno", with advice where there is some.
 [[noreturn]] void throw_file_error(std::string_view action, std::string_view name);
 
-[[noreturn]] void throw_changed(std::string_view name);
+[[noreturn]] void throw_changed(std::string_view name, std::string_view host = host_name());
 
 class File {
  public:
