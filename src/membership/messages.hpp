@@ -29,13 +29,9 @@ struct Ruling {
   /// The agents that are lost with all their processes.
   AgentSet named;
   EpochByConveyor done;
-  /// Once this is decided, these count neither for a quorum nor against one.
-  AgentSet departing;
 
   bool operator==(const Ruling&) const = default;
-  static auto fields(auto& self) {
-    return std::tie(self.verdict, self.named, self.done, self.departing);
-  }
+  static auto fields(auto& self) { return std::tie(self.verdict, self.named, self.done); }
 };
 
 /// A process lacks what it needs, such as memory. It is lost if the job can do without it, and else
@@ -44,11 +40,11 @@ struct Shortage {
   /// For the loss, and for the abort.
   Cause cause;
   std::string message;
-  /// As in RecoveryFlags.
-  int spare_nodes = 0;
+  /// A newcomer that has been through no restore.
+  bool is_new = false;
 
   bool operator==(const Shortage&) const = default;
-  static auto fields(auto& self) { return std::tie(self.cause, self.message, self.spare_nodes); }
+  static auto fields(auto& self) { return std::tie(self.cause, self.message, self.is_new); }
 };
 
 /// All that one agent knows at first hand. It goes to every other whenever it has changed,
@@ -116,6 +112,8 @@ struct Report {
   bool is_suspect = false;
   /// Its host is to leave, once its processes have handed over.
   bool has_notice = false;
+  /// If so, it would rather stay than leave the job without a host.
+  bool may_stay = false;
   /// Its processes that have a shortage, and what the first of them has said.
   RankSet starved;
   Shortage shortage;
@@ -129,7 +127,8 @@ struct Report {
                     self.told, self.is_ready, self.news, self.awaits_replacements, self.applicants,
                     self.has_left, self.made_by_leavers, self.has_quitter, self.is_suspect,
                     self.left, self.withdrawn, self.expects_applicant, self.has_notice,
-                    self.starved, self.shortage, self.dropped_early, self.silent_later, self.voted);
+                    self.may_stay, self.starved, self.shortage, self.dropped_early,
+                    self.silent_later, self.voted);
   }
 };
 
@@ -380,6 +379,13 @@ struct Leave {
   static auto fields(auto& self) { return std::tie(self.is_implicit); }
 };
 
+/// Nobody took over as this generation began, so the process has stayed in spite of its notice.
+struct FailedHandOver {
+  std::string why;
+
+  static auto fields(auto& self) { return std::tie(self.why); }
+};
+
 /// Job::abort(). Unlike any other cause, it counts even after the ruling.
 struct Abort {
   Cause cause;
@@ -395,7 +401,7 @@ using QueueEmptied = Signal<9>;
 /// A Cause raises the alarm.
 using FromProcess = std::variant<Cause, DeadLink, RegroupRequest, Leave, FailureSeen, QueueQuery,
                                  SilentLink, ProvenLink, QueueEmptied, UnansweredCall, StalledLink,
-                                 Shortage, Order, Pace, Abort>;
+                                 Shortage, Order, Pace, FailedHandOver, Abort>;
 
 // From an agent to one of its processes.
 
