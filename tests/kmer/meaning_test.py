@@ -47,7 +47,7 @@ class Rna(MeaningTest):
 
     def test_a_checkpoint_of_rna_opens_on_any_shape_and_through_a_loss(self):
         rna = [read.replace("T", "U") for read in self.reads * 20] + ["ACGUN" * 9, "ACGU" * 3000]
-        words = ["unitigs", self.write("rna.fa", fasta(rna, 60)),
+        words = ["unitigs", self.write("rna.fa", fasta(rna, 60)), "--allow-repeats",
                  self.write("rna.gz", gzip.compress(fastq(rna).encode())), "--checkpoint", "saved"]
         self.kmer(*words, "-o", "first.fa")
         for shape, *flags in ([(1, 1)], [(7, 3)], [(4, 2), "--kill", "0@reading"],
@@ -81,6 +81,18 @@ class RepeatedInput(MeaningTest):
                     self.refuses(f"{one} is given twice .{other} has the same text", "count", one,
                                  "reads.fa", other, "--histo", "h", shape=shape)
         self.kmer("count", "plain", "fast.gz", "--allow-repeats")
+
+    def test_nor_does_another_way_to_write_the_same_reads(self):
+        def written(form):
+            return "".join(form(f"r{number}", read) for number, read in enumerate(self.reads))
+
+        self.write("plain", written(lambda name, read: f">{name}\n{read}\n"))
+        for form in (lambda name, read: f">{name} note\r\n{read[:9]}\r\n{read[9:].lower()}\r\n",
+                     lambda name, read: f"@{name}\n{read}\n+\n{'I' * len(read)}\n",
+                     lambda name, read: f"{name}\t4\t*\t0\t0\t*\t*\t0\t0\t{read}\t*\n"):
+            self.refuses("plain is given twice", "count", "plain",
+                         self.write("other", written(form)))
+        self.kmer("count", "plain", self.write("other", self.read("plain").replace(">r99", ">s99")))
 
     def test_a_gzipped_file_that_only_begins_alike_is_counted_unless_it_is_cut(self):
         changed = [*self.reads[:-1], reference.flip(self.reads[-1])]

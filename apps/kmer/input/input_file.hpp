@@ -21,7 +21,7 @@ struct InputTraits {
   bool has_records = false;
   /// Of the size and the first and last few kilobytes: a quick way to notice most bad copies.
   std::uint64_t fingerprint = 0;
-  /// Of the first few kilobytes of its text, packed or not.
+  /// Of the first few kilobytes of its reads, in whatever form. See digest_reads().
   std::uint64_t digest_of_start = 0;
 
   bool is_plain() const { return packing == Packing::plain; }
@@ -49,6 +49,12 @@ struct InputFile : InputTraits {
 
   const InputTraits& traits() const { return *this; }
   bool is_here() const { return content != nullptr; }
+  /// From now on this process lacks it.
+  void disown() {
+    content.reset();
+    held.reset();
+    identity = 0;
+  }
   /// Throws if the file holds no reads in a known format. An empty file has no records.
   void examine(File file, bool holds_it_open);
   /// This and every read throw if the file is no longer the one that was examined.
