@@ -18,16 +18,26 @@ struct Progress {
   bool is_working = true;
 };
 
+struct ScriptConveyor : BatchConveyor {
+  using BatchConveyor::BatchConveyor;
+
+  /// See Session::make().
+  bool is_open = false;
+};
+
 class ConveyorHandle {
  public:
   ConveyorHandle(const JobHandle& job, std::size_t item_bytes, const ConveyorOptions& options)
       : session_(*job.session), conveyor_(session_.wait_for([=] {
-          return job.session->make<BatchConveyor>(job.job, item_bytes, options);
+          return job.session->make<ScriptConveyor>(job.job, item_bytes, options);
         })) {}
 
   void begin(bool until_quiet) {
     const Ending ending = until_quiet ? Ending::when_quiet : Ending::when_closed;
-    session_.call([&] { conveyor_->begin(ending); });
+    session_.call([&] {
+      conveyor_->begin(ending);
+      conveyor_->is_open = true;
+    });
   }
 
   std::size_t push(const py::buffer& target_array, const py::buffer& item_array) {
@@ -85,6 +95,7 @@ class ConveyorHandle {
 
   bool advance_or_throw(bool no_more_pushes) {
     const Status status = conveyor_->advance(no_more_pushes);
+    conveyor_->is_open = status == Status::working;
     if (status == Status::failed) throw JobFailed{conveyor_->failure().value()};
     return status == Status::working;
   }
@@ -108,7 +119,7 @@ class ConveyorHandle {
   }
 
   Session& session_;
-  std::shared_ptr<BatchConveyor> conveyor_;
+  std::shared_ptr<ScriptConveyor> conveyor_;
 };
 
 void bind_values(py::module_& module) {

@@ -57,13 +57,14 @@ void check(const JobHandle& self) {
 }
 
 void abort_job(JobHandle& self, const std::string& message) {
+  self.session->note_wish_to_abort();
   self.session->call([&] { self.job.abort(message); });
 }
 
-void give_up_at_next_call(const JobHandle& self, const std::string& message, bool is_own_trouble) {
-  self.session->defer([job = self.job, why = GivingUp{message, is_own_trouble}]() mutable {
-    if (!job.failure()) why.spare_the_others(job);
-    if (!job.failure()) job.abort(why.message, Reason::misuse);
+void give_up_at_next_call(const JobHandle& self, const std::string& message) {
+  self.session->defer([session = self.session, job = self.job, message]() mutable {
+    if (!job.failure()) session->spare_the_others(job);
+    if (!job.failure()) job.abort(message, Reason::misuse);
   });
 }
 
@@ -110,6 +111,7 @@ void bind_job(py::module_& module) {
       .def("check", check)
       .def("abort", abort_job)
       .def("give_up_at_next_call", give_up_at_next_call)
+      .def("note_own_trouble", [](const JobHandle& self) { self.session->note_own_trouble(); })
       .def("regroup", regroup)
       .def("recover", recover)
       .def("note_done", note_done)

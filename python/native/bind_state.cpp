@@ -94,6 +94,7 @@ class StateHandle {
     keeping_ = session_.wait_for([phases = phases_, checkpoints] {
       const auto keeping = std::make_shared<Keeping>(checkpoints, *phases);
       phases->containers.push_back(keeping);
+      phases->is_open = false;
       return keeping.get();
     });
   }
@@ -106,6 +107,7 @@ class StateHandle {
       keeping->digest = digest;
       const Status status = (keeping->state.*call)();
       if (status == Status::failed) throw JobFailed{phases->updates.job().failure().value()};
+      phases->is_open = false;
       return keeping->values;
     });
   }
@@ -114,13 +116,14 @@ class StateHandle {
   /// it.
   FeedHandle start_resumable(const ResumablePhase& phase, std::uint64_t slices,
                              const std::string& values, const std::string& digest) {
-    const auto feed = std::make_shared<SliceFeed>();
+    const auto feed = std::make_shared<SliceFeed>(session_);
     session_.set_making_slices(true);
     session_.start(
         [=, phases = phases_, keeping = keeping_] {
           keeping->values = values;
           keeping->digest = digest;
           const Status status = phase.run(keeping->state, phases->updates, slices, *feed);
+          phases->is_open = false;
           if (status == Status::failed) throw JobFailed{phases->updates.job().failure().value()};
         },
         [feed](std::exception_ptr error) { feed->end(std::move(error)); });

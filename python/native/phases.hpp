@@ -17,11 +17,14 @@ namespace relay::python {
 struct Phases {
   explicit Phases(const Job& job) : updates(job) {}
 
+  const Job& job() const { return updates.job(); }
+
   void throw_if_failed() const {
     if (updates.failure()) throw JobFailed{*updates.failure()};
   }
 
   void progress(bool is_blocked = false) {
+    is_open = true;
     is_blocked ? updates.progress_while_blocked() : updates.progress();
     throw_if_failed();
   }
@@ -35,6 +38,8 @@ struct Phases {
   };
 
   Updates updates;
+  /// See Session::make().
+  bool is_open = false;
   std::vector<std::shared_ptr<void>> containers;
   std::vector<UsedGather> gathers;
   std::optional<Collectives> collectives;
@@ -47,6 +52,7 @@ struct UpdatesHandle {
   void finish() const {
     session->wait_for([shared = phases] {
       if (shared->updates.finish() == Status::failed) shared->throw_if_failed();
+      shared->is_open = false;
     });
   }
 

@@ -11,7 +11,6 @@
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <string>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -84,15 +83,29 @@ class Session {
   /// Returns at once. Another thread runs the work in its turn, and then tells `end` what it threw.
   void start(std::function<void()> work, std::function<void(std::exception_ptr)> end);
 
-  /// Makes an object that is destroyed at the start of the first call after its last use.
+  /// Makes an object that is destroyed at the start of the first call after its last use. If it has
+  /// a member `is_open`, that says whether doing so gives up an epoch.
   template <typename T, typename... Arguments>
   std::shared_ptr<T> make(const Arguments&... arguments) {
-    return {new T(arguments...), [this](T* object) { defer([object] { delete object; }); }};
+    const auto destroy = [this](T* object) {
+      const std::unique_ptr<T> owned{object};
+      this->spare_the_others_if_open(*owned);
+    };
+    return {new T(arguments...), [this, destroy](T* object) { defer([=] { destroy(object); }); }};
   }
 
   /// Has the next call run this first. An exception on its way out of a script drops conveyors and
   /// epochs, which would fail the job with nobody named. Put off, that comes after leave().
   void defer(std::function<void()> chore);
+
+  /// The script was interrupted, is exiting or lacks memory, which is no reason for others to stop.
+  void note_own_trouble() { has_own_trouble_ = true; }
+  void note_wish_to_abort() { wishes_to_abort_ = true; }
+  /// Call it in the turn, before an epoch is given up. After its own trouble a process leaves, as
+  /// its script's end would, and so is only lost, unless the script wishes to abort.
+  void spare_the_others(Job job) const {
+    if (has_own_trouble_ && !wishes_to_abort_ && job.size() > 1) job.leave_at_exit();
+  }
 
   /// Whether another thread is waiting for its turn.
   bool is_wanted() const { return waiting_threads_.load(std::memory_order_relaxed) > 0; }
@@ -118,12 +131,21 @@ class Session {
 
   explicit Session(Job job);
 
+  void spare_the_others_if_open(const auto& object) const {
+    if constexpr (requires { object.is_open; }) {
+      if (object.is_open && has_own_trouble_ && !object.job().failure())
+        spare_the_others(object.job());
+    }
+  }
+
   Turn wait_for_turn(void (*meanwhile)());
   void reject_if_making_slices() const;
   void run_deferred();
 
   std::optional<Job> job_;
   std::atomic<bool> has_left_ = false;
+  std::atomic<bool> has_own_trouble_ = false;
+  std::atomic<bool> wishes_to_abort_ = false;
   int process_id_;
   /// Held while waiting for the turn, so that a thread that has just had one can't jump the queue.
   std::timed_mutex queue_;
@@ -146,18 +168,6 @@ class Stint {
 
   const Session& session_;
   Clock::time_point end_ = Clock::now() + signal_interval;
-};
-
-/// Why a script gives up a phase or an epoch.
-struct GivingUp {
-  std::string message;
-  /// It was interrupted, is exiting or lacks memory, which is no reason for the others to stop.
-  bool is_own_trouble = false;
-
-  /// After its own trouble a process leaves, as its script's end would, and so is only lost.
-  void spare_the_others(Job job) const {
-    if (is_own_trouble && job.size() > 1) job.leave_at_exit();
-  }
 };
 
 /// What Python holds of a job.

@@ -1,6 +1,7 @@
 #include "slice_feed.hpp"
 
 #include <chrono>
+#include <thread>
 #include <utility>
 
 namespace relay::python {
@@ -26,7 +27,10 @@ SliceFeed::Batch SliceFeed::take(Updates& updates) {
   }
   if (const std::optional<GivingUp> why = why_given_up_) {
     lock.unlock();
-    why->spare_the_others(updates.job());
+    if (why->is_own_trouble) {
+      while (!session_.is_wanted()) std::this_thread::sleep_for(signal_interval / 10);
+      session_.spare_the_others(updates.job());
+    }
     throw Error(why->message);
   }
   if (updates.failure()) return {.ends_slice = true};

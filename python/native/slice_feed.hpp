@@ -9,6 +9,7 @@
 #include <functional>
 #include <mutex>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "relay/state/state.hpp"
@@ -25,6 +26,14 @@ class SliceFeed {
     std::vector<std::uint64_t> amounts;
     bool ends_slice = false;
   };
+
+  struct GivingUp {
+    std::string message;
+    /// It then waits for the script's next call, or its end.
+    bool is_own_trouble = false;
+  };
+
+  explicit SliceFeed(const Session& session) : session_(session) {}
 
   // For the phase's thread.
   void ask_for(std::uint64_t slice);
@@ -47,6 +56,7 @@ class SliceFeed {
 
   Lock wait_until(const std::function<bool()>& is_ready);
 
+  const Session& session_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::optional<std::uint64_t> wanted_slice_;

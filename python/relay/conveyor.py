@@ -239,9 +239,10 @@ class Conveyor:
     def _give_up(self, cause):
         how = "left its loop early" if isinstance(cause, GeneratorExit) else f"raised {cause!r}"
         rank = self.job.rank
+        if isinstance(cause, OWN_TROUBLES):
+            self.job._native.note_own_trouble()
         self.job._native.give_up_at_next_call(
-            f"rank {rank} (on {self.job.host_of(rank)}) gave up an epoch: it {how}",
-            isinstance(cause, OWN_TROUBLES))
+            f"rank {rank} (on {self.job.host_of(rank)}) gave up an epoch: it {how}")
 
     def _drive(self, batch, next_item, room, caller):
         # The look is dear, and only a wait of many calls can be taken for a deadlock.

@@ -119,6 +119,9 @@ class Job:
                     return result
                 except JobFailed:
                     self._native = self._native.recover(options, max_regroups)
+        except OWN_TROUBLES:
+            self._native.note_own_trouble()
+            raise
         finally:
             self._native.restore_max_regroups(outer_limit)
 

@@ -99,9 +99,11 @@ class State:
         except BaseException as error:
             if number is not None and _should_abort(error):
                 own_error = ascii(error)
-            feed.give_up(ascii(error), isinstance(error, OWN_TROUBLES))
+            if is_own_trouble := isinstance(error, OWN_TROUBLES):
+                self._job._native.note_own_trouble()
+            feed.give_up(ascii(error), is_own_trouble)
             # The others should hear why before this process ends. Ctrl-C does not wait for that.
-            if isinstance(error, Exception):
+            if isinstance(error, Exception) and not is_own_trouble:
                 with contextlib.suppress(JobFailed, MisuseError):
                     feed.next_slice()
             raise

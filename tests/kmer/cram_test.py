@@ -62,6 +62,11 @@ class References(KmerTest):
         self.check("in.cram")
         self.write(last, self.wrong[2])
         self.assert_one_error(self.count("in.cram"), "s39 in .*md5/.*its MD5 is")
+        (self.directory / "md5").rename(self.directory / "a:b")
+        self.write("genome.fa", as_fasta(self.genome))
+        for self.variables in ({"REF_PATH": "none:a::b/%2s/%s", "REF_CACHE": ""},
+                               {"REF_PATH": "none", "REF_CACHE": "./a:b/%2s/%s"}):
+            self.assert_one_error(self.count("in.cram"), "s39 in .*a:b/.*its MD5 is")
 
     def test_the_same_sequences_may_be_saved_in_any_way(self):
         folded = {name: f"{bases[:170].lower()}\n{bases[170:]}"
@@ -72,6 +77,9 @@ class References(KmerTest):
     def test_a_file_that_holds_its_own_bases_needs_no_reference(self):
         for option in ("no_ref", "embed_ref"):
             self.make_cram(f"{option}.cram", "-O", f"cram,{option}")
+        self.write("genome.fa", as_fasta(self.genome | {"s20": self.wrong[1]}))
+        for option in ("no_ref", "embed_ref"):
+            self.check(f"{option}.cram")
         (self.directory / "genome.fa").unlink()
         for option in ("no_ref", "embed_ref"):
             self.check(f"{option}.cram")

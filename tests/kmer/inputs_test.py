@@ -225,7 +225,8 @@ class Alignments(InputTest):
     def test_sam_in_any_packing_and_as_tools_leave_it(self):
         text = self.read("in.sam").encode()
         for other in (lzma.compress(text), bz2.compress(text), text + b"\n \n",
-                      text.replace(b"\n", b"\r\n"), text.split(b"\n", 1)[1]):
+                      text.replace(b"\n", b"\r\n"), text.split(b"\n", 1)[1],
+                      text.replace(b"\nr\t", b"\n@10\t"), b"@CO\tnote\n" + text):
             self.check(self.write("other", other), "--forward")
         for name in ("in.bam", "in.cram"):
             packed = lzma.compress((self.directory / name).read_bytes())

@@ -43,6 +43,49 @@ def meet_trouble(call, trouble):
     return relay.Job.join().run_with_recovery(attempt)
 
 
+def catch_trouble(call, aborts):
+    """Rank 2 lacks memory within an epoch, catches that, and makes one more call."""
+    checkpoints = relay.Checkpoints()
+
+    def work(*_):
+        np.empty(1 << 60 if launch_rank == 2 else 1, np.uint8)
+
+    def attempt(job):
+        updates = relay.Updates(job)
+        counts = relay.Array(updates, 1)
+        conveyor = relay.Conveyor(job, np.int64)
+        state = relay.State(checkpoints, updates)
+
+        def arrivals():
+            with conveyor.stream([(job.rank, [1])]) as stream:
+                yield from map(work, stream) if call == "stream" else stream
+
+        for _ in state.phases(1):
+            if call == "run_resumable":
+                state.run_resumable(counts, 3, work)
+            elif call == "add":
+                work(counts.add(0))
+            elif call == "advance":
+                work(conveyor.begin())
+                while conveyor.advance(True):
+                    pass
+            else:
+                for _ in arrivals():
+                    work()
+        return "done"
+
+    job = relay.Job.join()
+    try:
+        return job.run_with_recovery(attempt)
+    except relay.JobFailed:
+        return "failed"
+    except MemoryError:
+        pass
+    if aborts:
+        job.abort("no memory")
+    sys.exit(str(job.failure))
+
+
 def make_slices(trouble):
     """Three processes have a slice each, which in the first generation does not end by itself."""
     checkpoints = relay.Checkpoints()
@@ -79,6 +122,18 @@ class Troubles(unittest.TestCase):
                 with self.subTest(call=call, trouble=trouble):
                     outcome = run(meet_trouble, call, trouble, processes=3, nodes=3)
                     self.assertEqual(outcome.results, {0: [[36], 2], 1: [[], 2]})
+
+    def test_a_further_call_does_not_end_the_job(self):
+        for call in ("run_resumable", "stream", "generator", "add", "advance"):
+            with self.subTest(call):
+                outcome = run(catch_trouble, call, False, processes=3, nodes=3)
+                self.assertEqual(outcome.results, {0: "done", 1: "done"})
+
+    def test_unless_that_call_is_abort(self):
+        for call in ("run_resumable", "stream", "add"):
+            with self.subTest(call):
+                outcome = run(catch_trouble, call, True, processes=3, nodes=3)
+                self.assertEqual(outcome.results, {0: "failed", 1: "failed"})
 
     def test_add_ends_its_slice_after_a_failure(self):
         self.assertEqual(run(make_slices, "crash", processes=3, nodes=3).results,

@@ -1,19 +1,49 @@
 // BAM and CRAM, which htslib reads from the file by itself.
 #include <htslib/bgzf.h>
+#include <htslib/cram.h>
 #include <htslib/hfile.h>
+#include <unistd.h>
 
 #include "input/alignment_records.hpp"
 #include "input/cram_reference.hpp"
 #include "input/hts_file.hpp"
+#include "team/team.hpp"
 
 namespace kmer {
 namespace {
+
+void decode_only_reads(htsFile& stream) {
+  hts_set_opt(&stream, CRAM_OPT_REQUIRED_FIELDS, SAM_QNAME | SAM_FLAG | SAM_RNAME | SAM_SEQ);
+  hts_set_opt(&stream, CRAM_OPT_DECODE_MD, 0);
+}
+
+/// Whether all of a CRAM file can be read once its header leads to no reference.
+bool can_do_without_reference(const File& file) {
+  RawFile raw = open_raw(file);
+  const std::unique_ptr<htsFile, int (*)(htsFile*)> stream{hts_hopen(raw.get(), "input", "r"),
+                                                           hts_close};
+  if (!stream) return false;
+  [[maybe_unused]] const hFILE* const of_the_stream = raw.release();
+  const std::unique_ptr<bam1_t, void (*)(bam1_t*)> record{bam_init1(), bam_destroy1};
+  if (!record || hts_get_format(stream.get())->format != cram) return false;
+  sam_hdr_t* const header = cram_fd_get_header(stream->fp.cram);
+  for (int number = 0; number < sam_hdr_nref(header); ++number) {
+    const std::string name = sam_hdr_tid2name(header, number);
+    for (const char* const tag : {"M5", "UR"}) {
+      if (sam_hdr_remove_tag_id(header, "SQ", "SN", name.c_str(), tag) < 0) return false;
+    }
+  }
+  decode_only_reads(*stream);
+  int result = 0;
+  while (result >= 0) result = sam_read1(stream.get(), header, record.get());
+  return result == -1;
+}
 
 class BinaryRecords : public AlignmentRecords {
  public:
   BinaryRecords(const File& file, const std::string& reference, const Entry& begin,
                 const std::optional<Entry>& end, Team* team)
-      : file_(file), proof_(file, begin.byte()) {
+      : file_(file), team_(team), proof_(file, begin.byte()) {
     RawFile raw = open_raw(file);
     stream_.reset(hts_hopen(raw.get(), "input", "r"));
     if (!stream_) throw Malformed("its header is damaged or truncated");
@@ -25,7 +55,10 @@ class BinaryRecords : public AlignmentRecords {
     }
     header_.reset(sam_hdr_read(stream_.get()));
     if (!header_) throw Malformed("its header is damaged or truncated");
-    if (format == cram) reference_.emplace(*stream_, *header_, reference, team);
+    if (format == cram) {
+      decode_only_reads(*stream_);
+      reference_.emplace(*stream_, *header_, reference, team);
+    }
     if (begin.bit > 0 && bgzf_seek(stream_->fp.bgzf, virtual_offset_of(begin), SEEK_SET) < 0)
       throw_changed(file.name());
     if (end) end_ = virtual_offset_of(*end);
@@ -41,13 +74,24 @@ class BinaryRecords : public AlignmentRecords {
                                    "that it was aligned to. Give that with --reference"
                                  : "the alignment that follows is damaged or truncated");
     }
-    if (reference_ && !has_ended) reference_->verify_sequence(record.core.tid);
+    if (reference_ && !has_ended && !holds_own_bases_) verify_sequence(record.core.tid);
     return !has_ended;
   }
 
   std::uint64_t file_offset() const override { return htell(raw_); }
 
  private:
+  void verify_sequence(int number) {
+    try {
+      reference_->verify_sequence(number);
+    } catch (const OtherSequence&) {
+      const off_t position = ::lseek(file_.descriptor(), 0, SEEK_CUR);
+      const auto look = [this] { holds_own_bases_ = can_do_without_reference(file_); };
+      team_ != nullptr ? team_->attend_during(look) : look();
+      if (!holds_own_bases_ || ::lseek(file_.descriptor(), position, SEEK_SET) != position) throw;
+    }
+  }
+
   bool is_at_end_of_share() const {
     if (!end_) return false;
     // The survey found that a record ends just there.
@@ -63,6 +107,7 @@ class BinaryRecords : public AlignmentRecords {
   }
 
   const File& file_;
+  Team* team_;
   PlainSource proof_;
   std::string proven_ = std::string(std::size_t{64} * 1024, '\0');
   std::unique_ptr<htsFile, int (*)(htsFile*)> stream_{nullptr, hts_close};
@@ -71,6 +116,7 @@ class BinaryRecords : public AlignmentRecords {
   std::unique_ptr<sam_hdr_t, void (*)(sam_hdr_t*)> header_{nullptr, sam_hdr_destroy};
   /// Only for CRAM.
   std::optional<CramReference> reference_;
+  bool holds_own_bases_ = false;
   std::optional<std::int64_t> end_;
 };
 

@@ -29,7 +29,10 @@ std::string tag_of_sequence(sam_hdr_t& header, const std::string& name, const ch
 
 CramReference::CramReference(htsFile& stream, sam_hdr_t& header, const std::string& given,
                              Team* team)
-    : header_(header), team_(team), is_verified_(std::max(sam_hdr_nref(&header), 0)) {
+    : header_(header),
+      given_(given),
+      team_(team),
+      is_verified_(std::max(sam_hdr_nref(&header), 0)) {
   // Without this, htslib would fetch a reference that it can't find from a public server.
   const char* const search_path = std::getenv("REF_PATH");
   if (search_path == nullptr || *search_path == '\0') ::setenv("REF_PATH", ".", /*replace=*/1);
@@ -93,12 +96,15 @@ void CramReference::verify(const Sequence& sequence) {
     const bool is_as_long = found.bases == stated.bases;
     if (stated.md5.empty() ? is_as_long : ::strcasecmp(found.md5.c_str(), stated.md5.c_str()) == 0)
       return;
-    throw Malformed(fmt::format(
+    const std::string message = fmt::format(
         "the sequence {} in {} is not the one that the reads were aligned to: {}. Give the right "
         "FASTA file with --reference, and remove its .fai if that is out of date",
         sequence.name, path,
         is_as_long ? fmt::format("its MD5 is {} and not {}", found.md5, stated.md5)
-                   : fmt::format("it has {} bases and not {}", found.bases, stated.bases)));
+                   : fmt::format("it has {} bases and not {}", found.bases, stated.bases));
+    // htslib puts N beyond the end of a given sequence, even where the file has the bases.
+    if (path == given_ && found.bases < stated.bases) throw Malformed(message);
+    throw OtherSequence(message);
   };
 
   if (fasta_with(sequence.name) == nullptr) {

@@ -10,11 +10,18 @@
 #include <string>
 #include <vector>
 
+#include "input/byte_source.hpp"
 #include "input/reference_files.hpp"
 
 namespace kmer {
 
 class Team;
+
+/// It does no harm to a file that holds its own bases.
+class OtherSequence : public Malformed {
+ public:
+  using Malformed::Malformed;
+};
 
 class CramReference {
  public:
@@ -22,7 +29,7 @@ class CramReference {
   /// if there is one, attends while references are read. Throws Malformed.
   CramReference(htsFile& stream, sam_hdr_t& header, const std::string& given, Team* team);
 
-  /// Call it with each record's number of a sequence. Throws Malformed.
+  /// Call it with each record's number of a sequence. Throws OtherSequence or Malformed.
   void verify_sequence(int number);
 
  private:
@@ -41,6 +48,7 @@ class CramReference {
   void attend_during(const std::function<void()>& work) const;
 
   sam_hdr_t& header_;
+  std::string given_;
   Team* team_;
   /// In the order in which htslib has opened them. The first that has a name provides it.
   std::vector<IndexedFasta> fastas_;

@@ -12,7 +12,6 @@
 #include <new>
 #include <random>
 #include <span>
-#include <sstream>
 #include <string_view>
 #include <vector>
 
@@ -79,6 +78,26 @@ std::string expand(std::string_view pattern, std::string_view md5) {
   return md5.empty() ? path : (std::filesystem::path{path} / md5).string();
 }
 
+/// Colons divide REF_PATH, and two stand for one.
+std::vector<std::string> search_patterns() {
+  const auto value_of = [](const char* name) {
+    const char* const value = std::getenv(name);
+    return std::string{value != nullptr ? value : ""};
+  };
+  std::vector<std::string> patterns{value_of("REF_CACHE"), ""};
+  const std::string list = value_of("REF_PATH");
+  for (std::size_t at = 0; at < list.size(); ++at) {
+    if (list[at] == ':' && list[at + 1] != ':') {
+      patterns.emplace_back();
+      continue;
+    }
+    patterns.back() += list[at];
+    if (list[at] == ':') ++at;
+  }
+  patterns.emplace_back(".");
+  return patterns;
+}
+
 }  // namespace
 
 void IndexedFasta::index_if_needed(const std::string& path) {
@@ -125,12 +144,7 @@ SequenceDigest IndexedFasta::digest_of(const std::string& name) const {
 
 std::optional<std::string> find_file_by_md5(const std::string& md5) {
   if (md5.empty()) return std::nullopt;
-  std::stringstream patterns;
-  for (const char* const variable : {"REF_CACHE", "REF_PATH"}) {
-    if (const char* const value = std::getenv(variable)) patterns << value << ':';
-  }
-  patterns << '.';
-  for (std::string pattern; std::getline(patterns, pattern, ':');) {
+  for (const std::string& pattern : search_patterns()) {
     if (std::string path = expand(pattern, md5); !pattern.empty() && is_readable(path)) return path;
   }
   return std::nullopt;

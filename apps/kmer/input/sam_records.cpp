@@ -14,8 +14,10 @@ namespace {
 /// Where a read lies does not matter. htslib takes any name for that once it knows one.
 constexpr std::string_view any_header = "@SQ\tSN:any\tLN:1\n";
 
+/// A read's name may start with '@' too, but a number follows it, and no tag such as "SN:".
 bool is_of_header(std::string_view line) {
-  return line.size() >= 3 && line[0] == '@' && (line.size() == 3 || line[3] == '\t');
+  if (line == "@CO" || line.starts_with("@CO\t")) return true;
+  return line.size() > 6 && line[0] == '@' && line[3] == '\t' && line[4] > '9' && line[6] == ':';
 }
 
 void replace_uracil(std::span<char> line) {
