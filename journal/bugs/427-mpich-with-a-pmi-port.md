@@ -11,3 +11,6 @@
 **How it ended.** See [faults at real sites](../220-faults-at-real-sites.md).
 
 **Test.** `site.mpi`.
+
+**Still open.** With that flag a rank gets only `PMI_ID`, `PMI_PORT` and its place on its own host, so the job's size would have to be asked over PMI.
+That was not built, since an MPI library in the same process needs that conversation. `known_bugs.427-mpich_with_a_pmi_port` is expected to fail.
