@@ -114,7 +114,9 @@ struct Enrolments {
   /// The shortest of them.
   std::optional<std::uint32_t> pause_limit_ms{};
 
-  static auto fields(auto& self) { return std::tie(self.members, self.command, self.pause_limit_ms); }
+  static auto fields(auto& self) {
+    return std::tie(self.members, self.command, self.pause_limit_ms);
+  }
 };
 
 /// A process ended before the job formed.

@@ -186,10 +186,10 @@ struct Roster {
   bool is_well_formed() const;
 
   static auto fields(auto& self) {
-    return std::tie(self.id, self.generation, self.launch_size, self.pause_limit_ms, self.members, self.previous_id,
-                    self.previous_ranks, self.agents, self.interim, self.fruitless_regroups,
-                    self.begins_with_hand_over, self.first_added_rank, self.has_only_leavers,
-                    self.begins_with_catch_up, self.late_abort);
+    return std::tie(self.id, self.generation, self.launch_size, self.pause_limit_ms, self.members,
+                    self.previous_id, self.previous_ranks, self.agents, self.interim,
+                    self.fruitless_regroups, self.begins_with_hand_over, self.first_added_rank,
+                    self.has_only_leavers, self.begins_with_catch_up, self.late_abort);
   }
 };
 

@@ -219,8 +219,7 @@ bool Chute::stops_handlers() {
   const auto now = std::chrono::steady_clock::now();
   if (!stop_.standstill) stop_.standstill = {.since = now};
   std::optional<std::uint64_t>& ticket = stop_.standstill->ticket;
-  if (!ticket && now >= stop_.standstill->since + stop_.patience)
-    ticket = ask_for_presence();
+  if (!ticket && now >= stop_.standstill->since + stop_.patience) ticket = ask_for_presence();
   if (!ticket || !is_presence_confirmed(*ticket)) return true;
   stop_.rise(backlog_);
   return false;
