@@ -557,8 +557,13 @@ class ErrorsBehindLosses(FaultTest):
 
     def test_a_refused_slab(self):
         self.write("reads.fa", fasta(self.reads) * 13_000)
-        self.assert_stops(self.attempt([*launcher(3), *self.faulty("refuse-slab"), "count",
-                                        "reads.fa", "--histo", "histo"]), "too little memory")
+        count = ["count", "reads.fa", "--histo-max", 100_000, "--histo"]
+        self.assertEqual(self.attempt([*launcher(3), KMER, *count, "expected"]).returncode, 0)
+        result = self.attempt([*launcher(3), *self.faulty("refuse-slab"), *count, "histo"])
+        self.assertTrue((self.notes / "struck").exists())
+        self.assertRegex(result.stderr, "lost rank 1 .*ran out of memory")
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.assertEqual(self.read("histo"), self.read("expected"))
 
     def test_a_refused_conveyor_after_a_regroup(self):
         self.assert_stops(self.attempt([*launcher(5), *self.faulty("refuse-conveyor"), "count",
