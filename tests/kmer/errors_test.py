@@ -543,7 +543,14 @@ class Exhaustion(ErrorTest):
 
         self.write("big.fa", fasta([random_bases(random.Random(4), 6_000_000)]))
         self.refuses("too little memory.*refused an allocation", "count", "big.fa", "--updates",
-                     "--histo", "histo", shape=(2, 1), preexec_fn=limit_data)
+                     "--histo", "histo", shape=(1, 1), preexec_fn=limit_data)
+        # Of two, the first to be refused may be dropped before the other is refused too.
+        result = self.attempt([*launcher(2), KMER, "count", "big.fa", "--updates", "--histo",
+                               "histo"], preexec_fn=limit_data)
+        result.stderr = "\n".join(line for line in result.stderr.splitlines()
+                                  if "): ran out of memory" not in line)
+        self.assert_one_error(result, "too little memory.*refused an allocation")
+        self.assertNotIn("histo", self.files())
 
 
 if __name__ == "__main__":

@@ -147,6 +147,7 @@ class StandardOutput(NameTest):
         for words in ([], ["count"]):
             self.assertEqual(self.succeed([KMER, *words, "--version"]).stdout,
                              f"relay-kmer {version}\n")
+        self.succeed([KMER, "--version"], variables={"RANK": "1", "WORLD_SIZE": "2"})
 
 
 class OtherFormats(NameTest):

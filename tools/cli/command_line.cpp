@@ -7,6 +7,7 @@
 #include "bootstrap/ticket.hpp"
 #include "os/numbers.hpp"
 #include "os/text.hpp"
+#include "relay/base/error.hpp"
 
 namespace relay::cli {
 namespace {
@@ -52,8 +53,13 @@ void parse(CLI::App& app, int argc, char** argv) {
 
 bool speaks_for_host() {
   if (const auto ticket = bootstrap::Ticket::from_environment()) return ticket->serial == 0;
-  const auto launch = bootstrap::Launch::from_environment();
-  return !launch || launch->is_first_on_host;
+  try {
+    const auto launch = bootstrap::Launch::from_environment();
+    return !launch || launch->is_first_on_host;
+  } catch (const MisuseError&) {
+    // That is for join() to report. Help and the version need no job.
+    return true;
+  }
 }
 
 CLI::Validator whole_number(std::int64_t least, std::int64_t most) {
