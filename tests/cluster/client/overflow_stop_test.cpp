@@ -23,13 +23,16 @@ class OverflowStop : public UpdatesScenario {
                                                   .overflow_bytes = cap_items * 16};
 
   /// Rank 1 feeds rank 2, whose handler sends copies to rank 3, and that passes them on to `last`.
-  /// That one is stopped until the handlers are, three times. Returns the peak of backlog_bytes().
+  /// That one is stopped until the handlers are, three times. Returns the peak of backlog_bytes()
+  /// in the first pause. While all run, it may rightly grow further.
   std::size_t send_through_pauses_of(Rank last, Word items, Word copies,
                                      const relay::UpdateOptions& options) {
     relay::Collectives all{job};
     const pid_t process = all.broadcast(::getpid(), last).value();
-    const Board board{job, 1};
+    Milestone ready{job};
+    const Board board{job, 2};
     Counter& passed_on = board.counters()[0];
+    Counter& pauses_over = board.counters()[1];
     Word received = 0;
     std::size_t peak_bytes = 0;
     relay::Mailbox<Word> post{updates,
@@ -38,10 +41,12 @@ class OverflowStop : public UpdatesScenario {
                                 if (self == 3) post.send(last, item);
                                 for (Word copy = 0; self == 2 && copy < copies; ++copy)
                                   post.send(3, item);
-                                peak_bytes = std::max(peak_bytes, updates.backlog_bytes());
+                                if (pauses_over == 0)
+                                  peak_bytes = std::max(peak_bytes, updates.backlog_bytes());
                                 ++passed_on;
                               },
                               options};
+    for (ready.reach(); !ready.is_reached_by_all();) updates.progress();
     std::jthread pauser{[&] {
       for (Word pause = 0; self == 1 && pause < 3; ++pause) {
         while (passed_on < pause * items * copies / 3 && !job.failure())
@@ -50,6 +55,7 @@ class OverflowStop : public UpdatesScenario {
         for (Word seen = -1; std::exchange(seen, passed_on.load()) != passed_on;) {
           std::this_thread::sleep_for(500ms);
         }
+        ++pauses_over;
         ::kill(process, SIGCONT);
       }
     }};
