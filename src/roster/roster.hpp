@@ -101,16 +101,18 @@ struct Succession {
   RegroupNews news;
   /// Nothing has gone wrong: the generation ends only so that processes can come or go.
   bool is_orderly = false;
+  /// The agents that go on request, by this decision or by the ruling.
+  AgentSet removed;
 
   /// Whether it can follow a generation of that size, of which somebody must be left.
   bool fits(int size, int agent_count) const {
     return lost.fits(size) && lost.count() < size && minority.fits(agent_count) &&
-           lost.includes(unlisted);
+           removed.fits(agent_count) && lost.includes(unlisted);
   }
 
   static auto fields(auto& self) {
     return std::tie(self.lost, self.applicants, self.agents, self.minority, self.unlisted,
-                    self.news, self.is_orderly);
+                    self.news, self.is_orderly, self.removed);
   }
 };
 
@@ -184,10 +186,10 @@ struct Roster {
   bool is_well_formed() const;
 
   static auto fields(auto& self) {
-    return std::tie(self.id, self.generation, self.launch_size, self.pause_limit_ms, self.members, self.previous_id,
-                    self.previous_ranks, self.agents, self.interim, self.fruitless_regroups,
-                    self.begins_with_hand_over, self.first_added_rank, self.has_only_leavers,
-                    self.begins_with_catch_up, self.late_abort);
+    return std::tie(self.id, self.generation, self.launch_size, self.pause_limit_ms, self.members,
+                    self.previous_id, self.previous_ranks, self.agents, self.interim,
+                    self.fruitless_regroups, self.begins_with_hand_over, self.first_added_rank,
+                    self.has_only_leavers, self.begins_with_catch_up, self.late_abort);
   }
 };
 
