@@ -1,4 +1,4 @@
-// Names a function in the same way in every process, wherever each has loaded it.
+// Names a function or a constant in the same way in every process, wherever each has loaded it.
 #pragma once
 
 #include <cstdint>

@@ -37,7 +37,6 @@ void ThreadBatch::count_as_holding(int change) {
 void ThreadBatch::take_step() {
   const Visit visit{*anchor_};
   if (!visit) reject_orphan();
-  updates_.thread_guard_.reject_if_inherited();
   // What a handler gathered during finish() would miss the phase.
   if (own_marks.inside.load(std::memory_order_relaxed) == &updates_.thread_guard_) {
     throw MisuseError("a handler can't use a ThreadHandle. Let it use the container itself");

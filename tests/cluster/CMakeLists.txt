@@ -109,6 +109,7 @@ add_scenarios(light SHAPES 3:1:1 SCENARIOS ThreadHandles.OutliveALoss
   ThreadHandles.OneThatOverlapsAPlainCallFailsThePhaseAndMayGoOn)
 add_scenarios(light SHAPES 1:1:1 SCENARIOS
   ThreadHandles.AReadOfALargePartThatOverlapsACallFailsThePhase)
+add_scenarios(heavy SHAPES 2:1:1 SCENARIOS ThreadHandles.OneThatHoldsUpdatesRefusesAForkedChilds)
 add_scenarios(light SHAPES 3:1:1 SCENARIOS Threads.APartOfALargerJobIsRefused)
 
 add_scenarios(light SHAPES 4:2:2 SCENARIOS

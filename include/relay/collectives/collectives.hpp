@@ -108,7 +108,8 @@ class Collectives {
     static_assert(OperationOn<Operation, Operand, Operand>,
                   "an operation changes its first argument and returns nothing, like relay::Add");
     detail::CollectiveCall call = call_for(kind, value);
-    detail::identify_operation(call, operation);
+    call.operation_name = detail::name_of_operation<Operation>();
+    call.operation_address = detail::address_of_operation<Operand>(operation);
     call.sizes_may_differ = std::same_as<Operand, std::string>;
     call.combine = [&operation](std::vector<std::byte>& sum, std::span<const std::byte> next) {
       if constexpr (std::same_as<Operand, std::string>) {

@@ -36,21 +36,23 @@ struct Add {
 
 namespace detail {
 
-/// Min and Max must not depend on the order of values that `<` does not tell apart. So a NaN, or a
-/// value that compares as one, gives way to any other, and -0.0 is less than 0.0.
+/// Min and Max must not depend on the order of their values. So a NaN, or a value that is unordered
+/// with itself, gives way to any other, and -0.0 is less than 0.0.
 template <bool IsMin, typename Value>
-[[gnu::always_inline]] inline bool wins_tie(const Value& offered, const Value& held) {
+[[gnu::always_inline]] inline bool beats(const Value& offered, const Value& held) {
+  const bool is_beyond = static_cast<bool>(IsMin ? offered < held : held < offered);
   if constexpr (std::floating_point<Value>) {
-    return std::isnan(held) || (offered == held && std::signbit(offered) == IsMin);
+    return is_beyond || std::isnan(held) || (offered == held && std::signbit(offered) == IsMin);
   } else if constexpr (requires {
                          { held <=> offered } -> std::same_as<std::partial_ordering>;
                        }) {
-    const auto are_unordered = [](const Value& one, const Value& other) {
-      return one <=> other == std::partial_ordering::unordered;
+    const auto is_nan = [](const Value& value) {
+      const Value& same = value;
+      return value <=> same == std::partial_ordering::unordered;
     };
-    return are_unordered(held, offered) && are_unordered(held, held);
+    return is_nan(held) == is_nan(offered) ? is_beyond : is_nan(held);
   } else {
-    return false;
+    return is_beyond;
   }
 }
 
@@ -61,7 +63,7 @@ template <bool IsMin, typename Value>
 struct Min {
   template <typename Value>
   void operator()(Value& least, const Value& offered) const {
-    if (offered < least || detail::wins_tie</*IsMin=*/true>(offered, least)) least = offered;
+    if (detail::beats</*IsMin=*/true>(offered, least)) least = offered;
   }
 };
 
@@ -70,7 +72,7 @@ struct Min {
 struct Max {
   template <typename Value>
   void operator()(Value& greatest, const Value& offered) const {
-    if (greatest < offered || detail::wins_tie</*IsMin=*/false>(offered, greatest)) {
+    if (detail::beats</*IsMin=*/false>(offered, greatest)) {
       greatest = offered;
     }
   }

@@ -89,6 +89,11 @@ TEST_F(Collectives, ANaNInAnyRankHidesNoOtherValue) {
     EXPECT_EQ(all.all_reduce(own, relay::Max{}), greatest);
     EXPECT_EQ(all.all_reduce(std::vector{-own}, relay::Min{}), std::vector{-greatest});
     EXPECT_EQ(all.all_reduce(Pair{own, 1}, relay::Max{}), (Pair{greatest, 1}));
+    // Two more, of which each has a number where the other has none.
+    Pair pair{self == (absent + 2) % ranks ? 5.0 : 9.0, 0};
+    if (self == (absent + 3) % ranks) pair = {1, NAN};
+    if (self == (absent + 4) % ranks) pair = {NAN, 0};
+    EXPECT_EQ(all.all_reduce(pair, relay::Min{}), (Pair{5, 0}));
   }
   EXPECT_TRUE(std::isnan(all.all_reduce(NAN, relay::Min{}).value()));
   EXPECT_TRUE(std::signbit(all.all_reduce(self == 1 ? -0.0 : 0.0, relay::Min{}).value()));
@@ -183,6 +188,9 @@ TEST_F(Collectives, DifferentOperationsAreMisuse) {
   expect_misuse(keep_any, keep_common);
   expect_misuse(std::function{any}, std::function{common});
   expect_misuse(std::function{keep_any}, std::function{keep_common});
+  using Function = std::function<void(Word&, const Word&)>;
+  expect_misuse(Function{+[](Word& bits, Word next) noexcept { bits |= next; }},
+                Function{+[](Word& bits, Word next) noexcept { bits &= next; }});
   EXPECT_EQ(relay::Collectives{now}.barrier(), Status::done);
 }
 

@@ -1,5 +1,7 @@
 // Many threads update containers at once, each through handles of its own.
 #include <gmock/gmock.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <optional>
@@ -253,6 +255,27 @@ TEST_F(ThreadHandles, AContainerThatGoesWhileOneHoldsUpdatesFailsTheJob) {
   EXPECT_EQ(updates.failure()->reason, relay::Reason::misuse);
   EXPECT_THAT(updates.failure()->message, HasSubstr("ThreadHandle still held updates"));
   expect_recovery(ranks);
+}
+
+TEST_F(ThreadHandles, OneThatHoldsUpdatesRefusesAForkedChilds) {
+  relay::Array<Word> counts{updates, 1};
+  relay::ThreadHandle handle{counts};
+  handle.add(0, 1);
+  const pid_t child = ::fork();
+  if (child == 0) {
+    try {
+      handle.add(0, 1);
+    } catch (const relay::MisuseError&) {
+      ::_exit(0);
+    }
+    ::_exit(1);
+  }
+  int status = -1;
+  ASSERT_EQ(::waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
+  handle.flush();
+  finish();
+  for (const Word count : counts.local().values()) EXPECT_EQ(count, ranks);
 }
 
 }  // namespace

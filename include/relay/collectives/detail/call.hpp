@@ -33,7 +33,7 @@ struct CollectiveCall {
   Rank root = 0;
   std::string_view type_name;
   std::string_view operation_name;
-  /// If the operation is a plain function, whose type does not say which.
+  /// Of the program's own: its code, or its type's name. Compilers name a lambda in different ways.
   std::uintptr_t operation_address = 0;
   /// Otherwise the sizes of `own` must be alike too.
   bool sizes_may_differ = false;
@@ -105,24 +105,32 @@ template <typename Operation>
 std::string_view name_of_operation() {
   if (std::same_as<Plain<Operation>, Add>) return "Add";
   if (std::same_as<Plain<Operation>, Min>) return "Min";
-  return std::same_as<Plain<Operation>, Max> ? "Max" : typeid(Operation).name();
+  return std::same_as<Plain<Operation>, Max> ? "Max" : "";
 }
 
-/// Fills in that by which the processes compare their operations.
-template <typename Operation>
-void identify_operation(CollectiveCall& call, const Operation& operation) {
-  call.operation_name = name_of_operation<Operation>();
+template <typename Operand, typename Operation>
+std::uintptr_t address_of_operation([[maybe_unused]] const Operation& operation) {
   if constexpr (std::is_pointer_v<Operation>) {
-    call.operation_address = reinterpret_cast<std::uintptr_t>(operation);
+    return reinterpret_cast<std::uintptr_t>(operation);
+  } else {
+    const bool is_relays = !name_of_operation<Operation>().empty();
+    return is_relays ? 0 : reinterpret_cast<std::uintptr_t>(typeid(Operation).name());
   }
 }
 
-template <typename Signature>
-void identify_operation(CollectiveCall& call, const std::function<Signature>& operation) {
-  call.operation_name = operation.target_type().name();
-  if (const auto* const function = operation.template target<Signature*>()) {
-    identify_operation(call, *function);
-  }
+template <typename Operand, typename Signature>
+std::uintptr_t address_of_operation(const std::function<Signature>& operation) {
+  auto address = reinterpret_cast<std::uintptr_t>(operation.target_type().name());
+  const auto try_as = [&]<typename Pointer>(Pointer /*null*/) {
+    if (const auto* const function = operation.template target<Pointer>()) {
+      address = reinterpret_cast<std::uintptr_t>(*function);
+    }
+  };
+  try_as(std::add_pointer_t<void(Operand&, const Operand&)>{});
+  try_as(std::add_pointer_t<void(Operand&, const Operand&) noexcept>{});
+  try_as(std::add_pointer_t<void(Operand&, Operand)>{});
+  try_as(std::add_pointer_t<void(Operand&, Operand) noexcept>{});
+  return address;
 }
 
 /// Cuts the result of a gather into each rank's bytes.

@@ -31,6 +31,9 @@ class ThreadBatch {
     if (is_orphan()) [[unlikely]] {
       reject_orphan();
     }
+    if (updates_.thread_guard_.is_inherited()) [[unlikely]] {
+      updates_.thread_guard_.reject_if_inherited();
+    }
   }
 
  protected:
