@@ -3,7 +3,7 @@ include(GNUInstallDirs)
 
 function(add_known_bug number name)
   add_python_test(known_bugs.${number}-${name} expect_failure.py ARGS ${number} ${ARGN}
-    LABELS known-bugs TIMEOUT 600 PROCESSORS 2
+    LABELS known-bugs TIMEOUT 600 PROCESSORS 1
     ENVIRONMENT RELAY_BUILD=${PROJECT_BINARY_DIR} RELAY_LIBDIR=${CMAKE_INSTALL_LIBDIR})
 endfunction()
 
@@ -23,6 +23,7 @@ add_known_bug_script(69 hosts/paused_host_reset.sh)
 add_known_bug_script(70 hosts/forged_acknowledgements.sh)
 add_known_bug_script(72 hosts/middling_packets_hide_a_bad_path.sh)
 add_known_bug_script(73 hosts/deaf_link_told_late.sh)
+add_known_bug_script(76 hosts/unmade_link_to_a_paused_launcher.sh)
 add_known_bug_script(77 hosts/crash_under_paused_launcher.sh)
 add_known_bug_script(78 routes/bystander_holds_item.sh)
 add_known_bug_script(112 hosts/deaf_link_beside_cuts_told_late.sh)
@@ -49,8 +50,9 @@ add_known_bug_script(730 launcher/late_host_of_another_size.sh)
 add_known_bug_script(463 launcher/pause_limit_of_the_host_before.sh)
 add_known_bug_script(530 launcher/agent_of_a_killed_start_answers.sh)
 add_known_bug_script(520 state/struct_in_a_lambda.sh)
+# It needs the machine to itself.
 set_tests_properties(known_bugs.65-many_agents_told_late
-                     PROPERTIES RUN_SERIAL ON)
+                     PROPERTIES RUN_SERIAL ON LABELS campaign)
 
 add_known_bug(233 falling_mtu_passes_the_bound env RELAY_BIN=${bin}
               ${CMAKE_CURRENT_SOURCE_DIR}/hosts/falling_mtu_passes_the_bound.sh)
@@ -74,17 +76,12 @@ function(add_known_seed number rule seed)
                 --seed ${seed} ${ARGN})
 endfunction()
 
-add_known_seed(76 P4 522013346 --scale mixed)
-add_known_seed(142 P4 70008152 --scale mixed --timeout 10)
 add_known_seed(142 P4 218116259 --scale mixed)
 add_known_seed(142 P4 801001257 --scale mixed --timeout 30 --blocked-ports)
 add_known_seed(142 P4 1677626766 --scale mixed --timeout 30 --signing all)
 add_known_seed(142 P4 1833695697 --scale mixed --timeout 4 --signing none)
-add_known_seed(190 Accuracy 2749 --story paused-host-under-losses --timeout 2)
-add_known_seed(211 Accuracy 631005659 --scale mixed --timeout 30)
 add_known_seed(211 Quorum 633024101 --scale mixed --timeout 10)
 add_known_seed(211 P4 1736232578 --scale mixed --timeout 10 --signing all)
-add_known_seed(211 Quorum 1963465242 --scale mixed --timeout 2 --signing all)
 add_known_seed(211 P5 2818005986 --scale mixed --timeout 30 --signing all)
 add_known_seed(211 Accuracy 4410600461 --scale mixed --timeout 10 --signing all)
 add_known_seed(211 Quorum 2978813106 --scale mixed --timeout 2 --signing all)

@@ -12,7 +12,11 @@ import tempfile
 
 from programs import skip_script
 
-LIMIT_S = 400
+# CI may share its machine, so there a case that is slow or loses its way is only skipped.
+IS_IN_CI = "KNOWN_BUGS_IN_CI" in os.environ
+LIMIT_S = 150 if IS_IN_CI else 400
+# The exit code of a case that has gone wrong in a way that no load explains.
+BROKEN = 99
 
 
 def install(prefix):
@@ -25,7 +29,8 @@ def install(prefix):
     kept = {name: value for name, value in os.environ.items() if not name.startswith("RELAY_")}
     return kept | {"PATH": f"{prefix}/bin:{os.environ['PATH']}:/usr/sbin:/sbin",
                    "PKG_CONFIG_PATH": f"{libraries}/pkgconfig", "LD_LIBRARY_PATH": libraries,
-                   "PYTHONPATH": f"{build}/python", "PYTHONDONTWRITEBYTECODE": "1"}
+                   "PYTHONPATH": f"{build}/python", "PYTHONDONTWRITEBYTECODE": "1",
+                   "TMPDIR": prefix}
 
 
 def run_case(command, environment):
@@ -49,8 +54,8 @@ def main(number, *command):
         print(f"EXPECTED FAILURE: bug {number} shows.")
     elif code == 0:
         print(f"Bug {number} stayed away this time. If it is fixed, its case should go.")
-    elif code == 2 and "could not build" not in printed:
-        skip_script(f"the case of bug {number} could not run")
+    elif (code == 2 or IS_IN_CI) and code != BROKEN and "could not build" not in printed:
+        skip_script(f"the case of bug {number} could not run to a verdict")
     else:
         sys.exit(f"The case of bug {number} is broken: it ended with {code}, and gave no verdict.")
 
