@@ -42,6 +42,18 @@ class NewJobs(DirectoryTest):
         self.assert_right(self.run_job(2, 1, 1, flags=self.flags), 1, 2)
         self.assertTrue((self.directory / "commit-0-0.notes").exists())
 
+    def test_nor_does_a_restore_or_a_later_commit_touch_them(self):
+        names = ["manifest", "rank-0", "notes.partial", "commit-notes/rank-0", "commit-1/manifest",
+                 "commit-0-0.partial.old/manifest", "backup/commit-0-0.partial/rank-0"]
+        paths = [self.directory / name for name in names]
+        for path in paths:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_text("mine")
+        before = [path.stat().st_ctime_ns for path in paths]
+        self.assert_right(self.run_job(2, 1, 2, flags=self.flags), 2, 2)
+        self.assert_right(self.run_job(3, 1, 4, flags=self.flags), 4, 3, confirmed_before=2)
+        self.assertEqual([path.stat().st_ctime_ns for path in paths], before)
+
 
 class BadFiles(DirectoryTest):
     def setUp(self):

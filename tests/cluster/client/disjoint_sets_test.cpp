@@ -113,6 +113,7 @@ TEST_F(DisjointSets, ShowOnlyWhatAFinishHasFound) {
 }
 
 TEST_F(DisjointSets, AStateKeepsThemThroughALoss) {
+  constexpr int victims = 3;
   relay::Checkpoints checkpoints;
   const auto failure = job.run_with_recovery([&](relay::Job& now) {
     relay::Updates phases{now};
@@ -121,12 +122,19 @@ TEST_F(DisjointSets, AStateKeepsThemThroughALoss) {
     relay::State state{checkpoints, phases};
     const auto join = [&](Word phase) { join_at_distance(sets, now, phase == 0 ? 15 : 10); };
     if (state.run(2, join) == Status::failed) return Status::failed;
-    if (now.generation() == 0 && now.rank() == 1) static_cast<void>(std::raise(SIGKILL));
+    // Each victim goes through one more of the phases within the others' finish(). So the second
+    // dies while they ask for grandparents, and the third when they have half flattened their
+    // trees.
+    if (std::cmp_less(now.generation(), victims) && now.rank() == 1) {
+      for (auto left = now.generation(); left > 0; --left) static_cast<void>(phases.finish());
+      static_cast<void>(std::raise(SIGKILL));
+    }
     if (sets.finish() == Status::failed) {
       EXPECT_THAT(phases.failure().value().lost, testing::ElementsAre(1));
+      EXPECT_THROW(sets.local(), relay::MisuseError);
       return Status::failed;
     }
-    EXPECT_EQ(now.size(), ranks - 1);
+    EXPECT_EQ(now.size(), ranks - victims);
     expect_sets(sets, now, 5);
     return phases.finish();
   });
