@@ -32,6 +32,8 @@ struct Seat {
 };
 
 void broadcast(std::vector<Seat>& seats, const FromServer& message);
+/// Where that seat's agent has reached the rendezvous, unless it came by loopback.
+void note_server_ip(const Seat& seat, RankLayout& layout);
 
 class Formation {
  public:
@@ -106,6 +108,7 @@ class Formation {
   std::vector<std::string> commands_;
   /// The first that an agent has enrolled, and its host.
   std::optional<std::pair<std::string, std::string>> enrolled_command_;
+  std::optional<std::uint32_t> pause_limit_ms_;
   int arrived_count_ = 0;
   /// A program that never joins may end when it likes, so an absence counts only once some process
   /// waits for the job.
