@@ -12,7 +12,7 @@ A seed replays only on one commit, so the causes were mended and not the seeds.
 | A link that could not be made to a paused node was ruled `broken_link` before its complaint was out | Its agent has doubts until the other has reported | None of its own |
 | The checker overflowed if no agent had raised an alarm | It takes the time of the news | |
 
-**Open.** `relay-sim --scale mixed --seed 522013346`: a link that could not be made to a node whose agent is paused is reported only when that wakes.
+**Open.** `known_bugs.76-unmade_link_to_a_paused_launcher` shows what seed 522013346 once did: a link that could not be made to a node whose agent is paused is reported only when that wakes.
 The process may be dead, which only its agent can tell, so to name its node might name a host for a pause alone. To name just that process was tried, once its agent ignores a roll call.
 The seed then passed. But if the process is alive, its neighbours are told that it alone is lost, which broke the simulator's rule of accuracy in 60 of 100 runs of a story made for this.
 
