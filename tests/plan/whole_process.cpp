@@ -1,6 +1,7 @@
 // Measures the peak memory of rank 0 in a job of NODES x WIDTH, and fails if `relay plan` counts
 // less. The other ranks exist only in the roster, so the conveyor is made in a generation that has
 // failed: it has its plan, tables and pools, but no gateway.
+#include <sched.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -51,7 +52,16 @@ std::size_t status_bytes(const std::string& field) {
   throw Error("/proc/self/status has no " + field);
 }
 
+/// The kernel's record of the peak lacks a batch of pages for each core that a process has run on.
+void stay_on_this_core() {
+  cpu_set_t cores;
+  CPU_ZERO(&cores);
+  CPU_SET(::sched_getcpu(), &cores);
+  ::sched_setaffinity(0, sizeof cores, &cores);
+}
+
 bool stays_within_the_plan(int nodes, int width) {
+  stay_on_this_core();
   const os::Descriptor image = image_from_a_child(nodes, width);
   const auto process = std::make_shared<Process>(JobOptions{});
   process->join();

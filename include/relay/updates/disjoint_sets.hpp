@@ -46,12 +46,12 @@ class DisjointSets {
 
   /// No array that fits in memory has more members than these fields can number.
   struct Link {
-    Member upper : 48;
+    Member upper : 48 = 0;
     /// How far a join has walked, in whole laps and in steps beyond those.
-    Member steps : 16;
-    Member lower : 48;
-    Member laps : 14;
-    Member kind : 2;
+    Member steps : 16 = 0;
+    Member lower : 48 = 0;
+    Member laps : 14 = 0;
+    Member kind : 2 = 0;
   };
 
   void handle(Link link);
