@@ -1,7 +1,8 @@
 #include "roster/loss_budget.hpp"
 
 #include <algorithm>
-#include <unordered_set>
+#include <functional>
+#include <string>
 
 #include "roster/ledger.hpp"
 #include "roster/shared_roster.hpp"
@@ -9,10 +10,23 @@
 namespace relay {
 namespace {
 
+/// As for the places of copies, a node is a machine unless the job has only one.
+template <typename AnyRoster>
+std::set<std::uint64_t> nodes_of(const AnyRoster& roster, const RankSet& ranks) {
+  bool spans_machines = false;
+  for (Rank rank = 1; rank < roster.size() && !spans_machines; ++rank) {
+    spans_machines = roster.members[rank].host != roster.members[0].host;
+  }
+  std::set<std::uint64_t> nodes;
+  for (const Rank rank : ranks.ranks()) {
+    const Member& member = roster.members[rank];
+    nodes.insert(spans_machines ? std::hash<std::string>{}(member.host) : member.node_key);
+  }
+  return nodes;
+}
+
 int count_nodes(const Roster& roster, const RankSet& ranks) {
-  std::unordered_set<std::uint64_t> nodes;
-  for (const Rank rank : ranks.ranks()) nodes.insert(roster.members[rank].node_key);
-  return static_cast<int>(nodes.size());
+  return static_cast<int>(nodes_of(roster, ranks).size());
 }
 
 }  // namespace
@@ -26,10 +40,12 @@ bool is_within_budget(const Roster& roster, const RankSet& lost, int spare_nodes
 template <typename AnyRoster>
 void LossBudget::note_losses(const AnyRoster& roster, const RankSet& lost) {
   if (lost.empty() || spare_nodes_ == RecoveryFlags::any_number) return;
+  RankSet all;
+  for (Rank rank = 0; rank < roster.size(); ++rank) all.insert(rank);
   // In so small a job, copies share nodes.
-  const bool is_small = roster.shape().node_count() <= spare_nodes_;
-  for (const Rank rank : lost.ranks())
-    spare_nodes_ -= counted_.insert(roster.members[rank].node_key).second ? 1 : 0;
+  const bool is_small = std::ssize(nodes_of(roster, all)) <= spare_nodes_;
+  for (const std::uint64_t node : nodes_of(roster, lost))
+    spare_nodes_ -= counted_.insert(node).second ? 1 : 0;
   if (is_small || spare_nodes_ < 0) *this = LossBudget{0};
 }
 

@@ -4,6 +4,7 @@
 #include <bit>
 #include <map>
 #include <numeric>
+#include <string_view>
 
 #include "state/store.hpp"
 
@@ -117,6 +118,11 @@ std::vector<Rank> order_makers(std::span<const int> node_of_rank) {
 
 std::vector<int> nodes_of(const Job& job) {
   std::vector<int> node_of_rank(job.size());
+  std::map<std::string_view, int> machines;
+  for (Rank rank = 0; rank < job.size(); ++rank) {
+    node_of_rank[rank] = machines.try_emplace(job.host_of(rank), machines.size()).first->second;
+  }
+  if (machines.size() > 1) return node_of_rank;
   for (Rank rank = 0; rank < job.size(); ++rank) node_of_rank[rank] = job.node_of(rank);
   return node_of_rank;
 }

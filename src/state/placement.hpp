@@ -22,6 +22,8 @@ std::vector<std::vector<Rank>> place_copies(std::span<const int> node_of_rank, R
 /// second, and so on. So the last round, which may have only a few, does not fall on one node.
 std::vector<Rank> order_makers(std::span<const int> node_of_rank);
 
+/// Here a node is what fails as one: a machine, however many launchers it has. Only in a job of one
+/// machine is it one of Job::node_of().
 std::vector<int> nodes_of(const Job& job);
 
 }  // namespace relay::state

@@ -140,7 +140,7 @@ Inventory Keeper::Restorer::own_inventory() {
   if (own.knows_all_claims) own.all_claims = job_.claims_heard();
   own.needs_same_owners = updates_.are_owners_settled_;
   for (const auto& [number, part] : updates_.kept_parts(/*is_scratch=*/true)) {
-    own.needs_same_owners |= part->follows_map && part->entries() > 0;
+    own.needs_same_owners |= part->follows_map && !part->is_as_made();
   }
   return own;
 }

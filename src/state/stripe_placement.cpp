@@ -82,6 +82,14 @@ class Seating {
     return group_[node][rows_held_[node]++ % group_[node].size()];
   }
 
+  double most_rows() const {
+    double most = 0;
+    for (std::size_t node = 0; node < group_.size(); ++node) {
+      most = std::max(most, per_process(rows_held_[node], node));
+    }
+    return most;
+  }
+
  private:
   double per_process(std::size_t count, std::size_t node) const {
     return static_cast<double>(count) / static_cast<double>(group_[node].size());
@@ -101,11 +109,18 @@ class Seating {
   std::size_t stripes_left_ = 0;
 };
 
-std::vector<StripeSeat> place_in(const Group& group, Rank origin, std::size_t rows) {
+struct GroupPlacement {
+  std::vector<StripeSeat> seats;
+  /// Of parity, in any process.
+  double most_rows = 0;
+};
+
+GroupPlacement place_in(const Group& group, Rank origin, std::size_t rows,
+                        std::size_t members_per_stripe) {
   std::size_t shards_left = 0;
   for (const Node& node : group) shards_left += node.size() * shards_per_part;
-  const std::size_t stripes = std::max((shards_left - 1) / members_in(group, rows) + 1,
-                                       group.front().size() * shards_per_part);
+  const std::size_t stripes =
+      std::max((shards_left - 1) / members_per_stripe + 1, group.front().size() * shards_per_part);
   Seating seating{group};
   std::vector<StripeSeat> seats(shards_per_part);
   for (std::size_t stripes_left = stripes; stripes_left > 0; --stripes_left) {
@@ -120,7 +135,7 @@ std::vector<StripeSeat> place_in(const Group& group, Rank origin, std::size_t ro
       seats[members[column].shard] = {members[0].origin, members[0].shard, column, holders};
     }
   }
-  return seats;
+  return {std::move(seats), seating.most_rows()};
 }
 
 }  // namespace
@@ -137,9 +152,20 @@ std::vector<StripeSeat> place_stripes(std::span<const int> node_of_rank, Rank or
   }
   // A large job loses many nodes at once, and far more sets of them share a stripe than a copy.
   const std::size_t rows = copies + (groups.size() > 1 ? 1 : 0);
-  const auto is_too_small = [&](const Group& group) { return members_in(group, rows) < 2; };
-  if (std::ranges::any_of(groups, is_too_small)) return {};
-  return place_in(groups[own], origin, rows);
+  const auto is_lopsided = [&](const Group& group) { return members_in(group, rows) < 2; };
+  const auto place = [&](const Group& group) {
+    // A node that is much larger than the rest then has a member in each of many narrow stripes.
+    return place_in(
+        group, origin, rows,
+        is_lopsided(group) ? std::min(most_members, group.size() - rows) : members_in(group, rows));
+  };
+  const auto is_no_better_than_copies = [&](const Group& group) {
+    if (group.size() < rows + 2) return true;
+    return is_lopsided(group) &&
+           place(group).most_rows >= static_cast<double>(copies * shards_per_part);
+  };
+  if (std::ranges::any_of(groups, is_no_better_than_copies)) return {};
+  return place(groups[own]).seats;
 }
 
 }  // namespace relay::state

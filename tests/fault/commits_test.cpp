@@ -55,6 +55,18 @@ TEST(CommitCheck, NewcomersThatInheritedCountAsHolders) {
   EXPECT_TRUE(is_excused({hand_over, generation_of({2, 3})}));
 }
 
+TEST(CommitCheck, ANewcomerThatCaughtUpMustOutliveTheLastHolder) {
+  StateRecord catch_up = generation_of({4, 5});
+  for (StateRecord::Member& member : catch_up.members) {
+    member.has_seen_hand_over = member.is_heir = true;
+  }
+  std::vector later{handed_over(generation_of({1, 2, 3, 4})), handed_over(generation_of({2, 3, 4})),
+                    handed_over(generation_of({3, 4})), catch_up, generation_of({5})};
+  EXPECT_FALSE(is_excused(later));
+  later[3] = generation_of({4, 5});
+  EXPECT_TRUE(is_excused(later));
+}
+
 TEST(CommitCheck, AHandOverMakesUpForEarlierLosses) {
   EXPECT_FALSE(is_excused({handed_over(generation_of({1, 2, 3})), generation_of({2})}));
 }

@@ -87,6 +87,7 @@ class Generation {
   /// By rank.
   std::vector<Process*> members;
   std::vector<int> nodes;
+  std::vector<std::string> hosts;
   std::vector<std::optional<Rank>> previous_ranks;
   std::vector<chaos::StateRecord::Member> records;
   /// By conveyor and epoch, which count in each process.

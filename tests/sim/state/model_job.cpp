@@ -3,6 +3,7 @@
 
 #include "relay/job.hpp"
 #include "state/hand_over.hpp"
+#include "state/job_access.hpp"
 #include "world.hpp"
 
 namespace relay {
@@ -25,6 +26,11 @@ std::int64_t state::checkpoints_made() {
 void state::note_checkpoints_used(std::int64_t /*number*/) {}
 std::int64_t state::last_checkpoints_used() {
   return 0;
+}
+
+/// Its program does not use State::run().
+Ledger* state::JobAccess::ledger() const {
+  return nullptr;
 }
 
 Job::Job(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation)
@@ -95,7 +101,7 @@ int Job::node_of(Rank rank) const {
 }
 
 const std::string& Job::host_of(Rank rank) const {
-  return generation_->records.at(rank).node;
+  return generation_->hosts.at(rank);
 }
 
 int Job::generation() const {

@@ -107,6 +107,7 @@ void World::form_generation(const std::vector<Process*>& members, const Generati
     const int node =
         has_plant(Plant::false_nodes) ? static_cast<int>(member->id % 2) : member->node;
     generation->nodes.push_back(numbers.try_emplace(node, numbers.size()).first->second);
+    generation->hosts.push_back(fmt::to_string(node));
     generation->previous_ranks.emplace_back();
     if (member->generation) generation->previous_ranks.back() = before->rank_of(*member);
     generation->records.push_back({.process = member->id, .node = fmt::to_string(member->node)});

@@ -22,6 +22,11 @@ void wait_for_file(const std::string& path);
 
 int run_phases(const Arguments& arguments);
 
+/// Argument: whether rank 2 is refused "memory", has "caught" that refusal, or throws an "other".
+int throw_in_a_body(const Arguments& arguments);
+/// A slice whose updates are all skipped goes on for 10 s after a failure, unless it is ended.
+int dawdle_in_a_replay(const Arguments& arguments);
+
 /// Each has a struct Node of its own, under the same name.
 int keep_narrow_nodes(const Arguments& arguments);
 int keep_wide_nodes(const Arguments& arguments);

@@ -389,6 +389,8 @@ int main(int argc, char** argv) {
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   const std::map<std::string, int (*)(const Arguments&)> by_name{
       {"phases", run_phases},
+      {"throw-in-a-body", throw_in_a_body},
+      {"dawdle", dawdle_in_a_replay},
       {"narrow", keep_narrow_nodes},
       {"wide", keep_wide_nodes},
       {"whole-samples", keep_whole_samples},

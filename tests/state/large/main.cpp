@@ -177,6 +177,7 @@ class Program {
 
   Status keep(relay::Updates& updates, auto&& table) {
     relay::HashMap<Word, int> scratch{updates, {.is_scratch = true}};
+    const relay::Array<short> unfilled{updates, 100, {.is_scratch = true, .keeps_owners = true}};
     const Word scratch_keys = number_of("SCRATCH", 0);
     for (Word key = 0; key < scratch_keys; ++key) scratch.add(key, 1);
     relay::State state{watched_values(), checkpoints_, updates};

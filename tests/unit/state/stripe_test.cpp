@@ -63,6 +63,11 @@ std::vector<int> nodes_of_sizes(const std::vector<int>& sizes) {
   return node_of;
 }
 
+std::vector<int> with_one_larger(std::vector<int> sizes, int size) {
+  sizes.front() = size;
+  return sizes;
+}
+
 struct Placed {
   std::map<std::uint64_t, Rank> origins_by_column;
   std::vector<Rank> holders;
@@ -102,6 +107,8 @@ TEST(StripePlacement, NoNodeHasTwoBlocksOfAStripeAndNoProcessMuchParity) {
       {std::vector(47, 3), 5},
       {{2, 2, 2, 1, 2, 2, 2, 2}, 8},
       {{16, 16, 16, 16, 1, 15, 16, 16}, 7},
+      {with_one_larger(std::vector(30, 1), 4), 14},
+      {with_one_larger(std::vector(30, 16), 64), 14},
       {{8, 8, 8, 4, 4, 4, 4, 3}, 12}};
   for (const auto& [sizes, most_rows] : shapes_and_most_rows) {
     const std::vector<int> node_of = nodes_of_sizes(sizes);

@@ -84,12 +84,11 @@ class CommitCheck {
     }
   }
 
-  /// A hand-over that is done makes the heirs the holders, and the count of losses starts again.
-  /// One that is not done changes nothing, so no other newcomer's loss is an excuse.
+  /// A hand-over or catch-up that is done makes the heirs the holders, and the count of losses
+  /// starts again. One that is not done changes nothing, so no other newcomer's loss is an excuse.
   bool may_be_gone(const StateRecord& generation) const {
     if (settings_.has_directory) return false;
-    // Only a veteran can know that nothing was ever committed.
-    if (holders_ == nullptr) return !has_any_of(generation, first_->members);
+    if (holders_ == nullptr) return !knows_of_no_commit(generation);
 
     std::vector<Member> holders = holders_->members;
     std::set<std::uint64_t> leavers;
@@ -105,6 +104,18 @@ class CommitCheck {
       }
     }
     return has_lost_too_many(generation, holders, leavers);
+  }
+
+  /// Only a veteran can know that nothing was ever committed, or a newcomer that one has told.
+  bool knows_of_no_commit(const StateRecord& generation) const {
+    const StateRecord* informed = first_;
+    for (const StateRecord& earlier : std::span{first_, &generation}) {
+      if (std::ranges::any_of(earlier.members, &Member::has_seen_hand_over) &&
+          has_any_of(earlier, informed->members)) {
+        informed = &earlier;
+      }
+    }
+    return has_any_of(generation, informed->members);
   }
 
   /// Whether more holders are lost than there were copies, on more nodes than those could cover.

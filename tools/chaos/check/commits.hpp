@@ -24,8 +24,7 @@ struct StateRecord {
     std::optional<std::string> abort;
     /// It left in good order in this generation, and so is no loss.
     bool has_left = false;
-    /// The generation began with a hand-over, and it stayed and had been part of a restore before,
-    /// or nobody stayed that had.
+    /// If the generation began with a hand-over or a catch-up, it stayed and took its share.
     bool is_heir = false;
     /// It was told that this hand-over was done.
     bool has_seen_hand_over = false;

@@ -74,7 +74,8 @@ std::uint64_t send_slice(auto& container, auto& make, std::uint64_t slice,
   std::uint64_t sent = 0;
   const auto send = [&container, &sent, &brake](const Key& key, const Argument& argument) {
     container.update(key, argument);
-    brake.note_update(++sent);
+    ++sent;
+    brake.note_update();
   };
   if (attempts.empty()) {
     make(slice, send);
@@ -87,12 +88,15 @@ std::uint64_t send_slice(auto& container, auto& make, std::uint64_t slice,
         {Shards::owners_under(container.local(), skips.owners), skips.left_by_owner, &skips});
   }
   // The first attempt is copied, so that a replay can keep it in registers.
-  make(slice, [send, flag, first = typed.front(), all = std::span{typed}](
+  make(slice, [send, flag, &brake, first = typed.front(), all = std::span{typed}](
                   const Key& key, const Argument& argument) {
     flag.raise();
     const bool is_applied = first.take(key, argument);
-    if (all.size() == 1 ? !is_applied : is_missing(all, is_applied, key, argument))
+    if (all.size() == 1 ? !is_applied : is_missing(all, is_applied, key, argument)) {
       send(key, argument);
+    } else {
+      brake.note_update();
+    }
   });
   return sent;
 }

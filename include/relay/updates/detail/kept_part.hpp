@@ -56,6 +56,8 @@ struct KeptPart {
   std::function<std::uint64_t()> entries = [] { return 0; };
   /// The sum of a hash of each of those, with its key.
   std::function<std::uint64_t()> digest;
+  /// If so, follow() loses nothing.
+  std::function<bool()> is_as_made;
   /// Places keys by that map from now on. If that changes an owner, what the part holds is void.
   std::function<void(const SharedPartitionMap& map)> follow;
   std::function<StoredType()> stored_type;
@@ -92,6 +94,21 @@ void digest_saved(std::uint64_t& digest, const Value& value) {
   }
 }
 
+template <typename Part>
+bool is_as_made(Part& part) {
+  if constexpr (IsArrayPart<Part> && is_savable<typename Part::Value>()) {
+    const Bytes made = encode(part.buffered_table().settled().as_made(1).values().front());
+    Bytes bytes;
+    return std::ranges::all_of(part.values(), [&](const auto& value) {
+      bytes.clear();
+      put(bytes, value);
+      return bytes == made;
+    });
+  } else {
+    return part.size() == 0;
+  }
+}
+
 template <typename Operation, typename Part>
 KeptPart describe_part(Part& part, const auto& chute) {
   using Shards = ShardsOf<Part>;
@@ -100,6 +117,7 @@ KeptPart describe_part(Part& part, const auto& chute) {
   kept.follow = [&part](const SharedPartitionMap& map) { part.follow(map); };
   kept.updates_pulled = [&chute] { return chute.statistics().pulled; };
   kept.entries = [&part] { return part.size(); };
+  kept.is_as_made = [&part] { return is_as_made(part); };
   if constexpr (is_savable<typename Part::Value>()) {
     kept.save = [&part](std::size_t shard, std::size_t shards, const Allocate& allocate) {
       return Shards::save(part, shard, shards, allocate);

@@ -1,0 +1,77 @@
+// Bodies and slices that end early.
+#include <fmt/format.h>
+
+#include <chrono>
+#include <csignal>
+#include <new>
+#include <thread>
+
+#include "cases.hpp"
+
+namespace cases {
+namespace {
+
+using relay::Status;
+
+void throw_beside_helpers(relay::Updates& updates, const std::string& what, bool is_due) {
+  relay::Array<short> scratch{updates, 10, {.is_scratch = true}};
+  relay::Combiner<std::uint64_t, short> sums{
+      updates, [&](std::uint64_t key, short sum) { scratch.add(key, sum); }};
+  for (int update = 0; update < 500; ++update) {
+    scratch.add(0, 1);
+    if (!sums.absorb(1, 1)) scratch.add(1, 1);
+  }
+  if (is_due && what == "other") throw std::runtime_error{"on purpose"};
+  if (is_due) throw std::bad_alloc{};
+  static_cast<void>(updates.finish());  // After a failure, the commit fails too.
+}
+
+}  // namespace
+
+int throw_in_a_body(const Arguments& arguments) try {
+  relay::Checkpoints checkpoints;
+  return recover([&](relay::Job& job) {
+    relay::Updates updates{job};
+    const relay::Array<int> counts{updates, 10};
+    const Status status = relay::State{checkpoints, updates}.run(2, [&](std::uint64_t phase) {
+      try {
+        throw_beside_helpers(updates, arguments.at(0),
+                             phase == 1 && job.generation() == 0 && job.rank() == 2);
+      } catch (const std::bad_alloc&) {
+        if (arguments.at(0) != "caught") throw;
+      }
+    });
+    if (status == Status::done) say(job, fmt::format("ended with {}", job.size()));
+    return status;
+  });
+} catch (const std::exception&) {
+  return 1;
+}
+
+int dawdle_in_a_replay(const Arguments& /*arguments*/) {
+  constexpr std::chrono::milliseconds pause{10};
+  relay::Checkpoints checkpoints;
+  return recover([&](relay::Job& job) {
+    relay::Updates updates{job};
+    relay::Array<int> counts{updates, 10};
+    relay::State state{checkpoints, updates};
+    const auto make = [&](std::uint64_t slice, auto update) {
+      // The first loss comes when a round is done, which the replay then skips.
+      if ((job.generation() == 0 && slice == 7) || (job.generation() == 1 && slice == 2))
+        static_cast<void>(std::raise(SIGKILL));
+      const bool dawdles = job.generation() == 1 && slice == 0;
+      while (dawdles && !job.failure()) std::this_thread::sleep_for(pause);
+      for (int number = 0; number < 1000; ++number) {
+        if (dawdles) std::this_thread::sleep_for(pause);
+        update(0, 1);
+      }
+      if (dawdles) say(job, "the slice ran to its end");
+    };
+    if (state.restore() == Status::failed || state.run_resumable(counts, 8, make) == Status::failed)
+      return Status::failed;
+    say(job, fmt::format("count {}", counts.local().values()[0]));
+    return Status::done;
+  });
+}
+
+}  // namespace cases
