@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "input/first_content.hpp"
 #include "input/holders.hpp"
 #include "input/pipes.hpp"
 #include "input/share_reader.hpp"
@@ -48,6 +49,7 @@ struct KnownInputs {
   }
 
   std::vector<InputFile> files;
+  FirstContent first;
   Pipes pipes;
   /// The launch ranks that the job has started without.
   std::vector<relay::Rank> left_out;
@@ -94,6 +96,10 @@ class Reads {
     finished_bytes_ = 0;
     scanned_.clear();
   }
+
+  /// Collective. A read notices a change only to the bytes that it reads. So this reads any file
+  /// again whose times have moved, and throws if it differs.
+  void verify_unchanged() const;
 
   /// Collective, after a whole pass. Only the lead gets the number.
   std::uint64_t longest_record() const;
