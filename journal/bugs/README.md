@@ -80,7 +80,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [73](73-late-news.md) | A one-way cut was told late |
 | [74](74-dead-link-and-crash.md) | A dead link whose one end had crashed cost the healthy end too |
 | [75](75-heavy-loss.md) | A loss of a quarter of the packets names a healthy host |
-| [76](76-simulator-seeds.md) | Other seeds of the simulator broke its rules |
+| [76](76-simulator-seeds.md) | Other seeds of the simulator broke its rules (open) |
 | [77](77-crash-under-a-paused-agent.md) | A crash under a paused agent is told only when that wakes (open) |
 | [78](78-bystander-holds-item.md) | An item waits behind items for a rank that is computing (open) |
 | [79](79-tiny-packets.md) | The memory bound was passed with tiny packets |
@@ -154,7 +154,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [188](188-other-compressed-files.md) | Outputs replaced `.zip`, `.lz4` and `.Z` files |
 | [189](189-flush-stops-at-the-first-hop.md) | `flush()` left items with their sender |
 | [190](190-cut-just-under-the-timeout.md) | A cut of just under the timeout has the host named (open) |
-| [192](192-progress-between-phases.md) | `progress()` between phases changes the part (open) |
+| [192](192-progress-between-phases.md) | `progress()` between phases changes the part (open) (open) |
 | [193](193-absorbed-in-a-walk.md) | A combining map took an update inside its own `for_each` |
 | [194](194-a-huge-bound-starts-slowly.md) | A job with `RELAY_MEMORY_BYTES=64G` seemed to hang (no bug) |
 | [196](196-farewell-before-signing.md) | After a very short job, an agent could take a timeout to leave |
@@ -183,10 +183,10 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [241](241-open-mpi-exits-with-zero.md) | With the documented flags, Open MPI exited with 0 though the job had failed |
 | [242](242-stranger-with-a-ranks-id.md) | The launcher killed an unrelated process that had got a dead rank's id |
 | [243](243-leaving-waits-a-second-too-long.md) | The writer of the statistics waited 6 s for a paused process, not 5 s |
-| [249](249-pause-fills-overflow-memory.md) | A pause fills the overflow memory of a handler that feeds its own mailbox (open) |
+| [249](249-pause-fills-overflow-memory.md) | A pause fills the overflow memory of a handler that feeds its own mailbox |
 | [250](250-ended-thread-hides-a-deadlock.md) | A thread that had ended hid a script's deadlock |
 | [257](257-more-losses-than-copies.md) | A commit is gone with its last copy |
-| [258](258-cut-plain-fasta.md) | Plain FASTA that was cut short passes for whole |
+| [258](258-cut-plain-fasta.md) | Plain FASTA that was cut short passes for whole (open) |
 | [259](259-damaged-file-beside-a-copy.md) | A damaged file lost a commit, though its part was still in memory |
 | [260](260-swapped-across-a-commit.md) | Like containers got each other's contents in a restore, even with labels |
 | [261](261-old-directory.md) | A directory that comes back old or empty is not always caught up |
@@ -238,7 +238,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [371](371-full-socket-hides-a-death.md) | A paused agent with a full socket, killed in a cut, still passed for paused |
 | [380](380-last-counts.md) | The statistics lacked what moved after a conveyor's last sample |
 | [381](381-earlier-statistics.md) | An earlier job's statistics passed for those of a job that wrote none (open) |
-| [382](382-rank-outlives-its-launcher.md) | A rank behind a Python driver outlives its killed launcher (open) |
+| [382](382-rank-outlives-its-launcher.md) | A rank behind a Python driver outlives its killed launcher |
 | [383](383-spares-ended-early.md) | Spares were ended while the job ran on elsewhere |
 | [384](384-endless-timeout.md) | The longest timeout was refused as not above zero |
 | [385](385-fifo-without-a-reader.md) | `--stats` on a FIFO with no reader hung the end of the job |
@@ -250,10 +250,10 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [421](421-same-command-twice.md) | A loop that runs each sample twice mixes them (open) |
 | [422](422-early-failure-to-join.md) | Samples mixed after a join that failed at once |
 | [423](423-mpich-recipe-and-wait-time.md) | MPICH's recipe did not outlive a process inside a Slurm allocation |
-| [424](424-terminal-with-tostop.md) | A job hung on a terminal with `stty tostop` (narrowed) |
+| [424](424-terminal-with-tostop.md) | A job hung on a terminal with `stty tostop` |
 | [425](425-no-home-variable.md) | No job started under `srun --export=NONE` |
 | [426](426-names-with-only-ipv6.md) | No job starts if host names have only IPv6 addresses |
-| [427](427-mpich-with-a-pmi-port.md) | No job starts under `mpiexec -pmi-port` |
+| [427](427-mpich-with-a-pmi-port.md) | No job starts under `mpiexec -pmi-port` (open) |
 | [430](430-fabric-port-down.md) | A fabric port that was down ended the whole job |
 | [431](431-log-without-a-reader.md) | With no reader of the log, one crash killed every survivor |
 | [432](432-ucx-aborts-without-descriptors.md) | UCX aborted a process that was short of descriptors |
@@ -266,11 +266,11 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [442](442-short-cut-counts-as-a-pause.md) | With a short pause limit, a short cut has a running host named (open) |
 | [450](450-handlers-taken-for-a-pause.md) | With a pause limit, a process that was busy with short handler calls was named lost |
 | [451](451-updates-taken-for-a-pause.md) | With a pause limit, a process whose updates filled no buffer was named lost |
-| [452](452-slow-updater-passes-the-limit.md) | A process that makes a trickle of updates is neither named nor logged (open) |
+| [452](452-slow-updater-passes-the-limit.md) | A process that makes a trickle of updates is neither named nor logged |
 | [460](460-orphan-removes-later-notes.md) | Samples mixed after an orphan had joined late |
 | [461](461-join-failed-in-a-fork.md) | Samples mixed after a join that failed in a fork |
 | [462](462-node-that-has-left-counts-against.md) | A node whose ranks have all left counts against the survivors if its launcher dies later |
-| [463](463-pause-limit-of-the-host-before.md) | One launcher without a pause limit switches it off for the next host (open) |
+| [463](463-pause-limit-of-the-host-before.md) | One launcher without a pause limit switches it off for the next host |
 | [464](464-job-of-one-removes-notes.md) | Samples mixed if a job of one ran between them |
 | [465](465-orphan-joins-a-later-sample.md) | An orphan woke and joined a later sample's job, and a second join left no note |
 | [470](470-power-cut-without-a-journal.md) | Without a journal, a power cut lost `relay-kmer`'s output, and the older one too |
@@ -283,6 +283,94 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [702](702-rejoined-launcher-ends-late.md) | A launcher that came back ends late |
 | [720](720-refused-handle-overruns.md) | A handle that was refused wrote outside its batch |
 | [721](721-read-beside-an-update.md) | A thread that watched a map's size corrupted the map |
-| [722](722-assemblies-pass-for-reads.md) | Assemblies with contigs under 30,000 bases passed for reads |
+| [722](722-assemblies-pass-for-reads.md) | Assemblies with contigs under 30,000 bases passed for reads (open) |
 | [723](723-rna-in-bam.md) | RNA in BAM or CRAM gave nearly no k-mers |
 | [730](730-late-host-of-another-size.md) | A late host must have node rank 0's `-n` |
+| [740](740-kill-makes-a-limit-too-small.md) | A kill could make a small --max-memory too small |
+| [800](800-commit-of-another-checkpoints.md) | One `Checkpoints` got the commit of another |
+| [801](801-old-disk-believed.md) | A newcomer's old disk undid confirmed commits |
+| [802](802-first-state-came-back-empty.md) | A lost first state came back as empty containers |
+| [803](803-newcomers-did-not-catch-up.md) | Newcomers held and knew nothing until their first restore |
+| [804](804-shortage-aborts-the-job.md) | One process's shortage aborted a job that would have outlived its death |
+| [805](805-salvage-without-room.md) | No room for half a phase cost the commits |
+| [806](806-leaving-after-a-restore.md) | `leave()` just after a restore dropped its share of half a phase |
+| [807](807-replacement-in-the-wrong-sample.md) | A replacement worked on its first sample inside the others' second |
+| [808](808-folders-shift-in-a-new-job.md) | Under `--checkpoint-dir`, a job that went on gave one sample another's commit |
+| [809](809-overtaken-job-takes-a-later-folder.md) | A job that had been overtaken took back a later folder |
+| [810](810-all-copies-on-one-machine.md) | All copies of a part lay on one machine |
+| [811](811-refusal-in-a-body-is-misuse.md) | A refusal of memory in `State::run` ended the job as misuse |
+| [812](812-replay-not-ended.md) | A replayed slice ran on long after a failure |
+| [813](813-one-large-node-no-parity.md) | One larger node turned off the parity of the whole job |
+| [814](814-scratch-array-pins-owners.md) | An untouched scratch array turned off `set_weight` |
+| [830](830-a-drain-overlooks-waiting-heirs.md) | A drain overlooks spares, replacements and waiting hosts, and the commits go with the leavers |
+| [831](831-a-drain-costs-the-quorum.md) | While a drain waits, one lost host of three ends the job |
+| [832](832-a-drain-uses-up-the-regroups.md) | A drain ends a healthy job that is at its limit of regroups |
+| [833](833-a-drain-is-never-called-off.md) | A drain that nobody can take over from hangs, and switches `--restart` off for good |
+| [835](835-removals-lose-commits.md) | Evictions and early drops lose commits or the quorum |
+| [836](836-new-hosts-outvote-the-job.md) | New hosts behind a firewall end a healthy job |
+| [837](837-named-hosts-count-against-the-regroup.md) | Hosts that the ruling has named still count against the regroup |
+| [860](860-bundle-overwrites-key.md) | From 64 nodes on, a hash map lost counts beside a slow rank |
+| [861](861-nan-hides-values.md) | One NaN hid other values from `Min` and `Max` |
+| [862](862-strings-reduced-by-letter.md) | The least of several strings was one that nobody gave |
+| [863](863-operations-that-differ.md) | `all_reduce` accepted different operations in different ranks |
+| [864](864-long-walks-in-disjoint-sets.md) | One join could take a network trip for every member of a set |
+| [865](865-handle-outlives-container.md) | A thread handle that outlived its container crashed the process |
+| [866](866-chain-of-combiners.md) | A long chain of combiners could overflow the stack |
+| [867](867-collective-in-a-second-thread.md) | A collective in a second thread ended the process |
+| [868](868-binned-keys-taken-for-idleness.md) | A counting loop that called `progress()` often slept nearly all the time |
+| [869](869-counters-not-merged.md) | Some counters were not merged beside a plain conveyor, so their senders crawled |
+| [870](870-bundle-overflows-a-cap.md) | From 64 nodes on, a slow rank overflowed a cap that was large enough |
+| [871](871-held-updates-show-no-life.md) | A pause limit named processes that were making updates |
+| [872](872-views-as-items.md) | A `std::string_view` passed for a key, and only its address travelled |
+| [873](873-refused-memory-aborts.md) | One refusal of memory aborted the job, in a thread handle or a collective |
+| [874](874-hot-key-hides-a-deadlock.md) | One hot key turned a reported deadlock into a silent hang |
+| [875](875-forked-child-adds-to-a-handle.md) | A forked child's updates through a thread handle were dropped in silence |
+| [890](890-abort-after-a-loss.md) | An abort just after a loss was dropped |
+| [891](891-regroup-without-work.md) | A regroup with no work after it made up for a crash |
+| [892](892-unknown-launcher.md) | Under an unknown launcher each rank was a job of one |
+| [893](893-newcomer-with-other-settings.md) | A newcomer with other settings ended the job |
+| [894](894-drain-empties-a-pipeline.md) | A drain left a pipeline with no output and the exit code 0 |
+| [895](895-failed-start-kept-its-name.md) | After a failed start, a loop's next input joined the first job |
+| [896](896-statistics-follow-a-planted-link.md) | `--stats` followed a link that another user had planted |
+| [897](897-strangers-stop-a-restart.md) | Idle strangers stopped `--restart` |
+| [898](898-mpich-in-a-batch-script.md) | MPICH's `mpiexec` in a batch script started no job |
+| [899](899-lone-mpi-program.md) | An Open MPI program without a launcher could not join |
+| [900](900-ipv6-and-a-loopback-name.md) | No job started over IPv6 if rank 0's host name meant 127.0.1.1 there |
+| [901](901-rendezvous-forgotten-after-joins.md) | Node rank 0 could not rejoin once the others had come by `--join` |
+| [902](902-node-rank-0-at-a-new-address.md) | Node rank 0 could not rejoin at a new address |
+| [903](903-refused-launcher-hides-the-report.md) | A launcher that was turned away hid the job's report |
+| [904](904-lost-output-with-code-0.md) | `relay status` and `relay plan` exited with 0 on a full disk |
+| [905](905-drain-kills-the-script.md) | A drained launcher killed its ranks' scripts after 3 s, and exited with 0 |
+| [920](920-python-rounds-integers.md) | Python rounded 64-bit integers to floats |
+| [921](921-cram-wrong-reference.md) | CRAM with the wrong reference gave wrong counts |
+| [922](922-sam-cut-in-tags.md) | SAM that was cut within its tags passed for whole |
+| [923](923-sam-in-xz.md) | SAM in xz aborted every process |
+| [924](924-cram-index-race.md) | Sound CRAM files were called damaged if the reference had no index |
+| [925](925-python-exit-ends-the-job.md) | Ctrl-C, an exit or a MemoryError in one Python script ended the job |
+| [926](926-python-slice-never-stops.md) | Python's add never ended a slice after a failure |
+| [927](927-python-hung-slice.md) | The pause limit never named a Python process that hung in a slice |
+| [928](928-large-buckets.md) | One large bucket ran relay-kmer out of memory, however many passes it made |
+| [929](929-sound-frames-called-damaged.md) | Sound zstd and lz4 files were called damaged |
+| [930](930-change-after-the-read.md) | A change of the same size to bytes that had been read went unnoticed |
+| [931](931-same-reads-in-two-forms.md) | The same reads in two forms were counted twice (open) |
+| [932](932-pause-limit-while-printing.md) | A pause limit named a process that was printing |
+| [933](933-dev-fd-0.md) | relay-kmer refused /dev/fd/0 on several processes |
+| [934](934-python-fields-differ.md) | Python items of one size and different fields were exchanged |
+| [935](935-python-deadlock-in-add.md) | Scripts that waited for each other in add hung |
+| [936](936-python-gather-leaks.md) | A Python Gather was never freed |
+| [937](937-python-left-job-leaks.md) | A Python job that had been left kept its descriptors |
+| [938](938-host-back-with-old-input.md) | A host that came back with an old or empty input changed the answer |
+| [939](939-sam-without-header-replaced.md) | An output replaced SAM that had no header |
+| [940](940-second-writer-to-a-pipe.md) | A named pipe's second writer went uncounted |
+| [941](941-byte-order-mark.md) | Text with a byte order mark was refused |
+| [950](950-early-drops-by-default.md) | By default, a cut of 8 s cost live hosts and their copies |
+| [951](951-two-threads-in-a-plain-conveyor.md) | Two threads in a plain conveyor lost, altered and repeated items |
+| [952](952-a-forked-child-writes.md) | A forked child's pushes overwrote its parent's |
+| [953](953-a-small-bound-crawls.md) | Near the least memory bound, a stream between nodes crawled |
+| [954](954-reuse-goes-by-own-options.md) | A job failed as `misuse` when one process changed `max_nap` or `packing` |
+| [955](955-any-ending.md) | `relay_begin` accepted any ending |
+| [956](956-a-peak-that-varies.md) | `plan.whole_process` failed now and then on a busy machine |
+| [960](960-terminal-echoes-a-nul.md) | The terminal in Slurm's test echoes a NUL |
+| [961](961-step-of-the-wall-clock.md) | A step of the wall clock fails the fault tests |
+| [962](962-power-loss-one-by-one.md) | The soak's power loss lets a process see its agent die |
+| [963](963-jam-without-a-grant.md) | On busy cores, the jam's test may get no large grant |
