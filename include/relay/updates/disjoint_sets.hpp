@@ -29,7 +29,9 @@ class DisjointSets {
   /// An update, which a handler may make too. Throws MisuseError for a number beyond the size.
   void join(Member one, Member other) {
     const Member upper = std::max(one, other);
-    links_.send(owner(upper), {.upper = upper, .lower = std::min(one, other)});
+    links_.send(
+        owner(upper),
+        {.upper = upper, .steps = 0, .lower = std::min(one, other), .laps = 0, .kind = joins});
   }
 
   /// As Updates::finish(), and then it runs a few phases in which each member learns its set.
@@ -46,12 +48,12 @@ class DisjointSets {
 
   /// No array that fits in memory has more members than these fields can number.
   struct Link {
-    Member upper : 48 = 0;
+    Member upper : 48;
     /// How far a join has walked, in whole laps and in steps beyond those.
-    Member steps : 16 = 0;
-    Member lower : 48 = 0;
-    Member laps : 14 = 0;
-    Member kind : 2 = 0;
+    Member steps : 16;
+    Member lower : 48;
+    Member laps : 14;
+    Member kind : 2;
   };
 
   void handle(Link link);
