@@ -9,6 +9,9 @@
 
 **Fix.** A generation that admits anyone begins with a hand-over of every store, and the next repeats it if it fails. See [entry 800](../800-which-store-is-it.md).
 
+**An attempt to break it** found two faults. A newcomer's `leave()` threw for what it had inherited of a `Checkpoints` that it had
+destroyed unused. And leavers went although their heirs could not match `Checkpoints` that were made one by one. They now stay until an heir has restored.
+
 **Cost.** A conveyor and about eight epochs at each admission, in programs that have a `Checkpoints`.
 
 **Test.** `launcher.test_catching_up`, `state.cases.Restores`. In `sim.state`, newcomers now count as holders from that exchange on.

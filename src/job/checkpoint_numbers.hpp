@@ -8,6 +8,9 @@ namespace relay::state {
 std::int64_t number_new_checkpoints();
 std::int64_t checkpoints_made();
 
+void note_checkpoints_destroyed(std::int64_t number);
+bool were_checkpoints_destroyed(std::int64_t number);
+
 void note_checkpoints_used(std::int64_t number);
 /// The highest number of those that any job has restored, or 0.
 std::int64_t last_checkpoints_used();

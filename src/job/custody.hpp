@@ -50,6 +50,8 @@ struct Custody {
   /// It was refused memory in a hand-over, so it takes nothing in the next try.
   bool has_no_room = false;
   bool has_restored = false;
+  /// How many Checkpoints it had made when its first restore began.
+  std::int64_t made_at_first = 0;
   /// Its host has joined or come back since the start, perhaps with an old or empty disk.
   bool is_host_new = false;
 };

@@ -37,6 +37,15 @@ Stores list_stores(const Custody& custody) {
   return stores;
 }
 
+/// Without what was inherited for a Checkpoints that the program has destroyed unused.
+Stores list_wanted_stores(const Custody& custody) {
+  Stores stores = list_stores(custody);
+  for (const auto& [lineage, store] : custody.inherited) {
+    if (were_checkpoints_destroyed(store->number)) stores.erase(lineage);
+  }
+  return stores;
+}
+
 bool has_commits_only_in_memory(const Store& store) {
   return store.options.directory.empty() && !store.commits.empty();
 }
@@ -100,7 +109,8 @@ std::shared_ptr<Store> inherit(Custody& custody, const Estate& estate) {
 
 Holdings list_holdings(const Job& job, const Custody& custody, const Stores& stores) {
   Holdings own{report_stores(custody, JobAccess{job}.first_generation(), checkpoints_made()),
-               custody.has_no_room, custody.has_restored};
+               custody.has_no_room, custody.has_restored,
+               custody.has_restored && checkpoints_made() > custody.made_at_first};
   for (const auto& [lineage, store] : stores) {
     const CheckpointOptions& options = store->options;
     own.inventories.push_back(take_inventory(*store, {}));
@@ -259,12 +269,13 @@ bool must_hand_over(const Job& job, const Custody& custody, bool has_finished) {
   };
   const bool leaves_a_phase_to_others =
       !has_finished && !std::ranges::all_of(custody.stores, &std::weak_ptr<Store>::expired);
-  return (std::ranges::any_of(list_stores(custody), is_at_risk) || leaves_a_phase_to_others) &&
+  return (std::ranges::any_of(list_wanted_stores(custody), is_at_risk) ||
+          leaves_a_phase_to_others) &&
          !has_ended(job);
 }
 
 bool would_be_missed(const Custody& custody) {
-  return std::ranges::any_of(list_stores(custody),
+  return std::ranges::any_of(list_wanted_stores(custody),
                              [](const auto& entry) { return is_needed(*entry.second); });
 }
 

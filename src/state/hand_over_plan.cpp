@@ -45,8 +45,9 @@ std::vector<bool> find_heirs(std::span<const Holdings> by_rank, std::span<const 
 HandOver::Outcome judge(std::span<const Holdings> by_rank, const std::vector<bool>& is_heir,
                         const HandOverPlan::Will& will) {
   bool is_any_needed = false;
-  // A newcomer's program starts with the first Checkpoints, unless a veteran tells it better.
-  bool can_be_matched = will.news.used.count() <= std::ssize(will.estates);
+  // By themselves, newcomers match only Checkpoints that all exist at once: see identify().
+  bool can_be_matched = will.news.used.count() <= std::ssize(will.estates) &&
+                        std::ranges::none_of(by_rank, &Holdings::has_made_more);
   std::ptrdiff_t staying = 0;
   for (const Holdings& holdings : by_rank) {
     if (!holdings.report.is_leaving) {

@@ -45,13 +45,15 @@ struct Holdings {
   StoreReport report;
   bool has_no_room = false;
   bool has_restored = false;
+  /// Its program has made a Checkpoints since its first restore.
+  bool has_made_more = false;
   /// Both have one for each of its Stores.
   std::vector<Inventory> inventories = {};
   std::vector<Standing> standings = {};
 
   static auto fields(auto& self) {
-    return std::tie(self.report, self.has_no_room, self.has_restored, self.inventories,
-                    self.standings);
+    return std::tie(self.report, self.has_no_room, self.has_restored, self.has_made_more,
+                    self.inventories, self.standings);
   }
 };
 

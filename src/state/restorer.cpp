@@ -7,6 +7,7 @@
 #include "job/custody.hpp"
 #include "state/identity.hpp"
 #include "state/known_manifests.hpp"
+#include "state/launch_directory.hpp"
 #include "state/owners.hpp"
 #include "state/placement.hpp"
 #include "state/repair.hpp"
@@ -101,7 +102,8 @@ void Keeper::Restorer::drop_out_on_error(const std::function<void()>& step) {
   try {
     step();
   } catch (const Error& error) {
-    if (store_.is_latecomer || !job_.custody().has_restored) job_.drop_out_if_new(error.what());
+    if (store_.lineage == 0 || store_.is_latecomer || !job_.custody().has_restored)
+      job_.drop_out_if_new(error.what());
     throw;
   }
 }
@@ -116,6 +118,8 @@ void Keeper::Restorer::agree_on_store() {
   Custody& custody = job_.custody();
   const int first_generation = job_.first_generation();
   const std::int64_t made = checkpoints_made();
+  if (custody.made_at_first == 0) custody.made_at_first = made;
+  if (store_.lineage != 0) note_retry(store_);
   const Testimony own{identify(custody, store_, first_generation, made), own_setup(),
                       report_stores(custody, first_generation, made)};
   const std::vector<Bytes> all = exchange_.gather(encode(own));

@@ -17,8 +17,10 @@
 namespace relay {
 
 Checkpoints::Checkpoints(CheckpointOptions options) : store_(std::make_shared<state::Store>()) {
-  if (state::apply_launch_settings(options))
-    store_->made_after_phases = state::phases_of_all_checkpoints();
+  if (auto next = state::apply_launch_settings(options)) {
+    store_->made_after = state::point_in_program();
+    store_->next_directory = std::move(*next);
+  }
   if (options.copies < 0) throw MisuseError("the number of copies can't be negative");
   // The program may change its working directory.
   if (!options.directory.empty()) {
@@ -33,6 +35,7 @@ Checkpoints::Checkpoints(CheckpointOptions options) : store_(std::make_shared<st
 }
 
 Checkpoints::~Checkpoints() {
+  state::note_checkpoints_destroyed(store_->number);
   state::count_phases(*store_, 0);
   RecoveryTracker::count_checkpoints(-1);
 }

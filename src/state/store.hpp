@@ -7,6 +7,7 @@
 #include <exception>
 #include <map>
 #include <optional>
+#include <string>
 #include <tuple>
 #include <vector>
 
@@ -209,8 +210,9 @@ struct Store {
   /// The job had it before this process did, which has yet to get through a restore of it.
   bool is_latecomer = false;
   DirectoryProof directory_proof = DirectoryProof::none;
-  /// Only if its directory is the launcher's. For both, see launch_directory.hpp.
-  std::optional<std::uint64_t> made_after_phases;
+  /// Only if its directory is the launcher's. For these three, see launch_directory.hpp.
+  std::optional<std::string> made_after;
+  std::filesystem::path next_directory;
   std::uint64_t counted_phases = 0;
   /// Of the last restore, while its State exists.
   Keeper* keeper = nullptr;

@@ -3,7 +3,10 @@
 //   again        All three exist from the start, and each attempt begins with the first.
 //   told         The same, but an attempt begins with the sample that the veterans are at.
 //   in-turn      As that, and each Checkpoints is made when the one before has been destroyed.
+//   late         As `again`, but each Checkpoints is made when its sample first comes.
 //   nested       Each sample is a phase of an outer State, and makes its Checkpoints there.
+//   one-phase    As that, but one phase has all samples.
+//   side-by-side One sample, whose Checkpoints is made after another has committed. Both go on.
 //   untold       As `told`, but a newcomer is not told, and begins with the first.
 //   filled-once  As `again`, but only generation 0 fills the map before its restore.
 // Its gates are numbered 10 times the sample, which counts from 0, plus:
@@ -36,7 +39,8 @@ class Program {
  public:
   Program(std::filesystem::path gates, std::string mode)
       : gates_(std::move(gates)), mode_(std::move(mode)) {
-    for (int sample = 0; sample < samples && mode_ != "in-turn" && mode_ != "nested"; ++sample) {
+    if (mode_ == "in-turn" || mode_ == "late" || has_outer_state()) return;
+    for (int sample = 0; sample < samples; ++sample) {
       checkpoints_.at(sample).emplace();
     }
   }
@@ -44,10 +48,18 @@ class Program {
   int run() {
     const auto failure = job_.run_with_recovery([&](relay::Job& /*job*/) { return attempt(); });
     if (failure) fmt::print("failed: {}\n", failure->message);
+    if (!failure && mode_ == "told") {
+      for (std::optional<relay::Checkpoints>& checkpoints : checkpoints_) checkpoints.reset();
+      job_.leave();
+    }
     return failure ? 1 : 0;
   }
 
  private:
+  bool has_outer_state() const {
+    return mode_ == "nested" || mode_ == "one-phase" || mode_ == "side-by-side";
+  }
+
   void pass(const char* moment, std::uint64_t number) const {
     number += std::uint64_t{10} * sample_;
     const auto gate = gates_ / fmt::format("{}-{}-{}", moment, number, launch_rank_);
@@ -58,7 +70,7 @@ class Program {
 
   Status attempt() {
     relay::Collectives all{job_};
-    if (mode_ == "nested") return count_in_phases(all);
+    if (has_outer_state()) return count_in_phases(all);
     const bool is_told = mode_ == "told" || mode_ == "in-turn";
     const std::optional<int> first = all.all_reduce(is_told ? sample_ : 0, relay::Max{});
     if (!first) return Status::failed;
@@ -78,16 +90,27 @@ class Program {
   }
 
   Status count_in_phases(relay::Collectives& all) {
-    relay::Checkpoints of_samples;
+    std::optional<relay::Checkpoints>& of_samples = checkpoints_.front();
+    if (!of_samples) of_samples.emplace();
     relay::Updates none{job_};
-    return relay::State{of_samples, none}.run(samples, [&](std::uint64_t sample) {
-      sample_ = static_cast<int>(sample);
+    relay::State outer{*of_samples, none};
+    if (mode_ == "side-by-side") {
+      if (outer.run(1, [](std::uint64_t /*phase*/) {}) == Status::failed) return Status::failed;
       relay::Checkpoints checkpoints;
-      static_cast<void>(count(checkpoints, all));  // After a failure, the outer commit fails too.
+      return count(checkpoints, all, &outer);
+    }
+    const int each = mode_ == "nested" ? 1 : samples;
+    return outer.run(samples / each, [&](std::uint64_t phase) {
+      const int first = static_cast<int>(phase) * each;
+      for (sample_ = first; sample_ < first + each; ++sample_) {
+        relay::Checkpoints checkpoints;
+        if (count(checkpoints, all) == Status::failed) return;  // So will the outer commit.
+      }
     });
   }
 
-  Status count(relay::Checkpoints& checkpoints, relay::Collectives& all) {
+  Status count(relay::Checkpoints& checkpoints, relay::Collectives& all,
+               relay::State* beside = nullptr) {
     pass("restoring", job_.generation());
     relay::Updates updates{job_};
     relay::HashMap<std::uint64_t, long> counts{updates};
@@ -101,7 +124,11 @@ class Program {
       pass("making", phase);
       for (int key = job_.rank(); key < keys; key += job_.size()) counts.add(key, sample_ + 1);
     };
-    if (state.run(phases, add) == Status::failed) return Status::failed;
+    while (state.phase() < phases) {
+      if (beside != nullptr && beside->commit() == Status::failed) return Status::failed;
+      add(state.phase());
+      if (state.commit() == Status::failed) return Status::failed;
+    }
     long own = 0;
     for (const auto& [key, value] : counts.local()) own += value;
     const std::optional<long> total = all.all_reduce(own);

@@ -94,6 +94,22 @@ class CatchingUp(JoiningTest):
         self.assert_counted()
         self.assert_no_sample_began_twice()
 
+    def test_a_newcomer_that_differs_only_at_its_second_restore_is_turned_away_too(self):
+        self.start_samples("nested")
+        self.join(2, self.address_by(1))
+        self.release()
+        self.assert_counted(failing=[2])
+
+    def test_the_drained_stay_until_the_heir_can_tell_the_samples_apart(self):
+        self.start_samples("late")
+        self.go_on_to("making", 11, [0, 1])
+        self.join(2, self.address_by(1))
+        self.go_on_to("restoring", 1, [0, 1, 2], held_at=("making", 11))
+        self.drain_the_old(held_at=("restoring", 1))
+        # If the job ends before their next try, their launchers report the signal.
+        self.assert_counted(failing=[0, 1])
+        self.assert_no_sample_began_twice()
+
     def outlive_the_old(self, mode, *flags):
         self.start_samples(mode, *flags)
         self.admit_in_the_second_sample(*flags)

@@ -1,9 +1,11 @@
 """Under --checkpoint-dir, each Checkpoints gets its own commit, and one job has all the folders."""
 
+import os
+import signal
 import unittest
 
 from gated import GatedTest
-from programs import program
+from programs import program, wait_until
 
 
 class Folders(GatedTest):
@@ -37,6 +39,23 @@ class Folders(GatedTest):
         self.assertEqual(self.go_on_after_a_kill("in-turn", 11), 0, self.log)
         self.assert_counted()
         self.assertIn((1, "restored 1 at 1"), self.said)
+
+    def test_so_does_one_whose_checkpoints_commit_side_by_side(self):
+        self.assertEqual(self.go_on_after_a_kill("side-by-side", 2), 0, self.log)
+        self.assertIn((1, "restored 0 at 2"), self.said)
+        self.assertEqual(self.numbers_after("total"), [(0, 3007)])
+
+    def test_folders_that_a_retry_has_shifted_are_refused(self):
+        self.hold("making", 11, [0])
+        self.begin_and_hold("one-phase", "making", 1)
+        os.kill(self.hosts[0].children()[0], signal.SIGKILL)
+        self.release()
+        wait_until(lambda: (0, "held making 11") in self.said, "the survivor is in the next sample")
+        self.crash([0])
+        self.begin(1, "one-phase", self.folder / "no-gates")
+        self.assertNotEqual(self.finish()[1], 0, self.log)
+        self.assertEqual(set(self.numbers_after("total")), {(0, 3007)})
+        self.assertIn("the commit of another Checkpoints", self.log)
 
     def test_a_job_that_was_overtaken_does_not_take_a_later_folder(self):
         self.begin_and_hold("again", "counted", 0)

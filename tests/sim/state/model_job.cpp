@@ -22,6 +22,12 @@ std::int64_t state::checkpoints_made() {
   return World::current->running()->checkpoints_made;
 }
 
+/// A process keeps its Checkpoints until it has left.
+void state::note_checkpoints_destroyed(std::int64_t /*number*/) {}
+bool state::were_checkpoints_destroyed(std::int64_t /*number*/) {
+  return false;
+}
+
 /// A process is in one job only.
 void state::note_checkpoints_used(std::int64_t /*number*/) {}
 std::int64_t state::last_checkpoints_used() {
