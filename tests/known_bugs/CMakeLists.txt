@@ -51,6 +51,7 @@ add_known_bug_script(340 routes/given_bound_after_a_loss.sh)
 add_known_bug_script(352 hosts/heavy_loss_names_a_host.sh)
 add_known_bug_script(520 state/struct_in_a_lambda.sh)
 # It needs the machine to itself.
+add_known_bug_script(815 state/first_state_of_floats.sh)
 set_tests_properties(known_bugs.65-many_agents_told_late
                      PROPERTIES RUN_SERIAL ON LABELS campaign)
 
