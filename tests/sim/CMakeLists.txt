@@ -63,6 +63,9 @@ endfunction()
 add_sim_test(catches_reckless-budget sim --seed 1 --runs 150 --scale mixed --departures --plant reckless-budget)
 set_tests_properties(sim.catches_reckless-budget PROPERTIES
                      PASS_REGULAR_EXPRESSION "Accuracy: rank [0-9]+ names rank [0-9]+, which is healthy")
+add_sim_test(catches_a_job_that_ends_needlessly sim --seed 1 --runs 150 --scale mixed --departures --plant false-refusal)
+set_tests_properties(sim.catches_a_job_that_ends_needlessly PROPERTIES
+                     PASS_REGULAR_EXPRESSION "Chosen losses: the job ends")
 add_planted_bug(dropped-item "P1: item [^\n]* was dropped")
 add_planted_bug(repeated-item "P1: item [^\n]* came twice")
 add_planted_bug(reordered-item "P2: item [^\n]* was overtaken")

@@ -97,6 +97,7 @@ void Process::end_program(Status outcome) {
   const Scenario& scenario = stage_.scenario;
   MemberRecord& record = generation_->post.record();
   generation_->program.reset();
+  record.has_finished = outcome == Status::done;
   if (outcome == Status::failed) {
     send(FailureSeen{});
   } else if (std::cmp_less(record.outcomes.rbegin()->first.epoch, scenario.epochs)) {

@@ -26,14 +26,16 @@ bool had_gone_by(const AgentBody& agent, Time time) {
 
 }  // namespace
 
-Troubles::Troubles(const Stage& stage, const Cohort& cohort) : stage_(stage), cohort_(cohort) {
+Troubles::Troubles(const Stage& stage, const Cohort& cohort, Choices choices)
+    : stage_(stage),
+      cohort_(cohort),
+      may_choose_(choices == Choices::excuse && stage.scenario.spare_nodes > 0) {
   for (const AgentRecord& agent : cohort.agents) {
     first_alarm_ = std::min(first_alarm_, agent.halted_at);
     const Time death = agent.body->was_killed ? agent.body->ended_at : never;
     nameable_from_.push_back(std::min(death, passes_limit_at(agent.body->thread)));
     for (const auto& [order, given_at] : agent.body->evictions) {
-      if (stage.scenario.spare_nodes > 0)
-        nameable_from_.back() = std::min(nameable_from_.back(), given_at);
+      if (may_choose_) nameable_from_.back() = std::min(nameable_from_.back(), given_at);
     }
     // Two sides may both admit a newcomer, and it is no part of the one that it does not join.
     const auto is_new = [&](Rank rank) {
@@ -147,7 +149,7 @@ std::vector<Interval> Troubles::outages_between(int agent, int other) const {
 
 Duration Troubles::shortened_cut() const {
   const Scenario& scenario = stage_.scenario;
-  if (scenario.short_timeout == 0s || scenario.spare_nodes == 0) return Duration::max();
+  if (scenario.short_timeout == 0s || !may_choose_) return Duration::max();
   return scenario.short_timeout * 3 / 8;
 }
 

@@ -11,7 +11,10 @@ namespace relay::sim {
 /// Agents go by their places in the cohort.
 class Troubles {
  public:
-  Troubles(const Stage& stage, const Cohort& cohort);
+  /// Whether an eviction or the short timeout is reason enough to name a host.
+  enum class Choices { excuse, excuse_nothing };
+
+  Troubles(const Stage& stage, const Cohort& cohort, Choices choices = Choices::excuse);
 
   /// The contract's one rule: by then the agent had died, or been one end of a connection that may
   /// have been silent or broken for the timeout. Or else it had passed the pause limit.
@@ -57,6 +60,7 @@ class Troubles {
 
   const Stage& stage_;
   const Cohort& cohort_;
+  const bool may_choose_;
   std::vector<Time> nameable_from_;
   Time first_alarm_ = never;
 };
