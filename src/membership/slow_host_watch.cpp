@@ -29,16 +29,27 @@ void SlowHostWatch::hear_pace(AgentId from, Pace pace, Time now) {
     const Warning warning{concat("the host of ", name_ranks(context_.roster(), ranks.ranks()),
                                  " sets the job's pace: ", slow.evidence)};
     if (speaker != context_.processes.end()) context_.processes.tell({{speaker->first}, warning});
+    if (!spare(context_.electorate().number_of(slow.agent).value())) continue;
     slow.agent == context_.mesh.self().id ? hear_too_slow(now)
                                           : context_.lineage.send(slow.agent, TooSlow{}, now);
   }
 }
 
-void SlowHostWatch::hear_too_slow(Time now) {
+bool SlowHostWatch::spare(int agent) {
+  AgentSet leaving = told_;
+  leaving.insert(agent);
+  for (const int other : context_.electorate().everyone().ranks()) {
+    if (context_.membership->known().report_of(other).has_notice) leaving.insert(other);
+  }
   // If host after host is the slowest, the cause is not in them.
-  const int rest = context_.roster().size() -
-                   context_.electorate().ranks_of(context_.membership->self()).count();
-  if (!drains_if_slow_ || 2 * rest < context_.roster().launch_size) return;
+  const int rest = context_.roster().size() - context_.electorate().ranks_of(leaving).count();
+  if (2 * rest < context_.roster().launch_size) return false;
+  told_.insert(agent);
+  return true;
+}
+
+void SlowHostWatch::hear_too_slow(Time now) {
+  if (!drains_if_slow_) return;
   // A drain that is called off must not be begun again and again.
   if (!drain_.order(now)) drains_if_slow_ = false;
 }

@@ -17,12 +17,20 @@ class SlowHostWatch {
   void hear_process(const Pace& pace, Time now);
   void hear_pace(AgentId from, Pace pace, Time now);
   void hear_too_slow(Time now);
-  void close_generation() { paces_ = {}; }
+  void close_generation() {
+    paces_ = {};
+    told_ = {};
+  }
 
  private:
+  /// Counts that one as leaving, unless fewer than half of the processes would then stay.
+  bool spare(int agent);
+
   AgentContext context_;
   Drain& drain_;
   PaceMonitor paces_;
+  /// Those that have been told in this generation that they are too slow.
+  AgentSet told_;
   bool drains_if_slow_ = false;
 };
 

@@ -17,10 +17,10 @@ constexpr double most_served = 1.0 / 3;
 /// The same for a slow link. Of three hosts, the others have half their paths through it.
 constexpr double least_in_transit = 0.75;
 constexpr double longer_in_transit_by = 1.5;
-/// With more than so many times the usual deliveries, a host is hot and not slow.
+/// With more than so many times the usual deliveries or pushes, a host is hot and not slow.
 constexpr double most_work = 1.5;
 
-/// Shares of the time, but for the last two.
+/// Shares of the time, but for the last four.
 struct Figures {
   double busy = 0;
   /// Of the time in which a process wanted a processor.
@@ -31,6 +31,8 @@ struct Figures {
   double in_transit = 0;
   double deliveries = 0;
   double deliveries_ever = 0;
+  double pushes = 0;
+  double pushes_ever = 0;
 };
 
 double ratio(std::uint64_t part, std::uint64_t whole) {
@@ -47,7 +49,9 @@ std::map<AgentId, Figures> figures_of(const std::map<AgentId, Pace>& paces) {
     hosts[agent] = {.busy = ratio(pace.busy_us, pace.elapsed_us),
                     .served = ratio(pace.processor_us, pace.busy_us),
                     .deliveries = ratio(pace.delivered, pace.elapsed_us),
-                    .deliveries_ever = ratio(pace.delivered_ever, pace.age_us)};
+                    .deliveries_ever = ratio(pace.delivered_ever, pace.age_us),
+                    .pushes = ratio(pace.pushed, pace.elapsed_us),
+                    .pushes_ever = ratio(pace.pushed_ever, pace.age_us)};
   }
   const std::size_t peers = paces.size() - 1;
   for (const auto& [agent, pace] : paces) {
@@ -74,7 +78,9 @@ Figures usual_among(const std::map<AgentId, Figures>& hosts) {
           .served = median(&Figures::served, true),
           .in_transit = median(&Figures::in_transit, false),
           .deliveries = median(&Figures::deliveries, true),
-          .deliveries_ever = median(&Figures::deliveries_ever, true)};
+          .deliveries_ever = median(&Figures::deliveries_ever, true),
+          .pushes = median(&Figures::pushes, true),
+          .pushes_ever = median(&Figures::pushes_ever, true)};
 }
 
 }  // namespace
@@ -96,6 +102,7 @@ std::vector<SlowHost> find_slow_hosts(const std::map<AgentId, Pace>& paces) {
            concat("its processor is the cause. Its processes run for ", percent(host.served),
                   " of the time in which they have work, and others for ", percent(usual.served))});
     } else if (hosts.size() > 2 &&
+               host.pushes <= most_work * std::max(usual.pushes, usual.pushes_ever) &&
                host.in_transit >=
                    std::max(least_in_transit, longer_in_transit_by * usual.in_transit)) {
       slow.push_back({agent, SlowHost::Cause::link,

@@ -14,6 +14,8 @@ void Pace::add(const Pace& other) {
   delivered += other.delivered;
   age_us += other.age_us;
   delivered_ever += other.delivered_ever;
+  pushed += other.pushed;
+  pushed_ever += other.pushed_ever;
   paths.insert(paths.end(), other.paths.begin(), other.paths.end());
   std::ranges::stable_sort(paths, std::greater{}, &Path::busy_permille);
   std::set<AgentId> seen;

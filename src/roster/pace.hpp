@@ -32,16 +32,19 @@ struct Pace {
   std::uint64_t busy_us = 0;
   std::uint64_t processor_us = 0;
   std::uint64_t delivered = 0;
+  std::uint64_t pushed = 0;
   /// Since they joined.
   std::uint64_t age_us = 0;
   std::uint64_t delivered_ever = 0;
+  std::uint64_t pushed_ever = 0;
   /// The busiest, in descending order.
   std::vector<Path> paths;
 
   void add(const Pace& other);
   static auto fields(auto& self) {
     return std::tie(self.processes, self.elapsed_us, self.busy_us, self.processor_us,
-                    self.delivered, self.age_us, self.delivered_ever, self.paths);
+                    self.delivered, self.age_us, self.delivered_ever, self.pushed, self.pushed_ever,
+                    self.paths);
   }
 };
 

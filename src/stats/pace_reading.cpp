@@ -22,15 +22,19 @@ Pace pace_between(const Reading& before, const Reading& after, const AnyRoster& 
   const Microseconds elapsed = after.age - before.age;
   const Microseconds running = growth(before.processor_time, after.processor_time);
   // A nap includes the wait for a processor at its end, and the kernel does not count a stop.
-  const Microseconds awake = growth(growth(before.napped, after.napped), elapsed);
+  // But a program that sleeps by itself, as for a child or a disk, is not awake between its naps.
+  const Microseconds awake =
+      after.sleeps_outside ? 0 : growth(growth(before.napped, after.napped), elapsed);
   const Microseconds ready = running + growth(before.denied, after.denied);
   Pace own{.processes = 1,
            .elapsed_us = elapsed,
            .busy_us = std::min(elapsed, std::max(awake, ready)),
            .processor_us = running,
            .delivered = growth(before.counts.delivered, after.counts.delivered),
+           .pushed = growth(before.counts.pushed, after.counts.pushed),
            .age_us = after.age,
-           .delivered_ever = after.counts.delivered};
+           .delivered_ever = after.counts.delivered,
+           .pushed_ever = after.counts.pushed};
 
   std::map<std::uint64_t, Microseconds> earlier;
   for (const Transit& transit : before.transits) earlier[transit.connection] = transit.time;
