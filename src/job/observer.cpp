@@ -141,8 +141,10 @@ Reply Observer::reply_to(const Question& question, Time now) {
 std::optional<Pace> Observer::take_pace(Time now) {
   const std::scoped_lock lock{mutex_};
   if (!current_) return std::nullopt;
-  // Relay's own naps are shorter, and the second look is for one that has begun since the first.
-  const auto is_away = [&] { return attendance_.last_call.load() < now - shortest_sleep; };
+  // A stop draws a nap out. The second look is for one that has begun since the first.
+  const auto is_away = [&] {
+    return !attendance_.is_napping && attendance_.last_call.load() < now - shortest_sleep;
+  };
   if (is_away() && os::is_asleep(::getpid()) && is_away()) seen_asleep_at_ = now;
   const std::optional<Reading> before = std::exchange(last_for_pace_, read(now));
   if (!before || current_->ledger.is_halted()) return std::nullopt;
