@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "os/text.hpp"
+#include "roster/timeouts.hpp"
 
 namespace relay::bootstrap {
 namespace {
@@ -23,6 +24,11 @@ void broadcast(std::vector<Seat>& seats, const FromServer& message) {
   for (Seat& seat : seats) {
     if (seat.channel) seat.channel->send(encoded);
   }
+}
+
+void note_server_ip(const Seat& seat, RankLayout& layout) {
+  const os::Address reached = seat.channel->socket().own_address().unmapped();
+  if (!reached.is_local() && !reached.is_loopback()) layout.server_ip = reached.ip();
 }
 
 Formation::Formation(std::vector<Seat>& seats, int job_size, int min_nodes,
@@ -58,6 +64,7 @@ bool Formation::hear(Seat& seat, ToServer message) {
   // It may bring ranks that came too late to be placed.
   if (seat.trouble == Trouble::late_to_join) return true;
   if (auto* const enrolments = std::get_if<Enrolments>(&message)) {
+    pause_limit_ms_ = shorter_limit(pause_limit_ms_, enrolments->pause_limit_ms);
     if (!enrolled_command_) enrolled_command_ = {enrolments->command, seat.node.host};
     layout_.command = enrolled_command_->first;
     if (enrolments->command == enrolled_command_->first)
@@ -304,15 +311,15 @@ void Formation::place_nodes() {
     if (!seat.channel && !takes_arrivals_) {
       // Its ranks are kept for it, as many as node rank 0 has. It shares nothing with the others.
       const Announcement& first = seats_.front().node;
-      layout.shares.push_back(
-          {first.process_count, first.spare_count, random_number(), random_number()});
+      layout.shares.push_back({first.process_count, first.spare_count, random_number(),
+                               random_number(), /*is_guess=*/true});
       seat.trouble = Trouble::absent;
       continue;
     }
     layout.shares.push_back(seat.node.share());
     if (!seat.channel) continue;
-    const os::Address reached = seat.channel->socket().own_address();
-    if (!reached.is_local() && !reached.is_loopback()) layout.server_ip = reached.ip();
+    layout.rendezvous = seat.node.rendezvous;
+    note_server_ip(seat, layout);
   }
   if (!layout.is_well_formed()) {
     return abandon({concat("a job can have at most ", max_processes, " processes")});
@@ -365,6 +372,7 @@ void Formation::form_job(const LeftOut& left_out) {
     }
   }
   roster_ = Roster::first(random_number(), std::move(members), std::move(agents));
+  roster_.pause_limit_ms = pause_limit_ms_;
   roster_.launch_size = static_cast<int>(std::exchange(members_, {}).size());
   if (!takes_arrivals_) roster_.first_added_rank = layout_.count_ranks();
   phase_ = Phase::formed;
