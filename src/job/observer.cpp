@@ -1,7 +1,5 @@
 #include "job/observer.hpp"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <cerrno>
 #include <utility>
@@ -9,16 +7,11 @@
 #include "job/messages.hpp"
 #include "os/environment.hpp"
 #include "os/log.hpp"
-#include "os/process_status.hpp"
 #include "stats/card.hpp"
 #include "stats/pace_reading.hpp"
 
 namespace relay {
 namespace {
-
-constexpr Duration shortest_sleep = 20ms;
-/// A look in each interval may miss several sleeps in a row.
-constexpr Duration memory_of_a_sleep = 5 * Pace::interval;
 
 using namespace insight;
 
@@ -141,11 +134,6 @@ Reply Observer::reply_to(const Question& question, Time now) {
 std::optional<Pace> Observer::take_pace(Time now) {
   const std::scoped_lock lock{mutex_};
   if (!current_) return std::nullopt;
-  // A stop draws a nap out. The second look is for one that has begun since the first.
-  const auto is_away = [&] {
-    return !attendance_.is_napping && attendance_.last_call.load() < now - shortest_sleep;
-  };
-  if (is_away() && os::is_asleep(::getpid()) && is_away()) seen_asleep_at_ = now;
   const std::optional<Reading> before = std::exchange(last_for_pace_, read(now));
   if (!before || current_->ledger.is_halted()) return std::nullopt;
   Pace pace = pace_between(*before, *last_for_pace_, current_->roster, current_->self);
@@ -159,7 +147,6 @@ Reading Observer::read(Time now) const {
   reading.napped = in_microseconds(attendance_.napped.load(std::memory_order_relaxed));
   reading.processor_time = in_microseconds(os::processor_time());
   reading.denied = in_microseconds(os::time_denied_a_processor());
-  reading.sleeps_outside = seen_asleep_at_ && now < *seen_asleep_at_ + memory_of_a_sleep;
   for (const auto& [peer, gauge] : connections_) {
     if (const auto time = gauge.time_in_transit())
       reading.transits.push_back({gauge.cookie(), peer, in_microseconds(*time)});

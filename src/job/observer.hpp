@@ -71,7 +71,6 @@ class Observer {
   std::mutex mutex_;
   std::shared_ptr<const Generation> current_;
   std::optional<insight::Reading> last_for_pace_;
-  std::optional<Time> seen_asleep_at_;
   std::vector<std::pair<Rank, os::SocketGauge>> connections_;
 };
 

@@ -131,11 +131,9 @@ bool Waiter::nap(const Call& call) {
   }
   // A nap is not an absence, however long the user allows it to be.
   attendance_.last_call.store(until, std::memory_order_relaxed);
-  attendance_.is_napping.store(true, std::memory_order_relaxed);
   await_news(call.now, std::min(idle_since_ + time_to_yield(call), until), until);
   const Time woken_at = Clock::now();
   attendance_.last_call.store(woken_at, std::memory_order_relaxed);
-  attendance_.is_napping.store(false, std::memory_order_relaxed);
   polled_at_ = woken_at;
   short_naps_ =
       std::clamp(short_naps_ + (woken_at < call.now + short_nap ? 1 : -1), 0, naps_remembered);

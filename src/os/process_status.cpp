@@ -33,11 +33,6 @@ bool has_ended(int process_id) {
   return state.starts_with('Z') && status_field(process_id, "Threads:\t") == "1";
 }
 
-bool is_asleep(int process_id) {
-  const std::string state = status_field(process_id, "State:\t");
-  return state.starts_with('S') || state.starts_with('D');
-}
-
 std::string birth_of(int process_id) {
   constexpr int place_after_the_name = 20;
   std::string status;

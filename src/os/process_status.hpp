@@ -11,9 +11,6 @@ int parent_of(int process_id);
 /// Also if it is a zombie.
 bool has_ended(int process_id);
 
-/// Whether its first thread waits for something other than a processor.
-bool is_asleep(int process_id);
-
 /// Tells it from any other process that this host has had, also before a reboot.
 std::string birth_of(int process_id);
 

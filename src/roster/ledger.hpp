@@ -44,7 +44,6 @@ struct Attendance {
   std::atomic<Time> last_call{};
   /// All the naps that have ended.
   std::atomic<Duration> napped{};
-  std::atomic<bool> is_napping = false;
 };
 
 /// When the agent last found another's host late, so that a process does not blame a cut on one of

@@ -22,9 +22,7 @@ Pace pace_between(const Reading& before, const Reading& after, const AnyRoster& 
   const Microseconds elapsed = after.age - before.age;
   const Microseconds running = growth(before.processor_time, after.processor_time);
   // A nap includes the wait for a processor at its end, and the kernel does not count a stop.
-  // But a program that sleeps by itself, as for a child or a disk, is not awake between its naps.
-  const Microseconds awake =
-      after.sleeps_outside ? 0 : growth(growth(before.napped, after.napped), elapsed);
+  const Microseconds awake = growth(growth(before.napped, after.napped), elapsed);
   const Microseconds ready = running + growth(before.denied, after.denied);
   Pace own{.processes = 1,
            .elapsed_us = elapsed,

@@ -100,13 +100,10 @@ struct Reading {
   /// What its main thread has waited for a processor.
   Microseconds denied = 0;
   std::vector<Transit> transits;
-  /// Its main thread has lately been seen asleep outside Relay.
-  bool sleeps_outside = false;
 
   static auto fields(auto& self) {
     return std::tie(self.generation, self.age, self.away, self.counts, self.conveyors, self.failure,
-                    self.napped, self.processor_time, self.denied, self.transits,
-                    self.sleeps_outside);
+                    self.napped, self.processor_time, self.denied, self.transits);
   }
 };
 

@@ -14,8 +14,6 @@ add_executable(launcher-gated-phases gated_phases.cpp)
 target_link_libraries(launcher-gated-phases PRIVATE relay_program)
 add_executable(launcher-after-a-loss after_a_loss.cpp)
 target_link_libraries(launcher-after-a-loss PRIVATE relay_program)
-add_executable(launcher-sleepy-phases sleepy_phases.cpp)
-target_link_libraries(launcher-sleepy-phases PRIVATE relay_program)
 add_executable(launcher-as-linux-4-18 as_linux_4_18.cpp)
 
 file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} test_*.py)

@@ -68,13 +68,6 @@ class SlowHosts(GatedTest):
         self.start_endless_job()
         self.assert_only_named("link")
 
-    def test_a_rank_that_sleeps_is_not_short_of_a_processor(self):
-        launchers = [self.start_node(host, 3, "-n", 1, program("launcher-sleepy-phases"))
-                     for host in range(3)]
-        for launcher in launchers:
-            self.assertEqual(launcher.finish(), 0, launcher.errors)
-            self.assertNotIn("sets the job's pace", launcher.errors)
-
     def test_with_the_option_it_hands_over_and_leaves(self):
         self.start_endless_job("--drain-slow")
         self.throttle()
