@@ -9,6 +9,6 @@
 **Fix.** In a job with a `Checkpoints`, a regroup adds only so many hosts that those which hold the state are a quorum without them. The rest get in after later commits.
 Reports say who holds nothing yet, and any number of those is named before one that holds the state.
 
-**Cost.** A job at most doubles with each commit. Hosts that return to their own seats are not held back, and a job of one host always admits one.
+**Cost.** A job at most doubles with each commit. A job of one host always admits one.
 
 **Tests.** `test_newcomers_never_outnumber_the_hosts_that_hold_the_state` in `tests/launcher/test_joining.py`, and `Removals.ADeadLinkCostsTheEndsThatHoldNothing`.

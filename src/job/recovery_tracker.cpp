@@ -95,6 +95,7 @@ void RecoveryTracker::publish() {
   if (process_id_ != ::getpid()) return;
   const int regroups = generation_->has_progressed ? 0 : generation_->roster.fruitless_regroups;
   flags_.will_recover = regroups < max_regroups_.value_or(0);
+  flags_.would_give_up = max_regroups_ && !flags_.will_recover;
   flags_.short_timeout = flags_.will_recover ? short_timeout_ : 0s;
   flags_.spare_nodes = spare_nodes();
   has_seen_progress_ |= generation_->has_progressed;

@@ -11,14 +11,19 @@ namespace {
 /// For each agent that has a dead link, the other ends.
 using DeadLinks = std::map<int, AgentSet>;
 
-/// The less, the better the job can spare them. One that has no process left costs nothing, and any
-/// number that hold nothing cost less than one that holds state. A suspect goes first, and then one
+/// The less, the better the job can spare them. The last heirs of hosts with notice cost most. One
+/// that has no process left costs nothing, and any number that hold nothing cost less than one that
+/// holds state. A suspect goes first, then one that already counts against the copies, and then one
 /// that has not complained, since it is paused or on its way out. The lowest agent breaks a tie.
 struct Cost {
-  std::tuple<int, int, int, int, int> operator()(const AgentSet& agents) const {
-    return {electorate.votes_of(agents - vacant - holding_nothing),
-            electorate.votes_of(agents - vacant), (agents - suspect).count() - agents.count(),
-            (agents - uncomplaining).count(), agents.empty() ? 0 : -agents.ranks().front()};
+  std::tuple<bool, int, int, int, int, int, int> operator()(const AgentSet& agents) const {
+    return {!heirs.empty() && agents.includes(heirs),
+            electorate.votes_of(agents - vacant - holding_nothing),
+            electorate.votes_of(agents - vacant),
+            (agents - suspect).count() - agents.count(),
+            (agents - charged).count() - agents.count(),
+            (agents - uncomplaining).count(),
+            agents.empty() ? 0 : -agents.ranks().front()};
   }
 
   const Electorate& electorate;
@@ -26,6 +31,9 @@ struct Cost {
   AgentSet vacant;
   AgentSet suspect;
   AgentSet holding_nothing;
+  AgentSet charged;
+  /// Empty unless a host has notice.
+  AgentSet heirs;
 };
 
 /// The smaller side of each group of linked agents. Nothing, if a group does not fall into two.
@@ -103,16 +111,22 @@ AgentSet name_agents(const ReportTable& reports, const Electorate& electorate, i
 
   DeadLinks links;
   Cost cost{electorate};
+  bool has_any_notice = false;
   for (const int agent : (electorate.everyone() - named).ranks()) {
     if (reports[agent].unreachable.empty()) cost.uncomplaining.insert(agent);
     if (reports[agent].holds_nothing) cost.holding_nothing.insert(agent);
     if (reports[agent].is_suspect) cost.suspect.insert(agent);
     if (reports[agent].exited.includes(electorate.ranks_of(agent))) cost.vacant.insert(agent);
+    if (reports[agent].spare_nodes > 0 && !reports[agent].left.includes(reports[agent].exited))
+      cost.charged.insert(agent);
+    has_any_notice |= reports[agent].has_notice;
+    if (!reports[agent].has_notice && !cost.vacant.contains(agent)) cost.heirs.insert(agent);
     for (const int end : (reports[agent].unreachable - named).ranks()) {
       links[agent].insert(end);
       links[end].insert(agent);
     }
   }
+  if (!has_any_notice) cost.heirs = {};
   const AgentSet preferred = named | cover(links, cost);
   if (electorate.is_quorum(electorate.everyone() - preferred, left)) return preferred;
   // Then only the votes count, and the lowest agent, as they do for a quorum.

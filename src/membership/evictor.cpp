@@ -34,6 +34,11 @@ std::optional<std::string> Evictor::plain_objection_to(const Order& order) const
   const AgentSet agents = targets_of(order);
   if (agents.empty()) return std::nullopt;
   if (agents.contains(membership->self())) return "a host can't evict itself";
+  const auto would_give_up = [](const auto& entry) {
+    return entry.second.is_member() && entry.second.flags().would_give_up;
+  };
+  if (std::ranges::any_of(context_.processes, would_give_up))
+    return "the job would end, since it has used up its max_regroups. Try again after a commit";
   return objection_to_losing(agents, *membership, context_.processes.spare_nodes());
 }
 

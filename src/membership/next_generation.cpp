@@ -4,12 +4,9 @@
 #include <set>
 
 namespace relay {
-namespace {
 
-/// A host votes from its admission, before anything shows that it works. So those that hold the
-/// state must be a quorum without the newcomers. The rest wait for the next commit.
-void limit_added_hosts(const Findings& known, Succession& succession) {
-  if (succession.applicants.empty()) return;
+void limit_new_hosts(const Findings& known, Succession& succession) {
+  if (succession.applicants.empty() || !succession.news.has_checkpoints) return;
   const Roster& roster = known.roster;
   int holders = 0;
   int newcomers = 0;
@@ -26,20 +23,20 @@ void limit_added_hosts(const Findings& known, Succession& succession) {
   const bool wins_a_tie = lowest_holder && next.members.front().launch_rank == *lowest_holder;
   // A job of one host can grow in no other way.
   const int most = std::max(holders - (wins_a_tie ? 0 : 1), 1) - newcomers;
-  // Those that only fill the seats of the lost come first, and are never kept waiting.
+  const auto has_a_vote = [&](const Member& member) {
+    return known.electorate.number_of(member.agent).has_value();
+  };
   std::set<AgentId> admitted;
   for (Rank rank = 0; rank < next.size(); ++rank) {
     const Member& member = next.members[rank];
-    if (next.previous_ranks[rank] == Roster::newcomer &&
-        (!roster.is_added(member) || std::ssize(admitted) < most))
+    if (next.previous_ranks[rank] == Roster::newcomer && !has_a_vote(member) &&
+        std::ssize(admitted) < most)
       admitted.insert(member.agent);
   }
   std::erase_if(succession.applicants, [&](const Member& applicant) {
-    return roster.is_added(applicant) && !admitted.contains(applicant.agent);
+    return !has_a_vote(applicant) && !admitted.contains(applicant.agent);
   });
 }
-
-}  // namespace
 
 Succession draw_succession(const Findings& known, const Wishes& wishes, const Ruling& ruling,
                            bool is_minority) {
@@ -49,7 +46,6 @@ Succession draw_succession(const Findings& known, const Wishes& wishes, const Ru
       !known.roster.interim && is_orderly(ruling.verdict.cause, known.roster.begins_with_hand_over);
   succession.news = known.own.news;
   for (const Report& report : known.reports.all()) succession.news.merge(report.news);
-  if (succession.news.has_checkpoints) limit_added_hosts(known, succession);
   if (is_minority)
     succession.minority = known.electorate.everyone() - (known.accused - known.staying);
   succession.lost = known.lost | known.own.exited |

@@ -28,4 +28,8 @@ Succession draw_succession(const Findings& known, const Wishes& wishes, const Ru
 bool has_waited_enough(const Findings& known, const Wishes& wishes, const Succession& succession,
                        Deadline& deadline, Time now);
 
+/// A host votes from its admission, before anything shows that it works. So those that hold the
+/// state must be a quorum without the newcomers. The rest wait for the next commit.
+void limit_new_hosts(const Findings& known, Succession& succession);
+
 }  // namespace relay

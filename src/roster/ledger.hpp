@@ -85,6 +85,8 @@ struct RecoveryFlags {
   std::atomic<bool> has_checkpoints = false;
   /// It is in run_with_recovery(), which has regroups left.
   std::atomic<bool> will_recover = false;
+  /// It is in there, and has none left.
+  std::atomic<bool> would_give_up = false;
   /// It is in a regroup, or in the hand-over with which a generation begins.
   std::atomic<bool> is_regrouping = false;
   /// How many of this generation's nodes its commits are sure to outlive.

@@ -71,6 +71,12 @@ class Evict(GatedTest):
         self.release("making", 2)
         self.assert_ends(6, failing=[3, 4])
 
+    def test_it_is_refused_if_the_job_would_not_regroup(self):
+        self.start_job(3, "--max-regroups", 0)
+        self.assert_refused([2], "max_regroups")
+        self.release()
+        self.assert_ends(6)
+
     def test_it_is_refused_if_it_would_leave_no_quorum(self):
         self.start_job(3)
         self.assert_refused([1, 2], "no quorum")

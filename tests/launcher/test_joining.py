@@ -56,6 +56,25 @@ class Joining(JoiningTest):
         self.release("restoring", 1)
         self.assert_ends(4, failing=[2, 3, 4])
 
+    def test_nor_do_hosts_that_return_to_their_seats(self):
+        self.start_job(3)
+        self.hold("restoring", 2, [0])
+        self.send(signal.SIGTERM, [1, 2])
+        for host in 1, 2:
+            self.hosts[host].wait_for_error("has notice")
+        self.await_failure()
+        self.release()
+        self.wait_for("held restoring 2", [0])
+        for host in 1, 2:
+            self.assertEqual(self.hosts[host].finish(), 0)
+            self.join(host, self.address_by(0))
+        self.hold("restoring", 3, range(3))
+        self.release("restoring", 2)
+        self.wait_for("held restoring 3", [0, 1])
+        self.crash([1, 2])
+        self.release("restoring", 3)
+        self.assert_ends(2, failing=[1, 2])
+
     def test_all_the_first_hosts_can_be_replaced(self):
         self.start_job(3)
         self.crash([0])

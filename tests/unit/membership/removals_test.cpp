@@ -11,7 +11,8 @@ namespace {
 /// As agent 0 sees a job with two copies, and one process on each host.
 class Judge {
  public:
-  explicit Judge(int hosts) : roster_(spread_roster(hosts)) { known_.own.spare_nodes = 2; }
+  explicit Judge(int hosts) : Judge(spread_roster(hosts)) {}
+  explicit Judge(Roster roster) : roster_(std::move(roster)) { known_.own.spare_nodes = 2; }
 
   void hear(int author, Report report) {
     report.version = 1;
@@ -73,6 +74,25 @@ TEST(Removals, ADeadLinkCostsTheEndsThatHoldNothing) {
   for (const int agent : {2, 3})
     judge.hear(agent, {.unreachable = set_of({4}), .holds_nothing = true});
   EXPECT_EQ(judge.named(), set_of({2, 3}));
+}
+
+TEST(Removals, ADeadLinkDoesNotCostTheLastHeir) {
+  Judge judge{3};
+  judge.hear(0, {.vouched = set_of({1, 2}), .has_notice = true});
+  judge.hear(1, {.unreachable = set_of({2}), .has_notice = true});
+  judge.hear(2, {.unreachable = set_of({1})});
+  EXPECT_EQ(judge.named(), set_of({1}));
+}
+
+TEST(Removals, ADeadLinkCostsTheEndThatAlreadyCountsAgainstTheCopies) {
+  Roster roster = spread_roster(4);
+  roster.members[3].agent = roster.members[1].agent;
+  roster.members[3].node_key = roster.members[1].node_key;
+  Judge judge{roster};
+  judge.hear(0, {.vouched = set_of({1, 2})});
+  judge.hear(1, {.exited = set_of({3}), .unreachable = set_of({2}), .spare_nodes = 1});
+  judge.hear(2, {.unreachable = set_of({1}), .spare_nodes = 1});
+  EXPECT_EQ(judge.named(), set_of({1}));
 }
 
 }  // namespace
