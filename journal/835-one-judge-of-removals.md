@@ -2,7 +2,7 @@
 
 **The problem.** [An eviction or an early drop](191-not-standing-idle.md) was judged by one agent, from what it knew, and was final. [Bug 835](bugs/835-removals-lose-commits.md) has the ways in which that lost commits.
 
-**The rule.** Both are requests in the reports, and can be taken back. `grant_removals` takes them in the order of their authors, while a quorum, every commit and an heir remain.
+**The rule.** Both are requests in the reports, and can be taken back. `grant_removals` takes the smallest first, while a quorum, every commit and an heir remain.
 Every agent computes that, and stops doubting those who would go. Only the ruling makes it so, or the succession for a request that comes after the ruling.
 
 | Question | Options, weighed by reading | Choice |

@@ -22,7 +22,12 @@ void limit_new_hosts(const Findings& known, Succession& succession) {
   const Roster next = roster.after({known.lost, succession.applicants});
   const bool wins_a_tie = lowest_holder && next.members.front().launch_rank == *lowest_holder;
   // A job of one host can grow in no other way.
-  const int most = std::max(holders - (wins_a_tie ? 0 : 1), 1) - newcomers;
+  int most = std::max(holders - (wins_a_tie ? 0 : 1), 1) - newcomers;
+  // Broken hosts that are started again and again must not use up the job's regroups.
+  constexpr int most_fruitless_admissions = 3;
+  if (!succession.news.has_progressed && !succession.news.is_only_of_leavers() &&
+      roster.fruitless_regroups >= most_fruitless_admissions)
+    most = 0;
   const auto has_a_vote = [&](const Member& member) {
     return known.electorate.number_of(member.agent).has_value();
   };

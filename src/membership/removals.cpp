@@ -39,19 +39,25 @@ std::optional<std::string> objection_to_removing(const AgentSet& agents, const A
 }
 
 AgentSet grant_removals(const Findings& known, const AgentSet& named, const AgentSet& unheard) {
+  std::vector<std::pair<int, AgentSet>> requests;
+  for (const int author : (known.requesting - named - unheard).ranks()) {
+    for (const RemovalRequest& request : known.report_of(author).requests)
+      requests.emplace_back(author, request.agents - named);
+  }
+  // A host with several dead links asks for all their other ends, and each of those only for it.
+  std::ranges::stable_sort(requests, {}, [](const auto& entry) { return entry.second.count(); });
+
   AgentSet granted;
   std::vector<AgentSet> refused;
-  for (const int author : (known.requesting - named - unheard).ranks()) {
-    if (granted.contains(author)) continue;
-    for (const RemovalRequest& request : known.report_of(author).requests) {
-      const AgentSet agents = request.agents - named;
-      // Every agent may be asking for the same.
-      if (granted.includes(agents) || std::ranges::count(refused, agents) > 0) continue;
-      if (objection_to_removing(granted | agents, named | unheard, known)) {
-        refused.push_back(agents);
-      } else {
-        granted.merge(agents);
-      }
+  for (const auto& [author, agents] : requests) {
+    // Every agent may be asking for the same.
+    if (granted.contains(author) || granted.includes(agents) ||
+        std::ranges::count(refused, agents) > 0)
+      continue;
+    if (objection_to_removing(granted | agents, named | unheard, known)) {
+      refused.push_back(agents);
+    } else {
+      granted.merge(agents);
     }
   }
   return granted;

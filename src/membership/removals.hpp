@@ -15,7 +15,7 @@ namespace relay {
 std::optional<std::string> objection_to_removing(const AgentSet& agents, const AgentSet& doubtful,
                                                  const Findings& known, int spare_nodes = 0);
 
-/// Takes the requests in the order of their authors, as long as a quorum, every commit and an heir
+/// Takes the smallest requests first, as long as a quorum, every commit and an heir
 /// remain. Those that are `named` or `unheard` may be lost, and their own requests have lapsed.
 AgentSet grant_removals(const Findings& known, const AgentSet& named, const AgentSet& unheard);
 

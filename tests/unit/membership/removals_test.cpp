@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "jobs.hpp"
+#include "membership/next_generation.hpp"
 
 namespace relay::test {
 namespace {
@@ -49,6 +50,27 @@ TEST(Removals, CountAnAgentThatHasNotSpokenAsLostAndIgnoreItsRequest) {
   judge.request(1, set_of({2, 3}));
   judge.request(5, set_of({6}));
   EXPECT_EQ(judge.granted(set_of({5})), AgentSet{});
+}
+
+TEST(Removals, CostTheHostWithSeveralDeadLinksAndNotTheirOtherEnds) {
+  Judge judge{7};
+  judge.request(1, set_of({2, 3}));
+  for (const int author : {2, 3}) judge.request(author, set_of({1}));
+  EXPECT_EQ(judge.granted(), set_of({1}));
+}
+
+TEST(NewHosts, WaitForProgressOnceSeveralRegroupsHaveBeenFruitless) {
+  Roster roster = spread_roster(3);
+  roster.first_added_rank = 3;
+  roster.fruitless_regroups = 3;
+  const Electorate electorate{roster};
+  const Findings known{roster, electorate, 0};
+  for (const bool has_progressed : {false, true}) {
+    Succession succession{.applicants = {{.incarnation = 99, .launch_rank = 3, .agent = 99}},
+                          .news = {.has_progressed = has_progressed, .has_checkpoints = true}};
+    limit_new_hosts(known, succession);
+    EXPECT_EQ(succession.applicants.empty(), !has_progressed);
+  }
 }
 
 TEST(Removals, LeaveAnHeir) {
