@@ -9,6 +9,7 @@
 | Two drained hosts of three came back behind a firewall, and outvoted the one that had the state. | Only hosts with new node ranks were held back. | Every host that has no vote yet is. A regroup does not wait for those that it holds back. |
 | Firewalled newcomers that a supervisor restarted took turns, until the regroups were used up. | The regroup that dropped one batch admitted the next. | After three regroups without progress, new hosts wait for a commit. |
 | An early drop cost both other ends of one host's dead links. | Requests were taken in their authors' order. | The smallest comes first. |
+| A second eviction, just after one that ended a regroup's wait, lost the commit. | An interim's seats were in nobody's count of losses. | An interim grants no removal, unless a directory has the commits. |
 
 **Left.** A `max_regroups` of 3 or less can still be used up by newcomers. A job of one host must admit another, which wins their tie if its rank is lower. A loss in an earlier generation is not in a dead link's cost.
 

@@ -19,7 +19,8 @@ void limit_new_hosts(const Findings& known, Succession& succession) {
       lowest_holder = roster.members[running.ranks().front()].launch_rank;
   }
 
-  const Roster next = roster.after({known.lost, succession.applicants});
+  const Roster next = roster.after(
+      {.lost = known.lost, .applicants = succession.applicants, .news = succession.news});
   const bool wins_a_tie = lowest_holder && next.members.front().launch_rank == *lowest_holder;
   // A job of one host can grow in no other way.
   int most = std::max(holders - (wins_a_tie ? 0 : 1), 1) - newcomers;

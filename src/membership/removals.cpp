@@ -24,6 +24,8 @@ std::optional<std::string> objection_to_removing(const AgentSet& agents, const A
     has_heir |=
         (!report.has_notice || report.may_stay) && (!running.empty() || !report.applicants.empty());
   }
+  // The processes have yet to count those that only keep their seats.
+  if (known.roster.interim && spare_nodes != RecoveryFlags::any_number) spare_nodes = 0;
 
   const auto without_them = [&](const char* consequence) {
     const Roster& roster = known.roster;

@@ -73,6 +73,12 @@ TEST(NewHosts, WaitForProgressOnceSeveralRegroupsHaveBeenFruitless) {
   }
 }
 
+TEST(Removals, WaitUntilTheLossesOfAnInterimHaveBeenCounted) {
+  Judge judge{spread_roster(7).after({.lost = set_of({5, 6}), .unlisted = set_of({5, 6})})};
+  judge.request(1, set_of({2}));
+  EXPECT_EQ(judge.granted(), AgentSet{});
+}
+
 TEST(Removals, LeaveAnHeir) {
   Judge judge{3};
   judge.hear(1, {.requests = {{set_of({2})}}, .has_notice = true});
