@@ -29,8 +29,10 @@ Pace pace_between(const Reading& before, const Reading& after, const AnyRoster& 
            .busy_us = std::min(elapsed, std::max(awake, ready)),
            .processor_us = running,
            .delivered = growth(before.counts.delivered, after.counts.delivered),
+           .pushed = growth(before.counts.pushed, after.counts.pushed),
            .age_us = after.age,
-           .delivered_ever = after.counts.delivered};
+           .delivered_ever = after.counts.delivered,
+           .pushed_ever = after.counts.pushed};
 
   std::map<std::uint64_t, Microseconds> earlier;
   for (const Transit& transit : before.transits) earlier[transit.connection] = transit.time;

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "jobs.hpp"
+#include "membership/next_generation.hpp"
 
 namespace relay::test {
 namespace {
@@ -11,7 +12,8 @@ namespace {
 /// As agent 0 sees a job with two copies, and one process on each host.
 class Judge {
  public:
-  explicit Judge(int hosts) : roster_(spread_roster(hosts)) { known_.own.spare_nodes = 2; }
+  explicit Judge(int hosts) : Judge(spread_roster(hosts)) {}
+  explicit Judge(Roster roster) : roster_(std::move(roster)) { known_.own.spare_nodes = 2; }
 
   void hear(int author, Report report) {
     report.version = 1;
@@ -50,6 +52,33 @@ TEST(Removals, CountAnAgentThatHasNotSpokenAsLostAndIgnoreItsRequest) {
   EXPECT_EQ(judge.granted(set_of({5})), AgentSet{});
 }
 
+TEST(Removals, CostTheHostWithSeveralDeadLinksAndNotTheirOtherEnds) {
+  Judge judge{7};
+  judge.request(1, set_of({2, 3}));
+  for (const int author : {2, 3}) judge.request(author, set_of({1}));
+  EXPECT_EQ(judge.granted(), set_of({1}));
+}
+
+TEST(NewHosts, WaitForProgressOnceSeveralRegroupsHaveBeenFruitless) {
+  Roster roster = spread_roster(3);
+  roster.first_added_rank = 3;
+  roster.fruitless_regroups = 3;
+  const Electorate electorate{roster};
+  const Findings known{roster, electorate, 0};
+  for (const bool has_progressed : {false, true}) {
+    Succession succession{.applicants = {{.incarnation = 99, .launch_rank = 3, .agent = 99}},
+                          .news = {.has_progressed = has_progressed, .has_checkpoints = true}};
+    limit_new_hosts(known, succession);
+    EXPECT_EQ(succession.applicants.empty(), !has_progressed);
+  }
+}
+
+TEST(Removals, WaitUntilTheLossesOfAnInterimHaveBeenCounted) {
+  Judge judge{spread_roster(7).after({.lost = set_of({5, 6}), .unlisted = set_of({5, 6})})};
+  judge.request(1, set_of({2}));
+  EXPECT_EQ(judge.granted(), AgentSet{});
+}
+
 TEST(Removals, LeaveAnHeir) {
   Judge judge{3};
   judge.hear(1, {.requests = {{set_of({2})}}, .has_notice = true});
@@ -73,6 +102,25 @@ TEST(Removals, ADeadLinkCostsTheEndsThatHoldNothing) {
   for (const int agent : {2, 3})
     judge.hear(agent, {.unreachable = set_of({4}), .holds_nothing = true});
   EXPECT_EQ(judge.named(), set_of({2, 3}));
+}
+
+TEST(Removals, ADeadLinkDoesNotCostTheLastHeir) {
+  Judge judge{3};
+  judge.hear(0, {.vouched = set_of({1, 2}), .has_notice = true});
+  judge.hear(1, {.unreachable = set_of({2}), .has_notice = true});
+  judge.hear(2, {.unreachable = set_of({1})});
+  EXPECT_EQ(judge.named(), set_of({1}));
+}
+
+TEST(Removals, ADeadLinkCostsTheEndThatAlreadyCountsAgainstTheCopies) {
+  Roster roster = spread_roster(4);
+  roster.members[3].agent = roster.members[1].agent;
+  roster.members[3].node_key = roster.members[1].node_key;
+  Judge judge{roster};
+  judge.hear(0, {.vouched = set_of({1, 2})});
+  judge.hear(1, {.exited = set_of({3}), .unreachable = set_of({2}), .spare_nodes = 1});
+  judge.hear(2, {.unreachable = set_of({1}), .spare_nodes = 1});
+  EXPECT_EQ(judge.named(), set_of({1}));
 }
 
 }  // namespace
