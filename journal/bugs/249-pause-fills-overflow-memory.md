@@ -1,4 +1,4 @@
-# Bug 249: a pause fills the overflow memory of a handler that feeds its own mailbox
+# Bug 249: a pause fills the overflow memory of a handler that feeds its own mailbox (open in part)
 
 **Found by** the comparison of the documents with the brief: row D3 of [the list of promises](../verification/list-of-promises.md).
 
@@ -16,8 +16,8 @@
 
 A [roll call](169-polling-target-takes-all.md) could end those hangs only while no process polls with `progress()`. It seemed that a probe would have to follow the waits from process to process, and the bug was given up.
 
-**Fix.** There is no need to follow the waits. A pause differs from a circle in that somebody does not run. So the handler stops at a mark: half of the cap, or 64 MiB without one.
-If no item leaves, its process asks rank 0, whose control thread asks every process, in three rounds, until each has called Relay again. If still none has left, the mark rises by three quarters of what is free, or doubles.
+**Fix.** There is no need to follow the waits. A pause differs from a circle in that somebody does not run. So the handler stops at a mark: half of the cap.
+If no item leaves, its process asks rank 0, whose control thread asks every process, in three rounds, until each has called Relay again. If still none has left, the mark rises by three quarters of what is free.
 So a circle gets all of its cap and then `overflow`, and a pause gets nothing, wherever on the route it is. The patience before a question triples with each rise, up to 1 s, which spares a target that is only slow.
 
 **Cost.** Nothing below the mark. Above it, a circle also waits for a process that computes and has no part in it. Handlers that send four items for each, on 4 cores, one run each:
@@ -28,6 +28,10 @@ So a circle gets all of its cap and then `overflow`, and a pause gets nothing, w
 | 64 processes, within a cap of 16 MiB | 0.82 s | 0.89 s |
 | 64 processes, until `overflow` at that cap | 3.7 s | 9.0 s |
 
-**What is left.** One call of a handler can't be stopped, so it must fit in the half of the cap that is free.
+**What is left.** One call of a handler can't be stopped, so it must fit in the half of the cap that is free. A second check found two more things, of which only a part is mended.
 
-**Tests.** The scenarios `OverflowStop`.
+- The fix can hang a program that worked: a circle passes the mark while a bystander waits for its result outside Relay, as in `MPI_Barrier`. So the mark of 64 MiB that it had without a cap, as in the table, is undone,
+  and a pause then still takes memory without bound. Under a cap, a process that sends to itself no longer stops. A circle of several still waits, and the log names the bystander. Left to try: ask only those on the routes of the held items.
+- A short cut of the one link on which the items wait still ends in `overflow` if rank 0 reaches both ends. Left to try: a process with a stalled connection answers as absent.
+
+**Tests.** The scenarios `OverflowStop`. The cases `known_bugs.249-*` show what is left.

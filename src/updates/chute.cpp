@@ -216,6 +216,8 @@ void Chute::send_from_handler(Rank target, std::span<const std::byte> item) {
 
 bool Chute::stops_handlers() {
   if (backlog_.used_bytes() <= stop_.bytes) return false;
+  // Only its own handlers can make room for that one.
+  if (backlog_.front().target == updates_.job().rank()) return false;
   const auto now = std::chrono::steady_clock::now();
   if (!stop_.standstill) stop_.standstill = {.since = now};
   std::optional<std::uint64_t>& ticket = stop_.standstill->ticket;

@@ -336,7 +336,8 @@ add_scenarios(light SHAPES 1:1:1 3:1:1 5:2:2 SCENARIOS
   Handlers.WithoutACapAGatherTakesValuesOfAnySize)
 add_scenarios(light SHAPES 5:1:1 5:2:2 SCENARIOS OverflowStop.APauseOnlyDelaysUnderACap
   OverflowStop.ACircleMayFillNearlyAllOfItsCap OverflowStop.ACircleThatOutgrowsItsCapFailsAndDoesNotHang)
-add_scenarios(heavy SHAPES 5:5:1 SCENARIOS OverflowStop.APauseTakesBoundedMemoryWithoutACap)
+add_scenarios(heavy SHAPES 5:5:1 SCENARIOS
+  OverflowStop.AHandlerThatSendsToItsOwnProcessWaitsForNoBystander)
 # Heavy, since a sanitizer ends a process whose allocation fails.
 add_scenarios(heavy SHAPES 3:1:1 SCENARIOS Handlers.WhenMemoryRunsOutThePhaseFailsEverywhere
   RefusedMemory.InACollective RefusedMemory.InACombiner RefusedMemory.InAThreadHandle)

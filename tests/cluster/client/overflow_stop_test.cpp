@@ -23,26 +23,21 @@ class OverflowStop : public UpdatesScenario {
                                                   .overflow_bytes = cap_items * 16};
 
   /// Rank 1 feeds rank 2, whose handler sends copies to rank 3, and that passes them on to `last`.
-  /// That one is stopped until the handlers are, three times. Returns the peak of backlog_bytes()
-  /// in the first pause. While all run, it may rightly grow further.
-  std::size_t send_through_pauses_of(Rank last, Word items, Word copies,
-                                     const relay::UpdateOptions& options) {
+  /// That one is stopped until the handlers are, three times.
+  void send_through_pauses_of(Rank last, Word items, Word copies,
+                              const relay::UpdateOptions& options) {
     relay::Collectives all{job};
     const pid_t process = all.broadcast(::getpid(), last).value();
     Milestone ready{job};
-    const Board board{job, 2};
+    const Board board{job, 1};
     Counter& passed_on = board.counters()[0];
-    Counter& pauses_over = board.counters()[1];
     Word received = 0;
-    std::size_t peak_bytes = 0;
     relay::Mailbox<Word> post{updates,
                               [&](Word item, Rank /*from*/) {
                                 if (job.rank() == last) return static_cast<void>(++received);
                                 if (self == 3) post.send(last, item);
                                 for (Word copy = 0; self == 2 && copy < copies; ++copy)
                                   post.send(3, item);
-                                if (pauses_over == 0)
-                                  peak_bytes = std::max(peak_bytes, updates.backlog_bytes());
                                 ++passed_on;
                               },
                               options};
@@ -55,7 +50,6 @@ class OverflowStop : public UpdatesScenario {
         for (Word seen = -1; std::exchange(seen, passed_on.load()) != passed_on;) {
           std::this_thread::sleep_for(500ms);
         }
-        ++pauses_over;
         ::kill(process, SIGCONT);
       }
     }};
@@ -65,7 +59,6 @@ class OverflowStop : public UpdatesScenario {
     pauser.join();
     EXPECT_EQ(all.barrier(), relay::Status::done);
     EXPECT_EQ(received, job.rank() == last ? items * copies : 0);
-    return peak_bytes;
   }
 
   /// Ranks 1 and 2 each answer that many of the other's items with two.
@@ -90,10 +83,6 @@ TEST_F(OverflowStop, APauseOnlyDelaysUnderACap) {
   for (const Rank paused : {4, 0}) send_through_pauses_of(paused, 2 * cap_items, 3, capped);
 }
 
-TEST_F(OverflowStop, APauseTakesBoundedMemoryWithoutACap) {
-  EXPECT_LT(send_through_pauses_of(4, 100'000, 100, {}), 70 << 20);
-}
-
 TEST_F(OverflowStop, ACircleMayFillNearlyAllOfItsCap) {
   EXPECT_EQ(grow_a_circle(cap_items * 9 / 10), relay::Status::done);
 }
@@ -102,6 +91,25 @@ TEST_F(OverflowStop, ACircleThatOutgrowsItsCapFailsAndDoesNotHang) {
   ASSERT_EQ(grow_a_circle(cap_items * 10), relay::Status::failed);
   EXPECT_EQ(updates.failure().value().reason, relay::Reason::overflow);
   expect_recovery(ranks);
+}
+
+TEST_F(OverflowStop, AHandlerThatSendsToItsOwnProcessWaitsForNoBystander) {
+  constexpr Word items = cap_items * 9 / 10;
+  Milestone end{job};
+  Word handled = 0;
+  relay::Mailbox<Word> post{updates,
+                            [&](Word item, Rank from) {
+                              if (++handled > items) return end.reach();
+                              post.send(from, item);
+                              post.send(from, item);
+                            },
+                            capped};
+  if (self == 1) post.send(1, 0);
+  while (!end.is_reached_by_any() && !job.failure()) {
+    self == 1 ? updates.progress() : std::this_thread::sleep_for(1ms);
+  }
+  finish();
+  EXPECT_EQ(handled, self == 1 ? 2 * items + 1 : 0);
 }
 
 }  // namespace

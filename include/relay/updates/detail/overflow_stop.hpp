@@ -13,8 +13,6 @@
 namespace relay::detail {
 
 struct OverflowStop {
-  static constexpr std::size_t first_bytes_without_a_cap = std::size_t{64} << 20;
-
   static constexpr std::chrono::milliseconds first_patience{2};
   static constexpr std::chrono::milliseconds most_patience{1000};
 
@@ -30,16 +28,17 @@ struct OverflowStop {
   /// An item that leaves ends it.
   std::optional<Standstill> standstill;
 
-  /// A handler can't stop in the middle of a call, which may need the other half of a cap.
+  /// A handler can't stop in the middle of a call, which may need the other half of a cap. Without
+  /// a cap none stops, since it would wait for bystanders too, who may be waiting for it.
   void begin_phase(const Backlog& backlog) {
-    bytes = backlog.may_grow() ? first_bytes_without_a_cap : backlog.capacity_bytes() / 2;
+    bytes = backlog.may_grow() ? SIZE_MAX : backlog.capacity_bytes() / 2;
     patience = first_patience;
     standstill.reset();
   }
 
   void rise(const Backlog& backlog) {
     const std::size_t used = backlog.used_bytes();
-    bytes = used + (backlog.may_grow() ? used : (backlog.capacity_bytes() - used) / 4 * 3);
+    bytes = used + (backlog.capacity_bytes() - used) / 4 * 3;
     patience = std::min(3 * patience, most_patience);
     standstill.reset();
   }
