@@ -29,7 +29,9 @@ class DisjointSets {
   /// An update, which a handler may make too. Throws MisuseError for a number beyond the size.
   void join(Member one, Member other) {
     const Member upper = std::max(one, other);
-    links_.send(owner(upper), {.upper = upper, .lower = std::min(one, other)});
+    links_.send(
+        owner(upper),
+        {.upper = upper, .steps = 0, .lower = std::min(one, other), .laps = 0, .kind = joins});
   }
 
   /// As Updates::finish(), and then it runs a few phases in which each member learns its set.
