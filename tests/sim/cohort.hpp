@@ -104,8 +104,8 @@ struct Cohort {
   bool was_failed_to_admit = false;
   /// When each agent first showed that it knew the decision, by its id.
   std::map<int, Time> announcers;
-  /// Some agent has asked for an eviction or an early drop.
-  bool was_removal_requested = false;
+  /// When an agent first asked for an eviction or an early drop.
+  Time removal_requested_at = never;
 
   /// By conveyor, hop, writer and reader.
   using Direction = std::tuple<ConveyorId, int, Rank, Rank>;

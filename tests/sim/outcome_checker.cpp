@@ -60,7 +60,7 @@ class OutcomeChecker {
     const bool is_excluded = told.named().contains(told.rank);
     if (told.named().empty()) {
       if (reason == Reason::broken_link && has_a_link_broken(told.time())) return;
-      if (reason == Reason::regrouping && was_regroup_wanted()) return;
+      if (reason == Reason::regrouping && was_regroup_wanted(told.time())) return;
       // A real process would fail an interim in any case, and have its seats in the list.
       if (reason == Reason::lost && has_lost_a_waiting_node(told.time())) return;
       stage_.report("P5", "rank {} failed although nobody was lost", told.rank);
@@ -69,8 +69,8 @@ class OutcomeChecker {
     }
   }
 
-  bool was_regroup_wanted() const {
-    return cohort_.was_failed_to_admit || cohort_.was_removal_requested ||
+  bool was_regroup_wanted(Time time) const {
+    return cohort_.was_failed_to_admit || cohort_.removal_requested_at <= time ||
            std::ranges::any_of(cohort_.agents,
                                [](const AgentRecord& agent) { return agent.body->has_notice; });
   }

@@ -49,12 +49,18 @@ class RegroupChecker {
 
   /// Ranks are dense and mapped from the old ones, and the job does not outgrow its launch.
   void check_seats(const Roster& roster) {
-    // Heirs get the seats of those that are about to leave.
-    const auto is_leaving = [&](const Member& member) {
-      return population_.processes[process_of(member.incarnation)]->body().agent.has_notice;
-    };
-    const std::vector<Member> seated = roster.shown().members;
-    if (std::ssize(seated) - std::ranges::count_if(seated, is_leaving) > most_seats())
+    // Heirs get the leavers' seats, but only if no member stays.
+    int leavers = 0;
+    int newcomers = 0;
+    for (Rank rank = 0; rank < roster.size(); ++rank) {
+      const Body& body =
+          population_.processes[process_of(roster.members[rank].incarnation)]->body();
+      const bool is_new = roster.previous_ranks[rank] == Roster::newcomer;
+      newcomers += is_new ? 1 : 0;
+      leavers += !is_new && body.agent.has_notice ? 1 : 0;
+    }
+    const bool may_share_seats = newcomers == 0 || leavers + newcomers == roster.size();
+    if (roster.shown().size() - (may_share_seats ? leavers : 0) > most_seats())
       stage_.report("regroup", "the job has outgrown its launch");
     std::map<std::uint64_t, Rank> old_ranks;
     for (const Member& member : cohort_.roster.members) {

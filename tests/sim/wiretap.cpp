@@ -132,8 +132,10 @@ void Wiretap::examine(const PeerMessage& message) {
   const auto* const submission = std::get_if<Submission>(&message.body);
   const Report* const report =
       submission ? &submission->report : std::get_if<Report>(&message.body);
-  if (report != nullptr && !report->requests.empty())
-    population_.find_cohort(message.roster_id)->was_removal_requested = true;
+  if (report != nullptr && !report->requests.empty()) {
+    Time& requested_at = population_.find_cohort(message.roster_id)->removal_requested_at;
+    requested_at = std::min(requested_at, stage.now());
+  }
 
   const auto* const ruling = std::get_if<Ruling>(&message.body);
   if (ruling == nullptr) return;

@@ -93,12 +93,20 @@ def check_majority(world, view):
 
 
 def hosts_named(world, view):
-    """Those that are whole in the list of everyone who has gone on to that view."""
+    """Those that all who have gone on to that view were told of, and that were dead or silent."""
     parent = view.parent
-    lists = [set(stint.failure.lost) for stint in parent.told if stint.next_view is view]
-    lost = set.intersection(*lists) if lists else set()
-    return (world.history.hosts_of(parent, lost)
-            - world.history.hosts_of(parent, set(range(parent.size)) - lost))
+    deaths = world.agent_deaths(parent)
+    named = []
+    speakers = {stint.process.host: stint for stint in parent.told if stint.next_view is view}
+    for stint in speakers.values():
+        failure = stint.failure
+        losses = world.losses(parent, stint.process.host, failure.time)
+        silent = {rank for rank in losses
+                  if any(loss.kind not in ("crash", "exit") for loss in losses[rank])}
+        dead = {host for host, (earliest, _) in deaths.items() if earliest < failure.time}
+        named.append((dead | world.history.hosts_of(parent, silent))
+                     - world.history.hosts_of(parent, set(range(parent.size)) - set(failure.lost)))
+    return set.intersection(*named) if named else set()
 
 
 def may_regroup(voters, electorate, left, named):
