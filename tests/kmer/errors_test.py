@@ -545,12 +545,14 @@ class Exhaustion(ErrorTest):
         self.refuses("too little memory.*refused an allocation", "count", "big.fa", "--updates",
                      "--histo", "histo", shape=(1, 1), preexec_fn=limit_data)
         # Of two, the first to be refused may be dropped before the other is refused too.
+        before = self.files()
         result = self.attempt([*launcher(2), KMER, "count", "big.fa", "--updates", "--histo",
                                "histo"], preexec_fn=limit_data)
+        self.assertLessEqual(result.stderr.count("Regrouping"), 1, result.stderr)
         result.stderr = "\n".join(line for line in result.stderr.splitlines()
                                   if "): ran out of memory" not in line)
         self.assert_one_error(result, "too little memory.*refused an allocation")
-        self.assertNotIn("histo", self.files())
+        self.assertEqual(self.files(), before)
 
 
 if __name__ == "__main__":
