@@ -183,7 +183,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [241](241-open-mpi-exits-with-zero.md) | With the documented flags, Open MPI exited with 0 though the job had failed |
 | [242](242-stranger-with-a-ranks-id.md) | The launcher killed an unrelated process that had got a dead rank's id |
 | [243](243-leaving-waits-a-second-too-long.md) | The writer of the statistics waited 6 s for a paused process, not 5 s |
-| [249](249-pause-fills-overflow-memory.md) | A pause fills the overflow memory of a handler that feeds its own mailbox |
+| [249](249-pause-fills-overflow-memory.md) | A pause fills the overflow memory of a handler that feeds its own mailbox (open in part) (open) |
 | [250](250-ended-thread-hides-a-deadlock.md) | A thread that had ended hid a script's deadlock |
 | [257](257-more-losses-than-copies.md) | A commit is gone with its last copy |
 | [258](258-cut-plain-fasta.md) | Plain FASTA that was cut short passes for whole (open) |
@@ -278,6 +278,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [472](472-channel-fuzzer-fails-by-chance.md) | `fuzz.channel` failed by chance |
 | [520](520-struct-in-a-lambda.md) | Clang's number for a lambda is in a label of format 2 |
 | [530](530-agent-of-a-killed-start.md) | The agent of a killed start answers the next job |
+| [560](560-late-news-in-a-sparse-mesh.md) | In a sparse mesh, news can be late and lists wrong (open) |
 | [700](700-flush-of-another-threads-handle.md) | A flush of another thread's handle lost updates |
 | [701](701-u-in-sam.md) | U in SAM was read as N |
 | [702](702-rejoined-launcher-ends-late.md) | A launcher that came back ends late |
@@ -302,6 +303,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [812](812-replay-not-ended.md) | A replayed slice ran on long after a failure |
 | [813](813-one-large-node-no-parity.md) | One larger node turned off the parity of the whole job |
 | [814](814-scratch-array-pins-owners.md) | An untouched scratch array turned off `set_weight` |
+| [815](815-first-state-of-floats.md) | A first state of summed floats counts as gone, though it is made again (open) |
 | [830](830-a-drain-overlooks-waiting-heirs.md) | A drain overlooks spares, replacements and waiting hosts, and the commits go with the leavers |
 | [831](831-a-drain-costs-the-quorum.md) | While a drain waits, one lost host of three ends the job |
 | [832](832-a-drain-uses-up-the-regroups.md) | A drain ends a healthy job that is at its limit of regroups |
@@ -309,6 +311,8 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [835](835-removals-lose-commits.md) | Evictions and early drops lose commits or the quorum |
 | [836](836-new-hosts-outvote-the-job.md) | New hosts behind a firewall end a healthy job |
 | [837](837-named-hosts-count-against-the-regroup.md) | Hosts that the ruling has named still count against the regroup |
+| [838](838-healthy-hosts-named-slow.md) | `--drain-slow` drains healthy hosts, and more than half |
+| [840](840-more-choices-that-end-a-job.md) | More of Relay's choices end a job, or cost too many hosts |
 | [860](860-bundle-overwrites-key.md) | From 64 nodes on, a hash map lost counts beside a slow rank |
 | [861](861-nan-hides-values.md) | One NaN hid other values from `Min` and `Max` |
 | [862](862-strings-reduced-by-letter.md) | The least of several strings was one that nobody gave |
@@ -341,6 +345,11 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [903](903-refused-launcher-hides-the-report.md) | A launcher that was turned away hid the job's report |
 | [904](904-lost-output-with-code-0.md) | `relay status` and `relay plan` exited with 0 on a full disk |
 | [905](905-drain-kills-the-script.md) | A drained launcher killed its ranks' scripts after 3 s, and exited with 0 |
+| [906](906-lone-sender-passes-for-a-slow-link.md) | A host that merely sends more is named for a slow link (open) (open) |
+| [907](907-busy-child-passes-for-a-slow-host.md) | A rank that waits for its child is named for a slow processor (open) (open) |
+| [908](908-two-slow-hosts-leave-too-few.md) | Two slow hosts both pass the guard of `--drain-slow` (open) (open) |
+| [909](909-spare-keeps-a-host-out.md) | A spare keeps a returning host out (open) (open) |
+| [910](910-drain-takes-the-only-input.md) | A drain takes away the only copy of an input (open) (open) |
 | [920](920-python-rounds-integers.md) | Python rounded 64-bit integers to floats |
 | [921](921-cram-wrong-reference.md) | CRAM with the wrong reference gave wrong counts |
 | [922](922-sam-cut-in-tags.md) | SAM that was cut within its tags passed for whole |

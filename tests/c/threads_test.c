@@ -12,7 +12,7 @@
 
 #include "harness.h"
 
-enum stage { before, first_is_held, second_has_called };
+enum { before, first_is_held, second_has_called };
 
 static int stage = before;
 static void* page;
