@@ -9,4 +9,4 @@
 
 **Cost.** A host that both sends most and has a slow link is not named.
 
-**Tests.** `tests/unit/membership/slow_hosts_test.cpp`.
+**Tests.** `tests/unit/membership/slow_hosts_test.cpp`. Both forms showed on real processes before the fix, and neither after it.

@@ -345,9 +345,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [903](903-refused-launcher-hides-the-report.md) | A launcher that was turned away hid the job's report |
 | [904](904-lost-output-with-code-0.md) | `relay status` and `relay plan` exited with 0 on a full disk |
 | [905](905-drain-kills-the-script.md) | A drained launcher killed its ranks' scripts after 3 s, and exited with 0 |
-| [906](906-lone-sender-passes-for-a-slow-link.md) | A host that merely sends more is named for a slow link (open) (open) |
 | [907](907-busy-child-passes-for-a-slow-host.md) | A rank that waits for its child is named for a slow processor (open) (open) |
-| [908](908-two-slow-hosts-leave-too-few.md) | Two slow hosts both pass the guard of `--drain-slow` (open) (open) |
 | [909](909-spare-keeps-a-host-out.md) | A spare keeps a returning host out (open) (open) |
 | [910](910-drain-takes-the-only-input.md) | A drain takes away the only copy of an input (open) (open) |
 | [920](920-python-rounds-integers.md) | Python rounded 64-bit integers to floats |
