@@ -78,6 +78,16 @@ if(TARGET relay_python)
   add_known_bug_of_python(169 bystander_slows_the_loop)
   add_known_bug_of_python(171 deadlocks_that_are_not_certain)
   add_known_bug_of_python(192 progress_between_phases)
+
+  function(add_known_bug_with_python number name)
+    add_known_bug(${number} ${name} ${CMAKE_CURRENT_SOURCE_DIR}/launcher/${name}.sh
+      ${Python_EXECUTABLE})
+  endfunction()
+  add_known_bug_with_python(911 skipped_sample_lends_its_commit)
+  add_known_bug_with_python(912 rank_behind_env_i_is_alone)
+  add_known_bug_with_python(913 restore_makes_up_for_a_crash)
+  add_known_bug_with_python(914 operation_changes_at_a_restore)
+  add_known_bug_with_python(915 caught_memory_error_ends_the_job)
 endif()
 
 function(add_known_seed number rule seed)
