@@ -348,6 +348,11 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [907](907-busy-child-passes-for-a-slow-host.md) | A rank that waits for its child is named for a slow processor (open) (open) |
 | [909](909-spare-keeps-a-host-out.md) | A spare keeps a returning host out (open) (open) |
 | [910](910-drain-takes-the-only-input.md) | A drain takes away the only copy of an input (open) (open) |
+| [911](911-skipped-sample-lends-its-commit.md) | A sample gets the commit of one that the script skipped (open) (open) |
+| [912](912-rank-behind-env-i-is-alone.md) | A rank behind `env -i` is a job of one (open) (open) |
+| [913](913-restore-makes-up-for-a-crash.md) | A restore alone makes up for a crash (open) (open) |
+| [914](914-operation-changes-at-a-restore.md) | A Python container's operation can change at a restore (open) (open) |
+| [915](915-caught-memory-error-ends-the-job.md) | A MemoryError that a script's own loop catches ends the job (open) (open) |
 | [920](920-python-rounds-integers.md) | Python rounded 64-bit integers to floats |
 | [921](921-cram-wrong-reference.md) | CRAM with the wrong reference gave wrong counts |
 | [922](922-sam-cut-in-tags.md) | SAM that was cut within its tags passed for whole |
