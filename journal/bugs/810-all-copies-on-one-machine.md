@@ -8,6 +8,10 @@
 
 **Fix.** They go by host name, unless the job has only one.
 
-**Left.** Containers with names of their own on one machine still count as several.
+**An attempt to break it** found that on two machines the spare copy lay under the origin's own launcher, so the loss of one launcher on each lost the commit.
+A copy that finds no machine of its own now goes to another launcher.
+
+**Left.** By reading, the copies that a restore or a hand-over makes up are still blind to launchers, until the next commit.
+Containers with names of their own on one machine still count as several.
 
 **Test.** `launcher.test_copies_by_machine`.

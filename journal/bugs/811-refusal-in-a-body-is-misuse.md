@@ -6,11 +6,10 @@
 
 **Cause.** The exception destroyed those in an open phase, before `run` could see what it was.
 
-**Fix.** While an exception leaves a body, that misuse is put off. `run` then reports a refusal first. After any other exception,
-or if the body catches it and uses a conveyor, the misuse is raised as before.
+**A fix that was undone.** While an exception left a body, that misuse was put off in a thread-local note, so that `run` could report a refusal first.
+An independent check then had a body catch the exception, and finish from another thread. The phase was `done` and committed with updates missing.
+The fix's own test also saw such a job end well once, under ThreadSanitizer. A wrong answer is worse than a lost commit, so the fix went, and its tests with it.
 
-**Cost.** A look at a thread-local pointer in each `advance`.
+**Left to try.** Keep the note in the ledger, where it bars every vote.
 
-**Left.** Outside `State::run`, the program must still catch the refusal and call `abort_for_memory()`.
-
-**Test.** `state.cases.Restores`.
+**Test.** `known_bugs.811-starved_body_is_misuse`, expected to fail.

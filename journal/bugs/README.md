@@ -299,11 +299,12 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [808](808-folders-shift-in-a-new-job.md) | Under `--checkpoint-dir`, a job that went on gave one sample another's commit |
 | [809](809-overtaken-job-takes-a-later-folder.md) | A job that had been overtaken took back a later folder |
 | [810](810-all-copies-on-one-machine.md) | All copies of a part lay on one machine |
-| [811](811-refusal-in-a-body-is-misuse.md) | A refusal of memory in `State::run` ended the job as misuse |
+| [811](811-refusal-in-a-body-is-misuse.md) | A refusal of memory in `State::run` ended the job as misuse (open) |
 | [812](812-replay-not-ended.md) | A replayed slice ran on long after a failure |
 | [813](813-one-large-node-no-parity.md) | One larger node turned off the parity of the whole job |
 | [814](814-scratch-array-pins-owners.md) | An untouched scratch array turned off `set_weight` |
 | [815](815-first-state-of-floats.md) | A first state of summed floats counts as gone, though it is made again (open) |
+| [816](816-descriptors-in-the-control-thread.md) | A lack of descriptors in one control thread aborts the job (open) |
 | [830](830-a-drain-overlooks-waiting-heirs.md) | A drain overlooks spares, replacements and waiting hosts, and the commits go with the leavers |
 | [831](831-a-drain-costs-the-quorum.md) | While a drain waits, one lost host of three ends the job |
 | [832](832-a-drain-uses-up-the-regroups.md) | A drain ends a healthy job that is at its limit of regroups |

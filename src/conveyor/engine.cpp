@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "conveyor/put_off_misuse.hpp"
 #include "os/text.hpp"
 #include "relay/base/error.hpp"
 
@@ -55,9 +54,8 @@ Engine::Engine(Ledger& ledger, ConveyorId conveyor, Rank self, Routes routes,
 
 Engine::~Engine() {
   if (!is_running() || ledger_.is_halted()) return;
-  const std::string message =
-      concat("rank ", self_, " destroyed a conveyor in the middle of an epoch");
-  if (!PutOffMisuse::take(&ledger_, message)) ledger_.raise_alarm({Reason::misuse, message});
+  ledger_.raise_alarm(
+      {Reason::misuse, concat("rank ", self_, " destroyed a conveyor in the middle of an epoch")});
 }
 
 void Engine::attach(detail::PushState& push, detail::PullState& pull) {
@@ -110,7 +108,6 @@ void Engine::pass_on(std::size_t item_bytes, Time now) {
 }
 
 Status Engine::advance(bool no_more_pushes, Time now) {
-  PutOffMisuse::raise_if_any();
   if (phase_ == Phase::unused) throw MisuseError("advance: no epoch has begun. Call begin() first");
   if (!is_running()) return has_failed() ? Status::failed : Status::done;
 

@@ -1,6 +1,5 @@
 #include "conveyor/wiring.hpp"
 
-#include "conveyor/put_off_misuse.hpp"
 #include "gateway/loopback_link.hpp"
 #include "link/footprint.hpp"
 #include "link/lane_link.hpp"
@@ -58,7 +57,6 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
       parent_(tree.parent),
       is_hop_cold_(find_cold_hops(process, generation, plan, routes, policy_)),
       lanes_(routes.hops.front().by_lanes.lanes) {
-  PutOffMisuse::raise_if_any();
   check_built(plan.fabric());
   if (generation.ledger.is_halted()) return;
   if (plan.lends_bursts(generation.self, policy_.moves_in_batches)) {

@@ -4,10 +4,6 @@
 #include "job/custody.hpp"
 #include "relay/job.hpp"
 
-namespace relay {
-class Ledger;
-}
-
 namespace relay::state {
 
 struct JobAccess {
@@ -18,7 +14,6 @@ struct JobAccess {
   void show_life_during(const std::function<void()>& work) { job.show_life_during(work); }
   void abort_for_descriptors(const std::string& message) { job.abort_for_descriptors(message); }
   void interrupt(const std::string& message) { job.interrupt(message); }
-  Ledger* ledger() const;
 
   Job job;
 };

@@ -56,6 +56,20 @@ std::vector<bool> find_group(std::span<const int> node_of_rank, int home, std::s
   return is_member;
 }
 
+/// For a job with too few machines, so that it still outlives as many launchers as it has copies.
+void add_other_launchers(std::vector<Rank>& holders, std::span<const int> launcher_of, Rank origin,
+                         std::size_t copies) {
+  const auto size = static_cast<Rank>(launcher_of.size());
+  if (size == 0) return;
+  // So the processes of one launcher choose different ones of the next.
+  const auto first_step = static_cast<Rank>(std::ranges::count(launcher_of, launcher_of[origin]));
+  for (Rank step = 0; step < size && holders.size() < copies; ++step) {
+    const Rank rank = (origin + first_step + step) % size;
+    const auto is_beside = [&](Rank other) { return launcher_of[other] == launcher_of[rank]; };
+    if (!is_beside(origin) && std::ranges::none_of(holders, is_beside)) holders.push_back(rank);
+  }
+}
+
 /// For a job with too few nodes. The origin's own come first, since they cost no traffic.
 void add_other_processes(std::vector<Rank>& holders, std::span<const int> node_of, Rank origin,
                          std::size_t copies) {
@@ -72,7 +86,7 @@ void add_other_processes(std::vector<Rank>& holders, std::span<const int> node_o
 }  // namespace
 
 std::vector<std::vector<Rank>> place_copies(std::span<const int> node_of_rank, Rank origin,
-                                            int copies) {
+                                            int copies, std::span<const int> launcher_of_rank) {
   std::vector<int> node_of(node_of_rank.begin(), node_of_rank.end());
   if (std::ranges::max(node_of) == 0) std::iota(node_of.begin(), node_of.end(), 0);
   const int nodes = std::ranges::max(node_of) + 1;
@@ -101,6 +115,7 @@ std::vector<std::vector<Rank>> place_copies(std::span<const int> node_of_rank, R
       if (!is_node_taken) holders.push_back(candidate);
       next += is_node_taken ? 1 : home_size;
     }
+    add_other_launchers(holders, launcher_of_rank, origin, copies);
     add_other_processes(holders, node_of, origin, copies);
   }
   return by_shard;
@@ -122,9 +137,13 @@ std::vector<int> nodes_of(const Job& job) {
   for (Rank rank = 0; rank < job.size(); ++rank) {
     node_of_rank[rank] = machines.try_emplace(job.host_of(rank), machines.size()).first->second;
   }
-  if (machines.size() > 1) return node_of_rank;
-  for (Rank rank = 0; rank < job.size(); ++rank) node_of_rank[rank] = job.node_of(rank);
-  return node_of_rank;
+  return machines.size() > 1 ? node_of_rank : launchers_of(job);
+}
+
+std::vector<int> launchers_of(const Job& job) {
+  std::vector<int> launcher_of_rank(job.size());
+  for (Rank rank = 0; rank < job.size(); ++rank) launcher_of_rank[rank] = job.node_of(rank);
+  return launcher_of_rank;
 }
 
 }  // namespace relay::state

@@ -16,7 +16,7 @@ namespace relay::state {
 /// along. With too few nodes, the remaining copies go to other processes.
 /// See journal/95-where-copies-go.md.
 std::vector<std::vector<Rank>> place_copies(std::span<const int> node_of_rank, Rank origin,
-                                            int copies);
+                                            int copies, std::span<const int> launcher_of_rank = {});
 
 /// The ranks in the order in which they take a round's slices: the first of each node, then the
 /// second, and so on. So the last round, which may have only a few, does not fall on one node.
@@ -25,5 +25,6 @@ std::vector<Rank> order_makers(std::span<const int> node_of_rank);
 /// Here a node is what fails as one: a machine, however many launchers it has. Only in a job of one
 /// machine is it one of Job::node_of().
 std::vector<int> nodes_of(const Job& job);
+std::vector<int> launchers_of(const Job& job);
 
 }  // namespace relay::state

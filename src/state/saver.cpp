@@ -10,7 +10,8 @@ Saver::Saver(const Job& job, Store& store, Exchange& exchange)
     : job_(job),
       store_(store),
       exchange_(exchange),
-      holders_by_shard_(place_copies(nodes_of(job), job.rank(), store.options.copies)),
+      holders_by_shard_(
+          place_copies(nodes_of(job), job.rank(), store.options.copies, launchers_of(job))),
       seats_(place_stripes(nodes_of(job), job.rank(), store.options.copies)) {}
 
 void Saver::go_on_from(std::uint64_t serial, std::span<const Copy> copies) {

@@ -4,12 +4,10 @@
 #include <exception>
 #include <new>
 
-#include "conveyor/put_off_misuse.hpp"
 #include "job/checkpoint_numbers.hpp"
 #include "job/recovery_tracker.hpp"
 #include "os/text.hpp"
 #include "state/failing.hpp"
-#include "state/job_access.hpp"
 #include "state/keeper.hpp"
 #include "state/launch_directory.hpp"
 #include "state/launch_settings.hpp"
@@ -90,7 +88,6 @@ Status State::run(std::uint64_t end, const std::function<void(std::uint64_t)>& b
   if (!was_restored_ && restore() == Status::failed) return Status::failed;
   while (!has_failed_ && phase() < end) {
     const std::uint64_t current = phase();
-    const PutOffMisuse put_off{state::JobAccess{updates_.job()}.ledger(), &updates_};
     try {
       body(current);
     } catch (const std::bad_alloc&) {

@@ -2,9 +2,6 @@
 
 #include <utility>
 
-#include "conveyor/put_off_misuse.hpp"
-#include "os/text.hpp"
-
 namespace relay::detail {
 
 Holder::Holder(Updates& updates) : updates_(updates) {
@@ -16,12 +13,8 @@ Holder::~Holder() {
 }
 
 void Holder::fail_phase(Reason reason, const std::string& what) {
-  if (reason == Reason::misuse) {
-    const Job& job = updates_.job();
-    // A program may walk away from the phase of a job that has failed.
-    if (job.failure() || PutOffMisuse::take(&updates_, concat("rank ", job.rank(), ' ', what)))
-      return;
-  }
+  // A program may walk away from the phase of a job that has failed.
+  if (reason == Reason::misuse && updates_.job().failure()) return;
   if (!has_given_up()) updates_.give_up(reason, what);
 }
 

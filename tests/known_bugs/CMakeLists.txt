@@ -12,6 +12,9 @@ function(add_known_bug_script number script)
   add_known_bug(${number} ${name} ${CMAKE_CURRENT_SOURCE_DIR}/${script})
 endfunction()
 
+add_known_bug(811 starved_body_is_misuse
+  ${CMAKE_CURRENT_SOURCE_DIR}/launcher/starved_body_is_misuse.sh ${bin}/state-cases)
+add_known_bug_script(816 launcher/control_thread_lacks_descriptors.sh)
 add_known_bug_script(907 launcher/busy_child_passes_for_a_slow_host.sh)
 add_known_bug_script(909 launcher/spare_keeps_a_host_out.sh)
 add_known_bug_script(910 launcher/drain_takes_the_only_input.sh)

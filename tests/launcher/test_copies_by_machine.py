@@ -11,19 +11,24 @@ def named(host_name):
 
 
 class SeveralLaunchers(GatedTest):
-    def test_the_commit_outlives_a_machine_with_three(self):
+    def assert_outlives(self, lost, machines):
         if run([*named("large"), "true"]).returncode != 0:
             skip_case(self, "it can't give a launcher a host name of its own")
-        # By their node ranks, these three would hold only each other's copies.
-        together = [1, 3, 5]
-        self.count = 7
-        self.hold("making", 1, range(7))
-        for host in range(7):
-            self.launch(host, prefix=named("large" if host in together else f"small{host}"))
-        self.wait_for("held making 1", range(7))
-        self.crash(together)
+        self.count = len(machines)
+        self.hold("making", 1, range(self.count))
+        for host, machine in enumerate(machines):
+            self.launch(host, prefix=named(machine))
+        self.wait_for("held making 1", range(self.count))
+        self.crash(lost)
         self.release()
-        self.assert_ends(8, failing=together)
+        self.assert_ends(2 * (self.count - len(lost)), failing=lost)
+
+    def test_the_commit_outlives_a_machine_with_three(self):
+        # By their node ranks, these three would hold only each other's copies.
+        self.assert_outlives([1, 3, 5], machines="axbxcxd")
+
+    def test_on_two_machines_it_outlives_one_launcher_of_each(self):
+        self.assert_outlives([1, 4], machines="aaabbb")
 
 
 if __name__ == "__main__":

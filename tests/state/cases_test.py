@@ -317,13 +317,6 @@ class Restores(CaseTest):
         result = run(command(3, "lose-before-the-state"))
         self.assertEqual((result.returncode, result.stdout), (0, ""))
 
-    def test_a_refusal_of_memory_beside_the_bodys_own_containers_is_only_a_loss(self):
-        self.assertEqual(lines_of(3, "throw-in-a-body", "memory"), ["ended with 2"])
-
-    def test_they_are_still_missed_after_another_exception_or_one_that_is_caught(self):
-        self.assert_all_fail(lines_of(3, "throw-in-a-body", "other"), 2, "misuse: .*destroyed a")
-        self.assert_all_fail(lines_of(3, "throw-in-a-body", "caught"), 3, "misuse: .*destroyed a")
-
     def test_a_replay_that_sends_nothing_is_ended_after_a_failure(self):
         self.assertEqual(lines_of(4, "dawdle"), ["count 8000"])
 
