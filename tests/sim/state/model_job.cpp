@@ -34,11 +34,6 @@ std::int64_t state::last_checkpoints_used() {
   return 0;
 }
 
-/// Its program does not use State::run().
-Ledger* state::JobAccess::ledger() const {
-  return nullptr;
-}
-
 Job::Job(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation)
     : process_(std::move(process)), generation_(std::move(generation)) {}
 
