@@ -2,9 +2,13 @@
 // first step says so, a side process. It ends up enrolled, or with a StartupError.
 #include "job/agent_client.hpp"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <thread>
 
 #include "channel/reception.hpp"
+#include "os/lifeline.hpp"
 #include "peers.hpp"
 
 namespace relay::fuzz {
@@ -35,6 +39,16 @@ Group::Broadcast broadcast_of(const Invitation& invitation) {
   };
 }
 
+/// Without one, the process would tie itself to each agent below, and die as that goes.
+os::Lifeline inherit_a_slack_lifeline() {
+  os::Lifeline lifeline;
+  lifeline.tie_own_group();
+  lifeline.untie();
+  // Nor may it seem to have left the lifeline's group.
+  ::fcntl(lifeline.ends().back(), F_SETOWN, -::getpgrp());
+  return lifeline;
+}
+
 }  // namespace
 
 std::vector<Script> seeds() {
@@ -46,6 +60,7 @@ std::vector<Script> seeds() {
 }
 
 void play(Script script) {
+  static const os::Lifeline lifeline = inherit_a_slack_lifeline();
   const bool is_side_process = script.front().choose(action_count) == as_side_process;
   const Invitation invitation{"host", 1, random_secret()};
   const Ticket ticket{.agent = agents_socket_for(invitation.secret),
