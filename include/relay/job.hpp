@@ -140,6 +140,8 @@ class Job {
   state::Custody& custody();
   /// Resets the count of regroups. All that stay in the job must call it alike.
   void note_progress();
+  /// See Process::note_pending_phase().
+  void note_pending_phase();
   /// The one in which this process came into the job.
   int first_generation() const;
   /// The same on all sides of this run of the job, or 0 if it can have only one.

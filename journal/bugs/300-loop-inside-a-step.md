@@ -52,3 +52,20 @@ has its own container, or if a program is killed between two joins.
 **An attempt to break the narrow form.** The code before `main()` left `errno` set, and after 1,024 refused jobs the note that mattered could be left out, so that later jobs mixed. Both are mended and tested.
 It also mixes if the loop's driver sets its own title, or a launch in another PID namespace shares `/tmp` and removes the note; the README's row has those. A sample in the folder, or an `exit()` before the join, has no case of its own.
 The second reader noted that the test of a second try with other arguments was right, and was turned round because that use is now refused on purpose.
+
+## Since a name starts only one job
+
+The notes above are gone, and commands are compared. Of the forms that an independent review then listed, two leave a trace, and are mended:
+
+- A launcher gives up on the first input: [bug 895](895-failed-start-kept-its-name.md).
+- Under `srun` or `mpirun`, a rank that is not the first on its host times out or is killed in `join()` while rank 0 is late. Its next
+  program joined rank 0's first. Each rank now claims a record of its own, which it takes back once the name is spent. That costs the
+  making and removing of one empty file for each rank. `test_so_is_one_after_another_rank_has_given_up_on_a_late_rank_0` shows it.
+
+For each of the others there is a right run with the same calls, commands and files, so no fix can tell them apart:
+
+| The run that mixes | The run that is right |
+|---|---|
+| `for s in A B; do prog <$s.$RANK; done`, and rank 1's first `prog` dies before `join()`, or is never started. | `prog <$input`, where rank 0 is meant to read `A.0` and rank 1 `B.1`. |
+| A process loops over `join()`, and rank 1 skips the first turn. | The same, and rank 1 skips the last. Each makes one call of `join()`, and only the program's variables differ. |
+| A loop gives `--rejoin` with one name, and a host times out on the first input. | A supervisor starts that launcher again for the same input. |

@@ -1,13 +1,17 @@
-# Bug 912: a rank behind `env -i` is a job of one (open)
+# Bug 912: a rank behind `env -i` was a job of one
 
 **Found by** an independent review of open faults, as what [bug 892](892-unknown-launcher.md) left.
 
 **How it showed.** Under `mpirun -n 2 env -i`, each rank had a job of size 1, and the exit code was 0.
 
-**Cause.** The rank has no variable to go by. It looks like a helper that a rank starts with a clean environment, which is meant to be alone.
+**Cause.** Only the process's own variables were read.
 
-**Fix.** None was found that keeps such a helper working.
+**Fix.** A process without any launcher's variables looks at its ancestors, nearest first. One that is in a job has taken the rank, so
+this is its helper, and is alone as before. One that began as one of several ranks, or is a launcher's daemon, has the join refused.
 
-**Cost.** None so far.
+**What is left.** A process that a daemon of Docker starts, or that has its own process ids, has no such ancestor. It sees exactly what
+it would see if a user had started it so at a prompt.
 
-**Test.** `known_bugs.912-rank_behind_env_i_is_alone`, expected to fail.
+**Cost.** A helper with a clean environment needs `RELAY_LAUNCHER=none`, unless a member of a job starts it. So does `mpirun -n 1 env -i`.
+
+**Test.** `launcher.test_loops_in_a_step`, and on the real launchers `site.mpi` and `site.slurm`.

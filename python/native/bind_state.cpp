@@ -132,6 +132,10 @@ class StateHandle {
 
   void stop_making() { session_.set_making_slices(false); }
 
+  void note_pending_phase() {
+    session_.call([&] { Session::note_pending_phase(phases_->updates.job()); });
+  }
+
   /// Python has run the phases itself, so this run has none left.
   void note_the_end() {
     session_.call([&] { static_cast<void>(keeping_->state.run(0, {})); });
@@ -169,6 +173,7 @@ void bind_state(py::module_& module) {
       .def("commit", &StateHandle::run<&State::commit>)
       .def("start_resumable", &StateHandle::start_resumable)
       .def("stop_making", &StateHandle::stop_making)
+      .def("note_pending_phase", &StateHandle::note_pending_phase)
       .def("note_the_end", &StateHandle::note_the_end)
       .def("phase", &StateHandle::phase);
 }

@@ -118,6 +118,7 @@ class State:
         if not self._was_restored:
             self.restore()
         while (current := self.phase) < end:
+            self._native.note_pending_phase()
             yield current
             if self.phase == current:
                 self.commit()

@@ -173,6 +173,10 @@ void Job::drop_out_if_new(const std::string& message) {
   process_->report_for_good(*generation_, {cause, message, /*is_new=*/true});
 }
 
+void Job::note_pending_phase() {
+  process_->note_pending_phase(*generation_);
+}
+
 void Job::leave() {
   hand_over();
   process_->leave();

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <exception>
 #include <filesystem>
 #include <map>
 #include <mutex>
@@ -66,18 +67,22 @@ class FileCourier : public Courier {
       : rank_(launch.rank),
         keeps_record_(launch.is_first_on_host),
         path_(join_folder() / concat("invitation-", Secret{name}.fingerprint())),
-        record_(concat(name, '\n', launch.step.occasion)) {
+        record_(concat(name, '\n', launch.step.occasion)),
+        own_try_(concat(name, '\n', launch.step.occasion, "\nrank ", rank_)) {
     try {
-      if (rank_ != 0 || record_.claim()) return;
+      if ((rank_ == 0 ? record_ : own_try_).claim()) return;
     } catch (const Error& error) {
+      // The other hosts need only read the folder.
+      if (rank_ != 0) return;
       fail_to_invite(error);
     }
-    spend_the_name();
+    if (rank_ == 0) spend_the_name();
     refuse_second_job();
   }
 
   ~FileCourier() override {
     if (keeps_record_) spend_the_name();
+    if (rank_ != 0 && (std::uncaught_exceptions() == 0 || record_.is_spent())) own_try_.withdraw();
     if (has_posted_) ::unlink(path_.c_str());
   }
 
@@ -145,6 +150,9 @@ class FileCourier : public Courier {
   bool keeps_record_;
   fs::path path_;
   NameRecord record_;
+  /// It stays if this rank gives up or is killed while the job may still start, so that a loop's
+  /// next input does not take its place.
+  NameRecord own_try_;
   bool has_posted_ = false;
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <filesystem>
 #include <fstream>
 #include <vector>
 
@@ -114,7 +115,7 @@ using Launchers = std::vector<const Launcher*>;
 /// True also of one that is not set here.
 bool began_with(int process, const char* variable) {
   const auto value = os::text_from_environment(variable);
-  return !value || os::was_started_with(process, concat(variable, '=', *value));
+  return !value || os::first_value_in(process, variable) == value;
 }
 
 /// The process that Slurm has started for this step. SLURM_TASK_PID may be a batch script's, which
@@ -222,7 +223,48 @@ std::optional<std::string> sign_of_an_unknown_launcher() {
   return std::nullopt;
 }
 
+/// Whether that process is one whose children are a launcher's ranks.
+bool starts_ranks(int process) {
+  const std::string title = os::title_of(process);
+  // Such as "slurmstepd: [12.0]". The steps "batch", "interactive" and "extern" have no ranks.
+  if (title.starts_with("slurmstepd: [")) {
+    const std::size_t dot = title.find('.');
+    return dot != std::string::npos && title.find_first_of("0123456789", dot) == dot + 1;
+  }
+  constexpr std::array programs{"mpirun",  "mpiexec", "orterun",         "orted",
+                                "prterun", "prted",   "hydra_pmi_proxy", "flux-shell"};
+  return std::ranges::count(programs, std::filesystem::path{title}.stem().string()) > 0;
+}
+
+/// The ancestor which shows that a wrapper has kept a launcher's variables from this process.
+std::optional<int> witness_of_cleared_variables() {
+  if (is_set("RELAY_LAUNCHER") || std::ranges::any_of(launchers, is_set, &Launcher::sign))
+    return std::nullopt;
+  std::optional<int> witness;
+  for (int process = ::getppid(); process > 0; process = os::parent_of(process)) {
+    // The rank has been taken, so this is a helper.
+    if (os::has_thread_named(process, control_thread_name)) return std::nullopt;
+    if (os::first_value_in(process, "RELAY_LAUNCHER") == "none") return witness;
+    if (starts_ranks(process)) return witness.value_or(process);
+    for (const Launcher& launcher : launchers) {
+      if (witness || !os::first_value_in(process, launcher.sign)) continue;
+      if (os::first_value_in(process, launcher.size).value_or("1") == "1" &&
+          os::first_value_in(process, launcher.rank) == "0")
+        return std::nullopt;
+      witness = process;
+    }
+  }
+  return witness;
+}
+
 void refuse_an_unknown_launcher(const char* advice) {
+  if (const auto witness = witness_of_cleared_variables()) {
+    throw MisuseError(concat(
+        "this process on ", os::host_name(), " runs under a launcher, by way of ",
+        os::program_of(*witness), " (process ", *witness, "), but has none of its variables, so ",
+        "each rank would run a job of its own. Have the wrapper that clears the environment pass ",
+        "them on. For a job of one, set RELAY_LAUNCHER=none"));
+  }
   const auto sign = sign_of_an_unknown_launcher();
   if (!sign) return;
   throw MisuseError(concat("a launcher that Relay does not know has set ", *sign, " on ",

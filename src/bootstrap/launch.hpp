@@ -9,6 +9,9 @@
 
 namespace relay::bootstrap {
 
+/// Every process that is in a job has such a thread.
+inline constexpr const char* control_thread_name = "relay-control";
+
 /// One run of a launcher.
 struct Step {
   /// The same in all its processes, and in none of another step that runs at the time. Empty if the

@@ -81,6 +81,10 @@ void NameRecord::spend() const {
   if (::truncate(path_.c_str(), 1) != 0) os::throw_system_error(concat("write ", path_.string()));
 }
 
+void NameRecord::withdraw() const {
+  ::unlink(path_.c_str());
+}
+
 void NameRecord::delete_old_neighbours() const {
   const std::string start = path_.filename().string().substr(0, letters_in_common);
   std::error_code error;

@@ -24,6 +24,7 @@ class NameRecord {
   /// These throw Error if the folder takes no record. Only one caller's claim ever succeeds.
   bool claim() const;
   void spend() const;
+  void withdraw() const;
 
  private:
   void prepare() const;

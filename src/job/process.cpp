@@ -146,6 +146,7 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation, const Regro
     conduct().generation_after_loss = next->roster.generation;
   has_successors_ = news.asks_for_hand_over && !next->roster.has_only_leavers;
   latest_generation_ = next->roster.generation;
+  earlier_working_generation_ = conduct().working_generation;
   conduct().unfinished = 0;
   custody_.awaits_catch_up = next->roster.begins_with_catch_up;
   recovery_.enter(next);
@@ -231,6 +232,11 @@ void Process::count_unfinished(Generation& generation, int change) {
 void Process::note_work() {
   if (has_successors_ || !recovery_.flags().is_regrouping)
     conduct().working_generation = latest_generation_;
+}
+
+void Process::note_pending_phase(const Generation& generation) {
+  if (generation.roster.generation == latest_generation_ && !generation.has_progressed)
+    conduct().working_generation = earlier_working_generation_;
 }
 
 void Process::note_progress() {

@@ -46,6 +46,8 @@ class Process {
   void count_unfinished(Generation& generation, int change);
   /// A hand-over that a newcomer has taken part in is no work of its program.
   void forget_work() { conduct().working_generation = 0; }
+  /// The program has a phase to do, so the epochs of its restore have made up for no loss.
+  void note_pending_phase(const Generation& generation);
   /// Fails the generation, or the next if this one has already failed and the job would go on.
   void abort(Generation& generation, const Cause& cause);
   /// The application has been told that this generation failed.
@@ -114,6 +116,8 @@ class Process {
   int latest_generation_ = -1;
   int last_failure_reported_ = -1;
   int first_generation_ = 0;
+  /// Conduct::working_generation as of the last regroup.
+  int earlier_working_generation_ = 0;
   /// It has come to its latest generation in order to leave, and others go on.
   bool has_successors_ = false;
   std::vector<std::uint64_t> claims_heard_;

@@ -1,6 +1,7 @@
 #include "os/process_status.hpp"
 
 #include <algorithm>
+#include <filesystem>
 #include <fstream>
 #include <sstream>
 #include <string_view>
@@ -53,12 +54,28 @@ std::string program_of(int process_id) {
   return name;
 }
 
-bool was_started_with(int process_id, const std::string& variable) {
-  std::ifstream file{concat("/proc/", process_id, "/environ")};
-  for (std::string entry; std::getline(file, entry, '\0');) {
-    if (entry == variable) return true;
+std::string title_of(int process_id) {
+  std::string title;
+  std::getline(std::ifstream{concat("/proc/", process_id, "/cmdline")}, title, '\0');
+  return title;
+}
+
+bool has_thread_named(int process_id, const std::string& name) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread{concat("/proc/", process_id, "/task"), error};
+       thread != std::filesystem::directory_iterator{}; thread.increment(error)) {
+    std::string found;
+    if (std::getline(std::ifstream{thread->path() / "comm"}, found) && found == name) return true;
   }
   return false;
+}
+
+std::optional<std::string> first_value_in(int process_id, const std::string& variable) {
+  std::ifstream file{concat("/proc/", process_id, "/environ")};
+  for (std::string entry; std::getline(file, entry, '\0');) {
+    if (entry.starts_with(variable + '=')) return entry.substr(variable.size() + 1);
+  }
+  return std::nullopt;
 }
 
 }  // namespace relay::os

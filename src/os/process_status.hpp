@@ -1,6 +1,7 @@
 // What /proc says of any process on this host.
 #pragma once
 
+#include <optional>
 #include <string>
 
 namespace relay::os {
@@ -17,7 +18,12 @@ std::string birth_of(int process_id);
 /// The first few letters of its program's name, in printable ASCII. Empty if it has gone.
 std::string program_of(int process_id);
 
-/// Whether its program began with that NAME=VALUE in its environment. False if that can't be read.
-bool was_started_with(int process_id, const std::string& variable);
+/// The first word of its command line, or the title that it has put there.
+std::string title_of(int process_id);
+
+bool has_thread_named(int process_id, const std::string& name);
+
+/// What that variable was as its program began. Nothing also if that can't be read.
+std::optional<std::string> first_value_in(int process_id, const std::string& variable);
 
 }  // namespace relay::os

@@ -37,6 +37,7 @@ int main(int argc, char** argv) {
       std::fputs("caught\n", stderr);
     }
   }
+  if (is_told("start-helper") && std::system("env -i $PROGRAM") != 0) return 4;
   if (is_told("stop-before")) std::raise(SIGSTOP);
   if (is_told("only-make")) ::sleep(2);
   relay::Conveyor<int> conveyor{job};

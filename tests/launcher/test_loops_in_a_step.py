@@ -67,6 +67,13 @@ class Loops(Step):
         for rank in range(SIZE):
             self.assertRegex(programs.finish(self.start(rank, "$PROGRAM")).stderr, SPENT)
 
+    def test_so_is_one_after_another_rank_has_given_up_on_a_late_rank_0(self):
+        first = programs.finish(self.start(1, "RELAY_STARTUP_TIMEOUT_S=0.1 $PROGRAM"))
+        self.assertIn("without an invitation", first.stderr)
+        for rank in (0, 2):
+            self.start(rank, "exec $PROGRAM")
+        self.assertRegex(programs.finish(self.start(1, "$PROGRAM")).stderr, SPENT)
+
     def test_jobs_with_names_of_their_own_follow_each_other(self):
         self.assert_done("for s in a b c; do RELAY_JOB_NAME=$s $PROGRAM; done; $PROGRAM", jobs=4)
 
@@ -135,6 +142,13 @@ class Launchers(Step):
             result = programs.finish(self.start(1, "$PROGRAM"))
             self.assertEqual(result.stdout, "")
             self.assertRegex(result.stderr, "not a rank and a size")
+
+    def test_so_is_one_whose_wrapper_has_cleared_the_environment(self):
+        self.assert_refused("none of its variables", "env -i $PROGRAM; exit")
+        self.assert_done("env -i RELAY_LAUNCHER=none $PROGRAM; exit")
+
+    def test_but_a_helper_that_a_member_starts_so_is_a_job_of_one(self):
+        self.assert_done("$PROGRAM start-helper", jobs=2)
 
     def test_nested_ones_that_disagree_are_refused_until_one_is_chosen(self):
         self.launcher = f"PMIX_NAMESPACE=7 OMPI_COMM_WORLD_RANK=0 OMPI_COMM_WORLD_SIZE=1 {SLURM}"

@@ -15,6 +15,12 @@ class EitherMpi:
     def test_a_program_starts_on_one_host(self):
         self.check_verified(self.start(*self.local_launcher, "-n", 4, *BRIEFLY), (4, 1))
 
+    def test_a_rank_without_the_launchers_variables_is_no_job_of_one(self):
+        logged = ["/bin/sh", "-c", 'exec "$@" 2>>errors', "-", *BRIEFLY]
+        run = self.start(*self.local_launcher, "-n", 2, "env", "-i", f"PATH={BIN}", *logged)
+        self.assertNotEqual(run.finish().code, 0)
+        self.assertIn("none of its variables", (self.home / "errors").read_text(), run.output)
+
     def test_two_jobs_start_at_once(self):
         held = with_last_rank_held(self.rank_variable)
         runs = [self.start(*self.launcher, *held, *BRIEFLY) for _ in range(2)]

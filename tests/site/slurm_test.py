@@ -28,6 +28,13 @@ class Starting(AsSlurmUser, SiteTest):
             run = self.start("srun", "-N3", "-n7", f"--distribution={layout}", *BRIEFLY)
             self.check_verified(run, (7, 3))
 
+    def test_without_slurms_variables_only_a_batch_script_is_a_job_of_one(self):
+        cleared = ["env", "-i", f"PATH={BIN}", *map(str, BRIEFLY)]
+        run = self.start(*SRUN, *cleared).finish()
+        self.assertIn("none of its variables", run.output)
+        self.assertNotEqual(run.code, 0)
+        self.succeed(self.start("sbatch", "--wait", "--wrap", f"exec {shlex.join(cleared)}"))
+
     def test_statistics_come_whole_through_labelled_output(self):
         run = self.start(*SRUN, "--label", BENCH, "--items", 100_000, "--epochs", 200,
                          RELAY_STATS="/dev/stdout")

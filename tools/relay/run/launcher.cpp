@@ -512,7 +512,8 @@ const char* Launcher::shortcoming_of(const Exit& exit) const {
   if (program.has_left_work_undone)
     return "its program left after a failure or within an epoch, and no process went on";
   if (!has_any_worked_after(program.generation_after_loss - 1))
-    return "its program regrouped after a loss, and then finished no epoch";
+    return "its program regrouped after a loss, and then finished no epoch or left its phases "
+           "undone";
   if (program.process_id != exit.pid && !program.has_chosen_to_end)
     return "that was a wrapper, and its program neither left the job nor called exit()";
   if (program.has_called_in_vain)

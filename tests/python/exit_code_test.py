@@ -1,0 +1,50 @@
+"""`relay run` exits with 0 after a crash only if the survivors have made up for it."""
+
+import unittest
+
+from harness import run
+
+# The function below runs from its source, with the names of harness.PRELUDE.
+# flake8: noqa: F821
+
+
+def restore_after_a_crash(end, does_the_rest):
+    """Rank 2 is killed once one phase is committed. The survivors then aim for `end`."""
+    checkpoints = relay.Checkpoints(directory=folder / "saved")
+
+    def attempt(job):
+        updates = relay.Updates(job)
+        total = relay.Array(updates, 1)
+        for phase in relay.State(checkpoints, updates).phases(end if job.generation else 2):
+            if job.generation > 0 and not does_the_rest:
+                return
+            if (launch_rank, phase) == (2, 1):
+                os.kill(os.getpid(), signal.SIGKILL)
+            total.add(0)
+
+    job = relay.Job.join()
+    with raises(relay.JobFailed, "rank 2"):
+        attempt(job)
+    job = job.regroup()
+    attempt(job)
+    job.leave()
+
+
+class AfterACrash(unittest.TestCase):
+    def code_of(self, end, does_the_rest):
+        outcome = run(restore_after_a_crash, end, does_the_rest, processes=3, nodes=3)
+        self.assertEqual(set(outcome.results), {0, 1})
+        return outcome.status
+
+    def test_a_restore_makes_up_for_nothing_while_phases_are_left(self):
+        self.assertEqual(self.code_of(3, does_the_rest=False), 137)
+
+    def test_those_phases_do(self):
+        self.assertEqual(self.code_of(3, does_the_rest=True), 0)
+
+    def test_a_restore_is_enough_if_none_is_left(self):
+        self.assertEqual(self.code_of(1, does_the_rest=False), 0)
+
+
+if __name__ == "__main__":
+    unittest.main()
