@@ -116,6 +116,7 @@ class Job {
   friend class python::Session;
   friend class state::Keeper;
   friend struct state::JobAccess;
+  friend void abort_for_exception(Job& job, const char* what);
 
   Job(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation);
 
@@ -131,6 +132,7 @@ class Job {
   void drop_out_if_new(const std::string& message);
   /// As abort_for_memory().
   void abort_for_descriptors(const std::string& message);
+  void abort_for_lack(const char* resource, const std::string& message);
   /// Fails the generation with `regrouping`, so that nobody is lost.
   void interrupt(const std::string& message);
   /// See RecoveryTracker for these three.

@@ -3,6 +3,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
+#include <csignal>
 #include <set>
 
 #include "bootstrap/invitation.hpp"
@@ -260,6 +262,10 @@ int Agent::count_needed_ports() const {
 }
 
 Ticket Agent::expect(Rank launch_rank, std::uint64_t node_key, bool is_applicant) {
+  for (Guest& guest : guests_) {
+    if (guest.lifeline && guest.caller > 0 && ::kill(guest.caller, 0) != 0 && errno == ESRCH)
+      guest.lifeline.reset();
+  }
   guests_.push_back({.member = {.launch_rank = launch_rank, .node_key = node_key},
                      .is_applicant = is_applicant,
                      .told = Told::ticket});
@@ -300,6 +306,7 @@ Agent::Program Agent::program(int serial) const {
           .exit_code = conduct.exit_code,
           .has_seen_progress = conduct.has_seen_progress,
           .is_drained = conduct.is_drained,
+          .has_starved = conduct.has_starved,
           .has_checkpoints = guest.ledger->recovery().has_checkpoints,
           .has_left_work_undone = conduct.has_left_work_undone,
           .generation_after_loss = conduct.generation_after_loss,
@@ -514,6 +521,7 @@ void Agent::listen_to(Guest& guest, Time now, bool checks_life) {
   const bool is_over = has_ended || guest.channel->is_closed();
   if (!is_leaving && !is_over) return;
   if (guest.ledger) core_->note_exit(guest.member.incarnation, has_exited_in_order(guest));
+  if (guest.ledger) guest.ledger->close_descriptor();
   if (is_side_process_ && !std::exchange(guest.has_gone, true) && roster() == nullptr &&
       !failure()) {
     client_.send(Absence{guest.member.launch_rank, "ended or left"});

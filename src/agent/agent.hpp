@@ -51,6 +51,7 @@ class Agent {
     int exit_code = 0;
     bool has_seen_progress = false;
     bool is_drained = false;
+    bool has_starved = false;
     /// As in RecoveryFlags.
     bool has_checkpoints = false;
     bool has_left_work_undone = false;

@@ -5,12 +5,13 @@
 #include <new>
 #include <string>
 
+#include "os/lack.hpp"
 #include "os/text.hpp"
 #include "relay/job.hpp"
 
 namespace relay {
 
-/// Call it in a catch block. A process that was refused memory is lost, and the others go on. Any
+/// Call it in a catch block. A process that lacks a resource is lost, and the others go on. Any
 /// other exception aborts the job. `what` follows the name of this process in the message.
 inline void abort_for_exception(Job& job, const char* what) {
   const std::string who = concat("rank ", job.rank(), " (on ", job.host_of(job.rank()), ") ");
@@ -20,7 +21,10 @@ inline void abort_for_exception(Job& job, const char* what) {
     job.abort_for_memory(concat(
         who, "has too little memory: ", cause_of(error, "the system refused an allocation")));
   } catch (const std::exception& error) {
-    job.abort(concat(who, what, ": ", error.what()));
+    const std::string message = concat(who, what, ": ", error.what());
+    if (const char* const resource = os::lack_behind(error))
+      return job.abort_for_lack(resource, message);
+    job.abort(message);
   } catch (...) {
     job.abort(who + what);
   }

@@ -156,11 +156,15 @@ void Job::abort(const std::string& message, Reason reason) {
 }
 
 void Job::abort_for_memory(const std::string& message) {
-  if (!process_->report_lack_of_memory(*latest_or(*process_, generation_), message)) abort(message);
+  abort_for_lack("memory", message);
 }
 
 void Job::abort_for_descriptors(const std::string& message) {
-  if (!process_->report_lack_of_descriptors(*generation_, message)) abort(message);
+  abort_for_lack("descriptors", message);
+}
+
+void Job::abort_for_lack(const char* resource, const std::string& message) {
+  if (!process_->report_lack(*latest_or(*process_, generation_), resource, message)) abort(message);
 }
 
 void Job::interrupt(const std::string& message) {

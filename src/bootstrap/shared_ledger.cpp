@@ -43,6 +43,11 @@ Conduct& SharedLedger::map_conduct_for_good() const {
   return reinterpret_cast<Front*>(page)->header.conduct;
 }
 
+void SharedLedger::close_descriptor() {
+  rows();
+  memory_.close();
+}
+
 bool SharedLedger::has_died() const {
   // glibc would trust the rest of the mutex, so only the kernel's word of it is read.
   const int word = std::atomic_ref{front().life.__data.__lock}.load();
@@ -50,7 +55,8 @@ bool SharedLedger::has_died() const {
 }
 
 std::span<LedgerMemory::Row> SharedLedger::rows() {
-  if (os::size_of_shared_memory(memory_) > first_bytes) whole_ = os::Mapping::shared(memory_);
+  if (memory_ && os::size_of_shared_memory(memory_) > first_bytes)
+    whole_ = os::Mapping::shared(memory_);
   return mapped_rows();
 }
 

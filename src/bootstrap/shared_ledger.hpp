@@ -41,6 +41,9 @@ class SharedLedger final : public LedgerMemory {
   /// A view that outlasts this object, until the process ends.
   Conduct& map_conduct_for_good() const;
 
+  /// In the agent, once the process has gone. What it has written can still be read.
+  void close_descriptor();
+
   /// Whether a thread has died during its Vigil. It never waits, whatever the memory holds.
   bool has_died() const;
 

@@ -36,7 +36,7 @@ void ControlPlane::step(Time now) {
         link_broker_->step(now);
       } catch (const os::Exhausted& error) {
         // The channel that threw is now broken, so the next step gets further.
-        switchboard_.shortage = error.what();
+        switchboard_.note_shortage(error);
         switchboard_.wake_by(now);
       }
       deadlock_watch_->step(now);
@@ -106,7 +106,10 @@ void ControlPlane::take_ruling(Ruling ruling) {
     verdict.cause = std::min(verdict.cause, interim_cause());
     verdict.lost = roster.shown_ranks(verdict.lost) | interim_seats;
   }
-  generation_->ledger.rule(verdict_for(generation_->self, ruling), ruling.done);
+  const Verdict own = verdict_for(generation_->self, ruling);
+  if (has_reported_lack_ && own.cause.reason == Reason::excluded)
+    parts_.ledger_memory->header().conduct.has_starved = true;
+  generation_->ledger.rule(own, ruling.done);
 }
 
 void ControlPlane::enter(SharedRoster roster) {
@@ -118,7 +121,7 @@ void ControlPlane::enter(SharedRoster roster) {
   presence_check_.reset();
   deadlock_watch_.reset();
   link_broker_.reset();
-  is_regrouping_ = false;
+  is_regrouping_ = has_reported_lack_ = false;
   generation_ =
       std::make_shared<Generation>(std::move(roster), rank, parts_.ledger_memory, on_cause_);
   // The agents know of no loss in it, and would look for one if they were given that as the reason.
@@ -134,12 +137,34 @@ void ControlPlane::enter(SharedRoster roster) {
           generation_->roster.size(), " in generation ", generation_->roster.generation);
 }
 
+/// Outside run_with_recovery(), a program that keeps state or has regrouped may do so by itself.
+bool ControlPlane::may_regroup() const {
+  const RecoveryFlags& flags = parts_.ledger_memory->header().recovery;
+  return !flags.would_give_up &&
+         (flags.will_recover || flags.has_checkpoints || generation_->roster.generation > 0);
+}
+
+bool ControlPlane::report_shortage(const Shortage& shortage) {
+  if (generation_->is_starved) return true;
+  if (generation_->roster.size() == 1 || !may_regroup()) return false;
+  generation_->is_starved = true;
+  tell_agent(shortage);
+  generation_->ledger.raise_alarm(shortage.cause);
+  return true;
+}
+
+bool ControlPlane::report_lack(const char* resource, const std::string& message) {
+  const Cause cause{Reason::lost, concat("ran out of ", resource)};
+  has_reported_lack_ = report_shortage({cause, message, generation_->is_fresh_newcomer});
+  return has_reported_lack_;
+}
+
 void ControlPlane::report_trouble() {
   Ledger& ledger = generation_->ledger;
   if (switchboard_.shortage && !ledger.is_halted()) {
-    ledger.raise_alarm(
-        {Reason::aborted, concat(name_ranks(generation_->roster, {generation_->self}), ' ',
-                                 *switchboard_.shortage)});
+    const std::string message =
+        concat(name_ranks(generation_->roster, {generation_->self}), ' ', *switchboard_.shortage);
+    if (!report_lack(switchboard_.lacking, message)) ledger.raise_alarm({Reason::aborted, message});
   }
   for (const Rank peer : link_broker_->take_queue_queries()) tell_agent(QueueQuery{peer});
   for (const Rank peer : link_broker_->take_dead_links()) tell_agent(DeadLink{peer});
@@ -217,7 +242,7 @@ void ControlPlane::answer_callers(Time now) {
     } catch (const os::Exhausted& error) {
       // Whoever is left waiting may be a stranger, which is no reason to fail a running epoch. It
       // matters only to an errand.
-      switchboard_.shortage = error.what();
+      switchboard_.note_shortage(error);
       switchboard_.wake_by(now + retry_after_shortage);
     }
   }

@@ -42,6 +42,11 @@ class ControlPlane {
   /// Of the last regroup, or of admission.
   const std::optional<std::string>& refusal() const { return refusal_; }
   void tell_agent(const FromProcess& message);
+  /// Fails the generation, and leaves it to the agents whether this process is lost or aborts it.
+  /// Returns false, and does nothing, if the job would not go on in either case.
+  bool report_shortage(const Shortage& shortage);
+  /// The same for what os::lack_behind() names.
+  bool report_lack(const char* resource, const std::string& message);
 
   /// Keep stepping until has_left().
   void leave(Time now, Leave notice = {});
@@ -63,6 +68,7 @@ class ControlPlane {
   /// Does nothing unless this process is a member.
   void enter(SharedRoster roster);
   void take_ruling(Ruling ruling);
+  bool may_regroup() const;
   void report_trouble();
   void report_pace(Time now);
   void answer_callers(Time now);
@@ -83,6 +89,7 @@ class ControlPlane {
   std::optional<PresenceCheck> presence_check_;
   std::optional<std::string> refusal_;
   bool is_regrouping_ = false;
+  bool has_reported_lack_ = false;
   /// They may have the next roster already, and each call again would cost a whole handshake.
   std::list<EarlyCaller> early_callers_;
   bool is_asked_about_queue_ = false;

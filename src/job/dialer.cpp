@@ -130,7 +130,7 @@ void Dialer::dial(Time now) {
     channel_ = Channel::dial(switchboard_.poller, std::move(socket), address_, switchboard_.secret,
                              {Purpose::link, hello_.to});
   } catch (const os::Exhausted& error) {
-    if (!std::exchange(patient_attempt_, nullptr)) switchboard_.shortage = error.what();
+    if (!std::exchange(patient_attempt_, nullptr)) switchboard_.note_shortage(error);
     return drop(now);
   }
   tell(*channel_, hello_, descriptors_);

@@ -46,7 +46,9 @@ class Generation {
   std::shared_ptr<Lookout> lookout;
   /// See RegroupNews::has_progressed.
   bool has_progressed = false;
-  /// This process has reported a shortage of memory, and its later errors only follow from that.
+  /// It was admitted at a regroup, and no restore or commit has been done since.
+  std::atomic<bool> is_fresh_newcomer = false;
+  /// This process has reported a shortage, and its later errors only follow from that.
   std::atomic<bool> is_starved = false;
   /// The program has been given `failed`, or the Failure. Any thread may ask for that.
   std::atomic<bool> has_told_failure = false;

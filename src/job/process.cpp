@@ -6,6 +6,7 @@
 #include "job/exit_witness.hpp"
 #include "job/signs_of_life.hpp"
 #include "os/environment.hpp"
+#include "os/lack.hpp"
 #include "os/log.hpp"
 #include "os/text.hpp"
 
@@ -151,7 +152,7 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation, const Regro
   custody_.awaits_catch_up = next->roster.begins_with_catch_up;
   recovery_.enter(next);
   observer_.enter(next);
-  if (lasting_shortage_) report_shortage(*next, *lasting_shortage_);
+  if (lasting_shortage_) report_for_good(*next, *lasting_shortage_);
   return next;
 }
 
@@ -252,30 +253,35 @@ void Process::report_failed_hand_over(const std::string& why) {
   });
 }
 
-bool Process::report_shortage(Generation& generation, const Shortage& shortage) {
-  if (generation.is_starved) return true;
-  if (!control_ || is_inherited() || generation.roster.size() == 1 || !recovery_.may_regroup())
-    return false;
+bool Process::report_through(Generation& generation,
+                             const std::function<bool(ControlPlane&)>& report) {
+  if (!control_ || is_inherited()) return generation.is_starved;
+  bool is_reported = false;
   control_->run([&](ControlPlane& plane, Time) {
-    if (plane.generation().get() == &generation) plane.tell_agent(shortage);
+    is_reported = plane.generation().get() != &generation || report(plane);
     return true;
   });
-  generation.ledger.raise_alarm(shortage.cause);
-  generation.is_starved = true;
-  note_failure(generation);
-  return true;
+  if (is_reported) note_failure(generation);
+  return is_reported;
+}
+
+bool Process::report_lack(Generation& generation, const char* resource,
+                          const std::string& message) {
+  return report_through(generation,
+                        [&](ControlPlane& plane) { return plane.report_lack(resource, message); });
+}
+
+void Process::report_for_good(Generation& generation, const Shortage& shortage) {
+  const auto report = [&](ControlPlane& plane) { return plane.report_shortage(shortage); };
+  if (report_through(generation, report)) lasting_shortage_ = shortage;
 }
 
 void Process::abort_for(Generation& generation, const std::exception& error) {
   const std::string message =
       concat(name_ranks(generation.roster, {generation.self}), ' ', error.what());
-  if (dynamic_cast<const os::OutOfMemory*>(&error) != nullptr ||
-      dynamic_cast<const std::bad_alloc*>(&error) != nullptr) {
-    if (report_lack_of_memory(generation, message)) return;
-  } else if (dynamic_cast<const os::Exhausted*>(&error) != nullptr) {
-    if (report_lack_of_descriptors(generation, message)) return;
-  }
-  generation.ledger.raise_alarm({Reason::aborted, message});
+  const char* const resource = os::lack_behind(error);
+  if (resource == nullptr || !report_lack(generation, resource, message))
+    generation.ledger.raise_alarm({Reason::aborted, message});
 }
 
 void Process::abort(Generation& generation, const Cause& cause) {

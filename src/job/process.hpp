@@ -58,21 +58,11 @@ class Process {
   void note_progress();
   void note_drained() { conduct().is_drained = true; }
   void report_failed_hand_over(const std::string& why);
-  /// Fails the generation, and leaves it to the agents whether this process is lost or aborts it.
-  /// Returns false, and does nothing, if the job would not go on in either case.
-  bool report_shortage(Generation& generation, const Shortage& shortage);
+  /// See ControlPlane::report_lack().
+  bool report_lack(Generation& generation, const char* resource, const std::string& message);
   /// Again in each generation, in case the ruling was made without it.
-  void report_for_good(Generation& generation, const Shortage& shortage) {
-    if (report_shortage(generation, shortage)) lasting_shortage_ = shortage;
-  }
-  bool report_lack_of_memory(Generation& generation, const std::string& message) {
-    return report_shortage(generation, {shortage_cause(), message, recovery_.is_fresh_newcomer()});
-  }
-  bool report_lack_of_descriptors(Generation& generation, const std::string& message) {
-    const Cause cause{Reason::lost, "ran out of descriptors"};
-    return report_shortage(generation, {cause, message, recovery_.is_fresh_newcomer()});
-  }
-  /// The same for an error that is a shortage of either. Any other aborts the generation.
+  void report_for_good(Generation& generation, const Shortage& shortage);
+  /// Reports an error that is a lack. Any other aborts the generation.
   void abort_for(Generation& generation, const std::exception& error);
 
   void show_life();
@@ -101,6 +91,7 @@ class Process {
   Conduct& conduct() { return ledger_memory_->header().conduct; }
   /// Tells the launcher that earlier losses are made up for, unless this is only a hand-over.
   void note_work();
+  bool report_through(Generation& generation, const std::function<bool(ControlPlane&)>& report);
 
   JobOptions options_;
   Timeouts timeouts_;

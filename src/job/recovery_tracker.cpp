@@ -59,7 +59,7 @@ void RecoveryTracker::count_checkpoints(int change) {
   }
 }
 
-void RecoveryTracker::enter(std::shared_ptr<const Generation> generation) {
+void RecoveryTracker::enter(std::shared_ptr<Generation> generation) {
   if (generation->roster.generation == 0) is_newcomer_ = false;
   if (generation_ && !budgets_.empty()) {
     const RankSet dropped = dropped_between(generation_->roster, generation->roster);
@@ -86,11 +86,6 @@ bool RecoveryTracker::should_admit() {
   return std::exchange(is_just_after_commit_, false) && flags_.will_recover && flags_.has_applicant;
 }
 
-bool RecoveryTracker::may_regroup() const {
-  if (max_regroups_) return flags_.will_recover;
-  return flags_.has_checkpoints || generation_->roster.generation > 0;
-}
-
 void RecoveryTracker::publish() {
   if (process_id_ != ::getpid()) return;
   const int regroups = generation_->has_progressed ? 0 : generation_->roster.fruitless_regroups;
@@ -99,7 +94,8 @@ void RecoveryTracker::publish() {
   flags_.short_timeout = flags_.will_recover ? short_timeout_ : 0s;
   flags_.spare_nodes = spare_nodes();
   has_seen_progress_ |= generation_->has_progressed;
-  flags_.holds_nothing = is_fresh_newcomer() && !has_seen_progress_;
+  generation_->is_fresh_newcomer = is_newcomer_ && budgets_.empty();
+  flags_.holds_nothing = generation_->is_fresh_newcomer && !has_seen_progress_;
 }
 
 int RecoveryTracker::spare_nodes() const {

@@ -24,7 +24,7 @@ class RecoveryTracker {
   static void count_checkpoints(int change);
 
   RecoveryFlags& flags() { return flags_; }
-  void enter(std::shared_ptr<const Generation> generation);
+  void enter(std::shared_ptr<Generation> generation);
   /// Nothing outside run_with_recovery(). Returns what it was before.
   std::optional<int> set_max_regroups(std::optional<int> max_regroups);
   /// That Store's last commit now outlives so many nodes.
@@ -33,10 +33,6 @@ class RecoveryTracker {
   void note_commit() { is_just_after_commit_ = true; }
   /// Call as an epoch begins. Returns whether to fail it, so that a regroup admits somebody.
   bool should_admit();
-  /// Outside run_with_recovery(), a program that keeps state or has regrouped may do so by itself.
-  bool may_regroup() const;
-  /// It was admitted at a regroup, and no restore or commit has been done since.
-  bool is_fresh_newcomer() const { return is_newcomer_ && budgets_.empty(); }
   /// Call when the generation has progressed.
   void publish();
 
@@ -48,7 +44,7 @@ class RecoveryTracker {
   /// Off by default. It shortens the wait for a dead host, but gives up live ones behind cuts that
   /// the timeout would outlast. See journal/bugs/950-early-drops-by-default.md.
   const Duration short_timeout_;
-  std::shared_ptr<const Generation> generation_;
+  std::shared_ptr<Generation> generation_;
   bool is_newcomer_ = true;
   bool has_seen_progress_ = false;
   std::optional<int> max_regroups_;

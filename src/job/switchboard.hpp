@@ -8,6 +8,7 @@
 #include <string>
 
 #include "channel/channel.hpp"
+#include "os/lack.hpp"
 #include "roster/timeouts.hpp"
 
 namespace relay {
@@ -27,11 +28,18 @@ class Switchboard {
   bool is_hanging_up() const { return !closing_.empty(); }
   void continue_hanging_up(Time now);
 
+  /// For whoever runs out of descriptors or memory, and tries again later.
+  void note_shortage(const os::Exhausted& error) {
+    shortage = error.what();
+    lacking = os::lack_behind(error);
+  }
+
   os::Poller poller;
   const Secret secret;
   const Timeouts timeouts;
-  /// Set by whoever runs out of descriptors or memory, and tries again later.
+  /// What note_shortage() was last told, and what is lacking.
   std::optional<std::string> shortage;
+  const char* lacking = nullptr;
 
  private:
   struct Closing {

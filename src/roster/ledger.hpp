@@ -69,6 +69,8 @@ struct Conduct {
   std::atomic<bool> has_seen_progress = false;
   /// It has handed over and left, because its host had notice.
   std::atomic<bool> is_drained = false;
+  /// It was named lost for a lack of memory, descriptors or threads.
+  std::atomic<bool> has_starved = false;
   /// It did not finish a generation, and only leavers came to the next.
   std::atomic<bool> has_left_work_undone = false;
   /// The last generation that it regrouped into after a loss.

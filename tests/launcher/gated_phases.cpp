@@ -3,18 +3,20 @@
 //
 // At each moment a process looks for the file MOMENT-NUMBER-LAUNCH_RANK in the folder GATES. If
 // that is there, it says "held" and waits until it has gone. If the file says "starve", its next
-// update is refused memory instead.
+// update is refused memory instead. If it has a number, that update fails with that errno.
 //   making     It begins a slice of that phase, after a round of it is done.
 //   failed     That generation has failed, and the process has not regrouped.
 //   restoring  It is about to restore in that generation.
 // One that finds a file leave-LAUNCH_RANK after a restore leaves at once.
 #include <fmt/format.h>
 
+#include <charconv>
 #include <chrono>
 #include <cstdio>
 #include <filesystem>
 #include <fstream>
 #include <string>
+#include <system_error>
 #include <thread>
 #include <utility>
 
@@ -31,6 +33,7 @@ constexpr std::uint64_t entries = 1000;
 struct Tally {
   std::uint64_t applied = 0;
   bool is_starving = false;
+  int error_number = 0;
 };
 
 struct CountedAdd {
@@ -38,6 +41,8 @@ struct CountedAdd {
 
   void operator()(std::uint64_t& value, const std::uint64_t& amount) const {
     if (tally->is_starving) throw std::bad_alloc{};
+    if (tally->error_number != 0)
+      throw std::system_error{tally->error_number, std::generic_category()};
     value += amount;
     ++tally->applied;
   }
@@ -67,7 +72,8 @@ class Program {
     std::string word;
     if (!(std::ifstream{gate} >> word)) return;
     tally_.is_starving = word == "starve";
-    if (tally_.is_starving) return;
+    std::from_chars(word.data(), word.data() + word.size(), tally_.error_number);
+    if (tally_.is_starving || tally_.error_number != 0) return;
     fmt::print("held {} {}\n", moment, number);
     while (std::filesystem::exists(gate))
       std::this_thread::sleep_for(std::chrono::milliseconds{10});

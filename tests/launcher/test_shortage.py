@@ -1,10 +1,12 @@
-"""A process without memory is a loss, and the launcher sets what a job outlives."""
+"""A process that lacks a resource is a loss, and the launcher sets what a job outlives."""
 
+import errno
+import os
 import signal
 import unittest
 
 from gated import GatedTest
-from programs import reserve_port
+from programs import reserve_port, wait_until
 
 
 class NoMemory(GatedTest):
@@ -38,6 +40,52 @@ class NoMemory(GatedTest):
     def test_the_job_is_aborted_if_it_would_not_regroup(self):
         self.starve([3], 3, "--max-regroups", 0)
         self.assert_all_are_told()
+
+
+class OtherLacks(GatedTest):
+    def fail_an_update(self, error_number):
+        (self.folder / "making-2-0").write_text(str(error_number))
+        self.start_job(3)
+        self.release()
+
+    def test_a_lack_of_threads_in_an_operation_is_a_loss(self):
+        self.fail_an_update(errno.EAGAIN)
+        self.assert_ends(5)
+        self.assertIn("ran out of threads", self.log)
+
+    def test_so_is_one_of_descriptors(self):
+        self.fail_an_update(errno.EMFILE)
+        self.assert_ends(5)
+
+    def test_any_other_error_aborts_the_job(self):
+        self.fail_an_update(errno.ENOENT)
+        self.assertNotIn(0, self.finish().values())
+
+
+class Restarts(GatedTest):
+    def test_a_starved_process_is_replaced(self):
+        self.start_job(3, "--restart", "--replacement-wait", 10000)
+        self.hold("restoring", 1, range(3))
+        (self.folder / "making-2-0").write_text("starve")
+        self.release()
+        self.wait_for("held restoring 1", range(3))
+        self.release("making", 2)
+        self.release("restoring", 1)
+        self.assert_ends(6)
+
+    def test_the_launcher_keeps_no_descriptor_of_the_replaced(self):
+        launcher = self.start("-n", 2, "--restart", *self.obedient_puppet)
+        survivor, victim = launcher.events("joined", 2)
+
+        def count():
+            return len(os.listdir(f"/proc/{launcher.pid}/fd"))
+
+        at_first = count()
+        for generation in range(1, 9):
+            self.kill([victim])
+            [victim] = launcher.events("joined", 1)
+            self.regroup({launcher: [survivor, victim]}, generation, [victim])
+        wait_until(lambda: count() < at_first + 4, "the descriptors are closed")
 
 
 class Settings(GatedTest):

@@ -140,6 +140,18 @@ TEST_F(ControlPlaneTest, HavingNoDescriptorToCallANeighbourFailsTheJob) {
   EXPECT_THAT(cause.detail, testing::ContainsRegex("rank 0 .*ulimit -n"));
 }
 
+TEST_F(ControlPlaneTest, ThatIsOnlyItsOwnLossIfTheJobWouldGoOn) {
+  memory->header().recovery.will_recover = true;
+  hear(PackedRoster{roster});
+  order_link();
+  {
+    const test::LoweredLimit limit{RLIMIT_NOFILE, 0};
+    run();
+  }
+  ASSERT_TRUE(std::holds_alternative<Shortage>(told_to_agent.at(0)));
+  EXPECT_EQ(std::get<Cause>(told_to_agent.at(1)), (Cause{Reason::lost, "ran out of descriptors"}));
+}
+
 TEST_F(ControlPlaneTest, ACallerThatThereIsNoRoomForWaitsAndHarmsNoEpoch) {
   hear(PackedRoster{roster});
   const os::Socket stranger = test::connect_to(address);

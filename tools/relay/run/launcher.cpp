@@ -187,7 +187,7 @@ void Launcher::reap_children() {
       report_due_ =
           std::min(report_due_, Clock::now() + (exit->signal == 0 ? time_to_gather_exits : 0s));
     }
-    if (exit->signal != 0 && may_restart(exit->serial)) {
+    if (calls_for_replacement(*exit) && may_restart(exit->serial)) {
       kill_remains(*exit);
       to_replace_.push_back(exit->serial);
     }
@@ -226,6 +226,12 @@ void Launcher::report_exits() {
     std::ranges::sort(ranks);
     os::write_log_line(concat(list_named("rank", ranks), " on ", os::host_name(), ' ', cause));
   }
+}
+
+/// The successor of one that has starved before any progress would only cost the job a regroup.
+bool Launcher::calls_for_replacement(const Exit& exit) const {
+  const Agent::Program program = agent_.program(exit.serial);
+  return exit.signal != 0 || (program.has_starved && program.has_seen_progress);
 }
 
 /// The limit is for a rank that always dies, and not for a long job on bad machines.

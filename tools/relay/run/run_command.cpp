@@ -63,8 +63,8 @@ void add_host_flags(CLI::App& command, Flags& flags) {
   command.add_flag_function(
       "--pin,!--no-pin", [&options](std::int64_t count) { options.pin = count > 0; },
       "Bind the processes to cores, by NUMA domain (default: if there is one for each core)");
-  auto* const restart = command.add_flag(
-      "--restart", flags.restart, "Replace a process that dies of a signal, at the next regroup");
+  auto* const restart = command.add_flag("--restart", flags.restart,
+                                         "Replace a process that dies of a signal or a shortage");
   command
       .add_option("--max-restarts", flags.max_restarts,
                   "For each rank, without progress (default 10)")

@@ -1,0 +1,27 @@
+// Which errors mean that the system has refused this process something, whoever has thrown them.
+#pragma once
+
+#include <exception>
+#include <new>
+#include <system_error>
+
+#include "os/descriptor.hpp"
+
+namespace relay::os {
+
+/// "memory", "descriptors" or "threads". Null for any other error.
+inline const char* lack_behind(const std::exception& error) {
+  if (dynamic_cast<const std::bad_alloc*>(&error) != nullptr ||
+      dynamic_cast<const OutOfMemory*>(&error) != nullptr)
+    return "memory";
+  if (dynamic_cast<const Exhausted*>(&error) != nullptr) return "descriptors";
+  const auto* const refusal = dynamic_cast<const std::system_error*>(&error);
+  if (refusal == nullptr) return nullptr;
+  const std::error_code code = refusal->code();
+  if (code == std::errc::not_enough_memory) return "memory";
+  if (code == std::errc::too_many_files_open || code == std::errc::too_many_files_open_in_system)
+    return "descriptors";
+  return code == std::errc::resource_unavailable_try_again ? "threads" : nullptr;
+}
+
+}  // namespace relay::os
