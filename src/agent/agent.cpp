@@ -76,7 +76,8 @@ Agent::Agent(os::Poller& poller, Config config, Time now)
       client_(poller, config.rendezvous, now),
       is_ending_with_zero_(std::move(config.is_ending_with_zero)),
       serial_of_process_(std::move(config.serial_of_process)),
-      expects_replacement_(std::move(config.expects_replacement)) {
+      expects_replacement_(std::move(config.expects_replacement)),
+      recovery_time_(config.recovery_time) {
   if (!is_side_process_) return;
   reception_.emplace(poller, std::move(*config.local_listener), Secret{config.rendezvous.secret},
                      Callees{agent_at(socket_name_)});
@@ -321,7 +322,7 @@ bool Agent::is_hung(int serial, Time now) const {
 }
 
 /// It has passed the pause limit in an epoch that failed for another reason. Those that would have
-/// waited for it, and so had it named lost, have given up instead.
+/// waited for it, and so had it named lost, have given up or died instead.
 bool Agent::is_abandoned(int serial, Time now) const {
   const Guest& guest = guests_[serial];
   const Standing own = standing(serial);
@@ -336,7 +337,7 @@ bool Agent::is_abandoned(int serial, Time now) const {
         guests_[other].regrouped_from != own.generation)
       return true;
   }
-  return core_->has_any_given_up();
+  return core_->has_any_given_up() || is_regroup_overdue(now);
 }
 
 void Agent::note_exit(int serial, const std::string& how) {

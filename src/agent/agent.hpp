@@ -33,6 +33,8 @@ class Agent {
     std::function<std::optional<int>(int)> serial_of_process;
     /// Whether a replacement is on its way, and has yet to join.
     std::function<bool()> expects_replacement;
+    /// How long a regroup may take, beside the pauses that it waits for.
+    Duration recovery_time{};
     /// Where other agents and joiners call it. Zero for any.
     std::uint16_t own_port = 0;
   };
@@ -93,7 +95,9 @@ class Agent {
     return roster() != nullptr && core_->is_needed(/*can_be_replaced=*/!is_side_process_);
   }
   bool has_members_left() const { return roster() != nullptr && core_->has_members_left(); }
-  bool is_regroup_overdue(Time now) const { return core_ && core_->is_regroup_overdue(now); }
+  bool is_regroup_overdue(Time now) const {
+    return core_ && core_->is_regroup_overdue(now - recovery_time_);
+  }
   void give_notice(Time now) { core_->give_notice(now); }
   bool has_notice() const { return core_ && core_->drain().has_notice(); }
   /// Only while it has notice.
@@ -172,6 +176,7 @@ class Agent {
   std::function<bool(int)> is_ending_with_zero_;
   std::function<std::optional<int>(int)> serial_of_process_;
   std::function<bool()> expects_replacement_;
+  Duration recovery_time_;
 
   /// By serial.
   std::deque<Guest> guests_;

@@ -27,6 +27,7 @@ ControlPlane::ControlPlane(Switchboard& switchboard, Parts parts, std::function<
 }
 
 void ControlPlane::step(Time now) {
+  parts_.observer.set_stops(switchboard_.poller.interruptions());
   if (parts_.agent.channel) hear_agent();
   if (leave_by_) {
     switchboard_.wake_by(now < *leave_by_ ? *leave_by_ : never);

@@ -134,6 +134,7 @@ Reply Observer::reply_to(const Question& question, Time now) {
 std::optional<Pace> Observer::take_pace(Time now) {
   const std::scoped_lock lock{mutex_};
   if (!current_) return std::nullopt;
+  stolen_.update();
   const std::optional<Reading> before = std::exchange(last_for_pace_, read(now));
   if (!before || current_->ledger.is_halted()) return std::nullopt;
   Pace pace = pace_between(*before, *last_for_pace_, current_->roster, current_->self);
@@ -146,7 +147,8 @@ Reading Observer::read(Time now) const {
       in_microseconds(now - std::min(now, attendance_.last_call.load(std::memory_order_relaxed)));
   reading.napped = in_microseconds(attendance_.napped.load(std::memory_order_relaxed));
   reading.processor_time = in_microseconds(os::processor_time());
-  reading.denied = in_microseconds(os::time_denied_a_processor());
+  reading.denied = in_microseconds(os::time_denied_a_processor() + stolen_.so_far());
+  reading.stops = stops_;
   for (const auto& [peer, gauge] : connections_) {
     if (const auto time = gauge.time_in_transit())
       reading.transits.push_back({gauge.cookie(), peer, in_microseconds(*time)});

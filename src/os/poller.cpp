@@ -61,6 +61,7 @@ int Poller::take_events(Duration limit) {
   }
   if (!has_fine_timeouts_) count = wait_coarsely(epoll_.number(), events, limit);
   if (count < 0 && errno != EINTR) throw_system_error("wait for descriptors");
+  if (count < 0) ++interruptions_;
 
   for (const epoll_event& event : std::span{events}.first(std::max(count, 0))) {
     auto& readiness = *static_cast<Readiness*>(event.data.ptr);

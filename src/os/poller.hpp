@@ -4,6 +4,7 @@
 #pragma once
 
 #include <atomic>
+#include <cstdint>
 
 #include "os/clock.hpp"
 #include "os/descriptor.hpp"
@@ -19,6 +20,9 @@ class Poller {
   /// Sleeps until a flag is set, the time is up or a signal arrives. Returns whether one was set.
   bool wait(Duration limit);
   bool wait_until(Time deadline);
+  /// How many waits were interrupted. If all signals are blocked, only a stop or a freeze does
+  /// that.
+  std::uint64_t interruptions() const { return interruptions_; }
 
  private:
   friend class Readiness;
@@ -29,6 +33,7 @@ class Poller {
   Descriptor epoll_;
   std::atomic<int> watched_count_ = 0;
   bool has_fine_timeouts_ = true;
+  std::uint64_t interruptions_ = 0;
 };
 
 /// One descriptor's flags. It must not outlive the descriptor or the poller. The end of a stream

@@ -10,6 +10,9 @@
 #include <array>
 #include <charconv>
 #include <ctime>
+#include <fstream>
+
+#include "os/text.hpp"
 
 namespace relay::os {
 namespace {
@@ -40,6 +43,23 @@ microseconds time_denied_a_processor() {
   std::int64_t nanoseconds = 0;
   if (gap != end) std::from_chars(gap + 1, end, nanoseconds);
   return microseconds{nanoseconds / 1000};
+}
+
+void StolenTime::update() {
+  // Its first line is "cpu", and then user, nice, system, idle, iowait, irq, softirq and steal.
+  std::array<std::int64_t, 8> ticks{};
+  auto file = in_plain_locale(std::ifstream{"/proc/stat"});
+  file.ignore(4);
+  for (std::int64_t& count : ticks) file >> count;
+  const std::int64_t served = ticks[0] + ticks[1] + ticks[2] + ticks[5] + ticks[6];
+  if (!file || served <= served_ticks_) return;
+  const microseconds own = processor_time();
+  const double ratio = static_cast<double>(std::max<std::int64_t>(ticks[7] - stolen_ticks_, 0)) /
+                       static_cast<double>(served - served_ticks_);
+  so_far_ += std::chrono::duration_cast<microseconds>(ratio * (own - processor_time_));
+  processor_time_ = own;
+  served_ticks_ = served;
+  stolen_ticks_ = ticks[7];
 }
 
 SocketGauge::SocketGauge(const Descriptor& socket)

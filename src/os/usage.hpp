@@ -14,6 +14,20 @@ std::chrono::microseconds processor_time();
 /// For how long its main thread has been ready to run, and not running. Zero if that is not known.
 std::chrono::microseconds time_denied_a_processor();
 
+/// This process's share of the time that a hypervisor has taken from the host.
+class StolenTime {
+ public:
+  void update();
+  /// As of the last update.
+  std::chrono::microseconds so_far() const { return so_far_; }
+
+ private:
+  std::chrono::microseconds so_far_{};
+  std::chrono::microseconds processor_time_{};
+  std::int64_t served_ticks_ = 0;
+  std::int64_t stolen_ticks_ = 0;
+};
+
 /// Lets any thread look at a TCP socket that another owns, and may close at any time.
 class SocketGauge {
  public:

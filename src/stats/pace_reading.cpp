@@ -21,8 +21,9 @@ Pace pace_between(const Reading& before, const Reading& after, const AnyRoster& 
     return {};
   const Microseconds elapsed = after.age - before.age;
   const Microseconds running = growth(before.processor_time, after.processor_time);
-  // A nap includes the wait for a processor at its end, and the kernel does not count a stop.
-  const Microseconds awake = growth(growth(before.napped, after.napped), elapsed);
+  // The kernel counts neither a stop nor a blocking call, in which no processor is wanted.
+  const Microseconds awake =
+      after.stops > before.stops ? growth(growth(before.napped, after.napped), elapsed) : 0;
   const Microseconds ready = running + growth(before.denied, after.denied);
   Pace own{.processes = 1,
            .elapsed_us = elapsed,

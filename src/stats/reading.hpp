@@ -97,13 +97,15 @@ struct Reading {
   Microseconds napped = 0;
   /// What all its threads have had.
   Microseconds processor_time = 0;
-  /// What its main thread has waited for a processor.
+  /// What its main thread has waited for a processor, and what a hypervisor has taken from it.
   Microseconds denied = 0;
+  /// How often it has been stopped or frozen.
+  std::uint64_t stops = 0;
   std::vector<Transit> transits;
 
   static auto fields(auto& self) {
     return std::tie(self.generation, self.age, self.away, self.counts, self.conveyors, self.failure,
-                    self.napped, self.processor_time, self.denied, self.transits);
+                    self.napped, self.processor_time, self.denied, self.stops, self.transits);
   }
 };
 

@@ -23,9 +23,6 @@ foreach(script ${scripts})
   add_python_test(launcher.${name} ${script} ARGS -v LABELS launcher TIMEOUT 900 PROCESSORS 1)
 endforeach()
 
-# Beside other tests, any host may be the slow one.
-set_tests_properties(launcher.test_slow_hosts PROPERTIES RUN_SERIAL ON)
-
 # These mostly sleep, so each class is a test, and they can run side by side.
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS test_endings.py)
 file(STRINGS test_endings.py classes REGEX "^class ")

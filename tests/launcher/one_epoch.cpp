@@ -51,6 +51,12 @@ int main(int argc, char** argv) {
     std::fflush(stdout);
     ::sleep(5);
   }
+  while (argc > 1 && argv[1] == std::string{"block-between-epochs"} && !job.failure()) {
+    if (is_told(argv[1])) ::usleep(300'000);
+    conveyor.begin();
+    while (!conveyor.push((job.rank() + 1) % job.size(), 0)) conveyor.advance(false);
+    while (conveyor.advance(true) == relay::Status::working) conveyor.pull();
+  }
   conveyor.begin();
   if (is_told("crash-within")) std::raise(SIGKILL);
   if (is_told("stop-within")) std::raise(SIGSTOP);

@@ -212,6 +212,15 @@ class HungProcesses(LauncherTest):
             for launcher in launchers[1:]:
                 self.assertIn("sending SIGTERM to rank", launcher.errors)
 
+    def test_so_is_one_that_nobody_is_left_to_wait_for_once_the_regroup_is_overdue(self):
+        script = MIXED + ('case $RELAY_RANK in 0) deed=crash-within;; 1) deed=crash-when-told;; '
+                          '2) deed=hang;; esac; exec "$0" $deed')
+        launchers = [self.start_node(node, 2, "-n", 2 - node, "--pause-limit", 5, "--timeout", 10,
+                                     "sh", "-c", script, ONE_EPOCH) for node in (0, 1)]
+        for launcher in launchers:
+            self.assertNotEqual(launcher.finish(), 0)
+        self.assertIn("sending SIGTERM to rank 2", launchers[1].errors)
+
     def test_one_that_asks_for_the_verdict_of_its_abort_is_waiting_and_not_paused(self):
         paused, other = [self.start_node(node, 2, "-n", 1, "--pause-limit", 5, "sh", "-c",
                                          f'cd {self.folder}; exec "$0" abort-and-quit-on-cue',

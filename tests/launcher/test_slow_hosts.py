@@ -60,6 +60,17 @@ class SlowHosts(GatedTest):
         self.throttle()
         self.assert_only_named("processor")
 
+    def test_a_rank_in_a_blocking_call_wants_no_processor(self):
+        self.count = 3
+        self.command = [program("launcher-one-epoch"), "block-between-epochs", 2]
+        for host in range(self.count):
+            self.follow(host, self.start_node(host, self.count, "-n", 1, *self.command,
+                                              RELAY_LOG="info"))
+        self.hosts[0].wait_for_error("generation 0 has formed")
+        result = run([RELAY, "status", "--pid", self.hosts[0].pid, "--json", "--interval", 4,
+                      "--wait", 30])
+        self.assertEqual(json.loads(result.stdout)["slow_hosts"], [])
+
     @needs_namespaces
     def test_a_slow_link(self):
         self.make_machines(3)

@@ -95,6 +95,7 @@ Agent::Config Launcher::agent_config() {
   config.serial_of_process = [this](pid_t pid) { return children_.serial_of_process(pid); };
   config.expects_replacement = [this] { return expects_replacement(); };
   config.rendezvous.node.is_joining = options_.is_joining;
+  config.recovery_time = options_.recovery_time;
   config.own_port = options_.join_port;
   if (options_.node_rank == 0 && !options_.is_joining)
     config.rendezvous_listener = options_.address.listen();
@@ -323,7 +324,7 @@ bool Launcher::awaits_an_orphan() const {
 bool Launcher::may_yet_be_admitted() const {
   if (ending_signal_) return false;
   // If all survivors hang, none waits for another, and so none is named.
-  if (agent_.is_regroup_overdue(Clock::now() - options_.recovery_time)) return false;
+  if (agent_.is_regroup_overdue(Clock::now())) return false;
   for (int serial = 0; serial < std::ssize(posts_); ++serial) {
     if (is_running_[serial] && agent_.program(serial).is_present)
       return agent_.has_members_left() && !agent_.have_all_gone();
