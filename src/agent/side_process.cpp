@@ -118,7 +118,7 @@ int run_side_process() {
   if (!invitation || !starter)
     throw MisuseError("an agent is started by Job::join(), and not by hand");
   // As an orphan it leaves the program no zombie, and sends it no signals.
-  if (const pid_t child = ::fork(); child != 0) return child > 0 ? 0 : 1;
+  if (const pid_t child = ::fork(); child != 0) return child > 0 ? 0 : exit_code_without_a_fork;
   const std::optional<int> job_size = os::count_from_environment(job_size_variable);
   detach(job_size.has_value());
   serve(config_for(*invitation, job_size), *starter);

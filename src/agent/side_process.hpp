@@ -7,6 +7,9 @@
 
 namespace relay {
 
+/// Of a starting agent that was refused a process.
+inline constexpr int exit_code_without_a_fork = 71;
+
 /// What it inherits: where the host's processes call; its own program, unless that is a file; and
 /// on rank 0's host the rendezvous.
 inline constexpr int local_listener_number = 3;

@@ -6,6 +6,7 @@
 #include <array>
 #include <filesystem>
 #include <fstream>
+#include <utility>
 #include <vector>
 
 #include "os/address.hpp"
@@ -118,12 +119,53 @@ bool began_with(int process, const char* variable) {
   return !value || os::first_value_in(process, variable) == value;
 }
 
+/// The step that this slurmstepd serves, by a title such as "slurmstepd: [12.0]". It is a number,
+/// or else "batch", "interactive" or "extern". Empty for any other process.
+std::string step_served_by(int process) {
+  const std::string title = os::title_of(process);
+  const std::size_t dot = title.find('.');
+  if (!title.starts_with("slurmstepd: [") || dot == std::string::npos) return {};
+  return title.substr(dot + 1, title.find_first_of("+ ]", dot) - dot - 1);
+}
+
+/// Whether that process is one whose children are a launcher's ranks.
+bool starts_ranks(int process) {
+  constexpr std::array programs{"mpirun",  "mpiexec", "orterun",         "orted",
+                                "prterun", "prted",   "hydra_pmi_proxy", "flux-shell"};
+  const std::string program = std::filesystem::path{os::title_of(process)}.stem();
+  return std::ranges::count(programs, program) > 0 ||
+         step_served_by(process).find_first_of("0123456789") == 0;
+}
+
+/// The batch script that this process is, or runs under with no launcher in between.
+std::optional<int> own_batch_script() {
+  if (!is_set("SLURM_JOB_ID")) return std::nullopt;
+  for (int process = ::getpid(); process > 0 && !starts_ranks(process);) {
+    const int child = std::exchange(process, os::parent_of(process));
+    if (step_served_by(process) == "batch") return child;
+  }
+  return std::nullopt;
+}
+
+/// sbatch passes on the variables of its caller, which may be a rank.
+Launchers without_those_of_a_submitter() {
+  const std::optional<int> script = own_batch_script();
+  Launchers rest;
+  for (const Launcher& launcher : launchers) {
+    if (!script || !began_with(*script, launcher.sign) || !began_with(*script, launcher.rank))
+      rest.push_back(&launcher);
+  }
+  return rest;
+}
+
 /// The process that Slurm has started for this step. SLURM_TASK_PID may be a batch script's, which
 /// mpiexec passes on, so it counts only for a daemon that has left its parents.
 std::optional<int> slurms_task() {
   if (!is_set("SLURM_STEP_ID")) return std::nullopt;
   std::optional<int> task;
   for (int process = ::getppid(); process > 0; process = os::parent_of(process)) {
+    // mpiexec may have put the step of the batch script's submitter over its own.
+    if (starts_ranks(process) && !step_served_by(os::parent_of(process)).empty()) return process;
     if (began_with(process, "SLURM_STEP_ID") && began_with(process, "SLURM_JOB_ID")) task = process;
   }
   if (!task) task = os::count_from_environment("SLURM_TASK_PID");
@@ -171,19 +213,20 @@ bool was_set_by_a_lone_mpi(const Launcher& launcher) {
 }
 
 const Launcher* detect_launcher() {
+  const Launchers candidates = without_those_of_a_submitter();
   Launchers present;
-  for (const Launcher& launcher : launchers) {
-    if (launcher.step == slurm_step && was_typed_at_slurms_prompt()) continue;
-    if (was_set_by_a_lone_mpi(launcher)) continue;
-    if (is_set(launcher.sign) && (!launcher.is_generic || present.empty()))
-      present.push_back(&launcher);
+  for (const Launcher* const launcher : candidates) {
+    if (launcher->step == slurm_step && was_typed_at_slurms_prompt()) continue;
+    if (was_set_by_a_lone_mpi(*launcher)) continue;
+    if (is_set(launcher->sign) && (!launcher->is_generic || present.empty()))
+      present.push_back(launcher);
   }
   if (present.empty()) {
     // A container may have been given the rank alone. A batch script has rank 0 and no step.
-    const auto* const ranked = std::ranges::find_if(launchers, [](const Launcher& each) {
-      return os::text_from_environment(each.rank).value_or("0") != "0";
+    const auto ranked = std::ranges::find_if(candidates, [](const Launcher* each) {
+      return os::text_from_environment(each->rank).value_or("0") != "0";
     });
-    return ranked == launchers.end() ? nullptr : ranked;
+    return ranked == candidates.end() ? nullptr : *ranked;
   }
   if (present.size() > 1) present = without_an_outer_step(present);
   for (const Launcher* const one : present) {
@@ -223,19 +266,6 @@ std::optional<std::string> sign_of_an_unknown_launcher() {
   return std::nullopt;
 }
 
-/// Whether that process is one whose children are a launcher's ranks.
-bool starts_ranks(int process) {
-  const std::string title = os::title_of(process);
-  // Such as "slurmstepd: [12.0]". The steps "batch", "interactive" and "extern" have no ranks.
-  if (title.starts_with("slurmstepd: [")) {
-    const std::size_t dot = title.find('.');
-    return dot != std::string::npos && title.find_first_of("0123456789", dot) == dot + 1;
-  }
-  constexpr std::array programs{"mpirun",  "mpiexec", "orterun",         "orted",
-                                "prterun", "prted",   "hydra_pmi_proxy", "flux-shell"};
-  return std::ranges::count(programs, std::filesystem::path{title}.stem().string()) > 0;
-}
-
 /// The ancestor which shows that a wrapper has kept a launcher's variables from this process.
 std::optional<int> witness_of_cleared_variables() {
   if (is_set("RELAY_LAUNCHER") || std::ranges::any_of(launchers, is_set, &Launcher::sign))
@@ -245,6 +275,7 @@ std::optional<int> witness_of_cleared_variables() {
     // The rank has been taken, so this is a helper.
     if (os::has_thread_named(process, control_thread_name)) return std::nullopt;
     if (os::first_value_in(process, "RELAY_LAUNCHER") == "none") return witness;
+    if (step_served_by(process) == "batch") return std::nullopt;
     if (starts_ranks(process)) return witness.value_or(process);
     for (const Launcher& launcher : launchers) {
       if (witness || !os::first_value_in(process, launcher.sign)) continue;

@@ -60,6 +60,15 @@ std::vector<char*> pointers_to(std::vector<std::string>& words) {
   return pointers;
 }
 
+[[noreturn]] void fail_to_launch(const std::string& why, const char* advice) {
+  throw StartupError(concat("the job did not start, for lack of an agent on ", os::host_name(),
+                            ": ", why, ". ", advice));
+}
+
+[[noreturn]] void fail_for_lack_of_a_process() {
+  fail_to_launch("the system refused another process", os::advice_on_threads);
+}
+
 /// In a session of its own, and without standard streams: a launcher would wait for those.
 void run(const std::string& path, std::vector<std::string> words,
          std::vector<std::string> variables, const std::vector<std::pair<int, int>>& descriptors) {
@@ -86,10 +95,13 @@ void run(const std::string& path, std::vector<std::string> words,
                                   pointers_to(words).data(), pointers_to(variables).data());
   ::posix_spawnattr_destroy(&attributes);
   ::posix_spawn_file_actions_destroy(&actions);
+  if (error == EAGAIN) fail_for_lack_of_a_process();
   if (error != 0) throw Error(concat("could not run ", path, ": ", std::strerror(error)));
   // The program may reap its children itself, and then there is nothing to learn.
   int status = 0;
   while (::waitpid(child, &status, 0) < 0 && errno == EINTR) continue;
+  if (WIFEXITED(status) && WEXITSTATUS(status) == exit_code_without_a_fork)
+    fail_for_lack_of_a_process();
   if (status != 0) throw Error("it failed at once, perhaps for want of a library");
 }
 
@@ -111,10 +123,12 @@ void launch_agent(const bootstrap::Invitation& invitation, const JobOptions& opt
     descriptors.emplace_back(program.number(), program_number);
     run(concat("/proc/self/fd/", program_number), {"relay-agent"}, std::move(variables),
         descriptors);
+  } catch (const StartupError&) {
+    throw;
   } catch (const Error& error) {
-    throw StartupError(concat(
-        "the job did not start, for lack of an agent on ", os::host_name(), ": ", error.what(),
-        ". If programs may not run from memory here, set RELAY_AGENT to the path of `relay`"));
+    fail_to_launch(
+        error.what(),
+        "If programs may not run from memory here, set RELAY_AGENT to the path of `relay`");
   }
 }
 

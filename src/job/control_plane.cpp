@@ -27,7 +27,6 @@ ControlPlane::ControlPlane(Switchboard& switchboard, Parts parts, std::function<
 }
 
 void ControlPlane::step(Time now) {
-  parts_.observer.set_stops(switchboard_.poller.interruptions());
   if (parts_.agent.channel) hear_agent();
   if (leave_by_) {
     switchboard_.wake_by(now < *leave_by_ ? *leave_by_ : never);
@@ -186,6 +185,9 @@ void ControlPlane::report_trouble() {
 }
 
 void ControlPlane::report_pace(Time now) {
+  if (next_pace_ == never) return;
+  switchboard_.wake_by(stop_meter_.look(switchboard_.poller.interruptions(), now));
+  parts_.observer.set_time_stopped(stop_meter_.so_far());
   if (now >= next_pace_) {
     next_pace_ = now + Pace::interval;
     const std::optional<Pace> pace = parts_.observer.take_pace(now);

@@ -13,6 +13,7 @@
 #include "job/link_broker.hpp"
 #include "job/observer.hpp"
 #include "job/presence_check.hpp"
+#include "job/stop_meter.hpp"
 
 namespace relay {
 
@@ -95,6 +96,7 @@ class ControlPlane {
   bool is_asked_about_queue_ = false;
   /// Never in a job of one host.
   Time next_pace_ = never;
+  StopMeter stop_meter_;
   /// Operators that wait for an answer, by their orders' ids. A drain gets it as the process
   /// leaves.
   std::map<std::uint64_t, Operator> operators_;

@@ -3,9 +3,11 @@
 #include <pthread.h>
 
 #include <cstdlib>
+#include <system_error>
 #include <utility>
 
 #include "bootstrap/launch.hpp"
+#include "os/address.hpp"
 #include "os/log.hpp"
 #include "os/signals.hpp"
 
@@ -19,7 +21,12 @@ constexpr Duration attendance_interval = 250ms;
 template <typename Work>
 std::thread start_without_signals(Work work) {
   const os::BlockedSignals blocked;
-  return std::thread{std::move(work)};
+  try {
+    return std::thread{std::move(work)};
+  } catch (const std::system_error& error) {
+    throw Error(concat("could not start Relay's thread on ", os::host_name(), ": ", error.what(),
+                       ". ", os::advice_on_threads));
+  }
 }
 
 }  // namespace

@@ -48,8 +48,8 @@ class Observer {
   std::optional<wire::Bytes> answer(std::span<const std::byte> bytes, Time now);
   /// For the control thread: the pace since the last call, if the job has not failed or regrouped.
   std::optional<Pace> take_pace(Time now);
-  /// For the control thread. See Reading::stops.
-  void set_stops(std::uint64_t stops) { stops_ = stops; }
+  /// For the control thread. See StopMeter.
+  void set_time_stopped(Duration time) { stopped_ = time; }
 
  private:
   // These three need the lock.
@@ -73,7 +73,7 @@ class Observer {
   std::mutex mutex_;
   std::shared_ptr<const Generation> current_;
   std::optional<insight::Reading> last_for_pace_;
-  std::uint64_t stops_ = 0;
+  Duration stopped_{};
   os::StolenTime stolen_;
   std::vector<std::pair<Rank, os::SocketGauge>> connections_;
 };

@@ -137,8 +137,6 @@ bool Waiter::nap(const Call& call) {
   polled_at_ = woken_at;
   short_naps_ =
       std::clamp(short_naps_ + (woken_at < call.now + short_nap ? 1 : -1), 0, naps_remembered);
-  attendance_.napped.store(attendance_.napped.load() + (woken_at - call.now),
-                           std::memory_order_relaxed);
   disarm();
   return true;
 }

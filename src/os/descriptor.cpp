@@ -54,24 +54,38 @@ class Withheld {
   std::unordered_set<int> numbers_;
 };
 
+constexpr const char* advice_on_memory =
+    ". Free some memory, raise its limit or lower RELAY_MEMORY_BYTES";
+
+std::string describe_refusal(const std::string& action, int code) {
+  return concat("could not ", action, ": ", std::generic_category().message(code));
+}
+
 }  // namespace
 
 void throw_system_error(const std::string& action) {
   const int code = errno;
-  const std::string what =
-      concat("could not ", action, ": ", std::generic_category().message(code));
+  const std::string what = describe_refusal(action, code);
   switch (code) {
     case EMFILE:
     case ENFILE:
       throw Exhausted(what + ". Raise the limit on open descriptors (ulimit -n)");
     case ENOMEM:
-    case ENOSPC:
     case ENOBUFS:
+      throw OutOfMemory(what + advice_on_memory);
+    case ENOSPC:
+    case EDQUOT:
     case EFBIG:
-      throw OutOfMemory(what + ". Free some memory, raise its limit or lower RELAY_MEMORY_BYTES");
+      throw Error(what + ". Make room on that disk, or raise its limit");
     default:
       throw Error(what);
   }
+}
+
+void throw_error_of_memory(const std::string& action) {
+  const int code = errno;
+  if (code != ENOSPC && code != EFBIG) throw_system_error(action);
+  throw OutOfMemory(describe_refusal(action, code) + advice_on_memory);
 }
 
 void raise_descriptor_limit() {

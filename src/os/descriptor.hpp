@@ -22,6 +22,13 @@ class OutOfMemory : public Exhausted {
 /// Throws for the current errno: "could not <action>: <why>", with advice where there is some.
 [[noreturn]] void throw_system_error(const std::string& action);
 
+/// The same where there is no disk, so that "no space" speaks of memory.
+[[noreturn]] void throw_error_of_memory(const std::string& action);
+
+/// For a thread or a process that could not be started.
+inline constexpr const char* advice_on_threads =
+    "Raise the limit on processes and threads (ulimit -u, or pids.max), or free some memory";
+
 /// Lifts the soft limit on open files to the hard one.
 void raise_descriptor_limit();
 

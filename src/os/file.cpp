@@ -23,14 +23,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// throw_system_error() would take a full disk for a shortage of shared memory.
 [[noreturn]] void fail_to(const char* verb, const fs::path& path) {
-  const int code = errno;
-  const bool is_full = code == ENOSPC || code == EDQUOT || code == EFBIG;
-  const std::string action = concat(verb, " ", path.string());
-  if (!is_full) throw_system_error(action);
-  throw Error(concat("could not ", action, ": ", std::generic_category().message(code),
-                     ". Make room on that disk, or raise its limit"));
+  throw_system_error(concat(verb, " ", path.string()));
 }
 
 /// On a network file system, a signal with a handler can interrupt any call.

@@ -59,12 +59,12 @@ void grow_shared_memory(const Descriptor& memory, std::size_t bytes) {
   const std::string action = concat("allocate ", bytes, " bytes of shared memory");
   if (is_too_large_for_a_file(bytes)) {
     errno = EFBIG;
-    throw_system_error(action + " (see ulimit -f)");
+    throw_error_of_memory(action + " (see ulimit -f)");
   }
   // Older kernels undo the whole call for any signal, so a fast timer could keep it from ending.
   const BlockedSignals blocked;
   while (::fallocate(memory.number(), 0, 0, static_cast<off_t>(bytes)) != 0) {
-    if (errno != EINTR) throw_system_error(action);
+    if (errno != EINTR) throw_error_of_memory(action);
   }
 }
 

@@ -84,7 +84,7 @@ Readiness::Readiness(Poller& poller, const Descriptor& descriptor, Interest inte
   epoll_event event{.events = EPOLLIN | EPOLLRDHUP | EPOLLET, .data = {.ptr = this}};
   if (interest == Interest::reading_and_writing) event.events |= EPOLLOUT;
   if (::epoll_ctl(poller_.epoll_.number(), EPOLL_CTL_ADD, watched_, &event) != 0) {
-    throw_system_error("watch a descriptor");
+    throw_error_of_memory("watch a descriptor");
   }
   poller_.watched_count_.fetch_add(1, std::memory_order_relaxed);
 }

@@ -42,8 +42,6 @@ struct Attendance {
   /// When it last called advance(), or until when it is waiting in Relay. With a pause limit, other
   /// work in Relay counts too.
   std::atomic<Time> last_call{};
-  /// All the naps that have ended.
-  std::atomic<Duration> napped{};
 };
 
 /// When the agent last found another's host late, so that a process does not blame a cut on one of

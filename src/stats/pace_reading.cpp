@@ -21,13 +21,10 @@ Pace pace_between(const Reading& before, const Reading& after, const AnyRoster& 
     return {};
   const Microseconds elapsed = after.age - before.age;
   const Microseconds running = growth(before.processor_time, after.processor_time);
-  // The kernel counts neither a stop nor a blocking call, in which no processor is wanted.
-  const Microseconds awake =
-      after.stops > before.stops ? growth(growth(before.napped, after.napped), elapsed) : 0;
   const Microseconds ready = running + growth(before.denied, after.denied);
   Pace own{.processes = 1,
            .elapsed_us = elapsed,
-           .busy_us = std::min(elapsed, std::max(awake, ready)),
+           .busy_us = std::min(elapsed, ready),
            .processor_us = running,
            .delivered = growth(before.counts.delivered, after.counts.delivered),
            .pushed = growth(before.counts.pushed, after.counts.pushed),

@@ -93,19 +93,16 @@ struct Reading {
   /// Those of this generation that exist now.
   std::vector<ConveyorReading> conveyors;
   std::optional<Incident> failure;
-  /// What its application has slept in advance(), for want of anything to do.
-  Microseconds napped = 0;
   /// What all its threads have had.
   Microseconds processor_time = 0;
-  /// What its main thread has waited for a processor, and what a hypervisor has taken from it.
+  /// What its main thread has waited for a processor, has been stopped, or has lost to a
+  /// hypervisor.
   Microseconds denied = 0;
-  /// How often it has been stopped or frozen.
-  std::uint64_t stops = 0;
   std::vector<Transit> transits;
 
   static auto fields(auto& self) {
     return std::tie(self.generation, self.age, self.away, self.counts, self.conveyors, self.failure,
-                    self.napped, self.processor_time, self.denied, self.stops, self.transits);
+                    self.processor_time, self.denied, self.transits);
   }
 };
 

@@ -54,8 +54,11 @@ int main(int argc, char** argv) {
   while (argc > 1 && argv[1] == std::string{"block-between-epochs"} && !job.failure()) {
     if (is_told(argv[1])) ::usleep(300'000);
     conveyor.begin();
-    while (!conveyor.push((job.rank() + 1) % job.size(), 0)) conveyor.advance(false);
-    while (conveyor.advance(true) == relay::Status::working) conveyor.pull();
+    bool has_pushed = false;
+    while (conveyor.advance(has_pushed) == relay::Status::working) {
+      has_pushed = has_pushed || conveyor.push((job.rank() + 1) % job.size(), 0);
+      while (conveyor.pull()) continue;
+    }
   }
   conveyor.begin();
   if (is_told("crash-within")) std::raise(SIGKILL);

@@ -101,6 +101,23 @@ class Crashes(NoticeTest):
         self.release()
         self.assert_ends(2, failing=[0])
 
+    def kill_two_leavers(self, count):
+        self.start_job(count)
+        self.give_notice([0, 1])
+        self.await_failure(through=2)
+        self.crash([0, 1])
+        self.release()
+
+    def test_a_bare_quorum_outlives_two_leavers_whose_time_runs_out(self):
+        self.kill_two_leavers(5)
+        self.assert_ends(6, failing=[0, 1])
+
+    def test_but_their_notice_makes_no_quorum_of_a_minority(self):
+        self.kill_two_leavers(3)
+        self.assertNotIn(0, self.finish().values())
+        self.assertEqual(self.numbers_after("restored"), [(0, 6)], self.log)
+        self.assertIn("can't regroup", self.log)
+
     def test_a_host_that_stays_crashes_before_the_hand_over(self):
         self.start_job(6)
         self.give_notice([1, 2, 3])

@@ -1,12 +1,14 @@
 """A process that lacks a resource is a loss, and the launcher sets what a job outlives."""
 
 import errno
+import json
 import os
 import signal
 import unittest
 
 from gated import GatedTest
-from programs import reserve_port, wait_until
+from harness import RELAY
+from programs import reserve_port, run, wait_until
 
 
 class NoMemory(GatedTest):
@@ -73,6 +75,17 @@ class Restarts(GatedTest):
         self.release("restoring", 1)
         self.assert_ends(6)
 
+    def test_the_report_counts_a_host_that_came_back_once(self):
+        flags = ["--stats", self.folder / "stats", "--replacement-wait", 10000]
+        self.start_job(3, *flags)
+        self.crash([2])
+        self.launch(2, *flags)
+        self.release()
+        self.assert_ends(6)
+        report = json.loads(run([RELAY, "report", "--json", self.folder / "stats"]).stdout)
+        self.assertEqual(report["nodes"], 3)
+        self.assertEqual([row["node"] for row in report["processes"]], [0, 0, 1, 1, 2, 2, 2, 2])
+
     def test_the_launcher_keeps_no_descriptor_of_the_replaced(self):
         launcher = self.start("-n", 2, "--restart", *self.obedient_puppet)
         survivor, victim = launcher.events("joined", 2)
@@ -114,6 +127,14 @@ class Settings(GatedTest):
         self.release()
         self.assertEqual(set(self.finish().values()), {0})
         self.assertEqual(self.numbers_after("restored"), [(1, 6)])
+
+    def test_relative_paths_start_from_the_launchers_folder(self):
+        (self.folder / "tool").mkdir()
+        launcher = self.start("-n", 2, "--checkpoint-dir", "saved", "--stats", "stats", "env",
+                              "--chdir=tool", *self.command, prefix=["env", "--chdir", self.folder])
+        self.assertEqual(launcher.finish(), 0, launcher.errors)
+        self.assertEqual(os.listdir(self.folder / "tool"), [])
+        self.assertEqual(sorted(os.listdir(self.folder)), ["saved", "stats", "tool"])
 
     def test_the_limit_on_regroups(self):
         self.start_job(3, "--max-regroups", 0)

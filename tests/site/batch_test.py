@@ -1,5 +1,6 @@
 """MPI's launchers in a batch script, whose own variables they pass on to the ranks."""
 
+import re
 import shlex
 
 from site_harness import BRIEFLY, SiteTest, main
@@ -15,6 +16,19 @@ class BatchScripts(AsSlurmUser, SiteTest):
             output = (self.home / "out").read_text()
             self.assertEqual(code, 0, output)
             self.assertIn('"processes":6,', output)
+
+    def test_the_variables_of_a_rank_that_has_submitted_the_script_do_not_count(self):
+        program = shlex.join(map(str, BRIEFLY))
+        (self.home / "batch").write_text(
+            f"#!/bin/sh -e\n{program}\n(unset SLURM_STEP_NUM_TASKS PMI_RANK; {program})\n"
+            f"srun true\nmpiexec.mpich {program}\n")
+        submit = f"sbatch --wait {shlex.join(SRUN[1:])} --output=out batch"
+        run = self.start("srun", "--mpi=pmi2", "-N1", "-n2", "sh", "-c",
+                         f"[ $SLURM_PROCID = 0 ] || {submit}")
+        code = run.finish().code
+        output = (self.home / "out").read_text()
+        self.assertEqual((code, re.findall(r'"processes":(\d+),', output)), (0, ["1", "1", "6"]),
+                         output)
 
 
 main(start_slurm)

@@ -31,9 +31,13 @@ class Summary::Table {
   explicit Table(std::vector<Process> processes) : processes_(std::move(processes)) {
     for (const Process& process : processes_) {
       const auto& key = process.node_key;
-      if (key) nodes_.try_emplace(*key, node_count());
-      if (process.generation == 0) are_places_ranks_ &= key && nodes_.at(*key) == 0;
       const Process*& holder = holders_[process.launch_rank];
+      if (key && !nodes_.contains(*key)) {
+        // A launcher that is started again makes new keys.
+        const bool is_back = holder != nullptr && holder->node_key && holder->host == process.host;
+        nodes_.emplace(*key, is_back ? nodes_.at(*holder->node_key) : node_count_++);
+      }
+      if (process.generation == 0) are_places_ranks_ &= key && nodes_.at(*key) == 0;
       if (holder == nullptr || key) holder = &process;
     }
     const int units = are_places_ranks_ ? holders_.rbegin()->first + 1 : node_count();
@@ -41,7 +45,7 @@ class Summary::Table {
     for (const Process& process : processes_) add_flows(process);
   }
 
-  int node_count() const { return static_cast<int>(nodes_.size()); }
+  int node_count() const { return node_count_; }
 
   Json rows() const {
     Json rows = Json::array();
@@ -111,6 +115,7 @@ class Summary::Table {
   const std::vector<Process> processes_;
   /// Numbers, by node key.
   std::map<std::uint64_t, int> nodes_;
+  int node_count_ = 0;
   /// The latest process to have had each launch rank, of those whose node is known if there is one.
   std::map<Rank, const Process*> holders_;
   bool are_places_ranks_ = true;

@@ -8,6 +8,7 @@
 #include <array>
 #include <cerrno>
 #include <cstdlib>
+#include <filesystem>
 #include <memory>
 
 #include "bootstrap/host_selection.hpp"
@@ -224,6 +225,14 @@ void read_timeouts(RunOptions& options) {
       os::seconds_from_environment("RELAY_REPLACEMENT_WAIT_S").value_or(usual_wait);
 }
 
+/// The program, or its wrapper, may change the working directory before Relay reads these.
+void make_paths_absolute() {
+  for (const char* const variable : {"RELAY_CHECKPOINT_DIR", "RELAY_STATS"}) {
+    if (const auto path = os::text_from_environment(variable))
+      ::setenv(variable, std::filesystem::absolute(*path).c_str(), 1);
+  }
+}
+
 int read_min_nodes(int node_count) {
   const int count = bootstrap::min_nodes_from_environment();
   if (count == 0 || (count > node_count / 2 && count <= node_count)) return count;
@@ -262,6 +271,7 @@ RunOptions settle(const Flags& flags, bool has_node_rank) {
   }
   if (flags.restart) options.max_restarts = flags.max_restarts;
   read_timeouts(options);
+  make_paths_absolute();
   // Better one error now than one from every process.
   os::seconds_from_environment("RELAY_PAUSE_LIMIT_S");
   os::seconds_from_environment("RELAY_SHORT_TIMEOUT_S");
