@@ -116,6 +116,7 @@ class Job {
   friend class python::Session;
   friend class state::Keeper;
   friend struct state::JobAccess;
+  friend void abort_for_exception(Job& job, const char* what);
 
   Job(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation);
 
@@ -131,6 +132,7 @@ class Job {
   void drop_out_if_new(const std::string& message);
   /// As abort_for_memory().
   void abort_for_descriptors(const std::string& message);
+  void abort_for_lack(const char* resource, const std::string& message);
   /// Fails the generation with `regrouping`, so that nobody is lost.
   void interrupt(const std::string& message);
   /// See RecoveryTracker for these three.
@@ -140,6 +142,8 @@ class Job {
   state::Custody& custody();
   /// Resets the count of regroups. All that stay in the job must call it alike.
   void note_progress();
+  /// See Process::note_pending_phase().
+  void note_pending_phase();
   /// The one in which this process came into the job.
   int first_generation() const;
   /// The same on all sides of this run of the job, or 0 if it can have only one.
