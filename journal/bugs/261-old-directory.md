@@ -18,3 +18,6 @@ failed for each. It lists the folders, and the job renames or removes them befor
 after a job that was killed in its first phase, or after the last commit was removed in order to start afresh. A mark of the first commit, kept beside
 the commits, would catch most such copies, but would refuse that documented way to start afresh too. It was not tried.
 [The documents](../../docs/state.md#a-directory) now say how to make a backup. Of 457 made so beside a running job, all restored.
+
+**A witness outside the directory** was considered later: each host would note the last phase under `~/.relay`. But to put a backup in place, and to remove
+the commit in order to start afresh, are documented, and are the same acts as the faults. The witness would refuse both, and a job on other hosts has none. It was not built.

@@ -22,3 +22,5 @@ the same calls, on the same files, as one that runs the first sample again. Thos
 phases, if the earlier one died before it began the next.
 
 **Test.** `launcher.test_checkpoint_folders`.
+
+**Later.** Names have replaced these notes, and mended what was left. See [entry 1030](../1030-a-name-for-each-store.md).

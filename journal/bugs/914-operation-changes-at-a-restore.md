@@ -1,13 +1,17 @@
-# Bug 914: a Python container's operation can change at a restore (open)
+# Bug 914: a container's operation could change at a restore
 
 **Found by** an independent check.
 
-**How it showed.** A hash map was committed to a directory with `operation="add"`. A new job restored it with `"max"`, and took its sums for maxima.
+**How it showed.** A Python hash map was committed to a directory with `operation="add"`. A new job restored it with `"max"`, and took its sums for maxima.
+C++ did the same. C has no `State`.
 
-**Cause.** The restore does not notice a Python container's operation. That was not traced further.
+**Cause.** A commit recorded only the types of keys and values.
 
-**Fix.** None was tried. Proposed: store the operation with the commit, and let older commits open without it.
+**Fix.** The manifest ends with the name of each built-in operation, and a restore compares them. `Combining` and `Erasable` don't count.
+The format keeps its number, since its readers ignore what follows.
 
-**Cost.** None so far.
+**Left.** Earlier commits have no such names, and open as before. A program's own operation has none either, since a type's name says nothing of what it does: see bug 1030.
 
-**Test.** `known_bugs.914-operation_changes_at_a_restore`, expected to fail.
+**Cost.** A program that only reads a commit must name its operation too.
+
+**Tests.** `state.cases.Restores` and `python.test_state`.

@@ -152,9 +152,12 @@ class StateHandle {
 void bind_state(py::module_& module) {
   py::class_<Checkpoints, std::shared_ptr<Checkpoints>>(module, "Checkpoints")
       .def(py::init([](int copies, const std::string& directory, bool may_start_afresh,
-                       const ConveyorOptions& options) {
-        return std::make_shared<Checkpoints>(
-            CheckpointOptions{copies, directory, may_start_afresh, options});
+                       const std::string& name, const ConveyorOptions& options) {
+        return std::make_shared<Checkpoints>(CheckpointOptions{.copies = copies,
+                                                               .directory = directory,
+                                                               .may_start_afresh = may_start_afresh,
+                                                               .conveyor = options,
+                                                               .name = name});
       }))
       .def("set_weight", &Checkpoints::set_weight);
   const py::class_<ResumablePhase> opaque_phase{module, "ResumablePhase"};

@@ -83,8 +83,8 @@ namespace {
 template <typename Container, bool IsErasable = false>
 std::unique_ptr<ContainerHandle> make_handle(const Recipe& recipe, auto operation,
                                              auto... arguments) {
-  return std::make_unique<TypedHandle<OfDtype<Container>, IsErasable>>(recipe, operation,
-                                                                       recipe.kind, arguments...);
+  return std::make_unique<TypedHandle<OfDtype<Container>, IsErasable>>(
+      recipe, operation, recipe.kind, recipe.operation, arguments...);
 }
 
 template <typename Key, typename Bits>

@@ -73,6 +73,7 @@ void require_same_setup(const Setup& own, const Setup& other, Rank rank_of_other
                              ". All processes must keep the same containers, and equal values, "
                              "with the same options"));
   };
+  require_same(&Setup::name, "the name of its Checkpoints");
   require_same(&Setup::has_directory, "the option directory");
   require_same(&Setup::copies, "the option copies");
   require_same(&Setup::may_start_afresh, "the option may_start_afresh");

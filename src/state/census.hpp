@@ -21,6 +21,8 @@ struct Setup {
   int copies = 0;
   std::uint16_t has_directory = 0;
   std::uint16_t may_start_afresh = 0;
+  /// Stands for CheckpointOptions::name.
+  std::uint64_t name = 0;
 };
 
 /// A Store without the bytes.

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "state/launch_directory.hpp"
 #include "state/owners.hpp"
 
 namespace relay::state {
@@ -74,7 +73,6 @@ void Keeper::Committer::confirm(HeldCommit& commit) {
   sent_at_last_commit_.clear();
   for (const auto* part : contents_.parts()) sent_at_last_commit_.push_back(part->updates_sent());
   store_.confirmed_phases = phases_ = commit.manifest.phases;
-  count_phases(store_, phases_);
   if (phases_ == 0) store_.first_state = commit.manifest;
   contents_.receipts().drop_those_before(phases_);
   free_all_but(commit.manifest.serial);

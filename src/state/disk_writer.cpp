@@ -6,7 +6,7 @@
 #include "job/custody.hpp"
 #include "os/file.hpp"
 #include "os/text.hpp"
-#include "state/launch_directory.hpp"
+#include "state/launch_settings.hpp"
 
 namespace relay::state {
 
@@ -83,11 +83,9 @@ void Keeper::DiskWriter::claim_directory(std::span<const Inventory> by_rank) {
   store_.claims = {claim_};
   store_.directory_proof = DirectoryProof::proven;
   std::string& first = job_.custody().first_launch_directory;
-  if (store_.made_after && first.empty()) first = directory_->path().string();
+  if (store_.has_launch_directory && first.empty()) first = directory_->path().string();
   exchange_.barrier();
-  if (!is_lead) return;
-  directory_->discard_unfinished(claim_);
-  if (store_.made_after) note_made_after(*directory_, *store_.made_after);
+  if (is_lead) directory_->discard_unfinished(claim_);
 }
 
 /// A job that has lost one of the launcher's directories to another has lost them all.
@@ -116,9 +114,9 @@ Keeper::DiskWriter::TakeOver Keeper::DiskWriter::plan_take_over(
   order.holds_nothing =
       std::ranges::all_of(by_rank, [](const Inventory& held) { return held.commits.empty(); });
   if (order.holds_nothing) {
-    if (store_.made_after) {
+    if (store_.has_launch_directory) {
       require_no_successor();
-      require_made_after(*directory_, *store_.made_after, store_.next_directory);
+      if (store_.options.name.empty()) require_only_one_unnamed(directory_->path());
     }
     if (const auto written = directory_->newest()) contents_.require_types_of(*written);
     const Claim current = directory_->current_claim();
@@ -171,7 +169,7 @@ WrittenCommit Keeper::DiskWriter::gather_written(const HeldCommit& commit,
   for (const Bytes& bytes : exchange_.gather(encode(extents))) {
     std::ranges::copy(decode<std::vector<Extent>>(bytes), std::back_inserter(written.extents));
   }
-  written.descriptions = contents_.types().descriptions();
+  contents_.types().describe(written);
   written.names = commit.names;
   return written;
 }
@@ -179,10 +177,7 @@ WrittenCommit Keeper::DiskWriter::gather_written(const HeldCommit& commit,
 void Keeper::DiskWriter::write(const HeldCommit& commit) {
   if (!directory_) return;
   const WrittenCommit written = gather_written(commit, write_own_shards(commit));
-  if (job_.rank() == 0) {
-    note_if_outliving(*directory_, store_);
-    directory_->publish(written);
-  }
+  if (job_.rank() == 0) directory_->publish(written);
   exchange_.barrier();
   store_.dealt = {};
   // Only now, or a rank 0 that was left behind could remove what the survivors are reading.

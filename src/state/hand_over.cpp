@@ -102,6 +102,7 @@ std::shared_ptr<Store> inherit(Custody& custody, const Estate& estate) {
   store->options.copies = estate.terms.copies;
   store->options.may_start_afresh = estate.terms.may_start_afresh;
   store->options.directory = estate.terms.directory;
+  store->options.name = estate.terms.name;
   custody.stores.push_back(store);
   custody.inherited[estate.lineage] = store;
   return store;
@@ -115,7 +116,7 @@ Holdings list_holdings(const Job& job, const Custody& custody, const Stores& sto
     const CheckpointOptions& options = store->options;
     own.inventories.push_back(take_inventory(*store, {}));
     own.standings.push_back({{store->number, options.copies, options.may_start_afresh,
-                              store->has_run_to_the_end, options.directory.string()},
+                              store->has_run_to_the_end, options.directory.string(), options.name},
                              is_needed(*store),
                              store->directory_proof == DirectoryProof::proven});
   }

@@ -24,10 +24,11 @@ struct StoreTerms {
   bool may_start_afresh = false;
   bool has_run_to_the_end = false;
   std::string directory = {};
+  std::string name = {};
 
   static auto fields(auto& self) {
     return std::tie(self.number, self.copies, self.may_start_afresh, self.has_run_to_the_end,
-                    self.directory);
+                    self.directory, self.name);
   }
 };
 

@@ -67,7 +67,8 @@ Identity identify(const Custody& custody, const Store& store, int first_generati
   // With fewer Checkpoints than the job had made, its program may have skipped some.
   if (made < custody.used.made) return {Kind::unknown, 0, number};
   for (const auto& [lineage, inherited] : custody.inherited) {
-    if (inherited->number == number) return {Kind::inherited, lineage, number};
+    if (inherited->number == number && inherited->options.name == store.options.name)
+      return {Kind::inherited, lineage, number};
   }
   // Nor does it follow the job's order if it begins with one that the job has not made.
   const bool is_out_of_step =

@@ -29,9 +29,7 @@ KeptTypes::KeptTypes(const detail::StoredType& values,
     detail::mix_into_label(label_in_format_2_, type.old.in_format_2);
     if (types_and_labels.emplace(type.description, part->name).second) continue;
     throw MisuseError(concat("a State keeps two containers with one label that are both ",
-                             type.description,
-                             ". A commit does not record their operations, so they could be "
-                             "mixed up. ",
+                             type.description, ", so a restore could mix them up. ",
                              detail::advice_on_labels));
   }
   for (const detail::StoredType& type : types_) {
@@ -39,11 +37,11 @@ KeptTypes::KeptTypes(const detail::StoredType& values,
   }
 }
 
-std::vector<std::string> KeptTypes::descriptions() const {
-  std::vector<std::string> descriptions;
-  descriptions.reserve(types_.size());
-  for (const detail::StoredType& type : types_) descriptions.push_back(type.description);
-  return descriptions;
+void KeptTypes::describe(WrittenCommit& written) const {
+  for (const detail::StoredType& type : types_) {
+    written.descriptions.push_back(type.description);
+    written.operations.push_back(type.operation);
+  }
 }
 
 void KeptTypes::require_listed_fields() const {
@@ -72,6 +70,14 @@ void KeptTypes::require_same_as(const WrittenCommit& written) const {
                              " where this has ", types_[index].description));
   }
   require_label_of(written.manifest);
+  for (std::size_t index = 0; index < std::min(types_.size(), written.operations.size()); ++index) {
+    const std::string& before = written.operations[index];
+    const std::string& now = types_[index].operation;
+    if (before == now || before.empty() || now.empty()) continue;
+    throw MisuseError(concat("the last commit has ", types_[index].description,
+                             " with the operation ", before, ", where this State has ", now,
+                             ". Give it the same operation, or use another directory"));
+  }
   for (std::size_t index = 0; index < std::min(types_.size() - 1, written.outlines.size());
        ++index) {
     if (types_[index + 1].old.outline.contradicts(written.outlines[index])) {

@@ -21,8 +21,8 @@ class KeptTypes {
 
   /// Stands for all the descriptions.
   std::uint64_t label() const { return label_; }
-  /// Of the values, and then of each container.
-  std::vector<std::string> descriptions() const;
+  /// Fills in the descriptions and the operations.
+  void describe(WrittenCommit& written) const;
 
   /// Only such types may go to a directory.
   void require_listed_fields() const;

@@ -1,23 +1,80 @@
 #include "state/launch_settings.hpp"
 
 #include <atomic>
+#include <string>
+#include <string_view>
+#include <system_error>
+#include <utility>
 
 #include "os/environment.hpp"
+#include "os/file.hpp"
 #include "os/text.hpp"
+#include "state/directory.hpp"
 
 namespace relay::state {
+namespace {
 
-std::optional<std::filesystem::path> apply_launch_settings(CheckpointOptions& options) {
+namespace fs = std::filesystem;
+
+/// Earlier releases kept the commits of a second Checkpoints without a name in this folder.
+constexpr const char* mark_of_several = "checkpoints-2";
+
+/// No two names have one folder.
+std::string folder_of(std::string_view name) {
+  std::string folder = "checkpoints-of-";
+  for (const char letter : name) {
+    if (letter == '\0') throw MisuseError("the name of a Checkpoints can't have a zero byte");
+    folder += letter == '/' ? "%2F" : letter == '%' ? "%25" : std::string{letter};
+  }
+  return folder;
+}
+
+/// The same command, run again, might skip the first and take its commit for that of this one.
+[[noreturn]] void refuse_second_unnamed(const fs::path& directory) {
+  try {
+    if (Directory{directory}.highest_serial() > 0)
+      os::make_synced_folders(directory / mark_of_several);
+  } catch (const std::runtime_error&) {
+    // The misuse is what the user must hear of.
+  }
+  throw MisuseError(
+      concat("this is the program's second Checkpoints without a name in ", directory.string(),
+             ", so a job that goes on could not tell whose commit it finds there. Give each a "
+             "name: Checkpoints{{.name = sample}}, or Checkpoints(name=sample) in Python"));
+}
+
+}  // namespace
+
+void settle_options(Store& store, CheckpointOptions options) {
   if (options.copies == CheckpointOptions{}.copies)
     options.copies = os::count_from_environment("RELAY_COPIES").value_or(options.copies);
+  if (options.copies < 0) throw MisuseError("the number of copies can't be negative");
 
-  const auto directory = os::text_from_environment("RELAY_CHECKPOINT_DIR");
-  if (!directory || !options.directory.empty()) return std::nullopt;
-  static std::atomic<int> directories_given = 0;
-  const int number = ++directories_given;
-  options.directory = *directory;
-  if (number > 1) options.directory /= concat("checkpoints-", number);
-  return std::filesystem::absolute(*directory) / concat("checkpoints-", number + 1);
+  const auto of_launcher = os::text_from_environment("RELAY_CHECKPOINT_DIR");
+  store.has_launch_directory = of_launcher && options.directory.empty();
+  if (store.has_launch_directory) {
+    options.directory = *of_launcher;
+    static std::atomic<bool> has_made_unnamed = false;
+    if (options.name.empty() && has_made_unnamed.exchange(true))
+      refuse_second_unnamed(options.directory);
+  }
+  if (!options.directory.empty()) {
+    // The program may change its working directory.
+    std::error_code error;
+    const fs::path absolute = fs::absolute(options.directory, error);
+    if (error) throw Error(concat("could not find ", options.directory, ": ", error.message()));
+    options.directory = options.name.empty() ? absolute : absolute / folder_of(options.name);
+  }
+  store.options = std::move(options);
+}
+
+void require_only_one_unnamed(const fs::path& launch_directory) {
+  const fs::path mark = launch_directory / mark_of_several;
+  if (!fs::exists(mark)) return;
+  throw MisuseError(concat(
+      mark.string(),
+      " shows that an earlier job had several Checkpoints without a name, so it is unknown which "
+      "commit is whose. Give each a name, or as its directory the folder that has its commit"));
 }
 
 }  // namespace relay::state

@@ -1,16 +1,23 @@
-// The options of a Checkpoints that whoever launches the job may set.
+// The options of a Checkpoints that whoever launches the job may set, and which folder it gets.
+//
+// A new job may skip work that an earlier one has finished, so the order in which a program makes
+// its Checkpoints says nothing about whose commit a folder has. Only a name does. The launcher's
+// directory itself is for a program's one Checkpoints without a name.
+// See journal/1030-a-name-for-each-store.md.
 #pragma once
 
 #include <filesystem>
-#include <optional>
 
-#include "relay/state/checkpoints.hpp"
+#include "state/store.hpp"
 
 namespace relay::state {
 
-/// Applies RELAY_COPIES and RELAY_CHECKPOINT_DIR, where the program has left the defaults.
-/// Call it once for each Checkpoints: the second gets the subfolder "checkpoints-2", and so on.
-/// If the directory is one of the launcher's, it returns the one that comes next.
-std::optional<std::filesystem::path> apply_launch_settings(CheckpointOptions& options);
+/// Gives the Store those options, with RELAY_COPIES and RELAY_CHECKPOINT_DIR where the program has
+/// left the defaults, and with the absolute path of its own folder as the directory.
+/// Throws MisuseError for a second Store without a name in the launcher's directory.
+void settle_options(Store& store, CheckpointOptions options);
+
+/// Throws MisuseError if a job has had several Checkpoints without a name in that directory.
+void require_only_one_unnamed(const std::filesystem::path& launch_directory);
 
 }  // namespace relay::state

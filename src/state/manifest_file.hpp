@@ -5,7 +5,7 @@
 //   Format 2  The label also has sizes and some fields. Outlines and names may follow.
 //   Format 3  Has each type's description. Each attempt has room for its owners.
 //   Format 4  An attempt's owners may have moved, and a loss may undo earlier attempts too. An
-//             array's shard may have several runs: see array_shards.hpp.
+//             array's shard may have several runs: see array_shards.hpp. Operations may follow.
 //
 // Only format 4 is written. tests/state/formats/ has a directory of each, which must always open.
 #pragma once
@@ -43,6 +43,8 @@ struct WrittenCommit {
   std::vector<std::uint64_t> names{};
   /// Only in format 2: by container.
   std::vector<detail::Outline> outlines{};
+  /// One for each description, or none: see StoredType.
+  std::vector<std::string> operations{};
 };
 
 std::uint64_t checksum_of(std::string_view bytes);

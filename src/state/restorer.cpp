@@ -7,7 +7,6 @@
 #include "job/custody.hpp"
 #include "state/identity.hpp"
 #include "state/known_manifests.hpp"
-#include "state/launch_directory.hpp"
 #include "state/owners.hpp"
 #include "state/placement.hpp"
 #include "state/repair.hpp"
@@ -109,9 +108,12 @@ void Keeper::Restorer::drop_out_on_error(const std::function<void()>& step) {
 }
 
 Setup Keeper::Restorer::own_setup() const {
-  return {contents_.types().label(), contents_.digest_of_places(), store_.options.copies,
+  return {contents_.types().label(),
+          contents_.digest_of_places(),
+          store_.options.copies,
           static_cast<std::uint16_t>(directory_.has_value()),
-          static_cast<std::uint16_t>(store_.options.may_start_afresh)};
+          static_cast<std::uint16_t>(store_.options.may_start_afresh),
+          checksum_of(store_.options.name)};
 }
 
 void Keeper::Restorer::agree_on_store() {
@@ -119,7 +121,6 @@ void Keeper::Restorer::agree_on_store() {
   const int first_generation = job_.first_generation();
   const std::int64_t made = checkpoints_made();
   if (custody.made_at_first == 0) custody.made_at_first = made;
-  if (store_.lineage != 0) note_retry(store_);
   const Testimony own{identify(custody, store_, first_generation, made), own_setup(),
                       report_stores(custody, first_generation, made)};
   const std::vector<Bytes> all = exchange_.gather(encode(own));

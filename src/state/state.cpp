@@ -9,32 +9,18 @@
 #include "os/text.hpp"
 #include "state/failing.hpp"
 #include "state/keeper.hpp"
-#include "state/launch_directory.hpp"
 #include "state/launch_settings.hpp"
 
 namespace relay {
 
 Checkpoints::Checkpoints(CheckpointOptions options) : store_(std::make_shared<state::Store>()) {
-  if (auto next = state::apply_launch_settings(options)) {
-    store_->made_after = state::point_in_program();
-    store_->next_directory = std::move(*next);
-  }
-  if (options.copies < 0) throw MisuseError("the number of copies can't be negative");
-  // The program may change its working directory.
-  if (!options.directory.empty()) {
-    std::error_code error;
-    const std::filesystem::path absolute = std::filesystem::absolute(options.directory, error);
-    if (error) throw Error(concat("could not find ", options.directory, ": ", error.message()));
-    options.directory = absolute;
-  }
-  store_->options = std::move(options);
+  state::settle_options(*store_, std::move(options));
   store_->number = state::number_new_checkpoints();
   RecoveryTracker::count_checkpoints(1);
 }
 
 Checkpoints::~Checkpoints() {
   state::note_checkpoints_destroyed(store_->number);
-  state::count_phases(*store_, 0);
   RecoveryTracker::count_checkpoints(-1);
 }
 

@@ -201,6 +201,7 @@ struct Store {
     return commits.emplace(manifest.serial, HeldCommit{manifest, no_origin}).first->second;
   }
 
+  /// The directory is its own folder: see launch_settings.hpp.
   CheckpointOptions options;
   std::uint16_t weight = Checkpoints::default_weight;
   /// The same in every process, and never that of another Store of the job. 0 before a restore.
@@ -210,10 +211,7 @@ struct Store {
   /// The job had it before this process did, which has yet to get through a restore of it.
   bool is_latecomer = false;
   DirectoryProof directory_proof = DirectoryProof::none;
-  /// Only if its directory is the launcher's. For these three, see launch_directory.hpp.
-  std::optional<std::string> made_after;
-  std::filesystem::path next_directory;
-  std::uint64_t counted_phases = 0;
+  bool has_launch_directory = false;
   /// Of the last restore, while its State exists.
   Keeper* keeper = nullptr;
   /// State::run() has committed its last phase, so it is no error if all leave.

@@ -9,6 +9,9 @@
 //   side-by-side One sample, whose Checkpoints is made after another has committed. Both go on.
 //   untold       As `told`, but a newcomer is not told, and begins with the first.
 //   filled-once  As `again`, but only generation 0 fills the map before its restore.
+//   skipping     As `late`, but it skips each sample that has a file "finished-SAMPLE" among the
+//   gates.
+// Each Checkpoints has a name if the gates' folder has a file "named".
 // Its gates are numbered 10 times the sample, which counts from 0, plus:
 //   making       the phase
 //   restoring    the generation
@@ -39,9 +42,9 @@ class Program {
  public:
   Program(std::filesystem::path gates, std::string mode)
       : gates_(std::move(gates)), mode_(std::move(mode)) {
-    if (mode_ == "in-turn" || mode_ == "late" || has_outer_state()) return;
+    if (mode_ == "in-turn" || mode_ == "late" || mode_ == "skipping" || has_outer_state()) return;
     for (int sample = 0; sample < samples; ++sample) {
-      checkpoints_.at(sample).emplace();
+      checkpoints_.at(sample).emplace(options_of(sample));
     }
   }
 
@@ -58,6 +61,11 @@ class Program {
  private:
   bool has_outer_state() const {
     return mode_ == "nested" || mode_ == "one-phase" || mode_ == "side-by-side";
+  }
+
+  relay::CheckpointOptions options_of(int sample) const {
+    if (!std::filesystem::exists(gates_ / "named")) return {};
+    return {.name = fmt::format("reads/{}", sample)};
   }
 
   void pass(const char* moment, std::uint64_t number) const {
@@ -77,7 +85,9 @@ class Program {
     if (mode_ != "untold") sample_ = *first;
     for (; sample_ < samples; ++sample_) {
       std::optional<relay::Checkpoints>& checkpoints = checkpoints_.at(sample_);
-      if (!checkpoints) checkpoints.emplace();
+      if (!checkpoints && std::filesystem::exists(gates_ / fmt::format("finished-{}", sample_)))
+        continue;
+      if (!checkpoints) checkpoints.emplace(options_of(sample_));
       if (count(*checkpoints, all) == Status::failed) return Status::failed;
       pass("counted", 0);
       if (std::filesystem::exists(gates_ / fmt::format("leave-{}", launch_rank_))) {
@@ -96,14 +106,14 @@ class Program {
     relay::State outer{*of_samples, none};
     if (mode_ == "side-by-side") {
       if (outer.run(1, [](std::uint64_t /*phase*/) {}) == Status::failed) return Status::failed;
-      relay::Checkpoints checkpoints;
+      relay::Checkpoints checkpoints{options_of(sample_)};
       return count(checkpoints, all, &outer);
     }
     const int each = mode_ == "nested" ? 1 : samples;
     return outer.run(samples / each, [&](std::uint64_t phase) {
       const int first = static_cast<int>(phase) * each;
       for (sample_ = first; sample_ < first + each; ++sample_) {
-        relay::Checkpoints checkpoints;
+        relay::Checkpoints checkpoints{options_of(sample_)};
         if (count(checkpoints, all) == Status::failed) return;  // So will the outer commit.
       }
     });

@@ -14,6 +14,8 @@ class CatchingUp(JoiningTest):
 
     def start_samples(self, mode, *flags, hosts=2):
         self.command = [program("launcher-gated-samples"), self.folder, mode]
+        if "--checkpoint-dir" in flags or mode == "skipping":
+            (self.folder / "named").touch()
         self.start_job(hosts, *flags)
 
     def go_on_to(self, moment, number, hosts, held_at=("making", 1)):
@@ -125,7 +127,7 @@ class CatchingUp(JoiningTest):
 
     def test_an_old_copy_of_the_second_directory_is_refused(self):
         shared, own = self.folder / "shared", self.folder / "own"
-        second = shared / "checkpoints-2"
+        second = shared / "checkpoints-of-reads%2F1"
         self.start_samples("again", "--checkpoint-dir", shared)
         self.admit_in_the_second_sample("--checkpoint-dir", shared,
                                         before=lambda: shutil.copytree(second, own))
@@ -150,6 +152,28 @@ class CatchingUp(JoiningTest):
         self.admit_in_the_second_sample()
         self.lose_the_old()
         self.assert_newcomer_refuses("the committed state is gone")
+
+    def admit_one_that_skips_the_first_sample(self):
+        self.start_samples("skipping")
+        (self.folder / "finished-0").touch()
+        self.join(2, self.address_by(1))
+        self.hold("restoring", 11, [2])
+        self.go_on_to("restoring", 1, [0, 1])
+        self.wait_for("held restoring 11", [2])
+        self.release("restoring", 11)
+
+    def test_a_newcomer_whose_first_checkpoints_has_another_name_is_turned_away(self):
+        self.admit_one_that_skips_the_first_sample()
+        self.release("restoring", 1)
+        self.assert_counted(failing=[2])
+        self.assertIn("the name of its Checkpoints", self.hosts[2].errors)
+
+    def test_and_left_alone_it_does_not_take_the_commit_of_that_other(self):
+        self.admit_one_that_skips_the_first_sample()
+        self.kill_processes([0, 1])
+        self.assertNotEqual(self.finish()[2], 0, self.log)
+        self.assertEqual(self.numbers_after("total"), [])
+        self.assertIn("the committed state is gone", self.hosts[2].errors)
 
     def test_a_newcomer_that_cannot_write_is_turned_away(self):
         shared = self.folder / "shared"

@@ -11,7 +11,12 @@ from programs import program, wait_until
 class Folders(GatedTest):
     """Each job has one launcher. gated_samples.cpp explains the modes and the gates."""
 
+    is_named = True
+
     def begin(self, job, mode, gates):
+        gates.mkdir(exist_ok=True)
+        if self.is_named:
+            (gates / "named").touch()
         self.follow(job, self.start("-n", 2, "--checkpoint-dir", self.folder / "saved",
                                     program("launcher-gated-samples"), gates, mode))
 
@@ -31,9 +36,32 @@ class Folders(GatedTest):
                          self.log)
 
     def test_a_job_that_skips_a_sample_does_not_give_its_commit_to_the_next(self):
-        self.assertNotEqual(self.go_on_after_a_kill("nested", 11), 0, self.log)
+        self.assertEqual(self.go_on_after_a_kill("nested", 11), 0, self.log)
+        self.assert_counted()
+        self.assertIn((1, "restored 1 at 1"), self.said)
+
+    def skip_the_first_sample(self):
+        gates = self.folder / "no-gates"
+        gates.mkdir()
+        (gates / "finished-0").touch()
+        return gates
+
+    def test_nor_does_one_that_skips_it_by_itself(self):
+        self.skip_the_first_sample()
+        self.assertEqual(self.go_on_after_a_kill("skipping", 11), 0, self.log)
+        self.assert_counted()
+        self.assertIn((1, "restored 1 at 1"), self.said)
+
+    def test_without_names_both_that_job_and_the_one_before_are_refused(self):
+        self.is_named = False
+        self.begin(0, "skipping", self.folder)
+        self.assertNotEqual(self.hosts[0].finish(), 0)
+        self.begin(1, "skipping", self.skip_the_first_sample())
+        self.assertNotEqual(self.finish()[1], 0, self.log)
         self.assertEqual(self.numbers_after("total"), [(0, 3007)])
-        self.assertIn("the commit of another Checkpoints", self.log)
+        self.assertIn("second Checkpoints without a name", self.log)
+        self.assertIn("several Checkpoints without a name", self.hosts[1].errors)
+        self.assertEqual(len(list(self.folder.glob("saved/commit-*"))), 1)
 
     def test_one_that_skips_none_goes_on(self):
         self.assertEqual(self.go_on_after_a_kill("in-turn", 11), 0, self.log)
@@ -45,7 +73,7 @@ class Folders(GatedTest):
         self.assertIn((1, "restored 0 at 2"), self.said)
         self.assertEqual(self.numbers_after("total"), [(0, 3007)])
 
-    def test_folders_that_a_retry_has_shifted_are_refused(self):
+    def test_and_one_whose_retry_had_made_a_checkpoints_again(self):
         self.hold("making", 11, [0])
         self.begin_and_hold("one-phase", "making", 1)
         os.kill(self.hosts[0].children()[0], signal.SIGKILL)
@@ -53,9 +81,9 @@ class Folders(GatedTest):
         wait_until(lambda: (0, "held making 11") in self.said, "the survivor is in the next sample")
         self.crash([0])
         self.begin(1, "one-phase", self.folder / "no-gates")
-        self.assertNotEqual(self.finish()[1], 0, self.log)
-        self.assertEqual(set(self.numbers_after("total")), {(0, 3007)})
-        self.assertIn("the commit of another Checkpoints", self.log)
+        self.assertEqual(self.finish()[1], 0, self.log)
+        self.assert_counted()
+        self.assertIn((1, "restored 1 at 1"), self.said)
 
     def test_a_job_that_was_overtaken_does_not_take_a_later_folder(self):
         self.begin_and_hold("again", "counted", 0)

@@ -239,6 +239,33 @@ class State(unittest.TestCase):
                         for name in (dtype, "u" + dtype, dtype)]
             self.assertEqual(outcomes, ["restored", "refused", "restored"])
 
+    def test_counters_of_another_operation_are_refused(self):
+        def program(directory, operation, is_erasable):
+            updates = relay.Updates(relay.Job.join())
+            values = relay.HashMap(updates, operation=operation, is_erasable=is_erasable)
+            try:
+                for _ in relay.State(relay.Checkpoints(directory=directory), updates).phases(1):
+                    values.update([0, 0], [5, 7])
+            except relay.Error as error:
+                return "the same operation" in str(error) and "refused"
+            return int(values.local_entries()[1][0])
+
+        for first, other, result in ("add", "max", 12), ("min", "max", 5):
+            directory = str(temporary_folder(self))
+            outcomes = [run(program, directory, *how, processes=1, nodes=1).results[0]
+                        for how in ((first, False), (other, False), (first, True))]
+            self.assertEqual(outcomes, [result, "refused", result])
+
+    def test_each_name_has_its_own_commits_in_a_directory(self):
+        def program(directory, name):
+            checkpoints = relay.Checkpoints(directory=directory, name=name)
+            return list(relay.State(checkpoints, relay.Updates(relay.Job.join())).phases(1))
+
+        directory = str(temporary_folder(self))
+        begun = [run(program, directory, name, processes=1, nodes=1).results[0]
+                 for name in ("../a", "..%2Fa", "", "../a")]
+        self.assertEqual(begun, [[0], [0], [0], []])
+
 
 if __name__ == "__main__":
     unittest.main()

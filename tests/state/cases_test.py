@@ -241,6 +241,12 @@ class Strangers(CaseTest):
         self.assertEqual(lines_of(2, "like-arrays", 1), [])
         self.assert_all_fail(lines_of(2, "like-arrays", 0), 2, "misuse: .*a label of its own")
 
+    def test_sums_are_not_restored_as_maxima(self):
+        self.assertEqual(lines_of(2, "operation", self.directory, "add"), ["phase"])
+        self.assert_all_fail(lines_of(2, "operation", self.directory, "max"), 2,
+                             "misuse: .*operation add, where this State has max")
+        self.assertEqual(lines_of(2, "operation", self.directory, "combining-add"), [])
+
     def test_the_oldest_format_opens_beside_an_unfinished_commit(self):
         for folder in [FORMAT_1_FOLDER, "commit-4-1.partial"]:
             (self.directory / folder).mkdir(parents=True)

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <filesystem>
 #include <memory>
+#include <string>
 
 #include "relay/base/options.hpp"
 
@@ -36,6 +37,10 @@ struct CheckpointOptions {
   /// job has `copies` + 2 nodes. That takes far less memory, but a loss takes longer to repair.
   /// See journal/133-a-code-for-large-parts.md.
   std::size_t large_part_bytes = std::size_t{4} << 20;
+  /// Says whose commits these are, such as a sample's. No restore brings a commit of another name,
+  /// and each name has its own subfolder in a directory. In the launcher's directory, only one
+  /// Checkpoints of a program may lack a name.
+  std::string name = {};
 };
 
 /// It must outlive the regroups, so make it outside Job::run_with_recovery(). A State fills it.

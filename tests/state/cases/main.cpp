@@ -294,6 +294,20 @@ int keep_like_arrays(const Arguments& arguments) {
   });
 }
 
+/// The arguments are a directory, and the operation of the array that goes there.
+int keep_by_an_operation(const Arguments& arguments) {
+  relay::Checkpoints checkpoints{{.directory = arguments.at(0)}};
+  const auto keep = [&]<typename Operation>(Operation /*operation*/) {
+    return recover([&](relay::Job& job) {
+      relay::Updates updates{job};
+      const relay::Array<int, Operation> values{updates, 4};
+      return relay::State{checkpoints, updates}.run(1, [&](std::uint64_t) { say(job, "phase"); });
+    });
+  };
+  if (arguments.at(1) == "max") return keep(relay::Max{});
+  return arguments.at(1) == "add" ? keep(relay::Add{}) : keep(relay::Combining<relay::Add>{});
+}
+
 /// After a loss, a slice of a round that was done changes in the way that the argument names.
 template <typename Argument>
 int change_a_slice(const Arguments& arguments) {
@@ -412,6 +426,7 @@ int main(int argc, char** argv) {
       {"change-a-slice-of-optionals", change_a_slice<std::optional<int>>},
       {"change-a-slice-of-links", change_a_slice<Link>},
       {"unlisted", keep_unlisted},
+      {"operation", keep_by_an_operation},
       {"like-arrays", keep_like_arrays},
       {"half-a-phase", resume_half_a_phase},
       {"half-apply", half_apply}};

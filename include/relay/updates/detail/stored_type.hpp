@@ -1,11 +1,13 @@
 // What a commit records of one container's types, or of those of the program's own values.
 #pragma once
 
+#include <concepts>
 #include <cstdint>
 #include <string>
 
 #include "relay/updates/detail/description.hpp"
 #include "relay/updates/detail/old_labels.hpp"
+#include "relay/updates/operations.hpp"
 
 namespace relay::detail {
 
@@ -15,13 +17,25 @@ struct StoredType {
   std::string unlisted;
   /// Only if nothing is unlisted.
   OldLabels old;
+  /// Empty unless it is one of Relay's. Nothing shows whether a program's own has changed.
+  std::string operation = {};
 };
+
+template <typename Operation>
+constexpr const char* stored_name_of() {
+  if (is_addition<Operation>) return "add";
+  if (is_appending<Operation>) return "append";
+  if (std::same_as<Plain<Operation>, Min>) return "min";
+  if (std::same_as<Plain<Operation>, Max>) return "max";
+  return std::same_as<Plain<Operation>, Assign> ? "assign" : "";
+}
 
 template <typename Operation, typename Part>
 StoredType stored_type_of(const Part& part) {
   using Key = typename Part::Key;
   using Value = typename Part::Value;
   StoredType type;
+  type.operation = stored_name_of<Operation>();
   std::uint64_t size = 0;
   if constexpr (requires { part.array_size(); }) {
     size = part.array_size();

@@ -1,0 +1,14 @@
+# Bug 1030: one name for other work gets the old commit (open)
+
+**Found by** a comparison of the manual with the promises, and by reading, as what [bug 800](800-commit-of-another-checkpoints.md) left.
+
+**How it shows.** A job on another input, with the same directory and no name, goes on from the old input's commit. So does a newcomer whose
+script skips the job's only stage so far, if neither `Checkpoints` has a name. Nor is a change noticed in what an enum, or a program's own operation, means.
+
+**Cause.** Relay sees neither the input nor the meaning.
+
+**Attempt.** A `Checkpoints` now has a name, which decides in a directory and for a newcomer. That mends every program that gives one, and
+forces one on any that has two under `--checkpoint-dir`. For the rest, [entry 1030](../1030-a-name-for-each-store.md) shows the runs that look alike,
+and why the command line is no evidence.
+
+**Tests.** `launcher.test_catching_up`, the two of a newcomer with another name. `known_bugs.1030-other_input_gets_the_commit` is expected to fail.
