@@ -83,8 +83,7 @@ if(TARGET relay_python)
     add_known_bug(${number} ${name} ${CMAKE_CURRENT_SOURCE_DIR}/launcher/${name}.sh
       ${Python_EXECUTABLE})
   endfunction()
-  add_known_bug_with_python(911 skipped_sample_lends_its_commit)
-  add_known_bug_with_python(914 operation_changes_at_a_restore)
+  add_known_bug_with_python(1030 other_input_gets_the_commit)
   add_known_bug_with_python(915 caught_memory_error_ends_the_job)
 endif()
 
