@@ -23,7 +23,8 @@ PackedRoster::PackedRoster(const Roster& roster)
                .first_added_rank = roster.first_added_rank,
                .has_only_leavers = roster.has_only_leavers,
                .begins_with_catch_up = roster.begins_with_catch_up,
-               .late_abort = roster.late_abort} {
+               .late_abort = roster.late_abort,
+               .lacks_quorum = roster.lacks_quorum} {
   for (Rank rank = 0; rank < roster.size(); ++rank) {
     const Member& member = roster.members[rank];
     if (runs_.empty() || !runs_.back().can_hold(member)) {

@@ -160,6 +160,8 @@ struct Roster {
   bool begins_with_catch_up = false;
   /// As in RegroupNews. This generation fails with it at once.
   std::optional<Cause> late_abort{};
+  /// It was formed without a quorum, or one before it was. So the job may have another side.
+  bool lacks_quorum = false;
 
   static constexpr Rank newcomer = -1;
 
@@ -189,7 +191,8 @@ struct Roster {
     return std::tie(self.id, self.generation, self.launch_size, self.pause_limit_ms, self.members,
                     self.previous_id, self.previous_ranks, self.agents, self.interim,
                     self.fruitless_regroups, self.begins_with_hand_over, self.first_added_rank,
-                    self.has_only_leavers, self.begins_with_catch_up, self.late_abort);
+                    self.has_only_leavers, self.begins_with_catch_up, self.late_abort,
+                    self.lacks_quorum);
   }
 };
 

@@ -123,6 +123,7 @@ bool SharedRoster::read(std::span<const std::byte> image) {
   begins_with_hand_over = heading_.begins_with_hand_over;
   has_only_leavers = heading_.has_only_leavers;
   begins_with_catch_up = heading_.begins_with_catch_up;
+  lacks_quorum = heading_.lacks_quorum;
 
   std::uint32_t node_count = 0;
   for (const MemberTable::Row& row : members.rows_) {

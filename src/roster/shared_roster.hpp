@@ -85,6 +85,7 @@ class SharedRoster {
   bool begins_with_hand_over = false;
   bool has_only_leavers = false;
   bool begins_with_catch_up = false;
+  bool lacks_quorum = false;
   MemberTable members;
   std::span<const Rank> previous_ranks;
 
