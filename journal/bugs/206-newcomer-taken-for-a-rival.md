@@ -12,7 +12,8 @@ But that roster was the successor of the sleeper's own.
 
 **Test.** `AgentAmongPeers.TakesNoNewcomerForARivalThatHasGoneOnFromThisGeneration`. **Cost.** None.
 
-**Left to try.** By reading, a roster that is two or more generations ahead still passes for a rival's, since it names only the generation before it. It would have to carry its whole descent.
+**A second form,** found by reading: a roster two or more generations ahead still passed for a rival's. An agent now keeps the succession that followed each roster in which it was new,
+and sends that to a sleeper first. `AgentAmongPeers.ShowsALongSleeperThatItHadJoinedItsGeneration` shows it.
 
 **Attempt to break it.** 52 drawn jobs with 176 faults under pause limits, and one scripted job shaped after this bug, broke no promise.
 The bug was a rare seed of the simulator, so that shows no harm from the fix, and does not show that it works.

@@ -11,6 +11,6 @@
 | An early drop cost both other ends of one host's dead links. | Requests were taken in their authors' order. | The smallest comes first. |
 | A second eviction, just after one that ended a regroup's wait, lost the commit. | An interim's seats were in nobody's count of losses. | An interim grants no removal, unless a directory has the commits. |
 
-**Left.** A `max_regroups` of 3 or less can still be used up by newcomers. A job of one host must admit another, which wins their tie if its rank is lower. A loss in an earlier generation is not in a dead link's cost.
+**Left.** [Bug 1000](1000-failing-newcomers-hold-up-the-job.md) has the rest on newcomers. A loss in an earlier generation is not in a dead link's cost.
 
 **Tests.** `Removals` and `NewHosts` among the unit tests, `test_it_is_refused_if_the_job_would_not_regroup` in `tests/launcher/test_eviction.py`, and `test_nor_do_hosts_that_return_to_their_seats` in `test_joining.py`.

@@ -1,4 +1,4 @@
-# Bug 909: a spare keeps a returning host out (open)
+# Bug 909: a spare keeps a returning host out
 
 **Found by** an independent check of the operator's tools.
 
@@ -6,9 +6,8 @@
 
 **Cause.** `Roster::after` admits nobody beyond the size of the launch, and a spare never gives its seat back.
 
-**Fix.** None was tried. Proposed: always seat an applicant whose own launch rank is free. The job could then outgrow its launch,
-which the simulator's checker forbids.
+**Fix.** In a job with a `Checkpoints`, a launcher that has no member always gets its own launch ranks back. A late replacement beside members still waits for a free seat, as a spare does.
 
-**Cost.** None so far.
+**Cost.** Such a job can outgrow its launch by its spares, as it can by `--join`.
 
-**Test.** `known_bugs.909-spare_keeps_a_host_out`, expected to fail.
+**Test.** `test_a_host_returns_although_spares_have_its_seats` in `tests/launcher/test_joining.py`.

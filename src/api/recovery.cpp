@@ -62,10 +62,12 @@ std::optional<Failure> Job::run_with_recovery(const std::function<Status(Job&)>&
   while (phase(*this) != Status::done) {
     Failure failure = await_failure();
     const bool speaks = speaks_of(failure, rank());
-    const int regroups = generation_->has_progressed ? 0 : generation_->roster.fruitless_regroups;
+    const Verdict verdict = generation_->ledger.verdict().value();
+    const bool starts_afresh =
+        generation_->has_progressed || generation_->roster.probation().covers(verdict.lost, size());
+    const int regroups = starts_afresh ? 0 : generation_->roster.fruitless_regroups;
     std::optional<std::string> ending;
-    if (!is_orderly(generation_->ledger.verdict().value().cause,
-                    generation_->roster.begins_with_hand_over))
+    if (!is_orderly(verdict.cause, generation_->roster.begins_with_hand_over))
       ending = why_not_retry(failure.reason, regroups, limit_in_force(options.max_regroups));
     if (!ending) {
       if (speaks) report(options, failure.message + ". Regrouping to start again");

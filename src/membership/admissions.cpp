@@ -9,6 +9,11 @@ namespace {
 /// A request goes to everyone, so changes are gathered for this long.
 constexpr Duration request_delay = 50ms;
 
+/// For so long, the job does not stop for an applicant that has failed: 1 s, 4 s, and up to 17 min.
+Duration back_off_after(int failures) {
+  return 1s * (1 << 2 * std::clamp(failures - 1, 0, 5));
+}
+
 }  // namespace
 
 void Admissions::hear(AgentId from, const PeerMessage::Body& message, Time now) {
@@ -28,16 +33,24 @@ void Admissions::pass_on(const Succession& succession, Time now) {
   for (const auto& [outsider, request] : join_requests_)
     context_.lineage.send(outsider, succession, now);
   about_to_ask_.clear();
-  for (const Member& applicant : succession.applicants) about_to_ask_.insert(applicant.agent);
+  for (const Member& applicant : succession.applicants)
+    about_to_ask_[applicant.agent].applicants.push_back(applicant);
 }
 
-void Admissions::open_generation() {
-  std::erase_if(join_requests_, [&](const auto& entry) {
+void Admissions::open_generation(Time now) {
+  const auto is_in = [&](const auto& entry) {
     return context_.electorate().number_of(entry.first).has_value();
-  });
-  std::erase_if(about_to_ask_,
-                [&](AgentId agent) { return context_.electorate().number_of(agent).has_value(); });
+  };
+  std::erase_if(join_requests_, is_in);
+  std::erase_if(about_to_ask_, is_in);
   own_request_ = {};
+
+  std::map<Rank, BackOff> earlier = std::exchange(back_offs_, {});
+  for (const auto& [launch_rank, failures] : context_.roster().probation.records) {
+    const BackOff& last = earlier[launch_rank];
+    back_offs_[launch_rank] =
+        last.failures == failures ? last : BackOff{failures, now + back_off_after(failures)};
+  }
 }
 
 void Admissions::introduce(AgentId outsider, Time now) {
@@ -48,8 +61,12 @@ void Admissions::introduce(AgentId outsider, Time now) {
   if (!others.agents.empty()) context_.lineage.send(outsider, std::move(others), now);
 }
 
-void Admissions::announce_applicants() {
+void Admissions::announce_applicants(Time now) {
+  back_off_due_ = {};
   const auto has_seat = [&](const Member& member) {
+    const auto found = back_offs_.find(member.launch_rank);
+    if (found != back_offs_.end() && !back_off_due_.has_come(found->second.until, now))
+      return false;
     return context_.roster().has_seat_for(member);
   };
   const auto asks_for_seat = [&](const auto& entry) {
@@ -87,10 +104,15 @@ Succession Admissions::outsiders() const {
   return admitted;
 }
 
-bool Admissions::is_any_outsider_waiting() const {
-  return !about_to_ask_.empty() || std::ranges::any_of(join_requests_, [](const auto& entry) {
-    return !entry.second.applicants.empty();
-  });
+bool Admissions::is_any_outsider_waiting(bool counts_the_failed) const {
+  const auto counts = [&](const Member& applicant) {
+    return counts_the_failed || !back_offs_.contains(applicant.launch_rank);
+  };
+  const auto is_waiting = [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.applicants, counts);
+  };
+  return std::ranges::any_of(about_to_ask_, is_waiting) ||
+         std::ranges::any_of(join_requests_, is_waiting);
 }
 
 std::vector<AgentId> Admissions::drop_absent_outsiders() {
@@ -120,7 +142,8 @@ void Admissions::apply(Time now) {
   for (const AgentId peer : context_.mesh.peers()) {
     // The connections of a dead link stand until the kernel gives up.
     const PeerStatus& status = context_.mesh.status_of(peer);
-    if (status.is_connected && !status.is_unreachable()) request.connected.push_back(peer);
+    if (status.is_connected && !status.is_late && !status.is_unreachable())
+      request.connected.push_back(peer);
   }
   if (request == own_request_) return void(request_due_ = never);
   request_due_ = std::min(request_due_, now + request_delay);

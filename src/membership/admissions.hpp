@@ -2,7 +2,7 @@
 // agents, and which outsiders one of those would admit.
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "membership/agent_context.hpp"
 
@@ -19,24 +19,29 @@ class Admissions {
   void repeat_to(AgentId peer, Time now);
   /// The agent that saw it decided has told the others, but not the outsiders.
   void pass_on(const Succession& succession, Time now);
-  void open_generation();
+  void open_generation(Time now);
   /// Returns them.
   std::vector<AgentId> drop_absent_outsiders();
   /// Asks for seats if this agent is an outsider. Refuses the applicants if nobody is left to ask.
   void apply(Time now);
-  Time deadline() const { return request_due_; }
+  Time deadline() const { return context_.membership ? back_off_due_.time() : request_due_; }
   /// Anywhere that answers.
   bool has_members_left() const;
 
   // While this agent has members.
 
-  /// Tells them whether a regroup would admit somebody.
-  void announce_applicants();
+  /// Tells them whether a regroup would admit somebody who is not backing off.
+  void announce_applicants(Time now);
   Succession outsiders() const;
   /// Whether any outsider has an applicant, even if it is still connecting with the others.
-  bool is_any_outsider_waiting() const;
+  bool is_any_outsider_waiting(bool counts_the_failed) const;
 
  private:
+  struct BackOff {
+    int failures = 0;
+    Time until;
+  };
+
   void introduce(AgentId outsider, Time now);
 
   AgentContext context_;
@@ -44,7 +49,10 @@ class Admissions {
   std::map<AgentId, JoinRequest> join_requests_;
   JoinRequest own_request_;
   /// Those that the last succession left outside with applicants, and that have yet to ask.
-  std::set<AgentId> about_to_ask_;
+  std::map<AgentId, JoinRequest> about_to_ask_;
+  /// By launch rank, for those that were lost on probation.
+  std::map<Rank, BackOff> back_offs_;
+  Deadline back_off_due_;
   std::uint64_t tidied_roster_ = 0;
   Time request_due_ = never;
 };

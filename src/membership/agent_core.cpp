@@ -145,7 +145,7 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
     watch_for_pauses(now);
     evictor_.make_requests(now);
     drain_.step(now);
-    admissions_.announce_applicants();
+    admissions_.announce_applicants(now);
     judge_silent_links(now);
     // Nobody needs to know of them until there is a regroup.
     if (Report& report = membership_->own_report(); report.cause) {
@@ -174,7 +174,7 @@ Time AgentCore::deadline() const {
   if (leaving_.has_begun()) return of_mesh;
   if (!membership_) return std::min(of_mesh, admissions_.deadline());
   return std::min({of_mesh, survey_.deadline(), membership_->deadline(), pauses_->deadline(),
-                   evictor_.deadline(), drain_.deadline()});
+                   evictor_.deadline(), drain_.deadline(), admissions_.deadline()});
 }
 
 void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
@@ -258,11 +258,7 @@ bool AgentCore::is_from_a_rival(AgentId from, const PeerMessage& message) const 
   if (!membership_ || !std::holds_alternative<PackedRoster>(message.body) ||
       message.roster_id == roster()->id || message.generation < roster()->generation)
     return false;
-  const std::optional<int> agent = electorate().number_of(from);
-  const auto is_new = [&](Rank rank) { return roster()->previous_ranks[rank] == Roster::newcomer; };
-  if (!agent || roster()->generation == 0 ||
-      !std::ranges::all_of(electorate().ranks_of(*agent).ranks(), is_new))
-    return false;
+  if (!lineage_.has_only_newcomers(from)) return false;
   // It has joined this generation if it has gone on from there.
   const std::optional<Roster> next = std::get<PackedRoster>(message.body).unpack();
   return !next || next->previous_id != roster()->id;
@@ -338,7 +334,7 @@ void AgentCore::enter(Roster next, Time now, std::optional<Succession> successio
   for (const AgentAddress& agent : roster()->agents) {
     if (!electorate().number_of(agent.id)) connect_to({agent}, now);
   }
-  admissions_.open_generation();
+  admissions_.open_generation(now);
   rivals_.clear();
 
   if (electorate().number_of(mesh_.self().id)) {

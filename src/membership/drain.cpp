@@ -45,7 +45,8 @@ void Drain::hear(const FailedHandOver& failure, Time now) {
 
 bool Drain::has_heir(const std::set<AgentId>& companions, bool counts_those_that_may_stay) const {
   const Findings& known = context_.membership->known();
-  return admissions_.is_any_outsider_waiting() ||
+  // A host that must go has nothing to lose by trying one that has failed.
+  return admissions_.is_any_outsider_waiting(/*counts_the_failed=*/must_go_) ||
          std::ranges::any_of(known.possible_heirs().ranks(), [&](int agent) {
            const Report& report = known.reports[agent];
            if (companions.contains(context_.electorate().id_of(agent))) return false;

@@ -29,6 +29,12 @@ Electorate::Electorate(const Roster& roster) {
   for (const Member& member : awaited) enrol(member);
   has_one_vote_each_ = std::ranges::count(agents_, 1, &Entry::votes) == size();
 
+  const auto is_proven = [&](const Entry& agent) {
+    return !roster.probation.ranks.includes(roster.shown_ranks(agent.ranks));
+  };
+  is_order_reversed_ = size() == 2 && !roster.probation.ranks.empty() && !is_proven(agents_[0]) &&
+                       is_proven(agents_[1]);
+
   std::vector<AgentAddress> addresses;
   for (const Entry& agent : agents_) addresses.push_back({agent.id});
   for (const AgentAddress& address : roster.agents) {
@@ -54,7 +60,7 @@ bool Electorate::is_quorum(const AgentSet& voters, const AgentSet& left) const {
   const AgentSet counted = everyone_ - left;
   const int margin = 2 * votes_of(voters - left) - votes_of(counted);
   if (margin != 0 || counted.empty()) return margin > 0;
-  return voters.contains(counted.ranks().front());
+  return voters.contains(is_order_reversed_ ? counted.ranks().back() : counted.ranks().front());
 }
 
 }  // namespace relay

@@ -41,6 +41,8 @@ class Electorate {
   std::shared_ptr<const AgentList> list_;
   /// As each has, unless it emulates.
   bool has_one_vote_each_ = true;
+  /// Of two agents, one that has only newcomers on probation never wins the tie.
+  bool is_order_reversed_ = false;
 };
 
 /// All that is fixed about a generation.

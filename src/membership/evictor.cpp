@@ -84,7 +84,8 @@ std::optional<RemovalRequest> Evictor::apply_short_timeout(Time now) {
   if (overdue.empty()) return std::nullopt;
   return RemovalRequest{overdue,
                         concat("did not answer the network for ", to_seconds(limit.value()),
-                               " s, and the job can recover without it")};
+                               " s, and the job can recover without it"),
+                        /*is_for_silence=*/true};
 }
 
 void Evictor::hear_ruling(Time now) {

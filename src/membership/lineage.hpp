@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 
 #include "membership/electorate.hpp"
@@ -24,6 +25,7 @@ class Lineage {
   const Electorate* electorate() const { return electorate_; }
   /// What led to the roster, unless this agent was handed that whole.
   const std::optional<Succession>& succession() const { return succession_; }
+  bool has_only_newcomers(AgentId id) const;
   /// Before advance(), for a succession that was made without a quorum.
   void note_secession(const Succession& succession) { secessions_.push_back(encode(succession)); }
   void advance(Roster roster, std::optional<Succession> succession);
@@ -48,6 +50,9 @@ class Lineage {
   /// The successions that were made without a quorum. They go before any roster, so that those that
   /// were left behind know not to follow it.
   std::vector<wire::Bytes> secessions_;
+  /// What followed each roster in which this agent had only newcomers. One that has slept since
+  /// would take a much later roster to mean that this agent had joined another side.
+  std::map<std::uint64_t, wire::Bytes> first_successions_;
   /// Peers that have been brought up to date, and from which roster.
   std::set<std::pair<AgentId, std::uint64_t>> informed_;
 };

@@ -243,7 +243,8 @@ void LocalProcesses::tell_news() {
     } else if (membership_->minority() && !process.request->allow_minority) {
       refuse(process,
              concat("only ", *membership_->minority(), " of ",
-                    membership_->electorate().votes_of(membership_->electorate().everyone()),
+                    membership_->electorate().votes_of(membership_->electorate().everyone() -
+                                                       membership_->known().left),
                     " nodes are on this side, and the rest may be carrying on without them"));
     }
   }

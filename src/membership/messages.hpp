@@ -56,9 +56,11 @@ struct RemovalRequest {
   AgentSet agents;
   /// The detail of the cause, if it is granted.
   std::string why;
+  /// They are only silent, which may be the fault of the one that asks.
+  bool is_for_silence = false;
 
   bool operator==(const RemovalRequest&) const = default;
-  static auto fields(auto& self) { return std::tie(self.agents, self.why); }
+  static auto fields(auto& self) { return std::tie(self.agents, self.why, self.is_for_silence); }
 };
 
 /// All that one agent knows at first hand. It goes to every other whenever it has changed,

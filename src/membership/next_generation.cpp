@@ -4,6 +4,11 @@
 #include <set>
 
 namespace relay {
+namespace {
+
+constexpr int most_fruitless_admissions = 3;
+
+}  // namespace
 
 void limit_new_hosts(const Findings& known, Succession& succession) {
   if (succession.applicants.empty() || !succession.news.has_checkpoints) return;
@@ -19,25 +24,34 @@ void limit_new_hosts(const Findings& known, Succession& succession) {
       lowest_holder = roster.members[running.ranks().front()].launch_rank;
   }
 
+  // One that has failed would put a drain's hand-over at risk.
+  if (succession.news.asks_for_hand_over && succession.news.goes_on) {
+    std::erase_if(succession.applicants, [&](const Member& applicant) {
+      return roster.probation.failures_of(applicant.launch_rank) > 0;
+    });
+  }
+
   const Roster next = roster.after(
       {.lost = known.lost, .applicants = succession.applicants, .news = succession.news});
   const bool wins_a_tie = lowest_holder && next.members.front().launch_rank == *lowest_holder;
-  // A job of one host can grow in no other way.
+  // A job of one host can grow in no other way, and the Electorate lets that host win the tie.
   int most = std::max(holders - (wins_a_tie ? 0 : 1), 1) - newcomers;
-  // Broken hosts that are started again and again must not use up the job's regroups.
-  constexpr int most_fruitless_admissions = 3;
+  // Broken hosts that are started again and again must not keep the job from its work.
+  const Probation probation = roster.after(succession).probation;
   if (!succession.news.has_progressed && !succession.news.is_only_of_leavers() &&
-      roster.fruitless_regroups >= most_fruitless_admissions)
+      roster.fruitless_regroups + probation.failed_admissions >= most_fruitless_admissions)
     most = 0;
   const auto has_a_vote = [&](const Member& member) {
     return known.electorate.number_of(member.agent).has_value();
   };
+  std::vector<Member> candidates = next.members;
+  std::erase_if(candidates, has_a_vote);
+  std::ranges::stable_sort(candidates, {}, [&](const Member& member) {
+    return probation.failures_of(member.launch_rank);
+  });
   std::set<AgentId> admitted;
-  for (Rank rank = 0; rank < next.size(); ++rank) {
-    const Member& member = next.members[rank];
-    if (next.previous_ranks[rank] == Roster::newcomer && !has_a_vote(member) &&
-        std::ssize(admitted) < most)
-      admitted.insert(member.agent);
+  for (const Member& member : candidates) {
+    if (std::ssize(admitted) < most) admitted.insert(member.agent);
   }
   std::erase_if(succession.applicants, [&](const Member& applicant) {
     return !has_a_vote(applicant) && !admitted.contains(applicant.agent);

@@ -29,7 +29,8 @@ bool has_waited_enough(const Findings& known, const Wishes& wishes, const Succes
                        Deadline& deadline, Time now);
 
 /// A host votes from its admission, before anything shows that it works. So those that hold the
-/// state must be a quorum without the newcomers. The rest wait for the next commit.
+/// state must be a quorum without the newcomers. The rest wait for the next commit, as do those
+/// that keep failing.
 void limit_new_hosts(const Findings& known, Succession& succession);
 
 }  // namespace relay

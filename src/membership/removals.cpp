@@ -41,20 +41,29 @@ std::optional<std::string> objection_to_removing(const AgentSet& agents, const A
 }
 
 AgentSet grant_removals(const Findings& known, const AgentSet& named, const AgentSet& unheard) {
-  std::vector<std::pair<int, AgentSet>> requests;
+  struct Request {
+    int author;
+    AgentSet agents;
+    bool is_for_silence;
+  };
+  std::vector<Request> requests;
   for (const int author : (known.requesting - named - unheard).ranks()) {
     for (const RemovalRequest& request : known.report_of(author).requests)
-      requests.emplace_back(author, request.agents - named);
+      requests.push_back({author, request.agents - named, request.is_for_silence});
   }
   // A host with several dead links asks for all their other ends, and each of those only for it.
-  std::ranges::stable_sort(requests, {}, [](const auto& entry) { return entry.second.count(); });
+  std::ranges::stable_sort(requests, {}, [](const Request& one) { return one.agents.count(); });
 
   AgentSet granted;
   std::vector<AgentSet> refused;
-  for (const auto& [author, agents] : requests) {
+  for (const auto& [author, agents, is_for_silence] : requests) {
     // Every agent may be asking for the same.
     if (granted.contains(author) || granted.includes(agents) ||
         std::ranges::count(refused, agents) > 0)
+      continue;
+    // Those requests may come later, and that host never hears them. So its own needs a second.
+    if (is_for_silence && (agents - granted).count() > 1 &&
+        std::ranges::count(requests, agents, &Request::agents) == 1)
       continue;
     if (objection_to_removing(granted | agents, named | unheard, known)) {
       refused.push_back(agents);

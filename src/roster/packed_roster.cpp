@@ -24,7 +24,8 @@ PackedRoster::PackedRoster(const Roster& roster)
                .has_only_leavers = roster.has_only_leavers,
                .begins_with_catch_up = roster.begins_with_catch_up,
                .late_abort = roster.late_abort,
-               .lacks_quorum = roster.lacks_quorum} {
+               .lacks_quorum = roster.lacks_quorum,
+               .probation = roster.probation} {
   for (Rank rank = 0; rank < roster.size(); ++rank) {
     const Member& member = roster.members[rank];
     if (runs_.empty() || !runs_.back().can_hold(member)) {

@@ -9,6 +9,41 @@
 #include "channel/checksum.hpp"
 
 namespace relay {
+namespace {
+
+Probation probation_after(const Roster& roster, const Succession& succession, const Roster& next) {
+  Probation probation = roster.probation;
+  const RankSet lost = roster.shown_ranks(succession.lost);
+  for (Rank rank = 0; rank < roster.size() && !probation.ranks.empty(); ++rank) {
+    if (!probation.ranks.contains(roster.shown_rank(rank))) continue;
+    if (succession.news.has_progressed) {
+      probation.note_success(roster.members[rank].launch_rank);
+    } else if (succession.lost.contains(rank)) {
+      probation.note_failure(roster.members[rank].launch_rank);
+    }
+  }
+  if (succession.news.has_progressed) probation = {.records = std::move(probation.records)};
+
+  // The regroups into an interim and out of it are one.
+  const bool is_covered = probation.covers(lost, roster.shown_rank(roster.size()));
+  probation.follows_a_failure =
+      roster.interim ? probation.follows_a_failure && (is_covered || lost.empty()) : is_covered;
+  if (probation.follows_a_failure && !next.interim) ++probation.failed_admissions;
+
+  const RankSet earlier = std::exchange(probation.ranks, {});
+  if (!succession.news.has_checkpoints) return probation;
+  std::set<AgentId> proven;
+  for (Rank rank = 0; rank < roster.size(); ++rank) {
+    if (!earlier.contains(roster.shown_rank(rank))) proven.insert(roster.members[rank].agent);
+  }
+  const Roster shown = next.shown();
+  for (Rank rank = 0; rank < shown.size(); ++rank) {
+    if (!proven.contains(shown.members[rank].agent)) probation.ranks.insert(rank);
+  }
+  return probation;
+}
+
+}  // namespace
 
 Roster Roster::first(std::uint64_t id, std::vector<Member> members,
                      std::vector<AgentAddress> agents) {
@@ -57,7 +92,9 @@ Roster Roster::after(const Succession& succession) const {
   // The leavers can't give up their seats before somebody has taken over.
   if (succession.news.is_only_of_leavers()) free_seats = launch_size;
   for (const Member& applicant : applicants) {
-    if (free_seats <= 0 && !is_added(applicant)) continue;
+    if (free_seats <= 0 && !is_added(applicant) &&
+        !(succession.news.has_checkpoints && is_returning(applicant)))
+      continue;
     if (!launch_ranks.insert(applicant.launch_rank).second) continue;
     seats.push_back({&applicant, newcomer});
     --free_seats;
@@ -88,8 +125,10 @@ Roster Roster::after(const Succession& succession) const {
     }
     next.interim = std::move(held);
   }
-  next.fruitless_regroups = (succession.news.has_progressed ? 0 : fruitless_regroups) +
-                            (next.interim || succession.is_orderly ? 0 : 1);
+  next.probation = probation_after(*this, succession, next);
+  const bool counts = !next.interim && !succession.is_orderly && !next.probation.follows_a_failure;
+  next.fruitless_regroups =
+      (succession.news.has_progressed ? 0 : fruitless_regroups) + (counts ? 1 : 0);
   next.begins_with_hand_over = succession.news.asks_for_hand_over;
   next.has_only_leavers = succession.news.ends_the_job();
   const bool has_newcomers = std::ranges::count(next.previous_ranks, newcomer) > 0;
@@ -106,9 +145,15 @@ Roster Roster::after(const Succession& succession) const {
   return next;
 }
 
+bool Roster::is_returning(const Member& applicant) const {
+  return applicant.launch_rank < launch_size &&
+         std::ranges::count(members, applicant.agent, &Member::agent) == 0;
+}
+
 bool Roster::has_seat_for(const Member& applicant) const {
   const auto added = std::ranges::lower_bound(members, first_added_rank, {}, &Member::launch_rank);
-  return (is_added(applicant) || added - members.begin() < launch_size) &&
+  return (is_added(applicant) || is_returning(applicant) ||
+          added - members.begin() < launch_size) &&
          !std::ranges::binary_search(members, applicant.launch_rank, {}, &Member::launch_rank);
 }
 

@@ -10,6 +10,7 @@
 
 #include "relay/base/rank.hpp"
 #include "roster/cause.hpp"
+#include "roster/probation.hpp"
 #include "roster/rank_set.hpp"
 #include "route/shape.hpp"
 
@@ -149,7 +150,8 @@ struct Roster {
   /// Those that have members, or applicants that an interim keeps waiting.
   std::vector<AgentAddress> agents;
   std::optional<Interim> interim;
-  /// Since the last progress. One that is orderly, or only names more of the lost, does not count.
+  /// Since the last progress. One that is orderly, only names more of the lost, or only drops
+  /// newcomers on probation, does not count.
   int fruitless_regroups = 0;
   bool begins_with_hand_over = false;
   /// Launch ranks from here on are of hosts that were added, and don't count toward `launch_size`.
@@ -162,6 +164,7 @@ struct Roster {
   std::optional<Cause> late_abort{};
   /// It was formed without a quorum, or one before it was. So the job may have another side.
   bool lacks_quorum = false;
+  Probation probation{};
 
   static constexpr Rank newcomer = -1;
 
@@ -178,7 +181,10 @@ struct Roster {
   Rank rank_of(std::uint64_t incarnation) const;
   Roster after(const Succession& succession) const;
   bool is_added(const Member& member) const { return member.launch_rank >= first_added_rank; }
-  /// Whether a regroup that loses nobody would admit that applicant.
+  /// Whether that applicant's launcher has come back for its old ranks. In a job with checkpoints
+  /// it gets them even if spares have taken its seats.
+  bool is_returning(const Member& applicant) const;
+  /// Whether a regroup that loses nobody would admit that applicant to a job with checkpoints.
   bool has_seat_for(const Member& applicant) const;
   /// As programs see it, with an interim's seats among the rest.
   Roster shown() const;
@@ -192,7 +198,7 @@ struct Roster {
                     self.previous_id, self.previous_ranks, self.agents, self.interim,
                     self.fruitless_regroups, self.begins_with_hand_over, self.first_added_rank,
                     self.has_only_leavers, self.begins_with_catch_up, self.late_abort,
-                    self.lacks_quorum);
+                    self.lacks_quorum, self.probation);
   }
 };
 

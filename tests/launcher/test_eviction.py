@@ -5,6 +5,7 @@ import time
 import unittest
 
 from gated import GatedTest, needs_namespaces
+from programs import clean_environment, run
 
 NEVER = ["--timeout", 10000]
 
@@ -110,6 +111,17 @@ class SilentHosts(GatedTest):
         self.release()
         self.assertEqual(self.give_order("evict", [2], through=1).returncode, 0)
         self.assert_ends(6, failing=[2])
+
+    def test_a_name_that_several_machines_share_evicts_none(self):
+        self.make_machines(5)
+        enter = self.machines.on
+        twin = ["unshare", "--uts", "sh", "-c", 'hostname twin && exec "$@"', "sh"]
+        self.machines.on = lambda host: [*enter(host), *(twin if host > 2 else [])]
+        self.start_job(5, *NEVER)
+        result = run([*self.order_command("evict", [], 0), "twin"], env=clean_environment())
+        self.assertIn("several addresses", result.stderr)
+        self.release()
+        self.assert_ends(10)
 
     def test_one_that_is_dropped_early_is_told_when_it_comes_back(self):
         self.make_machines(4)

@@ -75,6 +75,47 @@ class Joining(JoiningTest):
         self.release("restoring", 3)
         self.assert_ends(2, failing=[1, 2])
 
+    def test_lost_newcomers_use_up_no_regroups(self):
+        self.start_job(3, RELAY_MAX_REGROUPS="1")
+        for generation, host in enumerate([3, 4], 1):
+            self.join(host, self.address_by(1), RELAY_MAX_REGROUPS="1")
+            self.hold("restoring", generation, [host])
+            if host == 3:
+                self.release()
+            else:
+                self.crash([3])
+            self.wait_for(f"held restoring {generation}", [host])
+        self.crash([4])
+        self.assert_ends(6, failing=[3, 4])
+
+    def test_a_lower_newcomer_does_not_outvote_the_only_host(self):
+        self.start_job(2)
+        self.hold("restoring", 2, [1])
+        self.send(signal.SIGTERM, [0])
+        self.await_failure(through=1)
+        self.release()
+        self.wait_for("held restoring 2", [1])
+        self.assertEqual(self.hosts[0].finish(), 0)
+        self.join(0, self.address_by(1))
+        self.hold("restoring", 3, [0])
+        self.release("restoring", 2)
+        self.wait_for("held restoring 3", [0])
+        self.crash([0])
+        self.assert_ends(2, failing=[0])
+
+    def test_a_host_returns_although_spares_have_its_seats(self):
+        self.start_job(3, "--spares", 1)
+        for host in 0, 1:
+            self.await_application(host, 1)
+        self.crash([2])
+        self.hold("restoring", 1, [0, 1])
+        self.release()
+        self.wait_for("held restoring 1", [0, 1])
+        self.launch(2, "--spares", 1)
+        self.await_application(2, EACH + 1)
+        self.release("restoring", 1)
+        self.assert_ends(8)
+
     def test_all_the_first_hosts_can_be_replaced(self):
         self.start_job(3)
         self.crash([0])

@@ -249,6 +249,49 @@ TEST_F(AgentAmongPeers, TakesNoNewcomerForARivalThatHasGoneOnFromThisGeneration)
   EXPECT_EQ(core.roster()->id, next.id);
 }
 
+TEST_F(AgentAmongPeers, ShowsALongSleeperThatItHadJoinedItsGeneration) {
+  const Member restarted{.incarnation = 9, .launch_rank = 0, .node_key = 1, .agent = id_of(0)};
+  EmptyLedger its_ledger;
+  core.enrol(restarted, /*is_applicant=*/true, {30s}, its_ledger);
+  say(1, Succession{.lost = set_of({0}), .applicants = {restarted}});
+  run_for(100ms);
+  const std::uint64_t slept_in = core.roster()->id;
+  for (const RankSet& lost : {set_of({3}), RankSet{}}) {
+    core.hear(restarted.incarnation, RegroupRequest{}, now);
+    in[1]->inbox.push_back(wire::encode(
+        PeerMessage{core.roster()->id, core.roster()->generation, Succession{.lost = lost}}));
+    run_for(100ms);
+  }
+  ASSERT_EQ(core.roster()->generation, 3);
+  out[3]->sent.clear();
+  in[3]->inbox.push_back(wire::encode(PeerMessage{slept_in, 1, Pong{}}));
+  run_for(100ms);
+  ASSERT_EQ(out[3]->all<Succession>().size(), 1U);
+  EXPECT_EQ(out[3]->all<Succession>().front().lost, set_of({3}));
+}
+
+TEST_F(AgentAmongPeers, RefusesARegroupByTheHostsThatStillCount) {
+  say(3, Farewell{{.version = 1, .has_left = true}});
+  say(1, Report{.version = 1, .cause = crash_cause(), .given_up = set_of({1, 2})});
+  core.hear(process, RegroupRequest{}, now);
+  run_for(5s);
+  ASSERT_TRUE(was_told<Refusal>());
+  EXPECT_TRUE(std::get<Refusal>(notices.back()).why.starts_with("only 1 of 3 "));
+}
+
+TEST_F(AgentAmongPeers, TakesBackItsApplicationAsSoonAsAMemberIsLate) {
+  EmptyLedger its_ledger;
+  core.enrol({.incarnation = 9, .agent = id_of(0)}, /*is_applicant=*/true, {30s}, its_ledger);
+  say(1, Succession{.lost = set_of({0}), .agents = {{id_of(1)}}});
+  run_for(1s);
+  ASSERT_FALSE(out[1]->all<JoinRequest>().empty());
+  ASSERT_EQ(out[1]->all<JoinRequest>().back().connected.size(), 3U);
+  in.erase(3);
+  out.erase(3);
+  run_for(10s);
+  EXPECT_EQ(out[1]->all<JoinRequest>().back().connected.size(), 2U);
+}
+
 TEST_F(AgentAmongPeers, RepeatsTheRulingWithItsFarewell) {
   out[3]->is_flushed = false;
   say(1, Ruling{.verdict = {crash_cause(), set_of({3})}, .named = set_of({3})});

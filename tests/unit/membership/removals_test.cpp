@@ -59,6 +59,15 @@ TEST(Removals, CostTheHostWithSeveralDeadLinksAndNotTheirOtherEnds) {
   EXPECT_EQ(judge.granted(), set_of({1}));
 }
 
+TEST(Removals, OfSeveralSilentHostsNeedASecond) {
+  Judge judge{7};
+  const Report report{.requests = {{.agents = set_of({2, 3}), .is_for_silence = true}}};
+  judge.hear(1, report);
+  EXPECT_EQ(judge.granted(), AgentSet{});
+  judge.hear(4, report);
+  EXPECT_EQ(judge.granted(), set_of({2, 3}));
+}
+
 TEST(NewHosts, WaitForProgressOnceSeveralRegroupsHaveBeenFruitless) {
   Roster roster = spread_roster(3);
   roster.first_added_rank = 3;

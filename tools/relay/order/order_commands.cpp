@@ -1,6 +1,7 @@
 #include "order/order_commands.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <memory>
@@ -67,6 +68,19 @@ class Target {
     if (std::ranges::count(ends, Response::replied) < std::ssize(ends))
       fail("drain", "it has notice, but has not left within --wait. See `relay status`");
     fmt::print("{} handed over and left\n", name_ranks(view_.roster, ranks_));
+  }
+
+  /// Containers may share a host name, and one that is dead says nothing of the others.
+  void require_one_address(const std::string& host) const {
+    std::set<AgentId> seen;
+    std::set<std::string> addresses;
+    for (const Member& member : view_.roster.members) {
+      if (member.host == host && seen.insert(member.agent).second) addresses.insert(member.ip);
+    }
+    if (addresses.size() < 2) return;
+    fail("evict", fmt::format("launchers at several addresses have the name {}: {}. Give the "
+                              "address of each that is dead",
+                              host, fmt::join(addresses, ", ")));
   }
 
   /// Only one agent gets the order itself, so none is left with a sleeper after a refusal.
@@ -175,7 +189,9 @@ void add_order_commands(CLI::App& app) {
   });
   add_command(app, "evict", "Tell a job that hosts are dead, so that it stops waiting", *request)
       ->callback([request] {
-        Target{*request, "evict"}.evict();
+        const Target target{*request, "evict"};
+        for (const std::string& host : request->hosts) target.require_one_address(host);
+        target.evict();
       });
 }
 
