@@ -15,7 +15,6 @@ endfunction()
 add_known_bug(811 starved_body_is_misuse
   ${CMAKE_CURRENT_SOURCE_DIR}/launcher/starved_body_is_misuse.sh ${bin}/state-cases)
 add_known_bug_script(907 launcher/busy_child_passes_for_a_slow_host.sh)
-add_known_bug_script(909 launcher/spare_keeps_a_host_out.sh)
 add_known_bug_script(910 launcher/drain_takes_the_only_input.sh)
 add_known_bug_script(25 kmer/cut_bgzf_of_whole_records.sh)
 add_known_bug_script(258 kmer/cut_plain_fasta.sh)
