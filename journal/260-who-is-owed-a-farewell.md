@@ -18,7 +18,7 @@ The simulator's checker now allows just that case (754634810).
 | Seeds | Cause | Rule |
 |---|---|---|
 | 1058366728 | Not a hang, but 191 regroups. An applicant claimed a link that had timed out. Two members failed each generation for it, and the leader never admitted it. | A link that has timed out is no connection. |
-| 754632174, 3395683195 (bug 610) | An evicted agent ignored its own report, as it does that of any named agent. Its list had nobody across the cut, or everybody. | An agent believes what it saw itself. |
+| 754632174, 3395683195 ([bug 610](bugs/610-evicted-agent-ignores-its-own-report.md)) | An evicted agent ignored its own report, as it does that of any named agent. Its list had nobody across the cut, or everybody. | An agent believes what it saw itself. |
 | 754633143, 633945357, 2183920572 | In a minority, each agent that had ruled and left restarted the others' 0.3 s of settling. | Without a quorum, that is no new evidence. |
 | 754633297 | An agent accepted an eviction, and was paused within the 50 ms in which it gathers changes. | It reports an eviction at once. |
 | 102011667 | The leader was paused as it sent the decision. The one agent that had it was evicted and left, and the rest had no quorum. | A farewell carries the decision. |

@@ -1,4 +1,6 @@
-# Bug 12: an output filter was killed in silence, with exit code 0 (partly open)
+# Bug 12: an output filter was killed in silence, with exit code 0
+
+**Mended** since this was written, by [the rule for the exit code](../91-what-exit-code-0-means.md).
 
 **Found by** the review of commit 149963b that made the first list of bugs.
 

@@ -1,4 +1,6 @@
-# Bug 134: after the last epoch, the statistics could not tell `exit(0)` from a crash (partly open)
+# Bug 134: after the last epoch, the statistics could not tell `exit(0)` from a crash
+
+**Mended** since this was written, by [a file for each process](../92-each-process-writes-its-own-statistics.md).
 
 **Found by** someone attacking the fix of bug 28.
 

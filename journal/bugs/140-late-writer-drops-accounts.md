@@ -1,4 +1,6 @@
-# Bug 140: the statistics lacked healthy processes if a paused low rank woke late (partly open)
+# Bug 140: the statistics lacked healthy processes if a paused low rank woke late
+
+**Mended** since this was written, by [a file for each process](../92-each-process-writes-its-own-statistics.md).
 
 **Found by** someone attacking the fix of bug 131.
 

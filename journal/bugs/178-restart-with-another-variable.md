@@ -1,4 +1,6 @@
-# Bug 178: a restart with another value of a variable is taken for the next job (open)
+# Bug 178: a restart with another value of a variable is taken for the next job
+
+**Mended** since this was written, by [the rule for names](../90-a-name-starts-one-job.md).
 
 **Found by** someone who was not recorded.
 

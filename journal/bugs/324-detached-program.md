@@ -1,4 +1,6 @@
-# Bug 324: a detached program that had yet to join went unseen (partly open)
+# Bug 324: a detached program that had yet to join went unseen
+
+**Mended** since this was written, by [the rule for the exit code](../91-what-exit-code-0-means.md).
 
 **Found by** a developer, while mending bug 320.
 

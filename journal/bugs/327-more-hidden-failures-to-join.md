@@ -1,4 +1,6 @@
-# Bug 327: three more ways to hide a failed join (partly open)
+# Bug 327: three more ways to hide a failed join
+
+**Mended** since this was written, by [the rule for the exit code](../91-what-exit-code-0-means.md).
 
 **Found by** someone attacking the fix of bug 320. In each, `relay run` exited with 0.
 

@@ -1,4 +1,6 @@
-# Bug 350: an srun under another launcher made jobs of one (partly open)
+# Bug 350: an srun under another launcher made jobs of one
+
+**Mended** since this was written, by [the rule for names](../90-a-name-starts-one-job.md).
 
 **Found by** a tester of the clients.
 

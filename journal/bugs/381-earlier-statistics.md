@@ -1,4 +1,6 @@
-# Bug 381: an earlier job's statistics passed for those of a job that wrote none (open)
+# Bug 381: an earlier job's statistics passed for those of a job that wrote none
+
+**Mended** since this was written, by [a file for each process](../92-each-process-writes-its-own-statistics.md).
 
 **Found by** a tester of the operator's tools.
 

@@ -1,4 +1,6 @@
-# Bug 386: statistics that a replacement writes lack earlier members (partly open)
+# Bug 386: statistics that a replacement writes lack earlier members
+
+**Mended** since this was written, by [a file for each process](../92-each-process-writes-its-own-statistics.md).
 
 **Found by** a developer, while mending bug 321.
 

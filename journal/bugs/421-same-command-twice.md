@@ -1,4 +1,6 @@
-# Bug 421: A loop that runs each sample twice mixes them (open)
+# Bug 421: A loop that runs each sample twice mixes them
+
+**Mended** since this was written, by [the rule for names](../90-a-name-starts-one-job.md).
 
 **Found by** a tester attacking the fix of [bug 300](300-loop-inside-a-step.md).
 

@@ -1,4 +1,6 @@
-# Bug 434: Python's `stream` sent altered values from a list of views (partly open)
+# Bug 434: Python's `stream` sent altered values from a list of views
+
+**Mended** since this was written, by [Python's rules for arguments](../97-python-takes-rules-not-guesses.md).
 
 **Found by** a tester of the clients.
 

@@ -1,4 +1,6 @@
-# Bug 471: Python still altered some lists as it converted them (partly open)
+# Bug 471: Python still altered some lists as it converted them
+
+**Mended** since this was written, by [Python's rules for arguments](../97-python-takes-rules-not-guesses.md).
 
 **Found by** a tester of the clients.
 

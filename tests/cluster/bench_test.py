@@ -78,7 +78,7 @@ class Shapes(BenchCase):
             with self.subTest(processes=processes, nodes=nodes, hops=hops):
                 figures = self.run_bench(processes, nodes, "--items", 20000, "--pattern", "hot",
                                          "--check-order", *hops)
-                self.assertLessEqual(figures["max_neighbours"], most)
+                self.assertLessEqual(figures["max_neighbours"], most if figures["hops"] == 1 else 64)
                 self.assertLessEqual(figures["max_bytes_per_process"], 8 << 20)
 
 

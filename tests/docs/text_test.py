@@ -119,6 +119,17 @@ class Names(unittest.TestCase):
                         self.assertEqual(flags - flags_of(program), set())
 
 
+class OpenBugs(unittest.TestCase):
+    def test_the_rows_the_cases_and_the_journal_name_the_same(self):
+        def numbers(pattern, name):
+            found = re.findall(pattern, (SOURCE / name).read_text(), re.M)
+            return {int(number) for text in found for number in text.split(",")}
+
+        rows = numbers(r"^\| ([\d, ]+) \|", "tests/known_bugs/README.md")
+        self.assertEqual(numbers(r"^ *add_known_\w+\((\d+) ", "tests/known_bugs/CMakeLists.txt"), rows)
+        self.assertEqual(numbers(r"^\| \[(\d+)\].*open\) \|$", "journal/bugs/README.md"), rows)
+
+
 class Figures(unittest.TestCase):
     def test_the_tables_show_the_kept_runs(self):
         subprocess.run([sys.executable, SOURCE / "bench/results/publish.py", "--check"], check=True)

@@ -100,12 +100,13 @@ std::set<int> nodes_in(const Placed& stripe, const std::vector<int>& node_of) {
 TEST(StripePlacement, NoNodeHasTwoBlocksOfAStripeAndNoProcessMuchParity) {
   const std::vector<std::pair<std::vector<int>, std::size_t>> shapes_and_most_rows{
       {{1, 1, 1, 1}, 16},
+      // A stripe leaves one of eight nodes spare, which makes 104 rows for 16 processes.
       {std::vector(8, 2), 7},
       {std::vector(9, 2), 6},
       {std::vector(29, 16), 3},
       {std::vector(16, 16), 3},
       {std::vector(47, 3), 5},
-      {{2, 2, 2, 1, 2, 2, 2, 2}, 8},
+      {{2, 2, 2, 1, 2, 2, 2, 2}, 7},
       {{16, 16, 16, 16, 1, 15, 16, 16}, 7},
       {with_one_larger(std::vector(30, 1), 4), 14},
       {with_one_larger(std::vector(30, 16), 64), 14},
