@@ -16,7 +16,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [9](09-newcomer-forgets.md) | A newcomer vouched that nothing was committed |
 | [10](10-two-states.md) | The older of two States committed in vain |
 | [11](11-planted-commits.md) | Another user's commit was believed, and made-up numbers did harm |
-| [12](12-output-filter-is-killed.md) | An output filter was killed in silence, with exit code 0 (partly open) |
+| [12](12-output-filter-is-killed.md) | An output filter was killed in silence, with exit code 0 |
 | [13](13-force-replaces-input.md) | `--force` replaced an input behind a bind mount |
 | [14](14-two-jobs-merge.md) | Two jobs became one |
 | [15](15-handler-overtakes.md) | Handlers' updates overtook one for which the program waited |
@@ -29,7 +29,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [22](22-key-constructor.md) | A key's default constructor broke the hash map |
 | [23](23-add-own-local.md) | Python's `a.add(keys, a.local)` read amounts that were changing |
 | [24](24-peek-ends-loan.md) | `peek_batch()` freed the batch that `pull_batch()` had lent |
-| [25](25-truncated-bgzf.md) | Truncated BGZF passed for whole |
+| [25](25-truncated-bgzf.md) | Truncated BGZF passed for whole (open) |
 | [26](26-error-behind-a-loss.md) | An error that came just after a loss was forgotten |
 | [27](27-half-salvaged.md) | A refused allocation in a salvage counted updates twice |
 | [28](28-statistics-call-a-failed-job-done.md) | The statistics said "done" for an aborted job |
@@ -42,14 +42,14 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [35](35-a-window-of-one-block.md) | With large blocks, a little packet loss stopped the epoch for ever |
 | [36](36-event-storm.md) | A stranger overflowed the launcher's stack |
 | [37](37-lingering-socket.md) | A stranger's lingering socket froze an agent |
-| [38](38-conveyor-beside-a-phase.md) | A conveyor beside an open phase deadlocked |
+| [38](38-conveyor-beside-a-phase.md) | A conveyor beside an open phase deadlocked (open) |
 | [39](39-overflow.md) | Walks, searches and pauses failed with `overflow` |
 | [40](40-launcher-waits-for-the-expelled.md) | `relay run` never ended after the pause limit had expelled a hung process |
 | [41](41-unfinished-commits.md) | Unfinished commits filled the disk |
 | [42](42-one-lost-reset.md) | One lost reset kept a job from starting |
 | [43](43-pause-limit-expels-healthy.md) | With a pause limit, `relay-kmer` expelled its own processes |
 | [44](44-ucx-tcp.md) | A stranger could write to any address through `ucx-tcp` |
-| [45](45-silent-crowd.md) | A silent crowd failed a job (partly open) |
+| [45](45-silent-crowd.md) | A silent crowd failed a job (open) |
 | [46](46-starved-sender.md) | A forwarder starved one sender for as long as another streamed |
 | [47](47-full-standard-error.md) | A full standard error held back the news of a crash |
 | [48](48-elastic-bounds.md) | Elastic conveyors whose bounds differed overran the heap, or hung |
@@ -60,24 +60,24 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [53](53-memory-overshoot.md) | `--max-memory 300M` reached 520 MiB |
 | [54](54-weak-secret.md) | Weak and readable secrets were accepted |
 | [55](55-private-output-made-public.md) | A private output became readable by all |
-| [56](56-extra-container.md) | An extra container in one process hung the job |
+| [56](56-extra-container.md) | An extra container in one process hung the job (open) |
 | [57](57-colliding-keys.md) | Crafted long keys collided under every multiplier |
-| [58](58-agent-dies-with-its-starter.md) | With a PID namespace for each rank, one rank's end kills the host's agent |
+| [58](58-agent-dies-with-its-starter.md) | With a PID namespace for each rank, one rank's end kills the host's agent (open) |
 | [59](59-slow-network.md) | A slow network ended the job |
 | [60](60-two-lists.md) | Survivors that went on together held different lists |
 | [61](61-one-way-firewall.md) | After a firewall closed ports in one direction, some were never told |
 | [62](62-minority-evicts.md) | A minority that came back evicted the majority |
-| [63](63-dropped-vote.md) | A host whose processes had died gave up its vote |
-| [64](64-cuts-taken-for-a-deaf-link.md) | Cuts within the timeout were taken for a deaf link |
-| [65](65-many-agents.md) | Among hundreds of agents a crash is told late (fixed at 512, partly at 1,000) |
+| [63](63-dropped-vote.md) | A host whose processes had died gave up its vote (open) |
+| [64](64-cuts-taken-for-a-deaf-link.md) | Cuts within the timeout were taken for a deaf link (open) |
+| [65](65-many-agents.md) | Among hundreds of agents a crash is told late (fixed at 512, partly at 1,000) (open) |
 | [66](66-slow-agent.md) | One slow or paused agent held back the news of a cut |
 | [67](67-cut-and-pause-limit.md) | A cut counted towards the pause limit |
-| [68](68-kernel-gives-up-first.md) | The kernel ended data connections before the timeout |
-| [69](69-paused-host-named.md) | A paused host is named after a reset, or a cut of nearly the timeout |
-| [70](70-forged-packets.md) | Forged packets name a healthy node, or keep a dead one alive |
+| [68](68-kernel-gives-up-first.md) | The kernel ended data connections before the timeout (open) |
+| [69](69-paused-host-named.md) | A paused host is named after a reset, or a cut of nearly the timeout (open) |
+| [70](70-forged-packets.md) | Forged packets name a healthy node, or keep a dead one alive (open) |
 | [71](71-status-fills-a-queue.md) | Polling `relay status` had a paused process named |
-| [72](72-only-small-packets.md) | A host that passed only small packets was never named (partly open) |
-| [73](73-late-news.md) | A one-way cut was told late |
+| [72](72-only-small-packets.md) | A host that passed only small packets was never named (open) |
+| [73](73-late-news.md) | A one-way cut was told late (open) |
 | [74](74-dead-link-and-crash.md) | A dead link whose one end had crashed cost the healthy end too |
 | [75](75-heavy-loss.md) | A loss of a quarter of the packets names a healthy host |
 | [76](76-simulator-seeds.md) | Other seeds of the simulator broke its rules (open) |
@@ -109,7 +109,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [104](104-escape-sequences-in-a-name.md) | `relay status` passed on escape sequences in a program's name |
 | [106](106-last-act-is-a-conveyor.md) | A slow rank was told of a loss if the job's last act was to make a conveyor |
 | [107](107-secret-in-ticket.md) | The secret travelled in each ticket |
-| [112](112-deaf-link-told-late.md) | A deaf link is told late beside cuts, or if it was idle (partly open) |
+| [112](112-deaf-link-told-late.md) | A deaf link is told late beside cuts, or if it was idle (open) |
 | [113](113-old-retries-counted-again.md) | A link was taken for deaf on retries that had failed before its peer was last heard |
 | [123](123-a-reset-that-broke-nothing.md) | A test's forged reset sometimes broke nothing |
 | [124](124-global-locale.md) | Commits were lost under a locale that groups digits |
@@ -121,14 +121,14 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [131](131-statistics-wait-twice.md) | With statistics, leaving waited twice for one paused process |
 | [132](132-status-misses-second-job.md) | `relay status` saw only the first job of a process that is in two |
 | [133](133-ucx-refused-calls.md) | Over `ucx-tcp`, refused calls broke links before the timeout |
-| [134](134-exit-and-the-outcome.md) | After the last epoch, the statistics could not tell `exit(0)` from a crash (partly open) |
-| [135](135-hung-rank-on-several-hosts.md) | On several hosts, a hung rank held its launcher if something else had failed the job first (partly open) |
-| [136](136-harmless-leftovers.md) | Some harmless leftovers fail a finished job (partly open) |
+| [134](134-exit-and-the-outcome.md) | After the last epoch, the statistics could not tell `exit(0)` from a crash |
+| [135](135-hung-rank-on-several-hosts.md) | On several hosts, a hung rank held its launcher if something else had failed the job first (open) |
+| [136](136-harmless-leftovers.md) | Some harmless leftovers fail a finished job (open) |
 | [137](137-crowd-starves-slow-caller.md) | A small crowd kept a slow caller out for good |
 | [138](138-restart-outside-the-allocation.md) | A launcher could not come back from outside the scheduler's job |
-| [140](140-late-writer-drops-accounts.md) | The statistics lacked healthy processes if a paused low rank woke late (partly open) |
+| [140](140-late-writer-drops-accounts.md) | The statistics lacked healthy processes if a paused low rank woke late |
 | [141](141-short-cut-on-a-slow-network.md) | On a slow network, a short cut or a pause named healthy hosts |
-| [142](142-rare-late-news.md) | News was late in rare overlaps of faults (a little is open) |
+| [142](142-rare-late-news.md) | News was late in rare overlaps of faults (open) |
 | [143](143-refused-after-two-cuts.md) | After two cuts in a regroup, a side that was no minority was refused |
 | [144](144-paused-doubter.md) | An agent that was paused in doubt held back news for three eighths of the timeout |
 | [145](145-a-forged-exit-was-overtaken.md) | A test's forged exit was sometimes overtaken |
@@ -142,24 +142,24 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [166](166-suspect-gave-itself-up.md) | A host gave itself up for another's fault |
 | [167](167-probes-ended-an-idle-link.md) | Keepalive let the kernel end an idle link in a cut |
 | [168](168-cuts-give-false-misuse.md) | Cuts that healed in time gave a false `misuse` |
-| [169](169-polling-target-takes-all.md) | A target that polled a plain conveyor lost all back pressure |
+| [169](169-polling-target-takes-all.md) | A target that polled a plain conveyor lost all back pressure (open) |
 | [170](170-own-loops-give-false-misuse.md) | A loop that waited for something outside Relay got a false `misuse` |
-| [171](171-deadlocks-that-are-not-certain.md) | Deadlocks that are not certain hang |
-| [178](178-restart-with-another-variable.md) | A restart with another value of a variable is taken for the next job (open) |
+| [171](171-deadlocks-that-are-not-certain.md) | Deadlocks that are not certain hang (open) |
+| [178](178-restart-with-another-variable.md) | A restart with another value of a variable is taken for the next job |
 | [183](183-turned-away-for-ever.md) | A call that connected and was then cut off was repeated for ever |
 | [184](184-only-empty-packets.md) | A host whose packets with payload are dropped was never named |
 | [185](185-crash-beside-paused-agents.md) | A crash is not told while most agents are paused (open) |
 | [186](186-second-crash-in-no-list.md) | A second crash could be in no list |
 | [187](187-statistics-replace-an-input.md) | The statistics replaced an input |
 | [188](188-other-compressed-files.md) | Outputs replaced `.zip`, `.lz4` and `.Z` files |
-| [189](189-flush-stops-at-the-first-hop.md) | `flush()` left items with their sender |
+| [189](189-flush-stops-at-the-first-hop.md) | `flush()` left items with their sender (open) |
 | [190](190-cut-just-under-the-timeout.md) | A cut of just under the timeout has the host named (open) |
-| [192](192-progress-between-phases.md) | `progress()` between phases changes the part (open) (open) |
+| [192](192-progress-between-phases.md) | `progress()` between phases changes the part (open) |
 | [193](193-absorbed-in-a-walk.md) | A combining map took an update inside its own `for_each` |
 | [194](194-a-huge-bound-starts-slowly.md) | A job with `RELAY_MEMORY_BYTES=64G` seemed to hang (no bug) |
 | [196](196-farewell-before-signing.md) | After a very short job, an agent could take a timeout to leave |
 | [199](199-paused-process-named.md) | Resets during a pause had the paused process named |
-| [200](200-crowded-host-named.md) | Short cuts had a paused host named if strangers had filled its queues (partly fixed) |
+| [200](200-crowded-host-named.md) | Short cuts had a paused host named if strangers had filled its queues (partly fixed) (open) |
 | [202](202-cut-that-passes-syns.md) | A cut that passed only SYNs hung the job |
 | [203](203-signing-takes-a-needed-port.md) | The port for signed calls was one that a process needed |
 | [204](204-crash-beside-a-deaf-connection.md) | Without signing, a crash was told a timeout late if one connection was deaf |
@@ -183,7 +183,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [241](241-open-mpi-exits-with-zero.md) | With the documented flags, Open MPI exited with 0 though the job had failed |
 | [242](242-stranger-with-a-ranks-id.md) | The launcher killed an unrelated process that had got a dead rank's id |
 | [243](243-leaving-waits-a-second-too-long.md) | The writer of the statistics waited 6 s for a paused process, not 5 s |
-| [249](249-pause-fills-overflow-memory.md) | A pause fills the overflow memory of a handler that feeds its own mailbox (open in part) (open) |
+| [249](249-pause-fills-overflow-memory.md) | A pause fills the overflow memory of a handler that feeds its own mailbox (open) |
 | [250](250-ended-thread-hides-a-deadlock.md) | A thread that had ended hid a script's deadlock |
 | [257](257-more-losses-than-copies.md) | A commit is gone with its last copy |
 | [258](258-cut-plain-fasta.md) | Plain FASTA that was cut short passes for whole (open) |
@@ -192,14 +192,14 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [261](261-old-directory.md) | A directory that comes back old or empty is not always caught up |
 | [262](262-zeros-in-a-header.md) | Zeros that began in a header hid the reads that they covered |
 | [265](265-late-lead-replaces-a-result.md) | A lead that was named lost replaced a newer result |
-| [266](266-stall-after-a-late-handshake.md) | A stall after heavy loss has ended |
+| [266](266-stall-after-a-late-handshake.md) | A stall after heavy loss has ended (open) |
 | [267](267-late-lead-without-a-fence.md) | Where the fence against a late lead did not hold |
-| [268](268-lost-retry-at-a-shrunk-window.md) | One lost retry breaks a link to a paused process |
+| [268](268-lost-retry-at-a-shrunk-window.md) | One lost retry breaks a link to a paused process (open) |
 | [280](280-one-lost-probe.md) | One lost probe, or a cut that healed between two tries, had a host named |
 | [281](281-woken-end-of-a-dead-link.md) | The woken end of a dead link held back the news |
 | [282](282-voter-without-ledgers.md) | In an interim, one process got `done` and another `failed` |
 | [290](290-launcher-busy-with-strangers.md) | A launcher that was short of time left two crashes out of the list |
-| [300](300-loop-inside-a-step.md) | A rank that is one program ahead joins the others' job (narrowed) |
+| [300](300-loop-inside-a-step.md) | A rank that is one program ahead joins the others' job (narrowed) (open) |
 | [301](301-restore-from-an-image.md) | A checkpoint on squashfs or erofs could not be restored |
 | [302](302-failure-of-the-last-start.md) | A rank's next program was told of the last one's failed start |
 | [303](303-notes-of-an-earlier-launch.md) | What a dead launch had left refused later ones |
@@ -213,19 +213,19 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [321](321-stale-edition.md) | A stale edition of the statistics replaced the final one |
 | [322](322-replacements-killed-in-a-pause.md) | A pause on one host made another's launcher kill its replacements |
 | [323](323-status-counts-and-versions.md) | `relay status` gave wrong counts and named no cause, and versions looked alike |
-| [324](324-detached-program.md) | A detached program that had yet to join went unseen (partly open) |
+| [324](324-detached-program.md) | A detached program that had yet to join went unseen |
 | [325](325-replacement-beside-a-hung-rank.md) | Beside a hung rank, a replacement's launcher never ended |
 | [326](326-caught-second-join.md) | A program that caught its own second `join()` failed behind a wrapper |
-| [327](327-more-hidden-failures-to-join.md) | Three more ways to hide a failed join (partly open) |
+| [327](327-more-hidden-failures-to-join.md) | Three more ways to hide a failed join |
 | [328](328-statistics-for-another-user.md) | A rank of another user could have the launcher write a file |
 | [330](330-leaver-with-statistics-in-no-list.md) | With statistics, a process that left early was in no list |
 | [331](331-excluded-host-drops-its-vote.md) | A host whose processes were named for a pause gave up its vote |
 | [332](332-plain-beside-elastic.md) | A plain conveyor took an elastic one's cells for items |
 | [333](333-srun-drops-output.md) | The recipe for srun lost the end of a job's output |
-| [340](340-bound-after-a-loss.md) | One crash could make the memory bound too small |
+| [340](340-bound-after-a-loss.md) | One crash could make the memory bound too small (open) |
 | [341](341-damaged-manifest-inode.md) | One damaged manifest blocked the restore, though its copy was sound |
 | [342](342-convey-on-a-small-mtu.md) | On an MTU below 1,500, a small `max_bytes` of `convey_new` aborted the job |
-| [350](350-inner-launcher-ignored.md) | An srun under another launcher made jobs of one (partly open) |
+| [350](350-inner-launcher-ignored.md) | An srun under another launcher made jobs of one |
 | [351](351-loss-made-an-idle-link-deaf.md) | Lost packets made an idle link deaf |
 | [352](352-heavy-loss-names-a-host.md) | Heavy packet loss can still have a healthy host named (open) |
 | [360](360-carriage-returns-in-a-joined-file.md) | Reads whose lines end in CR were dropped, if they followed sound ones |
@@ -237,17 +237,17 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [370](370-dead-agent-passes-for-paused.md) | An agent that died in a cut passed for paused, and was not in the list |
 | [371](371-full-socket-hides-a-death.md) | A paused agent with a full socket, killed in a cut, still passed for paused |
 | [380](380-last-counts.md) | The statistics lacked what moved after a conveyor's last sample |
-| [381](381-earlier-statistics.md) | An earlier job's statistics passed for those of a job that wrote none (open) |
+| [381](381-earlier-statistics.md) | An earlier job's statistics passed for those of a job that wrote none |
 | [382](382-rank-outlives-its-launcher.md) | A rank behind a Python driver outlives its killed launcher |
 | [383](383-spares-ended-early.md) | Spares were ended while the job ran on elsewhere |
 | [384](384-endless-timeout.md) | The longest timeout was refused as not above zero |
 | [385](385-fifo-without-a-reader.md) | `--stats` on a FIFO with no reader hung the end of the job |
-| [386](386-replacement-lacks-earlier-rows.md) | Statistics that a replacement writes lack earlier members (partly open) |
+| [386](386-replacement-lacks-earlier-rows.md) | Statistics that a replacement writes lack earlier members |
 | [387](387-detached-program-cut-off.md) | A detached program that had left the job was killed in silence |
 | [388](388-scenario-misses-a-refusal.md) | A fault scenario missed a refusal that had been recorded |
 | [400](400-crash-vanishes-from-the-statistics.md) | A crash vanished from the statistics when the launcher wrote them again |
 | [420](420-killed-program-still-dying.md) | Samples mixed while a rank's killed program was still dying |
-| [421](421-same-command-twice.md) | A loop that runs each sample twice mixes them (open) |
+| [421](421-same-command-twice.md) | A loop that runs each sample twice mixes them |
 | [422](422-early-failure-to-join.md) | Samples mixed after a join that failed at once |
 | [423](423-mpich-recipe-and-wait-time.md) | MPICH's recipe did not outlive a process inside a Slurm allocation |
 | [424](424-terminal-with-tostop.md) | A job hung on a terminal with `stty tostop` |
@@ -257,7 +257,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [430](430-fabric-port-down.md) | A fabric port that was down ended the whole job |
 | [431](431-log-without-a-reader.md) | With no reader of the log, one crash killed every survivor |
 | [432](432-ucx-aborts-without-descriptors.md) | UCX aborted a process that was short of descriptors |
-| [434](434-stream-of-views.md) | Python's `stream` sent altered values from a list of views (partly open) |
+| [434](434-stream-of-views.md) | Python's `stream` sent altered values from a list of views |
 | [437](437-flag-taken-for-a-name.md) | `relay-kmer` took a flag for a file's name, and a name for a list |
 | [438](438-no-room-for-a-second-checkpoint.md) | A loss ends a job whose directory has no room for a second checkpoint |
 | [439](439-hosts-with-different-outputs.md) | `relay-kmer` exited with 0 and no result if hosts named different outputs |
@@ -274,11 +274,12 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [464](464-job-of-one-removes-notes.md) | Samples mixed if a job of one ran between them |
 | [465](465-orphan-joins-a-later-sample.md) | An orphan woke and joined a later sample's job, and a second join left no note |
 | [470](470-power-cut-without-a-journal.md) | Without a journal, a power cut lost `relay-kmer`'s output, and the older one too |
-| [471](471-lists-that-numpy-stretches.md) | Python still altered some lists as it converted them (partly open) |
+| [471](471-lists-that-numpy-stretches.md) | Python still altered some lists as it converted them |
 | [472](472-channel-fuzzer-fails-by-chance.md) | `fuzz.channel` failed by chance |
-| [520](520-struct-in-a-lambda.md) | Clang's number for a lambda is in a label of format 2 |
+| [520](520-struct-in-a-lambda.md) | Clang's number for a lambda is in a label of format 2 (open) |
 | [530](530-agent-of-a-killed-start.md) | The agent of a killed start answers the next job |
 | [560](560-late-news-in-a-sparse-mesh.md) | In a sparse mesh, news can be late and lists wrong (open) |
+| [610](610-evicted-agent-ignores-its-own-report.md) | An evicted agent ignored its own report |
 | [700](700-flush-of-another-threads-handle.md) | A flush of another thread's handle lost updates |
 | [701](701-u-in-sam.md) | U in SAM was read as N |
 | [702](702-rejoined-launcher-ends-late.md) | A launcher that came back ends late |
@@ -304,7 +305,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [813](813-one-large-node-no-parity.md) | One larger node turned off the parity of the whole job |
 | [814](814-scratch-array-pins-owners.md) | An untouched scratch array turned off `set_weight` |
 | [815](815-first-state-of-floats.md) | A first state of summed floats counts as gone, though it is made again (open) |
-| [816](816-descriptors-in-the-control-thread.md) | A lack of descriptors in one control thread aborts the job (open) |
+| [816](816-descriptors-in-the-control-thread.md) | A lack of descriptors in one control thread aborted the job |
 | [830](830-a-drain-overlooks-waiting-heirs.md) | A drain overlooks spares, replacements and waiting hosts, and the commits go with the leavers |
 | [831](831-a-drain-costs-the-quorum.md) | While a drain waits, one lost host of three ends the job |
 | [832](832-a-drain-uses-up-the-regroups.md) | A drain ends a healthy job that is at its limit of regroups |
@@ -346,14 +347,14 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [903](903-refused-launcher-hides-the-report.md) | A launcher that was turned away hid the job's report |
 | [904](904-lost-output-with-code-0.md) | `relay status` and `relay plan` exited with 0 on a full disk |
 | [905](905-drain-kills-the-script.md) | A drained launcher killed its ranks' scripts after 3 s, and exited with 0 |
-| [907](907-busy-child-passes-for-a-slow-host.md) | A rank that waits for its child is named for a slow processor (open) (open) |
-| [909](909-spare-keeps-a-host-out.md) | A spare keeps a returning host out (open) (open) |
-| [910](910-drain-takes-the-only-input.md) | A drain takes away the only copy of an input (open) (open) |
-| [911](911-skipped-sample-lends-its-commit.md) | A sample gets the commit of one that the script skipped (open) (open) |
-| [912](912-rank-behind-env-i-is-alone.md) | A rank behind `env -i` is a job of one (open) (open) |
-| [913](913-restore-makes-up-for-a-crash.md) | A restore alone makes up for a crash (open) (open) |
-| [914](914-operation-changes-at-a-restore.md) | A Python container's operation can change at a restore (open) (open) |
-| [915](915-caught-memory-error-ends-the-job.md) | A MemoryError that a script's own loop catches ends the job (open) (open) |
+| [907](907-busy-child-passes-for-a-slow-host.md) | A rank that waits for its child is named for a slow processor (open) |
+| [909](909-spare-keeps-a-host-out.md) | A spare keeps a returning host out |
+| [910](910-drain-takes-the-only-input.md) | A drain takes away the only copy of an input (open) |
+| [911](911-skipped-sample-lends-its-commit.md) | A sample got the commit of one that the script had skipped |
+| [912](912-rank-behind-env-i-is-alone.md) | A rank behind `env -i` was a job of one |
+| [913](913-restore-makes-up-for-a-crash.md) | A restore alone made up for a crash |
+| [914](914-operation-changes-at-a-restore.md) | A container's operation could change at a restore |
+| [915](915-caught-memory-error-ends-the-job.md) | A MemoryError that a script's own loop catches ends the job (open) |
 | [920](920-python-rounds-integers.md) | Python rounded 64-bit integers to floats |
 | [921](921-cram-wrong-reference.md) | CRAM with the wrong reference gave wrong counts |
 | [922](922-sam-cut-in-tags.md) | SAM that was cut within its tags passed for whole |
@@ -387,3 +388,8 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [961](961-step-of-the-wall-clock.md) | A step of the wall clock fails the fault tests |
 | [962](962-power-loss-one-by-one.md) | The soak's power loss lets a process see its agent die |
 | [963](963-jam-without-a-grant.md) | On busy cores, the jam's test may get no large grant |
+| [1000](1000-failing-newcomers-hold-up-the-job.md) | Newcomers that keep failing hold a job up, or end it |
+| [1001](1001-evictions-take-healthy-hosts.md) | An early drop or an eviction takes healthy hosts |
+| [1030](1030-one-name-for-other-work.md) | One name for other work gets the old commit (open) |
+| [1090](1090-starved-process-not-replaced.md) | `--restart` did not replace a starved process |
+| [1091](1091-restart-leaks-a-descriptor.md) | Each restart leaked a descriptor in the launcher |
