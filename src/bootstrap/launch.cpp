@@ -179,6 +179,7 @@ Launchers without_an_outer_step(const Launchers& present) {
   if (!task) return present;
   Launchers inner = present;
   std::erase_if(inner, [&](const Launcher* each) {
+    if (each->step == slurm_step && starts_ranks(*task)) return true;
     return began_with(*task, each->sign) && began_with(*task, each->rank) &&
            began_with(*task, each->rank_on_host);
   });

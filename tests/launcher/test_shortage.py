@@ -66,13 +66,13 @@ class OtherLacks(GatedTest):
 
 class Restarts(GatedTest):
     def test_a_starved_process_is_replaced(self):
-        self.start_job(3, "--restart", "--replacement-wait", 10000)
-        self.hold("restoring", 1, range(3))
+        self.start_job(3, "--restart")
+        self.hold("failed", 0, [1])
         (self.folder / "making-2-0").write_text("starve")
         self.release()
-        self.wait_for("held restoring 1", range(3))
+        self.hosts[0].wait_for_error("launch rank 0 waits for a regroup")
         self.release("making", 2)
-        self.release("restoring", 1)
+        self.release("failed", 0)
         self.assert_ends(6)
 
     def test_the_report_counts_a_host_that_came_back_once(self):

@@ -20,10 +20,10 @@ class BatchScripts(AsSlurmUser, SiteTest):
     def test_the_variables_of_a_rank_that_has_submitted_the_script_do_not_count(self):
         program = shlex.join(map(str, BRIEFLY))
         (self.home / "batch").write_text(
-            f"#!/bin/sh -e\n{program}\n(unset SLURM_STEP_NUM_TASKS PMI_RANK; {program})\n"
+            f"#!/bin/sh -e\n{program}\n(unset SLURM_STEP_NUM_TASKS PMIX_RANK; {program})\n"
             f"srun true\nmpiexec.mpich {program}\n")
         submit = f"sbatch --wait {shlex.join(SRUN[1:])} --output=out batch"
-        run = self.start("srun", "--mpi=pmi2", "-N1", "-n2", "sh", "-c",
+        run = self.start("srun", "--mpi=pmix", "--wait=0", "-N1", "-n2", "sh", "-c",
                          f"[ $SLURM_PROCID = 0 ] || {submit}")
         code = run.finish().code
         output = (self.home / "out").read_text()

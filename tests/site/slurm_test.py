@@ -131,12 +131,12 @@ class Starting(AsSlurmUser, SiteTest):
             script = f"{launcher} -n 2 {BRIEFLY_IN_SHELL}; exit"
             self.check_verified(self.start("srun", "-N1", "-n1", "sh", "-c", script), (2, 1))
 
-    def test_a_batch_script_that_a_rank_submitted_must_say_that_it_is_a_job_of_one(self):
+    def test_a_batch_script_that_a_rank_submitted_is_a_job_of_one(self):
         inherited = {"OMPI_COMM_WORLD_SIZE": "1", "OMPI_COMM_WORLD_RANK": "0",
                      "SLURM_STEP_NUM_TASKS": "3", "RELAY_STARTUP_TIMEOUT_S": "5"}
         command = ["sbatch", "--wait", "-n1", "--output=out", "--wrap", BRIEFLY_IN_SHELL]
-        self.assertNotEqual(self.start(*command, **inherited).finish().code, 0)
-        self.assertIn("Set RELAY_LAUNCHER", (self.home / "out").read_text())
+        self.succeed(self.start(*command, **inherited))
+        self.assertIn('"processes":1,', (self.home / "out").read_text())
         self.succeed(self.start(*command, **inherited, RELAY_LAUNCHER="none"))
 
     def test_either_mpi_counts_in_a_job_that_a_rank_of_it_asked_for(self):
