@@ -6,4 +6,6 @@
 
 **Cause.** An agent ignores the report of any agent that is named, and so it ignored its own.
 
-**Fix.** An agent believes what it saw itself. [Who is owed a farewell](../260-who-is-owed-a-farewell.md) has the tests.
+**Fix.** An agent believes what it saw itself. [Who is owed a farewell](../260-who-is-owed-a-farewell.md) has the design.
+
+**Test.** Both seeds are pinned in `tests/sim/CMakeLists.txt`.
