@@ -1,4 +1,4 @@
-# Bug 234: a port that passes only the handshake has nobody named (open)
+# Bug 234: a port that passes only the handshake has nobody named
 
 **Found by** someone attacking the fix of bug 72.
 
@@ -13,6 +13,6 @@ and the clocks of a call ([bug 183](183-turned-away-for-ever.md)) stop at the en
 **A try that was undone** (8978b64). A link counted as silent while nothing that it sent after the call had been acknowledged. That named the right host, unless another process there got a large packet through.
 But a tester then had a healthy host named, in 3 runs of 3: an idle connection went deaf before its first epoch in two generations, while another carried large packets the other way. A wrong name is worse than this failure.
 
-**Left to try.** The same, with silence kept by process and not by host, and cleared by a large packet in either direction. That needs a new message, and the tests of congestion ([bug 165](165-congestion-named-hosts.md)).
+**Fix.** Sizes no longer matter: see the end of [bug 72](72-only-small-packets.md). So an idle connection that goes deaf twice, with no progress in between, does cost one of its hosts, but only if the job can spare it.
 
-**Test.** `known_bugs.234-dropped_answers_name_nobody`, expected to fail.
+**Test.** `cluster.cuts.FaultFromTheStart.test_a_port_that_passes_only_the_handshake`.

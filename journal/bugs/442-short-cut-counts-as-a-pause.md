@@ -1,4 +1,4 @@
-# Bug 442: with a short pause limit, a short cut has a running host named (open)
+# Bug 442: with a short pause limit, a short cut has a running host named
 
 **Found by** someone attacking the fix of bug 440.
 
@@ -8,6 +8,10 @@ The fix of 440 extends it to a host that has no process left: 4 of 55 jobs, wher
 **Cause,** by reading. The question reaches the peer's kernel, and the cut catches the answer. A cut is noticed only after a keepalive interval, so one of about that length counts in full.
 Once it heals, the kernel acknowledges at once, while the answer waits for TCP's next try.
 
-**Left to try.** No fix has been built. The roll call that [bug 207](../README.md#bugs) added could be required to have been acknowledged in time.
+**Fix.** The roll call that follows the question is caught by the same cut. Any write that has missed its second try now starts the limit afresh.
 
-**Test.** `known_bugs.442-short_cut_counts_as_a_pause`.
+**A try that failed.** To count every overdue write let the limit strike up to 10 s late where the paused agent's socket was full. A write that only lacks room does not count.
+
+**Cost.** One more question to the kernel at each look at a peer with an overdue write.
+
+**Tests.** `cluster.cuts.CutsThatNoAgentSees.test_under_a_shorter_pause_limit` and `PauseMonitor.ACutThatCatchesOnlyTheAnswer*`. A story for the simulator passed without the fix too, and was dropped.

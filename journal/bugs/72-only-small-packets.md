@@ -1,4 +1,4 @@
-# Bug 72: a host that passed only small packets was never named (partly open)
+# Bug 72: a host that passed only small packets was never named
 
 **Found by** the review of commit 149963b that made the first list of bugs.
 
@@ -46,3 +46,14 @@ An attempt to break the second found that it also held back the death of a third
 **An attempt to break the rule for full packets** had the host named at the second failure with a limit of 1,490 bytes, with two processes a host, and over UCX's TCP. A jammed job with middling and then full packets named nobody.
 A connection that twice loses only its full packets now has a host named, where it gave `broken_link`. It found two older bugs: the named end may hear that the other was lost ([236](236-named-end-is-not-told-so.md)),
 and a port that loses small answers has nobody named ([234](234-dropped-answers-name-nobody.md)).
+
+## The rule that replaced all of the above
+
+Each rule by size left another path unnamed, so they are gone, with `ProvenLink`. If links between two hosts fall silent in two failures, with no progress in between, that is a request to
+[the one judge](../835-one-judge-of-removals.md). It takes all such requests together, chooses ends as for dead links, and removes them only if a quorum, the commits and an heir remain.
+Progress is now what tells congestion from a bad path, and the judge keeps [bug 165](165-congestion-named-hosts.md) from ending a job. To wait for a third failure would have cost every bad path another regroup.
+
+**Cost.** Congestion that starves the same pair twice before the next commit can cost a healthy host. A job that can't spare either end keeps failing until `max_regroups`. The protocol changes.
+Links that are reset again and again still name nobody. That was not tried, since a peer that lets go of its conveyor resets them too.
+
+**Tests.** `cluster.cuts.FaultFromTheStart.test_a_limit_that_no_full_packet_meets` and `Removals.ForFailingLinks*`. `test_on_starved_links` now makes progress between its failures.

@@ -290,8 +290,7 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
 
   DeafnessWatch watch{
       process_.late_at(generation_.roster.members[id.peer].agent), &process_.agent_ran_at(),
-      [&ledger = generation_.ledger, peer = id.peer] { ledger.note_silent_link(peer); },
-      [&ledger = generation_.ledger, peer = id.peer] { ledger.note_proven_link(peer); }};
+      [&ledger = generation_.ledger, peer = id.peer] { ledger.note_silent_link(peer); }};
   watch.watch_for_stalls(
       [&ledger = generation_.ledger, peer = id.peer] { ledger.note_stalled_link(peer); });
 
@@ -308,11 +307,6 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   // packets that it had invited. The sender's retries would then grow to minutes apart.
   constexpr std::size_t overhead_of_small_packets = 4;
   socket.widen_receive_buffer(credit_bytes * overhead_of_small_packets);
-  watch.watch_full_packets([&ledger = generation_.ledger,
-                            peer = id.peer] { ledger.note_silent_link(peer, Packet::full); },
-                           [&ledger = generation_.ledger, peer = id.peer] {
-                             ledger.note_proven_link(peer, Packet::full);
-                           });
   return gateway.add_link(std::make_unique<TcpStream>(std::move(*connection).dismantle(),
                                                       process_.waiter().poller(), watch, splicer_),
                           sequences);

@@ -147,13 +147,7 @@ void ControlPlane::report_trouble() {
   for (const Rank peer : ledger.take_stalled_links().ranks()) tell_agent(StalledLink{peer});
   const std::optional<Cause> cause = ledger.take_cause();
   // Taken after the cause and sent before it, so that the agent knows of the link that it is about.
-  for (const Packet packet : {Packet::large, Packet::full}) {
-    const bool is_full = packet == Packet::full;
-    for (const Rank peer : ledger.take_silent_links(packet).ranks())
-      tell_agent(SilentLink{peer, is_full});
-    for (const Rank peer : ledger.take_proven_links(packet).ranks())
-      tell_agent(ProvenLink{peer, is_full});
-  }
+  for (const Rank peer : ledger.take_silent_links().ranks()) tell_agent(SilentLink{peer});
   if (!cause || ledger.verdict()) return;
   if (!parts_.agent.channel) ledger.rule({*cause}, {});
   tell_agent(*cause);

@@ -235,6 +235,7 @@ void Process::note_work() {
 
 void Process::note_progress() {
   conduct().has_seen_progress = true;
+  conduct().has_progressed = true;
   note_work();
   recovery_.publish();
 }

@@ -20,10 +20,6 @@ Duration time_to_notice(Duration patience) {
   return std::max<Duration>(patience / 10, 3s);
 }
 
-std::size_t large_packet_bytes(const os::PeerSigns& signs) {
-  return std::clamp<std::size_t>(signs.packet_bytes / 2, 1, DeafnessWatch::surely_large_bytes);
-}
-
 /// Hurried retries may all fall into one spell of congestion, so they get as long as the kernel
 /// would have taken over so many.
 Duration time_for_slowing_retries(int retries, const os::PeerSigns& signs, Duration patience) {
@@ -76,39 +72,7 @@ void DeafnessWatch::report_silence() const {
   if (on_silence_) on_silence_();
 }
 
-void DeafnessWatch::report_proof() {
-  if (on_proof_) std::exchange(on_proof_, nullptr)();
-}
-
-void DeafnessWatch::note_write(const os::PeerSigns& signs, std::size_t bytes) {
-  packet_bytes_ = signs.packet_bytes;
-  const std::uint64_t end = signs.delivered_bytes + signs.backlog_bytes;
-  if (!full_packet_at_ && bytes >= packet_bytes_ && bytes <= end) full_packet_at_ = end - bytes;
-}
-
-/// Small writes pile up behind any lost packet, so a full one counts only if all before it arrived.
-void DeafnessWatch::report_silence(const os::PeerSigns& signs) const {
-  report_silence();
-  if (on_full_silence_ && full_packet_at_ && signs.delivered_bytes >= *full_packet_at_)
-    on_full_silence_();
-}
-
-/// The kernel keeps only totals, so this goes by the average since the look before. That seldom
-/// shows a full packet, but the end of a write that filled one does.
-void DeafnessWatch::look_for_proof(const os::PeerSigns& signs) {
-  const auto bytes = signs.delivered_bytes - std::exchange(delivered_bytes_, signs.delivered_bytes);
-  const auto packets =
-      signs.delivered_packets - std::exchange(delivered_packets_, signs.delivered_packets);
-  const std::uint64_t average_bytes = bytes / std::max<std::uint32_t>(packets, 1);
-  if (average_bytes >= large_packet_bytes(signs)) report_proof();
-  const bool has_carried_full_packet =
-      average_bytes >= std::max<std::size_t>(signs.packet_bytes, 1) ||
-      (full_packet_at_ && signs.delivered_bytes >= *full_packet_at_ + packet_bytes_);
-  if (has_carried_full_packet && on_full_proof_) std::exchange(on_full_proof_, nullptr)();
-}
-
 bool DeafnessWatch::look(const os::PeerSigns& signs, Duration patience, Time now) {
-  look_for_proof(signs);
   const Time late_at = host_late_at_ != nullptr ? host_late_at_->load() : Time{};
   const bool is_agent_paused =
       agent_ran_at_ != nullptr && now - agent_ran_at_->load() >= agents_pause;
@@ -150,9 +114,7 @@ bool DeafnessWatch::look(const os::PeerSigns& signs, Duration patience, Time now
       signs.unanswered >= fair_tries_to_fail &&
       (!signs.is_resending ||
        signs.silence >= time_for_slowing_retries(fair_tries_to_fail, signs, patience));
-  if (had_its_chance && waited >= patience / 2 && has_tried_enough &&
-      signs.backlog_bytes >= large_packet_bytes(signs))
-    report_silence(signs);
+  if (had_its_chance && waited >= patience / 2 && has_tried_enough) report_silence();
   if (!signs.is_deaf(patience) || waited < patience) return false;
   if (signs.is_resending &&
       waited < time_for_slowing_retries(os::PeerSigns::most_unanswered, signs, patience))

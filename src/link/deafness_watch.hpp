@@ -9,7 +9,6 @@
 
 #include <atomic>
 #include <functional>
-#include <optional>
 #include <utility>
 
 #include "os/socket.hpp"
@@ -20,34 +19,19 @@ class DeafnessWatch {
  public:
   /// How often a running process looks.
   static constexpr Duration look_interval = 1s;
-  /// More than an ordinary Ethernet packet can carry.
-  static constexpr std::size_t surely_large_bytes = 1500;
 
   DeafnessWatch() = default;
   /// When the node's agent last found the peer's host late, and when it last ran. Both must outlive
-  /// this. `on_silence` is called at each look, from half way to the verdict on, if a large packet
-  /// is waiting. `on_proof` is called once, when one has got through.
+  /// this. `on_silence` is called at each look, from half way to the verdict on.
   explicit DeafnessWatch(const std::atomic<Time>& host_late_at,
                          const std::atomic<Time>* agent_ran_at = nullptr,
-                         std::function<void()> on_silence = {}, std::function<void()> on_proof = {})
+                         std::function<void()> on_silence = {})
       : host_late_at_(&host_late_at),
         agent_ran_at_(agent_ran_at),
-        on_silence_(std::move(on_silence)),
-        on_proof_(std::move(on_proof)) {}
+        on_silence_(std::move(on_silence)) {}
 
-  /// The same two for packets of the full size, since a path's limit may be just below that.
-  void watch_full_packets(std::function<void()> on_silence, std::function<void()> on_proof) {
-    on_full_silence_ = std::move(on_silence);
-    on_full_proof_ = std::move(on_proof);
-  }
   /// Called at each look once a packet has waited for a tenth of the patience.
   void watch_for_stalls(std::function<void()> on_stall) { on_stall_ = std::move(on_stall); }
-  /// The kernel has just taken so many bytes at once.
-  void note_write(const os::Socket& socket, std::size_t bytes) {
-    if (!full_packet_at_ && bytes >= packet_bytes_) note_write(socket.peer_signs(), bytes);
-  }
-  /// The same without I/O.
-  void note_write(const os::PeerSigns& signs, std::size_t bytes);
 
   /// How far apart a link's retries may grow while nobody watches. The kernel's own limits on
   /// probes of a full peer shrink with this one, so it is no shorter.
@@ -64,26 +48,14 @@ class DeafnessWatch {
   bool take_probe(const os::PeerSigns& signs, Duration patience, Time now);
   /// Between the last two looks, or else the agent was not there to tell.
   bool was_host_late() const { return was_host_late_; }
-  /// For a link whose socket does not show these.
+  /// For a link whose socket does not show it.
   void report_silence() const;
-  void report_proof();
 
  private:
-  void look_for_proof(const os::PeerSigns& signs);
-  void report_silence(const os::PeerSigns& signs) const;
-
   const std::atomic<Time>* host_late_at_ = nullptr;
   const std::atomic<Time>* agent_ran_at_ = nullptr;
   std::function<void()> on_silence_;
-  std::function<void()> on_proof_;
   std::function<void()> on_stall_;
-  std::function<void()> on_full_silence_;
-  std::function<void()> on_full_proof_;
-  std::size_t packet_bytes_ = 1;
-  /// Where in the stream the first write begins that filled a packet.
-  std::optional<std::uint64_t> full_packet_at_;
-  std::uint64_t delivered_bytes_ = 0;
-  std::uint32_t delivered_packets_ = 0;
   /// Half way from the peer's last acknowledgement to the last look.
   Time mid_silence_{};
   bool is_hurried_ = false;

@@ -23,16 +23,13 @@ std::size_t TcpStream::write(std::span<const std::span<std::byte>> parts) {
   const os::Transfer transfer = socket_.send_parts(parts);
   if (transfer.result == Result::would_block) readiness_.writable = false;
   if (transfer.result == Result::broken) fault_ = LinkFault::reset;
-  watch_.note_write(socket_, transfer.bytes);
   return transfer.bytes;
 }
 
 std::size_t TcpStream::lend(std::span<const std::span<std::byte>> parts) {
   if (!readiness_.writable || !splicer_) return 0;
   socket_.delay_acknowledgements();
-  const std::size_t bytes = splicer_->send(socket_, parts);
-  watch_.note_write(socket_, bytes);
-  return bytes;
+  return splicer_->send(socket_, parts);
 }
 
 std::size_t TcpStream::read(std::span<const std::span<std::byte>> parts) {

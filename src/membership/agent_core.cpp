@@ -85,13 +85,9 @@ void AgentCore::hear_of_a_link(Rank rank, const FromProcess& message, Time now) 
   } else if (const auto* const call = std::get_if<UnansweredCall>(&message)) {
     if (is_a_rank(call->peer)) membership_->complaints().note_unanswered_call(call->peer, now);
   } else if (const auto* const silent = std::get_if<SilentLink>(&message)) {
-    if (!has_judged_links_ && is_a_rank(silent->peer))
-      deaf_links_.note_silence(agent_of(silent->peer), now, silent->is_full);
+    if (is_a_rank(silent->peer)) evictor_.note_silent_link(agent_of(silent->peer), now);
   } else if (const auto* const stalled = std::get_if<StalledLink>(&message)) {
     if (is_a_rank(stalled->peer)) mesh_.watch(agent_of(stalled->peer), now);
-  } else if (const auto* const proven = std::get_if<ProvenLink>(&message)) {
-    if (!has_judged_links_ && is_a_rank(proven->peer))
-      deaf_links_.note_proof(agent_of(proven->peer), proven->is_full);
   }
 }
 
@@ -100,18 +96,6 @@ void AgentCore::report_dead_link(Rank rank, Rank peer) {
   processes_.raise_alarm(
       {Reason::broken_link, concat("rank ", rank, " could not connect to ",
                                    name_ranks(*roster(), {peer}), " for the timeout")});
-}
-
-void AgentCore::judge_silent_links(Time now) {
-  Report& report = membership_->own_report();
-  if (!report.cause || std::exchange(has_judged_links_, true)) return;
-  const std::vector<AgentId> dead = deaf_links_.judge(roster()->generation, now);
-  if (dead.empty()) return;
-  report.is_suspect = deaf_links_.is_under_suspicion(roster()->generation);
-  for (const AgentId peer : dead) {
-    const std::optional<int> agent = electorate().number_of(peer);
-    if (agent && *agent != membership_->self()) membership_->complaints().note_deaf_link(*agent);
-  }
 }
 
 bool AgentCore::is_hung(std::uint64_t incarnation, Time now) const {
@@ -146,7 +130,6 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
     evictor_.make_requests(now);
     drain_.step(now);
     admissions_.announce_applicants(now);
-    judge_silent_links(now);
     // Nobody needs to know of them until there is a regroup.
     if (Report& report = membership_->own_report(); report.cause) {
       report.spare_nodes = processes_.spare_nodes();
@@ -358,9 +341,6 @@ void AgentCore::enter(Roster next, Time now, std::optional<Succession> successio
 
 void AgentCore::close_generation(const LocalProcesses::RanksByIncarnation& staying) {
   processes_.close_generation(staying);
-  if (membership_->complaints().has_blamed_alone())
-    deaf_links_.note_doubtful_blame(roster()->generation);
-  has_judged_links_ = false;
   slow_hosts_.close_generation();
   drain_.close_generation();
   queues_.close_generation();

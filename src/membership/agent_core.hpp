@@ -6,7 +6,6 @@
 #pragma once
 
 #include "membership/admissions.hpp"
-#include "membership/deaf_links.hpp"
 #include "membership/evictor.hpp"
 #include "membership/leaving.hpp"
 #include "membership/pause_monitor.hpp"
@@ -91,7 +90,6 @@ class AgentCore {
   void take_order(const LocalProcess& process, const Order& order, Time now);
   void hear_of_a_link(Rank rank, const FromProcess& message, Time now);
   void report_dead_link(Rank rank, Rank peer);
-  void judge_silent_links(Time now);
   void watch_for_pauses(Time now);
 
   void hear(AgentId from, const PeerMessage& message, Time now);
@@ -130,8 +128,6 @@ class AgentCore {
   Evictor evictor_{context_};
   SlowHostWatch slow_hosts_{context_, drain_};
   QueueQueries queues_;
-  DeafLinks deaf_links_;
-  bool has_judged_links_ = false;
 
   /// Agents of this generation that have gone on with another side.
   std::set<AgentId> rivals_;

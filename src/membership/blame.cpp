@@ -8,9 +8,6 @@
 namespace relay {
 namespace {
 
-/// For each agent that has a dead link, the other ends.
-using DeadLinks = std::map<int, AgentSet>;
-
 /// The less, the better the job can spare them. The last heirs of hosts with notice cost most. One
 /// that has no process left costs nothing, and any number that hold nothing cost less than one that
 /// holds state. A suspect goes first, then one that already counts against the copies, and then one
@@ -82,6 +79,32 @@ AgentSet cover(const DeadLinks& links, const Cost& cost_of) {
 
 }  // namespace
 
+void add_links(DeadLinks& links, int agent, const AgentSet& ends) {
+  for (const int end : ends.ranks()) {
+    links[agent].insert(end);
+    links[end].insert(agent);
+  }
+}
+
+AgentSet ends_to_drop(const DeadLinks& links, const ReportTable& reports,
+                      const Electorate& electorate, const AgentSet& named) {
+  if (links.empty()) return {};
+  Cost cost{electorate};
+  bool has_any_notice = false;
+  for (const int agent : (electorate.everyone() - named).ranks()) {
+    if (reports[agent].unreachable.empty()) cost.uncomplaining.insert(agent);
+    if (reports[agent].holds_nothing) cost.holding_nothing.insert(agent);
+    if (reports[agent].is_suspect) cost.suspect.insert(agent);
+    if (reports[agent].exited.includes(electorate.ranks_of(agent))) cost.vacant.insert(agent);
+    if (reports[agent].spare_nodes > 0 && !reports[agent].left.includes(reports[agent].exited))
+      cost.charged.insert(agent);
+    has_any_notice |= reports[agent].has_notice;
+    if (!reports[agent].has_notice && !cost.vacant.contains(agent)) cost.heirs.insert(agent);
+  }
+  if (!has_any_notice) cost.heirs = {};
+  return cover(links, cost);
+}
+
 AgentSet name_agents(const ReportTable& reports, const Electorate& electorate, int self,
                      AgentSet named, const AgentSet& left, bool heeds_the_gone) {
   const AgentSet named_before = named;
@@ -110,24 +133,9 @@ AgentSet name_agents(const ReportTable& reports, const Electorate& electorate, i
   named.merge(accused - vouched);
 
   DeadLinks links;
-  Cost cost{electorate};
-  bool has_any_notice = false;
-  for (const int agent : (electorate.everyone() - named).ranks()) {
-    if (reports[agent].unreachable.empty()) cost.uncomplaining.insert(agent);
-    if (reports[agent].holds_nothing) cost.holding_nothing.insert(agent);
-    if (reports[agent].is_suspect) cost.suspect.insert(agent);
-    if (reports[agent].exited.includes(electorate.ranks_of(agent))) cost.vacant.insert(agent);
-    if (reports[agent].spare_nodes > 0 && !reports[agent].left.includes(reports[agent].exited))
-      cost.charged.insert(agent);
-    has_any_notice |= reports[agent].has_notice;
-    if (!reports[agent].has_notice && !cost.vacant.contains(agent)) cost.heirs.insert(agent);
-    for (const int end : (reports[agent].unreachable - named).ranks()) {
-      links[agent].insert(end);
-      links[end].insert(agent);
-    }
-  }
-  if (!has_any_notice) cost.heirs = {};
-  const AgentSet preferred = named | cover(links, cost);
+  for (const int agent : (electorate.everyone() - named).ranks())
+    add_links(links, agent, reports[agent].unreachable - named);
+  const AgentSet preferred = named | ends_to_drop(links, reports, electorate, named);
   if (electorate.is_quorum(electorate.everyone() - preferred, left)) return preferred;
   // Then only the votes count, and the lowest agent, as they do for a quorum.
   return named | cover(links, {electorate, electorate.everyone(), /*vacant=*/left});

@@ -1,10 +1,20 @@
 // Who is lost, and how the epochs ended: pure functions of the agents' reports.
 #pragma once
 
+#include <map>
+
 #include "membership/electorate.hpp"
 #include "membership/report_table.hpp"
 
 namespace relay {
+
+/// For each agent that has a dead link, the other ends.
+using DeadLinks = std::map<int, AgentSet>;
+
+void add_links(DeadLinks& links, int agent, const AgentSet& ends);
+/// One end of each, such that the job can best spare them.
+AgentSet ends_to_drop(const DeadLinks& links, const ReportTable& reports,
+                      const Electorate& electorate, const AgentSet& named);
 
 /// `reports` are by agent, and those that `self` has not heard from are empty. It names, besides
 /// those that are `named` already:

@@ -71,25 +71,7 @@ std::optional<Cause> Complaints::look_at_process_links(Time now) {
       cause = {Reason::lost, could_not_be_called};
     }
   }
-  for (const int agent : deaf_.ranks()) {
-    // Another loss is reason enough to regroup, and too late a complaint would miss the ruling.
-    if (known_.lost.empty() && !known_.told && known_.reported.contains(agent) &&
-        complain_of(agent, now))
-      cause = deafness_cause();
-  }
   return cause;
-}
-
-bool Complaints::has_blamed_alone() const {
-  if (!known_.told) return false;
-  return std::ranges::any_of(deaf_.ranks(), [&](int agent) {
-    const auto accuses_it = [&](int other) {
-      return known_.reports[other].unreachable.contains(agent);
-    };
-    return known_.told->named.contains(agent) && known_.own.unreachable.contains(agent) &&
-           std::ranges::count_if(known_.electorate.everyone().ranks(), accuses_it) == 1 &&
-           known_.reports[agent].unreachable.count() <= 1;
-  });
 }
 
 /// In a sparse mesh its own clock may have started long after the accuser's, or not at all.
@@ -158,7 +140,6 @@ void Complaints::update_doubts(const std::optional<Ruling>& decision, Time asked
   known_.own.has_doubts |= !doubted_.empty();
   // It may have a complaint as soon as a paused agent reports, and nothing can be ruled before.
   known_.own.has_doubts |= awaits_word_of_a_dead_link();
-  known_.own.has_doubts |= awaits_word_of_deaf_links();
   known_.own.has_doubts |= awaits_unanswered_calls(now);
   known_.own.doubts_only_the_accused =
       !doubted_.empty() && known_.accused.includes(doubted_ | known_.timed_out);
@@ -178,22 +159,6 @@ void Complaints::vouch_or_ask(int agent, bool has_vouched, Time now) {
     if (status.is_told) colleagues_.send(agent, Pong{}, now);
     known_.own.has_doubts = true;
   }
-}
-
-/// Deaf links are complained of together, or the first alone would cost its healthy end. But other
-/// news does not wait for that.
-bool Complaints::awaits_word_of_deaf_links() const {
-  if (known_.timed_out.includes(deaf_) || !deaf_.includes(known_.timed_out) ||
-      !known_.lost.empty() || known_.told)
-    return false;
-  for (int agent = 0; agent < known_.electorate.size(); ++agent) {
-    const std::optional<Cause>& cause =
-        (agent == known_.self ? known_.own : known_.reports[agent]).cause;
-    if (cause && (cause->reason == Reason::aborted || cause->reason == Reason::misuse))
-      return false;
-    if (colleagues_.status_of(agent).is_unreachable()) return false;
-  }
-  return true;
 }
 
 /// Processes make a conveyor at different times, so its dead links time out one after another. Each

@@ -22,18 +22,14 @@ class Complaints {
   /// A process here could not call that rank for the timeout.
   void note_dead_link(Rank peer) { uncallable_.insert(peer); }
   void note_unanswered_call(Rank peer, Time now) { unanswered_at_[peer] = now; }
-  /// The links with that agent's processes keep going deaf.
-  void note_deaf_link(int agent) { deaf_.insert(agent); }
 
   /// Returns a new cause for alarm, if there is one.
   std::optional<Cause> look_for_trouble(Time now);
   /// At each step after the alarm. This agent last wrote to all at `asked_at`.
   void update_doubts(const std::optional<Ruling>& decision, Time asked_at, Time now);
 
-  /// Whether the processes have found a link dead or deaf, which the agents' may not be.
-  bool concern_process_links() const { return !deaf_.empty() || !uncallable_.empty(); }
-  /// Whether some agent was named for its deaf links with this one, and with no other.
-  bool has_blamed_alone() const;
+  /// Whether the processes have found a link dead, which the agents' may not be.
+  bool concern_process_links() const { return !uncallable_.empty(); }
   /// Those whose fate this agent leaves to others, unless they answer it.
   AgentSet accused_on_hearsay() const;
   /// Those of them that it does not even call.
@@ -48,7 +44,6 @@ class Complaints {
   void update_deferred(Time now);
   void vouch_or_ask(int agent, bool has_vouched, Time now);
   bool awaits_word_of_a_dead_link() const;
-  bool awaits_word_of_deaf_links() const;
   bool awaits_unanswered_calls(Time now);
 
   Findings& known_;
@@ -60,7 +55,6 @@ class Complaints {
   Time mended_at_;
   RankSet uncallable_;
   std::map<Rank, Time> unanswered_at_;
-  AgentSet deaf_;
 };
 
 }  // namespace relay

@@ -12,16 +12,6 @@ constexpr int generations_remembered = 4;
 
 }  // namespace
 
-void DeafLinks::note_silence(AgentId peer, Time now, bool is_full_packet) {
-  silent_at_[peer] = now;
-  if (is_full_packet) full_packet_waited_at_[peer] = now;
-}
-
-void DeafLinks::note_proof(AgentId peer, bool is_full_packet) {
-  proven_.insert(peer);
-  if (is_full_packet) proven_in_full_.insert(peer);
-}
-
 std::vector<AgentId> DeafLinks::judge(int generation, Time now) {
   std::erase_if(silent_in_, [&](const auto& entry) {
     return generation - entry.second > generations_remembered;
@@ -31,14 +21,9 @@ std::vector<AgentId> DeafLinks::judge(int generation, Time now) {
   for (const auto& [peer, time] : std::exchange(silent_at_, {})) {
     if (now - time > freshness) continue;
     const bool is_first = silent_in_.insert_or_assign(peer, generation).second;
-    const bool is_about_full_packets = now - full_packet_waited_at_[peer] <= freshness;
-    if ((is_about_full_packets ? proven_in_full_ : proven_).contains(peer)) continue;
     silent.push_back(peer);
     has_recurred |= !is_first;
   }
-  proven_.clear();
-  proven_in_full_.clear();
-  full_packet_waited_at_.clear();
   return has_recurred ? silent : std::vector<AgentId>{};
 }
 

@@ -63,7 +63,34 @@ void Evictor::make_requests(Time now) {
   if (!requests.empty())
     context_.processes.raise_alarm(
         {Reason::regrouping, "was to drop a host, which stays after all"});
+  if (auto request = judge_silent_links(now)) requests.push_back(std::move(*request));
   context_.membership->own_report().requests = std::move(requests);
+}
+
+void Evictor::note_silent_link(AgentId peer, Time now) {
+  if (!failing_peers_) deaf_links_.note_silence(peer, now);
+}
+
+std::optional<RemovalRequest> Evictor::judge_silent_links(Time now) {
+  const Findings& known = context_.membership->known();
+  if (!known.own.cause) return std::nullopt;
+  if (!failing_peers_) {
+    const int generation = context_.roster().generation;
+    if (context_.processes.have_progressed()) deaf_links_.note_progress();
+    failing_peers_.emplace();
+    for (const AgentId peer : deaf_links_.judge(generation, now)) {
+      if (const auto agent = context_.electorate().number_of(peer)) failing_peers_->insert(*agent);
+    }
+    failing_peers_->erase(known.self);
+    context_.membership->own_report().is_suspect =
+        !failing_peers_->empty() && deaf_links_.is_under_suspicion(generation);
+  }
+  // Another loss is reason enough to regroup, and a job that is aborted needs no better links.
+  if (failing_peers_->empty() || !known.lost.empty() || known.told || known.is_ending())
+    return std::nullopt;
+  is_sole_accuser_ = failing_peers_->count() == 1 && known.requesting.count() <= 1;
+  return RemovalRequest{
+      .agents = *failing_peers_, .why = deafness_cause().detail, .is_for_either_end = true};
 }
 
 std::optional<RemovalRequest> Evictor::apply_short_timeout(Time now) {
@@ -92,6 +119,8 @@ void Evictor::hear_ruling(Time now) {
   Membership& membership = *context_.membership;
   if (!membership.decision() || std::exchange(has_heard_ruling_, true)) return;
   note_removal(membership.decision()->removed, now);
+  if (is_sole_accuser_ && membership.decision()->removed == failing_peers_)
+    deaf_links_.note_doubtful_blame(context_.roster().generation);
   // An order that only came too late for the ruling is left to the succession.
   std::erase_if(evictions_, [&](const Eviction& eviction) {
     std::optional<std::string> objection = plain_objection_to(eviction.order);
@@ -122,7 +151,8 @@ void Evictor::close_generation(Time now) {
     note_removal(succession->removed, now);
   dropped_early_.merge(std::exchange(removed_, {}));
   short_timeout_ = {};
-  has_heard_ruling_ = false;
+  failing_peers_.reset();
+  has_heard_ruling_ = is_sole_accuser_ = false;
 }
 
 void Evictor::open_generation(Time now) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "membership/agent_context.hpp"
+#include "membership/deaf_links.hpp"
 #include "membership/eviction.hpp"
 
 namespace relay {
@@ -23,6 +24,8 @@ class Evictor {
   void open_generation(Time now);
   /// Peers that the job went on without, before their timeout, and since when.
   const std::map<AgentId, Time>& dropped_early() const { return dropped_early_; }
+  /// A process here has a silent link with one of that agent's.
+  void note_silent_link(AgentId peer, Time now);
 
  private:
   struct Eviction {
@@ -37,12 +40,17 @@ class Evictor {
   AgentSet targets_of(const Order& order) const;
   std::optional<std::string> plain_objection_to(const Order& order) const;
   std::optional<RemovalRequest> apply_short_timeout(Time now);
+  std::optional<RemovalRequest> judge_silent_links(Time now);
   /// Call only at a decision. Returns whether it has replied, and that order is over.
   bool settle(const Eviction& eviction, const std::optional<std::string>& objection, Time now);
   void note_removal(const AgentSet& agents, Time now);
 
   AgentContext context_;
   ShortTimeout short_timeout_;
+  DeafLinks deaf_links_;
+  /// Set as the generation fails.
+  std::optional<AgentSet> failing_peers_;
+  bool is_sole_accuser_ = false;
   std::vector<Eviction> evictions_;
   bool has_heard_ruling_ = false;
   std::map<AgentId, Time> dropped_early_;

@@ -63,6 +63,13 @@ std::optional<Leavers> Findings::leavers() const {
   return leavers;
 }
 
+bool Findings::is_ending() const {
+  const auto ends = [](const Report& report) {
+    return report.cause && report.cause->reason < Reason::lost;
+  };
+  return ends(own) || std::ranges::any_of(reports.all(), ends);
+}
+
 bool Findings::has_quitter() const {
   return std::ranges::any_of(reports.all(), &Report::has_quitter);
 }

@@ -23,6 +23,8 @@ struct Findings {
   AgentSet written_off() const { return gone | accused | timed_out | given_up | own.given_up; }
   /// Once some have left, while all else is well.
   std::optional<Leavers> leavers() const;
+  /// Whether any agent has a cause after which programs don't regroup.
+  bool is_ending() const;
   /// In any agent's Report.
   bool has_quitter() const;
   /// The other agents that have a member left, or may have a spare or a replacement.

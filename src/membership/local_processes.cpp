@@ -147,6 +147,12 @@ bool LocalProcesses::hold_nothing() const {
          });
 }
 
+bool LocalProcesses::have_progressed() const {
+  return std::ranges::any_of(processes_, [](const auto& entry) {
+    return entry.second.is_member() && entry.second.ledger->header().conduct.has_progressed;
+  });
+}
+
 void LocalProcesses::raise_alarm(const Cause& cause) {
   Report& report = membership_->own_report();
   if (!report.cause) {

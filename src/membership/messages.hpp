@@ -58,9 +58,13 @@ struct RemovalRequest {
   std::string why;
   /// They are only silent, which may be the fault of the one that asks.
   bool is_for_silence = false;
+  /// Their links with the one that asks keep failing, and either end of each may go.
+  bool is_for_either_end = false;
 
   bool operator==(const RemovalRequest&) const = default;
-  static auto fields(auto& self) { return std::tie(self.agents, self.why, self.is_for_silence); }
+  static auto fields(auto& self) {
+    return std::tie(self.agents, self.why, self.is_for_silence, self.is_for_either_end);
+  }
 };
 
 /// All that one agent knows at first hand. It goes to every other whenever it has changed,
@@ -367,10 +371,8 @@ struct UnansweredCall {
 /// about once a second for as long as it holds.
 struct SilentLink {
   Rank peer = 0;
-  /// This is about a packet of the full size.
-  bool is_full = false;
 
-  static auto fields(auto& self) { return std::tie(self.peer, self.is_full); }
+  static auto fields(auto& self) { return std::tie(self.peer); }
 };
 
 /// A link with that rank has had no answer for a tenth of the timeout, so its host must be watched.
@@ -379,15 +381,6 @@ struct StalledLink {
   Rank peer = 0;
 
   static auto fields(auto& self) { return std::tie(self.peer); }
-};
-
-/// A link with that rank has carried a large packet in this generation.
-struct ProvenLink {
-  Rank peer = 0;
-  /// This is about a packet of the full size.
-  bool is_full = false;
-
-  static auto fields(auto& self) { return std::tie(self.peer, self.is_full); }
 };
 
 struct Leave {
@@ -418,8 +411,8 @@ using QueueEmptied = Signal<9>;
 
 /// A Cause raises the alarm.
 using FromProcess = std::variant<Cause, DeadLink, RegroupRequest, Leave, FailureSeen, QueueQuery,
-                                 SilentLink, ProvenLink, QueueEmptied, UnansweredCall, StalledLink,
-                                 Shortage, Order, Pace, FailedHandOver, Abort>;
+                                 SilentLink, QueueEmptied, UnansweredCall, StalledLink, Shortage,
+                                 Order, Pace, FailedHandOver, Abort>;
 
 // From an agent to one of its processes.
 

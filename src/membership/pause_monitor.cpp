@@ -81,8 +81,9 @@ bool PauseMonitor::judge(int agent, Time now) {
     }
     return peer.presence.is_any_waiting;
   }
-  // Its time runs from when it could have answered.
-  const bool is_pending = status.pending_since <= peer.asked_at;
+  // Its time runs from when it could have answered. A cut may have caught only the answer, and
+  // then shows in a later write, such as the roll call.
+  const bool is_pending = status.pending_since <= peer.asked_at || status.has_lost_a_write;
   if (std::exchange(peer.was_pending, is_pending) || is_pending) peer.late_at = now;
   peer.late_at = std::max(peer.late_at, status.troubled_at);
   const Time silent_since = std::max(peer.asked_at, waiting_since_);

@@ -33,7 +33,7 @@ class PauseMonitor {
     Time answered_at{};
     /// Until then, the network may have been why it did not answer.
     Time late_at{};
-    /// The question was not with its kernel at the last review.
+    /// The question, or an overdue write, was not with its kernel at the last review.
     bool was_pending = false;
     Presence presence;
   };

@@ -47,9 +47,15 @@ AgentSet grant_removals(const Findings& known, const AgentSet& named, const Agen
     bool is_for_silence;
   };
   std::vector<Request> requests;
+  DeadLinks failing;
   for (const int author : (known.requesting - named - unheard).ranks()) {
-    for (const RemovalRequest& request : known.report_of(author).requests)
-      requests.push_back({author, request.agents - named, request.is_for_silence});
+    for (const RemovalRequest& request : known.report_of(author).requests) {
+      if (request.is_for_either_end) {
+        add_links(failing, author, request.agents - named);
+      } else {
+        requests.push_back({author, request.agents - named, request.is_for_silence});
+      }
+    }
   }
   // A host with several dead links asks for all their other ends, and each of those only for it.
   std::ranges::stable_sort(requests, {}, [](const Request& one) { return one.agents.count(); });
@@ -71,13 +77,17 @@ AgentSet grant_removals(const Findings& known, const AgentSet& named, const Agen
       granted.merge(agents);
     }
   }
-  return granted;
+  if (failing.empty() || !granted.empty()) return granted;
+  const AgentSet ends = ends_to_drop(failing, known.reports, known.electorate, named);
+  return objection_to_removing(ends, named | unheard, known) ? AgentSet{} : ends;
 }
 
 Cause cause_of_removals(const Findings& known) {
   for (const int author : known.requesting.ranks()) {
     for (const RemovalRequest& request : known.report_of(author).requests) {
-      if (request.agents - known.to_remove != request.agents) return {Reason::lost, request.why};
+      if (request.agents - known.to_remove != request.agents ||
+          (request.is_for_either_end && known.to_remove.contains(author)))
+        return {Reason::lost, request.why};
     }
   }
   return {Reason::lost, "was removed on request"};

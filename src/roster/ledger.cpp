@@ -50,6 +50,7 @@ void LedgerMemory::reset() {
     row.is_made = false;
   }
   header().is_halted = false;
+  header().conduct.has_progressed = false;
   // Until the process has counted the losses that led to this generation.
   header().recovery.spare_nodes = 0;
 }
@@ -107,9 +108,9 @@ void Ledger::raise_alarm(Cause cause) {
   record_cause(std::move(cause));
 }
 
-void Ledger::note_silent_link(Rank peer, Packet packet) {
+void Ledger::note_silent_link(Rank peer) {
   const std::scoped_lock lock{mutex_};
-  if (!is_halted() && silent_links_[packet].insert(peer)) on_cause_();
+  if (!is_halted() && silent_links_.insert(peer)) on_cause_();
 }
 
 void Ledger::note_stalled_link(Rank peer) {
@@ -120,11 +121,6 @@ void Ledger::note_stalled_link(Rank peer) {
 RankSet Ledger::take_stalled_links() {
   const std::scoped_lock lock{mutex_};
   return std::exchange(stalled_links_, {});
-}
-
-void Ledger::note_proven_link(Rank peer, Packet packet) {
-  const std::scoped_lock lock{mutex_};
-  if (proven_links_[packet].insert(peer) && newly_proven_links_[packet].insert(peer)) on_cause_();
 }
 
 Status Ledger::status(ConveyorId conveyor, Epoch epoch) const {
@@ -148,14 +144,9 @@ std::optional<Cause> Ledger::take_cause() {
   return std::exchange(cause_, std::nullopt);
 }
 
-RankSet Ledger::take_silent_links(Packet packet) {
+RankSet Ledger::take_silent_links() {
   const std::scoped_lock lock{mutex_};
-  return std::exchange(silent_links_[packet], {});
-}
-
-RankSet Ledger::take_proven_links(Packet packet) {
-  const std::scoped_lock lock{mutex_};
-  return std::exchange(newly_proven_links_[packet], {});
+  return std::exchange(silent_links_, {});
 }
 
 void Ledger::note_leavers(const EpochByConveyor& done, const EpochByConveyor& done_by_all,

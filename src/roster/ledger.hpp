@@ -34,9 +34,6 @@ using EpochByConveyor = std::vector<Epoch>;
 bool raise_to(EpochByConveyor& epochs, const EpochByConveyor& floor);
 bool lower_to(EpochByConveyor& epochs, const EpochByConveyor& ceiling);
 
-/// The size of a packet that a link has carried, or can't. Large is from half the full size on.
-enum class Packet { large, full };
-
 /// What the application's thread is up to.
 struct Attendance {
   /// When it last called advance(), or until when it is waiting in Relay. With a pause limit, other
@@ -67,6 +64,8 @@ struct Conduct {
   std::atomic<int> exit_code = 0;
   /// In any generation. See RegroupNews::has_progressed.
   std::atomic<bool> has_seen_progress = false;
+  /// The same in this generation.
+  std::atomic<bool> has_progressed = false;
   /// It has handed over and left, because its host had notice.
   std::atomic<bool> is_drained = false;
   /// It did not finish a generation, and only leavers came to the next.
@@ -173,11 +172,9 @@ class Ledger {
   /// Halts, and has the whole job fail.
   void raise_alarm(Cause cause);
   /// A link with that rank has carried nothing for the timeout, though its host answers.
-  void note_silent_link(Rank peer, Packet packet = Packet::large);
+  void note_silent_link(Rank peer);
   /// A link with that rank has had no answer for a tenth of the timeout.
   void note_stalled_link(Rank peer);
-  /// A link with that rank has carried a large packet. Only the first time is news.
-  void note_proven_link(Rank peer, Packet packet = Packet::large);
 
   bool is_halted() const { return is_halted_.load() || shared_halt_.load(); }
   /// Until this is true, status() can tell nothing that the endgame does not know.
@@ -191,9 +188,8 @@ class Ledger {
   // For the thread that speaks with the agent.
 
   std::optional<Cause> take_cause();
-  RankSet take_silent_links(Packet packet = Packet::large);
+  RankSet take_silent_links();
   RankSet take_stalled_links();
-  RankSet take_proven_links(Packet packet = Packet::large);
   /// Processes have left. All knew `done_by_all` to be done, so any later epoch raises the alarm.
   /// So does a conveyor that is not `made_by_all`.
   void note_leavers(const EpochByConveyor& done, const EpochByConveyor& done_by_all,
@@ -222,10 +218,8 @@ class Ledger {
   EpochByConveyor made_by_all_leavers_;
   std::optional<Cause> cause_;
   std::optional<Cause> alarm_;
-  std::map<Packet, RankSet> silent_links_;
+  RankSet silent_links_;
   RankSet stalled_links_;
-  std::map<Packet, RankSet> proven_links_;
-  std::map<Packet, RankSet> newly_proven_links_;
   std::optional<Verdict> verdict_;
 };
 

@@ -166,9 +166,12 @@ set(waiting_labels cluster)
 set(waiting_processors 1)
 add_drivers(waiting cuts AwaitedVerdict
   CutsThatNoAgentSees.test_beside_paused_agents CutsThatNoAgentSees.test_short_ones
+  CutsThatNoAgentSees.test_under_a_shorter_pause_limit
   OnlySmallPackets.test_arrive OnlySmallPackets.test_leave
   OnlySmallPackets.test_leave_for_one_host_at_a_time OnlySmallPackets.test_on_starved_links
   FaultFromTheStart.test_calls_that_connect_and_hear_nothing
+  FaultFromTheStart.test_a_limit_that_no_full_packet_meets
+  FaultFromTheStart.test_a_port_that_passes_only_the_handshake
   FaultFromTheStart.test_a_limit_just_under_the_full_size)
 add_scenarios(light SHAPES 2:2:1 SCENARIOS
   DeafLinks.TheTwoEndsOfAnIdleLinkDoNotProbeInStep DeafLinks.AnIdleLinkAsksSixTimesWithinThePatience

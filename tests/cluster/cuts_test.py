@@ -29,20 +29,20 @@ def can_limit_back_off():
 class TwoHosts(unittest.TestCase):
     """Two launchers with a process each, in the middle of an epoch."""
 
-    def start_load(self, timeout_s):
-        self.start_job(timeout_s)
+    def start_load(self, timeout_s, flags=()):
+        self.start_job(timeout_s, flags)
         self.load.order("start")
         self.load.hear("bound")
         time.sleep(1)
 
-    def start_job(self, timeout_s):
+    def start_job(self, timeout_s, flags=()):
         shell("ip link set lo up")
         meeting = pathlib.Path(programs.temporary_folder(self))
         variables = {"MEETING_DIR": str(meeting), "RELAY_SECRET": os.urandom(16).hex()}
         variables |= programs.new_job()
         self.launchers = [self.enterContext(programs.started(
             [programs.program("relay"), "run", "-n", "1", "--nodes", "2", "--node-rank", str(node),
-             "--rendezvous", "127.0.0.1:7000", "--timeout", str(timeout_s),
+             "--rendezvous", "127.0.0.1:7000", "--timeout", str(timeout_s), *flags,
              programs.program("cluster-client"), "Memory.HotTargetFallsBehind"], variables))
             for node in range(2)]
         self.load = hot_target.Load(self.launchers[0], 2, meeting)
@@ -105,6 +105,20 @@ class CutsThatNoAgentSees(TwoHosts):
             shell("nft delete table inet deaf")
             # Older kernels retry after 27 s.
             time.sleep(2 if can_limit_back_off() else 14)
+        self.assert_finishes()
+
+    def test_under_a_shorter_pause_limit(self):
+        """Each cut catches an agent's answer, and lets bare acknowledgements through first."""
+        self.start_load(timeout_s=30, flags=["--pause-limit", "2"])
+        for cut_s in (3.2, 3.5, 2.9):
+            with paused([self.launchers[1].pid]):
+                time.sleep(0.3)
+                shell("nft add table inet bare && "
+                      "nft add chain inet bare arrivals '{ type filter hook input priority 0; }' && "
+                      f"nft add rule inet bare arrivals meta length gt 80 drop && {CUT}")
+            time.sleep(cut_s)
+            shell(f"{HEAL} && sleep 0.5 && nft delete table inet bare")
+            time.sleep(4)
         self.assert_finishes()
 
     def test_short_ones(self):
@@ -242,8 +256,8 @@ class OnlySmallPackets(LargePacketsLost):
         self.assertNotIn("went on", lines[-1])
 
     def test_on_starved_links(self):
-        """As in congestion, other links of the same hosts carry large packets."""
-        for lines in self.run_job(2, "TwoRegroups", "dport", per_host=2):
+        """As in congestion, the job gets on in spite of them."""
+        for lines in self.run_job(2, "ProgressBetweenFailures", "dport", per_host=2):
             self.assertEqual(lines, 2 * 3 * ["failed: broken_link, 0 named"])
 
 
@@ -275,6 +289,16 @@ class FaultFromTheStart(unittest.TestCase):
         self.assertEqual(lines[0][-2:], ["failed: lost, 1 named", "went on"])
         self.assertIn("failed: excluded, 1 named", lines[1])
         self.assertNotIn("went on", lines[1])
+
+    def test_a_limit_that_no_full_packet_meets(self):
+        lines = self.run_job(2, "NoPacketIsFull", "meta length gt 1200")
+        self.assertEqual(lines[0],
+                         ["failed: broken_link, 0 named", "failed: lost, 1 named", "went on"])
+
+    def test_a_port_that_passes_only_the_handshake(self):
+        lines = self.run_job(3, "EmptyEpochs", "tcp sport 9102 meta length gt 100")
+        self.assertEqual(lines[:2],
+                         2 * [["failed: broken_link, 0 named", "failed: lost, 1 named", "went on"]])
 
 
 class DeafLink(TwoHosts):

@@ -1,8 +1,10 @@
 """A job stops waiting for a host on an operator's word, or sooner if it can do without it."""
 
+import os
 import signal
 import time
 import unittest
+from pathlib import Path
 
 from gated import GatedTest, needs_namespaces
 from programs import clean_environment, run
@@ -31,6 +33,17 @@ class Evict(GatedTest):
         self.release("making", 2)
         self.assert_ends(6, failing=[3])
         self.assertEqual(self.numbers_after("restored"), [(0, 8), (1, 6)])
+
+    def test_a_paused_rank_on_the_host_that_stays_is_passed_over(self):
+        self.start_job(2)
+        for pid in self.hosts[0].children():
+            if b"RELAY_RANK=0\0" in Path(f"/proc/{pid}/environ").read_bytes():
+                os.kill(pid, signal.SIGSTOP)
+                result = self.give_order("evict", [1])
+                os.kill(pid, signal.SIGCONT)
+        self.assertEqual(result.returncode, 0, result)
+        self.release()
+        self.assert_ends(2, failing=[1])
 
     def assert_refused(self, hosts, why):
         result = self.give_order("evict", hosts)

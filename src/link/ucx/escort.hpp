@@ -41,10 +41,6 @@ class Escort {
   std::optional<Introduction> listen();
   /// Call once a second, for as long as this end is being polled.
   void examine(const MessageCounts& own, Duration patience);
-  /// A piece of that size has come over the fabric.
-  void note_arrival(std::size_t bytes) {
-    if (bytes >= DeafnessWatch::surely_large_bytes) watch_.report_proof();
-  }
 
   LinkFault fault() const { return fault_; }
 

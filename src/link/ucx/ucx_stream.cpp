@@ -56,7 +56,6 @@ void UcxStream::accept(const Envelope& envelope, std::span<const std::byte> piec
                         envelope.read_bytes <= sent_bytes_;
   if (is_sound && inbox_.put(envelope.offset, piece)) {
     read_by_peer_bytes_ = envelope.read_bytes;
-    escort_.note_arrival(piece.size());
   } else {
     note_fault(LinkFault::damaged);
   }

@@ -199,6 +199,9 @@ void look_at(PeerState& peer, const wire::Bytes& ping, Time now) {
   probe_for_a_pause(peer, now);
   peer.status.is_told = outbound.is_told();
   peer.status.pending_since = peer.status.is_jammed ? never : outbound.unacknowledged_since();
+  peer.status.has_lost_a_write =
+      now - peer.path.trips.time_to_reply() >= peer.status.pending_since && outbound.is_up() &&
+      !outbound.connection()->has_no_room();
   judge(peer, now);
   peer.roll_answerer.answer_if_held_up(peer.path, peer.status, peer.context->latency, now);
   update_suspicion(peer, overdue_at, now);

@@ -44,6 +44,8 @@ struct PeerStatus {
   bool is_told = false;
   /// What was sent before this time is with its kernel, or has a call waiting there.
   Time pending_since = never;
+  /// A write is not acknowledged by its second try, and not for want of room.
+  bool has_lost_a_write = false;
   /// Until then, the network may have been why nothing came from it.
   Time troubled_at{};
   /// What a round trip has lately taken, if that is more than on any fast network.

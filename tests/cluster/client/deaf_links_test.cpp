@@ -108,14 +108,13 @@ TEST(DeafLinks, AbortDuringACut) {
   EXPECT_THAT(failure.lost, testing::IsEmpty());
 }
 
-// For two processes. Each generation begins with packets of about 1,300 bytes.
-TEST(DeafLinks, MiddlingPacketsFirst) {
+void recover_from_growing_packets(std::uint64_t first_items, std::uint64_t later_items) {
   relay::Job job = relay::Job::join();
-  const auto phase = [](relay::Job& current) {
+  const auto phase = [&](relay::Job& current) {
     if (current.size() == 1) return relay::Status::done;
     relay::Conveyor<std::uint64_t> conveyor{current};
-    for (int epoch = 0; exchange(current, conveyor, /*is_gather=*/false, epoch < 40 ? 310 : 6000) ==
-                        relay::Status::done;
+    for (int epoch = 0; exchange(current, conveyor, /*is_gather=*/false,
+                                 epoch < 40 ? first_items : later_items) == relay::Status::done;
          ++epoch)
       std::this_thread::sleep_for(std::chrono::milliseconds{50});
     return relay::Status::failed;
@@ -123,14 +122,37 @@ TEST(DeafLinks, MiddlingPacketsFirst) {
   if (!job.run_with_recovery(phase, {.max_regroups = 3})) std::cout << "went on" << std::endl;
 }
 
-TEST(DeafLinks, TwoRegroups) {
+// For two processes. Each generation begins with packets of about 1,300 bytes.
+TEST(DeafLinks, MiddlingPacketsFirst) {
+  recover_from_growing_packets(310, 6000);
+}
+
+// Each generation finishes a phase before its links starve.
+TEST(DeafLinks, ProgressBetweenFailures) {
+  relay::Job job = relay::Job::join();
+  for (int failure = 0; failure < 3; ++failure) {
+    while (exchange(job, /*is_gather=*/false) == relay::Status::done) continue;
+    job = job.regroup();
+    EXPECT_FALSE(job.run_with_recovery([](relay::Job&) { return relay::Status::done; }));
+  }
+}
+
+// For two processes. Packets of about 1,100 bytes come first, and then some of 1,300.
+TEST(DeafLinks, NoPacketIsFull) {
+  recover_from_growing_packets(260, 310);
+}
+
+TEST(DeafLinks, EmptyEpochs) {
   relay::Job job = relay::Job::join();
   const auto phase = [first_size = job.size()](relay::Job& current) {
-    if (current.size() < first_size) return relay::Status::done;
-    while (exchange(current, /*is_gather=*/false) == relay::Status::done) continue;
+    relay::Conveyor<std::uint64_t> conveyor{current};
+    while (exchange(current, conveyor, /*is_gather=*/false, 0) == relay::Status::done) {
+      if (current.size() < first_size) return relay::Status::done;
+      std::this_thread::sleep_for(std::chrono::milliseconds{50});
+    }
     return relay::Status::failed;
   };
-  EXPECT_TRUE(job.run_with_recovery(phase, {.max_regroups = 2}));
+  if (!job.run_with_recovery(phase, {.max_regroups = 3})) std::cout << "went on" << std::endl;
 }
 
 /// That option of each of this process's connections that has keepalive on.

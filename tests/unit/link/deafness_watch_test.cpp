@@ -56,9 +56,8 @@ struct Watched : testing::Test {
   bool is_agent_paused = false;
   std::atomic<Time> agent_ran_at{};
   int reports = 0;
-  int proofs = 0;
   int probes = 0;
-  DeafnessWatch watch{late_at, &agent_ran_at, [this] { ++reports; }, [this] { ++proofs; }};
+  DeafnessWatch watch{late_at, &agent_ran_at, [this] { ++reports; }};
 };
 
 TEST_F(Watched, IsDeafAfterThePatienceWhileItsHostAnswers) {
@@ -207,45 +206,11 @@ TEST_F(Watched, ReportsNoSilenceThatCutsExplain) {
   EXPECT_EQ(reports, 0);
 }
 
-TEST_F(Watched, ReportsNoSilenceOfSmallPackets) {
+TEST_F(Watched, ReportsTheSilenceOfSmallPacketsToo) {
   send();
   signs.backlog_bytes = 100;
   EXPECT_TRUE(is_deaf_within(patience));
-  EXPECT_EQ(reports, 0);
-}
-
-TEST_F(Watched, OnlyLargePacketsProveThePath) {
-  signs = {.delivered_bytes = 100'000, .delivered_packets = 1000, .packet_bytes = 1448};
-  EXPECT_FALSE(is_deaf_within(2s));
-  EXPECT_EQ(proofs, 0);
-  signs.delivered_bytes += 1448;
-  ++signs.delivered_packets;
-  EXPECT_FALSE(is_deaf_within(1s));
-  EXPECT_EQ(proofs, 1);
-}
-
-TEST_F(Watched, AFullPacketIsSilentOnlyAtTheFrontAndProvesThePathAmongSmallOnes) {
-  int full_reports = 0;
-  int full_proofs = 0;
-  watch.watch_full_packets([&] { ++full_reports; }, [&] { ++full_proofs; });
-  send();
-  signs.delivered_packets = 100;
-  signs.delivered_bytes = 100'000;
-  watch.note_write(signs, signs.backlog_bytes = 1000);
-  signs.backlog_bytes += 1448;
-  watch.note_write(signs, 1448);
-  EXPECT_FALSE(is_deaf_within(patience - 5s));
   EXPECT_GT(reports, 0);
-  EXPECT_EQ(full_reports, 0);
-  signs.delivered_bytes += 1000;
-  signs.backlog_bytes -= 1000;
-  EXPECT_FALSE(is_deaf_within(1s));
-  EXPECT_EQ(full_reports, 1);
-  EXPECT_EQ(full_proofs, 0);
-  signs.delivered_bytes += 1448;
-  signs.delivered_packets += 50;
-  EXPECT_FALSE(is_deaf_within(1s));
-  EXPECT_EQ(full_proofs, 1);
 }
 
 TEST_F(Watched, HurriedRetriesGetAsLongAsSlowingOnes) {

@@ -33,22 +33,12 @@ TEST_F(DeafLinksTest, WhenOneRecursAllThatAreSilentCount) {
   EXPECT_THAT(fail_with({2, 3}), ElementsAre(2, 3));
 }
 
-TEST_F(DeafLinksTest, OnlyAFullPacketMakesUpForAFullOne) {
-  fail_with({1, 2});
-  for (const AgentId peer : {1, 2}) {
-    links.note_proof(peer, /*is_full_packet=*/peer == 2);
-    links.note_silence(peer, now, /*is_full_packet=*/true);
-  }
-  EXPECT_THAT(links.judge(generation, now), ElementsAre(1));
-}
-
-TEST_F(DeafLinksTest, ALargePacketClearsAPairForThatGeneration) {
+TEST_F(DeafLinksTest, NoneCountsInAJobThatGetsOn) {
   for (int failure = 0; failure < 3; ++failure) {
-    links.note_proof(1);
+    links.note_progress();
     EXPECT_THAT(fail_with({1}), IsEmpty());
   }
-  links.note_proof(2);
-  EXPECT_THAT(fail_with({1, 2}), ElementsAre(1));
+  EXPECT_THAT(fail_with({1}), ElementsAre(1));
 }
 
 TEST_F(DeafLinksTest, OneThatMendedBeforeTheFailureIsForgotten) {

@@ -77,29 +77,6 @@ TEST(Membership, AnAgentThatNobodyCanStartAgainMakesNoWay) {
   EXPECT_TRUE(is_vote_needed({}, /*can_be_replaced=*/false));
 }
 
-TEST(Membership, ComplainsOfNoDeafLinkUntilItCanOfAll) {
-  const Roster roster = spread_roster(3);
-  const Electorate electorate{roster};
-  NoNetwork network;
-  Mesh mesh{network, {3}, 4s};
-  Time now = Time{} + 1h;
-  for (const AgentId peer : {1, 2}) mesh.add({peer}, now + 1h);
-  Membership membership{roster, electorate, mesh};
-  const Report report{.version = 1, .cause = Cause{Reason::broken_link}};
-  membership.own_report() = {.cause = report.cause};
-  for (const int agent : {0, 1}) membership.complaints().note_deaf_link(agent);
-  const auto complaints_after_word_from = [&](int agent) {
-    membership.hear(agent, report, now);
-    for (const Time end = now + 3s; now < end; now += 50ms) {
-      membership.look_for_trouble(now);
-      membership.step({}, now);
-    }
-    return membership.own_report().unreachable.count();
-  };
-  EXPECT_EQ(complaints_after_word_from(0), 0);
-  EXPECT_EQ(complaints_after_word_from(1), 2);
-}
-
 /// The last of some agents, whose links with all the others are deaf. They have reported.
 struct DeafEnd {
   explicit DeafEnd(int size, const AgentSet& accused_by_all, Duration others_answer_for = 1h)
@@ -109,7 +86,7 @@ struct DeafEnd {
     membership.emplace(roster, electorate, mesh);
     membership->own_report() = {.cause = deafness_cause()};
     for (int agent = 0; agent + 1 < size; ++agent) {
-      membership->complaints().note_deaf_link(agent);
+      membership->complaints().note_dead_link(agent);
       const AgentSet accused = accused_by_all - set_of({agent});
       membership->hear(
           agent, Report{.version = 1, .cause = deafness_cause(), .unreachable = accused}, now);
@@ -156,24 +133,6 @@ TEST(Membership, ButNotIfTheyHaveFallenSilent) {
 TEST(Membership, ButNotIfTheyHaveNoQuorumEither) {
   DeafEnd end{3, set_of({0, 1, 2})};
   EXPECT_EQ(end.ruling_after(2s).value().verdict.lost, set_of({0, 1}));
-}
-
-TEST(Membership, APausedEndOfADeafLinkHoldsBackNoOtherNews) {
-  for (const Reason reason : {Reason::broken_link, Reason::aborted}) {
-    const Roster roster = spread_roster(4);
-    const Electorate electorate{roster};
-    NoNetwork network;
-    Mesh mesh{network, {4}, 4s};
-    Time now = Time{} + 1h;
-    for (const AgentId peer : {1, 2, 3}) mesh.add({peer}, now + 1h);
-    Membership membership{roster, electorate, mesh};
-    membership.own_report() = {.cause = Cause{Reason::broken_link}};
-    membership.complaints().note_deaf_link(0);
-    membership.hear(1, Report{.version = 1, .cause = Cause{reason}}, now);
-    if (reason != Reason::aborted) membership.complaints().complain_of(2, now);
-    for (const Time end = now + 3s; now < end; now += 50ms) membership.step({}, now);
-    EXPECT_FALSE(membership.own_report().has_doubts);
-  }
 }
 
 }  // namespace

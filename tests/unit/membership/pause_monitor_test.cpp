@@ -84,6 +84,21 @@ TEST(PauseMonitor, ThePauseLimitLeavesACutToTheTimeout) {
   EXPECT_THAT(waiting.past_limit(), ElementsAre());
 }
 
+TEST(PauseMonitor, ACutThatCatchesOnlyTheAnswerDoesNotCountTowardsTheLimit) {
+  Waiting waiting{2s};
+  auto& status = const_cast<PeerStatus&>(waiting.membership->status_of(1));
+  waiting.is_cut_off = true;
+  waiting.wait_for(500ms);
+  status.has_lost_a_write = true;
+  waiting.wait_for(3s);
+  waiting.is_cut_off = false;
+  status.has_lost_a_write = false;
+  waiting.wait_for(1500ms);
+  EXPECT_THAT(waiting.past_limit(), ElementsAre());
+  waiting.wait_for(1s);
+  EXPECT_THAT(waiting.past_limit(), ElementsAre(1));
+}
+
 TEST(PauseMonitor, BlamesNobodyForItsOwnPause) {
   Waiting waiting{20s};
   waiting.wait_for(1s);

@@ -68,6 +68,22 @@ TEST(Removals, OfSeveralSilentHostsNeedASecond) {
   EXPECT_EQ(judge.granted(), set_of({2, 3}));
 }
 
+Report failing_with(const AgentSet& peers) {
+  return {.requests = {{.agents = peers, .is_for_either_end = true}}};
+}
+
+TEST(Removals, ForFailingLinksCostTheHostThatHasTheMostThoughAnotherEndIsPaused) {
+  Judge judge{7};
+  judge.hear(1, failing_with(set_of({2, 3})));
+  EXPECT_EQ(judge.granted(/*unheard=*/set_of({3})), set_of({1}));
+}
+
+TEST(Removals, ForFailingLinksAreRefusedIfCongestionHasStruckTooMany) {
+  Judge judge{7};
+  for (const int author : {1, 3, 5}) judge.hear(author, failing_with(set_of({author + 1})));
+  EXPECT_EQ(judge.granted(), AgentSet{});
+}
+
 TEST(NewHosts, WaitForProgressOnceSeveralRegroupsHaveBeenFruitless) {
   Roster roster = spread_roster(3);
   roster.first_added_rank = 3;

@@ -46,9 +46,7 @@ class Target {
       choose(fmt::format("launch rank {}", rank),
              [&](const Member& member) { return member.launch_rank == rank; });
     }
-    for (Rank rank = 0; rank < view_.roster.size(); ++rank) {
-      if (agents_.contains(view_.roster.members[rank].agent)) ranks_.push_back(rank);
-    }
+    ranks_ = ranks_of(agents_);
   }
 
   void drain(Duration patience) const {
@@ -87,10 +85,13 @@ class Target {
   void evict() const {
     const Order order{.id = random_number(), .to_evict = {agents_.begin(), agents_.end()}};
     const Order trial{.id = random_number(), .to_evict = order.to_evict, .is_trial = true};
-    const std::vector<Rank> candidates = messengers();
+    const std::vector<std::vector<Rank>> candidates = messengers();
     if (candidates.empty()) fail("evict", "no host would be left");
-    for (const Rank rank : candidates) {
-      if (ask({rank}, trial, time_to_answer).front() != Response::replied) continue;
+    for (const std::vector<Rank>& host : candidates) {
+      const std::vector<Response> signs = ask(host, trial, time_to_answer);
+      const auto awake = std::ranges::find(signs, Response::replied);
+      if (awake == signs.end()) continue;
+      const Rank rank = host[awake - signs.begin()];
       const Duration patience = Order::life_of_an_eviction + time_to_answer;
       if (ask({rank}, order, patience).front() != Response::replied)
         fail("evict",
@@ -121,15 +122,24 @@ class Target {
     }
   }
 
-  /// One rank for each host that stays. Newcomers come last, since they may not know the commits.
-  std::vector<Rank> messengers() const {
-    std::vector<Rank> ranks;
+  /// The ranks of each host that stays. Newcomers come last, since they may not know the commits.
+  std::vector<std::vector<Rank>> messengers() const {
+    std::vector<std::vector<Rank>> hosts;
     std::set<AgentId> passed = agents_;
     for (const bool is_new : {false, true}) {
-      for (Rank rank = 0; rank < view_.roster.size() && ranks.size() < most_messengers; ++rank) {
+      for (Rank rank = 0; rank < view_.roster.size() && hosts.size() < most_messengers; ++rank) {
         if ((view_.roster.previous_ranks[rank] == Roster::newcomer) != is_new) continue;
-        if (passed.insert(view_.roster.members[rank].agent).second) ranks.push_back(rank);
+        const AgentId agent = view_.roster.members[rank].agent;
+        if (passed.insert(agent).second) hosts.push_back(ranks_of({agent}));
       }
+    }
+    return hosts;
+  }
+
+  std::vector<Rank> ranks_of(const std::set<AgentId>& agents) const {
+    std::vector<Rank> ranks;
+    for (Rank rank = 0; rank < view_.roster.size(); ++rank) {
+      if (agents.contains(view_.roster.members[rank].agent)) ranks.push_back(rank);
     }
     return ranks;
   }
@@ -145,7 +155,8 @@ class Target {
       const auto* const order = std::get_if<Order>(&question);
       if (answer != nullptr && order != nullptr && !answer->objection.empty())
         fail(order->is_drain() ? "drain" : "evict", answer->objection);
-      return true;
+      // One answer to a trial is enough.
+      return order == nullptr || !order->is_trial;
     };
     return insight::canvass(job_.secret, addressees, question, patience, check);
   }
