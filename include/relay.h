@@ -286,6 +286,9 @@ int relay_conveyor_statistics(const relay_conveyor* conveyor, relay_statistics* 
 struct relay_windows;
 void relay_conveyor_lend_windows(relay_conveyor* conveyor, struct relay_windows* windows);
 
+/* Not for users. As relay_pull_sized(), but it copies the item to a buffer that can hold any. */
+RELAY_PER_ITEM int relay_pull_sized_into(relay_conveyor* conveyor, relay_item* item, void* buffer);
+
 /* Not for users. To convey.h memory_bytes is a wish, which it doubles after RELAY_ERROR_MISUSE.
    Small packets, which show only once all have connected, may then take more. */
 int relay_conveyor_new_by_wish(const relay_job* job, size_t max_item_bytes, bool is_elastic,

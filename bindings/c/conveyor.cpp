@@ -112,6 +112,17 @@ std::ptrdiff_t push_batch(relay_conveyor* handle, TargetOf target_of, const void
   });
 }
 
+/// place_of(bytes) says where the caller is to find them, and runs inside the thread guard.
+int pull_sized(relay_conveyor* handle, relay_item* item, auto place_of) {
+  return guarded([&] {
+    required(item, "the place for the item");
+    const auto entry = elastic(handle).enter();
+    const auto arrival = entry ? elastic(handle).pull() : std::nullopt;
+    if (arrival) *item = {place_of(arrival->item), arrival->item.size(), arrival->from};
+    return arrival ? 1 : 0;
+  });
+}
+
 }  // namespace
 
 int relay_conveyor_new(const relay_job* job, size_t max_item_bytes,
@@ -194,10 +205,12 @@ int relay_unpull(relay_conveyor* handle) {
 [[gnu::flatten]] ptrdiff_t relay_pull_many(relay_conveyor* handle, void* items, int* senders,
                                            size_t capacity) {
   return with_items(handle, [&](auto& conveyor, auto bytes) {
-    return count_steps(capacity, [&](std::size_t index) {
+    const std::ptrdiff_t count = count_steps(capacity, [&](std::size_t index) {
       auto* const first = static_cast<std::byte*>(required(items, "the place for the items"));
       return conveyor.pull(first + index * bytes, senders ? senders + index : nullptr, bytes);
     });
+    conveyor.forbid_unpull();
+    return count;
   });
 }
 
@@ -240,13 +253,12 @@ int relay_push_sized(relay_conveyor* handle, int target, const void* item, size_
 }
 
 int relay_pull_sized(relay_conveyor* handle, relay_item* item) {
-  return guarded([&] {
-    required(item, "the place for the item");
-    const auto entry = elastic(handle).enter();
-    const auto arrival = entry ? elastic(handle).pull() : std::nullopt;
-    if (arrival) *item = {arrival->item.data(), arrival->item.size(), arrival->from};
-    return arrival ? 1 : 0;
-  });
+  return pull_sized(handle, item, [](auto bytes) { return bytes.data(); });
+}
+
+int relay_pull_sized_into(relay_conveyor* handle, relay_item* item, void* buffer) {
+  return pull_sized(handle, item,
+                    [=](auto bytes) { return std::memcpy(buffer, bytes.data(), bytes.size()); });
 }
 
 int relay_conveyor_statistics(const relay_conveyor* handle, relay_statistics* statistics) {

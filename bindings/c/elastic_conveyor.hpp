@@ -32,6 +32,9 @@ class ElasticConveyor {
   bool pull(void* item, Rank* from, std::size_t bytes);
   std::optional<Arrival<Bytes>> pull();
   void unpull();
+  void forbid_unpull() {
+    if (last_ == Last::just_pulled) last_ = Last::delivered;
+  }
 
   Statistics statistics() const;
   const Job& job() const { return items_.job(); }

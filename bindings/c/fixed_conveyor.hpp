@@ -13,6 +13,7 @@ class FixedConveyor : public ByteConveyor {
  public:
   using ByteConveyor::ByteConveyor;
   using ByteConveyor::enter;
+  using ByteConveyor::forbid_unpull;
   using ByteConveyor::gate;
   using ByteConveyor::pull_records;
   using ByteConveyor::pull_state;

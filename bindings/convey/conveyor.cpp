@@ -90,11 +90,11 @@ int Conveyor::epull(convey_item_t* result) {
 
   relay_item item{};
   const bool is_running = state_ == State::working || state_ == State::endgame;
-  if (!is_running || relay_pull_sized(inner_.get(), &item) <= 0) {
+  if (!is_running || relay_pull_sized_into(inner_.get(), &item, aligned_item_.get()) <= 0) {
     result->data = nullptr;
     return convey_FAIL;
   }
-  *result = {item.bytes, std::memcpy(aligned_item_.get(), item.data, item.bytes), item.from};
+  *result = {item.bytes, aligned_item_.get(), item.from};
   return convey_OK;
 }
 

@@ -118,8 +118,12 @@ class ConveyorBase {
       std::memcpy(static_cast<std::byte*>(items) + count * item_bytes, record, item_bytes);
       if (!senders.empty()) senders[count] = sender_of(record, item_bytes);
     }
+    forbid_unpull();
     return count;
   }
+
+  /// Until the next pull. A caller might believe that it had put a whole batch back.
+  void forbid_unpull() { batch_end_ = pull_.next; }
 
   // Those of one item below are for a caller that has come in by one of those ways.
 
@@ -185,6 +189,7 @@ class ConveyorBase {
     detail::Records records = peek_records(item_bytes);
     records.count = std::min(records.count, max_count);
     pull_.next += records.count * records.record_bytes;
+    forbid_unpull();
     return records;
   }
 
@@ -232,6 +237,7 @@ class ConveyorBase {
 
   detail::PushState push_;
   detail::PullState pull_;
+  const std::byte* batch_end_ = nullptr;
   /// The last peek showed nothing, and no pull or advance has followed it.
   bool was_peek_empty_ = false;
   bool is_replaying_ = false;

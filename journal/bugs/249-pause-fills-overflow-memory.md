@@ -1,4 +1,4 @@
-# Bug 249: a pause fills the overflow memory of a handler that feeds its own mailbox (open in part)
+# Bug 249: a pause fills the overflow memory of a handler that feeds its own mailbox
 
 **Found by** the comparison of the documents with the brief: row D3 of [the list of promises](../verification/list-of-promises.md).
 
@@ -16,7 +16,7 @@
 
 A [roll call](169-polling-target-takes-all.md) could end those hangs only while no process polls with `progress()`. It seemed that a probe would have to follow the waits from process to process, and the bug was given up.
 
-**Fix.** There is no need to follow the waits. A pause differs from a circle in that somebody does not run. So the handler stops at a mark: half of the cap.
+**A first fix.** It seemed that there was no need to follow the waits. A pause differs from a circle in that somebody does not run. So the handler stops at a mark: half of the cap.
 If no item leaves, its process asks rank 0, whose control thread asks every process, in three rounds, until each has called Relay again. If still none has left, the mark rises by three quarters of what is free.
 So a circle gets all of its cap and then `overflow`, and a pause gets nothing, wherever on the route it is. The patience before a question triples with each rise, up to 1 s, which spares a target that is only slow.
 
@@ -28,10 +28,27 @@ So a circle gets all of its cap and then `overflow`, and a pause gets nothing, w
 | 64 processes, within a cap of 16 MiB | 0.82 s | 0.89 s |
 | 64 processes, until `overflow` at that cap | 3.7 s | 9.0 s |
 
-**What is left.** One call of a handler can't be stopped, so it must fit in the half of the cap that is free. A second check found two more things, of which only a part is mended.
+A second check found that wrong in three ways. A circle hung while a bystander waited for its result outside Relay, so the mark without a cap was undone.
+A short cut of one link still gave `overflow`, since rank 0 reached both ends. And a mark that had risen stayed up for the rest of the phase.
 
-- The fix can hang a program that worked: a circle passes the mark while a bystander waits for its result outside Relay, as in `MPI_Barrier`. So the mark of 64 MiB that it had without a cap, as in the table, is undone,
-  and a pause then still takes memory without bound. Under a cap, a process that sends to itself no longer stops. A circle of several still waits, and the log names the bystander. Left to try: ask only those on the routes of the held items.
-- A short cut of the one link on which the items wait still ends in `overflow` if rank 0 reaches both ends. Left to try: a process with a stalled connection answers as absent.
+**Fix.** The waits are followed after all, by `WaitTracer`. Every queue waits for at most one other: overflow memory for a link, a link's first item for a link of the next hop, and the last hop for
+the overflow memory that stops its handler. The control thread asks one process after another along that trail, and each answers from inside a call of Relay. The mark rises only if the trail closes.
+It ends at a process that is paused or computing, and at a link on which nothing has arrived, so those only delay. No bystander is asked. If it ends at a process that runs and takes nothing, as in a barrier,
+that one may wait for anybody, and only then are all asked as before.
 
-**Tests.** The scenarios `OverflowStop`. The cases `known_bugs.249-*` show what is left.
+The mark is the least, since it last rose, of what is used plus half of what is free. Without a cap the step is 64 MiB, or half of what is used. Under a cap it replaces the brake.
+
+**Cost of that.** Two new messages between processes. A handler that has 64 MiB for a process outside Relay now waits for it, as a program's `send` always did. On 4 shared cores and three hops, one run each:
+
+| | First fix | Now |
+|---|---|---|
+| 24 processes, four items for each, no cap, a peak of 128 MiB | 14.0 s | 13.9 s |
+| 24 processes, within a cap of 32 MiB | 1.2 s | 0.9 s |
+| 64 processes, until `overflow` at 22 MiB | 6.7 s | 2.3 s |
+| 64 processes, two mailboxes with blocks of 256 bytes, until `overflow` at 1 MiB | 5.9 s | 46 s |
+
+The last is slower since every process now fills its cap before any fails.
+
+**What no rule can do.** One call of a handler can't be stopped, so it must fit in the half that is free. Who holds the room for a `ByteMailbox`'s large items is not followed: there all are asked, which tells a pause, but not a cut of one link between two others.
+
+**Tests.** The scenarios `OverflowStop`, and `cluster.cuts.HandlerUnderACap`.

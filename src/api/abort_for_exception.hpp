@@ -10,6 +10,13 @@
 
 namespace relay {
 
+/// For a process that was refused memory for updates that have to wait.
+inline void abort_for_refused_overflow(Job& job, const std::string& cause) {
+  job.abort(concat("rank ", job.rank(), " (on ", job.host_of(job.rank()),
+                   ") has too little memory: ", cause),
+            Reason::overflow);
+}
+
 /// Call it in a catch block. A process that was refused memory is lost, and the others go on. Any
 /// other exception aborts the job. `what` follows the name of this process in the message.
 inline void abort_for_exception(Job& job, const char* what) {

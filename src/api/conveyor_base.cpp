@@ -63,6 +63,7 @@ void ConveyorBase::take_station_of(ConveyorBase& other) noexcept {
   station_ = std::move(other.station_);
   push_ = std::exchange(other.push_, {});
   pull_ = std::exchange(other.pull_, {});
+  batch_end_ = other.batch_end_;
   was_peek_empty_ = other.was_peek_empty_;
   if (station_) station_->engine().attach(push_, pull_);
 }
@@ -97,6 +98,9 @@ void ConveyorBase::flush() {
 void ConveyorBase::unpull() {
   const detail::ThreadGuard::Entry entry{gate_.guard()};
   require(entry, job_);
+  if (batch_end_ != nullptr && batch_end_ == pull_.next) {
+    throw MisuseError("unpull: it can't follow a pull of many items");
+  }
   usable(station_).engine().unpull();
 }
 
@@ -118,12 +122,8 @@ bool detail::ConveyorClient::may_skip_turn() const {
   return station_->may_skip_turn();
 }
 
-std::uint64_t detail::ConveyorClient::ask_for_presence() {
-  return station_->wait_board().ask_for_presence();
-}
-
-bool detail::ConveyorClient::is_presence_confirmed(std::uint64_t ticket) const {
-  return station_->wait_board().is_presence_confirmed(ticket);
+bool detail::ConveyorClient::is_standstill_a_circle() {
+  return station_->is_standstill_a_circle();
 }
 
 void ConveyorBase::note_caller(detail::CallerKind kind) {
@@ -175,6 +175,7 @@ bool ConveyorBase::next_arrivals() {
   const detail::ThreadGuard::Entry entry{gate_.guard()};
   if (!entry) return false;
   was_peek_empty_ = false;
+  batch_end_ = nullptr;
   return !is_replaying_ && usable(station_).engine().next_arrivals();
 }
 

@@ -79,6 +79,7 @@ class Engine {
   std::vector<Link*> links() const;
   /// Of the links that carry items.
   Transit transit() const;
+  std::size_t first_link_to(Rank target) const { return first_turns_[target].link; }
   std::span<Porter> porters() { return porters_; }
 
  private:

@@ -35,6 +35,7 @@ Duration Lookout::while_connecting(Time now, bool is_containers) {
     tend(now);
     if (activity() != before) tending_moved_at_ = now;
   }
+  if (generation_.wait_board.wants_survey()) survey(now);
   if (now >= reviewed_at_ + review_interval) review(now, /*is_making=*/true);
   return now < tending_moved_at_ + idle_poll ? busy_poll : idle_poll;
 }
@@ -73,6 +74,12 @@ void Lookout::tend(Time now) {
   for (Station* const station : generation_.stations) station->pass_on(now);
   const Relief relief = generation_.wait_board.take_relief();
   for (Station* const station : generation_.stations) station->set_aside(now, relief);
+}
+
+void Lookout::survey(Time now) {
+  auto queues = std::make_shared<QueueSurvey>();
+  for (Station* const station : generation_.stations) station->add_to(*queues);
+  generation_.wait_board.post_survey({std::move(queues), now});
 }
 
 void Lookout::review(Time now, bool is_making) {

@@ -32,6 +32,14 @@ class Lookout {
 
   void note_caller(detail::CallerKind kind) { caller_ = std::max(caller_.value_or(kind), kind); }
 
+  /// For a container that has something to do then, although nothing may move.
+  void wake_by(Time time) { wake_at_ = std::min(wake_at_, time); }
+  Duration longest_nap(Time now) {
+    if (now < wake_at_) return wake_at_ - now;
+    wake_at_ = never;
+    return {};
+  }
+
   /// Call in each advance() of a plain conveyor. Returns the longest nap that may follow.
   Duration tend_in_epoch(Time now, Manner manner) {
     if (containers_ == 0) return Duration::max();
@@ -40,6 +48,7 @@ class Lookout {
   /// Call in each advance().
   void note_advance(Time now, Duration max_nap) {
     longest_nap_ = std::max(longest_nap_, max_nap);
+    if (generation_.wait_board.wants_survey()) survey(now);
     if (now >= reviewed_at_ + review_interval) review(now, /*is_making=*/false);
   }
   /// Call while a new conveyor waits for its neighbours. Returns when to call again.
@@ -59,11 +68,13 @@ class Lookout {
   Activity activity() const;
   Duration look(Time now, Manner manner);
   void tend(Time now);
+  void survey(Time now);
   void review(Time now, bool is_making);
 
   Generation& generation_;
   ConveyorId conveyors_made_ = 0;
   int containers_ = 0;
+  Time wake_at_ = never;
 
   // For tending.
   Activity activity_seen_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "conveyor/survey.hpp"
 #include "conveyor/wiring.hpp"
 #include "os/text.hpp"
 #include "plan/wish.hpp"
@@ -187,7 +188,7 @@ Status Station::advance(bool no_more_pushes) {
   stance_.is_awaited = stance_.is_awaited || is_held_up;
   stance_.is_closed = no_more_pushes || (is_containers() && stance_.is_closed);
   Lookout& lookout = *generation_->lookout;
-  Duration max_nap = max_nap_;
+  Duration max_nap = std::min(max_nap_, lookout.longest_nap(now));
   if (!is_containers()) {
     using enum Lookout::Manner;
     const auto manner = engine_->has_voted() ? has_voted : is_held_up ? held_up : free_to_push;
@@ -209,6 +210,30 @@ bool Station::may_skip_turn() const {
   const Time due = advanced_at_ + std::min((advanced_at_ - moved_at_) / 8, longest_skip);
   return !client_->notes_.has_worked && !waiter.is_armed() &&
          waiter.last_return() < std::min(due, engine_->deadline());
+}
+
+bool Station::is_standstill_a_circle() {
+  const Time now = Clock::now();
+  auto& standstill = client_->standstill_;
+  // A target that is only busy may have to serve every other process first.
+  if (!standstill) standstill = {.trace_at = now + 2ms + generation_->roster.size() * 200us};
+  if (now < standstill->trace_at) {
+    generation_->lookout->wake_by(standstill->trace_at);
+    return false;
+  }
+  if (!standstill->is_circle) {
+    standstill->is_circle = std::make_shared<std::atomic<bool>>(false);
+    generation_->wait_board.post_standstill({id_, standstill->is_circle});
+  }
+  return *standstill->is_circle;
+}
+
+void Station::add_to(QueueSurvey& survey) {
+  if (!is_containers() || client_->is_in_handler() || !is_unfinished_) return;
+  const auto obstacles = client_->obstacles();
+  ContainerWaits waits{.target = obstacles.target, .needs_consent = obstacles.needs_consent};
+  if (obstacles.of_handler != nullptr) waits.handler_awaits = obstacles.of_handler->station_->id();
+  survey_queues(*engine_, {generation_->self, id_}, waits, survey);
 }
 
 bool Station::look_ahead() {

@@ -47,7 +47,7 @@ class Station final : private Waiter::Client {
   /// See ConveyorBase and ConveyorClient.
   void note_caller(detail::CallerKind kind);
   bool may_skip_turn() const;
-  WaitBoard& wait_board() const { return generation_->wait_board; }
+  bool is_standstill_a_circle();
 
   // For spare_stations.hpp.
 
@@ -70,6 +70,7 @@ class Station final : private Waiter::Client {
   void set_aside(Time now, Relief relief);
   /// Of the time since the last call. A look at the network costs a system call for each link.
   Stance take_stance(bool looks_at_network);
+  void add_to(QueueSurvey& survey);
 
   std::optional<Failure> failure() const;
   Statistics statistics() const;

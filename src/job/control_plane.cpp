@@ -41,6 +41,7 @@ void ControlPlane::step(Time now) {
       }
       deadlock_watch_->step(now);
       presence_check_->step(now);
+      wait_tracer_->step(now);
       report_trouble();
       report_pace(now);
       if (generation_->ledger.has_news()) parts_.doorbell.ring();
@@ -115,6 +116,7 @@ void ControlPlane::enter(SharedRoster roster) {
   if (rank == Roster::newcomer || roster.members[rank] != parts_.self ||
       interim_seats.contains(rank))
     return;
+  wait_tracer_.reset();
   presence_check_.reset();
   deadlock_watch_.reset();
   link_broker_.reset();
@@ -128,6 +130,7 @@ void ControlPlane::enter(SharedRoster roster) {
   next_pace_ = ranks_here < generation_->roster.size() ? Clock::now() + Pace::interval / 4 : never;
   link_broker_.emplace(switchboard_, *generation_, parts_.doorbell);
   presence_check_.emplace(switchboard_, *generation_, parts_.ledger_memory->header().attendance);
+  wait_tracer_.emplace(switchboard_, *generation_, *presence_check_, parts_.doorbell);
   deadlock_watch_.emplace(switchboard_, *generation_, *link_broker_,
                           parts_.ledger_memory->header().attendance);
   os::log(os::LogLevel::debug, "launch rank ", parts_.self.launch_rank, " is rank ", rank, " of ",
@@ -194,6 +197,7 @@ void ControlPlane::leave(Time now, Leave notice) {
   }
   if (generation_)
     generation_->ledger.rule({{Reason::misuse, "this process has left the job"}}, {});
+  wait_tracer_.reset();
   presence_check_.reset();
   deadlock_watch_.reset();
   link_broker_.reset();
@@ -278,6 +282,11 @@ void ControlPlane::answer(Caller caller, Time now) {
   if (const auto* const ask = message ? std::get_if<AskPresence>(&*message) : nullptr) {
     if (!presence_check_ || ask->roster_id != generation_->roster.id) return;
     tell(*caller.channel, presence_check_->answer(*ask, Clock::now()));
+    return switchboard_.hang_up(std::move(caller.channel), now);
+  }
+  if (const auto* const ask = message ? std::get_if<AskQueue>(&*message) : nullptr) {
+    if (!wait_tracer_ || ask->roster_id != generation_->roster.id) return;
+    tell(*caller.channel, wait_tracer_->answer(*ask, Clock::now()));
     return switchboard_.hang_up(std::move(caller.channel), now);
   }
   const Hello* const hello = message ? std::get_if<Hello>(&*message) : nullptr;

@@ -13,6 +13,7 @@
 #include "job/link_broker.hpp"
 #include "job/observer.hpp"
 #include "job/presence_check.hpp"
+#include "job/wait_tracer.hpp"
 
 namespace relay {
 
@@ -81,6 +82,7 @@ class ControlPlane {
   std::optional<LinkBroker> link_broker_;
   std::optional<DeadlockWatch> deadlock_watch_;
   std::optional<PresenceCheck> presence_check_;
+  std::optional<WaitTracer> wait_tracer_;
   std::optional<std::string> refusal_;
   bool is_regrouping_ = false;
   /// They may have the next roster already, and each call again would cost a whole handshake.

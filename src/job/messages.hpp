@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "channel/channel.hpp"
+#include "job/queue_survey.hpp"
 #include "job/wait.hpp"
 #include "membership/messages.hpp"
 #include "os/address.hpp"
@@ -71,8 +72,29 @@ struct PresenceReport {
   static auto fields(auto& self) { return std::tie(self.absent_microseconds, self.rounds_done); }
 };
 
-using Message =
-    std::variant<Hello, Accepted, Later, AskWait, WaitReport, AskPresence, PresenceReport>;
+/// See wait_tracer.hpp.
+struct AskQueue {
+  std::uint64_t roster_id = 0;
+  QueueId queue;
+  /// The answer must be younger than this.
+  std::uint64_t walk_microseconds = 0;
+
+  static auto fields(auto& self) {
+    return std::tie(self.roster_id, self.queue, self.walk_microseconds);
+  }
+};
+
+/// Empty until the program has called Relay again.
+struct QueueReport {
+  /// Of the last of this process's queues on the trail.
+  std::optional<QueueWait> wait;
+  bool is_in_circle = false;
+
+  static auto fields(auto& self) { return std::tie(self.wait, self.is_in_circle); }
+};
+
+using Message = std::variant<Hello, Accepted, Later, AskWait, WaitReport, AskPresence,
+                             PresenceReport, AskQueue, QueueReport>;
 
 inline void tell(Channel& channel, const Message& message, std::vector<int> descriptors = {}) {
   channel.send(wire::encode(message), std::move(descriptors));

@@ -11,7 +11,7 @@
 #include <memory>
 #include <optional>
 
-#include "job/link_broker.hpp"
+#include "job/question.hpp"
 
 namespace relay {
 
@@ -20,28 +20,26 @@ class PresenceCheck {
   PresenceCheck(Switchboard& switchboard, Generation& generation, const Attendance& attendance)
       : switchboard_(switchboard), generation_(generation), attendance_(attendance) {}
 
+  /// Starts a check, in place of any that is under way, and returns its ticket.
+  std::uint64_t ask(Time now);
+  bool is_confirmed(std::uint64_t ticket) const { return ticket <= confirmed_ticket_; }
+
   PresenceReport answer(const AskPresence& ask, Time now);
   void step(Time now);
 
  private:
-  /// A question that is put to one process again and again, more and more seldom.
-  struct Inquiry {
-    Rank rank = 0;
-    Time began;
-    Time dialled{};
-    std::unique_ptr<Channel> channel;
-  };
-
+  Inquiry inquire_of(Rank rank, Time now) const;
   std::optional<PresenceReport> pursue(Inquiry& inquiry, std::uint64_t rounds_wanted, Time now);
-  void ask_for_program(Time now);
+  void await_rounds(Time now);
   void continue_round(Time now);
 
   Switchboard& switchboard_;
   Generation& generation_;
   const Attendance& attendance_;
 
-  // For this process's own program.
+  // For this process's own check.
   std::uint64_t ticket_ = 0;
+  std::uint64_t confirmed_ticket_ = 0;
   std::optional<Inquiry> of_rank_0_;
   /// Zero until rank 0 has said how many it has done.
   std::uint64_t rounds_awaited_ = 0;

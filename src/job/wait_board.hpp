@@ -4,10 +4,13 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <utility>
+#include <vector>
 
+#include "job/queue_survey.hpp"
 #include "job/wait.hpp"
 #include "os/clock.hpp"
 
@@ -43,24 +46,51 @@ class WaitBoard {
   void give_relief(Relief relief) { relief_ = relief; }
   Relief take_relief() { return relief_.exchange(Relief::none); }
 
-  /// Starts a PresenceCheck, in place of any that is under way, and returns its ticket.
-  std::uint64_t ask_for_presence() {
-    const std::uint64_t ticket = ++presence_ticket_;
+  // For the WaitTracer.
+
+  /// Of a container's overflow memory. It lasts as long as its flag.
+  struct Standstill {
+    ConveyorId conveyor = 0;
+    std::weak_ptr<std::atomic<bool>> is_circle;
+  };
+  struct Survey {
+    std::shared_ptr<const QueueSurvey> queues;
+    Time taken_at;
+  };
+
+  void post_standstill(Standstill standstill) {
+    {
+      const std::scoped_lock lock{mutex_};
+      standstills_.push_back(std::move(standstill));
+    }
     wake_();
-    return ticket;
   }
-  std::uint64_t presence_ticket() const { return presence_ticket_; }
-  void confirm_presence(std::uint64_t ticket) { confirmed_ticket_ = ticket; }
-  bool is_presence_confirmed(std::uint64_t ticket) const { return ticket <= confirmed_ticket_; }
+  std::vector<Standstill> take_standstills() {
+    const std::scoped_lock lock{mutex_};
+    return std::exchange(standstills_, {});
+  }
+
+  void ask_for_survey() { wants_survey_ = true; }
+  bool wants_survey() const { return wants_survey_; }
+  void post_survey(Survey survey) {
+    const std::scoped_lock lock{mutex_};
+    survey_ = std::move(survey);
+    wants_survey_ = false;
+  }
+  Survey survey() const {
+    const std::scoped_lock lock{mutex_};
+    return survey_;
+  }
 
  private:
-  std::atomic<std::uint64_t> presence_ticket_ = 0;
-  std::atomic<std::uint64_t> confirmed_ticket_ = 0;
+  std::atomic<bool> wants_survey_ = false;
   std::atomic<Relief> relief_ = Relief::none;
   std::function<void()> wake_;
   bool calls_the_roll_;
   mutable std::mutex mutex_;
   std::optional<Notice> notice_;
+  std::vector<Standstill> standstills_;
+  Survey survey_;
 };
 
 }  // namespace relay

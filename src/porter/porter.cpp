@@ -43,6 +43,7 @@ Porter::Porter(HopRoutes routes, LinkSet links, const FlushPolicy& policy)
       busy_links_(links_.size()),
       newly_opened_(links_.size()),
       forwarding_order_(links_.size()),
+      awaited_links_(links_.size()),
       moved_links_(links_.size()),
       more_until_(links_.size()),
       widening_buffer_(routes_.senders.empty() ? 0 : widening_buffer_bytes) {
@@ -115,7 +116,10 @@ bool Porter::renew_window(std::size_t link) {
   links_[link]->prefer(chooser_.form());
   const std::span<std::byte> room = links_[link]->reserve();
   load_of(link).is_full = room.empty();
-  if (room.empty()) return false;
+  if (room.empty()) {
+    refused_link_ = static_cast<std::uint16_t>(link);
+    return false;
+  }
 
   const Form& form = links_[link]->room_form();
   const std::size_t record_bytes = cargo_.in(form).record_bytes;
@@ -348,6 +352,11 @@ bool Porter::has_arrivals() {
          std::ranges::any_of(links_, [](const auto& link) { return !link->peek().empty(); });
 }
 
+bool Porter::has_arrivals(std::size_t link) {
+  has_peeked_ = true;
+  return !is_dormant() && !links_[link]->peek().empty();
+}
+
 bool Porter::holds_items() {
   if (taken() != sent_items_) return true;
   if (is_dormant()) return false;
@@ -506,6 +515,7 @@ void Porter::adopt(std::size_t link, const LaneIntake::Delivery& delivery) {
 bool Porter::forward_link(std::size_t link, Porter& next) {
   const std::uint64_t passed_on_before = passed_on_;
   std::size_t moved_bytes = 0;
+  next.refused_link_.reset();
   for (auto records = peek(link); !records.empty(); records = peek(link)) {
     Moved moved;
     if (moved_bytes < turn_forwarding_bytes) {
@@ -521,6 +531,7 @@ bool Porter::forward_link(std::size_t link, Porter& next) {
       break;
     }
   }
+  awaited_links_[link] = next.refused_link_;
   return passed_on_ != passed_on_before;
 }
 

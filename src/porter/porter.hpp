@@ -101,6 +101,11 @@ class Porter {
   std::uint64_t passed_on() const { return passed_on_; }
 
   bool has_arrivals();
+  /// Not with lanes.
+  bool has_arrivals(std::size_t link);
+  /// The link of the next hop that last had no room for this one's first item, if any.
+  std::optional<std::size_t> awaited_link(std::size_t link) const { return awaited_links_[link]; }
+  const LaneRoutes& lane_routes() const { return routes_.by_lanes; }
   /// Whether any item is waiting in this process, to leave or to be taken.
   bool holds_items();
   std::optional<FaultyLink> find_fault();
@@ -216,6 +221,9 @@ class Porter {
   /// A link that has moved goes to the back. So one that waits for room on the next hop comes
   /// before all that have had some since.
   std::vector<std::size_t> forwarding_order_;
+  std::vector<std::optional<std::uint16_t>> awaited_links_;
+  /// Of this hop: the last for which renew_window() found no room.
+  std::optional<std::uint16_t> refused_link_;
   /// For forward_to() alone, which must not allocate.
   std::vector<std::size_t> moved_links_;
   /// The link whose turn it is to be pulled from. Taking turns keeps any sender from starving.

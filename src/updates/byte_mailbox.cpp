@@ -50,6 +50,8 @@ class SizedChute final : public detail::Chute {
     return items_.offer(target, item);
   }
 
+  bool needs_consent() const override { return items_.awaits_hall(); }
+
   Status advance(bool no_more_pushes) override { return items_.advance(no_more_pushes); }
 
   void deliver() override {

@@ -100,11 +100,10 @@ void Chute::set_aside(Rank from, std::span<const std::byte> item) {
   const std::size_t used_bytes = set_aside_.used_bytes();
   // First, since the message takes memory too.
   set_aside_.clear();
-  updates_.give_up(Reason::overflow,
-                   "has too little memory: the system refused more than " +
-                       std::to_string(used_bytes) +
-                       " bytes for updates that came while it waited for a plain conveyor. Call "
-                       "progress() meanwhile, or finish() first");
+  updates_.give_up_for_memory(
+      "the system refused more than " + std::to_string(used_bytes) +
+      " bytes for updates that came while it waited for a plain conveyor. Call "
+      "progress() meanwhile, or finish() first");
 }
 
 std::optional<Backlog::Entry> Chute::oldest_set_aside() {
@@ -206,24 +205,41 @@ void Chute::send_from_handler(Rank target, std::span<const std::byte> item) {
     updates_.should_handler_yield_ = true;
     return;
   }
-  if (backlog_.used_bytes() > brake_bytes_) brake_handler();
-  if (backlog_.used_bytes() > stop_.bytes) {
+  if (backlog_.may_grow() && backlog_.used_bytes() > brake_bytes_) brake_handler();
+  if (stop_.is_passed()) {
     updates_.should_handler_yield_ = true;
     std::vector<Chute*>& stops = updates_.handling_->stopped_by_;
     if (std::ranges::find(stops, this) == stops.end()) stops.push_back(this);
   }
 }
 
+const Chute* Chute::obstacle_to_handler() const {
+  if (reach_ == Reach::nowhere) return nullptr;
+  for (const Chute* const other : updates_.chutes_) {
+    if (!other->backlog_.empty() && may_wait_for(*other)) return other;
+  }
+  return stopped_by_.empty() ? nullptr : stopped_by_.front();
+}
+
+Chute::Obstacles Chute::obstacles() const {
+  Obstacles found{.of_handler = obstacle_to_handler(), .needs_consent = needs_consent()};
+  if (waiting_ && waiting_->entries_ahead == 0) {
+    found.target = waiting_->entry.target;
+  } else if (!backlog_.empty()) {
+    found.target = backlog_.front().target;
+  }
+  return found;
+}
+
+void Chute::review_stops() {
+  std::erase_if(stopped_by_, [](Chute* full) { return !full->stops_handlers(); });
+}
+
 bool Chute::stops_handlers() {
-  if (backlog_.used_bytes() <= stop_.bytes) return false;
-  // Only its own handlers can make room for that one.
-  if (backlog_.front().target == updates_.job().rank()) return false;
-  const auto now = std::chrono::steady_clock::now();
-  if (!stop_.standstill) stop_.standstill = {.since = now};
-  std::optional<std::uint64_t>& ticket = stop_.standstill->ticket;
-  if (!ticket && now >= stop_.standstill->since + stop_.patience) ticket = ask_for_presence();
-  if (!ticket || !is_presence_confirmed(*ticket)) return true;
-  stop_.rise(backlog_);
+  if (!stop_.is_passed()) return false;
+  if (!is_standstill_a_circle()) return true;
+  stop_.rise();
+  end_standstill();
   return false;
 }
 
@@ -236,7 +252,7 @@ void Chute::brake_handler() {
   const bool may_fan_out =
       std::exchange(updates_.has_braked_handler_, true) || updates_.handling_ != this;
   updates_.should_handler_yield_ = true;
-  if (may_fan_out && backlog_.may_grow() && std::exchange(has_drained_, false)) {
+  if (may_fan_out && std::exchange(has_drained_, false)) {
     brake_bytes_ = backlog_.used_bytes() + step_bytes;
   }
 }
@@ -246,14 +262,14 @@ bool Chute::add_to_backlog(Rank target, std::span<const std::byte> item) {
   const std::size_t used_bytes = backlog_.used_bytes();
   // First, since the message takes memory too.
   while (!backlog_.empty()) backlog_.pop();
-  updates_.give_up(Reason::overflow,
-                   backlog_.may_grow()
-                       ? "has too little memory: the system refused more than " +
-                             std::to_string(used_bytes) +
-                             " bytes of overflow memory. Start less work in one phase"
-                       : "has handlers that sent more than fits in " +
-                             std::to_string(backlog_.capacity_bytes()) +
-                             " bytes of overflow memory. Raise overflow_bytes");
+  if (backlog_.may_grow()) {
+    updates_.give_up_for_memory("the system refused more than " + std::to_string(used_bytes) +
+                                " bytes of overflow memory. Start less work in one phase");
+  } else {
+    updates_.give_up(Reason::overflow, "has handlers that sent more than fits in " +
+                                           std::to_string(backlog_.capacity_bytes()) +
+                                           " bytes of overflow memory. Raise overflow_bytes");
+  }
   return false;
 }
 
@@ -273,7 +289,8 @@ void Chute::drain_backlog() {
     } else {
       backlog_.pop();
       has_drained_ = true;
-      stop_.standstill.reset();
+      stop_.fall();
+      end_standstill();
       if (waiting_) --waiting_->entries_ahead;
     }
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "api/abort_for_exception.hpp"
 #include "os/text.hpp"
 
 namespace relay::detail {
@@ -40,9 +41,10 @@ void HeldArrivals::keep_run() {
   } else if (!spool_.push(0, run_)) {
     // First, since the message takes memory too.
     spool_.clear();
-    fail(Reason::overflow,
-         "has too little memory for the updates of a container that came while it walked that. "
-         "Send fewer in one phase");
+    has_failed_ = true;
+    abort_for_refused_overflow(job_,
+                               "the system refused more for the updates of a container that came "
+                               "while it walked that. Send fewer in one phase");
   }
 }
 

@@ -29,6 +29,7 @@ class SizedConveyor {
   void begin(Ending ending);
   /// The item must not be larger than max_item_bytes().
   detail::Offer offer(Rank target, Bytes item);
+  bool awaits_hall() const { return awaits_hall_; }
   /// Takes an item of one cell, if that needs no call. No other item may be half sent.
   bool push_small(Rank target, Bytes item);
   /// The same for one of a few cells.
@@ -71,13 +72,15 @@ class SizedConveyor {
   // The item that is being sent.
   Cutter cutter_;
   Hall hall_ = no_hall;
+  bool awaits_hall_ = false;
 };
 
 inline detail::Offer SizedConveyor::offer(Rank target, Bytes item) {
   using detail::Offer;
   if (item.size() > room_bytes() && hall_ == no_hall) {
     hall_ = desk_->borrow_from(target, item.size()).value_or(no_hall);
-    if (hall_ == no_hall) return Offer::started;
+    awaits_hall_ = hall_ == no_hall;
+    if (awaits_hall_) return Offer::started;
   }
   while (cells_.push(target, cutter_.front(item, hall_))) {
     if (!cutter_.pop(item.size())) continue;

@@ -142,7 +142,6 @@ void Updates::begin_phase_if_needed() {
   for (Chute* const chute : chutes_) {
     chute->begin(chute == leader_ ? Ending::when_quiet : Ending::when_closed);
     chute->brake_bytes_ = chute->backlog_.capacity_bytes() / 2;
-    chute->stop_.begin_phase(chute->backlog_);
     chute->stopped_by_.clear();
     chute->status_ = Status::working;
     chute->is_closed_ = false;
@@ -282,12 +281,8 @@ void Updates::give_up_for_miscount(const char* holder) {
 }
 
 void Updates::run_handler_of(Chute& chute) {
-  const auto is_in_the_way = [&](const Chute* other) {
-    return !other->backlog_.empty() && chute.may_wait_for(*other);
-  };
-  if (chute.reach_ != Reach::nowhere && std::ranges::any_of(chutes_, is_in_the_way)) return;
-  std::erase_if(chute.stopped_by_, [](Chute* full) { return !full->stops_handlers(); });
-  if (!chute.stopped_by_.empty()) return;
+  chute.review_stops();
+  if (chute.obstacle_to_handler() != nullptr) return;
   // A handler may read any part.
   if (appliers_ > 0 && &chute != diverted_) {
     if (!chute.has_set_aside() && !chute.may_have_arrivals()) return;
@@ -343,6 +338,11 @@ bool Updates::may_send_on(const Chute& chute) const {
 void Updates::give_up(Reason reason, const std::string& what) {
   has_given_up_ = has_met_error_ = should_handler_yield_ = true;
   job_.abort(concat("rank ", job_.rank(), " (on ", job_.host_of(job_.rank()), ") ", what), reason);
+}
+
+void Updates::give_up_for_memory(const std::string& cause) {
+  has_given_up_ = has_met_error_ = should_handler_yield_ = true;
+  abort_for_refused_overflow(job_, cause);
 }
 
 void Updates::give_up_for_exception(const char* what) {

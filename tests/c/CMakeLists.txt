@@ -77,6 +77,7 @@ add_c_scenarios(threads SHAPES 1:1 SCENARIOS
   a_fixed_push_beside_another_is_misuse
   an_elastic_push_beside_another_is_misuse
   an_inline_pull_beside_another_is_misuse
+  a_push_beside_the_copy_of_an_epull_is_misuse
   a_fixed_pull_beside_another_is_misuse)
 
 add_c_script(convey.failure convey_failure_test.py)

@@ -53,27 +53,18 @@ static bool is_working(bool no_more_pushes) {
               : relay_advance(plain, no_more_pushes) == RELAY_WORKING;
 }
 
-static void overlap(int (*chosen)(void* item)) {
-  // Afterwards there are both arrivals and room, so that either call takes its fast path.
-  int64_t item = 0;
-  for (int left = 10; left > 0; --left) CHECK(push(&item) == 1);
-  while (pull(&item) != 1) CHECK(is_working(false));
-  CHECK(push(&item) == 1);
-
+static pthread_t start_second(int (*chosen)(void* item), int* result) {
   call = chosen;
-  page_bytes = (size_t)sysconf(_SC_PAGESIZE);
   const struct sigaction holding = {.sa_handler = hold_first};
   CHECK(sigaction(SIGSEGV, &holding, NULL) == 0);
-  CHECK(posix_memalign(&page, page_bytes, page_bytes) == 0);
   CHECK(mprotect(page, page_bytes, PROT_NONE) == 0);
   pthread_t second;
-  int seconds_result = -1;
-  CHECK(pthread_create(&second, NULL, be_second, &seconds_result) == 0);
-  CHECK(call(page) == 1);
-  CHECK(pthread_join(second, NULL) == 0);
-  CHECK(seconds_result == 0);
-  free(page);
+  CHECK(pthread_create(&second, NULL, be_second, result) == 0);
+  return second;
+}
 
+static void expect_misuse(void) {
+  int64_t item = 0;
   while (is_working(true)) pull(&item);
   relay_failure failure;
   CHECK(relay_job_failure(convey_job(), &failure) == 1);
@@ -90,6 +81,24 @@ static void overlap(int (*chosen)(void* item)) {
   while (is_working(true)) pull(&item);
   CHECK(relay_advance(plain, true) == RELAY_DONE);
   relay_conveyor_free(plain);
+}
+
+static void overlap(int (*chosen)(void* item)) {
+  // Afterwards there are both arrivals and room, so that either call takes its fast path.
+  int64_t item = 0;
+  for (int left = 10; left > 0; --left) CHECK(push(&item) == 1);
+  while (pull(&item) != 1) CHECK(is_working(false));
+  CHECK(push(&item) == 1);
+
+  page_bytes = (size_t)sysconf(_SC_PAGESIZE);
+  CHECK(posix_memalign(&page, page_bytes, page_bytes) == 0);
+  int seconds_result = -1;
+  const pthread_t second = start_second(chosen, &seconds_result);
+  CHECK(call(page) == 1);
+  CHECK(pthread_join(second, NULL) == 0);
+  CHECK(seconds_result == 0);
+  free(page);
+  expect_misuse();
 }
 
 static void begin_inline(void) {
@@ -128,12 +137,39 @@ static void a_fixed_pull_beside_another_is_misuse(void) {
   overlap(pull);
 }
 
+static int push_elastic(void* item) {
+  return convey_epush(bale, sizeof(int64_t), item, 0);
+}
+
+// The first is held by a page of the buffer into which the library copies.
+static void a_push_beside_the_copy_of_an_epull_is_misuse(void) {
+  page_bytes = (size_t)sysconf(_SC_PAGESIZE);
+  const size_t bytes = 2 * page_bytes;
+  void* const item = calloc(1, bytes);
+  bale = convey_new_elastic(bytes, SIZE_MAX, 0, NULL, convey_opt_SURVIVE | convey_opt_QUIET);
+  CHECK(convey_begin(bale, sizeof(int64_t), 0) == convey_OK);
+  convey_item_t arrival;
+  while (convey_epush(bale, bytes, item, 0) != convey_OK) CHECK(is_working(false));
+  while (convey_epull(bale, &arrival) != convey_OK) CHECK(is_working(false));
+  CHECK(convey_unpull(bale) == convey_OK);
+  free(item);
+
+  page = (char*)arrival.data + (page_bytes - (uintptr_t)arrival.data % page_bytes);
+  int seconds_result = -1;
+  const pthread_t second = start_second(push_elastic, &seconds_result);
+  CHECK(convey_epull(bale, &arrival) == convey_OK);
+  CHECK(pthread_join(second, NULL) == 0);
+  CHECK(seconds_result == 0);
+  expect_misuse();
+}
+
 int main(int argc, char** argv) {
   const scenario scenarios[] = {
       SCENARIO(an_inline_push_beside_another_is_misuse),
       SCENARIO(a_fixed_push_beside_another_is_misuse),
       SCENARIO(an_elastic_push_beside_another_is_misuse),
       SCENARIO(an_inline_pull_beside_another_is_misuse),
+      SCENARIO(a_push_beside_the_copy_of_an_epull_is_misuse),
       SCENARIO(a_fixed_pull_beside_another_is_misuse),
   };
   run_scenario(argc, argv, scenarios, COUNT_OF(scenarios));

@@ -75,6 +75,7 @@ add_scenarios(light SHAPES 1:1:1 4:1:1 5:2:2 7:3:3 7:3:3:lanes SCENARIOS
 add_scenarios(light SHAPES 1:1:1 6:3:3 SCENARIOS
   Misuse.RankOutOfRange
   Misuse.PushBeforeBeginOrAfterClose
+  Misuse.UnpullAfterAPullOfMany
   Misuse.CallsOutOfTurn
   Misuse.ItemOfTheWrongSize
   Misuse.MemoryBoundTooSmall)
@@ -164,7 +165,7 @@ add_drivers(light cuts ImpatientKernel RepeatedCuts DeafLink)
 # These only wait for timeouts.
 set(waiting_labels cluster)
 set(waiting_processors 1)
-add_drivers(waiting cuts AwaitedVerdict
+add_drivers(waiting cuts AwaitedVerdict HandlerUnderACap
   CutsThatNoAgentSees.test_beside_paused_agents CutsThatNoAgentSees.test_short_ones
   OnlySmallPackets.test_arrive OnlySmallPackets.test_leave
   OnlySmallPackets.test_leave_for_one_host_at_a_time OnlySmallPackets.test_on_starved_links
@@ -337,7 +338,14 @@ add_scenarios(light SHAPES 1:1:1 3:1:1 5:2:2 SCENARIOS
 add_scenarios(light SHAPES 5:1:1 5:2:2 SCENARIOS OverflowStop.APauseOnlyDelaysUnderACap
   OverflowStop.ACircleMayFillNearlyAllOfItsCap OverflowStop.ACircleThatOutgrowsItsCapFailsAndDoesNotHang)
 add_scenarios(heavy SHAPES 5:5:1 SCENARIOS
-  OverflowStop.AHandlerThatSendsToItsOwnProcessWaitsForNoBystander)
+  OverflowStop.AHandlerThatSendsToItsOwnProcessWaitsForNoBystander
+  OverflowStop.ACircleWaitsForNoBystander
+  OverflowStop.APauseTakesBoundedMemoryWithoutACap
+  OverflowStop.APauseAfterACircleStillLeavesHalfTheCapForOneCall)
+add_scenarios(light SHAPES 5:2:2 7:3:3 7:3:3:lanes SCENARIOS
+  OverflowStop.CirclesThroughEveryHopAndTwoMailboxesEndInOverflow
+  OverflowStop.CirclesOfItemsThatNeedAHallEndInOverflow
+  OverflowStop.ATargetThatWaitsInABarrierForTheHandlerIsPartOfACircle)
 # Heavy, since a sanitizer ends a process whose allocation fails.
 add_scenarios(heavy SHAPES 3:1:1 SCENARIOS Handlers.WhenMemoryRunsOutThePhaseFailsEverywhere
   RefusedMemory.InACollective RefusedMemory.InACombiner RefusedMemory.InAThreadHandle)

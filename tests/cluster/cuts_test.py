@@ -136,6 +136,29 @@ class AwaitedVerdict(unittest.TestCase):
             self.assertNotIn("Failure", result.stdout + result.stderr)
 
 
+class HandlerUnderACap(unittest.TestCase):
+    def test_waits_for_its_link(self):
+        shell("ip link set lo up && nft add table inet deaf && "
+              "nft add chain inet deaf arrivals '{ type filter hook input priority 0; }'")
+        # The process of host N listens at port 9100 + N. New calls still get through.
+        cut = ("for port in $(ss -tnpH state established | "
+               "grep pid=$PPID, | grep -oP '127.0.0.1:\\K\\d+(?= +127.0.0.1:9102)'); do "
+               "nft add rule inet deaf arrivals tcp sport $port drop; done; "
+               "nft list ruleset | grep -q drop")
+        variables = {"RELAY_SECRET": os.urandom(16).hex(), "RELAY_HOPS": "1", "CUT": cut,
+                     "HEAL": "nft flush ruleset", "RELAY_COMMANDS_DIFFER": "1"}
+        variables |= programs.new_job()
+        launchers = [self.enterContext(programs.started(
+            [programs.program("relay"), "run", "-n", "1", "--nodes", "3", "--node-rank", str(node),
+             "--rendezvous", "127.0.0.1:7000", "--timeout", "60",
+             "env", f"RELAY_PORT_RANGE={9100 + node}-{9100 + node}",
+             programs.program("cluster-client"), "OverflowStop.ACutLinkOnlyDelays"], variables))
+            for node in range(3)]
+        for launcher in launchers:
+            result = programs.finish(launcher)
+            self.assertEqual(result.returncode, 0, result.stdout + result.stderr)
+
+
 class RefusedFabric(TwoHosts):
     """For UCX, whose own calls go to ports that open only with a conveyor."""
 

@@ -109,6 +109,7 @@ class Updates {
   }
   /// The endgame counts only what was pushed, and can't see updates that were lost above it.
   void check_counts_of(const detail::Chute& chute);
+  void give_up_for_memory(const std::string& cause);
   void give_up_for_miscount(const char* holder);
 
   /// In a loop of Relay's own, the next turn is moments away, so idle chutes may be passed over.

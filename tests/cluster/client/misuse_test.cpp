@@ -51,6 +51,22 @@ TEST(Misuse, CallsOutOfTurn) {
   finish_without_arrivals(conveyor);
 }
 
+TEST(Misuse, UnpullAfterAPullOfMany) {
+  relay::Conveyor<int> conveyor{relay::Job::join()};
+  conveyor.begin();
+  for (int item = 0; item < 6; ++item) ASSERT_TRUE(conveyor.push(conveyor.job().rank(), item));
+  while (conveyor.pull_batch(2).empty()) ASSERT_TRUE(still_working(conveyor, true));
+  EXPECT_THROW(conveyor.unpull(), MisuseError);
+  std::array<int, 2> pair{};
+  ASSERT_EQ(conveyor.pull(pair), 2);
+  EXPECT_THROW(conveyor.unpull(), MisuseError);
+  EXPECT_EQ(conveyor.pull().value().item, 4);
+  conveyor.unpull();
+  ASSERT_EQ(conveyor.pull(pair), 2);
+  EXPECT_EQ(pair, (std::array{4, 5}));
+  finish_without_arrivals(conveyor);
+}
+
 TEST(Misuse, ItemOfTheWrongSize) {
   relay::ByteConveyor conveyor{relay::Job::join(), {}, /*max_item_bytes=*/64};
   EXPECT_THROW(conveyor.begin(0), MisuseError);

@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <csignal>
+#include <random>
 #include <thread>
 
 #include "board.hpp"
@@ -62,8 +63,8 @@ class OverflowStop : public UpdatesScenario {
   }
 
   /// Ranks 1 and 2 each answer that many of the other's items with two.
-  /// The others only poll, so no wait is certain.
-  relay::Status grow_a_circle(Word items) {
+  /// The others only poll, so no wait is certain, or else they are outside Relay.
+  relay::Status grow_a_circle(Word items, bool do_others_poll = true) {
     Milestone end{job};
     Word sent = 0;
     relay::Mailbox<Word> post{updates,
@@ -74,9 +75,26 @@ class OverflowStop : public UpdatesScenario {
                               },
                               capped};
     if (self == 1) post.send(2, 0);
-    while (!end.is_reached_by_any() && !updates.failure()) updates.progress();
+    while (!end.is_reached_by_any() && !job.failure()) {
+      do_others_poll || self == 1 || self == 2 ? updates.progress()
+                                               : std::this_thread::sleep_for(1ms);
+    }
     return updates.finish();
   }
+
+  /// Stays outside Relay until a count that has begun stands still.
+  void rest_while_it_grows(const Counter& count) {
+    while (count == 0 && !job.failure()) std::this_thread::sleep_for(1ms);
+    for (Word seen = 0; std::exchange(seen, count.load()) != count;)
+      std::this_thread::sleep_for(500ms);
+  }
+
+  /// Calls send(target) for two targets at random.
+  void fan_out(auto send) {
+    for (int copy = 0; copy < 2; ++copy) send(static_cast<Rank>(random() % ranks));
+  }
+
+  std::mt19937_64 random{self};
 };
 
 TEST_F(OverflowStop, APauseOnlyDelaysUnderACap) {
@@ -110,6 +128,127 @@ TEST_F(OverflowStop, AHandlerThatSendsToItsOwnProcessWaitsForNoBystander) {
   }
   finish();
   EXPECT_EQ(handled, self == 1 ? 2 * items + 1 : 0);
+}
+
+TEST_F(OverflowStop, ACircleWaitsForNoBystander) {
+  EXPECT_EQ(grow_a_circle(cap_items * 9 / 10, /*do_others_poll=*/false), relay::Status::done);
+}
+
+TEST_F(OverflowStop, APauseTakesBoundedMemoryWithoutACap) {
+  using Page = std::array<Word, 128>;
+  constexpr Word items = 2000;
+  constexpr Word copies = 100;
+  const Board board{job, 1};
+  Word received = 0;
+  std::size_t most_bytes = 0;
+  relay::Mailbox<Page> post{updates, [&](const Page& item, Rank /*from*/) {
+                              if (self == 2) return static_cast<void>(++received);
+                              for (Word copy = 0; copy < copies; ++copy) post.send(2, item);
+                              most_bytes = std::max(most_bytes, updates.backlog_bytes());
+                              ++board.counters()[0];
+                            }};
+  if (self == 2) rest_while_it_grows(board.counters()[0]);
+  for (Word item = 0; self == 0 && item < items; ++item) post.send(1, {});
+  finish();
+  EXPECT_LT(most_bytes, 70 << 20);
+  EXPECT_EQ(received, self == 2 ? items * copies : 0);
+}
+
+TEST_F(OverflowStop, APauseAfterACircleStillLeavesHalfTheCapForOneCall) {
+  constexpr Word items = cap_items * 95 / 100;
+  constexpr Word copies = cap_items * 4 / 10;
+  constexpr Word calls = 10;
+  const Board board{job, 2};
+  Counter& in_circle = board.counters()[0];
+  Counter& large_calls = board.counters()[1];
+  Word handled = 0;
+  const auto handle = [&](Word is_large, Rank from, auto& post) {
+    ++handled;
+    if (self == 2) return;
+    const Word count = is_large ? copies : handled <= items ? 2 : 0;
+    for (Word copy = 0; copy < count; ++copy) post.send(is_large ? 2 : from, 0);
+    ++(is_large ? large_calls : in_circle);
+  };
+  relay::Mailbox<Word> post{updates, [&](Word item, Rank from) { handle(item, from, post); },
+                            capped};
+  if (self == 1) {
+    for (post.send(3, 0); in_circle <= 4 * items && !updates.failure();) updates.progress();
+    for (Word call = 0; call < calls; ++call) post.send(1, 1);
+  }
+  while (self == 2 && in_circle <= 4 * items && !updates.failure()) updates.progress();
+  if (self == 2) rest_while_it_grows(large_calls);
+  finish();
+  EXPECT_EQ(self == 2 ? handled : calls * copies, calls * copies);
+}
+
+/// For cuts_test.py, whose commands cut and heal the link from rank 1 to rank 2.
+TEST_F(OverflowStop, ACutLinkOnlyDelays) {
+  constexpr Word items = 4 * cap_items;
+  Counter handled = 0;
+  relay::Mailbox<Word> post{updates,
+                            [&](Word item, Rank /*from*/) {
+                              ++handled;
+                              if (self == 1) post.send(2, item);
+                            },
+                            capped};
+  finish();
+  const auto run = [](const char* variable) { EXPECT_EQ(std::system(std::getenv(variable)), 0); };
+  if (self == 1) run("CUT");
+  const std::jthread healer{[&] {
+    if (self != 1) return;
+    rest_while_it_grows(handled);
+    std::this_thread::sleep_for(5s);
+    run("HEAL");
+  }};
+  for (Word item = 0; self == 0 && item < items; ++item) post.send(1, item);
+  finish();
+  EXPECT_EQ(handled, self == 0 ? 0 : items);
+}
+
+TEST_F(OverflowStop, CirclesThroughEveryHopAndTwoMailboxesEndInOverflow) {
+  std::array<std::optional<relay::Mailbox<Word>>, 2> posts;
+  const auto handle = [&](Word node, Rank /*from*/) {
+    fan_out([&](Rank target) { posts[random() % 2]->send(target, node); });
+  };
+  for (Word box = 0; box < 2; ++box) posts[box].emplace(updates, handle, with_label(box, capped));
+  posts[0]->send(next_rank(), self + 1);
+  ASSERT_EQ(updates.finish(), relay::Status::failed);
+  EXPECT_EQ(updates.failure().value().reason, relay::Reason::overflow);
+  expect_recovery(ranks);
+}
+
+TEST_F(OverflowStop, CirclesOfItemsThatNeedAHallEndInOverflow) {
+  relay::UpdateOptions options = capped;
+  options.assembly_bytes = 32 << 10;
+  std::vector<std::byte> item(10'000);
+  relay::ByteMailbox post{updates, item.size(),
+                          [&](std::span<const std::byte> /*item*/, Rank /*from*/) {
+                            fan_out([&](Rank target) { post.send(target, item); });
+                          },
+                          options};
+  ASSERT_LT(post.max_unasked_bytes(), item.size());
+  post.send(next_rank(), item);
+  ASSERT_EQ(updates.finish(), relay::Status::failed);
+  EXPECT_EQ(updates.failure().value().reason, relay::Reason::overflow);
+  expect_recovery(ranks);
+}
+
+TEST_F(OverflowStop, ATargetThatWaitsInABarrierForTheHandlerIsPartOfACircle) {
+  // The target sets a cap's worth aside.
+  constexpr Word items = cap_items * 18 / 10;
+  relay::Collectives all{job};
+  Word handled = 0;
+  relay::Mailbox<Word> post{updates,
+                            [&](Word item, Rank /*from*/) {
+                              ++handled;
+                              if (self == 2) post.send(3, item);
+                            },
+                            capped};
+  for (Word item = 0; self == 1 && item < items; ++item) post.send(2, item);
+  while (self == 2 && handled < items && !updates.failure()) updates.progress();
+  EXPECT_EQ(all.barrier(), relay::Status::done);
+  finish();
+  EXPECT_EQ(handled, self == 2 || self == 3 ? items : 0);
 }
 
 }  // namespace

@@ -282,11 +282,7 @@ ConveyorBase::Entry::Entry(detail::ThreadGuard::Gate& gate)
 ConveyorBase::Entry::~Entry() = default;
 
 // The model has no pauses that a handler would have to wait for.
-std::uint64_t detail::ConveyorClient::ask_for_presence() {
-  return 1;
-}
-
-bool detail::ConveyorClient::is_presence_confirmed(std::uint64_t /*ticket*/) const {
+bool detail::ConveyorClient::is_standstill_a_circle() {
   return true;
 }
 

@@ -3,11 +3,15 @@
 // epoch. See src/conveyor/lookout.hpp.
 #pragma once
 
+#include <atomic>
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
 #include <optional>
 #include <vector>
+
+#include "relay/base/rank.hpp"
 
 namespace relay {
 class Station;
@@ -76,25 +80,44 @@ class ConveyorClient {
     std::optional<CallerKind> caller;
   };
 
+  /// For src/job/wait_tracer.hpp.
+  struct Obstacles {
+    /// The one for whose overflow memory this client's handler waits.
+    const ConveyorClient* of_handler = nullptr;
+    /// The target of the first item that this client could not send.
+    std::optional<Rank> target;
+    /// That item needs the consent of the target's handler, and not room in the conveyor.
+    bool needs_consent = false;
+  };
+
   ConveyorClient() = default;
   ~ConveyorClient() = default;
 
   Notes& notes() { return notes_; }
   /// The conveyor has been idle for so long that a loop which advances another may pass it over.
   bool may_skip_turn() const;
-  /// Returns a ticket. Some time after every process has called Relay again, it is confirmed.
-  std::uint64_t ask_for_presence();
-  bool is_presence_confirmed(std::uint64_t ticket) const;
+  /// Ask in each turn in which handlers wait for this client's items to leave. It turns true once
+  /// it is known that they wait for each other, and never for a pause or a cut.
+  bool is_standstill_a_circle();
+  void end_standstill() { standstill_.reset(); }
 
  private:
   friend class relay::Station;
 
+  struct Standstill {
+    std::chrono::steady_clock::time_point trace_at;
+    /// Null until then.
+    std::shared_ptr<std::atomic<bool>> is_circle;
+  };
+
   virtual Terms terms() const { return {}; }
+  virtual Obstacles obstacles() const { return {}; }
   /// Pulls and sets aside, as far as there is room.
   virtual Room keep_up(std::size_t /*allowance_bytes*/) { return Room::left; }
 
   Station* station_ = nullptr;
   Notes notes_;
+  std::optional<Standstill> standstill_;
 };
 
 }  // namespace relay::detail

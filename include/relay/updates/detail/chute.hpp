@@ -118,10 +118,13 @@ class Chute : public ConveyorClient {
 
   ConveyorFamily* family() final { return &updates_.family_; }
   Terms terms() const final;
+  Obstacles obstacles() const final;
   Room keep_up(std::size_t allowance_bytes) final;
 
   virtual void begin(Ending ending) = 0;
   virtual Offer offer(Rank target, std::span<const std::byte> item) = 0;
+  /// Whether the item last offered waits for its target to make room for it.
+  virtual bool needs_consent() const { return false; }
   virtual Status advance(bool no_more_pushes) = 0;
   /// Hands what has arrived to the handler.
   virtual void deliver() = 0;
@@ -139,6 +142,10 @@ class Chute : public ConveyorClient {
     return is_mailbox() == other.is_mailbox() ? other.number_ < number_ : is_mailbox();
   }
   void brake_handler();
+  /// The chute for whose overflow memory this one's handler waits, if any.
+  const Chute* obstacle_to_handler() const;
+  /// Lifts the stops on this one's handler that have ended, or that form a circle.
+  void review_stops();
   bool stops_handlers();
   /// Whether only an arrival would give it something to do.
   bool is_idle() const {
@@ -186,11 +193,11 @@ class Chute : public ConveyorClient {
   /// It is closed, or only deferred work keeps it open.
   bool wants_to_close_ = false;
   std::optional<Waiting> waiting_;
-  /// Past this much overflow memory, a handler that can't wait for it slows down.
+  /// Past this much overflow memory without a cap, a handler that can't wait for it slows down.
   std::size_t brake_bytes_ = 0;
   /// An item has left overflow memory since the brake last gave way.
   bool has_drained_ = false;
-  OverflowStop stop_;
+  OverflowStop stop_{backlog_};
   /// The chutes that this one's handler has filled past their stops.
   std::vector<Chute*> stopped_by_;
 };

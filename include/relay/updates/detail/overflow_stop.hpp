@@ -1,47 +1,34 @@
 // The mark in overflow memory at which the handlers that fill it stop, although they may be waiting
-// for each other. That keeps a pause from filling it. The mark rises when no item has left in a
-// time in which every process has run, since only a circle of such stops is then left as the cause.
+// for each other. That keeps a pause from filling it. The mark rises only for a circle of such
+// stops, and falls again as items leave.
 #pragma once
 
-#include <chrono>
+#include <algorithm>
 #include <cstddef>
-#include <cstdint>
-#include <optional>
 
 #include "relay/updates/detail/backlog.hpp"
 
 namespace relay::detail {
 
-struct OverflowStop {
-  static constexpr std::chrono::milliseconds first_patience{2};
-  static constexpr std::chrono::milliseconds most_patience{1000};
+class OverflowStop {
+ public:
+  explicit OverflowStop(const Backlog& backlog) : backlog_(backlog) {}
 
-  struct Standstill {
-    std::chrono::steady_clock::time_point since;
-    /// Of the question whether every process has run.
-    std::optional<std::uint64_t> ticket;
-  };
+  bool is_passed() const { return backlog_.used_bytes() > mark_bytes_; }
+  void rise() { mark_bytes_ = next_mark_bytes(); }
+  void fall() { mark_bytes_ = std::min(mark_bytes_, next_mark_bytes()); }
 
-  std::size_t bytes = 0;
-  /// A shorter standstill raises no question. It grows, so that a slow target is waited for too.
-  std::chrono::milliseconds patience = first_patience;
-  /// An item that leaves ends it.
-  std::optional<Standstill> standstill;
-
-  /// A handler can't stop in the middle of a call, which may need the other half of a cap. Without
-  /// a cap none stops, since it would wait for bystanders too, who may be waiting for it.
-  void begin_phase(const Backlog& backlog) {
-    bytes = backlog.may_grow() ? SIZE_MAX : backlog.capacity_bytes() / 2;
-    patience = first_patience;
-    standstill.reset();
+ private:
+  /// A handler can't stop in the middle of a call, which may need the other half of what is free.
+  std::size_t next_mark_bytes() const {
+    constexpr std::size_t least_step_bytes = std::size_t{64} << 20;
+    const std::size_t used = backlog_.used_bytes();
+    return used + (backlog_.may_grow() ? std::max(least_step_bytes, used / 2)
+                                       : (backlog_.capacity_bytes() - used) / 2);
   }
 
-  void rise(const Backlog& backlog) {
-    const std::size_t used = backlog.used_bytes();
-    bytes = used + (backlog.capacity_bytes() - used) / 4 * 3;
-    patience = std::min(3 * patience, most_patience);
-    standstill.reset();
-  }
+  const Backlog& backlog_;
+  std::size_t mark_bytes_ = next_mark_bytes();
 };
 
 }  // namespace relay::detail

@@ -1,0 +1,22 @@
+// Reads from a container's conveyor what each of its queues waits for.
+#pragma once
+
+#include <optional>
+
+#include "conveyor/engine.hpp"
+#include "job/queue_survey.hpp"
+
+namespace relay {
+
+/// As ConveyorClient::Obstacles.
+struct ContainerWaits {
+  std::optional<ConveyorId> handler_awaits;
+  std::optional<Rank> target;
+  bool needs_consent = false;
+};
+
+/// `overflow` is that container's overflow memory.
+void survey_queues(Engine& engine, const QueueId& overflow, const ContainerWaits& waits,
+                   QueueSurvey& survey);
+
+}  // namespace relay

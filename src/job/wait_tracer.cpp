@@ -1,0 +1,104 @@
+#include "job/wait_tracer.hpp"
+
+#include <algorithm>
+#include <chrono>
+
+#include "os/sweep.hpp"
+
+namespace relay {
+namespace {
+
+using Microseconds = std::chrono::microseconds;
+
+constexpr Duration shortest_interval = 1ms;
+
+}  // namespace
+
+QueueReport WaitTracer::answer(const AskQueue& ask, Time now) {
+  const auto is_recent = [&](Time time) {
+    return std::cmp_less_equal((now - time) / Microseconds{1}, ask.walk_microseconds);
+  };
+  const auto [survey, taken_at] = generation_.wait_board.survey();
+  if (!survey || !is_recent(taken_at)) {
+    generation_.wait_board.ask_for_survey();
+    doorbell_.ring();
+    return {};
+  }
+  QueueId queue = ask.queue;
+  for (std::size_t steps = 0; steps <= survey->size(); ++steps) {
+    const auto entry = survey->find(queue);
+    const QueueWait wait = entry == survey->end() ? QueueWait{.items_taken = 0} : entry->second;
+    // The first to find a circle opens it, and the others would each have to wait for a new one.
+    if (wait.items_taken && is_recent(closed_at_)) break;
+    if (!wait.next || wait.next->rank != generation_.self) return {.wait = wait};
+    queue = *wait.next;
+  }
+  return {.is_in_circle = true};
+}
+
+void WaitTracer::step(Time now) {
+  for (WaitBoard::Standstill& standstill : generation_.wait_board.take_standstills())
+    traces_.push_back({.standstill = std::move(standstill), .began = now});
+  if (generation_.ledger.is_halted()) return traces_.clear();
+  sweep(traces_, [&](Trace& trace) {
+    const auto is_circle = trace.standstill.is_circle.lock();
+    if (!is_circle) return true;
+    if (!walk(trace, now)) return false;
+    *is_circle = true;
+    doorbell_.ring();
+    return true;
+  });
+}
+
+bool WaitTracer::walk(Trace& trace, Time now) {
+  if (!trace.inquiry && now >= trace.walk_start) {
+    trace.trail.clear();
+    trace.walk_start = now;
+    trace.have_all_run = trace.presence_ticket && presence_.is_confirmed(*trace.presence_ticket);
+    move_on(trace, {generation_.self, trace.standstill.conveyor}, now);
+  }
+  while (trace.inquiry) {
+    const AskQueue ask{generation_.roster.id, trace.queue,
+                       static_cast<std::uint64_t>((now - trace.walk_start) / Microseconds{1})};
+    const auto report = trace.inquiry->pursue(
+        switchboard_, generation_, ask, [&] { return answer(ask, now); }, now);
+    if (report && report->is_in_circle) return true;
+    if (!report || !report->wait) return false;
+    const auto& [next, items_taken] = *report->wait;
+    if (items_taken) return end_walk(trace, DeadEnd{trace.queue, *items_taken}, now);
+    if (!next || next->rank < 0 || next->rank >= generation_.roster.size())
+      return end_walk(trace, std::nullopt, now);
+    if (move_on(trace, *next, now)) return true;
+  }
+  switchboard_.wake_by(trace.walk_start);
+  return false;
+}
+
+bool WaitTracer::move_on(Trace& trace, const QueueId& queue, Time now) {
+  trace.queue = queue;
+  trace.inquiry.emplace(queue.rank, shortest_interval, longest_interval(), now);
+  if (trace.trail.insert(queue).second) return false;
+  closed_at_ = now;
+  return true;
+}
+
+bool WaitTracer::end_walk(Trace& trace, const std::optional<DeadEnd>& dead_end, Time now) {
+  if (std::exchange(trace.dead_end, dead_end) != dead_end || !dead_end) {
+    trace.presence_ticket.reset();
+  } else if (trace.have_all_run) {
+    return true;
+  } else if (!trace.presence_ticket) {
+    trace.presence_ticket = presence_.ask(now);
+  }
+  trace.inquiry.reset();
+  trace.walk_start = now + std::clamp(now - trace.began, shortest_interval, longest_interval());
+  switchboard_.wake_by(trace.walk_start);
+  return false;
+}
+
+/// The trails of all may end at one process.
+Duration WaitTracer::longest_interval() const {
+  return 250ms + generation_.roster.size() * 2ms;
+}
+
+}  // namespace relay
