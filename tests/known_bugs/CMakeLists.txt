@@ -14,9 +14,7 @@ endfunction()
 
 add_known_bug(811 starved_body_is_misuse
   ${CMAKE_CURRENT_SOURCE_DIR}/launcher/starved_body_is_misuse.sh ${bin}/state-cases)
-add_known_bug_script(816 launcher/control_thread_lacks_descriptors.sh)
 add_known_bug_script(907 launcher/busy_child_passes_for_a_slow_host.sh)
-add_known_bug_script(909 launcher/spare_keeps_a_host_out.sh)
 add_known_bug_script(910 launcher/drain_takes_the_only_input.sh)
 add_known_bug_script(25 kmer/cut_bgzf_of_whole_records.sh)
 add_known_bug_script(258 kmer/cut_plain_fasta.sh)
@@ -84,10 +82,7 @@ if(TARGET relay_python)
     add_known_bug(${number} ${name} ${CMAKE_CURRENT_SOURCE_DIR}/launcher/${name}.sh
       ${Python_EXECUTABLE})
   endfunction()
-  add_known_bug_with_python(911 skipped_sample_lends_its_commit)
-  add_known_bug_with_python(912 rank_behind_env_i_is_alone)
-  add_known_bug_with_python(913 restore_makes_up_for_a_crash)
-  add_known_bug_with_python(914 operation_changes_at_a_restore)
+  add_known_bug_with_python(1030 other_input_gets_the_commit)
   add_known_bug_with_python(915 caught_memory_error_ends_the_job)
 endif()
 

@@ -192,6 +192,7 @@ TEST_F(OverflowStop, ACutLinkOnlyDelays) {
                             },
                             capped};
   finish();
+  // NOLINTNEXTLINE(cert-env33-c): the commands are those of the test's own script.
   const auto run = [](const char* variable) { EXPECT_EQ(std::system(std::getenv(variable)), 0); };
   if (self == 1) run("CUT");
   const std::jthread healer{[&] {
