@@ -1,4 +1,4 @@
-// The defaults of -k and --min-count suit ordinary reads. Other input must come with the flags.
+// The default of -k suits ordinary reads. Other input must come with the flag.
 #pragma once
 
 #include "count/spectrum.hpp"
@@ -7,9 +7,9 @@
 
 namespace kmer {
 
-/// Throws if a flag that was not given would leave out most of the input. For the lead, which has
+/// Throws if -k was not given, and its default leaves out all the input. For the lead, which has
 /// the totals and the spectrum. See journal/99-what-relay-kmer-refuses.md.
-void refuse_unfit_defaults(const Settings& settings, const ReadTotals& input,
-                           std::uint64_t longest_record, const Spectrum& spectrum);
+void refuse_unfit_default_k(const Settings& settings, const ReadTotals& input,
+                            const Spectrum& spectrum);
 
 }  // namespace kmer

@@ -200,7 +200,6 @@ class Pipeline {
   void check_restored_graph() {
     if (add_up(team_, kept_.is_graph_checked ? 1 : 0) > 0) return;
     const Census census = reads_.take_census();
-    const std::uint64_t longest = reads_.longest_record();
     if (team_.is_lead()) {
       if (census.kmers != spectrum_.occurrences()) {
         throw std::runtime_error(
@@ -210,7 +209,7 @@ class Pipeline {
                         with_commas(spectrum_.occurrences()), with_commas(census.kmers),
                         settings_.checkpoint_directory));
       }
-      refuse_unfit_defaults(settings_, census.totals, longest, spectrum_);
+      refuse_unfit_default_k(settings_, census.totals, spectrum_);
     }
     barrier(team_);
     kept_.is_graph_checked = true;
@@ -239,9 +238,7 @@ class Pipeline {
   void merge_counts(const Intake& own) {
     spectrum_ = spectrum_.merged(team_);
     const auto [all, readers, resumed_items, passes] = reads_.conclude(own);
-    const std::uint64_t longest =
-        settings_.command == Command::unitigs ? reads_.longest_record() : 0;
-    if (team_.is_lead()) refuse_unfit_defaults(settings_, all, longest, spectrum_);
+    if (team_.is_lead()) refuse_unfit_default_k(settings_, all, spectrum_);
     if (resumed_items > 0) {
       summary_.add(
           "resumed",

@@ -114,6 +114,10 @@ void add_running_flags(CLI::App& command, Settings& settings) {
       .add_flag("--allow-repeats", settings.may_repeat_reads,
                 "Count a file as often as it is given")
       ->group(group);
+  command
+      .add_flag("--allow-no-end-block", settings.may_lack_end_block,
+                "Take BGZF text without one for whole, as from bcl2fastq")
+      ->group(group);
   command.add_option("-n,--processes", settings.processes, "When started alone (one a core)")
       ->check(whole_number(1, 4096))
       ->group(group);
@@ -130,8 +134,8 @@ void add_running_flags(CLI::App& command, Settings& settings) {
       ->group(group);
 }
 
-CLI::Option* add_min_count(CLI::App& command, Settings& settings, const std::string& help) {
-  return command.add_option("--min-count", settings.min_count, help)
+void add_min_count(CLI::App& command, Settings& settings, const std::string& help) {
+  command.add_option("--min-count", settings.min_count, help)
       ->check(whole_number(1, 1'000'000'000))
       ->option_text("N");
 }
@@ -210,10 +214,8 @@ void add_unitigs_command(CLI::App& app, Settings& settings) {
       command.add_option("--format", "For -o -: fasta or gfa (fasta)")
           ->check(CLI::IsMember({"fasta", "gfa"}))
           ->option_text("NAME");
-  const CLI::Option* const min_count = add_min_count(
-      command, settings,
-      fmt::format("Leave out rarer k-mers ({} for short reads; give 1 for assemblies)",
-                  default_unitig_min_count));
+  add_min_count(command, settings,
+                "Required. Leave out rarer k-mers: 2 for reads, 1 for assemblies");
   command.add_flag("--clean", settings.cleans, "Clip weak tips and pop bubbles");
   command
       .add_option("--clean-ratio", settings.clean_ratio,
@@ -238,14 +240,20 @@ void add_unitigs_command(CLI::App& app, Settings& settings) {
       ->check(refuse_empty)
       ->type_name("DIR");
   add_running_flags(command, settings);
-  command.callback([&settings, min_count, format] {
+  command.callback([&settings, format] {
     settings.command = Command::unitigs;
     settings.graph_format = graph_format_of(settings.result_path, format->as<std::string>());
-    settings.is_min_count_given = min_count->count() > 0;
-    if (!settings.is_min_count_given) settings.min_count = default_unitig_min_count;
     const bool is_ratio = settings.clean_ratio > 0 && settings.clean_ratio <= 1;
     if (!is_ratio) throw CLI::ValidationError("--clean-ratio: must be above 0, and at most 1");
   });
+}
+
+/// Nothing in a file tells genes from reads, so any default would be wrong for one of them.
+void require_min_count(const CLI::App& unitigs) {
+  if (!unitigs.parsed() || unitigs.count("--min-count") > 0) return;
+  throw CLI::ValidationError(
+      "unitigs needs --min-count. Give 2 or more for reads, in which a k-mer that occurs once is "
+      "usually an error, and 1 for assemblies, genomes or genes");
 }
 
 void refuse_misused_standard_output(const Settings& settings) {
@@ -313,7 +321,7 @@ std::uint64_t Settings::fingerprint() const {
       "{} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", static_cast<int>(command),
       reads.size(), k, min_count, sends_updates, resumes_updates, cleans, result_path.empty(),
       static_cast<int>(graph_format), writes_parts, histogram_max, may_repeat_reads, is_k_given,
-      is_min_count_given, clean_ratio, names_gzip(result_path), outputs_to_print(),
+      may_lack_end_block, clean_ratio, names_gzip(result_path), outputs_to_print(),
       checkpoint_directory.empty(), histogram_path.empty(), plot_path.empty(),
       writes_parts ? fs::path{result_path}.filename().string() : "");
   return hash_text(fmt::format("{} {} {} {} {} {} {}", text, max_count, static_cast<int>(strands),
@@ -341,6 +349,7 @@ std::variant<Settings, EarlyExit> parse_settings(int argc, char** argv) {
     refuse_misused_standard_output(settings);
     refuse_unlistable_parts(settings);
     refuse_overwriting(settings);
+    require_min_count(*app.get_subcommand("unitigs"));
   } catch (const CLI::CallForHelp&) {
     return EarlyExit{0, app.help()};
   } catch (const CLI::CallForVersion& version) {

@@ -16,7 +16,6 @@ namespace kmer {
 enum class Command : std::uint8_t { count, unitigs };
 enum class GraphFormat : std::uint8_t { fasta, gfa };
 
-inline constexpr std::uint64_t default_unitig_min_count = 2;
 inline constexpr std::uint64_t no_max_count = std::numeric_limits<std::uint64_t>::max();
 
 struct Settings {
@@ -29,7 +28,6 @@ struct Settings {
   int k = 31;
   bool is_k_given = false;
   std::uint64_t min_count = 1;
-  bool is_min_count_given = false;
   std::uint64_t max_count = no_max_count;
   /// --forward: counts each k-mer as it was read. It is off because most reads come from either
   /// strand by chance. Turn it on for stranded RNA or barcodes. See journal/211-counts-to-reuse.md.
@@ -77,6 +75,10 @@ struct Settings {
   /// disk. It is off because R1 in place of R2 doubles every count. Give it for load tests. See
   /// journal/99-what-relay-kmer-refuses.md.
   bool may_repeat_reads = false;
+  /// --allow-no-end-block: reads the BGZF of bcl2fastq, with no gain to measure. It is off because
+  /// a file that was cut between blocks looks the same. Give it for files that are known to be
+  /// whole. See journal/bugs/25-truncated-bgzf.md.
+  bool may_lack_end_block = false;
   /// --checkpoint: a new job goes on from the graph without counting again; the gain was not
   /// measured. It is off because it needs a directory that all hosts share, which stays until it is
   /// removed. Give it if the job may be run again. No journal entry covers the default; see

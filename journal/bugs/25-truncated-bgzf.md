@@ -1,5 +1,9 @@
 # Bug 25: Truncated BGZF passed for whole
 
+**Fixed.** The exemption of `bcl2fastq`, whose history is below, is gone. No rule can tell its cut files from its whole ones, so all BGZF without the end block is refused,
+and the message names `bcl2fastq` and `--allow-no-end-block`. That costs its users one flag, with which they vouch for all text inputs of the run.
+The test is `test_no_size_of_block_excuses_the_end_block` in `tests/kmer/errors_test.py`.
+
 **Found by** the review of commit 149963b that made the first list of bugs.
 
 **How it showed.** Four blocks of ten, as a killed `bgzip` leaves them, gave exit 0.
@@ -42,12 +46,12 @@ would be worse than this refusal, so the fix stays.
 Going by short blocks has a cost too. Cut BGZF of Illumina reads passes if its writer ends blocks early, as after each batch or each 100 reads, and the rule
 before refused that. We know of no such writer, while the rule before refused most files of `bcl2fastq`, which must be read. So this rule stays.
 
-**Given up.** `bcl2fastq` writes each batch at once. Killed between two, it leaves byte for byte what it leaves when it
+**What no rule could catch.** `bcl2fastq` writes each batch at once. Killed between two, it leaves byte for byte what it leaves when it
 finishes with fewer tiles, so no fix is possible but to refuse all its files. The same goes for a cut at the end of a block, and for
 cut output of `samtools fastq -i` that was appended to such a file of the same sequencing run.
 It also goes for a writer that ends its blocks early. Its first block of 100 reads is, byte for byte, the whole file that `bcl2fastq` writes for a sample with
 those 100 reads. And since a sample may have any number of a batch's clusters, any row of blocks of whole records is a whole file with one batch for each block. The header
-is the same, and the level of compression is an option, so no sign is left. `known_bugs.25-cut_bgzf_of_whole_records` shows both kinds of cut.
+is the same, and the level of compression is an option, so no sign is left.
 
 **Attempt to break it.** Cut BGZF was refused in 15 of 15 random files, and whole, joined and mixed files were right. A
 cut passed if the last range started in the last member; the lead's check mends that.

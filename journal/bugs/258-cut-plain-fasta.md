@@ -14,3 +14,8 @@ and a cut can fall just after one. An index beside the file is none either, as i
 
     printf '>a\nACGTAC' | relay-kmer count -k 5 -                    # whole
     printf '>a\nACGTACGT\n' | head -c 9 | relay-kmer count -k 5 -    # cut
+
+So do these, which end in a newline. Refusing FASTA without one would thus cost sound files, and still leave the bug:
+
+    printf '@a\nACGTA\n+\nIIIII\n' | relay-kmer count -k 5 -
+    printf '@a\nACGTA\n+\nIIIII\n@b\nCCCCC\n+\nIIIII\n' | head -n 4 | relay-kmer count -k 5 -

@@ -1,11 +1,15 @@
 # Bug 931: the same reads in two forms were counted twice
 
-**Fixed for the same reads in the same order.** A comparison of the manual's limits with the promises listed it: a file and its copy with CRLF doubled every count.
+**Fixed.** A comparison of the manual's limits with the promises listed it: a file and its copy with CRLF doubled every count.
 
 Files were compared by their text. They are now compared by their reads' names and bases (`digest_reads`), which covers line ends, wrapping, case, and FASTA, FASTQ, SAM or BAM.
-As before, only files whose first 4 KiB agree are read in full for it. One process does that for each, now for plain files too.
+The first fix read files in full only if their first 4 KiB agreed, and so missed a copy in another order, or as CRAM.
 
-**Still open:** a copy in another order, with other names, or as CRAM, whose first read needs a chromosome in every process. A digest that ignores order would have to hash every read of every run,
-and for renamed reads no rule exists: two samples of one amplicon may hold the same sequences. `known_bugs.931-same_reads_in_another_order` shows it.
+Now the count itself adds up each input's records, bases and the bases' codes. Only inputs that agree in all three are read again, by one process each, for a sum of their reads' digests.
+Hashing every read during the count would need the records that span two shares to be put together. Records and bases alone agree for every pair of R1 and R2.
 
-The test is `test_nor_does_another_way_to_write_the_same_reads` in `tests/kmer/meaning_test.py`.
+**Cost.** One addition for each base, two collectives in a run with several inputs, and the refusal comes after the count unless the bytes are equal.
+
+Renamed reads, and inputs that only overlap, count as different: two samples of one amplicon may hold the same sequences.
+
+The tests are `RepeatedInput` in `tests/kmer/meaning_test.py`, and `test_a_copy_as_cram_or_as_sorted_bam_is_refused` in `cram_test.py`.

@@ -46,6 +46,11 @@ class References(KmerTest):
         self.assertEqual(result.returncode, 0, result.stderr)
         self.assert_same_lines(self.read("dump"), self.read("expected"))
 
+    def test_a_copy_as_cram_or_as_sorted_bam_is_refused(self):
+        self.succeed(["samtools", "sort", "-n", "-o", "in.bam", "in.sam"], variables=self.variables)
+        for pair in (("in.sam", "in.cram"), ("in.cram", "in.bam")):
+            self.assert_one_error(self.count(*pair), f"{pair[0]} is given twice")
+
     def test_another_sequence_is_refused_in_the_given_file_and_in_that_of_the_header(self):
         for name, flags in [("other.fa", ["--reference", "other.fa"]), ("genome.fa", [])]:
             for wrong in self.wrong:

@@ -133,14 +133,14 @@ class BadInput(ErrorTest):
         pieces = [header + "\n", rest, *records[1:4]]
         self.refuses_content(b"".join(bgzf_block(piece.encode()) for piece in pieces), "end block")
 
-    def test_only_the_blocks_of_bcl2fastq_excuse_the_end_block(self):
+    def test_no_size_of_block_excuses_the_end_block(self):
+        """A killed bcl2fastq leaves what one that has finished does."""
         block_of, full = self.illumina_block, self.illumina_block(65000)
-        for before in (block_of(65280), block_of(64881), block_of(65495), block_of(65498),
-                       block_of(65536), block_of(65400) + bgzf_block(b""), block_of(65400, run=44),
-                       block_of(400, run=44), block_of(65400) + gzip.compress(b"@r\nA\n+\nI\n")):
-            self.refuses_content(before + full, "end block")
-        for before in (block_of(65281), block_of(65494) + full * 30):
-            self.kmer("count", "-k", 1, self.write("in.gz", before + full + bytes(9)))
+        for before in (block_of(400), block_of(65280), block_of(65281), block_of(65494) + full * 30,
+                       block_of(65536), block_of(65400) + bgzf_block(b""), block_of(400, run=44),
+                       block_of(65400) + gzip.compress(b"@r\nA\n+\nI\n")):
+            self.refuses_content(before + full, "end block.*bcl2fastq.*--allow-no-end-block")
+        self.refuses_content(block_of(400), "end block")
         self.refuses_content(bgzf_block(b">r\n" + b"A" * 65400 + b"\n"), "end block")
 
     def test_no_size_of_block_excuses_it_for_other_headers(self):
@@ -154,30 +154,15 @@ class BadInput(ErrorTest):
                        block_of(65281), block_of(65494) + short * 30):
             self.refuses_content(before + short, "end block")
 
-    def test_the_limits_of_what_tells_of_bcl2fastq(self):
-        block_of, short, full = self.illumina_block, self.illumina_block(400), self.illumina_block(65000)
-        other = bgzf_block(b"@r\nA\n+\nI\n")
-        for packed in (block_of(65495) + short, block_of(65498) + short, block_of(65536) + short,
-                       block_of(63233), other + short * 31, short + full * 1024):
-            self.refuses_content(packed, "end block")
-        for packed in (other + short * 32, short + full * 1023):
-            self.kmer("count", "-k", 1, self.write("in.gz", packed))
-
-    def test_bcl2fastq_with_no_block_larger_than_those_of_htslib(self):
-        """Its last block has room for another record, or that of an earlier batch has."""
-        block_of, full = self.illumina_block, self.illumina_block(65200)
-        for packed in (block_of(400), full * 3 + block_of(63232), block_of(64880) + full * 100,
-                       full + bgzf_block(b"") + block_of(400), block_of(400, run=44) + block_of(400)):
-            self.kmer("count", "-k", 1, self.write("in.gz", packed))
-
     def test_cut_bgzf_that_was_joined_to_that_of_bcl2fastq(self):
         cut = bgzf_of_pieces([fastq([read]) for read in self.reads], 65280)[0]
         self.refuses_content(self.illumina_block(65400) + cut, "end block")
 
-    def test_a_block_of_bcl2fastq_counts_in_any_range(self):
-        """The last large block lies before the last range."""
+    def test_the_flag_excuses_the_end_block_in_any_range_and_no_other_cut(self):
         packed = self.illumina_block(65494) * 200 + self.illumina_block(65200) * 200
-        self.kmer("count", "-k", 1, self.write("in.gz", packed), shape=(6, 1))
+        self.kmer("count", "-k", 1, self.write("in.gz", packed), "--allow-no-end-block", shape=(6, 1))
+        for cut in (packed[:-99], packed + bgzf_block(b"@r\nA\n")):
+            self.refuses_content(cut, "truncated", "-k", 1, "--allow-no-end-block")
 
     def test_bcl2fastq_writes_no_end_block(self):
         """Its blocks have whole records, and the last may be of any size."""
@@ -187,7 +172,8 @@ class BadInput(ErrorTest):
         for some in (blocks, blocks[:3], blocks[:1], blocks + as_full_as_bgzip, blocks * 30,
                      [*blocks, gzip.compress(records[0].encode()), *blocks]):
             packed = b"".join(some)
-            self.kmer("count", "-k", 5, self.write("in.gz", packed), "--dump", "dump")
+            self.kmer("count", "-k", 5, self.write("in.gz", packed), "--dump", "dump",
+                      "--allow-no-end-block")
             self.kmer("count", "-k", 5, self.write("in.fq", gzip.decompress(packed)), "--dump", "right")
             self.assert_same_lines(self.read("dump"), self.read("right"))
 
@@ -234,7 +220,7 @@ class BadArguments(ErrorTest):
     def test_bad_k(self):
         for k in (0, 128, -1, "x"):
             self.refuses("-k: must be a whole number from 1 to 127", "count", "-k", k, REAL_READS)
-        self.refuses("from 2 to 127", "unitigs", "-k", 1, REAL_READS, "-o", "out.fa")
+        self.refuses("from 2 to 127", "unitigs", "--min-count", 2, "-k", 1, REAL_READS, "-o", "out.fa")
 
     def test_a_leading_zero_does_not_make_a_number_octal(self):
         self.write("in.fa", fasta(["A" * 18] * 9 + ["C" * 18] * 10))
@@ -251,7 +237,7 @@ class BadArguments(ErrorTest):
         self.kmer("count", "in.fa", "--max-memory", "09G")
 
     def test_bad_outputs(self):
-        self.refuses("must end in .fa", "unitigs", REAL_READS, "-o", "out.txt")
+        self.refuses("must end in .fa", "unitigs", "--min-count", 2, REAL_READS, "-o", "out.txt")
         self.refuses("cannot create absent/h", "count", REAL_READS, "--histo", "absent/h")
         os.mkfifo(self.directory / "pipe")
         self.refuses("pipe is not a regular file", "count", REAL_READS, "--dump", "pipe")
@@ -259,7 +245,7 @@ class BadArguments(ErrorTest):
         self.refuses("would overwrite", "count", "in", "--dump", "./in")
 
     def test_bad_ratios(self):
-        words = ("unitigs", REAL_READS, "-o", "u.fa", "--clean-ratio")
+        words = ("unitigs", "--min-count", 2, REAL_READS, "-o", "u.fa", "--clean-ratio")
         for ratio in (0, -1, 1.5, "nan", "x"):
             self.refuses("--clean-ratio", *words, ratio, "--clean")
         self.refuses("requires --clean", *words, 0.5)
@@ -267,10 +253,10 @@ class BadArguments(ErrorTest):
     def test_an_empty_name(self):
         for flag in ("--dump", "--histo", "--plot"):
             self.refuses("the name is empty", "count", REAL_READS, flag, "")
-        self.refuses("the name is empty", "unitigs", REAL_READS, "-o", "u.fa", "--checkpoint", "")
+        self.refuses("the name is empty", "unitigs", "--min-count", 2, REAL_READS, "-o", "u.fa", "--checkpoint", "")
 
     def test_a_flag_in_place_of_a_name(self):
-        self.refuses("a name is missing before --clean", "unitigs", REAL_READS, "-o", "u.fa",
+        self.refuses("a name is missing before --clean", "unitigs", "--min-count", 2, REAL_READS, "-o", "u.fa",
                      "--checkpoint", "--clean")
         self.refuses("a name is missing before -q", "count", REAL_READS, "--plot=", "-q")
 
@@ -364,7 +350,7 @@ class Replacing(ErrorTest):
     def test_reads_survive_any_output_whose_name_was_forgotten(self):
         for name in ("a_R1.fa", "a_R1"):
             self.write(name, fasta(self.reads))
-        self.keeps("a_R1.fa", "unitigs", "-o", "a_R1.fa", "a_R2.fq")
+        self.keeps("a_R1.fa", "unitigs", "--min-count", 2, "-o", "a_R1.fa", "a_R2.fq")
         for flag in ("--histo", "--plot", "--dump"):
             with self.subTest(flag):
                 self.keeps("a_R1", "count", flag, "a_R1", "a_R2.fq")
@@ -433,8 +419,8 @@ class Replacing(ErrorTest):
         self.assert_one_error(result, "theirs is another user's file")
 
     def test_a_run_replaces_its_own_earlier_outputs(self):
-        for words in ("count --histo h --plot p --dump d", "unitigs -o u.gfa", "unitigs -o u.fa",
-                      "unitigs -o u.fa --parts"):
+        for words in ("count --histo h --plot p --dump d", "unitigs --min-count 2 -o u.gfa", "unitigs --min-count 2 -o u.fa",
+                      "unitigs --min-count 2 -o u.fa --parts"):
             for k in (21, 23):
                 self.kmer(*words.split(), "-k", k, "a_R2.fq")
         self.assertRegex(self.read("u.fa"), "^>0 LN:i:60 KC:i:76 ")
@@ -479,7 +465,7 @@ class Exhaustion(ErrorTest):
             f"status=$?; ls -A; cat {older}; exit $status", *arguments)
 
     def test_a_full_disk_leaves_the_older_file(self):
-        for arguments in (("count", "--dump"), ("count", "--parts", "--dump"), ("unitigs", "-o")):
+        for arguments in (("count", "--dump"), ("count", "--parts", "--dump"), ("unitigs", "--min-count", 2, "-o")):
             with self.subTest(arguments):
                 name = "out.fa" if arguments[0] == "unitigs" else "out.txt"
                 result = self.on_a_small_disk(name, *arguments, name, REAL_READS, "--histo", "histo")

@@ -615,7 +615,7 @@ class AllocationsInUpdates(EveryAllocation):
 
 class AllocationsInUnitigs(EveryAllocation):
     def test_with_cleaning(self):
-        self.sweep("unitigs", "reads.fa", "--clean", "-o")
+        self.sweep("unitigs", "--min-count", 2, "reads.fa", "--clean", "-o")
 
 
 class PauseLimit(FaultTest):

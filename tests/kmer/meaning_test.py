@@ -9,6 +9,8 @@ import unittest
 
 import reference
 from errors_test import ErrorTest
+from harness import KMER
+from programs import launcher
 from reads import fasta, fastq, random_bases, sequence_with_errors
 
 
@@ -30,8 +32,8 @@ class Rna(MeaningTest):
         for k, *flags in ([21], [45], [21, "--updates"], [45, "--updates"]):
             self.kmer("count", "-k", k, "rna.fa", "rna.gz", "--dump", "d", *flags)
             self.assert_same_lines(self.read("d"), reference.dump(reference.count(self.reads, k)))
-        self.kmer("unitigs", "rna.fa", "rna.gz", "-o", "of-rna.gfa")
-        self.kmer("unitigs", "reads.fa", "-o", "of-dna.gfa")
+        self.kmer("unitigs", "--min-count", 2, "rna.fa", "rna.gz", "-o", "of-rna.gfa")
+        self.kmer("unitigs", "--min-count", 2, "reads.fa", "-o", "of-dna.gfa")
         self.assertEqual(self.read("of-rna.gfa"), self.read("of-dna.gfa"))
 
     def test_a_checkpoint_from_before_u_was_counted_opens_only_if_the_reads_have_none(self):
@@ -39,15 +41,15 @@ class Rna(MeaningTest):
         with tarfile.open(pathlib.Path(__file__).with_name("checkpoints-before-u.tar.gz")) as tar:
             tar.extractall(self.directory)
         self.refuses("built from 340 k-mers, but the reads hold 680.* U, .*Remove rna",
-                     "unitigs", "rna.fa", "--checkpoint", "rna", "-o", "u.fa")
-        result = self.kmer("unitigs", "dna.fa", "--checkpoint", "dna", "-o", "u.fa")
+                     "unitigs", "--min-count", 2, "rna.fa", "--checkpoint", "rna", "-o", "u.fa")
+        result = self.kmer("unitigs", "--min-count", 2, "dna.fa", "--checkpoint", "dna", "-o", "u.fa")
         self.assertIn("without counting", result.stderr)
-        self.kmer("unitigs", "rna.fa", "-o", "anew.fa")
+        self.kmer("unitigs", "--min-count", 2, "rna.fa", "-o", "anew.fa")
         self.assertEqual(self.read("u.fa"), self.read("anew.fa"))
 
     def test_a_checkpoint_of_rna_opens_on_any_shape_and_through_a_loss(self):
         rna = [read.replace("T", "U") for read in self.reads * 20] + ["ACGUN" * 9, "ACGU" * 3000]
-        words = ["unitigs", self.write("rna.fa", fasta(rna, 60)), "--allow-repeats",
+        words = ["unitigs", "--min-count", 2, self.write("rna.fa", fasta(rna, 60)), "--allow-repeats",
                  self.write("rna.gz", gzip.compress(fastq(rna).encode())), "--checkpoint", "saved"]
         self.kmer(*words, "-o", "first.fa")
         for shape, *flags in ([(1, 1)], [(7, 3)], [(4, 2), "--kill", "0@reading"],
@@ -64,7 +66,7 @@ class RepeatedInput(MeaningTest):
         self.write("copy", self.read("reads.fa"))
         self.write("other.fa", fasta([self.genome]))
         for name in ("reads.fa", "./reads.fa", self.directory / "reads.fa", "soft", "hard", "copy"):
-            for words in ("count --histo h", "unitigs -o u.fa"):
+            for words in ("count --histo h", "unitigs --min-count 2 -o u.fa"):
                 with self.subTest(name=name, words=words):
                     self.refuses("reads.fa is given twice", *words.split(), "reads.fa", "other.fa",
                                  name)
@@ -94,6 +96,31 @@ class RepeatedInput(MeaningTest):
                          self.write("other", written(form)))
         self.kmer("count", "plain", self.write("other", self.read("plain").replace(">r99", ">s99")))
 
+    def test_nor_does_another_order_in_any_way_of_counting(self):
+        reads = [*self.reads, self.genome * 60]
+        self.write("one.fa", fasta(reads))
+        records = fasta(reads, 60).split(">")[1:]
+        self.rng.shuffle(records)
+        self.write("other.fa", ">" + ">".join(records))
+        graph = "unitigs --min-count 2 -o u.fa"
+        self.kmer(*graph.split(), "one.fa", "other.fa", "--checkpoint", "saved", "--allow-repeats")
+        for words in ("count", "count -k 5", "count --updates", "count --updates --resume", graph,
+                      graph + " --checkpoint saved"):
+            for shape in ((1, 1), (5, 2)):
+                with self.subTest(words=words, shape=shape):
+                    self.refuses("one.fa is given twice .other.fa", *words.split(), "one.fa",
+                                 "other.fa", shape=shape)
+        for flags in ([], ["--updates", "--resume"]):
+            for drill in ("0@reading", "0@counting"):
+                result = self.attempt([*launcher(4, 4), KMER, "count", "one.fa", "other.fa", *flags,
+                                       "--kill", drill])
+                self.assertIn("one.fa is given twice", result.stderr)
+                self.assertNotEqual(result.returncode, 0)
+
+    def test_the_same_names_and_bases_in_other_pairs_are_other_reads(self):
+        self.kmer("count", "reads.fa", self.write("other.fa", fasta(self.reads[::-1])), "--dump", "d")
+        self.assert_same_lines(self.read("d"), reference.dump(reference.count(self.reads * 2, 31)))
+
     def test_a_gzipped_file_that_only_begins_alike_is_counted_unless_it_is_cut(self):
         changed = [*self.reads[:-1], reference.flip(self.reads[-1])]
         packed = gzip.compress(fasta(changed).encode())
@@ -117,58 +144,24 @@ class RepeatedInput(MeaningTest):
 
 
 class Assemblies(MeaningTest):
-    REFUSAL = "default --min-count 2 would drop .*Give --min-count 1"
+    REFUSAL = "unitigs needs --min-count. Give 2 or more for reads.* 1 for assemblies"
 
-    def test_the_default_stops_at_an_assembly_unless_the_flag_is_given(self):
+    def test_no_default_drops_the_variant_of_a_short_gene(self):
+        gene = self.genome[:500]
+        variant = gene[:250] + "AC"[gene[250] == "A"] + gene[251:]
+        words = ["unitigs", self.write("genes.fa", fasta([gene, gene, variant])), "-o", "u.fa"]
+        self.refuses(self.REFUSAL, *words)
+        for min_count, unitigs in ((1, 4), (2, 1)):
+            self.kmer(*words, "--min-count", min_count)
+            self.assertEqual(self.read("u.fa").count(">"), unitigs)
+
+    def test_an_assembly_is_refused_unless_the_flag_is_given(self):
         self.write("genome.fa", fasta([self.genome]))
         self.refuses(self.REFUSAL, "unitigs", "-q", "genome.fa", "-o", "u.fa", "--histo", "h")
         self.kmer("unitigs", "genome.fa", "-o", "u.fa", "--min-count", 2)
         self.assertEqual(self.read("u.fa"), "")
         self.kmer("unitigs", "genome.fa", "-o", "u.fa", "--min-count", 1)
         self.assertIn(reference.canonical(self.genome), self.read("u.fa"))
-
-    def test_it_stops_if_more_than_half_of_all_kmers_would_go(self):
-        repeats = [random_bases(self.rng, 130)] * 2
-        self.kmer("unitigs", self.write("in.fa", fasta([*repeats, self.genome[:230]])),
-                  "-o", "u.fa")
-        self.refuses(self.REFUSAL, "unitigs",
-                     self.write("in.fa", fasta([*repeats, self.genome[:231]])), "-o", "u.fa")
-
-    def test_it_stops_if_over_nine_tenths_of_the_distinct_kmers_would_go(self):
-        records = [random_bases(self.rng, 130)] * 50 + [self.genome[:600]]
-        self.kmer("unitigs", self.write("in.fa", fasta([*records, self.genome[570:930]])),
-                  "-o", "u.fa")
-        self.refuses(self.REFUSAL, "unitigs",
-                     self.write("in.fa", fasta([*records, self.genome[570:931]])), "-o", "u.fa")
-
-    def test_it_stops_at_repeats_too_if_the_records_are_longer_than_reads(self):
-        genome = self.genome[:60] * 9 + random_bases(self.rng, 61)
-        self.kmer("unitigs", self.write("in.fa", fasta([genome[:-1]])), "-o", "u.fa")
-        words = ["unitigs", self.write("in.fa", fasta([genome])), "-o", "u.fa"]
-        self.refuses(self.REFUSAL, *words)
-        self.kmer(*words, "--checkpoint", "saved", "--min-count", 2)
-        self.refuses(self.REFUSAL, *words, "--checkpoint", "saved")
-
-    def test_one_long_record_decides_wherever_the_processes_divide_it(self):
-        words = ("unitigs", "in.fa", "-o", "u.fa")
-        for place in range(3):
-            for processes in (1, 7):
-                contigs = [self.genome[:500]] * 2
-                contigs.insert(place, self.genome[:601])
-                self.write("in.fa", fasta(contigs, 60))
-                self.refuses(self.REFUSAL, *words, shape=(processes, 1))
-        self.write("in.fa", fasta([self.genome[:600]] * 4 + [self.genome[1:601]], 60))
-        self.kmer(*words, shape=(7, 1))
-
-    def test_it_stops_at_several_small_genomes_of_one_species(self):
-        strains = [self.genome[:at] + self.genome[at + 1:] for at in range(100, 3000, 500)]
-        for text in (fasta(strains), fastq(strains)):
-            self.refuses(self.REFUSAL, "unitigs", self.write("in", text), "-o", "u.fa")
-
-    def test_reads_pass_though_most_of_their_distinct_kmers_are_errors(self):
-        counts = list(reference.count(self.reads, 31).values())
-        self.assertGreater(counts.count(1), 0.7 * len(counts))
-        self.kmer("unitigs", "reads.fa", "-o", "u.fa")
 
     def test_a_checkpoint_does_not_get_round_it(self):
         words = ["unitigs", self.write("genome.fa", fasta([self.genome])), "-o", "u.fa",
@@ -180,7 +173,7 @@ class Assemblies(MeaningTest):
 class ShortReads(MeaningTest):
     def test_the_default_k_stops_if_it_finds_no_kmer(self):
         self.write("short.fa", fasta([read[:30] for read in self.reads]))
-        for words in ("count --histo h", "count --updates --dump d", "unitigs -o u.fa"):
+        for words in ("count --histo h", "count --updates --dump d", "unitigs --min-count 2 -o u.fa"):
             with self.subTest(words):
                 self.refuses("default -k 31. Give a smaller -k", *words.split(), "short.fa")
                 self.kmer(*words.split(), "short.fa", "-k", 31)

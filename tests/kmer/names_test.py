@@ -33,8 +33,8 @@ class Gzip(NameTest):
         return [part["file"] for part in json.loads(self.read(name + ".manifest"))["parts"]]
 
     def test_every_output_unpacks_to_the_plain_one(self):
-        for words in ("count --histo h.txt", "count --plot p.svg", "unitigs -o u.fa",
-                      "unitigs -o u.gfa"):
+        for words in ("count --histo h.txt", "count --plot p.svg", "unitigs --min-count 2 -o u.fa",
+                      "unitigs --min-count 2 -o u.gfa"):
             with self.subTest(words):
                 self.kmer(*words.split(), "in.fa")
                 self.kmer(*f"{words}.gz".split(), "in.fa", shape=(5, 2))
@@ -65,13 +65,13 @@ class Gzip(NameTest):
     def test_an_empty_result_is_gzip_too(self):
         self.write("short.fa", ">a\nACGT\n")
         self.kmer("count", "-k", 31, "short.fa", "--dump", "d.gz", "--histo", "h.gz")
-        self.kmer("unitigs", "-k", 31, "short.fa", "-o", "u.fa.gz", "--parts")
+        self.kmer("unitigs", "--min-count", 2, "-k", 31, "short.fa", "-o", "u.fa.gz", "--parts")
         self.assertEqual(self.unpacked("d.gz", "h.gz", *self.parts_of("u.fa.gz")), "")
 
     def test_a_run_replaces_its_own_earlier_outputs_but_no_gzipped_reads(self):
         packed = gzip.compress(fastq(self.reads).encode())
-        for words in ("count --histo h.gz", "count --dump d.gz", "unitigs -o u.fa.gz",
-                      "unitigs -o u.gfa.gz"):
+        for words in ("count --histo h.gz", "count --dump d.gz", "unitigs --min-count 2 -o u.fa.gz",
+                      "unitigs --min-count 2 -o u.gfa.gz"):
             for _ in range(2):
                 self.kmer(*words.split(), "in.fa")
             for content in (packed, packed[:20], gzip.compress(b"") + packed, gzip.compress(packed),
@@ -82,8 +82,8 @@ class Gzip(NameTest):
 
 class StandardOutput(NameTest):
     def test_every_output_can_be_printed_and_leaves_no_file(self):
-        for words, name in (("count --histo", "h"), ("count --plot", "p"), ("unitigs -o", "u.fa"),
-                            ("unitigs --format gfa -o", "u.gfa")):
+        for words, name in (("count --histo", "h"), ("count --plot", "p"), ("unitigs --min-count 2 -o", "u.fa"),
+                            ("unitigs --min-count 2 --format gfa -o", "u.gfa")):
             with self.subTest(words):
                 self.kmer(*words.split(), name, "in.fa")
                 before = self.files()
@@ -134,7 +134,7 @@ class StandardOutput(NameTest):
     def test_what_can_not_go_there(self):
         self.refuses("only one output", "count", "in.fa", "--histo", "-", "--dump", "-")
         self.refuses("--parts can't", "count", "in.fa", "--dump", "-", "--parts")
-        self.refuses("--checkpoint can't", "unitigs", "in.fa", "-o", "u.fa", "--checkpoint", "-")
+        self.refuses("--checkpoint can't", "unitigs", "--min-count", 2, "in.fa", "-o", "u.fa", "--checkpoint", "-")
 
     def test_it_may_be_neither_an_input_nor_another_output(self):
         for name in ("in.fa", "d"):
@@ -163,8 +163,8 @@ class OtherFormats(NameTest):
 
     def test_a_graph_has_the_format_of_its_name(self):
         for name in ("u.gz", "u.fa.zst", "u.fastg"):
-            self.refuses("must end in .fa", "unitigs", "in.fa", "-o", name)
-        self.refuses("no name for --format gfa", "unitigs", "in.fa", "-o", "u.fa",
+            self.refuses("must end in .fa", "unitigs", "--min-count", 2, "in.fa", "-o", name)
+        self.refuses("no name for --format gfa", "unitigs", "--min-count", 2, "in.fa", "-o", "u.fa",
                      "--format", "gfa")
 
     def test_a_name_of_no_format_gets_plain_text(self):

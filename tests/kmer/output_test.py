@@ -15,8 +15,8 @@ from reads import REAL_READS, fasta
 
 class Parts(KmerTest):
     def test_parts_of_a_graph_join_to_the_single_file(self):
-        self.kmer("unitigs", REAL_READS, "-o", "whole.gfa")
-        self.kmer("unitigs", REAL_READS, "-o", "out.gfa", "--parts", shape=(5, 2))
+        self.kmer("unitigs", "--min-count", 2, REAL_READS, "-o", "whole.gfa")
+        self.kmer("unitigs", "--min-count", 2, REAL_READS, "-o", "out.gfa", "--parts", shape=(5, 2))
         self.assertTrue(self.read_parts("out.gfa") == self.read("whole.gfa"))
         self.assertEqual(len(self.files()), 1 + 5 + 1)
 
@@ -134,10 +134,10 @@ class SeparateDisks(KmerTest):
             (self.directory / f"node{node}").mkdir()
             shutil.copy(REAL_READS, self.directory / f"node{node}/reads.gz")
         self.command = [*launcher(6, 3), "sh", "-c", 'cd node$((RELAY_RANK / 2)) && exec "$@"',
-                        "sh", KMER, "unitigs", "reads.gz", "-o", "out.fa"]
+                        "sh", KMER, "unitigs", "--min-count", 2, "reads.gz", "-o", "out.fa"]
 
     def test_parts_after_a_whole_node_is_lost(self):
-        self.kmer("unitigs", REAL_READS, "-o", "whole.fa")
+        self.kmer("unitigs", "--min-count", 2, REAL_READS, "-o", "whole.fa")
         self.succeed([*self.command, "--parts", "--kill", "0@writing", "--kill", "1@writing"])
         self.assertEqual(os.listdir(self.directory / "node0"), ["reads.gz"])
         parts = json.loads(self.read("node1/out.fa.manifest"))["parts"]
@@ -159,7 +159,7 @@ class SeparateDisks(KmerTest):
             self.assertEqual({path: path.read_bytes() for path in older}, older)
 
     def test_a_single_file_lands_on_the_first_node(self):
-        self.kmer("unitigs", REAL_READS, "-o", "whole.fa")
+        self.kmer("unitigs", "--min-count", 2, REAL_READS, "-o", "whole.fa")
         self.succeed(self.command)
         self.assertTrue(self.read("node0/out.fa") == self.read("whole.fa"))
 

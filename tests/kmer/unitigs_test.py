@@ -106,7 +106,7 @@ class Shapes(GraphTest):
     def test_gfa_has_the_mean_count_as_its_depth(self):
         read = self.bases(32)
         self.write("reads.fa", fasta([read] * 15 + [read[:31]]))
-        self.kmer("unitigs", "reads.fa", "-o", "out.gfa")
+        self.kmer("unitigs", "--min-count", 2, "reads.fa", "-o", "out.gfa")
         self.assertEqual(self.read("out.gfa").splitlines()[1].split("\t")[3:],
                          ["LN:i:32", "KC:i:31", "km:f:15.5", "DP:f:15.5"])
 

@@ -79,8 +79,8 @@ template <KmerWord Word>
 std::optional<Intake> count_resumably(Team& team, Reads& reads, relay::Checkpoints& checkpoints,
                                       relay::Updates& updates, Counters<Word>& counters) {
   constexpr std::uint64_t least_slice_bytes = 1 << 20;
-  // It is committed with the counters, since nobody reads after that.
-  relay::Array<Intake> intake{updates, 1};
+  // By input. It is committed with the counters, since nobody reads after that.
+  relay::Array<Intake> intake{updates, reads.input_count()};
   // After a loss, the restore brings back the first attempt's.
   int slices = reads.count_rounds(least_slice_bytes) * team.size();
   std::uint64_t fingerprint = reads.fingerprint();
@@ -98,9 +98,11 @@ std::optional<Intake> count_resumably(Team& team, Reads& reads, relay::Checkpoin
     };
     try {
       team.abort_on_error([&] {
-        const ReadTotals totals = reads.scan_slice(static_cast<int>(slice), slices, add_block);
-        const bool is_new_reader = totals.bases > 0 && !std::exchange(has_read, true);
-        intake.add(0, {.totals = totals, .readers = is_new_reader ? 1U : 0U});
+        reads.scan_slice(static_cast<int>(slice), slices, add_block);
+        for (const auto& [input, totals] : std::exchange(reads.totals_by_input(), {})) {
+          const bool is_new_reader = totals.bases > 0 && !std::exchange(has_read, true);
+          intake.add(input, {.totals = totals, .readers = is_new_reader ? 1U : 0U});
+        }
       });
     } catch (const JobFailed&) {
       // The State notices too, and must get its turn to save what has arrived.
@@ -111,7 +113,10 @@ std::optional<Intake> count_resumably(Team& team, Reads& reads, relay::Checkpoin
   }
 
   Intake own{.resumed_items = resumed_items};
-  for (const Intake& all : intake.local().values()) own += all;
+  intake.local().for_each([&](std::uint64_t input, const Intake& all) {
+    own += all;
+    reads.totals_by_input()[input] = all.totals;
+  });
   return own;
 }
 

@@ -141,8 +141,9 @@ std::unique_ptr<ByteSource> open_alignments(const InputFile& input, const File& 
                                             const Entry& begin, const std::optional<Entry>& end,
                                             Team* team) {
   const auto open_records = [&] {
-    if (input.packing == Packing::sam) return open_sam_records(open_whole_text(file));
-    return open_binary_records(file, input.reference, begin, end, team);
+    if (input.packing == Packing::sam)
+      return open_sam_records(open_whole_text(file, input.options));
+    return open_binary_records(file, input.options.reference, begin, end, team);
   };
   if (begin.bit == 0 && has_n_in_place_of_t(Alignments{open_records()})) {
     throw Malformed(

@@ -160,7 +160,6 @@ std::optional<std::uint64_t> pin_content(Team& team, std::span<InputFile> inputs
   }
   if (team.is_lead() && !may_repeat) refuse_same_bytes(inputs, found.digests);
   first.digests = broadcast(team, found.digests);
-  if (!may_repeat) refuse_same_text(team, inputs, holders);
   std::uint64_t whole = 0;
   for (const std::uint64_t digest : first.digests) whole = hash_of(whole + digest);
   return whole;

@@ -6,16 +6,15 @@
 #include <new>
 #include <utility>
 
-#include "input/bcl2fastq.hpp"
-
 namespace kmer {
 namespace {
 
 constexpr std::size_t buffer_bytes = 64 * 1024;
 constexpr const char* truncated = "the gzip data ends early, so the file is truncated";
 constexpr const char* lacks_end_block =
-    "the BGZF data lacks its end block, so the file is truncated. If you know that it is whole, "
-    "compress it again, as with `zcat FILE | gzip > NEW.gz`";
+    "the BGZF data lacks its end block, so the file is truncated, or is from a program that writes "
+    "none, such as Illumina's bcl2fastq. If you know that it is whole, give --allow-no-end-block, "
+    "or compress it again, as with `zcat FILE | gzip > NEW.gz`";
 
 [[noreturn]] void throw_damaged(const char* cause) {
   throw Malformed(fmt::format("the gzip data is damaged ({})", cause));
@@ -157,17 +156,12 @@ bool Inflater::is_bgzf_member() const {
   return false;
 }
 
-/// An empty block marks the end, but Illumina's bcl2fastq writes none.
-bool Inflater::may_lack_end_block() const {
-  return !format_ || (format_ == Format::fastq && has_bcl2fastq_written_up_to(file_, member_end_));
-}
-
 void Inflater::close_last_member(bool is_bgzf_next) {
-  if (std::exchange(needs_end_block_, false) && !is_bgzf_next && !may_lack_end_block()) {
+  if (std::exchange(needs_end_block_, false) && !is_bgzf_next && looks_for_cuts_) {
     throw Malformed(lacks_end_block);
   }
   if (std::exchange(follows_head_, false)) {
-    checksums_.is_head_closed = is_bgzf_next || may_lack_end_block();
+    checksums_.is_head_closed = is_bgzf_next || !looks_for_cuts_;
   }
 }
 
@@ -189,7 +183,6 @@ void Inflater::end_member() {
     if (stated_bytes != static_cast<std::uint32_t>(member_bytes_))
       throw_damaged("incorrect length check");
   }
-  member_end_ = file_offset();
   skip_padding();
   if (unread().empty()) close_last_member(/*is_bgzf_next=*/false);
 }

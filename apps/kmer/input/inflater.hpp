@@ -12,7 +12,6 @@
 
 #include "input/byte_source.hpp"
 #include "input/deflate_decoder.hpp"
-#include "input/record_parser.hpp"
 
 namespace kmer {
 
@@ -49,8 +48,8 @@ class Inflater : public ByteSource {
   void stop_at_mark(std::uint64_t bit);
   /// For a mark that is known to come after so much text. The text goes on after it.
   void set_mark(std::uint64_t bit, std::uint64_t text_bytes);
-  /// Makes it an error if BGZF stops where its writer would have gone on.
-  void look_for_cuts(Format format) { format_ = format; }
+  /// Makes it an error if BGZF stops without the empty block that marks its end.
+  void look_for_cuts() { looks_for_cuts_ = true; }
   bool has_reached_mark() const { return has_reached_mark_; }
   const Checksums& checksums() const { return checksums_; }
 
@@ -89,10 +88,8 @@ class Inflater : public ByteSource {
   gz_header header_{};
   z_stream header_stream_{};
   std::array<Bytef, 256> extra_field_{};
-  std::optional<Format> format_;
-  /// Where the member before ended.
-  std::uint64_t member_end_ = 0;
-  /// That was a block of BGZF with text.
+  bool looks_for_cuts_ = false;
+  /// The member before was a block of BGZF with text.
   bool needs_end_block_ = false;
   bool follows_head_ = false;
 };

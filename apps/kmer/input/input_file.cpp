@@ -10,7 +10,6 @@
 #include "dna/hash.hpp"
 #include "input/alignments.hpp"
 #include "input/inflater.hpp"
-#include "input/read_digest.hpp"
 #include "input/unpacker.hpp"
 
 namespace kmer {
@@ -33,14 +32,6 @@ std::string sample_at(const File& file, std::uint64_t offset) {
     text.clear();
   }
   return text;
-}
-
-std::uint64_t digest_first_reads(const InputFile& input, const File& file) {
-  try {
-    return digest_reads(input, file, /*team=*/nullptr, sample_bytes);
-  } catch (const Malformed&) {
-    return input.fingerprint;
-  }
 }
 
 Packing packing_of_text(const File& file) {
@@ -121,18 +112,17 @@ void InputFile::examine(File file, bool holds_it_open) {
         is_cram ? Format::fasta : format_of(LineReader{*open_source(*this, file, {})});
     has_records = found.has_value();
     format = found.value_or(Format::fasta);
-    digest_of_start = is_cram ? fingerprint : digest_first_reads(*this, file);
   } catch (const Malformed& malformed) {
     throw std::runtime_error(fmt::format("{}, record 1: {}", path, malformed.what()));
   }
   if (holds_it_open) held = std::make_shared<File>(std::move(file));
 }
 
-InputFile find_input(const std::string& path, const std::string& reference, bool holds_it_open) {
+InputFile find_input(const std::string& path, const ReadOptions& options, bool holds_it_open) {
   namespace fs = std::filesystem;
   InputFile input;
   input.path = path;
-  input.reference = reference;
+  input.options = options;
   std::error_code told_by_opening;
   const fs::file_type type = fs::status(path, told_by_opening).type();
   if (path == "-" || path == "/dev/stdin" || path == "/dev/fd/0" || path == "/proc/self/fd/0") {
@@ -156,12 +146,11 @@ std::unique_ptr<ByteSource> open_source(const InputFile& input, const File& file
   return open_text(input.packing, file, entry);
 }
 
-std::unique_ptr<ByteSource> open_whole_text(const File& file) {
+std::unique_ptr<ByteSource> open_whole_text(const File& file, const ReadOptions& options) {
   const Packing packing = packing_of_text(file);
   if (packing != Packing::gzip) return open_text(packing, file, {});
   auto inflater = std::make_unique<Inflater>(file, Entry{});
-  // Only FASTQ may lack the end block of BGZF.
-  inflater->look_for_cuts(Format::fasta);
+  if (!options.may_lack_end_block) inflater->look_for_cuts();
   return inflater;
 }
 

@@ -21,8 +21,6 @@ struct InputTraits {
   bool has_records = false;
   /// Of the size and the first and last few kilobytes: a quick way to notice most bad copies.
   std::uint64_t fingerprint = 0;
-  /// Of the first few kilobytes of its reads, in whatever form. See digest_reads().
-  std::uint64_t digest_of_start = 0;
 
   bool is_plain() const { return packing == Packing::plain; }
   /// Into Ranges.
@@ -33,13 +31,19 @@ struct InputTraits {
   }
 };
 
+struct ReadOptions {
+  /// For CRAM. It may be empty.
+  std::string reference;
+  /// For text in BGZF.
+  bool may_lack_end_block = false;
+};
+
 struct InputFile : InputTraits {
   /// Its place among the inputs.
   std::size_t number = 0;
   /// Or "standard input".
   std::string path;
-  /// For CRAM. It may be empty.
-  std::string reference;
+  ReadOptions options;
   Origin origin = Origin::file;
   std::shared_ptr<const PinnedContent> content;
   /// If it is there, the file can be read even after it has lost its name.
@@ -62,7 +66,7 @@ struct InputFile : InputTraits {
 };
 
 /// Examines it, unless it is a pipe or this host lacks it.
-InputFile find_input(const std::string& path, const std::string& reference, bool holds_it_open);
+InputFile find_input(const std::string& path, const ReadOptions& options, bool holds_it_open);
 
 /// Only the source of BAM stops at `end`. The team attends while CRAM's reference is read.
 std::unique_ptr<ByteSource> open_source(const InputFile& input, const File& file,
@@ -70,6 +74,6 @@ std::unique_ptr<ByteSource> open_source(const InputFile& input, const File& file
                                         Team* team = nullptr);
 
 /// The file's bytes, unpacked if they are packed.
-std::unique_ptr<ByteSource> open_whole_text(const File& file);
+std::unique_ptr<ByteSource> open_whole_text(const File& file, const ReadOptions& options);
 
 }  // namespace kmer

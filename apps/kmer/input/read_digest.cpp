@@ -15,55 +15,57 @@ char usual_letter(char letter) {
   return upper == 'U' ? 'T' : upper;
 }
 
-/// Each read as a line: its name, a blank and its bases.
-class Spelling {
+/// The sum of a digest of each read. A read may be a chromosome, so it is taken in blocks.
+class SumOfReads {
  public:
-  Spelling(ByteSource& source, Format format) : lines_(source), parser_(format) {}
-
-  /// Falls short only at the end. Valid until the next call.
-  std::string_view next(std::size_t bytes) {
-    text_.erase(0, taken_);
-    while (text_.size() < bytes) {
-      const std::optional<LinePiece> piece = lines_.next();
-      if (!piece) break;
-      append(*piece);
-    }
-    taken_ = std::min(bytes, text_.size());
-    return {text_.data(), taken_};
+  void begin_read(std::string_view name) {
+    sum_ = sum();
+    digest_ = digest_of_block(name);
+    bases_.clear();
   }
+
+  void add_letters(std::string_view letters) {
+    constexpr std::size_t block_bytes = 4096;
+    for (const char letter : letters) {
+      bases_.push_back(usual_letter(letter));
+      if (bases_.size() < block_bytes) continue;
+      digest_ = digest_of_read();
+      bases_.clear();
+    }
+  }
+
+  std::uint64_t sum() const { return sum_ + digest_of_read(); }
 
  private:
-  void append(const LinePiece& piece) {
-    const std::uint64_t records = parser_.records();
-    const std::string_view letters = parser_.take(piece);
-    if (parser_.records() > records) {
-      const std::string_view title = piece.text.substr(1);
-      text_.append("\n").append(title.substr(0, title.find_first_of(" \t"))).append(" ");
-    }
-    text_.append(letters);
-    std::ranges::transform(letters, text_.end() - std::ssize(letters), usual_letter);
+  std::uint64_t digest_of_read() const {
+    return hash_of(hash_of(hash_of(digest_) + digest_of_block(bases_)));
   }
 
-  LineReader lines_;
-  RecordParser parser_;
-  std::string text_;
-  std::size_t taken_ = 0;
+  std::uint64_t sum_ = 0;
+  /// Of the current read up to `bases_`.
+  std::uint64_t digest_ = 0;
+  std::string bases_;
 };
 
 }  // namespace
 
-std::uint64_t digest_reads(const InputFile& input, const File& file, Team* team,
-                           std::size_t most_bytes) {
-  constexpr std::size_t block_bytes = std::size_t{1} << 18;
-  const std::unique_ptr<ByteSource> source = open_source(input, file, {}, {}, team);
-  Spelling spelling{*source, input.format};
-  for (std::uint64_t digest = 0;;) {
-    const std::string_view block = spelling.next(std::min(block_bytes, most_bytes));
-    if (block.empty()) return digest;
-    digest = hash_of(digest + digest_of_block(block));
-    most_bytes -= block.size();
-    if (team != nullptr) team->attend();
+std::uint64_t digest_reads(Team& team, const InputFile& input) {
+  const File file = input.open();
+  const std::unique_ptr<ByteSource> source = open_source(input, file, {}, {}, &team);
+  LineReader lines{*source};
+  RecordParser parser{input.format};
+  SumOfReads reads;
+  while (const std::optional<LinePiece> piece = lines.next()) {
+    const std::uint64_t records = parser.records();
+    const std::string_view letters = parser.take(*piece);
+    if (parser.records() > records) {
+      const std::string_view title = piece->text.substr(1);
+      reads.begin_read(title.substr(0, title.find_first_of(" \t")));
+    }
+    reads.add_letters(letters);
+    team.attend();
   }
+  return reads.sum();
 }
 
 }  // namespace kmer

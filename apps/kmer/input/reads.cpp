@@ -30,7 +30,8 @@ std::uint64_t hash_of_pools(const Holders& holders) {
 /// A file that is not what the job first saw counts as absent, even if it holds no reads at all.
 InputFile find_own_copy(const Settings& settings, std::size_t index, const FirstContent& first) {
   const std::string& path = settings.reads[index];
-  const auto find = [&] { return find_input(path, settings.reference, index < most_held_inputs); };
+  const ReadOptions options{settings.reference, settings.may_lack_end_block};
+  const auto find = [&] { return find_input(path, options, index < most_held_inputs); };
   if (first.fingerprints.empty()) return find();
   try {
     InputFile input = find();
@@ -62,7 +63,10 @@ void read_part_if_touched(Team& team, const InputFile& input, std::uint64_t part
 }  // namespace
 
 Reads::Reads(Team& team, const Settings& settings, KnownInputs& known)
-    : team_(team), k_(settings.k), strands_(settings.strands) {
+    : team_(team),
+      k_(settings.k),
+      strands_(settings.strands),
+      may_repeat_(settings.may_repeat_reads) {
   if (team.job().generation() > 0) known.first.share(team);
   for (std::size_t index = known.files.size(); index < settings.reads.size(); ++index) {
     known.files.push_back(find_own_copy(settings, index, known.first));
@@ -70,24 +74,22 @@ Reads::Reads(Team& team, const Settings& settings, KnownInputs& known)
     team.attend();
   }
   known.pipes.copy_and_share(team, known.files);
-  Holders holders;
   std::optional<std::uint64_t> digest;
   while (!digest) {
     inputs_ = known.files;
-    holders = find_holders(team, inputs_);
+    holders_ = find_holders(team, inputs_);
     known.first.fingerprints.resize(inputs_.size());
     std::ranges::transform(inputs_, known.first.fingerprints.begin(), &InputFile::fingerprint);
-    digest =
-        pin_content(team, inputs_, holders, settings.may_repeat_reads, known.left_out, known.first);
+    digest = pin_content(team, inputs_, holders_, may_repeat_, known.left_out, known.first);
     for (const InputFile& input : inputs_) {
       if (!input.is_here()) known.files[input.number].disown();
     }
   }
   fingerprint_ = *digest;
-  fingerprint_of_rounds_ = fingerprint_ + hash_of_pools(holders);
-  add_pool(holders, {});
-  if (!std::ranges::all_of(holders.source_by_input, &Holders::Source::is_everywhere)) {
-    add_pool(holders, {.view = holders.view_by_rank[team.rank()], .is_everywhere = false});
+  fingerprint_of_rounds_ = fingerprint_ + hash_of_pools(holders_);
+  add_pool({});
+  if (!std::ranges::all_of(holders_.source_by_input, &Holders::Source::is_everywhere)) {
+    add_pool({.view = holders_.view_by_rank[team.rank()], .is_everywhere = false});
   }
 }
 
@@ -147,7 +149,7 @@ ReadTotals Reads::scan(std::span<const Share> shares, Checksums& checksums,
   for (const Share& share : shares) {
     const ShareResult result = read_share(team_, share, k_, scan_and_report);
     totals += result.totals;
-    scanned_.push_back({share.input.number, share.begin.bit, result.longest_record});
+    totals_[share.input.number] += result.totals;
     if (result.checksums) checksums = *result.checksums;
     finished_bytes_ += share.file_bytes();
   }
@@ -174,14 +176,8 @@ void Reads::verify_unchanged() const {
   barrier(team_);
 }
 
-std::uint64_t Reads::longest_record() const {
-  std::vector<Scanned> shares = gather_all(team_, scanned_);
-  std::ranges::sort(shares, {}, [](const Scanned& share) {
-    return std::pair{share.input, share.first_bit};
-  });
-  LongestRecord all;
-  for (const Scanned& share : shares) all.append(share.longest_record);
-  return all.bases();
+void Reads::refuse_repeats() const {
+  if (!may_repeat_ && inputs_.size() > 1) refuse_same_reads(team_, inputs_, holders_, totals_);
 }
 
 Census Reads::take_census() {
@@ -198,6 +194,7 @@ Census Reads::take_census() {
   own.totals += scan_plain(0, 1, tally);
   own.totals += scan_compressed(tally);
   verify_compressed();
+  refuse_repeats();
 
   Census all;
   for (const Census& part : gather(team_, own)) {
@@ -208,18 +205,19 @@ Census Reads::take_census() {
 }
 
 Intake Reads::conclude(const Intake& own) const {
+  refuse_repeats();
   Intake intake{.passes = own.passes};
   for (const Intake& part : gather(team_, own)) intake += part;
   return intake;
 }
 
-void Reads::add_pool(const Holders& holders, const Holders::Source& source) {
+void Reads::add_pool(const Holders::Source& source) {
   auto& [pool, compressed, checksums] = pools_.emplace_back();
-  pool.ranks = holders.readers_of(source);
+  pool.ranks = holders_.readers_of(source);
   pool.own_place =
       static_cast<int>(std::ranges::find(pool.ranks, team_.rank()) - pool.ranks.begin());
   for (std::size_t index = 0; index < inputs_.size(); ++index) {
-    if (holders.source_by_input[index] == source) pool.inputs.push_back(inputs_[index]);
+    if (holders_.source_by_input[index] == source) pool.inputs.push_back(inputs_[index]);
   }
 
   const GzipPlan plan{pool.inputs, pool.size()};

@@ -8,6 +8,7 @@
 #include "input/first_content.hpp"
 #include "input/holders.hpp"
 #include "input/pipes.hpp"
+#include "input/repeats.hpp"
 #include "input/share_reader.hpp"
 #include "settings.hpp"
 #include "team/team.hpp"
@@ -62,6 +63,7 @@ class Reads {
   /// Collective. Throws unless some process has each input, and all who have it see the same.
   Reads(Team& team, const Settings& settings, KnownInputs& known);
 
+  std::size_t input_count() const { return inputs_.size(); }
   int k() const { return k_; }
   Strands strands() const { return strands_; }
   /// A rough guess, and the same in every process.
@@ -94,21 +96,23 @@ class Reads {
   /// For another pass.
   void restart() {
     finished_bytes_ = 0;
-    scanned_.clear();
+    totals_.clear();
   }
 
   /// Collective. A read notices a change only to the bytes that it reads. So this reads any file
   /// again whose times have moved, and throws if it differs.
   void verify_unchanged() const;
 
-  /// Collective, after a whole pass. Only the lead gets the number.
-  std::uint64_t longest_record() const;
+  /// What the scans of this pass have read. A caller whose scans outlast the attempt carries it
+  /// over.
+  TotalsByInput& totals_by_input() { return totals_; }
 
   /// Collective, in place of the other scans: reads everything, and only adds up. The lead gets
   /// the sums.
   Census take_census();
 
-  /// Collective, after the scans. The lead gets the sum of all processes' parts.
+  /// Collective, after the scans. The lead gets the sum of all processes' parts. It returns
+  /// nowhere if two inputs hold the same reads, and the settings don't allow that.
   Intake conclude(const Intake& own) const;
 
  private:
@@ -118,25 +122,22 @@ class Reads {
     Checksums checksums;
   };
 
-  struct Scanned {
-    std::size_t input = 0;
-    std::uint64_t first_bit = 0;
-    LongestRecord longest_record;
-  };
-
-  void add_pool(const Holders& holders, const Holders::Source& source);
+  void refuse_repeats() const;
+  void add_pool(const Holders::Source& source);
   ReadTotals scan(std::span<const Share> shares, Checksums& checksums,
                   const BlockScanner& scan_block);
 
   Team& team_;
   int k_;
   Strands strands_;
+  bool may_repeat_;
   std::vector<InputFile> inputs_;
+  Holders holders_;
   std::uint64_t fingerprint_ = 0;
   std::uint64_t fingerprint_of_rounds_ = 0;
   /// That of all processes. If some lack an input, then also that of this process's view.
   std::vector<PoolShares> pools_;
-  std::vector<Scanned> scanned_;
+  TotalsByInput totals_;
   /// For the progress of this process.
   std::uint64_t own_bytes_ = 0;
   std::uint64_t finished_bytes_ = 0;

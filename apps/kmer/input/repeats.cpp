@@ -9,13 +9,12 @@
 #include <vector>
 
 #include "input/read_digest.hpp"
-#include "input/share_reader.hpp"
 #include "team/collectives.hpp"
 
 namespace kmer {
 namespace {
 
-/// The inputs by a digest of their content, or of its start.
+/// The inputs by a digest of their content.
 using Groups = std::map<std::uint64_t, std::vector<std::size_t>>;
 
 struct TextDigest {
@@ -36,18 +35,25 @@ void refuse_pairs(std::span<const InputFile> inputs, const Groups& groups,
   }
 }
 
-std::vector<std::size_t> find_suspects(std::span<const InputFile> inputs) {
-  Groups groups;
-  for (std::size_t index = 0; index < inputs.size(); ++index) {
-    if (inputs[index].has_records) groups[inputs[index].digest_of_start].push_back(index);
-  }
+struct Tally {
+  std::uint64_t input = 0;
+  ReadTotals totals;
+};
+
+/// Collective.
+std::vector<std::size_t> find_suspects(Team& team, const TotalsByInput& own_totals) {
+  std::vector<Tally> own;
+  for (const auto& [input, totals] : own_totals) own.push_back({input, totals});
+  TotalsByInput all;
+  for (const Tally& tally : gather_all(team, own)) all[tally.input] += tally.totals;
+
+  std::map<ReadTotals, int> inputs_with;
+  for (const auto& [input, totals] : all) ++inputs_with[totals];
   std::vector<std::size_t> suspects;
-  for (const auto& [digest, group] : groups) {
-    if (group.size() > 1) {
-      suspects.insert(suspects.end(), group.begin(), group.end());
-    }
+  for (const auto& [input, totals] : all) {
+    if (totals.records > 0 && inputs_with[totals] > 1) suspects.push_back(input);
   }
-  return suspects;
+  return broadcast(team, suspects);
 }
 
 }  // namespace
@@ -60,8 +66,9 @@ void refuse_same_bytes(std::span<const InputFile> inputs, std::span<const std::u
   refuse_pairs(inputs, groups, "bytes");
 }
 
-void refuse_same_text(Team& team, std::span<const InputFile> inputs, const Holders& holders) {
-  const std::vector<std::size_t> suspects = find_suspects(inputs);
+void refuse_same_reads(Team& team, std::span<const InputFile> inputs, const Holders& holders,
+                       const TotalsByInput& own_totals) {
+  const std::vector<std::size_t> suspects = find_suspects(team, own_totals);
   if (suspects.empty()) return;
   std::vector<TextDigest> own;
   for (std::size_t place = 0; place < suspects.size(); ++place) {
@@ -69,7 +76,7 @@ void refuse_same_text(Team& team, std::span<const InputFile> inputs, const Holde
     if (readers[place % readers.size()] != team.rank()) continue;
     const InputFile& input = inputs[suspects[place]];
     try {
-      own.push_back({suspects[place], digest_reads(input, input.open(), &team)});
+      own.push_back({suspects[place], digest_reads(team, input)});
     } catch (const Malformed&) {
       report_first_fault(team, input);
     }

@@ -6,12 +6,20 @@
 #include <limits>
 #include <stdexcept>
 
+#include "dna/kmer.hpp"
 #include "input/seam.hpp"
 
 namespace kmer {
 namespace {
 
 constexpr std::uint64_t end_of_file = std::numeric_limits<std::uint64_t>::max();
+
+/// A piece of a line is too short for this to overflow.
+std::uint32_t sum_of_codes(std::string_view letters) {
+  std::uint32_t sum = 0;
+  for (const char letter : letters) sum += code_of(letter);
+  return sum;
+}
 
 class ShareReader {
  public:
@@ -26,7 +34,7 @@ class ShareReader {
     }
     Inflater source{file, share_.begin};
     if (share_.end) source.set_mark(share_.end->bit, share_.text_bytes);
-    source.look_for_cuts(share_.input.format);
+    if (!share_.input.options.may_lack_end_block) source.look_for_cuts();
     ShareResult result = read(file, source);
     if (!share_.is_whole_file()) result.checksums = source.checksums();
     return result;
@@ -48,25 +56,21 @@ class ShareReader {
     LineReader lines{source};
     while (lines.consumed() < begin && lines.next()) team_.attend();
     ReadTotals totals;
-    LongestRecord longest_record;
     while (lines.consumed() < end) {
       const auto piece = lines.next();
       if (!piece) break;
       const std::string_view letters = parser_.take(*piece);
-      if (parser_.records() > totals.records) {
-        append("\n");
-        longest_record.begin_record();
-      }
-      longest_record.add_bases(letters.size());
+      if (parser_.records() > totals.records) append("\n");
       append(letters);
       totals.records = parser_.records();
       totals.bases += letters.size();
+      totals.sum_of_codes += sum_of_codes(letters);
       team_.tick();
     }
     parser_.finish();
     if (share_.input.format == Format::fasta) append_overhang(lines);
     hand_over();
-    return {totals, longest_record};
+    return {totals};
   }
 
   /// A FASTA share may end within a record. Its last k-mers then reach into the next share.

@@ -1,26 +1,31 @@
 // Turns one share of a file into blocks of text.
 #pragma once
 
+#include <compare>
 #include <cstdint>
 #include <functional>
 #include <optional>
 
 #include "dna/text_block.hpp"
 #include "input/inflater.hpp"
-#include "input/longest_record.hpp"
 #include "input/shares.hpp"
 #include "team/team.hpp"
 
 namespace kmer {
 
+/// These depend neither on the order of the reads, nor on how they are written down or shared out.
 struct ReadTotals {
   std::uint64_t records = 0;
   std::uint64_t bases = 0;
+  /// Of all letters. It tells apart most inputs of one size, such as the two of a pair.
+  std::uint64_t sum_of_codes = 0;
 
   void operator+=(const ReadTotals& other) {
     records += other.records;
     bases += other.bases;
+    sum_of_codes += other.sum_of_codes;
   }
+  auto operator<=>(const ReadTotals&) const = default;
 };
 
 /// Gets each block, with the bytes of the share that have been read so far.
@@ -28,7 +33,6 @@ using BlockHandler = std::function<void(const TextBlock& block, std::uint64_t by
 
 struct ShareResult {
   ReadTotals totals;
-  LongestRecord longest_record;
   /// If the share is a part of a gzipped file.
   std::optional<Checksums> checksums;
 };

@@ -25,7 +25,7 @@ COPIES_IN_THE_FILE = 100
 # Each command, its main output, and the share of --megabases that takes it about as long.
 COMMANDS = (
     (("count", "--dump"), "dump", 1),
-    (("unitigs", "-o"), "graph.fa", 1),
+    (("unitigs", "--min-count", "2", "-o"), "graph.fa", 1),
     (("count", "--updates", "--dump"), "dump", 0.2),
 )
 
