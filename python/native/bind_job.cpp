@@ -56,16 +56,9 @@ void check(const JobHandle& self) {
   }
 }
 
-void abort_job(JobHandle& self, const std::string& message) {
-  self.session->note_wish_to_abort();
-  self.session->call([&] { self.job.abort(message); });
-}
-
-void give_up_at_next_call(const JobHandle& self, const std::string& message) {
-  self.session->defer([session = self.session, job = self.job, message]() mutable {
-    if (!job.failure()) session->spare_the_others(job);
-    if (!job.failure()) job.abort(message, Reason::misuse);
-  });
+void give_up(const JobHandle& self, const std::string& how, bool has_raised) {
+  self.session->give_up(self.job, how,
+                        has_raised ? Abandonment::Why::raised : Abandonment::Why::unseen);
 }
 
 /// The roster never changes, so these need no turn.
@@ -109,8 +102,9 @@ void bind_job(py::module_& module) {
       .def("previous_rank", from_roster(&Job::previous_rank))
       .def("rank_of_previous", from_roster(&Job::rank_of_previous))
       .def("check", check)
-      .def("abort", abort_job)
-      .def("give_up_at_next_call", give_up_at_next_call)
+      .def("abort", [](JobHandle& self,
+                       const std::string& message) { self.session->abort(self.job, message); })
+      .def("give_up", give_up)
       .def("note_own_trouble", [](const JobHandle& self) { self.session->note_own_trouble(); })
       .def("regroup", regroup)
       .def("recover", recover)

@@ -24,7 +24,7 @@ struct Phases {
   }
 
   void progress(bool is_blocked = false) {
-    is_open = true;
+    is_open = has_conveyors;
     is_blocked ? updates.progress_while_blocked() : updates.progress();
     throw_if_failed();
   }
@@ -40,6 +40,7 @@ struct Phases {
   Updates updates;
   /// See Session::make().
   bool is_open = false;
+  bool has_conveyors = false;
   std::vector<std::shared_ptr<void>> containers;
   std::vector<UsedGather> gathers;
   std::optional<Collectives> collectives;

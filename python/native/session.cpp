@@ -4,6 +4,9 @@
 
 #include <exception>
 
+#include "job/process.hpp"
+#include "os/text.hpp"
+
 namespace relay::python {
 namespace {
 
@@ -161,6 +164,24 @@ void Session::defer(std::function<void()> chore) {
   deferred_.push_back(std::move(chore));
 }
 
+void Session::give_up(const Job& job, const std::string& how, Abandonment::Why why) {
+  if (has_left_) return;
+  const std::string message =
+      concat("rank ", job.rank(), " (on ", job.host_of(job.rank()), ") ", how);
+  defer([this, job, message, why] {
+    if (!has_left_) abandonment_.settle(job, message, why);
+  });
+  abandonment_.tell_the_others_soon(job, message);
+}
+
+void Session::abort(Job& job, const std::string& message) {
+  reject_if_making_slices();
+  abandonment_.note_wish_to_abort();
+  const bool is_in_use = ::getpid() == process_id_ && !Turn{turn_, std::try_to_lock};
+  if (is_in_use) job.generation_->ledger.raise_alarm({Reason::aborted, message});
+  call([&] { job.abort(message); });
+}
+
 Session::Turn Session::wait_for_turn(void (*meanwhile)()) {
   if (::getpid() != process_id_) {
     throw MisuseError("a forked process has no part in its parent's job. Use it in the parent");
@@ -183,6 +204,7 @@ void Session::run_deferred() {
     chores.swap(deferred_);
   }
   for (const auto& chore : chores) chore();
+  abandonment_.throw_if_left_unawares();
 }
 
 }  // namespace relay::python

@@ -11,10 +11,12 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <string>
 #include <thread>
 #include <utility>
 #include <vector>
 
+#include "abandonment.hpp"
 #include "relay/job.hpp"
 
 namespace relay::python {
@@ -88,24 +90,32 @@ class Session {
   template <typename T, typename... Arguments>
   std::shared_ptr<T> make(const Arguments&... arguments) {
     const auto destroy = [this](T* object) {
-      const std::unique_ptr<T> owned{object};
-      this->spare_the_others_if_open(*owned);
+      if constexpr (requires { object->is_open; }) {
+        if (object->is_open) {
+          give_up(object->job(), "destroyed a conveyor in the middle of an epoch",
+                  Abandonment::Why::unseen);
+        }
+      }
+      defer([object] { delete object; });
     };
-    return {new T(arguments...), [this, destroy](T* object) { defer([=] { destroy(object); }); }};
+    return {new T(arguments...), destroy};
   }
 
   /// Has the next call run this first. An exception on its way out of a script drops conveyors and
   /// epochs, which would fail the job with nobody named. Put off, that comes after leave().
   void defer(std::function<void()> chore);
 
-  /// The script was interrupted, is exiting or lacks memory, which is no reason for others to stop.
-  void note_own_trouble() { has_own_trouble_ = true; }
-  void note_wish_to_abort() { wishes_to_abort_ = true; }
-  /// Call it in the turn, before an epoch is given up. After its own trouble a process leaves, as
-  /// its script's end would, and so is only lost, unless the script wishes to abort.
-  void spare_the_others(Job job) const {
-    if (has_own_trouble_ && !wishes_to_abort_ && job.size() > 1) job.leave_at_exit();
+  /// Needs no turn. `how` says what this rank has done with its epoch.
+  void give_up(const Job& job, const std::string& how, Abandonment::Why why);
+  void note_own_trouble() { abandonment_.note_own_trouble(); }
+  void spare_the_others(const Job& job) { abandonment_.spare_the_others(job); }
+  /// It also ends the wait of another thread that has the turn.
+  void abort(Job& job, const std::string& message);
+
+  static const std::shared_ptr<Generation>& generation_of(const Job& job) {
+    return job.generation_;
   }
+  static Process& process_of(const Job& job) { return *job.process_; }
 
   /// Whether another thread is waiting for its turn.
   bool is_wanted() const { return waiting_threads_.load(std::memory_order_relaxed) > 0; }
@@ -131,21 +141,13 @@ class Session {
 
   explicit Session(Job job);
 
-  void spare_the_others_if_open(const auto& object) const {
-    if constexpr (requires { object.is_open; }) {
-      if (object.is_open && has_own_trouble_ && !object.job().failure())
-        spare_the_others(object.job());
-    }
-  }
-
   Turn wait_for_turn(void (*meanwhile)());
   void reject_if_making_slices() const;
   void run_deferred();
 
   std::optional<Job> job_;
   std::atomic<bool> has_left_ = false;
-  std::atomic<bool> has_own_trouble_ = false;
-  std::atomic<bool> wishes_to_abort_ = false;
+  Abandonment abandonment_;
   int process_id_;
   /// Held while waiting for the turn, so that a thread that has just had one can't jump the queue.
   std::timed_mutex queue_;

@@ -33,7 +33,7 @@ class SliceFeed {
     bool is_own_trouble = false;
   };
 
-  explicit SliceFeed(const Session& session) : session_(session) {}
+  explicit SliceFeed(Session& session) : session_(session) {}
 
   // For the phase's thread.
   void ask_for(std::uint64_t slice);
@@ -56,7 +56,7 @@ class SliceFeed {
 
   Lock wait_until(const std::function<bool()>& is_ready);
 
-  const Session& session_;
+  Session& session_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::optional<std::uint64_t> wanted_slice_;

@@ -56,6 +56,7 @@ Member& make_member(const UpdatesHandle& updates, auto make) {
   return *updates.session->wait_for([phases = updates.phases, make] {
     const std::shared_ptr<Member> member = make(phases->updates);
     phases->containers.push_back(member);
+    phases->has_conveyors = true;
     return member.get();
   });
 }

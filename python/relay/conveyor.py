@@ -237,12 +237,11 @@ class Conveyor:
             raise
 
     def _give_up(self, cause):
-        how = "left its loop early" if isinstance(cause, GeneratorExit) else f"raised {cause!r}"
-        rank = self.job.rank
+        has_raised = not isinstance(cause, GeneratorExit)
+        how = f"raised {cause!r}" if has_raised else "left its loop early"
         if isinstance(cause, OWN_TROUBLES):
             self.job._native.note_own_trouble()
-        self.job._native.give_up_at_next_call(
-            f"rank {rank} (on {self.job.host_of(rank)}) gave up an epoch: it {how}")
+        self.job._native.give_up(f"gave up an epoch: it {how}", has_raised)
 
     def _drive(self, batch, next_item, room, caller):
         # The look is dear, and only a wait of many calls can be taken for a deadlock.

@@ -6,7 +6,7 @@ import sys
 
 from relay import _native
 from relay._arguments import duration
-from relay.errors import JobFailed
+from relay.errors import JobFailed, NotAdmitted
 
 # What ends one process, and says nothing against the program that the others run.
 OWN_TROUBLES = (KeyboardInterrupt, SystemExit, MemoryError)
@@ -88,7 +88,7 @@ class Job:
     def abort(self, message):
         """Fails the job in every process, with this message.
 
-        It waits for no other process, but does take its turn after a call of another thread.
+        It waits for no other process, unless another thread is regrouping.
         """
         self._native.abort(message)
 
@@ -152,7 +152,10 @@ def _leave_when_the_script_ends():
     # Python waits for a script's other threads before it exits, perhaps for ever.
     def report_and_leave(*exception):
         try:
-            report(*exception)
+            if isinstance(exception[1], NotAdmitted):  # The usual end of a spare.
+                print(f"relay: {exception[1]}", file=sys.stderr)
+            else:
+                report(*exception)
         finally:
             is_interactive = hasattr(sys, "ps1") or sys.flags.inspect
             if not is_interactive:

@@ -86,6 +86,73 @@ def catch_trouble(call, aborts):
     sys.exit(str(job.failure))
 
 
+def hide_trouble(call):
+    """Rank 2 lacks memory after a commit, and catches that before any of Relay's code sees it."""
+    checkpoints = relay.Checkpoints()
+
+    def lacks_memory(number):
+        try:
+            np.empty(1 << 60 if (launch_rank, number) == (2, 1) else 1, np.uint8)
+        except MemoryError:
+            return True
+        return False
+
+    def attempt(job):
+        updates = relay.Updates(job)
+        counts = relay.Array(updates, 1)
+        conveyor = relay.Conveyor(job, np.int64)
+        for number in relay.State(checkpoints, updates).phases(2):
+            assert number > 0 or job.generation == 0
+            if call == "advance":
+                conveyor.begin()
+                if lacks_memory(number):
+                    return None
+                while conveyor.advance(True):
+                    pass
+            if call == "stream":
+                with conveyor.stream([(job.rank, [1])]) as arrivals:
+                    if any(lacks_memory(number) for _ in arrivals):
+                        return None
+            counts.add(0, 6 // job.size)
+            if lacks_memory(number):
+                return None
+        return counts.local.tolist()
+
+    try:
+        return relay.Job.join().run_with_recovery(attempt)
+    except relay.MisuseError as error:
+        return str(error)
+
+
+def give_up_and_wait(call, next_step):
+    """Rank 2 takes its next step only when the others have come out of the epoch."""
+    signal.alarm(60)
+
+    def attempt(job):
+        conveyor = relay.Conveyor(job, np.int64)
+        if launch_rank != 2:
+            try:
+                return len(conveyor.exchange(0, [1]).items)
+            finally:
+                announce(f"out {launch_rank}")
+        if call == "stream":
+            with conveyor.stream([(2, [1])]) as arrivals:
+                next(arrivals)
+        else:
+            conveyor.begin()
+            del conveyor
+        wait_for("out 0")
+        wait_for("out 1")
+        if next_step == "abort":
+            job.abort("enough")
+        return sys.exit() if next_step != "return" else None
+
+    try:
+        return relay.Job.join().run_with_recovery(attempt)
+    except relay.Error as error:
+        return type(error).__name__
+
+
 def make_slices(trouble):
     """Three processes have a slice each, which in the first generation does not end by itself."""
     checkpoints = relay.Checkpoints()
@@ -134,6 +201,72 @@ class Troubles(unittest.TestCase):
             with self.subTest(call):
                 outcome = run(catch_trouble, call, True, processes=3, nodes=3)
                 self.assertEqual(outcome.results, {0: "failed", 1: "failed"})
+
+    def test_nor_does_a_trouble_that_only_the_script_has_seen(self):
+        for call in ("advance", "stream", "add"):
+            with self.subTest(call):
+                results = run(hide_trouble, call, processes=3, nodes=3).results
+                self.assertEqual((results.get(0), results.get(1)), ([12], []))
+                self.assertRegex(results[2], "rank 2 .* epoch.* has left the job")
+
+    def test_the_others_do_not_wait_in_an_epoch_that_was_given_up(self):
+        for call, next_step, results in (("stream", "exit", {0: 2, 1: 0}),
+                                         ("advance", "return", {0: 2, 1: 0, 2: "MisuseError"}),
+                                         ("stream", "abort", {0: "JobFailed", 1: "JobFailed"})):
+            with self.subTest(next_step):
+                outcome = run(give_up_and_wait, call, next_step, processes=3, nodes=3)
+                self.assertEqual(outcome.results, results)
+
+    def test_progress_without_containers_opens_no_epoch(self):
+        def program():
+            def attempt(job):
+                relay.Updates(job).progress()
+                return int(relay.Collectives(job).all_reduce(1, "add"))
+
+            return relay.Job.join().run_with_recovery(attempt)
+
+        self.assertEqual(run(program, processes=2).results, {0: 2, 1: 2})
+
+    def test_abort_ends_the_wait_of_another_thread(self):
+        def program():
+            signal.alarm(60)
+            job = relay.Job.join()
+            updates = relay.Updates(job)
+            counts = relay.Array(updates, 2)
+
+            # Nothing but finish() can apply that update.
+            def abort(local):
+                while local[0] == 0:
+                    time.sleep(0.01)
+                job.abort("the watchdog has had enough")
+
+            with raises(relay.JobFailed, "watchdog") as caught:
+                if job.rank == 0:
+                    threading.Thread(target=abort, args=[counts.local]).start()
+                    updates.finish()
+                counts.add(0)
+                while True:
+                    updates.progress()
+            return caught.exception.reason
+
+        self.assertEqual(run(program, processes=2).results, {0: "aborted", 1: "aborted"})
+
+    def test_an_unused_spare_ends_without_a_traceback(self):
+        def program():
+            log = folder / "log"
+            log.touch()
+            if launch_rank == 2:
+                os.environ["RELAY_LOG"] = "info"
+                sys.stderr = os.fdopen(os.dup(2), "w", buffering=1)
+                os.dup2(os.open(log, os.O_WRONLY), 2)
+            job = relay.Job.join()
+            while "waits for a regroup" not in log.read_text():
+                time.sleep(0.01)
+            return job.size
+
+        outcome = run(program, processes=2, nodes=1, flags=["--spares", "1"])
+        self.assertEqual((outcome.status, outcome.results), (0, {0: 2, 1: 2}))
+        self.assertNotIn("Traceback", outcome.stderr)
 
     def test_add_ends_its_slice_after_a_failure(self):
         self.assertEqual(run(make_slices, "crash", processes=3, nodes=3).results,

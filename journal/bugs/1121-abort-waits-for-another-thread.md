@@ -1,0 +1,8 @@
+# Bug 1121: Python's abort() waited for another thread
+
+**Fixed.** An independent check of the clients found it. A watchdog could not end a `finish()` that hung, because that call keeps the job's turn.
+
+If the turn is taken, `abort()` now first raises the ledger's alarm, which any thread may do. That ends the wait, and the abort proper follows in its turn.
+A regroup has no ledger yet, so an abort still waits for one.
+
+The test is `test_abort_ends_the_wait_of_another_thread` in `tests/python/troubles_test.py`.
