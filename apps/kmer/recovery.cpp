@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <functional>
 #include <string_view>
 
 #include "output/wording.hpp"
@@ -38,7 +39,9 @@ class Recovery {
 
   int run() {
     const auto phase = [this](const relay::Job&) { return attempt(); };
-    const auto failure = job_.run_with_recovery(phase, {.report = print_notice});
+    relay::RecoveryOptions options{.report = print_notice};
+    options.regrouping.objection_to_drain = std::bind_front(&Recovery::objection_to_drain, this);
+    const auto failure = job_.run_with_recovery(phase, options);
     const bool has_moved =
         failure ? failure->reason == relay::Reason::excluded : is_printer_elsewhere_;
     if (!owes_output_ || !has_moved) return failure ? EXIT_FAILURE : EXIT_SUCCESS;
@@ -63,6 +66,13 @@ class Recovery {
       return relay::Status::failed;
     }
     return relay::Status::done;
+  }
+
+  std::optional<std::string> objection_to_drain(const relay::Job& job,
+                                                std::span<const relay::Rank> leavers) const {
+    const auto path = kept_.inputs.last_copies.find_one(kept_.inputs.files, job, leavers);
+    if (!path) return std::nullopt;
+    return fmt::format("no host that stays is known to have {}", *path);
   }
 
   /// It is the lead of this attempt, unless that of an earlier one has printed.

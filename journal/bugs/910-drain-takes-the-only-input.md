@@ -1,14 +1,16 @@
-# Bug 910: a drain takes away the only copy of an input (open)
+# Bug 910: a drain took away the only copy of an input
 
 **Found by** an independent check of `relay-kmer`.
 
 **How it showed.** The only host that had some reads was drained, and its launcher exited with 0. The job then failed, since
 nobody could read them.
 
-**Cause.** A drain knows only of commits. A program can't say that its host is needed for anything else.
+**Cause.** A drain knew only of commits. A program could not say that its host was needed for anything else.
 
-**Fix.** None was tried. Proposed: let a program hold its host, and refuse the drain while it does.
+**Fix.** Before a process leaves on notice, it asks `RegroupOptions::objection_to_drain`. An objection counts as a failed hand-over, so after five the drain is called off, and SIGTERM becomes a loss.
+`relay-kmer` objects if it has an input that nobody who stays is known to have (`input/last_copies.cpp`).
+A plain flag for a needed host was weighed. It would either let two hosts leave together with both copies, or refuse each of them alone.
 
-**Cost.** None so far.
+**Cost.** The plan of a hand-over lists the leavers, which changes the protocol. Each try costs the job a regroup. A drain before the inputs have been compared, or to newcomers alone, takes a second try.
 
-**Test.** `known_bugs.910-drain_takes_the_only_input`, expected to fail.
+**Test.** `LastCopies` in `tests/kmer/hosts_test.py`.

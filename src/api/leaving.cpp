@@ -76,11 +76,15 @@ std::optional<Failure> Job::regroup_or_leave(const RegroupOptions& options) {
   Job next{process_, generation};
   const state::HandOver hand_over =
       state::take_part_in_hand_over(next, custody(), /*is_leaving=*/true);
-  if (hand_over.outcome != state::HandOver::Outcome::done) {
+  const bool is_done = hand_over.outcome == state::HandOver::Outcome::done;
+  std::optional<std::string> objection;
+  if (is_done && options.objection_to_drain)
+    objection = options.objection_to_drain(next, hand_over.leavers);
+  if (!is_done) {
     // An interim has failed before it begins, and so is no try.
     if (generation->roster.interim_seats().empty())
       process_->report_failed_hand_over(hand_over.why_not);
-  } else if (has_notice) {
+  } else if (has_notice && !objection) {
     process_->note_drained();
     process_->leave();
     return Failure{Reason::excluded,
@@ -88,9 +92,10 @@ std::optional<Failure> Job::regroup_or_leave(const RegroupOptions& options) {
                    concat(name_ranks(generation_->roster, {rank()}),
                           " has handed over and left, since its host had notice")};
   } else {
-    // The agent has taken the notice back, since the heirs have gone or must go too.
+    // The program objects, or the agent has taken the notice back for lack of heirs.
     next.note_progress();
     show_life_during([&] { fail_once_left(generation->ledger); });
+    if (objection) process_->report_failed_hand_over(*objection);
   }
   *this = next;
   return std::nullopt;

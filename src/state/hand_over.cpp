@@ -129,6 +129,9 @@ HandOverPlan make_plan(const Job& job, std::span<const Bytes> gathered) {
   for (Estate& estate : plan.will.estates) {
     if (estate.claimer != nobody) estate.fresh_claim = draw_claim(JobAccess{job}.run_key());
   }
+  for (Rank rank = 0; rank < job.size(); ++rank) {
+    if (by_rank[rank].report.is_leaving) plan.will.leavers.push_back(rank);
+  }
   return plan;
 }
 
@@ -146,8 +149,7 @@ void renew_claim(Exchange& exchange, const Estate& estate, Store& store) {
   }
 }
 
-HandOver::Outcome run_epochs(const Job& job, Exchange& exchange, Custody& custody,
-                             bool is_leaving) {
+HandOver run_epochs(const Job& job, Exchange& exchange, Custody& custody, bool is_leaving) {
   Stores stores = list_stores(custody);
   for (const auto& [lineage, store] : stores) {
     if (is_leaving && store->keeper != nullptr) store->keeper->salvage_unresumed();
@@ -178,7 +180,7 @@ HandOver::Outcome run_epochs(const Job& job, Exchange& exchange, Custody& custod
   }
   // Once this is done for a leaver, every heir has put its shards into its Store.
   exchange.barrier();
-  return will.outcome;
+  return {.outcome = will.outcome, .leavers = will.leavers};
 }
 
 /// The first refusal costs a regroup. One that comes although the process takes nothing is its end.
@@ -197,12 +199,12 @@ void decline(const Job& job, Custody& custody) {
 }
 
 /// Any error in this process fails the generation.
-HandOver::Outcome try_epochs(const Job& job, Custody& custody, bool is_leaving) {
+HandOver try_epochs(const Job& job, Custody& custody, bool is_leaving) {
   StepTimes times;
   SpareBuffers spares;
   // It outlives the failure, or all would be told of an abandoned epoch instead.
   std::optional<Exchange> exchange;
-  HandOver::Outcome outcome = HandOver::Outcome::interrupted;
+  HandOver outcome{HandOver::Outcome::interrupted};
   try {
     exchange.emplace(job, ConveyorOptions{}, spares);
     times.note("connecting");
@@ -242,7 +244,8 @@ std::optional<std::string> try_until_settled(Custody& custody,
     }
     // A generation that only names more of the lost has failed from the start.
     if (!job->failure()) ++tries;
-    const auto [outcome, why_not] = take_part_in_hand_over(*job, custody, /*is_leaving=*/true);
+    const auto [outcome, why_not, leavers] =
+        take_part_in_hand_over(*job, custody, /*is_leaving=*/true);
     if (outcome == HandOver::Outcome::done) return std::nullopt;
     if (outcome != HandOver::Outcome::interrupted || has_ended(*job) || tries == most_tries)
       return why_not;
@@ -253,8 +256,9 @@ std::optional<std::string> try_until_settled(Custody& custody,
 
 HandOver take_part_in_hand_over(const Job& job, Custody& custody, bool is_leaving) {
   using enum HandOver::Outcome;
-  const HandOver::Outcome outcome = try_epochs(job, custody, is_leaving);
-  if (outcome == done || !is_leaving) return {outcome};
+  HandOver tried = try_epochs(job, custody, is_leaving);
+  const HandOver::Outcome outcome = tried.outcome;
+  if (outcome == done || !is_leaving) return tried;
   if (outcome == interrupted) return {outcome, await_failure(job).message};
   if (outcome == no_room) return {outcome, "those that stay have too little memory for it"};
   return {outcome,

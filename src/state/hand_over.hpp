@@ -11,6 +11,7 @@
 #include <cstdint>
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "job/custody.hpp"
 #include "relay/job.hpp"
@@ -32,6 +33,8 @@ struct HandOver {
   Outcome outcome = Outcome::done;
   /// Only a leaver is told.
   std::string why_not = {};
+  /// Ascending, if it was done.
+  std::vector<Rank> leavers = {};
 };
 
 /// Every member calls it first in a generation that begins with a hand-over or a catch-up.

@@ -108,8 +108,11 @@ struct HandOverPlan {
     StoreNews news = {};
     /// One for each Store that the job may restore again.
     std::vector<Estate> estates = {};
+    std::vector<Rank> leavers = {};
 
-    static auto fields(auto& self) { return std::tie(self.outcome, self.news, self.estates); }
+    static auto fields(auto& self) {
+      return std::tie(self.outcome, self.news, self.estates, self.leavers);
+    }
   };
 
   Will will;

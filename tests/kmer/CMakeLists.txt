@@ -30,7 +30,7 @@ add_kmer_tests(kmer reuse Passes Thrift)
 add_kmer_tests(kmer skew LargeBuckets)
 add_kmer_tests(kmer output Parts Access Presentation SeparateDisks)
 add_kmer_tests(kmer recovery Drills Checkpoints Resuming Outside)
-add_kmer_tests(kmer hosts Hosts)
+add_kmer_tests(kmer hosts Hosts LastCopies)
 add_kmer_tests("kmer;sanitize" formats EveryFormat)
 add_kmer_tests(kmer faults Publishing LateLead ChangingInput ErrorsBehindLosses PauseLimit ControlGroup
                AllocationsInCount AllocationsInUpdates AllocationsInUnitigs)

@@ -3,12 +3,13 @@
 import gzip
 import json
 import os
+import shutil
 import signal
 import sys
 import unittest
 from pathlib import Path
 
-from programs import launcher, new_job, program, run, wait_until
+from programs import clean_environment, finish, launcher, new_job, program, run, started, wait_until
 from reads import REAL_READS
 
 # Its harness has the same name as the one in this folder.
@@ -102,6 +103,66 @@ class Hosts(GatedTest):
         self.give_notice([2])
         self.assert_right_after(6)
         self.assertIn("from before the loss", self.log)
+
+
+class LastCopies(GatedTest):
+    def setUp(self):
+        super().setUp()
+        result = run([*launcher(2), KMER, *COUNT, self.folder / "expected"])
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.count = 3
+        for host in range(self.count):
+            (self.folder / f"disk{host}").mkdir()
+        self.command = ["sh", "-c", f'cd {self.folder}/disk$RELAY_NODE_RANK && exec "$@"', "sh"]
+
+    def start_kmer(self, holders):
+        """Of three hosts only those have the reads. Returns once a process of the first is held."""
+        for host in holders:
+            shutil.copy(REAL_READS, self.folder / f"disk{host}/reads.gz")
+        self.command += ["env", f"LD_PRELOAD={os.environ['KMER_FAULTS_LIBRARY']}",
+                         "KMER_FAULTS=hold-at-drill", f"KMER_NOTES={self.folder}", KMER, "count",
+                         "reads.gz", "--histo", self.folder / "out", "--kill", "1@reading"]
+        for host in range(self.count):
+            self.launch(host)
+        wait_until((self.folder / "held").exists, "a process is held")
+
+    def drain(self, hosts):
+        """The job ends rightly, whether that comes before the drain is called off or after it."""
+        with started(self.order_command("drain", hosts, 0), env=clean_environment()) as order:
+            for host in hosts:
+                self.hosts[host].wait_for_error("has notice")
+            self.await_failure()
+            (self.folder / "released").touch()
+            self.assertEqual(self.finish(), {0: 0, 1: 0, 2: 0}, self.log)
+            finish(order)
+        self.assertEqual((self.folder / "out").read_text(), (self.folder / "expected").read_text())
+
+    def test_the_only_host_with_an_input_stays(self):
+        self.start_kmer([2])
+        self.drain([2])
+        self.assertIn(" 6 processes on ", self.log)
+
+    def test_a_drain_of_the_host_that_reads_a_pipe_is_called_off(self):
+        os.mkfifo(self.folder / "disk0/pipe")
+        self.command += [KMER, "count", "pipe", "--histo", self.folder / "out"]
+        for host in range(self.count):
+            self.launch(host)
+        with open(self.folder / "disk0/pipe", "wb") as pipe:
+            result = self.give_order("drain", [0], through=1)
+            self.assertNotEqual(result.returncode, 0)
+            self.assertIn("no host that stays is known to have pipe", result.stderr)
+            pipe.write(Path(REAL_READS).read_bytes())
+        self.assertEqual(self.finish(), {0: 0, 1: 0, 2: 0}, self.log)
+        self.assertEqual((self.folder / "out").read_text(), (self.folder / "expected").read_text())
+
+    def test_two_hosts_do_not_take_both_copies(self):
+        self.start_kmer([1, 2])
+        self.drain([1, 2])
+
+    def test_one_of_two_may_go(self):
+        self.start_kmer([1, 2])
+        self.drain([1])
+        self.assertIn(" 4 processes on ", self.log)
 
 
 if __name__ == "__main__":

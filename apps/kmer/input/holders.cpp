@@ -82,7 +82,28 @@ std::vector<Holding> choose_sources(Team& team, std::span<const InputFile> input
   return chosen;
 }
 
+/// Only the lead has the holdings.
+void share_views_by_input(Team& team, std::span<const Holding> holdings, Holders& holders) {
+  struct Copy {
+    std::uint32_t input = 0;
+    relay::Rank view = 0;
+  };
+  std::vector<Copy> copies;
+  for (const Holding& holding : holdings) {
+    if (holders.source_by_input[holding.input].is_everywhere) continue;
+    copies.push_back({static_cast<std::uint32_t>(holding.input), holding.view});
+  }
+  holders.views_by_input.resize(holders.source_by_input.size());
+  for (const Copy& copy : broadcast(team, copies))
+    holders.views_by_input[copy.input].push_back(copy.view);
+}
+
 }  // namespace
+
+bool Holders::has(relay::Rank view, std::size_t input) const {
+  return source_by_input[input].is_everywhere ||
+         std::ranges::count(views_by_input[input], view) > 0;
+}
 
 std::vector<relay::Rank> Holders::ranks_of(relay::Rank view) const {
   return readers_of({.view = view, .is_everywhere = false});
@@ -104,10 +125,11 @@ Holders find_holders(Team& team, std::span<InputFile> inputs) {
     if (holders.view_by_rank[team.rank()] != team.rank() || !input.is_here()) continue;
     own.push_back({index, team.rank(), hash_text(input.path), input.traits()});
   }
-  std::vector<Holding> holdings = gather_all(team, own);
-  if (team.is_lead()) holdings = choose_sources(team, inputs, holders.view_by_rank, holdings);
+  const std::vector<Holding> holdings = gather_all(team, own);
+  std::vector<Holding> sources;
+  if (team.is_lead()) sources = choose_sources(team, inputs, holders.view_by_rank, holdings);
 
-  for (const Holding& chosen : broadcast(team, holdings)) {
+  for (const Holding& chosen : broadcast(team, sources)) {
     holders.source_by_input[chosen.input] = {.view = chosen.view, .is_everywhere = false};
     InputFile& input = inputs[chosen.input];
     if (input.is_here()) continue;
@@ -115,6 +137,7 @@ Holders find_holders(Team& team, std::span<InputFile> inputs) {
     if (hash_text(input.path) != chosen.hash_of_path) throw_absent(team, input);
     static_cast<InputTraits&>(input) = chosen.traits;
   }
+  share_views_by_input(team, holdings, holders);
   return holders;
 }
 

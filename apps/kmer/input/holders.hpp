@@ -23,7 +23,10 @@ struct Holders {
 
   std::vector<relay::Rank> view_by_rank;
   std::vector<Source> source_by_input;
+  /// Those that have it, unless all do.
+  std::vector<std::vector<relay::Rank>> views_by_input;
 
+  bool has(relay::Rank view, std::size_t input) const;
   std::vector<relay::Rank> ranks_of(relay::Rank view) const;
   std::vector<relay::Rank> readers_of(const Source& source) const;
 };

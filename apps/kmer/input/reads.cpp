@@ -78,6 +78,7 @@ Reads::Reads(Team& team, const Settings& settings, KnownInputs& known)
   while (!digest) {
     inputs_ = known.files;
     holders_ = find_holders(team, inputs_);
+    known.last_copies.note(team.job(), holders_);
     known.first.fingerprints.resize(inputs_.size());
     std::ranges::transform(inputs_, known.first.fingerprints.begin(), &InputFile::fingerprint);
     digest = pin_content(team, inputs_, holders_, may_repeat_, known.left_out, known.first);

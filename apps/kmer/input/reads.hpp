@@ -7,6 +7,7 @@
 
 #include "input/first_content.hpp"
 #include "input/holders.hpp"
+#include "input/last_copies.hpp"
 #include "input/pipes.hpp"
 #include "input/repeats.hpp"
 #include "input/share_reader.hpp"
@@ -51,6 +52,7 @@ struct KnownInputs {
 
   std::vector<InputFile> files;
   FirstContent first;
+  LastCopies last_copies;
   Pipes pipes;
   /// The launch ranks that the job has started without.
   std::vector<relay::Rank> left_out;

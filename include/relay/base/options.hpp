@@ -7,9 +7,14 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 
+#include "relay/base/rank.hpp"
+
 namespace relay {
+
+class Job;
 
 /// Both ends are included.
 struct PortRange {
@@ -101,6 +106,12 @@ struct RegroupOptions {
   /// measured. Turn it on only if two jobs would do no harm, or the other side is surely dead. See
   /// journal/82-where-the-documents-promise-less.md (D11) and journal/bugs/62-minority-evicts.md.
   bool allow_minority = false;
+  /// For a program that needs something on its host, such as a file. It is asked just before this
+  /// process would leave on notice, and gets the ranks in `job` of all that mean to, ascending. If
+  /// it returns a reason, the process stays and the hand-over counts as failed. It must not wait
+  /// for other processes.
+  std::function<std::optional<std::string>(const Job& job, std::span<const Rank> leavers)>
+      objection_to_drain = {};
 };
 
 struct RecoveryOptions {
