@@ -118,7 +118,9 @@ class RepeatedInput(MeaningTest):
                 self.assertNotEqual(result.returncode, 0)
 
     def test_the_same_names_and_bases_in_other_pairs_are_other_reads(self):
-        self.kmer("count", "reads.fa", self.write("other.fa", fasta(self.reads[::-1])), "--dump", "d")
+        for name, reads in (("one.fa", self.reads), ("other.fa", self.reads[::-1])):
+            self.write(name, fasta(reads).replace(" ", ""))
+        self.kmer("count", "one.fa", "other.fa", "--dump", "d")
         self.assert_same_lines(self.read("d"), reference.dump(reference.count(self.reads * 2, 31)))
 
     def test_a_gzipped_file_that_only_begins_alike_is_counted_unless_it_is_cut(self):
