@@ -311,7 +311,6 @@ class Pipeline {
 }  // namespace
 
 Summary run_pipeline(Team& team, const Settings& settings, Carryover& kept) {
-  std::apply([&](auto&... filing) { (filing.follow_regroup(team.job()), ...); }, kept.filings);
   if (team.job().generation() > 0) return_freed_memory();
   require_same_settings(team, settings);
   start_pulse_if_limited(team);

@@ -46,7 +46,9 @@ void check_signals();
 /// must own all that it uses.
 template <typename Work>
 auto run_interruptibly(Work work) {
-  std::packaged_task<decltype(work())()> task{std::move(work)};
+  // The work lets go of what it holds before the call returns, so the script's drop is the last.
+  std::packaged_task<decltype(work())()> task{
+      [work = std::move(work)]() mutable { return Work{std::move(work)}(); }};
   auto result = task.get_future();
   std::thread{std::move(task)}.detach();
   while (result.wait_for(signal_interval) != std::future_status::ready) check_signals();

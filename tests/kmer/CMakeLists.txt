@@ -33,4 +33,4 @@ add_kmer_tests(kmer recovery Drills Checkpoints Resuming Outside)
 add_kmer_tests(kmer hosts Hosts LastCopies)
 add_kmer_tests("kmer;sanitize" formats EveryFormat)
 add_kmer_tests(kmer faults Publishing LateLead ChangingInput ErrorsBehindLosses PauseLimit ControlGroup
-               AllocationsInCount AllocationsInUpdates AllocationsInUnitigs)
+               Renumbering AllocationsInCount AllocationsInUpdates AllocationsInUnitigs)

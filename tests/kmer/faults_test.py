@@ -46,6 +46,19 @@ class FaultTest(KmerTest):
         return pid
 
 
+class Renumbering(FaultTest):
+    def test_a_generation_that_fails_at_once_gives_no_bucket_a_wrong_owner(self):
+        """Rank 1 is lost as the counting begins, and rank 2 between the list and the regroup."""
+        with self.started([*launcher(4), "--replacement-wait", 3, "sh", "-c",
+                           'echo $$ >pid$RELAY_RANK; exec "$@"', "sh", KMER, "count", "reads.fa",
+                           "--dump", "-", "--kill", "1@counting"]) as job:
+            self.assertTrue(any("Regrouping" in line for line in job.stderr))
+            os.kill(int(self.read("pid2")), signal.SIGKILL)
+            result = finish(job)
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.assert_same_lines(result.stdout, self.dump)
+
+
 class Publishing(FaultTest):
     IN_PARTS = ("count", "reads.fa", "--dump", "counts", "--parts")
 

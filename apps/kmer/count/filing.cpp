@@ -12,6 +12,7 @@ constexpr std::uint64_t least_slice_bytes = 8 << 20;
 
 struct Report {
   std::optional<int> generation;
+  relay::Rank rank = 0;
   int rounds_done = 0;
   bool is_discarded = false;
 };
@@ -35,6 +36,18 @@ Decision decide(std::span<const Report> by_rank) {
   return decision;
 }
 
+/// Each process says which rank it had, so it does not matter how many generations lie between.
+std::vector<relay::Rank> find_successors(std::span<const Report> by_rank) {
+  std::vector<relay::Rank> successors;
+  for (relay::Rank rank = 0; rank < std::ssize(by_rank); ++rank) {
+    if (!by_rank[rank].generation) continue;
+    const std::size_t earlier = by_rank[rank].rank;
+    successors.resize(std::max(successors.size(), earlier + 1), Partition::lost);
+    successors[earlier] = rank;
+  }
+  return successors;
+}
+
 }  // namespace
 
 template <KmerWord Word>
@@ -43,10 +56,12 @@ void Filing<Word>::open(Team& team, const Reads& reads, std::uint64_t bases,
   if (buckets_.range().size() < partition_.buckets_per_rank()) discard();
   if (generation_ && reads.fingerprint_of_rounds() != fingerprint_) discard();
   const std::vector<Report> reports =
-      gather(team, Report{generation_, rounds_done_, is_discarded_});
+      gather(team, Report{generation_, rank_, rounds_done_, is_discarded_});
   const Decision decision = broadcast(team, decide(reports));
   if (decision.giver) {
+    const std::vector<relay::Rank> successors = broadcast(team, find_successors(reports));
     hand_to_newcomers(team, *decision.giver);
+    partition_.renumber(successors);
     if (rounds_done_ == decision.rounds_done) buckets_.roll_back();
     partition_.note_rounds_filed(decision.rounds_done);
   } else {
@@ -58,6 +73,7 @@ void Filing<Word>::open(Team& team, const Reads& reads, std::uint64_t bases,
   buckets_.mark();
   fingerprint_ = reads.fingerprint_of_rounds();
   generation_ = team.job().generation();
+  rank_ = team.rank();
   rounds_done_ = 0;
 }
 

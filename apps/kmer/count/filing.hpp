@@ -23,9 +23,6 @@ class Filing {
  public:
   using Buckets = BucketStore<SuperKmer<Word>>;
 
-  /// Call it first in every attempt, before anything can fail.
-  void follow_regroup(const relay::Job& job) { partition_.follow_regroup(job); }
-
   /// Collective. Keeps the rounds that are done and shares out the buckets of the lost. If the
   /// survivors have nothing to go on from, it starts afresh. `most_bytes` is for the buckets.
   /// Their number follows `bases`, those of the whole input. A lead that is spared gets no new
@@ -55,6 +52,8 @@ class Filing {
   std::uint64_t fingerprint_ = 0;
   /// Of the last attempt that opened this, or nothing in a newcomer.
   std::optional<int> generation_;
+  /// In that generation, by whose ranks the partition names its owners.
+  relay::Rank rank_ = 0;
   int rounds_done_ = 0;
   bool is_discarded_ = false;
 };

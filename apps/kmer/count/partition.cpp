@@ -9,10 +9,12 @@ int Partition::buckets_per_rank() const {
   return layers_.empty() ? 0 : layers_.back().first_bucket + layers_.back().buckets;
 }
 
-void Partition::follow_regroup(const relay::Job& job) {
+void Partition::renumber(std::span<const relay::Rank> successors) {
   const auto next_layer = static_cast<int>(layers_.size());
   for (int& owner : owners_) {
-    if (owner >= 0) owner = job.rank_of_previous(owner).value_or(-next_layer);
+    if (owner < 0) continue;
+    const bool is_lost = owner >= std::ssize(successors) || successors[owner] == lost;
+    owner = is_lost ? -next_layer : successors[owner];
   }
 }
 

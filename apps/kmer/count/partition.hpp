@@ -23,6 +23,8 @@ struct Home {
 
 class Partition {
  public:
+  static constexpr relay::Rank lost = -1;
+
   Home home_of(Minimizer minimizer) const {
     for (std::uint64_t index = 0;;) {
       const Layer& layer = layers_[index];
@@ -43,7 +45,8 @@ class Partition {
   int minimizer_length(int k) const { return kmer::minimizer_length(k, layers_.front().ranks); }
 
   /// Gives the slots their processes' new ranks. Call it once for each regroup.
-  void follow_regroup(const relay::Job& job);
+  /// `successors` has the new rank of each old one. Those beyond its end are lost too.
+  void renumber(std::span<const relay::Rank> successors);
   /// Shares out the minimizers that have no home among a range of ranks. `bases` are those of the
   /// whole input.
   void add_layer(relay::Rank first, relay::Rank end, std::uint64_t bases);
