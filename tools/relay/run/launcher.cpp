@@ -187,7 +187,7 @@ void Launcher::reap_children() {
       report_due_ =
           std::min(report_due_, Clock::now() + (exit->signal == 0 ? time_to_gather_exits : 0s));
     }
-    if (exit->signal != 0 && may_restart(exit->serial)) {
+    if (calls_for_replacement(*exit) && may_restart(exit->serial)) {
       kill_remains(*exit);
       to_replace_.push_back(exit->serial);
     }
@@ -226,6 +226,12 @@ void Launcher::report_exits() {
     std::ranges::sort(ranks);
     os::write_log_line(concat(list_named("rank", ranks), " on ", os::host_name(), ' ', cause));
   }
+}
+
+/// The successor of one that has starved before any progress would only cost the job a regroup.
+bool Launcher::calls_for_replacement(const Exit& exit) const {
+  const Agent::Program program = agent_.program(exit.serial);
+  return exit.signal != 0 || (program.has_starved && program.has_seen_progress);
 }
 
 /// The limit is for a rank that always dies, and not for a long job on bad machines.
@@ -512,7 +518,8 @@ const char* Launcher::shortcoming_of(const Exit& exit) const {
   if (program.has_left_work_undone)
     return "its program left after a failure or within an epoch, and no process went on";
   if (!has_any_worked_after(program.generation_after_loss - 1))
-    return "its program regrouped after a loss, and then finished no epoch";
+    return "its program regrouped after a loss, and then finished no epoch or left its phases "
+           "undone";
   if (program.process_id != exit.pid && !program.has_chosen_to_end)
     return "that was a wrapper, and its program neither left the job nor called exit()";
   if (program.has_called_in_vain)
