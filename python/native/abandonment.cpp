@@ -15,6 +15,11 @@ namespace {
 /// A script that an exception ends has usually left by then, so the others are told who was lost.
 constexpr std::chrono::seconds time_for_next_step{5};
 
+bool can_recover(const Job& job) {
+  const RecoveryFlags& flags = Session::process_of(job).recovery().flags();
+  return flags.will_recover || flags.has_checkpoints;
+}
+
 }  // namespace
 
 void Abandonment::tell_the_others_soon(const Job& job, const std::string& message) {
@@ -40,8 +45,7 @@ void Abandonment::settle(Job job, const std::string& message, Why why) {
   const bool has_interrupted = interrupted_generation_.compare_exchange_strong(generation, -1);
   if (has_left_ || (is_halted && !has_interrupted)) return;
 
-  const bool may_be_own_trouble =
-      has_own_trouble_ || (why == Why::unseen && Session::process_of(job).recovery().may_regroup());
+  const bool may_be_own_trouble = has_own_trouble_ || (why == Why::unseen && can_recover(job));
   if (!may_be_own_trouble || !try_to_leave(job)) return job.abort(message, Reason::misuse);
   if (!has_own_trouble_) untold_ = message;
 }

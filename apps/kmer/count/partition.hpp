@@ -44,7 +44,7 @@ class Partition {
   /// The same in every layer.
   int minimizer_length(int k) const { return kmer::minimizer_length(k, layers_.front().ranks); }
 
-  /// Gives the slots their processes' new ranks. Call it once for each regroup.
+  /// Gives the slots their processes' new ranks.
   /// `successors` has the new rank of each old one. Those beyond its end are lost too.
   void renumber(std::span<const relay::Rank> successors);
   /// Shares out the minimizers that have no home among a range of ranks. `bases` are those of the
