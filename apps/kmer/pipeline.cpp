@@ -26,16 +26,6 @@
 namespace kmer {
 namespace {
 
-void require_same_settings(Team& team, const Settings& settings) {
-  const std::vector<std::uint64_t> fingerprints = gather(team, settings.fingerprint());
-  for (relay::Rank rank = 0; rank < std::ssize(fingerprints); ++rank) {
-    if (fingerprints[rank] == fingerprints[lead]) continue;
-    throw std::runtime_error(fmt::format(
-        "rank {} on {} has other options than rank {}. Give every host the same command", rank,
-        team.job().host_of(rank), lead));
-  }
-}
-
 /// The pulse takes a conveyor, so only a job that needs it has one. Hosts may differ in their
 /// limits.
 void start_pulse_if_limited(Team& team) {
@@ -69,7 +59,7 @@ class Pipeline {
       write_unitigs(unitigs);
     }
     add_memory();
-    kept_.inputs.pipes.require_no_more();
+    kept_.inputs.pipes.require_no_more(team_, kept_.inputs.files);
     reads_.verify_unchanged();
     team_.move_to(Step::publishing);
     const std::vector<std::string> names = outputs_.publish(spectrum_);
@@ -106,9 +96,16 @@ class Pipeline {
     return count_super_kmers(team_, reads_, filing_, bucket_bytes, handler);
   }
 
-  /// What every process has room for, with what its buckets have taken before a loss.
+  /// What every process has room for beside its decoder, with what its buckets have taken before a
+  /// loss.
   std::uint64_t agree_on_room() {
-    return least_of(team_, team_.room_bytes() + filing_.buckets().bytes());
+    constexpr std::uint64_t least_useful_bytes = 32 << 20;
+    const std::uint64_t room = team_.room_bytes() + filing_.buckets().bytes();
+    const std::uint64_t decoder_bytes =
+        reads_.decoder_bytes(team_.memory().limit_bytes() ? 1 : team_.processes_on_host());
+    // A window that can't fit is harmless if the text is too short to fill it.
+    const std::uint64_t rest = decoder_bytes < room ? room - decoder_bytes : room / 4;
+    return least_of(team_, std::max(rest, std::min(room, least_useful_bytes)));
   }
 
   /// Valid until the next call.
@@ -312,7 +309,6 @@ class Pipeline {
 
 Summary run_pipeline(Team& team, const Settings& settings, Carryover& kept) {
   if (team.job().generation() > 0) return_freed_memory();
-  require_same_settings(team, settings);
   start_pulse_if_limited(team);
   return with_word_for(settings.k, [&]<KmerWord Word>(Word) {
     return Pipeline<Word>{team, settings, kept}.run();

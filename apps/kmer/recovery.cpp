@@ -44,7 +44,10 @@ class Recovery {
     const auto failure = job_.run_with_recovery(phase, options);
     const bool has_moved =
         failure ? failure->reason == relay::Reason::excluded : is_printer_elsewhere_;
-    if (!owes_output_ || !has_moved) return failure ? EXIT_FAILURE : EXIT_SUCCESS;
+    // Other launchers than `relay run` would end the job for the code of a process that was
+    // drained.
+    const bool is_drained = has_moved && has_agreed_to_leave_;
+    if (!owes_output_ || !has_moved) return failure && !is_drained ? EXIT_FAILURE : EXIT_SUCCESS;
     print_notice("rank 0 has left this host, so its standard output may lack the result");
     // After a drain, `relay run` passes on no other code.
     return EX_TEMPFAIL;
@@ -52,11 +55,14 @@ class Recovery {
 
  private:
   relay::Status attempt() {
+    has_agreed_to_leave_ = false;
+    note_elders(first_generation_ > 0 && job_.size() > 1);
     std::optional<Team> team;
     try {
       errors_.run(job_, [&] {
         team.emplace(job_, memory_, errors_, fatal_step_, settings_.is_quiet);
         const MemoryGate gate{memory_, team->processes_on_host()};
+        compare_with_the_eldest(*team);
         if (settings_.outputs_to_print() > 0) find_the_printer(*team);
         Summary summary = run_pipeline(*team, settings_, kept_);
         add_job(summary);
@@ -69,10 +75,35 @@ class Recovery {
   }
 
   std::optional<std::string> objection_to_drain(const relay::Job& job,
-                                                std::span<const relay::Rank> leavers) const {
+                                                std::span<const relay::Rank> leavers) {
     const auto path = kept_.inputs.last_copies.find_one(kept_.inputs.files, job, leavers);
+    has_agreed_to_leave_ = !path;
     if (!path) return std::nullopt;
     return fmt::format("no host that stays is known to have {}", *path);
+  }
+
+  /// A newcomer's error may come from an old or empty disk, so it only drops out. If the error is
+  /// the job's, those that were there before will meet it too.
+  void note_elders(bool has_elders) {
+    if (!has_elders) return errors_.set_way_out({});
+    errors_.set_way_out([this](const std::string& message) {
+      print_notice(message + ". This process joined late, so the job goes on without it");
+      job_.leave_at_exit();
+      std::_Exit(EXIT_FAILURE);
+    });
+  }
+
+  void compare_with_the_eldest(Team& team) {
+    const bool has_elders = least_of(team, first_generation_) < first_generation_;
+    note_elders(has_elders);
+    const relay::Rank eldest = least_of(team, has_elders ? team.size() : team.rank());
+    const std::uint64_t own = settings_.fingerprint();
+    if (result_of(team, team.collectives().broadcast(own, eldest)) != own) {
+      throw std::runtime_error(fmt::format(
+          "rank {} on {} has other options than rank {}. Give every host the same command",
+          team.rank(), job_.host_of(team.rank()), eldest));
+    }
+    barrier(team);
   }
 
   /// It is the lead of this attempt, unless that of an earlier one has printed.
@@ -101,6 +132,8 @@ class Recovery {
   /// A pipeline awaits the result from this process's launcher.
   bool owes_output_ = settings_.outputs_to_print() > 0 && is_under_the_first_launcher();
   bool is_printer_elsewhere_ = false;
+  bool has_agreed_to_leave_ = false;
+  int first_generation_ = job_.generation();
   Clock::time_point began_ = Clock::now();
 };
 

@@ -159,10 +159,12 @@ class LastCopies(GatedTest):
         self.start_kmer([1, 2])
         self.drain([1, 2])
 
-    def test_one_of_two_may_go(self):
+    def test_one_of_two_may_go_and_its_processes_exit_with_0(self):
+        self.command += ["sh", "-c", '"$@"; echo code $?', "sh"]
         self.start_kmer([1, 2])
         self.drain([1])
         self.assertIn(" 4 processes on ", self.log)
+        self.assertEqual(self.numbers_after("code"), [(0,)] * 6)
 
 
 if __name__ == "__main__":

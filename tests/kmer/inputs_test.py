@@ -289,6 +289,20 @@ class Pipes(InputTest):
         self.check("-", "b.fa", script='gzip <a.fq | "$@"')
         self.check(script='"$@" <(cat a.fq) <(xz <b.fa)')
 
+    def test_the_same_standard_input_may_go_to_every_process(self):
+        """As under srun, where nobody gets more while one does not read."""
+        self.write("in.fq", b"\n" * (4 << 20) + self.text)
+        self.check("-", script='mkfifo p0 p1 p2; timeout 60 tee p0 p1 <in.fq >p2 & "$@"',
+                   each='exec "$@" <p$RELAY_RANK')
+        self.check("-", each='exec "$@" <in.fq')
+        self.check("-", script='cat in.fq >p0 & "$@" 7<p0', each='exec "$@" <&7')
+
+    def test_that_of_another_process_may_stay_open_but_may_not_differ(self):
+        self.check("-", script='mkfifo 1 2; cp in.fq 0; "$@"', each='exec "$@" <>$RELAY_RANK')
+        for other in ("cat b.fa", "cat a.fq b.fa", "sed 900s/./N/ a.fq"):
+            self.refuses("that of rank 2, which differs", "-", each='exec "$@" <own$RELAY_RANK',
+                         script=f'tee own0 <a.fq >own1; {other} >own2; "$@"')
+
     def test_one_writer_may_fill_its_pipes_in_any_order(self):
         self.check("one", "two", script='mkfifo one two; (cat in.fq >two; : >one) & "$@"')
 
@@ -363,6 +377,21 @@ class OwnFiles(InputTest):
     def test_the_loss_of_the_only_node_with_a_file_is_an_error(self):
         self.refuses_after_the_loss("b.fa.gz", *self.NAMES, "--kill", "1@counting", shape=(2, 2),
                                     each='cd $RELAY_RANK && exec "$@"')
+
+    def test_a_replacement_with_an_old_or_emptied_disk_only_drops_out(self):
+        self.write("in.fq", self.text)
+        self.write("empty", "")
+        for rank, change in ((0, "sed -i 1d list"), (2, "sed -i 1d list"), (0, "rm -r out")):
+            with self.subTest(rank=rank, change=change):
+                self.succeed(["bash", "-c", "for rank in 0 1 2; do rm -rf $rank; mkdir -p $rank/out;"
+                              "printf '../%s\\n' empty in.fq >$rank/list; done"])
+                result = self.attempt([*launcher(3), "--restart", "sh", "-c",
+                                       f'cd $RELAY_RANK; [ -e ran ] && {change}; >ran; exec "$@"',
+                                       "-", KMER, "count", "@list", "--dump", "out/dump", "--kill",
+                                       f"{rank}@counting"])
+                self.assertIn("goes on without it", result.stderr)
+                next(self.directory.glob("*/out/dump")).rename(self.directory / "dump")
+                self.assert_counted(self.reads)
 
     def test_refusals(self):
         self.refuses("cannot open absent", *self.NAMES, "absent", **self.NODES)

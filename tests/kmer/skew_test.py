@@ -71,6 +71,13 @@ class LargeBuckets(KmerTest):
         self.kmer(*words, "out.fa", "--max-memory", "56M")
         self.assertEqual(self.read("out.fa"), self.read("expected.fa"))
 
+    def test_the_buckets_leave_room_for_a_long_window_of_zstd(self):
+        self.write_reads(self.bases(100_000) for _ in range(700))
+        self.succeed(["zstd", "-1", "--long=26", "in.fa"])
+        self.kmer("count", "in.fa", "--histo", "expected")
+        self.kmer("count", "in.fa.zst", "--histo", "histo", "--max-memory", "150M", shape=(1, 1))
+        self.assertEqual(self.read("histo"), self.read("expected"))
+
     def test_a_tiny_file_that_unpacks_to_many_bases(self):
         genome = self.bases(4_000_000)
         self.write("genome.fa", f">g\n{genome}\n")

@@ -11,6 +11,7 @@
 #include "input/alignments.hpp"
 #include "input/inflater.hpp"
 #include "input/unpacker.hpp"
+#include "system/memory.hpp"
 
 namespace kmer {
 namespace {
@@ -107,9 +108,14 @@ void InputFile::examine(File file, bool holds_it_open) {
   try {
     find_packing(*this, file);
     // For the first record of CRAM, every process would load a chromosome.
-    const bool is_cram = packing == Packing::cram;
-    const std::optional<Format> found =
-        is_cram ? Format::fasta : format_of(LineReader{*open_source(*this, file, {})});
+    std::optional<Format> found = Format::fasta;
+    if (packing != Packing::cram) {
+      const std::uint64_t mapped_before = mapped_private_bytes().value_or(0);
+      const std::unique_ptr<ByteSource> source = open_source(*this, file, {});
+      found = format_of(LineReader{*source});
+      // A decoder maps its whole window at once, and fills it only as the text goes by.
+      decoder_bytes = std::max(mapped_private_bytes().value_or(0), mapped_before) - mapped_before;
+    }
     has_records = found.has_value();
     format = found.value_or(Format::fasta);
   } catch (const Malformed& malformed) {

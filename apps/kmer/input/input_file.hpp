@@ -21,6 +21,8 @@ struct InputTraits {
   bool has_records = false;
   /// Of the size and the first and last few kilobytes: a quick way to notice most bad copies.
   std::uint64_t fingerprint = 0;
+  /// What a process needs to read it, going by its start.
+  std::uint64_t decoder_bytes = 0;
 
   bool is_plain() const { return packing == Packing::plain; }
   /// Into Ranges.

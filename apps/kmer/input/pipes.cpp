@@ -18,6 +18,7 @@ namespace kmer {
 namespace {
 
 constexpr int buffer_bytes = 1 << 20;
+constexpr int wait_ms = 20;
 
 /// Where the other processes of the host find a copy.
 struct Offer {
@@ -60,15 +61,19 @@ void refuse_unread_pipe(const InputFile& input, const Offer* offer) {
 }  // namespace
 
 void Pipes::copy_and_share(Team& team, std::span<InputFile> inputs) {
-  if (team.job().node_count() > 1 &&
-      std::ranges::count(inputs, Origin::standard_input, &InputFile::origin) > 0) {
+  const auto standard_input = std::ranges::find(inputs, Origin::standard_input, &InputFile::origin);
+  if (team.job().node_count() > 1 && standard_input != inputs.end()) {
     throw std::runtime_error(
         "only rank 0 gets standard input, so that of the other nodes would go uncounted. Give "
         "files, "
         "or a named pipe that only rank 0's host has");
   }
   if (is_reader_ && copies_.empty()) open_all(inputs);
-  drain_all(team);
+  if (standard_input != inputs.end()) {
+    drain_beside_the_others(team, standard_input->number);
+  } else {
+    drain_all(team);
+  }
   std::vector<Offer> offers;
   for (const Copy& copy : copies_) {
     InputFile& input = inputs[copy.input];
@@ -90,9 +95,33 @@ void Pipes::copy_and_share(Team& team, std::span<InputFile> inputs) {
       refuse_unread_pipe(inputs[index], offer);
     if (offer != nullptr) take_up(*offer, inputs[index]);
   }
+  refuse_other_input(team, inputs);
 }
 
-void Pipes::require_no_more() const {
+void Pipes::drain_beside_the_others(Team& team, std::size_t standard_input) {
+  const auto copy = std::ranges::find(copies_, standard_input, &Copy::input);
+  const auto of_reader =
+      broadcast(team, copy != copies_.end() ? std::optional{copy->pipe.version()} : std::nullopt);
+  if (of_reader && !is_reader_ && !unread_) unread_.emplace(*of_reader);
+
+  bool is_copied = team.is_lead();
+  auto epoch = begin_epoch<char>(team, [&](char, relay::Rank) { is_copied = true; });
+  drain_all(team);
+  for (relay::Rank rank = 0; rank < team.size() && team.is_lead(); ++rank) epoch.send(rank, {});
+  while (!is_copied && unread_ && !unread_->has_ended()) {
+    unread_->take_some(wait_ms);
+    epoch.poll_while_busy();
+  }
+  epoch.finish();
+}
+
+void Pipes::refuse_other_input(Team& team, std::span<const InputFile> inputs) {
+  const auto input = std::ranges::find(inputs, Origin::standard_input, &InputFile::origin);
+  if (unread_ && input->is_here()) unread_->require_start_of(team, input->open());
+}
+
+void Pipes::require_no_more(Team& team, std::span<const InputFile> inputs) {
+  refuse_other_input(team, inputs);
   for (const Copy& copy : copies_) {
     int bytes = 0;
     const int pipe = copy.pipe.descriptor();
@@ -118,7 +147,6 @@ void Pipes::open_all(std::span<const InputFile> inputs) {
 
 /// All at once, since one writer may feed several in turn.
 void Pipes::drain_all(Team& team) {
-  constexpr int wait_ms = 20;
   std::vector<char> room(copies_.empty() ? 0 : buffer_bytes);
   while (!std::ranges::all_of(copies_, &Copy::is_whole)) {
     team.move_to(Step::indexing);

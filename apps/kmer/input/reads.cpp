@@ -111,6 +111,16 @@ std::uint64_t Reads::estimate_bases() const {
   return bases;
 }
 
+std::uint64_t Reads::decoder_bytes(int sharers) const {
+  std::uint64_t largest = 0;
+  std::uint64_t all = 0;
+  for (const InputFile& input : inputs_) {
+    largest = std::max(largest, input.decoder_bytes);
+    all += input.decoder_bytes;
+  }
+  return std::min(largest, all / sharers);
+}
+
 bool Reads::can_be_sliced() const {
   return pools_.size() == 1 && std::ranges::all_of(inputs_, &InputFile::is_plain);
 }

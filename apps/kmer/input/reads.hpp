@@ -70,6 +70,8 @@ class Reads {
   Strands strands() const { return strands_; }
   /// A rough guess, and the same in every process.
   std::uint64_t estimate_bases() const;
+  /// The most that decoders take from each of so many processes that share their memory.
+  std::uint64_t decoder_bytes(int sharers) const;
   /// Of all the content, and the same in every process. A scan that meets other content throws.
   std::uint64_t fingerprint() const { return fingerprint_; }
   /// Of only each file's size and ends, as a checkpoint of format 1 knows the reads.

@@ -3,6 +3,8 @@
 
 #include <exception>
 #include <functional>
+#include <string>
+#include <utility>
 
 #include "relay/job.hpp"
 
@@ -24,7 +26,15 @@ class ErrorGuard {
   /// before the abort, would fail the job with a message of its own.
   void run(relay::Job job, const std::function<void()>& work);
 
+  /// While it is set, it gets the message of an error in place of the job, and must not return.
+  void set_way_out(std::function<void(const std::string&)> way_out) {
+    way_out_ = std::move(way_out);
+  }
+
  private:
+  void abort(relay::Job& job, const std::string& message) const;
+
+  std::function<void(const std::string&)> way_out_;
   std::exception_ptr error_;
 };
 
