@@ -29,7 +29,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [22](22-key-constructor.md) | A key's default constructor broke the hash map |
 | [23](23-add-own-local.md) | Python's `a.add(keys, a.local)` read amounts that were changing |
 | [24](24-peek-ends-loan.md) | `peek_batch()` freed the batch that `pull_batch()` had lent |
-| [25](25-truncated-bgzf.md) | Truncated BGZF passed for whole (open) |
+| [25](25-truncated-bgzf.md) | Truncated BGZF passed for whole |
 | [26](26-error-behind-a-loss.md) | An error that came just after a loss was forgotten |
 | [27](27-half-salvaged.md) | A refused allocation in a salvage counted updates twice |
 | [28](28-statistics-call-a-failed-job-done.md) | The statistics said "done" for an aborted job |
@@ -76,7 +76,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [69](69-paused-host-named.md) | A paused host is named after a reset, or a cut of nearly the timeout (open) |
 | [70](70-forged-packets.md) | Forged packets name a healthy node, or keep a dead one alive (open) |
 | [71](71-status-fills-a-queue.md) | Polling `relay status` had a paused process named |
-| [72](72-only-small-packets.md) | A host that passed only small packets was never named (open) |
+| [72](72-only-small-packets.md) | A host that passed only small packets was never named |
 | [73](73-late-news.md) | A one-way cut was told late (open) |
 | [74](74-dead-link-and-crash.md) | A dead link whose one end had crashed cost the healthy end too |
 | [75](75-heavy-loss.md) | A loss of a quarter of the packets names a healthy host |
@@ -177,13 +177,13 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [218](218-only-replacements-are-left.md) | A majority of nothing but waiting replacements can't go on (open) |
 | [226](226-backlog-on-linux-4-18.md) | Relay did not compile with the headers of Linux 4.18 |
 | [233](233-falling-mtu-passes-the-bound.md) | A conveyor passes its memory bound if the MTU falls after it is made (open) |
-| [234](234-dropped-answers-name-nobody.md) | A port that passes only the handshake has nobody named (open) |
+| [234](234-dropped-answers-name-nobody.md) | A port that passes only the handshake has nobody named |
 | [235](235-dropped-hello-told-late.md) | A call whose first message is dropped is told late (open) |
 | [236](236-named-end-is-not-told-so.md) | The end that is named was told that the other was lost |
 | [241](241-open-mpi-exits-with-zero.md) | With the documented flags, Open MPI exited with 0 though the job had failed |
 | [242](242-stranger-with-a-ranks-id.md) | The launcher killed an unrelated process that had got a dead rank's id |
 | [243](243-leaving-waits-a-second-too-long.md) | The writer of the statistics waited 6 s for a paused process, not 5 s |
-| [249](249-pause-fills-overflow-memory.md) | A pause fills the overflow memory of a handler that feeds its own mailbox (open) |
+| [249](249-pause-fills-overflow-memory.md) | A pause fills the overflow memory of a handler that feeds its own mailbox |
 | [250](250-ended-thread-hides-a-deadlock.md) | A thread that had ended hid a script's deadlock |
 | [257](257-more-losses-than-copies.md) | A commit is gone with its last copy |
 | [258](258-cut-plain-fasta.md) | Plain FASTA that was cut short passes for whole (open) |
@@ -263,7 +263,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [439](439-hosts-with-different-outputs.md) | `relay-kmer` exited with 0 and no result if hosts named different outputs |
 | [440](440-paused-agent-without-processes.md) | Despite a pause limit, `regroup()` waited without limit for a paused agent that had no process left |
 | [441](441-waiting-for-a-verdict-is-no-pause.md) | With a pause limit, a process that waited for the verdict of its own abort was taken for paused |
-| [442](442-short-cut-counts-as-a-pause.md) | With a short pause limit, a short cut has a running host named (open) |
+| [442](442-short-cut-counts-as-a-pause.md) | With a short pause limit, a short cut has a running host named |
 | [450](450-handlers-taken-for-a-pause.md) | With a pause limit, a process that was busy with short handler calls was named lost |
 | [451](451-updates-taken-for-a-pause.md) | With a pause limit, a process whose updates filled no buffer was named lost |
 | [452](452-slow-updater-passes-the-limit.md) | A process that makes a trickle of updates is neither named nor logged |
@@ -285,7 +285,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [702](702-rejoined-launcher-ends-late.md) | A launcher that came back ends late |
 | [720](720-refused-handle-overruns.md) | A handle that was refused wrote outside its batch |
 | [721](721-read-beside-an-update.md) | A thread that watched a map's size corrupted the map |
-| [722](722-assemblies-pass-for-reads.md) | Assemblies with contigs under 30,000 bases passed for reads (open) |
+| [722](722-assemblies-pass-for-reads.md) | Assemblies with contigs under 30,000 bases passed for reads |
 | [723](723-rna-in-bam.md) | RNA in BAM or CRAM gave nearly no k-mers |
 | [730](730-late-host-of-another-size.md) | A late host must have node rank 0's `-n` |
 | [740](740-kill-makes-a-limit-too-small.md) | A kill could make a small --max-memory too small |
@@ -349,12 +349,12 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [905](905-drain-kills-the-script.md) | A drained launcher killed its ranks' scripts after 3 s, and exited with 0 |
 | [907](907-busy-child-passes-for-a-slow-host.md) | A rank that waits for its child is named for a slow processor (open) |
 | [909](909-spare-keeps-a-host-out.md) | A spare keeps a returning host out |
-| [910](910-drain-takes-the-only-input.md) | A drain takes away the only copy of an input (open) |
+| [910](910-drain-takes-the-only-input.md) | A drain took away the only copy of an input |
 | [911](911-skipped-sample-lends-its-commit.md) | A sample got the commit of one that the script had skipped |
 | [912](912-rank-behind-env-i-is-alone.md) | A rank behind `env -i` was a job of one |
 | [913](913-restore-makes-up-for-a-crash.md) | A restore alone made up for a crash |
 | [914](914-operation-changes-at-a-restore.md) | A container's operation could change at a restore |
-| [915](915-caught-memory-error-ends-the-job.md) | A MemoryError that a script's own loop catches ends the job (open) |
+| [915](915-caught-memory-error-ends-the-job.md) | A MemoryError that a script's own loop caught ended the job |
 | [920](920-python-rounds-integers.md) | Python rounded 64-bit integers to floats |
 | [921](921-cram-wrong-reference.md) | CRAM with the wrong reference gave wrong counts |
 | [922](922-sam-cut-in-tags.md) | SAM that was cut within its tags passed for whole |
@@ -366,7 +366,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [928](928-large-buckets.md) | One large bucket ran relay-kmer out of memory, however many passes it made |
 | [929](929-sound-frames-called-damaged.md) | Sound zstd and lz4 files were called damaged |
 | [930](930-change-after-the-read.md) | A change of the same size to bytes that had been read went unnoticed |
-| [931](931-same-reads-in-two-forms.md) | The same reads in two forms were counted twice (open) |
+| [931](931-same-reads-in-two-forms.md) | The same reads in two forms were counted twice |
 | [932](932-pause-limit-while-printing.md) | A pause limit named a process that was printing |
 | [933](933-dev-fd-0.md) | relay-kmer refused /dev/fd/0 on several processes |
 | [934](934-python-fields-differ.md) | Python items of one size and different fields were exchanged |
@@ -391,5 +391,15 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1000](1000-failing-newcomers-hold-up-the-job.md) | Newcomers that keep failing hold a job up, or end it |
 | [1001](1001-evictions-take-healthy-hosts.md) | An early drop or an eviction takes healthy hosts |
 | [1030](1030-one-name-for-other-work.md) | One name for other work gets the old commit (open) |
+| [1060](1060-unpull-after-a-batch.md) | `unpull()` after a pull of many put back one item |
+| [1061](1061-epull-copies-outside-the-guard.md) | `convey_epull` copied its item outside the guard against two threads |
 | [1090](1090-starved-process-not-replaced.md) | `--restart` did not replace a starved process |
 | [1091](1091-restart-leaks-a-descriptor.md) | Each restart leaked a descriptor in the launcher |
+| [1120](1120-given-up-epoch-holds-the-others.md) | A script that gave up an epoch held the others in it |
+| [1121](1121-abort-waits-for-another-thread.md) | Python's abort() waited for another thread |
+| [1122](1122-unused-spare-prints-a-traceback.md) | An unused Python spare printed a traceback |
+| [1123](1123-buckets-miss-a-renumbering.md) | relay-kmer printed wrong counts after two losses close together |
+| [1124](1124-standard-input-of-other-ranks.md) | relay-kmer ignored the standard input of other ranks |
+| [1125](1125-returning-host-ends-the-count.md) | A host that came back with an old disk ended a healthy relay-kmer |
+| [1126](1126-long-window-too-little-memory.md) | A long window of zstd gave "too little memory" in place of more passes |
+| [1127](1127-drain-ends-a-count-under-mpirun.md) | A drain of relay-kmer ended the job under mpirun |

@@ -32,7 +32,7 @@
 namespace relay {
 
 /// The digits are the version of everything on the wire.
-inline constexpr std::string_view protocol_name = "RELAY020";
+inline constexpr std::string_view protocol_name = "RELAY021";
 
 class Handshake {
  public:
