@@ -14,6 +14,7 @@
 #include "job/observer.hpp"
 #include "job/presence_check.hpp"
 #include "job/stop_meter.hpp"
+#include "job/wait_tracer.hpp"
 
 namespace relay {
 
@@ -88,6 +89,7 @@ class ControlPlane {
   std::optional<LinkBroker> link_broker_;
   std::optional<DeadlockWatch> deadlock_watch_;
   std::optional<PresenceCheck> presence_check_;
+  std::optional<WaitTracer> wait_tracer_;
   std::optional<std::string> refusal_;
   bool is_regrouping_ = false;
   bool has_reported_lack_ = false;

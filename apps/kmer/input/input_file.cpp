@@ -10,8 +10,8 @@
 #include "dna/hash.hpp"
 #include "input/alignments.hpp"
 #include "input/inflater.hpp"
-#include "input/read_digest.hpp"
 #include "input/unpacker.hpp"
+#include "system/memory.hpp"
 
 namespace kmer {
 namespace {
@@ -33,14 +33,6 @@ std::string sample_at(const File& file, std::uint64_t offset) {
     text.clear();
   }
   return text;
-}
-
-std::uint64_t digest_first_reads(const InputFile& input, const File& file) {
-  try {
-    return digest_reads(input, file, /*team=*/nullptr, sample_bytes);
-  } catch (const Malformed&) {
-    return input.fingerprint;
-  }
 }
 
 Packing packing_of_text(const File& file) {
@@ -116,23 +108,27 @@ void InputFile::examine(File file, bool holds_it_open) {
   try {
     find_packing(*this, file);
     // For the first record of CRAM, every process would load a chromosome.
-    const bool is_cram = packing == Packing::cram;
-    const std::optional<Format> found =
-        is_cram ? Format::fasta : format_of(LineReader{*open_source(*this, file, {})});
+    std::optional<Format> found = Format::fasta;
+    if (packing != Packing::cram) {
+      const std::uint64_t mapped_before = mapped_private_bytes().value_or(0);
+      const std::unique_ptr<ByteSource> source = open_source(*this, file, {});
+      found = format_of(LineReader{*source});
+      // A decoder maps its whole window at once, and fills it only as the text goes by.
+      decoder_bytes = std::max(mapped_private_bytes().value_or(0), mapped_before) - mapped_before;
+    }
     has_records = found.has_value();
     format = found.value_or(Format::fasta);
-    digest_of_start = is_cram ? fingerprint : digest_first_reads(*this, file);
   } catch (const Malformed& malformed) {
     throw std::runtime_error(fmt::format("{}, record 1: {}", path, malformed.what()));
   }
   if (holds_it_open) held = std::make_shared<File>(std::move(file));
 }
 
-InputFile find_input(const std::string& path, const std::string& reference, bool holds_it_open) {
+InputFile find_input(const std::string& path, const ReadOptions& options, bool holds_it_open) {
   namespace fs = std::filesystem;
   InputFile input;
   input.path = path;
-  input.reference = reference;
+  input.options = options;
   std::error_code told_by_opening;
   const fs::file_type type = fs::status(path, told_by_opening).type();
   if (path == "-" || path == "/dev/stdin" || path == "/dev/fd/0" || path == "/proc/self/fd/0") {
@@ -156,12 +152,11 @@ std::unique_ptr<ByteSource> open_source(const InputFile& input, const File& file
   return open_text(input.packing, file, entry);
 }
 
-std::unique_ptr<ByteSource> open_whole_text(const File& file) {
+std::unique_ptr<ByteSource> open_whole_text(const File& file, const ReadOptions& options) {
   const Packing packing = packing_of_text(file);
   if (packing != Packing::gzip) return open_text(packing, file, {});
   auto inflater = std::make_unique<Inflater>(file, Entry{});
-  // Only FASTQ may lack the end block of BGZF.
-  inflater->look_for_cuts(Format::fasta);
+  if (!options.may_lack_end_block) inflater->look_for_cuts();
   return inflater;
 }
 
