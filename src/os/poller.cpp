@@ -61,6 +61,7 @@ int Poller::take_events(Duration limit) {
   }
   if (!has_fine_timeouts_) count = wait_coarsely(epoll_.number(), events, limit);
   if (count < 0 && errno != EINTR) throw_system_error("wait for descriptors");
+  if (count < 0) ++interruptions_;
 
   for (const epoll_event& event : std::span{events}.first(std::max(count, 0))) {
     auto& readiness = *static_cast<Readiness*>(event.data.ptr);
@@ -83,7 +84,7 @@ Readiness::Readiness(Poller& poller, const Descriptor& descriptor, Interest inte
   epoll_event event{.events = EPOLLIN | EPOLLRDHUP | EPOLLET, .data = {.ptr = this}};
   if (interest == Interest::reading_and_writing) event.events |= EPOLLOUT;
   if (::epoll_ctl(poller_.epoll_.number(), EPOLL_CTL_ADD, watched_, &event) != 0) {
-    throw_system_error("watch a descriptor");
+    throw_error_of_memory("watch a descriptor");
   }
   poller_.watched_count_.fetch_add(1, std::memory_order_relaxed);
 }

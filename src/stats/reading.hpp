@@ -93,17 +93,16 @@ struct Reading {
   /// Those of this generation that exist now.
   std::vector<ConveyorReading> conveyors;
   std::optional<Incident> failure;
-  /// What its application has slept in advance(), for want of anything to do.
-  Microseconds napped = 0;
   /// What all its threads have had.
   Microseconds processor_time = 0;
-  /// What its main thread has waited for a processor.
+  /// What its main thread has waited for a processor, has been stopped, or has lost to a
+  /// hypervisor.
   Microseconds denied = 0;
   std::vector<Transit> transits;
 
   static auto fields(auto& self) {
     return std::tie(self.generation, self.age, self.away, self.counts, self.conveyors, self.failure,
-                    self.napped, self.processor_time, self.denied, self.transits);
+                    self.processor_time, self.denied, self.transits);
   }
 };
 
