@@ -82,8 +82,8 @@ class Job {
   /// `misuse` or `overflow`: the others are for Relay to find.
   void abort(const std::string& message, Reason reason = Reason::aborted);
   /// For a process that has been refused memory. Only this one is lost, as if it had been killed.
-  /// If most processes call it, or the job would not regroup, it is abort(message).
-  void abort_for_memory(const std::string& message);
+  /// If most processes call it, or the job would not regroup, it is abort(message, reason).
+  void abort_for_memory(const std::string& message, Reason reason = Reason::aborted);
 
   /// Returns a new job of the survivors, and of any replacements and spares that are waiting.
   /// Every survivor must call it or leave, and it waits for those that are paused. Conveyors stay
@@ -127,17 +127,20 @@ class Job {
   /// Becomes the next generation's job. On a host that has notice it tries to hand over there, and
   /// if it has left, returns what to tell the program.
   std::optional<Failure> regroup_or_leave(const RegroupOptions& options);
-  /// Call before an abort, in a process that holds nothing but copies. Unless it was in the job
-  /// from the start, it is then only lost.
-  void drop_out_if_new(const std::string& message);
+  /// Call before an abort, in a process that is new to a Store. It is then only lost.
+  void drop_out(const std::string& message);
   /// As abort_for_memory().
-  void abort_for_descriptors(const std::string& message);
-  void abort_for_lack(const char* resource, const std::string& message);
+  void abort_for_lack(const char* resource, const std::string& message,
+                      Reason reason = Reason::aborted);
+  /// Runs the program's code. If that throws for a lack, this process is lost, whatever the
+  /// exception destroys on its way here. It is thrown on.
+  void report_lack_in(const std::function<void()>& work, bool spares_a_sound_job);
   /// Fails the generation with `regrouping`, so that nobody is lost.
   void interrupt(const std::string& message);
-  /// See RecoveryTracker for these three.
+  /// See RecoveryTracker for these four.
   std::optional<int> set_max_regroups(std::optional<int> max_regroups);
   void note_secured(const state::Store& store);
+  void note_hand_over(const std::vector<Rank>& leavers, bool has_any_declined);
   void note_commit();
   state::Custody& custody();
   /// Resets the count of regroups. All that stay in the job must call it alike.
@@ -146,6 +149,8 @@ class Job {
   void note_pending_phase();
   /// The one in which this process came into the job.
   int first_generation() const;
+  /// See Roster::lacks_quorum.
+  bool lacks_quorum() const;
   /// The same on all sides of this run of the job, or 0 if it can have only one.
   std::uint64_t run_key() const;
   /// The claims on directories of commits that this process has heard of, in any generation.

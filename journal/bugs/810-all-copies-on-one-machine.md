@@ -11,7 +11,8 @@
 **An attempt to break it** found that on two machines the spare copy lay under the origin's own launcher, so the loss of one launcher on each lost the commit.
 A copy that finds no machine of its own now goes to another launcher.
 
-**Left.** By reading, the copies that a restore or a hand-over makes up are still blind to launchers, until the next commit.
-Containers with names of their own on one machine still count as several.
+The copies that a restore or a hand-over made up were as blind, which a test then showed. `Heirs` now goes by machines, then launchers, then processes.
+
+**Left.** Containers with names of their own on one machine still count as several.
 
 **Test.** `launcher.test_copies_by_machine`.

@@ -10,6 +10,10 @@
 An independent check then had a body catch the exception, and finish from another thread. The phase was `done` and committed with updates missing.
 The fix's own test also saw such a job end well once, under ThreadSanitizer. A wrong answer is worse than a lost commit, so the fix went, and its tests with it.
 
-**Left to try.** Keep the note in the ledger, where it bars every vote.
+**Fix.** Such misuse now halts the ledger at once, which bars every vote in every thread. Only the reason is withheld, until `run` has seen the
+exception or the program asks for an outcome. So a mistake here could cost a message, but no answer. `run_with_recovery` does the same for a
+refusal in the program's own open phase.
 
-**Test.** `known_bugs.811-starved_body_is_misuse`, expected to fail.
+**Cost.** A body that catches the exception and then computes tells the others only at its next call.
+
+**Test.** `state.cases.Restores`, also with the second thread.

@@ -155,8 +155,9 @@ class StateHandle {
 
 void bind_state(py::module_& module) {
   py::class_<Checkpoints, std::shared_ptr<Checkpoints>>(module, "Checkpoints")
-      .def(py::init([](int copies, const std::string& directory, bool may_start_afresh,
-                       const std::string& name, const ConveyorOptions& options) {
+      .def(py::init([](std::optional<int> copies, const std::string& directory,
+                       bool may_start_afresh, const std::string& name,
+                       const ConveyorOptions& options) {
         return std::make_shared<Checkpoints>(CheckpointOptions{.copies = copies,
                                                                .directory = directory,
                                                                .may_start_afresh = may_start_afresh,

@@ -25,15 +25,15 @@ _TEXTS = (str, np.str_)
 class Checkpoints:
     """Holds the commits. Make it outside the function that Job.run_with_recovery() retries.
 
-    `copies` is on how many other nodes a commit is held. With a `directory`, which all processes
-    must share, a new job goes on from the last commit. With `may_start_afresh`, a commit that is
-    gone is no error, and the phases start again. A `name`, such as a sample's, says whose commits
-    these are. The other options are those of Conveyor.
+    `copies` is on how many other nodes a commit is held: by default RELAY_COPIES, or else 2. With a
+    `directory`, which all processes must share, a new job goes on from the last commit. With
+    `may_start_afresh`, a commit that is gone is no error, and the phases start again. A `name`,
+    such as a sample's, says whose commits these are. The other options are those of Conveyor.
     """
 
     # directory and may_start_afresh are off by default: see include/relay/state/checkpoints.hpp,
     # and journal/68-when-a-commit-counts.md.
-    def __init__(self, *, copies=2, directory=None, may_start_afresh=False, name="", **options):
+    def __init__(self, *, copies=None, directory=None, may_start_afresh=False, name="", **options):
         path = b"" if directory is None else os.fsencode(directory)
         self._native = _native.Checkpoints(copies, path, may_start_afresh, os.fsencode(name),
                                            _arguments.conveyor_options(**options))

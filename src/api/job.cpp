@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "api/abort_for_exception.hpp"
 #include "bootstrap/launch.hpp"
 #include "job/process.hpp"
 #include "os/text.hpp"
@@ -79,6 +80,10 @@ int Job::generation() const {
   return generation_->roster.generation;
 }
 
+bool Job::lacks_quorum() const {
+  return generation_->roster.lacks_quorum;
+}
+
 int Job::first_generation() const {
   return process_->first_generation();
 }
@@ -140,6 +145,8 @@ std::optional<Failure> Job::failure() const {
     }
     return failure;
   }
+  // A destructor asks only in order to learn whether it has anything to report.
+  if (std::uncaught_exceptions() == 0) generation_->ledger.raise_withheld();
   // To ask for a verdict that is on its way is to wait for it, which is no pause.
   if (generation_->ledger.is_halted()) process_->show_life();
   return std::nullopt;
@@ -155,24 +162,33 @@ void Job::abort(const std::string& message, Reason reason) {
   process_->abort(*latest, {reason, message});
 }
 
-void Job::abort_for_memory(const std::string& message) {
-  abort_for_lack("memory", message);
+void Job::abort_for_memory(const std::string& message, Reason reason) {
+  abort_for_lack("memory", message, reason);
 }
 
-void Job::abort_for_descriptors(const std::string& message) {
-  abort_for_lack("descriptors", message);
+void Job::abort_for_lack(const char* resource, const std::string& message, Reason reason) {
+  if (!process_->report_lack(*latest_or(*process_, generation_), resource, message))
+    abort(message, reason);
 }
 
-void Job::abort_for_lack(const char* resource, const std::string& message) {
-  if (!process_->report_lack(*latest_or(*process_, generation_), resource, message)) abort(message);
+void Job::report_lack_in(const std::function<void()>& work, bool spares_a_sound_job) {
+  // The work may assign to this Job.
+  const std::shared_ptr<Generation> generation = generation_;
+  const Ledger::Unwinding unwinding{generation->ledger};
+  try {
+    work();
+  } catch (const std::exception& error) {
+    if (spares_a_sound_job && !generation->ledger.is_halted()) throw;
+    if (os::lack_behind(error) != nullptr) abort_for_exception(*this, "lacks a resource");
+    throw;
+  }
 }
 
 void Job::interrupt(const std::string& message) {
   generation_->ledger.raise_alarm({Reason::regrouping, message});
 }
 
-void Job::drop_out_if_new(const std::string& message) {
-  if (first_generation() == 0) return;
+void Job::drop_out(const std::string& message) {
   const Cause cause{Reason::lost, concat("could not join the state: ", message)};
   process_->report_for_good(*generation_, {cause, message, /*is_new=*/true});
 }

@@ -37,6 +37,10 @@ void fail_once_left(Ledger& ledger) {
   }
 }
 
+int spare_nodes(const state::Store& store, int copies) {
+  return store.options.directory.empty() ? copies : RecoveryFlags::any_number;
+}
+
 }  // namespace
 
 Job Job::enter(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation) {
@@ -74,6 +78,8 @@ std::optional<Failure> Job::regroup_or_leave(const RegroupOptions& options) {
   }
 
   Job next{process_, generation};
+  RecoveryFlags& flags = process_->recovery().flags();
+  custody().may_stay = flags.may_stay;
   const state::HandOver hand_over =
       state::take_part_in_hand_over(next, custody(), /*is_leaving=*/true);
   const bool is_done = hand_over.outcome == state::HandOver::Outcome::done;
@@ -81,6 +87,7 @@ std::optional<Failure> Job::regroup_or_leave(const RegroupOptions& options) {
   if (is_done && options.objection_to_drain)
     objection = options.objection_to_drain(next, hand_over.leavers);
   if (!is_done) {
+    flags.tries_its_heirs = hand_over.outcome == state::HandOver::Outcome::untried_heirs;
     // An interim has failed before it begins, and so is no try.
     if (generation->roster.interim_seats().empty())
       process_->report_failed_hand_over(hand_over.why_not);
@@ -106,6 +113,7 @@ void Job::hand_over() {
   std::shared_ptr<Generation> latest = process_->latest_generation();
   if (!latest) return;
   const Regrouping regrouping{*process_};
+  custody().may_stay = false;
   const auto regroup_with_the_rest = [&] {
     // Whether to wait for replacements is for those that stay.
     const RegroupOptions options{.replacement_wait = std::chrono::seconds{0}};
@@ -124,11 +132,24 @@ void Job::hand_over() {
 }
 
 void Job::note_secured(const state::Store& store) {
-  const bool is_on_disk = !store.options.directory.empty();
+  process_->recovery().flags().tries_its_heirs = false;
   for (const std::weak_ptr<state::Store>& known : custody().stores) {
-    if (known.lock().get() != &store) continue;
-    process_->recovery().note_secured(
-        known, is_on_disk ? RecoveryFlags::any_number : store.options.copies);
+    if (known.lock().get() == &store)
+      process_->recovery().note_secured(known, spare_nodes(store, state::copies_in(store.options)));
+  }
+}
+
+void Job::note_hand_over(const std::vector<Rank>& leavers, bool has_any_declined) {
+  RankSet leaving;
+  for (const Rank leaver : leavers) leaving.insert(leaver);
+  RecoveryTracker& recovery = process_->recovery();
+  for (const std::weak_ptr<state::Store>& known : custody().stores) {
+    const std::shared_ptr<const state::Store> store = known.lock();
+    if (!store) continue;
+    recovery.note_inherited(known, spare_nodes(*store, /*copies=*/0));
+    if (!has_any_declined)
+      recovery.note_handed_over(known, spare_nodes(*store, state::copies_in(store->options)),
+                                leaving);
   }
 }
 

@@ -59,7 +59,13 @@ std::optional<Failure> Job::run_with_recovery(const std::function<Status(Job&)>&
     ~Scope() { job.set_max_regroups(outer_limit); }
   };
   const Scope scope{*this, set_max_regroups(options.max_regroups)};
-  while (phase(*this) != Status::done) {
+  const auto attempt = [&] {
+    Status status = Status::failed;
+    // Between epochs, the caller may catch a refusal and go on with less.
+    report_lack_in([&] { status = phase(*this); }, /*spares_a_sound_job=*/true);
+    return status;
+  };
+  while (attempt() != Status::done) {
     Failure failure = await_failure();
     const bool speaks = speaks_of(failure, rank());
     const Verdict verdict = generation_->ledger.verdict().value();

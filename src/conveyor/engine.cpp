@@ -54,8 +54,9 @@ Engine::Engine(Ledger& ledger, ConveyorId conveyor, Rank self, Routes routes,
 
 Engine::~Engine() {
   if (!is_running() || ledger_.is_halted()) return;
-  ledger_.raise_alarm(
-      {Reason::misuse, concat("rank ", self_, " destroyed a conveyor in the middle of an epoch")});
+  const Cause cause{Reason::misuse,
+                    concat("rank ", self_, " destroyed a conveyor in the middle of an epoch")};
+  if (!ledger_.withhold(cause)) ledger_.raise_alarm(cause);
 }
 
 void Engine::attach(detail::PushState& push, detail::PullState& pull) {

@@ -140,11 +140,8 @@ void ControlPlane::enter(SharedRoster roster) {
           generation_->roster.size(), " in generation ", generation_->roster.generation);
 }
 
-/// Outside run_with_recovery(), a program that keeps state or has regrouped may do so by itself.
 bool ControlPlane::may_regroup() const {
-  const RecoveryFlags& flags = parts_.ledger_memory->header().recovery;
-  return !flags.would_give_up &&
-         (flags.will_recover || flags.has_checkpoints || generation_->roster.generation > 0);
+  return parts_.ledger_memory->header().recovery.may_regroup(generation_->roster.generation);
 }
 
 bool ControlPlane::report_shortage(const Shortage& shortage) {

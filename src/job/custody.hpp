@@ -49,7 +49,13 @@ struct Custody {
   bool awaits_catch_up = false;
   /// It was refused memory in a hand-over, so it takes nothing in the next try.
   bool has_no_room = false;
-  bool has_restored = false;
+  /// It was admitted at a regroup, and has yet to get through a restore. So its program may not fit
+  /// the job: its errors cost only itself, and neither a drain nor an eviction relies on it.
+  bool is_new = true;
+  /// It has found a directory with the claim of another side of the job.
+  bool was_left_behind = false;
+  /// It is leaving on an order, which can be called off.
+  bool may_stay = false;
   /// How many Checkpoints it had made when its first restore began.
   std::int64_t made_at_first = 0;
   /// Its host has joined or come back since the start, perhaps with an old or empty disk.

@@ -286,6 +286,7 @@ void Process::abort_for(Generation& generation, const std::exception& error) {
 }
 
 void Process::abort(Generation& generation, const Cause& cause) {
+  if (generation.ledger.withhold(cause)) return;
   generation.ledger.raise_alarm(cause);
   if (control_) {
     control_->run([&](ControlPlane& plane, Time) {

@@ -113,7 +113,7 @@ class Process {
   bool has_successors_ = false;
   std::vector<std::uint64_t> claims_heard_;
   state::Custody custody_;
-  RecoveryTracker recovery_{ledger_memory_->header().recovery};
+  RecoveryTracker recovery_{ledger_memory_->header().recovery, custody_};
   std::optional<Shortage> lasting_shortage_;
   std::atomic<bool> has_worked_ = false;
   /// Null before joining and after leaving.

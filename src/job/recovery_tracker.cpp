@@ -35,8 +35,9 @@ RankSet dropped_between(const SharedRoster& earlier, const SharedRoster& later) 
 
 }  // namespace
 
-RecoveryTracker::RecoveryTracker(RecoveryFlags& flags)
+RecoveryTracker::RecoveryTracker(RecoveryFlags& flags, state::Custody& custody)
     : flags_(flags),
+      custody_(custody),
       process_id_(::getpid()),
       short_timeout_(os::seconds_from_environment("RELAY_SHORT_TIMEOUT_S").value_or(0s)) {
   const std::scoped_lock lock{registry().mutex};
@@ -60,11 +61,17 @@ void RecoveryTracker::count_checkpoints(int change) {
 }
 
 void RecoveryTracker::enter(std::shared_ptr<Generation> generation) {
-  if (generation->roster.generation == 0) is_newcomer_ = false;
+  if (generation->roster.generation == 0) custody_.is_new = false;
+  flags_.tries_its_heirs = false;
   if (generation_ && !budgets_.empty()) {
     const RankSet dropped = dropped_between(generation_->roster, generation->roster);
     for (auto& [store, budget] : budgets_) budget.note_losses(generation_->roster, dropped);
+    if (dropped == leavers_) {
+      for (const auto& [store, budget] : budgets_of_heirs_)
+        budgets_.insert_or_assign(store, budget);
+    }
   }
+  budgets_of_heirs_.clear();
   generation_ = std::move(generation);
   is_just_after_commit_ = false;
   publish();
@@ -82,6 +89,18 @@ void RecoveryTracker::note_secured(const std::weak_ptr<const void>& store, int s
   publish();
 }
 
+void RecoveryTracker::note_handed_over(const std::weak_ptr<const void>& store, int spare_nodes,
+                                       const RankSet& leavers) {
+  if (leavers.empty()) return note_secured(store, spare_nodes);
+  budgets_of_heirs_.insert_or_assign(store, LossBudget{spare_nodes});
+  leavers_ = leavers;
+}
+
+void RecoveryTracker::note_inherited(const std::weak_ptr<const void>& store, int spare_nodes) {
+  budgets_.try_emplace(store, spare_nodes);
+  publish();
+}
+
 bool RecoveryTracker::should_admit() {
   return std::exchange(is_just_after_commit_, false) && flags_.will_recover && flags_.has_applicant;
 }
@@ -94,21 +113,18 @@ void RecoveryTracker::publish() {
   flags_.short_timeout = flags_.will_recover ? short_timeout_ : 0s;
   flags_.spare_nodes = spare_nodes();
   has_seen_progress_ |= generation_->has_progressed;
-  generation_->is_fresh_newcomer = is_newcomer_ && budgets_.empty();
+  generation_->is_fresh_newcomer = custody_.is_new;
   flags_.holds_nothing = generation_->is_fresh_newcomer && !has_seen_progress_;
 }
 
 int RecoveryTracker::spare_nodes() const {
-  int least = RecoveryFlags::any_number;
-  int known = 0;
-  for (const auto& [store, budget] : budgets_) {
-    if (store.expired()) continue;
-    least = std::min(least, budget.spare_nodes());
-    ++known;
-  }
   // The others may hold commits of which it has yet to hear.
-  const bool is_unsure = is_newcomer_ && known < std::max(1, registry().checkpoints.load());
-  return is_unsure ? 0 : least;
+  if (custody_.is_new) return 0;
+  int least = RecoveryFlags::any_number;
+  for (const auto& [store, budget] : budgets_) {
+    if (!store.expired()) least = std::min(least, budget.spare_nodes());
+  }
+  return least;
 }
 
 }  // namespace relay

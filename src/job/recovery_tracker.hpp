@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "job/custody.hpp"
 #include "job/generation.hpp"
 #include "roster/loss_budget.hpp"
 
@@ -14,8 +15,8 @@ namespace relay {
 /// For the application's thread.
 class RecoveryTracker {
  public:
-  /// `flags` must outlive it.
-  explicit RecoveryTracker(RecoveryFlags& flags);
+  /// Both must outlive it.
+  RecoveryTracker(RecoveryFlags& flags, state::Custody& custody);
   RecoveryTracker(const RecoveryTracker&) = delete;
   RecoveryTracker& operator=(const RecoveryTracker&) = delete;
   ~RecoveryTracker();
@@ -29,26 +30,37 @@ class RecoveryTracker {
   std::optional<int> set_max_regroups(std::optional<int> max_regroups);
   /// That Store's last commit now outlives so many nodes.
   void note_secured(const std::weak_ptr<const void>& store, int spare_nodes);
+  /// The same once those have left, since a hand-over has given the rest all copies.
+  void note_handed_over(const std::weak_ptr<const void>& store, int spare_nodes,
+                        const RankSet& leavers);
+  /// It does nothing if this process has counted for that Store before.
+  void note_inherited(const std::weak_ptr<const void>& store, int spare_nodes);
   /// A phase has been committed, which is when a regroup costs least.
   void note_commit() { is_just_after_commit_ = true; }
   /// Call as an epoch begins. Returns whether to fail it, so that a regroup admits somebody.
   bool should_admit();
+  bool may_regroup() const { return flags_.may_regroup(generation_->roster.generation); }
   /// Call when the generation has progressed.
   void publish();
 
  private:
+  using Budgets = std::map<std::weak_ptr<const void>, LossBudget, std::owner_less<>>;
+
   int spare_nodes() const;
 
   RecoveryFlags& flags_;
+  state::Custody& custody_;
   const int process_id_;
   /// Off by default. It shortens the wait for a dead host, but gives up live ones behind cuts that
   /// the timeout would outlast. See journal/bugs/950-early-drops-by-default.md.
   const Duration short_timeout_;
   std::shared_ptr<Generation> generation_;
-  bool is_newcomer_ = true;
   bool has_seen_progress_ = false;
   std::optional<int> max_regroups_;
-  std::map<std::weak_ptr<const void>, LossBudget, std::owner_less<>> budgets_;
+  Budgets budgets_;
+  /// They count if just the leavers of this generation's hand-over are missing from the next.
+  Budgets budgets_of_heirs_;
+  RankSet leavers_;
   bool is_just_after_commit_ = false;
 };
 

@@ -1,6 +1,7 @@
 #include "roster/ledger.hpp"
 
 #include <algorithm>
+#include <exception>
 #include <utility>
 
 namespace relay {
@@ -123,7 +124,34 @@ RankSet Ledger::take_stalled_links() {
   return std::exchange(stalled_links_, {});
 }
 
-Status Ledger::status(ConveyorId conveyor, Epoch epoch) const {
+Ledger::Unwinding::Unwinding(Ledger& ledger) : ledger_(ledger) {
+  ++ledger_.unwinding_scopes_;
+}
+
+Ledger::Unwinding::~Unwinding() {
+  --ledger_.unwinding_scopes_;
+  ledger_.raise_withheld();
+}
+
+bool Ledger::withhold(const Cause& cause) {
+  if (cause.reason != Reason::misuse || std::uncaught_exceptions() == 0) return false;
+  const std::scoped_lock lock{mutex_};
+  if (unwinding_scopes_ == 0) return false;
+  if (!withheld_) withheld_ = cause;
+  is_halted_ = true;
+  return true;
+}
+
+void Ledger::raise_withheld() {
+  if (!is_halted_) return;
+  const std::scoped_lock lock{mutex_};
+  if (!withheld_ || alarm_) return;
+  alarm_ = std::exchange(withheld_, std::nullopt);
+  record_cause(*alarm_);
+}
+
+Status Ledger::status(ConveyorId conveyor, Epoch epoch) {
+  raise_withheld();
   const std::scoped_lock lock{mutex_};
   if (epoch <= done_[conveyor]) return Status::done;
   return verdict_ ? Status::failed : Status::working;

@@ -80,6 +80,11 @@ struct Conduct {
 struct RecoveryFlags {
   static constexpr int any_number = std::numeric_limits<int>::max();
 
+  /// Outside run_with_recovery(), a program that keeps state or has regrouped may do so by itself.
+  bool may_regroup(int generation) const {
+    return !would_give_up && (will_recover || has_checkpoints || generation > 0);
+  }
+
   // The process writes these.
   std::atomic<bool> has_checkpoints = false;
   /// It is in run_with_recovery(), which has regroups left.
@@ -88,6 +93,8 @@ struct RecoveryFlags {
   std::atomic<bool> would_give_up = false;
   /// It is in a regroup, or in the hand-over with which a generation begins.
   std::atomic<bool> is_regrouping = false;
+  /// It would leave only newcomers behind, and stays until they have been through a restore.
+  std::atomic<bool> tries_its_heirs = false;
   /// How many of this generation's nodes its commits are sure to outlive.
   std::atomic<int> spare_nodes = 0;
   /// It is a newcomer that has been through no restore or hand-over, and has finished no phase.
@@ -98,6 +105,8 @@ struct RecoveryFlags {
   // The agent writes these.
   /// The host is leaving, so the process is to hand over and leave instead of regrouping.
   std::atomic<bool> has_notice = false;
+  /// That is on an order, which can be called off.
+  std::atomic<bool> may_stay = false;
   /// A regroup would admit somebody.
   std::atomic<bool> has_applicant = false;
   /// The agent has been in the job from its start, so its host has not been away.
@@ -149,6 +158,21 @@ class LedgerMemory {
 
 class Ledger {
  public:
+  /// An exception destroys conveyors and combiners before anyone can see whether it is only a lack
+  /// of memory. While this exists, such misuse halts the ledger at once, so no epoch can be done.
+  /// But the agent hears of it only when this is destroyed or the program asks for an outcome, and
+  /// only if no other alarm has been raised by then.
+  class Unwinding {
+   public:
+    explicit Unwinding(Ledger& ledger);
+    Unwinding(const Unwinding&) = delete;
+    Unwinding& operator=(const Unwinding&) = delete;
+    ~Unwinding();
+
+   private:
+    Ledger& ledger_;
+  };
+
   /// `memory` must outlive it. `on_cause` is called, from either thread, when there
   /// is a new cause or news of a link to take to the agent.
   explicit Ledger(
@@ -171,6 +195,8 @@ class Ledger {
   [[nodiscard]] bool finish(ConveyorId conveyor, Epoch epoch);
   /// Halts, and has the whole job fail.
   void raise_alarm(Cause cause);
+  /// See Unwinding. If it returns false, it has done nothing, and the caller must raise the alarm.
+  [[nodiscard]] bool withhold(const Cause& cause);
   /// A link with that rank has carried nothing for the timeout, though its host answers.
   void note_silent_link(Rank peer);
   /// A link with that rank has had no answer for a tenth of the timeout.
@@ -179,7 +205,9 @@ class Ledger {
   bool is_halted() const { return is_halted_.load() || shared_halt_.load(); }
   /// Until this is true, status() can tell nothing that the endgame does not know.
   bool has_news() const { return has_news_.load() || is_halted(); }
-  Status status(ConveyorId conveyor, Epoch epoch) const;
+  Status status(ConveyorId conveyor, Epoch epoch);
+  /// Call it before the program waits for a verdict in any other way than by status().
+  void raise_withheld();
   std::optional<Verdict> verdict() const;
   /// The first that this process has raised itself.
   std::optional<Cause> alarm() const;
@@ -218,6 +246,8 @@ class Ledger {
   EpochByConveyor made_by_all_leavers_;
   std::optional<Cause> cause_;
   std::optional<Cause> alarm_;
+  std::optional<Cause> withheld_;
+  std::atomic<int> unwinding_scopes_ = 0;
   RankSet silent_links_;
   RankSet stalled_links_;
   std::optional<Verdict> verdict_;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "job/custody.hpp"
 #include "state/owners.hpp"
 
 namespace relay::state {
@@ -16,8 +17,8 @@ Keeper::Committer::Committer(Job& job, Store& store, Exchange& exchange, Content
       saver_(job, store, exchange) {}
 
 void Keeper::Committer::go_on_with(std::uint64_t next_serial, bool goes_back,
-                                   std::uint64_t first_digest) {
-  first_digest_ = first_digest;
+                                   const FirstContents& first) {
+  first_ = first;
   next_serial_ = next_serial;
   has_gone_back_ |= goes_back;
 }
@@ -48,7 +49,8 @@ HeldCommit Keeper::Committer::start(std::uint64_t phases, std::vector<Attempt> a
                      std::move(attempts),
                      encode_owners(*contents_.updates().partition_map())},
                     job_.rank()};
-  commit.manifest.first_digest = first_digest_;
+  commit.manifest.first_digest = first_.digest;
+  commit.manifest.was_filled = first_.is_filled;
   commit.writer = disk_.claim();
   contents_.receipts().save_only_from(phases);
   for (const detail::KeptPart* const part : contents_.parts()) {
@@ -91,6 +93,7 @@ void Keeper::Committer::free_all_but(std::uint64_t serial) {
     for (auto& [id, shard] : older.mapped().shards) store_.spares.give(std::move(shard));
     for (auto& [id, parity] : older.mapped().parities) store_.spares.give(std::move(parity.bytes));
   }
+  job_.custody().is_new = store_.is_new = false;
   job_.note_secured(store_);
 }
 

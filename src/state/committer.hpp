@@ -17,7 +17,7 @@ class Keeper::Committer {
   Committer(Job& job, Store& store, Exchange& exchange, Contents& contents, DiskWriter& disk);
 
   /// Takes what a restore has chosen.
-  void go_on_with(std::uint64_t next_serial, bool goes_back, std::uint64_t first_digest);
+  void go_on_with(std::uint64_t next_serial, bool goes_back, const FirstContents& first);
 
   void commit_phase();
   void note_progress();
@@ -60,7 +60,7 @@ class Keeper::Committer {
   std::vector<std::uint64_t> sent_at_last_commit_;
   std::uint64_t phases_ = 0;
   std::uint64_t next_serial_ = 0;
-  std::uint64_t first_digest_ = 0;
+  FirstContents first_;
   bool has_gone_back_ = false;
 };
 

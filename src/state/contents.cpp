@@ -79,13 +79,14 @@ std::uint64_t Keeper::Contents::digest_of_places() const {
   return digest;
 }
 
-std::uint64_t Keeper::Contents::digest_of_entries() const {
-  std::uint64_t digest = 0;
+FirstContents Keeper::Contents::sum_up() const {
+  FirstContents own;
   std::uint64_t container = 0;
   for (const auto& [number, part] : parts_by_number_) {
-    digest += part->digest() * (detail::hash_key(++container) | 1);
+    own.digest += part->digest() * (detail::hash_key(++container) | 1);
+    own.is_filled = own.is_filled || (!store_.options.directory.empty() && !part->is_as_made());
   }
-  return digest;
+  return own;
 }
 
 std::uint64_t Keeper::Contents::place_in_round() const {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "state/keeper.hpp"
@@ -12,6 +13,15 @@
 #include "state/saver.hpp"
 
 namespace relay::state {
+
+/// What the containers held in the first state: see Manifest.
+struct FirstContents {
+  std::uint64_t digest = 0;
+  /// Only a job with a directory looks.
+  bool is_filled = false;
+
+  static auto fields(auto& self) { return std::tie(self.digest, self.is_filled); }
+};
 
 class Keeper::Contents {
  public:
@@ -33,7 +43,7 @@ class Keeper::Contents {
   std::size_t index_of(const detail::KeptPart& part) const;
   std::uint64_t digest_of_places() const;
   /// The sum over the job does not depend on who owns which.
-  std::uint64_t digest_of_entries() const;
+  FirstContents sum_up() const;
 
   Updates& updates() const { return updates_; }
   const detail::KeptValues& values() const { return values_; }

@@ -8,6 +8,7 @@
 #include <new>
 
 #include "os/file.hpp"
+#include "os/output.hpp"
 #include "os/text.hpp"
 
 namespace relay::state {
@@ -130,6 +131,18 @@ void remove_if_possible(const fs::path& folder) {
   fs::remove_all(folder, left_for_next_time);
 }
 
+/// In one step, or it could be published or read when half of it is gone.
+void discard(const fs::path& folder) {
+  const fs::path discarded = fs::path{folder}.replace_extension(discarded_suffix);
+  if (discarded != folder) {
+    remove_if_possible(discarded);
+    if (!os::try_rename(folder, discarded) && fs::exists(folder)) {
+      throw Error(concat("could not remove ", discarded.string(), ". Remove it by hand"));
+    }
+  }
+  remove_if_possible(discarded);
+}
+
 }  // namespace
 
 void Directory::make_durable() const {
@@ -137,6 +150,9 @@ void Directory::make_durable() const {
 }
 
 void Directory::require_own() const {
+  const bool is_named = path_.filename().string().starts_with(prefix_of_named);
+  os::follow_output_links(is_named ? path_.parent_path() : path_);
+  if (is_named) os::require_own(path_);
   for (const Folder& folder : list_folders(path_)) os::require_own(folder.path);
   os::require_own(claims_.path());
 }
@@ -149,6 +165,7 @@ void Directory::take_over(Claim claim, std::span<const Claim> predecessors) cons
   if (claims_.current() == no_claim) {
     if (std::ranges::find(predecessors, no_claim) == predecessors.end()) report_taken();
     fs::create_directories(path_);
+    require_own();  // Until now, another could have taken the name.
     // Under this name, a draft that is left over is cleared away as a commit would be.
     if (claims_.make_first(claim, path_ / (folder_name(0, claim) + unfinished_suffix))) return;
   }
@@ -165,26 +182,22 @@ void Directory::discard_unfinished(Claim claim) const {
   const std::vector<Folder> folders = list_folders(path_);
   require_claim(claim);
   for (const Folder& folder : folders) {
-    if (folder.is_published) continue;
-    // In one step, or it could be published when half of it is gone.
-    const fs::path discarded = fs::path{folder.path}.replace_extension(discarded_suffix);
-    if (discarded != folder.path) {
-      remove_if_possible(discarded);
-      if (!os::try_rename(folder.path, discarded) && fs::exists(folder.path)) {
-        throw Error(concat("could not remove ", discarded.string(), ". Remove it by hand"));
-      }
-    }
-    remove_if_possible(discarded);
+    if (!folder.is_published) discard(folder.path);
   }
+}
+
+void Directory::discard_first_state(Claim claim) const {
+  const std::optional<WrittenCommit> written = newest();
+  if (!written || !written->manifest.is_untouched()) return;
+  // An earlier version of it may lie beside it.
+  std::vector<Folder> folders = list_folders(path_);
+  std::ranges::sort(folders, {}, &Folder::serial);
+  require_claim(claim);
+  for (const Folder& folder : folders) discard(folder.path);
 }
 
 std::vector<Extent> Directory::write_shards(std::uint64_t serial, Claim claim, Rank origin,
                                             std::span<const std::string_view> shards) const {
-  if (claim == no_claim) {
-    throw Error(concat(
-        path_.string(),
-        " is read-only, so nothing can be committed there. Make it writable, or use a copy"));
-  }
   require_claim(claim);
   const fs::path folder = path_ / (folder_name(serial, claim) + unfinished_suffix);
   try {
@@ -268,6 +281,11 @@ Bytes Directory::read_shard(std::uint64_t serial, Claim writer, Rank origin,
 }
 
 void Directory::require_claim(Claim claim) const {
+  if (claim == no_claim) {
+    throw Error(concat(
+        path_.string(),
+        " is read-only, so nothing can be committed there. Make it writable, or use a copy"));
+  }
   if (!has_claim(claim)) report_taken();
 }
 

@@ -26,6 +26,9 @@ namespace relay::state {
 /// So do those that are given a claim, if it has been replaced.
 class Directory {
  public:
+  /// A Checkpoints with a name has such a subfolder. Whoever removes `commit-*` removes those too.
+  static constexpr std::string_view prefix_of_named = "commit-of-";
+
   explicit Directory(std::filesystem::path path) : path_(std::move(path)), claims_(path_) {}
 
   const std::filesystem::path& path() const { return path_; }
@@ -33,7 +36,7 @@ class Directory {
   /// Makes the directory if need be. All the commits that it shows then outlast a power cut.
   void make_durable() const;
 
-  /// Throws if a commit or the claim is another user's.
+  /// Throws if a commit, the claim or a link that leads here is another user's.
   void require_own() const;
   /// If so, a job may go on with no_claim, until it has to write.
   bool is_read_only() const;
@@ -43,6 +46,9 @@ class Directory {
   void take_over(Claim claim, std::span<const Claim> predecessors) const;
   /// From then on, no earlier claim's commit can be published.
   void discard_unfinished(Claim claim) const;
+
+  /// Removes the newest commit if it is only a first state, which is for the job that wrote it.
+  void discard_first_state(Claim claim) const;
 
   /// Writes and syncs one rank's shards.
   std::vector<Extent> write_shards(std::uint64_t serial, Claim claim, Rank origin,

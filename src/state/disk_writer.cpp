@@ -38,12 +38,21 @@ bool Keeper::DiskWriter::has_heard(Claim claim) const {
   return std::ranges::count(job_.claims_heard(), claim) > 0;
 }
 
+bool Keeper::DiskWriter::is_left_behind() const {
+  if (!directory_ || store_.is_new || store_.claims.empty()) return false;
+  try {
+    const Claim current = directory_->current_claim();
+    return is_of_run(current, job_.run_key()) && !has_heard(current);
+  } catch (const std::exception&) {
+    return false;
+  }
+}
+
 void Keeper::DiskWriter::describe_directory(Inventory& own) const {
   using enum DirectoryProof;
   own.directory_proof =
       std::max(store_.directory_proof, job_.custody().is_host_new ? none : presumed);
-  if (own.directory_proof != proven && job_.first_generation() > 0 &&
-      has_heard(directory_->current_claim())) {
+  if (own.directory_proof != proven && store_.is_new && has_heard(directory_->current_claim())) {
     own.directory_proof = fresh_claim;
   }
   if (directory_->is_read_only()) own.read_only_serial = directory_->highest_serial();
@@ -62,21 +71,19 @@ void Keeper::DiskWriter::require_proof(std::span<const Inventory> by_rank) const
 
 void Keeper::DiskWriter::claim_directory(std::span<const Inventory> by_rank) {
   const bool is_lead = job_.rank() == 0;
-  const bool is_newcomer =
-      job_.first_generation() > 0 && store_.directory_proof != DirectoryProof::proven;
   const auto order =
       decode<TakeOver>(exchange_.broadcast(encode(is_lead ? plan_take_over(by_rank) : TakeOver{})));
   claim_ = order.claim;
   // A job that can only read can undo nothing.
   if (claim_ == no_claim) {
-    if (is_newcomer && directory_->highest_serial() != order.read_only_serial)
+    if (store_.is_new && directory_->highest_serial() != order.read_only_serial)
       report_other_directory(order.claimer);
     store_.directory_proof = DirectoryProof::proven;
     return;
   }
   take_over(order);
   if (!directory_->has_claim(claim_)) report_other_directory(order.claimer);
-  if (is_newcomer && os::is_read_only(directory_->path())) {
+  if (store_.is_new && os::is_read_only(directory_->path())) {
     throw Error(concat(directory_->path().string(),
                        " is read-only on this host, but the job commits to it. Make it writable"));
   }
@@ -118,7 +125,8 @@ Keeper::DiskWriter::TakeOver Keeper::DiskWriter::plan_take_over(
       require_no_successor();
       if (store_.options.name.empty()) require_only_one_unnamed(directory_->path());
     }
-    if (const auto written = directory_->newest()) contents_.require_types_of(*written);
+    const std::optional<WrittenCommit> written = directory_->newest();
+    if (written && !written->manifest.is_untouched()) contents_.require_types_of(*written);
     const Claim current = directory_->current_claim();
     const auto has_missed_it = [&](const Inventory& held) {
       return held.knows_all_claims && std::ranges::count(held.all_claims, current) == 0;

@@ -1,11 +1,15 @@
 #include "state/failing.hpp"
 
+#include <algorithm>
+#include <array>
 #include <chrono>
 #include <exception>
 #include <new>
+#include <string_view>
 #include <thread>
+#include <utility>
 
-#include "os/descriptor.hpp"
+#include "os/lack.hpp"
 #include "os/text.hpp"
 #include "state/job_access.hpp"
 
@@ -13,7 +17,12 @@ namespace relay::state {
 namespace {
 
 constexpr const char* too_little_memory = "too little memory for a State: ";
-constexpr const char* too_few_descriptors = "too few descriptors for a State: ";
+
+/// Each resource, and how a message begins that is about its lack.
+constexpr std::array<std::pair<const char*, const char*>, 3> lacks{
+    {{"memory", too_little_memory},
+     {"descriptors", "too few descriptors for a State: "},
+     {"threads", "too few threads for a State: "}}};
 
 }  // namespace
 
@@ -25,11 +34,12 @@ Failure describe_exception() {
   } catch (const std::bad_alloc& error) {
     const char* const cause = cause_of(error, "the system refused an allocation");
     return {Reason::aborted, {}, std::string{too_little_memory} + cause};
-  } catch (const os::OutOfMemory& error) {
-    return {Reason::aborted, {}, concat(too_little_memory, error.what())};
-  } catch (const os::Exhausted& error) {
-    return {Reason::aborted, {}, concat(too_few_descriptors, error.what())};
   } catch (const std::exception& error) {
+    const char* const lacking = os::lack_behind(error);
+    for (const auto& [resource, words] : lacks) {
+      if (lacking != nullptr && std::string_view{lacking} == resource)
+        return {Reason::aborted, {}, concat(words, error.what())};
+    }
     return {Reason::aborted, {}, error.what()};
   } catch (...) {
     return {Reason::aborted, {}, "an exception that is no std::exception"};
@@ -47,10 +57,10 @@ bool abort_for(Job job, const Failure& error) {
   const Rank rank = job.rank();
   const std::string message =
       concat("rank ", rank, " (on ", job.host_of(rank), "): ", error.message);
-  if (error.message.starts_with(too_little_memory)) {
-    job.abort_for_memory(message);
-  } else if (error.message.starts_with(too_few_descriptors)) {
-    JobAccess{job}.abort_for_descriptors(message);
+  const auto* const lack = std::ranges::find_if(
+      lacks, [&](const auto& entry) { return error.message.starts_with(entry.second); });
+  if (lack != lacks.end()) {
+    JobAccess{job}.abort_for_lack(lack->first, message);
   } else {
     job.abort(message, error.reason);
   }

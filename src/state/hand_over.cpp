@@ -109,13 +109,15 @@ std::shared_ptr<Store> inherit(Custody& custody, const Estate& estate) {
 }
 
 Holdings list_holdings(const Job& job, const Custody& custody, const Stores& stores) {
+  const bool has_made_more =
+      custody.made_at_first > 0 && checkpoints_made() > custody.made_at_first;
   Holdings own{report_stores(custody, JobAccess{job}.first_generation(), checkpoints_made()),
-               custody.has_no_room, custody.has_restored,
-               custody.has_restored && checkpoints_made() > custody.made_at_first};
+               custody.has_no_room, custody.may_stay,
+               has_made_more || JobAccess{job}.lacks_quorum()};
   for (const auto& [lineage, store] : stores) {
     const CheckpointOptions& options = store->options;
     own.inventories.push_back(take_inventory(*store, {}));
-    own.standings.push_back({{store->number, options.copies, options.may_start_afresh,
+    own.standings.push_back({{store->number, copies_in(options), options.may_start_afresh,
                               store->has_run_to_the_end, options.directory.string(), options.name},
                              is_needed(*store),
                              store->directory_proof == DirectoryProof::proven});
@@ -126,7 +128,7 @@ Holdings list_holdings(const Job& job, const Custody& custody, const Stores& sto
 HandOverPlan make_plan(const Job& job, std::span<const Bytes> gathered) {
   std::vector<Holdings> by_rank;
   for (const Bytes& bytes : gathered) by_rank.push_back(decode<Holdings>(bytes));
-  HandOverPlan plan = plan_hand_over(by_rank, nodes_of(job));
+  HandOverPlan plan = plan_hand_over(by_rank, nodes_of(job), launchers_of(job));
   for (Estate& estate : plan.will.estates) {
     if (estate.claimer != nobody) estate.fresh_claim = draw_claim(JobAccess{job}.run_key());
   }
@@ -181,6 +183,7 @@ HandOver run_epochs(const Job& job, Exchange& exchange, Custody& custody, bool i
   }
   // Once this is done for a leaver, every heir has put its shards into its Store.
   exchange.barrier();
+  JobAccess{job}.note_hand_over(will.leavers, will.has_any_declined);
   return {.outcome = will.outcome, .leavers = will.leavers};
 }
 
@@ -261,6 +264,8 @@ HandOver take_part_in_hand_over(const Job& job, Custody& custody, bool is_leavin
   const HandOver::Outcome outcome = tried.outcome;
   if (outcome == done || !is_leaving) return tried;
   if (outcome == interrupted) return {outcome, await_failure(job).message};
+  if (outcome == untried_heirs)
+    return {outcome, "none of those that stay has been through a restore"};
   if (outcome == no_room) return {outcome, "those that stay have too little memory for it"};
   return {outcome,
           "no process stays in the job that could take it. Give the Checkpoints a directory, so "

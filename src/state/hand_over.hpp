@@ -23,9 +23,11 @@ struct HandOver {
   enum class Outcome : std::uint8_t {
     /// The leavers may go.
     done,
-    /// After these two the generation is healthy, and the leavers still hold every shard.
+    /// After these three the generation is healthy, and the leavers still hold every shard.
     no_heir,
     no_room,
+    /// All that stay are new, and the leavers can wait until a restore has shown that those fit.
+    untried_heirs,
     /// The generation has failed.
     interrupted
   };

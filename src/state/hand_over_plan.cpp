@@ -45,16 +45,16 @@ std::vector<bool> find_heirs(std::span<const Holdings> by_rank, std::span<const 
 HandOver::Outcome judge(std::span<const Holdings> by_rank, const std::vector<bool>& is_heir,
                         const HandOverPlan::Will& will) {
   bool is_any_needed = false;
-  // By themselves, newcomers match only Checkpoints that all exist at once: see identify().
-  bool can_be_matched = will.news.used.count() <= std::ssize(will.estates) &&
-                        std::ranges::none_of(by_rank, &Holdings::has_made_more);
+  bool has_veteran = false;
+  bool may_all_stay = true;
   std::ptrdiff_t staying = 0;
   for (const Holdings& holdings : by_rank) {
     if (!holdings.report.is_leaving) {
       ++staying;
-      can_be_matched |= holdings.has_restored || !holdings.report.kept.empty();
+      has_veteran |= !holdings.report.is_new;
       continue;
     }
+    may_all_stay &= holdings.may_stay;
     for (std::size_t index = 0; index < holdings.standings.size(); ++index) {
       is_any_needed |=
           holdings.standings[index].is_needed &&
@@ -62,16 +62,28 @@ HandOver::Outcome judge(std::span<const Holdings> by_rank, const std::vector<boo
     }
   }
   if (staying == 0) return HandOver::Outcome::no_heir;
-  if (!is_any_needed) return HandOver::Outcome::done;
-  if (!can_be_matched) return HandOver::Outcome::no_heir;
+  const auto has_work_left = [](const Estate& estate) { return !estate.terms.has_run_to_the_end; };
   // A restore for which most have no memory aborts the job.
   const bool has_room = 2 * std::count(is_heir.begin(), is_heir.end(), true) >= staying;
-  return has_room ? HandOver::Outcome::done : HandOver::Outcome::no_room;
+  if (is_any_needed && !has_room) return HandOver::Outcome::no_room;
+  if (!has_veteran && may_all_stay && std::ranges::any_of(will.estates, has_work_left))
+    return HandOver::Outcome::untried_heirs;
+  if (!is_any_needed || has_veteran) return HandOver::Outcome::done;
+  // By themselves, newcomers match only Checkpoints that all exist at once: see identify().
+  const bool can_restore_alone = will.news.used.count() <= std::ssize(will.estates) &&
+                                 std::ranges::none_of(by_rank, &Holdings::needs_a_veteran);
+  const auto has_matched = [](const Holdings& holdings) {
+    return !holdings.report.is_leaving && !holdings.report.kept.empty() &&
+           !holdings.needs_a_veteran;
+  };
+  return can_restore_alone || std::ranges::any_of(by_rank, has_matched)
+             ? HandOver::Outcome::done
+             : HandOver::Outcome::no_heir;
 }
 
 /// Fills in the estate, which has only its lineage, and returns the bequests by rank.
-std::vector<Bequest> plan_for(Estate& estate, std::span<const Holdings> by_rank,
-                              std::span<const int> node_of_rank, const std::vector<bool>& is_heir) {
+std::vector<Bequest> plan_for(Estate& estate, std::span<const Holdings> by_rank, Heirs heirs,
+                              const std::vector<bool>& is_heir) {
   std::vector<Inventory> inventories(by_rank.size());
   std::set<Claim> claims;
   std::size_t proven = 0;
@@ -88,7 +100,6 @@ std::vector<Bequest> plan_for(Estate& estate, std::span<const Holdings> by_rank,
   estate.claims.assign(claims.begin(), claims.end());
   if (proven == by_rank.size() || claims.empty()) estate.claimer = nobody;
   const int copies = estate.terms.copies;
-  Heirs heirs{node_of_rank, is_heir};
   estate.confirmed_phases = most_confirmed(inventories);
   estate.first_state = latest_first_state(inventories);
   const Censuses censuses = take_census(inventories);
@@ -114,7 +125,8 @@ std::vector<Bequest> plan_for(Estate& estate, std::span<const Holdings> by_rank,
 
 }  // namespace
 
-HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, std::span<const int> node_of_rank) {
+HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, std::span<const int> node_of_rank,
+                            std::span<const int> launcher_of_rank) {
   std::set<std::uint64_t> lineages;
   std::vector<StoreReport> reports;
   for (const Holdings& holdings : by_rank) {
@@ -128,11 +140,13 @@ HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, std::span<const i
   const std::vector<bool> is_heir = find_heirs(by_rank, node_of_rank);
   for (const std::uint64_t lineage : lineages) {
     Estate& estate = plan.will.estates.emplace_back(Estate{.lineage = lineage});
-    std::vector<Bequest> bequests = plan_for(estate, by_rank, node_of_rank, is_heir);
+    std::vector<Bequest> bequests =
+        plan_for(estate, by_rank, Heirs{node_of_rank, launcher_of_rank, is_heir}, is_heir);
     for (std::size_t rank = 0; rank < by_rank.size(); ++rank) {
       plan.by_rank[rank].push_back(std::move(bequests[rank]));
     }
   }
+  plan.will.has_any_declined = std::ranges::any_of(by_rank, &Holdings::has_no_room);
   plan.will.outcome = judge(by_rank, is_heir, plan.will);
   return plan;
 }

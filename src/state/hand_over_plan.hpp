@@ -45,15 +45,16 @@ struct Holdings {
 
   StoreReport report;
   bool has_no_room = false;
-  bool has_restored = false;
-  /// Its program has made a Checkpoints since its first restore.
-  bool has_made_more = false;
+  bool may_stay = false;
+  /// Newcomers alone would not restore: the job lacks a quorum, or the program has made a
+  /// Checkpoints since its first restore.
+  bool needs_a_veteran = false;
   /// Both have one for each of its Stores.
   std::vector<Inventory> inventories = {};
   std::vector<Standing> standings = {};
 
   static auto fields(auto& self) {
-    return std::tie(self.report, self.has_no_room, self.has_restored, self.has_made_more,
+    return std::tie(self.report, self.has_no_room, self.may_stay, self.needs_a_veteran,
                     self.inventories, self.standings);
   }
 };
@@ -110,9 +111,10 @@ struct HandOverPlan {
     /// One for each Store that the job may restore again.
     std::vector<Estate> estates = {};
     std::vector<Rank> leavers = {};
+    bool has_any_declined = false;
 
     static auto fields(auto& self) {
-      return std::tie(self.outcome, self.news, self.estates, self.leavers);
+      return std::tie(self.outcome, self.news, self.estates, self.leavers, self.has_any_declined);
     }
   };
 
@@ -122,6 +124,7 @@ struct HandOverPlan {
 };
 
 /// The caller draws the fresh claims.
-HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, std::span<const int> node_of_rank);
+HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, std::span<const int> node_of_rank,
+                            std::span<const int> launcher_of_rank);
 
 }  // namespace relay::state

@@ -23,9 +23,10 @@ void take_up(Store& store, Store& inherited) {
 }  // namespace
 
 StoreReport report_stores(const Custody& custody, int first_generation, std::int64_t made) {
-  StoreReport report{.first_generation = first_generation, .used = custody.used};
+  StoreReport report{
+      .first_generation = first_generation, .is_new = custody.is_new, .used = custody.used};
   report.used.is_complete |= first_generation == 0;
-  if (first_generation == 0 || custody.has_restored) report.used.extend_to(made);
+  if (!custody.is_new) report.used.extend_to(made);
   for (const auto& [lineage, store] : custody.matched) {
     (store.expired() ? report.destroyed : report.kept).push_back(lineage);
   }
@@ -72,7 +73,7 @@ Identity identify(const Custody& custody, const Store& store, int first_generati
   }
   // Nor does it follow the job's order if it begins with one that the job has not made.
   const bool is_out_of_step =
-      !custody.has_restored && number > custody.used.made && !custody.inherited.empty();
+      custody.is_new && number > custody.used.made && !custody.inherited.empty();
   const bool is_unused = custody.used.is_complete && !custody.used.is_used(number);
   return {is_unused && !is_out_of_step ? Kind::unused : Kind::unknown, 0, number};
 }
@@ -114,10 +115,10 @@ void match(Custody& custody, const std::shared_ptr<Store>& store, const Identity
 
   // Nothing below can throw.
   store->lineage = agreed.lineage;
-  store->is_latecomer = agreed.kind == Kind::inherited || agreed.kind == Kind::restored;
   if (agreed.kind == Kind::unused) {
     store->confirmed_phases = 0;
-    if (custody.has_restored) store->directory_proof = DirectoryProof::presumed;
+    store->is_new = custody.is_new;
+    if (!custody.is_new) store->directory_proof = DirectoryProof::presumed;
   } else if (agreed.kind == Kind::unknown) {
     // It may stand for any of these, which would then be out of date.
     custody.inherited.clear();

@@ -17,6 +17,7 @@ namespace relay::state {
 /// What one process knows of the job's Stores.
 struct StoreReport {
   int first_generation = 0;
+  bool is_new = false;
   bool is_leaving = false;
   UsedNumbers used = {};
   /// Lineages of the Checkpoints that its program still has, and of those that it has destroyed.
@@ -24,7 +25,8 @@ struct StoreReport {
   std::vector<std::uint64_t> destroyed = {};
 
   static auto fields(auto& self) {
-    return std::tie(self.first_generation, self.is_leaving, self.used, self.kept, self.destroyed);
+    return std::tie(self.first_generation, self.is_new, self.is_leaving, self.used, self.kept,
+                    self.destroyed);
   }
 };
 

@@ -12,7 +12,17 @@ struct JobAccess {
   std::uint64_t run_key() const { return job.run_key(); }
   std::vector<std::uint64_t>& claims_heard() { return job.claims_heard(); }
   void show_life_during(const std::function<void()>& work) { job.show_life_during(work); }
-  void abort_for_descriptors(const std::string& message) { job.abort_for_descriptors(message); }
+  bool lacks_quorum() const { return job.lacks_quorum(); }
+  void note_pending_phase() { job.note_pending_phase(); }
+  void note_hand_over(const std::vector<Rank>& leavers, bool has_any_declined) {
+    job.note_hand_over(leavers, has_any_declined);
+  }
+  void abort_for_lack(const char* resource, const std::string& message) {
+    job.abort_for_lack(resource, message);
+  }
+  void report_lack_in(const std::function<void()>& work) {
+    job.report_lack_in(work, /*spares_a_sound_job=*/false);
+  }
   void interrupt(const std::string& message) { job.interrupt(message); }
 
   Job job;

@@ -57,6 +57,10 @@ void Keeper::salvage_unresumed() noexcept {
   Resumer{job_, *store_, exchange_, *contents_, *committer_}.salvage_unresumed();
 }
 
+bool Keeper::finds_itself_left_behind() {
+  return disk_->is_left_behind() && !std::exchange(job_.custody().was_left_behind, true);
+}
+
 std::uint64_t Keeper::phases() const {
   return committer_->phases();
 }

@@ -29,6 +29,8 @@ class Keeper {
   void salvage_unresumed() noexcept;
 
   std::uint64_t phases() const;
+  /// See DiskWriter::is_left_behind(). It is true only once, so that no job regroups for ever.
+  bool finds_itself_left_behind();
 
  private:
   // Each has a file of its own. They are members so that Job and Updates need only one friend.

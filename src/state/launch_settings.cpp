@@ -21,7 +21,7 @@ constexpr const char* mark_of_several = "checkpoints-2";
 
 /// No two names have one folder.
 std::string folder_of(std::string_view name) {
-  std::string folder = "checkpoints-of-";
+  std::string folder{Directory::prefix_of_named};
   for (const char letter : name) {
     if (letter == '\0') throw MisuseError("the name of a Checkpoints can't have a zero byte");
     folder += letter == '/' ? "%2F" : letter == '%' ? "%25" : std::string{letter};
@@ -46,9 +46,8 @@ std::string folder_of(std::string_view name) {
 }  // namespace
 
 void settle_options(Store& store, CheckpointOptions options) {
-  if (options.copies == CheckpointOptions{}.copies)
-    options.copies = os::count_from_environment("RELAY_COPIES").value_or(options.copies);
-  if (options.copies < 0) throw MisuseError("the number of copies can't be negative");
+  if (!options.copies) options.copies = os::count_from_environment("RELAY_COPIES");
+  if (copies_in(options) < 0) throw MisuseError("the number of copies can't be negative");
 
   const auto of_launcher = os::text_from_environment("RELAY_CHECKPOINT_DIR");
   store.has_launch_directory = of_launcher && options.directory.empty();
@@ -74,7 +73,10 @@ void require_only_one_unnamed(const fs::path& launch_directory) {
   throw MisuseError(concat(
       mark.string(),
       " shows that an earlier job had several Checkpoints without a name, so it is unknown which "
-      "commit is whose. Give each a name, or as its directory the folder that has its commit"));
+      "commit is whose. To go on from them, give each Checkpoints its folder as the option "
+      "directory: ",
+      launch_directory.string(), " for the one that was made first, ", mark.string(),
+      " for the second, and so on. Or empty the directory, and give each a name"));
 }
 
 }  // namespace relay::state

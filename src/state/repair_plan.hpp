@@ -16,14 +16,16 @@ namespace relay::state {
 /// The processes that may be given something to hold. They take turns.
 class Heirs {
  public:
-  /// If all heirs are on one node, each process counts as a node.
-  Heirs(std::span<const int> node_of_rank, std::vector<bool> is_heir);
+  /// If all heirs are on one node, each launcher counts as a node, or else each process.
+  Heirs(std::span<const int> node_of_rank, std::span<const int> launcher_of_rank,
+        std::vector<bool> is_heir);
 
   bool empty() const { return in_turn_.empty(); }
   std::size_t job_size() const { return node_of_.size(); }
   std::size_t node_count() const { return node_count_; }
 
-  /// Those to add, so that as many heirs as are wanted hold something, on as many nodes as can be.
+  /// Those to add, so that as many heirs as are wanted hold something, on as many nodes and
+  /// launchers as can be.
   std::vector<Rank> top_up(std::span<const Rank> holders, std::size_t wanted);
   /// One of the holders that is an heir on a node that is not taken, or nobody. It takes that node.
   Rank keep_one(std::span<const Rank> holders, std::set<int>& taken_nodes) const;
@@ -37,15 +39,18 @@ class Heirs {
   Rank next() { return in_turn_[turn_++ % in_turn_.size()]; }
 
   std::vector<int> node_of_;
+  std::vector<int> launcher_of_;
   std::vector<bool> is_heir_;
   std::vector<Rank> in_turn_;
   /// Each once for every block that it has room for.
   std::deque<Rank> favoured_;
   std::size_t node_count_ = 0;
+  std::size_t launcher_count_ = 0;
   std::size_t turn_ = 0;
   /// For top_up(), which is called for every shard of the job.
   std::vector<Rank> ranks_counted_;
   std::vector<int> nodes_counted_;
+  std::vector<int> launchers_counted_;
 };
 
 /// What one process does for one commit.

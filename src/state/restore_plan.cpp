@@ -257,12 +257,13 @@ void keep_or_replace(RestorePlan& plan, const Census& commit, const Census& late
   // A repair before that commit would only save memory.
   const bool is_replaced_at_once =
       choice.commits_attempts && part_bytes < job.options.large_part_bytes;
-  const bool must_be_written = directory && !choice.is_written && !commit.manifest.is_untouched();
+  const bool must_be_written =
+      directory && !choice.is_written && commit.manifest.is_worth_writing();
   // Without copies, a sequel would not outlive the next loss.
-  choice.keeps_commit = job.options.copies > 0 && !is_replaced_at_once && !must_be_written;
-  Heirs heirs{job.node_of_rank, std::vector<bool>(size, true)};
+  choice.keeps_commit = copies_in(job.options) > 0 && !is_replaced_at_once && !must_be_written;
+  Heirs heirs{job.node_of_rank, job.launcher_of_rank, std::vector<bool>(size, true)};
   take_from_memory(plan, commit, latest,
-                   choice.keeps_commit ? plan_repair(commit, heirs, job.options.copies)
+                   choice.keeps_commit ? plan_repair(commit, heirs, copies_in(job.options))
                                        : plan_rebuilding(commit, size));
   list_copies(plan, commit);
 }

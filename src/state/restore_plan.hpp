@@ -92,6 +92,7 @@ struct Circumstances {
   CheckpointOptions options = {};
   /// By which the containers were made, as Manifest::owners.
   Bytes owners = {};
+  std::vector<int> launcher_of_rank = node_of_rank;
 };
 
 /// Takes the newest commit that is whole, in memory or in the directory. Throws Error if that

@@ -50,7 +50,7 @@ struct Agreement {
   }
 };
 
-Agreement weigh(std::span<const Bytes> testimonies) {
+Agreement weigh(std::span<const Bytes> testimonies, bool lacks_quorum) {
   std::vector<Identity> identities;
   std::vector<Setup> setups;
   std::vector<StoreReport> reports;
@@ -59,6 +59,11 @@ Agreement weigh(std::span<const Bytes> testimonies) {
     identities.push_back(testimony.identity);
     setups.push_back(testimony.setup);
     reports.push_back(std::move(testimony.report));
+  }
+  if (lacks_quorum && std::ranges::all_of(reports, &StoreReport::is_new)) {
+    throw Error(
+        "only newcomers are left, and without a quorum they can't tell whether the rest of the job "
+        "has gone on. If it has not, start a new job");
   }
   const Rank witness = choose_witness(identities, reports);
   Identity identity = identities[witness];
@@ -92,8 +97,6 @@ void Keeper::Restorer::run() {
   for (const auto& [serial, held] : store_.commits) contents_.require_same_order(held.names);
   if (restore_once()) restore_once();
   updates_.are_owners_settled_ = true;
-  store_.is_latecomer = false;
-  job_.custody().has_restored = true;
   times_.report(job_, "the restore");
 }
 
@@ -101,8 +104,7 @@ void Keeper::Restorer::drop_out_on_error(const std::function<void()>& step) {
   try {
     step();
   } catch (const Error& error) {
-    if (store_.lineage == 0 || store_.is_latecomer || !job_.custody().has_restored)
-      job_.drop_out_if_new(error.what());
+    if (store_.is_new) job_.drop_out(error.what());
     throw;
   }
 }
@@ -110,7 +112,7 @@ void Keeper::Restorer::drop_out_on_error(const std::function<void()>& step) {
 Setup Keeper::Restorer::own_setup() const {
   return {contents_.types().label(),
           contents_.digest_of_places(),
-          store_.options.copies,
+          copies_in(store_.options),
           static_cast<std::uint16_t>(directory_.has_value()),
           static_cast<std::uint16_t>(store_.options.may_start_afresh),
           checksum_of(store_.options.name)};
@@ -121,13 +123,14 @@ void Keeper::Restorer::agree_on_store() {
   const int first_generation = job_.first_generation();
   const std::int64_t made = checkpoints_made();
   if (custody.made_at_first == 0) custody.made_at_first = made;
+  if (store_.lineage == 0) store_.is_new = first_generation > 0;
   const Testimony own{identify(custody, store_, first_generation, made), own_setup(),
                       report_stores(custody, first_generation, made)};
   const std::vector<Bytes> all = exchange_.gather(encode(own));
-  const auto agreed =
-      decode<Agreement>(exchange_.broadcast(job_.rank() == 0 ? encode(weigh(all)) : Bytes{}));
+  const auto agreed = decode<Agreement>(
+      exchange_.broadcast(job_.rank() == 0 ? encode(weigh(all, job_.lacks_quorum())) : Bytes{}));
   // Differences among the job's first processes are for rank 0 to tell.
-  if (first_generation > 0) {
+  if (store_.is_new) {
     drop_out_on_error([&] {
       require_same_number(store_, agreed.identity);
       require_same_setup(own.setup, agreed.setup, agreed.witness);
@@ -168,8 +171,10 @@ std::pair<RestorePlan::Choice, RestorePlan::Orders> Keeper::Restorer::agree_on_p
   Bytes choice;
   std::vector<Bytes> orders_by_rank;
   if (job_.rank() == 0) {
+    if (directory_ && latest_first_state(inventories).serial == 0)
+      directory_->discard_first_state(disk_.claim());
     const Circumstances job{nodes_of(job_), store_.options,
-                            encode_owners(*updates_.partition_map())};
+                            encode_owners(*updates_.partition_map()), launchers_of(job_)};
     RestorePlan plan = plan_restore(inventories, directory_, job);
     // After the choice, which may be a commit whose publisher did not live to sync its name.
     if (directory_) directory_->make_durable();
@@ -182,24 +187,29 @@ std::pair<RestorePlan::Choice, RestorePlan::Orders> Keeper::Restorer::agree_on_p
 }
 
 /// A first state that is not whole is no loss if the program has made the very same again.
-std::uint64_t Keeper::Restorer::agree_on_first_digest(const RestorePlan::Choice& choice) {
+FirstContents Keeper::Restorer::agree_on_first_contents(const RestorePlan::Choice& choice) {
   const bool is_made_again = choice.source == Source::first_values;
-  if (choice.source != Source::nothing && !is_made_again) return choice.manifest.first_digest;
-  std::uint64_t digest = 0;
-  for (const Bytes& bytes : exchange_.gather(encode(contents_.digest_of_entries()))) {
-    digest += decode<std::uint64_t>(bytes);
+  if (choice.source != Source::nothing && !is_made_again) {
+    const bool is_on_disk = choice.source != Source::memory;
+    return {choice.manifest.first_digest, choice.manifest.was_filled || is_on_disk};
   }
-  if (job_.rank() == 0 && is_made_again && digest != choice.manifest.first_digest &&
+  FirstContents all;
+  for (const Bytes& bytes : exchange_.gather(encode(contents_.sum_up()))) {
+    const auto part = decode<FirstContents>(bytes);
+    all.digest += part.digest;
+    all.is_filled |= part.is_filled;
+  }
+  if (job_.rank() == 0 && is_made_again && all.digest != choice.manifest.first_digest &&
       !store_.options.may_start_afresh) {
     throw Error(
         "the committed state is gone: every copy of some of what the first restore had saved was "
         "lost, and the containers have other contents now. Start the job again");
   }
-  return decode<std::uint64_t>(exchange_.broadcast(encode(digest)));
+  return decode<FirstContents>(exchange_.broadcast(encode(all)));
 }
 
 void Keeper::Restorer::adopt(const RestorePlan::Choice& choice) {
-  committer_.go_on_with(choice.next_serial, choice.goes_back, agree_on_first_digest(choice));
+  committer_.go_on_with(choice.next_serial, choice.goes_back, agree_on_first_contents(choice));
   store_.first_state = choice.first_state;
   // A job that goes on from a directory makes no commit of no phases. Its values are still the
   // first ones, since a process that had loaded others would have passed those on.
@@ -298,8 +308,9 @@ void Keeper::Restorer::commit_anew(const RestorePlan::Choice& choice, Dealer& de
   // What has been dealt out is not freed before the disk has had its turn.
   HeldCommit& commit = committer_.saver().save(
       committer_.start(choice.manifest.phases, choice.attempts), contents_.parts(), [] {});
-  if (choice.source == Source::memory && !commit.manifest.is_untouched()) {
-    if (choice.is_written) {
+  const bool was_read = choice.source == Source::disk || choice.source == Source::both;
+  if (directory_ && !was_read && commit.manifest.is_worth_writing()) {
+    if (choice.is_written || commit.manifest.is_untouched()) {
       disk_.try_to_replace(commit);
     } else {
       disk_.write(commit);

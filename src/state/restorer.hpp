@@ -28,7 +28,7 @@ class Keeper::Restorer {
   Inventory own_inventory();
   std::pair<RestorePlan::Choice, RestorePlan::Orders> agree_on_plan();
   void adopt(const RestorePlan::Choice& choice);
-  std::uint64_t agree_on_first_digest(const RestorePlan::Choice& choice);
+  FirstContents agree_on_first_contents(const RestorePlan::Choice& choice);
   void empty_containers(const RestorePlan::Choice& choice);
   void add_sequel(const RestorePlan::Choice& choice, Dealer& dealer);
   void commit_anew(const RestorePlan::Choice& choice, Dealer& dealer);

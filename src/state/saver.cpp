@@ -11,8 +11,8 @@ Saver::Saver(const Job& job, Store& store, Exchange& exchange)
       store_(store),
       exchange_(exchange),
       holders_by_shard_(
-          place_copies(nodes_of(job), job.rank(), store.options.copies, launchers_of(job))),
-      seats_(place_stripes(nodes_of(job), job.rank(), store.options.copies)) {}
+          place_copies(nodes_of(job), job.rank(), copies_in(store.options), launchers_of(job))),
+      seats_(place_stripes(nodes_of(job), job.rank(), copies_in(store.options))) {}
 
 void Saver::go_on_from(std::uint64_t serial, std::span<const Copy> copies) {
   last_serial_ = serial;

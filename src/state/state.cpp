@@ -2,12 +2,12 @@
 #include "relay/state/state.hpp"
 
 #include <exception>
-#include <new>
 
 #include "job/checkpoint_numbers.hpp"
 #include "job/recovery_tracker.hpp"
 #include "os/text.hpp"
 #include "state/failing.hpp"
+#include "state/job_access.hpp"
 #include "state/keeper.hpp"
 #include "state/launch_settings.hpp"
 
@@ -74,13 +74,9 @@ Status State::run(std::uint64_t end, const std::function<void(std::uint64_t)>& b
   if (!was_restored_ && restore() == Status::failed) return Status::failed;
   while (!has_failed_ && phase() < end) {
     const std::uint64_t current = phase();
-    try {
-      body(current);
-    } catch (const std::bad_alloc&) {
-      // Before the containers are destroyed in an open phase, which would end the job.
-      state::abort_for(updates_.job(), state::describe_exception());
-      throw;
-    }
+    state::JobAccess job{updates_.job()};
+    job.note_pending_phase();
+    job.report_lack_in([&] { body(current); });
     if (phase() == current && commit() == Status::failed) break;
   }
   store_.has_run_to_the_end = !has_failed_;
@@ -112,7 +108,12 @@ Status State::finish_phase_and(const std::function<void()>& step) {
     if (!std::current_exception()) throw;
     // First, since what follows needs memory.
     store_.untold_error = std::current_exception();
-    if (state::abort_for(updates_.job(), state::describe_exception())) {
+    if (keeper_->finds_itself_left_behind()) {
+      // The agent is about to tell of that loss. If this side regroups, its restore aborts.
+      state::JobAccess{updates_.job()}.interrupt(
+          "the rest of the job has taken its directory over");
+      state::await_failure(updates_.job());
+    } else if (state::abort_for(updates_.job(), state::describe_exception())) {
       store_.untold_error = nullptr;
     }
   }

@@ -91,10 +91,12 @@ struct Manifest {
   std::uint64_t sequel_of = 0;
   /// Of what the containers held in the first state. It is not written to disk.
   std::uint64_t first_digest = 0;
+  /// The program had put something into them. Nor is this written.
+  bool was_filled = false;
 
   static auto fields(auto& self) {
     return std::tie(self.serial, self.phases, self.ranks, self.containers, self.label, self.values,
-                    self.attempts, self.owners, self.sequel_of, self.first_digest);
+                    self.attempts, self.owners, self.sequel_of, self.first_digest, self.was_filled);
   }
 
   bool is_sequel() const { return sequel_of != 0; }
@@ -102,8 +104,9 @@ struct Manifest {
     return !is_sequel() || container_of(shard) + 1 == containers;
   }
 
-  /// The state as the program made it. It is never written to disk, since a new job makes its own.
+  /// The state as the program made it. A new job makes its own, and discards any on disk.
   bool is_untouched() const { return phases == 0 && attempts.empty(); }
+  bool is_worth_writing() const { return !is_untouched() || was_filled; }
 
   std::uint64_t shards_per_rank() const { return containers * shards_per_part; }
   std::uint64_t shard_count() const { return ranks * shards_per_rank(); }
@@ -194,6 +197,12 @@ enum class DirectoryProof : std::uint8_t {
   proven
 };
 
+constexpr int default_copies = 2;
+
+inline int copies_in(const CheckpointOptions& options) {
+  return options.copies.value_or(default_copies);
+}
+
 struct Store {
   /// The commit of that manifest. It is added, with nothing in it, if this process had none of it.
   HeldCommit& hold(const Manifest& manifest) {
@@ -208,8 +217,8 @@ struct Store {
   std::uint64_t lineage = 0;
   /// Of its Checkpoints: see checkpoint_numbers.hpp.
   std::int64_t number = 0;
-  /// The job had it before this process did, which has yet to get through a restore of it.
-  bool is_latecomer = false;
+  /// As Custody::is_new, for this Store alone. It is so only if the job had it first.
+  bool is_new = false;
   DirectoryProof directory_proof = DirectoryProof::none;
   bool has_launch_directory = false;
   /// Of the last restore, while its State exists.

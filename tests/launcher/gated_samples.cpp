@@ -11,7 +11,9 @@
 //   filled-once  As `again`, but only generation 0 fills the map before its restore.
 //   skipping     As `late`, but it skips each sample that has a file "finished-SAMPLE" among the
 //   gates.
-// Each Checkpoints has a name if the gates' folder has a file "named".
+// Each Checkpoints has a name if the gates' folder has a file "named", and a minority may go on if
+// it has a file "minority". A process that finds a file "differs-LAUNCH_RANK" has other options.
+// While there is a file "linger", all run empty epochs before they sum a sample up.
 // Its gates are numbered 10 times the sample, which counts from 0, plus:
 //   making       the phase
 //   restoring    the generation
@@ -49,7 +51,9 @@ class Program {
   }
 
   int run() {
-    const auto failure = job_.run_with_recovery([&](relay::Job& /*job*/) { return attempt(); });
+    const auto failure = job_.run_with_recovery(
+        [&](relay::Job& /*job*/) { return attempt(); },
+        {.regrouping = {.allow_minority = std::filesystem::exists(gates_ / "minority")}});
     if (failure) fmt::print("failed: {}\n", failure->message);
     if (!failure && mode_ == "told") {
       for (std::optional<relay::Checkpoints>& checkpoints : checkpoints_) checkpoints.reset();
@@ -64,6 +68,8 @@ class Program {
   }
 
   relay::CheckpointOptions options_of(int sample) const {
+    if (std::filesystem::exists(gates_ / fmt::format("differs-{}", launch_rank_)))
+      return {.copies = 5};
     if (!std::filesystem::exists(gates_ / "named")) return {};
     return {.name = fmt::format("reads/{}", sample)};
   }
@@ -139,6 +145,8 @@ class Program {
       add(state.phase());
       if (state.commit() == Status::failed) return Status::failed;
     }
+    for (std::optional<int> lingerers = 1; lingerers > 0;)
+      lingerers = all.all_reduce(std::filesystem::exists(gates_ / "linger") ? 1 : 0);
     long own = 0;
     for (const auto& [key, value] : counts.local()) own += value;
     const std::optional<long> total = all.all_reduce(own);

@@ -5,7 +5,7 @@ import shutil
 import signal
 import unittest
 
-from programs import program, run, skip_case
+from programs import program, run, skip_case, started
 from test_joining import JoiningTest
 
 
@@ -112,6 +112,48 @@ class CatchingUp(JoiningTest):
         self.assert_counted(failing=[0, 1])
         self.assert_no_sample_began_twice()
 
+    def order_a_drain_of_the_old(self):
+        self.join(2, self.address_by(1))
+        with started(self.order_command("drain", [0, 1], through=0)) as order:
+            self.await_failure(through=1)
+            (self.folder / "linger").touch()
+            self.release()
+            code = order.wait(timeout=120)
+        (self.folder / "linger").unlink()
+        return code
+
+    def test_a_drain_is_called_off_if_the_only_heir_has_another_state(self):
+        self.start_samples("again")
+        for rank in [4, 5]:
+            (self.folder / f"differs-{rank}").touch()
+        self.assertNotEqual(self.order_a_drain_of_the_old(), 0)
+        self.assert_counted(failing=[2])
+        self.assert_no_sample_began_twice()
+
+    def test_and_goes_through_once_an_heir_has_restored(self):
+        self.start_samples("again")
+        self.assertEqual(self.order_a_drain_of_the_old(), 0)
+        self.assert_counted()
+        self.assert_no_sample_began_twice()
+
+    def test_hosts_that_have_all_come_late_can_evict_one_beside_unused_and_finished_stages(self):
+        self.start_samples("told", hosts=3)
+        self.go_on_to("making", 11, range(3))
+        for host in [3, 4, 5]:
+            self.join(host, self.address_by(1))
+        self.go_on_to("making", 12, range(6), held_at=("making", 11))
+        self.send(signal.SIGTERM, range(3))
+        for host in range(3):
+            self.hosts[host].wait_for_error("has notice")
+        self.await_failure(through=3)
+        self.hold("counted", 10, [3, 4, 5])
+        self.release("making", 12)
+        self.wait_for("held counted 10", [3, 4, 5])
+        order = self.give_order("evict", [5], through=3)
+        self.assertEqual(order.returncode, 0, order)
+        self.release("counted", 10)
+        self.assert_counted(failing=[5])
+
     def outlive_the_old(self, mode, *flags):
         self.start_samples(mode, *flags)
         self.admit_in_the_second_sample(*flags)
@@ -125,9 +167,17 @@ class CatchingUp(JoiningTest):
     def test_and_the_proof_of_its_directory(self):
         self.outlive_the_old("told", "--checkpoint-dir", self.folder / "shared")
 
+    def test_but_newcomers_alone_do_not_restore_as_a_minority(self):
+        (self.folder / "minority").touch()
+        self.start_samples("told")
+        self.admit_in_the_second_sample()
+        self.crash([0, 1])
+        self.release("restoring", 11)
+        self.assert_newcomer_refuses("without a quorum")
+
     def test_an_old_copy_of_the_second_directory_is_refused(self):
         shared, own = self.folder / "shared", self.folder / "own"
-        second = shared / "checkpoints-of-reads%2F1"
+        second = shared / "commit-of-reads%2F1"
         self.start_samples("again", "--checkpoint-dir", shared)
         self.admit_in_the_second_sample("--checkpoint-dir", shared,
                                         before=lambda: shutil.copytree(second, own))

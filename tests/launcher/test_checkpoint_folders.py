@@ -1,10 +1,11 @@
 """Under --checkpoint-dir, each Checkpoints gets its own commit, and one job has all the folders."""
 
 import os
+import shutil
 import signal
 import unittest
 
-from gated import GatedTest
+from gated import GatedTest, needs_namespaces
 from programs import program, wait_until
 
 
@@ -63,6 +64,15 @@ class Folders(GatedTest):
         self.assertIn("several Checkpoints without a name", self.hosts[1].errors)
         self.assertEqual(len(list(self.folder.glob("saved/commit-*"))), 1)
 
+    def test_to_remove_every_commit_starts_every_stage_afresh(self):
+        self.begin(0, "again", self.folder)
+        self.assertEqual(self.hosts[0].finish(), 0)
+        for commit in self.folder.glob("saved/commit-*"):
+            shutil.rmtree(commit)
+        self.begin(1, "again", self.folder)
+        self.finish()
+        self.assertEqual([phase for _, phase in self.numbers_after("restored")], [0] * 6)
+
     def test_one_that_skips_none_goes_on(self):
         self.assertEqual(self.go_on_after_a_kill("in-turn", 11), 0, self.log)
         self.assert_counted()
@@ -93,6 +103,25 @@ class Folders(GatedTest):
         self.assertNotEqual(self.finish()[0], 0, self.log)
         self.assertIn("has been taken over", self.hosts[0].errors)
         self.assert_counted()
+
+    @needs_namespaces
+    def test_a_frozen_host_that_wakes_inside_a_commit_is_told_of_the_loss(self):
+        self.command = [program("state-cases"), "phases", self.folder / "saved", 4]
+        self.count = 3
+        self.make_machines(3)
+        for host in range(3):
+            self.launch(host, "--timeout", 8, WAIT_TO_PUBLISH=str(self.folder / f"publish-{host}"))
+        wait_until(lambda: (0, "waiting") in self.said, "rank 0 is about to publish")
+        self.machines.send(signal.SIGSTOP, 0)
+        self.machines.partition([0], [1, 2], one_way=False)
+        wait_until(lambda: (1, "waiting") in self.said, "so is the next rank 0")
+        (self.folder / "publish-0").touch()
+        self.machines.send(signal.SIGCONT, 0)
+        self.hosts[0].finish()
+        (self.folder / "publish-1").touch()
+        self.assertEqual(self.finish()[1], 0, self.log)
+        told = [line.split(":")[0] for host, line in self.said if line.startswith("failed")]
+        self.assertEqual(told, ["failed, lost"] * 2, self.log)
 
 
 if __name__ == "__main__":

@@ -3,7 +3,7 @@
 import unittest
 
 from gated import GatedTest
-from programs import run, skip_case
+from programs import program, run, skip_case
 
 
 def named(host_name):
@@ -11,7 +11,7 @@ def named(host_name):
 
 
 class SeveralLaunchers(GatedTest):
-    def assert_outlives(self, lost, machines):
+    def start_on(self, machines):
         if run([*named("large"), "true"]).returncode != 0:
             skip_case(self, "it can't give a launcher a host name of its own")
         self.count = len(machines)
@@ -19,6 +19,9 @@ class SeveralLaunchers(GatedTest):
         for host, machine in enumerate(machines):
             self.launch(host, prefix=named(machine))
         self.wait_for("held making 1", range(self.count))
+
+    def assert_outlives(self, lost, machines):
+        self.start_on(machines)
         self.crash(lost)
         self.release()
         self.assert_ends(2 * (self.count - len(lost)), failing=lost)
@@ -29,6 +32,22 @@ class SeveralLaunchers(GatedTest):
 
     def test_on_two_machines_it_outlives_one_launcher_of_each(self):
         self.assert_outlives([1, 4], machines="aaabbb")
+
+    def test_so_do_the_copies_that_a_restore_has_made(self):
+        self.command = [program("launcher-gated-samples"), self.folder, "again"]
+        self.start_on("aaabbbb")
+        self.crash([6])
+        self.hold("restoring", 1, range(6))
+        self.release()
+        self.wait_for("held restoring 1", range(6))
+        self.said[:] = [entry for entry in self.said if entry[1] != "held making 1"]
+        self.hold("making", 1, range(6))
+        self.release("restoring", 1)
+        self.wait_for("held making 1", range(6))
+        self.crash([0, 5])
+        self.release()
+        self.assertEqual(self.finish()[1], 0, self.log)
+        self.assertEqual(self.numbers_after("total"), [(0, 3007), (1, 6007), (2, 9007)])
 
 
 if __name__ == "__main__":

@@ -216,6 +216,24 @@ class Strangers(CaseTest):
             self.assert_all_fail(self.phases(3), 2, f"aborted: .*{path} belongs to another user")
             os.chown(path, os.geteuid(), -1)
 
+    def test_another_users_link_leads_no_commit_elsewhere(self):
+        target = self.folder / "private"
+        target.mkdir()
+        self.folder.chmod(0o1777)
+        (self.folder / "team").mkdir()
+        for link, directory, name in [(self.directory, self.directory, ""),
+                                      (self.folder / "other", self.folder / "other", "a"),
+                                      (self.folder / "team/commit-of-a", self.folder / "team",
+                                       "a")]:
+            link.symlink_to(target)
+            try:
+                os.lchown(link, 65534, -1)
+            except OSError:
+                skip_case(self, "it can't give a file away")
+            self.assert_all_fail(lines_of(2, "phases", directory, 1, STORE_NAME=name), 2,
+                                 "aborted: .*another user")
+            self.assertEqual(list(target.iterdir()), [])
+
     def test_nobody_else_may_change_a_commit(self):
         run(command(1, "phases", self.directory, 1), preexec_fn=lambda: os.umask(0))
         self.assertEqual({path.stat().st_mode & 0o022 for path in self.contents()}, {0})
@@ -322,6 +340,34 @@ class Restores(CaseTest):
     def test_nothing_is_gone_after_losses_before_the_first_state(self):
         result = run(command(3, "lose-before-the-state"))
         self.assertEqual((result.returncode, result.stdout), (0, ""))
+
+    def test_a_refusal_of_memory_beside_the_bodys_own_containers_is_only_a_loss(self):
+        self.assertEqual(lines_of(3, "throw-in-a-body", "memory"), ["ended with 2"])
+
+    def test_so_is_one_in_a_phase_outside_the_body(self):
+        self.assertEqual(lines_of(3, "throw-in-a-body", "outside"), ["ended with 2"])
+
+    def test_they_are_still_missed_after_another_exception_or_one_that_is_caught(self):
+        for how, told in ("other", 2), ("caught", 3), ("finished-by-a-thread", 3), ("awaited", 3):
+            with self.subTest(how):
+                self.assert_all_fail(lines_of(3, "throw-in-a-body", how), told,
+                                     "misuse: .*destroyed a")
+
+    def test_two_copies_that_the_program_asks_for_beat_the_launchers_none(self):
+        self.assertEqual(lines_of(3, "throw-in-a-body", "memory", flags=["--copies", 0]),
+                         ["ended with 2"])
+
+    def test_a_filled_first_state_outlives_all_its_copies_in_a_directory(self):
+        self.assertEqual(lines_of(6, "fill-first", self.directory, 1, "lose-most"), ["sum 4999500"])
+
+    def test_but_a_new_job_makes_its_own(self):
+        self.assertEqual(lines_of(2, "fill-first", self.directory, 1, "lose-all"), [])
+        self.assertEqual(lines_of(3, "fill-first", self.directory, 2, "lose-all"), [])
+        self.assertEqual(lines_of(6, "fill-first", self.directory, 0, "lose-most"), ["sum 0"])
+
+    def test_even_one_with_other_containers(self):
+        self.assertEqual(lines_of(2, "fill-first", self.directory, 1, "lose-all"), [])
+        self.assertEqual(self.phases(1), ["restored 0", "committed 1"])
 
     def test_a_replay_that_sends_nothing_is_ended_after_a_failure(self):
         self.assertEqual(lines_of(4, "dawdle"), ["count 8000"])

@@ -37,6 +37,17 @@ class EveryFormat(unittest.TestCase):
                 self.assertEqual(format_of(directory), FORMATS[-1])
                 self.assert_goes_on(directory, 3, restored=5, end=5)
 
+    def test_the_folders_of_several_unnamed_checkpoints_open_once_each_is_given(self):
+        first = unpack(self, 4) / "whole"
+        second = first / "checkpoints-2"
+        (unpack(self, 4) / "half").rename(second)
+        before = contents_of(first)
+        result = run([*launcher(2), "--checkpoint-dir", first, program("state-formats"), "", 3])
+        self.assertRegex(result.stdout, f"option directory: {first} for the one .*{second} for the")
+        self.assertEqual(contents_of(first), before)
+        self.assert_goes_on(first, 2, restored=3, end=4)
+        self.assert_goes_on(second, 3, restored=3, end=4)
+
     def test_half_a_phase_is_resumed(self):
         for number in FORMATS:
             with self.subTest(format=number):

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "relay/base/options.hpp"
@@ -18,7 +19,8 @@ struct Store;
 struct CheckpointOptions {
   /// How many nodes may be lost at once. As many others hold a copy of each part, or its parity. A
   /// job with too few nodes gives the rest to other processes. See journal/95-where-copies-go.md.
-  int copies = 2;
+  /// Without it, RELAY_COPIES counts, or else 2.
+  std::optional<int> copies = {};
   /// If set, a commit is also written here, and a new job goes on from it. Every process must see
   /// the same directory, and one job at a time may use it: the one that has restored last.
   /// A relative path starts from the working directory in which the Checkpoints is made.

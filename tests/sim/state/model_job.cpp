@@ -41,6 +41,7 @@ Job Job::enter(std::shared_ptr<Process> process, std::shared_ptr<Generation> gen
   Job job{std::move(process), std::move(generation)};
   const Generation& entered = *job.generation_;
   job.custody().awaits_catch_up = entered.begins_with_catch_up;
+  if (entered.number == 0) job.custody().is_new = false;
   if ((entered.leavers > 0 || entered.begins_with_catch_up) && !job.process_->asks_for_hand_over) {
     const sim::InLibrary in_library{true};
     job.generation_->records[job.rank()].has_seen_hand_over =
@@ -64,16 +65,23 @@ void Job::note_progress() {}
 
 /// It has no agents to tell.
 void Job::note_secured(const state::Store& /*store*/) {}
+void Job::note_hand_over(const std::vector<Rank>& /*leavers*/, bool /*has_any_declined*/) {}
 void Job::note_commit() {}
-void Job::drop_out_if_new(const std::string& /*message*/) {}
+void Job::drop_out(const std::string& /*message*/) {}
 
 /// Its program does not use run_with_recovery().
-void Job::abort_for_memory(const std::string& message) {
-  abort(message);
+void Job::abort_for_memory(const std::string& message, Reason reason) {
+  abort(message, reason);
 }
 
-void Job::abort_for_descriptors(const std::string& message) {
-  abort(message);
+void Job::abort_for_lack(const char* /*resource*/, const std::string& message, Reason reason) {
+  abort(message, reason);
+}
+
+/// Nor State::run().
+void Job::note_pending_phase() {}
+void Job::report_lack_in(const std::function<void()>& work, bool /*spares_a_sound_job*/) {
+  work();
 }
 
 /// It waits as abort() does.
@@ -116,6 +124,10 @@ int Job::first_generation() const {
 /// Those who are cut off never regroup.
 std::uint64_t Job::run_key() const {
   return 0;
+}
+
+bool Job::lacks_quorum() const {
+  return false;
 }
 
 std::vector<std::uint64_t>& Job::claims_heard() {

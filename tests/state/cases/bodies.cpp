@@ -29,16 +29,24 @@ void throw_beside_helpers(relay::Updates& updates, const std::string& what, bool
 }  // namespace
 
 int throw_in_a_body(const Arguments& arguments) try {
-  relay::Checkpoints checkpoints;
+  relay::Checkpoints checkpoints{{.copies = 2}};
   return recover([&](relay::Job& job) {
     relay::Updates updates{job};
     const relay::Array<int> counts{updates, 10};
+    if (arguments.at(0) == "outside")
+      throw_beside_helpers(updates, "", job.generation() == 0 && job.rank() == 2);
     const Status status = relay::State{checkpoints, updates}.run(2, [&](std::uint64_t phase) {
       try {
         throw_beside_helpers(updates, arguments.at(0),
                              phase == 1 && job.generation() == 0 && job.rank() == 2);
       } catch (const std::bad_alloc&) {
-        if (arguments.at(0) != "caught") throw;
+        if (arguments.at(0) == "memory") throw;
+        if (arguments.at(0) == "finished-by-a-thread") {
+          std::thread{[&] {
+            if (updates.finish() == Status::done) fmt::print("done with updates missing\n");
+          }}.join();
+        }
+        while (arguments.at(0) == "awaited" && !job.failure()) std::this_thread::yield();
       }
     });
     if (status == Status::done) say(job, fmt::format("ended with {}", job.size()));

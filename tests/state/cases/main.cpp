@@ -54,6 +54,26 @@ int replace_everyone(const Arguments& arguments) {
   });
 }
 
+/// Arguments: DIRECTORY FACTOR, and whether phase 0 will "lose-most" or "lose-all". Each attempt
+/// fills a map with sums whose last bits depend on the order of arrival, unless the factor is 0.
+int fill_first(const Arguments& arguments) {
+  relay::Checkpoints checkpoints{{.directory = arguments.at(0)}};
+  const int factor = std::stoi(arguments.at(1));
+  return recover([&](relay::Job& job) {
+    relay::Updates updates{job};
+    relay::HashMap<std::uint64_t, double> weights{updates};
+    for (int term = job.rank(); term < 10'000 && factor > 0; term += job.size())
+      weights.add(term % 101, 0.1 * term * factor);
+    return relay::State{checkpoints, updates}.run(2, [&](std::uint64_t phase) {
+      static_cast<void>(updates.finish());  // All have restored before any dies.
+      if (job.rank() > 0 || arguments.at(2) == "lose-all") std::raise(SIGKILL);
+      double sum = 0;
+      for (const auto& [key, weight] : weights.local()) sum += weight;
+      if (phase == 1) say(job, fmt::format("sum {:.0f}", sum));
+    });
+  });
+}
+
 /// Two losses come before anyone has made a State.
 int lose_before_the_state(const Arguments& /*arguments*/) {
   relay::Checkpoints checkpoints;
@@ -427,6 +447,7 @@ int main(int argc, char** argv) {
       {"change-a-slice-of-links", change_a_slice<Link>},
       {"unlisted", keep_unlisted},
       {"operation", keep_by_an_operation},
+      {"fill-first", fill_first},
       {"like-arrays", keep_like_arrays},
       {"half-a-phase", resume_half_a_phase},
       {"half-apply", half_apply}};

@@ -11,6 +11,7 @@
 //   SYNC_ERROR       If set, every fsync() fails with the error of that number.
 //   GROUP_DIGITS     If set, the global locale does that.
 //   CHDIR            A folder to which all go after the first commit.
+//   STORE_NAME       The name of the Checkpoints.
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -71,8 +72,10 @@ int run_phases(const Arguments& arguments) {
   if (directory.ends_with('-')) {
     directory += std::to_string(relay::Job::rank_from_launcher().value() % 2);
   }
-  relay::Checkpoints checkpoints{
-      {.copies = std::getenv("NO_COPIES") != nullptr ? 0 : 1, .directory = directory}};
+  const char* const name = std::getenv("STORE_NAME");
+  relay::Checkpoints checkpoints{{.copies = std::getenv("NO_COPIES") != nullptr ? 0 : 1,
+                                  .directory = directory,
+                                  .name = name != nullptr ? name : ""}};
   return recover([&](relay::Job& job) {
     relay::Updates updates{job};
     relay::Array<std::uint64_t> counts{updates, 4};

@@ -52,7 +52,7 @@ TEST(Identity, TheOneAfterAnInheritanceIsUnused) {
   Custody custody = newcomer_to(1, {1});
   const auto store = numbered(1);
   match(custody, store, {Kind::restored, 100, 1});
-  custody.has_restored = true;
+  custody.is_new = false;
   EXPECT_EQ(store->confirmed_phases, 1U);
   EXPECT_EQ(identity_of(custody, 2, 2).kind, Kind::unused);
 }

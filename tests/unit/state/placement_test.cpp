@@ -33,7 +33,7 @@ std::vector<std::size_t> shards_held(const std::vector<int>& node_of, int copies
 std::set<std::set<int>> fatal_sets(const std::vector<int>& node_of) {
   std::set<std::set<int>> sets;
   for (Rank origin = 0; origin < std::ssize(node_of); ++origin) {
-    for (const auto& holders : place_copies(node_of, origin, CheckpointOptions{}.copies)) {
+    for (const auto& holders : place_copies(node_of, origin, default_copies)) {
       std::set nodes{node_of[origin]};
       for (const Rank holder : holders) nodes.insert(node_of[holder]);
       sets.insert(nodes);

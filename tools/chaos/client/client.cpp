@@ -104,8 +104,9 @@ class Client {
     std::optional<Phases> phases;
     if (settings_.phase_updates > 0) {
       const relay::CheckpointOptions& options = settings_.checkpoints;
-      recorder_.note_keeping({options.copies, !options.directory.empty(), options.may_start_afresh},
-                             job.node_of(job.rank()));
+      recorder_.note_keeping(
+          {options.copies.value(), !options.directory.empty(), options.may_start_afresh},
+          job.node_of(job.rank()));
       phases.emplace(job, checkpoints_, plan_, job.generation(),
                      std::bind_front(&Orders::pass, &orders_));
       // So that an order given during the regroup can strike the phase that is being resumed.

@@ -1,0 +1,16 @@
+# Bug 1031: a drain left the job to newcomers that could not restore
+
+**Found by** reading, and then by an independent check of the committed state.
+
+**How it showed.** A waiting host had another build of the program, or did not see the directory. `relay drain` of all old hosts succeeded, and the job ended.
+
+**Cause.** A newcomer takes its share inside `Job::join()`. Only a restore shows whether its program fits.
+
+**Fix.** If only newcomers would stay, the leavers stay for one restore, and then hand over again. An unfit heir is dropped in it, and the drain is called off.
+Their agent does not interrupt that restore, or a large one would use up all five tries.
+
+**Left.** SIGTERM and `leave()` can't be called off, so they go at once, and lose nothing that staying would have kept.
+
+**Cost.** One more restore and regroup. If the program never restores again, the drain waits for its end.
+
+**Test.** `launcher.test_catching_up`.
