@@ -149,6 +149,8 @@ class Job {
   void note_pending_phase();
   /// The one in which this process came into the job.
   int first_generation() const;
+  /// See Ledger::halt_flag().
+  const std::atomic<bool>& halt_flag() const;
   /// See Roster::lacks_quorum.
   bool lacks_quorum() const;
   /// The same on all sides of this run of the job, or 0 if it can have only one.

@@ -12,3 +12,5 @@ failure only when they send.
 **Cost.** A decrement for each update. It was not timed.
 
 **Test.** `state.cases.Restores`.
+
+**An attempt to break it** began a slice with a quick burst, after which the brake looked only once in 1,024 slow updates. It no longer counts, and reads the ledger's flag at each update instead.

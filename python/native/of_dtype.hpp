@@ -25,7 +25,7 @@ class OfDtype : public Container {
       // The values come last. No older format has such a container.
       type.description.replace(type.description.rfind(unsigned_name), unsigned_name.size(),
                                kind == 'f' ? "float" : "int");
-      type.old = {};
+      type.old = detail::StoredType{}.old;
       return type;
     };
   }

@@ -8,7 +8,7 @@ import numpy as np
 
 from relay import _arguments, _native
 from relay.errors import JobFailed, MisuseError
-from relay.job import OWN_TROUBLES
+from relay.job import is_own_trouble
 
 # With its senders, such a batch fits in a core's own cache.
 _BATCH_BYTES = 512 * 1024
@@ -239,7 +239,7 @@ class Conveyor:
     def _give_up(self, cause):
         has_raised = not isinstance(cause, GeneratorExit)
         how = f"raised {cause!r}" if has_raised else "left its loop early"
-        if isinstance(cause, OWN_TROUBLES):
+        if is_own_trouble(cause):
             self.job._native.note_own_trouble()
         self.job._native.give_up(f"gave up an epoch: it {how}", has_raised)
 

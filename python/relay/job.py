@@ -1,6 +1,7 @@
 """A job: the processes that were started together, and this process's place among them."""
 
 import atexit
+import errno
 import functools
 import sys
 
@@ -8,8 +9,16 @@ from relay import _native
 from relay._arguments import duration
 from relay.errors import JobFailed, NotAdmitted
 
-# What ends one process, and says nothing against the program that the others run.
-OWN_TROUBLES = (KeyboardInterrupt, SystemExit, MemoryError)
+_LACKS = (errno.ENOMEM, errno.EMFILE, errno.ENFILE, errno.EAGAIN)
+
+
+def is_own_trouble(error: object) -> bool:
+    """Whether it ends one process, and says nothing against the program that the others run."""
+    if isinstance(error, OSError):
+        return error.errno in _LACKS
+    if isinstance(error, RuntimeError):
+        return error.args == ("can't start new thread",)
+    return isinstance(error, (KeyboardInterrupt, SystemExit, MemoryError))
 
 
 class Job:
@@ -119,8 +128,9 @@ class Job:
                     return result
                 except JobFailed:
                     self._native = self._native.recover(options, max_regroups)
-        except OWN_TROUBLES:
-            self._native.note_own_trouble()
+        except BaseException as error:
+            if is_own_trouble(error):
+                self._native.note_own_trouble()
             raise
         finally:
             self._native.restore_max_regroups(outer_limit)

@@ -12,7 +12,7 @@ import numpy as np
 from relay import _arguments, _native
 from relay.counters import Array, HashMap
 from relay.errors import JobFailed, MisuseError
-from relay.job import OWN_TROUBLES
+from relay.job import is_own_trouble
 
 # The only key of a JSON object that stands for a tuple, or for a dict with other keys than strings.
 _TUPLE = "\0tuple"
@@ -100,9 +100,9 @@ class State:
         except BaseException as error:
             if number is not None and _should_abort(error):
                 own_error = ascii(error)
-            if is_own_trouble := isinstance(error, OWN_TROUBLES):
+            if is_own_trouble(error):
                 self._job._native.note_own_trouble()
-            feed.give_up(ascii(error), is_own_trouble)
+            feed.give_up(ascii(error), is_own_trouble(error))
             # The others should hear why before this process ends. Ctrl-C does not wait for that.
             if isinstance(error, Exception) and not is_own_trouble:
                 with contextlib.suppress(JobFailed, MisuseError):
@@ -143,7 +143,7 @@ class State:
 
 def _should_abort(error: BaseException) -> bool:
     """Not if it is this process's own trouble, or has only followed from the job's failure."""
-    if not isinstance(error, Exception) or isinstance(error, (JobFailed, *OWN_TROUBLES)):
+    if not isinstance(error, Exception) or isinstance(error, JobFailed) or is_own_trouble(error):
         return False
     return error.__context__ is None or _should_abort(error.__context__)
 

@@ -80,6 +80,10 @@ int Job::generation() const {
   return generation_->roster.generation;
 }
 
+const std::atomic<bool>& Job::halt_flag() const {
+  return generation_->ledger.halt_flag();
+}
+
 bool Job::lacks_quorum() const {
   return generation_->roster.lacks_quorum;
 }

@@ -203,6 +203,8 @@ class Ledger {
   void note_stalled_link(Rank peer);
 
   bool is_halted() const { return is_halted_.load() || shared_halt_.load(); }
+  /// It is set once there is a verdict, or sooner.
+  const std::atomic<bool>& halt_flag() const { return is_halted_; }
   /// Until this is true, status() can tell nothing that the endgame does not know.
   bool has_news() const { return has_news_.load() || is_halted(); }
   Status status(ConveyorId conveyor, Epoch epoch);

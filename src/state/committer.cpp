@@ -51,11 +51,12 @@ HeldCommit Keeper::Committer::start(std::uint64_t phases, std::vector<Attempt> a
                     job_.rank()};
   commit.manifest.first_digest = first_.digest;
   commit.manifest.was_filled = first_.is_filled;
+  commit.manifest.operations = contents_.types().operations();
   commit.writer = disk_.claim();
   contents_.receipts().save_only_from(phases);
   for (const detail::KeptPart* const part : contents_.parts()) {
-    store_.tables[commit.names.size()] = {part->entries(), part->slot_order()};
-    commit.names.push_back(part->name);
+    store_.tables[commit.manifest.names.size()] = {part->entries(), part->slot_order()};
+    commit.manifest.names.push_back(part->name);
     commit.sizes.push_back({part->entries()});
   }
   contents_.values().save(commit.manifest.values);

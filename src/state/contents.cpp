@@ -48,7 +48,7 @@ void Keeper::Contents::require_unchanged() const {
 
 void Keeper::Contents::require_types_of(const WrittenCommit& written) const {
   types_.require_same_as(written);
-  require_same_order(written.names);
+  require_same_order(written.manifest.names);
 }
 
 /// A label may be added or changed between two jobs, but not leave its container for another.

@@ -177,8 +177,7 @@ WrittenCommit Keeper::DiskWriter::gather_written(const HeldCommit& commit,
   for (const Bytes& bytes : exchange_.gather(encode(extents))) {
     std::ranges::copy(decode<std::vector<Extent>>(bytes), std::back_inserter(written.extents));
   }
-  contents_.types().describe(written);
-  written.names = commit.names;
+  written.descriptions = contents_.types().descriptions();
   return written;
 }
 

@@ -19,14 +19,10 @@ constexpr const char* has_other_types =
 
 KeptTypes::KeptTypes(const detail::StoredType& values,
                      std::span<const detail::KeptPart* const> containers)
-    : types_{values},
-      label_in_format_1_(values.old.in_format_1),
-      label_in_format_2_(values.old.in_format_2) {
+    : types_{values} {
   std::set<std::pair<std::string, std::uint64_t>> types_and_labels;
   for (const detail::KeptPart* const part : containers) {
     const detail::StoredType& type = types_.emplace_back(part->stored_type());
-    detail::mix_into_label(label_in_format_1_, type.old.in_format_1);
-    detail::mix_into_label(label_in_format_2_, type.old.in_format_2);
     if (types_and_labels.emplace(type.description, part->name).second) continue;
     throw MisuseError(concat("a State keeps two containers with one label that are both ",
                              type.description, ", so a restore could mix them up. ",
@@ -37,11 +33,16 @@ KeptTypes::KeptTypes(const detail::StoredType& values,
   }
 }
 
-void KeptTypes::describe(WrittenCommit& written) const {
-  for (const detail::StoredType& type : types_) {
-    written.descriptions.push_back(type.description);
-    written.operations.push_back(type.operation);
-  }
+std::vector<std::string> KeptTypes::descriptions() const {
+  std::vector<std::string> descriptions(types_.size());
+  std::ranges::transform(types_, descriptions.begin(), &detail::StoredType::description);
+  return descriptions;
+}
+
+std::vector<std::string> KeptTypes::operations() const {
+  std::vector<std::string> operations(types_.size());
+  std::ranges::transform(types_, operations.begin(), &detail::StoredType::operation);
+  return operations;
 }
 
 void KeptTypes::require_listed_fields() const {
@@ -55,11 +56,32 @@ void KeptTypes::require_listed_fields() const {
   }
 }
 
+bool KeptTypes::has_old_label(std::uint64_t label) const {
+  return detail::holds_for_any_numbering([&] {
+    detail::OldLabels all = types_.front().old();
+    for (const detail::StoredType& type : std::span{types_}.subspan(1)) {
+      const detail::OldLabels old = type.old();
+      detail::mix_into_label(all.in_format_1, old.in_format_1);
+      detail::mix_into_label(all.in_format_2, old.in_format_2);
+    }
+    return label == all.in_format_1 || label == all.in_format_2;
+  });
+}
+
 void KeptTypes::require_label_of(const Manifest& manifest) const {
-  const bool is_known = manifest.label == label_ || manifest.label == label_in_format_1_ ||
-                        manifest.label == label_in_format_2_;
   // A commit has the receipts as one more container, and types_ has the values.
-  if (!is_known || manifest.containers != types_.size()) throw MisuseError(has_other_types);
+  if (manifest.containers != types_.size() ||
+      (manifest.label != label_ && !has_old_label(manifest.label)))
+    throw MisuseError(has_other_types);
+  for (std::size_t index = 0; index < std::min(types_.size(), manifest.operations.size());
+       ++index) {
+    const std::string& before = manifest.operations[index];
+    const std::string& now = types_[index].operation;
+    if (before == now || before.empty() || now.empty()) continue;
+    throw MisuseError(concat("the last commit has ", types_[index].description,
+                             " with the operation ", before, ", where this State has ", now,
+                             ". Give it the same operation, or use another directory"));
+  }
 }
 
 void KeptTypes::require_same_as(const WrittenCommit& written) const {
@@ -70,17 +92,9 @@ void KeptTypes::require_same_as(const WrittenCommit& written) const {
                              " where this has ", types_[index].description));
   }
   require_label_of(written.manifest);
-  for (std::size_t index = 0; index < std::min(types_.size(), written.operations.size()); ++index) {
-    const std::string& before = written.operations[index];
-    const std::string& now = types_[index].operation;
-    if (before == now || before.empty() || now.empty()) continue;
-    throw MisuseError(concat("the last commit has ", types_[index].description,
-                             " with the operation ", before, ", where this State has ", now,
-                             ". Give it the same operation, or use another directory"));
-  }
   for (std::size_t index = 0; index < std::min(types_.size() - 1, written.outlines.size());
        ++index) {
-    if (types_[index + 1].old.outline.contradicts(written.outlines[index])) {
+    if (types_[index + 1].old().outline.contradicts(written.outlines[index])) {
       throw MisuseError(has_other_types);
     }
   }

@@ -21,22 +21,24 @@ class KeptTypes {
 
   /// Stands for all the descriptions.
   std::uint64_t label() const { return label_; }
-  /// Fills in the descriptions and the operations.
-  void describe(WrittenCommit& written) const;
+  /// Both are of the values, and then of each container.
+  std::vector<std::string> descriptions() const;
+  std::vector<std::string> operations() const;
 
   /// Only such types may go to a directory.
   void require_listed_fields() const;
   /// A commit of an older format passes by the label that its release would have given.
+  /// The operations must fit too.
   void require_label_of(const Manifest& manifest) const;
   /// The same, with a message that shows the difference.
   void require_same_as(const WrittenCommit& written) const;
 
  private:
+  bool has_old_label(std::uint64_t label) const;
+
   /// Of the values, and then of each container.
   std::vector<detail::StoredType> types_;
   std::uint64_t label_ = 0;
-  std::uint64_t label_in_format_1_ = 0;
-  std::uint64_t label_in_format_2_ = 0;
 };
 
 }  // namespace relay::state

@@ -50,9 +50,9 @@ WrittenCommit take_commit(Reader reader, int format) {
   }
   take_all(reader, commit.writer, commit.extents);
   if (format == 2 && !reader.empty()) take_all(reader, commit.outlines);
-  if (format == 2 && !reader.empty()) take_all(reader, commit.names);
-  if (format >= 3) take_all(reader, commit.descriptions, commit.names);
-  if (format >= 4 && !reader.empty()) take_all(reader, commit.operations);
+  if (format == 2 && !reader.empty()) take_all(reader, manifest.names);
+  if (format >= 3) take_all(reader, commit.descriptions, manifest.names);
+  if (format >= 4 && !reader.empty()) take_all(reader, manifest.operations);
   return commit;
 }
 
@@ -88,8 +88,8 @@ Bytes encode_manifest_file(const WrittenCommit& commit) {
     put_all(body, progress.container, progress.slices, progress.rounds_done, progress.digest,
             attempt.ranks, attempt.lost, attempt.owner_rule, attempt.attempts_kept);
   }
-  put_all(body, commit.writer, commit.extents, commit.descriptions, commit.names,
-          commit.operations);
+  put_all(body, commit.writer, commit.extents, commit.descriptions, manifest.names,
+          manifest.operations);
   return first_line(current_format) + detail::encode(checksum_of(body)) + body;
 }
 

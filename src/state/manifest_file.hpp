@@ -39,12 +39,8 @@ struct WrittenCommit {
   std::vector<Extent> extents;
   /// From format 3 on: of the program's values, and then of each of its containers.
   std::vector<std::string> descriptions{};
-  /// The program's own labels, by container. Older formats may lack them.
-  std::vector<std::uint64_t> names{};
   /// Only in format 2: by container.
   std::vector<detail::Outline> outlines{};
-  /// One for each description, or none: see StoredType.
-  std::vector<std::string> operations{};
 };
 
 std::uint64_t checksum_of(std::string_view bytes);

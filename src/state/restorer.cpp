@@ -94,7 +94,6 @@ void Keeper::Restorer::run() {
   if (store_.untold_error) std::rethrow_exception(store_.untold_error);
   contents_.list_parts();
   agree_on_store();
-  for (const auto& [serial, held] : store_.commits) contents_.require_same_order(held.names);
   if (restore_once()) restore_once();
   updates_.are_owners_settled_ = true;
   times_.report(job_, "the restore");
@@ -238,6 +237,7 @@ bool Keeper::Restorer::restore_once() {
   Dealer dealer{job_, store_, contents_.parts(), choice, orders.tasks};
   if (choice.source != Source::nothing) {
     contents_.types().require_label_of(choice.manifest);
+    contents_.require_same_order(choice.manifest.names);
     contents_.values().load(Reader{choice.manifest.values});
   }
   if (choice.source != Source::nothing && choice.source != Source::first_values) {

@@ -139,10 +139,12 @@ void Keeper::Resumer::require_same_updates(std::uint64_t skipped_digest) {
 /// Without tallies, this attempt has applied nothing.
 void Keeper::Resumer::try_to_salvage(const Progress& progress,
                                      const std::vector<detail::Tally>* applied_by_sender) noexcept {
-  try {
+  const auto work = [&] {
     const std::vector<detail::Tally> none(applied_by_sender == nullptr ? job_.size() : 0);
-    job_.show_life_during(
-        [&] { salvage(progress, applied_by_sender != nullptr ? *applied_by_sender : none); });
+    salvage(progress, applied_by_sender != nullptr ? *applied_by_sender : none);
+  };
+  try {
+    job_.show_life_during(std::cref(work));
   } catch (const std::exception&) {
     // There is no room. This part's share of the phase is done again, as that of the lost is.
     store_.spares.clear();

@@ -88,6 +88,10 @@ Status State::run_feed(const detail::Feed& feed) {
   return finish_phase_and([&] { keeper_->run_feed(feed); });
 }
 
+const std::atomic<bool>& State::halt_flag() const {
+  return state::JobAccess{updates_.job()}.halt_flag();
+}
+
 void State::require_restore(const char* call) const {
   if (!was_restored_) throw MisuseError(concat(call, ": call restore() first, even in a new job"));
 }

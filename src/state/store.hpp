@@ -93,10 +93,15 @@ struct Manifest {
   std::uint64_t first_digest = 0;
   /// The program had put something into them. Nor is this written.
   bool was_filled = false;
+  /// The program's own labels, by container. A file of an earlier release may lack these two.
+  std::vector<std::uint64_t> names = {};
+  /// Of the values, and then of each container: see StoredType.
+  std::vector<std::string> operations = {};
 
   static auto fields(auto& self) {
     return std::tie(self.serial, self.phases, self.ranks, self.containers, self.label, self.values,
-                    self.attempts, self.owners, self.sequel_of, self.first_digest, self.was_filled);
+                    self.attempts, self.owners, self.sequel_of, self.first_digest, self.was_filled,
+                    self.names, self.operations);
   }
 
   bool is_sequel() const { return sequel_of != 0; }
@@ -165,8 +170,6 @@ struct HeldCommit {
   bool is_confirmed = false;
   /// With the serial, it names the commit's folder, if there is one.
   Claim writer = no_claim;
-  /// The program's own labels, by container.
-  std::vector<std::uint64_t> names = {};
   /// By container: what this process saved.
   std::vector<PartSize> sizes = {};
 };

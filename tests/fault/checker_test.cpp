@@ -426,6 +426,15 @@ TEST_F(PlantedInFailure, MajorityThatIsRefused) {
   EXPECT_THAT(job.check_after_leaving(everyone), Finds("regroup", "had the right to go on"));
 }
 
+TEST_F(PlantedInFailure, ANamedNodeThatCountsAgainstTheRegroup) {
+  job.log_fault("cut 0", PretendJob::timeout);
+  job.tell_failed({1, 2, 3}, {0});
+  std::this_thread::sleep_for(std::chrono::milliseconds{1500});
+  job.log_fault("kill-agent 3");
+  job[1].note_refusal("too few");
+  EXPECT_THAT(job.check_after_leaving({}), Finds("regroup", "had the right to go on"));
+}
+
 TEST_F(PlantedInFailure, MajorityOfNewcomersThatIsRefused) {
   job.replace_all_but_rank_0();
   job.log_fault("cut 0", PretendJob::timeout);

@@ -12,9 +12,10 @@
 //   skipping     As `late`, but it skips each sample that has a file "finished-SAMPLE" among the
 //   gates.
 // Each Checkpoints has a name if the gates' folder has a file "named", and a minority may go on if
-// it has a file "minority". A process that finds a file "differs-LAUNCH_RANK" has other options.
-// While there is a file "linger", all run empty epochs before they sum a sample up.
-// Its gates are numbered 10 times the sample, which counts from 0, plus:
+// it has a file "minority". A process that finds a file "differs-LAUNCH_RANK" has other options,
+// and with "maxima-LAUNCH_RANK" another operation. While there is a file "linger", all run empty
+// epochs before they sum a sample up. Its gates are numbered 10 times the sample, which counts from
+// 0, plus:
 //   making       the phase
 //   restoring    the generation
 //   counted      nothing. A process that finds a file "leave-LAUNCH_RANK" then leaves.
@@ -129,6 +130,10 @@ class Program {
                relay::State* beside = nullptr) {
     pass("restoring", job_.generation());
     relay::Updates updates{job_};
+    if (std::filesystem::exists(gates_ / fmt::format("maxima-{}", launch_rank_))) {
+      const relay::HashMap<std::uint64_t, long, relay::Max> maxima{updates};
+      return relay::State{checkpoints, updates}.restore();
+    }
     relay::HashMap<std::uint64_t, long> counts{updates};
     if (job_.rank() == 0 && (mode_ != "filled-once" || job_.generation() == 0)) {
       counts.add(keys, prefilled);

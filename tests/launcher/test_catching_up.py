@@ -175,6 +175,14 @@ class CatchingUp(JoiningTest):
         self.release("restoring", 11)
         self.assert_newcomer_refuses("without a quorum")
 
+    def test_nor_with_another_operation(self):
+        for rank in [4, 5]:
+            (self.folder / f"maxima-{rank}").touch()
+        self.start_samples("told")
+        self.admit_in_the_second_sample()
+        self.lose_the_old()
+        self.assert_newcomer_refuses("the operation add, where this State has max")
+
     def test_an_old_copy_of_the_second_directory_is_refused(self):
         shared, own = self.folder / "shared", self.folder / "own"
         second = shared / "commit-of-reads%2F1"

@@ -12,8 +12,22 @@ def meet_trouble(call, trouble):
     """Rank 2 meets it once two phases are committed."""
     signal.signal(signal.SIGINT, signal.default_int_handler)
     checkpoints = relay.Checkpoints()
+
+    def start_a_thread():
+        import threading
+        threading.stack_size(1 << 60)
+        try:
+            threading.Thread().start()
+        finally:
+            threading.stack_size(0)
+
+    def open_a_file():
+        import errno
+        raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
+
     strike = {"Ctrl-C": lambda: signal.raise_signal(signal.SIGINT), "exit": lambda: sys.exit(3),
-              "memory": lambda: np.empty(1 << 60, np.uint8)}[trouble]
+              "memory": lambda: np.empty(1 << 60, np.uint8), "threads": start_a_thread,
+              "descriptors": open_a_file}[trouble]
 
     def attempt(job):
         updates = relay.Updates(job)
@@ -185,7 +199,7 @@ def make_slices(trouble):
 class Troubles(unittest.TestCase):
     def test_the_others_finish_with_their_commits(self):
         for call in ("run_resumable", "stream", "stream and another"):
-            for trouble in ("Ctrl-C", "exit", "memory"):
+            for trouble in ("Ctrl-C", "exit", "memory", "threads", "descriptors"):
                 with self.subTest(call=call, trouble=trouble):
                     outcome = run(meet_trouble, call, trouble, processes=3, nodes=3)
                     self.assertEqual(outcome.results, {0: [[36], 2], 1: [[], 2]})

@@ -347,6 +347,9 @@ class Restores(CaseTest):
     def test_so_is_one_in_a_phase_outside_the_body(self):
         self.assertEqual(lines_of(3, "throw-in-a-body", "outside"), ["ended with 2"])
 
+    def test_and_the_refusal_of_a_thread(self):
+        self.assertEqual(lines_of(3, "throw-in-a-body", "thread"), ["ended with 2"])
+
     def test_they_are_still_missed_after_another_exception_or_one_that_is_caught(self):
         for how, told in ("other", 2), ("caught", 3), ("finished-by-a-thread", 3), ("awaited", 3):
             with self.subTest(how):
@@ -371,6 +374,9 @@ class Restores(CaseTest):
 
     def test_a_replay_that_sends_nothing_is_ended_after_a_failure(self):
         self.assertEqual(lines_of(4, "dawdle"), ["count 8000"])
+
+    def test_so_is_one_that_slows_down_after_a_burst(self):
+        self.assertEqual(lines_of(4, "dawdle", 2047), ["count 8000"])
 
     def test_the_older_of_two_states_is_refused(self):
         lines = lines_of(1, "older-state")

@@ -232,6 +232,7 @@ class NoRoom(EventTest):
                               ENTRIES=str(16 << 20))
         self.assertEqual(result.stdout.count("without handing over"), 5, result)
         self.assertEqual(result.stdout.count("too little memory"), 5, result)
+        self.assertRegex(result.stderr, r"rank 5 .* declines its share.*: too little memory")
         self.assertIn("threw: std::bad_alloc", result.stdout)
         self.assertNotEqual(result.returncode, 0)
 

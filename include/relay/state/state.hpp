@@ -70,7 +70,7 @@ class State {
     // It throws if a list has a name that is no field, which compiles.
     detail::description_of<Argument>();
     const auto send_slice = [&](std::uint64_t slice, std::span<const detail::Skips> attempts) {
-      detail::SliceBrake brake{updates_};
+      detail::SliceBrake brake{updates_, halt_flag()};
       try {
         return detail::send_slice<Part, Argument>(container, make, slice, attempts,
                                                   container.chute_.work_flag(), brake);
@@ -87,6 +87,7 @@ class State {
 
  private:
   Status run_feed(const detail::Feed& feed);
+  const std::atomic<bool>& halt_flag() const;
   void require_restore(const char* call) const;
   Status finish_phase_and(const std::function<void()>& step);
 

@@ -148,6 +148,7 @@ void add_options(CLI::App& app, Settings& settings) {
                                             {"forgotten-copies", Plant::forgotten_copies},
                                             {"false-nodes", Plant::false_nodes},
                                             {"no-hand-over", Plant::no_hand_over},
+                                            {"no-catch-up", Plant::no_catch_up},
                                             {"unsynced-files", Plant::unsynced_files},
                                             {"unsynced-folders", Plant::unsynced_folders}};
   app.add_option("--plant", settings.plant, "Put a bug into the models, which must be caught")

@@ -69,6 +69,8 @@ class Process {
   bool is_in_library = false;
   /// It was refused an allocation, and has not been told of an abort since.
   bool has_untold_error = false;
+  bool was_refused = false;
+  bool is_salvaging = false;
   sim::Turn paused_until = 0;
   int conveyors_made = 0;
   std::optional<sim::Fiber> fiber;

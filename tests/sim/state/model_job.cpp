@@ -42,12 +42,18 @@ Job Job::enter(std::shared_ptr<Process> process, std::shared_ptr<Generation> gen
   const Generation& entered = *job.generation_;
   job.custody().awaits_catch_up = entered.begins_with_catch_up;
   if (entered.number == 0) job.custody().is_new = false;
-  if ((entered.leavers > 0 || entered.begins_with_catch_up) && !job.process_->asks_for_hand_over) {
+  const bool catches_up =
+      entered.begins_with_catch_up && !World::current->has_plant(sim::Plant::no_catch_up);
+  if ((entered.leavers > 0 || catches_up) && !job.process_->asks_for_hand_over) {
     const sim::InLibrary in_library{true};
     job.generation_->records[job.rank()].has_seen_hand_over =
         state::take_part_in_hand_over(job, job.custody(), /*is_leaving=*/false).outcome !=
         state::HandOver::Outcome::interrupted;
   }
+  // That is what the program is promised, whatever the library has done.
+  const bool has_newcomers = std::ranges::count(entered.previous_ranks, std::optional<Rank>{}) > 0;
+  if (has_newcomers && !job.process_->asks_for_hand_over && !job.failure())
+    job.generation_->records[job.rank()].has_seen_hand_over = true;
   return job;
 }
 
@@ -126,6 +132,11 @@ std::uint64_t Job::run_key() const {
   return 0;
 }
 
+const std::atomic<bool>& Job::halt_flag() const {
+  static const std::atomic<bool> always = true;
+  return always;
+}
+
 bool Job::lacks_quorum() const {
   return false;
 }
@@ -134,8 +145,14 @@ std::vector<std::uint64_t>& Job::claims_heard() {
   return process_->claims_heard;
 }
 
-/// The model has no pause limit.
+/// The model has no pause limit. A salvage is the only such work that follows a failed phase.
 void Job::show_life_during(const std::function<void()>& work) {
+  struct Scope {
+    bool& flag;
+    ~Scope() { flag = false; }
+  };
+  const Scope scope{process_->is_salvaging};
+  scope.flag = generation_->failure && World::current->now() >= generation_->told_at[rank()];
   work();
 }
 

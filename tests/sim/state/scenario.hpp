@@ -19,6 +19,7 @@ enum class Plant {
   forgotten_copies,
   false_nodes,
   no_hand_over,
+  no_catch_up,
   unsynced_files,
   unsynced_folders
 };

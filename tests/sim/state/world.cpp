@@ -114,6 +114,9 @@ void World::form_generation(const std::vector<Process*>& members, const Generati
     if (!member->generation) member->first_generation = generation->number;
     generation->begins_with_catch_up |=
         before != nullptr && (!member->generation || member->custody.awaits_catch_up);
+    if (member->custody.has_no_room && !member->was_refused)
+      report_.add("P11",
+                  fmt::format("p{} declines its share, though it was refused nothing", member->id));
     generation->records.back().is_heir =
         !member->asks_for_hand_over && !member->custody.has_no_room;
     generation->leavers += member->asks_for_hand_over ? 1 : 0;
@@ -219,9 +222,9 @@ bool World::refuses_allocation() {
   if (++allocations_ != scenario_.refused_allocation) return false;
   const InLibrary in_library{false};
   trace("p{} is refused an allocation", running_->id);
-  // Once it has been told of a failure it only salvages, which it may give up.
-  const Generation& own = *running_->generation;
-  running_->has_untold_error = !own.failure || now_ < own.told_at[own.rank_of(*running_)];
+  running_->was_refused = true;
+  // A salvage only saves work, so it may be given up in silence.
+  running_->has_untold_error = !running_->is_salvaging;
   const auto is_another = [&](const Process* member) {
     return member != running_.get() && member->is_running() && !member->is_lost();
   };

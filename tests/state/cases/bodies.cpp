@@ -4,6 +4,7 @@
 #include <chrono>
 #include <csignal>
 #include <new>
+#include <system_error>
 #include <thread>
 
 #include "cases.hpp"
@@ -22,6 +23,8 @@ void throw_beside_helpers(relay::Updates& updates, const std::string& what, bool
     if (!sums.absorb(1, 1)) scratch.add(1, 1);
   }
   if (is_due && what == "other") throw std::runtime_error{"on purpose"};
+  if (is_due && what == "thread")
+    throw std::system_error{std::make_error_code(std::errc::resource_unavailable_try_again)};
   if (is_due) throw std::bad_alloc{};
   static_cast<void>(updates.finish());  // After a failure, the commit fails too.
 }
@@ -56,7 +59,8 @@ int throw_in_a_body(const Arguments& arguments) try {
   return 1;
 }
 
-int dawdle_in_a_replay(const Arguments& /*arguments*/) {
+int dawdle_in_a_replay(const Arguments& arguments) {
+  const int quick_updates = arguments.empty() ? 0 : std::stoi(arguments[0]);
   constexpr std::chrono::milliseconds pause{10};
   relay::Checkpoints checkpoints;
   return recover([&](relay::Job& job) {
@@ -68,6 +72,7 @@ int dawdle_in_a_replay(const Arguments& /*arguments*/) {
       if ((job.generation() == 0 && slice == 7) || (job.generation() == 1 && slice == 2))
         static_cast<void>(std::raise(SIGKILL));
       const bool dawdles = job.generation() == 1 && slice == 0;
+      for (int number = 0; number < quick_updates; ++number) update(0, 0);
       while (dawdles && !job.failure()) std::this_thread::sleep_for(pause);
       for (int number = 0; number < 1000; ++number) {
         if (dawdles) std::this_thread::sleep_for(pause);

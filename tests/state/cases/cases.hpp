@@ -24,9 +24,10 @@ int run_phases(const Arguments& arguments);
 
 /// Argument: whether rank 2 is refused "memory", has "caught" that refusal, or throws an "other".
 /// After it was caught, the phase may also be "finished-by-a-thread", or its failure "awaited".
-/// The refusal may also come "outside" the body.
+/// The refusal may also come "outside" the body, or be of a "thread".
 int throw_in_a_body(const Arguments& arguments);
 /// A slice whose updates are all skipped goes on for 10 s after a failure, unless it is ended.
+/// Any argument is the number of quick updates with which it begins.
 int dawdle_in_a_replay(const Arguments& arguments);
 
 /// Each has a struct Node of its own, under the same name.

@@ -21,6 +21,20 @@ struct Padded {
   Last last;
 };
 
+TEST(OldNames, OnlyClangsNumbersForLambdasMayDiffer) {
+  const auto label_of = [](std::string_view name) {
+    std::uint64_t label = 0;
+    mix_in_old_name(label, name);
+    return label;
+  };
+  const std::uint64_t stored = label_of("ZZ3runvENK4$_12clEvE5LocalN3$_0E");
+  const auto matches = [&](std::string_view name) {
+    return holds_for_any_numbering([&] { return label_of(name) == stored; });
+  };
+  EXPECT_TRUE(matches("ZZ3runvENK3$_0clEvE5LocalN3$_1E"));
+  EXPECT_FALSE(matches("ZZ3runvENK3$_0clEvE5OtherN3$_1E"));
+}
+
 TEST(Layout, TellsFieldsApartThatLeaveTheSizeAsItIs) {
   static_assert(sizeof(Padded<std::uint16_t>) == sizeof(Padded<std::uint32_t>));
   EXPECT_NE(layout_of<Padded<std::uint16_t>>(), layout_of<Padded<std::uint32_t>>());

@@ -58,7 +58,7 @@ class CommitCheck {
     const bool is_next =
         restored.phase == confirmed_.phase + 1 && restored.previous_stamp == confirmed_.stamp;
     const bool is_afresh = restored.phase == 0 && settings_.may_start_afresh;
-    if (is_same || is_next || (is_afresh && may_be_gone(generation))) return;
+    if (is_same || is_next || (is_afresh && !is_promised(generation))) return;
     report_.add("P11",
                 restored.phase < confirmed_.phase
                     ? fmt::format("{} undid a commit: it restored phase {}, after {} was done",
@@ -70,7 +70,7 @@ class CommitCheck {
 
   void check_abort(const StateRecord& generation, const Member& member) {
     const bool is_gone = member.abort->find("the committed state is gone") != std::string::npos;
-    const bool is_excused = is_gone ? may_be_gone(generation) && !settings_.may_start_afresh
+    const bool is_excused = is_gone ? !is_promised(generation) && !settings_.may_start_afresh
                                     : generation.has_disk_failed;
     if (!is_excused) {
       add(generation, member,
@@ -84,44 +84,36 @@ class CommitCheck {
     }
   }
 
-  /// A hand-over or catch-up that is done makes the heirs the holders, and the count of losses
-  /// starts again. One that is not done changes nothing, so no other newcomer's loss is an excuse.
-  bool may_be_gone(const StateRecord& generation) const {
-    if (settings_.has_directory) return false;
-    if (holders_ == nullptr) return !knows_of_no_commit(generation);
-
-    std::vector<Member> holders = holders_->members;
+  /// The one rule: the state is back if no more machines have failed than there are copies, and a
+  /// process that has caught up stays, whoever has come or left meanwhile. All that stay have
+  /// caught up once a generation has begun soundly, and the count then starts again.
+  bool is_promised(const StateRecord& generation) const {
+    if (settings_.has_directory) return true;
+    const StateRecord* const start = holders_ != nullptr ? holders_ : first_;
+    std::vector<Member> caught_up = start->members;
     std::set<std::uint64_t> leavers;
-    for (const StateRecord& earlier : std::span{holders_, &generation}) {
-      if (&earlier != holders_ &&
-          std::ranges::any_of(earlier.members, &Member::has_seen_hand_over)) {
-        if (has_lost_too_many(earlier, holders, leavers)) return true;
-        holders = earlier.members;
-        std::erase_if(holders, [](const Member& member) { return !member.is_heir; });
+    const auto holds_in = [&](const StateRecord& later) {
+      // Before the first restore there are no copies, and any one knows that nothing was committed.
+      return has_any_of(later, caught_up) &&
+             (holders_ == nullptr || !have_too_many_failed(later, caught_up, leavers));
+    };
+    for (const StateRecord& earlier : std::span{start, &generation}) {
+      if (&earlier != start && std::ranges::any_of(earlier.members, &Member::has_seen_hand_over)) {
+        if (!holds_in(earlier)) return false;
+        caught_up = earlier.members;
+        if (holders_ != nullptr)
+          std::erase_if(caught_up, [](const Member& member) { return !member.is_heir; });
       }
       for (const Member& member : earlier.members) {
         if (member.has_left) leavers.insert(member.process);
       }
     }
-    return has_lost_too_many(generation, holders, leavers);
+    return holds_in(generation);
   }
 
-  /// Only a veteran can know that nothing was ever committed, or a newcomer that one has told.
-  bool knows_of_no_commit(const StateRecord& generation) const {
-    const StateRecord* informed = first_;
-    for (const StateRecord& earlier : std::span{first_, &generation}) {
-      if (std::ranges::any_of(earlier.members, &Member::has_seen_hand_over) &&
-          has_any_of(earlier, informed->members)) {
-        informed = &earlier;
-      }
-    }
-    return has_any_of(generation, informed->members);
-  }
-
-  /// Whether more holders are lost than there were copies, on more nodes than those could cover.
-  bool has_lost_too_many(const StateRecord& generation, std::span<const Member> holders,
-                         const std::set<std::uint64_t>& leavers) const {
-    if (!has_any_of(generation, holders)) return true;
+  /// A job of too few machines outlives all but one, or as many processes as it has copies.
+  bool have_too_many_failed(const StateRecord& generation, std::span<const Member> holders,
+                            const std::set<std::uint64_t>& leavers) const {
     std::set<std::string> nodes;
     std::set<std::string> struck_nodes;
     int lost = 0;

@@ -26,7 +26,8 @@ struct StateRecord {
     bool has_left = false;
     /// If the generation began with a hand-over or a catch-up, it stayed and took its share.
     bool is_heir = false;
-    /// It was told that this hand-over was done.
+    /// It was told that this hand-over was done, or its program began beside newcomers and found no
+    /// failure.
     bool has_seen_hand_over = false;
   };
 

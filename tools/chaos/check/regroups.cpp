@@ -15,6 +15,8 @@ namespace {
 constexpr int any_epoch = std::numeric_limits<int>::max();
 /// A replacement that has run for so long when a generation is formed had applied in time.
 constexpr Seconds time_to_apply = 1;
+/// A fault that is this close to the telling of a list may have come before its decision, or after.
+constexpr Seconds time_to_decide = 1;
 
 /// The old ranks of those in a new generation.
 Ranks veterans_of(const Lineup& lineup) {
@@ -223,13 +225,30 @@ class RegroupCheck {
         quorum_.nodes() - quorum_.nodes_of(losses_.maybe_without_agent(refused.rank, time));
     const Nodes left = quorum_.left_by(time);
     // In doubt, a vacant node may count against the voters, and need not count for them.
-    const Nodes uncounted = unreplaced_nodes() | (doubtful_nodes() & (voters - left));
+    const Nodes uncounted =
+        unreplaced_nodes() | (doubtful_nodes() & (voters - left)) | written_off_for(refused);
     // A node that left behind a cut can't have said so.
     if (losses_.is_any_cut_long(time) && !quorum_.is_met(voters - left, uncounted)) return;
     if (quorum_.is_met(voters, left | uncounted)) {
       add(refused, fmt::format("was refused (\"{}\"), but its nodes {} had the right to go on",
                                refused.refusal->message, to_text(voters - left)));
     }
+  }
+
+  /// The nodes that no longer count, since a list that was surely decided has named their agents.
+  Nodes written_off_for(const Stint& stint) const {
+    if (!stint.failure || !vacant_nodes().empty()) return {};
+    const Seconds before = stint.failure->at - time_to_decide;
+    const Seconds after = stint.failure->at + time_to_decide;
+    const Nodes named = nodes_with_only(stint.failure->lost &
+                                        losses_.surely_without_agent(stint.rank, before, after));
+    Ranks struck = losses_.maybe_without_agent(stint.rank, after);
+    for (const Rank rank : everyone_) {
+      if (losses_.were_cut_apart(stint.rank, rank, after)) struck.insert(rank);
+    }
+    const Nodes deciders =
+        quorum_.nodes() - quorum_.nodes_of(struck | losses_.under_paused_agents(before, after));
+    return quorum_.is_met(deciders - named) ? named : Nodes{};
   }
 
   /// Their ranks in this generation.

@@ -16,9 +16,13 @@ StateRecord::Member describe(const Generation& generation, Rank rank) {
                                                ? reinterpret_cast<std::uintptr_t>(member.process)
                                                : static_cast<std::uint64_t>(member.launch_rank),
                                 .node = generation.lineup.hosts[rank]};
+  described.is_heir = true;
   const Stint* const stint = member.stint;
   if (stint == nullptr || !stint->node) return described;
   described.node = fmt::to_string(*stint->node);
+  described.has_seen_hand_over =
+      stint->has_begun_soundly &&
+      std::ranges::count(generation.lineup.previous_ranks, Lineup::newcomer) > 0;
   described.seen = stint->commits;
   if (stint->failure && stint->failure->reason == "aborted") {
     described.abort = stint->failure->message;

@@ -106,7 +106,7 @@ class Client {
       const relay::CheckpointOptions& options = settings_.checkpoints;
       recorder_.note_keeping(
           {options.copies.value(), !options.directory.empty(), options.may_start_afresh},
-          job.node_of(job.rank()));
+          job.node_of(job.rank()), !job.failure());
       phases.emplace(job, checkpoints_, plan_, job.generation(),
                      std::bind_front(&Orders::pass, &orders_));
       // So that an order given during the regroup can strike the phase that is being resumed.

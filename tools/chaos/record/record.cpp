@@ -60,6 +60,7 @@ void add_event(const Json& event, Record& record, LineupsByText& lineups) {
   } else if (kind == "keeping") {
     record.state = {event.at("copies"), event.at("has_directory"), event.at("may_start_afresh")};
     latest_stint(record).node = event.at("node");
+    latest_stint(record).has_begun_soundly = event.value("is_sound", false);
   } else if (kind == "restored" || kind == "committed") {
     latest_stint(record).commits.push_back({kind == "restored", event.at("phase"),
                                             event.at("stamp"), event.at("previous_stamp"),

@@ -80,6 +80,8 @@ struct Stint {
 
   // Only if it keeps state. Each restore, and each phase with its commit, also counts as an epoch.
   std::optional<int> node;
+  /// The generation had not failed when the process came to make its State.
+  bool has_begun_soundly = false;
   std::vector<CommitSeen> commits;
   /// The name of the Moment whose step failed, if it was one of those.
   std::string failed_step;

@@ -111,11 +111,12 @@ void Recorder::note_failure(const relay::Failure& failure) {
   head_->outcome = relay::Status::failed;
 }
 
-void Recorder::note_keeping(const StateSettings& settings, int node) {
+void Recorder::note_keeping(const StateSettings& settings, int node, bool is_sound) {
   write_event("keeping", {{"copies", settings.copies},
                           {"has_directory", settings.has_directory},
                           {"may_start_afresh", settings.may_start_afresh},
-                          {"node", node}});
+                          {"node", node},
+                          {"is_sound", is_sound}});
 }
 
 void Recorder::note_commit(const CommitSeen& seen) {

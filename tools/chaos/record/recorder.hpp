@@ -46,7 +46,7 @@ class Recorder {
   void note_done();
   void note_failure(const relay::Failure& failure);
 
-  void note_keeping(const StateSettings& settings, int node);
+  void note_keeping(const StateSettings& settings, int node, bool is_sound = true);
   void note_commit(const CommitSeen& seen);
   void note_failed_step(Moment step);
 

@@ -15,6 +15,7 @@
 #include <utility>
 
 #include "relay/updates/detail/field_list.hpp"
+#include "relay/updates/detail/old_names.hpp"
 #include "relay/updates/detail/old_padding.hpp"
 #include "relay/updates/detail/stored_hash.hpp"
 #include "relay/updates/key.hpp"
@@ -27,9 +28,7 @@ void mix_in_fields(std::uint64_t& layout);
 template <typename... Types>
 std::uint64_t old_label(std::initializer_list<std::uint64_t> numbers = {}) {
   std::uint64_t label = 0;
-  for (const std::string_view name : {typeid(Types).name()...}) {
-    for (const char letter : name) mix_into_label(label, static_cast<unsigned char>(letter));
-  }
+  for (const std::string_view name : {typeid(Types).name()...}) mix_in_old_name(label, name);
   for (const std::uint64_t number : numbers) mix_into_label(label, number);
   return label;
 }

@@ -3,6 +3,7 @@
 
 #include <concepts>
 #include <cstdint>
+#include <functional>
 #include <string>
 
 #include "relay/updates/detail/description.hpp"
@@ -16,7 +17,7 @@ struct StoredType {
   /// The mangled name of a type in which a struct does not list its fields, or empty.
   std::string unlisted;
   /// Only if nothing is unlisted.
-  OldLabels old;
+  std::function<OldLabels()> old = [] { return OldLabels{}; };
   /// Empty unless it is one of Relay's. Nothing shows whether a program's own has changed.
   std::string operation = {};
 };
@@ -48,7 +49,7 @@ StoredType stored_type_of(const Part& part) {
   } else if constexpr (!has_known_fields<Value>()) {
     type.unlisted = typeid(Value).name();
   } else {
-    type.old = old_labels_of_part<Part, Operation>(size);
+    type.old = [size] { return old_labels_of_part<Part, Operation>(size); };
   }
   return type;
 }
@@ -58,7 +59,7 @@ template <typename Holder, typename... Values>
 StoredType stored_type_of_values() {
   std::string description = "the values (";
   ((description += description_of<Values>() + "; "), ...);
-  return {description + ")", {}, old_labels_of_values<Holder, Values...>()};
+  return {description + ")", {}, old_labels_of_values<Holder, Values...>};
 }
 
 }  // namespace relay::detail

@@ -1,4 +1,4 @@
-// Commit bba8e21, built with Clang 14, wrote struct_in_a_lambda.tar.gz with this program.
+// Commit bba8e21, built with Clang 14, wrote lambda-2.tar.gz with this program.
 #include "relay/relay.hpp"
 
 #ifndef RELAY_FIELDS
