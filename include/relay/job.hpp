@@ -135,8 +135,9 @@ class Job {
   void abort_for_lack(const char* resource, const std::string& message);
   /// Fails the generation with `regrouping`, so that nobody is lost.
   void interrupt(const std::string& message);
-  /// See RecoveryTracker for these three.
+  /// See RecoveryTracker for these four. The first takes RecoveryOptions::max_regroups.
   std::optional<int> set_max_regroups(std::optional<int> max_regroups);
+  void restore_max_regroups(std::optional<int> outer_limit);
   void note_secured(const state::Store& store);
   void note_commit();
   state::Custody& custody();

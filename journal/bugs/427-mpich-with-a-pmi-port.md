@@ -6,11 +6,10 @@
 
 **Cause.** With that flag MPICH does not set those variables, and Relay does not speak PMI.
 
-**Why it stayed open.** No fix was tried. The failure is loud and loses nothing.
+**Fix.** The rank is `PMI_ID`. For the size, the process greets the proxy at `PMI_PORT` and says `finalize`. The fear had been that an MPI library needs
+that conversation, but the proxy takes a second one after the first has ended. It does keep only one connection for a rank, so a process that already
+has one open is still refused, and told to join with its communicator.
 
-**How it ended.** See [faults at real sites](../220-faults-at-real-sites.md).
+**Cost.** One local connection at each join.
 
-**Test.** `site.mpi`.
-
-**Still open.** With that flag a rank gets only `PMI_ID`, `PMI_PORT` and its place on its own host, so the job's size would have to be asked over PMI.
-That was not built, since an MPI library in the same process needs that conversation. `known_bugs.427-mpich_with_a_pmi_port` is expected to fail.
+**Test.** `site.mpi`, which also starts an MPI program afterwards.

@@ -25,7 +25,8 @@ JobHandle regroup(const JobHandle& self, const RegroupOptions& options) {
 
 /// One turn of Job::run_with_recovery(), after a phase that has failed. The phase itself runs on
 /// Python's thread, so a stand-in fails once, and breaks off once the job has regrouped.
-JobHandle recover(const JobHandle& self, const RegroupOptions& regrouping, int max_regroups) {
+JobHandle recover(const JobHandle& self, const RegroupOptions& regrouping,
+                  std::optional<int> max_regroups) {
   const RecoveryOptions options{.max_regroups = max_regroups, .regrouping = regrouping};
   const auto work = [job = self.job, options]() mutable {
     // To return `done` would count as progress.
@@ -88,7 +89,6 @@ void bind_options(py::module_& module) {
 
 void bind_job(py::module_& module) {
   bind_options(module);
-  module.attr("default_max_regroups") = RecoveryOptions{}.max_regroups;
   py::class_<JobHandle>(module, "Job")
       .def_static("join", join)
       .def("rank", from_roster(&Job::rank))

@@ -155,8 +155,8 @@ void Session::clear_up() {
 void Session::restore_max_regroups(Job& job, std::optional<int> limit) {
   if (::getpid() != process_id_) return;
   // In any case, so that it comes after an earlier one that is still put off.
-  defer([job, limit]() mutable { job.set_max_regroups(limit); });
-  if (const Turn turn{turn_, std::try_to_lock}) job.set_max_regroups(limit);
+  defer([job, limit]() mutable { job.restore_max_regroups(limit); });
+  if (const Turn turn{turn_, std::try_to_lock}) job.restore_max_regroups(limit);
 }
 
 void Session::defer(std::function<void()> chore) {

@@ -101,7 +101,7 @@ class Job:
         """
         return Job(self._native.regroup(_regroup_options(replacement_wait, allow_minority)))
 
-    def run_with_recovery(self, phase, *, max_regroups=_native.default_max_regroups,
+    def run_with_recovery(self, phase, *, max_regroups=None,
                           replacement_wait=None, allow_minority=False):
         """Returns phase(self), which must make its own conveyors and counters.
 

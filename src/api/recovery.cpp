@@ -35,10 +35,9 @@ bool speaks_of(const Failure& failure, Rank rank) {
   return rank == lowest || failure.reason == Reason::excluded;
 }
 
-/// The launcher's limit counts where the program has left the default.
-int limit_in_force(int max_regroups) {
-  if (max_regroups != RecoveryOptions{}.max_regroups) return max_regroups;
-  return os::count_from_environment("RELAY_MAX_REGROUPS").value_or(max_regroups);
+int limit_in_force(std::optional<int> max_regroups) {
+  if (max_regroups) return *max_regroups;
+  return os::count_from_environment("RELAY_MAX_REGROUPS").value_or(20);
 }
 
 void report(const RecoveryOptions& options, const std::string& line) {
@@ -56,7 +55,7 @@ std::optional<Failure> Job::run_with_recovery(const std::function<Status(Job&)>&
   struct Scope {
     Job& job;
     std::optional<int> outer_limit;
-    ~Scope() { job.set_max_regroups(outer_limit); }
+    ~Scope() { job.restore_max_regroups(outer_limit); }
   };
   const Scope scope{*this, set_max_regroups(options.max_regroups)};
   while (phase(*this) != Status::done) {
@@ -87,8 +86,11 @@ std::optional<Failure> Job::run_with_recovery(const std::function<Status(Job&)>&
 }
 
 std::optional<int> Job::set_max_regroups(std::optional<int> max_regroups) {
-  if (max_regroups) max_regroups = limit_in_force(*max_regroups);
-  return process_->recovery().set_max_regroups(max_regroups);
+  return process_->recovery().set_max_regroups(limit_in_force(max_regroups));
+}
+
+void Job::restore_max_regroups(std::optional<int> outer_limit) {
+  process_->recovery().set_max_regroups(outer_limit);
 }
 
 void Job::note_progress() {

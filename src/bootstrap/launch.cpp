@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "bootstrap/pmi_port.hpp"
 #include "os/address.hpp"
 #include "os/environment.hpp"
 #include "os/process_status.hpp"
@@ -337,12 +338,11 @@ std::optional<Launch> Launch::from_environment() {
         "RELAY_LAUNCHER=none");
   }
   if (launcher == nullptr) return std::nullopt;
-  const auto rank = os::count_from_environment(launcher->rank);
-  const auto size = os::count_from_environment(launcher->size);
-  if (!size && is_set("PMI_PORT")) {
-    throw MisuseError(
-        "with -pmi-port, mpiexec does not put the job's size in the environment. Leave that flag "
-        "out, or join with Job::join(MPI_COMM_WORLD)");
+  auto rank = os::count_from_environment(launcher->rank);
+  auto size = os::count_from_environment(launcher->size);
+  if (const auto port = os::text_from_environment("PMI_PORT"); port && !size) {
+    rank = os::count_from_environment("PMI_ID");
+    if (rank) size = ask_pmi_for_size(*port, *rank);
   }
   if (!rank || !size || *rank >= *size) {
     throw MisuseError(concat("the launcher seems to be ", launcher->name, ", but ", launcher->rank,

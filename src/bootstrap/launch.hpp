@@ -1,5 +1,5 @@
-// What srun, mpirun or the like has told this process of its place. Nothing here talks to the
-// launcher, so an MPI library in the same process finds it untouched.
+// What srun, mpirun or the like has told this process of its place. An MPI library in the same
+// process can still talk to the launcher afterwards.
 #pragma once
 
 #include <optional>

@@ -4,7 +4,7 @@ import unittest
 
 from harness import run
 
-# The function below runs from its source, with the names of harness.PRELUDE.
+# The functions below run from their source, with the names of harness.PRELUDE.
 # flake8: noqa: F821
 
 
@@ -30,6 +30,15 @@ def restore_after_a_crash(end, does_the_rest):
     job.leave()
 
 
+def recover_once(max_regroups):
+    def phase(job):
+        if launch_rank == 2:
+            os.kill(os.getpid(), signal.SIGKILL)
+        relay.Collectives(job).barrier()
+
+    relay.Job.join().run_with_recovery(phase, max_regroups=max_regroups)
+
+
 class AfterACrash(unittest.TestCase):
     def code_of(self, end, does_the_rest):
         outcome = run(restore_after_a_crash, end, does_the_rest, processes=3, nodes=3)
@@ -44,6 +53,10 @@ class AfterACrash(unittest.TestCase):
 
     def test_a_restore_is_enough_if_none_is_left(self):
         self.assertEqual(self.code_of(1, does_the_rest=False), 0)
+
+    def test_a_limit_in_code_beats_the_launchers_even_if_it_is_the_default(self):
+        for limit, code in [(20, 0), (None, 137)]:
+            self.assertEqual(run(recover_once, limit, flags=["--max-regroups", "0"]).status, code)
 
 
 if __name__ == "__main__":

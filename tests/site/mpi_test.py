@@ -89,9 +89,16 @@ class Mpich(EitherMpi, SiteTest):
         rank_zero_is_late = ["sh", "-c", '[ $PMI_RANK != 0 ] || sleep 1; exec "$@"', "-"]
         self.check_verified(self.start(*MPIEXEC, *rank_zero_is_late, *BRIEFLY, **port), (6, 3))
 
-    def test_a_pmi_port_is_refused_by_its_name(self):
-        logged = ["sh", "-c", 'exec "$@" 2>>errors', "-", *BRIEFLY]
-        run = self.start(*self.local_launcher, "-pmi-port", "-n", 2, *logged).finish()
+    def test_a_program_starts_with_a_pmi_port_and_leaves_it_fit_for_mpi(self):
+        launcher = [MPIEXEC[0], "-pmi-port", *MPIEXEC[1:]]
+        run = self.start(*launcher, "sh", "-c", f'"$@" && {self.teams}', "-", *BRIEFLY)
+        self.check_verified(run, (6, 3))
+        self.assertEqual(teams_in(run), TEAMS)
+
+    def test_but_not_while_its_process_has_a_connection_to_that_port(self):
+        script = 'exec "$@" 2>>errors 9<>/dev/tcp/${PMI_PORT/://}'
+        run = self.start(*self.local_launcher, "-pmi-port", "-n", 2, "bash", "-c", script, "-",
+                         *BRIEFLY).finish()
         self.assertIn("-pmi-port", (self.home / "errors").read_text(), run.output)
         self.assertNotEqual(run.code, 0)
 

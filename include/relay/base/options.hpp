@@ -118,7 +118,8 @@ struct RecoveryOptions {
   /// Gives up on a failure once the job has regrouped this often without progress: a commit, a
   /// resumable phase that gets further than before, a hand-over, or a phase that returns `done`.
   /// The count is the job's, so newcomers stop with the rest. It must be the same in every process.
-  int max_regroups = 20;
+  /// RELAY_MAX_REGROUPS; default 20.
+  std::optional<int> max_regroups = {};
   RegroupOptions regrouping;
   /// Gets a line on each failure and what is done about it, in the lowest survivor and in any
   /// process that was excluded. Default: a warning in Relay's log.
