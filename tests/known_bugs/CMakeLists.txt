@@ -12,8 +12,6 @@ function(add_known_bug_script number script)
   add_known_bug(${number} ${name} ${CMAKE_CURRENT_SOURCE_DIR}/${script})
 endfunction()
 
-add_known_bug(811 starved_body_is_misuse
-  ${CMAKE_CURRENT_SOURCE_DIR}/launcher/starved_body_is_misuse.sh ${bin}/state-cases)
 add_known_bug_script(258 kmer/cut_plain_fasta.sh)
 add_known_bug_script(45 hosts/crowd_stalls_conveyors.sh)
 add_known_bug_script(58 launcher/agent_dies_on_one_host.sh)
@@ -46,7 +44,6 @@ add_known_bug_script(340 routes/given_bound_after_a_loss.sh)
 add_known_bug_script(352 hosts/heavy_loss_names_a_host.sh)
 add_known_bug_script(520 state/struct_in_a_lambda.sh)
 # It needs the machine to itself.
-add_known_bug_script(815 state/first_state_of_floats.sh)
 set_tests_properties(known_bugs.65-many_agents_told_late
                      PROPERTIES RUN_SERIAL ON LABELS campaign)
 
