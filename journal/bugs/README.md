@@ -122,7 +122,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [132](132-status-misses-second-job.md) | `relay status` saw only the first job of a process that is in two |
 | [133](133-ucx-refused-calls.md) | Over `ucx-tcp`, refused calls broke links before the timeout |
 | [134](134-exit-and-the-outcome.md) | After the last epoch, the statistics could not tell `exit(0)` from a crash |
-| [135](135-hung-rank-on-several-hosts.md) | On several hosts, a hung rank held its launcher if something else had failed the job first (open) |
+| [135](135-hung-rank-on-several-hosts.md) | On several hosts, a hung rank held its launcher if something else had failed the job first |
 | [136](136-harmless-leftovers.md) | Some harmless leftovers fail a finished job (open) |
 | [137](137-crowd-starves-slow-caller.md) | A small crowd kept a slow caller out for good |
 | [138](138-restart-outside-the-allocation.md) | A launcher could not come back from outside the scheduler's job |
@@ -253,7 +253,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [424](424-terminal-with-tostop.md) | A job hung on a terminal with `stty tostop` |
 | [425](425-no-home-variable.md) | No job started under `srun --export=NONE` |
 | [426](426-names-with-only-ipv6.md) | No job starts if host names have only IPv6 addresses |
-| [427](427-mpich-with-a-pmi-port.md) | No job starts under `mpiexec -pmi-port` (open) |
+| [427](427-mpich-with-a-pmi-port.md) | No job starts under `mpiexec -pmi-port` |
 | [430](430-fabric-port-down.md) | A fabric port that was down ended the whole job |
 | [431](431-log-without-a-reader.md) | With no reader of the log, one crash killed every survivor |
 | [432](432-ucx-aborts-without-descriptors.md) | UCX aborted a process that was short of descriptors |
@@ -300,11 +300,11 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [808](808-folders-shift-in-a-new-job.md) | Under `--checkpoint-dir`, a job that went on gave one sample another's commit |
 | [809](809-overtaken-job-takes-a-later-folder.md) | A job that had been overtaken took back a later folder |
 | [810](810-all-copies-on-one-machine.md) | All copies of a part lay on one machine |
-| [811](811-refusal-in-a-body-is-misuse.md) | A refusal of memory in `State::run` ended the job as misuse (open) |
+| [811](811-refusal-in-a-body-is-misuse.md) | A refusal of memory in `State::run` ended the job as misuse |
 | [812](812-replay-not-ended.md) | A replayed slice ran on long after a failure |
 | [813](813-one-large-node-no-parity.md) | One larger node turned off the parity of the whole job |
 | [814](814-scratch-array-pins-owners.md) | An untouched scratch array turned off `set_weight` |
-| [815](815-first-state-of-floats.md) | A first state of summed floats counts as gone, though it is made again (open) |
+| [815](815-first-state-of-floats.md) | A first state of summed floats counts as gone, though it is made again |
 | [816](816-descriptors-in-the-control-thread.md) | A lack of descriptors in one control thread aborted the job |
 | [830](830-a-drain-overlooks-waiting-heirs.md) | A drain overlooks spares, replacements and waiting hosts, and the commits go with the leavers |
 | [831](831-a-drain-costs-the-quorum.md) | While a drain waits, one lost host of three ends the job |
@@ -347,7 +347,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [903](903-refused-launcher-hides-the-report.md) | A launcher that was turned away hid the job's report |
 | [904](904-lost-output-with-code-0.md) | `relay status` and `relay plan` exited with 0 on a full disk |
 | [905](905-drain-kills-the-script.md) | A drained launcher killed its ranks' scripts after 3 s, and exited with 0 |
-| [907](907-busy-child-passes-for-a-slow-host.md) | A rank that waits for its child is named for a slow processor (open) |
+| [907](907-busy-child-passes-for-a-slow-host.md) | A rank that waited for its child was named for a slow processor |
 | [909](909-spare-keeps-a-host-out.md) | A spare keeps a returning host out |
 | [910](910-drain-takes-the-only-input.md) | A drain took away the only copy of an input |
 | [911](911-skipped-sample-lends-its-commit.md) | A sample got the commit of one that the script had skipped |
@@ -391,10 +391,22 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1000](1000-failing-newcomers-hold-up-the-job.md) | Newcomers that keep failing hold a job up, or end it |
 | [1001](1001-evictions-take-healthy-hosts.md) | An early drop or an eviction takes healthy hosts |
 | [1030](1030-one-name-for-other-work.md) | One name for other work gets the old commit (open) |
+| [1031](1031-drain-to-an-unfit-heir.md) | A drain left the job to newcomers that could not restore |
+| [1032](1032-newcomers-restore-as-a-minority.md) | Newcomers alone restored as a minority |
+| [1033](1033-frozen-host-is-aborted.md) | A frozen host that woke inside a commit was told `aborted` |
+| [1034](1034-link-in-a-checkpoint-directory.md) | Another user's link led commits elsewhere |
+| [1035](1035-no-eviction-after-a-replacement.md) | After a rolling replacement, a program of two stages could evict no host |
+| [1036](1036-recipes-omit-later-stages.md) | The manual's recipes left out the folders of later stages |
+| [1037](1037-launcher-overrides-two-copies.md) | The launcher overrode a program that asked for two copies |
 | [1060](1060-unpull-after-a-batch.md) | `unpull()` after a pull of many put back one item |
 | [1061](1061-epull-copies-outside-the-guard.md) | `convey_epull` copied its item outside the guard against two threads |
 | [1090](1090-starved-process-not-replaced.md) | `--restart` did not replace a starved process |
 | [1091](1091-restart-leaks-a-descriptor.md) | Each restart leaked a descriptor in the launcher |
+| [1092](1092-report-counts-restarts.md) | `relay report` counted each restart of a launcher as a node |
+| [1093](1093-errors-blame-the-wrong-limit.md) | Errors blamed the wrong limit |
+| [1094](1094-relative-paths-follow-chdir.md) | A relative `--checkpoint-dir` followed the program's `chdir` |
+| [1095](1095-sbatch-from-a-step.md) | No job started in a batch script that a rank had submitted |
+| [1096](1096-environment-beats-the-code.md) | `RELAY_MAX_REGROUPS` beat a limit of 20 that was given in code |
 | [1120](1120-given-up-epoch-holds-the-others.md) | A script that gave up an epoch held the others in it |
 | [1121](1121-abort-waits-for-another-thread.md) | Python's abort() waited for another thread |
 | [1122](1122-unused-spare-prints-a-traceback.md) | An unused Python spare printed a traceback |
