@@ -56,7 +56,7 @@ class Pipeline {
     } else {
       Segments unitigs = load_or_build_graph();
       if (settings_.cleans) clean_graph(unitigs);
-      write_unitigs(unitigs);
+      write_unitigs(std::move(unitigs));
     }
     add_memory();
     kept_.inputs.pipes.require_no_more(team_, kept_.inputs.files);
@@ -184,6 +184,7 @@ class Pipeline {
         count(beside_the_tables(agree_on_room()) / 2, {.take = keep, .end_bucket = end_bucket});
     merge_counts(intake);
     filing_.discard();
+    return_freed_memory();
 
     team_.move_to(Step::compacting);
     Segments unitigs =
@@ -225,9 +226,9 @@ class Pipeline {
     add_graph("cleaned", unitigs);
   }
 
-  void write_unitigs(const Segments& unitigs) {
+  void write_unitigs(Segments unitigs) {
     team_.move_to(Step::writing);
-    const NumberedGraph graph = number_unitigs(team_, unitigs);
+    const NumberedGraph graph = number_unitigs(team_, std::move(unitigs));
     outputs_.result()->write_in_rank_order(format_graph(team_, graph, settings_.graph_format));
     outputs_.result()->finish();
   }

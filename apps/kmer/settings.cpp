@@ -288,9 +288,13 @@ void append_listed(const std::string& list, std::vector<std::string>& names) {
     line = std::string{without_byte_order_mark(line)};
     if (line.find('\0') != std::string::npos || line.starts_with('>') || line.starts_with('@')) {
       throw CLI::ValidationError(
-          fmt::format("@{0} is no list of names. If it holds reads, write {0}", list));
+          fmt::format("@{0} is no list of names in UTF-8. If it holds reads, write {0}", list));
     }
-    if (!CLI::detail::trim(line).empty()) names.push_back(line);
+    if (CLI::detail::trim(line).find('\r') != std::string::npos) {
+      throw CLI::ValidationError(fmt::format(
+          "@{}: a line ends in a carriage return alone. Convert the ends to LF or CRLF", list));
+    }
+    if (!line.empty()) names.push_back(line);
   }
   if (file.eof() && names.size() > earlier) return;
   throw CLI::ValidationError(fmt::format(

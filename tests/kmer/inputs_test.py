@@ -133,6 +133,7 @@ class Lists(InputTest):
         self.refuses("absent must be a readable file", "@absent")
         self.refuses("a name on each line", "@" + self.write("list", "\n"))
         self.refuses("no list of names", "@a.fq")
+        self.refuses("carriage return", "@" + self.write("old", "a.fq\rb.fa\r"))
         self.refuses("cannot open absent", "@" + self.write("list", "a.fq\nabsent\n"))
         self.write("list", self.write("reads", self.text))
         for name in ("reads", "list"):
@@ -231,6 +232,9 @@ class Alignments(InputTest):
         for name in ("in.bam", "in.cram"):
             packed = lzma.compress((self.directory / name).read_bytes())
             self.refuses("other, record 1: it is binary data", self.write("other", packed))
+        for end in ("\r", "\n"):
+            self.refuses("carriage return", self.write(
+                "other", "@HD\tVN:1.6\r" + self.line(0, "ACGT").rstrip() + end))
         self.refuses("calmd", self.write("other", self.line(0, "AC==T")))
 
     def test_real_reads_in_bam(self):
@@ -383,7 +387,7 @@ class OwnFiles(InputTest):
         self.write("empty", "")
         for rank, change in ((0, "sed -i 1d list"), (2, "sed -i 1d list"), (0, "rm -r out")):
             with self.subTest(rank=rank, change=change):
-                self.succeed(["bash", "-c", "for rank in 0 1 2; do rm -rf $rank; mkdir -p $rank/out;"
+                self.succeed(["bash", "-c", "rm -rf 0 1 2; for rank in 0 1 2; do mkdir -p $rank/out;"
                               "printf '../%s\\n' empty in.fq >$rank/list; done"])
                 result = self.attempt([*launcher(3), "--restart", "sh", "-c",
                                        f'cd $RELAY_RANK; [ -e ran ] && {change}; >ran; exec "$@"',

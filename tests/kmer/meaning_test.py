@@ -42,14 +42,16 @@ class Rna(MeaningTest):
             tar.extractall(self.directory)
         self.refuses("built from 340 k-mers, but the reads hold 680.* U, .*Remove rna",
                      "unitigs", "--min-count", 2, "rna.fa", "--checkpoint", "rna", "-o", "u.fa")
-        result = self.kmer("unitigs", "--min-count", 2, "dna.fa", "--checkpoint", "dna", "-o", "u.fa")
+        result = self.kmer("unitigs", "--min-count", 2, "dna.fa", "--checkpoint", "dna",
+                           "-o", "u.fa")
         self.assertIn("without counting", result.stderr)
         self.kmer("unitigs", "--min-count", 2, "rna.fa", "-o", "anew.fa")
         self.assertEqual(self.read("u.fa"), self.read("anew.fa"))
 
     def test_a_checkpoint_of_rna_opens_on_any_shape_and_through_a_loss(self):
         rna = [read.replace("T", "U") for read in self.reads * 20] + ["ACGUN" * 9, "ACGU" * 3000]
-        words = ["unitigs", "--min-count", 2, self.write("rna.fa", fasta(rna, 60)), "--allow-repeats",
+        words = ["unitigs", "--min-count", 2, self.write("rna.fa", fasta(rna, 60)),
+                 "--allow-repeats",
                  self.write("rna.gz", gzip.compress(fastq(rna).encode())), "--checkpoint", "saved"]
         self.kmer(*words, "-o", "first.fa")
         for shape, *flags in ([(1, 1)], [(7, 3)], [(4, 2), "--kill", "0@reading"],
@@ -175,7 +177,8 @@ class Assemblies(MeaningTest):
 class ShortReads(MeaningTest):
     def test_the_default_k_stops_if_it_finds_no_kmer(self):
         self.write("short.fa", fasta([read[:30] for read in self.reads]))
-        for words in ("count --histo h", "count --updates --dump d", "unitigs --min-count 2 -o u.fa"):
+        for words in ("count --histo h", "count --updates --dump d",
+                      "unitigs --min-count 2 -o u.fa"):
             with self.subTest(words):
                 self.refuses("default -k 31. Give a smaller -k", *words.split(), "short.fa")
                 self.kmer(*words.split(), "short.fa", "-k", 31)

@@ -82,7 +82,8 @@ class Gzip(NameTest):
 
 class StandardOutput(NameTest):
     def test_every_output_can_be_printed_and_leaves_no_file(self):
-        for words, name in (("count --histo", "h"), ("count --plot", "p"), ("unitigs --min-count 2 -o", "u.fa"),
+        for words, name in (("count --histo", "h"), ("count --plot", "p"),
+                            ("unitigs --min-count 2 -o", "u.fa"),
                             ("unitigs --min-count 2 --format gfa -o", "u.gfa")):
             with self.subTest(words):
                 self.kmer(*words.split(), name, "in.fa")
@@ -134,7 +135,8 @@ class StandardOutput(NameTest):
     def test_what_can_not_go_there(self):
         self.refuses("only one output", "count", "in.fa", "--histo", "-", "--dump", "-")
         self.refuses("--parts can't", "count", "in.fa", "--dump", "-", "--parts")
-        self.refuses("--checkpoint can't", "unitigs", "--min-count", 2, "in.fa", "-o", "u.fa", "--checkpoint", "-")
+        self.refuses("--checkpoint can't", "unitigs", "--min-count", 2, "in.fa", "-o", "u.fa",
+                     "--checkpoint", "-")
 
     def test_it_may_be_neither_an_input_nor_another_output(self):
         for name in ("in.fa", "d"):

@@ -40,6 +40,14 @@ class LargeBuckets(KmerTest):
         self.expect(31)
         self.check(31, "in.fa")
 
+    def test_a_graph_of_barcodes_in_which_few_kmers_join(self):
+        left, right = self.bases(40), self.bases(40)
+        self.write_reads(left + self.bases(20) + right for _ in range(250_000))
+        words = ("unitigs", "in.fa", "--min-count", 2, "-o")
+        self.kmer(*words, "expected.fa")
+        self.kmer(*words, "out.fa", "--max-memory", "60M")
+        self.assert_same_lines(self.read("out.fa"), self.read("expected.fa"))
+
     def write_reads_with_tails(self, count):
         tails = ["G", "AC", "AGG", "TTAGGG"]
         self.write_reads((self.bases(self.rng.randrange(40, 110)) + tails[number % 4] * 110)[:150]

@@ -204,7 +204,7 @@ class Misuse(unittest.TestCase):
 
             class Column:
                 def __init__(self, array):
-                    self.__array__ = lambda dtype=None: np.asarray(array, dtype)
+                    self.__array__ = lambda dtype=None, copy=None: np.asarray(array, dtype)
 
             class Timestamp(datetime.datetime):
                 nanosecond = 999

@@ -12,12 +12,13 @@ namespace {
 
 /// Sorts the whole job's unitigs by a hash of their first k-mers, which loads the ranks evenly.
 template <KmerWord Word>
-Segments sort_across_ranks(Team& team, const Segments& unitigs) {
+Segments sort_across_ranks(Team& team, Segments unitigs) {
   const int k = unitigs.k();
   const Shipment<Word> arrived = ship<Word>(team, unitigs, [&](std::size_t index) {
     const Word first_kmer = encode<Word>(unitigs[index].bases.substr(0, k));
     return Address<Word>{spread(first_kmer, team.size()), first_kmer};
   });
+  unitigs.release();
   const auto key_of = [](Word first_kmer) {
     return std::pair{spreading_hash(first_kmer), first_kmer};
   };
@@ -50,9 +51,9 @@ std::vector<Edge> find_edges(Team& team, const Segments& unitigs, std::uint64_t 
 
 }  // namespace
 
-NumberedGraph number_unitigs(Team& team, const Segments& unitigs) {
+NumberedGraph number_unitigs(Team& team, Segments unitigs) {
   return with_word_for(unitigs.k(), [&]<KmerWord Word>(Word) {
-    NumberedGraph graph{.unitigs = sort_across_ranks<Word>(team, unitigs)};
+    NumberedGraph graph{.unitigs = sort_across_ranks<Word>(team, std::move(unitigs))};
     graph.first_number = sum_below(team, graph.unitigs.size());
     graph.edges = find_edges<Word>(team, graph.unitigs, graph.first_number);
     return graph;

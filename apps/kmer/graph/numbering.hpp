@@ -12,11 +12,18 @@
 namespace kmer {
 
 /// One end of a unitig, by the unitig's number.
-struct NumberedEnd {
-  std::uint64_t unitig = 0;
-  int end = front;
+class NumberedEnd {
+ public:
+  NumberedEnd() = default;
+  NumberedEnd(std::uint64_t unitig, int end) : bits_(unitig << 1 | end) {}
+
+  std::uint64_t unitig() const { return bits_ >> 1; }
+  int end() const { return static_cast<int>(bits_ & 1); }
 
   auto operator<=>(const NumberedEnd&) const = default;
+
+ private:
+  std::uint64_t bits_ = 0;
 };
 
 struct Edge {
@@ -35,6 +42,6 @@ struct NumberedGraph {
 };
 
 /// Collective.
-NumberedGraph number_unitigs(Team& team, const Segments& unitigs);
+NumberedGraph number_unitigs(Team& team, Segments unitigs);
 
 }  // namespace kmer

@@ -27,6 +27,8 @@ class Segments {
   int k() const { return k_; }
   std::size_t size() const { return entries_.size(); }
 
+  std::size_t bases() const { return text_.size(); }
+
   /// Valid until the next add().
   Segment operator[](std::size_t index) const {
     const std::size_t begin = index == 0 ? 0 : entries_[index - 1].end;
@@ -39,6 +41,12 @@ class Segments {
   void add(const Segment& segment) {
     text_ += segment.bases;
     entries_.push_back({text_.size(), segment.occurrences});
+  }
+
+  /// Empties it, and frees its memory.
+  void release() {
+    std::string{}.swap(text_);
+    std::vector<Entry>{}.swap(entries_);
   }
 
  private:

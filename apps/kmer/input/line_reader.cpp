@@ -19,6 +19,11 @@ std::string_view without_trailing_blanks(std::string_view text) {
 
 }  // namespace
 
+void refuse_carriage_return(std::string_view text) {
+  if (text.find('\r') == std::string_view::npos) return;
+  throw Malformed("a line ends in a carriage return alone. Convert the ends to LF or CRLF");
+}
+
 LineReader::LineReader(ByteSource& source)
     : source_(source), buffer_(buffer_bytes), unread_(buffer_.data(), 0) {}
 

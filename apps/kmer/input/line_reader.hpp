@@ -16,6 +16,9 @@ inline std::string_view without_byte_order_mark(std::string_view line) {
   return line.starts_with(mark) ? line.substr(mark.size()) : line;
 }
 
+/// Throws Malformed if there is one within this text of a line.
+void refuse_carriage_return(std::string_view text);
+
 struct LinePiece {
   std::string_view text;  ///< Without the line's end and blanks before it. Valid until next().
   bool starts_line = true;

@@ -40,9 +40,7 @@ void check_title(std::string_view text) {
     throw Malformed("its header holds byte 0x00, so the file is damaged");
   }
   // So would the lines of such a file, if it was joined to another.
-  if (text.find('\r') != std::string_view::npos) {
-    throw Malformed("a line ends in a carriage return alone. Convert the ends to LF or CRLF");
-  }
+  refuse_carriage_return(text);
 }
 
 }  // namespace

@@ -55,6 +55,8 @@ class SamRecords : public AlignmentRecords {
   bool read_line() {
     line_.clear();
     while (const std::optional<LinePiece> piece = lines_.next()) {
+      // All that follows would be taken for a part of one line, perhaps of the header.
+      refuse_carriage_return(piece->text);
       if (piece->lacks_newline && !(piece->starts_line && piece->text.empty())) {
         throw Malformed(
             "the line that follows has no end, so the file is damaged or truncated. If you know "

@@ -18,11 +18,11 @@ struct Record {
 
 /// A walk along the given strand leaves a unitig by its back, and enters one by its front.
 char strand_leaving(const Edge& edge) {
-  return edge.from.end == back ? '+' : '-';
+  return edge.from.end() == back ? '+' : '-';
 }
 
 char strand_entering(const Edge& edge) {
-  return edge.to.end == front ? '+' : '-';
+  return edge.to.end() == front ? '+' : '-';
 }
 
 void append_fasta(const Record& record, std::string& text) {
@@ -30,7 +30,8 @@ void append_fasta(const Record& record, std::string& text) {
   fmt::format_to(out, ">{} LN:i:{} KC:i:{} km:f:{:.1f}", record.number, record.unitig.bases.size(),
                  record.unitig.occurrences, record.mean_count);
   for (const Edge& edge : record.edges) {
-    fmt::format_to(out, " L:{}:{}:{}", strand_leaving(edge), edge.to.unitig, strand_entering(edge));
+    fmt::format_to(out, " L:{}:{}:{}", strand_leaving(edge), edge.to.unitig(),
+                   strand_entering(edge));
   }
   fmt::format_to(out, "\n{}\n", record.unitig.bases);
 }
@@ -45,7 +46,7 @@ void append_gfa(const Record& record, int k, std::string& text) {
     // In GFA a link implies its mirror image.
     if (edge.to < edge.from) continue;
     fmt::format_to(out, "L\t{}\t{}\t{}\t{}\t{}M\n", record.number, strand_leaving(edge),
-                   edge.to.unitig, strand_entering(edge), k - 1);
+                   edge.to.unitig(), strand_entering(edge), k - 1);
   }
 }
 
@@ -53,6 +54,11 @@ void append_gfa(const Record& record, int k, std::string& text) {
 
 std::string format_graph(Team& team, const NumberedGraph& graph, GraphFormat format) {
   std::string text = format == GraphFormat::gfa && team.is_lead() ? "H\tVN:Z:1.0\n" : "";
+  // A string that grows needs its text twice for a moment.
+  constexpr std::size_t usual_header_bytes = 64;
+  constexpr std::size_t usual_edge_bytes = 16;
+  text.reserve(graph.unitigs.bases() + usual_header_bytes * graph.unitigs.size() +
+               usual_edge_bytes * graph.edges.size());
   auto next_edge = graph.edges.begin();
   for (std::size_t index = 0; index < graph.unitigs.size(); ++index) {
     team.tick();
@@ -61,7 +67,7 @@ std::string format_graph(Team& team, const NumberedGraph& graph, GraphFormat for
                         static_cast<double>(graph.unitigs.kmers_in(index));
     const auto first_edge = next_edge;
     next_edge = std::find_if(first_edge, graph.edges.end(),
-                             [&](const Edge& edge) { return edge.from.unitig != record.number; });
+                             [&](const Edge& edge) { return edge.from.unitig() != record.number; });
     record.edges = {first_edge, next_edge};
     if (format == GraphFormat::gfa) {
       append_gfa(record, graph.unitigs.k(), text);

@@ -1,0 +1,16 @@
+# Bug 1129: a graph of barcodes took far more memory than the manual said
+
+**Lessened.** A sweep of `unitigs` at small limits found it. 360,569 k-mers in 238,546 unitigs stopped with "too little memory" on 3 processes of 52 to 64 MiB.
+Graphs of long unitigs kept to the stated 80 bytes for each k-mer.
+
+The heap that the count had freed stayed resident, the unitigs were held three times while they were numbered, and the text grew by doubling. Those are mended, and an edge takes 16 bytes in place of 32.
+
+| Peak of one process, in MiB | Before | After |
+|---|---|---|
+| On 1 process | 128 | 80 |
+| On 3 | 62 | 47 |
+| On 3, with `--clean` to GFA | 77 | 51 |
+
+That graph now fits in 52 MiB. It still takes more than 80 bytes for each k-mer, since each unitig is kept as text, also in the commit and its two copies. So the manual now gives a figure for unitigs too.
+
+The test is `test_a_graph_of_barcodes_in_which_few_kmers_join` in `tests/kmer/skew_test.py`.
