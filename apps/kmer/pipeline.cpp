@@ -184,7 +184,7 @@ class Pipeline {
         count(beside_the_tables(agree_on_room()) / 2, {.take = keep, .end_bucket = end_bucket});
     merge_counts(intake);
     filing_.discard();
-    return_freed_memory();
+    if (team_.memory().limit_bytes()) return_freed_memory();
 
     team_.move_to(Step::compacting);
     Segments unitigs =

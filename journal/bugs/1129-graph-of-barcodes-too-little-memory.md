@@ -13,4 +13,6 @@ The heap that the count had freed stayed resident, the unitigs were held three t
 
 That graph now fits in 52 MiB. It still takes more than 80 bytes for each k-mer, since each unitig is kept as text, also in the commit and its two copies. So the manual now gives a figure for unitigs too.
 
+The heap is given back only under `--max-memory`. In every run, it let a graph fit in 90% of its unlimited peak, where `kmer.faults.ControlGroup` expects a refusal, and its cost in speed was not measured.
+
 The test is `test_a_graph_of_barcodes_in_which_few_kmers_join` in `tests/kmer/skew_test.py`.
