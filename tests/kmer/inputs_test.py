@@ -387,8 +387,8 @@ class OwnFiles(InputTest):
         self.write("empty", "")
         for rank, change in ((0, "sed -i 1d list"), (2, "sed -i 1d list"), (0, "rm -r out")):
             with self.subTest(rank=rank, change=change):
-                self.succeed(["bash", "-c", "rm -rf 0 1 2; for rank in 0 1 2; do mkdir -p $rank/out;"
-                              "printf '../%s\\n' empty in.fq >$rank/list; done"])
+                self.succeed(["bash", "-c", "rm -rf 0 1 2; for n in 0 1 2; do mkdir -p $n/out;"
+                              "printf '../%s\\n' empty in.fq >$n/list; done"])
                 result = self.attempt([*launcher(3), "--restart", "sh", "-c",
                                        f'cd $RELAY_RANK; [ -e ran ] && {change}; >ran; exec "$@"',
                                        "-", KMER, "count", "@list", "--dump", "out/dump", "--kill",
