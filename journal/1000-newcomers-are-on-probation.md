@@ -20,6 +20,7 @@ The rules, for jobs with a `Checkpoints`:
 - Hosts that have failed less get in first. One that has failed is no heir for `relay drain`, and stays out of a drain's hand-over.
   A host with SIGTERM still tries it as a last resort, since its state would otherwise be lost for certain.
 - Of two hosts, one on probation loses the tie. The order is fixed by the roster, so any two quorums of a generation still meet.
+  At first only the rule for a quorum knew that, and an independent check had a dead link name the winner, which ended the job. Now the agents are numbered that way, so every rule follows.
 
 With them, the job above ends after 48 s.
 

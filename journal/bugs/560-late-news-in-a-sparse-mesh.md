@@ -9,3 +9,8 @@
 **Fix.** None in the sparse mesh. [It is used only above 512 hosts](../834-a-full-mesh-up-to-512-hosts.md).
 
 **Tests.** The seeds of `known_bugs.560-*`, expected to fail.
+
+**Fix.** The sparse mesh is deleted, with its ties, hubs, surveys, relayed farewells and hang-ups: [every agent watches every other](../834-a-full-mesh-up-to-512-hosts.md). Its seeds went with it.
+Three sweeps of 1,000 seeds have exactly the same events as before, so smaller jobs are unchanged. The simulator's wide stories now run in the full mesh, without the sparse one's excuses, and must tell a cut within the timeout plus 2 s.
+
+**Cost.** Two sockets for each host, in every agent. A hard limit that is too low for that is refused at the start: `test_too_few_descriptors_for_all_the_hosts_are_refused_at_the_start`. The protocol changes.

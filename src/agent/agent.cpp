@@ -135,7 +135,6 @@ void Agent::follow_start_up(Time now) {
   client_.step(now);
   if (placement() && !core_ && !failure()) join_the_mesh(now);
   if (client_.directory() && !had_directory && core_) {
-    core_->expect(std::make_shared<const AgentList>(client_.directory()->agents), now);
     calls_.emplace(client_.directory()->agents, id_);
   }
 
@@ -212,15 +211,22 @@ void Agent::join_the_mesh(Time now) {
   std::optional<os::Socket> listener;
   std::optional<os::Socket> signed_listener;
   if (placement()->agent_count > 1) {
+    // There is a connection each way with every agent, and two until a signed call has opened.
+    const long descriptors = 4L * (placement()->agent_count + count_own_processes()) + 32;
+    const long limit = ::sysconf(_SC_OPEN_MAX);
+    if (limit < 2L * (placement()->agent_count + count_own_processes()) + 8) {
+      throw StartupError(concat(os::host_name(), " allows ", limit,
+                                " open descriptors, too few for ", placement()->agent_count,
+                                " hosts. ", "Raise the limit on open descriptors (ulimit -Hn) to ",
+                                descriptors));
+    }
     const os::Address host = chosen_address({}).value_or(os::Address::resolve(client_.own_ip(), 0));
     listener = own_port_ == 0 ? listen_at(host, {}) : os::Socket::listen(host.with_port(own_port_));
     if (!listener)
       throw StartupError(concat("--join-port ", own_port_, " is in use on ", os::host_name()));
     const os::Address own = listener->own_address();
     address = {id_, own.is_wildcard() ? client_.own_ip() : own.ip(), own.port()};
-    // Until a signed call has opened, there may be two connections each way with every agent.
-    const long descriptors = 4L * (placement()->agent_count + count_own_processes()) + 32;
-    if (descriptors <= ::sysconf(_SC_OPEN_MAX) && placement()->can_afford_signing())
+    if (descriptors <= limit && placement()->can_afford_signing())
       signed_listener = listen_if_room(own.with_port(0), count_needed_ports());
   }
   network_.emplace(poller_, secret, id_, std::move(listener));

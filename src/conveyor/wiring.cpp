@@ -291,8 +291,6 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   DeafnessWatch watch{
       process_.late_at(generation_.roster.members[id.peer].agent), &process_.agent_ran_at(),
       [&ledger = generation_.ledger, peer = id.peer] { ledger.note_silent_link(peer); }};
-  watch.watch_for_stalls(
-      [&ledger = generation_.ledger, peer = id.peer] { ledger.note_stalled_link(peer); });
 
   // The tree stays on TCP, where the kernel carries `done` on after its sender has stopped calling.
   const FrameSequences sequences = connection->frame_sequences();

@@ -108,7 +108,6 @@ bool DeafnessWatch::look(const os::PeerSigns& signs, Duration patience, Time now
 
   // The packet may have left just after the look before.
   const Duration waited = now - waiting_since_ + look_interval;
-  if (on_stall_ && now > waiting_since_ && waited >= patience / 10) on_stall_();
   const bool had_its_chance = !needs_fair_tries_ || fair_tries_ >= fair_tries_to_fail;
   const bool has_tried_enough =
       signs.unanswered >= fair_tries_to_fail &&

@@ -30,9 +30,6 @@ class DeafnessWatch {
         agent_ran_at_(agent_ran_at),
         on_silence_(std::move(on_silence)) {}
 
-  /// Called at each look once a packet has waited for a tenth of the patience.
-  void watch_for_stalls(std::function<void()> on_stall) { on_stall_ = std::move(on_stall); }
-
   /// How far apart a link's retries may grow while nobody watches. The kernel's own limits on
   /// probes of a full peer shrink with this one, so it is no shorter.
   static Duration longest_back_off(Duration patience);
@@ -55,7 +52,6 @@ class DeafnessWatch {
   const std::atomic<Time>* host_late_at_ = nullptr;
   const std::atomic<Time>* agent_ran_at_ = nullptr;
   std::function<void()> on_silence_;
-  std::function<void()> on_stall_;
   /// Half way from the peer's last acknowledgement to the last look.
   Time mid_silence_{};
   bool is_hurried_ = false;

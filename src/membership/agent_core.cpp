@@ -9,15 +9,10 @@ namespace relay {
 
 AgentCore::AgentCore(Network& network, AgentAddress self, const Timeouts& timeouts,
                      QueueGauge is_queue_full, const TrafficLimits& limits)
-    : mesh_(network, std::move(self), timeouts.timeout, limits),
+    : mesh_(network, std::move(self), timeouts.timeout),
       timeouts_(timeouts),
       most_to_broadcast_(limits.most_to_broadcast),
       queues_(context_, std::move(is_queue_full)) {}
-
-void AgentCore::expect(std::shared_ptr<const AgentList> agents, Time now) {
-  mesh_.set_members(std::move(agents));
-  mesh_.choose_ties(now);
-}
 
 void AgentCore::connect_to(const std::vector<AgentAddress>& agents, Time now) {
   for (const AgentAddress& agent : agents) {
@@ -86,8 +81,6 @@ void AgentCore::hear_of_a_link(Rank rank, const FromProcess& message, Time now) 
     if (is_a_rank(call->peer)) membership_->complaints().note_unanswered_call(call->peer, now);
   } else if (const auto* const silent = std::get_if<SilentLink>(&message)) {
     if (is_a_rank(silent->peer)) evictor_.note_silent_link(agent_of(silent->peer), now);
-  } else if (const auto* const stalled = std::get_if<StalledLink>(&message)) {
-    if (is_a_rank(stalled->peer)) mesh_.watch(agent_of(stalled->peer), now);
   }
 }
 
@@ -117,10 +110,9 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
       repeat_to(event.peer, now);
     }
   }
-  leaving_.step(now);
+  leaving_.step();
   if (!roster() || leaving_.has_begun()) return processes_.take_notices();
 
-  survey_.step(now);
   queues_.answer_for_the_gone();
   processes_.publish_lateness(mesh_, now);
   drain_.keep_applicants_out();
@@ -153,18 +145,17 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
 }
 
 Time AgentCore::deadline() const {
-  const Time of_mesh = std::min(mesh_.deadline(), farewells_.deadline());
+  const Time of_mesh = mesh_.deadline();
   if (leaving_.has_begun()) return of_mesh;
   if (!membership_) return std::min(of_mesh, admissions_.deadline());
-  return std::min({of_mesh, survey_.deadline(), membership_->deadline(), pauses_->deadline(),
-                   evictor_.deadline(), drain_.deadline(), admissions_.deadline()});
+  return std::min({of_mesh, membership_->deadline(), pauses_->deadline(), evictor_.deadline(),
+                   drain_.deadline(), admissions_.deadline()});
 }
 
 void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
   const PeerMessage::Body& body = message.body;
   if (std::holds_alternative<Ping>(body)) lineage_.send(from, Pong{}, now);
-  if (hear_of_farewells(from, body, now) || leaving_.has_begun() || survey_.hear(from, body, now))
-    return;
+  if (leaving_.has_begun()) return;
   if (is_from_a_rival(from, message)) return give_up({electorate().number_of(from).value()});
   if (!roster() || message.generation > roster()->generation)
     return hear_too_early(from, message, now);
@@ -199,31 +190,6 @@ void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
     if (std::holds_alternative<TooSlow>(body)) slow_hosts_.hear_too_slow(now);
     membership_->hear(*agent, body, now);
   }
-}
-
-bool AgentCore::hear_of_farewells(AgentId from, const PeerMessage::Body& message, Time now) {
-  if (const auto* const words = std::get_if<LastWords>(&message)) {
-    if (words->author != from) return true;
-    hear_last_words(*words, now);
-    // One that is behind does not know all who are to be told.
-    if (membership_ && words->generation <= roster()->generation) farewells_.take(*words, now);
-  } else if (const auto* const farewells = std::get_if<Farewells>(&message)) {
-    for (const LastWords& theirs : farewells->words) hear_last_words(theirs, now);
-    for (const AgentId leaver : farewells->others) mesh_.release(leaver);
-  } else if (const auto* const receipt = std::get_if<FarewellReceipt>(&message)) {
-    farewells_.hear(from, *receipt);
-  } else {
-    return false;
-  }
-  return true;
-}
-
-void AgentCore::hear_last_words(const LastWords& words, Time now) {
-  if (words.author == mesh_.self().id || words.generation < 0) return;
-  mesh_.release(words.author);
-  if (words.succession)
-    hear(words.author, {words.previous_id, words.generation - 1, *words.succession}, now);
-  hear(words.author, {words.roster_id, words.generation, words.farewell}, now);
 }
 
 void AgentCore::give_up(const std::vector<int>& rivals) {
@@ -279,7 +245,6 @@ void AgentCore::repeat_to(AgentId peer, Time now) {
   leaving_.repeat_to(peer, now);
   if (leaving_.has_begun()) return;
   lineage_.send(peer, Pong{}, now);
-  survey_.repeat_to(peer, now);
   admissions_.repeat_to(peer, now);
 
   const std::optional<int> agent = electorate().number_of(peer);
@@ -313,7 +278,7 @@ void AgentCore::enter(Roster next, Time now, std::optional<Succession> successio
   }
   lineage_.advance(std::move(next), std::move(succession));
   mesh_.set_members(electorate().list());
-  mesh_.make_ties(now);
+  mesh_.call_members(now);
   for (const AgentAddress& agent : roster()->agents) {
     if (!electorate().number_of(agent.id)) connect_to({agent}, now);
   }

@@ -11,7 +11,6 @@
 #include "membership/pause_monitor.hpp"
 #include "membership/queue_queries.hpp"
 #include "membership/slow_host_watch.hpp"
-#include "membership/survey.hpp"
 
 namespace relay {
 
@@ -25,8 +24,6 @@ class AgentCore {
 
   void set_seater(Lineage::Seater seater) { lineage_.set_seater(std::move(seater)); }
 
-  /// All that are to form the job. Among many, it hangs up on most soon after it has met them.
-  void expect(std::shared_ptr<const AgentList> agents, Time now);
   /// The others' addresses are known before the roster is. Only a whole mesh may form a job, or an
   /// agent that was paused before it could be called would pass for unreachable.
   void connect_to(const std::vector<AgentAddress>& agents, Time now);
@@ -93,9 +90,6 @@ class AgentCore {
   void watch_for_pauses(Time now);
 
   void hear(AgentId from, const PeerMessage& message, Time now);
-  /// Returns whether the message was one of those.
-  bool hear_of_farewells(AgentId from, const PeerMessage::Body& message, Time now);
-  void hear_last_words(const LastWords& words, Time now);
   bool is_from_a_rival(AgentId from, const PeerMessage& message) const;
   void give_up(const std::vector<int>& rivals);
   void hear_too_early(AgentId from, const PeerMessage& message, Time now);
@@ -120,9 +114,7 @@ class AgentCore {
   bool has_own_timeouts_ = false;
   bool expects_applicant_ = false;
 
-  Survey survey_{mesh_};
-  FarewellRelay farewells_{mesh_};
-  Leaving leaving_{context_, farewells_};
+  Leaving leaving_{context_};
   Admissions admissions_{context_};
   Drain drain_{context_, admissions_};
   Evictor evictor_{context_};

@@ -106,8 +106,7 @@ AgentSet ends_to_drop(const DeadLinks& links, const ReportTable& reports,
 }
 
 AgentSet name_agents(const ReportTable& reports, const Electorate& electorate, int self,
-                     AgentSet named, const AgentSet& left, bool heeds_the_gone) {
-  const AgentSet named_before = named;
+                     AgentSet named, const AgentSet& left) {
   // An agent believes what it has seen itself, even once it is named.
   AgentSet accused = reports[self].unreachable;
   AgentSet vouched = reports[self].vouched;
@@ -118,15 +117,6 @@ AgentSet name_agents(const ReportTable& reports, const Electorate& electorate, i
     if (report.has_left) named.insert(agent);
   }
   for (const int agent : (electorate.everyone() - named - reports[self].unreachable).ranks()) {
-    accused.merge(reports[agent].unreachable);
-    vouched.merge(reports[agent].vouched);
-  }
-  // One that is out already has no use for their word, which is that of its own side.
-  const AgentSet gone =
-      heeds_the_gone && !named.contains(self) ? named - named_before - accused : AgentSet{};
-  // They can't have vouched against a complaint that came after they went.
-  named.merge(accused - vouched);
-  for (const int agent : gone.ranks()) {
     accused.merge(reports[agent].unreachable);
     vouched.merge(reports[agent].vouched);
   }

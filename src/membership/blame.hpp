@@ -23,10 +23,8 @@ AgentSet ends_to_drop(const DeadLinks& links, const ReportTable& reports,
 /// 2. agents that are unreachable for this side, and that nobody on it vouches for;
 /// 3. one end of each dead link that is left, and as few nodes as it can find. Those that have
 ///    `left` do not count for the quorum that it tries to keep.
-///
-/// Where few agents know at first hand, it `heeds_the_gone`: what they had found still counts.
 AgentSet name_agents(const ReportTable& reports, const Electorate& electorate, int self,
-                     AgentSet named, const AgentSet& left = {}, bool heeds_the_gone = false);
+                     AgentSet named, const AgentSet& left = {});
 
 struct Assessment {
   Ruling ruling;

@@ -13,14 +13,6 @@ Colleagues::Colleagues(const Roster& roster, const Electorate& electorate, Mesh&
   mesh.set_members(electorate.list());
 }
 
-AgentSet Colleagues::in_touch() const {
-  AgentSet agents;
-  for (const AgentId peer : mesh_.peers()) {
-    if (const auto agent = electorate_.number_of(peer)) agents.insert(*agent);
-  }
-  return agents;
-}
-
 Duration Colleagues::latency_of(const AgentSet& agents) const {
   Duration most{};
   for (const int agent : agents.ranks()) most = std::max(most, status_of(agent).latency);

@@ -18,8 +18,6 @@ class Colleagues {
   const PeerStatus& status_of(int agent) const {
     return agent == self_ ? own_status : mesh_.status_at(agent);
   }
-  /// Those that can be sent to without a call.
-  AgentSet in_touch() const;
   /// The most that a slow network adds to a round trip with any of those.
   Duration latency_of(const AgentSet& agents) const;
   /// As Mesh::is_paused().

@@ -30,20 +30,13 @@ bool Complaints::complain_of(int agent, Time now) {
 
 std::optional<Cause> Complaints::look_for_trouble(Time now) {
   std::optional<Cause> cause;
-  // A further complaint of those would only put off the ruling.
-  const AgentSet on_hearsay = accused_on_hearsay();
-  if (mesh_.is_sparse()) {
-    for (const int agent : (known_.dead - known_.own.dead).ranks())
-      mesh_.release(known_.electorate.id_of(agent));
-  }
   for (int agent = 0; agent < known_.electorate.size(); ++agent) {
     const PeerStatus& status = colleagues_.status_of(agent);
     // This agent's clock may be far behind the other end's, if it was paused while their link died.
     const bool is_mutual = known_.reports[agent].unreachable.contains(known_.self) &&
                            !status.is_gone && !status.is_callable &&
                            now - time_to_confirm >= status.pending_since;
-    if ((status.is_unreachable() || is_mutual) && !on_hearsay.contains(agent) &&
-        complain_of(agent, now)) {
+    if ((status.is_unreachable() || is_mutual) && complain_of(agent, now)) {
       cause = silence_cause(status.unreachable.value_or(Unreachable::silent));
       known_.later_silences.note_timeout(std::max(status.answered_at, now - mesh_.timeout()));
     }
@@ -74,23 +67,6 @@ std::optional<Cause> Complaints::look_at_process_links(Time now) {
   return cause;
 }
 
-/// In a sparse mesh its own clock may have started long after the accuser's, or not at all.
-AgentSet Complaints::accused_on_hearsay() const {
-  AgentSet agents =
-      mesh_.is_sparse() ? known_.accused - known_.vouched - known_.own.vouched : AgentSet{};
-  agents.erase(known_.self);
-  return agents;
-}
-
-/// It calls them before it concludes that it has no quorum, since no ballot checks that.
-AgentSet Complaints::excused() const {
-  AgentSet agents = accused_on_hearsay();
-  if (agents.empty() ||
-      !known_.is_quorum(known_.electorate.everyone() - agents - known_.gone - known_.given_up))
-    return {};
-  return agents;
-}
-
 void Complaints::update_deferred(Time now) {
   deferred_ = {};
   const AgentSet first = known_.timed_out | known_.accused;
@@ -117,16 +93,11 @@ void Complaints::update_doubts(const std::optional<Ruling>& decision, Time asked
   const AgentSet doubted_before = std::exchange(doubted_, {});
   const AgentSet vouched_before = std::exchange(known_.own.vouched, {});
   known_.own.has_doubts = false;
-  const AgentSet on_hearsay = accused_on_hearsay();
-  const AgentSet uncalled = excused();
   // Whatever this agent may yet find out about those, the ruling is the same.
   const AgentSet settled = known_.timed_out | known_.dead | known_.given_up | deferred_;
   for (int agent = 0; agent < known_.electorate.size(); ++agent) {
     const PeerStatus& status = colleagues_.status_of(agent);
     if (status.is_gone || known_.reports[agent].has_left || settled.contains(agent)) continue;
-    if (status.is_dormant ? uncalled.contains(agent)
-                          : on_hearsay.contains(agent) && (status.is_late || status.is_held_up))
-      continue;
     if (status.is_held_up ||
         (status.is_late && (status.answered_at < news_at || !status.is_callable))) {
       doubted_.insert(agent);
@@ -150,9 +121,7 @@ void Complaints::vouch_or_ask(int agent, bool has_vouched, Time now) {
   const PeerStatus& status = colleagues_.status_of(agent);
   // What this agent knew before a long pause of its own says nothing of a later complaint.
   const bool is_recent = status.answered_at > now - mesh_.timeout();
-  // A peer that was dormant may take calls, and be unable to call back.
-  const bool is_two_way = !status.is_distant || status.is_connected || status.is_jammed;
-  if (is_recent && ((status.answered_at >= known_.accused_at && is_two_way) || has_vouched)) {
+  if (is_recent && (status.answered_at >= known_.accused_at || has_vouched)) {
     known_.own.vouched.insert(agent);
   } else {
     // Its kernel's acknowledgement of this is an answer.

@@ -30,10 +30,6 @@ class Complaints {
 
   /// Whether the processes have found a link dead, which the agents' may not be.
   bool concern_process_links() const { return !uncallable_.empty(); }
-  /// Those whose fate this agent leaves to others, unless they answer it.
-  AgentSet accused_on_hearsay() const;
-  /// Those of them that it does not even call.
-  AgentSet excused() const;
   /// Those that the next decision does without: it removes them, or leaves them to the succession.
   const AgentSet& deferred() const { return deferred_; }
   /// When a silent agent last answered again. What it had to say may take a moment longer.

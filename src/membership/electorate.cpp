@@ -32,8 +32,10 @@ Electorate::Electorate(const Roster& roster) {
   const auto is_proven = [&](const Entry& agent) {
     return !roster.probation.ranks.includes(roster.shown_ranks(agent.ranks));
   };
-  is_order_reversed_ = size() == 2 && !roster.probation.ranks.empty() && !is_proven(agents_[0]) &&
-                       is_proven(agents_[1]);
+  if (size() == 2 && !agents_[0].ranks.empty() && !is_proven(agents_[0]) && is_proven(agents_[1])) {
+    std::swap(agents_[0], agents_[1]);
+    std::swap(numbers[agents_[0].id], numbers[agents_[1].id]);
+  }
 
   std::vector<AgentAddress> addresses;
   for (const Entry& agent : agents_) addresses.push_back({agent.id});
@@ -60,7 +62,7 @@ bool Electorate::is_quorum(const AgentSet& voters, const AgentSet& left) const {
   const AgentSet counted = everyone_ - left;
   const int margin = 2 * votes_of(voters - left) - votes_of(counted);
   if (margin != 0 || counted.empty()) return margin > 0;
-  return voters.contains(is_order_reversed_ ? counted.ranks().back() : counted.ranks().front());
+  return voters.contains(counted.ranks().front());
 }
 
 }  // namespace relay

@@ -1,5 +1,6 @@
 // The agents of one generation, numbered in the order of their lowest ranks, and the rule for a
 // quorum. An agent has one vote for each node that it serves: more than one only if it emulates.
+// Of two agents, one that is on probation comes second, so that it loses every tie.
 // In an interim, one may have no rank, but only an applicant that is waiting for a seat.
 #pragma once
 
@@ -41,8 +42,6 @@ class Electorate {
   std::shared_ptr<const AgentList> list_;
   /// As each has, unless it emulates.
   bool has_one_vote_each_ = true;
-  /// Of two agents, one that has only newcomers on probation never wins the tie.
-  bool is_order_reversed_ = false;
 };
 
 /// All that is fixed about a generation.

@@ -94,11 +94,6 @@ std::optional<RemovalRequest> Evictor::judge_silent_links(Time now) {
 }
 
 std::optional<RemovalRequest> Evictor::apply_short_timeout(Time now) {
-  // Only one that is connected with all can tell how many are silent.
-  if (context_.mesh.is_sparse() && !context_.mesh.hubs().contains(context_.membership->self())) {
-    short_timeout_ = {};
-    return std::nullopt;
-  }
   std::optional<Duration> limit;
   for (const auto& [incarnation, process] : context_.processes) {
     const Duration own =

@@ -18,23 +18,15 @@ void Leaving::begin(Time now) {
     context_.processes.read_ledgers();
   farewell_ = context_.membership ? context_.membership->farewell() : Farewell{};
   context_.mesh.begin_to_leave();
-  is_farewell_held_ = context_.membership && context_.mesh.is_sparse();
-  if (!is_farewell_held_) return finish_leaving(now);
-  const std::optional<Ruling>& ruling = context_.membership->ruling();
-  farewells_.leave({context_.mesh.self().id, context_.roster().id, context_.roster().generation,
-                    context_.lineage.succession(), context_.roster().previous_id, *farewell_},
-                   ruling ? ruling->named : AgentSet{}, now);
+  for (const AgentId peer : context_.mesh.peers()) say_farewell(peer, now);
 }
 
-void Leaving::step(Time now) {
-  farewells_.step(now);
-  if (is_farewell_held_ && farewells_.missed()) finish_leaving(now);
+void Leaving::step() {
   if (farewell_)
     context_.processes.refuse_applicants("this node has left the job, as all its members have");
 }
 
 void Leaving::repeat_to(AgentId peer, Time now) {
-  farewells_.repeat_to(peer, now);
   if (!farewell_) return;
   // This agent may be the last that could tell it the ruling.
   if (context_.membership && context_.membership->decision())
@@ -42,15 +34,8 @@ void Leaving::repeat_to(AgentId peer, Time now) {
   say_farewell(peer, now);
 }
 
-void Leaving::finish_leaving(Time now) {
-  is_farewell_held_ = false;
-  for (const AgentId peer : farewells_.missed().value_or(std::set<AgentId>{}))
-    context_.mesh.watch(peer, now);
-  for (const AgentId peer : context_.mesh.peers()) say_farewell(peer, now);
-}
-
 void Leaving::say_farewell(AgentId peer, Time now) {
-  if (is_farewell_held_ || context_.mesh.status_of(peer).is_gone) return;
+  if (context_.mesh.status_of(peer).is_gone) return;
   // One that is behind would take it for a lost vote. One that is no member may be far behind.
   if (context_.lineage.succession())
     context_.lineage.bring_up_to_date(peer,
@@ -62,10 +47,6 @@ void Leaving::say_farewell(AgentId peer, Time now) {
 }
 
 bool Leaving::is_over(const std::map<AgentId, Time>& dropped_early) const {
-  const auto is_owed = [&](AgentId peer) {
-    if (farewells_.missed()) return farewells_.missed()->contains(peer);
-    return context_.membership && context_.electorate().number_of(peer);
-  };
   const auto is_done_with = [&](AgentId peer) {
     const PeerStatus& status = context_.mesh.status_of(peer);
     // The job did not wait out its silence, and so neither does the farewell.
@@ -74,12 +55,9 @@ bool Leaving::is_over(const std::map<AgentId, Time>& dropped_early) const {
       return true;
     if (unmet_.contains(peer) && !status.is_connected && !context_.electorate().number_of(peer))
       return true;
-    // A distant one may have ended long ago, and has had the farewell or has no need of it.
-    return status.is_told || status.has_closed || status.is_absent() ||
-           (status.is_distant && (status.is_late || !status.is_connected) && !is_owed(peer));
+    return status.is_told || status.has_closed || status.is_absent();
   };
-  return farewell_ && !is_farewell_held_ &&
-         std::ranges::all_of(context_.mesh.peers(), is_done_with);
+  return farewell_ && std::ranges::all_of(context_.mesh.peers(), is_done_with);
 }
 
 }  // namespace relay

@@ -4,15 +4,12 @@
 #include <set>
 
 #include "membership/agent_context.hpp"
-#include "membership/farewell_relay.hpp"
 
 namespace relay {
 
 class Leaving {
  public:
-  /// `farewells` must outlive this.
-  Leaving(const AgentContext& context, FarewellRelay& farewells)
-      : context_(context), farewells_(farewells) {}
+  explicit Leaving(const AgentContext& context) : context_(context) {}
 
   /// Call before an applicant goes on to the next generation. It can't see the death of a member
   /// that it never had a connection with, such as the one that it replaces.
@@ -20,24 +17,19 @@ class Leaving {
   /// Any process that is still here is lost.
   void begin(Time now);
   bool has_begun() const { return farewell_.has_value(); }
-  /// These two also serve those that leave through this agent.
-  void step(Time now);
+  void step();
   void repeat_to(AgentId peer, Time now);
   /// Whether each peer has the farewell, has gone or timed out, or is silent and `dropped_early`.
   bool is_over(const std::map<AgentId, Time>& dropped_early) const;
 
  private:
-  void finish_leaving(Time now);
   void say_farewell(AgentId peer, Time now);
 
   AgentContext context_;
-  FarewellRelay& farewells_;
   /// Unless they are members or connected, nobody waits for these.
   std::set<AgentId> unmet_;
   /// Once it leaves.
   std::optional<Farewell> farewell_;
-  /// Until another has passed it on, it tells nobody itself.
-  bool is_farewell_held_ = false;
 };
 
 }  // namespace relay

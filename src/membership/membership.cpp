@@ -147,8 +147,7 @@ std::optional<Cause> Membership::look_for_trouble(Time now) {
   std::optional<Cause> cause = complaints_.look_for_trouble(now);
   // It may have died while it told the others.
   if (decision() && !was_dead && known_.own.dead.contains(proposer)) {
-    sender_.share_with(colleagues_.in_touch(), now);
-    colleagues_.send(colleagues_.in_touch(), *decision(), now);
+    sender_.broadcast(*decision(), now);
   }
   if (cause || known_.own.cause) return cause;
   return decision() ? decision()->verdict.cause : known_.alarm;
@@ -158,7 +157,6 @@ void Membership::step(const Wishes& wishes, Time now) {
   deadline_ = {};
   if (known_.own.cause) {
     known_.alarmed_at = std::min(known_.alarmed_at, now);
-    mesh_.hold_connections();
     update_doubts(now);
     if (!known_.told && !known_.is_quorum(electorate_.everyone() - known_.written_off()))
       known_.own.voted = judging_.vote().value;
@@ -178,7 +176,7 @@ void Membership::step(const Wishes& wishes, Time now) {
     seek_succession(wishes, now);
     publish(now);
   }
-  sender_.step(complaints_.excused(), now);
+  sender_.step(now);
   if (const auto receipt = forwarder_.step(now)) {
     sender_.hear(self_, *receipt, now);
     deadline_.step_by(now);
@@ -222,7 +220,7 @@ void Membership::judge_requests(Time now) {
 
 AgentSet Membership::name_the_lost() const {
   return name_agents(known_.reports, electorate_, self_,
-                     decision() ? decision()->named : AgentSet{}, known_.left, mesh_.is_sparse());
+                     decision() ? decision()->named : AgentSet{}, known_.left);
 }
 
 void Membership::publish(Time now) {
@@ -260,12 +258,8 @@ bool Membership::has_settled(Time now) {
   }
   // A farewell that is on its way may yet make a quorum.
   if (!known_.is_quorum(known_.staying) &&
-      !(known_.own.gone | known_.timed_out | complaints_.accused_on_hearsay())
-           .includes(known_.gone)) {
-    for (const int agent : (known_.gone - known_.own.gone).ranks())
-      mesh_.watch(electorate_.id_of(agent), now);
+      !(known_.own.gone | known_.timed_out).includes(known_.gone))
     return false;
-  }
   // The list must be whole, so every agent that stays has to answer or time out. One with doubts
   // will know within the timeout, unless it has been paused, and may yet clear itself or another.
   // But its pauses stop its clock, which must not keep the others from naming whom they accuse.
@@ -343,9 +337,7 @@ void Membership::take_ruling(const Ruling& ruling, Time now) {
   // A request that is now refused must not be in any report that the succession is drawn from.
   known_.own.requests.clear();
   // Their links to the proposer may be the dead ones.
-  for (const int agent : ruling.named.ranks()) {
-    if (!status_of(agent).is_dormant) send(agent, ruling, now);
-  }
+  colleagues_.send(ruling.named, ruling, now);
   if (!known_.told) known_.told = ruling;
   if (ruling.named.contains(self_)) return;
   known_.left.merge(ruling.named);
@@ -409,10 +401,7 @@ void Membership::pursue(Paxos<Value>& paxos, std::optional<Value> value, Time re
     // Those that have reported take turns, the lowest first.
     const std::vector<int> order = (known_.reported - known_.assessment->ruling.named).ranks();
     const auto place = static_cast<int>(std::ranges::find(order, self_) - order.begin());
-    // Any but a hub would have to call everyone, so those give a busy leader more time.
-    const bool must_call = mesh_.is_sparse() && !mesh_.hubs().contains(self_);
-    const Duration delay = latency() + (must_call ? electorate_.size() * turn_per_agent : 0s);
-    if (deadline_.has_come(paxos.turn(ready_at, place, known_.staying, delay), now)) {
+    if (deadline_.has_come(paxos.turn(ready_at, place, known_.staying, latency()), now)) {
       paxos.start(now);
       sender_.broadcast(*paxos.proposal(), now);
     }
@@ -435,7 +424,7 @@ void Membership::pursue(Paxos<Value>& paxos, std::optional<Value> value, Time re
   // It takes seconds to show that one is paused that has no room or no connection. Whoever took
   // over meanwhile would have to start on that afresh, so this agent shows that it is still at
   // work.
-  const bool are_many = mesh_.is_sparse() || electorate_.size() > most_hosts_of_a_small_job;
+  const bool are_many = electorate_.size() > most_hosts_of_a_small_job;
   if (are_many && value && !is_fresh && needed != Voters::all && !paxos.proposal()->value &&
       now < paxos.proposed_at() + mesh_.timing().keepalive + time_to_decide &&
       deadline_.has_come(std::max(repeated_at_, paxos.proposed_at()) + repeat_interval +

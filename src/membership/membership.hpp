@@ -59,7 +59,6 @@ class Membership {
   bool is_paused(int agent, Time since, Time now) {
     return colleagues_.is_paused(agent, since, now);
   }
-  bool is_sparse() const { return mesh_.is_sparse(); }
   bool is_broadcasting() const { return sender_.is_broadcasting(); }
   /// Why the ledgers must be halted and the report given a cause, if they must. Call before step().
   std::optional<Cause> look_for_trouble(Time now);

@@ -239,49 +239,6 @@ using PresenceQuery = Signal<2>;
 /// For a leaver that may have missed the acknowledgement, since that connection was reset.
 using FarewellHeard = Signal<3>;
 
-/// To a hub, from an agent that has a silent peer: watch everyone. And the reply, that it does.
-using SurveyRequest = Signal<5>;
-using Surveying = Signal<6>;
-
-/// The sender has no more use for their connections. See detector/parting.hpp.
-struct HangUpOffer {
-  std::uint64_t messages_read = 0;
-
-  static auto fields(auto& self) { return std::tie(self.messages_read); }
-};
-
-/// What a leaver would send to each agent, for another to pass on.
-struct LastWords {
-  AgentId author = 0;
-  std::uint64_t roster_id = 0;
-  int generation = 0;
-  /// What led to that generation, and from which. One that is behind needs it first.
-  std::optional<Succession> succession;
-  std::uint64_t previous_id = 0;
-  Farewell farewell;
-
-  static auto fields(auto& self) {
-    return std::tie(self.author, self.roster_id, self.generation, self.succession, self.previous_id,
-                    self.farewell);
-  }
-};
-
-/// Those that are passed on together.
-struct Farewells {
-  std::vector<LastWords> words;
-  /// Leavers whose words the reader has no use for.
-  std::vector<AgentId> others;
-
-  static auto fields(auto& self) { return std::tie(self.words, self.others); }
-};
-
-/// To a leaver: every agent's kernel has its last words, but for those `missed`.
-struct FarewellReceipt {
-  std::vector<AgentId> missed;
-
-  static auto fields(auto& self) { return std::tie(self.missed); }
-};
-
 /// A ping that tells a paused peer from one that is running and can't get through.
 struct RollCall {
   /// For how long the connection that the peer dialled has shown no life.
@@ -326,8 +283,7 @@ struct PeerMessage {
       std::variant<Ping, Pong, Report, Proposal<Ruling>, Vote<Ruling>, Ruling, Proposal<Succession>,
                    Vote<Succession>, Succession, Farewell, PackedRoster, JoinRequest,
                    OtherApplicants, PresenceQuery, Presence, RollCall, HeldUp, QueueQuery,
-                   QueueState, FarewellHeard, Submission, Digest, Receipt, SurveyRequest, Surveying,
-                   HangUpOffer, LastWords, Farewells, FarewellReceipt, Pace, TooSlow>;
+                   QueueState, FarewellHeard, Submission, Digest, Receipt, Pace, TooSlow>;
 
   /// The generation that it is about.
   std::uint64_t roster_id = 0;
@@ -375,14 +331,6 @@ struct SilentLink {
   static auto fields(auto& self) { return std::tie(self.peer); }
 };
 
-/// A link with that rank has had no answer for a tenth of the timeout, so its host must be watched.
-/// This is said about once a second for as long as it holds.
-struct StalledLink {
-  Rank peer = 0;
-
-  static auto fields(auto& self) { return std::tie(self.peer); }
-};
-
 struct Leave {
   /// The program has not called leave(): it is ending, or has let go of the job.
   bool is_implicit = false;
@@ -410,9 +358,9 @@ using FailureSeen = Signal<4>;
 using QueueEmptied = Signal<9>;
 
 /// A Cause raises the alarm.
-using FromProcess = std::variant<Cause, DeadLink, RegroupRequest, Leave, FailureSeen, QueueQuery,
-                                 SilentLink, QueueEmptied, UnansweredCall, StalledLink, Shortage,
-                                 Order, Pace, FailedHandOver, Abort>;
+using FromProcess =
+    std::variant<Cause, DeadLink, RegroupRequest, Leave, FailureSeen, QueueQuery, SilentLink,
+                 QueueEmptied, UnansweredCall, Shortage, Order, Pace, FailedHandOver, Abort>;
 
 // From an agent to one of its processes.
 

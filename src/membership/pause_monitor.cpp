@@ -6,12 +6,6 @@
 #include "os/text.hpp"
 
 namespace relay {
-namespace {
-
-/// In a sparse mesh each question may cost a call, so the search widens by this factor at a time.
-constexpr int widening = 4;
-
-}  // namespace
 
 PauseMonitor::PauseMonitor(const Roster& roster, Membership& membership, const Timeouts& timeouts)
     : roster_(roster),
@@ -37,11 +31,8 @@ std::optional<std::string> PauseMonitor::review(const Presence& own, Time now) {
   // Once the next agent falls short all are asked, or a run of paused ones would take long to find.
   bool is_covered = false;
   const int agents = membership_.electorate().size();
-  const int reach = membership_.is_sparse() ? std::max(reach_, widening) : agents;
-  reach_ = 0;
-  for (int step = 1; step < agents && step <= reach && !(is_covered && step == 2); ++step) {
+  for (int step = 1; step < agents && !(is_covered && step == 2); ++step) {
     const int agent = (self + step) % agents;
-    if (!is_covered) reach_ = step;
     const RankSet& ranks = membership_.electorate().ranks_of(agent);
     if (ranks.empty() || !membership_.lost().includes(ranks)) {
       is_covered = is_covered || judge(agent, now);
@@ -57,7 +48,6 @@ std::optional<std::string> PauseMonitor::review(const Presence& own, Time now) {
     peers_[agent].asked_at = now;
     membership_.send(agent, PresenceQuery{}, now);
   }
-  if (!is_covered) reach_ *= widening;
 
   if (awaited_.empty()) next_warning_ = long_wait_;
   if (longest_absence_ < next_warning_) return std::nullopt;

@@ -50,8 +50,6 @@ class PauseMonitor {
   Duration next_warning_;
   Duration interval_;
   std::map<int, Peer> peers_;
-  /// How many of the agents after this one may be asked.
-  int reach_ = 0;
   Time last_review_{};
   /// Nobody is at fault for a time in which nobody here was waiting.
   Time waiting_since_{};

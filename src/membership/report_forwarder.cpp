@@ -64,10 +64,7 @@ bool ReportForwarder::is_over(Round& round, Time now) const {
     const PeerStatus& status = colleagues_.status_of(agent);
     if (status.is_told || status.is_gone) {
       round.missed.erase(agent);
-    } else if (!status.is_late && !status.is_stuck()) {
-      // Or each author would have to call it.
-      if (status.is_being_called)
-        round.ends_by = std::max(round.ends_by, now + detector::look_interval);
+    } else if (!status.is_late && !status.is_jammed) {
       is_any_expected = true;
     }
   }

@@ -68,11 +68,9 @@ void ReportSender::hear(int from, const Receipt& receipt, Time now) {
   missed_.merge(receipt.missed);
 }
 
-void ReportSender::step(const AgentSet& excused, Time now) {
+void ReportSender::step(Time now) {
   if (is_broadcasting_) return;
-  const AgentSet owed = missed_ - excused;
-  share_with(owed, now);
-  missed_ = missed_ - owed;
+  share_with(std::exchange(missed_, {}), now);
   if (asked_.empty()) {
     // What a kernel has taken and its agent has not read is lost if that connection is reset, and
     // only a leader that is still there sends it again.

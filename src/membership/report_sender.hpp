@@ -31,8 +31,7 @@ class ReportSender {
   /// A digest has come from that agent.
   void note_leader(int agent, Time now);
   void hear(int from, const Receipt& receipt, Time now);
-  /// Those that are `excused` are not told for now, if the leader has missed them.
-  void step(const AgentSet& excused, Time now);
+  void step(Time now);
   Time deadline() const;
 
   /// Whether a leader has seen that agent's kernel answer since this one raised the alarm.

@@ -12,14 +12,6 @@ struct TrafficLimits {
   /// round is under a thousand messages.
   /// See journal/111-reports-through-a-leader.md.
   int most_to_broadcast = 32;
-  /// Among so many or fewer, each watches every other, for under one idle segment a second each.
-  /// Among more the mesh is sparse. That follows from the roster, so all agents agree on it.
-  /// See journal/834-a-full-mesh-up-to-512-hosts.md.
-  int most_to_watch_all = 512;
-  /// In a sparse mesh, an agent watches so many of those before it, and as many after it.
-  int neighbours_a_side = 4;
-  /// There, the lowest agents stay connected with all: the leader and its deputies.
-  int hubs = 3;
 };
 
 }  // namespace relay

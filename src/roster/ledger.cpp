@@ -113,16 +113,6 @@ void Ledger::note_silent_link(Rank peer) {
   if (!is_halted() && silent_links_.insert(peer)) on_cause_();
 }
 
-void Ledger::note_stalled_link(Rank peer) {
-  const std::scoped_lock lock{mutex_};
-  if (!is_halted() && stalled_links_.insert(peer)) on_cause_();
-}
-
-RankSet Ledger::take_stalled_links() {
-  const std::scoped_lock lock{mutex_};
-  return std::exchange(stalled_links_, {});
-}
-
 Status Ledger::status(ConveyorId conveyor, Epoch epoch) const {
   const std::scoped_lock lock{mutex_};
   if (epoch <= done_[conveyor]) return Status::done;

@@ -175,8 +175,6 @@ class Ledger {
   void raise_alarm(Cause cause);
   /// A link with that rank has carried nothing for the timeout, though its host answers.
   void note_silent_link(Rank peer);
-  /// A link with that rank has had no answer for a tenth of the timeout.
-  void note_stalled_link(Rank peer);
 
   bool is_halted() const { return is_halted_.load() || shared_halt_.load(); }
   /// Until this is true, status() can tell nothing that the endgame does not know.
@@ -191,7 +189,6 @@ class Ledger {
 
   std::optional<Cause> take_cause();
   RankSet take_silent_links();
-  RankSet take_stalled_links();
   /// Processes have left. All knew `done_by_all` to be done, so any later epoch raises the alarm.
   /// So does a conveyor that is not `made_by_all`.
   void note_leavers(const EpochByConveyor& done, const EpochByConveyor& done_by_all,
@@ -221,7 +218,6 @@ class Ledger {
   std::optional<Cause> cause_;
   std::optional<Cause> alarm_;
   RankSet silent_links_;
-  RankSet stalled_links_;
   std::optional<Verdict> verdict_;
 };
 

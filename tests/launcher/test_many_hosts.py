@@ -36,6 +36,13 @@ class Meeting(LauncherTest):
                 signatures.update(tuple(event["signature"]) for event in joined)
         self.assertEqual(len(signatures), 6)
 
+    def test_too_few_descriptors_for_all_the_hosts_are_refused_at_the_start(self):
+        low = ["sh", "-c", 'ulimit -n 40 && exec "$@"', "sh"]
+        launchers = [self.start_node(node, 18, "-n", 1, PUPPET, prefix=low if node == 17 else ())
+                     for node in range(18)]
+        self.assertNotEqual(launchers[-1].finish(), 0)
+        self.assertIn("allows 40 open descriptors, too few for 18 hosts", launchers[-1].errors)
+
     def test_emulated_nodes_a_host_name_and_a_secret_file_combine(self):
         secret = self.folder / "secret"
         secret.touch(0o600)

@@ -48,8 +48,8 @@ add_sim_test(flooded_lanes sim --seed 1 --runs 2000 --scale flood --lanes --batc
 add_sim_test(lanes_at_every_step sim --seed 1 --runs 150 --scale small --lanes --exhaustive)
 add_sim_test(few_lanes "sim;sanitize" --seed 1 --runs 100 --scale flood --lanes --batches)
 add_sim_test(large_jobs sim --seed 1 --runs 40 --scale large)
-add_sim_test(full_jobs sim --seed 1 --runs 8 --scale full --most-to-watch-all 100)
-add_sim_test(wide_jobs sim --seed 1 --runs 60 --scale wide --most-to-watch-all 100)
+add_sim_test(full_jobs sim --seed 1 --runs 3 --scale full)
+add_sim_test(wide_jobs sim --seed 1 --runs 10 --scale wide)
 set_tests_properties(sim.wide_jobs PROPERTIES COST 300) # The longest test of all starts first.
 add_sim_test(ambushes sim --seed 1 --runs 60 --scale ambush)
 add_sim_test(few_seeds "sim;sanitize" --seed 1 --runs 150 --scale mixed)
@@ -210,11 +210,9 @@ foreach(timeout 10 20)
                --seed 1 --runs 300 --story launcher-stops-in-a-cut --timeout ${timeout})
 endforeach()
 add_sim_test(second-silent-host sim --seed 1 --runs 150 --story second-silent-host --timeout 30)
-add_sim_test(second-silent-host_sparse sim
-             --seed 1 --runs 50 --story second-silent-host --timeout 30 --sparse --most-to-broadcast 0)
 
 # Reports through a leader: what they cost in large jobs, and every kind of fault in small ones.
-add_sim_test(kill-among-200 sim --seed 1 --runs 12 --story kill-among-200 --timeout 30 --most-to-watch-all 100)
+add_sim_test(kill-among-200 sim --seed 1 --runs 6 --story kill-among-200 --timeout 30)
 add_sim_test(silence-among-100 sim --seed 1 --runs 8 --story silence-among-100 --timeout 30)
 add_sim_test(catches_broadcast sim --seed 1 --story kill-among-200 --timeout 30 --most-to-broadcast 200)
 set_tests_properties(sim.catches_broadcast PROPERTIES PASS_REGULAR_EXPRESSION "Traffic: 200 agents")
@@ -227,31 +225,13 @@ foreach(story troubled-ballots crashes-beside-a-paused-majority split-heals-at-t
   add_sim_test(leaders_${story} sim --seed 1 --runs 2000 --story ${story} --most-to-broadcast 0)
 endforeach()
 
-# Hundreds of hosts in a full mesh, which takes several times as long to simulate.
-add_sim_test(full_jobs_in_a_full_mesh sim --seed 1 --runs 2 --scale full)
-add_sim_test(wide_jobs_in_a_full_mesh sim --seed 1 --runs 4 --scale wide)
-add_sim_test(kill-among-200_in_a_full_mesh sim --seed 1 --runs 2 --story kill-among-200 --timeout 30)
-add_sim_test(flaky-hosts-among-120_in_a_full_mesh sim --seed 1 --runs 4 --story flaky-hosts-among-120)
-
-# A sparse mesh: as large jobs have it, and so sparse that small ones have dormant pairs too.
-add_sim_test(kill-among-1000 sim --seed 1 --story kill-among-1000 --timeout 30)
-add_sim_test(split-among-100 sim --sparse --seed 1 --runs 6 --story split-among-100 --timeout 30)
-add_sim_test(faults-among-40 sim --sparse --seed 1 --runs 200 --story faults-among-40)
+# Dozens of hosts, which take far longer to simulate.
+add_sim_test(split-among-100 sim --seed 1 --runs 6 --story split-among-100 --timeout 30)
+add_sim_test(faults-among-40 sim --seed 1 --runs 200 --story faults-among-40)
 foreach(signing none all)
   add_sim_test(loss-beside-paused-watchers_${signing} sim
-               --sparse --seed 1 --runs 40 --story loss-beside-paused-watchers --timeout 30 --signing ${signing})
+               --seed 1 --runs 40 --story loss-beside-paused-watchers --timeout 30 --signing ${signing})
 endforeach()
-add_sim_test(sparse sim --sparse --seed 1 --runs 2000 --scale mixed --most-to-broadcast 0 --neighbours 1 --hubs 2)
-add_sim_test(sparse_at_every_step sim
-             --sparse --seed 1 --runs 20 --story ballots --exhaustive --most-to-broadcast 0)
-add_sim_test(sparse_vouched_for_by_a_leaver sim
-             --sparse --seed 800203060 --scale mixed --timeout 10 --most-to-broadcast 0)
-add_sim_test(sparse_named_with_the_accusers sim
-             --sparse --seed 800802568 --scale mixed --blocked-ports --most-to-broadcast 0)
-add_sim_test(sparse_roll_call_under_losses sim
-             --sparse --seed 801506375 --story losses-under-a-pause-limit --most-to-broadcast 0)
-add_sim_test(sparse_own_word_is_taken_back sim
-             --sparse --seed 800801472 --scale mixed --blocked-ports --most-to-broadcast 0)
-add_sim_test(most-die-among-40 sim --sparse --seed 1 --runs 20 --story most-die-among-40)
-add_sim_test(flaky-hosts-among-120 sim --seed 1 --runs 10 --story flaky-hosts-among-120 --most-to-watch-all 100)
+add_sim_test(most-die-among-40 sim --seed 1 --runs 20 --story most-die-among-40)
+add_sim_test(flaky-hosts-among-120 sim --seed 1 --runs 6 --story flaky-hosts-among-120)
 add_subdirectory(state)

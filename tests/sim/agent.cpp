@@ -1,7 +1,6 @@
 #include "agent.hpp"
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
 
 #include "process.hpp"
@@ -11,15 +10,6 @@ namespace {
 
 /// A step looks at every peer, so in a large job many messages arrive during each.
 constexpr Duration step_time_per_peer = 40us;
-/// Dormant peers cost next to nothing, and among thousands nearly all are.
-constexpr Duration longest_step = 40ms;
-/// A real start tries every pair once. Among more, a simulated one makes only the lasting ties.
-constexpr int most_to_try_every_pair = 100;
-
-Duration step_time(const Scenario& scenario) {
-  const Duration for_all = scenario.host_count * step_time_per_peer;
-  return scenario.has_sparse_mesh() ? std::min(for_all, longest_step) : for_all;
-}
 
 Timeouts timeouts_of(const Scenario& scenario) {
   return {timeout, scenario.pause_limit};
@@ -30,7 +20,8 @@ Timeouts timeouts_of(const Scenario& scenario) {
 Agent::Agent(Population& population, int id, int host, std::uint16_t port)
     : population_(population),
       stage_(population.stage),
-      body_{id, host, {stage_, [this] { step(); }, step_time(stage_.scenario)}},
+      body_{
+          id, host, {stage_, [this] { step(); }, stage_.scenario.host_count * step_time_per_peer}},
       wiretap_(population, body_),
       network_(stage_, population.listeners, body_, port,
                [this](std::span<const std::byte> message) {
@@ -45,17 +36,8 @@ void Agent::connect_to(std::shared_ptr<const AgentList> agents,
                        std::function<void()> on_connected) {
   on_connected_ = std::move(on_connected);
   post([this, agents = std::move(agents)] {
-    core_->expect(agents, stage_.now());
-    std::vector<int> ring(agents->size());
-    std::iota(ring.begin(), ring.end(), 0);
-    const TrafficLimits& limits = stage_.scenario.traffic_limits;
-    const Ties ties{ring, body_.id, limits};
-    const bool tries_all =
-        agents->size() <= most_to_try_every_pair || !stage_.scenario.has_sparse_mesh();
-    for (const int agent : ring) {
-      if (tries_all || ties.of(agent) != detector::Tie::passing)
-        core_->connect_to({(*agents)[agent]}, stage_.now());
-    }
+    for (int agent = 0; agent < agents->size(); ++agent)
+      core_->connect_to({(*agents)[agent]}, stage_.now());
   });
 }
 
@@ -75,16 +57,6 @@ void Agent::enrol(Process& process, bool is_applicant) {
 void Agent::hear(const Process& process, FromProcess message) {
   post([this, &process, message = std::move(message)] {
     core_->hear(process.member().incarnation, message, stage_.now());
-  });
-}
-
-void Agent::hear_of_stalled_links(std::function<bool(int host)> is_stalled) {
-  post([this, processes = processes_, is_stalled = std::move(is_stalled)] {
-    for (Rank rank = 0; cohort_ != nullptr && rank < cohort_->roster.size(); ++rank) {
-      if (!is_stalled(cohort_->body_of(rank).host)) continue;
-      for (const Process* const process : processes)
-        core_->hear(process->member().incarnation, StalledLink{rank}, stage_.now());
-    }
   });
 }
 

@@ -30,8 +30,6 @@ class Agent {
   void start(const Roster& roster);
   void enrol(Process& process, bool is_applicant);
   void hear(const Process& process, FromProcess message);
-  /// Its processes say so of their links to each of those hosts.
-  void hear_of_stalled_links(std::function<bool(int host)> is_stalled);
   void note_exit(Process& process);
   void give_notice();
   /// Without waiting until it is no longer needed.

@@ -7,6 +7,8 @@ namespace relay::sim {
 namespace {
 
 constexpr Duration news_of_a_crash = 1s;
+/// After the timeout.
+constexpr Duration time_to_tell_a_cut = 2s;
 /// The others give a paused agent time to report, and to lead.
 constexpr Duration news_despite_a_paused_agent = 3s;
 /// If most are paused, one that is to go first waits for them to vote.
@@ -56,7 +58,7 @@ class DelayChecker {
         return std::ranges::count(cut.side_of_host, cut.side_of_host[record.body->host]) == 1;
       };
       if (cuts.empty() || std::ranges::any_of(cuts, isolates_it)) continue;
-      if (record.told_at > cuts.front().start + timeout + stage_.scenario.time_to_tell_a_cut)
+      if (record.told_at > cuts.front().start + timeout + time_to_tell_a_cut)
         return stage_.report("P4", "a second cut held back the news of the first");
     }
   }
@@ -64,7 +66,7 @@ class DelayChecker {
   /// Each new trouble starts the clock again, for as long as that kind of trouble may take.
   void check_news(Rank rank) {
     const MemberRecord& record = cohort_.records[rank];
-    const Duration news_of_a_cut = timeout + stage_.scenario.time_to_tell_a_cut;
+    const Duration news_of_a_cut = timeout + time_to_tell_a_cut;
     for (const auto& [epoch, outcome] : record.outcomes) {
       const Time time = outcome.ended_at;
       if (time < record.told_at) continue;
@@ -85,7 +87,7 @@ class DelayChecker {
         // What a paused agent has no room for, its kernel does not acknowledge.
         if (stage_.scenario.has_tiny_sockets()) allowed += keepalive_interval() * 5 / 2;
       }
-      Time due = start + allowed + (has_an_unseen_death(time) ? news_of_a_cut : 0s);
+      Time due = start + allowed;
       for (const Cut& cut : stage_.paths.cuts()) {
         if (cut.start > time || noticed_until(cut) < cohort_.founded_at - timeout) continue;
         const Time onset = std::max(cut.start, cohort_.founded_at);
@@ -103,27 +105,6 @@ class DelayChecker {
       return stage_.report("P4", "rank {} got the news {:.3f} s late", rank,
                            to_seconds(time - due));
     }
-  }
-
-  /// In a sparse mesh a death is silent if all that had a connection with it are dead or paused
-  /// too.
-  bool has_an_unseen_death(Time time) const {
-    const int agents = static_cast<int>(cohort_.agents.size());
-    for (int dead = 0; dead < agents && stage_.scenario.has_sparse_mesh(); ++dead) {
-      const AgentBody& body = *cohort_.agents[dead].body;
-      if (!body.had_died_by(time)) continue;
-      const Interval soon{body.ended_at, body.ended_at + news_of_a_crash};
-      bool is_seen = false;
-      bool is_tied_to_all = true;
-      for (int other = 0; other < agents; ++other) {
-        const AgentBody& witness = *cohort_.agents[other].body;
-        is_tied_to_all &= troubles_.are_tied(dead, other);
-        is_seen |= troubles_.are_tied(dead, other) && !witness.thread.was_paused_in(soon) &&
-                   std::min(witness.ended_at, witness.left_at) > std::min(time, soon.end);
-      }
-      if (!is_seen && !is_tied_to_all) return true;
-    }
-    return false;
   }
 
   /// The close of an agent that ends before its connections are mended is lost, which makes that a

@@ -64,12 +64,9 @@ struct Settings {
   /// --signing: signed connections. Use it after a change to the agents' calls. See
   /// journal/bugs/69-paused-host-named.md.
   Signing signing = Signing::none;
-  /// --most-to-broadcast: at 0, small jobs have a leader too. --sparse: those with a leader have a
-  /// sparse mesh, the sparser with fewer --neighbours and --hubs. Use those after a change to the
-  /// detector, or to how reports travel.
-  /// See journal/111-reports-through-a-leader.md and journal/113-a-sparse-mesh.md.
+  /// --most-to-broadcast: at 0, small jobs have a leader too. Use it after a change to how reports
+  /// travel. See journal/111-reports-through-a-leader.md.
   TrafficLimits traffic_limits;
-  bool is_sparse_with_a_leader = false;
   /// A share of the timeout.
   /// --round-trip: a slow network. Use it after a change to a timer. See
   /// journal/bugs/59-slow-network.md.
@@ -152,11 +149,6 @@ class Sweep {
     scenario.blocks_ports = settings_.blocks_ports;
     scenario.signing = settings_.signing;
     scenario.traffic_limits = settings_.traffic_limits;
-    TrafficLimits& limits = scenario.traffic_limits;
-    if (settings_.is_sparse_with_a_leader || limits.most_to_watch_all < limits.most_to_broadcast)
-      limits.most_to_watch_all = limits.most_to_broadcast;
-    if (settings_.traffic_limits.neighbours_a_side < TrafficLimits{}.neighbours_a_side)
-      scenario.time_to_tell_a_cut = 5s;
     scenario.round_trip = std::chrono::duration_cast<Duration>(settings_.round_trip * timeout);
     scenario.makes_promises = settings_.has_batches;
     if (settings_.has_batches) scenario.crowding = Random{seed}.pick({1, 2, 16});
@@ -221,17 +213,6 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_option("--most-to-broadcast", settings.traffic_limits.most_to_broadcast,
                  "Among more agents, reports go through a leader. Default: as in a real job")
       ->check(CLI::NonNegativeNumber);
-  app.add_flag("--sparse", settings.is_sparse_with_a_leader,
-               "Among more, the mesh is sparse too, as it is in any job of over 512");
-  app.add_option("--most-to-watch-all", settings.traffic_limits.most_to_watch_all,
-                 "Among more agents, the mesh is sparse. Default: as in a real job")
-      ->check(CLI::NonNegativeNumber);
-  app.add_option("--neighbours", settings.traffic_limits.neighbours_a_side,
-                 "There, each agent watches so many on either side. Default: as in a real job")
-      ->check(CLI::PositiveNumber);
-  app.add_option("--hubs", settings.traffic_limits.hubs,
-                 "There, so many stay connected with all. Default: as in a real job")
-      ->check(CLI::PositiveNumber);
   app.add_option_function<int>(
          "--timeout", [](int seconds) { timeout = seconds * 1s; }, "In seconds. Default: 4")
       ->check(CLI::Range(2, 3600));

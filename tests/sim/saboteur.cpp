@@ -157,25 +157,7 @@ void Saboteur::cut(const Fault& fault, int host) {
   const Time end = fault.length ? stage_.now() + *fault.length : never;
   Cut cut{stage_.now(), end, drawn.side_of_host, drawn.manner, drawn.is_one_way};
   if (fault.healing_time > 0s) heal_link_by_link(cut, fault.healing_time);
-  if (scenario_.has_sparse_mesh() && std::ranges::count(cut.side_of_host, 0) > 0 &&
-      cut.stops_connections())
-    stage_.timeline.at(stage_.now() + keepalive_interval(), [this, cut] { stall_links(cut); });
   stage_.paths.add(std::move(cut));
-}
-
-/// The fake links have no DeafnessWatch, so this says what it would: a pair that agents don't watch
-/// is left to it. A cut that splits all the hosts gets no such help.
-void Saboteur::stall_links(const Cut& cut) {
-  if (stage_.now() >= cut.end) return;
-  bool is_any_left = false;
-  for (const auto& agent : population_.agents) {
-    const int host = agent->body().host;
-    if (!agent->body().is_alive() || cut.side_of_host[host] == 0) continue;
-    is_any_left = true;
-    agent->hear_of_stalled_links(
-        [this, cut, host](int other) { return cut.is_in_the_way(host, other, stage_.now()); });
-  }
-  if (is_any_left) stage_.timeline.at(stage_.now() + 1s, [this, cut] { stall_links(cut); });
 }
 
 void Saboteur::isolate(int host, Fault fault, Cut::Manner manner) {

@@ -26,7 +26,6 @@ class Saboteur {
   void evict(Agent& agent);
   void stop(Agent& agent, Time until);
   void cut(const Fault& fault, int host);
-  void stall_links(const Cut& cut);
   void isolate(int host, Fault fault, Cut::Manner manner);
   void heal_link_by_link(Cut& cut, Duration healing_time);
   Fault draw_cut(Fault fault, int host);

@@ -217,8 +217,6 @@ struct Scenario {
   std::vector<Fault> faults;
   /// Not even a cut this long may have anybody named.
   Duration longest_harmless_cut = harmless_cut();
-  /// After the timeout. A sparse mesh is promised 5 s, though it seldom needs more than this.
-  Duration time_to_tell_a_cut = 2s;
   /// A later cut is no excuse for late news, on the hosts that neither has cut off.
   bool tells_the_first_cut_alone = false;
   bool has_firewalls = true;
@@ -236,7 +234,6 @@ struct Scenario {
   std::uint64_t node_of(int host, Rank launch_rank) const {
     return host * nodes_per_host + launch_rank % nodes_per_host;
   }
-  bool has_sparse_mesh() const { return host_count > traffic_limits.most_to_watch_all; }
   bool has_tiny_sockets() const { return messages_per_socket < 100; }
   bool can_sign(int host) const;
   /// Whether a signed call from the one host to the other gets through.

@@ -670,17 +670,12 @@ Scenario kill_among_1000(std::uint64_t seed) {
   return kill_among(1000, seed);
 }
 
-Scenario kill_among_10000(std::uint64_t seed) {
-  return kill_among(10'000, seed);
-}
-
-/// Up to `most_cut_off` hosts are cut off for good: the first with the hubs, a run elsewhere, or a
+/// Up to `most_cut_off` hosts are cut off for good: the first, a run elsewhere, or a
 /// scattering.
 Scenario split_among(int hosts, int most_cut_off, std::uint64_t seed) {
   Random random{seed + 1};
   Scenario scenario = kill_among(hosts, seed);
   scenario.most_messages_per_host.reset();
-  scenario.time_to_tell_a_cut = 5s;
   const int count = random.between(1, most_cut_off);
   const int first = seed % 3 == 0 ? 0 : random.below(hosts - count);
   std::vector<int> sides(hosts, 1);
@@ -698,25 +693,20 @@ Scenario split_among_1000(std::uint64_t seed) {
   return split_among(1000, 500, seed);
 }
 
-Scenario split_among_10000(std::uint64_t seed) {
-  return split_among(10'000, 40, seed);
-}
-
-/// A host dies or falls silent, while one of its watchers and up to three hubs are paused.
+/// A host dies or falls silent, while its neighbour and up to three leaders are paused.
 Scenario loss_beside_paused_watchers(std::uint64_t seed) {
   constexpr int hosts = 40;
   Random random{seed + 1};
   Scenario scenario = kill_among(hosts, seed);
   scenario.most_messages_per_host.reset();
-  scenario.time_to_tell_a_cut = 5s;
   const Rank victim = random.between(8, hosts - 5);
   const Kind kind = random.pick({Kind::crash, Kind::kill_launcher, Kind::power_loss});
   scenario.faults = {
       after_first_epoch(kind, victim, 10 * timeout),
       after_first_epoch(Kind::stop_agent, victim + random.pick({-1, 1}), 3 * timeout)};
-  for (const Rank hub : {0, 1, 2}) {
+  for (const Rank leader : {0, 1, 2}) {
     if (!random.one_in(3))
-      scenario.faults.push_back(after_first_epoch(Kind::stop_agent, hub, 3 * timeout));
+      scenario.faults.push_back(after_first_epoch(Kind::stop_agent, leader, 3 * timeout));
   }
   return scenario;
 }
@@ -726,7 +716,6 @@ Scenario faults_among_40(std::uint64_t seed) {
   Random random{seed + 1};
   Scenario scenario = kill_among(random.between(33, 40), seed);
   scenario.most_messages_per_host.reset();
-  scenario.time_to_tell_a_cut = 5s;
   scenario.regrouping_percent = random.pick({0, 90, 100, 100});
   scenario.launchers_return = random.one_in(4);
   scenario.faults.clear();
@@ -773,12 +762,11 @@ Scenario second_silent_host(std::uint64_t seed) {
   return scenario;
 }
 
-/// Whole stretches of the ring die with the hubs, and others take their ports.
+/// Most hosts die, the leaders among them, and others take their ports.
 Scenario most_die_among_40(std::uint64_t seed) {
   Random random{seed + 1};
   Scenario scenario = kill_among(40, seed);
   scenario.most_messages_per_host.reset();
-  scenario.time_to_tell_a_cut = 5s;
   scenario.has_taken_ports = true;
   scenario.usurpers_per_stranger = random.pick({1, 4});
   const int survivors = random.between(2, 25);
@@ -799,7 +787,6 @@ Scenario flaky_hosts_among_120(std::uint64_t seed) {
   Random random{seed + 1};
   Scenario scenario = kill_among(hosts, seed);
   scenario.most_messages_per_host.reset();
-  scenario.time_to_tell_a_cut = 5s;
   scenario.faults = {{.kind = Kind::stall, .victim = 0, .length = 2 * timeout},
                      {.delay = random.up_to(2 * timeout), .victim = random.between(1, hosts - 1)}};
   for (int count = random.between(1, 4); count > 0; --count) {
@@ -823,10 +810,8 @@ const std::map<std::string, Story>& stories() {
       {"silence-among-100", silence_among_100},
       {"kill-among-200", kill_among_200},
       {"kill-among-1000", kill_among_1000},
-      {"kill-among-10000", kill_among_10000},
       {"split-among-100", split_among_100},
       {"split-among-1000", split_among_1000},
-      {"split-among-10000", split_among_10000},
       {"loss-beside-paused-watchers", loss_beside_paused_watchers},
       {"faults-among-40", faults_among_40},
       {"faults-in-empty-epochs", faults_in_empty_epochs},

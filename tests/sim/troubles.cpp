@@ -109,10 +109,7 @@ std::vector<Interval> Troubles::outages_between(int agent, int other) const {
   for (const Cut& cut : stage_.paths.cuts()) {
     if (!cut.separates(one.host, two.host)) continue;
     Interval outage{cut.start, cut.end_between(one.host, two.host)};
-    // In a sparse mesh, most pairs have no connection that stands.
-    const bool stops_calls = cut.manner == Cut::Manner::refuses_calls &&
-                             stage_.scenario.has_sparse_mesh() && !are_tied(agent, other);
-    if (!cut.stops_connections() && !stops_calls) continue;
+    if (!cut.stops_connections()) continue;
     if (cut.manner == Cut::Manner::resets && !is_signed)
       outage.end = mended_at(outage.end, one, two);
     // The packets just before it, and just after, may be among those that are lost.
@@ -151,18 +148,6 @@ Duration Troubles::shortened_cut() const {
   const Scenario& scenario = stage_.scenario;
   if (scenario.short_timeout == 0s || !may_choose_) return Duration::max();
   return scenario.short_timeout * 3 / 8;
-}
-
-bool Troubles::are_tied(int agent, int other) const {
-  // Only the first ties are sure to have been made before any fault.
-  const int one = cohort_.agents[agent].body->id;
-  const int two = cohort_.agents[other].body->id;
-  const Scenario& scenario = stage_.scenario;
-  if (!scenario.has_sparse_mesh()) return true;
-  if (std::max(one, two) >= scenario.host_count) return false;
-  const int distance = std::min(std::abs(one - two), scenario.host_count - std::abs(one - two));
-  return distance <= scenario.traffic_limits.neighbours_a_side ||
-         std::min(one, two) < scenario.traffic_limits.hubs;
 }
 
 Time Troubles::mended_at(Time time, const AgentBody& one, const AgentBody& other) const {

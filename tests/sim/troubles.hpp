@@ -48,8 +48,6 @@ class Troubles {
 
   /// When an agent first halted its ledgers.
   Time first_alarm() const { return first_alarm_; }
-  /// Whether those agents have stayed connected while all was well.
-  bool are_tied(int agent, int other) const;
 
  private:
   /// The longest harmless cut, if the shorter timeout may apply.

@@ -64,23 +64,6 @@ std::string text_of(const Receipt& receipt) {
   return fmt::format("a receipt for report {}, missed {}", receipt.version, receipt.missed.ranks());
 }
 
-std::string text_of(const LastWords& words) {
-  return "another its " + text_of(words.farewell);
-}
-
-std::string text_of(const Farewells& farewells) {
-  return fmt::format("the farewells of {} others",
-                     farewells.words.size() + farewells.others.size());
-}
-
-std::string text_of(const FarewellReceipt& receipt) {
-  return fmt::format("a receipt for a farewell, missed ids {}", receipt.missed);
-}
-
-std::string text_of(const SurveyRequest& /*request*/) {
-  return "a request for a survey";
-}
-
 std::string text_of(const JoinRequest& request) {
   return fmt::format("{} applicants, connected with ids {}", request.applicants.size(),
                      request.connected);
@@ -122,9 +105,9 @@ void Wiretap::examine(const PeerMessage& message) {
   is_of_a_ballot_ = is_any_of<Proposal<Ruling>, Vote<Ruling>, Ruling, Proposal<Succession>,
                               Vote<Succession>, Succession>(message.body);
   is_news_ = is_of_a_ballot_ ||
-             is_any_of<Report, Submission, Digest, Receipt, Farewell, LastWords, Farewells,
-                       FarewellReceipt, JoinRequest, PackedRoster>(message.body);
-  if (stage.is_traced && (is_news_ || is_any_of<HeldUp, SurveyRequest>(message.body))) {
+             is_any_of<Report, Submission, Digest, Receipt, Farewell, JoinRequest, PackedRoster>(
+                 message.body);
+  if (stage.is_traced && (is_news_ || is_any_of<HeldUp>(message.body))) {
     stage.trace("agent {} in {:x} sends {}", sender_.id, message.roster_id,
                 std::visit([](const auto& body) { return text_of(body); }, message.body));
   }

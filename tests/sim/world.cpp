@@ -86,10 +86,7 @@ void World::launch() {
   const auto everyone = std::make_shared<const AgentList>(std::move(addresses));
   for (const auto& agent : population_.agents) {
     agent->connect_to(everyone, [this] {
-      if (--agents_unconnected_ > 0) return;
-      if (!scenario_.has_sparse_mesh()) return start_job();
-      // Most faults strike in a job's first second, and are to find the peers at rest.
-      stage_.timeline.at(stage_.now() + timeout * 3 / 2, [this] { start_job(); });
+      if (--agents_unconnected_ == 0) start_job();
     });
   }
 }

@@ -11,10 +11,9 @@ struct Context {
   Timing timing;
   SigningScouts scouts;
   std::size_t peer_count = 0;
-  /// The least among the watched peers, and so what to expect of one that was dormant.
+  /// The least among the peers.
   Duration latency{};
   bool is_leaving = false;
-  bool holds_connections = false;
   /// When the next step is due.
   Time deadline = never;
 

@@ -12,37 +12,9 @@ namespace {
 constexpr Duration longest_probing = 10s;
 /// Last probes are further apart among many peers, which may all be silent at once.
 constexpr Duration time_per_probe = 2ms;
-/// A call and its handshake, and then the same in the other direction.
-constexpr int round_trips_to_open = 8;
-
-/// For both connections with a peer that was dormant. A new leader calls everyone at once.
-Duration time_to_open(const Context& context) {
-  return std::min<Duration>(context.timing.least_allowance,
-                            time_to_answer + static_cast<int>(context.peer_count) * 2ms) +
-         round_trips_to_open * context.latency;
-}
 
 void call_the_roll(PeerState& peer, Time now) {
   peer.write(own_message(peer.roll_caller.call(peer.path.inbound, now)), now);
-}
-
-bool is_troubled(const PeerState& peer) {
-  return !peer.path.inbound.is_up() || !peer.path.outbound.is_up() || peer.status.is_late ||
-         peer.status.is_jammed || peer.status.is_unreachable() || peer.roll_caller.is_held_up() ||
-         peer.close_check.is_pending();
-}
-
-void update_suspicion(PeerState& peer, Time overdue_at, Time now) {
-  const Time asked_by = now - peer.path.trips.time_to_reply();
-  const bool is_silent =
-      !peer.status.is_jammed && asked_by >= overdue_at &&
-      (peer.status.is_late || asked_by >= peer.path.outbound.unacknowledged_since());
-  // Behind a firewall that works one way, the peer answers on one connection only.
-  const bool is_one_way =
-      peer.roll_caller.is_held_up() || (peer.status.is_late && !peer.status.is_callable);
-  peer.one_way_since = is_one_way ? std::min(peer.one_way_since, now) : never;
-  peer.status.is_suspect =
-      !peer.status.is_unreachable() && (is_silent || now - time_to_call >= peer.one_way_since);
 }
 
 void update_callable(PeerState& peer, Time overdue_at, Time now) {
@@ -54,7 +26,7 @@ void update_callable(PeerState& peer, Time overdue_at, Time now) {
     peer.data_check = {};
   }
   // Once the connection has broken, what takes a plain call may be a stranger.
-  const bool is_ringing = peer.trusted_call(now) != nullptr ||
+  const bool is_ringing = peer.calling(now).signed_call() != nullptr ||
                           (peer.path.outbound.is_up() && peer.path.dialer.call().is_ringing());
   peer.status.is_jammed =
       (is_ringing && !peer.data_check.has_failed()) ||
@@ -102,7 +74,7 @@ void probe_for_a_pause(PeerState& peer, Time now) {
   peer.pause_probe.discount_trouble(peer.status.troubled_at);
   if (peer.pause_probe.phase() != PauseProbe::Phase::asking) return;
   const bool may_be_dead = peer.status.is_jammed && peer.path.outbound.is_up() &&
-                           peer.trusted_call(now) == nullptr &&
+                           peer.calling(now).signed_call() == nullptr &&
                            !peer.challenge.is_passed(peer.path, now);
   if (may_be_dead) peer.challenge.make_if_due(peer.path, now);
   peer.pause_probe.weigh(peer.path, peer.status, may_be_dead, now);
@@ -114,25 +86,13 @@ void probe_for_a_pause(PeerState& peer, Time now) {
   }
 }
 
-/// A distant peer may have nothing but a call to show that it is paused. An answer on that counts
-/// once the peer has had time to take it up.
-void probe_calls(PeerState& peer, Time now) {
-  const bool is_asked = peer.pause_probe.phase() == PauseProbe::Phase::asking &&
-                        !peer.pause_probe.covers(now - time_to_answer);
-  for (Call* const call : {&peer.path.dialer.call(), &peer.path.signing.trial()}) {
-    if (!call->is_ringing() || std::exchange(call->is_probed_often, is_asked) == is_asked) continue;
-    call->connection->keep_alive(is_asked ? 1s : peer.path.timing().keepalive);
-    call->connection->probe_now();
-  }
-}
-
 void judge(PeerState& peer, Time now) {
   peer.status.unreachable =
       peer.liveness.judge({.path = peer.path,
                            .status = peer.status,
                            .roll_caller = peer.roll_caller,
                            .roll_answerer = peer.roll_answerer,
-                           .is_signed_call_ringing = peer.trusted_call(now) != nullptr,
+                           .is_signed_call_ringing = peer.calling(now).signed_call() != nullptr,
                            .takes_no_data = peer.data_check.has_failed(),
                            .has_failed_challenge = peer.challenge.is_failed(peer.path, now)},
                           now);
@@ -141,30 +101,9 @@ void judge(PeerState& peer, Time now) {
                             peer.status.is_jammed &&
                             now < peer.status.answered_at + longest_probing;
   peer.path.inbound.probe_often(peer.liveness.is_urgent() || needs_probes, peer.path.timing());
-  if (peer.status.is_distant) probe_calls(peer, now);
   const Duration interval = static_cast<int>(peer.context->peer_count) * time_per_probe;
   if (!peer.liveness.is_last_chance() || !peer.path.inbound.probe_now(interval, now)) return;
   if (peer.path.dialer.call().is_ringing()) peer.path.dialer.call().connection->probe_now();
-}
-
-void review_watch(PeerState& peer, Time now) {
-  if (peer.watch.tie() == Tie::watched) {
-    // Its old connections may have been dead, so it takes one that has worked since.
-    if (peer.path.inbound.is_up() && peer.path.outbound.is_told() &&
-        peer.path.outbound.received_at() > peer.watch.tied_at())
-      peer.status.is_distant = false;
-    return peer.watch_closely(now, now);
-  }
-  if (is_troubled(peer)) {
-    const bool is_new = peer.demanded_at != never;
-    return peer.watch_closely(is_new ? now : now + peer.path.timing().timeout, now);
-  }
-  if (!peer.watch.may_rest(now) || !peer.status.is_told ||
-      !peer.path.outbound.is_all_acknowledged())
-    return;
-  if (peer.pause_probe.phase() == PauseProbe::Phase::asking || !peer.path.dialer.is_idle()) return;
-  if (peer.watch.phase() == Watch::Phase::watched) peer.path.inbound.stop_probing();
-  peer.watch.rest();
 }
 
 }  // namespace
@@ -172,26 +111,17 @@ void review_watch(PeerState& peer, Time now) {
 void look_at(PeerState& peer, const wire::Bytes& ping, Time now) {
   const Timing& timing = peer.path.timing();
   const Outbound& outbound = peer.path.outbound;
-  const bool was_resting = peer.watch.phase() == Watch::Phase::resting;
-  peer.rouse(now);
-  if (was_resting && peer.may_part() && now >= peer.parting.offer_at(timing))
-    peer.path.outbound.write(own_message(peer.parting.offer()), peer.last_answer(), now);
   peer.note_answers(now);
-  const Time overdue_at = peer.last_answer() + timing.keepalive + timing.grace();
+  const Time overdue_at = peer.status.answered_at + timing.keepalive + timing.grace();
   update_callable(peer, overdue_at, now);
   // Keepalive is tried only once, but TCP retries a ping. A short timeout can't wait for keepalive,
   // and still leave time for a lossy network's tries.
-  const Time ping_at = std::min(overdue_at, peer.last_answer() + timing.timeout / 4);
-  const bool awaits_probe =
-      peer.watch.phase() == Watch::Phase::watched && ping_if_due(peer, ping, ping_at, now);
+  const Time ping_at = std::min(overdue_at, peer.status.answered_at + timing.timeout / 4);
+  const bool awaits_probe = ping_if_due(peer, ping, ping_at, now);
 
   // A paused peer may have no room for more, and is not late while its kernel answers.
   const Duration allowance = peer.path.trips.allowance();
-  if (outbound.is_told() && peer.path.inbound.is_up()) peer.demanded_at = never;
-  peer.status.is_being_called =
-      peer.demanded_at != never && now < peer.demanded_at + time_to_open(*peer.context);
-  peer.status.is_late = !peer.status.is_being_called &&
-                        (!outbound.is_up() || now - allowance >= outbound.unacknowledged_since()) &&
+  peer.status.is_late = (!outbound.is_up() || now - allowance >= outbound.unacknowledged_since()) &&
                         (!peer.status.is_jammed || now >= overdue_at + peer.path.trips.latency());
   if ((!outbound.is_up() && !peer.status.is_jammed) ||
       (peer.status.is_late && now >= overdue_at + allowance))
@@ -204,12 +134,8 @@ void look_at(PeerState& peer, const wire::Bytes& ping, Time now) {
       !outbound.connection()->has_no_room();
   judge(peer, now);
   peer.roll_answerer.answer_if_held_up(peer.path, peer.status, peer.context->latency, now);
-  update_suspicion(peer, overdue_at, now);
-  if (!awaits_probe) review_watch(peer, now);
 
-  if (peer.watch.phase() == Watch::Phase::resting) {
-    peer.next_look = peer.may_part() ? peer.parting.offer_at(timing) : never;
-  } else if (awaits_probe) {
+  if (awaits_probe) {
     peer.next_look = rounded_up(now + look_interval, look_interval);
   } else if (peer.status.is_told && outbound.is_all_acknowledged() &&
              peer.pause_probe.phase() != PauseProbe::Phase::asking) {

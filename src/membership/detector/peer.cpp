@@ -10,37 +10,10 @@ namespace relay::detector {
 Peer::Peer(Context& context, AgentAddress address, Time now)
     : state_(context, std::move(address), now) {}
 
-void Peer::call_on_demand(bool signs, Time now) {
-  state_.status = {.is_being_called = true, .is_distant = true};
-  state_.demanded_at = now;
-  state_.path.signing = Signing{signs};
-  state_.liveness = Liveness{};
-  state_.start_clocks(now);
-  state_.watch_closely(now, now);
-}
-
-void Peer::set_tie(Tie tie, Time now) {
-  if (state_.status.is_gone) return;
-  if (tie == Tie::passing) state_.look_soon(now);
-  if (tie == state_.watch.tie()) return;
-  state_.watch.set_tie(tie, now);
-  state_.status.is_distant = true;
-  state_.parting.take_back_offer();
-  if (tie == Tie::watched) state_.watch_closely(now, now);
-  state_.look_soon(now);
-}
-
-bool Peer::release() {
-  if (std::exchange(is_released_, true)) return false;
-  if (!state_.path.inbound.is_up()) clear();
-  return true;
-}
-
 void Peer::note_new_timeout() {
   if (state_.path.signing.is_on() && state_.path.outbound.is_up())
     state_.path.outbound.connection()->limit_back_off(state_.path.timing().longest_back_off());
-  if (state_.watch.phase() == Watch::Phase::watched)
-    state_.path.inbound.probe_as_usual(state_.path.timing());
+  state_.path.inbound.probe_as_usual(state_.path.timing());
   state_.path.dialer.schedule({});
   state_.liveness.note_new_timeout();
   state_.next_look = {};
@@ -52,16 +25,14 @@ void Peer::accept(std::unique_ptr<Connection> connection, Time now) {
       !connection->is_signed())
     return;
   // One that was wrongly taken for gone has to be told what came of that.
-  if ((state_.close_check.is_pending() || is_released_) && state_.status.is_gone) {
-    state_.status = {.answered_at = now, .is_distant = is_released_};
+  if (state_.close_check.is_pending() && state_.status.is_gone) {
+    state_.status = {.answered_at = now};
     state_.liveness = Liveness{now};
   }
   state_.close_check.disprove();
-  state_.watch_closely(now, now);
   state_.is_stirred = true;
   state_.path.inbound.accept(std::move(connection), state_.path.timing(), now);
   state_.liveness.note_inbound_connection();
-  state_.parting.note_inbound_connection();
 }
 
 void Peer::step(const wire::Bytes& ping, Duration pause, std::vector<Event>& events, Time now) {
@@ -72,12 +43,6 @@ void Peer::step(const wire::Bytes& ping, Duration pause, std::vector<Event>& eve
   if (state_.status.is_gone) return;
   discount(pause, now);
   read_replies(now);
-  if (!state_.path.inbound.is_up() || !state_.path.outbound.is_up()) {
-    has_parted_ |= state_.parting.is_offered() && !state_.close_check.is_pending();
-    state_.rouse(now);
-  }
-  if (is_released_ && (has_parted_ || !state_.path.inbound.is_up())) return clear();
-  if (has_parted_) return;
   if (state_.calling(now).review(now >= state_.next_look)) state_.next_look = now;
   state_.calling(now).try_signing(now >= state_.next_look);
   if (state_.path.dialer.call().is_open()) take_over_call(now);
@@ -101,15 +66,10 @@ void Peer::send(const wire::Bytes& message, Time now) {
 bool Peer::is_paused(Time since, Time now) {
   if (state_.status.is_gone) return false;
   if (!state_.pause_probe.covers(since)) {
-    state_.watch_closely(now, now);
     state_.pause_probe.start(std::max(since, state_.path.inbound.heard_at()));
     state_.look_soon(now);
   }
   return state_.pause_probe.phase() == PauseProbe::Phase::paused;
-}
-
-void Peer::suspect(Time now) {
-  if (!state_.status.is_gone) state_.watch_closely(now + state_.path.timing().timeout, now);
 }
 
 void Peer::read(Duration pause, std::vector<Event>& events, Time now) {
@@ -151,12 +111,6 @@ bool Peer::hear(PeerMessage message, std::vector<Event>& events, Time now) {
     state_.next_look = now;
     message.body = Ping{};
   }
-  if (const auto* const offer = std::get_if<HangUpOffer>(&message.body)) {
-    has_parted_ = state_.may_part() && state_.parting.loses_nothing(*offer);
-    return false;
-  }
-  has_parted_ = false;
-  state_.parting.note_read();
   if (std::holds_alternative<FarewellHeard>(message.body)) return state_.context->is_leaving;
   const bool is_farewell = std::holds_alternative<Farewell>(message.body);
   events.push_back({state_.address.id, std::move(message)});
@@ -175,10 +129,6 @@ void Peer::read_replies(Time now) {
     state_.status.troubled_at = state_.next_look = now;
   }
   if (!is_closed(*outbound)) return;
-  // It may have read this agent's farewell and ended before its own first call had opened.
-  if (state_.context->is_leaving && state_.status.is_distant &&
-      outbound->state() == Connection::State::finished)
-    is_released_ = true;
   state_.path.outbound.drop();
   state_.next_look = now;
   if (!state_.close_check.is_pending()) return;
@@ -189,8 +139,6 @@ void Peer::read_replies(Time now) {
 void Peer::discount(Duration pause, Time now) {
   state_.path.outbound.discount(pause, now);
   if (pause < own_pause) return;
-  // The kernel has not probed it meanwhile, so its silence means nothing.
-  if (state_.watch.phase() == Watch::Phase::checking) state_.start_clocks(now);
   state_.liveness.discount(pause, state_.path, now);
   state_.roll_answerer.note_own_pause();
   state_.status.troubled_at = state_.path.woken_at = now;
@@ -211,9 +159,7 @@ void Peer::check_close(Time now) {
 }
 
 void Peer::clear() {
-  const bool is_released = is_released_;
   *this = Peer{*state_.context, state_.address, Time{}};
-  is_released_ = is_released;
   state_.status.is_gone = true;
 }
 
@@ -232,7 +178,6 @@ void Peer::take_over_call(Time now) {
   // A new call is no way round the back-off if a paused peer's queue is full.
   if (state_.path.signing.is_on())
     state_.path.outbound.connection()->limit_back_off(state_.path.timing().longest_back_off());
-  state_.parting.note_outbound_connection();
   state_.close_check.note_open(call.made_at);
   state_.liveness.note_answer(now);
   state_.status.answered_at = std::max(state_.status.answered_at, call.made_at);

@@ -22,22 +22,7 @@ class Peer {
   const PeerStatus& status() const { return state_.status; }
   /// It has said farewell, and has yet to hang up.
   bool is_leaving() const { return state_.status.is_gone && state_.path.inbound.is_up(); }
-  /// The two have agreed to hang up, and this is to be destroyed.
-  bool has_parted() const { return has_parted_; }
-  bool is_released() const { return is_released_; }
-  /// Some kernel has taken a call to it, and nothing shows whose.
-  bool is_only_ringing() const {
-    return !state_.status.is_connected && state_.path.dialer.call().is_ringing();
-  }
-  bool signs() const { return state_.path.signing.is_on(); }
 
-  /// For one that has just been made, in place of a dormant member.
-  void call_on_demand(bool signs, Time now);
-  void set_tie(Tie tie, Time now);
-  /// Whether some other agent is left that would know of its death.
-  void set_has_a_watcher(bool has_one) { state_.has_a_watcher = has_one; }
-  /// As Mesh::release(). Returns whether that is news.
-  bool release();
   void note_new_timeout();
   void accept(std::unique_ptr<Connection> connection, Time now);
   /// This step is late by `pause`.
@@ -45,8 +30,6 @@ class Peer {
   void send(const wire::Bytes& message, Time now);
   /// As Mesh::is_paused().
   bool is_paused(Time since, Time now);
-  /// As Mesh::watch().
-  void suspect(Time now);
 
  private:
   void read(Duration pause, std::vector<Event>& events, Time now);
@@ -62,8 +45,6 @@ class Peer {
   void call_if_needed(Time now);
 
   PeerState state_;
-  bool is_released_ = false;
-  bool has_parted_ = false;
 };
 
 }  // namespace relay::detector

@@ -13,17 +13,8 @@ PeerState::PeerState(Context& shared, AgentAddress agent, Time now)
       liveness(now) {}
 
 Calling PeerState::calling(Time now) {
-  const Time seen_at = std::max(path.inbound.heard_at(), last_answer());
+  const Time seen_at = std::max(path.inbound.heard_at(), status.answered_at);
   return {*context, address, path, liveness, close_check, seen_at, now};
-}
-
-/// A distant peer may be paused with no connection to show it. If a stranger has its port instead,
-/// those that watch it will name it.
-const Call* PeerState::trusted_call(Time now) {
-  if (const Call* const call = calling(now).signed_call()) return call;
-  const Call& call = path.dialer.call();
-  const bool would_be_told = status.is_distant && has_a_watcher && !context->is_leaving;
-  return would_be_told && call.is_ringing() && !close_check.is_pending() ? &call : nullptr;
 }
 
 void PeerState::note_answers(Time now) {
@@ -33,7 +24,7 @@ void PeerState::note_answers(Time now) {
     status.answered_at = std::max(status.answered_at, *answer);
     path.inbound.note_answer(*answer);
   }
-  if (const Call* const call = trusted_call(now)) {
+  if (const Call* const call = calling(now).signed_call()) {
     // A cut may pass each SYN and nothing else. But after a pause there is no time to find out.
     const Time taken_at = path.is_just_after_waking(call->made_at) ? call->made_at : Time{};
     status.answered_at =
@@ -60,34 +51,8 @@ void PeerState::note_acknowledgement(Time waiting_since, Time now) {
   roll_answerer.note_delivery();
 }
 
-void PeerState::rouse(Time now) {
-  if (watch.phase() == Watch::Phase::resting) start_clocks(now);
-}
-
-void PeerState::start_clocks(Time now) {
-  watch.rouse(path.timing(), now);
-  liveness.note_answer(watch.presumed_answer());
-  liveness.note_callable(watch.presumed_answer());
-  path.inbound.note_answer(watch.presumed_answer());
-  look_soon(now);
-}
-
-void PeerState::watch_closely(Time until, Time now) {
-  parting.take_back_offer();
-  rouse(now);
-  if (watch.phase() != Watch::Phase::watched) path.inbound.probe_as_usual(path.timing());
-  watch.watch(until);
-}
-
-bool PeerState::may_part() const {
-  return watch.tie() == Tie::passing && watch.phase() != Watch::Phase::watched &&
-         !context->is_leaving && !context->holds_connections;
-}
-
 void PeerState::write(const wire::Bytes& message, Time now) {
-  rouse(now);
-  parting.note_write(now);
-  path.outbound.write(message, last_answer(), now);
+  path.outbound.write(message, status.answered_at, now);
   is_stirred = true;
   look_soon(now);
 }

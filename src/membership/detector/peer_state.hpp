@@ -6,9 +6,7 @@
 #include "membership/detector/challenge.hpp"
 #include "membership/detector/data_check.hpp"
 #include "membership/detector/liveness.hpp"
-#include "membership/detector/parting.hpp"
 #include "membership/detector/pause_probe.hpp"
-#include "membership/detector/watch.hpp"
 
 namespace relay::detector {
 
@@ -20,18 +18,9 @@ struct PeerState {
   PeerState(Context& shared, AgentAddress agent, Time now);
 
   Calling calling(Time now);
-  /// The call that is waiting with some kernel, if that kernel's answers count as the peer's.
-  const Call* trusted_call(Time now);
-  Time last_answer() const { return std::max(status.answered_at, watch.presumed_answer()); }
   /// Asks the kernel what has been answered.
   void note_answers(Time now);
   void note_acknowledgement(Time waiting_since, Time now);
-
-  /// If it is resting.
-  void rouse(Time now);
-  void start_clocks(Time now);
-  void watch_closely(Time until, Time now);
-  bool may_part() const;
 
   void write(const wire::Bytes& message, Time now);
   void write_news(const wire::Bytes& message, Time now);
@@ -45,12 +34,6 @@ struct PeerState {
   AgentAddress address;
   PeerStatus status;
   Path path;
-  /// When it was called on demand, until the first message has got through.
-  Time demanded_at = never;
-  Time one_way_since = never;
-  bool has_a_watcher = true;
-  Watch watch;
-  Parting parting;
   Liveness liveness;
   CloseCheck close_check;
   DataCheck data_check;

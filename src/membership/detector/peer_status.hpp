@@ -51,19 +51,6 @@ struct PeerStatus {
   /// What a round trip has lately taken, if that is more than on any fast network.
   Duration latency{};
 
-  // Only in a sparse mesh.
-
-  /// There is no connection, and none is wanted. Nothing is known against it.
-  bool is_dormant = false;
-  /// It was dormant a moment ago, and the call is not overdue.
-  bool is_being_called = false;
-  /// It has not been watched all along, so its death may be known only to others.
-  bool is_distant = false;
-  /// It has missed a probe and a ping, and has not timed out yet.
-  bool is_suspect = false;
-
-  /// What is sent to it will not get there for now, though its kernel answers.
-  bool is_stuck() const { return is_jammed && !is_being_called; }
   bool is_unreachable() const { return unreachable.has_value(); }
   bool is_absent() const { return is_gone || is_unreachable(); }
 };

@@ -66,19 +66,6 @@ TEST_F(Watched, IsDeafAfterThePatienceWhileItsHostAnswers) {
   EXPECT_TRUE(is_deaf_within(1s));
 }
 
-TEST_F(Watched, TellsOfAStallAfterATenthOfThePatienceUntilItIsAnswered) {
-  int stalls = 0;
-  watch.watch_for_stalls([&] { ++stalls; });
-  is_deaf_within(20s);
-  send();
-  is_deaf_within(6s);
-  EXPECT_EQ(stalls, 0);
-  is_deaf_within(2s);
-  acknowledge();
-  is_deaf_within(20s);
-  EXPECT_EQ(stalls, 2);
-}
-
 TEST_F(Watched, TimeInWhichItAskedNothingDoesNotCount) {
   EXPECT_FALSE(is_deaf_within(37s));
   send();

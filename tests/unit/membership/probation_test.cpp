@@ -65,6 +65,17 @@ TEST(Probation, LetsNoFailedHostKeepAnotherOut) {
             std::vector{fresh});
 }
 
+TEST(Probation, HasADeadLinkBetweenTwoHostsSpareTheOneThatWinsTheTie) {
+  const Roster roster =
+      spread_roster(2).after({.lost = set_of({0}), .applicants = {applicant(0, 9)}, .news = stuck});
+  const Electorate electorate{roster};
+  const int old = electorate.number_of(2).value();
+  ASSERT_TRUE(electorate.is_quorum(set_of({old}), {}));
+  DeadLinks links;
+  add_links(links, 0, set_of({1}));
+  EXPECT_EQ(ends_to_drop(links, ReportTable{2}, electorate, {}), set_of({1 - old}));
+}
+
 TEST(Generations, NeverRegainAQuorumThatTheyHaveGoneOnWithout) {
   const Roster roster = spread_roster(4).after({.lost = set_of({3})});
   EXPECT_FALSE(roster.lacks_quorum);
