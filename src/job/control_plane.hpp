@@ -13,6 +13,7 @@
 #include "job/link_broker.hpp"
 #include "job/observer.hpp"
 #include "job/presence_check.hpp"
+#include "job/wait_tracer.hpp"
 
 namespace relay {
 
@@ -87,6 +88,7 @@ class ControlPlane {
   std::optional<LinkBroker> link_broker_;
   std::optional<DeadlockWatch> deadlock_watch_;
   std::optional<PresenceCheck> presence_check_;
+  std::optional<WaitTracer> wait_tracer_;
   std::optional<std::string> refusal_;
   bool is_regrouping_ = false;
   bool has_reported_lack_ = false;
