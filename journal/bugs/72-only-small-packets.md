@@ -57,3 +57,10 @@ Progress is now what tells congestion from a bad path, and the judge keeps [bug 
 Links that are reset again and again still name nobody. That was not tried, since a peer that lets go of its conveyor resets them too.
 
 **Tests.** `cluster.cuts.FaultFromTheStart.test_a_limit_that_no_full_packet_meets` and `Removals.ForFailingLinks*`. `test_on_starved_links` now makes progress between its failures.
+
+**An independent attack** found two jobs in which the new rule named nobody.
+
+- The judge tried only one end, and took a replacement in a job without a `Checkpoints` to lack its commits. It now tries the other end too, and the roster says whether there can be any commit.
+- A nested `run_with_recovery` counted as progress in every attempt, so the job regrouped for ever. A fourth failure in a row now counts in spite of progress.
+
+`Removals.ForAFailingLinkCostTheOtherEnd*`, `AgentAmongPeers.KnowsThatAReplacement*` and `DeafLinksTest.ProgressExcuses*` show them.

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration freshness = 3s;
 /// Not only the one before, since each generation may fail by another link of the same node.
 constexpr int generations_remembered = 4;
+/// What passes for progress may be redone in each attempt, so it excuses only so many.
+constexpr int most_failures_in_a_row = 3;
 
 }  // namespace
 
@@ -18,11 +20,13 @@ std::vector<AgentId> DeafLinks::judge(int generation, Time now) {
   });
   std::vector<AgentId> silent;
   bool has_recurred = false;
+  std::map<AgentId, int> earlier = std::exchange(failures_in_a_row_, {});
   for (const auto& [peer, time] : std::exchange(silent_at_, {})) {
     if (now - time > freshness) continue;
     const bool is_first = silent_in_.insert_or_assign(peer, generation).second;
     silent.push_back(peer);
-    has_recurred |= !is_first;
+    failures_in_a_row_[peer] = earlier[peer] + 1;
+    has_recurred |= !is_first || failures_in_a_row_[peer] > most_failures_in_a_row;
   }
   return has_recurred ? silent : std::vector<AgentId>{};
 }

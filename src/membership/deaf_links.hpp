@@ -36,6 +36,7 @@ class DeafLinks {
   std::map<AgentId, Time> silent_at_;
   /// The last generation that failed while a link with that agent was silent.
   std::map<AgentId, int> silent_in_;
+  std::map<AgentId, int> failures_in_a_row_;
   std::optional<int> blamed_in_;
 };
 

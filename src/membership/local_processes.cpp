@@ -132,7 +132,15 @@ void LocalProcesses::admit(const RanksByIncarnation& ranks) {
   tell_members(PackedRoster{roster()});
 }
 
+bool LocalProcesses::is_stateless() const {
+  return roster().generation > 0 && !roster().has_had_checkpoints && has_member() &&
+         std::ranges::none_of(processes_, [](const auto& entry) {
+           return entry.second.flags().has_checkpoints.load();
+         });
+}
+
 int LocalProcesses::spare_nodes() const {
+  if (is_stateless()) return RecoveryFlags::any_number;
   int most = 0;
   for (const auto& [incarnation, process] : processes_) {
     if (process.is_member()) most = std::max<int>(most, process.flags().spare_nodes);
@@ -141,7 +149,7 @@ int LocalProcesses::spare_nodes() const {
 }
 
 bool LocalProcesses::hold_nothing() const {
-  return has_member() && std::ranges::all_of(processes_, [](const auto& entry) {
+  return has_member() && !is_stateless() && std::ranges::all_of(processes_, [](const auto& entry) {
            const RecoveryFlags& flags = entry.second.flags();
            return !entry.second.is_member() || flags.holds_nothing;
          });

@@ -118,6 +118,8 @@ class LocalProcesses {
   std::vector<Notice> take_notices() { return std::exchange(notices_, {}); }
 
  private:
+  /// A newcomer can't tell by itself that the job has no commits to lose.
+  bool is_stateless() const;
   const Roster& roster() const { return membership_->known().roster; }
   void report_exit(const LocalProcess& process);
   void tell_members(ToProcess message);

@@ -79,7 +79,12 @@ AgentSet grant_removals(const Findings& known, const AgentSet& named, const Agen
   }
   if (failing.empty() || !granted.empty()) return granted;
   const AgentSet ends = ends_to_drop(failing, known.reports, known.electorate, named);
-  return objection_to_removing(ends, named | unheard, known) ? AgentSet{} : ends;
+  if (!objection_to_removing(ends, named | unheard, known)) return ends;
+  AgentSet other_ends;
+  for (const int end : ends.ranks()) other_ends.merge(failing[end]);
+  const bool would_do = other_ends.count() <= ends.count() &&
+                        !objection_to_removing(other_ends, named | unheard, known);
+  return would_do ? other_ends : AgentSet{};
 }
 
 Cause cause_of_removals(const Findings& known) {

@@ -25,7 +25,8 @@ PackedRoster::PackedRoster(const Roster& roster)
                .begins_with_catch_up = roster.begins_with_catch_up,
                .late_abort = roster.late_abort,
                .lacks_quorum = roster.lacks_quorum,
-               .probation = roster.probation} {
+               .probation = roster.probation,
+               .has_had_checkpoints = roster.has_had_checkpoints} {
   for (Rank rank = 0; rank < roster.size(); ++rank) {
     const Member& member = roster.members[rank];
     if (runs_.empty() || !runs_.back().can_hold(member)) {

@@ -136,6 +136,7 @@ Roster Roster::after(const Succession& succession) const {
       succession.news.awaits_catch_up || (succession.news.has_checkpoints && has_newcomers);
   next.late_abort = succession.news.late_abort;
   next.lacks_quorum = lacks_quorum || !succession.minority.empty();
+  next.has_had_checkpoints = has_had_checkpoints || succession.news.has_checkpoints;
   next.id = checksum(std::as_bytes(std::span{incarnations}), id);
   for (const auto* const known : {&agents, &succession.agents}) {
     for (const AgentAddress& agent : *known) {

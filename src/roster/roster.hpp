@@ -165,6 +165,8 @@ struct Roster {
   /// It was formed without a quorum, or one before it was. So the job may have another side.
   bool lacks_quorum = false;
   Probation probation{};
+  /// Some process had a Checkpoints at this regroup or an earlier one.
+  bool has_had_checkpoints = false;
 
   static constexpr Rank newcomer = -1;
 
@@ -198,7 +200,7 @@ struct Roster {
                     self.previous_id, self.previous_ranks, self.agents, self.interim,
                     self.fruitless_regroups, self.begins_with_hand_over, self.first_added_rank,
                     self.has_only_leavers, self.begins_with_catch_up, self.late_abort,
-                    self.lacks_quorum, self.probation);
+                    self.lacks_quorum, self.probation, self.has_had_checkpoints);
   }
 };
 

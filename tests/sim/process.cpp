@@ -28,7 +28,9 @@ Process::Process(Stage& stage, Agent& agent, int id, Rank launch_rank)
               .launch_rank = launch_rank,
               .node_key = stage.scenario.node_of(body_.host, launch_rank),
               .agent = id_of(agent.body())},
-      ledger_memory_(stage, body_.application) {}
+      ledger_memory_(stage, body_.application) {
+  flags().has_checkpoints = true;
+}
 
 void Process::hear(Letter letter) {
   if (!body_.is_alive()) return;
@@ -172,7 +174,6 @@ void Process::enter(Cohort& cohort) {
   }
   generation_ = std::make_unique<Generation>(*this, cohort);
   generation_->post.record().entered_at = stage_.now();
-  flags().has_checkpoints = true;
   flags().is_regrouping = is_handing_over_;
   flags().short_timeout = stage_.scenario.short_timeout;
   flags().spare_nodes = stage_.scenario.plant == Plant::reckless_budget

@@ -33,11 +33,12 @@ TEST_F(DeafLinksTest, WhenOneRecursAllThatAreSilentCount) {
   EXPECT_THAT(fail_with({2, 3}), ElementsAre(2, 3));
 }
 
-TEST_F(DeafLinksTest, NoneCountsInAJobThatGetsOn) {
+TEST_F(DeafLinksTest, ProgressExcusesOnlyThreeInARow) {
   for (int failure = 0; failure < 3; ++failure) {
     links.note_progress();
     EXPECT_THAT(fail_with({1}), IsEmpty());
   }
+  links.note_progress();
   EXPECT_THAT(fail_with({1}), ElementsAre(1));
 }
 

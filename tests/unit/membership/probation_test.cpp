@@ -83,6 +83,19 @@ TEST(Generations, NeverRegainAQuorumThatTheyHaveGoneOnWithout) {
   EXPECT_TRUE(PackedRoster{apart}.unpack().value().lacks_quorum);
 }
 
+TEST_F(AgentAmongPeers, KnowsThatAReplacementLacksNothingInAJobWithoutCheckpoints) {
+  const Member replacement = applicant(0, id_of(0));
+  EmptyLedger its_ledger;
+  its_ledger.header().recovery.holds_nothing = true;
+  core.enrol(replacement, /*is_applicant=*/true, {30s}, its_ledger);
+  say(1, Succession{.lost = set_of({0}), .applicants = {replacement}});
+  step();
+  core.hear(replacement.incarnation, regroup_cause(), now);
+  run_for(100ms);
+  EXPECT_EQ(last_report().spare_nodes, RecoveryFlags::any_number);
+  EXPECT_FALSE(last_report().holds_nothing);
+}
+
 TEST_F(AgentAmongPeers, StopsTheJobLessOftenForAnApplicantThatKeepsFailing) {
   const auto regroup = [&](Succession succession) {
     core.hear(process, RegroupRequest{}, now);

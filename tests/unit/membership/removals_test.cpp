@@ -84,6 +84,13 @@ TEST(Removals, ForFailingLinksAreRefusedIfCongestionHasStruckTooMany) {
   EXPECT_EQ(judge.granted(), AgentSet{});
 }
 
+TEST(Removals, ForAFailingLinkCostTheOtherEndIfTheCheaperHasTheQuorum) {
+  Judge judge{2};
+  judge.hear(0, {.is_suspect = true});
+  judge.hear(1, failing_with(set_of({0})));
+  EXPECT_EQ(judge.granted(), set_of({1}));
+}
+
 TEST(NewHosts, WaitForProgressOnceSeveralRegroupsHaveBeenFruitless) {
   Roster roster = spread_roster(3);
   roster.first_added_rank = 3;
