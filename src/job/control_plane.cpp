@@ -181,6 +181,9 @@ void ControlPlane::report_trouble() {
 }
 
 void ControlPlane::report_pace(Time now) {
+  if (next_pace_ == never) return;
+  switchboard_.wake_by(stop_meter_.look(switchboard_.poller.interruptions(), now));
+  parts_.observer.set_time_stopped(stop_meter_.so_far());
   if (now >= next_pace_) {
     next_pace_ = now + Pace::interval;
     const std::optional<Pace> pace = parts_.observer.take_pace(now);

@@ -51,6 +51,15 @@ int main(int argc, char** argv) {
     std::fflush(stdout);
     ::sleep(5);
   }
+  while (argc > 1 && argv[1] == std::string{"block-between-epochs"} && !job.failure()) {
+    if (is_told(argv[1])) ::usleep(300'000);
+    conveyor.begin();
+    bool has_pushed = false;
+    while (conveyor.advance(has_pushed) == relay::Status::working) {
+      has_pushed = has_pushed || conveyor.push((job.rank() + 1) % job.size(), 0);
+      while (conveyor.pull()) continue;
+    }
+  }
   conveyor.begin();
   if (is_told("crash-within")) std::raise(SIGKILL);
   if (is_told("stop-within")) std::raise(SIGSTOP);
