@@ -292,6 +292,26 @@ TEST_F(AgentAmongPeers, TakesBackItsApplicationAsSoonAsAMemberIsLate) {
   EXPECT_EQ(out[1]->all<JoinRequest>().back().connected.size(), 2U);
 }
 
+TEST_F(AgentAmongPeers, LetsAPausedEndOfADeafLinkHoldBackNoOtherNews) {
+  for (int generation = 0; generation < 2; ++generation) {
+    core.hear(process, SilentLink{3}, now);
+    core.hear(process, Cause{Reason::broken_link}, now);
+    run_for(1s);
+    core.hear(process, RegroupRequest{}, now);
+    if (generation == 0) say(1, Succession{});
+    step();
+  }
+  ASSERT_EQ(last_report().requests.size(), 1U);
+  EXPECT_FALSE(last_report().has_doubts);
+  const Report abort{.version = 1, .cause = Cause{Reason::aborted}};
+  for (const int agent : {1, 2})
+    in[agent]->inbox.push_back(wire::encode(PeerMessage{core.roster()->id, 1, abort}));
+  out[1]->sent.clear();
+  run_for(2s);
+  EXPECT_TRUE(last_report().requests.empty());
+  EXPECT_FALSE(out[1]->all<Proposal<Ruling>>().empty());
+}
+
 TEST_F(AgentAmongPeers, RepeatsTheRulingWithItsFarewell) {
   out[3]->is_flushed = false;
   say(1, Ruling{.verdict = {crash_cause(), set_of({3})}, .named = set_of({3})});
