@@ -65,11 +65,35 @@ TEST(Probation, LetsNoFailedHostKeepAnotherOut) {
             std::vector{fresh});
 }
 
+TEST(Probation, HasADeadLinkBetweenTwoHostsSpareTheOneThatWinsTheTie) {
+  const Roster roster =
+      spread_roster(2).after({.lost = set_of({0}), .applicants = {applicant(0, 9)}, .news = stuck});
+  const Electorate electorate{roster};
+  const int old = electorate.number_of(2).value();
+  ASSERT_TRUE(electorate.is_quorum(set_of({old}), {}));
+  DeadLinks links;
+  add_links(links, 0, set_of({1}));
+  EXPECT_EQ(ends_to_drop(links, ReportTable{2}, electorate, {}), set_of({1 - old}));
+}
+
 TEST(Generations, NeverRegainAQuorumThatTheyHaveGoneOnWithout) {
   const Roster roster = spread_roster(4).after({.lost = set_of({3})});
   EXPECT_FALSE(roster.lacks_quorum);
   const Roster apart = roster.after({.lost = set_of({1, 2}), .minority = set_of({0})}).after({});
   EXPECT_TRUE(PackedRoster{apart}.unpack().value().lacks_quorum);
+}
+
+TEST_F(AgentAmongPeers, KnowsThatAReplacementLacksNothingInAJobWithoutCheckpoints) {
+  const Member replacement = applicant(0, id_of(0));
+  EmptyLedger its_ledger;
+  its_ledger.header().recovery.holds_nothing = true;
+  core.enrol(replacement, /*is_applicant=*/true, {30s}, its_ledger);
+  say(1, Succession{.lost = set_of({0}), .applicants = {replacement}});
+  step();
+  core.hear(replacement.incarnation, regroup_cause(), now);
+  run_for(100ms);
+  EXPECT_EQ(last_report().spare_nodes, RecoveryFlags::any_number);
+  EXPECT_FALSE(last_report().holds_nothing);
 }
 
 TEST_F(AgentAmongPeers, StopsTheJobLessOftenForAnApplicantThatKeepsFailing) {
