@@ -278,7 +278,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [472](472-channel-fuzzer-fails-by-chance.md) | `fuzz.channel` failed by chance |
 | [520](520-struct-in-a-lambda.md) | Clang's number for a lambda is in a label of format 2 (open) |
 | [530](530-agent-of-a-killed-start.md) | The agent of a killed start answers the next job |
-| [560](560-late-news-in-a-sparse-mesh.md) | In a sparse mesh, news can be late and lists wrong (open) |
+| [560](560-late-news-in-a-sparse-mesh.md) | In a sparse mesh, news can be late and lists wrong |
 | [610](610-evicted-agent-ignores-its-own-report.md) | An evicted agent ignored its own report |
 | [700](700-flush-of-another-threads-handle.md) | A flush of another thread's handle lost updates |
 | [701](701-u-in-sam.md) | U in SAM was read as N |
@@ -415,3 +415,6 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1125](1125-returning-host-ends-the-count.md) | A host that came back with an old disk ended a healthy relay-kmer |
 | [1126](1126-long-window-too-little-memory.md) | A long window of zstd gave "too little memory" in place of more passes |
 | [1127](1127-drain-ends-a-count-under-mpirun.md) | A drain of relay-kmer ended the job under mpirun |
+| [1128](1128-sam-with-carriage-returns.md) | SAM whose lines end in a carriage return could count as empty |
+| [1129](1129-graph-of-barcodes-too-little-memory.md) | A graph of barcodes took far more memory than the manual said |
+| [1130](1130-rank-0-lost-while-printing.md) | relay-kmer fails if rank 0 is lost while it prints |
