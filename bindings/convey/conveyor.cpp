@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <cstdio>
-#include <cstring>
+#include <cstdlib>
+#include <utility>
 
 #include "shared_job.hpp"
 
@@ -152,7 +153,7 @@ int Conveyor::make_room_for(std::size_t item_bytes) {
 /// objects before it connects to anyone, and alike in every process.
 int Conveyor::make_inner(std::size_t max_item_bytes) {
   relay_conveyor_options options{};
-  const bool has_wish = settings_.max_bytes != SIZE_MAX;
+  bool has_wish = settings_.max_bytes != SIZE_MAX;
   if (has_wish) {
     const std::size_t parts = is_elastic() ? 2 : 1;
     options.memory_bytes = std::max(settings_.max_bytes / parts, least_memory_bytes);
@@ -167,9 +168,11 @@ int Conveyor::make_inner(std::size_t max_item_bytes) {
         has_wish ? relay_conveyor_new_by_wish(job_, max_item_bytes, is_elastic(), &options, &made)
                  : make(job_, max_item_bytes, &options, &made);
     inner_.reset(made);
-    const bool may_grow = has_wish && options.memory_bytes < most_memory_bytes;
-    if (result != RELAY_ERROR_MISUSE || !may_grow) return result;
-    options.memory_bytes *= 2;
+    const bool is_binding = !has_wish && std::getenv("RELAY_MEMORY_BYTES") != nullptr;
+    if (result != RELAY_ERROR_MISUSE || is_binding || options.memory_bytes >= most_memory_bytes)
+      return result;
+    options.memory_bytes =
+        2 * (std::exchange(has_wish, true) ? options.memory_bytes : usual_memory_bytes);
   }
 }
 

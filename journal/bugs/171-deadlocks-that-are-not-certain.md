@@ -19,7 +19,7 @@ They met cuts of 12 s, one way or both, of some or all connections or of large p
 
 **Given up for loops.** No fix is possible. Up to any moment, a right program that leaves its loop a moment later has made the same calls.
 
-**Left to try.** Bytes that UCX holds for a conveyor that nobody advances are not counted, nor those that a very small `tcp_rmem` keeps out. Such a deadlock still hangs.
+**Left to try.** Bytes that a very small `tcp_rmem` keeps out are not counted, nor those beyond the window of a UCX link that nobody reads. Such a deadlock still hangs.
 
 **Test.** `known_bugs.171-deadlocks_that_are_not_certain` is expected to fail, for a loop.
 
@@ -29,3 +29,10 @@ The look now comes after 2.5 s, and a deadlock is found after about 7 s. `Lookou
 
 That left the tests of a false `misuse` blind, since they waited only 6 or 7 s: `cluster.Standstill.NotWhile*`, and three in `BesideAConveyor` of `python.test_counters`.
 With a planted fault that took every wait for a blocked one, and a silent process for one that waits, all seven passed. They now wait 10 s, and all seven fail with it.
+
+**The log.** Where all stand still for 10 s, in loops of their own too, rank 0 logs who waits for whom and in what, and again each time that the wait has doubled. That covers bugs 38 and 56 too, and costs one roll call each time.
+The tests are `cluster.logged_waits`. Bytes that have reached UCX now count as arrived: `fabric.Standstill.AlsoWithItemsThatNobodyReads`.
+
+**The usual loop under a cap** is such a deadlock too, as an independent check of the containers found. A target that has set aside all of `overflow_bytes` waits in `while (advance(true) == working)`, and its sender in `add`.
+The same calls come from a target whose loop also ends by a clock, and that program is right, and relies on the cap. To pass the cap or to fail would wrong it, so the log names `overflow_bytes`.
+Merging under a cap was considered, and not built: distinct keys take more room in a table, so programs that fit today would hang.

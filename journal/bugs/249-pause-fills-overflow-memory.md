@@ -52,3 +52,8 @@ The last is slower since every process now fills its cap before any fails.
 **What no rule can do.** One call of a handler can't be stopped, so it must fit in the half that is free. Who holds the room for a `ByteMailbox`'s large items is not followed: there all are asked, which tells a pause, but not a cut of one link between two others.
 
 **Tests.** The scenarios `OverflowStop`, and `cluster.cuts.HandlerUnderACap`.
+
+**Two more forms,** found by an independent check of the containers. A walk that waited for a paused process held all its part's arrivals, up to the cap. It now has the same stop, for as long as it is in a send.
+A walk that only polls with `progress()` has none, since it may be waiting for those senders. And a stopped `ByteMailbox` heard no grant of room, so its desk is now served in every turn.
+
+A lead that a paused hot owner's helpers add up without bound is wrong: every 251st update goes straight to the owner, and stops its sender. `OverflowStop.HelpersOfAPausedHotOwnerHoldBackItsSenders` shows that.

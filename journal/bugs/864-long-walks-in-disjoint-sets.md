@@ -21,3 +21,6 @@ Seconds for two million members on 4 emulated nodes and 4 cores of a busy machin
 | A grid of 2,000 by 1,000 | 9 to 14 | 14 | 3.1 to 3.7 |
 
 **Tests.** `DisjointSets.AJoinThatClosesALongPathTakesFarFewerTripsThanItHasMembers` counts packets. `DisjointSets.LongWalksAmongOtherJoinsAgreeWithASerialAnswer` checks the rounds.
+
+**Large grids still crawled,** as a second check found. A round's asks queued behind all walking joins. Long walks now rest during a round, up to eight for each member, and go on a few at a time afterwards.
+Room for one a member was tried first, and filled up. On 3 nodes, a grid of 2,000 by 2,000 took 15 to over 60 s and takes 4, and one of 3,000 by 3,000 took over 150 s and takes 10. Only the time shows this, so the tests check the answers alone.

@@ -18,6 +18,7 @@ constexpr Duration longest_gap = 1s;
 /// The first look changes the wait, which puts off the roll call that would bring relief. A job
 /// that needs relief moves every 2 s, when its allowance grows, so it never gets this far.
 constexpr Duration time_before_a_network_look = 2500ms;
+constexpr Duration long_standstill = 5s;
 
 Duration patience_of(Lookout::Manner manner) {
   if (manner == Lookout::Manner::held_up) return look_interval;
@@ -84,9 +85,11 @@ void Lookout::survey(Time now) {
 
 void Lookout::review(Time now, bool is_making) {
   const Time last_review = std::exchange(reviewed_at_, now);
-  // The others may have taken up a spare conveyor that this process has not.
-  for (Station* const station : generation_.stations) {
-    if (station->is_laid_up()) station->look_ahead();
+  // The others may have taken up a spare conveyor, or kept a container, that this process has not.
+  if (std::ranges::any_of(generation_.stations, &Station::is_laid_up)) {
+    for (Station* const station : generation_.stations) {
+      if (!station->is_unfinished()) station->look_ahead();
+    }
   }
   using enum detail::CallerKind;
   const std::optional<detail::CallerKind> caller = std::exchange(caller_, std::nullopt);
@@ -102,13 +105,12 @@ void Lookout::review(Time now, bool is_making) {
     wait.stances.push_back(station->take_stance(looks_at_network));
   const Duration gap = now - last_review;
   const bool was_running = gap < std::exchange(longest_nap_, {}) + longest_gap;
-  const bool is_waiting = is_making || std::ranges::any_of(wait.stances, &Stance::is_awaited);
   const bool is_still = activity_reviewed_ == before && wait == wait_;
-  if (!(is_waiting && was_running && is_still)) still_since_ = now;
+  if (!(was_running && is_still)) still_since_ = now;
   wait_ = std::move(wait);
 
-  // A loop of the program's own matters only if updates may be waiting.
-  const bool is_news = now > still_since_ && (is_blocked || containers_ > 0);
+  // Other waits matter only to the log.
+  const bool is_news = now > still_since_ + (wait_.is_held_up() ? 0s : long_standstill);
   if (is_news) generation_.wait_board.post({{wait_, still_since_, now}});
   if (std::exchange(has_posted_, is_news) && !is_news) generation_.wait_board.post(std::nullopt);
 }

@@ -22,6 +22,7 @@ SpareStations* SpareStations::of(detail::ConveyorClient* client) {
 
 SpareStations::~SpareStations() {
   recent_.splice(recent_.end(), ready_);
+  recent_.splice(recent_.end(), parting_);
   for (Spare& spare : recent_) abandon_if_inherited(spare.station);
 }
 
@@ -46,16 +47,17 @@ void SpareStations::offer(std::unique_ptr<Station> station, const detail::PushSt
   const auto is_forerunner = [&](const Departure& other) {
     return other.kind == departure.kind && other.phase < phase_;
   };
-  if (std::ranges::none_of(departures_, is_forerunner)) return;
-
-  Spare& spare = recent_.emplace_back(Spare{push, pull, std::move(station), phase_});
+  std::list<Spare>& spares = std::ranges::any_of(departures_, is_forerunner) ? recent_ : parting_;
+  Spare& spare = spares.emplace_back(Spare{push, pull, std::move(station), phase_});
   spare.station->engine().attach(spare.push, spare.pull);
   spare.station->lay_up(revision_);
   keep_newest(recent_);
+  if (recent_.size() + parting_.size() > most_spares) parting_.pop_front();
 }
 
 void SpareStations::note_phase_done() {
   ++phase_;
+  parting_.clear();
   const auto is_stale = [&](const auto& entry) { return phase_ > entry.phase + most_phases; };
   std::erase_if(departures_, is_stale);
   ready_.remove_if(is_stale);
@@ -73,7 +75,7 @@ void SpareStations::keep_newest(std::list<Spare>& spares) {
 
 std::size_t SpareStations::memory_bound_bytes() const {
   std::size_t bytes = 0;
-  for (const auto* const spares : {&recent_, &ready_}) {
+  for (const auto* const spares : {&recent_, &ready_, &parting_}) {
     for (const Spare& spare : *spares) bytes += spare.station->statistics().memory_bound_bytes;
   }
   return bytes;

@@ -28,7 +28,7 @@ class SpareStations final : public detail::SpareConveyors {
   /// Null if there is none of that kind. Otherwise the cursors are as its last user left them.
   std::unique_ptr<Station> take(const Station::Kind& kind, detail::PushState& push,
                                 detail::PullState& pull);
-  /// Keeps it, if one of its kind was also destroyed before a recent phase.
+  /// Keeps it for reuse, if one of its kind was also destroyed before a recent phase.
   void offer(std::unique_ptr<Station> station, const detail::PushState& push,
              const detail::PullState& pull);
 
@@ -59,6 +59,9 @@ class SpareStations final : public detail::SpareConveyors {
   /// Destroyed since the last phase, and before it.
   std::list<Spare> recent_;
   std::list<Spare> ready_;
+  /// Kept only until a phase has shown that all have destroyed theirs. Any that has not would
+  /// otherwise see a broken link, and not the misuse.
+  std::list<Spare> parting_;
 };
 
 }  // namespace relay

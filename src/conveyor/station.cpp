@@ -1,10 +1,12 @@
 #include "conveyor/station.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 
 #include "conveyor/survey.hpp"
 #include "conveyor/wiring.hpp"
+#include "os/log.hpp"
 #include "os/text.hpp"
 #include "plan/wish.hpp"
 
@@ -24,6 +26,16 @@ constexpr Duration trickle_interval = 2s;
 
 Duration max_nap_of(const ConveyorOptions& options) {
   return std::min(options.max_nap.value_or(default_max_nap), longest_max_nap);
+}
+
+/// Once for each new peak, since a program may make conveyors without end.
+void warn_if_passed(std::optional<std::size_t> given_bytes, std::size_t needed_bytes, Rank self) {
+  static std::atomic<std::size_t> peak_bytes = 0;
+  if (!given_bytes || needed_bytes <= std::max(*given_bytes, peak_bytes.load())) return;
+  peak_bytes = needed_bytes;
+  os::log(os::LogLevel::warn, "a conveyor of rank ", self, " takes ", needed_bytes,
+          " bytes, since uneven nodes or small packets need more than its memory bound of ",
+          *given_bytes);
 }
 
 }  // namespace
@@ -106,6 +118,8 @@ void Station::connect(const ConveyorOptions& options) {
       refuse_small_packets(plan, generation.shape, max_item_bytes_, options, generation.self,
                            wiring.packet_bytes());
     }
+    if (!BoundIsAWish::holds())
+      warn_if_passed(options.memory_bytes, own_statistics_.memory_bound_bytes, generation.self);
   } catch (const std::exception& error) {
     process_->abort_for(generation, error);
     throw;
@@ -283,6 +297,8 @@ Stance Station::take_stance(bool looks_at_network) {
   stance.pushed = counts.pushed;
   stance.pulled = counts.pulled;
   if (looks_at_network) {
+    // UCX shows what has arrived only once it has been polled.
+    if (adapter_ && adapter_->poll()) process_->waiter().disarm();
     const Transit transit = engine_->transit();
     const bool is_served = stance.is_advanced || is_containers();
     if (!(is_served && transit.may_send)) stance.network_balance = transit.balance;

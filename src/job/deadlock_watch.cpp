@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "job/question.hpp"
+#include "os/log.hpp"
 #include "os/sweep.hpp"
 
 namespace relay {
@@ -17,6 +18,7 @@ constexpr Duration eager_interval = 100ms;
 constexpr Duration eagerness = 5s;
 /// In this time, processes that run have seen all that is not on the network.
 constexpr Duration shortest_deadlock = 3s;
+constexpr Duration time_before_a_warning = 10s;
 constexpr std::size_t most_calls_at_once = 8;
 
 bool is_at_allowance(const Wait& wait) {
@@ -71,6 +73,12 @@ void DeadlockWatch::step(Time now) {
 void DeadlockWatch::conclude(Time now) {
   is_over_ = true;
   std::rotate(waits_.begin() + 1, waits_.end() - first_, waits_.end());
+  if (is_for_log_ && until_ >= since_ + shortest_deadlock) {
+    if (const std::optional<std::string> who = describe_waits(waits_)) {
+      os::log(os::LogLevel::warn, "nothing has moved for ", (now - since_) / 1s, " s: ", *who);
+    }
+  }
+  if (!std::ranges::all_of(waits_, &Wait::is_held_up)) return;
   may_double_ = std::ranges::all_of(waits_, &Wait::is_blocked);
   if (std::ranges::any_of(waits_, is_at_allowance)) {
     eager_until_ = now + eagerness;
@@ -90,7 +98,11 @@ void DeadlockWatch::conclude(Time now) {
 bool DeadlockWatch::start(Time now) {
   WaitReport own = now < next_start_ ? WaitReport{} : report(now);
   if (!own.wait) return false;
-  const bool is_long = Microseconds{own.since_microseconds_ago} >= interval;
+  const Duration standstill = Microseconds{own.since_microseconds_ago};
+  if (standstill < time_before_a_warning) next_warning_ = {};
+  is_for_log_ = standstill >= time_before_a_warning && now >= next_warning_;
+  if (is_for_log_) next_warning_ = now + standstill;
+  const bool is_long = standstill >= interval;
   if (!is_long && now >= eager_until_ && !is_at_allowance(*own.wait)) return false;
   // Most roll calls end at the first answer, and never touch the rest of this memory.
   waits_.reserve(generation_.roster.size());
@@ -136,7 +148,7 @@ void DeadlockWatch::call(Rank rank, const AskWait& ask, Time now) {
 }
 
 bool DeadlockWatch::record(Rank rank, WaitReport report, Time asked, Time heard) {
-  if (!report.wait) return false;
+  if (!report.wait || !(is_for_log_ || report.wait->is_held_up())) return false;
   const auto age = [](std::uint64_t microseconds) {
     constexpr std::uint64_t most = Microseconds{24h * 365}.count();
     return Microseconds{std::min(microseconds, most)};

@@ -1,6 +1,6 @@
 // Finds out whether the processes wait for each other. If all wait and some are at their allowance
 // for updates that they set aside, those get relief. If a deadlock is certain, the job fails as
-// misuse.
+// misuse. If it is only likely, the log says who waits for whom.
 //
 // When rank 0 has stood still for long, it asks all the others what they wait for. One that is
 // computing, paused or out of reach gives no such answer, and the roll call comes to nothing. The
@@ -50,6 +50,9 @@ class DeadlockWatch {
   const Attendance& attendance_;
 
   Time next_start_{};
+  Time next_warning_{};
+  /// This roll call also hears those who only poll.
+  bool is_for_log_ = false;
   Rank first_ = 0;
   /// In the order of asking until all have answered, and then by rank. Empty between roll calls.
   std::vector<Wait> waits_;

@@ -91,6 +91,24 @@ std::string describe(Rank rank, const Wait& wait, const Need& need) {
 
 }  // namespace
 
+bool Wait::is_held_up() const {
+  return (is_making || std::ranges::any_of(stances, &Stance::is_awaited)) &&
+         (is_blocked || std::ranges::any_of(stances, &Stance::is_containers));
+}
+
+std::optional<std::string> describe_waits(std::span<const Wait> waits) {
+  for (Rank first = 0; first < std::ssize(waits); ++first) {
+    const std::optional<Need> need = need_of(waits[first], waits);
+    if (!need) continue;
+    const Rank second = need->rank;
+    const std::optional<Need> next = need_of(waits[second], waits);
+    return concat(describe(first, waits[first], *need), ", and ",
+                  next ? describe(second, waits[second], *next)
+                       : concat("rank ", second, " only advances other conveyors"));
+  }
+  return std::nullopt;
+}
+
 std::optional<Cause> find_deadlock(std::span<const Wait> waits, bool has_network) {
   if (!std::ranges::all_of(waits, &Wait::is_blocked)) return std::nullopt;
   if (has_network && may_network_wake_any(waits)) return std::nullopt;

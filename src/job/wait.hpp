@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string>
 #include <tuple>
 #include <vector>
 
@@ -54,6 +55,9 @@ struct Wait {
   /// Of the conveyors that it has now, in the order made.
   std::vector<Stance> stances;
 
+  /// It has closed or can't push, and is in a call that waits or may be holding updates up.
+  bool is_held_up() const;
+
   bool operator==(const Wait&) const = default;
   static auto fields(auto& self) {
     return std::tie(self.conveyors_made, self.is_making, self.awaited_peers, self.is_blocked,
@@ -68,5 +72,7 @@ enum class Relief : std::uint8_t { none, a_step, doubling };
 /// and needs another to do what that one is not doing. A loop of the program's own may end at any
 /// time. With a network between them, counts must show that nothing on it could wake anybody.
 std::optional<Cause> find_deadlock(std::span<const Wait> waits, bool has_network);
+/// For the log, where that is not certain: who waits for whom, and in what. Nothing if nobody does.
+std::optional<std::string> describe_waits(std::span<const Wait> waits);
 
 }  // namespace relay

@@ -232,8 +232,7 @@ Choice choose_grid(const Shape& shape, std::span<const std::size_t> tree_bytes,
     if (auto choice = squeeze_into(bound_bytes, shape, tree_bytes, max_item_bytes, options)) {
       return std::move(*choice);
     }
-    if (!options.memory_bytes)
-      return search.best_within(round_up(*least_bytes, tuning::mib)).value();
+    return search.best_within(round_up(*least_bytes, tuning::mib)).value();
   }
   throw MisuseError(concat("A memory bound of ", bound_bytes, " bytes is too small for ",
                            describe(shape, max_item_bytes, options),

@@ -27,7 +27,7 @@ struct Choice {
 
 /// A shape that a loss has left ragged may need more memory than the one that it came from. So
 /// after a regroup, if nothing fits the bound, buffers may be smaller than is otherwise worth
-/// while. If that is not enough, the default bound grows. One that was given never does.
+/// while. If that is not enough, the bound grows, even one that was given.
 enum class Occasion { launch, regroup };
 
 /// Throws MisuseError if an option is out of range, or if nothing fits the bound.

@@ -133,7 +133,7 @@ void refuse_small_packets(const Plan& plan, const Shape& shape, std::size_t max_
                           ConveyorOptions options, Rank rank, std::size_t packet_bytes) {
   const bool is_left_to_relay = !options.memory_bytes && !options.hops;
   if (is_left_to_relay && shape.size() > tuning::largest_job_with_fixed_default) return;
-  if (!options.memory_bytes && plan.occasion() == Occasion::regroup) return;
+  if (plan.occasion() == Occasion::regroup) return;
 
   // A larger bound may bring larger blocks, or another grid.
   constexpr int most_doublings = 10;

@@ -86,7 +86,7 @@ class Plan {
 };
 
 /// For a process that needs more than `plan` allows because its packets are small. Throws
-/// MisuseError, saying how much would do, unless the bound is Relay's own choice.
+/// MisuseError, saying how much would do, unless the bound may grow.
 void refuse_small_packets(const Plan& plan, const Shape& shape, std::size_t max_item_bytes,
                           ConveyorOptions options, Rank rank, std::size_t packet_bytes);
 

@@ -52,10 +52,14 @@ class SizedChute final : public detail::Chute {
 
   bool needs_consent() const override { return items_.awaits_hall(); }
 
-  Status advance(bool no_more_pushes) override { return items_.advance(no_more_pushes); }
+  Status advance(bool no_more_pushes) override {
+    const Status status = items_.advance(no_more_pushes);
+    // Even while the handler is stopped.
+    if (status == Status::working) items_.serve();
+    return status;
+  }
 
   void deliver() override {
-    items_.serve();
     const auto handle = [&](detail::Backlog::Entry entry) { handler_(entry.item, entry.target); };
     if (has_set_aside() && !deliver_set_aside(handle)) return;
     items_.pull_each([&](std::span<const std::byte> item, Rank from) {

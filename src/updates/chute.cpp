@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "relay/updates/detail/held_arrivals.hpp"
 #include "updates/merged_updates.hpp"
 
 namespace relay::detail {
@@ -28,8 +29,8 @@ Chute::Chute(Updates& updates, Reach reach, const UpdateOptions& options)
       label_(options.conveyor.label),
       backlog_(options.overflow_bytes.value_or(default_overflow_bytes(reach)),
                /*may_grow=*/!options.overflow_bytes),
-      set_aside_(
-          std::min(options.overflow_bytes.value_or(spool_memory_bytes), spool_memory_bytes)) {
+      set_aside_(std::min(options.overflow_bytes.value_or(spool_memory_bytes), spool_memory_bytes)),
+      stop_(options.overflow_bytes) {
   updates_.add(*this);
 }
 
@@ -170,6 +171,7 @@ void Chute::send_from_program(Rank target, std::span<const std::byte> item) {
   show_life();
   if (updates_.failure()) return;
   waiting_ = {.entry = {target, item}, .entries_ahead = backlog_.size()};
+  updates_.sending_ = this;
   set_clearance(Clearance::none);
   try {
     if (!updates_.has_given_up_ && backlog_.empty()) drain_backlog();
@@ -182,9 +184,11 @@ void Chute::send_from_program(Rank target, std::span<const std::byte> item) {
       updates_.take_turn(has_waited ? Updates::Turn::in_a_wait : Updates::Turn::single);
     }
   } catch (...) {
+    updates_.sending_ = nullptr;
     waiting_.reset();
     throw;
   }
+  updates_.sending_ = nullptr;
   waiting_.reset();
   update_clearance();
 }
@@ -206,7 +210,7 @@ void Chute::send_from_handler(Rank target, std::span<const std::byte> item) {
     return;
   }
   if (backlog_.may_grow() && backlog_.used_bytes() > brake_bytes_) brake_handler();
-  if (stop_.is_passed()) {
+  if (stops_handlers()) {
     updates_.should_handler_yield_ = true;
     std::vector<Chute*>& stops = updates_.handling_->stopped_by_;
     if (std::ranges::find(stops, this) == stops.end()) stops.push_back(this);
@@ -214,7 +218,7 @@ void Chute::send_from_handler(Rank target, std::span<const std::byte> item) {
 }
 
 const Chute* Chute::obstacle_to_handler() const {
-  if (reach_ == Reach::nowhere) return nullptr;
+  if (reach_ == Reach::nowhere) return obstacle_to_walk();
   for (const Chute* const other : updates_.chutes_) {
     if (!other->backlog_.empty() && may_wait_for(*other)) return other;
   }
@@ -231,16 +235,26 @@ Chute::Obstacles Chute::obstacles() const {
   return found;
 }
 
-void Chute::review_stops() {
-  std::erase_if(stopped_by_, [](Chute* full) { return !full->stops_handlers(); });
+Chute* Chute::obstacle_to_walk() const {
+  const HeldArrivals* const held = part_owner_->held_;
+  return held != nullptr && held->is_full() ? updates_.sending_ : nullptr;
 }
 
-bool Chute::stops_handlers() {
-  if (!stop_.is_passed()) return false;
-  if (!is_standstill_a_circle()) return true;
-  stop_.rise();
+void Chute::review_stops() {
+  if (Chute* const full = obstacle_to_walk()) full->break_circle();
+  std::erase_if(stopped_by_, [](Chute* full) {
+    if (full->stops_handlers()) full->break_circle();
+    return !full->stops_handlers();
+  });
+}
+
+void Chute::break_circle() {
+  if (!is_standstill_a_circle()) return;
   end_standstill();
-  return false;
+  stop_.rise(backlog_.used_bytes());
+  for (const Chute* const other : updates_.chutes_) {
+    if (other->obstacle_to_walk() == this) other->part_owner_->held_->raise_stop();
+  }
 }
 
 /// To stop this handler is dear, since all might wait for each other. So first it slows to an item
@@ -284,13 +298,13 @@ void Chute::drain_backlog() {
     const Offer outcome = offer(entry.target, entry.item);
     if (is_programs_turn) waiting_->is_started = outcome == Offer::started;
     if (outcome != Offer::taken) return;
+    end_standstill();
     if (is_programs_turn) {
       waiting_.reset();
     } else {
       backlog_.pop();
       has_drained_ = true;
-      stop_.fall();
-      end_standstill();
+      stop_.fall(backlog_.used_bytes());
       if (waiting_) --waiting_->entries_ahead;
     }
   }

@@ -18,6 +18,7 @@ UpdateOptions with_own_label(UpdateOptions options) {
 
 constexpr std::uint64_t usual_asks = 1024;
 constexpr std::uint64_t short_walk = 16;
+constexpr std::uint64_t most_resting_per_member = 8;
 constexpr std::uint64_t longest_lap = (1 << 16) - 1;
 constexpr std::uint64_t most_laps = (1 << 14) - 1;
 
@@ -45,7 +46,9 @@ void DisjointSets::handle(Link link) {
     case joins:
       return follow(link);
     case starts_round:
-      return want_round(link.laps);
+      if (link.laps > 0) return want_round(link.laps);
+      is_resuming_ = false;
+      return resume_walks();
     case asks_for_parent:
       return give_parent(link);
     default:
@@ -63,7 +66,22 @@ void DisjointSets::follow(Link link) {
   count_step(link);
   link.upper = std::max(parent, lower);
   link.lower = std::min(parent, lower);
+  if (link.steps > short_walk && is_in_round() &&
+      resting_walks_.size() < most_resting_per_member * drops_.local().size()) {
+    return resting_walks_.push_back(link);
+  }
   links_.send(owner(link.upper), link);
+}
+
+/// A few at a time. The item that calls for the next few also keeps the phase from ending.
+void DisjointSets::resume_walks() {
+  if (is_in_round() || is_resuming_) return;
+  for (std::uint64_t count = 0; count < most_asks_ && !resting_walks_.empty(); ++count) {
+    links_.send(owner(resting_walks_.back().upper), resting_walks_.back());
+    resting_walks_.pop_back();
+  }
+  is_resuming_ = !resting_walks_.empty();
+  if (is_resuming_) links_.send(updates_.job().rank(), {.laps = 0, .kind = starts_round});
 }
 
 /// Members that were joined in order make a deep tree, in which a join takes a trip for each. So a
@@ -104,6 +122,7 @@ void DisjointSets::continue_round() {
     next_to_ask_ = 0;
     known_root_.reset();
   }
+  resume_walks();
 }
 
 /// The answer has made no step if it comes from a root.
@@ -128,6 +147,7 @@ Status DisjointSets::finish() {
   const Status joined = updates_.finish();
   lowest_.reset();
   rounds_wanted_ = rounds_done_ = 0;
+  resting_walks_.shrink_to_fit();
   if (joined == Status::failed || flatten() == Status::failed) return Status::failed;
   lowest_.emplace(drops_.local()).for_each([](Member member, Member& drop) {
     drop = member - drop;

@@ -15,7 +15,7 @@ ConveyorOptions with_small_buffers(ConveyorOptions options) {
 }  // namespace
 
 HallDesk::HallDesk(const Job& job, ConveyorOptions options, Assembly& assembly,
-                   const ConveyorClient* container)
+                   ConveyorClient* container)
     : container_(container),
       notes_(job, with_small_buffers(options), container != nullptr ? this : nullptr),
       assembly_(assembly) {}

@@ -17,8 +17,7 @@ namespace relay {
 class HallDesk final : private detail::ConveyorClient {
  public:
   /// `container` is the client of the conveyor that carries the items, if that has one.
-  HallDesk(const Job& job, ConveyorOptions options, Assembly& assembly,
-           const ConveyorClient* container);
+  HallDesk(const Job& job, ConveyorOptions options, Assembly& assembly, ConveyorClient* container);
 
   void begin() { notes_.begin(); }
   /// Close only once nobody in the job can have an item left to send.
@@ -40,8 +39,10 @@ class HallDesk final : private detail::ConveyorClient {
   };
 
   bool is_in_handler() const override { return container_->is_in_handler(); }
+  detail::ConveyorFamily* family() override { return container_->family(); }
+  Terms terms() const override { return {.revision = container_->family()->revision}; }
 
-  const ConveyorClient* container_;
+  ConveyorClient* container_;
   detail::AttachedConveyor<Note> notes_;
   Assembly& assembly_;
   /// Holds each rank at most once.

@@ -51,8 +51,15 @@ void HeldArrivals::keep_run() {
 void HeldArrivals::release(const std::function<void(const Records&)>& apply) {
   const std::size_t record_bytes = item_bytes_ + sizeof(Tag);
   std::vector<Rank> senders;
+  stop_.fall(0);
   for (; !spool_.empty(); spool_.pop()) {
-    const std::span<const std::byte> run = spool_.front().item;
+    std::span<const std::byte> run;
+    try {
+      run = spool_.front().item;
+    } catch (const Error& error) {
+      return fail(Reason::aborted,
+                  concat("lost updates that had waited for a walk: ", error.what()));
+    }
     senders.resize(run.size() / (item_bytes_ + overhead_bytes));
     std::memcpy(senders.data(), &run[senders.size() * record_bytes], senders.size() * sizeof(Rank));
     held_ -= senders.size();

@@ -69,6 +69,7 @@ add_c_scenarios(convey SHAPES 1:1 6:3 SCENARIOS
   begin_and_reset_wait_for_everyone)
 
 add_c_scenarios(convey SHAPES 6:3 SCENARIOS
+  the_default_bound_grows_for_large_items
   an_item_beyond_a_small_bound_is_misuse
   items_that_outgrow_only_one_conveyor_are_misuse)
 

@@ -302,6 +302,13 @@ static void a_small_bound_grows_to_fit(void) {
   CHECK(convey_free(conveyor) == convey_OK);
 }
 
+static void the_default_bound_grows_for_large_items(void) {
+  convey_t* const conveyor = convey_new_tensor(1, 1, 1, 1, NULL, 0);
+  CHECK(convey_begin(conveyor, 1 << 20, 0) == convey_OK);
+  finish_without_items(conveyor);
+  CHECK(convey_free(conveyor) == convey_OK);
+}
+
 int main(int argc, char** argv) {
   const scenario scenarios[] = {
       SCENARIO(each_begin_chooses_an_item_size),
@@ -313,6 +320,7 @@ int main(int argc, char** argv) {
       SCENARIO(a_lone_item_arrives_without_a_close),
       SCENARIO(begin_and_reset_wait_for_everyone),
       SCENARIO(a_small_bound_grows_to_fit),
+      SCENARIO(the_default_bound_grows_for_large_items),
       SCENARIO(an_item_beyond_a_small_bound_is_misuse),
       SCENARIO(items_that_outgrow_only_one_conveyor_are_misuse),
   };

@@ -130,9 +130,12 @@ add_scenarios(light SHAPES 6:3:2 SCENARIOS
   Recovery.KeepsTheMessageOfAPhaseThatAbortsAndReturnsAtOnce
   Recovery.TellsTheOthersOfAPhaseThatFailsByItself)
 # The hops are left to Relay.
-add_cluster_test(Recovery.OutlivesALossThatRaisesTheNeedForMemory light
-  ${bin}/relay run -n 8 --emulate-nodes 2
-  ${bin}/cluster-client Recovery.OutlivesALossThatRaisesTheNeedForMemory)
+foreach(scenario OutlivesALossThatRaisesTheNeedForMemory
+                 AGivenBoundThatALossMakesTooSmallGrowsAndIsLogged)
+  add_cluster_test(Recovery.${scenario} light
+    ${bin}/relay run -n 8 --emulate-nodes 2
+    ${bin}/cluster-client Recovery.${scenario})
+endforeach()
 
 add_scenarios(heavy SHAPES 4:1:1 9:9:2 16:4:3 16:4:3:lanes SCENARIOS
   Progress.StalledConveyorDoesNotStallAnother
@@ -165,6 +168,7 @@ add_drivers(light cuts ImpatientKernel RepeatedCuts DeafLink)
 # These only wait for timeouts.
 set(waiting_labels cluster)
 set(waiting_processors 1)
+add_drivers(waiting logged_waits Log.test_finish Log.test_container Log.test_epochs Log.test_cap)
 add_drivers(waiting cuts AwaitedVerdict HandlerUnderACap
   CutsThatNoAgentSees.test_beside_paused_agents CutsThatNoAgentSees.test_short_ones
   OnlySmallPackets.test_arrive OnlySmallPackets.test_leave
@@ -339,6 +343,8 @@ add_scenarios(light SHAPES 5:1:1 5:2:2 SCENARIOS OverflowStop.APauseOnlyDelaysUn
   OverflowStop.ACircleMayFillNearlyAllOfItsCap OverflowStop.ACircleThatOutgrowsItsCapFailsAndDoesNotHang)
 add_scenarios(heavy SHAPES 5:5:1 SCENARIOS
   OverflowStop.AHandlerThatSendsToItsOwnProcessWaitsForNoBystander
+  OverflowStop.AWalkThatWaitsForAPausedTargetHoldsBackItsSenders
+  OverflowStop.HelpersOfAPausedHotOwnerHoldBackItsSenders
   OverflowStop.ACircleWaitsForNoBystander
   OverflowStop.APauseTakesBoundedMemoryWithoutACap
   OverflowStop.APauseAfterACircleStillLeavesHalfTheCapForOneCall)

@@ -70,6 +70,7 @@ add_fabric_scenarios(9 9 2
   UpdatesLoss.Gather)
 set_tests_properties(fabric.Progress.SeveralConveyorsRunAtOnce/7_on_3_in_3_hops
                      fabric.UpdatesLoss.Gather/9_on_9_in_2_hops PROPERTIES LABELS "fabric;sanitize")
+add_fabric_scenarios(2 2 1 Standstill.AlsoWithItemsThatNobodyReads)
 add_fabric_scenarios(8 4 3 Endgame.NobodyIsDoneWhileTenMillionItemsAreHeldAtHops)
 
 # A test that needs a network namespace and can't make one is reported as skipped.

@@ -164,6 +164,7 @@ class Container {
     }
     part_.walk_guard().attach();
     chute_.set_deferred_work(&held_);
+    chute_.set_held_arrivals(&held_);
     // A count that has waited starts at 0.
     if (may_defer && !initial.is_given()) {
       part_.buffered_table().allow_log(options.buffer_bytes, chute_.work_flag(), &chute_);
@@ -307,7 +308,9 @@ class Container {
   void receive(const Arrivals<Update> batch, Operation& operation) {
     if (part_.walk_guard().is_walked()) [[unlikely]] {
       if (!batch.empty() && chute_.is_closed()) held_.fail_for_finish_in_walk();
-      return held_.hold(batch);
+      held_.hold(batch);
+      if (held_.is_full()) chute_.yield();
+      return;
     }
     if (!held_.empty()) [[unlikely]] {
       held_.release([&](const detail::Records& run) { take_in(Arrivals<Update>{run}, operation); });

@@ -9,6 +9,7 @@
 #include <concepts>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "relay/collectives/collectives.hpp"
 #include "relay/updates/array.hpp"
@@ -44,6 +45,7 @@ class DisjointSets {
   const ArrayPart<Member>& local() const;
 
  private:
+  /// The start of round 0 stands for a turn of resume_walks().
   enum Kind : std::uint8_t { joins, starts_round, asks_for_parent, gives_parent };
 
   /// No array that fits in memory has more members than these fields can number.
@@ -61,6 +63,8 @@ class DisjointSets {
   void count_step(Link& link);
   void want_round(std::uint64_t round);
   void continue_round();
+  bool is_in_round() const { return rounds_done_ < rounds_wanted_; }
+  void resume_walks();
   void give_parent(Link ask);
   void take_grandparent(Link answer);
   /// Makes every parent a root.
@@ -83,6 +87,9 @@ class DisjointSets {
   std::uint64_t open_asks_ = 0;
   /// Its children need not ask in this round, which spares the owner of a large set's root.
   std::optional<Member> known_root_;
+  /// Long walks wait here during a round, whose asks would otherwise queue behind them all.
+  std::vector<Link> resting_walks_;
+  bool is_resuming_ = false;
 
   /// Apart from the trees, which the next joins may change while the program reads this.
   std::optional<ArrayPart<Member>> lowest_;

@@ -156,6 +156,8 @@ class Updates {
   State state_ = State::between_phases;
   /// The chute whose handler is running, if any.
   detail::Chute* handling_ = nullptr;
+  /// Set while a send of the program's waits for room.
+  detail::Chute* sending_ = nullptr;
   /// The running handler has had to leave items in overflow memory, and should get no more for now.
   bool should_handler_yield_ = false;
   /// A send of that handler has met a brake, so any further one comes from the same call.

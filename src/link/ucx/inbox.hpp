@@ -16,6 +16,7 @@ class Inbox {
 
   /// Returns false, and takes nothing, unless these are the stream's next bytes and have credit.
   bool put(std::uint64_t offset, std::span<const std::byte> bytes);
+  std::size_t unread_bytes() const { return arrived_ - read_; }
   bool is_empty() const { return read_ == arrived_; }
   /// Returns how much of the room it filled.
   std::size_t read(std::span<std::byte> room);

@@ -20,6 +20,7 @@ class UcxStream final : public Stream {
   std::size_t write(std::span<const std::span<std::byte>> parts) override;
   bool is_readable() const override { return !inbox_.is_empty(); }
   std::size_t read(std::span<const std::span<std::byte>> parts) override;
+  std::size_t unread_bytes() override { return inbox_.unread_bytes(); }
   void examine(Duration patience) override;
 
   // The rest is for the worker.

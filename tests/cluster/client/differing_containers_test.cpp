@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <optional>
+#include <thread>
 
 #include "updates_fixture.hpp"
 
@@ -143,14 +144,15 @@ TEST_F(DifferingContainers, InNumberAfterOthersHaveComeAndGone) {
   }
 }
 
-// The closed links of that container may be noticed first, and then the reason is `broken_link`.
 TEST_F(DifferingContainers, AfterOneProcessHasDestroyedOneNobodyIsDone) {
   for_each_odd_rank([&](Updates& fresh, bool is_odd) {
     const relay::Array<Word> kept{fresh, ranks};
     std::optional<relay::Array<Word>> dropped{std::in_place, fresh, ranks, with_label(1)};
     ASSERT_EQ(fresh.finish(), relay::Status::done);
     if (is_odd) dropped.reset();
-    EXPECT_EQ(fresh.finish(), relay::Status::failed);
+    // The others have the time to miss its links.
+    if (is_odd) std::this_thread::sleep_for(std::chrono::seconds{1});
+    expect_misuse(fresh, "different numbers of containers");
   });
 }
 

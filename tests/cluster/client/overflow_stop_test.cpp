@@ -181,6 +181,49 @@ TEST_F(OverflowStop, APauseAfterACircleStillLeavesHalfTheCapForOneCall) {
   EXPECT_EQ(self == 2 ? handled : calls * copies, calls * copies);
 }
 
+TEST_F(OverflowStop, AWalkThatWaitsForAPausedTargetHoldsBackItsSenders) {
+  constexpr Word adds = 4 * cap_items;
+  const Board board{job, 2};
+  Counter& has_begun = board.counters()[0];
+  Counter& added = board.counters()[1];
+  relay::HashMap<Word, Word> map{updates, capped};
+  relay::Array<Word> sums{updates, ranks, tight};
+  Word key = 0;
+  while (map.owner(key) != 0) ++key;
+  map.add(key, 3);
+  finish();
+  if (self == 2) rest_while_it_grows(added);
+  map.local().for_each([&](Word /*key*/, Word /*count*/) {
+    ++has_begun;
+    for (Word add = 0; add < adds; ++add) sums.add(2, 1);
+  });
+  while (self == 1 && has_begun == 0) updates.progress();
+  for (; self == 1 && added < adds; ++added) map.add(key, 3);
+  finish();
+  map.local().for_each([&](Word /*key*/, Word count) { EXPECT_EQ(count, 3 * (ranks + adds)); });
+}
+
+TEST_F(OverflowStop, HelpersOfAPausedHotOwnerHoldBackItsSenders) {
+  constexpr Word adds = 2'000'000;
+  const Board board{job, 1};
+  Counter& added = board.counters()[0];
+  relay::HashMap<Word, Word> map{updates, tight};
+  while (self != 1 && added < (self == 2 ? adds / 2 : adds)) updates.progress();
+  if (self == 2) {
+    const Word before = added;
+    rest_while_it_grows(added);
+    EXPECT_LT(added - before, adds / 4);
+  }
+  for (Word key = 0; self == 1 && added < adds; ++key) {
+    if (map.owner(key) != 2) continue;
+    map.add(key, 3);
+    ++added;
+  }
+  finish();
+  EXPECT_EQ(map.local().size(), self == 2 ? adds : 0);
+  EXPECT_TRUE(self != 3 || map.statistics().pulled > 1000) << "it was no helper";
+}
+
 /// For cuts_test.py, whose commands cut and heal the link from rank 1 to rank 2.
 TEST_F(OverflowStop, ACutLinkOnlyDelays) {
   constexpr Word items = 4 * cap_items;

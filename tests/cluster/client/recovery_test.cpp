@@ -100,6 +100,22 @@ TEST_F(Recovery, OutlivesALossThatRaisesTheNeedForMemory) {
   EXPECT_EQ(job.size(), launched - 1);
 }
 
+TEST_F(Recovery, AGivenBoundThatALossMakesTooSmallGrowsAndIsLogged) {
+  constexpr std::size_t given_bytes = 8 << 20;
+  EXPECT_FALSE(run([&](Job& current) {
+    testing::internal::CaptureStderr();
+    relay::ByteConveyor large{current, {.memory_bytes = given_bytes}, 512 << 10};
+    const bool has_warned =
+        testing::internal::GetCapturedStderr().find("memory bound") != std::string::npos;
+    EXPECT_EQ(has_warned, large.statistics().memory_bound_bytes > given_bytes);
+    if (current.generation() == 0 && current.rank() == 5) std::raise(SIGKILL);
+    const auto warnings = relay::Collectives{current}.all_reduce(int{has_warned}, relay::Add{});
+    EXPECT_NE(warnings, 0);
+    return warnings ? Status::done : Status::failed;
+  }));
+  EXPECT_EQ(job.size(), launched - 1);
+}
+
 TEST_F(Recovery, RedoesThePhaseAfterEachLoss) {
   EXPECT_FALSE(run([&](Job& current) { return lose_rank_0_down_to(launched - 2, current); }));
   EXPECT_EQ(job.size(), launched - 2);

@@ -63,6 +63,7 @@ TEST_F(Reuse, ASpareIsTakenWithoutWaitingOrFreedInTheEnd) {
   for (int phase = 0; phase < 9; ++phase) finish();
   EXPECT_EQ(updates.memory_bound_bytes(), 0);
   (void)Counts{updates, ranks};
+  finish();
   EXPECT_EQ(updates.memory_bound_bytes(), 0);
 }
 

@@ -3,8 +3,10 @@
 
 #include <atomic>
 #include <chrono>
+#include <filesystem>
 #include <thread>
 
+#include "board.hpp"
 #include "updates_fixture.hpp"
 
 namespace cluster {
@@ -66,6 +68,66 @@ TEST_F(Standstill, MoreThanACapForATargetInAConstructor) {
 TEST_F(Standstill, MoreThanACapForATargetOnAnotherNode) {
   relay::Array<Word> counts{updates, ranks, {.conveyor = tiny_buffers, .overflow_bytes = 4096}};
   for (Word step = 0; self == 0 && step < 200'000; ++step) counts.add(ranks - 1, 1);
+  const relay::Conveyor<Word> second{job};
+  EXPECT_EQ(updates.finish(), relay::Status::failed);
+  expect_misuse("overflow_bytes");
+}
+
+/// Waits that may yet end. They do once the test has read the log, and has made this file.
+bool is_released() {
+  return std::filesystem::exists(std::getenv("RELEASE"));
+}
+
+TEST_F(Standstill, LoggedFinishBesideALoop) {
+  const relay::Array<Word> counts{updates, ranks};
+  plain.begin();
+  while (self == 0 && !is_released()) ASSERT_TRUE(still_working(plain, true));
+  finish();
+  close_epoch();
+}
+
+TEST_F(Standstill, LoggedContainerBesideAnOpenLoop) {
+  plain.begin();
+  while (self == 0 && !is_released()) ASSERT_TRUE(still_working(plain, false));
+  const relay::Array<Word> counts{updates, ranks};
+  close_epoch();
+}
+
+TEST_F(Standstill, LoggedEpochsInDifferingOrder) {
+  relay::Conveyor<Word> second{job};
+  plain.begin();
+  second.begin();
+  while (!is_released()) ASSERT_TRUE(still_working(self == 0 ? second : plain, true));
+  close_epoch();
+  while (still_working(second, true)) {
+  }
+}
+
+TEST_F(Standstill, LoggedCapBesideALoop) {
+  relay::Array<Word> counts{updates, ranks, {.conveyor = tiny_buffers, .overflow_bytes = 4096}};
+  plain.begin();
+  for (Word step = 0; self == 0 && step < 200'000; ++step) counts.add(1, 1);
+  while (!is_released()) ASSERT_TRUE(still_working(plain, true));
+  finish();
+  close_epoch();
+}
+
+TEST_F(Standstill, AlsoWithItemsThatNobodyReads) {
+  relay::Array<Word> counts{updates, ranks, {.conveyor = tiny_buffers, .overflow_bytes = 4096}};
+  Milestone has_pulled{job};
+  plain.begin();
+  const auto last = static_cast<relay::Rank>(ranks - 1);
+  if (self == 0) {
+    ASSERT_TRUE(plain.push(last, 1));
+  }
+  while (!has_pulled.is_reached_by_any() && still_working(plain, false)) {
+    if (plain.pull()) has_pulled.reach();
+  }
+  if (self == 0) {
+    ASSERT_TRUE(plain.push(last, 2));
+    plain.flush();
+    for (Word step = 0; step < 200'000; ++step) counts.add(last, 1);
+  }
   const relay::Conveyor<Word> second{job};
   EXPECT_EQ(updates.finish(), relay::Status::failed);
   expect_misuse("overflow_bytes");

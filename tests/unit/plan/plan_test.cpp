@@ -191,13 +191,15 @@ TEST(PlanAfterALoss, SmallItemsKeepTheBoundThatOnlyJustDid) {
   }
 }
 
-TEST(PlanAfterALoss, TheDefaultBoundGrowsForLargeItemsButAGivenOneDoesNot) {
+TEST(PlanAfterALoss, TheBoundGrowsForLargeItems) {
   const Shape shape = Shape::even(7, 2);
   const Plan plan{shape, 512 * kib, {}, Occasion::regroup};
   EXPECT_GT(plan.bound_bytes(), 8 * mib);
   EXPECT_LE(plan.max_memory_bytes(), plan.bound_bytes());
   EXPECT_NO_THROW(refuse_small_packets(plan, shape, 512 * kib, {}, 0, 576));
-  EXPECT_THROW(Plan(shape, 512 * kib, {.memory_bytes = 8 * mib}, Occasion::regroup), MisuseError);
+  const ConveyorOptions given{.memory_bytes = 8 * mib};
+  EXPECT_EQ(Plan(shape, 512 * kib, given, Occasion::regroup).bound_bytes(), plan.bound_bytes());
+  EXPECT_NO_THROW(refuse_small_packets(plan, shape, 512 * kib, given, 0, 576));
   EXPECT_THROW(Plan(shape, 512 * kib, {}), MisuseError);
 }
 

@@ -40,6 +40,7 @@ class Bundles final : public Detour {
         singles_(singles),
         bundles_(singles.updates(), Reach::nowhere, labelled<Bundles>(options),
                  Puller{[this](Conveyor<KeyBundle>& conveyor) { return unpack(conveyor); }}) {
+    bundles_.share_part_with(singles);
     if (!singles.has_merge_rule()) return;
     bundles_.allow_merging([this](std::span<const std::byte> item) { merge_with_singles(item); });
   }

@@ -32,6 +32,7 @@ enum class Offer {
 /// the others close from the last to the first, and no longer send to a mailbox.
 enum class Reach { nowhere, earlier, anywhere };
 
+class HeldArrivals;
 class MergedUpdates;
 
 class Chute : public ConveyorClient {
@@ -62,6 +63,11 @@ class Chute : public ConveyorClient {
   void set_kept_part(const KeptPart* part) { kept_part_ = part; }
 
   void set_deferred_work(DeferredWork* work) { deferred_work_ = work; }
+  /// Where its arrivals wait while their part is walked.
+  void set_held_arrivals(HeldArrivals* held) { held_ = held; }
+  void share_part_with(const Chute& other) { part_owner_ = &other; }
+  /// Ends this turn's deliveries.
+  void yield() { updates_.should_handler_yield_ = true; }
   void add_detour(Detour& detour) { detours_.push_back(&detour); }
   /// From then on, whatever is pulled must be applied at once.
   bool is_closed() const { return is_closed_; }
@@ -146,7 +152,11 @@ class Chute : public ConveyorClient {
   const Chute* obstacle_to_handler() const;
   /// Lifts the stops on this one's handler that have ended, or that form a circle.
   void review_stops();
-  bool stops_handlers();
+  bool stops_handlers() const { return stop_.is_passed(backlog_.used_bytes()); }
+  /// The chute on which a walk of this one's part is sending, if that holds enough arrivals.
+  Chute* obstacle_to_walk() const;
+  /// Raises the stops that wait for this one's items to leave, if they form a circle.
+  void break_circle();
   /// Whether only an arrival would give it something to do.
   bool is_idle() const {
     return !waiting_ && backlog_.empty() && !has_set_aside() && !has_deferred_work();
@@ -186,6 +196,8 @@ class Chute : public ConveyorClient {
   std::size_t number_ = 0;
   const KeptPart* kept_part_ = nullptr;
   DeferredWork* deferred_work_ = nullptr;
+  HeldArrivals* held_ = nullptr;
+  const Chute* part_owner_ = this;
   std::vector<Detour*> detours_;
   Status status_ = Status::done;
   /// What the last advance() was told.
@@ -197,7 +209,7 @@ class Chute : public ConveyorClient {
   std::size_t brake_bytes_ = 0;
   /// An item has left overflow memory since the brake last gave way.
   bool has_drained_ = false;
-  OverflowStop stop_{backlog_};
+  OverflowStop stop_;
   /// The chutes that this one's handler has filled past their stops.
   std::vector<Chute*> stopped_by_;
 };

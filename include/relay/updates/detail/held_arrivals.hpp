@@ -13,6 +13,7 @@
 #include "relay/arrivals.hpp"
 #include "relay/job.hpp"
 #include "relay/updates/detail/deferred_work.hpp"
+#include "relay/updates/detail/overflow_stop.hpp"
 #include "relay/updates/detail/spool.hpp"
 #include "relay/updates/detail/walk_guard.hpp"
 
@@ -25,6 +26,9 @@ class HeldArrivals final : public DeferredWork {
                DeferredWork* table_work);
 
   bool empty() const { return spool_.empty(); }
+  /// No more should be pulled while the walk only waits for room.
+  bool is_full() const { return guard_.is_walked() && stop_.is_passed(spool_.used_bytes()); }
+  void raise_stop() { stop_.rise(spool_.used_bytes()); }
 
   /// Fails the phase if there is no room.
   template <typename T>
@@ -74,6 +78,7 @@ class HeldArrivals final : public DeferredWork {
   std::vector<std::byte> run_;
   /// Its items are runs.
   Spool spool_;
+  OverflowStop stop_{cap_bytes_};
   /// The job has been aborted, and arrivals are dropped.
   bool has_failed_ = false;
 };

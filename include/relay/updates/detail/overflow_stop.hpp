@@ -5,30 +5,31 @@
 
 #include <algorithm>
 #include <cstddef>
-
-#include "relay/updates/detail/backlog.hpp"
+#include <numeric>
+#include <optional>
 
 namespace relay::detail {
 
 class OverflowStop {
  public:
-  explicit OverflowStop(const Backlog& backlog) : backlog_(backlog) {}
+  explicit OverflowStop(std::optional<std::size_t> cap_bytes) : cap_bytes_(cap_bytes) {}
 
-  bool is_passed() const { return backlog_.used_bytes() > mark_bytes_; }
-  void rise() { mark_bytes_ = next_mark_bytes(); }
-  void fall() { mark_bytes_ = std::min(mark_bytes_, next_mark_bytes()); }
+  bool is_passed(std::size_t used_bytes) const { return used_bytes > mark_bytes_; }
+  void rise(std::size_t used_bytes) {
+    if (is_passed(used_bytes)) mark_bytes_ = mark_above(used_bytes);
+  }
+  void fall(std::size_t used_bytes) { mark_bytes_ = std::min(mark_bytes_, mark_above(used_bytes)); }
 
  private:
   /// A handler can't stop in the middle of a call, which may need the other half of what is free.
-  std::size_t next_mark_bytes() const {
+  std::size_t mark_above(std::size_t used_bytes) const {
     constexpr std::size_t least_step_bytes = std::size_t{64} << 20;
-    const std::size_t used = backlog_.used_bytes();
-    return used + (backlog_.may_grow() ? std::max(least_step_bytes, used / 2)
-                                       : (backlog_.capacity_bytes() - used) / 2);
+    return cap_bytes_ ? std::midpoint(used_bytes, std::max(used_bytes, *cap_bytes_))
+                      : used_bytes + std::max(least_step_bytes, used_bytes / 2);
   }
 
-  const Backlog& backlog_;
-  std::size_t mark_bytes_ = next_mark_bytes();
+  std::optional<std::size_t> cap_bytes_;
+  std::size_t mark_bytes_ = mark_above(0);
 };
 
 }  // namespace relay::detail
