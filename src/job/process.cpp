@@ -242,6 +242,7 @@ void Process::note_pending_phase(const Generation& generation) {
 
 void Process::note_progress() {
   conduct().has_seen_progress = true;
+  conduct().has_progressed = true;
   note_work();
   recovery_.publish();
 }
