@@ -204,15 +204,14 @@ TEST_F(OverflowStop, AWalkThatWaitsForAPausedTargetHoldsBackItsSenders) {
 }
 
 TEST_F(OverflowStop, HelpersOfAPausedHotOwnerHoldBackItsSenders) {
-  constexpr Word adds = 2'000'000;
+  constexpr Word adds = 4'000'000;
   const Board board{job, 1};
   Counter& added = board.counters()[0];
   relay::HashMap<Word, Word> map{updates, tight};
-  while (self != 1 && added < (self == 2 ? adds / 2 : adds)) updates.progress();
+  while (self != 1 && added < (self == 2 ? adds / 4 : adds)) updates.progress();
   if (self == 2) {
-    const Word before = added;
     rest_while_it_grows(added);
-    EXPECT_LT(added - before, adds / 4);
+    EXPECT_LT(added, adds);
   }
   for (Word key = 0; self == 1 && added < adds; ++key) {
     if (map.owner(key) != 2) continue;

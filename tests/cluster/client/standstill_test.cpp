@@ -114,15 +114,16 @@ TEST_F(Standstill, LoggedCapBesideALoop) {
 
 TEST_F(Standstill, AlsoWithItemsThatNobodyReads) {
   relay::Array<Word> counts{updates, ranks, {.conveyor = tiny_buffers, .overflow_bytes = 4096}};
-  Milestone has_pulled{job};
-  plain.begin();
+  Milestone has_begun{job};
   const auto last = static_cast<relay::Rank>(ranks - 1);
-  if (self == 0) {
-    ASSERT_TRUE(plain.push(last, 1));
+  // So that the link is connected, and has credit.
+  for (int epoch = 0; epoch < 3; ++epoch) {
+    plain.begin();
+    ASSERT_TRUE(plain.push(next_rank(), 1));
+    while (still_working(plain, true)) (void)plain.pull();
   }
-  while (!has_pulled.is_reached_by_any() && still_working(plain, false)) {
-    if (plain.pull()) has_pulled.reach();
-  }
+  plain.begin();
+  for (has_begun.reach(); !has_begun.is_reached_by_all();) std::this_thread::yield();
   if (self == 0) {
     ASSERT_TRUE(plain.push(last, 2));
     plain.flush();
