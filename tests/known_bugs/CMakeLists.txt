@@ -40,7 +40,6 @@ add_known_bug_script(235 hosts/dropped_hello_told_late.sh)
 add_known_bug_script(218 launcher/only_replacements_are_left.sh)
 add_known_bug_script(266 hosts/late_handshake_stalls_a_conveyor.sh)
 add_known_bug_script(268 hosts/lost_retry_at_a_shrunk_window.sh)
-add_known_bug_script(340 routes/given_bound_after_a_loss.sh)
 add_known_bug_script(352 hosts/heavy_loss_names_a_host.sh)
 add_known_bug_script(520 state/struct_in_a_lambda.sh)
 # It needs the machine to itself.
