@@ -34,3 +34,6 @@ any agent dies with some rank, and only an heir can help. The rest of this page 
 **What it would take.** All of a host's ledgers, and the agent's votes before each is sent, in memory that every process there holds, so that an heir can read
 what the ended knew, and leave word for the paused. On several hosts the processes must also keep the agent's connections open, or the others count it gone for good
 before an heir can call. A host whose other processes are paused would then hide its agent's death. That changes the detector and the regroup protocol.
+
+**A refusal was weighed too.** `join()` could compare PID namespaces and refuse. That would stop every such job, also those that finish today,
+as in `launcher.test_containers`, to spare some a prompt error. It was not built.

@@ -15,3 +15,6 @@ it would see if a user had started it so at a prompt.
 **Cost.** A helper with a clean environment needs `RELAY_LAUNCHER=none`, unless a member of a job starts it. So does `mpirun -n 1 env -i`.
 
 **Test.** `launcher.test_loops_in_a_step`, and on the real launchers `site.mpi` and `site.slurm`.
+
+**Attempt to break it.** An outer launch of one task hid an inner one of two. And `relay run` was not looked for, so its ranks wrote their results alone
+before it failed. Both are refused now.

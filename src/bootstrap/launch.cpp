@@ -279,12 +279,22 @@ std::optional<int> witness_of_cleared_variables() {
     if (os::first_value_in(process, "RELAY_LAUNCHER") == "none") return witness;
     if (step_served_by(process) == "batch") return std::nullopt;
     if (starts_ranks(process)) return witness.value_or(process);
-    for (const Launcher& launcher : launchers) {
-      if (witness || !os::first_value_in(process, launcher.sign)) continue;
-      if (os::first_value_in(process, launcher.size).value_or("1") == "1" &&
-          os::first_value_in(process, launcher.rank) == "0")
-        return std::nullopt;
+    // To unset only the ticket is to ask for a job of one.
+    if (std::filesystem::path{os::title_of(process)}.filename() == "relay")
+      return is_set("RELAY_SIZE") ? std::nullopt : std::optional{witness.value_or(process)};
+    if (witness) continue;
+    const auto is_its_launcher = [&](const Launcher& each) {
+      return os::first_value_in(process, each.sign).has_value();
+    };
+    const auto has_several = [&](const Launcher& each) {
+      return is_its_launcher(each) &&
+             (os::first_value_in(process, each.size).value_or("1") != "1" ||
+              os::first_value_in(process, each.rank) != "0");
+    };
+    if (std::ranges::any_of(launchers, has_several)) {
       witness = process;
+    } else if (std::ranges::any_of(launchers, is_its_launcher)) {
+      return std::nullopt;
     }
   }
   return witness;

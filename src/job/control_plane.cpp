@@ -108,8 +108,7 @@ void ControlPlane::take_ruling(Ruling ruling) {
     verdict.lost = roster.shown_ranks(verdict.lost) | interim_seats;
   }
   const Verdict own = verdict_for(generation_->self, ruling);
-  if (has_reported_lack_ && own.cause.reason == Reason::excluded)
-    parts_.ledger_memory->header().conduct.has_starved = true;
+  if (own.cause.reason == Reason::aborted) conduct().has_starved = false;
   generation_->ledger.rule(own, ruling.done);
 }
 
@@ -123,7 +122,8 @@ void ControlPlane::enter(SharedRoster roster) {
   presence_check_.reset();
   deadlock_watch_.reset();
   link_broker_.reset();
-  is_regrouping_ = has_reported_lack_ = false;
+  is_regrouping_ = false;
+  conduct().has_starved = false;
   generation_ =
       std::make_shared<Generation>(std::move(roster), rank, parts_.ledger_memory, on_cause_);
   // The agents know of no loss in it, and would look for one if they were given that as the reason.
@@ -155,8 +155,12 @@ bool ControlPlane::report_shortage(const Shortage& shortage) {
 
 bool ControlPlane::report_lack(const char* resource, const std::string& message) {
   const Cause cause{Reason::lost, concat("ran out of ", resource)};
-  has_reported_lack_ = report_shortage({cause, message, generation_->is_fresh_newcomer});
-  return has_reported_lack_;
+  note_lack();
+  return report_shortage({cause, message, generation_->is_fresh_newcomer});
+}
+
+void ControlPlane::note_lack() {
+  if (generation_ && may_regroup()) conduct().has_starved = true;
 }
 
 void ControlPlane::report_trouble() {

@@ -49,6 +49,8 @@ class ControlPlane {
   bool report_shortage(const Shortage& shortage);
   /// The same for what os::lack_behind() names.
   bool report_lack(const char* resource, const std::string& message);
+  /// Tells the launcher that this process may end of a lack, before any ruling has come.
+  void note_lack();
 
   /// Keep stepping until has_left().
   void leave(Time now, Leave notice = {});
@@ -70,6 +72,7 @@ class ControlPlane {
   /// Does nothing unless this process is a member.
   void enter(SharedRoster roster);
   void take_ruling(Ruling ruling);
+  Conduct& conduct() { return parts_.ledger_memory->header().conduct; }
   bool may_regroup() const;
   void report_trouble();
   void report_pace(Time now);
@@ -92,7 +95,6 @@ class ControlPlane {
   std::optional<WaitTracer> wait_tracer_;
   std::optional<std::string> refusal_;
   bool is_regrouping_ = false;
-  bool has_reported_lack_ = false;
   /// They may have the next roster already, and each call again would cost a whole handshake.
   std::list<EarlyCaller> early_callers_;
   bool is_asked_about_queue_ = false;

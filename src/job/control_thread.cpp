@@ -94,6 +94,7 @@ void ControlThread::serve(SharedLedger& ledger) {
         log.reset();
         std::abort();
       }
+      if (os::lack_behind(error) != nullptr) plane_.note_lack();
       finish_errand(std::current_exception());
     }
     if (is_stopping_) plane_.leave(now, notice_);

@@ -66,7 +66,7 @@ struct Conduct {
   std::atomic<bool> has_progressed = false;
   /// It has handed over and left, because its host had notice.
   std::atomic<bool> is_drained = false;
-  /// It was named lost for a lack of memory, descriptors or threads.
+  /// It has lacked memory, descriptors or threads in its last generation, and the job may go on.
   std::atomic<bool> has_starved = false;
   /// It did not finish a generation, and only leavers came to the next.
   std::atomic<bool> has_left_work_undone = false;

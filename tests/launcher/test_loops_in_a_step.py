@@ -147,6 +147,15 @@ class Launchers(Step):
         self.assert_refused("none of its variables", "env -i $PROGRAM; exit")
         self.assert_done("env -i RELAY_LAUNCHER=none $PROGRAM; exit")
 
+    def test_also_inside_another_launch_of_one(self):
+        self.launcher += " FLUX_TASK_RANK=0 FLUX_JOB_SIZE=1"
+        self.assert_refused("none of its variables", "env -i $PROGRAM; exit")
+
+    def test_also_under_relay_run(self):
+        result = programs.run([*programs.launcher(2), "env", "-i", ONE_EPOCH])
+        self.assertEqual(result.stdout, "")
+        self.assertIn("none of its variables", result.stderr)
+
     def test_but_a_helper_that_a_member_starts_so_is_a_job_of_one(self):
         self.assert_done("$PROGRAM start-helper", jobs=2)
 

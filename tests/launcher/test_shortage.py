@@ -3,6 +3,7 @@
 import errno
 import json
 import os
+import resource
 import signal
 import unittest
 
@@ -74,6 +75,19 @@ class Restarts(GatedTest):
         self.release("making", 2)
         self.release("failed", 0)
         self.assert_ends(6)
+
+    def test_so_is_one_that_gets_an_exception(self):
+        self.start_job(3, "--restart")
+        self.hold("restoring", 1, [0, 1])
+        self.crash([2])
+        self.release()
+        self.wait_for("held restoring 1", [0, 1])
+        resource.prlimit(self.hosts[0].children()[0], resource.RLIMIT_NOFILE, (3, 3))
+        self.hold("failed", 1, [1])
+        self.release("restoring", 1)
+        self.hosts[0].wait_for_error("waits for a regroup")
+        self.release("failed", 1)
+        self.assert_ends(4, failing=[2])
 
     def test_the_report_counts_a_host_that_came_back_once(self):
         flags = ["--stats", self.folder / "stats", "--replacement-wait", 10000]
