@@ -222,7 +222,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [331](331-excluded-host-drops-its-vote.md) | A host whose processes were named for a pause gave up its vote |
 | [332](332-plain-beside-elastic.md) | A plain conveyor took an elastic one's cells for items |
 | [333](333-srun-drops-output.md) | The recipe for srun lost the end of a job's output |
-| [340](340-bound-after-a-loss.md) | One crash could make the memory bound too small (open) |
+| [340](340-bound-after-a-loss.md) | One crash could make the memory bound too small |
 | [341](341-damaged-manifest-inode.md) | One damaged manifest blocked the restore, though its copy was sound |
 | [342](342-convey-on-a-small-mtu.md) | On an MTU below 1,500, a small `max_bytes` of `convey_new` aborted the job |
 | [350](350-inner-launcher-ignored.md) | An srun under another launcher made jobs of one |
@@ -400,6 +400,9 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1037](1037-launcher-overrides-two-copies.md) | The launcher overrode a program that asked for two copies |
 | [1060](1060-unpull-after-a-batch.md) | `unpull()` after a pull of many put back one item |
 | [1061](1061-epull-copies-outside-the-guard.md) | `convey_epull` copied its item outside the guard against two threads |
+| [1062](1062-destroyed-container-breaks-a-link.md) | A container that only some processes destroyed gave `broken_link` |
+| [1063](1063-bale-items-beyond-the-default-bound.md) | `convey_new_tensor` exited on items of 1 MB |
+| [1064](1064-damaged-scratch-file-blamed-on-a-handler.md) | A damaged scratch file was blamed on a handler |
 | [1090](1090-starved-process-not-replaced.md) | `--restart` did not replace a starved process |
 | [1091](1091-restart-leaks-a-descriptor.md) | Each restart leaked a descriptor in the launcher |
 | [1092](1092-report-counts-restarts.md) | `relay report` counted each restart of a launcher as a node |
