@@ -137,8 +137,9 @@ class Job {
   void report_lack_in(const std::function<void()>& work, bool spares_a_sound_job);
   /// Fails the generation with `regrouping`, so that nobody is lost.
   void interrupt(const std::string& message);
-  /// See RecoveryTracker for these four.
+  /// See RecoveryTracker for these five. The first takes RecoveryOptions::max_regroups.
   std::optional<int> set_max_regroups(std::optional<int> max_regroups);
+  void restore_max_regroups(std::optional<int> outer_limit);
   void note_secured(const state::Store& store);
   void note_hand_over(const std::vector<Rank>& leavers, bool has_any_declined);
   void note_commit();
