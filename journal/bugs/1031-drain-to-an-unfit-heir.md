@@ -9,6 +9,9 @@
 **Fix.** If only newcomers would stay, the leavers stay for one restore, and then hand over again. An unfit heir is dropped in it, and the drain is called off.
 Their agent does not interrupt that restore, or a large one would use up all five tries.
 
+**An attempt to break it** had an heir that fitted only the first of two stores, and a drain after the last commit. The leavers now stay until an heir has restored
+the furthest store that their `run_with_recovery` had come to.
+
 **Left.** SIGTERM and `leave()` can't be called off, so they go at once, and lose nothing that staying would have kept.
 
 **Cost.** One more restore and regroup. If the program never restores again, the drain waits for its end.

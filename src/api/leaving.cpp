@@ -132,7 +132,8 @@ void Job::hand_over() {
 }
 
 void Job::note_secured(const state::Store& store) {
-  process_->recovery().flags().tries_its_heirs = false;
+  if (const auto furthest = custody().furthest.lock(); !furthest || furthest.get() == &store)
+    process_->recovery().flags().tries_its_heirs = false;
   for (const std::weak_ptr<state::Store>& known : custody().stores) {
     if (known.lock().get() == &store)
       process_->recovery().note_secured(known, spare_nodes(store, state::copies_in(store.options)));

@@ -41,6 +41,10 @@ struct Custody {
   std::map<std::uint64_t, std::weak_ptr<Store>> matched;
   /// By lineage: those that a hand-over has brought, and that the program has yet to restore.
   std::map<std::uint64_t, std::shared_ptr<Store>> inherited;
+  /// The last that the program has come to for the first time, unless a run_with_recovery() has
+  /// begun or ended since. An attempt that has restored it has been through all that it will
+  /// repeat.
+  std::weak_ptr<Store> furthest;
   /// A Checkpoints may come with the commits of an earlier job.
   UsedNumbers used{last_checkpoints_used()};
   /// The first of the launcher's directories that this process has seen claimed.

@@ -114,6 +114,7 @@ Holdings list_holdings(const Job& job, const Custody& custody, const Stores& sto
   Holdings own{report_stores(custody, JobAccess{job}.first_generation(), checkpoints_made()),
                custody.has_no_room, custody.may_stay,
                has_made_more || JobAccess{job}.lacks_quorum()};
+  if (const auto furthest = custody.furthest.lock()) own.furthest = furthest->lineage;
   for (const auto& [lineage, store] : stores) {
     const CheckpointOptions& options = store->options;
     own.inventories.push_back(take_inventory(*store, {}));

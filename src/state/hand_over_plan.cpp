@@ -42,6 +42,22 @@ std::vector<bool> find_heirs(std::span<const Holdings> by_rank, std::span<const 
   return is_heir;
 }
 
+/// Whether a process that stays has come as far in its program as each leaver.
+bool has_any_come_as_far(std::span<const Holdings> by_rank) {
+  std::set<std::uint64_t> furthest;
+  for (const Holdings& holdings : by_rank) {
+    if (holdings.report.is_leaving && holdings.furthest != 0) furthest.insert(holdings.furthest);
+  }
+  for (const Holdings& holdings : by_rank) {
+    const StoreReport& report = holdings.report;
+    if (report.is_leaving || report.is_new) continue;
+    if (report.first_generation == 0) return true;
+    for (const std::uint64_t lineage : report.kept) furthest.erase(lineage);
+    for (const std::uint64_t lineage : report.destroyed) furthest.erase(lineage);
+  }
+  return furthest.empty();
+}
+
 HandOver::Outcome judge(std::span<const Holdings> by_rank, const std::vector<bool>& is_heir,
                         const HandOverPlan::Will& will) {
   bool is_any_needed = false;
@@ -66,8 +82,9 @@ HandOver::Outcome judge(std::span<const Holdings> by_rank, const std::vector<boo
   // A restore for which most have no memory aborts the job.
   const bool has_room = 2 * std::count(is_heir.begin(), is_heir.end(), true) >= staying;
   if (is_any_needed && !has_room) return HandOver::Outcome::no_room;
-  if (!has_veteran && may_all_stay && std::ranges::any_of(will.estates, has_work_left))
-    return HandOver::Outcome::untried_heirs;
+  const bool are_untried = (!has_veteran && std::ranges::any_of(will.estates, has_work_left)) ||
+                           !has_any_come_as_far(by_rank);
+  if (are_untried && may_all_stay) return HandOver::Outcome::untried_heirs;
   if (!is_any_needed || has_veteran) return HandOver::Outcome::done;
   // By themselves, newcomers match only Checkpoints that all exist at once: see identify().
   const bool can_restore_alone = will.news.used.count() <= std::ssize(will.estates) &&

@@ -49,13 +49,15 @@ struct Holdings {
   /// Newcomers alone would not restore: the job lacks a quorum, or the program has made a
   /// Checkpoints since its first restore.
   bool needs_a_veteran = false;
+  /// The lineage of Custody::furthest, or 0.
+  std::uint64_t furthest = 0;
   /// Both have one for each of its Stores.
   std::vector<Inventory> inventories = {};
   std::vector<Standing> standings = {};
 
   static auto fields(auto& self) {
     return std::tie(self.report, self.has_no_room, self.may_stay, self.needs_a_veteran,
-                    self.inventories, self.standings);
+                    self.furthest, self.inventories, self.standings);
   }
 };
 

@@ -114,6 +114,7 @@ void match(Custody& custody, const std::shared_ptr<Store>& store, const Identity
   if (store->lineage != 0) return;
 
   // Nothing below can throw.
+  custody.furthest = store;
   store->lineage = agreed.lineage;
   if (agreed.kind == Kind::unused) {
     store->confirmed_phases = 0;

@@ -1,10 +1,12 @@
 #include "state/launch_settings.hpp"
 
 #include <atomic>
+#include <mutex>
 #include <string>
 #include <string_view>
 #include <system_error>
 #include <utility>
+#include <vector>
 
 #include "os/environment.hpp"
 #include "os/file.hpp"
@@ -18,6 +20,18 @@ namespace fs = std::filesystem;
 
 /// Earlier releases kept the commits of a second Checkpoints without a name in this folder.
 constexpr const char* mark_of_several = "checkpoints-2";
+
+struct NamedStores {
+  std::mutex mutex;
+  /// Only those with a directory.
+  std::vector<std::weak_ptr<const Store>> stores;
+};
+
+/// It is never destroyed, since a static Checkpoints may outlive any other static.
+NamedStores& named() {
+  static auto* const instance = new NamedStores;
+  return *instance;
+}
 
 /// No two names have one folder.
 std::string folder_of(std::string_view name) {
@@ -45,13 +59,13 @@ std::string folder_of(std::string_view name) {
 
 }  // namespace
 
-void settle_options(Store& store, CheckpointOptions options) {
+void settle_options(const std::shared_ptr<Store>& store, CheckpointOptions options) {
   if (!options.copies) options.copies = os::count_from_environment("RELAY_COPIES");
   if (copies_in(options) < 0) throw MisuseError("the number of copies can't be negative");
 
   const auto of_launcher = os::text_from_environment("RELAY_CHECKPOINT_DIR");
-  store.has_launch_directory = of_launcher && options.directory.empty();
-  if (store.has_launch_directory) {
+  store->has_launch_directory = of_launcher && options.directory.empty();
+  if (store->has_launch_directory) {
     options.directory = *of_launcher;
     static std::atomic<bool> has_made_unnamed = false;
     if (options.name.empty() && has_made_unnamed.exchange(true))
@@ -64,7 +78,24 @@ void settle_options(Store& store, CheckpointOptions options) {
     if (error) throw Error(concat("could not find ", options.directory, ": ", error.message()));
     options.directory = options.name.empty() ? absolute : absolute / folder_of(options.name);
   }
-  store.options = std::move(options);
+  store->options = std::move(options);
+  if (store->options.name.empty() || store->options.directory.empty()) return;
+  const std::scoped_lock lock{named().mutex};
+  std::erase_if(named().stores, [](const auto& known) { return known.expired(); });
+  named().stores.push_back(store);
+}
+
+void take_name(Store& store, int generation) {
+  const std::scoped_lock lock{named().mutex};
+  store.restored_in = generation;
+  for (const std::weak_ptr<const Store>& known : named().stores) {
+    const std::shared_ptr<const Store> other = known.lock();
+    if (!other || other.get() == &store || other->options.directory != store.options.directory ||
+        other->restored_in.value_or(generation) != generation)
+      continue;
+    throw MisuseError(concat("two Checkpoints have the name ", store.options.name,
+                             ", so one would get the other's commit. Give each a name of its own"));
+  }
 }
 
 void require_only_one_unnamed(const fs::path& launch_directory) {

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 
 #include "state/store.hpp"
 
@@ -15,7 +16,11 @@ namespace relay::state {
 /// Gives the Store those options, with RELAY_COPIES and RELAY_CHECKPOINT_DIR where the program has
 /// left the defaults, and with the absolute path of its own folder as the directory.
 /// Throws MisuseError for a second Store without a name in the launcher's directory.
-void settle_options(Store& store, CheckpointOptions options);
+void settle_options(const std::shared_ptr<Store>& store, CheckpointOptions options);
+
+/// Call it as a restore begins. Throws MisuseError if another Store in use has this name and
+/// folder. One that only an earlier generation has used may be left over from a failed attempt.
+void take_name(Store& store, int generation);
 
 /// Throws MisuseError if a job has had several Checkpoints without a name in that directory.
 void require_only_one_unnamed(const std::filesystem::path& launch_directory);

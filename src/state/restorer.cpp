@@ -7,6 +7,7 @@
 #include "job/custody.hpp"
 #include "state/identity.hpp"
 #include "state/known_manifests.hpp"
+#include "state/launch_settings.hpp"
 #include "state/owners.hpp"
 #include "state/placement.hpp"
 #include "state/repair.hpp"
@@ -92,6 +93,7 @@ void Keeper::Restorer::run() {
   times_.resume();
   contents_.count_restore();
   if (store_.untold_error) std::rethrow_exception(store_.untold_error);
+  take_name(store_, job_.generation());
   contents_.list_parts();
   agree_on_store();
   if (restore_once()) restore_once();

@@ -14,7 +14,7 @@
 namespace relay {
 
 Checkpoints::Checkpoints(CheckpointOptions options) : store_(std::make_shared<state::Store>()) {
-  state::settle_options(*store_, std::move(options));
+  state::settle_options(store_, std::move(options));
   store_->number = state::number_new_checkpoints();
   RecoveryTracker::count_checkpoints(1);
 }

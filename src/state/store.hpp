@@ -224,6 +224,8 @@ struct Store {
   bool is_new = false;
   DirectoryProof directory_proof = DirectoryProof::none;
   bool has_launch_directory = false;
+  /// The generation in which its last restore began.
+  std::optional<int> restored_in;
   /// Of the last restore, while its State exists.
   Keeper* keeper = nullptr;
   /// State::run() has committed its last phase, so it is no error if all leave.

@@ -9,13 +9,15 @@
 //   side-by-side One sample, whose Checkpoints is made after another has committed. Both go on.
 //   untold       As `told`, but a newcomer is not told, and begins with the first.
 //   filled-once  As `again`, but only generation 0 fills the map before its restore.
-//   skipping     As `late`, but it skips each sample that has a file "finished-SAMPLE" among the
-//   gates.
-// Each Checkpoints has a name if the gates' folder has a file "named", and a minority may go on if
-// it has a file "minority". A process that finds a file "differs-LAUNCH_RANK" has other options,
-// and with "maxima-LAUNCH_RANK" another operation. While there is a file "linger", all run empty
-// epochs before they sum a sample up. Its gates are numbered 10 times the sample, which counts from
-// 0, plus:
+//   skipping     As `late`, but it skips each sample that has a file "finished-SAMPLE".
+// Other files among the gates have these effects:
+//   named                      Each Checkpoints has a name.
+//   minority                   A minority may go on.
+//   differs-LAUNCH_RANK        That process has other options.
+//   differs-later-LAUNCH_RANK  The same, from the second sample on.
+//   maxima-LAUNCH_RANK         It has another operation.
+//   linger-SAMPLE              All run empty epochs before they sum that sample up.
+// Its gates are numbered 10 times the sample, which counts from 0, plus:
 //   making       the phase
 //   restoring    the generation
 //   counted      nothing. A process that finds a file "leave-LAUNCH_RANK" then leaves.
@@ -70,6 +72,9 @@ class Program {
 
   relay::CheckpointOptions options_of(int sample) const {
     if (std::filesystem::exists(gates_ / fmt::format("differs-{}", launch_rank_)))
+      return {.copies = 5};
+    if (sample > 0 &&
+        std::filesystem::exists(gates_ / fmt::format("differs-later-{}", launch_rank_)))
       return {.copies = 5};
     if (!std::filesystem::exists(gates_ / "named")) return {};
     return {.name = fmt::format("reads/{}", sample)};
@@ -151,7 +156,8 @@ class Program {
       if (state.commit() == Status::failed) return Status::failed;
     }
     for (std::optional<int> lingerers = 1; lingerers > 0;)
-      lingerers = all.all_reduce(std::filesystem::exists(gates_ / "linger") ? 1 : 0);
+      lingerers = all.all_reduce(
+          std::filesystem::exists(gates_ / fmt::format("linger-{}", sample_)) ? 1 : 0);
     long own = 0;
     for (const auto& [key, value] : counts.local()) own += value;
     const std::optional<long> total = all.all_reduce(own);

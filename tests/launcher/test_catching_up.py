@@ -3,9 +3,10 @@
 import os
 import shutil
 import signal
+import subprocess
 import unittest
 
-from programs import program, run, skip_case, started
+from programs import program, run, skip_case, started, wait_until
 from test_joining import JoiningTest
 
 
@@ -116,10 +117,10 @@ class CatchingUp(JoiningTest):
         self.join(2, self.address_by(1))
         with started(self.order_command("drain", [0, 1], through=0)) as order:
             self.await_failure(through=1)
-            (self.folder / "linger").touch()
+            (self.folder / "linger-0").touch()
             self.release()
             code = order.wait(timeout=120)
-        (self.folder / "linger").unlink()
+        (self.folder / "linger-0").unlink()
         return code
 
     def test_a_drain_is_called_off_if_the_only_heir_has_another_state(self):
@@ -127,6 +128,25 @@ class CatchingUp(JoiningTest):
         for rank in [4, 5]:
             (self.folder / f"differs-{rank}").touch()
         self.assertNotEqual(self.order_a_drain_of_the_old(), 0)
+        self.assert_counted(failing=[2])
+        self.assert_no_sample_began_twice()
+
+    def test_or_if_it_fits_only_the_first_of_two(self):
+        self.start_samples("again")
+        self.go_on_to("making", 11, [0, 1])
+        for name in ["differs-later-4", "differs-later-5", "linger-0", "linger-1"]:
+            (self.folder / name).touch()
+        self.join(2, self.address_by(1))
+        with started(self.order_command("drain", [0, 1], through=0)) as order:
+            self.await_failure(through=1)
+            self.release("making", 11)
+            wait_until(lambda: (0, 3) in self.numbers_after("restored"), "the first is restored")
+            # The leavers would try again after a second.
+            with self.assertRaises(subprocess.TimeoutExpired):
+                order.wait(timeout=3)
+            (self.folder / "linger-0").unlink()
+            self.assertNotEqual(order.wait(timeout=120), 0)
+        (self.folder / "linger-1").unlink()
         self.assert_counted(failing=[2])
         self.assert_no_sample_began_twice()
 

@@ -256,6 +256,23 @@ class State(unittest.TestCase):
                         for how in ((first, False), (other, False), (first, True))]
             self.assertEqual(outcomes, [result, "refused", result])
 
+    def test_two_checkpoints_of_one_name_are_refused_but_not_a_retrys_leftover(self):
+        def program(directory, regroups):
+            job = relay.Job.join()
+            made = []
+            try:
+                for _ in range(2):
+                    made.append(relay.Checkpoints(directory=directory, name="reads"))
+                    begun = list(relay.State(made[-1], relay.Updates(job)).phases(1))
+                    job = job.regroup() if regroups else job
+            except relay.Error as error:
+                return "two Checkpoints have the name reads" in str(error) and "refused"
+            return begun
+
+        outcomes = [run(program, str(temporary_folder(self)), regroups, processes=1,
+                        nodes=1).results[0] for regroups in (False, True)]
+        self.assertEqual(outcomes, ["refused", []])
+
     def test_each_name_has_its_own_commits_in_a_directory(self):
         def program(directory, name):
             checkpoints = relay.Checkpoints(directory=directory, name=name)
