@@ -56,7 +56,7 @@ class Recovery {
  private:
   relay::Status attempt() {
     has_agreed_to_leave_ = false;
-    note_elders(first_generation_ > 0 && job_.size() > 1);
+    errors_.note_elders(first_generation_ > 0);
     std::optional<Team> team;
     try {
       errors_.run(job_, [&] {
@@ -76,26 +76,23 @@ class Recovery {
 
   std::optional<std::string> objection_to_drain(const relay::Job& job,
                                                 std::span<const relay::Rank> leavers) {
+    if (kept_.inputs.files.size() < settings_.reads.size())
+      return "the host has yet to look for its inputs";
     const auto path = kept_.inputs.last_copies.find_one(kept_.inputs.files, job, leavers);
     has_agreed_to_leave_ = !path;
     if (!path) return std::nullopt;
     return fmt::format("no host that stays is known to have {}", *path);
   }
 
-  /// A newcomer's error may come from an old or empty disk, so it only drops out. If the error is
-  /// the job's, those that were there before will meet it too.
-  void note_elders(bool has_elders) {
-    if (!has_elders) return errors_.set_way_out({});
-    errors_.set_way_out([this](const std::string& message) {
-      print_notice(message + ". This process joined late, so the job goes on without it");
-      job_.leave_at_exit();
-      std::_Exit(EXIT_FAILURE);
-    });
+  [[noreturn]] void drop_out(const std::string& message) {
+    print_notice(message + ". This process drops out, and the job goes on without it if it can");
+    job_.leave_at_exit();
+    std::_Exit(EXIT_FAILURE);
   }
 
   void compare_with_the_eldest(Team& team) {
     const bool has_elders = least_of(team, first_generation_) < first_generation_;
-    note_elders(has_elders);
+    errors_.note_elders(has_elders);
     const relay::Rank eldest = least_of(team, has_elders ? team.size() : team.rank());
     const std::uint64_t own = settings_.fingerprint();
     if (result_of(team, team.collectives().broadcast(own, eldest)) != own) {
@@ -127,7 +124,7 @@ class Recovery {
   Carryover kept_{.graph = GraphCheckpoint{settings_.checkpoint_directory},
                   .inputs = KnownInputs{job_}};
   MemoryGuard memory_;
-  ErrorGuard errors_;
+  ErrorGuard errors_{[this](const std::string& message) { drop_out(message); }};
   std::optional<Step> fatal_step_;
   /// A pipeline awaits the result from this process's launcher.
   bool owes_output_ = settings_.outputs_to_print() > 0 && is_under_the_first_launcher();

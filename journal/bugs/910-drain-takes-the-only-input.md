@@ -14,3 +14,5 @@ A plain flag for a needed host was weighed. It would either let two hosts leave 
 **Cost.** The plan of a hand-over lists the leavers, which changes the protocol. Each try costs the job a regroup. A drain before the inputs have been compared, or to newcomers alone, takes a second try.
 
 **Test.** `LastCopies` in `tests/kmer/hosts_test.py`.
+
+A check of the fix found two faults. A host that had not yet looked for its inputs did not object, and now does. And while a pipe was copied nobody knew who had the other files, so every drain was called off. That is now found out first.

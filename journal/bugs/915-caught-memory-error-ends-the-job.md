@@ -13,3 +13,5 @@ A job that can't regroup has nothing to keep, and fails as `misuse`. A look at `
 **Cost.** In a job that can recover, a script that breaks off an epoch by mistake is told so itself, while the others are told that it was lost. The epoch fails either way.
 
 **Test.** `test_nor_does_a_trouble_that_only_the_script_has_seen` in `tests/python/troubles_test.py`.
+
+A check of the fix found that a `ValueError` which passed through `run_with_recovery` counted as unseen, so the job went on. That is `misuse` again.

@@ -45,7 +45,8 @@ void Abandonment::settle(Job job, const std::string& message, Why why) {
   const bool has_interrupted = interrupted_generation_.compare_exchange_strong(generation, -1);
   if (has_left_ || (is_halted && !has_interrupted)) return;
 
-  const bool may_be_own_trouble = has_own_trouble_ || (why == Why::unseen && can_recover(job));
+  const bool may_be_own_trouble =
+      has_own_trouble_ || (why == Why::unseen && !has_raised_ && can_recover(job));
   if (!may_be_own_trouble || !try_to_leave(job)) return job.abort(message, Reason::misuse);
   if (!has_own_trouble_) untold_ = message;
 }

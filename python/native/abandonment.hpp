@@ -24,6 +24,8 @@ class Abandonment {
 
   /// The script was interrupted, is exiting or lacks memory, which is no reason for others to stop.
   void note_own_trouble() { has_own_trouble_ = true; }
+  /// Whether an exception has come out of the last run_with_recovery(), and so out of its epochs.
+  void note_raised(bool has_raised) { has_raised_ = has_raised; }
   void note_wish_to_abort() { wishes_to_abort_ = true; }
 
   /// Any thread may call it as the epoch is given up. If the script is slow to take its next step,
@@ -43,6 +45,7 @@ class Abandonment {
   bool try_to_leave(Job job);
 
   std::atomic<bool> has_own_trouble_ = false;
+  std::atomic<bool> has_raised_ = false;
   std::atomic<bool> wishes_to_abort_ = false;
   /// The one that tell_the_others_soon() has failed, until that is settled.
   std::atomic<int> interrupted_generation_ = -1;

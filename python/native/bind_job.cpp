@@ -18,9 +18,15 @@ JobHandle join(const JobOptions& options) {
   return {&Session::open(job), job};
 }
 
+JobHandle next_generation(const JobHandle& self, const auto& work) {
+  const Job next = self.session->wait_for(work);
+  self.session->note_regroup(next);
+  return {self.session, next};
+}
+
 JobHandle regroup(const JobHandle& self, const RegroupOptions& options) {
   const auto work = [job = self.job, options]() mutable { return job.regroup(options); };
-  return {self.session, self.session->wait_for(work)};
+  return next_generation(self, work);
 }
 
 /// One turn of Job::run_with_recovery(), after a phase that has failed. The phase itself runs on
@@ -41,7 +47,7 @@ JobHandle recover(const JobHandle& self, const RegroupOptions& regrouping,
       return job;
     }
   };
-  return {self.session, self.session->wait_for(work)};
+  return next_generation(self, work);
 }
 
 /// The last turn, after a phase that has returned.
@@ -114,8 +120,8 @@ void bind_job(py::module_& module) {
              return self.session->set_max_regroups(self.job, limit);
            })
       .def("restore_max_regroups",
-           [](JobHandle& self, std::optional<int> limit) {
-             self.session->restore_max_regroups(self.job, limit);
+           [](JobHandle& self, std::optional<int> limit, bool has_raised) {
+             self.session->restore_max_regroups(self.job, limit, has_raised);
            })
       .def("leave", [](const JobHandle& self) { self.session->leave(self.job); });
 }

@@ -85,7 +85,8 @@ void check_signals() {
   if (PyErr_CheckSignals() != 0) throw pybind11::error_already_set();
 }
 
-Session::Session(Job job) : job_(std::move(job)), process_id_(::getpid()) {}
+Session::Session(Job job)
+    : job_(std::move(job)), latest_(job_->generation_), process_id_(::getpid()) {}
 
 Session& Session::open(const Job& job) {
   return *all_sessions().emplace_back(new Session{job});
@@ -152,8 +153,9 @@ void Session::clear_up() {
   }
 }
 
-void Session::restore_max_regroups(Job& job, std::optional<int> limit) {
+void Session::restore_max_regroups(Job& job, std::optional<int> limit, bool has_raised) {
   if (::getpid() != process_id_) return;
+  abandonment_.note_raised(has_raised);
   // In any case, so that it comes after an earlier one that is still put off.
   defer([job, limit]() mutable { job.restore_max_regroups(limit); });
   if (const Turn turn{turn_, std::try_to_lock}) job.restore_max_regroups(limit);
@@ -178,8 +180,13 @@ void Session::abort(Job& job, const std::string& message) {
   reject_if_making_slices();
   abandonment_.note_wish_to_abort();
   const bool is_in_use = ::getpid() == process_id_ && !Turn{turn_, std::try_to_lock};
-  if (is_in_use) job.generation_->ledger.raise_alarm({Reason::aborted, message});
-  call([&] { job.abort(message); });
+  const std::shared_ptr<Generation> latest = latest_.lock();
+  if (is_in_use && latest) latest->ledger.raise_alarm({Reason::aborted, message});
+  const WithoutGil released;
+  const Turn turn = wait_for_turn(check_signals);
+  // First, so that an epoch which was given up does not hide the message.
+  job.abort(message);
+  run_deferred();
 }
 
 Session::Turn Session::wait_for_turn(void (*meanwhile)()) {

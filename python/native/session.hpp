@@ -111,6 +111,7 @@ class Session {
   void give_up(const Job& job, const std::string& how, Abandonment::Why why);
   void note_own_trouble() { abandonment_.note_own_trouble(); }
   void spare_the_others(const Job& job) { abandonment_.spare_the_others(job); }
+  void note_regroup(const Job& job) { latest_ = job.generation_; }
   /// It also ends the wait of another thread that has the turn.
   void abort(Job& job, const std::string& message);
 
@@ -132,11 +133,14 @@ class Session {
 
   /// While Python runs the phase of its own run_with_recovery(). Returns what it was before.
   std::optional<int> set_max_regroups(Job& job, std::optional<int> limit) {
-    return call([&] { return job.set_max_regroups(limit); });
+    return call([&] {
+      abandonment_.note_raised(false);
+      return job.set_max_regroups(limit);
+    });
   }
   /// Undoes that. It is no call, since an exception may be on its way out of the script: it waits
   /// for nothing, and runs nothing that has been put off.
-  void restore_max_regroups(Job& job, std::optional<int> limit);
+  void restore_max_regroups(Job& job, std::optional<int> limit, bool has_raised);
   static void note_pending_phase(Job job) { job.note_pending_phase(); }
 
  private:
@@ -151,6 +155,8 @@ class Session {
   std::optional<Job> job_;
   std::atomic<bool> has_left_ = false;
   Abandonment abandonment_;
+  /// Guarded by the GIL.
+  std::weak_ptr<Generation> latest_;
   int process_id_;
   /// Held while waiting for the turn, so that a thread that has just had one can't jump the queue.
   std::timed_mutex queue_;

@@ -111,11 +111,13 @@ class Job:
         """
         options = _regroup_options(replacement_wait, allow_minority)
         outer_limit = self._native.set_max_regroups(max_regroups)
+        has_raised = True
         try:
             while True:
                 try:
                     result = phase(self)
                     self._native.note_done()
+                    has_raised = False
                     return result
                 except JobFailed:
                     self._native = self._native.recover(options, max_regroups)
@@ -123,7 +125,7 @@ class Job:
             self._native.note_own_trouble()
             raise
         finally:
-            self._native.restore_max_regroups(outer_limit)
+            self._native.restore_max_regroups(outer_limit, has_raised)
 
     def leave(self):
         """Leaves. An epoch that the others are in, or begin later, names this process lost.

@@ -69,6 +69,11 @@ bool leave_note(const char* name) {
   return true;
 }
 
+void hold() {
+  leave_note("held");
+  while (::close(open_note("released", O_RDONLY)) != 0) ::usleep(5000);
+}
+
 /// Kills rank 2, and leaves the job time to settle on that.
 void let_a_loss_come_first(int wait_ms) {
   std::array<char, 16> text{};
@@ -154,6 +159,8 @@ extern "C" {
 
 /// With "own-group", each process seems to be alone in a control group of KMER_MIB.
 std::FILE* fopen64(const char* path, const char* mode) {
+  // That is first read between joining and the first attempt.
+  if (wants("hold-at-start") && is_rank(1) && has(path, "/proc/meminfo")) hold();
   if (wants("own-group") && has(path, "/sys/fs/cgroup/memory.max"))
     return file_with("", long{number_in("KMER_MIB")} << 20);
   if (wants("own-group") && has(path, "/sys/fs/cgroup/memory.stat"))
@@ -234,8 +241,7 @@ int fsync(int file) {
 
 int raise(int signal) noexcept {
   if (signal == SIGKILL && wants("hold-at-drill")) {
-    leave_note("held");
-    while (::close(open_note("released", O_RDONLY)) != 0) ::usleep(5000);
+    hold();
     return 0;
   }
   if (signal == SIGKILL && wants("stop-at-death") && leave_note("stopped")) signal = SIGSTOP;

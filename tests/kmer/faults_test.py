@@ -7,6 +7,7 @@ import mmap
 import os
 import pathlib
 import random
+import resource
 import shutil
 import signal
 import tempfile
@@ -575,6 +576,19 @@ class ErrorsBehindLosses(FaultTest):
         result = self.attempt([*launcher(3), *self.faulty("refuse-slab"), *count, "histo"])
         self.assertTrue((self.notes / "struck").exists())
         self.assertRegex(result.stderr, "lost rank 1 .*ran out of memory")
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.assertEqual(self.read("histo"), self.read("expected"))
+
+    def test_a_refused_descriptor_costs_only_that_process(self):
+        self.write("reads.fa", fasta(self.reads) * 100)
+        count = ["count", *["reads.fa"] * 9, "--allow-repeats", "--histo"]
+        self.kmer(*count, "expected")
+        with self.started([*launcher(3), *self.faulty("stop-at-read"), *count, "histo"]) as job:
+            reader = self.stopped_process()
+            resource.prlimit(reader, resource.RLIMIT_NOFILE, (3, 3))
+            os.kill(reader, signal.SIGCONT)
+            result = finish(job)
+        self.assertIn("lost rank", result.stderr)
         self.assertEqual(result.returncode, 0, result.stderr)
         self.assertEqual(self.read("histo"), self.read("expected"))
 

@@ -115,12 +115,12 @@ class LastCopies(GatedTest):
             (self.folder / f"disk{host}").mkdir()
         self.command = ["sh", "-c", f'cd {self.folder}/disk$RELAY_NODE_RANK && exec "$@"', "sh"]
 
-    def start_kmer(self, holders):
+    def start_kmer(self, holders, fault="hold-at-drill"):
         """Of three hosts only those have the reads. Returns once a process of the first is held."""
         for host in holders:
             shutil.copy(REAL_READS, self.folder / f"disk{host}/reads.gz")
         self.command += ["env", f"LD_PRELOAD={os.environ['KMER_FAULTS_LIBRARY']}",
-                         "KMER_FAULTS=hold-at-drill", f"KMER_NOTES={self.folder}", KMER, "count",
+                         f"KMER_FAULTS={fault}", f"KMER_NOTES={self.folder}", KMER, "count",
                          "reads.gz", "--histo", self.folder / "out", "--kill", "1@reading"]
         for host in range(self.count):
             self.launch(host)
@@ -154,6 +154,22 @@ class LastCopies(GatedTest):
             pipe.write(Path(REAL_READS).read_bytes())
         self.assertEqual(self.finish(), {0: 0, 1: 0, 2: 0}, self.log)
         self.assertEqual((self.folder / "out").read_text(), (self.folder / "expected").read_text())
+
+    def test_another_host_may_go_while_a_pipe_is_read(self):
+        os.mkfifo(self.folder / "disk0/pipe")
+        self.command += [KMER, "count", "pipe", REAL_READS, "--histo", self.folder / "out"]
+        for host in range(self.count):
+            self.launch(host)
+        with open(self.folder / "disk0/pipe", "wb"):
+            result = self.give_order("drain", [2])
+            self.assertEqual(result.returncode, 0, result.stderr)
+        self.assertEqual(self.finish(), {0: 0, 1: 0, 2: 0}, self.log)
+        self.assertEqual((self.folder / "out").read_text(), (self.folder / "expected").read_text())
+
+    def test_a_host_stays_that_has_yet_to_look_for_its_inputs(self):
+        self.start_kmer([2], "hold-at-start hold-at-drill")
+        self.drain([2])
+        self.assertIn(" 6 processes on ", self.log)
 
     def test_two_hosts_do_not_take_both_copies(self):
         self.start_kmer([1, 2])

@@ -228,9 +228,10 @@ class Troubles(unittest.TestCase):
         self.assertEqual(run(program, processes=2).results, {0: 2, 1: 2})
 
     def test_abort_ends_the_wait_of_another_thread(self):
-        def program():
+        def program(regroups):
             signal.alarm(60)
-            job = relay.Job.join()
+            first = relay.Job.join()
+            job = first.regroup() if regroups else first
             updates = relay.Updates(job)
             counts = relay.Array(updates, 2)
 
@@ -238,7 +239,7 @@ class Troubles(unittest.TestCase):
             def abort(local):
                 while local[0] == 0:
                     time.sleep(0.01)
-                job.abort("the watchdog has had enough")
+                first.abort("the watchdog has had enough")
 
             with raises(relay.JobFailed, "watchdog") as caught:
                 if job.rank == 0:
@@ -249,7 +250,35 @@ class Troubles(unittest.TestCase):
                     updates.progress()
             return caught.exception.reason
 
-        self.assertEqual(run(program, processes=2).results, {0: "aborted", 1: "aborted"})
+        for regroups in (False, True):
+            self.assertEqual(run(program, regroups, processes=2).results,
+                             {0: "aborted", 1: "aborted"})
+
+    def test_an_error_that_leaves_a_loop_of_the_script_s_own_fails_the_job(self):
+        def program(aborts):
+            checkpoints = relay.Checkpoints()
+
+            def attempt(job):
+                relay.State(checkpoints, relay.Updates(job)).restore()
+                conveyor = relay.Conveyor(job, np.int64)
+                conveyor.begin()
+                while conveyor.advance(job.rank != 2):
+                    if job.rank == 2:
+                        raise ValueError
+
+            job = relay.Job.join()
+            with contextlib.suppress(ValueError, relay.JobFailed):
+                return job.run_with_recovery(attempt)
+            if aborts and job.rank == 2:
+                job.abort("bad data")
+            while job.failure is None:
+                time.sleep(0.01)
+            return job.failure.reason
+
+        for aborts, reason in ((False, "misuse"), (True, "aborted")):
+            with self.subTest(reason):
+                outcome = run(program, aborts, processes=3, nodes=3)
+                self.assertEqual(outcome.results, dict.fromkeys(range(3), reason))
 
     def test_an_unused_spare_ends_without_a_traceback(self):
         def program():

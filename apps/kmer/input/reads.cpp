@@ -73,12 +73,13 @@ Reads::Reads(Team& team, const Settings& settings, KnownInputs& known)
     known.files.back().number = index;
     team.attend();
   }
+  known.last_copies.note_files_beside_pipes(team, known.files);
   known.pipes.copy_and_share(team, known.files);
   std::optional<std::uint64_t> digest;
   while (!digest) {
     inputs_ = known.files;
     holders_ = find_holders(team, inputs_);
-    known.last_copies.note(team.job(), holders_);
+    known.last_copies.note(team.job(), inputs_, holders_);
     known.first.fingerprints.resize(inputs_.size());
     std::ranges::transform(inputs_, known.first.fingerprints.begin(), &InputFile::fingerprint);
     digest = pin_content(team, inputs_, holders_, may_repeat_, known.left_out, known.first);

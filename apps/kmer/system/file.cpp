@@ -27,9 +27,11 @@ struct stat status_of(const File& file) {
 void throw_file_error(std::string_view action, std::string_view name) {
   const int error = errno;
   const bool is_full = error == ENOSPC || error == EDQUOT || error == EFBIG;
-  throw std::runtime_error(fmt::format("cannot {} {} on {}: {}{}", action, name, host_name(),
-                                       std::strerror(error),
-                                       is_full ? ". Make room, or write to another disk" : ""));
+  const std::string message =
+      fmt::format("cannot {} {} on {}: {}{}", action, name, host_name(), std::strerror(error),
+                  is_full ? ". Make room, or write to another disk" : "");
+  if (error == EMFILE || error == ENFILE) throw NoDescriptor(message);
+  throw std::runtime_error(message);
 }
 
 void throw_changed(std::string_view name, std::string_view host) {

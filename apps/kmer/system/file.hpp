@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,6 +14,11 @@
 #include "system/pinned_content.hpp"
 
 namespace kmer {
+
+class NoDescriptor : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
 
 /// Throws "cannot ACTION NAME on HOST: the text of errno", with advice where there is some.
 [[noreturn]] void throw_file_error(std::string_view action, std::string_view name);

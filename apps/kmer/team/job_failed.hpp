@@ -19,6 +19,11 @@ struct JobFailed {
 /// counts for nothing if a loss was settled first, and what the process held may be half changed.
 class ErrorGuard {
  public:
+  /// Gets the message of an error that need not end the others, and must not return.
+  using DropOut = std::function<void(const std::string&)>;
+
+  explicit ErrorGuard(DropOut drop_out) : drop_out_(std::move(drop_out)) {}
+
   /// If `work` throws an error, stops every process with its message and throws JobFailed. Every
   /// later call does the same with that error, and does not start its work.
   ///
@@ -26,15 +31,15 @@ class ErrorGuard {
   /// before the abort, would fail the job with a message of its own.
   void run(relay::Job job, const std::function<void()>& work);
 
-  /// While it is set, it gets the message of an error in place of the job, and must not return.
-  void set_way_out(std::function<void(const std::string&)> way_out) {
-    way_out_ = std::move(way_out);
-  }
+  /// A newcomer's error may come from an old or empty disk, so it only drops out. If the error is
+  /// the job's, those that were there before will meet it too.
+  void note_elders(bool has_elders) { has_elders_ = has_elders; }
 
  private:
-  void abort(relay::Job& job, const std::string& message) const;
+  void stop(relay::Job& job, const std::string& message, bool is_own_lack) const;
 
-  std::function<void(const std::string&)> way_out_;
+  DropOut drop_out_;
+  bool has_elders_ = false;
   std::exception_ptr error_;
 };
 
