@@ -222,7 +222,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [331](331-excluded-host-drops-its-vote.md) | A host whose processes were named for a pause gave up its vote |
 | [332](332-plain-beside-elastic.md) | A plain conveyor took an elastic one's cells for items |
 | [333](333-srun-drops-output.md) | The recipe for srun lost the end of a job's output |
-| [340](340-bound-after-a-loss.md) | One crash could make the memory bound too small (open) |
+| [340](340-bound-after-a-loss.md) | One crash could make the memory bound too small |
 | [341](341-damaged-manifest-inode.md) | One damaged manifest blocked the restore, though its copy was sound |
 | [342](342-convey-on-a-small-mtu.md) | On an MTU below 1,500, a small `max_bytes` of `convey_new` aborted the job |
 | [350](350-inner-launcher-ignored.md) | An srun under another launcher made jobs of one |
@@ -278,7 +278,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [472](472-channel-fuzzer-fails-by-chance.md) | `fuzz.channel` failed by chance |
 | [520](520-struct-in-a-lambda.md) | Clang's number for a lambda is in a label of format 2 (open) |
 | [530](530-agent-of-a-killed-start.md) | The agent of a killed start answers the next job |
-| [560](560-late-news-in-a-sparse-mesh.md) | In a sparse mesh, news can be late and lists wrong (open) |
+| [560](560-late-news-in-a-sparse-mesh.md) | In a sparse mesh, news can be late and lists wrong |
 | [610](610-evicted-agent-ignores-its-own-report.md) | An evicted agent ignored its own report |
 | [700](700-flush-of-another-threads-handle.md) | A flush of another thread's handle lost updates |
 | [701](701-u-in-sam.md) | U in SAM was read as N |
@@ -400,6 +400,9 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1037](1037-launcher-overrides-two-copies.md) | The launcher overrode a program that asked for two copies |
 | [1060](1060-unpull-after-a-batch.md) | `unpull()` after a pull of many put back one item |
 | [1061](1061-epull-copies-outside-the-guard.md) | `convey_epull` copied its item outside the guard against two threads |
+| [1062](1062-destroyed-container-breaks-a-link.md) | A container that only some processes destroyed gave `broken_link` |
+| [1063](1063-bale-items-beyond-the-default-bound.md) | `convey_new_tensor` exited on items of 1 MB |
+| [1064](1064-damaged-scratch-file-blamed-on-a-handler.md) | A damaged scratch file was blamed on a handler |
 | [1090](1090-starved-process-not-replaced.md) | `--restart` did not replace a starved process |
 | [1091](1091-restart-leaks-a-descriptor.md) | Each restart leaked a descriptor in the launcher |
 | [1092](1092-report-counts-restarts.md) | `relay report` counted each restart of a launcher as a node |
@@ -415,3 +418,6 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1125](1125-returning-host-ends-the-count.md) | A host that came back with an old disk ended a healthy relay-kmer |
 | [1126](1126-long-window-too-little-memory.md) | A long window of zstd gave "too little memory" in place of more passes |
 | [1127](1127-drain-ends-a-count-under-mpirun.md) | A drain of relay-kmer ended the job under mpirun |
+| [1128](1128-sam-with-carriage-returns.md) | SAM whose lines end in a carriage return could count as empty |
+| [1129](1129-graph-of-barcodes-too-little-memory.md) | A graph of barcodes took far more memory than the manual said |
+| [1130](1130-rank-0-lost-while-printing.md) | relay-kmer fails if rank 0 is lost while it prints |

@@ -114,16 +114,6 @@ void Ledger::note_silent_link(Rank peer) {
   if (!is_halted() && silent_links_.insert(peer)) on_cause_();
 }
 
-void Ledger::note_stalled_link(Rank peer) {
-  const std::scoped_lock lock{mutex_};
-  if (!is_halted() && stalled_links_.insert(peer)) on_cause_();
-}
-
-RankSet Ledger::take_stalled_links() {
-  const std::scoped_lock lock{mutex_};
-  return std::exchange(stalled_links_, {});
-}
-
 Ledger::Unwinding::Unwinding(Ledger& ledger) : ledger_(ledger) {
   ++ledger_.unwinding_scopes_;
 }

@@ -66,7 +66,7 @@ struct Conduct {
   std::atomic<bool> has_progressed = false;
   /// It has handed over and left, because its host had notice.
   std::atomic<bool> is_drained = false;
-  /// It was named lost for a lack of memory, descriptors or threads.
+  /// It has lacked memory, descriptors or threads in its last generation, and the job may go on.
   std::atomic<bool> has_starved = false;
   /// It did not finish a generation, and only leavers came to the next.
   std::atomic<bool> has_left_work_undone = false;
@@ -199,8 +199,6 @@ class Ledger {
   [[nodiscard]] bool withhold(const Cause& cause);
   /// A link with that rank has carried nothing for the timeout, though its host answers.
   void note_silent_link(Rank peer);
-  /// A link with that rank has had no answer for a tenth of the timeout.
-  void note_stalled_link(Rank peer);
 
   bool is_halted() const { return is_halted_.load() || shared_halt_.load(); }
   /// Until this is true, status() can tell nothing that the endgame does not know.
@@ -217,7 +215,6 @@ class Ledger {
 
   std::optional<Cause> take_cause();
   RankSet take_silent_links();
-  RankSet take_stalled_links();
   /// Processes have left. All knew `done_by_all` to be done, so any later epoch raises the alarm.
   /// So does a conveyor that is not `made_by_all`.
   void note_leavers(const EpochByConveyor& done, const EpochByConveyor& done_by_all,
@@ -249,7 +246,6 @@ class Ledger {
   std::optional<Cause> withheld_;
   std::atomic<int> unwinding_scopes_ = 0;
   RankSet silent_links_;
-  RankSet stalled_links_;
   std::optional<Verdict> verdict_;
 };
 
