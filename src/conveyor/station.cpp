@@ -243,7 +243,7 @@ bool Station::is_standstill_a_circle() {
 }
 
 void Station::add_to(QueueSurvey& survey) {
-  if (!is_containers() || client_->is_in_handler() || !is_unfinished_) return;
+  if (!is_containers() || !is_unfinished_) return;
   const auto obstacles = client_->obstacles();
   ContainerWaits waits{.target = obstacles.target, .needs_consent = obstacles.needs_consent};
   if (obstacles.of_handler != nullptr) waits.handler_awaits = obstacles.of_handler->station_->id();

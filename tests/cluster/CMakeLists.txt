@@ -348,6 +348,7 @@ add_scenarios(heavy SHAPES 5:5:1 SCENARIOS
   OverflowStop.AHandlerThatSendsToItsOwnProcessWaitsForNoBystander
   OverflowStop.AWalkThatWaitsForAPausedTargetHoldsBackItsSenders
   OverflowStop.HelpersOfAPausedHotOwnerHoldBackItsSenders
+  OverflowStop.ACircleIsFoundFromTheTurnOfAnyContainer
   OverflowStop.ACircleWaitsForNoBystander
   OverflowStop.APauseTakesBoundedMemoryWithoutACap
   OverflowStop.APauseAfterACircleStillLeavesHalfTheCapForOneCall)
