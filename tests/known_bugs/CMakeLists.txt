@@ -41,7 +41,6 @@ add_known_bug_script(218 launcher/only_replacements_are_left.sh)
 add_known_bug_script(266 hosts/late_handshake_stalls_a_conveyor.sh)
 add_known_bug_script(268 hosts/lost_retry_at_a_shrunk_window.sh)
 add_known_bug_script(352 hosts/heavy_loss_names_a_host.sh)
-add_known_bug_script(520 state/struct_in_a_lambda.sh)
 # It needs the machine to itself.
 set_tests_properties(known_bugs.65-many_agents_told_late
                      PROPERTIES RUN_SERIAL ON LABELS campaign)
