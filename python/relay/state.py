@@ -104,7 +104,7 @@ class State:
                 self._job._native.note_own_trouble()
             feed.give_up(ascii(error), is_own_trouble(error))
             # The others should hear why before this process ends. Ctrl-C does not wait for that.
-            if isinstance(error, Exception) and not is_own_trouble:
+            if isinstance(error, Exception) and not is_own_trouble(error):
                 with contextlib.suppress(JobFailed, MisuseError):
                     feed.next_slice()
             raise
