@@ -104,9 +104,10 @@ Succession Admissions::outsiders() const {
   return admitted;
 }
 
-bool Admissions::is_any_outsider_waiting(bool counts_the_failed) const {
+bool Admissions::is_any_outsider_waiting(bool counts_the_failed, Time now) const {
   const auto counts = [&](const Member& applicant) {
-    return counts_the_failed || !back_offs_.contains(applicant.launch_rank);
+    const auto found = back_offs_.find(applicant.launch_rank);
+    return counts_the_failed || found == back_offs_.end() || now >= found->second.until;
   };
   const auto is_waiting = [&](const auto& entry) {
     return std::ranges::any_of(entry.second.applicants, counts);

@@ -34,7 +34,7 @@ class Admissions {
   void announce_applicants(Time now);
   Succession outsiders() const;
   /// Whether any outsider has an applicant, even if it is still connecting with the others.
-  bool is_any_outsider_waiting(bool counts_the_failed) const;
+  bool is_any_outsider_waiting(bool counts_the_failed, Time now) const;
 
  private:
   struct BackOff {

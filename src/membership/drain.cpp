@@ -30,7 +30,7 @@ std::optional<std::string> Drain::order(Time now, const std::vector<AgentId>& co
   if (std::ranges::none_of(context_.processes, regroups))
     return "the program has no Checkpoints and is not in run_with_recovery(), so the job would end";
   std::set<AgentId> leavers{companions.begin(), companions.end()};
-  if (!has_heir(leavers)) return lack_of_an_heir;
+  if (!has_heir(leavers, now)) return lack_of_an_heir;
   if (!has_notice()) companions_ = std::move(leavers);
   notice_at_ = std::min(notice_at_, now);
   return failure_;
@@ -43,10 +43,11 @@ void Drain::hear(const FailedHandOver& failure, Time now) {
     give_up(concat(most_tries, " hand-overs have failed. The last: ", failure.why));
 }
 
-bool Drain::has_heir(const std::set<AgentId>& companions, bool counts_those_that_may_stay) const {
+bool Drain::has_heir(const std::set<AgentId>& companions, Time now,
+                     bool counts_those_that_may_stay) const {
   const Findings& known = context_.membership->known();
   // A host that must go has nothing to lose by trying one that has failed.
-  return admissions_.is_any_outsider_waiting(/*counts_the_failed=*/must_go_) ||
+  return admissions_.is_any_outsider_waiting(/*counts_the_failed=*/must_go_, now) ||
          std::ranges::any_of(known.possible_heirs().ranks(), [&](int agent) {
            const Report& report = known.reports[agent];
            if (companions.contains(context_.electorate().id_of(agent))) return false;
@@ -87,7 +88,7 @@ void Drain::step(Time now) {
   if (now >= notice_due_) notice_due_ = never;
   if (is_over()) return;
   // One that must go waits for the others to call off their orders.
-  if (!has_heir(companions_, /*counts_those_that_may_stay=*/must_go_))
+  if (!has_heir(companions_, now, /*counts_those_that_may_stay=*/must_go_))
     return give_up(lack_of_an_heir);
 
   // A failure cuts the gathering short for good. A process that has handed over in the next
@@ -97,7 +98,7 @@ void Drain::step(Time now) {
   };
   const bool is_due = report.cause || now >= notice_at_ + time_to_gather_notices ||
                       std::ranges::any_of(context_.processes, was_told);
-  const bool is_leaving = is_due && has_heir(companions_);
+  const bool is_leaving = is_due && has_heir(companions_, now);
   tell_processes(is_leaving);
   if (!is_leaving || report.cause || notice_due_ != never) return;
   for (auto& [incarnation, process] : context_.processes) {

@@ -42,7 +42,8 @@ class Drain {
 
  private:
   /// Whether another host could take over that has no notice, or else one that `may_stay`.
-  bool has_heir(const std::set<AgentId>& companions, bool counts_those_that_may_stay = false) const;
+  bool has_heir(const std::set<AgentId>& companions, Time now,
+                bool counts_those_that_may_stay = false) const;
   void give_up(const std::string& why);
   void tell_processes(bool is_leaving);
 

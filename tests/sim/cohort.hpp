@@ -2,6 +2,7 @@
 // the links between them, and the record of what each was told.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <set>
@@ -31,6 +32,11 @@ struct Outcome {
 };
 
 struct MemberRecord {
+  bool has_committed() const {
+    return std::ranges::any_of(
+        outcomes, [](const auto& entry) { return entry.second.status == Status::done; });
+  }
+
   Body* body = nullptr;
   /// Its place among the cohort's agents.
   int agent = 0;
@@ -80,6 +86,7 @@ struct Cohort {
     }
     return ranks;
   }
+  bool has_committed() const { return std::ranges::any_of(records, &MemberRecord::has_committed); }
 
   const Roster roster;
   const Shape shape;
@@ -90,6 +97,8 @@ struct Cohort {
   std::vector<MemberRecord> records;
   /// In the order of their lowest ranks.
   std::vector<AgentRecord> agents;
+  /// The agents that were in the job at its last commit before this generation.
+  std::set<AgentId> proven;
   /// What the agents told each other had been decided.
   std::optional<Ruling> decision;
   /// Stage::messages, when the last agent entered it and when the first halted its ledgers.

@@ -58,6 +58,8 @@ struct Settings {
   /// --departures: notices, evictions and shortages. Use it after a change to the quorum. See
   /// journal/190-notice.md.
   bool has_departures = false;
+  /// --state: commits, with their copies and newcomers on probation. Use it with --departures.
+  bool keeps_state = false;
   /// --blocked-ports: one-way firewalls. Use it after a change to the detector. See
   /// journal/bugs/61-one-way-firewall.md.
   bool blocks_ports = false;
@@ -147,6 +149,7 @@ class Sweep {
     scenario.plant = settings_.plant;
     scenario.has_firewalls = !settings_.has_silent_cuts;
     scenario.blocks_ports = settings_.blocks_ports;
+    scenario.keeps_state = settings_.keeps_state;
     scenario.signing = settings_.signing;
     scenario.traffic_limits = settings_.traffic_limits;
     scenario.round_trip = std::chrono::duration_cast<Duration>(settings_.round_trip * timeout);
@@ -208,6 +211,7 @@ void add_options(CLI::App& app, Settings& settings) {
                "Hosts get notice or are evicted, and processes run out of memory");
   app.add_flag("--taken-ports", settings.has_taken_ports,
                "Others take the ports of the dead, and each seed gets one fault more");
+  app.add_flag("--state", settings.keeps_state, "Each epoch that is done stands for a commit");
   app.add_flag("--blocked-ports", settings.blocks_ports,
                "Every cut is a firewall that closes ports in one direction");
   app.add_option("--most-to-broadcast", settings.traffic_limits.most_to_broadcast,
@@ -263,6 +267,7 @@ void add_options(CLI::App& app, Settings& settings) {
               {"silent-exit", Plant::silent_exit},
               {"late-farewell", Plant::late_farewell},
               {"early-farewell", Plant::early_farewell},
+              {"forgotten-losses", Plant::forgotten_losses},
               {"reckless-budget", Plant::reckless_budget}});
 }
 

@@ -10,6 +10,15 @@
 #include "process.hpp"
 
 namespace relay::sim {
+namespace {
+
+std::set<AgentId> agents_of(const std::vector<Member>& members) {
+  std::set<AgentId> agents;
+  for (const Member& member : members) agents.insert(member.agent);
+  return agents;
+}
+
+}  // namespace
 
 Population::Population(Stage& shared) : stage(shared) {}
 
@@ -55,6 +64,19 @@ Cohort& Population::cohort_of(const Roster& roster) {
   std::vector<Member> voters = roster.members;
   if (roster.interim) std::ranges::copy(roster.interim->awaited, std::back_inserter(voters));
   std::ranges::stable_sort(voters, {}, &Member::launch_rank);
+  if (const Cohort* const last = find_cohort(roster.previous_id);
+      last != nullptr && stage.scenario.keeps_state) {
+    cohort.proven = last->proven;
+    if (last->has_committed()) cohort.proven = agents_of(last->roster.members);
+    const std::set<AgentId> seated = agents_of(last->roster.members);
+    std::erase_if(cohort.proven, [&](AgentId agent) { return !seated.contains(agent); });
+    // Of two hosts, one that has yet to see a commit loses the tie.
+    if (agents_of(voters).size() == 2 && agents_of(roster.members).size() == 2)
+      std::ranges::stable_sort(
+          voters, {}, [&](const Member& member) { return !cohort.proven.contains(member.agent); });
+  } else {
+    cohort.proven = agents_of(roster.members);
+  }
   for (const Member& member : voters) {
     Body& body = processes[process_of(member.incarnation)]->body();
     const auto [place, is_new] = places.try_emplace(member.agent, places.size());

@@ -70,7 +70,24 @@ void Process::step_application() {
     generation_->ledger.raise_alarm({Reason::regrouping, "somebody waits"});
   }
   const Status status = generation_->program->step();
+  if (stage_.scenario.keeps_state && generation_->post.record().has_committed()) {
+    budget_.emplace(stage_.scenario.spare_nodes);
+    publish_budget();
+  }
   if (status != Status::working && body_.is_alive()) end_program(status);
+}
+
+void Process::publish_budget() {
+  flags().spare_nodes = budget_ ? budget_->spare_nodes() : 0;
+  flags().holds_nothing = !budget_;
+}
+
+void Process::count_losses(const Cohort& next) {
+  if (next.roster.generation == 0) budget_.emplace(stage_.scenario.spare_nodes);
+  if (!budget_ || !generation_ || stage_.scenario.plant == Plant::forgotten_losses) return;
+  const Cohort& last = generation_->post.cohort;
+  budget_->note_losses(last.roster,
+                       last.ranks_of(last.roster.members) - last.ranks_of(next.roster.members));
 }
 
 bool Process::connect() {
@@ -120,8 +137,10 @@ void Process::end_program(Status outcome) {
   flags().is_regrouping = true;
   send(RegroupRequest{static_cast<std::uint64_t>(scenario.replacement_wait() / 1ms),
                       scenario.allows_minority || scenario.plant == Plant::minority_goes_on,
-                      {.asks_for_hand_over = is_handing_over_,
+                      {.has_progressed = scenario.keeps_state && record.has_committed(),
+                       .asks_for_hand_over = is_handing_over_,
                        .goes_on = !is_handing_over_,
+                       .has_checkpoints = scenario.keeps_state,
                        .has_notice = is_handing_over_}});
   stage_.on_moment(Moment::regroup, body_.id);
 }
@@ -172,6 +191,7 @@ void Process::enter(Cohort& cohort) {
   if (phase_ == Phase::regrouping && stage_.springs(Plant::false_refusal)) {
     return take_refusal("planted");
   }
+  count_losses(cohort);
   generation_ = std::make_unique<Generation>(*this, cohort);
   generation_->post.record().entered_at = stage_.now();
   flags().is_regrouping = is_handing_over_;
@@ -179,6 +199,7 @@ void Process::enter(Cohort& cohort) {
   flags().spare_nodes = stage_.scenario.plant == Plant::reckless_budget
                             ? RecoveryFlags::any_number
                             : stage_.scenario.spare_nodes;
+  if (stage_.scenario.keeps_state) publish_budget();
   phase_ = Phase::connecting;
   body_.application.wake();
   stage_.trace("process {} of agent {} enters generation {:x} as rank {}", body_.id, body_.agent.id,

@@ -8,6 +8,7 @@
 
 #include "fake_ledger_memory.hpp"
 #include "post.hpp"
+#include "roster/loss_budget.hpp"
 
 namespace relay::sim {
 
@@ -56,6 +57,9 @@ class Process {
   void end_program(Status outcome);
 
   void step_control();
+  /// These two stand for the RecoveryTracker.
+  void count_losses(const Cohort& next);
+  void publish_budget();
   void read(const Letter& letter);
   void enter(Cohort& cohort);
   void take_ruling(Ruling ruling);
@@ -72,6 +76,8 @@ class Process {
   FakeLedgerMemory ledger_memory_;
   Phase phase_ = Phase::applying;
   std::unique_ptr<Generation> generation_;
+  /// Nothing until it has been through a commit.
+  std::optional<LossBudget> budget_;
   std::vector<Letter> inbox_;
   std::vector<FromProcess> outbox_;
   bool has_lost_agent_ = false;

@@ -43,6 +43,28 @@ class RegroupChecker {
   }
 
  private:
+  /// With state, a host that returns gets its ranks although spares have taken its seats.
+  int count_returners(const Roster& roster) const {
+    if (!stage_.scenario.keeps_state) return 0;
+    return static_cast<int>(std::ranges::count_if(roster.members, [&](const Member& member) {
+      const auto was_out = [&](const Cohort& cohort) {
+        return cohort.roster.generation < roster.generation &&
+               std::ranges::count(cohort.roster.members, member.agent, &Member::agent) == 0;
+      };
+      return member.launch_rank < roster.launch_size &&
+             std::ranges::any_of(population_.cohorts, was_out);
+    }));
+  }
+
+  /// With state, a regroup need only admit a new host if it is the first since a commit.
+  bool may_keep_new_hosts_out(const Cohort& next) const {
+    if (!stage_.scenario.keeps_state) return false;
+    const auto has_committed = [&](Rank rank) { return cohort_.records[rank].has_committed(); };
+    const auto is_new = [&](const Member& member) { return !next.proven.contains(member.agent); };
+    return std::ranges::none_of(cohort_.ranks_of(next.roster.members).ranks(), has_committed) ||
+           std::ranges::any_of(next.roster.members, is_new);
+  }
+
   int most_seats() const {
     return stage_.scenario.size() + (stage_.scenario.adds_the_spares ? stage_.scenario.spares : 0);
   }
@@ -60,7 +82,8 @@ class RegroupChecker {
       leavers += !is_new && body.agent.has_notice ? 1 : 0;
     }
     const bool may_share_seats = newcomers == 0 || leavers + newcomers == roster.size();
-    if (roster.shown().size() - (may_share_seats ? leavers : 0) > most_seats())
+    if (roster.shown().size() - (may_share_seats ? leavers : 0) >
+        most_seats() + count_returners(roster.shown()))
       stage_.report("regroup", "the job has outgrown its launch");
     std::map<std::uint64_t, Rank> old_ranks;
     for (const Member& member : cohort_.roster.members) {
@@ -148,6 +171,9 @@ class RegroupChecker {
                cohort.founded_at < next.founded_at;
       };
       if (std::ranges::any_of(population_.cohorts, was_member)) continue;
+      if (std::ranges::count(cohort_.agents, &body.agent, &AgentRecord::body) == 0 &&
+          may_keep_new_hosts_out(next))
+        continue;
       return stage_.report("regroup", "process {} applied in time, and was not admitted", body.id);
     }
   }

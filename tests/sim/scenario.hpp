@@ -122,6 +122,7 @@ enum class Plant {
   late_farewell,
   early_farewell,
   reckless_budget,
+  forgotten_losses,
 };
 
 /// `any` is mostly `mixed`, a tenth of the time `large`, and now and then `full`. From `ambush` on,
@@ -183,6 +184,8 @@ struct Scenario {
   bool admits_early = false;
   /// The spares stand for hosts that join, so the job grows by them.
   bool adds_the_spares = false;
+  /// Processes take each epoch that is done for a commit, and tell their agents what real ones do.
+  bool keeps_state = false;
 
   /// Of the links between hosts.
   std::size_t block_bytes = 64;

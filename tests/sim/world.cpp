@@ -8,6 +8,7 @@
 #include "process.hpp"
 #include "regroup_checker.hpp"
 #include "saboteur.hpp"
+#include "state_checker.hpp"
 #include "survival_checker.hpp"
 
 namespace relay::sim {
@@ -193,6 +194,7 @@ void World::check_for_hangs() {
 void World::check() {
   check_for_hangs();
   check_survival(population_);
+  check_state(population_);
   for (Cohort& cohort : population_.cohorts) {
     for (auto& [epoch, delivery] : cohort.deliveries) delivery.check_for_gaps();
     const Troubles troubles{stage_, cohort};
