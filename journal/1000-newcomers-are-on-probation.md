@@ -17,7 +17,7 @@ The rules, for jobs with a `Checkpoints`:
 - So that this can't loop, new hosts wait for progress after three regroups without any.
 - Only new hosts are on probation. Replacements were too at first, but then a slice that always kills its process no longer ended the job at `max_regroups`. `--max-restarts` limits them.
 - The job stops for a failed applicant only after 1, 4, 16 s and so on. Each agent times that by itself, since it decides nothing.
-- Hosts that have failed less get in first. One that has failed is no heir for `relay drain`, and stays out of a drain's hand-over.
+- Hosts that have failed less get in first. One that is backing off is no heir for `relay drain`. One that has failed stays out of a hand-over that has another heir.
   A host with SIGTERM still tries it as a last resort, since its state would otherwise be lost for certain.
 - Of two hosts, one on probation loses the tie. The order is fixed by the roster, so any two quorums of a generation still meet.
   At first only the rule for a quorum knew that, and an independent check had a dead link name the winner, which ended the job. Now the agents are numbered that way, so every rule follows.

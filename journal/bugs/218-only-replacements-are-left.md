@@ -1,4 +1,4 @@
-# Bug 218: a majority of nothing but waiting replacements can't go on (open)
+# Bug 218: a majority of nothing but waiting replacements can't go on
 
 **Found by** someone attacking the fix of bug 186.
 
@@ -15,6 +15,9 @@ The case below finished in 3 runs of 3, and a minority was still turned away. Bu
 Its checker counts the voters from the first member's request, and there is none. In the first seed, the only other agent had left with a farewell, so the quorum looks right. The second was not traced.
 So the rule against two sides could not judge such a regroup, and that is too much to risk for a job that now ends promptly with an error.
 
-**Left to try.** The same again, once that checker can count the voters of a regroup that no member asked for, and a second reader has agreed with it. A story should then try it beside cuts.
+**Fix.** That patch is back. The checker was what was wrong: it now counts the voters of such a regroup from the time when every member could be named, since no agent asks before that.
+The ballot and its quorum are those of any regroup, and `allow_minority` never applies. A failure that ends the job, such as an abort, still turns the replacements away.
 
-**Test.** `known_bugs.218-only_replacements_are_left` is expected to fail.
+**Cost.** None is known.
+
+**Tests.** `test_a_majority_of_nothing_but_waiting_replacements_goes_on` and the two after it in `tests/launcher/test_recovery.py`. `sim.only-replacements-are-left` tries it beside cuts.

@@ -137,7 +137,7 @@ std::vector<AgentId> Admissions::drop_absent_outsiders() {
 
 void Admissions::apply(Time now) {
   JoinRequest request{context_.processes.applicants()};
-  if (!request.applicants.empty() && !has_members_left())
+  if (!request.applicants.empty() && !has_members_left() && !regroups_for_applicants())
     context_.processes.refuse_applicants("no member of the job is left, or none can be reached");
   if (context_.membership) return;
   for (const AgentId peer : context_.mesh.peers()) {
@@ -153,6 +153,24 @@ void Admissions::apply(Time now) {
   own_request_ = std::move(request);
   for (const AgentAddress& agent : context_.roster().agents)
     context_.lineage.send(agent.id, own_request_, now);
+}
+
+/// If a member has left on purpose, the job may be meant to end.
+bool Admissions::regroups_for_applicants() const {
+  if (!context_.membership || !context_.roster().interim || has_members_left()) return false;
+  const Findings& known = context_.membership->known();
+  const auto has_leaver = [](const Report& report) {
+    return report.has_quitter || !report.left.empty();
+  };
+  const bool is_out = context_.membership->minority() || !known.staying.contains(known.self) ||
+                      known.own.given_up.contains(known.self) ||
+                      (known.told && known.told->named.contains(known.self));
+  if (!known.own.cause || is_out || known.is_ending() || has_leaver(known.own) ||
+      std::ranges::any_of(known.reports.all(), has_leaver))
+    return false;
+  return std::ranges::any_of(context_.processes.applicants(), [&](const Member& applicant) {
+    return std::ranges::count(context_.roster().interim->awaited, applicant) > 0;
+  });
 }
 
 bool Admissions::has_members_left() const {

@@ -27,6 +27,9 @@ class Admissions {
   Time deadline() const { return context_.membership ? back_off_due_.time() : request_due_; }
   /// Anywhere that answers.
   bool has_members_left() const;
+  /// None is, but applicants here would have been members but for an interim. So this agent asks
+  /// for the regroup in their place.
+  bool regroups_for_applicants() const;
 
   // While this agent has members.
 

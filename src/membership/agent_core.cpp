@@ -130,6 +130,13 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
       report.expects_applicant = expects_applicant_ && !drain_.has_notice();
     }
     Wishes wishes = processes_.wishes();
+    if (wishes.is_ready && admissions_.regroups_for_applicants()) {
+      wishes = {.is_ready = true,
+                .replacements_due = Time{},
+                .news = {.goes_on = true,
+                         .has_checkpoints = roster()->has_had_checkpoints,
+                         .late_abort = wishes.news.late_abort}};
+    }
     if (wishes.is_ready) wishes.outsiders = admissions_.outsiders();
     membership_->step(wishes, now);
     evictor_.hear_ruling(now);
@@ -173,7 +180,8 @@ void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
     if (succession == nullptr && !std::holds_alternative<PackedRoster>(body)) {
       lineage_.bring_up_to_date(from, message.roster_id, now);
     }
-  } else if (succession != nullptr && succession->fits(roster()->size(), electorate().size())) {
+  } else if (succession != nullptr &&
+             roster()->can_be_followed_by(*succession, electorate().size())) {
     // A newcomer may be the only one awake that knows. What a quorum decided holds, whoever tells.
     if (membership_ && !agent && !succession->minority.empty()) return;
     if (membership_ && agent && membership_->is_secession(*agent, *succession))

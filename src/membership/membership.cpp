@@ -366,7 +366,7 @@ void Membership::seek_succession(const Wishes& wishes, Time now) {
                                    minority_.has_value());
   }
   // If no process stays, nobody is left to lead, and to tell those here that they are out.
-  if (succession && !is_well_formed(*succession) && !known_.staying.contains(self_))
+  if (succession && succession->lost.count() == roster_.size() && !known_.staying.contains(self_))
     known_.own.given_up.insert(self_);
   if (succession && !known_.own.is_ready)
     known_.own.is_ready = has_waited_enough(known_, wishes, *succession, deadline_, now);

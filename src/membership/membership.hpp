@@ -95,7 +95,7 @@ class Membership {
   bool is_well_formed(const Report& report) const;
   bool is_well_formed(const Ruling& ruling) const;
   bool is_well_formed(const Succession& succession) const {
-    return succession.fits(roster_.size(), electorate_.size());
+    return roster_.can_be_followed_by(succession, electorate_.size());
   }
   template <typename Value>
   void hear_about(Paxos<Value>& paxos, int from, const PeerMessage::Body& message, Time now);

@@ -86,6 +86,8 @@ Succession draw_succession(const Findings& known, const Wishes& wishes, const Ru
   // A newcomer would be left to begin the job again.
   if (succession.news.ends_the_job()) succession.applicants.clear();
   if (model == nullptr) model = &ruling;
+  // No member is left to be told.
+  if (succession.lost.count() == known.roster.size()) return succession;
   // To call leave() instead of regrouping is how a job shrinks. Any other end is in a list.
   succession.unlisted = succession.lost - known.own.withdrawn;
   if (!succession.news.is_unaware) succession.unlisted = succession.unlisted - model->verdict.lost;

@@ -146,6 +146,13 @@ Roster Roster::after(const Succession& succession) const {
   return next;
 }
 
+bool Roster::can_be_followed_by(const Succession& succession, int agent_count) const {
+  if (!succession.lost.fits(size()) || !succession.minority.fits(agent_count) ||
+      !succession.removed.fits(agent_count) || !succession.lost.includes(succession.unlisted))
+    return false;
+  return succession.lost.count() < size() || (interim && !after(succession).members.empty());
+}
+
 bool Roster::is_returning(const Member& applicant) const {
   return applicant.launch_rank < launch_size &&
          std::ranges::count(members, applicant.agent, &Member::agent) == 0;

@@ -105,12 +105,6 @@ struct Succession {
   /// The agents that go on request, by this decision or by the ruling.
   AgentSet removed;
 
-  /// Whether it can follow a generation of that size, of which somebody must be left.
-  bool fits(int size, int agent_count) const {
-    return lost.fits(size) && lost.count() < size && minority.fits(agent_count) &&
-           removed.fits(agent_count) && lost.includes(unlisted);
-  }
-
   static auto fields(auto& self) {
     return std::tie(self.lost, self.applicants, self.agents, self.minority, self.unlisted,
                     self.news, self.is_orderly, self.removed);
@@ -182,6 +176,8 @@ struct Roster {
   /// `newcomer` if that process is not a member.
   Rank rank_of(std::uint64_t incarnation) const;
   Roster after(const Succession& succession) const;
+  /// Some member must be left. After an interim it is enough that some applicant is admitted.
+  bool can_be_followed_by(const Succession& succession, int agent_count) const;
   bool is_added(const Member& member) const { return member.launch_rank >= first_added_rank; }
   /// Whether that applicant's launcher has come back for its old ranks. In a job with checkpoints
   /// it gets them even if spares have taken its seats.

@@ -168,6 +168,42 @@ class LateLosses(RecoveryTest):
         for launcher in launchers[0], launchers[2]:
             self.assertEqual(values(launcher.events("regrouped", 1), "generation"), [2])
 
+    def leave_only_one_member_to_an_interim(self):
+        """Returns three launchers, and that member. Replacements wait on the first two."""
+        launchers = [self.start_node(node, 3, "-n", 1 if node < 2 else 2,
+                                     *(["--restart"] if node < 2 else []), *self.obedient_puppet)
+                     for node in range(3)]
+        late = [launcher.events("joined", 1)[0] for launcher in launchers[:2]]
+        dead, survivor = launchers[2].events("joined", 2)
+        self.kill([dead])
+        self.order(launchers[2], [survivor], "await-failure")
+        self.kill(late)
+        for launcher in launchers[:2]:
+            launcher.events("joined", 1)
+        time.sleep(TIME_TO_APPLY_S)
+        self.order(launchers[2], [survivor], "regroup 0 0")
+        launchers[2].events("regrouped", 1)
+        self.order(launchers[2], [survivor], "await-failure")
+        return launchers, survivor
+
+    def test_a_majority_of_nothing_but_waiting_replacements_goes_on(self):
+        launchers, _ = self.leave_only_one_member_to_an_interim()
+        launchers[2].process.kill()
+        for launcher in launchers[:2]:
+            launcher.events("regrouped", 1)
+
+    def test_a_minority_of_them_does_not(self):
+        launchers, _ = self.leave_only_one_member_to_an_interim()
+        for launcher in launchers[1:]:
+            launcher.process.kill()
+        launchers[0].events("refused", 1)
+
+    def test_nor_do_they_if_the_last_member_has_chosen_to_leave(self):
+        launchers, survivor = self.leave_only_one_member_to_an_interim()
+        self.order(launchers[2], [survivor], "leave")
+        for launcher in launchers[:2]:
+            launcher.events("refused", 1)
+
     def test_one_that_leaves_instead_of_regrouping_fails_nothing(self):
         launcher, (leaver, *survivors) = self.start_and_lose_the_first(4)
         self.order(launcher, [leaver], "leave")

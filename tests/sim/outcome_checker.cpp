@@ -56,7 +56,9 @@ class OutcomeChecker {
   /// P4 and P5: a failure has a cause, and only those that are named are told `excluded`.
   void check_reason(const Told& told) {
     const Reason reason = told.record.verdict->cause.reason;
-    if (reason == Reason::aborted && cohort_.aborted_at <= told.time()) return;
+    if (reason == Reason::aborted &&
+        (cohort_.aborted_at <= told.time() || is_starved_out(told.time())))
+      return;
     const bool is_excluded = told.named().contains(told.rank);
     if (told.named().empty()) {
       if (reason == Reason::broken_link && has_a_link_broken(told.time())) return;
@@ -67,6 +69,18 @@ class OutcomeChecker {
     } else if (reason != (is_excluded ? Reason::excluded : Reason::lost)) {
       stage_.report("P4", "rank {} is given the reason {}", told.rank, to_string(reason));
     }
+  }
+
+  /// A shortage aborts a job only if it strikes most processes, or all that are left.
+  bool is_starved_out(Time time) const {
+    int starved = 0;
+    int nameable = 0;
+    for (Rank rank = 0; rank < cohort_.roster.size(); ++rank) {
+      starved += cohort_.body_of(rank).starved_at <= time ? 1 : 0;
+      nameable += troubles_.may_name(rank, time) ? 1 : 0;
+    }
+    return 2 * starved > cohort_.roster.size() ||
+           (starved > 0 && nameable == cohort_.roster.size());
   }
 
   bool was_regroup_wanted(Time time) const {

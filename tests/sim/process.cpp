@@ -59,8 +59,6 @@ void Process::step_application() {
   }
   if (std::exchange(body_.must_starve, false)) {
     body_.starved_at = std::min(body_.starved_at, stage_.now());
-    Time& aborted_at = generation_->post.cohort.aborted_at;
-    aborted_at = std::min(aborted_at, stage_.now());
     agent_.hear(*this, Shortage{shortage_cause(), "it was refused memory"});
     generation_->ledger.raise_alarm(shortage_cause());
   }

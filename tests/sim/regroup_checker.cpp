@@ -62,7 +62,8 @@ class RegroupChecker {
     const auto has_committed = [&](Rank rank) { return cohort_.records[rank].has_committed(); };
     const auto is_new = [&](const Member& member) { return !next.proven.contains(member.agent); };
     return std::ranges::none_of(cohort_.ranks_of(next.roster.members).ranks(), has_committed) ||
-           std::ranges::any_of(next.roster.members, is_new);
+           std::ranges::any_of(next.roster.members, is_new) ||
+           (next.roster.interim && std::ranges::any_of(next.roster.interim->awaited, is_new));
   }
 
   int most_seats() const {
@@ -232,9 +233,15 @@ class RegroupChecker {
 
   /// Each vote takes an agent that lived to see a request, and could then reach one that goes on.
   void check_quorum(const Cohort& next) {
-    const Time first_request =
-        std::ranges::min(cohort_.records, {}, &MemberRecord::asked_to_regroup_at)
-            .asked_to_regroup_at;
+    Time first_request = std::ranges::min(cohort_.records, {}, &MemberRecord::asked_to_regroup_at)
+                             .asked_to_regroup_at;
+    if (cohort_.roster.interim) {
+      // Agents ask for their applicants, but only once every member may be lost.
+      Time last_loss = cohort_.founded_at;
+      for (Rank rank = 0; rank < cohort_.roster.size(); ++rank)
+        last_loss = std::max(last_loss, troubles_.nameable_from(rank));
+      first_request = std::min(first_request, last_loss);
+    }
     AgentSet voters;
     AgentSet left;
     for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
@@ -323,16 +330,14 @@ class RegroupChecker {
   /// other.
   void check_job_goes_on() {
     const std::span<const Cut> cuts = stage_.paths.cuts();
-    const auto was_killed = [](const AgentRecord& agent) { return agent.body->was_killed; };
-    if (cuts.size() != 1 || std::ranges::any_of(cohort_.agents, was_killed) ||
-        stage_.scenario.pause_limit || !cohort_.unmade_links.empty()) {
-      return;
-    }
+    if (cuts.size() != 1 || !cohort_.unmade_links.empty()) return;
     for (const int side : {1, -1}) {
       AgentSet refused;
       for (const MemberRecord& record : cohort_.records) {
         const bool is_there = cuts.front().side_of_host[record.body->host] == side;
-        if (is_there && record.refused_at != never &&
+        const AgentBody& agent = record.body->agent;
+        if (is_there && record.refused_at != never && !agent.had_died_by(record.refused_at) &&
+            !troubles_.has_passed_pause_limit(agent.thread, record.refused_at) &&
             !was_evicted_by(record.body->agent, record.refused_at) &&
             !troubles_.is_unfit(*record.body, record.refused_at))
           refused.insert(record.agent);

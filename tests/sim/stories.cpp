@@ -537,6 +537,53 @@ Scenario cut_under_a_pause_limit(std::uint64_t seed) {
   return scenario;
 }
 
+/// For --state. Hosts are evicted, drained and killed in one generation after another, while a busy
+/// process puts off the next commit.
+Scenario choices_between_commits(std::uint64_t seed) {
+  Random random{seed + 1};
+  std::vector<int> host_of_rank(random.between(2, 8));
+  std::iota(host_of_rank.begin(), host_of_rank.end(), 0);
+  Scenario scenario = job_on(std::move(host_of_rank), seed);
+  scenario.spare_nodes = random.between(1, 2);
+  scenario.launchers_return = scenario.admits_early = true;
+  scenario.restarts_the_crashed = random.one_in(2);
+  const Rank busy = random.below(scenario.size());
+  for (int count = 1; count <= 4; ++count) {
+    scenario.faults.push_back({.kind = Kind::stall,
+                               .moment = Moment::new_generation,
+                               .count = count,
+                               .victim = busy,
+                               .length = 2s});
+    const Kind kind =
+        random.pick({Kind::evict, Kind::evict, Kind::notice, Kind::crash, Kind::kill_launcher});
+    scenario.faults.push_back(after_first_epoch(kind, random.below(scenario.size())));
+    if (count > 1) scenario.faults.back().delay = random.up_to(count * 2s);
+  }
+  return scenario;
+}
+
+/// Every process but one dies between the list and the regroup, and that one in the interim,
+/// perhaps beside a cut. Only their replacements are left.
+Scenario only_replacements_are_left(std::uint64_t seed) {
+  Random random{seed + 1};
+  Scenario scenario = job_on({0, 1, 2, 2}, seed);
+  scenario.restarts_the_crashed = true;
+  scenario.faults = {after_first_epoch(Kind::leave, 3),
+                     {.moment = Moment::failed, .victim = 0},
+                     {.moment = Moment::failed, .victim = 1},
+                     {.kind = random.pick({Kind::crash, Kind::kill_launcher, Kind::power_loss}),
+                      .moment = Moment::new_generation,
+                      .victim = 2,
+                      .length = 3 * timeout}};
+  if (random.one_in(2)) {
+    scenario.faults.push_back({.kind = random.pick({Kind::partition, Kind::dead_link}),
+                               .moment = Moment::new_generation,
+                               .delay = random.up_to(1s),
+                               .length = random.up_to(3 * timeout)});
+  }
+  return scenario;
+}
+
 /// For --round-trip: a launcher is stopped for long while the first calls are being replaced.
 Scenario pause_among_new_calls(std::uint64_t seed) {
   Random random{seed + 1};
@@ -831,6 +878,8 @@ const std::map<std::string, Story>& stories() {
       {"pause-after-a-cut", pause_after_a_cut},
       {"minority-comes-back", minority_comes_back},
       {"cut-beside-a-slow-agent", cut_beside_a_slow_agent},
+      {"choices-between-commits", choices_between_commits},
+      {"only-replacements-are-left", only_replacements_are_left},
       {"ballots", ballots},
       {"troubled-ballots", troubled_ballots},
       {"paused-host-loses-its-connections", paused_host_loses_its_connections},

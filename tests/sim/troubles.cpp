@@ -65,10 +65,10 @@ Troubles::Troubles(const Stage& stage, const Cohort& cohort, Choices choices)
   }
 }
 
-bool Troubles::may_name(Rank rank, Time time) const {
+Time Troubles::nameable_from(Rank rank) const {
   const MemberRecord& record = cohort_.records[rank];
-  return record.body->gone_at <= time || may_name_agent(record.agent, time) ||
-         is_unfit(*record.body, time);
+  return std::min({record.body->gone_at, nameable_from_[record.agent],
+                   passes_limit_at(record.body->application), record.body->starved_at});
 }
 
 bool Troubles::is_behind_a_second_cut(const Body& body, int teller, const RankSet& named,

@@ -20,7 +20,8 @@ class Troubles {
   /// have been silent or broken for the timeout. Or else it had passed the pause limit.
   bool may_name_agent(int agent, Time time) const { return nameable_from_[agent] <= time; }
   /// The same for a process, which may also have gone, or passed the limit by itself.
-  bool may_name(Rank rank, Time time) const;
+  bool may_name(Rank rank, Time time) const { return nameable_from(rank) <= time; }
+  Time nameable_from(Rank rank) const;
   Time passes_limit_at(const Thread& thread) const;
   bool has_passed_pause_limit(const Thread& thread, Time time) const {
     return passes_limit_at(thread) <= time;
