@@ -138,22 +138,28 @@ bool starts_ranks(int process) {
          step_served_by(process).find_first_of("0123456789") == 0;
 }
 
-/// The batch script that this process is, or runs under with no launcher in between.
-std::optional<int> own_batch_script() {
+/// The batch script or task of srun that this process is, or runs under with no launcher in
+/// between.
+std::optional<int> child_of_slurm() {
   if (!is_set("SLURM_JOB_ID")) return std::nullopt;
   for (int process = ::getpid(); process > 0 && !starts_ranks(process);) {
     const int child = std::exchange(process, os::parent_of(process));
-    if (step_served_by(process) == "batch") return child;
+    const std::string step = step_served_by(process);
+    if (step == "batch" || (!step.empty() && starts_ranks(process))) return child;
   }
   return std::nullopt;
 }
 
-/// sbatch passes on the variables of its caller, which may be a rank.
+/// sbatch passes on the variables of its caller, which may be a rank, and so does the script's
+/// srun.
 Launchers without_those_of_a_submitter() {
-  const std::optional<int> script = own_batch_script();
+  std::optional<int> child = child_of_slurm();
+  const bool is_task = child && starts_ranks(os::parent_of(*child));
+  if (is_task && !(is_in_a_batch_job() && is_set("SLURM_STEP_NUM_TASKS"))) child.reset();
   Launchers rest;
   for (const Launcher& launcher : launchers) {
-    if (!script || !began_with(*script, launcher.sign) || !began_with(*script, launcher.rank))
+    if (!child || (is_task && launcher.step == slurm_step) || !began_with(*child, launcher.sign) ||
+        !began_with(*child, launcher.rank))
       rest.push_back(&launcher);
   }
   return rest;
@@ -264,7 +270,8 @@ std::optional<std::string> sign_of_an_unknown_launcher() {
     if (is_set(rank) && os::text_from_environment(size).value_or("1") != "1")
       return concat(rank, " and ", size);
   }
-  if (is_set("PMI_ID") && !is_set("PMI_SIZE")) return "PMI_ID";
+  const bool is_mpich = is_set("MPI_LOCALNRANKS") && is_set("PMI_PORT");
+  if (is_set("PMI_ID") && !is_set("PMI_SIZE") && !is_mpich) return "PMI_ID";
   return std::nullopt;
 }
 
@@ -315,6 +322,20 @@ void refuse_an_unknown_launcher(const char* advice) {
                            "own. ", advice));
 }
 
+struct Place {
+  std::optional<int> rank;
+  std::optional<int> size;
+};
+
+Place place_given_by(const Launcher& launcher) {
+  Place place{os::count_from_environment(launcher.rank), os::count_from_environment(launcher.size)};
+  if (const auto port = os::text_from_environment("PMI_PORT"); port && !place.size) {
+    if (const auto id = os::count_from_environment("PMI_ID"))
+      place = {id, ask_pmi_for_size(*port, *id)};
+  }
+  return place;
+}
+
 Step step_of(const Launcher& launcher) {
   Step step = launcher.step();
   if (!step.name.empty()) step.name = concat(launcher.name, ' ', step.name);
@@ -322,6 +343,10 @@ Step step_of(const Launcher& launcher) {
 }
 
 }  // namespace
+
+bool is_in_a_batch_job() {
+  return is_set("SLURM_JOB_ID") && os::text_from_environment("ENVIRONMENT") == "BATCH";
+}
 
 Step Step::from_environment() {
   const Launcher* const launcher = find_launcher();
@@ -332,10 +357,9 @@ void refuse_to_be_one_of_many(const char* advice) {
   refuse_an_unknown_launcher(advice);
   const Launcher* const launcher = find_launcher();
   if (launcher == nullptr) return;
-  const int size = os::count_from_environment(launcher->size).value_or(1);
-  const int rank = os::count_from_environment(launcher->rank).value_or(0);
-  if (size <= 1 && rank == 0) return;
-  throw MisuseError(concat("this is rank ", rank, " of several that ", launcher->name,
+  const auto [rank, size] = place_given_by(*launcher);
+  if (size.value_or(1) <= 1 && rank.value_or(0) == 0) return;
+  throw MisuseError(concat("this is rank ", rank.value_or(0), " of several that ", launcher->name,
                            " has started, here on ", os::host_name(),
                            ", and each would run a job of its own. ", advice));
 }
@@ -348,12 +372,7 @@ std::optional<Launch> Launch::from_environment() {
         "RELAY_LAUNCHER=none");
   }
   if (launcher == nullptr) return std::nullopt;
-  auto rank = os::count_from_environment(launcher->rank);
-  auto size = os::count_from_environment(launcher->size);
-  if (const auto port = os::text_from_environment("PMI_PORT"); port && !size) {
-    rank = os::count_from_environment("PMI_ID");
-    if (rank) size = ask_pmi_for_size(*port, *rank);
-  }
+  const auto [rank, size] = place_given_by(*launcher);
   if (!rank || !size || *rank >= *size) {
     throw MisuseError(concat("the launcher seems to be ", launcher->name, ", but ", launcher->rank,
                              " and ", launcher->size, " are not a rank and a size. Set them, or ",

@@ -24,6 +24,9 @@ struct Step {
   static Step from_environment();
 };
 
+/// Whether this process stems from a script that sbatch has submitted.
+bool is_in_a_batch_job();
+
 /// For a process that takes no rank from its launcher. Throws MisuseError if that has several.
 void refuse_to_be_one_of_many(const char* advice);
 

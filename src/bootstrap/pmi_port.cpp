@@ -1,15 +1,17 @@
 #include "bootstrap/pmi_port.hpp"
 
-#include <netinet/in.h>
-#include <sys/socket.h>
-
 #include <array>
 #include <filesystem>
+#include <fstream>
+#include <map>
+#include <set>
 #include <span>
+#include <sstream>
 #include <string_view>
 
 #include "bootstrap/rendezvous_address.hpp"
 #include "os/poller.hpp"
+#include "os/process_status.hpp"
 #include "os/socket.hpp"
 #include "os/text.hpp"
 #include "relay/base/error.hpp"
@@ -17,16 +19,43 @@
 namespace relay::bootstrap {
 namespace {
 
+/// The sockets that are connected to that port of this host, as /proc shows their descriptors.
+std::set<std::string> callers_of(std::uint16_t port) {
+  std::set<std::string> own_addresses;
+  std::map<std::string, std::string> peers;
+  for (const char* const path : {"/proc/self/net/tcp", "/proc/self/net/tcp6"}) {
+    std::ifstream table{path};
+    for (std::string line; std::getline(table, line);) {
+      // The second is its own end, the third the other, and the last its inode.
+      std::array<std::string, 10> columns;
+      std::istringstream words{line};
+      for (std::string& column : columns) words >> column;
+      const std::size_t colon = columns[2].find(':');
+      if (colon == std::string::npos) continue;
+      own_addresses.insert(columns[1].substr(0, colon));
+      if (std::stoi(columns[2].substr(colon + 1), nullptr, 16) == port)
+        peers.emplace(concat("socket:[", columns.back(), ']'), columns[2].substr(0, colon));
+    }
+  }
+  std::set<std::string> callers;
+  for (const auto& [socket, peer] : peers) {
+    if (own_addresses.contains(peer)) callers.insert(socket);
+  }
+  return callers;
+}
+
+/// By this process, or by an ancestor, whose descriptors may have been closed on the way.
 bool is_connected_to(std::uint16_t port) {
-  for (const auto& entry : std::filesystem::directory_iterator{"/proc/self/fd"}) {
-    // Both families have the port in the same place.
-    sockaddr_in6 peer{};
-    socklen_t length = sizeof peer;
-    const int number = std::stoi(entry.path().filename());
-    if (::getpeername(number, reinterpret_cast<sockaddr*>(&peer), &length) == 0 &&
-        (peer.sin6_family == AF_INET || peer.sin6_family == AF_INET6) &&
-        ntohs(peer.sin6_port) == port)
-      return true;
+  namespace fs = std::filesystem;
+  const std::set<std::string> callers = callers_of(port);
+  // In a container, getpid() need not be its number in /proc.
+  for (int process = std::stoi(fs::read_symlink("/proc/self")); process > 0;
+       process = os::parent_of(process)) {
+    std::error_code error;
+    for (fs::directory_iterator entry{concat("/proc/", process, "/fd"), error};
+         entry != fs::directory_iterator{}; entry.increment(error)) {
+      if (callers.contains(fs::read_symlink(*entry, error))) return true;
+    }
   }
   return false;
 }

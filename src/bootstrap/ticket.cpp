@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <sstream>
 
+#include "bootstrap/launch.hpp"
 #include "channel/checksum.hpp"
 #include "os/environment.hpp"
 #include "os/socket.hpp"
@@ -14,9 +15,14 @@
 namespace relay::bootstrap {
 namespace {
 
-/// Everything but the secret, separated by spaces. RELAY_RANK and RELAY_SIZE are for the user.
+/// Everything but the secret, and then the launcher's allocation, separated by spaces. RELAY_RANK
+/// and RELAY_SIZE are for the user.
 constexpr const char* ticket_variable = "RELAY_TICKET";
 constexpr const char* secret_variable = "RELAY_TICKET_SECRET";
+
+std::string own_allocation() {
+  return os::text_from_environment("SLURM_JOB_ID").value_or("none");
+}
 
 }  // namespace
 
@@ -32,12 +38,23 @@ std::optional<Ticket> Ticket::from_environment() {
                              " are not as `relay run` sets them. Pass both on unchanged, or unset "
                              "both for a job of one"));
   }
-  return ticket;
+  std::string allocation;
+  if (!(words >> allocation) || allocation == own_allocation() || !is_in_a_batch_job())
+    return ticket;
+  // sbatch has passed on the variables of the rank that called it.
+  if (os::text_from_environment("RELAY_CHECKPOINT_DIR")) {
+    throw MisuseError(concat("a rank of `relay run` has submitted this batch job, so ",
+                             "RELAY_CHECKPOINT_DIR may hold that job's commits. In the script, "
+                             "unset it, or give it a folder of its own and unset ",
+                             ticket_variable));
+  }
+  return std::nullopt;
 }
 
 void Ticket::put_in_environment() const {
-  const std::string text = concat(launch_rank, ' ', job_size, ' ', agent, ' ', serial, ' ', run_id,
-                                  ' ', suggested_ip, ' ', core_sharers, ' ', pinned_cores);
+  const std::string text =
+      concat(launch_rank, ' ', job_size, ' ', agent, ' ', serial, ' ', run_id, ' ', suggested_ip,
+             ' ', core_sharers, ' ', pinned_cores, ' ', own_allocation());
   ::setenv(ticket_variable, text.c_str(), 1);
   ::setenv(secret_variable, secret.c_str(), 1);
   ::setenv("RELAY_RANK", concat(launch_rank).c_str(), 1);

@@ -141,12 +141,12 @@ std::optional<Pace> Observer::take_pace(Time now) {
   return pace.processes > 0 ? std::optional{std::move(pace)} : std::nullopt;
 }
 
-Reading Observer::read(Time now) const {
+Reading Observer::read(Time now) {
   Reading reading = logbook_.reading(current_->roster.generation, now);
   reading.away =
       in_microseconds(now - std::min(now, attendance_.last_call.load(std::memory_order_relaxed)));
   reading.processor_time = in_microseconds(os::processor_time());
-  reading.denied = in_microseconds(os::time_denied_a_processor() + stopped_ + stolen_.so_far());
+  reading.denied = in_microseconds(denied_.look() + stopped_ + stolen_.so_far());
   for (const auto& [peer, gauge] : connections_) {
     if (const auto time = gauge.time_in_transit())
       reading.transits.push_back({gauge.cookie(), peer, in_microseconds(*time)});

@@ -53,7 +53,7 @@ class Observer {
 
  private:
   // These three need the lock.
-  insight::Reading read(Time now) const;
+  insight::Reading read(Time now);
   insight::Reply reply_to(const insight::Question& question, Time now);
   /// A program may end with exit(). That is no failure until a process needs the job again.
   void record_failure(Time now, bool overlooks_exits = false);
@@ -74,6 +74,7 @@ class Observer {
   std::shared_ptr<const Generation> current_;
   std::optional<insight::Reading> last_for_pace_;
   Duration stopped_{};
+  os::DeniedTime denied_;
   os::StolenTime stolen_;
   std::vector<std::pair<Rank, os::SocketGauge>> connections_;
 };

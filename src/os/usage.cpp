@@ -10,6 +10,7 @@
 #include <array>
 #include <charconv>
 #include <ctime>
+#include <filesystem>
 #include <fstream>
 
 #include "os/text.hpp"
@@ -26,15 +27,9 @@ std::uint64_t cookie_of(int socket) {
   return ::getsockopt(socket, SOL_SOCKET, SO_COOKIE, &cookie, &length) == 0 ? cookie : 0;
 }
 
-}  // namespace
-
-microseconds processor_time() {
-  static_assert(CLOCKS_PER_SEC == 1'000'000);
-  return microseconds{std::clock()};
-}
-
-microseconds time_denied_a_processor() {
-  const Descriptor file{::open("/proc/self/schedstat", O_RDONLY | O_CLOEXEC)};
+/// Takes a thread's folder in /proc. Zero if that can't be read.
+microseconds time_denied_to(const std::string& thread) {
+  const Descriptor file{::open((thread + "/schedstat").c_str(), O_RDONLY | O_CLOEXEC)};
   std::array<char, 80> text{};
   const char* const begin = text.data();
   const char* const end =
@@ -43,6 +38,30 @@ microseconds time_denied_a_processor() {
   std::int64_t nanoseconds = 0;
   if (gap != end) std::from_chars(gap + 1, end, nanoseconds);
   return microseconds{nanoseconds / 1000};
+}
+
+}  // namespace
+
+microseconds processor_time() {
+  static_assert(CLOCKS_PER_SEC == 1'000'000);
+  return microseconds{std::clock()};
+}
+
+microseconds DeniedTime::look() {
+  decltype(by_thread_) latest;
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread{"/proc/self/task", error};
+       thread != std::filesystem::directory_iterator{}; thread.increment(error))
+    latest.try_emplace(thread->path());
+  if (error) return so_far_;
+  microseconds longest{};
+  for (auto& [thread, time] : latest) {
+    const microseconds before = by_thread_[thread];
+    time = std::max(before, time_denied_to(thread));
+    longest = std::max(longest, time - before);
+  }
+  by_thread_ = std::move(latest);
+  return so_far_ += longest;
 }
 
 void StolenTime::update() {

@@ -3,7 +3,9 @@
 
 #include <chrono>
 #include <cstdint>
+#include <map>
 #include <optional>
+#include <string>
 
 #include "os/descriptor.hpp"
 
@@ -11,8 +13,19 @@ namespace relay::os {
 
 /// Of all its threads.
 std::chrono::microseconds processor_time();
-/// For how long its main thread has been ready to run, and not running. Zero if that is not known.
-std::chrono::microseconds time_denied_a_processor();
+
+/// For how long this process has been ready to run, and not running. Any thread may do its work, so
+/// between two looks the one counts that has waited longest. A sum would grow with the threads that
+/// wait at once.
+class DeniedTime {
+ public:
+  /// Since the process began. It stands still while that can't be read.
+  std::chrono::microseconds look();
+
+ private:
+  std::chrono::microseconds so_far_{};
+  std::map<std::string, std::chrono::microseconds> by_thread_;
+};
 
 /// This process's share of the time that a hypervisor has taken from the host.
 class StolenTime {

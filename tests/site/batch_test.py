@@ -30,5 +30,22 @@ class BatchScripts(AsSlurmUser, SiteTest):
         self.assertEqual((code, re.findall(r'"processes":(\d+),', output)), (0, ["1", "1", "6"]),
                          output)
 
+    def submit_under(self, submitter, script):
+        self.start(*submitter.split(), "-n", 1, "sbatch", "--wait", *SRUN[1:], "--output=out",
+                   "--wrap", script.replace("PROGRAM", shlex.join(map(str, BRIEFLY)))).finish()
+        return (self.home / "out").read_text()
+
+    def test_nor_do_they_in_the_scripts_own_steps(self):
+        for submitter in ("mpirun.openmpi --bind-to none", "mpiexec.mpich", "relay run"):
+            with self.subTest(submitter):
+                output = self.submit_under(submitter, "PROGRAM; srun PROGRAM")
+                self.assertEqual(re.findall(r'"processes":(\d+),', output), ["1", "6"], output)
+                (self.home / "out").unlink()
+
+    def test_the_script_does_not_slip_into_the_directory_of_its_submitter(self):
+        output = self.submit_under("relay run --checkpoint-dir saved", "PROGRAM")
+        self.assertIn("RELAY_CHECKPOINT_DIR", output)
+        self.assertNotIn('"processes":1', output)
+
 
 main(start_slurm)

@@ -102,6 +102,20 @@ class Mpich(EitherMpi, SiteTest):
         self.assertIn("-pmi-port", (self.home / "errors").read_text(), run.output)
         self.assertNotEqual(run.code, 0)
 
+    def test_nor_does_a_child_take_that_connection_from_its_parent(self):
+        script = ('exec 9<>/dev/tcp/${PMI_PORT/://}; "$1" --help 9>&- || exit 1; '
+                  '! "$@" 9>&- 2>>errors')
+        self.succeed(self.start(*self.local_launcher, "-pmi-port", "-n", 2, "bash", "-c",
+                                script + "; exit", "-", *BRIEFLY))
+        self.assertIn("-pmi-port", (self.home / "errors").read_text())
+
+    def test_relay_run_may_be_the_only_rank_with_a_pmi_port(self):
+        def start(ranks):
+            return self.start(*self.local_launcher, "-pmi-port", "-n", ranks,
+                              "relay", "run", "-n", 4, *BRIEFLY)
+        self.check_verified(start(1), (4, 1))
+        self.assertNotEqual(start(2).finish().code, 0)
+
     def test_a_c_program_joins_a_communicator(self):
         if not (BIN / "mpi-join-c").exists():
             skip_case(self, "the C interface is not built")

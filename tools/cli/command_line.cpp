@@ -52,8 +52,8 @@ void parse(CLI::App& app, int argc, char** argv) {
 }
 
 bool speaks_for_host() {
-  if (const auto ticket = bootstrap::Ticket::from_environment()) return ticket->serial == 0;
   try {
+    if (const auto ticket = bootstrap::Ticket::from_environment()) return ticket->serial == 0;
     const auto launch = bootstrap::Launch::from_environment();
     return !launch || launch->is_first_on_host;
   } catch (const MisuseError&) {
