@@ -27,6 +27,9 @@ class Admissions {
   Time deadline() const { return context_.membership ? back_off_due_.time() : request_due_; }
   /// Anywhere that answers.
   bool has_members_left() const;
+  /// None is, but applicants here would have been members but for an interim. So this agent asks
+  /// for the regroup in their place.
+  bool regroups_for_applicants() const;
 
   // While this agent has members.
 
@@ -34,7 +37,7 @@ class Admissions {
   void announce_applicants(Time now);
   Succession outsiders() const;
   /// Whether any outsider has an applicant, even if it is still connecting with the others.
-  bool is_any_outsider_waiting(bool counts_the_failed) const;
+  bool is_any_outsider_waiting(bool counts_the_failed, Time now) const;
 
  private:
   struct BackOff {
