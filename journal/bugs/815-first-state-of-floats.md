@@ -9,6 +9,9 @@
 **Fix.** With a directory, the first restore writes the first state there, unless the containers are as they were made. Survivors read it like any commit.
 A job that knows of no first state discards it, as bug 18 demands. If it can't be written, the digest still decides.
 
+**An attempt to break it** left a replacement alone before it had caught up. It discarded its own job's first state, and ended well with an empty map.
+Such a process now goes by the run that the writer's claim shows. `launcher.test_catching_up` has that case.
+
 **Not chosen.** To round before digesting would be a guess. Without a directory and beyond the copies, such a job is still told that the state is gone, as
 promised: a map that differs in a last bit looks the same whether the order changed, or a small term was left out.
 

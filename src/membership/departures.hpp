@@ -1,4 +1,4 @@
-// What a ruling says of those that have no memory: a pure function of the reports.
+// What a ruling says of those that have no memory, or don't fit: a pure function of the reports.
 // See journal/192-no-memory-is-a-loss.md.
 #pragma once
 
@@ -10,5 +10,10 @@ namespace relay {
 /// Adds the starved to the lost. It aborts if they are most of the job, not counting newcomers, or
 /// if nobody would be left.
 void judge_shortages(const ReportTable& reports, const Roster& roster, Verdict& verdict);
+
+/// Misuse beside hosts on probation that hold nothing may come from another build of the program.
+/// It costs those first, and comes again without them if it is the job's own.
+void judge_misuse(const ReportTable& reports, const Electorate& electorate, const Roster& roster,
+                  Verdict& verdict);
 
 }  // namespace relay

@@ -95,6 +95,21 @@ void Keeper::DiskWriter::claim_directory(std::span<const Inventory> by_rank) {
   if (is_lead) directory_->discard_unfinished(claim_);
 }
 
+void Keeper::DiskWriter::discard_stale_first_state(std::span<const Inventory> by_rank) const {
+  if (latest_first_state(by_rank).serial != 0) return;
+  // Newcomers that never caught up can tell only by the writer's claim.
+  const auto written = most_confirmed(by_rank) ? std::nullopt : directory_->newest();
+  if (written && written->manifest.is_untouched()) {
+    if (is_of_run(written->writer, job_.run_key())) return;
+    if (job_.run_key() == 0) {
+      throw Error(concat(
+          "the committed state is gone: nobody is left who knows whether the first state in ",
+          directory_->path().string(), " is this job's. Start the job again"));
+    }
+  }
+  directory_->discard_first_state(claim_);
+}
+
 /// A job that has lost one of the launcher's directories to another has lost them all.
 void Keeper::DiskWriter::require_no_successor() const {
   const std::string& first = job_.custody().first_launch_directory;

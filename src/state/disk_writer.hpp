@@ -23,6 +23,8 @@ class Keeper::DiskWriter {
   void require_proof(std::span<const Inventory> by_rank) const;
   /// Only rank 0 has the inventories.
   void claim_directory(std::span<const Inventory> by_rank);
+  /// Leaves a first state in the directory only if this Store has written it.
+  void discard_stale_first_state(std::span<const Inventory> by_rank) const;
   /// Whether the rest of this job has gone on without this process, as the claim shows.
   bool is_left_behind() const;
   /// It does nothing without a directory.

@@ -108,6 +108,20 @@ std::shared_ptr<Store> inherit(Custody& custody, const Estate& estate) {
   return store;
 }
 
+/// An heir that has never restored the Store must be able to pass its proof on.
+DirectoryProof proof_of(const Job& job, const Store& store) {
+  if (store.directory_proof == DirectoryProof::proven || store.claims.empty())
+    return store.directory_proof;
+  try {
+    const Claim current = Directory{store.options.directory}.current_claim();
+    if (std::ranges::count(JobAccess{job}.claims_heard(), current) > 0)
+      return DirectoryProof::fresh_claim;
+  } catch (const std::runtime_error&) {
+    // If the program needs the directory, its next restore reports the trouble.
+  }
+  return store.directory_proof;
+}
+
 Holdings list_holdings(const Job& job, const Custody& custody, const Stores& stores) {
   const bool has_made_more =
       custody.made_at_first > 0 && checkpoints_made() > custody.made_at_first;
@@ -121,7 +135,7 @@ Holdings list_holdings(const Job& job, const Custody& custody, const Stores& sto
     own.standings.push_back({{store->number, copies_in(options), options.may_start_afresh,
                               store->has_run_to_the_end, options.directory.string(), options.name},
                              is_needed(*store),
-                             store->directory_proof == DirectoryProof::proven});
+                             proof_of(job, *store)});
   }
   return own;
 }

@@ -112,7 +112,9 @@ std::vector<Bequest> plan_for(Estate& estate, std::span<const Holdings> by_rank,
     claims.insert(held->claims.begin(), held->claims.end());
     const Holdings::Standing& standing = holdings.standings[held - holdings.inventories.begin()];
     estate.terms = standing.terms;
-    if (standing.may_claim && proven++ == 0) estate.claimer = rank;
+    if (standing.proof == DirectoryProof::proven && proven++ == 0) estate.claimer = rank;
+    if (standing.proof == DirectoryProof::fresh_claim && estate.claimer == nobody)
+      estate.claimer = rank;
   }
   estate.claims.assign(claims.begin(), claims.end());
   if (proven == by_rank.size() || claims.empty()) estate.claimer = nobody;

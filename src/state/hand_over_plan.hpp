@@ -37,10 +37,9 @@ struct Holdings {
     StoreTerms terms;
     /// It would be an error to lose the Store.
     bool is_needed = false;
-    /// This process has proved its directory.
-    bool may_claim = false;
+    DirectoryProof proof = DirectoryProof::none;
 
-    static auto fields(auto& self) { return std::tie(self.terms, self.is_needed, self.may_claim); }
+    static auto fields(auto& self) { return std::tie(self.terms, self.is_needed, self.proof); }
   };
 
   StoreReport report;

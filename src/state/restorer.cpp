@@ -172,8 +172,7 @@ std::pair<RestorePlan::Choice, RestorePlan::Orders> Keeper::Restorer::agree_on_p
   Bytes choice;
   std::vector<Bytes> orders_by_rank;
   if (job_.rank() == 0) {
-    if (directory_ && latest_first_state(inventories).serial == 0)
-      directory_->discard_first_state(disk_.claim());
+    if (directory_) disk_.discard_stale_first_state(inventories);
     const Circumstances job{nodes_of(job_), store_.options,
                             encode_owners(*updates_.partition_map()), launchers_of(job_)};
     RestorePlan plan = plan_restore(inventories, directory_, job);

@@ -174,6 +174,19 @@ class CatchingUp(JoiningTest):
         self.release("counted", 10)
         self.assert_counted(failing=[5])
 
+    def test_an_heir_passes_on_the_proof_of_a_directory_that_it_has_never_restored(self):
+        flags = ["--checkpoint-dir", self.folder / "shared"]
+        claims = self.folder / "shared" / "commit-of-reads%2F0" / "relay-claim"
+        self.start_samples("told", *flags)
+        self.admit_in_the_second_sample(*flags)
+        self.kill_processes([0, 1])
+        self.go_on_to("making", 12, [2], held_at=("restoring", 11))
+        before = list(claims.iterdir())
+        self.join(3, self.address_by(2), *flags)
+        self.release("making", 12)
+        self.assert_counted(failing=[0, 1])
+        self.assertNotEqual(list(claims.iterdir()), before)
+
     def outlive_the_old(self, mode, *flags):
         self.start_samples(mode, *flags)
         self.admit_in_the_second_sample(*flags)
@@ -202,6 +215,16 @@ class CatchingUp(JoiningTest):
         self.admit_in_the_second_sample()
         self.lose_the_old()
         self.assert_newcomer_refuses("the operation add, where this State has max")
+
+    def test_a_newcomer_with_other_containers_is_turned_away_too(self):
+        for rank in [4, 5]:
+            (self.folder / f"maxima-{rank}").touch()
+        self.start_samples("again")
+        self.join(2, self.address_by(1))
+        self.release()
+        self.assert_counted(failing=[2])
+        self.assert_no_sample_began_twice()
+        self.assertIn("containers of different kinds", self.log)
 
     def test_an_old_copy_of_the_second_directory_is_refused(self):
         shared, own = self.folder / "shared", self.folder / "own"
@@ -281,6 +304,25 @@ class CatchingUp(JoiningTest):
         self.assertNotEqual(self.finish()[0], 0, self.log)
         self.assertEqual(self.numbers_after("total"), [])
         self.assertIn("the committed state is gone", self.hosts[0].errors)
+
+    def test_a_newcomer_that_never_caught_up_finds_it_in_the_directory(self):
+        (self.folder / "named").touch()
+        self.command = [program("launcher-gated-samples"), self.folder, "filled-once"]
+        self.hold("making", 0, [0])
+        self.follow(0, self.start("-n", 2, "--restart", "--checkpoint-dir", self.folder / "saved",
+                                  *self.command, RELAY_LOG="info"))
+        self.wait_for("held making 0", [0])
+        first, second = self.hosts[0].children()
+        os.kill(second, signal.SIGKILL)
+        self.await_application(0, count=1)
+        (newcomer,) = set(self.hosts[0].children()) - {first, second}
+        os.kill(newcomer, signal.SIGSTOP)
+        self.release("making", 0)
+        self.hosts[0].wait_for_error("generation 1 has formed")
+        os.kill(first, signal.SIGKILL)
+        os.kill(newcomer, signal.SIGCONT)
+        self.finish()
+        self.assertEqual(self.numbers_after("total")[:1], [(0, 3007)], self.log)
 
     def test_one_that_the_program_makes_again_is_no_loss(self):
         self.lose_a_part_of_the_first_state("again")

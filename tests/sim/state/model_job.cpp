@@ -127,9 +127,9 @@ int Job::first_generation() const {
   return process_->first_generation;
 }
 
-/// Those who are cut off never regroup.
+/// A claim shows only its upper bits.
 std::uint64_t Job::run_key() const {
-  return 0;
+  return (generation_->serial - generation_->number + 1) << 40;
 }
 
 const std::atomic<bool>& Job::halt_flag() const {
