@@ -141,6 +141,7 @@ int Conveyor::make_room_for(std::size_t item_bytes) {
   counts_ = totals();
   inner_.reset();
   if (const int result = make_inner(max_item_bytes); result != RELAY_OK) return result;
+  warn_if_wish_is_passed();
 
   void* memory = nullptr;
   if (::posix_memalign(&memory, CONVEY_MAX_ALIGN, max_item_bytes) != 0) return RELAY_ERROR_MEMORY;
@@ -174,6 +175,16 @@ int Conveyor::make_inner(std::size_t max_item_bytes) {
     options.memory_bytes =
         2 * (std::exchange(has_wish, true) ? options.memory_bytes : usual_memory_bytes);
   }
+}
+
+void Conveyor::warn_if_wish_is_passed() const {
+  relay_statistics statistics{};
+  relay_conveyor_statistics(inner_.get(), &statistics);
+  const auto bytes = static_cast<std::size_t>(statistics.memory_bound_bytes);
+  const bool is_quiet = (settings_.options & convey_opt_QUIET) != 0 || relay_job_rank(job_) != 0;
+  if (is_quiet || bytes <= settings_.max_bytes) return;
+  std::fprintf(stderr, "convey_begin: this conveyor needs %zu bytes, and passes max_bytes of %zu\n",
+               bytes, settings_.max_bytes);
 }
 
 /// An epoch without items ends once every process has closed it.

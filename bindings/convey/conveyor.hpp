@@ -85,6 +85,7 @@ class Conveyor {
   int reject_push(const char* call, std::size_t bytes, std::int64_t pe);
   int fail(const char* call, int relay_result);
   void give_up_if_failed(const char* call) const;
+  void warn_if_wish_is_passed() const;
   Counts totals() const;
 
   void open_windows();

@@ -35,3 +35,6 @@ known, it took 43 s instead of 17 at a timeout of 4 s, and 85 instead of 61 if i
 within 1 s of the times before that fix.
 
 Beside two cuts it is told after 24.3 s. Probes that were repeated ten times in a timeout let the kernel end an idle link in a cut, which was [bug 167](167-probes-ended-an-idle-link.md).
+
+**Idle links probe sooner.** The first probe now leaves after a quarter of the timeout, so a link that stays idle is at most that late: 9 s in place of 31 at the default. That costs four times the packets on idle links.
+It is no sooner than 5 s, since each probe is a chance for [bug 352](352-heavy-loss-names-a-host.md). To count the idle time too would close the gap, but could fail a link early.

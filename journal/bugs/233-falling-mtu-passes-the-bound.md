@@ -1,4 +1,4 @@
-# Bug 233: a conveyor passes its memory bound if the MTU falls after it is made (open)
+# Bug 233: a conveyor passes its memory bound if the MTU falls after it is made (open in part)
 
 **Found by** a run for row D17 of [the list of promises](../verification/list-of-promises.md). Who made it was not recorded.
 
@@ -7,7 +7,9 @@ It held at most 66% with no fall, 73% after a fall to 576, and 68% after one fro
 
 **Cause.** The kernel spends a fixed amount on each packet. The bound allows for packets of the size that the path has when the conveyor is made, and credit is counted in bytes.
 
-**Left to try.** A process could grant less once it sees smaller packets. That would not cover grants that are out when the MTU falls, if it is paused then. For those the kernel must either
+**Fix.** Each link looks at its packets' size once a second, for one more system call, and its gateway scales its credit to the smallest. The test is `cluster.small_packets.SmallPackets`, with a falling MTU.
+
+**No fix is possible** for grants that are out when the MTU falls, if the process is paused before they are used up. When they were made, that run and one with no fall looked alike. For those the kernel must either
 hold the packets, and pass the bound, or drop them, which a cap on the socket's buffer would do at the price of G9. To plan for the smallest MTU would shrink every job's credit.
 
 **Test.** `known_bugs.233-falling_mtu_passes_the_bound`, which is expected to fail.

@@ -57,3 +57,6 @@ The last is slower since every process now fills its cap before any fails.
 A walk that only polls with `progress()` has none, since it may be waiting for those senders. And a stopped `ByteMailbox` heard no grant of room, so its desk is now served in every turn.
 
 A lead that a paused hot owner's helpers add up without bound is wrong: every 251st update goes straight to the owner, and stops its sender. `OverflowStop.HelpersOfAPausedHotOwnerHoldBackItsSenders` shows that.
+
+**A fault in the fix,** found by an independent check. A process left its containers out of its answer while it was in a handler, but that state lasts to the end of a turn. So with several mailboxes, trails ended falsely:
+a circle stood still for a minute, and a cut passed for a circle. They are now always in it. The test is `OverflowStop.ACircleIsFoundFromTheTurnOfAnyContainer`.

@@ -17,8 +17,10 @@ the estimate had fallen below it. From Linux 6.15, the next epoch was then done 
 Linux [gives up after a silence of twice the limit](../18-packets-and-wake-ups.md#a-stall-after-a-long-pause), and such a receiver gives no samples that would lift the limit.
 One retry that was lost in a cut of 1.5 or 5.5 s then gave `broken_link`: 3 of 3 runs, against 0 of 2 without the fix.
 
-**Given up.** The fix was undone, since it failed an epoch where this bug only delays one. It brought [bug 268](268-lost-retry-at-a-shrunk-window.md) on much sooner.
+The fix was undone, since it failed an epoch where this bug only delays one. It brought [bug 268](268-lost-retry-at-a-shrunk-window.md) on much sooner.
 To lift the limit when the window closes would help only a sender that is calling `advance`.
-One idea was not built: the accepting side could put off a call whose first retry is that far away, so that the caller makes a fresh one. Under heavy loss that must not count against the peer.
 
-**Test.** `known_bugs.266-late_handshake_stalls_a_conveyor`, expected to fail on any kernel.
+**Fix.** The accepting side puts off a call whose first retry would take over a quarter of the timeout, and over 2 s. The caller makes a fresh one, and counts nothing against its peer.
+A path may really be that slow, so the third call in a row is accepted. The cost is up to two more handshakes there, and one system call for each link.
+
+**Test.** `cluster.cuts.LateHandshake`.

@@ -13,9 +13,9 @@ namespace relay {
 
 /// For a process that was refused memory for updates that have to wait.
 inline void abort_for_refused_overflow(Job& job, const std::string& cause) {
-  job.abort(concat("rank ", job.rank(), " (on ", job.host_of(job.rank()),
-                   ") has too little memory: ", cause),
-            Reason::overflow);
+  job.abort_for_memory(concat("rank ", job.rank(), " (on ", job.host_of(job.rank()),
+                              ") has too little memory: ", cause),
+                       Reason::overflow);
 }
 
 /// Call it in a catch block. A process that lacks a resource is lost, and the others go on. Any

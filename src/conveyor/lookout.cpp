@@ -15,8 +15,8 @@ constexpr Duration idle_poll = 200ms;
 constexpr Duration busy_poll = 100us;
 /// Beyond a nap, a longer gap between two reviews was this process's own pause.
 constexpr Duration longest_gap = 1s;
-/// The first look changes the wait, which puts off the roll call that would bring relief. A job
-/// that needs relief moves every 2 s, when its allowance grows, so it never gets this far.
+/// The first look changes the wait, which puts off the roll call that would bring relief. So
+/// it comes after the first roll call has had its chance.
 constexpr Duration time_before_a_network_look = 2500ms;
 constexpr Duration long_standstill = 5s;
 

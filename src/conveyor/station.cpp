@@ -17,13 +17,6 @@ constexpr std::chrono::microseconds default_max_nap = 250ms;
 /// A longer one might overflow the clock.
 constexpr std::chrono::microseconds longest_max_nap = 24h;
 
-/// A loop of the program's own may be waiting for the senders or for anything else, so its
-/// allowance grows by such steps and never doubles.
-constexpr std::size_t relief_bytes = 32 << 20;
-/// A roll call can't see a wait in which some process polls, keeps busy or is outside Relay.
-constexpr std::size_t trickle_bytes = 1 << 20;
-constexpr Duration trickle_interval = 2s;
-
 Duration max_nap_of(const ConveyorOptions& options) {
   return std::min(options.max_nap.value_or(default_max_nap), longest_max_nap);
 }
@@ -182,8 +175,7 @@ Status Station::advance(bool no_more_pushes) {
     probe_->observe({now, status, no_more_pushes});
     if (status == Status::done && std::exchange(is_unfinished_, false)) {
       process_->count_unfinished(*generation_, -1);
-      allowance_bytes_ = first_allowance_bytes;
-      at_allowance_since_.reset();
+      allowance_ = {};
     }
     if (status == Status::failed) {
       generation_->has_told_failure = true;
@@ -243,7 +235,7 @@ bool Station::is_standstill_a_circle() {
 }
 
 void Station::add_to(QueueSurvey& survey) {
-  if (!is_containers() || client_->is_in_handler() || !is_unfinished_) return;
+  if (!is_containers() || !is_unfinished_) return;
   const auto obstacles = client_->obstacles();
   ContainerWaits waits{.target = obstacles.target, .needs_consent = obstacles.needs_consent};
   if (obstacles.of_handler != nullptr) waits.handler_awaits = obstacles.of_handler->station_->id();
@@ -273,18 +265,12 @@ void Station::pass_on(Time now) {
 
 void Station::set_aside(Time now, Relief relief) {
   if (!is_containers() || client_->is_in_handler()) return;
-  if (at_allowance_since_ &&
-      (relief != Relief::none || now >= *at_allowance_since_ + trickle_interval)) {
-    allowance_bytes_ += relief == Relief::none     ? trickle_bytes
-                        : relief == Relief::a_step ? relief_bytes
-                                                   : std::max(relief_bytes, allowance_bytes_);
-    at_allowance_since_.reset();
-  }
-  const detail::Room room = client_->keep_up(allowance_bytes_);
+  allowance_.grow(now, relief);
+  const detail::Room room = client_->keep_up(allowance_.bytes());
   stance_.is_tended = room == detail::Room::left;
   stance_.is_at_allowance = room == detail::Room::not_within_the_allowance;
-  at_allowance_since_ =
-      stance_.is_at_allowance ? std::optional{at_allowance_since_.value_or(now)} : std::nullopt;
+  allowance_.set_used_up(stance_.is_at_allowance, now,
+                         std::chrono::system_clock::now().time_since_epoch());
 }
 
 Stance Station::take_stance(bool looks_at_network) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "conveyor/allowance.hpp"
 #include "conveyor/engine.hpp"
 #include "conveyor/lookout.hpp"
 #include "conveyor/probe.hpp"
@@ -76,8 +77,6 @@ class Station final : private Waiter::Client {
   Statistics statistics() const;
 
  private:
-  static constexpr std::size_t first_allowance_bytes = 8 << 20;
-
   std::uint64_t activity() const override { return engine_->activity(); }
   Time deadline() const override { return engine_->deadline(); }
 
@@ -98,9 +97,7 @@ class Station final : private Waiter::Client {
   detail::ConveyorClient* client_;
   /// Set while it is laid up.
   const Revision* family_revision_ = nullptr;
-  /// How much the client may set aside in this phase, and since when that has not been enough.
-  std::size_t allowance_bytes_ = first_allowance_bytes;
-  std::optional<Time> at_allowance_since_;
+  Allowance allowance_;
   /// Null unless some of the engine's links need it.
   std::unique_ptr<Adapter> adapter_;
   std::optional<Engine> engine_;

@@ -278,8 +278,10 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
     return std::chrono::ceil<std::chrono::seconds>(time);
   };
   // Unanswered probes count towards tcp_retries2 once data can't leave, so a cut must hold few.
-  socket.keep_alive(in_seconds(process_.timeouts().timeout) + offset,
-                    in_seconds(process_.timeouts().timeout / 4) + offset);
+  // Each probe is also a chance for a lossy path to look deaf, so short timeouts get no more.
+  const Duration timeout = process_.timeouts().timeout;
+  const Duration idle_time = std::max<Duration>(timeout / 4, std::min<Duration>(timeout, 5s));
+  socket.keep_alive(in_seconds(idle_time) + offset, in_seconds(timeout / 4) + offset);
   // A parent in the tree may close with `done` still on its way. No other end has anything left to
   // say, and its reset frees the ports at once, which an orderly close would hold for a minute.
   const bool outlives_its_close = id.hop == LinkId::tree && id.peer != parent_;

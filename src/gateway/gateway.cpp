@@ -149,6 +149,14 @@ bool Gateway::note_burst() {
   return now_ < std::exchange(last_burst_at_, now_) + acknowledgement_delay;
 }
 
+void Gateway::fit_credit_to_packets() {
+  if (!settings_.counts_acknowledgements) return;
+  settings_.sizes = first_sizes_.for_packets_of(
+      std::ranges::min(links_, {}, &NetworkLink::packet_bytes_)->packet_bytes_);
+  sends_.resize(sizes().for_sending());
+  grants_.resize(sizes());
+}
+
 int Gateway::congested_burst() const {
   return std::clamp(static_cast<int>(congested_burst_bytes / sizes().block_bytes), 1,
                     window_.part());

@@ -85,6 +85,7 @@ class Gateway {
   BlockPool& inbox() { return inbox_; }
   CongestionWindow& window() { return window_; }
 
+  void fit_credit_to_packets();
   int congested_burst() const;
   /// For one exit of the lanes.
   int blocks_worth_a_wake_up() const;
@@ -105,6 +106,8 @@ class Gateway {
   bool send_within_quota();
 
   Settings settings_;
+  /// As they were planned. Those in the settings have less credit while packets are smaller.
+  GatewaySizes first_sizes_ = settings_.sizes;
   std::vector<NetworkLink*> links_;
   Time now_{};
   std::uint64_t activity_ = 0;

@@ -100,6 +100,18 @@ GatewaySizes GatewaySizes::for_sending() const {
   return sizes;
 }
 
+GatewaySizes GatewaySizes::for_packets_of(std::size_t bytes) const {
+  if (bytes >= packet_bytes) return *this;
+  const auto scaled = [&](int blocks) { return static_cast<int>(blocks * bytes / packet_bytes); };
+  GatewaySizes sizes = *this;
+  sizes.packet_bytes = bytes;
+  sizes.standing = std::max(scaled(standing), first_credit);
+  sizes.floating = std::clamp(scaled(total_credit()) - links * sizes.standing, 0, floating);
+  sizes.only_granted = std::min(scaled(only_granted), sizes.floating);
+  sizes.burst = longest_burst(sizes, burst * block_bytes);
+  return sizes;
+}
+
 GatewaySizes GatewaySizes::in_short_bursts() const {
   const auto at_most = [&](int blocks, std::size_t bytes) {
     return std::clamp(static_cast<int>(bytes / block_bytes), 1, blocks);

@@ -43,6 +43,8 @@ struct GatewaySizes {
   /// For a process with a core of its own, which needs no waking. Short bursts cost it little, and
   /// several are then under way at a time, which keeps a slow network busy.
   GatewaySizes in_short_bursts() const;
+  /// With less credit, if packets of that size would take the kernel more than kernel_bytes().
+  GatewaySizes for_packets_of(std::size_t bytes) const;
   /// As far as what the kernel holds unacknowledged goes.
   GatewaySizes for_sending() const;
   static std::size_t least_bytes(int links, std::size_t block_bytes) {

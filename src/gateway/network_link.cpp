@@ -544,6 +544,10 @@ void NetworkLink::accept_frame() {
 
 void NetworkLink::examine(Duration patience) {
   stream_->examine(patience);
+  if (const std::size_t bytes = stream_->packet_bytes();
+      bytes > 0 && std::exchange(packet_bytes_, bytes) != bytes) {
+    gateway_.fit_credit_to_packets();
+  }
   // What has arrived may never be pulled, and a broken connection must be reported all the same.
   if (fault_ == LinkFault::none && stream_->fault() == LinkFault::reset) fault_ = LinkFault::reset;
 }

@@ -110,6 +110,8 @@ class NetworkLink final : public LaneExit {
   std::unique_ptr<Stream> stream_;
   FrameSequences sequences_;
   Cargo cargo_;
+  /// As of the last examine().
+  std::size_t packet_bytes_ = GatewaySizes::usual_packet_bytes;
 
   // Outgoing blocks go from the tail to the chain, and then leave.
   Block* tail_ = nullptr;

@@ -35,7 +35,7 @@ void Quota::count(Claim& claim) {
 
 Quota::Answer Quota::admit(Claim& claim, int wanted) {
   if (claim.in_flight > 0 && has_stalled(claim)) return {};
-  const int usable = sizes_.standing + sizes_.floating - borrowed_by_stalled_;
+  const int usable = sizes_.standing + std::max(sizes_.floating - borrowed_by_stalled_, 0);
   const int largest_part = std::min({sizes_.link_credit(), usable, part_});
   // Splitting a burst costs packets. A longer backlog goes in halves, so that two are under way.
   const int worth_it = wanted <= largest_part ? wanted : (largest_part + 1) / 2;
@@ -80,7 +80,8 @@ int Quota::borrowed_by(const Claim& claim) const {
 
 int Quota::room_for(const Claim& claim) const {
   const int own = std::max(sizes_.standing - claim.blocks, 0);
-  return std::min(own + sizes_.floating - borrowed_, sizes_.link_credit() - claim.blocks);
+  return std::min(own + std::max(sizes_.floating - borrowed_, 0),
+                  sizes_.link_credit() - claim.blocks);
 }
 
 void Quota::add(Claim& claim, int blocks) {

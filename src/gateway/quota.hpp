@@ -42,6 +42,9 @@ class Quota {
   /// takes several times as long as they usually do.
   Quota(const GatewaySizes& sizes, Duration patience) : sizes_(sizes), patience_(patience) {}
 
+  /// Claims may then be beyond it, until they have been used up.
+  void resize(const GatewaySizes& sizes) { sizes_ = sizes; }
+
   // To be asked anything, it must first be shown all claims as they now stand.
   /// No link gets more than `part` blocks at a time. Both are taken to be at least one block, and
   /// the part at most the window: only blocks that move can open a window again.

@@ -24,6 +24,7 @@ constexpr Duration longest_wait_to_ask_among_many = 2s;
 constexpr int fewest_neglected_attempts = 6;
 /// For any network to answer a call, and between two mentions of one that it has not.
 constexpr Duration time_to_answer = 250ms;
+constexpr int most_slow_calls_put_off = 2;
 
 /// Within a node, each end sends its doorbell's two descriptors, and its pool.
 LinkParts parts_from(std::vector<os::Descriptor> descriptors) {
@@ -86,6 +87,16 @@ std::vector<Rank> LinkBroker::awaited_peers() const {
 }
 
 void LinkBroker::welcome(Rank rank, const Hello& request, std::unique_ptr<Channel> channel) {
+  // If the last packet of TCP's handshake was lost, the kernel took the wait for the round trip,
+  // and would retry that slowly on this link. A path may really be so slow, so the refusals are
+  // few.
+  const Duration slowest_retry = std::max<Duration>(timeout() / 4, 2s);
+  if (!channel->socket().is_local() && channel->socket().peer_signs().first_retry > slowest_retry &&
+      ++slow_calls_[{request.hop, rank}] <= most_slow_calls_put_off) {
+    tell(*channel, Later{});
+    return switchboard_.hang_up(std::move(channel), Clock::now());
+  }
+  slow_calls_.erase({request.hop, rank});
   Visit visit{.plan = request.plan};
   if (channel->socket().is_local()) {
     visit.parts = parts_from(channel->take_descriptors());

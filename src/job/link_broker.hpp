@@ -138,6 +138,8 @@ class LinkBroker {
   std::map<LinkId, Call> calls_;
   std::map<std::pair<ConveyorId, LinkId>, Visit> visits_;
   std::map<LinkId, LinkParts> finished_;
+  /// How many in a row have been put off for their round trip.
+  std::map<LinkId, int> slow_calls_;
   std::vector<Rank> dead_links_;
   std::vector<Rank> unanswered_calls_;
   std::vector<Rank> queue_queries_;

@@ -35,6 +35,9 @@ class Stream {
   /// Bytes that have certainly arrived, and that read() has not moved yet.
   virtual std::size_t unread_bytes() { return 0; }
 
+  /// What a full packet carries now, or zero if that makes no difference to the kernel's memory.
+  virtual std::size_t packet_bytes() { return 0; }
+
   /// Has it leave gaps between packets from now on.
   virtual void start_pacing() {}
   /// Has it send a lost packet again within a few milliseconds from now on, if it can.

@@ -27,6 +27,7 @@ class TcpStream final : public Stream {
   void retry_sooner() override { socket_.retry_sooner(); }
   bool can_retry_sooner() const override { return socket_.can_retry_sooner(); }
   void acknowledge() override { socket_.acknowledge_now(); }
+  std::size_t packet_bytes() override { return socket_.full_packet_bytes(); }
   void examine(Duration patience) override;
 
  private:

@@ -169,7 +169,7 @@ add_drivers(light cuts ImpatientKernel RepeatedCuts DeafLink)
 set(waiting_labels cluster)
 set(waiting_processors 1)
 add_drivers(waiting logged_waits Log.test_finish Log.test_container Log.test_epochs Log.test_cap)
-add_drivers(waiting cuts AwaitedVerdict HandlerUnderACap
+add_drivers(waiting cuts AwaitedVerdict HandlerUnderACap LateHandshake
   CutsThatNoAgentSees.test_beside_paused_agents CutsThatNoAgentSees.test_short_ones
   CutsThatNoAgentSees.test_under_a_shorter_pause_limit
   OnlySmallPackets.test_arrive OnlySmallPackets.test_leave
@@ -348,6 +348,7 @@ add_scenarios(heavy SHAPES 5:5:1 SCENARIOS
   OverflowStop.AHandlerThatSendsToItsOwnProcessWaitsForNoBystander
   OverflowStop.AWalkThatWaitsForAPausedTargetHoldsBackItsSenders
   OverflowStop.HelpersOfAPausedHotOwnerHoldBackItsSenders
+  OverflowStop.ACircleIsFoundFromTheTurnOfAnyContainer
   OverflowStop.ACircleWaitsForNoBystander
   OverflowStop.APauseTakesBoundedMemoryWithoutACap
   OverflowStop.APauseAfterACircleStillLeavesHalfTheCapForOneCall)
@@ -357,7 +358,8 @@ add_scenarios(light SHAPES 5:2:2 7:3:3 7:3:3:lanes SCENARIOS
   OverflowStop.ATargetThatWaitsInABarrierForTheHandlerIsPartOfACircle)
 # Heavy, since a sanitizer ends a process whose allocation fails.
 add_scenarios(heavy SHAPES 3:1:1 SCENARIOS Handlers.WhenMemoryRunsOutThePhaseFailsEverywhere
-  RefusedMemory.InACollective RefusedMemory.InACombiner RefusedMemory.InAThreadHandle)
+  RefusedMemory.InACollective RefusedMemory.InACombiner RefusedMemory.InAThreadHandle
+  RefusedMemory.InOverflowMemory)
 
 add_scenarios(light SHAPES 3:1:1 SCENARIOS
   BesideAPhase.AnEpochRunsNoHandler

@@ -134,6 +134,34 @@ class CutsThatNoAgentSees(TwoHosts):
         self.assert_finishes()
 
 
+class LateHandshake(TwoHosts):
+    def test_leaves_no_link_that_retries_slowly(self):
+        self.start_job(timeout_s=20)
+        self.load.hear("pid")
+        ports = ", ".join(set(re.findall(r":(\d+)", shell("ss -tnH state established"))))
+        rule = f"nft add rule inet late arrivals tcp sport != '{{ {ports} }}'"
+        shell("nft add table inet late && "
+              "nft add chain inet late arrivals '{ type filter hook input priority 0; }' && "
+              f"{rule} tcp flags == ack drop")
+        self.load.order("start")
+        while len(shell("ss -tnH state syn-recv").splitlines()) < 2:
+            time.sleep(0.05)
+        # A fresh call would have a true estimate.
+        shell(f"{rule} tcp flags == syn drop")
+        time.sleep(4)
+        # So would one that had carried items.
+        no_items = f"nft flush chain inet late arrivals && {rule} meta length gt 600 drop"
+        shell(f"{no_items} && {rule} tcp flags == syn drop")
+        while shell("ss -tnH state syn-recv"):
+            time.sleep(0.05)
+        shell(no_items)
+        self.load.hear("bound")
+        round_trips_ms = re.findall(r"\brtt:(\d+)", shell("ss -tniH state established"))
+        shell("nft delete table inet late")
+        self.assertLess(max(map(int, round_trips_ms)), 2000)
+        self.assert_finishes()
+
+
 class AwaitedVerdict(unittest.TestCase):
     def test_is_no_pause(self):
         shell("ip link set lo up")

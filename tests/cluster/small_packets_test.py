@@ -17,11 +17,21 @@ ROUNDS = 6
 
 class SmallPackets(unittest.TestCase):
     def test_the_bound_holds_with_all_credit_in_the_sockets(self):
-        shell("ip link set lo up mtu 128 gso_max_segs 1")
+        self.check_bound(first_mtu=128)
+
+    def test_so_it_does_after_the_mtu_has_fallen(self):
+        self.check_bound(first_mtu=1500)
+
+    def check_bound(self, first_mtu):
+        shell(f"ip link set lo up mtu {first_mtu} gso_max_segs 1")
         with hot_target.started(PROCESSES, PROCESSES, {"RELAY_PACKING": "off"}) as load:
             watched = [Watched(pid) for pid in load.hear("pid")]
             load.order("start")
             bounds = load.hear("bound")
+            if first_mtu != 128:
+                shell("ip link set lo mtu 128")
+                # Links look once a second.
+                time.sleep(3)
             for _ in range(ROUNDS):
                 time.sleep(0.3)
                 self.sample_with_grants_unread(watched)

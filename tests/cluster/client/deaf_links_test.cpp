@@ -191,6 +191,7 @@ TEST(DeafLinks, AnIdleLinkAsksSixTimesWithinThePatience) {
   const relay::Job job = relay::Job::join();
   const relay::Conveyor<int> conveyor{job};
   constexpr int patience_s = 62;
+  EXPECT_THAT(keepalive_times(TCP_KEEPIDLE), testing::ElementsAre(testing::Le(patience_s / 6)));
   EXPECT_THAT(keepalive_times(TCP_KEEPINTVL), testing::ElementsAre(testing::Le(patience_s / 6)));
   ASSERT_EQ(exchange(job, /*is_gather=*/false), relay::Status::done);
 }

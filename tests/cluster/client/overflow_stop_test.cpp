@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <csignal>
+#include <deque>
 #include <random>
 #include <thread>
 
@@ -131,6 +132,15 @@ TEST_F(OverflowStop, AHandlerThatSendsToItsOwnProcessWaitsForNoBystander) {
 }
 
 TEST_F(OverflowStop, ACircleWaitsForNoBystander) {
+  EXPECT_EQ(grow_a_circle(cap_items * 9 / 10, /*do_others_poll=*/false), relay::Status::done);
+}
+
+TEST_F(OverflowStop, ACircleIsFoundFromTheTurnOfAnyContainer) {
+  std::deque<relay::Mailbox<Word>> unused;
+  while (unused.size() < 40) {
+    unused.emplace_back(
+        updates, [](Word /*item*/, Rank /*from*/) {}, with_label(unused.size() + 1, capped));
+  }
   EXPECT_EQ(grow_a_circle(cap_items * 9 / 10, /*do_others_poll=*/false), relay::Status::done);
 }
 

@@ -31,6 +31,13 @@ class RefusedMemory : public testing::Test {
     EXPECT_EQ(job.size(), self == 0 ? ranks : ranks - 1);
   }
 
+  static void limit_memory() {
+    rlim_t pages = 0;
+    std::ifstream{"/proc/self/statm"} >> pages;
+    const rlimit limit{pages * ::getpagesize() + (32 << 20), RLIM_INFINITY};
+    ASSERT_EQ(::setrlimit(RLIMIT_AS, &limit), 0);
+  }
+
   relay::Job job = relay::Job::join();
   const relay::Rank self = job.rank();
   const int ranks = job.size();
@@ -52,6 +59,19 @@ TEST_F(RefusedMemory, InACombiner) {
   });
 }
 
+TEST_F(RefusedMemory, InOverflowMemory) {
+  expect_loss_of_rank_0([&](relay::Updates& updates) {
+    relay::Mailbox<Word> bomb{updates, [&](Word item, relay::Rank /*from*/) {
+                                for (int copy = 0; copy < 1000; ++copy) bomb.send(0, item);
+                              }};
+    if (self == 0) {
+      limit_memory();
+      bomb.send(0, 0);
+    }
+    EXPECT_EQ(updates.finish(), relay::Status::failed);
+  });
+}
+
 /// With two handles, a large table grows after a handle's turn.
 TEST_F(RefusedMemory, InAThreadHandle) {
   expect_loss_of_rank_0([&](relay::Updates& updates) {
@@ -60,10 +80,7 @@ TEST_F(RefusedMemory, InAThreadHandle) {
       map.local().reserve(1'000'000);
       const relay::ThreadHandle other{map};
       relay::ThreadHandle handle{map};
-      rlim_t pages = 0;
-      std::ifstream{"/proc/self/statm"} >> pages;
-      const rlimit limit{pages * ::getpagesize() + (32 << 20), RLIM_INFINITY};
-      ASSERT_EQ(::setrlimit(RLIMIT_AS, &limit), 0);
+      limit_memory();
       for (Word key = 0; key < 100'000'000 && !updates.failure(); ++key) {
         if (map.owner(key) == 0) handle.add(key, 1);
       }
