@@ -29,7 +29,8 @@ class Log(unittest.TestCase):
                    "and rank 1 waits for rank 0 in an epoch of conveyor 0")
 
     def test_cap(self):
-        self.check("CapBesideALoop", "rank 0 waits for rank 1 to take its updates, which overflow_b")
+        self.check("CapBesideALoop",
+                   "rank 0 waits for rank 1 to take its updates, which overflow_b")
 
 
 if __name__ == "__main__":
