@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <cstdlib>
 #include <functional>
+#include <limits>
+#include <set>
 #include <string_view>
 
 #include "output/wording.hpp"
@@ -15,6 +17,9 @@
 
 namespace kmer {
 namespace {
+
+/// In place of the first generation of a process that has not caught up.
+constexpr int stranger = std::numeric_limits<int>::max();
 
 std::optional<Step> fatal_step_of(const relay::Job& job, const Settings& settings) {
   const bool is_replacement = job.generation() > 0;
@@ -78,6 +83,8 @@ class Recovery {
                                                 std::span<const relay::Rank> leavers) {
     if (kept_.inputs.files.size() < settings_.reads.size())
       return "the host has yet to look for its inputs";
+    if (!does_one_stay_that_is_caught_up(job, leavers))
+      return "no host that stays knows the input yet";
     const auto path = kept_.inputs.last_copies.find_one(kept_.inputs.files, job, leavers);
     has_agreed_to_leave_ = !path;
     if (!path) return std::nullopt;
@@ -90,10 +97,36 @@ class Recovery {
     std::_Exit(EXIT_FAILURE);
   }
 
+  /// A newcomer gets the digests only after its options have been compared.
+  bool is_caught_up() const {
+    return first_generation_ == 0 || !kept_.inputs.first.digests.empty();
+  }
+
+  /// Once there are digests, a newcomer has them before LastCopies learns of its files.
+  bool does_one_stay_that_is_caught_up(const relay::Job& job,
+                                       std::span<const relay::Rank> leavers) const {
+    for (relay::Rank rank = 0; rank < job.size(); ++rank) {
+      const bool stays = job.previous_rank(rank) && !std::ranges::binary_search(leavers, rank);
+      if (stays && caught_up_.contains(job.launch_rank(rank))) return true;
+    }
+    return !kept_.inputs.first.digests.empty();
+  }
+
   void compare_with_the_eldest(Team& team) {
-    const bool has_elders = least_of(team, first_generation_) < first_generation_;
-    errors_.note_elders(has_elders);
-    const relay::Rank eldest = least_of(team, has_elders ? team.size() : team.rank());
+    const std::vector<int> by_rank =
+        broadcast(team, gather(team, is_caught_up() ? first_generation_ : stranger));
+    caught_up_.clear();
+    for (relay::Rank rank = 0; rank < team.size(); ++rank) {
+      if (by_rank[rank] != stranger) caught_up_.insert(job_.launch_rank(rank));
+    }
+    const auto eldest =
+        static_cast<relay::Rank>(std::ranges::min_element(by_rank) - by_rank.begin());
+    errors_.note_elders(by_rank[eldest] < by_rank[team.rank()]);
+    if (caught_up_.empty()) {
+      throw std::runtime_error(
+          "every process that knew the job's input is lost, and those that joined later may have "
+          "other files. Start again");
+    }
     const std::uint64_t own = settings_.fingerprint();
     if (result_of(team, team.collectives().broadcast(own, eldest)) != own) {
       throw std::runtime_error(fmt::format(
@@ -131,6 +164,8 @@ class Recovery {
   bool is_printer_elsewhere_ = false;
   bool has_agreed_to_leave_ = false;
   int first_generation_ = job_.generation();
+  /// Launch ranks, as of the last attempt that compared them.
+  std::set<relay::Rank> caught_up_;
   Clock::time_point began_ = Clock::now();
 };
 

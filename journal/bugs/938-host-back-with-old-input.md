@@ -7,6 +7,6 @@ Each process pinned only the files that it could see, and each attempt believed 
 those are known, and then its digest. Newcomers are told before they look at their disks. A copy that differs counts as absent, and if no good one is left, the run fails.
 
 So a shared file that changes between two attempts is now an error, as promised, where the new content used to be counted. Two tests that expected that count now expect the error.
-If no process that saw the input lives to tell a newcomer, the run counts the files as they are then, as a new job would.
+If no process that saw the input lives to tell a newcomer, the run [fails](1132-newcomer-answers-alone.md).
 
 The test is `test_a_process_that_comes_back_to_another_file_does_not_count_that` in `tests/kmer/faults_test.py`.

@@ -140,7 +140,12 @@ class BadInput(ErrorTest):
                        block_of(65536), block_of(65400) + bgzf_block(b""), block_of(400, run=44),
                        block_of(65400) + gzip.compress(b"@r\nA\n+\nI\n")):
             self.refuses_content(before + full, "end block.*bcl2fastq.*--allow-no-end-block")
-        self.refuses_content(block_of(400), "end block")
+        short, other = block_of(400), bgzf_block(b"@r\nA\n+\nI\n")
+        for before in (block_of(64881), block_of(65495), block_of(65498), block_of(65400, run=44)):
+            self.refuses_content(before + full, "end block")
+        for packed in (short, block_of(65495) + short, block_of(65498) + short, block_of(63233),
+                       block_of(65536) + short, other + short * 31, short + full * 1024):
+            self.refuses_content(packed, "end block")
         self.refuses_content(bgzf_block(b">r\n" + b"A" * 65400 + b"\n"), "end block")
 
     def test_no_size_of_block_excuses_it_for_other_headers(self):

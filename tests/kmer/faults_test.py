@@ -506,6 +506,24 @@ class ChangingInput(FaultTest):
                     self.assert_all_is_counted(result)
                     (self.directory / "dump").unlink()
 
+    def test_nor_if_all_that_could_tell_it_are_lost_first(self):
+        for rank in "01":
+            (self.directory / rank).mkdir()
+            self.write(f"{rank}/reads.fa", fasta(self.reads))
+        self.write("1/stale", fasta(self.reads[:9]))
+        swap = ('cd $RELAY_RANK; [ -e pid ] && mv stale reads.fa && export KMER_FAULTS=hold-at-start;'
+                f'echo $$ >pid; KMER_NOTES={self.notes} LD_PRELOAD={FAULTS} exec "$@"')
+        with self.started([*launcher(2), "--restart", "sh", "-c", swap, "sh", KMER, "count",
+                           "reads.fa", "--dump", "../dump", "--kill", "1@counting"]) as job:
+            wait_until((self.notes / "held").exists, "the replacement has been admitted")
+            (self.directory / "0/reads.fa").unlink()
+            os.kill(int(self.read("0/pid")), signal.SIGKILL)
+            (self.notes / "released").touch()
+            result = finish(job)
+        self.assertNotIn("dump", self.files())
+        self.assertIn("every process that knew the job's input is lost", result.stderr)
+        self.assertNotEqual(result.returncode, 0)
+
     def test_what_a_second_writer_puts_into_a_pipe_is_not_dropped_in_silence(self):
         os.mkfifo(self.directory / "pipe")
         with self.started([*launcher(3), *self.faulty("stop-at-death"), "count", "pipe", "--dump",

@@ -302,7 +302,10 @@ class Pipes(InputTest):
         self.check("-", script='cat in.fq >p0 & "$@" 7<p0', each='exec "$@" <&7')
 
     def test_that_of_another_process_may_stay_open_but_may_not_differ(self):
-        self.check("-", script='mkfifo 1 2; cp in.fq 0; "$@"', each='exec "$@" <>$RELAY_RANK')
+        self.check("-", script='mkfifo 1 2; cp in.fq 0; "$@"',
+                   each='exec env -u RELAY_NODE_RANK "$@" <>$RELAY_RANK')
+        self.refuses("that of rank 2, which differs", "-", each=(
+            'if [ $RELAY_RANK = 2 ]; then sleep 2; head -2 b.fa; else cat a.fq; fi | "$@"'))
         for other in ("cat b.fa", "cat a.fq b.fa", "sed 900s/./N/ a.fq"):
             self.refuses("that of rank 2, which differs", "-", each='exec "$@" <own$RELAY_RANK',
                          script=f'tee own0 <a.fq >own1; {other} >own2; "$@"')

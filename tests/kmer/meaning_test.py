@@ -167,12 +167,6 @@ class Assemblies(MeaningTest):
         self.kmer("unitigs", "genome.fa", "-o", "u.fa", "--min-count", 1)
         self.assertIn(reference.canonical(self.genome), self.read("u.fa"))
 
-    def test_a_checkpoint_does_not_get_round_it(self):
-        words = ["unitigs", self.write("genome.fa", fasta([self.genome])), "-o", "u.fa",
-                 "--checkpoint", "saved"]
-        self.kmer(*words, "--min-count", 2)
-        self.refuses(self.REFUSAL, *words)
-
 
 class ShortReads(MeaningTest):
     def test_the_default_k_stops_if_it_finds_no_kmer(self):

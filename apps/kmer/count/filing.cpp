@@ -54,6 +54,7 @@ template <KmerWord Word>
 void Filing<Word>::open(Team& team, const Reads& reads, std::uint64_t bases,
                         std::uint64_t most_bytes, bool spares_lead) {
   if (buckets_.range().size() < partition_.buckets_per_rank()) discard();
+  if (!partition_.has_room_for_a_layer()) discard();
   if (generation_ && reads.fingerprint_of_rounds() != fingerprint_) discard();
   const std::vector<Report> reports =
       gather(team, Report{generation_, rank_, rounds_done_, is_discarded_});

@@ -4,6 +4,11 @@
 #include <numeric>
 
 namespace kmer {
+namespace {
+
+constexpr int most_later_buckets = 2048;
+
+}  // namespace
 
 int Partition::buckets_per_rank() const {
   return layers_.empty() ? 0 : layers_.back().first_bucket + layers_.back().buckets;
@@ -18,6 +23,10 @@ void Partition::renumber(std::span<const relay::Rank> successors) {
   }
 }
 
+bool Partition::has_room_for_a_layer() const {
+  return buckets_per_rank() + most_later_buckets <= 1 << 16;
+}
+
 void Partition::add_layer(relay::Rank first, relay::Rank end, std::uint64_t bases) {
   const int ranks = end - first;
   // The table for one bucket should stay in a core's cache.
@@ -25,8 +34,8 @@ void Partition::add_layer(relay::Rank first, relay::Rank end, std::uint64_t base
   // Passes divide only whole buckets, and a small file may unpack to many more bases than expected.
   constexpr double min_buckets = 256;
   // Filing slows down once the ends of all buckets no longer fit there. Later layers get fewer, so
-  // that a bucket's number fits 16 bits after any number of regroups that a run allows.
-  const double max_buckets = layers_.empty() ? 8192 : 2048;
+  // that a bucket's number fits 16 bits after many regroups.
+  const double max_buckets = layers_.empty() ? 8192 : most_later_buckets;
   const double wanted = homeless_share() * static_cast<double>(bases) / ranks / bases_per_bucket;
   std::vector<int> owners(ranks);
   std::iota(owners.begin(), owners.end(), first);

@@ -47,6 +47,8 @@ class Partition {
   /// Gives the slots their processes' new ranks.
   /// `successors` has the new rank of each old one. Those beyond its end are lost too.
   void renumber(std::span<const relay::Rank> successors);
+  /// A bucket's number has 16 bits, and drains may bring any number of regroups.
+  bool has_room_for_a_layer() const;
   /// Shares out the minimizers that have no home among a range of ranks. `bases` are those of the
   /// whole input.
   void add_layer(relay::Rank first, relay::Rank end, std::uint64_t bases);

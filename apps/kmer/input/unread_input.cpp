@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <cstdlib>
 #include <stdexcept>
 
 #include "input/deflate_decoder.hpp"
@@ -15,6 +16,14 @@ namespace kmer {
 namespace {
 
 using Room = std::array<char, 1 << 16>;
+
+/// MPICH's launcher, for one, gives the other ranks a pipe that it never closes.
+bool is_sure_to_end() {
+  const auto is_set = [](const char* name) { return std::getenv(name) != nullptr; };
+  if (is_set("RELAY_NODE_RANK")) return true;
+  if (is_set("PMI_FD") || is_set("PMI_PORT")) return false;
+  return is_set("OMPI_COMM_WORLD_RANK") || is_set("SLURM_STEP_ID");
+}
 
 }  // namespace
 
@@ -38,7 +47,8 @@ bool UnreadInput::take_some(int wait_ms) {
 
 void UnreadInput::require_start_of(Team& team, const File& copy) {
   const std::uint64_t size = copy.size();
-  while (bytes_ <= size && take_some(0)) team.attend();
+  const int wait_ms = is_sure_to_end() ? 20 : 0;
+  while (bytes_ <= size && !has_ended_ && (take_some(wait_ms) || wait_ms > 0)) team.attend();
   for (Room room; compared_bytes_ < bytes_; team.attend()) {
     const auto wanted = std::span{room}.first(std::min(room.size(), bytes_ - compared_bytes_));
     if (copy.read_at(compared_bytes_, wanted) < wanted.size()) break;

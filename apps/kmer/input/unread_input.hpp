@@ -1,6 +1,6 @@
 // The standard input of a process that is not the one to copy it. srun gives every process the same
 // bytes, and stalls unless all take them. A wrapper may give each its own, which must not be
-// dropped in silence. Nothing waits for its end, since some launchers leave it open for ever.
+// dropped in silence.
 #pragma once
 
 #include <cstdint>
@@ -18,7 +18,8 @@ class UnreadInput {
   bool has_ended() const { return has_ended_; }
   /// False if nothing came in that time.
   bool take_some(int wait_ms);
-  /// Throws unless what has come so far is the start of the reader's copy.
+  /// Throws unless it is the start of the reader's copy. It waits for the end only under a
+  /// launcher that is known to bring one.
   void require_start_of(Team& team, const File& copy);
 
  private:
