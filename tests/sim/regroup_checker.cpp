@@ -43,6 +43,29 @@ class RegroupChecker {
   }
 
  private:
+  /// With state, a host that returns gets its ranks although spares have taken its seats.
+  int count_returners(const Roster& roster) const {
+    if (!stage_.scenario.keeps_state) return 0;
+    return static_cast<int>(std::ranges::count_if(roster.members, [&](const Member& member) {
+      const auto was_out = [&](const Cohort& cohort) {
+        return cohort.roster.generation < roster.generation &&
+               std::ranges::count(cohort.roster.members, member.agent, &Member::agent) == 0;
+      };
+      return member.launch_rank < roster.launch_size &&
+             std::ranges::any_of(population_.cohorts, was_out);
+    }));
+  }
+
+  /// With state, a regroup need only admit a new host if it is the first since a commit.
+  bool may_keep_new_hosts_out(const Cohort& next) const {
+    if (!stage_.scenario.keeps_state) return false;
+    const auto has_committed = [&](Rank rank) { return cohort_.records[rank].has_committed(); };
+    const auto is_new = [&](const Member& member) { return !next.proven.contains(member.agent); };
+    return std::ranges::none_of(cohort_.ranks_of(next.roster.members).ranks(), has_committed) ||
+           std::ranges::any_of(next.roster.members, is_new) ||
+           (next.roster.interim && std::ranges::any_of(next.roster.interim->awaited, is_new));
+  }
+
   int most_seats() const {
     return stage_.scenario.size() + (stage_.scenario.adds_the_spares ? stage_.scenario.spares : 0);
   }
@@ -60,7 +83,8 @@ class RegroupChecker {
       leavers += !is_new && body.agent.has_notice ? 1 : 0;
     }
     const bool may_share_seats = newcomers == 0 || leavers + newcomers == roster.size();
-    if (roster.shown().size() - (may_share_seats ? leavers : 0) > most_seats())
+    if (roster.shown().size() - (may_share_seats ? leavers : 0) >
+        most_seats() + count_returners(roster.shown()))
       stage_.report("regroup", "the job has outgrown its launch");
     std::map<std::uint64_t, Rank> old_ranks;
     for (const Member& member : cohort_.roster.members) {
@@ -148,6 +172,9 @@ class RegroupChecker {
                cohort.founded_at < next.founded_at;
       };
       if (std::ranges::any_of(population_.cohorts, was_member)) continue;
+      if (std::ranges::count(cohort_.agents, &body.agent, &AgentRecord::body) == 0 &&
+          may_keep_new_hosts_out(next))
+        continue;
       return stage_.report("regroup", "process {} applied in time, and was not admitted", body.id);
     }
   }
@@ -206,9 +233,15 @@ class RegroupChecker {
 
   /// Each vote takes an agent that lived to see a request, and could then reach one that goes on.
   void check_quorum(const Cohort& next) {
-    const Time first_request =
-        std::ranges::min(cohort_.records, {}, &MemberRecord::asked_to_regroup_at)
-            .asked_to_regroup_at;
+    Time first_request = std::ranges::min(cohort_.records, {}, &MemberRecord::asked_to_regroup_at)
+                             .asked_to_regroup_at;
+    if (cohort_.roster.interim) {
+      // Agents ask for their applicants, but only once every member may be lost.
+      Time last_loss = cohort_.founded_at;
+      for (Rank rank = 0; rank < cohort_.roster.size(); ++rank)
+        last_loss = std::max(last_loss, troubles_.nameable_from(rank));
+      first_request = std::min(first_request, last_loss);
+    }
     AgentSet voters;
     AgentSet left;
     for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
@@ -297,16 +330,14 @@ class RegroupChecker {
   /// other.
   void check_job_goes_on() {
     const std::span<const Cut> cuts = stage_.paths.cuts();
-    const auto was_killed = [](const AgentRecord& agent) { return agent.body->was_killed; };
-    if (cuts.size() != 1 || std::ranges::any_of(cohort_.agents, was_killed) ||
-        stage_.scenario.pause_limit || !cohort_.unmade_links.empty()) {
-      return;
-    }
+    if (cuts.size() != 1 || !cohort_.unmade_links.empty()) return;
     for (const int side : {1, -1}) {
       AgentSet refused;
       for (const MemberRecord& record : cohort_.records) {
         const bool is_there = cuts.front().side_of_host[record.body->host] == side;
-        if (is_there && record.refused_at != never &&
+        const AgentBody& agent = record.body->agent;
+        if (is_there && record.refused_at != never && !agent.had_died_by(record.refused_at) &&
+            !troubles_.has_passed_pause_limit(agent.thread, record.refused_at) &&
             !was_evicted_by(record.body->agent, record.refused_at) &&
             !troubles_.is_unfit(*record.body, record.refused_at))
           refused.insert(record.agent);
