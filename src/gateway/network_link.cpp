@@ -255,8 +255,11 @@ void NetworkLink::append_frame(int blocks, bool is_last) {
 
   const bool has_borrowed = unacknowledged_.blocks > gateway_.sizes().standing;
   // The peer may wait for the rest of its grant before it sends anything.
+  const GatewaySizes sizes = gateway_.sizes().for_sending();
+  const int most_unacknowledged =
+      sizes.floating < sizes.links ? sizes.standing : sizes.link_credit();
   const bool holds_back_the_rest =
-      unacknowledged_.blocks >= gateway_.sizes().for_sending().link_credit() && blocks_ready() > 0;
+      unacknowledged_.blocks >= most_unacknowledged && credit_ > 0 && (has_more_ || backlog() > 0);
   header.wants_acknowledgement = is_last && blocks > 0 && !is_lending_ &&
                                  ((has_borrowed && gateway_.note_burst()) || holds_back_the_rest);
   header.returned_credit = credit_to_return();

@@ -80,6 +80,7 @@ class Path {
   bool has_room() { return most_unacknowledged_bytes > unacknowledged_bytes(); }
 
   Duration acknowledgement_delay{};
+  bool is_acknowledged_by_replies = false;
   std::size_t most_unacknowledged_bytes = SIZE_MAX;
   /// A write has been turned away, so its node is woken once there is room.
   bool is_awaited = false;
@@ -131,6 +132,7 @@ class MemoryStream final : public Stream {
   std::size_t write(std::span<const std::span<std::byte>> parts) override {
     std::size_t bytes = 0;
     ++out_.writes;
+    if (in_.is_acknowledged_by_replies) in_.acknowledge();
     for (const std::span<std::byte> part : parts) {
       out_.is_awaited = !out_.has_room();
       if (out_.is_awaited) break;

@@ -189,6 +189,32 @@ TEST(Gateway, NorDoesOneThatMayHaveLessUnacknowledgedThanItIsGranted) {
   EXPECT_GE(items_sent(40ms), items_sent(0ms) * 3 / 4);
 }
 
+TEST(Gateway, NorDoesOneWithManyLinksAndHardlyABlockForEach) {
+  constexpr int links = 6;
+  const auto items_sent = [](int floating, Duration acknowledgement_delay) {
+    Rig rig;
+    Node& poor = rig.add_node({.sizes = {.links = links,
+                                         .block_bytes = rig_block_bytes,
+                                         .pool = links * (1 + 2 * floating),
+                                         .floating = floating},
+                               .patience = patience});
+    std::vector<Rig::Connection> connections;
+    for (int link = 0; link < links; ++link) {
+      End& near = connections.emplace_back(rig.connect(poor, rig.add_node(roomy(1)))).near;
+      near.out.acknowledgement_delay = acknowledgement_delay;
+      near.out.is_acknowledged_by_replies = true;
+      near.to_push = endless;
+    }
+    rig.run_for(10 * patience);
+    std::uint64_t items = 0;
+    for (const Rig::Connection& connection : connections) items += connection.far.pulled;
+    return items;
+  };
+  for (const int floating : {0, 1}) {
+    EXPECT_GE(items_sent(floating, 40ms), items_sent(floating, 0ms) * 3 / 4) << floating;
+  }
+}
+
 TEST(Gateway, CreditOvertakesABurstThatASlowStreamHasNotYetTaken) {
   Star star;
   const auto [near, far] = star.to[0];
