@@ -174,7 +174,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [213](213-accused-on-waking.md) | An agent that was paused just as a cut healed accused a healthy host on waking |
 | [216](216-error-exit-instead-of-regrouping.md) | An exit with an error code instead of a regroup is in no list |
 | [217](217-newcomer-naps-between-buckets.md) | `relay-kmer --dump` could take ten times as long after a loss |
-| [218](218-only-replacements-are-left.md) | A majority of nothing but waiting replacements can't go on (open) |
+| [218](218-only-replacements-are-left.md) | A majority of nothing but waiting replacements can't go on |
 | [226](226-backlog-on-linux-4-18.md) | Relay did not compile with the headers of Linux 4.18 |
 | [233](233-falling-mtu-passes-the-bound.md) | A conveyor passes its memory bound if the MTU falls after it is made (open) |
 | [234](234-dropped-answers-name-nobody.md) | A port that passes only the handshake has nobody named |
@@ -192,7 +192,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [261](261-old-directory.md) | A directory that comes back old or empty is not always caught up |
 | [262](262-zeros-in-a-header.md) | Zeros that began in a header hid the reads that they covered |
 | [265](265-late-lead-replaces-a-result.md) | A lead that was named lost replaced a newer result |
-| [266](266-stall-after-a-late-handshake.md) | A stall after heavy loss has ended (open) |
+| [266](266-stall-after-a-late-handshake.md) | A stall after heavy loss has ended |
 | [267](267-late-lead-without-a-fence.md) | Where the fence against a late lead did not hold |
 | [268](268-lost-retry-at-a-shrunk-window.md) | One lost retry breaks a link to a paused process (open) |
 | [280](280-one-lost-probe.md) | One lost probe, or a cut that healed between two tries, had a host named |
@@ -276,7 +276,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [470](470-power-cut-without-a-journal.md) | Without a journal, a power cut lost `relay-kmer`'s output, and the older one too |
 | [471](471-lists-that-numpy-stretches.md) | Python still altered some lists as it converted them |
 | [472](472-channel-fuzzer-fails-by-chance.md) | `fuzz.channel` failed by chance |
-| [520](520-struct-in-a-lambda.md) | Clang's number for a lambda is in a label of format 2 (open) |
+| [520](520-struct-in-a-lambda.md) | Clang's number for a lambda is in a label of format 2 |
 | [530](530-agent-of-a-killed-start.md) | The agent of a killed start answers the next job |
 | [560](560-late-news-in-a-sparse-mesh.md) | In a sparse mesh, news can be late and lists wrong |
 | [610](610-evicted-agent-ignores-its-own-report.md) | An evicted agent ignored its own report |
@@ -398,11 +398,15 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1035](1035-no-eviction-after-a-replacement.md) | After a rolling replacement, a program of two stages could evict no host |
 | [1036](1036-recipes-omit-later-stages.md) | The manual's recipes left out the folders of later stages |
 | [1037](1037-launcher-overrides-two-copies.md) | The launcher overrode a program that asked for two copies |
+| [1038](1038-slice-lacks-a-thread.md) | A slice that was refused a descriptor or a thread aborted the job |
+| [1039](1039-one-name-twice.md) | Two `Checkpoints` of one name shared a folder |
 | [1060](1060-unpull-after-a-batch.md) | `unpull()` after a pull of many put back one item |
 | [1061](1061-epull-copies-outside-the-guard.md) | `convey_epull` copied its item outside the guard against two threads |
 | [1062](1062-destroyed-container-breaks-a-link.md) | A container that only some processes destroyed gave `broken_link` |
 | [1063](1063-bale-items-beyond-the-default-bound.md) | `convey_new_tensor` exited on items of 1 MB |
 | [1064](1064-damaged-scratch-file-blamed-on-a-handler.md) | A damaged scratch file was blamed on a handler |
+| [1065](1065-trickles-starve-relief.md) | Trickles kept a job from getting relief |
+| [1066](1066-refused-overflow-memory-ends-the-job.md) | A refusal of overflow memory ended the whole job |
 | [1090](1090-starved-process-not-replaced.md) | `--restart` did not replace a starved process |
 | [1091](1091-restart-leaks-a-descriptor.md) | Each restart leaked a descriptor in the launcher |
 | [1092](1092-report-counts-restarts.md) | `relay report` counted each restart of a launcher as a node |
@@ -410,14 +414,20 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1094](1094-relative-paths-follow-chdir.md) | A relative `--checkpoint-dir` followed the program's `chdir` |
 | [1095](1095-sbatch-from-a-step.md) | No job started in a batch script that a rank had submitted |
 | [1096](1096-environment-beats-the-code.md) | `RELAY_MAX_REGROUPS` beat a limit of 20 that was given in code |
+| [1100](1100-slow-host-off-the-main-thread.md) | A starved host went unnamed if the program worked in another thread than the main one |
+| [1101](1101-child-takes-the-pmi-port.md) | Under `-pmi-port`, a child broke its parent's MPI, and `relay run` was refused |
+| [1102](1102-steps-of-a-submitted-script.md) | `srun` started no job in a batch script that a rank had submitted |
 | [1120](1120-given-up-epoch-holds-the-others.md) | A script that gave up an epoch held the others in it |
 | [1121](1121-abort-waits-for-another-thread.md) | Python's abort() waited for another thread |
 | [1122](1122-unused-spare-prints-a-traceback.md) | An unused Python spare printed a traceback |
 | [1123](1123-buckets-miss-a-renumbering.md) | relay-kmer printed wrong counts after two losses close together |
-| [1124](1124-standard-input-of-other-ranks.md) | relay-kmer ignored the standard input of other ranks |
+| [1124](1124-standard-input-of-other-ranks.md) | relay-kmer ignored the standard input of other ranks (open) |
 | [1125](1125-returning-host-ends-the-count.md) | A host that came back with an old disk ended a healthy relay-kmer |
-| [1126](1126-long-window-too-little-memory.md) | A long window of zstd gave "too little memory" in place of more passes |
+| [1126](1126-long-window-too-little-memory.md) | A long window of zstd gave "too little memory" in place of more passes (open) |
 | [1127](1127-drain-ends-a-count-under-mpirun.md) | A drain of relay-kmer ended the job under mpirun |
 | [1128](1128-sam-with-carriage-returns.md) | SAM whose lines end in a carriage return could count as empty |
-| [1129](1129-graph-of-barcodes-too-little-memory.md) | A graph of barcodes took far more memory than the manual said |
+| [1129](1129-graph-of-barcodes-too-little-memory.md) | A graph of barcodes took far more memory than the manual said (open) |
 | [1130](1130-rank-0-lost-while-printing.md) | relay-kmer fails if rank 0 is lost while it prints |
+| [1131](1131-kmer-lacks-a-descriptor.md) | One process's lack of descriptors ended all of relay-kmer |
+| [1132](1132-newcomer-answers-alone.md) | A newcomer to relay-kmer published the counts of its old files |
+| [1133](1133-bucket-numbers-could-wrap.md) | The numbers of relay-kmer's buckets could pass 16 bits |
