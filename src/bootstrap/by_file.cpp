@@ -16,6 +16,7 @@
 #include "os/descriptor.hpp"
 #include "os/environment.hpp"
 #include "os/file.hpp"
+#include "os/socket.hpp"
 #include "os/text.hpp"
 
 namespace relay::bootstrap {
@@ -70,6 +71,8 @@ class FileCourier : public Courier {
         record_(concat(name, '\n', launch.step.occasion)),
         own_try_(concat(name, '\n', launch.step.occasion, "\nrank ", rank_)) {
     try {
+      // Twins both go on, so that the job refuses to start with either, and names them.
+      if (rank_ != 0 && has_living_twin()) return;
       if ((rank_ == 0 ? record_ : own_try_).claim()) return;
     } catch (const Error& error) {
       // The other hosts need only read the folder.
@@ -115,6 +118,13 @@ class FileCourier : public Courier {
   }
 
  private:
+  /// On this host. Unlike the record, the name of a socket goes with its process.
+  bool has_living_twin() {
+    const std::string name = concat("relay-try-", Secret{own_try_.path().string()}.fingerprint());
+    sign_of_life_ = os::Socket::listen(os::Address::local(name));
+    return !sign_of_life_;
+  }
+
   void spend_the_name() const {
     try {
       record_.spend();
@@ -134,6 +144,7 @@ class FileCourier : public Courier {
         "the job did not start: rank ", rank_, " on ", os::host_name(),
         " finds that this step or name has had its job, or a start that failed. Give each job its "
         "own srun or mpirun, or its own RELAY_JOB_NAME, such as run7-$sample",
+        record_.is_spent() ? "" : ". Or a process on another host has this rank too",
         os::text_from_environment("RELAY_MIN_NODES")
             ? ". Or this rank is late, and the job has started without it, as RELAY_MIN_NODES "
               "allows"
@@ -153,6 +164,7 @@ class FileCourier : public Courier {
   /// It stays if this rank gives up or is killed while the job may still start, so that a loop's
   /// next input does not take its place.
   NameRecord own_try_;
+  std::optional<os::Socket> sign_of_life_;
   bool has_posted_ = false;
 };
 

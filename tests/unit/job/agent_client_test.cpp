@@ -129,13 +129,10 @@ TEST_F(StartUp, KeepsTheSecretFromOtherUsers) {
 TEST_F(StartUp, TrustsNoFileThatOthersCouldHaveWrittenOrRead) {
   const auto rank_zero = by_file({0, 2, {"job"}}, 0);
   rank_zero->post(Invitation{"host", 1, random_secret()});
+  const auto rank_one = by_file({1, 2, {"job"}}, 0);
   for (const fs::perms opening : {fs::perms::group_write, fs::perms::others_read}) {
     fs::permissions(await_invitation(), fs::perms::owner_all | opening);
-    EXPECT_THAT(
-        [] {
-          by_file({1, 2, {"job"}}, 0)->fetch();
-        },
-        ThrowsMessage<Error>(HasSubstr("not private")));
+    EXPECT_THAT([&] { rank_one->fetch(); }, ThrowsMessage<Error>(HasSubstr("not private")));
   }
 }
 
