@@ -1,4 +1,4 @@
-# Bug 268: One lost retry breaks a link to a paused process
+# Bug 268: One lost retry breaks a link to a paused process (open in part)
 
 **Found by** someone attacking the fix of bug 266.
 
@@ -10,7 +10,9 @@ The drop was forced, by lowering `SO_RCVBUF` from outside, and the cut was aimed
 So retries that have reached the limit have no margin for one that is lost. From Linux 6.15 Relay sets that limit to 30 s, or to the timeout plus 1 s if that is more,
 so that cuts don't stall a link for minutes. By reading, the same comes after four minutes at the kernel's own limit.
 
-**Left to try.** No fix has been built. A lower limit makes it worse, as [bug 266](266-stall-after-a-late-handshake.md) showed, and a higher one only puts it off and lengthens the stall.
-A sender that is calling `advance` could keep the limit low while retries are answered, and raise it when one is not. One that computes would need its control thread for that.
+**Fix.** A lower limit makes it worse, as [bug 266](266-stall-after-a-late-handshake.md) showed, and a higher one only puts it off and lengthens the stall.
+So a sender that is calling `advance` raises it only while a retry goes unanswered, to two thirds of the silence. The next retry is then 10 s later. The test is `DeafnessWatch.LeavesAMarginForALostRetryToAPeerWithoutRoom`.
+
+**What is left.** A sender that computes or is paused itself raises nothing.
 
 **Test.** `known_bugs.268-lost_retry_at_a_shrunk_window`, expected to fail. It starts the retries 15 s apart by a route, to save time, and does not show the bug before Linux 6.15.

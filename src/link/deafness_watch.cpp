@@ -40,15 +40,21 @@ Duration DeafnessWatch::retry_interval(Duration patience) {
   return std::max<Duration>(std::chrono::floor<std::chrono::seconds>(patience / 20), 1s);
 }
 
+Duration DeafnessWatch::back_off_limit(const os::PeerSigns& signs, Duration patience) {
+  const Duration usual = longest_back_off(patience);
+  if (signs.is_resending && signs.silence >= look_interval / 2) {
+    // On a slow path, retries that overtake their answers would only fill it.
+    return std::min(std::max(retry_interval(patience), 3 * signs.round_trip), usual);
+  }
+  // If the peer has no room, Linux gives up after a silence of twice the limit.
+  return signs.backlog_bytes > 0 ? std::max(usual, signs.silence * 2 / 3) : usual;
+}
+
 bool DeafnessWatch::examine(os::Socket& socket, Duration patience) {
   const os::PeerSigns signs = socket.peer_signs();
-  const bool needs_hurry = signs.is_resending && signs.silence >= look_interval / 2;
-  if (std::exchange(is_hurried_, needs_hurry) != needs_hurry) {
-    // On a slow path, retries that overtake their answers would only fill it.
-    const Duration hurried = std::max(retry_interval(patience), 3 * signs.round_trip);
-    const Duration usual = longest_back_off(patience);
-    socket.limit_back_off(needs_hurry ? std::min(hurried, usual) : usual);
-  }
+  const Duration limit = back_off_limit(signs, patience);
+  if (std::exchange(back_off_limit_, limit).value_or(longest_back_off(patience)) != limit)
+    socket.limit_back_off(limit);
   const Time now = Clock::now();
   const bool is_deaf = look(signs, patience, now);
   if (take_probe(signs, patience, now)) socket.probe_now();

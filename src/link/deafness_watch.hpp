@@ -35,6 +35,8 @@ class DeafnessWatch {
   static Duration longest_back_off(Duration patience);
   /// How far apart they should be while they go unanswered.
   static Duration retry_interval(Duration patience);
+  /// How far apart they may be as things stand.
+  static Duration back_off_limit(const os::PeerSigns& signs, Duration patience);
 
   /// Returns whether the connection is deaf. It also keeps one that is silent from backing off,
   /// and probes it more often if it is idle.
@@ -54,7 +56,7 @@ class DeafnessWatch {
   std::function<void()> on_silence_;
   /// Half way from the peer's last acknowledgement to the last look.
   Time mid_silence_{};
-  bool is_hurried_ = false;
+  std::optional<Duration> back_off_limit_;
   Time probed_at_{};
   Time late_at_seen_{};
   bool was_host_late_ = false;

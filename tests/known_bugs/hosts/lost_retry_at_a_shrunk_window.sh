@@ -1,6 +1,7 @@
 #!/bin/bash
 # B8, G18: a pause and a short cut only delay. A paused process's kernel drops bytes that it had offered room for, and closes
 # its window. Once the sender's retries are 30 s apart, a cut of 3.5 s meets one of them, at a timeout of 7 s.
+# The sender is then paused too, so that it can't raise the limit.
 source "$(dirname "$0")/common.bash"
 
 export AWAITS=$work/go ITEMS=1000000000
@@ -32,7 +33,7 @@ until links | grep -qE 'timer:\(on,[0-9]+ms,0\).* rto:30000 '; do
   sleep 0.2
 done
 # The kernel's timers of this length can be two seconds late.
-cut_off 1; sleep 3.5; heal
-after=$(told 1 33)
+kill -STOP $sender; cut_off 1; sleep 3.5; heal; sleep 33; kill -CONT $sender
+after=$(told 1 4)
 grep -q '^failed .* broken_link' out1 || { echo "ok: the link lives"; grep ^failed out1; exit 0; }
 echo "BUG: one lost retry gave broken_link, $after s into a pause"; exit 1

@@ -303,6 +303,15 @@ TEST(DeafnessWatch, RepeatsTheLostProbeOfAnIdleSocketUntilItIsAnswered) {
   EXPECT_TRUE(comes_to([](const os::PeerSigns& signs) { return !signs.is_waiting; }));
 }
 
+// Linux ends the connection if a retry comes due after a silence of twice the limit.
+TEST(DeafnessWatch, LeavesAMarginForALostRetryToAPeerWithoutRoom) {
+  const Duration second_retry = 2 * DeafnessWatch::longest_back_off(patience) + 4s;
+  const os::PeerSigns signs{.silence = second_retry - DeafnessWatch::look_interval,
+                            .is_waiting = true,
+                            .backlog_bytes = 1};
+  EXPECT_GT(2 * DeafnessWatch::back_off_limit(signs, patience), second_retry);
+}
+
 TEST(DeafnessWatch, KeepsASilentSocketFromBackingOffUntilItIsAnswered) {
   os::Socket listener = test::listen_on_loopback();
   os::Socket sender = test::connect_to(listener.own_address());
