@@ -9,7 +9,11 @@
 **Fix.** A restore is misuse if another `Checkpoints` of that process has the same name and folder. One that was last used in an earlier generation does not count,
 since Python may still hold that of a failed attempt.
 
-**Left.** One that was destroyed is, by its name, the same store: see bug 1030.
+**An attempt to break it** had a job refused for a leftover that had never been restored, and a twin overlooked after a loss in another sample.
+Only one that has been restored counts now, and only one of the same `run_with_recovery` can be a leftover.
+
+**Left.** These count as one store that is opened again, which programs may rightly do: one that was destroyed, one from before a loss in the same
+`run_with_recovery`, and two without names that are given one `directory`. See bug 1030.
 
 **Cost.** None.
 

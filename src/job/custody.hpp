@@ -41,6 +41,8 @@ struct Custody {
   std::map<std::uint64_t, std::weak_ptr<Store>> matched;
   /// By lineage: those that a hand-over has brought, and that the program has yet to restore.
   std::map<std::uint64_t, std::shared_ptr<Store>> inherited;
+  /// It grows whenever an outermost run_with_recovery() begins or ends.
+  std::uint64_t section = 0;
   /// The last that the program has come to for the first time, unless a run_with_recovery() has
   /// begun or ended since. An attempt that has restored it has been through all that it will
   /// repeat.

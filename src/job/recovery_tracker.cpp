@@ -78,7 +78,10 @@ void RecoveryTracker::enter(std::shared_ptr<Generation> generation) {
 }
 
 std::optional<int> RecoveryTracker::set_max_regroups(std::optional<int> max_regroups) {
-  if (!max_regroups || !max_regroups_) custody_.furthest.reset();
+  if (!max_regroups || !max_regroups_) {
+    ++custody_.section;
+    custody_.furthest.reset();
+  }
   std::swap(max_regroups, max_regroups_);
   publish();
   return max_regroups;

@@ -85,14 +85,17 @@ void settle_options(const std::shared_ptr<Store>& store, CheckpointOptions optio
   named().stores.push_back(store);
 }
 
-void take_name(Store& store, int generation) {
+void take_name(Store& store, int generation, std::uint64_t section) {
   const std::scoped_lock lock{named().mutex};
   store.restored_in = generation;
+  store.section = section;
   for (const std::weak_ptr<const Store>& known : named().stores) {
     const std::shared_ptr<const Store> other = known.lock();
-    if (!other || other.get() == &store || other->options.directory != store.options.directory ||
-        other->restored_in.value_or(generation) != generation)
+    if (!other || other.get() == &store ||
+        other->options.directory.lexically_normal() != store.options.directory.lexically_normal())
       continue;
+    const bool may_be_left_over = other->restored_in != generation && other->section == section;
+    if (!other->restored_in || may_be_left_over) continue;
     throw MisuseError(concat("two Checkpoints have the name ", store.options.name,
                              ", so one would get the other's commit. Give each a name of its own"));
   }

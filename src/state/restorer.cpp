@@ -93,7 +93,7 @@ void Keeper::Restorer::run() {
   times_.resume();
   contents_.count_restore();
   if (store_.untold_error) std::rethrow_exception(store_.untold_error);
-  take_name(store_, job_.generation());
+  take_name(store_, job_.generation(), job_.custody().section);
   contents_.list_parts();
   agree_on_store();
   if (restore_once()) restore_once();

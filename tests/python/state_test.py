@@ -273,6 +273,26 @@ class State(unittest.TestCase):
                         nodes=1).results[0] for regroups in (False, True)]
         self.assertEqual(outcomes, ["refused", []])
 
+    def test_nor_one_that_was_never_restored_though_one_of_a_finished_recovery_is(self):
+        def program(directory, restores):
+            job = relay.Job.join()
+            made = []
+
+            def attempt(job):
+                made.append(relay.Checkpoints(directory=directory, name="reads"))
+                if restores or len(made) == 2:
+                    return list(relay.State(made[-1], relay.Updates(job)).phases(1))
+
+            job.run_with_recovery(attempt)
+            try:
+                return job.regroup().run_with_recovery(attempt)
+            except relay.Error as error:
+                return "two Checkpoints have the name reads" in str(error) and "refused"
+
+        outcomes = [run(program, str(temporary_folder(self)), restores, processes=1,
+                        nodes=1).results[0] for restores in (False, True)]
+        self.assertEqual(outcomes, [[0], "refused"])
+
     def test_each_name_has_its_own_commits_in_a_directory(self):
         def program(directory, name):
             checkpoints = relay.Checkpoints(directory=directory, name=name)
