@@ -400,6 +400,8 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1037](1037-launcher-overrides-two-copies.md) | The launcher overrode a program that asked for two copies |
 | [1038](1038-slice-lacks-a-thread.md) | A slice that was refused a descriptor or a thread aborted the job |
 | [1039](1039-one-name-twice.md) | Two `Checkpoints` of one name shared a folder |
+| [1040](1040-other-build-ends-the-job.md) | A host that joined with other containers ended the job |
+| [1041](1041-second-heir-lacks-the-proof.md) | After two rolling replacements, an earlier stage's directory was refused |
 | [1060](1060-unpull-after-a-batch.md) | `unpull()` after a pull of many put back one item |
 | [1061](1061-epull-copies-outside-the-guard.md) | `convey_epull` copied its item outside the guard against two threads |
 | [1062](1062-destroyed-container-breaks-a-link.md) | A container that only some processes destroyed gave `broken_link` |
@@ -417,6 +419,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1100](1100-slow-host-off-the-main-thread.md) | A starved host went unnamed if the program worked in another thread than the main one |
 | [1101](1101-child-takes-the-pmi-port.md) | Under `-pmi-port`, a child broke its parent's MPI, and `relay run` was refused |
 | [1102](1102-steps-of-a-submitted-script.md) | `srun` started no job in a batch script that a rank had submitted |
+| [1105](1105-twins-of-a-rank.md) | Two living processes of one rank were not named |
 | [1120](1120-given-up-epoch-holds-the-others.md) | A script that gave up an epoch held the others in it |
 | [1121](1121-abort-waits-for-another-thread.md) | Python's abort() waited for another thread |
 | [1122](1122-unused-spare-prints-a-traceback.md) | An unused Python spare printed a traceback |
