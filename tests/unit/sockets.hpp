@@ -8,6 +8,7 @@
 #include <cerrno>
 
 #include "channel/handshake.hpp"
+#include "os/lack.hpp"
 #include "os/poller.hpp"
 #include "os/socket.hpp"
 #include "os/text.hpp"
@@ -77,7 +78,7 @@ class LoweredLimit {
       errno = EMFILE;
       os::throw_system_error("rehearse");
     } catch (const os::Exhausted& error) {
-      static_cast<void>(concat(error.what()));
+      static_cast<void>(concat(error.what(), os::lack_behind(error)));
     }
   }
 
