@@ -5,6 +5,12 @@ add_library(kmer-faults MODULE faults.cpp)
 target_compile_features(kmer-faults PRIVATE cxx_std_20)
 target_link_libraries(kmer-faults PRIVATE ${CMAKE_DL_LIBS})
 
+add_executable(kmer-partition-test partition_test.cpp ${PROJECT_SOURCE_DIR}/apps/kmer/count/partition.cpp)
+target_include_directories(kmer-partition-test PRIVATE ${PROJECT_SOURCE_DIR}/apps/kmer)
+target_link_libraries(kmer-partition-test PRIVATE relay GTest::gtest_main)
+add_test(NAME kmer.partition COMMAND kmer-partition-test)
+set_tests_properties(kmer.partition PROPERTIES LABELS kmer TIMEOUT 600)
+
 # Runs each of the named classes of a Python file as a test of its own.
 function(add_kmer_tests labels file)
   foreach(case IN LISTS ARGN)
