@@ -108,19 +108,34 @@ std::shared_ptr<Store> inherit(Custody& custody, const Estate& estate) {
   return store;
 }
 
+/// An heir that has never restored the Store must be able to pass its proof on.
+DirectoryProof proof_of(const Job& job, const Store& store) {
+  if (store.directory_proof == DirectoryProof::proven || store.claims.empty())
+    return store.directory_proof;
+  try {
+    const Claim current = Directory{store.options.directory}.current_claim();
+    if (std::ranges::count(JobAccess{job}.claims_heard(), current) > 0)
+      return DirectoryProof::fresh_claim;
+  } catch (const std::runtime_error&) {
+    // If the program needs the directory, its next restore reports the trouble.
+  }
+  return store.directory_proof;
+}
+
 Holdings list_holdings(const Job& job, const Custody& custody, const Stores& stores) {
   const bool has_made_more =
       custody.made_at_first > 0 && checkpoints_made() > custody.made_at_first;
   Holdings own{report_stores(custody, JobAccess{job}.first_generation(), checkpoints_made()),
                custody.has_no_room, custody.may_stay,
                has_made_more || JobAccess{job}.lacks_quorum()};
+  if (const auto furthest = custody.furthest.lock()) own.furthest = furthest->lineage;
   for (const auto& [lineage, store] : stores) {
     const CheckpointOptions& options = store->options;
     own.inventories.push_back(take_inventory(*store, {}));
     own.standings.push_back({{store->number, copies_in(options), options.may_start_afresh,
                               store->has_run_to_the_end, options.directory.string(), options.name},
                              is_needed(*store),
-                             store->directory_proof == DirectoryProof::proven});
+                             proof_of(job, *store)});
   }
   return own;
 }
