@@ -29,6 +29,20 @@ void throw_beside_helpers(relay::Updates& updates, const std::string& what, bool
   static_cast<void>(updates.finish());  // After a failure, the commit fails too.
 }
 
+void go_on_after_catching(const relay::Job& job, relay::Updates& updates, const std::string& how) {
+  if (how == "finished-by-a-thread") {
+    std::thread{[&] {
+      if (updates.finish() == Status::done) fmt::print("done with updates missing\n");
+    }}.join();
+  }
+  while (how == "awaited" && !job.failure()) std::this_thread::yield();
+}
+
+/// The first loss comes when a round is done, which the replay then skips.
+bool is_fatal_slice(const relay::Job& job, std::uint64_t slice) {
+  return (job.generation() == 0 && slice == 7) || (job.generation() == 1 && slice == 2);
+}
+
 }  // namespace
 
 int throw_in_a_body(const Arguments& arguments) try {
@@ -44,12 +58,7 @@ int throw_in_a_body(const Arguments& arguments) try {
                              phase == 1 && job.generation() == 0 && job.rank() == 2);
       } catch (const std::bad_alloc&) {
         if (arguments.at(0) == "memory") throw;
-        if (arguments.at(0) == "finished-by-a-thread") {
-          std::thread{[&] {
-            if (updates.finish() == Status::done) fmt::print("done with updates missing\n");
-          }}.join();
-        }
-        while (arguments.at(0) == "awaited" && !job.failure()) std::this_thread::yield();
+        go_on_after_catching(job, updates, arguments.at(0));
       }
     });
     if (status == Status::done) say(job, fmt::format("ended with {}", job.size()));
@@ -68,9 +77,7 @@ int dawdle_in_a_replay(const Arguments& arguments) {
     relay::Array<int> counts{updates, 10};
     relay::State state{checkpoints, updates};
     const auto make = [&](std::uint64_t slice, auto update) {
-      // The first loss comes when a round is done, which the replay then skips.
-      if ((job.generation() == 0 && slice == 7) || (job.generation() == 1 && slice == 2))
-        static_cast<void>(std::raise(SIGKILL));
+      if (is_fatal_slice(job, slice)) static_cast<void>(std::raise(SIGKILL));
       const bool dawdles = job.generation() == 1 && slice == 0;
       for (int number = 0; number < quick_updates; ++number) update(0, 0);
       while (dawdles && !job.failure()) std::this_thread::sleep_for(pause);
