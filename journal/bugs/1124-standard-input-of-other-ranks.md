@@ -8,7 +8,9 @@ Closing the descriptor would have mended only the hang.
 
 A check of that fix found that a slow producer's reads were still dropped. Under `relay run`, srun and Open MPI, the others now wait for their input's end.
 
-**Still open** under other launchers. MPICH's gives the other ranks a pipe that never ends, as a trial showed, so a wait would hang every run there.
+The next check found that this hung under an srun whose own input stayed open, and missed `--mpi=pmi2`. Under srun, a process now waits only for a stream that is not its task's, and any wait is reported after 15 s.
+
+**Still open** for a task of srun that replaces its own input, as by `exec < <(producer)`, and under other launchers. MPICH's gives the other ranks a pipe that never ends, as a trial showed, so a wait would hang every run there.
 `known_bugs.1124-late_input_of_another_rank` shows it.
 
 **Cost.** Under srun, each process sums the stream and the copy. `--input=0` avoids that.

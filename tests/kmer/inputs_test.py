@@ -310,6 +310,15 @@ class Pipes(InputTest):
             self.refuses("that of rank 2, which differs", "-", each='exec "$@" <own$RELAY_RANK',
                          script=f'tee own0 <a.fq >own1; {other} >own2; "$@"')
 
+    def test_under_srun_only_a_pipe_of_the_task_s_own_is_awaited(self):
+        """With the variables that srun gives a task, whose standard input may stay open."""
+        task = "unset RELAY_NODE_RANK; export SLURM_STEP_ID=0 SLURM_TASK_PID=$$; "
+        self.check("-", script='mkfifo 1 2; cp in.fq 0; timeout 60 "$@"',
+                   each=task + 'exec "$@" <>$RELAY_RANK')
+        self.refuses("that of rank 2, which differs", "-", each=task + (
+            'if [ $RELAY_RANK = 2 ]; then sleep 2; head -2 b.fa; else cat a.fq; fi |'
+            'PMI_FD=99 PMI_JOBID=1.0 "$@"'))
+
     def test_one_writer_may_fill_its_pipes_in_any_order(self):
         self.check("one", "two", script='mkfifo one two; (cat in.fq >two; : >one) & "$@"')
 

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <cstdio>
 #include <cstdlib>
 #include <stdexcept>
 
@@ -17,12 +18,23 @@ namespace {
 
 using Room = std::array<char, 1 << 16>;
 
+/// srun's own stream ends only with srun's input, which may be a terminal.
+bool is_made_within_a_slurm_task() {
+  const char* const task = std::getenv("SLURM_TASK_PID");
+  if (task == nullptr) return false;
+  const auto of_task = FileVersion::at(fmt::format("/proc/{}/fd/0", task));
+  const auto own = FileVersion::at("/proc/self/fd/0");
+  return of_task && own && !own->is_same_file(*of_task);
+}
+
 /// MPICH's launcher, for one, gives the other ranks a pipe that it never closes.
 bool is_sure_to_end() {
   const auto is_set = [](const char* name) { return std::getenv(name) != nullptr; };
   if (is_set("RELAY_NODE_RANK")) return true;
-  if (is_set("PMI_FD") || is_set("PMI_PORT")) return false;
-  return is_set("OMPI_COMM_WORLD_RANK") || is_set("SLURM_STEP_ID");
+  const bool is_pmi_of_srun = is_set("PMI_JOBID") && !is_set("MPI_LOCALRANKID");
+  if ((is_set("PMI_FD") || is_set("PMI_PORT")) && !is_pmi_of_srun) return false;
+  return is_set("OMPI_COMM_WORLD_RANK") ||
+         (is_set("SLURM_STEP_ID") && is_made_within_a_slurm_task());
 }
 
 }  // namespace
@@ -48,7 +60,15 @@ bool UnreadInput::take_some(int wait_ms) {
 void UnreadInput::require_start_of(Team& team, const File& copy) {
   const std::uint64_t size = copy.size();
   const int wait_ms = is_sure_to_end() ? 20 : 0;
-  while (bytes_ <= size && !has_ended_ && (take_some(wait_ms) || wait_ms > 0)) team.attend();
+  constexpr int silent_turns_before_a_notice = 750;
+  for (int silent_turns = 0; bytes_ <= size && !has_ended_; team.attend()) {
+    if (take_some(wait_ms)) continue;
+    if (wait_ms == 0) break;
+    if (++silent_turns == silent_turns_before_a_notice) {
+      std::fprintf(stderr, "relay-kmer: rank %d waits for its standard input to end\n",
+                   team.rank());
+    }
+  }
   for (Room room; compared_bytes_ < bytes_; team.attend()) {
     const auto wanted = std::span{room}.first(std::min(room.size(), bytes_ - compared_bytes_));
     if (copy.read_at(compared_bytes_, wanted) < wanted.size()) break;
