@@ -7,8 +7,8 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
-#include <cstdio>
 #include <cstdlib>
+#include <iostream>
 #include <stdexcept>
 
 #include "input/deflate_decoder.hpp"
@@ -65,8 +65,8 @@ void UnreadInput::require_start_of(Team& team, const File& copy) {
     if (take_some(wait_ms)) continue;
     if (wait_ms == 0) break;
     if (++silent_turns == silent_turns_before_a_notice) {
-      std::fprintf(stderr, "relay-kmer: rank %d waits for its standard input to end\n",
-                   team.rank());
+      std::cerr << fmt::format("relay-kmer: rank {} waits for its standard input to end\n",
+                               team.rank());
     }
   }
   for (Room room; compared_bytes_ < bytes_; team.attend()) {
