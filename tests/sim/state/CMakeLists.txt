@@ -45,8 +45,12 @@ function(add_planted_state_bug plant finding)
   set_tests_properties(sim.state.catches_${plant} PROPERTIES PASS_REGULAR_EXPRESSION "${finding}")
 endfunction()
 
-add_planted_state_bug(gap "other updates than before the loss[^\n]*the faults do not explain")
-add_planted_state_bug(repeat "other updates than before the loss[^\n]*the faults do not explain")
+# These two show in one run of 55, so 150 seeds may have none. At least one in 150 must catch them.
+foreach(plant gap repeat)
+  add_state_sim_test(catches_${plant} --seed 1 --runs 600 --plant ${plant})
+  set_tests_properties(sim.state.catches_${plant} PROPERTIES PASS_REGULAR_EXPRESSION
+    "other updates than before the loss[^\n]*the faults do not explain.*600 runs, ([4-9]|[1-9][0-9]+) broke")
+endforeach()
 add_planted_state_bug(early-done "wrong contents")
 add_planted_state_bug(forgotten-copies "undid a commit")
 add_planted_state_bug(false-nodes "is gone[^\n]*the faults do not explain")
