@@ -146,8 +146,8 @@ class Job {
   state::Custody& custody();
   /// Resets the count of regroups. All that stay in the job must call it alike.
   void note_progress();
-  /// See Process::note_pending_phase().
-  void note_pending_phase();
+  /// See Process::note_phases_left().
+  void note_phases_left(bool are_any);
   /// The one in which this process came into the job.
   int first_generation() const;
   /// See Roster::lacks_quorum.

@@ -333,10 +333,13 @@ bool Agent::is_abandoned(int serial, Time now) const {
   const Guest& guest = guests_[serial];
   const Standing own = standing(serial);
   if (!guest.channel || !guest.pause_limit || own.is_applicant || own.has_failed ||
-      guest.regrouped_from == own.generation || guest.ledger->conduct().unfinished == 0 ||
+      guest.regrouped_from == own.generation ||
       now - std::min(now, guest.ledger->attendance().last_call.load()) < *guest.pause_limit)
     return false;
   if (core_->is_hung(guest.member.incarnation, now)) return false;
+  // Between epochs it may be writing its results, unless others had gone on to the next.
+  if (const Conduct& conduct = guest.ledger->conduct(); conduct.unfinished == 0)
+    return is_regroup_overdue(now) && core_->has_any_exited_beyond(conduct.epochs_begun);
   for (int other = 0; other < std::ssize(guests_); ++other) {
     if (guests_[other].has_gone && standing(other).has_failed &&
         standing(other).generation == own.generation &&

@@ -193,8 +193,8 @@ void Job::drop_out(const std::string& message) {
   process_->report_for_good(*generation_, {cause, message, /*is_new=*/true});
 }
 
-void Job::note_pending_phase() {
-  process_->note_pending_phase(*generation_);
+void Job::note_phases_left(bool are_any) {
+  process_->note_phases_left(*generation_, are_any);
 }
 
 void Job::leave() {

@@ -226,6 +226,7 @@ void Process::count_unfinished(Generation& generation, int change) {
   if (change > 0 && recovery_.should_admit())
     generation.ledger.raise_alarm({Reason::regrouping, "new processes wait to be admitted"});
   if (generation.roster.generation != latest_generation_) return;
+  if (change > 0) ++conduct().epochs_begun;
   conduct().unfinished += change;
   if (change < 0) note_work();
 }
@@ -235,9 +236,9 @@ void Process::note_work() {
     conduct().working_generation = latest_generation_;
 }
 
-void Process::note_pending_phase(const Generation& generation) {
+void Process::note_phases_left(const Generation& generation, bool are_any) {
   if (generation.roster.generation == latest_generation_ && !generation.has_progressed)
-    conduct().working_generation = earlier_working_generation_;
+    conduct().working_generation = are_any ? earlier_working_generation_ : latest_generation_;
 }
 
 void Process::note_progress() {

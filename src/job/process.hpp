@@ -46,8 +46,8 @@ class Process {
   void count_unfinished(Generation& generation, int change);
   /// A hand-over that a newcomer has taken part in is no work of its program.
   void forget_work() { conduct().working_generation = 0; }
-  /// The program has a phase to do, so the epochs of its restore have made up for no loss.
-  void note_pending_phase(const Generation& generation);
+  /// The epochs of a restore make up for a loss only if the program has no phase left to do.
+  void note_phases_left(const Generation& generation, bool are_any);
   /// Fails the generation, or the next if this one has already failed and the job would go on.
   void abort(Generation& generation, const Cause& cause);
   /// The application has been told that this generation failed.

@@ -55,6 +55,9 @@ class AgentCore {
   /// Whether some process anywhere has seen this generation fail, and ended instead of going on.
   bool has_any_given_up() const;
   /// In this generation. See Findings.
+  bool has_any_exited_beyond(Epoch epochs) const {
+    return membership_ && membership_->known().has_any_exited_beyond(epochs);
+  }
   bool have_all_gone() const { return membership_ && membership_->known().have_all_gone(); }
   /// Anywhere that answers.
   bool has_members_left() const { return admissions_.has_members_left(); }

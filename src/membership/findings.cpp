@@ -70,6 +70,11 @@ bool Findings::is_ending() const {
   return ends(own) || std::ranges::any_of(reports.all(), ends);
 }
 
+bool Findings::has_any_exited_beyond(Epoch epochs) const {
+  return std::ranges::any_of(reports.all(),
+                             [&](const Report& report) { return report.epochs_begun > epochs; });
+}
+
 bool Findings::has_quitter() const {
   return std::ranges::any_of(reports.all(), &Report::has_quitter);
 }

@@ -27,6 +27,8 @@ struct Findings {
   bool is_ending() const;
   /// In any agent's Report.
   bool has_quitter() const;
+  /// Whether a process has exited within a later epoch than so many.
+  bool has_any_exited_beyond(Epoch epochs) const;
   /// The other agents that have a member left, or may have a spare or a replacement.
   AgentSet possible_heirs() const;
   /// Whether every member is known to have gone. Nobody can then regroup.

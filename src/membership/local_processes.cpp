@@ -47,6 +47,10 @@ void LocalProcesses::note_exit(std::uint64_t incarnation, bool is_orderly) {
   if (process.rank && process.standing.has_failed && !process.request &&
       process.ledger->header().conduct.has_chosen_to_end)
     membership_->own_report().has_quitter = true;
+  if (process.rank && process.ledger->header().conduct.unfinished > 0) {
+    Epoch& most = membership_->own_report().epochs_begun;
+    most = std::max<Epoch>(most, process.ledger->header().conduct.epochs_begun);
+  }
   process.standing.is_carrying_on = false;
   process.request.reset();
   if (process.rank) report_exit(process);

@@ -91,6 +91,8 @@ struct Report {
   RankSet dismissed;
   /// One of those that exited had seen the failure, or aborted, and chose to end, not to regroup.
   bool has_quitter = false;
+  /// The most epochs that any of them had begun, of those that exited within one.
+  Epoch epochs_begun = 0;
   /// Processes anywhere that have passed the pause limit.
   RankSet expelled;
   /// Agents that it saw exit.
@@ -147,10 +149,10 @@ struct Report {
                     self.exited, self.dismissed, self.expelled, self.gone, self.dead, self.given_up,
                     self.unreachable, self.vouched, self.has_doubts, self.doubts_only_the_accused,
                     self.told, self.is_ready, self.news, self.awaits_replacements, self.applicants,
-                    self.has_left, self.made_by_leavers, self.has_quitter, self.is_suspect,
-                    self.left, self.withdrawn, self.expects_applicant, self.has_notice,
-                    self.may_stay, self.starved, self.shortage, self.requests, self.spare_nodes,
-                    self.holds_nothing, self.silent_later, self.voted);
+                    self.has_left, self.made_by_leavers, self.has_quitter, self.epochs_begun,
+                    self.is_suspect, self.left, self.withdrawn, self.expects_applicant,
+                    self.has_notice, self.may_stay, self.starved, self.shortage, self.requests,
+                    self.spare_nodes, self.holds_nothing, self.silent_later, self.voted);
   }
 };
 

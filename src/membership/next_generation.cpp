@@ -100,8 +100,11 @@ bool has_waited_enough(const Findings& known, const Wishes& wishes, const Succes
   const auto is_complete = [&] {
     RankSet expelled =
         known.electorate.ranks_of((known.accused - known.staying) | succession.removed);
-    for (const Report& report : known.reports.all())
-      expelled.merge(report.expelled | known.electorate.ranks_of(report.given_up));
+    for (const Report& report : known.reports.all()) {
+      // One that has starved is expelled only because it has yet to exit.
+      expelled.merge(report.expelled - report.starved);
+      expelled.merge(known.electorate.ranks_of(report.given_up));
+    }
     return known.roster.after(succession).full_size() >=
            known.roster.full_size() - expelled.count();
   };

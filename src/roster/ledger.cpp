@@ -52,6 +52,7 @@ void LedgerMemory::reset() {
   }
   header().is_halted = false;
   header().conduct.has_progressed = false;
+  header().conduct.epochs_begun = 0;
   // Until the process has counted the losses that led to this generation.
   header().recovery.spare_nodes = 0;
 }

@@ -56,6 +56,8 @@ struct Conduct {
   std::atomic<int> process_id = 0;
   /// Epochs of its latest generation that it began, and has not been told are done.
   std::atomic<int> unfinished = 0;
+  /// All that it began in that generation.
+  std::atomic<Epoch> epochs_begun = 0;
   /// It has left the job, or called exit().
   std::atomic<bool> has_chosen_to_end = false;
   /// What it has given to exit() or returned from main(), or else zero.

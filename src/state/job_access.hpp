@@ -13,7 +13,7 @@ struct JobAccess {
   std::vector<std::uint64_t>& claims_heard() { return job.claims_heard(); }
   void show_life_during(const std::function<void()>& work) { job.show_life_during(work); }
   bool lacks_quorum() const { return job.lacks_quorum(); }
-  void note_pending_phase() { job.note_pending_phase(); }
+  void note_phases_left(bool are_any) { job.note_phases_left(are_any); }
   void note_hand_over(const std::vector<Rank>& leavers, bool has_any_declined) {
     job.note_hand_over(leavers, has_any_declined);
   }

@@ -58,11 +58,15 @@ Status State::restore() {
   if (std::exchange(was_restored_, true)) {
     throw MisuseError("restore: call this once. To go back, make new containers and a new State");
   }
-  return finish_phase_and([this] { keeper_->restore(); });
+  const Status status = finish_phase_and([this] { keeper_->restore(); });
+  if (status == Status::done && phase() < store_.intended_phases)
+    state::JobAccess{updates_.job()}.note_phases_left(true);
+  return status;
 }
 
 Status State::commit() {
   require_restore("commit");
+  if (!has_failed_) store_.intended_phases = phase() + 1;
   return finish_phase_and([this] { keeper_->commit(); });
 }
 
@@ -75,16 +79,18 @@ Status State::run(std::uint64_t end, const std::function<void(std::uint64_t)>& b
   while (!has_failed_ && phase() < end) {
     const std::uint64_t current = phase();
     state::JobAccess job{updates_.job()};
-    job.note_pending_phase();
+    job.note_phases_left(true);
     job.report_lack_in([&] { body(current); });
     if (phase() == current && commit() == Status::failed) break;
   }
   store_.has_run_to_the_end = !has_failed_;
+  if (!has_failed_) state::JobAccess{updates_.job()}.note_phases_left(false);
   return has_failed_ ? Status::failed : Status::done;
 }
 
 Status State::run_feed(const detail::Feed& feed) {
   require_restore("run_resumable");
+  if (!has_failed_) store_.intended_phases = phase() + 1;
   return finish_phase_and([&] { keeper_->run_feed(feed); });
 }
 

@@ -221,6 +221,15 @@ class HungProcesses(LauncherTest):
             self.assertNotEqual(launcher.finish(), 0)
         self.assertIn("sending SIGTERM to rank 2", launchers[1].errors)
 
+    def test_even_if_it_never_came_to_the_epoch_that_the_others_died_in(self):
+        script = MIXED + ('case $RELAY_RANK in 0) deed=crash-within;; 1) deed=hang-until-ended;; '
+                          'esac; exec "$0" $deed')
+        launchers = [self.start_node(node, 2, "-n", 1, "--pause-limit", 5, "--timeout", 10,
+                                     "sh", "-c", script, ONE_EPOCH) for node in (0, 1)]
+        for launcher in launchers:
+            self.assertNotEqual(launcher.finish(), 0)
+        self.assertIn("sending SIGTERM to rank 1", launchers[1].errors)
+
     def test_one_that_asks_for_the_verdict_of_its_abort_is_waiting_and_not_paused(self):
         paused, other = [self.start_node(node, 2, "-n", 1, "--pause-limit", 5, "sh", "-c",
                                          f'cd {self.folder}; exec "$0" abort-and-quit-on-cue',

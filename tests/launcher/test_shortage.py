@@ -66,7 +66,23 @@ class OtherLacks(GatedTest):
 
 
 class Restarts(GatedTest):
+    def assert_the_regroup_waits(self, *flags):
+        self.start_job(3, "--restart", *flags)
+        self.hold("restoring", 1, range(3))
+        (self.folder / "making-2-0").write_text("starve")
+        self.release()
+        self.wait_for("held restoring 1", range(3))
+        self.release("making", 2)
+        self.release("restoring", 1)
+        self.assert_ends(6)
+
     def test_a_starved_process_is_replaced(self):
+        self.assert_the_regroup_waits("--replacement-wait", 10000)
+
+    def test_its_launcher_expects_that_without_a_flag(self):
+        self.assert_the_regroup_waits()
+
+    def test_its_replacement_may_apply_before_the_regroup(self):
         self.start_job(3, "--restart")
         self.hold("failed", 0, [1])
         (self.folder / "making-2-0").write_text("starve")

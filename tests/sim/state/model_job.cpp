@@ -79,7 +79,7 @@ void Job::abort_for_lack(const char* /*resource*/, const std::string& message, R
 }
 
 /// Nor State::run().
-void Job::note_pending_phase() {}
+void Job::note_phases_left(bool /*are_any*/) {}
 void Job::report_lack_in(const std::function<void()>& work, bool /*spares_a_sound_job*/) {
   work();
 }

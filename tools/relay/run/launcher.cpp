@@ -188,7 +188,8 @@ void Launcher::reap_children() {
       report_due_ =
           std::min(report_due_, Clock::now() + (exit->signal == 0 ? time_to_gather_exits : 0s));
     }
-    if (calls_for_replacement(*exit) && may_restart(exit->serial)) {
+    if ((exit->signal != 0 || has_starved_after_progress(exit->serial)) &&
+        may_restart(exit->serial)) {
       kill_remains(*exit);
       to_replace_.push_back(exit->serial);
     }
@@ -230,9 +231,9 @@ void Launcher::report_exits() {
 }
 
 /// The successor of one that has starved before any progress would only cost the job a regroup.
-bool Launcher::calls_for_replacement(const Exit& exit) const {
-  const Agent::Program program = agent_.program(exit.serial);
-  return exit.signal != 0 || (program.has_starved && program.has_seen_progress);
+bool Launcher::has_starved_after_progress(int serial) const {
+  const Agent::Program program = agent_.program(serial);
+  return program.has_starved && program.has_seen_progress;
 }
 
 /// The limit is for a rank that always dies, and not for a long job on bad machines.
@@ -254,7 +255,8 @@ bool Launcher::expects_replacement() const {
     const bool is_starting = !program.has_joined && agent_.standing(serial).is_applicant;
     // The kernel may take seconds to free a large process, and only then says how it died.
     const bool is_dying = program.has_joined && !program.is_present && !program.has_chosen_to_end;
-    if (is_starting || (is_dying && may_restart(serial))) return true;
+    if (is_starting || ((is_dying || has_starved_after_progress(serial)) && may_restart(serial)))
+      return true;
   }
   return !to_replace_.empty();
 }

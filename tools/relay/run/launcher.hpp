@@ -52,7 +52,7 @@ class Launcher {
   void note_orphans_exit(const Exit& exit);
   void kill_remains(const Exit& exit) const;
   void report_exits();
-  bool calls_for_replacement(const Exit& exit) const;
+  bool has_starved_after_progress(int serial) const;
   int fruitless_restarts(int serial) const;
   bool may_restart(int serial) const;
   bool expects_replacement() const;
