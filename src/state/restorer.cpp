@@ -7,6 +7,7 @@
 #include "job/custody.hpp"
 #include "state/identity.hpp"
 #include "state/known_manifests.hpp"
+#include "state/launch_settings.hpp"
 #include "state/owners.hpp"
 #include "state/placement.hpp"
 #include "state/repair.hpp"
@@ -92,6 +93,7 @@ void Keeper::Restorer::run() {
   times_.resume();
   contents_.count_restore();
   if (store_.untold_error) std::rethrow_exception(store_.untold_error);
+  take_name(store_, job_.generation());
   contents_.list_parts();
   agree_on_store();
   if (restore_once()) restore_once();
@@ -170,8 +172,7 @@ std::pair<RestorePlan::Choice, RestorePlan::Orders> Keeper::Restorer::agree_on_p
   Bytes choice;
   std::vector<Bytes> orders_by_rank;
   if (job_.rank() == 0) {
-    if (directory_ && latest_first_state(inventories).serial == 0)
-      directory_->discard_first_state(disk_.claim());
+    if (directory_) disk_.discard_stale_first_state(inventories);
     const Circumstances job{nodes_of(job_), store_.options,
                             encode_owners(*updates_.partition_map()), launchers_of(job_)};
     RestorePlan plan = plan_restore(inventories, directory_, job);
