@@ -10,7 +10,13 @@
 this is its helper, and is alone as before. One that began as one of several ranks, or is a launcher's daemon, has the join refused.
 
 **What is left.** A process that a daemon of Docker starts, or that has its own process ids, has no such ancestor. It sees exactly what
-it would see if a user had started it so at a prompt.
+it would see if a user had started it so at a prompt. Each of these processes has the same variables and ancestors:
+
+    mpirun -n 2 unshare --pid --fork --mount-proc env -i prog     # should be refused
+    : | unshare --pid --fork --mount-proc env -i prog 2>&1 | cat   # a right job of one
+
+To refuse every process that can't see its ancestors would refuse every job of one in a container. Under Slurm, a control group's name could tell, if the
+container shows it. That was not tried, for want of a Slurm with control groups. `known_bugs.912-container_hides_the_launcher` shows the bug.
 
 **Cost.** A helper with a clean environment needs `RELAY_LAUNCHER=none`, unless a member of a job starts it. So does `mpirun -n 1 env -i`.
 

@@ -5,7 +5,7 @@ All runs were on four cores of a busy machine.
 | Lead | What was done | Result |
 |---|---|---|
 | `relay-kmer` once gave no output under kills. | 133 jobs of four ranks, of which one to three were killed at a random time after the job had formed. | All had the right histogram. |
-| A kill after publishing makes `relay run` fail. | The same jobs. | Two exited with 137. To the launcher, that is the same run as one whose rank is killed between its last epoch and writing its own part of the result, which must fail. To tell them apart, the program would need a new call. The manual now says so where it describes the exit code. |
+| A kill after publishing makes `relay run` fail. | The same jobs. | Two exited with 137. To the launcher, that is the same run as one whose rank is killed between its last epoch and writing its own part of the result, which must fail. To tell them apart, the program would need a new call. It is [bug 1106](../bugs/1106-late-kill-fails-the-job.md). |
 | Other ways from a shortage to an abort. | 72 committing jobs with a lowered limit on descriptors in one process, and 36 with one on memory, beside a kill. | All went on. |
 | `launcher.test_notice` once failed in CI. | 45 runs of its 20 cases, up to 12 at once, beside 10 or 12 spinning processes. | None failed. The failure's output was not found, so its cause is unknown. |
 | `ucx-tcp` is installed after the tests, and a rank hangs under `stty tostop`. | Read. | Both had been mended, and have tests. |

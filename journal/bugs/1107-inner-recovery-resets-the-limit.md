@@ -1,0 +1,19 @@
+# Bug 1107: an inner `run_with_recovery` lets a job regroup for ever
+
+**Found by** an independent check of the fix of bug 72.
+
+**How it shows.** Each attempt first calls a helper with a `run_with_recovery` of its own, which succeeds, and then meets the same failure.
+`max_regroups` never ends the job, and a host whose links keep going deaf is never named.
+
+**Open.** `known_bugs.1107-inner_recovery_resets_the_limit` shows it.
+
+**Cause.** A phase that returns `done` is progress, as `RecoveryOptions` says, even if it was done before.
+
+**Given up.** In every generation these two make the same calls. Only their own variables differ:
+
+| The right program | The one that never ends |
+|---|---|
+| Its outer phase takes the next sample that has no result file, counts it in an inner phase, and has a barrier. Over weeks, more than `max_regroups` losses strike at barriers. | Its outer phase repeats one inner phase, and then has an epoch that always fails. |
+
+If an inner phase were no progress, or none for the outer limit, the first would lose its job. To count it only when a generation finishes more inner phases than
+the last would do so too, since the first skips what it has done. Neither was built.
