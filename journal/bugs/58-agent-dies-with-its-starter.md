@@ -37,3 +37,16 @@ before an heir can call. A host whose other processes are paused would then hide
 
 **A refusal was weighed too.** `join()` could compare PID namespaces and refuse. That would stop every such job, also those that finish today,
 as in `launcher.test_containers`, to spare some a prompt error. It was not built.
+
+**A fourth try** gave each namespace an agent again, and meant to share a node's vote among its agents. Four ranks ran on one host, once for each row:
+
+| Killed | As it is | With the try |
+|---|---|---|
+| The starter | The rest are excluded. | They regroup. |
+| Another | The rest regroup. | They regroup. |
+| The starter and another | The rest are excluded. | They give up. |
+| All but the starter | It regroups. | **It is refused.** |
+
+A vote now dies with its rank, so the try ends a job that finishes today, and it was undone. The sharing had no effect, since each agent took itself
+for a node. On one host it would change nothing anyway: the shares are equal. To leave a dead neighbour out of the quorum was not built. That agent may have
+voted for a ruling which nobody else has heard of, so it needs the shared memory of votes that is described above.

@@ -67,9 +67,13 @@ class SlowHosts(GatedTest):
             self.follow(host, self.start_node(host, self.count, "-n", 1, *self.command,
                                               RELAY_LOG="info"))
         self.hosts[0].wait_for_error("generation 0 has formed")
-        result = run([RELAY, "status", "--pid", self.hosts[0].pid, "--json", "--interval", 4,
-                      "--wait", 30])
-        self.assertEqual(json.loads(result.stdout)["slow_hosts"], [])
+        # The agents take about 8 s to name a host.
+        for interval in (4, 26):
+            result = run([RELAY, "status", "--pid", self.hosts[0].pid, "--json",
+                          "--interval", interval, "--wait", 30])
+            self.assertEqual(json.loads(result.stdout)["slow_hosts"], [])
+        for host in range(self.count):
+            self.assertNotIn("is the cause", self.hosts[host].errors)
 
     @needs_namespaces
     def test_a_slow_link(self):
