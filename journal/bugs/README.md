@@ -351,8 +351,8 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [909](909-spare-keeps-a-host-out.md) | A spare keeps a returning host out |
 | [910](910-drain-takes-the-only-input.md) | A drain took away the only copy of an input |
 | [911](911-skipped-sample-lends-its-commit.md) | A sample got the commit of one that the script had skipped |
-| [912](912-rank-behind-env-i-is-alone.md) | A rank behind `env -i` was a job of one |
-| [913](913-restore-makes-up-for-a-crash.md) | A restore alone made up for a crash |
+| [912](912-rank-behind-env-i-is-alone.md) | A rank behind `env -i` was a job of one (open) |
+| [913](913-restore-makes-up-for-a-crash.md) | A restore alone made up for a crash (open) |
 | [914](914-operation-changes-at-a-restore.md) | A container's operation could change at a restore |
 | [915](915-caught-memory-error-ends-the-job.md) | A MemoryError that a script's own loop caught ended the job |
 | [920](920-python-rounds-integers.md) | Python rounded 64-bit integers to floats |
@@ -419,7 +419,11 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1100](1100-slow-host-off-the-main-thread.md) | A starved host went unnamed if the program worked in another thread than the main one |
 | [1101](1101-child-takes-the-pmi-port.md) | Under `-pmi-port`, a child broke its parent's MPI, and `relay run` was refused |
 | [1102](1102-steps-of-a-submitted-script.md) | `srun` started no job in a batch script that a rank had submitted |
+| [1103](1103-hung-before-begin.md) | A rank that hung just before `begin()` held all launchers of a failed job |
+| [1104](1104-no-wait-for-the-starved.md) | A regroup did not always wait for the replacement of a starved process |
 | [1105](1105-twins-of-a-rank.md) | Two living processes of one rank were not named |
+| [1106](1106-late-kill-fails-the-job.md) | A kill after the last epoch fails a finished job (open) |
+| [1107](1107-inner-recovery-resets-the-limit.md) | An inner `run_with_recovery` lets a job regroup for ever (open) |
 | [1120](1120-given-up-epoch-holds-the-others.md) | A script that gave up an epoch held the others in it |
 | [1121](1121-abort-waits-for-another-thread.md) | Python's abort() waited for another thread |
 | [1122](1122-unused-spare-prints-a-traceback.md) | An unused Python spare printed a traceback |

@@ -26,3 +26,5 @@ The checks read the tests that the fixes had changed. Three checkers and one tes
 - The mesh that jobs of 101 to 512 hosts use gets 12 simulated runs, where the sparse one had 90.
 
 Neither `relay-chaos` nor the soak would notice if named hosts counted against a regroup again.
+
+The first four, and `relay-chaos`, [have been tightened since](fixes-of-lost-commits.md).
