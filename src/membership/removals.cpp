@@ -78,7 +78,7 @@ AgentSet grant_removals(const Findings& known, const AgentSet& named, const Agen
     }
   }
   if (failing.empty() || !granted.empty()) return granted;
-  const AgentSet ends = ends_to_drop(failing, known.reports, known.electorate, named);
+  AgentSet ends = ends_to_drop(failing, known.reports, known.electorate, named);
   if (!objection_to_removing(ends, named | unheard, known)) return ends;
   AgentSet other_ends;
   for (const int end : ends.ranks()) other_ends.merge(failing[end]);

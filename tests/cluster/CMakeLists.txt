@@ -328,7 +328,8 @@ add_scenarios(light SHAPES 1:1:1 3:1:1 5:2:2 SCENARIOS RandomPrograms.AgreeWithT
 add_scenarios(heavy SHAPES 8:4:3 SCENARIOS RandomPrograms.AgreeWithTheModel)
 # They start last. Beside the simulators, each of their many short waits costs a whole time slice.
 set_tests_properties(cluster.RandomPrograms.AgreeWithTheModel/5_on_2_in_2_hops
-                     cluster.RandomPrograms.AgreeWithTheModel/8_on_4_in_3_hops PROPERTIES COST -1)
+                     cluster.RandomPrograms.AgreeWithTheModel/8_on_4_in_3_hops
+                     PROPERTIES COST -1 TIMEOUT 1200)
 add_scenarios(light SHAPES 3:1:1 SCENARIOS RandomPrograms.APlantedErrorIsFound)
 
 set(differences InOrderApplyNothing InKindOrType InSize InTheSourceOfAGather InNumber
