@@ -31,5 +31,5 @@ Three longer records are also by models: [how each promise is checked](verificat
 ## Bugs
 
 Numbers up to 79 were known at commit 149963b. Those from 80 were found later, or had been seen there only once or by reading. Not every number was used.
-[The index](bugs/README.md) lists them all, and [the open ones](../tests/known_bugs/README.md) are listed with their tests. [What the fixes cost](81-what-the-fixes-cost.md) has the timings.
+[The index](bugs/README.md) lists them all, and [the open ones](../tests/known_bugs/README.md) are listed with their tests. [What the fixes cost](81-what-the-fixes-cost.md) has the timings, and so has [a later page](1202-what-these-fixes-cost.md).
 [Where the documents promise less than the brief](82-where-the-documents-promise-less.md) goes through rows D1 to D18 of the list of promises.

@@ -1,0 +1,17 @@
+# What do the fixes since 40e7e104 cost?
+
+**Method.** Release builds of 40e7e104 and 02f5f648 ran in turn, four times each, on one virtual machine of 32 threads that ran nothing else.
+Its host had other tenants, and the last column is how long its processors waited in each run. Every run verified, and all histograms were the same.
+
+    relay run -n 32 relay-bench --items 150000000
+    relay run -n 4096 --emulate-nodes 256 relay-bench --items 500000
+    scripts/simulate-reads 20000000 > reads.fa; relay run -n 32 relay-kmer count -k 31 --histo h.txt --force reads.fa
+
+| | 1 x 32, million updates a second | 256 x 16 | `relay-kmer`, seconds, the middle of three | Waited, seconds |
+|---|---|---|---|---|
+| 40e7e104 | 2,757; 1,521; 2,213; 2,904 | 457; 385; 447; 441 | 0.46; 0.51; 0.49; 0.50 | 1; 85; 20; 34 |
+| 02f5f648 | 2,529; 2,362; 2,262; 2,336 | 443; 397; 445; 394 | 0.58; 0.59; 0.52; 0.95 | 3; 42; 13; 109 |
+| Ratio of the medians | 0.95 | 0.95 | 1.19 | |
+
+The rates lie within the noise, and agree with [the cost of the check for two threads](bugs/951-two-threads-in-a-plain-conveyor.md).
+The count was slower in every run. That was not traced. A guess is the sum over all letters that finds [repeated reads](bugs/931-same-reads-in-two-forms.md).
