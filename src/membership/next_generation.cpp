@@ -112,8 +112,10 @@ bool has_waited_enough(const Findings& known, const Wishes& wishes, const Succes
   };
   const auto is_any_expected = [&] {
     return std::ranges::any_of((known.staying - known.to_remove).ranks(), [&](int agent) {
-      const Report& report = agent == known.self ? known.own : known.reports[agent];
-      return report.expects_applicant && !report.has_left;
+      // The applicants are those of the reports as they were sent, this agent's own too.
+      const Report& report = known.report_of(agent);
+      return (report.expects_applicant || known.reports[agent].expects_applicant) &&
+             !report.has_left;
     });
   };
   return !wishes.replacements_due || deadline.has_come(*wishes.replacements_due, now) ||
