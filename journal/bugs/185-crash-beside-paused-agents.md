@@ -18,3 +18,5 @@ came before that. Exits on the paused nodes would go in the next list, as [bug 1
 what was acknowledged and not read, and for a full socket. It was not built.
 
 **Test.** `known_bugs.185-crash_beside_paused_launcher`, expected to fail.
+
+**With one paused host.** In an independent check, only the first of six hosts was paused, and in 4 of 15 runs a crash elsewhere was told only when it woke. By reading, an epoch was ending whose outcome it alone could know.

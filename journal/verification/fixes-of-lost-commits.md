@@ -13,8 +13,9 @@ Each check was by a model that had written none of the code. It used the install
 | Fixes of starts and late joiners | 150582f3 | About 75 single cases | 8, of which 2 came from a fix |
 | Fixes of heirs, and the one mesh | 86364165 | 42 jobs with random orders and faults, and 12 with a record | 4 |
 | The mends of those finds | 4a313ad9 | 111 counts with few descriptors, and 1,124 epochs under a changing MTU | 5, of which 2 came from a fix |
+| The last mends, and a record | 02f5f648 | 293 jobs at the default timeout with 7,934 faults. No value was wrong, and no promised commit was lost | 4 |
 
-Once in the record, survivors lost 372 keys to each other, with right values, though owners should have stayed. Six tries did not repeat that.
+Once in the first record, survivors lost 372 keys to each other, with right values, though owners should have stayed. Six tries did not repeat that.
 
 ## Changed tests
 

@@ -25,12 +25,27 @@ class Judge {
     return grant_removals(known_, {}, unheard);
   }
   AgentSet named() const { return name_agents(known_.reports, electorate_, 0, {}); }
+  /// For a replacement of rank 0, with time left.
+  bool waits() const {
+    Deadline deadline;
+    return !has_waited_enough(known_, {.replacements_due = Time{10s}}, {.lost = set_of({0})},
+                              deadline, Time{2s});
+  }
 
  private:
   Roster roster_;
   Electorate electorate_{roster_};
   Findings known_{roster_, electorate_, 0};
 };
+
+TEST(ARegroup, WaitsUntilTheReportWithItsOwnReplacementIsSent) {
+  Judge judge{2};
+  judge.hear(0, {.expects_applicant = true});
+  EXPECT_TRUE(judge.waits());
+  Judge control{2};
+  control.hear(0, {});
+  EXPECT_FALSE(control.waits());
+}
 
 TEST(Removals, DoNotAddUpPastTheCopies) {
   Judge judge{7};
