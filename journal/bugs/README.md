@@ -441,3 +441,4 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1203](1203-later-twin-takes-the-rank.md) | The later of two processes of one rank can take it (open) |
 | [1204](1204-unfit-joiner-ends-the-job.md) | A joiner whose container differs only after the restore ends the job (open) |
 | [1205](1205-regroup-misses-the-replacement.md) | A regroup went on without the replacement that it had waited for |
+| [1206](1206-simulated-job-keeps-regrouping.md) | A simulated job keeps regrouping (open) |

@@ -81,6 +81,7 @@ function(add_known_seed number rule seed)
                 --seed ${seed} ${ARGN})
 endfunction()
 
+add_known_seed(1206 "No hang" 7310019879 --scale mixed --departures)
 add_known_seed(142 P4 218116259 --scale mixed)
 add_known_seed(142 P4 801001257 --scale mixed --timeout 30 --blocked-ports)
 add_known_seed(142 P4 1677626766 --scale mixed --timeout 30 --signing all)
