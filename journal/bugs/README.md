@@ -442,3 +442,4 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1204](1204-unfit-joiner-ends-the-job.md) | A joiner whose container differs only after the restore ends the job (open) |
 | [1205](1205-regroup-misses-the-replacement.md) | A regroup went on without the replacement that it had waited for |
 | [1206](1206-simulated-job-keeps-regrouping.md) | A simulated job keeps regrouping (open) |
+| [1420](1420-dropped-process-gets-no-advice.md) | A process that was dropped for a shortage did not say what to do |

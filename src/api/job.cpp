@@ -143,10 +143,7 @@ std::optional<Failure> Job::failure() const {
   if (verdict) {
     generation_->has_told_failure = true;
     Failure failure = explain(*verdict, generation_->roster);
-    if (failure.reason == Reason::excluded && generation_->is_starved) {
-      const std::optional<Cause> own = generation_->ledger.alarm();
-      if (own && own->reason == Reason::lost) failure.message += ": " + own->detail;
-    }
+    if (failure.reason == Reason::excluded) failure.message += generation_->own_shortage();
     return failure;
   }
   // A destructor asks only in order to learn whether it has anything to report.

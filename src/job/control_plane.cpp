@@ -144,9 +144,10 @@ bool ControlPlane::may_regroup() const {
   return parts_.ledger_memory->header().recovery.may_regroup(generation_->roster.generation);
 }
 
-bool ControlPlane::report_shortage(const Shortage& shortage) {
+bool ControlPlane::report_shortage(const Shortage& shortage, const std::string& particulars) {
   if (generation_->is_starved) return true;
   if (generation_->roster.size() == 1 || !may_regroup()) return false;
+  generation_->shortage = shortage.cause.detail + particulars;
   generation_->is_starved = true;
   tell_agent(shortage);
   generation_->ledger.raise_alarm(shortage.cause);
@@ -156,7 +157,7 @@ bool ControlPlane::report_shortage(const Shortage& shortage) {
 bool ControlPlane::report_lack(const char* resource, const std::string& message) {
   const Cause cause{Reason::lost, concat("ran out of ", resource)};
   note_lack();
-  return report_shortage({cause, message, generation_->is_fresh_newcomer});
+  return report_shortage({cause, message, generation_->is_fresh_newcomer}, "; " + message);
 }
 
 void ControlPlane::note_lack() {

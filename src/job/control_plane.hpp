@@ -46,7 +46,8 @@ class ControlPlane {
   void tell_agent(const FromProcess& message);
   /// Fails the generation, and leaves it to the agents whether this process is lost or aborts it.
   /// Returns false, and does nothing, if the job would not go on in either case.
-  bool report_shortage(const Shortage& shortage);
+  /// Only this process is told the `particulars`.
+  bool report_shortage(const Shortage& shortage, const std::string& particulars = "");
   /// The same for what os::lack_behind() names.
   bool report_lack(const char* resource, const std::string& message);
   /// Tells the launcher that this process may end of a lack, before any ruling has come.

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -32,6 +33,8 @@ class Generation {
         own_entry_(roster.members[own_rank]) {}
 
   const Member& own_entry() const { return own_entry_; }
+  /// To follow the news that this process is out. The others hear only the kind of its shortage.
+  std::string own_shortage() const { return is_starved ? ": " + shortage : ""; }
 
   const SharedRoster roster;
   const Shape shape;
@@ -50,6 +53,8 @@ class Generation {
   std::atomic<bool> is_fresh_newcomer = false;
   /// This process has reported a shortage, and its later errors only follow from that.
   std::atomic<bool> is_starved = false;
+  /// What was refused, and what to do about it. Written once, before `is_starved`.
+  std::string shortage;
   /// The program has been given `failed`, or the Failure. Any thread may ask for that.
   std::atomic<bool> has_told_failure = false;
 

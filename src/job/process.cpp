@@ -137,7 +137,8 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation, const Regro
   });
   if (next.get() == &generation) {
     note_failure(generation);
-    throw RegroupRefused(concat("rank ", generation.self, " can't regroup: ", *refusal));
+    throw RegroupRefused(
+        concat("rank ", generation.self, " can't regroup: ", *refusal, generation.own_shortage()));
   }
   if (next->roster.has_only_leavers && !generation.roster.has_only_leavers) {
     conduct().has_left_work_undone = !has_finished();

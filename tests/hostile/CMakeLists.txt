@@ -29,4 +29,5 @@ add_hostile_tests(cluster shortage
   Descriptors.test_first_rank Descriptors.test_middle_rank Descriptors.test_last_rank
   Descriptors.test_every_rank Descriptors.test_launcher Descriptors.test_during_regroups
   Descriptors.test_a_stranger_when_there_are_none Descriptors.test_a_loss_when_there_are_none
+  Descriptors.test_after_a_regroup
   Descriptors.test_a_replacement_when_the_launcher_has_too_few SharedMemory)

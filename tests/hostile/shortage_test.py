@@ -95,6 +95,22 @@ class Descriptors(Shortage):
 
         self.sweep(self.limits, regroup_with)
 
+    def test_after_a_regroup(self):
+        """Such a process is dropped, and the others hear only what it lacked."""
+        def lower_to(limit):
+            self.stop_file.unlink(missing_ok=True)
+            job = self.start_job(launcher(RANKS, NODES) + self.victim("regroups"))
+            for _ in range(2):
+                job.wait_for("verified", RANKS, since=len(job.events))
+            resource.prlimit(job.pids(RANKS)[1], resource.RLIMIT_NOFILE, (limit, limit))
+            since = len(job.events)
+            job.wait_until(lambda: job.details("error") or job.details("failed") or
+                           len(job.events) > since + 3 * RANKS)
+            self.stop_file.touch()
+            return self.assert_ends_clearly(job, "ulimit -n", 1)
+
+        self.sweep(self.limits, lower_to)
+
     def start_hoarding(self):
         job = self.start_job(launcher(RANKS, NODES) + limited("-n", 200) + self.victim("hoard"))
         job.wait_for("hoarding", 1)
