@@ -183,7 +183,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [241](241-open-mpi-exits-with-zero.md) | With the documented flags, Open MPI exited with 0 though the job had failed |
 | [242](242-stranger-with-a-ranks-id.md) | The launcher killed an unrelated process that had got a dead rank's id |
 | [243](243-leaving-waits-a-second-too-long.md) | The writer of the statistics waited 6 s for a paused process, not 5 s |
-| [249](249-pause-fills-overflow-memory.md) | A pause fills the overflow memory of a handler that feeds its own mailbox (open) |
+| [249](249-pause-fills-overflow-memory.md) | A pause fills the overflow memory of a handler that feeds its own mailbox |
 | [250](250-ended-thread-hides-a-deadlock.md) | A thread that had ended hid a script's deadlock |
 | [257](257-more-losses-than-copies.md) | A commit is gone with its last copy |
 | [258](258-cut-plain-fasta.md) | Plain FASTA that was cut short passes for whole (open) |
@@ -443,3 +443,5 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1205](1205-regroup-misses-the-replacement.md) | A regroup went on without the replacement that it had waited for |
 | [1206](1206-simulated-job-keeps-regrouping.md) | A simulated job keeps regrouping (open) |
 | [1420](1420-dropped-process-gets-no-advice.md) | A process that was dropped for a shortage did not say what to do |
+| [1421](1421-pipeline-passes-for-a-circle.md) | A pipeline of three mailboxes overflowed |
+| [1422](1422-queue-for-a-hall-passes-for-a-circle.md) | A queue for a hall passed for a circle |

@@ -18,6 +18,9 @@ void survey_queues(Engine& engine, const QueueId& overflow, const ContainerWaits
   if (waits.target) {
     of_overflow.next = waits.needs_consent ? QueueId{*waits.target, conveyor, QueueId::handler}
                                            : far_end(0, engine.first_link_to(*waits.target));
+  } else if (waits.handler_awaits == conveyor) {
+    // With nothing to send, only a walk of the program's holds the handler back.
+    of_overflow.items_taken = engine.pulled();
   }
   QueueWait& of_handler = survey[{self, conveyor, QueueId::handler}];
   if (waits.handler_awaits) {
@@ -43,6 +46,7 @@ void survey_queues(Engine& engine, const QueueId& overflow, const ContainerWaits
       }
     }
   }
+  of_handler.is_for_a_hall = true;
 }
 
 }  // namespace relay

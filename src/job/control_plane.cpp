@@ -132,7 +132,8 @@ void ControlPlane::enter(SharedRoster roster) {
   const int ranks_here = generation_->roster.ranks_of(parts_.self.agent).count();
   next_pace_ = ranks_here < generation_->roster.size() ? Clock::now() + Pace::interval / 4 : never;
   link_broker_.emplace(switchboard_, *generation_, parts_.doorbell);
-  presence_check_.emplace(switchboard_, *generation_, parts_.ledger_memory->header().attendance);
+  presence_check_.emplace(switchboard_, *generation_, parts_.ledger_memory->header().attendance,
+                          parts_.observer);
   wait_tracer_.emplace(switchboard_, *generation_, *presence_check_, parts_.doorbell);
   deadlock_watch_.emplace(switchboard_, *generation_, *link_broker_,
                           parts_.ledger_memory->header().attendance);

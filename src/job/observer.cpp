@@ -91,6 +91,12 @@ void Observer::watch_connections(std::vector<std::pair<Rank, os::SocketGauge>> c
   connections_ = std::move(connections);
 }
 
+bool Observer::has_unanswered_connection() {
+  const std::scoped_lock lock{mutex_};
+  return std::ranges::any_of(connections_,
+                             [](const auto& entry) { return entry.second.is_unanswered(); });
+}
+
 void Observer::look_for_failure() {
   const std::scoped_lock lock{mutex_};
   record_failure(Clock::now());

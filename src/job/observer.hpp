@@ -36,6 +36,7 @@ class Observer {
   void enter(std::shared_ptr<const Generation> next);
   /// Those of a new conveyor, with their peers.
   void watch_connections(std::vector<std::pair<Rank, os::SocketGauge>> connections);
+  bool has_unanswered_connection();
   /// Notes the time of the current generation's failure, if it has failed.
   void look_for_failure();
   /// The process is about to leave. It `has_finished` if it has no epoch under way, and has been

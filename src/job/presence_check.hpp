@@ -3,7 +3,7 @@
 // journal/bugs/249-pause-fills-overflow-memory.md.
 //
 // Rank 0 asks all the others, in rounds that serve any number of askers. A round waits for as long
-// as any process is paused, computing or out of reach.
+// as any process is paused, computing or out of reach, or has a link that is cut.
 #pragma once
 
 #include <cstdint>
@@ -11,14 +11,19 @@
 #include <memory>
 #include <optional>
 
+#include "job/observer.hpp"
 #include "job/question.hpp"
 
 namespace relay {
 
 class PresenceCheck {
  public:
-  PresenceCheck(Switchboard& switchboard, Generation& generation, const Attendance& attendance)
-      : switchboard_(switchboard), generation_(generation), attendance_(attendance) {}
+  PresenceCheck(Switchboard& switchboard, Generation& generation, const Attendance& attendance,
+                Observer& observer)
+      : switchboard_(switchboard),
+        generation_(generation),
+        attendance_(attendance),
+        observer_(observer) {}
 
   /// Starts a check, in place of any that is under way, and returns its ticket.
   std::uint64_t ask(Time now);
@@ -36,6 +41,7 @@ class PresenceCheck {
   Switchboard& switchboard_;
   Generation& generation_;
   const Attendance& attendance_;
+  Observer& observer_;
 
   // For this process's own check.
   std::uint64_t ticket_ = 0;

@@ -36,8 +36,12 @@ struct QueueWait {
   std::optional<QueueId> next;
   /// Set if it waits for the process's program: how many items that has taken on this hop.
   std::optional<std::uint64_t> items_taken;
+  /// The program may have nothing to take as yet, since a hall is changing hands.
+  bool is_for_a_hall = false;
 
-  static auto fields(auto& self) { return std::tie(self.next, self.items_taken); }
+  static auto fields(auto& self) {
+    return std::tie(self.next, self.items_taken, self.is_for_a_hall);
+  }
 };
 
 using QueueSurvey = std::map<QueueId, QueueWait>;

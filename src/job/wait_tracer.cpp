@@ -11,6 +11,9 @@ namespace {
 using Microseconds = std::chrono::microseconds;
 
 constexpr Duration shortest_interval = 1ms;
+/// The request, the grant and the first cells may each take three hops, and a check leaves time for
+/// little more than one.
+constexpr int checks_for_a_hall = 9;
 
 }  // namespace
 
@@ -64,10 +67,9 @@ bool WaitTracer::walk(Trace& trace, Time now) {
         switchboard_, generation_, ask, [&] { return answer(ask, now); }, now);
     if (report && report->is_in_circle) return true;
     if (!report || !report->wait) return false;
-    const auto& [next, items_taken] = *report->wait;
-    if (items_taken) return end_walk(trace, DeadEnd{trace.queue, *items_taken}, now);
+    const std::optional<QueueId>& next = report->wait->next;
     if (!next || next->rank < 0 || next->rank >= generation_.roster.size())
-      return end_walk(trace, std::nullopt, now);
+      return end_walk(trace, *report->wait, now);
     if (move_on(trace, *next, now)) return true;
   }
   switchboard_.wake_by(trace.walk_start);
@@ -82,12 +84,15 @@ bool WaitTracer::move_on(Trace& trace, const QueueId& queue, Time now) {
   return true;
 }
 
-bool WaitTracer::end_walk(Trace& trace, const std::optional<DeadEnd>& dead_end, Time now) {
+bool WaitTracer::end_walk(Trace& trace, const QueueWait& last, Time now) {
+  std::optional<DeadEnd> dead_end;
+  if (last.items_taken) dead_end = {trace.queue, *last.items_taken};
   if (std::exchange(trace.dead_end, dead_end) != dead_end || !dead_end) {
     trace.presence_ticket.reset();
-  } else if (trace.have_all_run) {
+    trace.checks_left = last.is_for_a_hall ? checks_for_a_hall : 1;
+  } else if (trace.have_all_run && --trace.checks_left == 0) {
     return true;
-  } else if (!trace.presence_ticket) {
+  } else if (trace.have_all_run || !trace.presence_ticket) {
     trace.presence_ticket = presence_.ask(now);
   }
   trace.inquiry.reset();

@@ -45,13 +45,15 @@ class WaitTracer {
     std::optional<Inquiry> inquiry;
     std::optional<DeadEnd> dead_end;
     std::optional<std::uint64_t> presence_ticket;
+    /// How often all must still be found to have run, while the dead end stays the same.
+    int checks_left = 0;
     bool have_all_run = false;
   };
 
   /// These return whether the trail has closed.
   bool walk(Trace& trace, Time now);
   bool move_on(Trace& trace, const QueueId& queue, Time now);
-  bool end_walk(Trace& trace, const std::optional<DeadEnd>& dead_end, Time now);
+  bool end_walk(Trace& trace, const QueueWait& last, Time now);
   Duration longest_interval() const;
 
   Switchboard& switchboard_;

@@ -88,13 +88,25 @@ bool SocketGauge::is_open() const {
   return cookie_ != 0 && cookie_of(number_) == cookie_;
 }
 
-std::optional<microseconds> SocketGauge::time_in_transit() const {
-  tcp_info info{};
+bool SocketGauge::read(auto& info) const {
   socklen_t length = sizeof info;
   // In this order, the record can't be that of a later socket with the same number.
-  if (::getsockopt(number_, IPPROTO_TCP, TCP_INFO, &info, &length) != 0 || !is_open())
-    return std::nullopt;
+  return ::getsockopt(number_, IPPROTO_TCP, TCP_INFO, &info, &length) == 0 && is_open();
+}
+
+std::optional<microseconds> SocketGauge::time_in_transit() const {
+  tcp_info info{};
+  if (!read(info)) return std::nullopt;
   return microseconds{info.tcpi_busy_time - info.tcpi_rwnd_limited};
+}
+
+bool SocketGauge::is_unanswered() const {
+  // Linux may put an acknowledgement off for 40 ms.
+  constexpr unsigned patience_ms = 50;
+  tcp_info info{};
+  return read(info) && info.tcpi_unacked > 0 &&
+         info.tcpi_last_ack_recv >= info.tcpi_last_data_sent &&
+         (info.tcpi_retransmits > 0 || info.tcpi_last_data_sent > patience_ms);
 }
 
 }  // namespace relay::os

@@ -52,8 +52,12 @@ class SocketGauge {
   /// For how long it has had data that the network had yet to carry. Nothing once it is closed, or
   /// if it is not TCP's.
   std::optional<std::chrono::microseconds> time_in_transit() const;
+  /// The peer's kernel is overdue with its answer to what was sent last.
+  bool is_unanswered() const;
 
  private:
+  bool read(auto& info) const;
+
   int number_;
   std::uint64_t cookie_;
 };

@@ -205,23 +205,18 @@ void Chute::send_from_handler(Rank target, std::span<const std::byte> item) {
 
   set_clearance(Clearance::none);
   if (!add_to_backlog(target, item)) return;
-  if (updates_.handling_->may_wait_for(*this)) {
+  Chute& sender = *updates_.handling_;
+  if (!sender.may_wait_for(*this) && backlog_.may_grow() && backlog_.used_bytes() > brake_bytes_)
+    brake_handler();
+  if (stops_handler_of(sender)) {
     updates_.should_handler_yield_ = true;
-    return;
-  }
-  if (backlog_.may_grow() && backlog_.used_bytes() > brake_bytes_) brake_handler();
-  if (stops_handlers()) {
-    updates_.should_handler_yield_ = true;
-    std::vector<Chute*>& stops = updates_.handling_->stopped_by_;
+    std::vector<Chute*>& stops = sender.stopped_by_;
     if (std::ranges::find(stops, this) == stops.end()) stops.push_back(this);
   }
 }
 
 const Chute* Chute::obstacle_to_handler() const {
   if (reach_ == Reach::nowhere) return obstacle_to_walk();
-  for (const Chute* const other : updates_.chutes_) {
-    if (!other->backlog_.empty() && may_wait_for(*other)) return other;
-  }
   return stopped_by_.empty() ? nullptr : stopped_by_.front();
 }
 
@@ -237,14 +232,19 @@ Chute::Obstacles Chute::obstacles() const {
 
 Chute* Chute::obstacle_to_walk() const {
   const HeldArrivals* const held = part_owner_->held_;
-  return held != nullptr && held->is_full() ? updates_.sending_ : nullptr;
+  if (held == nullptr || !held->is_full()) return nullptr;
+  return updates_.sending_ == nullptr && held->has_cap() ? part_owner_ : updates_.sending_;
 }
 
 void Chute::review_stops() {
-  if (Chute* const full = obstacle_to_walk()) full->break_circle();
-  std::erase_if(stopped_by_, [](Chute* full) {
-    if (full->stops_handlers()) full->break_circle();
-    return !full->stops_handlers();
+  if (Chute* const full = obstacle_to_walk()) {
+    full->break_circle();
+  } else if (!waiting_ && backlog_.empty()) {
+    end_standstill();
+  }
+  std::erase_if(stopped_by_, [&](Chute* full) {
+    if (!may_wait_for(*full) && full->stops_handler_of(*this)) full->break_circle();
+    return !full->stops_handler_of(*this);
   });
 }
 

@@ -38,6 +38,8 @@ void SizedConveyor::begin(Ending ending) {
 }
 
 Status SizedConveyor::advance(bool no_more_pushes) {
+  // Others may be queueing for that hall, so the item's last cells wait for no company.
+  if (std::exchange(has_filled_hall_, false)) cells_.flush();
   const Status status = cells_.advance(no_more_pushes);
   if (!desk_ || status == Status::failed) return status;
   return desk_->advance(/*closes=*/status == Status::done);

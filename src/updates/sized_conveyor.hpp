@@ -73,6 +73,8 @@ class SizedConveyor {
   Cutter cutter_;
   Hall hall_ = no_hall;
   bool awaits_hall_ = false;
+
+  bool has_filled_hall_ = false;
 };
 
 inline detail::Offer SizedConveyor::offer(Rank target, Bytes item) {
@@ -84,7 +86,7 @@ inline detail::Offer SizedConveyor::offer(Rank target, Bytes item) {
   }
   while (cells_.push(target, cutter_.front(item, hall_))) {
     if (!cutter_.pop(item.size())) continue;
-    hall_ = no_hall;
+    has_filled_hall_ |= std::exchange(hall_, no_hall) != no_hall;
     return Offer::taken;
   }
   return cutter_.is_at_start() && hall_ == no_hall ? Offer::refused : Offer::started;

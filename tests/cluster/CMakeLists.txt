@@ -343,11 +343,15 @@ add_scenarios(light SHAPES 1:1:1 3:1:1 5:2:2 SCENARIOS
   Handlers.NoItemOfAnySizeOvertakesOrCutsIntoOneForWhichTheProgramWaits
   Handlers.WithoutACapOverflowMemoryGrowsAndKeepsTheOrder
   Handlers.WithoutACapAGatherTakesValuesOfAnySize)
+add_scenarios(light SHAPES 9:3:3 SCENARIOS OverflowStop.AQueueForAHallIsNoCircle)
+add_scenarios(light SHAPES 4:1:1 SCENARIOS OverflowStop.APipelineIsNoCircleInAnyOrderOfItsMailboxes)
 add_scenarios(light SHAPES 5:1:1 5:2:2 SCENARIOS OverflowStop.APauseOnlyDelaysUnderACap
   OverflowStop.ACircleMayFillNearlyAllOfItsCap OverflowStop.ACircleThatOutgrowsItsCapFailsAndDoesNotHang)
 add_scenarios(heavy SHAPES 5:5:1 SCENARIOS
   OverflowStop.AHandlerThatSendsToItsOwnProcessWaitsForNoBystander
   OverflowStop.AWalkThatWaitsForAPausedTargetHoldsBackItsSenders
+  OverflowStop.AWalkThatPollsForAPausedProcessHoldsBackItsSenders
+  OverflowStop.AWalkThatPollsForItsSendersGetsAllOfItsCapAndNoMore
   OverflowStop.HelpersOfAPausedHotOwnerHoldBackItsSenders
   OverflowStop.ACircleIsFoundFromTheTurnOfAnyContainer
   OverflowStop.ACircleWaitsForNoBystander

@@ -180,6 +180,12 @@ class AwaitedVerdict(unittest.TestCase):
 
 class HandlerUnderACap(unittest.TestCase):
     def test_waits_for_its_link(self):
+        self.run_through_a_cut("OverflowStop.ACutLinkOnlyDelays")
+
+    def test_a_walk_waits_for_any_link(self):
+        self.run_through_a_cut("OverflowStop.ACutLinkThatIsOnNoTrailOnlyDelays")
+
+    def run_through_a_cut(self, scenario):
         shell("ip link set lo up && nft add table inet deaf && "
               "nft add chain inet deaf arrivals '{ type filter hook input priority 0; }'")
         # The process of host N listens at port 9100 + N. New calls still get through.
@@ -194,7 +200,7 @@ class HandlerUnderACap(unittest.TestCase):
             [programs.program("relay"), "run", "-n", "1", "--nodes", "3", "--node-rank", str(node),
              "--rendezvous", "127.0.0.1:7000", "--timeout", "60",
              "env", f"RELAY_PORT_RANGE={9100 + node}-{9100 + node}",
-             programs.program("cluster-client"), "OverflowStop.ACutLinkOnlyDelays"], variables))
+             programs.program("cluster-client"), scenario], variables))
             for node in range(3)]
         for launcher in launchers:
             result = programs.finish(launcher)

@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <chrono>
 #include <csignal>
 #include <deque>
@@ -63,6 +65,35 @@ class OverflowStop : public UpdatesScenario {
     EXPECT_EQ(received, job.rank() == last ? items * copies : 0);
   }
 
+  /// Rank 0 polls inside a walk while rank 1 updates that part. It waits for the end of rank 2's
+  /// pause, or else for the last of those updates.
+  relay::Status poll_in_a_walk(Word adds, bool awaits_the_paused) {
+    const Board board{job, 3};
+    Counter& has_begun = board.counters()[0];
+    Counter& added = board.counters()[1];
+    Counter& has_woken = board.counters()[2];
+    relay::HashMap<Word, Word> map{updates, capped};
+    Word key = 0;
+    while (map.owner(key) != 0) ++key;
+    map.add(key, 3);
+    finish();
+    if (self == 2) {
+      ++has_begun;
+      if (awaits_the_paused) rest_while_it_grows(added);
+      ++has_woken;
+    }
+    map.local().for_each([&](Word /*key*/, Word /*count*/) {
+      ++has_begun;
+      while ((awaits_the_paused ? has_woken == 0 : added < adds) && !updates.failure())
+        updates.progress();
+    });
+    while (self == 1 && has_begun < 2) updates.progress();
+    for (; self == 1 && added < adds; ++added) map.add(key, 3);
+    if (updates.finish() != relay::Status::done) return relay::Status::failed;
+    map.local().for_each([&](Word /*key*/, Word count) { EXPECT_EQ(count, 3 * (ranks + adds)); });
+    return relay::Status::done;
+  }
+
   /// Ranks 1 and 2 each answer that many of the other's items with two.
   /// The others only poll, so no wait is certain, or else they are outside Relay.
   relay::Status grow_a_circle(Word items, bool do_others_poll = true) {
@@ -88,6 +119,19 @@ class OverflowStop : public UpdatesScenario {
     while (count == 0 && !job.failure()) std::this_thread::sleep_for(1ms);
     for (Word seen = 0; std::exchange(seen, count.load()) != count;)
       std::this_thread::sleep_for(500ms);
+  }
+
+  /// For cuts_test.py, whose commands cut and heal the links from rank 1 to rank 2.
+  std::jthread cut_while_it_grows(const Counter& count) {
+    // NOLINTNEXTLINE(cert-env33-c): the commands are those of the test's own script.
+    const auto run = [](const char* name) { EXPECT_EQ(std::system(std::getenv(name)), 0); };
+    if (self != 1) return {};
+    run("CUT");
+    return std::jthread{[this, run, &count] {
+      rest_while_it_grows(count);
+      std::this_thread::sleep_for(5s);
+      run("HEAL");
+    }};
   }
 
   /// Calls send(target) for two targets at random.
@@ -213,6 +257,17 @@ TEST_F(OverflowStop, AWalkThatWaitsForAPausedTargetHoldsBackItsSenders) {
   map.local().for_each([&](Word /*key*/, Word count) { EXPECT_EQ(count, 3 * (ranks + adds)); });
 }
 
+TEST_F(OverflowStop, AWalkThatPollsForAPausedProcessHoldsBackItsSenders) {
+  EXPECT_EQ(poll_in_a_walk(4 * cap_items, true), relay::Status::done);
+}
+
+TEST_F(OverflowStop, AWalkThatPollsForItsSendersGetsAllOfItsCapAndNoMore) {
+  EXPECT_EQ(poll_in_a_walk(cap_items * 3 / 5, false), relay::Status::done);
+  ASSERT_EQ(poll_in_a_walk(4 * cap_items, false), relay::Status::failed);
+  EXPECT_EQ(updates.failure().value().reason, relay::Reason::overflow);
+  expect_recovery(ranks);
+}
+
 TEST_F(OverflowStop, HelpersOfAPausedHotOwnerHoldBackItsSenders) {
   constexpr Word adds = 4'000'000;
   const Board board{job, 1};
@@ -233,7 +288,6 @@ TEST_F(OverflowStop, HelpersOfAPausedHotOwnerHoldBackItsSenders) {
   EXPECT_TRUE(self != 3 || map.statistics().pulled > 1000) << "it was no helper";
 }
 
-/// For cuts_test.py, whose commands cut and heal the link from rank 1 to rank 2.
 TEST_F(OverflowStop, ACutLinkOnlyDelays) {
   constexpr Word items = 4 * cap_items;
   Counter handled = 0;
@@ -244,18 +298,30 @@ TEST_F(OverflowStop, ACutLinkOnlyDelays) {
                             },
                             capped};
   finish();
-  // NOLINTNEXTLINE(cert-env33-c): the commands are those of the test's own script.
-  const auto run = [](const char* variable) { EXPECT_EQ(std::system(std::getenv(variable)), 0); };
-  if (self == 1) run("CUT");
-  const std::jthread healer{[&] {
-    if (self != 1) return;
-    rest_while_it_grows(handled);
-    std::this_thread::sleep_for(5s);
-    run("HEAL");
-  }};
+  const std::jthread healer = cut_while_it_grows(handled);
   for (Word item = 0; self == 0 && item < items; ++item) post.send(1, item);
   finish();
   EXPECT_EQ(handled, self == 0 ? 0 : items);
+}
+
+TEST_F(OverflowStop, ACutLinkThatIsOnNoTrailOnlyDelays) {
+  constexpr Word adds = 4 * cap_items;
+  const Counter one = 1;
+  bool is_answered = false;
+  relay::HashMap<Word, Word> map{updates, capped};
+  relay::Mailbox<Word> answers{updates, [&](Word /*item*/, Rank /*from*/) { is_answered = true; }};
+  Word key = 0;
+  while (map.owner(key) != 2) ++key;
+  map.add(key, 3);
+  finish();
+  const std::jthread healer = cut_while_it_grows(one);
+  if (self == 1) answers.send(2, 0);
+  map.local().for_each([&](Word /*key*/, Word /*count*/) {
+    while (!is_answered && !updates.failure()) updates.progress();
+  });
+  for (Word add = 0; self == 0 && add < adds; ++add) map.add(key, 3);
+  finish();
+  map.local().for_each([&](Word /*key*/, Word count) { EXPECT_EQ(count, 3 * (ranks + adds)); });
 }
 
 TEST_F(OverflowStop, CirclesThroughEveryHopAndTwoMailboxesEndInOverflow) {
@@ -268,6 +334,47 @@ TEST_F(OverflowStop, CirclesThroughEveryHopAndTwoMailboxesEndInOverflow) {
   ASSERT_EQ(updates.finish(), relay::Status::failed);
   EXPECT_EQ(updates.failure().value().reason, relay::Reason::overflow);
   expect_recovery(ranks);
+}
+
+TEST_F(OverflowStop, APipelineIsNoCircleInAnyOrderOfItsMailboxes) {
+  constexpr Word items = 8 * cap_items;
+  std::array<std::size_t, 3> order{0, 1, 2};
+  do {
+    Word received = 0;
+    std::array<std::optional<relay::Mailbox<Word>>, 3> stages;
+    for (const std::size_t stage : order) {
+      const auto pass_on = [&, stage](Word item, Rank /*from*/) {
+        if (stage == 2) return static_cast<void>(++received);
+        stages[stage + 1]->send(static_cast<Rank>(stage == 1 ? 1 : item / 7 % ranks), item);
+      };
+      relay::UpdateOptions options = capped;
+      options.conveyor.label = stage;
+      stages[stage].emplace(updates, pass_on, options);
+    }
+    for (Word item = 0; item < items; ++item)
+      stages[0]->send(static_cast<Rank>(item % ranks), item);
+    finish();
+    EXPECT_EQ(received, self == 1 ? items * ranks : 0);
+  } while (std::ranges::next_permutation(order).found);
+}
+
+TEST_F(OverflowStop, AQueueForAHallIsNoCircle) {
+  constexpr Word items = 200'000;
+  const std::vector<std::byte> bytes(20'000);
+  Word received = 0;
+  std::optional<relay::ByteMailbox> sink;
+  relay::Mailbox<Word> post{updates, [&](Word size, Rank /*from*/) {
+                              sink->send(job.size() - 2, std::span{bytes}.first(size));
+                            }};
+  sink.emplace(
+      updates, bytes.size(),
+      [&](std::span<const std::byte> /*item*/, Rank /*from*/) { ++received; },
+      relay::UpdateOptions{.overflow_bytes = 64 << 10, .assembly_bytes = 50'000});
+  ASSERT_LT(sink->max_unasked_bytes(), bytes.size());
+  for (Word item = 0; item < items; ++item)
+    post.send(static_cast<Rank>(random() % ranks), random() % 300 == 0 ? bytes.size() : 10);
+  finish();
+  EXPECT_EQ(received, self == ranks - 2 ? items * ranks : 0);
 }
 
 TEST_F(OverflowStop, CirclesOfItemsThatNeedAHallEndInOverflow) {

@@ -65,7 +65,7 @@ class Chute : public ConveyorClient {
   void set_deferred_work(DeferredWork* work) { deferred_work_ = work; }
   /// Where its arrivals wait while their part is walked.
   void set_held_arrivals(HeldArrivals* held) { held_ = held; }
-  void share_part_with(const Chute& other) { part_owner_ = &other; }
+  void share_part_with(Chute& other) { part_owner_ = &other; }
   /// Ends this turn's deliveries.
   void yield() { updates_.should_handler_yield_ = true; }
   void add_detour(Detour& detour) { detours_.push_back(&detour); }
@@ -152,8 +152,13 @@ class Chute : public ConveyorClient {
   const Chute* obstacle_to_handler() const;
   /// Lifts the stops on this one's handler that have ended, or that form a circle.
   void review_stops();
-  bool stops_handlers() const { return stop_.is_passed(backlog_.used_bytes()); }
-  /// The chute on which a walk of this one's part is sending, if that holds enough arrivals.
+  /// For a handler that has added to this one's overflow memory.
+  bool stops_handler_of(const Chute& sender) const {
+    return sender.may_wait_for(*this) ? !backlog_.empty() : stop_.is_passed(backlog_.used_bytes());
+  }
+  /// The chute on which a walk of this one's part is sending, if that holds enough arrivals. A
+  /// walk that only polls may wait for anybody, and under a cap the part's own chute stands for
+  /// that.
   Chute* obstacle_to_walk() const;
   /// Raises the stops that wait for this one's items to leave, if they form a circle.
   void break_circle();
@@ -197,7 +202,7 @@ class Chute : public ConveyorClient {
   const KeptPart* kept_part_ = nullptr;
   DeferredWork* deferred_work_ = nullptr;
   HeldArrivals* held_ = nullptr;
-  const Chute* part_owner_ = this;
+  Chute* part_owner_ = this;
   std::vector<Detour*> detours_;
   Status status_ = Status::done;
   /// What the last advance() was told.
@@ -210,7 +215,7 @@ class Chute : public ConveyorClient {
   /// An item has left overflow memory since the brake last gave way.
   bool has_drained_ = false;
   OverflowStop stop_;
-  /// The chutes that this one's handler has filled past their stops.
+  /// The chutes whose overflow memory this one's handler has added to, and now waits for.
   std::vector<Chute*> stopped_by_;
 };
 

@@ -26,7 +26,8 @@ class HeldArrivals final : public DeferredWork {
                DeferredWork* table_work);
 
   bool empty() const { return spool_.empty(); }
-  /// No more should be pulled while the walk only waits for room.
+  bool has_cap() const { return cap_bytes_.has_value(); }
+  /// No more should be pulled while the walk may be waiting for a paused process.
   bool is_full() const { return guard_.is_walked() && stop_.is_passed(spool_.used_bytes()); }
   void raise_stop() { stop_.rise(spool_.used_bytes()); }
 
