@@ -442,6 +442,53 @@ TEST_F(PlantedInFailure, MajorityOfNewcomersThatIsRefused) {
   EXPECT_THAT(job.check_after_leaving({}), Finds("regroup", "had the right to go on"));
 }
 
+/// Rank 0 is replaced in a job that shrinks to two nodes, and in a later generation they are
+/// parted.
+class PlantedInATie : public testing::TestWithParam<Rank> {
+ protected:
+  void replace_rank_0(int launcher_pid) {
+    job.log_fault("kill 0,2,3");
+    job.tell_failed({1}, {0, 2, 3});
+    job.start(0, launcher_pid);
+    job.enter({0, 1}, 1, {Lineup::newcomer, 1});
+  }
+
+  /// The parameter is the rank that goes on.
+  void expect_the_tie_to_go_to(Rank rightful) {
+    const Rank winner = GetParam();
+    job.enter({0, 1}, 2, {0, 1});
+    job.log_fault("cut 0", PretendJob::timeout);
+    job.tell_failed({0}, {1});
+    job.tell_failed({1}, {0});
+    job[1 - winner].note_refusal("too few");
+    job.regroup({winner}, 3);
+    const Report report = job.check_after_leaving({0, 1});
+    EXPECT_EQ(testing::Value(report, Finds("regroup", "the minority")), winner != rightful);
+    EXPECT_EQ(testing::Value(report, Finds("regroup", "had the right")), winner != rightful);
+  }
+
+  PretendJob job;
+};
+
+TEST_P(PlantedInATie, ANewLauncherLosesIt) {
+  replace_rank_0(/*launcher_pid=*/1);
+  expect_the_tie_to_go_to(1);
+}
+
+TEST_P(PlantedInATie, AReplacementUnderTheOldLauncherWinsIt) {
+  replace_rank_0(/*launcher_pid=*/0);
+  expect_the_tie_to_go_to(0);
+}
+
+TEST_P(PlantedInATie, ANewLauncherWinsItAfterACommit) {
+  replace_rank_0(/*launcher_pid=*/1);
+  job[1].note_keeping({}, 1, true);
+  job[1].note_commit({.phase = 1, .stamp = 1});
+  expect_the_tie_to_go_to(0);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachWinner, PlantedInATie, testing::Values(0, 1));
+
 TEST_F(PlantedInFailure, MostProcessesOnFewNodesAreAMinority) {
   PretendJob uneven{{0, 1, 1, 1}};
   uneven.log_fault("cut 0", PretendJob::timeout);

@@ -35,7 +35,7 @@ PretendJob::PretendJob(std::vector<int> nodes) : nodes_(std::move(nodes)) {
   if (::mkdtemp(pattern.data()) == nullptr) throw_system_error("create " + pattern);
   directory_ = pattern;
   for (Rank rank = 0; rank < size; ++rank) {
-    recorders_.emplace_back(directory_, Identity{.launch_rank = rank, .timeout = timeout});
+    start(rank);
     recorders_.back().note_joined(lineup_of(0, {0, 1, 2, 3}), rank);
     recorders_.back().begin_epoch();
   }
@@ -46,8 +46,13 @@ PretendJob::~PretendJob() {
 }
 
 Recorder& PretendJob::operator[](Rank launch_rank) {
-  const bool is_replaced = launch_rank > 0 && std::ssize(recorders_) >= size + launch_rank;
-  return recorders_[is_replaced ? size + launch_rank - 1 : launch_rank];
+  return *latest_.at(launch_rank);
+}
+
+void PretendJob::start(Rank launch_rank, int launcher_pid) {
+  latest_[launch_rank] = &recorders_.emplace_back(
+      directory_,
+      Identity{.launch_rank = launch_rank, .launcher_pid = launcher_pid, .timeout = timeout});
 }
 
 Item PretendJob::push(Rank sender, Rank target) {
@@ -72,12 +77,7 @@ void PretendJob::tell_failed(const Ranks& ranks, const Ranks& lost, relay::Reaso
 }
 
 void PretendJob::regroup(const Ranks& survivors, int generation) {
-  let_time_pass();
-  Rank new_rank = 0;
-  for (const Rank rank : survivors) {
-    (*this)[rank].note_joined(lineup_of(generation, survivors), new_rank++);
-    (*this)[rank].begin_epoch();
-  }
+  enter(survivors, generation, {survivors.begin(), survivors.end()});
   advance(survivors);
   tell_done(survivors);
 }
@@ -109,7 +109,7 @@ void PretendJob::replace_all_but_rank_0(bool does_last_join_a_rival) {
   for (Rank rank = 0; rank < size; ++rank) {
     let_time_pass();
     if (rank > 0) {
-      recorders_.emplace_back(directory_, Identity{.launch_rank = rank, .timeout = timeout});
+      start(rank);
     }
     if (does_last_join_a_rival && rank == size - 1) {
       Lineup rival = lineup_of(1, {0, rank});
@@ -118,6 +118,18 @@ void PretendJob::replace_all_but_rank_0(bool does_last_join_a_rival) {
     } else {
       (*this)[rank].note_joined(lineup, rank);
     }
+    (*this)[rank].begin_epoch();
+  }
+}
+
+void PretendJob::enter(const Ranks& launch_ranks, int generation,
+                       std::vector<Rank> previous_ranks) {
+  let_time_pass();
+  Lineup lineup = lineup_of(generation, launch_ranks);
+  lineup.previous_ranks = std::move(previous_ranks);
+  Rank new_rank = 0;
+  for (const Rank rank : launch_ranks) {
+    (*this)[rank].note_joined(lineup, new_rank++);
     (*this)[rank].begin_epoch();
   }
 }

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <filesystem>
+#include <map>
 #include <string>
 
 #include "check/report.hpp"
@@ -36,6 +37,10 @@ class PretendJob {
   void regroup_by_an_interim(const Ranks& survivors);
   /// They form generation 1 with seats for everyone, and begin an epoch in it.
   void enter_with_seats(const Ranks& survivors);
+  /// They form that generation, and begin an epoch in it.
+  void enter(const Ranks& launch_ranks, int generation, std::vector<Rank> previous_ranks);
+  /// A new process. The first ones have the launcher 0.
+  void start(Rank launch_rank, int launcher_pid = 0);
   /// It never joins.
   void start_replacement(Rank launch_rank);
 
@@ -55,6 +60,7 @@ class PretendJob {
   std::vector<int> nodes_;
   std::filesystem::path directory_;
   std::deque<Recorder> recorders_;
+  std::map<Rank, Recorder*> latest_;
   std::string fault_log_;
 };
 

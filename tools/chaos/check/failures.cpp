@@ -38,10 +38,6 @@ class FailureCheck {
   /// For one that was told of a failure.
   enum class Standing { out_of_the_job, majority_paused, majority_running };
 
-  static bool has_gone_on(const Member& member) {
-    return member.stint != &member.process->stints.back();
-  }
-
   /// Its own list tells whether it stays: the nodes that it names as silent or dead have no vote.
   Standing standing_of(const Member& member) const {
     if (member.stint == nullptr || !member.stint->failure) return Standing::out_of_the_job;
@@ -49,7 +45,7 @@ class FailureCheck {
     const Ranks without_agent = losses_.maybe_without_agent(member.stint->rank, failure.at);
     const Nodes left = quorum_.left_by(failure.at);
     const Nodes voters = quorum_.nodes() - quorum_.nodes_of(failure.lost & without_agent);
-    if (!has_gone_on(member) && !quorum_.is_met(voters, left)) return Standing::out_of_the_job;
+    if (!member.has_gone_on() && !quorum_.is_met(voters, left)) return Standing::out_of_the_job;
     const Ranks paused = losses_.under_paused_agents(losses_.first_alarm(), failure.at);
     const bool is_running =
         paused.empty() || quorum_.is_met(voters - quorum_.nodes_of(paused), left);
@@ -111,7 +107,7 @@ class FailureCheck {
       const bool has_done = std::ssize(other.epochs) >= failure.epoch &&
                             other.epochs[failure.epoch - 1].outcome == relay::Status::done;
       const auto may_have_known_alone = [&] {
-        if (has_gone_on(member) && has_gone_on(generation_.members[told.rank])) return false;
+        if (member.has_gone_on() && generation_.members[told.rank].has_gone_on()) return false;
         return killed.contains(other.rank) || member.destroyed.earliest <= failure.at ||
                losses_.were_cut_apart(told.rank, other.rank, failure.at);
       };

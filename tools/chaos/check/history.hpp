@@ -57,6 +57,8 @@ struct Member {
   /// These may have come after the process itself had died.
   Window agent_killed;
   std::vector<Spell> agent_pauses;
+
+  bool has_gone_on() const { return stint != nullptr && stint != &process->stints.back(); }
 };
 
 struct Generation {

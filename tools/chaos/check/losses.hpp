@@ -2,12 +2,16 @@
 // definition of "lost".
 #pragma once
 
+#include <limits>
+
 #include <optional>
 #include <vector>
 
 #include "check/history.hpp"
 
 namespace chaos {
+
+inline constexpr int any_epoch = std::numeric_limits<int>::max();
 
 /// Ranks are those of the generation.
 class Losses {

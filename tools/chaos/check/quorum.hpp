@@ -1,10 +1,15 @@
 // The contract's rule of quorum, for one generation: more than half of its nodes, or half with the
-// lowest. Ranks and nodes are those of that generation.
+// lowest. But of two, one on probation loses the tie, since every client has a Checkpoints.
+// Ranks and nodes are those of that generation.
 #pragma once
 
 #include "check/history.hpp"
 
 namespace chaos {
+
+/// The seats of an interim: veterans that were lost before it was formed, never joined it, and are
+/// in every list of it.
+Ranks find_seats(const History& history, const Generation& generation);
 
 class Quorum {
  public:
@@ -22,6 +27,8 @@ class Quorum {
   const History& history_;
   const Generation& generation_;
   Nodes nodes_;
+  /// It wins a tie in place of the lowest.
+  std::optional<int> preferred_;
 };
 
 }  // namespace chaos

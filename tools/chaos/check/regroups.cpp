@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <limits>
 #include <map>
 
 #include "check/check.hpp"
@@ -12,7 +11,6 @@
 namespace chaos {
 namespace {
 
-constexpr int any_epoch = std::numeric_limits<int>::max();
 /// A replacement that has run for so long when a generation is formed had applied in time.
 constexpr Seconds time_to_apply = 1;
 /// A fault that is this close to the telling of a list may have come before its decision, or after.
@@ -133,40 +131,10 @@ class RegroupCheck {
     return is_met_without({}) || is_met_without(doubtful_nodes() - (voters - unreplaced_nodes()));
   }
 
-  /// The seats of an interim: veterans that were lost before it was formed, never joined it, and
-  /// are in every list of it.
   const Ranks& seats_in(const Generation& generation) const {
     const auto [known, is_new] = seats_.try_emplace(&generation);
-    if (is_new) known->second = find_seats(generation);
+    if (is_new) known->second = find_seats(history_, generation);
     return known->second;
-  }
-
-  Ranks find_seats(const Generation& generation) const {
-    Ranks absent;
-    for (Rank rank = 0; rank < generation.size(); ++rank) {
-      if (generation.members[rank].stint == nullptr && !generation.lineup.is_newcomer(rank))
-        absent.insert(rank);
-    }
-    if (absent.empty()) return {};
-    Ranks lost_before;
-    for (const Member& member : generation.members) {
-      if (member.stint == nullptr) continue;
-      const auto& failure = member.stint->failure;
-      // An interim has a loss from its start, which goes before these reasons.
-      if (failure && (failure->reason == "regrouping" || failure->reason == "broken_link"))
-        return {};
-      if (failure && failure->reason == "lost") absent = absent & failure->lost;
-      if (member.stint == &member.process->stints.front()) continue;
-      const Stint& before = *(member.stint - 1);
-      const Losses losses{history_, history_.generation_of(before)};
-      lost_before = lost_before | losses.nameable(before.rank, generation.formed_at) |
-                    losses.left_before(any_epoch, generation.formed_at);
-    }
-    Ranks seats;
-    for (const Rank rank : absent) {
-      if (lost_before.contains(generation.lineup.previous_ranks[rank])) seats.insert(rank);
-    }
-    return seats;
   }
 
   /// Those that have only seats. One counts and votes if an applicant there was in time.

@@ -26,6 +26,7 @@ double number_from_environment(const char* name, double otherwise) {
 Identity own_identity() {
   return {.launch_rank = static_cast<Rank>(number_from_environment("RELAY_RANK", 0)),
           .pid = ::getpid(),
+          .launcher_pid = ::getppid(),
           .timeout = number_from_environment("RELAY_TIMEOUT_S", 30),
           .pause_limit = number_from_environment("RELAY_PAUSE_LIMIT_S", never)};
 }

@@ -40,6 +40,7 @@ void add_event(const Json& event, Record& record, LineupsByText& lineups) {
   if (kind == "started") {
     record.launch_rank = event.at("launch_rank");
     record.pid = event.at("pid");
+    record.launcher_pid = event.value("launcher_pid", 0);
     record.timeout = event.at("timeout");
     if (!event.at("pause_limit").is_null()) record.pause_limit = event.at("pause_limit");
     record.started_at = event.at("at");

@@ -90,6 +90,7 @@ struct Stint {
 struct Identity {
   Rank launch_rank = 0;
   int pid = 0;
+  int launcher_pid = 0;
   Seconds timeout = 0;
   Seconds pause_limit = never;
 };

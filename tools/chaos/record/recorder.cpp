@@ -49,6 +49,7 @@ Recorder::Recorder(const std::filesystem::path& directory, const Identity& ident
       mapping_(map(epochs_file_)) {
   write_event("started", {{"launch_rank", identity.launch_rank},
                           {"pid", identity.pid},
+                          {"launcher_pid", identity.launcher_pid},
                           {"timeout", identity.timeout},
                           {"pause_limit", identity.pause_limit}});
 }

@@ -138,6 +138,19 @@ void restart_a_launcher(Trial& trial) {
   trial.expect_job_of(expected);
 }
 
+/// The lowest node comes back to a job of one other, and is lost again while on probation.
+void outlive_the_lowest_newcomer(Trial& trial) {
+  trial.start();
+  trial.kill_launcher(0);
+  trial.expect_job_of({1, 2});
+  trial.cluster().launch(0);
+  await_applicants(trial, {0});
+  trial.kill_launcher(2);
+  trial.expect_job_of({0, 1});
+  trial.kill_launcher(0);
+  trial.expect_job_of({1});
+}
+
 }  // namespace
 
 std::vector<Scenario> crash_scenarios() {
@@ -147,6 +160,7 @@ std::vector<Scenario> crash_scenarios() {
       {"crash-rank-0", loaded, kill_mid_push({0})},
       // On three hops, every process of a node is its gateway to one of the other three.
       {"crash-gateway", {.workload = endless_push, .hops = 3}, kill_mid_push({4})},
+      {"lowest-newcomer-loses-the-tie", {.nodes = {1, 1, 1}}, outlive_the_lowest_newcomer},
       {"crash-hot-target", loaded, kill_mid_push({11})},
       {"crash-whole-node", loaded, kill_mid_push({3, 4, 5})},
       {"crash-several", loaded, kill_mid_push({0, 4, 5, 8, 11})},
