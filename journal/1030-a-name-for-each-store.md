@@ -13,9 +13,19 @@ finished work, and with it the making of some, so one sample got another's commi
 
 The rule is that a folder belongs to a name, and the directory itself to the empty name. All notes are gone.
 
-The refusal of a second `Checkpoints` without a name leaves the empty folder `checkpoints-2`. Otherwise the same command, run again, would skip the
-first sample, and the second would then be its only one. Earlier releases left that folder too, so one check refuses both. Their commits open
-when each `Checkpoints` is given its folder as `directory`.
+The refusal of a second `Checkpoints` without a name leaves the empty folder `commit-in-doubt`. Otherwise the same command, run again, would skip the
+first sample, and the second would then be its only one. The folder `checkpoints-2` of earlier releases is such a sign too. Their commits open
+when each `Checkpoints` is given its folder as `directory`. A sign counts only while there is a commit to doubt.
+
+**Who may take a folder over.** Each process notes which `Checkpoints` last restored in each folder of its job (`FolderUsers`). Another stands for it only if a retry
+can have made it: the first was made by an attempt that failed, and the second after that failure. Any other is a rival. With a name, a rival is refused while
+the first exists, since afterwards the name says that it is the same work. Without one, it is refused if the first had phases to run and a commit is there.
+
+| Option | Why not |
+|---|---|
+| Any of an earlier generation is a retry's leftover | This was the first rule. A loss let twins through. |
+| Refuse every second one without a name, as under `--checkpoint-dir` | A program may empty the directory between samples, or only read it twice. |
+| Refuse only a commit that this job wrote | A job that was killed between two samples, and is started again, writes none for the first. |
 
 Within a job, a newcomer must match the name as well as the number. To match by the name alone, every process would have to report all
 names that the job has ever used, in each restore.
@@ -30,4 +40,6 @@ Each pair makes the same calls on the same bytes. In each, the first run must go
 |---|---|
 | A job with one unnamed `Checkpoints` is started again. | It is started on another input, or its script skips to the next sample. |
 | A newcomer's first `Checkpoints`, unnamed, is for the job's first stage. | A file has told it to skip that stage. |
+| A retry makes its `Checkpoints` again, inside the retried function. | A variable tells it to skip to the next sample, which has the same name or none. |
+| A named `Checkpoints` is destroyed, and a later stage opens it again. | Two samples have one name. |
 | An enum has gained a value at its end. | Two of its values have changed places. C++20 can't list them, and an integer's meaning can change as well. |

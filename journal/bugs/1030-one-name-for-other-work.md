@@ -11,4 +11,9 @@ script skips the job's only stage so far, if neither `Checkpoints` has a name. N
 forces one on any that has two under `--checkpoint-dir`. For the rest, [entry 1030](../1030-a-name-for-each-store.md) shows the runs that look alike,
 and why the command line is no evidence.
 
-**Tests.** `launcher.test_catching_up`, the two of a newcomer with another name. `known_bugs.1030-other_input_gets_the_commit` is expected to fail.
+**Second attempt.** Two forms had something to go by, and are now misuse. Two without a name that one job gives the same `directory`: the second of
+two samples printed the first one's total. And a twin after a loss, which passed for a retry's although it was made before the loss, or the first was made outside the retried function.
+
+**Cost.** A job that works in a directory, and opens it again with a new `Checkpoints` without a name, is refused too. It makes the same calls as two samples do.
+
+**Tests.** `python.test_folders`. `launcher.test_catching_up`, the two of a newcomer with another name. `known_bugs.1030-other_input_gets_the_commit` is expected to fail.

@@ -12,8 +12,7 @@ since Python may still hold that of a failed attempt.
 **An attempt to break it** had a job refused for a leftover that had never been restored, and a twin overlooked after a loss in another sample.
 Only one that has been restored counts now, and only one of the same `run_with_recovery` can be a leftover.
 
-**Left.** These count as one store that is opened again, which programs may rightly do: one that was destroyed, one from before a loss in the same
-`run_with_recovery`, and two without names that are given one `directory`. See bug 1030.
+**Left.** One that was destroyed, or that a retry makes again, counts as the same store. [Entry 1030](../1030-a-name-for-each-store.md) has the rule as it is now.
 
 **Cost.** None.
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "job/checkpoint_numbers.hpp"
+#include "job/folder_users.hpp"
 
 namespace relay::state {
 
@@ -41,8 +42,7 @@ struct Custody {
   std::map<std::uint64_t, std::weak_ptr<Store>> matched;
   /// By lineage: those that a hand-over has brought, and that the program has yet to restore.
   std::map<std::uint64_t, std::shared_ptr<Store>> inherited;
-  /// It grows whenever an outermost run_with_recovery() begins or ends.
-  std::uint64_t section = 0;
+  FolderUsers folders;
   /// The last that the program has come to for the first time, unless a run_with_recovery() has
   /// begun or ended since. An attempt that has restored it has been through all that it will
   /// repeat.

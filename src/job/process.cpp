@@ -113,6 +113,7 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation, const Regro
           ? std::optional{bounded(*options.replacement_wait)}
           : std::optional<Duration>{os::seconds_from_environment("RELAY_REPLACEMENT_WAIT_S")};
   const Duration wait = chosen.value_or(time_to_start_a_replacement);
+  custody_.folders.note_failure(state::checkpoints_made());
   news.has_progressed = generation.has_progressed;
   news.goes_on = !news.asks_for_hand_over;
   news.has_checkpoints = custody_.knows_of_checkpoints();
@@ -302,6 +303,7 @@ void Process::abort(Generation& generation, const Cause& cause) {
 void Process::note_failure(const Generation& generation) {
   if (generation.roster.generation <= last_failure_reported_) return;
   last_failure_reported_ = generation.roster.generation;
+  custody_.folders.note_failure(state::checkpoints_made());
   logbook().catch_up();
   observer_.look_for_failure();
   if (!control_) return;

@@ -6,7 +6,7 @@
 #include "job/custody.hpp"
 #include "os/file.hpp"
 #include "os/text.hpp"
-#include "state/launch_settings.hpp"
+#include "state/own_folder.hpp"
 
 namespace relay::state {
 
@@ -56,6 +56,7 @@ void Keeper::DiskWriter::describe_directory(Inventory& own) const {
     own.directory_proof = fresh_claim;
   }
   if (directory_->is_read_only()) own.read_only_serial = directory_->highest_serial();
+  own.follows_another = follows_another_unnamed(job_.custody().folders, store_);
 }
 
 void Keeper::DiskWriter::require_proof(std::span<const Inventory> by_rank) const {
@@ -74,6 +75,7 @@ void Keeper::DiskWriter::claim_directory(std::span<const Inventory> by_rank) {
   const auto order =
       decode<TakeOver>(exchange_.broadcast(encode(is_lead ? plan_take_over(by_rank) : TakeOver{})));
   claim_ = order.claim;
+  take_folder(job_.custody().folders, store_);
   // A job that can only read can undo nothing.
   if (claim_ == no_claim) {
     if (store_.is_new && directory_->highest_serial() != order.read_only_serial)
@@ -92,7 +94,9 @@ void Keeper::DiskWriter::claim_directory(std::span<const Inventory> by_rank) {
   std::string& first = job_.custody().first_launch_directory;
   if (store_.has_launch_directory && first.empty()) first = directory_->path().string();
   exchange_.barrier();
-  if (is_lead) directory_->discard_unfinished(claim_);
+  if (!is_lead) return;
+  directory_->discard_unfinished(claim_);
+  if (order.holds_nothing && store_.options.name.empty()) forget_several_unnamed(store_);
 }
 
 void Keeper::DiskWriter::discard_stale_first_state(std::span<const Inventory> by_rank) const {
@@ -131,15 +135,18 @@ Keeper::DiskWriter::TakeOver Keeper::DiskWriter::plan_take_over(
   if (order.read_only_serial == 0) order.claim = draw_claim(job_.run_key());
 
   directory_->require_own();
+  if (std::ranges::any_of(by_rank, &Inventory::follows_another)) {
+    // The program may have emptied the directory in between.
+    const std::optional<WrittenCommit> written = directory_->newest();
+    if (written && !written->manifest.is_untouched()) refuse_second_unnamed(directory_->path());
+  }
   std::set<Claim> claims;
   for (const Inventory& held : by_rank) claims.insert(held.claims.begin(), held.claims.end());
   order.holds_nothing =
       std::ranges::all_of(by_rank, [](const Inventory& held) { return held.commits.empty(); });
   if (order.holds_nothing) {
-    if (store_.has_launch_directory) {
-      require_no_successor();
-      if (store_.options.name.empty()) require_only_one_unnamed(directory_->path());
-    }
+    if (store_.has_launch_directory) require_no_successor();
+    if (store_.options.name.empty()) require_only_one_unnamed(store_);
     const std::optional<WrittenCommit> written = directory_->newest();
     if (written && !written->manifest.is_untouched()) contents_.require_types_of(*written);
     const Claim current = directory_->current_claim();

@@ -18,11 +18,4 @@ namespace relay::state {
 /// Throws MisuseError for a second Store without a name in the launcher's directory.
 void settle_options(const std::shared_ptr<Store>& store, CheckpointOptions options);
 
-/// Call it as a restore begins. Throws MisuseError if another Store that exists has restored under
-/// this name and folder, unless it may be left over from a failed attempt of this section.
-void take_name(Store& store, int generation, std::uint64_t section);
-
-/// Throws MisuseError if a job has had several Checkpoints without a name in that directory.
-void require_only_one_unnamed(const std::filesystem::path& launch_directory);
-
 }  // namespace relay::state

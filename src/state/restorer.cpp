@@ -7,7 +7,7 @@
 #include "job/custody.hpp"
 #include "state/identity.hpp"
 #include "state/known_manifests.hpp"
-#include "state/launch_settings.hpp"
+#include "state/own_folder.hpp"
 #include "state/owners.hpp"
 #include "state/placement.hpp"
 #include "state/repair.hpp"
@@ -93,7 +93,8 @@ void Keeper::Restorer::run() {
   times_.resume();
   contents_.count_restore();
   if (store_.untold_error) std::rethrow_exception(store_.untold_error);
-  take_name(store_, job_.generation(), job_.custody().section);
+  store_.restored_in = job_.generation();
+  if (directory_) require_own_name(job_.custody().folders, store_);
   contents_.list_parts();
   agree_on_store();
   if (restore_once()) restore_once();

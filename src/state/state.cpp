@@ -12,6 +12,13 @@
 #include "state/launch_settings.hpp"
 
 namespace relay {
+namespace {
+
+void note_work(const state::Store& store, const Updates& updates) {
+  state::JobAccess{updates.job()}.custody().folders.note_work(store.number);
+}
+
+}  // namespace
 
 Checkpoints::Checkpoints(CheckpointOptions options) : store_(std::make_shared<state::Store>()) {
   state::settle_options(store_, std::move(options));
@@ -66,6 +73,7 @@ Status State::restore() {
 
 Status State::commit() {
   require_restore("commit");
+  note_work(store_, updates_);
   if (!has_failed_) store_.intended_phases = phase() + 1;
   return finish_phase_and([this] { keeper_->commit(); });
 }
@@ -76,6 +84,7 @@ std::uint64_t State::phase() const {
 
 Status State::run(std::uint64_t end, const std::function<void(std::uint64_t)>& body) {
   if (!was_restored_ && restore() == Status::failed) return Status::failed;
+  note_work(store_, updates_);
   while (!has_failed_ && phase() < end) {
     const std::uint64_t current = phase();
     state::JobAccess job{updates_.job()};
@@ -90,6 +99,7 @@ Status State::run(std::uint64_t end, const std::function<void(std::uint64_t)>& b
 
 Status State::run_feed(const detail::Feed& feed) {
   require_restore("run_resumable");
+  note_work(store_, updates_);
   if (!has_failed_) store_.intended_phases = phase() + 1;
   return finish_phase_and([&] { keeper_->run_feed(feed); });
 }

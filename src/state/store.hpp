@@ -226,8 +226,6 @@ struct Store {
   bool has_launch_directory = false;
   /// The generation in which its last restore began.
   std::optional<int> restored_in;
-  /// Custody::section at that time.
-  std::uint64_t section = 0;
   /// Of the last restore, while its State exists.
   Keeper* keeper = nullptr;
   /// State::run() has committed its last phase, so it is no error if all leave.

@@ -62,7 +62,7 @@ class Folders(GatedTest):
         self.assertEqual(self.numbers_after("total"), [(0, 3007)])
         self.assertIn("second Checkpoints without a name", self.log)
         self.assertIn("several Checkpoints without a name", self.hosts[1].errors)
-        self.assertEqual(len(list(self.folder.glob("saved/commit-*"))), 1)
+        self.assertEqual(len(list(self.folder.glob("saved/commit-[0-9]*"))), 1)
 
     def test_to_remove_every_commit_starts_every_stage_afresh(self):
         self.begin(0, "again", self.folder)
