@@ -442,6 +442,8 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1204](1204-unfit-joiner-ends-the-job.md) | A joiner whose container differs only after the restore ends the job (open) |
 | [1205](1205-regroup-misses-the-replacement.md) | A regroup went on without the replacement that it had waited for |
 | [1206](1206-simulated-job-keeps-regrouping.md) | A simulated job keeps regrouping (open) |
+| [1360](1360-mark-outlives-the-commits.md) | A directory was refused after all its commits had been removed |
+| [1361](1361-retry-inside-except-is-refused.md) | A second `run_with_recovery` inside `except` was refused |
 | [1420](1420-dropped-process-gets-no-advice.md) | A process that was dropped for a shortage did not say what to do |
 | [1421](1421-pipeline-passes-for-a-circle.md) | A pipeline of three mailboxes overflowed |
 | [1422](1422-queue-for-a-hall-passes-for-a-circle.md) | A queue for a hall passed for a circle |
