@@ -10,7 +10,7 @@
 hand-over count only for a leaver, and only if others go on. A launcher demands such a generation after each of its own failures,
 and after each loss that its processes regrouped from, so the hosts without the crash fail too.
 
-**What is left.** A program that restores and then leaves, or whose ranks all exit with 0 between epochs, makes the same calls as
+**What is left.** A program whose ranks all exit with 0 between epochs, makes the same calls as
 one that has finished.
 
 **Cost.** A program that regroups after a loss and then ends without an epoch has the exit code 1.

@@ -7,20 +7,20 @@ of `phases(3)` and left, and `relay run` exited with 0. Without a directory, the
 
 **Cause.** Any epoch after a regroup made up for the loss, and a restore runs epochs.
 
-**Fix.** The program has told Relay where its phases end. When it is handed a phase, and the generation has seen no progress yet, the
-generation's epochs so far no longer count (`Process::note_pending_phase`).
+**Fix.** After a restore, the generation's epochs so far no longer count (`Process::note_phases_left`). They do if `State::run` or `phases()` then finds no phase left
+in any store that the generation has restored. A later epoch counts as before. A commit, or a finished phase of `run_with_recovery`, counts whatever follows.
 
-So it is when a restore brings back fewer phases than this process has tried to commit, unless `State::run` or `phases()` then finds none left.
+**An attempt that failed** discounted a bare restore only if it fell short of a commit that the process had tried. Survivors that heard of the crash in a barrier had tried none.
+An independent check of the core then found two more forms: a restore that commits half a resumable phase counted as progress, and a second store's restore counted again.
 
-**What is left.** If the survivors hear of the crash before they call `commit()`, nothing says that another was due.
-`known_bugs.913-bare_restore_passes_for_the_rest` shows it. These two make the same calls, if a rank is killed after the first commit:
+That attempt was meant to spare the first of these two runs, which make the same calls:
 
 | The run that is right | The run that gives up |
 |---|---|
-| It has one phase, and then a barrier, which fails. It regroups, restores, finds `phase()` at its end, and leaves. | It has three phases with barriers between them, of which the first fails. It regroups, restores, and leaves. |
+| It has one phase, and then a barrier, which fails. It regroups, restores, finds `phase()` at its end, and leaves without the barrier. | It has three phases with barriers between them, of which the first fails. It regroups, restores, and leaves. |
 
-Never to count a restore would fail the first. A program that names no end must give its own exit code.
+The promise is only about the exit code 0, so both now fail, as both do after a bare regroup.
 
-**Cost.** A script that leaves at once after such a restore, runs no further epoch and is outside `run_with_recovery`, has failed.
+**Cost.** A program with its own loops of regroups and of commits fails if it runs no epoch after its last restore. A barrier at its end mends that.
 
 **Test.** `python.test_exit_code`.

@@ -155,6 +155,7 @@ void Job::note_hand_over(const std::vector<Rank>& leavers, bool has_any_declined
 }
 
 void Job::note_commit() {
+  process_->note_phase_done();
   process_->recovery().note_commit();
 }
 

@@ -88,6 +88,7 @@ std::optional<Failure> Job::run_with_recovery(const std::function<Status(Job&)>&
     return failure;
   }
   note_progress();
+  process_->note_phase_done();
   return std::nullopt;
 }
 

@@ -239,8 +239,13 @@ void Process::note_work() {
 }
 
 void Process::note_phases_left(const Generation& generation, bool are_any) {
-  if (generation.roster.generation == latest_generation_ && !generation.has_progressed)
+  if (generation.roster.generation == latest_generation_)
     conduct().working_generation = are_any ? earlier_working_generation_ : latest_generation_;
+}
+
+void Process::note_phase_done() {
+  note_work();
+  earlier_working_generation_ = conduct().working_generation;
 }
 
 void Process::note_progress() {

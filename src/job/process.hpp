@@ -46,8 +46,10 @@ class Process {
   void count_unfinished(Generation& generation, int change);
   /// A hand-over that a newcomer has taken part in is no work of its program.
   void forget_work() { conduct().working_generation = 0; }
-  /// The epochs of a restore make up for a loss only if the program has no phase left to do.
+  /// The epochs of a restore make up for a loss only if the program says that no phase is left.
   void note_phases_left(const Generation& generation, bool are_any);
+  /// A commit or a phase of run_with_recovery() does so whatever follows.
+  void note_phase_done();
   /// Fails the generation, or the next if this one has already failed and the job would go on.
   void abort(Generation& generation, const Cause& cause);
   /// The application has been told that this generation failed.
@@ -107,7 +109,7 @@ class Process {
   int latest_generation_ = -1;
   int last_failure_reported_ = -1;
   int first_generation_ = 0;
-  /// Conduct::working_generation as of the last regroup.
+  /// Conduct::working_generation as of the last regroup or finished phase.
   int earlier_working_generation_ = 0;
   /// It has come to its latest generation in order to leave, and others go on.
   bool has_successors_ = false;

@@ -1,6 +1,7 @@
 // State and Checkpoints: the order of calls.
 #include "relay/state/state.hpp"
 
+#include <algorithm>
 #include <exception>
 
 #include "job/checkpoint_numbers.hpp"
@@ -16,6 +17,14 @@ namespace {
 
 void note_work(const state::Store& store, const Updates& updates) {
   state::JobAccess{updates.job()}.custody().folders.note_work(store.number);
+}
+
+/// Of any Store that this generation has restored.
+bool may_have_phases_left(const Job& job) {
+  return std::ranges::any_of(state::JobAccess{job}.custody().stores, [&](const auto& known) {
+    const std::shared_ptr<const state::Store> store = known.lock();
+    return store && store->restored_in == job.generation() && !store->has_run_to_the_end;
+  });
 }
 
 }  // namespace
@@ -66,15 +75,14 @@ Status State::restore() {
     throw MisuseError("restore: call this once. To go back, make new containers and a new State");
   }
   const Status status = finish_phase_and([this] { keeper_->restore(); });
-  if (status == Status::done && phase() < store_.intended_phases)
-    state::JobAccess{updates_.job()}.note_phases_left(true);
+  // Only run() is told where the phases end.
+  state::JobAccess{updates_.job()}.note_phases_left(true);
   return status;
 }
 
 Status State::commit() {
   require_restore("commit");
   note_work(store_, updates_);
-  if (!has_failed_) store_.intended_phases = phase() + 1;
   return finish_phase_and([this] { keeper_->commit(); });
 }
 
@@ -93,14 +101,14 @@ Status State::run(std::uint64_t end, const std::function<void(std::uint64_t)>& b
     if (phase() == current && commit() == Status::failed) break;
   }
   store_.has_run_to_the_end = !has_failed_;
-  if (!has_failed_) state::JobAccess{updates_.job()}.note_phases_left(false);
+  if (!has_failed_)
+    state::JobAccess{updates_.job()}.note_phases_left(may_have_phases_left(updates_.job()));
   return has_failed_ ? Status::failed : Status::done;
 }
 
 Status State::run_feed(const detail::Feed& feed) {
   require_restore("run_resumable");
   note_work(store_, updates_);
-  if (!has_failed_) store_.intended_phases = phase() + 1;
   return finish_phase_and([&] { keeper_->run_feed(feed); });
 }
 

@@ -230,8 +230,6 @@ struct Store {
   Keeper* keeper = nullptr;
   /// State::run() has committed its last phase, so it is no error if all leave.
   bool has_run_to_the_end = false;
-  /// How many there would be, had the program's last try to commit succeeded.
-  std::uint64_t intended_phases = 0;
   /// By serial. One whose epoch failed is kept too, since it may have been done for a lost process.
   std::map<std::uint64_t, HeldCommit> commits;
   /// Kept until the directory has a newer commit.

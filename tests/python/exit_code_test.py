@@ -30,33 +30,47 @@ def restore_after_a_crash(end, does_the_rest):
     job.leave()
 
 
-def only_restore_after_a_crash(phases):
+def only_restore_after_a_crash(failing_call, then):
     """Rank 2 is killed once one phase is committed. The survivors never tell Relay of an end."""
     checkpoints = relay.Checkpoints(directory=folder / "saved")
+    other = relay.Checkpoints()
+
+    def die():
+        if launch_rank == 2:
+            wait_for("ready0")
+            wait_for("ready1")
+            os.kill(os.getpid(), signal.SIGKILL)
+        announce(f"ready{launch_rank}")
+
+    def make(number, add):
+        add(np.arange(99))
+        if number >= 9:
+            die()
 
     def attempt(job):
         updates = relay.Updates(job)
-        total = relay.Array(updates, 1)
+        total = relay.Array(updates, 99)
         state = relay.State(checkpoints, updates)
         state.restore()
         if job.generation > 0:
             return
-        total.add(0)
-        while state.phase < phases:
-            state.commit()
-            announce(f"committed{launch_rank}")
-            if launch_rank == 2:
-                wait_for("committed0")
-                wait_for("committed1")
-                os.kill(os.getpid(), signal.SIGKILL)
-        relay.Collectives(job).barrier()
+        state.commit()
+        if failing_call == "run_resumable":
+            state.run_resumable(total, 12, make)
+        die()
+        state.commit() if failing_call == "commit" else relay.Collectives(job).barrier()
 
     job = relay.Job.join()
     with raises(relay.JobFailed, "rank 2"):
         attempt(job)
     job = job.regroup()
     attempt(job)
-    job.leave()
+    if then == "a barrier":
+        relay.Collectives(job).barrier()
+    if then == "another restore":
+        relay.State(other, relay.Updates(job)).restore()
+    if then == "another with no phase left":
+        list(relay.State(other, relay.Updates(job)).phases(0))
 
 
 def recover_once(max_regroups):
@@ -83,10 +97,23 @@ class AfterACrash(unittest.TestCase):
     def test_a_restore_is_enough_if_none_is_left(self):
         self.assertEqual(self.code_of(1, does_the_rest=False), 0)
 
-    def test_a_bare_restore_is_enough_unless_the_crash_cost_a_commit(self):
-        for phases, code in [(1, 0), (2, 137)]:
-            outcome = run(only_restore_after_a_crash, phases, processes=3, nodes=3)
-            self.assertEqual((set(outcome.results), outcome.status), ({0, 1}, code))
+    def code_of_bare_restore(self, failing_call, then=None):
+        outcome = run(only_restore_after_a_crash, failing_call, then, processes=3, nodes=3)
+        self.assertEqual(set(outcome.results), {0, 1})
+        return outcome.status
+
+    def test_a_bare_restore_never_is(self):
+        for failing_call in ("barrier", "commit", "run_resumable"):
+            with self.subTest(failing_call):
+                self.assertEqual(self.code_of_bare_restore(failing_call), 137)
+
+    def test_nor_with_that_of_another_checkpoints(self):
+        for then in ("another restore", "another with no phase left"):
+            with self.subTest(then):
+                self.assertEqual(self.code_of_bare_restore("commit", then), 137)
+
+    def test_an_epoch_after_it_is(self):
+        self.assertEqual(self.code_of_bare_restore("barrier", then="a barrier"), 0)
 
     def test_a_limit_in_code_beats_the_launchers_even_if_it_is_the_default(self):
         for limit, code in [(20, 0), (None, 137)]:
