@@ -4,8 +4,15 @@
 
 **How it shows.** A host joins with another build, whose scratch map has narrower counters. All get `misuse`, and the commits in memory are gone.
 
-**Cause.** `judge_misuse` blames a host on probation only while it holds nothing, which ends with its first restore.
+**Cause.** `judge_misuse` blamed a host on probation only while it held nothing, which ended with its first restore.
 
-**Not tried.** To blame it until the job has made progress with it.
+**Fix.** It blames every host that the roster has on probation. That lasts until the first regroup after the job has made progress with it.
 
-**Test.** `known_bugs.1204-unfit_joiner_ends_the_job`.
+**Not chosen.** To stop at the first commit would miss a container that is made in a later phase, as the second test has.
+
+**Cost.** The job's own misuse in such a generation first has the hosts that joined named, and is told a regroup later. If they are more than the copies, the job ends because
+its state is gone, and only the failure before that names the misuse.
+
+**Left.** A host that has been through progress and another regroup is a member like any other, and nothing says whose build is the right one.
+
+**Tests.** `launcher.test_catching_up`, the two with a scratch map that differs.

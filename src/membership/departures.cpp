@@ -24,18 +24,10 @@ void judge_shortages(const ReportTable& reports, const Roster& roster, Verdict& 
   }
 }
 
-void judge_misuse(const ReportTable& reports, const Electorate& electorate, const Roster& roster,
-                  Verdict& verdict) {
+void judge_misuse(const Roster& roster, Verdict& verdict) {
   if (verdict.cause.reason != Reason::misuse || roster.interim) return;
-  RankSet lost = verdict.lost;
-  bool is_any_untried = false;
-  for (int agent = 0; agent < electorate.size(); ++agent) {
-    const RankSet& ranks = electorate.ranks_of(agent);
-    if (!reports[agent].holds_nothing || !roster.probation.ranks.includes(ranks)) continue;
-    lost.merge(ranks);
-    is_any_untried = true;
-  }
-  if (!is_any_untried || lost.count() == roster.size()) return;
+  RankSet lost = verdict.lost | roster.probation.ranks;
+  if (roster.probation.ranks.empty() || lost.count() == roster.size()) return;
   verdict.lost = std::move(lost);
   verdict.cause = {Reason::lost, "may not fit the job, since " + verdict.cause.detail};
 }

@@ -11,9 +11,8 @@ namespace relay {
 /// if nobody would be left.
 void judge_shortages(const ReportTable& reports, const Roster& roster, Verdict& verdict);
 
-/// Misuse beside hosts on probation that hold nothing may come from another build of the program.
-/// It costs those first, and comes again without them if it is the job's own.
-void judge_misuse(const ReportTable& reports, const Electorate& electorate, const Roster& roster,
-                  Verdict& verdict);
+/// Misuse beside hosts on probation may come from another build of the program. It costs those
+/// first, and comes again without them if it is the job's own.
+void judge_misuse(const Roster& roster, Verdict& verdict);
 
 }  // namespace relay

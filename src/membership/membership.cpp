@@ -286,7 +286,7 @@ Assessment Membership::draw_ruling() const {
     drawn.ruling.verdict.cause = cause;
     drawn.ruling.removed = known_.to_remove;
   }
-  judge_misuse(known_.reports, electorate_, roster_, drawn.ruling.verdict);
+  judge_misuse(roster_, drawn.ruling.verdict);
   judge_shortages(known_.reports, roster_, drawn.ruling.verdict);
   return drawn;
 }

@@ -16,6 +16,7 @@
 //   differs-LAUNCH_RANK        That process has other options.
 //   differs-later-LAUNCH_RANK  The same, from the second sample on.
 //   maxima-LAUNCH_RANK         It has another operation.
+//   narrow-PHASE               All make a scratch map then, which differs from launch rank 4 on.
 //   linger-SAMPLE              All run empty epochs before they sum that sample up.
 // Its gates are numbered 10 times the sample, which counts from 0, plus:
 //   making       the phase
@@ -146,8 +147,15 @@ class Program {
     relay::State state{checkpoints, updates};
     if (state.restore() == Status::failed) return Status::failed;
     if (job_.rank() == 0) fmt::print("restored {} at {}\n", sample_, state.phase());
+    std::optional<relay::HashMap<int, long>> wide;
+    std::optional<relay::HashMap<int, short>> narrow;
     const auto add = [&](std::uint64_t phase) {
       pass("making", phase);
+      if (std::filesystem::exists(gates_ / fmt::format("narrow-{}", phase))) {
+        const relay::UpdateOptions scratch{.is_scratch = true};
+        if (launch_rank_ < 4) wide.emplace(updates, scratch);
+        if (launch_rank_ >= 4) narrow.emplace(updates, scratch);
+      }
       for (int key = job_.rank(); key < keys; key += job_.size()) counts.add(key, sample_ + 1);
     };
     while (state.phase() < phases) {

@@ -226,6 +226,22 @@ class CatchingUp(JoiningTest):
         self.assert_no_sample_began_twice()
         self.assertIn("containers of different kinds", self.log)
 
+    def join_with_a_scratch_map_that_differs(self, phase):
+        """The newcomer's first restore is at phase 2 of the first sample."""
+        (self.folder / f"narrow-{phase}").touch()
+        self.start_samples("again")
+        self.join(2, self.address_by(1))
+        self.release()
+        self.assert_counted(failing=[2])
+        self.assertEqual(self.numbers_after("restored").count((0, 0)), 1, self.log)
+        self.assertIn("may not fit the job", self.log)
+
+    def test_also_if_they_differ_only_after_the_restore(self):
+        self.join_with_a_scratch_map_that_differs(phase=2)
+
+    def test_or_after_a_commit(self):
+        self.join_with_a_scratch_map_that_differs(phase=1)
+
     def test_an_old_copy_of_the_second_directory_is_refused(self):
         shared, own = self.folder / "shared", self.folder / "own"
         second = shared / "commit-of-reads%2F1"
