@@ -22,6 +22,11 @@ bool can_recover(const Job& job) {
 
 }  // namespace
 
+void leave_as_lost(Job& job, bool for_a_lack) {
+  if (for_a_lack) Session::process_of(job).note_starved();
+  job.leave_at_exit();
+}
+
 void Abandonment::tell_the_others_soon(const Job& job, const std::string& message) {
   const std::shared_ptr<Generation>& current = Session::generation_of(job);
   if (Session::process_of(job).is_inherited() || current->ledger.is_halted()) return;
@@ -57,7 +62,7 @@ void Abandonment::spare_the_others(const Job& job) {
 
 bool Abandonment::try_to_leave(Job job) {
   if (wishes_to_abort_ || job.size() == 1) return false;
-  job.leave_at_exit();
+  leave_as_lost(job, has_own_trouble_ && is_lack_);
   has_left_ = true;
   return true;
 }

@@ -13,6 +13,10 @@
 
 namespace relay::python {
 
+/// The others see a loss. After a lack of memory, descriptors or threads, a launcher may replace
+/// it.
+void leave_as_lost(Job& job, bool for_a_lack);
+
 class Abandonment {
  public:
   enum class Why : std::uint8_t {
@@ -23,9 +27,14 @@ class Abandonment {
   };
 
   /// The script was interrupted, is exiting or lacks memory, which is no reason for others to stop.
-  void note_own_trouble() { has_own_trouble_ = true; }
+  void note_own_trouble(bool is_lack) {
+    is_lack_ = is_lack;
+    has_own_trouble_ = true;
+  }
   /// Whether an exception has come out of the last run_with_recovery(), and so out of its epochs.
   void note_raised(bool has_raised) { has_raised_ = has_raised; }
+  /// The script has gone on, so what it met before is no reason to give up this epoch.
+  void note_epoch_begun() { has_raised_ = has_own_trouble_ = false; }
   void note_wish_to_abort() { wishes_to_abort_ = true; }
 
   /// Any thread may call it as the epoch is given up. If the script is slow to take its next step,
@@ -45,6 +54,7 @@ class Abandonment {
   bool try_to_leave(Job job);
 
   std::atomic<bool> has_own_trouble_ = false;
+  std::atomic<bool> is_lack_ = false;
   std::atomic<bool> has_raised_ = false;
   std::atomic<bool> wishes_to_abort_ = false;
   /// The one that tell_the_others_soon() has failed, until that is settled.

@@ -37,6 +37,7 @@ class ConveyorHandle {
     session_.call([&] {
       conveyor_->begin(ending);
       conveyor_->is_open = true;
+      session_.note_epoch_begun();
     });
   }
 

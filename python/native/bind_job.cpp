@@ -111,7 +111,8 @@ void bind_job(py::module_& module) {
       .def("abort", [](JobHandle& self,
                        const std::string& message) { self.session->abort(self.job, message); })
       .def("give_up", give_up)
-      .def("note_own_trouble", [](const JobHandle& self) { self.session->note_own_trouble(); })
+      .def("note_own_trouble",
+           [](const JobHandle& self, bool is_lack) { self.session->note_own_trouble(is_lack); })
       .def("regroup", regroup)
       .def("recover", recover)
       .def("note_done", note_done)

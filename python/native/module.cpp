@@ -49,7 +49,7 @@ PYBIND11_MODULE(_native, module) {
   using namespace relay::python;
   module.attr("version") = RELAY_VERSION_TEXT;
   pybind11::register_local_exception_translator(translate);
-  module.def("leave_all", Session::leave_all);
+  module.def("leave_all", Session::leave_all, py::arg("for_a_lack"));
   module.def("may_be_entered_otherwise", may_be_entered_otherwise);
   bind_job(module);
   bind_conveyor(module);

@@ -15,7 +15,7 @@ namespace relay::python {
 /// The containers go when their Updates does. Every one of them takes part in every phase, so the
 /// garbage collector must not drop one in some processes and keep it in others.
 struct Phases {
-  explicit Phases(const Job& job) : updates(job) {}
+  explicit Phases(const JobHandle& job) : session(*job.session), updates(job.job) {}
 
   const Job& job() const { return updates.job(); }
 
@@ -24,6 +24,7 @@ struct Phases {
   }
 
   void progress(bool is_blocked = false) {
+    if (has_conveyors && !is_open) session.note_epoch_begun();
     is_open = has_conveyors;
     is_blocked ? updates.progress_while_blocked() : updates.progress();
     throw_if_failed();
@@ -37,6 +38,7 @@ struct Phases {
     std::weak_ptr<void> user;
   };
 
+  Session& session;
   Updates updates;
   /// See Session::make().
   bool is_open = false;
@@ -48,7 +50,7 @@ struct Phases {
 
 struct UpdatesHandle {
   explicit UpdatesHandle(const JobHandle& job)
-      : session(job.session), phases(session->make<Phases>(job.job)) {}
+      : session(job.session), phases(session->make<Phases>(job)) {}
 
   void finish() const {
     session->wait_for([shared = phases] {

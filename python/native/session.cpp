@@ -92,16 +92,16 @@ Session& Session::open(const Job& job) {
   return *all_sessions().emplace_back(new Session{job});
 }
 
-void Session::leave_all() {
+void Session::leave_all(bool for_a_lack) {
   const std::vector<Session*> sessions = all_sessions();
   const WithoutGil released;
   for (Session* const session : sessions) {
     if (session->process_id_ != ::getpid() || session->has_left_) continue;
-    run_interruptibly([session] {
+    run_interruptibly([session, for_a_lack] {
       const Waiting waiting{session->waiting_threads_};
       const Turn place{session->queue_, patience_at_exit};
       const Turn turn{session->turn_, patience_at_exit};
-      if (turn && session->job_) session->job_->leave_at_exit();
+      if (turn && session->job_) leave_as_lost(*session->job_, for_a_lack);
     });
   }
 }

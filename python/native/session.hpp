@@ -61,7 +61,7 @@ class Session {
  public:
   static Session& open(const Job& job);
   /// Leaves every job that is not in the middle of a call. The others see the rest as crashed.
-  static void leave_all();
+  static void leave_all(bool for_a_lack);
 
   /// For work that waits for nobody. Runs it in this thread's turn, without the GIL.
   template <typename Work>
@@ -109,7 +109,8 @@ class Session {
 
   /// Needs no turn. `how` says what this rank has done with its epoch.
   void give_up(const Job& job, const std::string& how, Abandonment::Why why);
-  void note_own_trouble() { abandonment_.note_own_trouble(); }
+  void note_own_trouble(bool is_lack) { abandonment_.note_own_trouble(is_lack); }
+  void note_epoch_begun() { abandonment_.note_epoch_begun(); }
   void spare_the_others(const Job& job) { abandonment_.spare_the_others(job); }
   void note_regroup(const Job& job) { latest_ = job.generation_; }
   /// It also ends the wait of another thread that has the turn.

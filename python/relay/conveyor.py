@@ -8,7 +8,7 @@ import numpy as np
 
 from relay import _arguments, _native
 from relay.errors import JobFailed, MisuseError
-from relay.job import is_own_trouble
+from relay.job import is_lack, is_own_trouble
 
 # With its senders, such a batch fits in a core's own cache.
 _BATCH_BYTES = 512 * 1024
@@ -240,7 +240,7 @@ class Conveyor:
         has_raised = not isinstance(cause, GeneratorExit)
         how = f"raised {cause!r}" if has_raised else "left its loop early"
         if is_own_trouble(cause):
-            self.job._native.note_own_trouble()
+            self.job._native.note_own_trouble(is_lack(cause))
         self.job._native.give_up(f"gave up an epoch: it {how}", has_raised)
 
     def _drive(self, batch, next_item, room, caller):

@@ -12,13 +12,18 @@ from relay.errors import JobFailed, NotAdmitted
 _LACKS = (errno.ENOMEM, errno.EMFILE, errno.ENFILE, errno.EAGAIN)
 
 
-def is_own_trouble(error: object) -> bool:
-    """Whether it ends one process, and says nothing against the program that the others run."""
+def is_lack(error: object) -> bool:
+    """Whether this process was refused memory, a descriptor or a thread."""
     if isinstance(error, OSError):
         return error.errno in _LACKS
     if isinstance(error, RuntimeError):
         return error.args == ("can't start new thread",)
-    return isinstance(error, (KeyboardInterrupt, SystemExit, MemoryError))
+    return isinstance(error, MemoryError)
+
+
+def is_own_trouble(error: object) -> bool:
+    """Whether it ends one process, and says nothing against the program that the others run."""
+    return is_lack(error) or isinstance(error, (KeyboardInterrupt, SystemExit))
 
 
 class Job:
@@ -132,7 +137,7 @@ class Job:
                     self._native = self._native.recover(options, max_regroups)
         except BaseException as error:
             if is_own_trouble(error):
-                self._native.note_own_trouble()
+                self._native.note_own_trouble(is_lack(error))
             raise
         finally:
             self._native.restore_max_regroups(outer_limit, has_raised)
@@ -158,7 +163,7 @@ def _regroup_options(replacement_wait, allow_minority):
 
 @functools.cache
 def _leave_when_the_script_ends():
-    atexit.register(_native.leave_all)
+    atexit.register(_native.leave_all, for_a_lack=False)
     report = sys.excepthook
 
     # Python waits for a script's other threads before it exits, perhaps for ever.
@@ -171,6 +176,6 @@ def _leave_when_the_script_ends():
         finally:
             is_interactive = hasattr(sys, "ps1") or sys.flags.inspect
             if not is_interactive:
-                _native.leave_all()
+                _native.leave_all(for_a_lack=is_lack(exception[1]))
 
     sys.excepthook = report_and_leave

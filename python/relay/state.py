@@ -12,7 +12,7 @@ import numpy as np
 from relay import _arguments, _native
 from relay.counters import Array, HashMap
 from relay.errors import JobFailed, MisuseError
-from relay.job import is_own_trouble
+from relay.job import is_lack, is_own_trouble
 
 # The only key of a JSON object that stands for a tuple, or for a dict with other keys than strings.
 _TUPLE = "\0tuple"
@@ -101,7 +101,7 @@ class State:
             if number is not None and _should_abort(error):
                 own_error = ascii(error)
             if is_own_trouble(error):
-                self._job._native.note_own_trouble()
+                self._job._native.note_own_trouble(is_lack(error))
             feed.give_up(ascii(error), is_own_trouble(error))
             # The others should hear why before this process ends. Ctrl-C does not wait for that.
             if isinstance(error, Exception) and not is_own_trouble(error):

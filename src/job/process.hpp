@@ -59,6 +59,7 @@ class Process {
   /// Tells the launcher.
   void note_progress();
   void note_drained() { conduct().is_drained = true; }
+  void note_starved() { conduct().has_starved = true; }
   void report_failed_hand_over(const std::string& why);
   /// See ControlPlane::report_lack().
   bool report_lack(Generation& generation, const char* resource, const std::string& message);

@@ -100,7 +100,7 @@ def catch_trouble(call, aborts):
     sys.exit(str(job.failure))
 
 
-def hide_trouble(call):
+def hide_trouble(call, follows_an_error=False):
     """Rank 2 lacks memory after a commit, and catches that before any of Relay's code sees it."""
     checkpoints = relay.Checkpoints()
 
@@ -112,6 +112,8 @@ def hide_trouble(call):
         return False
 
     def attempt(job):
+        if follows_an_error:
+            raises(ValueError, "", job.run_with_recovery, lambda _job: int("one"))
         updates = relay.Updates(job)
         counts = relay.Array(updates, 1)
         conveyor = relay.Conveyor(job, np.int64)
@@ -223,6 +225,27 @@ class Troubles(unittest.TestCase):
                 self.assertEqual((results.get(0), results.get(1)), ([12], []))
                 self.assertRegex(results[2], "rank 2 .* epoch.* has left the job")
 
+    def test_even_after_an_error_has_left_an_earlier_recovery(self):
+        for call in ("advance", "stream", "add"):
+            with self.subTest(call):
+                results = run(hide_trouble, call, True, processes=3, nodes=3).results
+                self.assertEqual((results.get(0), results.get(1)), ([12], []))
+
+    def test_a_trouble_that_the_script_has_got_over_hides_no_later_misuse(self):
+        def program():
+            job = relay.Job.join()
+            raises(MemoryError, "", job.run_with_recovery, lambda _job: np.empty(1 << 60, np.uint8))
+            conveyor = relay.Conveyor(job, np.int64)
+            with contextlib.suppress(ValueError, relay.JobFailed):
+                with conveyor.stream([(2, [1])]) as arrivals:
+                    for _ in arrivals:
+                        raise ValueError
+            while job.failure is None:
+                time.sleep(0.01)
+            return job.failure.reason
+
+        self.assertEqual(run(program, processes=3).results, dict.fromkeys(range(3), "misuse"))
+
     def test_the_others_do_not_wait_in_an_epoch_that_was_given_up(self):
         for call, next_step, results in (("stream", "exit", {0: 2, 1: 0}),
                                          ("advance", "return", {0: 2, 1: 0, 2: "MisuseError"}),
@@ -230,6 +253,33 @@ class Troubles(unittest.TestCase):
             with self.subTest(next_step):
                 outcome = run(give_up_and_wait, call, next_step, processes=3, nodes=3)
                 self.assertEqual(outcome.results, results)
+
+    def test_a_script_that_ends_of_a_lack_is_replaced_but_not_one_with_a_mistake(self):
+        def program(error, makes_another_call):
+            checkpoints = relay.Checkpoints()
+
+            def attempt(job):
+                updates = relay.Updates(job)
+                counts = relay.Array(updates, 1)
+                for phase in relay.State(checkpoints, updates).phases(2):
+                    counts.add(0)
+                    if (job.generation, job.rank, phase) == (0, 2, 1):
+                        raise MemoryError if error == "lack" else ValueError
+                return job.size
+
+            job = relay.Job.join()
+            try:
+                return job.run_with_recovery(attempt, replacement_wait=60 * (error == "lack"))
+            except MemoryError:
+                if not makes_another_call:
+                    raise
+            sys.exit(str(job.failure))
+
+        for error, calls, size in ("lack", False, 3), ("lack", True, 3), ("mistake", False, 2):
+            with self.subTest(error=error, calls=calls):
+                outcome = run(program, error, calls, processes=3, nodes=3, flags=["--restart"])
+                self.assertEqual(outcome.results, dict.fromkeys(range(size), size))
+                self.assertEqual("restarting rank 2" in outcome.stderr, size == 3)
 
     def test_progress_without_containers_opens_no_epoch(self):
         def program():
