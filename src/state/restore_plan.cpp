@@ -150,6 +150,14 @@ bool does_commit_of_attempts_pay(const Census& commit, const Census& latest,
   return part_bytes * latest.salvaged.size() <= updates * bytes_worth_an_update;
 }
 
+/// The one with the owners that the program saw last. For that, it need not be whole.
+const Census* last_seen(const Censuses& censuses, const Census* commit) {
+  for (const auto& [serial, census] : censuses) {
+    if (census.is_confirmed || &census == commit) return &census;
+  }
+  return nullptr;
+}
+
 /// `latest` is null unless a commit in memory says who had which keys.
 void choose_owners(RestorePlan::Choice& choice, std::span<const Inventory> by_rank,
                    const Census* latest, const Circumstances& job) {
@@ -205,7 +213,7 @@ std::size_t choose_reader(const Manifest& manifest, ShardId shard, std::size_t r
 
 /// A shard on disk is what its copies were. Only those that nobody holds are read, so that damage
 /// to the others costs nothing.
-/// Returns what latest_on() does, if any of the commit is in memory.
+/// Returns what last_seen() does, if any of the commit is in memory.
 const Census* take_from_disk(RestorePlan& plan, std::span<const Inventory> by_rank,
                              const WrittenCommit& commit, const Censuses& censuses) {
   const auto found = censuses.find(commit.manifest.serial);
@@ -226,7 +234,7 @@ const Census* take_from_disk(RestorePlan& plan, std::span<const Inventory> by_ra
                                  : choose_reader(commit.manifest, shard, by_rank.size());
     plan.by_rank[rank].tasks.push_back({shard, From::disk, commit.extents[shard]});
   }
-  return latest;
+  return is_held ? last_seen(censuses, &found->second) : nullptr;
 }
 
 bool has_phases_of(const Directory& directory, const Manifest& manifest) {
@@ -285,7 +293,7 @@ RestorePlan plan_restore(std::span<const Inventory> by_rank,
   if (newest != nullptr && newest->manifest.serial >= serial_on_disk) {
     const Census& latest = latest_on(censuses, *newest);
     keep_or_replace(plan, *newest, latest, directory, job);
-    choose_owners(plan.choice, by_rank, &latest, job);
+    choose_owners(plan.choice, by_rank, last_seen(censuses, newest), job);
     return plan;
   }
   const Census* latest = nullptr;
