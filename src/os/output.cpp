@@ -47,22 +47,12 @@ fs::path bare_name_of(fs::path place) {
   throw Error(concat(path.string(), how, " in a folder that is open to all. Use another name"));
 }
 
-}  // namespace
-
-bool may_be_planted(const struct stat& found, const fs::path& place) {
-  struct stat folder {};
-  if (found.st_uid == ::geteuid()) return false;
-  if (::stat(fs::absolute(place).parent_path().c_str(), &folder) != 0) return true;
-  const mode_t writers = S_ISLNK(found.st_mode) ? S_IWOTH : S_IWOTH | S_IWGRP;
-  return (folder.st_mode & S_ISVTX) != 0 && (folder.st_mode & writers) != 0 &&
-         folder.st_uid != found.st_uid;
-}
-
 /// Each name is opened once, so what is judged is what is followed, whoever swaps it meanwhile.
-fs::path follow_output_links(const fs::path& path) {
-  fs::path place = fs::absolute(path);
-  for (int links = 0; links <= most_links; ++links) {
+/// The links on the way to it are only judged. `links` have led to `place` from the user's `path`.
+fs::path follow(fs::path place, int links, const fs::path& path) {
+  for (; links <= most_links; ++links) {
     const fs::path name = bare_name_of(place);
+    if (name.has_relative_path()) follow(name.parent_path(), links, path);
     const Descriptor found = open_name(name);
     struct stat status {};
     if (!found || ::fstat(found.number(), &status) != 0 || !S_ISLNK(status.st_mode) ||
@@ -75,6 +65,21 @@ fs::path follow_output_links(const fs::path& path) {
   }
   errno = ELOOP;
   throw_system_error(concat("create ", path.string()));
+}
+
+}  // namespace
+
+bool may_be_planted(const struct stat& found, const fs::path& place) {
+  struct stat folder {};
+  if (found.st_uid == ::geteuid()) return false;
+  if (::stat(fs::absolute(place).parent_path().c_str(), &folder) != 0) return true;
+  const mode_t writers = S_ISLNK(found.st_mode) ? S_IWOTH : S_IWOTH | S_IWGRP;
+  return (folder.st_mode & S_ISVTX) != 0 && (folder.st_mode & writers) != 0 &&
+         folder.st_uid != found.st_uid;
+}
+
+fs::path follow_output_links(const fs::path& path) {
+  return follow(fs::absolute(path), 0, path);
 }
 
 fs::path place_of_output(const fs::path& path) {

@@ -221,8 +221,11 @@ class Strangers(CaseTest):
         target.mkdir()
         self.folder.chmod(0o1777)
         (self.folder / "team").mkdir()
+        (self.folder / "own").symlink_to("far/.")
         for link, directory, name in [(self.directory, self.directory, ""),
                                       (self.folder / "other", self.folder / "other", "a"),
+                                      (self.folder / "way", self.folder / "way/on/saved", ""),
+                                      (self.folder / "far", self.folder / "own/saved", ""),
                                       (self.folder / "team/commit-of-a", self.folder / "team",
                                        "a")]:
             link.symlink_to(target)
