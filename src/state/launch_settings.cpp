@@ -1,5 +1,7 @@
 #include "state/launch_settings.hpp"
 
+#include <linux/limits.h>
+
 #include <atomic>
 #include <string>
 #include <string_view>
@@ -16,14 +18,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// No two names have one folder.
+/// No two names have one folder. One that is too long for that goes by its checksum.
 std::string folder_of(std::string_view name) {
   std::string folder{Directory::prefix_of_named};
   for (const char letter : name) {
     if (letter == '\0') throw MisuseError("the name of a Checkpoints can't have a zero byte");
     folder += letter == '/' ? "%2F" : letter == '%' ? "%25" : std::string{letter};
   }
-  return folder;
+  if (folder.size() <= NAME_MAX) return folder;
+  return concat(Directory::prefix_of_named, "%%", checksum_of(name));
 }
 
 }  // namespace

@@ -302,6 +302,9 @@ class State(unittest.TestCase):
         begun = [run(program, directory, name, processes=1, nodes=1).results[0]
                  for name in ("../a", "..%2Fa", "", "../a")]
         self.assertEqual(begun, [[0], [0], [0], []])
+        begun = [run(program, directory, "reads/" * 50 + end, processes=1, nodes=1).results.get(0)
+                 for end in "aba"]
+        self.assertEqual(begun, [[0], [0], []])
 
 
 if __name__ == "__main__":
