@@ -439,11 +439,16 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1132](1132-newcomer-answers-alone.md) | A newcomer to relay-kmer published the counts of its old files |
 | [1133](1133-bucket-numbers-could-wrap.md) | The numbers of relay-kmer's buckets could pass 16 bits |
 | [1203](1203-later-twin-takes-the-rank.md) | The later of two processes of one rank can take it (open) |
-| [1204](1204-unfit-joiner-ends-the-job.md) | A joiner whose container differs only after the restore ends the job (open) |
+| [1204](1204-unfit-joiner-ends-the-job.md) | A joiner whose container differs only after the restore ends the job |
 | [1205](1205-regroup-misses-the-replacement.md) | A regroup went on without the replacement that it had waited for |
 | [1206](1206-simulated-job-keeps-regrouping.md) | A simulated job keeps regrouping (open) |
 | [1360](1360-mark-outlives-the-commits.md) | A directory was refused after all its commits had been removed |
 | [1361](1361-retry-inside-except-is-refused.md) | A second `run_with_recovery` inside `except` was refused |
+| [1362](1362-old-error-decides-a-later-epoch.md) | An error that a script had got over decided a later epoch |
+| [1363](1363-memory-error-is-not-replaced.md) | `--restart` did not replace a script that ended of a `MemoryError` |
+| [1364](1364-survivors-trade-keys.md) | Survivors lost keys to each other in a second restore |
+| [1365](1365-link-in-the-middle-of-a-path.md) | Another user's link in the middle of a path was followed |
+| [1366](1366-long-name-fails-the-restore.md) | A long name of a `Checkpoints` aborted its first restore |
 | [1420](1420-dropped-process-gets-no-advice.md) | A process that was dropped for a shortage did not say what to do |
 | [1421](1421-pipeline-passes-for-a-circle.md) | A pipeline of three mailboxes overflowed |
 | [1422](1422-queue-for-a-hall-passes-for-a-circle.md) | A queue for a hall passed for a circle |
