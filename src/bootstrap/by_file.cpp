@@ -69,22 +69,23 @@ class FileCourier : public Courier {
         keeps_record_(launch.is_first_on_host),
         path_(join_folder() / concat("invitation-", Secret{name}.fingerprint())),
         record_(concat(name, '\n', launch.step.occasion)),
-        own_try_(concat(name, '\n', launch.step.occasion, "\nrank ", rank_)) {
+        own_try_(concat(name, '\n', launch.step.occasion, "\nrank ", rank_)),
+        second_try_(concat(name, '\n', launch.step.occasion, "\nrank ", rank_, " again")) {
     try {
-      // Twins both go on, so that the job refuses to start with either, and names them.
-      if (rank_ != 0 && has_living_twin()) return;
-      if ((rank_ == 0 ? record_ : own_try_).claim()) return;
+      has_twin_ = rank_ != 0 && has_living_twin();
+      if (!has_twin_ && (rank_ == 0 ? record_ : own_try_).claim()) return;
     } catch (const Error& error) {
       // The other hosts need only read the folder.
       if (rank_ != 0) return;
       fail_to_invite(error);
     }
-    if (rank_ == 0) spend_the_name();
-    refuse_second_job();
+    try_to_spend(rank_ == 0 ? record_ : second_try_);
+    // Twins both go on, so that the other ranks hear of them without a timeout.
+    if (!has_twin_) refuse_second_job();
   }
 
   ~FileCourier() override {
-    if (keeps_record_) spend_the_name();
+    if (keeps_record_) try_to_spend(record_);
     if (rank_ != 0 && (std::uncaught_exceptions() == 0 || record_.is_spent())) own_try_.withdraw();
     if (has_posted_) ::unlink(path_.c_str());
   }
@@ -117,19 +118,32 @@ class FileCourier : public Courier {
     }
   }
 
+  void confirm_rank() const override {
+    if (!has_twin_ && !second_try_.is_spent()) return;
+    throw StartupError(
+        concat("the job did not start: a process on ", os::host_name(), " is rank ", rank_,
+               ", and so is another. Two jobs may have the same ", "RELAY_JOB_NAME"),
+        {rank_});
+  }
+
  private:
   /// On this host. Unlike the record, the name of a socket goes with its process.
   bool has_living_twin() {
     const std::string name = concat("relay-try-", Secret{own_try_.path().string()}.fingerprint());
-    sign_of_life_ = os::Socket::listen(os::Address::local(name));
-    return !sign_of_life_;
+    const os::Address address = os::Address::local(name);
+    sign_of_life_ = os::Socket::listen(address);
+    if (sign_of_life_) return false;
+    // Any user can take such a name.
+    os::Socket call = os::Socket::open(address);
+    return call.connect(address) == os::Connecting::connected &&
+           call.peer_source() == std::to_string(::geteuid());
   }
 
-  void spend_the_name() const {
+  static void try_to_spend(const NameRecord& record) {
     try {
-      record_.spend();
+      record.spend();
     } catch (const Error&) {
-      // Rank 0's claim keeps the name taken. This only spares the other ranks the timeout.
+      // The folder may be read-only here. Rank 0's claim keeps the name taken all the same.
       return;
     }
   }
@@ -164,7 +178,10 @@ class FileCourier : public Courier {
   /// It stays if this rank gives up or is killed while the job may still start, so that a loop's
   /// next input does not take its place.
   NameRecord own_try_;
+  /// By this a later process of this rank tells the first, on whichever host that waits.
+  NameRecord second_try_;
   std::optional<os::Socket> sign_of_life_;
+  bool has_twin_ = false;
   bool has_posted_ = false;
 };
 

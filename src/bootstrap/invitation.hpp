@@ -43,6 +43,9 @@ class Courier {
   /// In the other ranks, as often as they like. What it returns may be from an earlier job.
   /// Throws StartupError if none will ever come, and any other Error if none has yet.
   virtual Invitation fetch() = 0;
+  /// Once all ranks have come. Throws StartupError if another process has tried for this one's
+  /// rank, since nothing says which of the two belongs with the rest.
+  virtual void confirm_rank() const {}
 };
 
 std::unique_ptr<Courier> by_broadcast(const Group& group);
