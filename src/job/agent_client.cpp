@@ -125,6 +125,7 @@ void AgentClient::arrive(Rank rank, int job_size, Courier& courier, const JobOpt
   }
   const auto ticket = await<Ticket>(Clock::now() + invited_timeout() + patience_with_the_agent);
   if (!ticket) throw_about_agent("has gone, or is paused");
+  courier.confirm_rank();
   ticket_ = *ticket;
   ticket_.secret = invitation->secret;
 }

@@ -180,6 +180,32 @@ TEST_F(StartUp, RefusesTwoProcessesOfOneRank) {
   EXPECT_THAT(Task(0, 3).failure().message, HasSubstr("is rank 1, and so is one"));
 }
 
+TEST_F(StartUp, RefusesTheLaterOfTwoProcessesOfOneRankThoughOnlyItCalls) {
+  const auto earlier = by_file({1, 2, {"\njob"}}, 0);
+  Task tasks[] = {{0, 2}, {1, 2}};
+  EXPECT_THAT(tasks[0].failure().missing, ElementsAre(1));
+  EXPECT_THAT(tasks[1].failure().message, HasSubstr("is rank 1, and so is another"));
+}
+
+TEST_F(StartUp, RefusesTheEarlierOfThemThoughTheLaterHasGone) {
+  const auto earlier = by_file({1, 2, {"job"}}, 0);
+  EXPECT_NO_THROW(earlier->confirm_rank());
+  by_file({1, 2, {"job"}}, 0);
+  EXPECT_THROW(earlier->confirm_rank(), StartupError);
+}
+
+TEST_F(StartUp, RefusesTheEarlierOfThemThoughTheLaterIsOnAnotherHost) {
+  const auto earlier = by_file({1, 2, {"job"}}, 0);
+  bool is_elsewhere = false;
+  std::thread{[&] {
+    is_elsewhere = ::unshare(CLONE_NEWNET) == 0;
+    if (!is_elsewhere) return;
+    EXPECT_THROW(by_file({1, 2, {"job"}}, 0), StartupError);
+  }}.join();
+  if (!is_elsewhere) GTEST_SKIP() << "it takes root to make a network namespace";
+  EXPECT_THROW(earlier->confirm_rank(), StartupError);
+}
+
 TEST_F(StartUp, TheAgentMayBeTheRelayProgram) {
   const fs::path relay = fs::read_symlink("/proc/self/exe").replace_filename("relay");
   if (!fs::exists(relay)) GTEST_SKIP() << "this build has no programs";
