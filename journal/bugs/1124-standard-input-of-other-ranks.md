@@ -10,9 +10,20 @@ A check of that fix found that a slow producer's reads were still dropped. Under
 
 The next check found that this hung under an srun whose own input stayed open, and missed `--mpi=pmi2`. Under srun, a process now waits only for a stream that is not its task's, and any wait is reported after 15 s.
 
-**Still open** for a task of srun that replaces its own input, as by `exec < <(producer)`, and under other launchers. MPICH's gives the other ranks a pipe that never ends, as a trial showed, so a wait would hang every run there.
+That left MPICH, which gives the other ranks a pipe that never ends, and a task of srun that replaces its own input. The question is now who feeds the stream, under any launcher.
+A process waits if its input is a named pipe, differs from that of a parent with the same rank, or is written by a process of its rank or as any process's standard output.
+Under srun it also waits if rank 0 was given `/dev/null`, as by `--input=1`.
+
+Reading that code showed one more form. A process with its own process ids can't reach rank 0's copy, and compared nothing, so even early reads were dropped. It is now sent the copy's length and checksum.
+
+**Still open** for late reads from a writer that `/proc` does not show, under launchers other than `relay run` and Open MPI. Until the reads come, rank 1 sees a silent pipe and no other process in both of these:
+
+    mpiexec -n 2 unshare -pf --mount-proc relay-kmer count - <reads                 # a wait would never end
+    mpiexec -n 2 sh -c 'slow | unshare -pf --mount-proc relay-kmer count -'         # it must wait
+
 `known_bugs.1124-late_input_of_another_rank` shows it.
 
-**Cost.** Under srun, each process sums the stream and the copy. `--input=0` avoids that.
+**Cost.** Under srun, each process sums the stream and the copy. `--input=0` avoids that. A process whose input has not ended looks through `/proc`.
+A wrapper that gives another rank a pipe of its own and never closes it now holds up the count under every launcher. After 15 s the process says so.
 
-The tests are in `Pipes` of `tests/kmer/inputs_test.py`.
+The tests are in `Pipes` of `tests/kmer/inputs_test.py`, and on the real launchers in `site.mpi` and `site.slurm`.

@@ -237,6 +237,14 @@ class Alignments(InputTest):
                 "other", "@HD\tVN:1.6\r" + self.line(0, "ACGT").rstrip() + end))
         self.refuses("calmd", self.write("other", self.line(0, "AC==T")))
 
+    def test_a_base_that_stands_for_the_reference_s_is_refused_on_either_strand(self):
+        header = "".join(line for line in self.read("in.sam").splitlines(True) if line[0] == "@")
+        for flag in (0, 4, 16):
+            self.write("equal.sam", header + self.line(0, "ACGT") + self.line(flag, "ACG=T"))
+            self.succeed(["samtools", "view", "-o", "equal.bam", "equal.sam"])
+            for name in ("equal.sam", "equal.bam"):
+                self.refuses("calmd", name)
+
     def test_real_reads_in_bam(self):
         self.succeed(["samtools", "import", "-0", REAL_READS, "-O", "bam,level=1", "-o", "r.bam"])
         self.kmer("count", "-k", 9, "r.bam", "--dump", "got")
@@ -318,6 +326,27 @@ class Pipes(InputTest):
         self.refuses("that of rank 2, which differs", "-", each=task + (
             'if [ $RELAY_RANK = 2 ]; then sleep 2; head -2 b.fa; else cat a.fq; fi |'
             'PMI_FD=99 PMI_JOBID=1.0 "$@"'))
+
+    def test_under_any_launcher_what_a_wrapper_sends_late_is_awaited(self):
+        def under_a_launcher(wrapper):
+            self.write("wrapper", wrapper)
+            return 'exec env -u RELAY_NODE_RANK PMI_FD=99 PMI_RANK=$RELAY_RANK bash wrapper "$@"'
+
+        self.write("feed", "if [ $1 = 2 ]; then sleep 2; head -2 b.fa; else cat a.fq; fi")
+        for wrapper in ('sh feed $PMI_RANK | "$@"', 'exec "$@" < <(exec env -i sh feed $PMI_RANK)',
+                        'exec "$@" < <(exec 7>&1 >&-; all=$(sh feed $PMI_RANK); echo "$all" >&7)',
+                        'mkfifo $$; env -i sh feed $PMI_RANK >$$ & exec "$@" <$$'):
+            with self.subTest(wrapper):
+                self.refuses("that of rank 2, which differs", "-", each=under_a_launcher(wrapper))
+        self.check("-", each=under_a_launcher('cat in.fq | "$@"'))
+
+    def test_a_process_that_cannot_reach_the_copy_compares_its_input_too(self):
+        container = "unshare --pid --fork --kill-child --mount-proc"
+        if self.attempt([*container.split(), "true"]).returncode != 0:
+            self.skipTest("it takes root to make a PID namespace")
+        each = f'exec {container} "$@" <own$RELAY_RANK'
+        self.check("-", each=each, script='tee own0 <in.fq >own1; : >own2; "$@"')
+        self.refuses("that of rank 2, which differs", "-", each=each, script='cp b.fa own2; "$@"')
 
     def test_one_writer_may_fill_its_pipes_in_any_order(self):
         self.check("one", "two", script='mkfifo one two; (cat in.fq >two; : >one) & "$@"')

@@ -1,7 +1,7 @@
 # Real launchers on a small site made of namespaces: Slurm, Open MPI and MPICH. It takes root.
 find_package(PkgConfig REQUIRED)
 
-set(programs $<TARGET_FILE:relay-bench> $<TARGET_FILE:relay-launcher>
+set(programs $<TARGET_FILE:relay-bench> $<TARGET_FILE:relay-launcher> $<TARGET_FILE:relay-kmer>
              $<TARGET_FILE:launcher-puppet> ${PROJECT_SOURCE_DIR}/examples/relay.sbatch)
 # FindMPI finds only one, and the same library must work with both.
 foreach(mpi ompi-c mpich)

@@ -21,6 +21,9 @@ class EitherMpi:
         self.assertNotEqual(run.finish().code, 0)
         self.assertIn("none of its variables", (self.home / "errors").read_text(), run.output)
 
+    def test_reads_that_come_late_to_another_rank_are_not_dropped(self):
+        self.check_late_reads_are_refused([*self.local_launcher, "-n", 2], self.rank_variable)
+
     def test_two_jobs_start_at_once(self):
         held = with_last_rank_held(self.rank_variable)
         runs = [self.start(*self.launcher, *held, *BRIEFLY) for _ in range(2)]

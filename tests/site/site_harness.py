@@ -142,6 +142,22 @@ class SiteTest(unittest.TestCase):
         self.assertEqual(run.code, 0, run.output)
         return run
 
+    def check_late_reads_are_refused(self, launcher, rank_variable):
+        """Those that a wrapper pipes to rank 1. The launcher's own stream is not waited for."""
+        (self.home / "0.fa").write_text(">a\nAAAAA\n")
+        (self.home / "1.fa").write_text(">b\nCCCCC\n")
+        feed = f"sleep $((2 * {rank_variable})); cat ${rank_variable}.fa"
+        count = "relay-kmer count -q -k 3 - --dump out 2>>errors"
+        for wrapper in (f"({feed}) | {count}", f"exec {count} < <({feed})"):
+            run = self.start(*launcher, "bash", "-c", wrapper).finish()
+            self.assertNotEqual(run.code, 0, wrapper)
+            self.assertIn("that of rank 1, which differs", (self.home / "errors").read_text())
+            (self.home / "errors").unlink()
+        never_ending = ["sh", "-c", 'mkfifo open; exec "$@" <>open', "-"]
+        wrapper = f"[ ${rank_variable} = 1 ] || exec <0.fa; {count}; exit $?"
+        self.succeed(self.start(*never_ending, *launcher, "bash", "-c", wrapper))
+        self.assertEqual((self.home / "out").read_text().split(), ["AAA", "3"])
+
     def check_verified(self, run, *shapes):
         """Each shape is the processes and the nodes of one relay-bench."""
         results = self.succeed(run).results()

@@ -46,6 +46,13 @@ class Starting(AsSlurmUser, SiteTest):
         for plugin in ("pmi2", "pmix"):
             self.check_verified(self.start(*SRUN, f"--mpi={plugin}", *BRIEFLY), (6, 3))
 
+    def test_reads_that_come_late_to_another_rank_are_not_dropped(self):
+        self.check_late_reads_are_refused(["srun", "-N1", "-n2"], "SLURM_PROCID")
+        late = "(sleep 3; cat 1.fa) | srun -N1 -n2 --input=1 relay-kmer count -k 3 - 0.fa"
+        run = self.start("sh", "-c", late).finish()
+        self.assertIn("that of rank 1, which differs", run.output)
+        self.assertNotEqual(run.code, 0)
+
     def test_the_agent_can_be_a_file(self):
         self.check_verified(self.start(*SRUN, *BRIEFLY, RELAY_AGENT=str(BIN / "relay")), (6, 3))
         run = self.start(*SRUN, BENCH, RELAY_AGENT="/nowhere/relay").finish()

@@ -95,6 +95,12 @@ void Pipes::copy_and_share(Team& team, std::span<InputFile> inputs) {
       refuse_unread_pipe(inputs[index], offer);
     if (offer != nullptr) take_up(*offer, inputs[index]);
   }
+  if (standard_input != inputs.end() && add_up(team, standard_input->is_here() ? 0 : 1) > 0) {
+    StreamSum sum;
+    if (is_reader_) sum.extend(team, standard_input->open(), standard_input->bytes);
+    if (const auto told = broadcast(team, is_reader_ ? std::optional{sum} : std::nullopt))
+      sum_of_copy_ = told;
+  }
   refuse_other_input(team, inputs);
 }
 
@@ -117,7 +123,9 @@ void Pipes::drain_beside_the_others(Team& team, std::size_t standard_input) {
 
 void Pipes::refuse_other_input(Team& team, std::span<const InputFile> inputs) {
   const auto input = std::ranges::find(inputs, Origin::standard_input, &InputFile::origin);
-  if (unread_ && input->is_here()) unread_->require_start_of(team, input->open());
+  if (!unread_) return;
+  if (input->is_here()) return unread_->require_start_of(team, input->open());
+  if (sum_of_copy_) unread_->require_none_or_all_of(team, *sum_of_copy_);
 }
 
 void Pipes::require_no_more(Team& team, std::span<const InputFile> inputs) {

@@ -43,6 +43,8 @@ class Pipes {
   bool is_reader_;
   std::list<Copy> copies_;
   std::optional<UnreadInput> unread_;
+  /// Of standard input, if some process can't reach that copy.
+  std::optional<StreamSum> sum_of_copy_;
 };
 
 }  // namespace kmer

@@ -7,39 +7,40 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
-#include <cstdlib>
 #include <iostream>
 #include <stdexcept>
 
 #include "input/deflate_decoder.hpp"
+#include "input/input_writer.hpp"
 
 namespace kmer {
 namespace {
 
 using Room = std::array<char, 1 << 16>;
 
-/// srun's own stream ends only with srun's input, which may be a terminal.
-bool is_made_within_a_slurm_task() {
-  const char* const task = std::getenv("SLURM_TASK_PID");
-  if (task == nullptr) return false;
-  const auto of_task = FileVersion::at(fmt::format("/proc/{}/fd/0", task));
-  const auto own = FileVersion::at("/proc/self/fd/0");
-  return of_task && own && !own->is_same_file(*of_task);
-}
-
-/// MPICH's launcher, for one, gives the other ranks a pipe that it never closes.
-bool is_sure_to_end() {
-  const auto is_set = [](const char* name) { return std::getenv(name) != nullptr; };
-  if (is_set("RELAY_NODE_RANK")) return true;
-  const bool is_pmi_of_srun = is_set("PMI_JOBID") && !is_set("MPI_LOCALRANKID");
-  if ((is_set("PMI_FD") || is_set("PMI_PORT")) && !is_pmi_of_srun) return false;
-  return is_set("OMPI_COMM_WORLD_RANK") ||
-         (is_set("SLURM_STEP_ID") && is_made_within_a_slurm_task());
+[[noreturn]] void throw_differing(const Team& team) {
+  throw std::runtime_error(
+      fmt::format("only rank 0's standard input is read, so that of rank {}, which differs, would "
+                  "go uncounted. Give files, or send all the reads to rank 0",
+                  team.rank()));
 }
 
 }  // namespace
 
-UnreadInput::UnreadInput(const FileVersion& of_reader) {
+void StreamSum::add(std::span<const char> more) {
+  checksum = DeflateDecoder::checksum(checksum, more);
+  bytes += more.size();
+}
+
+void StreamSum::extend(Team& team, const File& file, std::uint64_t end) {
+  for (Room room; bytes < end; team.attend()) {
+    const auto wanted = std::span{room}.first(std::min(room.size(), end - bytes));
+    if (file.read_at(bytes, wanted) < wanted.size()) break;
+    add(wanted);
+  }
+}
+
+UnreadInput::UnreadInput(const FileVersion& of_reader) : of_reader_(of_reader) {
   struct stat status {};
   has_ended_ = ::isatty(STDIN_FILENO) != 0 || ::fstat(STDIN_FILENO, &status) != 0 ||
                FileVersion{status}.is_same_file(of_reader);
@@ -52,35 +53,36 @@ bool UnreadInput::take_some(int wait_ms) {
   const ssize_t got = ::read(STDIN_FILENO, room.data(), room.size());
   has_ended_ = got == 0 || (got < 0 && errno != EAGAIN && errno != EINTR);
   if (got <= 0) return false;
-  checksum_ = DeflateDecoder::checksum(checksum_, std::span{room}.first(got));
-  bytes_ += got;
+  taken_.add(std::span{room}.first(got));
   return true;
 }
 
 void UnreadInput::require_start_of(Team& team, const File& copy) {
-  const std::uint64_t size = copy.size();
-  const int wait_ms = is_sure_to_end() ? 20 : 0;
+  take_rest(team, copy.size(), !has_ended_ && is_standard_input_sure_to_end(of_reader_));
+  of_copy_.extend(team, copy, taken_.bytes);
+  if (of_copy_ != taken_) throw_differing(team);
+}
+
+void UnreadInput::require_none_or_all_of(Team& team, const StreamSum& copy) {
+  take_rest(team, copy.bytes, !has_ended_ && is_standard_input_sure_to_end(of_reader_));
+  if (taken_.bytes == 0) return;
+  take_rest(team, copy.bytes, /*waits=*/taken_.bytes < copy.bytes);
+  if (taken_ != copy) throw_differing(team);
+}
+
+void UnreadInput::take_rest(Team& team, std::uint64_t most_bytes, bool waits) {
+  constexpr int wait_ms = 20;
   constexpr int silent_turns_before_a_notice = 750;
-  for (int silent_turns = 0; bytes_ <= size && !has_ended_; team.attend()) {
-    if (take_some(wait_ms)) continue;
-    if (wait_ms == 0) break;
+  for (int silent_turns = 0; taken_.bytes <= most_bytes && !has_ended_; team.attend()) {
+    if (take_some(waits ? wait_ms : 0)) continue;
+    if (!waits) break;
     if (++silent_turns == silent_turns_before_a_notice) {
-      std::cerr << fmt::format("relay-kmer: rank {} waits for its standard input to end\n",
-                               team.rank());
+      std::cerr << fmt::format(
+          "relay-kmer: rank {} waits for its standard input to end. If that has no reads, give it "
+          "/dev/null\n",
+          team.rank());
     }
   }
-  for (Room room; compared_bytes_ < bytes_; team.attend()) {
-    const auto wanted = std::span{room}.first(std::min(room.size(), bytes_ - compared_bytes_));
-    if (copy.read_at(compared_bytes_, wanted) < wanted.size()) break;
-    checksum_of_copy_ = DeflateDecoder::checksum(checksum_of_copy_, wanted);
-    compared_bytes_ += wanted.size();
-  }
-  if (compared_bytes_ == bytes_ && checksum_of_copy_ == checksum_) return;
-  throw std::runtime_error(
-      fmt::format("only rank 0's standard input is read, so that of rank {}, which differs, would "
-                  "go uncounted. "
-                  "Give files, or send all the reads to rank 0",
-                  team.rank()));
 }
 
 }  // namespace kmer
