@@ -438,7 +438,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1131](1131-kmer-lacks-a-descriptor.md) | One process's lack of descriptors ended all of relay-kmer |
 | [1132](1132-newcomer-answers-alone.md) | A newcomer to relay-kmer published the counts of its old files |
 | [1133](1133-bucket-numbers-could-wrap.md) | The numbers of relay-kmer's buckets could pass 16 bits |
-| [1203](1203-later-twin-takes-the-rank.md) | The later of two processes of one rank can take it (open) |
+| [1203](1203-later-twin-takes-the-rank.md) | The later of two processes of one rank can take it |
 | [1204](1204-unfit-joiner-ends-the-job.md) | A joiner whose container differs only after the restore ends the job |
 | [1205](1205-regroup-misses-the-replacement.md) | A regroup went on without the replacement that it had waited for |
 | [1206](1206-simulated-job-keeps-regrouping.md) | A simulated job keeps regrouping (open) |

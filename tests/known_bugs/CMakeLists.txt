@@ -66,7 +66,6 @@ if(TARGET relay_python)
     add_known_bug(${number} ${name} ${CMAKE_CURRENT_SOURCE_DIR}/launcher/${name}.sh
       ${Python_EXECUTABLE})
   endfunction()
-  add_known_bug_with_python(1203 later_twin_takes_the_rank)
   add_known_bug_with_python(1030 other_input_gets_the_commit)
   add_known_bug_with_python(912 container_hides_the_launcher)
   add_known_bug_with_python(1106 late_kill_fails_the_job)
