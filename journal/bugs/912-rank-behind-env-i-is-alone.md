@@ -15,8 +15,11 @@ it would see if a user had started it so at a prompt. Each of these processes ha
     mpirun -n 2 unshare --pid --fork --mount-proc env -i prog     # should be refused
     : | unshare --pid --fork --mount-proc env -i prog 2>&1 | cat   # a right job of one
 
-To refuse every process that can't see its ancestors would refuse every job of one in a container. Under Slurm, a control group's name could tell, if the
-container shows it. That was not tried, for want of a Slurm with control groups. `known_bugs.912-container_hides_the_launcher` shows the bug.
+To refuse every process that can't see its ancestors would refuse every job of one in a container. `known_bugs.912-container_hides_the_launcher` shows the bug.
+
+Under Slurm, the name of a task's control group can tell, if the container shows it. A process in that of a task above 0 is now refused, so srun fails, though task 0 still runs alone.
+The names are those in the plug-ins of Slurm 22.05. The test shows them through a mounted file, since the tests' Slurm has no control groups.
+A member's helper in such a container now needs `RELAY_LAUNCHER=none` too.
 
 **Cost.** A helper with a clean environment needs `RELAY_LAUNCHER=none`, unless a member of a job starts it. So does `mpirun -n 1 env -i`.
 

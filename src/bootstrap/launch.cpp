@@ -1,5 +1,6 @@
 #include "bootstrap/launch.hpp"
 
+#include <fnmatch.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -275,20 +276,36 @@ std::optional<std::string> sign_of_an_unknown_launcher() {
   return std::nullopt;
 }
 
-/// The ancestor which shows that a wrapper has kept a launcher's variables from this process.
-std::optional<int> witness_of_cleared_variables() {
+/// Slurm may give each task a control group, such as .../job_7/step_0/task_1, which shows even
+/// where its processes are hidden. Task 0 may be the only one.
+std::optional<std::string> group_of_a_later_slurm_task() {
+  std::ifstream groups{"/proc/self/cgroup"};
+  for (std::string line; std::getline(groups, line);) {
+    if (::fnmatch("*slurm*/step_[0-9]*/task_[1-9]*", line.c_str(), 0) == 0)
+      return concat("the control group ", line.substr(line.find('/')));
+  }
+  return std::nullopt;
+}
+
+std::string name_of_process(int process) {
+  return concat(os::program_of(process), " (process ", process, ')');
+}
+
+/// What shows that a wrapper has kept a launcher's variables from this process.
+std::optional<std::string> witness_of_cleared_variables() {
   if (is_set("RELAY_LAUNCHER") || std::ranges::any_of(launchers, is_set, &Launcher::sign))
     return std::nullopt;
-  std::optional<int> witness;
+  std::optional<std::string> witness;
   for (int process = ::getppid(); process > 0; process = os::parent_of(process)) {
     // The rank has been taken, so this is a helper.
     if (os::has_thread_named(process, control_thread_name)) return std::nullopt;
     if (os::first_value_in(process, "RELAY_LAUNCHER") == "none") return witness;
     if (step_served_by(process) == "batch") return std::nullopt;
-    if (starts_ranks(process)) return witness.value_or(process);
+    if (starts_ranks(process)) return witness.value_or(name_of_process(process));
     // To unset only the ticket is to ask for a job of one.
     if (std::filesystem::path{os::title_of(process)}.filename() == "relay")
-      return is_set("RELAY_SIZE") ? std::nullopt : std::optional{witness.value_or(process)};
+      return is_set("RELAY_SIZE") ? std::nullopt
+                                  : std::optional{witness.value_or(name_of_process(process))};
     if (witness) continue;
     const auto is_its_launcher = [&](const Launcher& each) {
       return os::first_value_in(process, each.sign).has_value();
@@ -299,19 +316,19 @@ std::optional<int> witness_of_cleared_variables() {
               os::first_value_in(process, each.rank) != "0");
     };
     if (std::ranges::any_of(launchers, has_several)) {
-      witness = process;
+      witness = name_of_process(process);
     } else if (std::ranges::any_of(launchers, is_its_launcher)) {
       return std::nullopt;
     }
   }
-  return witness;
+  return witness ? witness : group_of_a_later_slurm_task();
 }
 
 void refuse_an_unknown_launcher(const char* advice) {
   if (const auto witness = witness_of_cleared_variables()) {
     throw MisuseError(concat(
-        "this process on ", os::host_name(), " runs under a launcher, by way of ",
-        os::program_of(*witness), " (process ", *witness, "), but has none of its variables, so ",
+        "this process on ", os::host_name(), " runs under a launcher, by way of ", *witness,
+        ", but has none of its variables, so ",
         "each rank would run a job of its own. Have the wrapper that clears the environment pass ",
         "them on. For a job of one, set RELAY_LAUNCHER=none"));
   }

@@ -156,6 +156,23 @@ class Launchers(Step):
         self.assertEqual(result.stdout, "")
         self.assertIn("none of its variables", result.stderr)
 
+    def test_also_in_a_container_that_shows_only_slurm_s_control_group(self):
+        container = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c",
+                     'mount --bind groups /proc/1/cgroup && exec env -i "$@"', "-"]
+        for group, is_one_of_several in [
+            ("4:memory:/slurm/uid_1000/job_7/step_0/task_1", True),
+            ("0::/system.slice/slurmstepd.scope/job_7/step_12/user/task_10", True),
+            ("4:memory:/slurm/uid_1000/job_7/step_1/task_0", False),
+            ("0::/system.slice/slurmstepd.scope/job_7/step_batch/user/task_0", False),
+            ("0::/system.slice/slurmstepd.scope/job_7/step_extern/user/task_special", False),
+        ]:
+            (self.folder / "groups").write_text(f"5:devices:/\n{group}\n")
+            if programs.run([*container, "true"], cwd=self.folder).returncode != 0:
+                self.skipTest("it takes root to make a container")
+            result = programs.run([*container, ONE_EPOCH], cwd=self.folder)
+            self.assertEqual((result.stdout, "none of its variables" in result.stderr),
+                             ("" if is_one_of_several else "done\n", is_one_of_several), group)
+
     def test_but_a_helper_that_a_member_starts_so_is_a_job_of_one(self):
         self.assert_done("$PROGRAM start-helper", jobs=2)
 
