@@ -45,6 +45,16 @@ class Joining(JoiningTest):
         self.assert_nothing_was_redone()
         self.assertNotIn((5, "applied 0"), self.said)
 
+    def test_two_launchers_of_one_node_rank_share_its_ranks_and_add_none(self):
+        self.start_job(3)
+        self.follow("twin", self.knock(2, self.address_by(0)))
+        self.await_application("twin")
+        os.kill(self.hosts[2].children()[0], signal.SIGKILL)
+        self.await_failure()
+        self.release()
+        self.assert_ends(6)
+        self.assertIn("those ranks of node rank 2 that no other", self.hosts["twin"].errors)
+
     def test_newcomers_never_outnumber_the_hosts_that_hold_the_state(self):
         self.start_job(2)
         for host in 2, 3, 4:

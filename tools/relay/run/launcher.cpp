@@ -46,8 +46,8 @@ int Launcher::run() {
   if (options_.is_joining && !children_.is_empty()) {
     os::write_log_line(concat(os::host_name(),
                               " has found the job, and is admitted at its next commit or regroup, "
-                              "once no other launcher has node rank ",
-                              options_.node_rank));
+                              "with those ranks of node rank ",
+                              options_.node_rank, " that no other launcher has"));
   }
   while (!children_.is_empty() || awaits_an_orphan()) {
     wait_and_step(std::min({dismissal_, report_due_, next_spawn_, Clock::now() + hang_poll}));
