@@ -108,6 +108,18 @@ class Pipeline {
     return least_of(team_, std::max(rest, std::min(room, least_useful_bytes)));
   }
 
+  /// Calls `count_in(bytes)`, and again with fewer if a decoder turns out to need some of them.
+  Intake with_room(const auto& count_in) {
+    while (true) {
+      try {
+        return count_in(beside_the_tables(agree_on_room()));
+      } catch (const DecoderHasGrown&) {
+        filing_.discard();
+        return_freed_memory();
+      }
+    }
+  }
+
   /// Valid until the next call.
   Counts within_limits(Counts counts) {
     if (settings_.min_count == 1 && settings_.max_count == no_max_count) return counts;
@@ -133,16 +145,26 @@ class Pipeline {
   }
 
   void count_and_dump() {
-    const std::uint64_t room = beside_the_tables(agree_on_room());
-    if (outputs_.result() == nullptr) return merge_counts(count(room, {.take = [](Counts) {}}));
-    const std::unique_ptr<Dump<Word>> dump = open_dump(room / 4);
-    const auto add = [&](Counts counts) { dump->add(within_limits(counts)); };
-    const Intake intake =
-        count(room - room / 4,
-              {.take = add, .end_pass = [&] { dump->end_pass(); }, .occupies_lead = writes_kff()});
-    team_.move_to(Step::writing);
-    dump->finish();
-    outputs_.result()->finish();
+    if (outputs_.result() == nullptr) {
+      return merge_counts(
+          with_room([&](std::uint64_t room) { return count(room, {.take = [](Counts) {}}); }));
+    }
+    const Intake intake = with_room([&](std::uint64_t room) {
+      // It may write a header, so it waits until the count can't begin again.
+      std::unique_ptr<Dump<Word>> opened;
+      const auto dump = [&]() -> Dump<Word>& {
+        if (!opened) opened = open_dump(room / 4);
+        return *opened;
+      };
+      const auto add = [&](Counts counts) { dump().add(within_limits(counts)); };
+      const Intake own = count(
+          room - room / 4,
+          {.take = add, .end_pass = [&] { dump().end_pass(); }, .occupies_lead = writes_kff()});
+      team_.move_to(Step::writing);
+      dump().finish();
+      outputs_.result()->finish();
+      return own;
+    });
     merge_counts(intake);
   }
 
@@ -180,8 +202,9 @@ class Pipeline {
     };
     const auto end_bucket = [&] { solid.push_back(std::exchange(bucket, {})); };
     // If the k-mers that are kept took more than half, their graph would not fit anyway.
-    const Intake intake =
-        count(beside_the_tables(agree_on_room()) / 2, {.take = keep, .end_bucket = end_bucket});
+    const Intake intake = with_room([&](std::uint64_t room) {
+      return count(room / 2, {.take = keep, .end_bucket = end_bucket});
+    });
     merge_counts(intake);
     filing_.discard();
     if (team_.memory().limit_bytes()) return_freed_memory();

@@ -86,6 +86,19 @@ class LargeBuckets(KmerTest):
         self.kmer("count", "in.fa.zst", "--histo", "histo", "--max-memory", "150M", shape=(1, 1))
         self.assertEqual(self.read("histo"), self.read("expected"))
 
+    def test_and_for_one_in_a_later_frame_of_zstd_or_xz(self):
+        self.write("first.fa", f">r\n{self.bases(500_000)}\n")
+        self.write_reads([self.bases(100_000) for _ in range(20)] * 50)
+        self.succeed(["sh", "-ec", """(zstd <first.fa; zstd -1 --long=26 <in.fa) >in.zst
+                      (xz -0 <first.fa; xz --lzma2=preset=0,dict=96M <in.fa) >in.xz"""])
+        self.kmer("count", "first.fa", "in.fa", "--histo", "expected")
+        for name, limit in (("in.zst", "130M"), ("in.xz", "170M")):
+            with self.subTest(name):
+                self.kmer("count", name, "--histo", "histo", "--dump", "out.kff", "--max-memory",
+                          limit, shape=(2, 1))
+                self.assertEqual(self.read("histo"), self.read("expected"))
+                self.assertEqual((self.directory / "out.kff").read_bytes()[:999].count(b"KFF"), 1)
+
     def test_a_tiny_file_that_unpacks_to_many_bases(self):
         genome = self.bases(4_000_000)
         self.write("genome.fa", f">g\n{genome}\n")

@@ -4,6 +4,7 @@
 // spread over all processes by their own hashes.
 #include <algorithm>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -102,10 +103,21 @@ class OneByOne {
   std::unique_ptr<Scanner> scanner_;
 };
 
-/// One epoch. The last round is that of the compressed files.
+/// It stops short once a decoder has mapped more than was left for it, and before that is filled.
+ReadTotals scan_while_decoders_fit(Reads& reads, std::uint64_t slack_bytes, const auto& scan) try {
+  return reads.scan_compressed([&](const TextBlock& block) {
+    if (reads.has_decoder_outgrown(slack_bytes)) throw DecoderHasGrown{};
+    scan(block);
+  });
+} catch (const DecoderHasGrown&) {
+  return {};
+}
+
+/// One epoch. The last round is that of the compressed files. Only the first pass has
+/// `decoder_slack_bytes`, since it meets every frame.
 template <KmerWord Word>
 ReadTotals file_round(Team& team, Reads& reads, Filing<Word>& filing, BucketCounter<Word>& counter,
-                      auto& cutter, int round) {
+                      auto& cutter, int round, std::optional<std::uint64_t> decoder_slack_bytes) {
   using Item = SuperKmer<Word>;
   BucketStore<Item>& buckets = filing.buckets();
   const auto squeeze = [&](int bucket) { return counter.count_items(buckets, bucket); };
@@ -120,12 +132,19 @@ ReadTotals file_round(Team& team, Reads& reads, Filing<Word>& filing, BucketCoun
                [&](relay::Rank rank, const Item& item) { filter.add(rank, item); });
     epoch.poll_while_busy();
   };
-  const ReadTotals totals = round < filing.plain_rounds()
-                                ? reads.scan_plain(round, filing.plain_rounds(), send_block)
-                                : reads.scan_compressed(send_block);
+  const bool is_plain = round < filing.plain_rounds();
+  ReadTotals totals;
+  if (is_plain) {
+    totals = reads.scan_plain(round, filing.plain_rounds(), send_block);
+  } else if (decoder_slack_bytes) {
+    totals = scan_while_decoders_fit(reads, *decoder_slack_bytes, send_block);
+  } else {
+    totals = reads.scan_compressed(send_block);
+  }
   filter.flush();
   epoch.finish();
-  if (round == filing.plain_rounds()) reads.verify_compressed();
+  if (!is_plain && decoder_slack_bytes) reads.require_decoders_within(*decoder_slack_bytes);
+  if (!is_plain) reads.verify_compressed();
   filing.end_round(team);
   return totals;
 }
@@ -140,8 +159,10 @@ void make_passes(Team& team, Reads& reads, Filing<Word>& filing, std::uint64_t m
   do {
     team.move_to(Step::reading);
     reads.restart();
+    const auto slack_bytes = intake.passes == 0 ? std::optional{table_bytes / 4} : std::nullopt;
     for (int round = 0; round <= filing.plain_rounds(); ++round) {
-      const ReadTotals totals = file_round(team, reads, filing, counter, cutter, round);
+      const ReadTotals totals =
+          file_round(team, reads, filing, counter, cutter, round, slack_bytes);
       if (intake.passes == 0) intake.add_own(totals);
     }
 

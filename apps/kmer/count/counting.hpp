@@ -26,6 +26,7 @@ struct CountsHandler {
 /// Sends super-k-mers to the homes of their minimizers, and keeps up to `most_bytes` of them at a
 /// time. It goes on from what an earlier attempt has left. The buckets come in order.
 /// Any beyond those of the partition hold k-mers whose own buckets were too large, in any process.
+/// It may throw DecoderHasGrown, but not once it has called the handler.
 template <KmerWord Word>
 Intake count_super_kmers(Team& team, Reads& reads, Filing<Word>& filing, std::uint64_t most_bytes,
                          const CountsHandler<Word>& handler);

@@ -21,6 +21,8 @@ class AlignmentRecords {
   /// False at the end. Throws Malformed.
   virtual bool read(bam1_t& record) = 0;
   virtual std::uint64_t file_offset() const = 0;
+  /// As in ByteSource.
+  virtual std::uint64_t grown_bytes() const { return 0; }
 };
 
 std::unique_ptr<AlignmentRecords> open_sam_records(std::unique_ptr<ByteSource> text);

@@ -35,6 +35,7 @@ class Alignments : public ByteSource {
   }
 
   std::uint64_t file_offset() const override { return records_->file_offset(); }
+  std::uint64_t grown_bytes() const override { return records_->grown_bytes(); }
 
   /// The next record's, in place of read().
   std::optional<std::string_view> next_bases() {

@@ -49,6 +49,8 @@ class ByteSource {
   }
   /// How far into the file it has come.
   virtual std::uint64_t file_offset() const = 0;
+  /// What its decoder has mapped since the first text, as for a later frame with a longer window.
+  virtual std::uint64_t grown_bytes() const { return 0; }
 };
 
 class PlainSource : public ByteSource {

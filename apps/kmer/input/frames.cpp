@@ -6,6 +6,7 @@
 #include <zstd.h>
 #include <zstd_errors.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <new>
@@ -61,6 +62,7 @@ class Frames : public ByteSource {
         begin_frame();
       } else if (const std::size_t bytes =
                      frame_ == Frame::legacy_lz4 ? read_legacy_lz4(room) : read_stream(room)) {
+        if (first_decoder_bytes_ == 0) first_decoder_bytes_ = decoder_bytes();
         return bytes;
       }
     }
@@ -68,6 +70,9 @@ class Frames : public ByteSource {
   }
 
   std::uint64_t file_offset() const override { return offset_; }
+  std::uint64_t grown_bytes() const override {
+    return std::max(decoder_bytes(), first_decoder_bytes_) - first_decoder_bytes_;
+  }
 
  private:
   struct Step {
@@ -75,6 +80,10 @@ class Frames : public ByteSource {
     std::size_t text_bytes = 0;
     bool has_ended = false;
   };
+
+  std::size_t decoder_bytes() const {
+    return ZSTD_sizeof_DCtx(zstd_.get()) + text_.size() + packed_.capacity();
+  }
 
   void begin_frame() {
     if (size_ - offset_ >= number_bytes) frame_ = frame_with(number_at(file_, offset_));
@@ -153,6 +162,7 @@ class Frames : public ByteSource {
   const File& file_;
   std::uint64_t size_;
   std::uint64_t offset_ = 0;
+  std::size_t first_decoder_bytes_ = 0;
   /// The one that `offset_` lies in.
   Frame frame_ = Frame::none;
   std::vector<char> packed_;

@@ -25,6 +25,9 @@ struct InputTraits {
   std::uint64_t decoder_bytes = 0;
 
   bool is_plain() const { return packing == Packing::plain; }
+  bool may_decoder_grow() const {
+    return packing == Packing::libarchive || packing == Packing::sam;
+  }
   /// Into Ranges.
   bool can_be_split() const { return packing == Packing::gzip || packing == Packing::bam; }
   bool holds_alignments() const {

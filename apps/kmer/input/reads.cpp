@@ -116,10 +116,20 @@ std::uint64_t Reads::decoder_bytes(int sharers) const {
   std::uint64_t largest = 0;
   std::uint64_t all = 0;
   for (const InputFile& input : inputs_) {
-    largest = std::max(largest, input.decoder_bytes);
-    all += input.decoder_bytes;
+    const std::uint64_t bytes =
+        input.decoder_bytes + (input.may_decoder_grow() ? allowed_growth_bytes_ : 0);
+    largest = std::max(largest, bytes);
+    all += bytes;
   }
   return std::min(largest, all / sharers);
+}
+
+void Reads::require_decoders_within(std::uint64_t slack_bytes) {
+  if (std::ranges::none_of(inputs_, &InputFile::may_decoder_grow)) return;
+  grown_bytes_ = result_of(team_, team_.collectives().all_reduce(grown_bytes_, relay::Max{}));
+  if (!has_decoder_outgrown(slack_bytes)) return;
+  allowed_growth_bytes_ = grown_bytes_;
+  throw DecoderHasGrown{};
 }
 
 bool Reads::can_be_sliced() const {
@@ -153,9 +163,10 @@ ReadTotals Reads::scan_compressed(const BlockScanner& scan_block) {
 
 ReadTotals Reads::scan(std::span<const Share> shares, Checksums& checksums,
                        const BlockScanner& scan_block) {
-  const BlockHandler scan_and_report = [&](const TextBlock& block, std::uint64_t bytes_read) {
+  const BlockHandler scan_and_report = [&](const TextBlock& block, ShareProgress progress) {
+    grown_bytes_ = std::max(grown_bytes_, progress.grown_bytes);
     scan_block(block);
-    team_.report(std::min(finished_bytes_ + bytes_read, own_bytes_), own_bytes_);
+    team_.report(std::min(finished_bytes_ + progress.bytes_read, own_bytes_), own_bytes_);
   };
   ReadTotals totals;
   for (const Share& share : shares) {

@@ -1,6 +1,7 @@
 // The whole input, read by all processes together.
 #pragma once
 
+#include <exception>
 #include <functional>
 #include <string>
 #include <vector>
@@ -58,6 +59,9 @@ struct KnownInputs {
   std::vector<relay::Rank> left_out;
 };
 
+/// The count must begin again, with room for Reads::decoder_bytes().
+struct DecoderHasGrown : std::exception {};
+
 class Reads {
  public:
   using BlockScanner = std::function<void(const TextBlock&)>;
@@ -72,6 +76,12 @@ class Reads {
   std::uint64_t estimate_bases() const;
   /// The most that decoders take from each of so many processes that share their memory.
   std::uint64_t decoder_bytes(int sharers) const;
+  /// A later frame may need more than its file's start did.
+  bool has_decoder_outgrown(std::uint64_t slack_bytes) const {
+    return grown_bytes_ > allowed_growth_bytes_ + slack_bytes;
+  }
+  /// Collective. Throws DecoderHasGrown if that is so in any process.
+  void require_decoders_within(std::uint64_t slack_bytes);
   /// Of all the content, and the same in every process. A scan that meets other content throws.
   std::uint64_t fingerprint() const { return fingerprint_; }
   /// Of only each file's size and ends, as a checkpoint of format 1 knows the reads.
@@ -142,6 +152,8 @@ class Reads {
   /// That of all processes. If some lack an input, then also that of this process's view.
   std::vector<PoolShares> pools_;
   TotalsByInput totals_;
+  std::uint64_t grown_bytes_ = 0;
+  std::uint64_t allowed_growth_bytes_ = 0;
   /// For the progress of this process.
   std::uint64_t own_bytes_ = 0;
   std::uint64_t finished_bytes_ = 0;

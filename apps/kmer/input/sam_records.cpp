@@ -50,6 +50,7 @@ class SamRecords : public AlignmentRecords {
   }
 
   std::uint64_t file_offset() const override { return text_->file_offset(); }
+  std::uint64_t grown_bytes() const override { return text_->grown_bytes(); }
 
  private:
   bool read_line() {

@@ -99,7 +99,8 @@ class ShareReader {
   }
 
   void hand_over() {
-    handle_(block_, std::min(source_->file_offset() - share_.begin.byte(), share_.file_bytes()));
+    handle_(block_, {std::min(source_->file_offset() - share_.begin.byte(), share_.file_bytes()),
+                     source_->grown_bytes()});
   }
 
   Team& team_;
@@ -125,7 +126,7 @@ ShareResult read_share(Team& team, const Share& share, int k, const BlockHandler
 }
 
 void report_first_fault(Team& team, const InputFile& input) {
-  read_share(team, {input}, /*k=*/1, [&](const TextBlock&, std::uint64_t) { team.attend(); });
+  read_share(team, {input}, /*k=*/1, [&](const TextBlock&, ShareProgress) { team.attend(); });
   throw std::runtime_error(fmt::format(
       "{} is sound as a whole, but not in parts. Either a host has misread it, or its qualities "
       "are wrapped so that they look like records; then unwrap them",

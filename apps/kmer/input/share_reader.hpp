@@ -28,8 +28,13 @@ struct ReadTotals {
   auto operator<=>(const ReadTotals&) const = default;
 };
 
-/// Gets each block, with the bytes of the share that have been read so far.
-using BlockHandler = std::function<void(const TextBlock& block, std::uint64_t bytes_read)>;
+struct ShareProgress {
+  std::uint64_t bytes_read = 0;
+  /// As in ByteSource.
+  std::uint64_t grown_bytes = 0;
+};
+
+using BlockHandler = std::function<void(const TextBlock& block, ShareProgress progress)>;
 
 struct ShareResult {
   ReadTotals totals;

@@ -3,12 +3,14 @@
 #include <archive.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <exception>
 #include <new>
 #include <vector>
 
 #include "input/frames.hpp"
+#include "system/memory.hpp"
 
 namespace kmer {
 namespace {
@@ -29,8 +31,7 @@ class Unpacker : public ByteSource {
   bool is_packed() const { return archive_filter_code(archive_.get(), 0) != ARCHIVE_FILTER_NONE; }
 
   std::size_t read(std::span<char> room) override {
-    const std::size_t bytes =
-        is_empty_ ? 0 : check(archive_read_data(archive_.get(), room.data(), room.size()));
+    const std::size_t bytes = is_empty_ ? 0 : unpack(room);
     // libarchive stops in silence at whatever it does not know after a whole stream.
     if (bytes == 0 && (file_offset() < packed_.file_offset() || packed_.read(buffer_) > 0)) {
       throw Malformed("other bytes follow the compressed data, so the file is damaged");
@@ -39,8 +40,19 @@ class Unpacker : public ByteSource {
   }
 
   std::uint64_t file_offset() const override { return archive_filter_bytes(archive_.get(), -1); }
+  std::uint64_t grown_bytes() const override { return std::max<std::int64_t>(grown_bytes_, 0); }
 
  private:
+  /// Each block of xz may have a larger dictionary, and libarchive does not tell of that.
+  std::size_t unpack(std::span<char> room) {
+    const auto before = may_grow_ ? mapped_private_bytes() : std::nullopt;
+    const std::size_t bytes = check(archive_read_data(archive_.get(), room.data(), room.size()));
+    if (before)
+      grown_bytes_ += static_cast<std::int64_t>(mapped_private_bytes().value_or(*before) - *before);
+    may_grow_ = archive_filter_code(archive_.get(), 0) == ARCHIVE_FILTER_XZ;
+    return bytes;
+  }
+
   static la_ssize_t refill(archive* /*archive*/, void* context, const void** bytes) {
     auto& self = *static_cast<Unpacker*>(context);
     try {
@@ -66,6 +78,8 @@ class Unpacker : public ByteSource {
   std::exception_ptr read_error_;
   std::unique_ptr<archive, int (*)(archive*)> archive_{archive_read_new(), archive_read_free};
   bool is_empty_ = false;
+  bool may_grow_ = false;
+  std::int64_t grown_bytes_ = 0;
 };
 
 }  // namespace
