@@ -430,7 +430,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1123](1123-buckets-miss-a-renumbering.md) | relay-kmer printed wrong counts after two losses close together |
 | [1124](1124-standard-input-of-other-ranks.md) | relay-kmer ignored the standard input of other ranks (open) |
 | [1125](1125-returning-host-ends-the-count.md) | A host that came back with an old disk ended a healthy relay-kmer |
-| [1126](1126-long-window-too-little-memory.md) | A long window of zstd gave "too little memory" in place of more passes (open) |
+| [1126](1126-long-window-too-little-memory.md) | A long window of zstd gave "too little memory" in place of more passes |
 | [1127](1127-drain-ends-a-count-under-mpirun.md) | A drain of relay-kmer ended the job under mpirun |
 | [1128](1128-sam-with-carriage-returns.md) | SAM whose lines end in a carriage return could count as empty |
 | [1129](1129-graph-of-barcodes-too-little-memory.md) | A graph of barcodes took far more memory than the manual said (open) |
@@ -449,6 +449,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1364](1364-survivors-trade-keys.md) | Survivors lost keys to each other in a second restore |
 | [1365](1365-link-in-the-middle-of-a-path.md) | Another user's link in the middle of a path was followed |
 | [1366](1366-long-name-fails-the-restore.md) | A long name of a `Checkpoints` aborted its first restore |
+| [1390](1390-two-launchers-of-one-node-rank.md) | A second launcher of one node rank was told that it would only wait |
 | [1420](1420-dropped-process-gets-no-advice.md) | A process that was dropped for a shortage did not say what to do |
 | [1421](1421-pipeline-passes-for-a-circle.md) | A pipeline of three mailboxes overflowed |
 | [1422](1422-queue-for-a-hall-passes-for-a-circle.md) | A queue for a hall passed for a circle |
