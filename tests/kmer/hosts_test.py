@@ -166,6 +166,39 @@ class LastCopies(GatedTest):
         self.assertEqual(self.finish(), {0: 0, 1: 0, 2: 0}, self.log)
         self.assertEqual((self.folder / "out").read_text(), (self.folder / "expected").read_text())
 
+    def come_back_before_the_digests(self, holders, is_changed):
+        """Host 2 does, while the first copies a pipe. A changed file keeps its size and ends."""
+        text = gzip.decompress(Path(REAL_READS).read_bytes())
+        for host in holders:
+            (self.folder / f"disk{host}/reads").write_bytes(text)
+        os.mkfifo(self.folder / "disk0/pipe")
+        self.command += [KMER, "count", "pipe", "reads", "--histo", self.folder / "out"]
+        for host in range(self.count):
+            self.launch(host, RELAY_REPLACEMENT_WAIT_S="100")
+        with open(self.folder / "disk0/pipe", "wb"):
+            self.crash([2])
+            if is_changed:
+                middle = text[9999:-9999].replace(b"ACGT", b"AAAA")
+                (self.folder / "disk2/reads").write_bytes(text[:9999] + middle + text[-9999:])
+            self.launch(2, RELAY_REPLACEMENT_WAIT_S="100")
+        return self.finish()
+
+    def assert_all_six_count_rightly(self, codes):
+        self.assertEqual(codes, {0: 0, 1: 0, 2: 0}, self.log)
+        self.assertIn(" 6 processes on ", self.log)
+        self.assertEqual((self.folder / "out").read_text(), (self.folder / "expected").read_text())
+
+    def test_the_only_holder_is_not_believed_if_it_comes_back_early_with_another_file(self):
+        self.assertNotIn(0, self.come_back_before_the_digests([2], True).values(), self.log)
+        self.assertIn("no process that is left can read reads", self.log)
+        self.assertFalse((self.folder / "out").exists())
+
+    def test_but_it_is_with_the_very_same(self):
+        self.assert_all_six_count_rightly(self.come_back_before_the_digests([2], False))
+
+    def test_and_beside_good_copies_the_other_file_does_no_harm(self):
+        self.assert_all_six_count_rightly(self.come_back_before_the_digests([0, 1, 2], True))
+
     def test_a_host_stays_that_has_yet_to_look_for_its_inputs(self):
         self.start_kmer([2], "hold-at-start hold-at-drill")
         self.drain([2])

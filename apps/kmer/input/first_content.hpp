@@ -12,7 +12,7 @@ namespace kmer {
 struct FirstContent {
   /// Collective. Tells the newcomers.
   void share(Team& team) {
-    for (std::vector<std::uint64_t>* const known : {&fingerprints, &digests}) {
+    for (std::vector<std::uint64_t>* const known : {&fingerprints, &digests, &views}) {
       const relay::Rank giver = least_of(team, known->empty() ? team.size() : team.rank());
       if (giver < team.size())
         *known = result_of(team, team.collectives().broadcast(*known, giver));
@@ -22,6 +22,8 @@ struct FirstContent {
   /// Each has one for every input, or none if no attempt has come so far.
   std::vector<std::uint64_t> fingerprints;
   std::vector<std::uint64_t> digests;
+  /// Sorted. Each stands for the very files that one of the job's first processes saw.
+  std::vector<std::uint64_t> views;
 };
 
 }  // namespace kmer

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <iterator>
 #include <map>
+#include <set>
+#include <utility>
 
 #include "dna/hash.hpp"
 #include "dna/kmer.hpp"
@@ -44,6 +46,36 @@ InputFile find_own_copy(const Settings& settings, std::size_t index, const First
   }
 }
 
+/// Collective, while there are no digests. A host may have come back with an old disk, so its files
+/// count only if they are the very ones that a first process saw.
+void set_unproven_aside(Team& team, KnownInputs& known) {
+  std::uint64_t own = 0;
+  for (const InputFile& input : known.files)
+    own = hash_of(own + (input.origin == Origin::file ? input.identity : 0));
+  std::set<std::uint64_t> views{known.first.views.begin(), known.first.views.end()};
+  for (const auto& view : gather(team, known.is_newcomer ? std::nullopt : std::optional{own})) {
+    if (view) views.insert(*view);
+  }
+  known.first.views = broadcast(team, std::vector(views.begin(), views.end()));
+  if (std::ranges::binary_search(known.first.views, own)) return;
+  for (InputFile& input : known.files) {
+    if (input.origin != Origin::file || !input.is_here()) continue;
+    known.unproven.push_back(input);
+    input.disown();
+  }
+}
+
+/// Once there are digests. Returns how many of them are worth comparing.
+std::uint64_t bring_unproven_back(KnownInputs& known) {
+  std::uint64_t count = 0;
+  for (const InputFile& input : std::exchange(known.unproven, {})) {
+    if (input.fingerprint != known.first.fingerprints[input.number]) continue;
+    known.files[input.number] = input;
+    ++count;
+  }
+  return count;
+}
+
 void read_part_if_touched(Team& team, const InputFile& input, std::uint64_t part,
                           std::uint64_t parts) {
   const PinnedContent& content = *input.content;
@@ -73,6 +105,11 @@ Reads::Reads(Team& team, const Settings& settings, KnownInputs& known)
     known.files.back().number = index;
     team.attend();
   }
+  if (known.first.digests.empty()) {
+    set_unproven_aside(team, known);
+  } else {
+    bring_unproven_back(known);
+  }
   known.last_copies.note_files_beside_pipes(team, known.files);
   known.pipes.copy_and_share(team, known.files);
   std::optional<std::uint64_t> digest;
@@ -86,6 +123,8 @@ Reads::Reads(Team& team, const Settings& settings, KnownInputs& known)
     for (const InputFile& input : inputs_) {
       if (!input.is_here()) known.files[input.number].disown();
     }
+    if (digest && team.job().generation() > 0 && add_up(team, bring_unproven_back(known)) > 0)
+      digest.reset();
   }
   fingerprint_ = *digest;
   fingerprint_of_rounds_ = fingerprint_ + hash_of_pools(holders_);

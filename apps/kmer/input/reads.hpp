@@ -47,11 +47,14 @@ struct Census {
 
 /// What lasts through all attempts, so that none goes on with other files than the first has read.
 struct KnownInputs {
-  explicit KnownInputs(const relay::Job& job) : pipes(job) {
+  explicit KnownInputs(const relay::Job& job) : is_newcomer(job.generation() > 0), pipes(job) {
     if (job.generation() == 0) left_out = job.missing_ranks();
   }
 
   std::vector<InputFile> files;
+  /// A newcomer's, which count as absent until there are digests to hold them against.
+  std::vector<InputFile> unproven;
+  bool is_newcomer;
   FirstContent first;
   LastCopies last_copies;
   Pipes pipes;
