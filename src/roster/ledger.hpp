@@ -49,6 +49,8 @@ struct Lateness {
   std::array<std::atomic<Time>, 128> times{};
   /// When the agent last looked. One that is paused finds nobody late.
   std::atomic<Time> looked_at{};
+  /// The process writes this: when one of its links last showed congestion.
+  std::atomic<Time> congested_at{};
 };
 
 /// For `relay run`, which must not call a job finished on the word of a wrapper's exit code.
@@ -201,6 +203,9 @@ class Ledger {
   [[nodiscard]] bool withhold(const Cause& cause);
   /// A link with that rank has carried nothing for the timeout, though its host answers.
   void note_silent_link(Rank peer);
+  /// One has had no answer for a second or more.
+  void note_stalled_link(Rank peer, bool has_rare_retries);
+  void note_congestion(Time now) { memory_.header().lateness.congested_at = now; }
 
   bool is_halted() const { return is_halted_.load() || shared_halt_.load(); }
   /// It is set once there is a verdict, or sooner.
@@ -219,6 +224,8 @@ class Ledger {
 
   std::optional<Cause> take_cause();
   RankSet take_silent_links();
+  /// With whether their retries are rare.
+  std::map<Rank, bool> take_stalled_links();
   /// Processes have left. All knew `done_by_all` to be done, so any later epoch raises the alarm.
   /// So does a conveyor that is not `made_by_all`.
   void note_leavers(const EpochByConveyor& done, const EpochByConveyor& done_by_all,
@@ -250,6 +257,7 @@ class Ledger {
   std::optional<Cause> withheld_;
   std::atomic<int> unwinding_scopes_ = 0;
   RankSet silent_links_;
+  std::map<Rank, bool> stalled_links_;
   std::optional<Verdict> verdict_;
 };
 
