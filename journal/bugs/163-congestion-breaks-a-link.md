@@ -1,4 +1,4 @@
-# Bug 163: congestion breaks a link (open)
+# Bug 163: congestion breaks a link (open in part)
 
 **Found by** someone who was not recorded.
 
@@ -10,10 +10,31 @@ With queues of two packets at 500 kbit/s and a timeout of 2 s, new calls and the
 
 **What was tried.** Retries each second do not help, since they meet the same full queue. A link could be spared while others to that host carry large
 packets, as its host is ([bug 165](165-congestion-named-hosts.md)). But that is also what one deaf connection among sound ones looks like, and it would then hang a job that must be told.
-A mend needs the links of a host to share the path fairly, which they leave to TCP. No item is lost.
+Since [bug 72](72-only-small-packets.md) counts such failures, two of them could also cost a healthy host.
 
-**Left to try.** Where others' traffic fills the queue, no fix is possible: a starved link and a deaf one both lose every packet while their neighbours' pass, and only one of them must be told.
-Where the job's own does, all its processes could hold their sends for a few retries before a link is given up. That takes a new message among all agents and a check in `advance`, lets one
-deaf link stop every other, and would have to be repeated for as long as the congestion lasts. It was not built.
+**Fix.** The two do differ: beside a starved link the others lose packets too, and beside a deaf one they don't.
 
-**Test.** `known_bugs.163-congestion_breaks_a_link`, which is expected to fail.
+- A link shows congestion if, in two seconds running, it gets on while over a sixteenth of its packets are sent again or arrive behind a gap (`CongestionWatch`). Its process notes that in its ledger.
+- A process tells its agent of a link that has had no answer for a second. The agent looks at its own host's ledgers, and asks the peer's agent once a second (`PathChecks`).
+- While either host is congested, the peer counts as late. So by the rule of [bug 64](64-cuts-taken-for-a-deaf-link.md) those retries don't count, and the link is not reported as silent, which is what can cost a host.
+
+No sends are held back. A link that carries nothing stops the epoch from ending, so the job's own traffic runs out, and the next retries have a clear path.
+
+| Three hosts of six processes, 1 Mbit/s, queues of four packets, timeout 2 s | Before | Now |
+|---|---|---|
+| 100,000 items a process in an epoch | 4 failures and 2 epochs in 150 s | no failure and 8 epochs in 280 s |
+| The same, with a short queue before one host only | not run | no failure and 9 epochs in 280 s |
+| 2,000,000 items, so that no epoch ends | 12 failures in 280 s | none |
+
+With eight processes a host, queues of ten packets and the default timeout, neither failed in 400 s.
+
+**Cost.** Three new messages, and a field in the ledger. A link that is deaf while either host is congested is told three fair retries after the congestion ends, or after ten times the usual wait.
+A network that reorders many packets looks congested.
+
+**What is left.** A link that gets nothing through for ten times the wait, which is 620 s by default, still gives `broken_link`, though it costs no host. Without that limit a deaf link could hang a job whose other
+conveyors keep the network full. Relay can't see the losses of UCX's own transports.
+
+Where others' traffic fills the queue, no fix is possible. In one run the queue has room only for small packets, and in another the path drops all large ones for good. No link gets on in either, the agents' packets pass in both,
+and the second must be told. If the agents' packets are lost too, the other run is a cut.
+
+**Tests.** The first two of `cluster.stalls.Congestion` fail without the fix, and the third shows that a deaf link is still told. `known_bugs.163-congestion_breaks_a_link` now has others' traffic, and is expected to fail.

@@ -29,7 +29,11 @@ included. `cluster.cuts.DeafLink` shows that a link that is really deaf still fa
 launcher and a library from either side of this change refuse each other. A link that is deaf beside a paused agent is found a few
 retries after it wakes.
 
-**What is left.** The agent does not see a cut that is shorter than about a sixth of the timeout. Before Linux 6.15, a run of such cuts
+**Short cuts on old kernels.** The failure detector does not see a cut that is shorter than about a sixth of the timeout, 5 s by default. So while a link is stalled on a kernel that can't be kept from backing off,
+its agent asks the peer's five times a second (`PathChecks`). A question that needs more than a second try makes the host late for that link. That shows any cut of about 0.6 s or more, unless the peer's agent is paused.
+`cluster.stalls.ShortCutsOnAnOldKernel` fails without it. It costs ten small messages a second for each such pair of hosts, and on those kernels heavy loss now puts off the news of a deaf link.
+
+**What is left** are still shorter cuts, and those that take only one connection's packets. Before Linux 6.15, a run of such cuts
 that meets every retry for twice the timeout still looks like a deaf link. Nothing makes those kernels retry sooner: keepalive is off while
 data is unacknowledged, and the window of one packet lets nothing new out. To wait for more retries would tell of every deaf link minutes late.
 `known_bugs.64-unseen_cuts_on_an_old_kernel` shows it.

@@ -44,6 +44,12 @@ std::vector<bool> find_cold_hops(const Process& process, const Generation& gener
   return is_cold;
 }
 
+void note_trouble(Ledger& ledger, Rank peer, DeafnessWatch::Trouble trouble) {
+  using enum DeafnessWatch::Trouble;
+  if (trouble == congested) return ledger.note_congestion(Clock::now());
+  ledger.note_stalled_link(peer, trouble == stalled_with_rare_retries);
+}
+
 }  // namespace
 
 Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, const Plan& plan,
@@ -292,7 +298,8 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
 
   DeafnessWatch watch{
       process_.late_at(generation_.roster.members[id.peer].agent), &process_.agent_ran_at(),
-      [&ledger = generation_.ledger, peer = id.peer] { ledger.note_silent_link(peer); }};
+      [&ledger = generation_.ledger, peer = id.peer] { ledger.note_silent_link(peer); },
+      std::bind_front(note_trouble, std::ref(generation_.ledger), id.peer)};
 
   // The tree stays on TCP, where the kernel carries `done` on after its sender has stopped calling.
   const FrameSequences sequences = connection->frame_sequences();

@@ -175,6 +175,8 @@ void ControlPlane::report_trouble() {
   for (const Rank peer : link_broker_->take_queue_queries()) tell_agent(QueueQuery{peer});
   for (const Rank peer : link_broker_->take_dead_links()) tell_agent(DeadLink{peer});
   for (const Rank peer : link_broker_->take_unanswered_calls()) tell_agent(UnansweredCall{peer});
+  for (const auto& [peer, has_rare_retries] : ledger.take_stalled_links())
+    tell_agent(StalledLink{peer, has_rare_retries});
   const std::optional<Cause> cause = ledger.take_cause();
   // Taken after the cause and sent before it, so that the agent knows of the link that it is about.
   for (const Rank peer : ledger.take_silent_links().ranks()) tell_agent(SilentLink{peer});

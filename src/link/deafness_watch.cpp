@@ -58,6 +58,12 @@ bool DeafnessWatch::examine(os::Socket& socket, Duration patience) {
   const Time now = Clock::now();
   const bool is_deaf = look(signs, patience, now);
   if (take_probe(signs, patience, now)) socket.probe_now();
+  if (!on_trouble_) return is_deaf;
+  if (congestion_.look(signs.totals)) on_trouble_(Trouble::congested);
+  if (waiting_since_ < now) {
+    on_trouble_(socket.limit_back_off(limit) ? Trouble::stalled
+                                             : Trouble::stalled_with_rare_retries);
+  }
   return is_deaf;
 }
 

@@ -4,13 +4,15 @@
 // of it, and one that backs off asks so rarely that each retry may fall into another short cut. So
 // the clock starts when a packet is first seen to wait. If the whole host has been late since,
 // some retries must also have had a fair chance: they failed while it was not, and while the agent
-// that would have noticed was running.
+// that would have noticed was running. Congestion at either host counts as lateness: see
+// membership/path_checks.hpp.
 #pragma once
 
 #include <atomic>
 #include <functional>
 #include <utility>
 
+#include "link/congestion_watch.hpp"
 #include "os/socket.hpp"
 
 namespace relay {
@@ -20,15 +22,21 @@ class DeafnessWatch {
   /// How often a running process looks.
   static constexpr Duration look_interval = 1s;
 
+  /// What the agent needs to hear in order to say which retries had a fair chance.
+  enum class Trouble { congested, stalled, stalled_with_rare_retries };
+
   DeafnessWatch() = default;
   /// When the node's agent last found the peer's host late, and when it last ran. Both must outlive
-  /// this. `on_silence` is called at each look, from half way to the verdict on.
+  /// this. `on_silence` is called at each look, from half way to the verdict on, and `on_trouble`
+  /// at each look that finds any.
   explicit DeafnessWatch(const std::atomic<Time>& host_late_at,
                          const std::atomic<Time>* agent_ran_at = nullptr,
-                         std::function<void()> on_silence = {})
+                         std::function<void()> on_silence = {},
+                         std::function<void(Trouble)> on_trouble = {})
       : host_late_at_(&host_late_at),
         agent_ran_at_(agent_ran_at),
-        on_silence_(std::move(on_silence)) {}
+        on_silence_(std::move(on_silence)),
+        on_trouble_(std::move(on_trouble)) {}
 
   /// How far apart a link's retries may grow while nobody watches. The kernel's own limits on
   /// probes of a full peer shrink with this one, so it is no shorter.
@@ -54,6 +62,8 @@ class DeafnessWatch {
   const std::atomic<Time>* host_late_at_ = nullptr;
   const std::atomic<Time>* agent_ran_at_ = nullptr;
   std::function<void()> on_silence_;
+  std::function<void(Trouble)> on_trouble_;
+  CongestionWatch congestion_;
   /// Half way from the peer's last acknowledgement to the last look.
   Time mid_silence_{};
   std::optional<Duration> back_off_limit_;

@@ -358,9 +358,10 @@ void Socket::retry_for(Duration time) {
   set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(std::min(time, longest) / 1ms));
 }
 
-void Socket::limit_back_off(Duration interval) {
+bool Socket::limit_back_off(Duration interval) {
   constexpr Duration longest = 120s;
-  set_option(IPPROTO_TCP, longest_retry_ms, static_cast<int>(std::min(interval, longest) / 1ms));
+  return set_option(IPPROTO_TCP, longest_retry_ms,
+                    static_cast<int>(std::min(interval, longest) / 1ms));
 }
 
 void Socket::reset_on_close() {
@@ -401,7 +402,10 @@ PeerSigns Socket::peer_signs() const {
           .delivered_packets = info.tcpi_delivered,
           // The record of Linux 4.18 does not count the bytes that are on their way.
           .backlog_bytes = info.tcpi_unacked > 0 ? unacknowledged_bytes() : info.tcpi_notsent_bytes,
-          .packet_bytes = info.tcpi_snd_mss};
+          .packet_bytes = info.tcpi_snd_mss,
+          .totals = {.bytes = info.tcpi_bytes_acked + info.tcpi_bytes_received,
+                     .packets = info.tcpi_data_segs_out + info.tcpi_data_segs_in,
+                     .troubled_packets = troubled_packets_in(std::span{bytes}.first(length))}};
 }
 
 /// Linux counts needless retransmissions only in packets, so they are taken to be of average size.
@@ -507,8 +511,8 @@ bool Socket::has_room_for_calls() const {
 
 /// These fail only on a kernel that lacks the option, or on a connection that has already broken,
 /// which its next use will show.
-void Socket::set_option(int level, int name, int value) {
-  ::setsockopt(descriptor_.number(), level, name, &value, sizeof value);
+bool Socket::set_option(int level, int name, int value) {
+  return ::setsockopt(descriptor_.number(), level, name, &value, sizeof value) == 0;
 }
 
 }  // namespace relay::os

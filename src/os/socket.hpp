@@ -61,6 +61,14 @@ struct PeerSigns {
   /// The data in a full packet.
   std::size_t packet_bytes = 0;
 
+  /// In both directions, since the connection began: bytes that have got through in order, packets
+  /// with data, and those that had to be sent again or that arrived behind a gap.
+  struct Totals {
+    std::uint64_t bytes = 0;
+    std::uint32_t packets = 0;
+    std::uint32_t troubled_packets = 0;
+  } totals{};
+
   /// Retries can be minutes apart, so on a lossy network the time alone proves nothing.
   bool is_deaf(Duration patience) const {
     return unanswered >= most_unanswered && silence >= patience;
@@ -134,8 +142,9 @@ class Socket {
   /// Has the kernel retry for this long, but at most 20 days, whatever net.ipv4.tcp_retries2 says.
   /// It then also ends a connection whose peer has had no room for so long.
   void retry_for(Duration time);
-  /// Keeps the kernel's retries at most this far apart instead of two minutes, from Linux 6.15.
-  void limit_back_off(Duration interval);
+  /// Keeps the kernel's retries at most this far apart instead of two minutes. Returns false if it
+  /// can't, as before Linux 6.15.
+  bool limit_back_off(Duration interval);
   /// Makes closing reset the connection, which leaves no state behind on either host.
   void reset_on_close();
   /// Sends the acknowledgement that the kernel may be holding back for a reply to carry.
@@ -178,7 +187,7 @@ class Socket {
   Transfer receive_unless_descriptors(std::span<std::byte> room);
   bool may_hold_strangers_descriptors();
   void close() noexcept;
-  void set_option(int level, int name, int value);
+  bool set_option(int level, int name, int value);
 
   Descriptor descriptor_;
   bool is_local_ = false;

@@ -1,16 +1,19 @@
 #!/bin/bash
-# P5: a slow network only delays. Three hosts of six processes send all to all, through queues of four packets at 1 Mbit/s.
-# Nothing is at fault, so no epoch may fail. With CONTROL=1 the network is fast.
+# P5: a slow network only delays. Others' traffic keeps a short queue at 1 Mbit/s so full that only small packets find
+# room, for 70 s. Nothing is at fault, so no epoch may fail. With CONTROL=1 there is no such traffic.
 source "$(dirname "$0")/common.bash"
 command -v tc >/dev/null || { echo "could not run: needs tc"; exit 2; }
-export PER_HOST=6 ITEMS=100000 RELAY_HOPS=1
 
-start 3 --timeout 2
-for h in 0 1 2; do
-  ip -n h$h link set eth0 gso_max_segs 1
-  [ "$CONTROL" ] || tc qdisc replace dev v$h root tbf rate 1mbit burst 3000 limit 6000 ||
-    { echo "could not run: needs the tbf queue"; exit 2; }
-done
-begun=$(date +%s.%N)
-[ "$(told 0 60)" ] || { echo "ok: no epoch failed"; exit 0; }
+start 2 --timeout 2
+ip -n h0 link set eth0 gso_max_segs 1
+tc qdisc replace dev v1 root tbf rate 1mbit burst 3000 limit 6480 || { echo "could not run: needs the tbf queue"; exit 2; }
+[ "$CONTROL" ] || ip netns exec h0 python3 - <<'END'
+import socket, time
+with socket.socket(type=socket.SOCK_DGRAM) as other:
+    for _ in range(35_000):
+        for _ in range(4):
+            other.sendto(bytes(300), ("10.77.0.11", 9))
+        time.sleep(0.002)
+END
+goes_on 30 && { echo "ok: no epoch failed"; exit 0; }
 echo "BUG: $(grep -m1 ^failed out0 | cut -d' ' -f3-)"; exit 1
