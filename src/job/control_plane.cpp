@@ -315,6 +315,8 @@ void ControlPlane::answer(Caller caller, Time now) {
     tell(*caller.channel, wait_tracer_->answer(*ask, Clock::now()));
     return switchboard_.hang_up(std::move(caller.channel), now);
   }
+  if (message && std::holds_alternative<TrialHello>(*message))
+    return put_off(std::move(caller), now);
   const Hello* const hello = message ? std::get_if<Hello>(&*message) : nullptr;
   if (hello == nullptr || hello->to != parts_.self.incarnation) return;
   if (!generation_ || hello->roster_id != generation_->roster.id) {

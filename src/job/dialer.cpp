@@ -12,6 +12,8 @@ constexpr Duration longest_back_off_in_a_crowd = 8ms;
 constexpr std::chrono::seconds late_handshakes_keepalive = 1s;
 constexpr Duration look_at_a_greeting = 100ms;
 constexpr int most_retries_of_a_greeting = 3;
+/// A trial costs nothing but a call, so it need not wait as long.
+constexpr int most_retries_of_a_hello = 2;
 
 bool has_connected(const Channel& attempt) {
   using enum Channel::State;
@@ -42,6 +44,9 @@ Dialer::Dialer(Switchboard& switchboard, const os::Address& address, const Hello
       descriptors_(std::move(descriptors)) {}
 
 std::unique_ptr<Channel> Dialer::step(Time now) {
+  if (stuck_attempt_) {
+    if (std::unique_ptr<Channel> accepted = follow_stuck_attempt(now)) return accepted;
+  }
   if (patient_attempt_) follow_patient_attempt();
   if (!channel_ && now >= next_dial_) dial(now);
   if (channel_) {
@@ -50,10 +55,13 @@ std::unique_ptr<Channel> Dialer::step(Time now) {
       channel_->socket().stop_keeping_alive();
       return std::move(channel_);
     }
-    if (answer || channel_->is_closed() || now >= attempt_deadline() || has_handshake_died(now) ||
-        is_greeting_stuck(now)) {
+    const bool has_ended =
+        answer || channel_->is_closed() || now >= attempt_deadline() || has_handshake_died(now);
+    if (has_ended || is_stuck(now)) {
       if (!address_.is_local() && has_connected(*channel_))
         ending_ = answer || channel_->was_put_off() ? Ending::put_off : Ending::cut_off;
+      if (!has_ended && is_past_handshake() && !stuck_attempt_)
+        stuck_attempt_ = std::move(channel_);
       drop(now);
     }
   }
@@ -107,7 +115,7 @@ void Dialer::follow_probe(Time now) {
       return;
     }
     channel_ = std::move(probe_);
-    tell(*channel_, hello_, descriptors_);
+    introduce();
     switchboard_.wake_by(now);
   }
   probe_.reset();
@@ -133,7 +141,33 @@ void Dialer::dial(Time now) {
     if (!std::exchange(patient_attempt_, nullptr)) switchboard_.note_shortage(error);
     return drop(now);
   }
-  tell(*channel_, hello_, descriptors_);
+  introduce();
+}
+
+void Dialer::introduce() {
+  tell(*channel_, stuck_attempt_ ? Message{TrialHello{hello_}} : Message{hello_}, descriptors_);
+}
+
+std::unique_ptr<Channel> Dialer::follow_stuck_attempt(Time now) {
+  os::Socket& socket = stuck_attempt_->socket();
+  const std::optional<Message> answer = stuck_attempt_->receive_as<Message>();
+  if (answer && std::holds_alternative<Accepted>(*answer)) {
+    socket.stop_keeping_alive();
+    return std::move(stuck_attempt_);
+  }
+  const bool has_ended = answer || stuck_attempt_->is_closed() ||
+                         socket.peer_signs().is_deaf(switchboard_.timeouts.for_one_connection());
+  if (!has_ended && !socket.is_acknowledged()) {
+    switchboard_.wake_by(now + look_at_a_greeting);
+    return nullptr;
+  }
+  drop(now);
+  probe_.reset();
+  probed_for_.reset();
+  channel_ = std::move(stuck_attempt_);
+  if (answer || !has_ended) ending_ = Ending::put_off;
+  if (has_ended) drop(now);
+  return nullptr;
 }
 
 void Dialer::follow_patient_attempt() {
@@ -155,14 +189,12 @@ bool Dialer::has_handshake_died(Time now) {
   return channel_->socket().peer_signs().is_deaf(switchboard_.timeouts.for_one_connection());
 }
 
-/// A paused peer's kernel acknowledges what it is sent. The Hello has not left yet, so the peer has
-/// nothing to lose by a fresh attempt.
-bool Dialer::is_greeting_stuck(Time now) {
-  if (address_.is_local() || channel_->state() != Channel::State::greeting ||
-      channel_->socket().is_acknowledged())
-    return false;
+/// A paused peer's kernel acknowledges what it is sent.
+bool Dialer::is_stuck(Time now) {
+  if (address_.is_local() || is_connecting() || channel_->socket().is_acknowledged()) return false;
   switchboard_.wake_by(now + look_at_a_greeting);
-  return channel_->socket().peer_signs().unanswered >= most_retries_of_a_greeting;
+  return channel_->socket().peer_signs().unanswered >=
+         (is_past_handshake() ? most_retries_of_a_hello : most_retries_of_a_greeting);
 }
 
 void Dialer::drop(Time now) {

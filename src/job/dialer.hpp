@@ -15,7 +15,7 @@ class Dialer {
  public:
   /// How an attempt over TCP ended that had connected.
   enum class Ending {
-    put_off,  ///< The peer has asked to be called again.
+    put_off,  ///< The peer has asked to be called again, or has the Hello after all.
     cut_off,  ///< Without a word from the peer.
   };
 
@@ -48,8 +48,11 @@ class Dialer {
   void dial(Time now);
   void follow_patient_attempt();
   void follow_probe(Time now);
+  /// Returns it if it has been accepted.
+  std::unique_ptr<Channel> follow_stuck_attempt(Time now);
   bool has_handshake_died(Time now);
-  bool is_greeting_stuck(Time now);
+  bool is_stuck(Time now);
+  void introduce();
   void drop(Time now);
 
   Switchboard& switchboard_;
@@ -62,6 +65,10 @@ class Dialer {
   /// soon.
   std::unique_ptr<Channel> patient_attempt_;
   Time patient_until_{};
+  /// One whose Hello is not acknowledged. The peer may have made its link of it all the same, so it
+  /// can't be given up. Until it ends, the attempts are trials, which tell a bad path from one bad
+  /// connection.
+  std::unique_ptr<Channel> stuck_attempt_;
   std::unique_ptr<Channel> probe_;
   /// What the current attempt lacks, from the first probe beside it.
   std::optional<Awaited> probed_for_;

@@ -34,6 +34,13 @@ using Accepted = Signal<20>;
 /// This process is not in the dialler's generation, or not yet.
 using Later = Signal<21>;
 
+/// Shows whether a Hello would get through. It is as long, and the answer is always Later.
+struct TrialHello {
+  Hello hello;
+
+  static auto fields(auto& self) { return std::tie(self.hello); }
+};
+
 struct AskWait {
   std::uint64_t roster_id = 0;
   /// The outcome of the last roll call, for a process that was at its allowance.
@@ -94,7 +101,7 @@ struct QueueReport {
 };
 
 using Message = std::variant<Hello, Accepted, Later, AskWait, WaitReport, AskPresence,
-                             PresenceReport, AskQueue, QueueReport>;
+                             PresenceReport, AskQueue, QueueReport, TrialHello>;
 
 inline void tell(Channel& channel, const Message& message, std::vector<int> descriptors = {}) {
   channel.send(wire::encode(message), std::move(descriptors));

@@ -9,7 +9,7 @@ import unittest
 
 import hot_target
 import programs
-from jam_test import CUT, HEAL, enter_own_network, shell
+from jam_test import CUT, HEAL, enter_own_network, paused, shell
 
 FIRST_PORT = 9100
 
@@ -110,6 +110,36 @@ class ShortCutsOnAnOldKernel(Hosts):
             end = time.monotonic() + 36
             while time.monotonic() < end:
                 shell(f"{CUT} && sleep 0.8 && {HEAL} && sleep 1.1")
+        self.assert_finishes()
+
+
+class DroppedHello(Hosts):
+    # The handshake's packets are smaller.
+    HELLO = f"tcp dport {FIRST_PORT + 1} meta length gt 110"
+
+    def test_has_the_host_named_before_the_connection_is_deaf(self):
+        self.start_job(2, timeout_s=2)
+        with dropping("hellos", self.HELLO):
+            self.load.order("start")
+            doublings = 0
+            while self.launchers[0].poll() is None:
+                seen = re.findall(r" backoff:(\d+)", shell(f"ss -tniH dport = :{FIRST_PORT + 1}"))
+                doublings = max([doublings, *map(int, seen)])
+                time.sleep(0.2)
+        result = programs.finish(self.launchers[0])
+        self.assertIn("lost rank", result.stdout + result.stderr)
+        self.assertIn(doublings, range(1, 6))
+
+    def test_on_some_connections_only_delays(self):
+        self.start_job(2, timeout_s=6)
+        with contextlib.ExitStack() as faults:
+            with paused([self.pids[1]]):
+                self.load.order("start")
+                programs.wait_until(
+                    lambda: shell(f"ss -tnH state established dport = :{FIRST_PORT + 1}"),
+                    "rank 0 calls")
+                faults.enter_context(dropping("hellos", f"{self.packets(0, 1)} {self.HELLO}"))
+            time.sleep(10)
         self.assert_finishes()
 
 
