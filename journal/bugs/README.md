@@ -178,7 +178,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [226](226-backlog-on-linux-4-18.md) | Relay did not compile with the headers of Linux 4.18 |
 | [233](233-falling-mtu-passes-the-bound.md) | A conveyor passes its memory bound if the MTU falls after it is made (open) |
 | [234](234-dropped-answers-name-nobody.md) | A port that passes only the handshake has nobody named |
-| [235](235-dropped-hello-told-late.md) | A call whose first message is dropped is told late (open) |
+| [235](235-dropped-hello-told-late.md) | A call whose first message is dropped was told late |
 | [236](236-named-end-is-not-told-so.md) | The end that is named was told that the other was lost |
 | [241](241-open-mpi-exits-with-zero.md) | With the documented flags, Open MPI exited with 0 though the job had failed |
 | [242](242-stranger-with-a-ranks-id.md) | The launcher killed an unrelated process that had got a dead rank's id |

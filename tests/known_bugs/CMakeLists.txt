@@ -38,7 +38,6 @@ add_known_bug_script(185 hosts/crash_beside_paused_launcher.sh)
 add_known_bug_script(189 routes/flush_beyond_the_credit.sh)
 add_known_bug_script(190 hosts/cut_just_under_the_timeout.sh)
 add_known_bug_script(200 hosts/short_cuts_name_a_crowded_host.sh)
-add_known_bug_script(235 hosts/dropped_hello_told_late.sh)
 add_known_bug_script(268 hosts/lost_retry_at_a_shrunk_window.sh)
 add_known_bug_script(352 hosts/heavy_loss_names_a_host.sh)
 # It needs the machine to itself.
