@@ -106,6 +106,7 @@ bool Channel::flush() {
     } else {
       // The peer's last words may still be waiting, so it is reading that closes the channel.
       is_send_broken_ = true;
+      is_abandoned_ |= transfer.is_abandoned && state_ == State::open;
       outgoing_.clear();
       recheck();
     }
@@ -193,6 +194,7 @@ bool Channel::fill(std::size_t bytes) {
     } else {
       // A failed send has used up the kernel's one report of a reset, which then reads as an end.
       const bool is_orderly = transfer.result == Result::finished && !is_send_broken_;
+      is_abandoned_ |= transfer.is_abandoned && state_ == State::open;
       state_ = is_orderly ? State::finished : State::broken;
       return false;
     }

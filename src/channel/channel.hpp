@@ -54,6 +54,8 @@ class Channel {
   bool was_misdirected() const { return handshake_.state() == Handshake::State::misdirected; }
   /// It is broken because the acceptor called put_off(), and not through any fault on the way.
   bool was_put_off() const { return handshake_.state() == Handshake::State::put_off; }
+  /// It was open, and then ended as os::Transfer::is_abandoned says.
+  bool is_abandoned() const { return is_abandoned_; }
   /// Breaks an accepted TCP channel whose handshake is unfinished, and tells the caller if it can.
   void put_off();
   /// Once it is open.
@@ -137,6 +139,7 @@ class Channel {
   std::size_t sent_bytes_ = 0;
   bool needs_retry_ = false;
   bool is_send_broken_ = false;
+  bool is_abandoned_ = false;
   bool uses_small_packets_ = false;
 
   wire::Bytes incoming_;

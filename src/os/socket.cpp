@@ -49,7 +49,10 @@ Transfer transfer_of(ssize_t count) {
   if (count == 0) return {finished};
   if (errno == EAGAIN) return {would_block};
   if (errno == ETOOMANYREFS || errno == ENOBUFS || errno == ENOMEM) return {try_later};
-  return {broken};
+  // In place of ETIMEDOUT, Linux gives the error that its last try met, if there was any.
+  const bool is_reset_or_old =
+      errno == ECONNRESET || errno == ECONNABORTED || errno == EPIPE || errno == ENOTCONN;
+  return {.result = broken, .is_abandoned = !is_reset_or_old};
 }
 
 }  // namespace

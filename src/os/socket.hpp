@@ -26,6 +26,8 @@ struct Transfer {
 
   Result result = Result::moved;
   std::size_t bytes = 0;
+  /// It is broken because this host's kernel has stopped trying, and on no word from the peer.
+  bool is_abandoned = false;
 };
 
 enum class Connecting {
