@@ -23,8 +23,15 @@ whatever the socket says. And the sockets that UCX opens for its own TCP transpo
 probes twice a second. With `tcp_retries2` at 5, so do a firewall on the way out, a removed address, and a cut over UCX's TCP.
 With 100, the full queue only delays. `known_bugs.68-full_queue_ends_a_link` shows it.
 
-With `tcp_retries2` at 5, a healthy host can also be named, if it is paused when the connection has to be made again. That was seen once, before and after the fix of [bug 200](200-crowded-host-named.md): at a timeout of 15 s one host was paused,
-and another lost its address for 12 s and then had its agent stopped. With the default it stayed away in four runs. It was not traced, and is put here for that difference alone. Bug 200 tells of another way, with a full listening queue.
+**A paused host was named too,** where agents can't sign. The kernel ended the connection that an agent had dialled, and a paused peer can't take up another. A plain call that only rings is believed
+only beside a connection that stands ([bug 69](69-paused-host-named.md)), so the peer was named as uncallable, though its kernel answered on the other connection. At a timeout of 15 s that happened in 4 runs of 4, and in none
+of 4 with signing: with full queues for 12 s at the default `tcp_retries2`, and at 5 with full queues, an interface that was down, or a removed address.
+
+The own kernel's giving up says nothing of the peer, unlike a reset. So such a connection now stays for the detector what it was a moment before, one that stands and takes nothing. None of the 4 runs names anybody now.
+`cluster.stalls.PacketsThatCannotLeave` fails without that.
+
+That test then still failed now and then, with the host named as silent. Plain connections between agents had no `TCP_USER_TIMEOUT`, so the paused host's kernel could end its own over a last unacknowledged message. They now have it.
+If a host is paused while a message of its own can't leave, its kernel still ends that connection, and without signing what remains is bug 69.
 
 **Why no socket option helps.** Data that the host's queue drops was never sent, so `packets_out` stays 0 and the probe timer runs in place of
 the retransmission timer. In `net/ipv4/tcp_output.c`, `tcp_send_probe0()` counts each try in `icsk_probes_out`, and after a local drop sets the

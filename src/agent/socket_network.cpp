@@ -10,10 +10,14 @@ constexpr Duration clock_tick = 20ms;
 
 class SocketConnection final : public Connection {
  public:
-  SocketConnection(std::unique_ptr<Channel> channel, bool is_signed, const bool& is_dying)
-      : channel_(std::move(channel)), is_signed_(is_signed), is_dying_(is_dying) {
+  enum class End { dialler, acceptor };
+
+  SocketConnection(std::unique_ptr<Channel> channel, End end, bool is_signed, const bool& is_dying)
+      : channel_(std::move(channel)), end_(end), is_signed_(is_signed), is_dying_(is_dying) {
     // A short timeout leaves no time for TCP to back off.
     channel_->socket().retry_steadily();
+    // If this agent is paused, it can't call again.
+    if (end == End::dialler) channel_->socket().retry_for(Duration::max());
   }
 
   ~SocketConnection() override {
@@ -22,6 +26,7 @@ class SocketConnection final : public Connection {
   }
 
   State state() const override {
+    if (passes_for_deaf()) return State::open;
     switch (channel_->state()) {
       case Channel::State::connecting:
         return State::connecting;
@@ -57,13 +62,13 @@ class SocketConnection final : public Connection {
   void use_small_packets() override { channel_->use_small_packets(); }
   bool is_flushed() const override { return channel_->is_flushed(); }
   std::size_t count_unacknowledged() override {
-    if (is_flushed() && !message_ends_.empty()) {
+    if (is_flushed() && !message_ends_.empty() && !passes_for_deaf()) {
       const std::size_t waiting = channel_->socket().unacknowledged_bytes();
       std::erase_if(message_ends_, [&](std::uint64_t end) { return end + waiting <= sent_bytes_; });
     }
     return message_ends_.size();
   }
-  bool has_no_room() override { return channel_->socket().is_peer_full(); }
+  bool has_no_room() override { return !passes_for_deaf() && channel_->socket().is_peer_full(); }
   bool carries_data() override {
     channel_->speak_first();
     return channel_->socket().is_acknowledged();
@@ -72,11 +77,7 @@ class SocketConnection final : public Connection {
   bool is_signed() const override { return is_signed_; }
   /// Signed packets have no timestamps, so the answer to a retry gives no round trip.
   bool keeps_back_off() const override { return is_signed_; }
-  void limit_back_off(Duration interval) override {
-    channel_->socket().limit_back_off(interval);
-    // The kernel would give up so much the sooner.
-    channel_->socket().retry_for(Duration::max());
-  }
+  void limit_back_off(Duration interval) override { channel_->socket().limit_back_off(interval); }
   void keep_alive(std::chrono::seconds interval) override {
     probe_interval_ = interval;
     interval > 0s ? channel_->socket().keep_alive(interval)
@@ -100,7 +101,15 @@ class SocketConnection final : public Connection {
   }
 
  private:
+  /// While its packets can't leave this host, the kernel gives up long before the timeout. That
+  /// says nothing of the peer. But if that is paused, it can't take up another plain call, and one
+  /// that only rings is believed only beside a connection that stands.
+  bool passes_for_deaf() const {
+    return end_ == End::dialler && !is_signed_ && channel_->is_abandoned();
+  }
+
   std::unique_ptr<Channel> channel_;
+  End end_;
   bool is_signed_;
   const bool& is_dying_;
   bool is_reading_ = false;
@@ -156,7 +165,8 @@ std::unique_ptr<Connection> SocketNetwork::call(const AgentAddress& agent, bool 
     // A socket that is given a dead neighbour's port answers its own call, with the right key.
     if (is_signed && channel->socket().own_address().to_string() == address->to_string())
       return nullptr;
-    return std::make_unique<SocketConnection>(std::move(channel), is_signed, is_dying_);
+    return std::make_unique<SocketConnection>(std::move(channel), SocketConnection::End::dialler,
+                                              is_signed, is_dying_);
   } catch (const Error& error) {
     if (!std::exchange(has_warned_, true)) os::log(os::LogLevel::warn, error.what());
     return nullptr;
@@ -173,7 +183,8 @@ std::vector<Network::Call> SocketNetwork::accept(Time now) {
         continue;
       }
       calls.push_back(
-          {std::make_unique<SocketConnection>(std::move(caller.channel), is_signed, is_dying_),
+          {std::make_unique<SocketConnection>(
+               std::move(caller.channel), SocketConnection::End::acceptor, is_signed, is_dying_),
            std::move(caller.introduction)});
     }
   }

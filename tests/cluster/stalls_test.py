@@ -15,14 +15,19 @@ FIRST_PORT = 9100
 
 
 @contextlib.contextmanager
-def dropping(table, *matches):
+def dropping(table, *matches, hook="input"):
     shell(f"nft 'add table inet {table}; "
-          f"add chain inet {table} arrivals {{ type filter hook input priority 0; }}; "
+          f"add chain inet {table} arrivals {{ type filter hook {hook} priority 0; }}; "
           + "".join(f"add rule inet {table} arrivals {match} drop; " for match in matches) + "'")
     try:
         yield
     finally:
         shell(f"nft delete table inet {table}")
+
+
+def kernels_count(name):
+    names, values = map(str.split, pathlib.Path("/proc/net/netstat").read_text().splitlines()[:2])
+    return int(values[names.index(name)])
 
 
 class Hosts(unittest.TestCase):
@@ -110,6 +115,21 @@ class ShortCutsOnAnOldKernel(Hosts):
             end = time.monotonic() + 36
             while time.monotonic() < end:
                 shell(f"{CUT} && sleep 0.8 && {HEAL} && sleep 1.1")
+        self.assert_finishes()
+
+
+class PacketsThatCannotLeave(Hosts):
+    def test_have_no_paused_host_named_where_agents_cannot_sign(self):
+        # Linux then gives up after two tries. Behind a full queue, its usual 15 take only 8 s.
+        shell("echo 2 >/proc/sys/net/ipv4/tcp_retries2")
+        self.start_job(2, timeout_s=15, wrapper=[programs.program("hostile-no-signing")])
+
+        with paused([self.launchers[1].pid, self.pids[1]]):
+            with dropping("stuck", "meta l4proto tcp", hook="output"):
+                programs.wait_until(lambda: kernels_count("TCPAbortOnTimeout") > 0,
+                                    "the kernel gives up a connection")
+            time.sleep(20)
+        self.start_load()
         self.assert_finishes()
 
 
