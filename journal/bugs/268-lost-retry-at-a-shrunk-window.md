@@ -11,7 +11,7 @@ So retries that have reached the limit have no margin for one that is lost. From
 so that cuts don't stall a link for minutes. By reading, the same comes after four minutes at the kernel's own limit.
 
 **Fix.** A lower limit makes it worse, as [bug 266](266-stall-after-a-late-handshake.md) showed, and a higher one only puts it off and lengthens the stall.
-So a sender that is calling `advance` raises it only while a retry goes unanswered, to two thirds of the silence. The next retry is then 10 s later. The test is `DeafnessWatch.LeavesAMarginForALostRetryToAPeerWithoutRoom`.
+So a sender that is calling `advance` raises it only while a retry goes unanswered, to two thirds of the silence. The next retry is then 10 s later. The tests are `DeafnessWatch.LeavesAMarginForALostRetryToAPeerWithoutRoom` and, on real processes, `cluster.stalls.ShrunkWindow`.
 
 **What is left.** A sender that computes or is paused itself raises nothing.
 

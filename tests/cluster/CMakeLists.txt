@@ -180,7 +180,7 @@ add_drivers(waiting cuts AwaitedVerdict HandlerUnderACap LateHandshake
   FaultFromTheStart.test_a_limit_just_under_the_full_size)
 add_drivers(light stalls Congestion.test_at_the_senders_host Congestion.test_at_the_receivers_host
   Congestion.test_hides_a_deaf_link_only_while_it_lasts)
-add_drivers(waiting stalls ShortCutsOnAnOldKernel DroppedHello PacketsThatCannotLeave)
+add_drivers(waiting stalls ShortCutsOnAnOldKernel DroppedHello PacketsThatCannotLeave ShrunkWindow)
 add_scenarios(light SHAPES 2:2:1 SCENARIOS
   DeafLinks.TheTwoEndsOfAnIdleLinkDoNotProbeInStep DeafLinks.AnIdleLinkAsksSixTimesWithinThePatience
   DeafLinks.FewProbesOfAnIdleLinkFitIntoACut)

@@ -1,14 +1,17 @@
 """A link whose retries have no fair chance only delays (P5), for longer than a deaf one would."""
 
 import contextlib
+import ctypes
 import os
 import pathlib
 import re
+import socket
 import time
 import unittest
 
 import hot_target
 import programs
+from cuts_test import can_limit_back_off
 from jam_test import CUT, HEAL, enter_own_network, paused, shell
 
 FIRST_PORT = 9100
@@ -161,6 +164,57 @@ class DroppedHello(Hosts):
                 faults.enter_context(dropping("hellos", f"{self.packets(0, 1)} {self.HELLO}"))
             time.sleep(10)
         self.assert_finishes()
+
+
+def set_receive_buffers(pid, size):
+    pidfd_getfd = 438
+    with open(os.pidfd_open(pid)) as process:
+        for number in re.findall(rf"pid={pid},fd=(\d+)", shell("ss -tnpH state established")):
+            copy = ctypes.CDLL(None).syscall(pidfd_getfd, process.fileno(), int(number), 0)
+            if copy < 0:
+                programs.skip_script("this needs pidfd_getfd")
+            with socket.socket(fileno=copy) as theirs:
+                theirs.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, size)
+
+
+class ShrunkWindow(Hosts):
+    """A paused process's kernel drops bytes that it had offered room for, and closes its window."""
+
+    def test_one_lost_retry_only_delays(self):
+        if not can_limit_back_off():
+            programs.skip_script("this needs Linux 6.15")
+        self.start_job(2, timeout_s=20)
+        # The sender's retries start 15 s apart, which saves waiting for them to back off.
+        shell("ip route add local 127.0.0.1 dev lo table 7 rto_min 15s && "
+              f"ip rule add pref 1 sport {FIRST_PORT + 1} table 7 && "
+              "ip rule add pref 2 table local && ip rule del pref 0")
+        self.start_load()
+        receiver, sender = self.pids
+        time.sleep(1)
+        with contextlib.ExitStack() as pause:
+            # The sender gathers credit, and spends it once the receiver is short of memory.
+            with paused([sender]):
+                time.sleep(1)
+                pause.enter_context(paused([receiver]))
+                set_receive_buffers(receiver, 1)
+            programs.wait_until(self.silence_at_the_limit_s, "the retries are 30 s apart",
+                                interval_s=0.5)
+            first_retry = f"{self.packets(1, 0)} meta length gt 100 numgen inc mod 1000000 0"
+            with dropping("lossy", f"{first_retry} counter"):
+                programs.wait_until(lambda: "packets 1 " in shell("nft list table inet lossy"),
+                                    "a retry is lost", interval_s=0.5)
+            programs.wait_until(lambda: self.silence_at_the_limit_s() < 25,
+                                "the next is answered, or the link has ended", interval_s=0.5)
+            set_receive_buffers(receiver, 1 << 24)
+        shell("ip rule del pref 1")
+        self.assert_finishes()
+
+    @staticmethod
+    def silence_at_the_limit_s():
+        """Of the sender's link whose retries are 30 s apart or more. Zero if there is none."""
+        found = re.search(r" rto:[3-9]\d{4} .* lastack:(\d+)",
+                          shell(f"ss -tniHO state established sport = :{FIRST_PORT + 1}"))
+        return int(found[1]) / 1000 if found else 0
 
 
 if __name__ == "__main__":
