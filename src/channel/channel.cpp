@@ -78,6 +78,13 @@ void Channel::speak_first() {
   flush();
 }
 
+bool Channel::pad() {
+  if (state_ != State::greeting || !handshake_.pad()) return false;
+  queue_handshake_output();
+  flush();
+  return true;
+}
+
 bool Channel::flush() {
   if (state_ == State::open) {
     for (Outgoing& message : std::exchange(unsealed_, {})) {

@@ -42,6 +42,7 @@ class Channel {
                                          const Secret& secret, Callees answers_to);
   /// Right after accept(). See Handshake.
   void take_rendezvous_calls(const Secret& secret) { handshake_.take_rendezvous_calls(secret); }
+  void allow_padding() { handshake_.allow_padding(); }
 
   /// Resets a TCP connection unless bytes are still on their way. An orderly close is thus left to
   /// the kernel and shows an exit, and no port is held for a minute afterwards.
@@ -84,6 +85,8 @@ class Channel {
 
   /// Has a dialler that is greeting send something without waiting for the challenge.
   void speak_first();
+  /// Has one that has done so send a byte more. Returns false if it is too late for that.
+  bool pad();
   /// From now on it sends no larger TCP packets than every handshake needs.
   void use_small_packets() { uses_small_packets_ = true; }
   /// Sends what is queued without reading. Returns is_flushed().

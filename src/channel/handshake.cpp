@@ -62,7 +62,7 @@ Handshake Handshake::of_acceptor(const Secret& secret, Callees answers_to, const
 }
 
 std::size_t Handshake::expected_bytes() const {
-  if (role_ == Role::acceptor) return sizeof(Request) + diallers_proof_bytes;
+  if (role_ == Role::acceptor) return sizeof(Request) + diallers_proof_bytes - answer_.size();
   return has_answered_ ? sizeof(Secret::Digest) : sizeof(Challenge);
 }
 
@@ -79,6 +79,12 @@ void Handshake::receive(std::span<const std::byte> bytes) {
 void Handshake::make_request() {
   if (role_ == Role::dialler && !std::exchange(has_requested_, true))
     emit(bytes_of(transcript_.request));
+}
+
+bool Handshake::pad() {
+  if (!has_requested_ || has_answered_) return false;
+  output_.emplace_back();
+  return true;
 }
 
 void Handshake::put_off() {
@@ -118,13 +124,22 @@ void Handshake::answer_challenge(std::span<const std::byte> challenge) {
   has_answered_ = true;
 }
 
-void Handshake::judge_answer(std::span<const std::byte> answer) {
+void Handshake::judge_answer(std::span<const std::byte> rest) {
+  wire::Bytes answer = std::exchange(answer_, {});
+  answer.insert(answer.end(), rest.begin(), rest.end());
   transcript_.request = from_front_of<Request>(answer);
   if (rendezvous_secret_ && callee() == Callee{Purpose::rendezvous}) {
     secret_ = *rendezvous_secret_;
     answers_to_ = {callee()};
   }
-  if (!secret_.has_signed(diallers_proof, transcript(), answer.subspan(sizeof(Request)))) {
+  if (!secret_.has_signed(diallers_proof, transcript(),
+                          std::span{answer}.subspan(sizeof(Request)))) {
+    // A proof may begin with a zero too, so only its failure shows that one is padding.
+    if (allows_padding_ && answer[sizeof(Request)] == std::byte{}) {
+      answer.erase(answer.begin() + sizeof(Request));
+      answer_ = std::move(answer);
+      return;
+    }
     state_ = State::failed;
     emit(Secret::Digest{});
   } else if (std::ranges::find(answers_to_, callee()) == answers_to_.end()) {

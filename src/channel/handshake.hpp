@@ -9,7 +9,8 @@
 //                           zeros, for "wrong secret"
 //                           ones, for "call again", which need not wait for the dialler's turn
 //
-// The dialler's nonce and the callee may go ahead of the challenge.
+// The dialler's nonce and the callee may go ahead of the challenge. On a signed connection, zeros
+// may follow them until the challenge has come.
 //
 // The dialler proves itself first, so a stranger who connects learns nothing to guess against. The
 // connection's keys are further keyed hashes of the transcript, one for each use and direction.
@@ -53,6 +54,9 @@ class Handshake {
   /// For an acceptor: it is a rendezvous too, whose callers know that secret in place of the other.
   void take_rendezvous_calls(const Secret& secret) { rendezvous_secret_ = secret; }
 
+  /// For an acceptor that no stranger can call, since there is no end to it.
+  void allow_padding() { allows_padding_ = true; }
+
   State state() const { return state_; }
   /// What to send now. Each call returns only what earlier ones have not.
   wire::Bytes take_output() { return std::exchange(output_, {}); }
@@ -61,6 +65,8 @@ class Handshake {
   void receive(std::span<const std::byte> bytes);
   /// A dialler may send the part of its answer that does not depend on the challenge at any time.
   void make_request();
+  /// After that, and until it has answered, it may send padding. Returns whether it did.
+  bool pad();
   /// For an acceptor that has given no verdict.
   void put_off();
 
@@ -90,7 +96,7 @@ class Handshake {
   Handshake(Role role, const Secret& secret, const os::Address& acceptors_address);
 
   void answer_challenge(std::span<const std::byte> challenge);
-  void judge_answer(std::span<const std::byte> answer);
+  void judge_answer(std::span<const std::byte> rest);
   void judge_verdict(std::span<const std::byte> verdict);
   void emit(std::span<const std::byte> bytes);
   std::span<const std::byte> transcript() const;
@@ -104,6 +110,9 @@ class Handshake {
   State state_ = State::in_progress;
   bool has_requested_ = false;
   bool has_answered_ = false;
+  bool allows_padding_ = false;
+  /// What the acceptor has of the answer, without padding.
+  wire::Bytes answer_;
   Transcript transcript_;
   wire::Bytes output_;
 };

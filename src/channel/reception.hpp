@@ -36,6 +36,7 @@ class Reception {
   void tolerate_shortage() { tolerates_shortage_ = true; }
   /// See Handshake.
   void take_rendezvous_calls(const Secret& secret) { rendezvous_secret_ = secret; }
+  void allow_padding() { allows_padding_ = true; }
   /// Has `watcher` see each call before anything is said on it.
   void watch_calls(std::function<void(const os::Socket&)> watcher) {
     watcher_ = std::move(watcher);
@@ -86,6 +87,7 @@ class Reception {
   Time crowd_began_{};
   Time crowd_seen_{};
   bool tolerates_shortage_ = false;
+  bool allows_padding_ = false;
   bool has_warned_ = false;
 };
 

@@ -48,6 +48,32 @@ struct Exchange {
   wire::Bytes verdict;
 };
 
+Handshake::State state_after_padding(bool is_allowed, const Secret& callers) {
+  Handshake caller = dialler(callers);
+  Handshake listener = acceptor(Secret{"sesame"});
+  if (is_allowed) listener.allow_padding();
+  caller.make_request();
+  for (int count = 0; count < 40; ++count) EXPECT_TRUE(caller.pad());
+  pass(listener, caller);
+  EXPECT_FALSE(caller.pad());
+  const wire::Bytes said = caller.take_output();
+  for (std::span rest{said};
+       listener.state() == in_progress && rest.size() >= listener.expected_bytes();) {
+    const std::size_t bytes = listener.expected_bytes();
+    listener.receive(rest.first(bytes));
+    rest = rest.subspan(bytes);
+  }
+  return listener.state();
+}
+
+TEST(Handshake, TakesPaddingOnlyWhereAllowedAndStillNeedsTheSecret) {
+  const Secret secret{"sesame"};
+  // So that some proofs begin with a zero.
+  for (int run = 0; run < 1000; ++run) ASSERT_EQ(state_after_padding(true, secret), succeeded);
+  EXPECT_EQ(state_after_padding(false, secret), failed);
+  EXPECT_NE(state_after_padding(true, Secret{"barley"}), succeeded);
+}
+
 TEST(Handshake, GivesEachDirectionOfEachConnectionItsOwnKey) {
   const Secret secret{"sesame"};
   const Exchange exchange{secret, secret};
