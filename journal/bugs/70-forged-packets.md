@@ -27,14 +27,17 @@ exchanges a ping each timeout.
 **Tries that failed.** An agent that was leaving checked each close too, and took seconds to leave beside strangers. It no longer waits for that.
 
 **Open.** Where agents can't sign, nothing tells a forged packet from a true one. Acknowledgements keep the dead alive
-(`known_bugs.70-forged_acknowledgements`), and a forger who ends both connections and the new call has a healthy node named. Where they can, a paused
-host that has lost or filled its connections answers only probes, so replays could hide its death. To call it afresh each time would fill its queue.
+(`known_bugs.70-forged_acknowledgements`), and a forger who ends both connections and the new call has a healthy node named.
 
 **Given up** where agents can't sign. Whoever sees the packets can send exactly those that a paused host's kernel would send, or a dead one's, since none of them depends on a secret.
 So a pause can't be told from a forged life, nor an exit from a forged one by someone who also drops the host's own packets.
 
-**Left to try** against replays. A paused kernel says something new only by taking a call or a byte, and has room for only so many, so no fix covers a pause of any length. But one byte of padding each timeout
-on the call that is kept would last for weeks. That needs a handshake which allows padding.
+**Replays.** A paused host that has lost its connections answered only probes, on the signed call that is kept for it, so replays could hide its death. To call it afresh each time would fill its queue.
+That call now gets a byte of padding about once a timeout, and at least 10 s apart. No answer counts from then until the byte is acknowledged. Only a signed listener takes padding, so no stranger can send it.
+`cluster.stalls.KeptCall` lets only the answers to probes through, and fails without the fix. It costs a packet a timeout, and a hash for each byte when the host wakes.
+
+**Given up** for a paused host whose kernel says that it has no room. In one run it lives, and its queue of calls is full too. In another it has died, and its last answers are sent again.
+Its kernel would take no byte and no call in either, so the packets are the same.
 
 **Attempt to break it.** A forged FIN named nobody, signed or plain, and forged acknowledgements did not keep a signed host alive. But on plain connections
 a crash was told a timeout late if the other connection was deaf. That is bug 204, and is mended.

@@ -7,6 +7,8 @@ namespace {
 
 /// The kernel's ages are no more exact than this.
 constexpr Duration clock_tick = 20ms;
+/// About a timeout.
+constexpr int probes_for_a_padding = 10;
 
 class SocketConnection final : public Connection {
  public:
@@ -71,7 +73,9 @@ class SocketConnection final : public Connection {
   bool has_no_room() override { return !passes_for_deaf() && channel_->socket().is_peer_full(); }
   bool carries_data() override {
     channel_->speak_first();
-    return channel_->socket().is_acknowledged();
+    if (!channel_->socket().is_acknowledged()) return padded_at_ != never;
+    if (is_signed_) pad_if_due();
+    return true;
   }
   bool is_challenged() const override { return channel_->socket().data_packets_received() > 0; }
   bool is_signed() const override { return is_signed_; }
@@ -94,7 +98,9 @@ class SocketConnection final : public Connection {
     if (std::exchange(data_packets_, packets) != packets && is_data_old) repeated_at_ = now;
     if (signs.silence >= signs.since_data || now - signs.silence <= repeated_at_ + clock_tick)
       return std::nullopt;
-    return now - signs.silence;
+    const bool awaits_padding = padded_at_ != never && state() == State::greeting &&
+                                signs.backlog_bytes > 0 && !channel_->socket().is_peer_full();
+    return std::min(now - signs.silence, awaits_padding ? padded_at_ : never);
   }
   Time last_data(Time now) const override {
     return std::max(repeated_at_, now - channel_->socket().peer_signs().since_data);
@@ -108,12 +114,27 @@ class SocketConnection final : public Connection {
     return end_ == End::dialler && !is_signed_ && channel_->is_abandoned();
   }
 
+  /// The answer to a probe can be recorded and sent again, signed or not. That to a new byte can't.
+  /// It follows an answer at once, since in a cut it would stop the probes.
+  void pad_if_due() {
+    const Time now = Clock::now();
+    const Duration interval = probes_for_a_padding * probe_interval_;
+    if (next_padding_ == never) next_padding_ = now + interval;
+    if (now < next_padding_ ||
+        channel_->socket().peer_signs().silence > Duration{probe_interval_} / 2)
+      return;
+    if (channel_->pad()) padded_at_ = now;
+    next_padding_ = now + interval;
+  }
+
   std::unique_ptr<Channel> channel_;
   End end_;
   bool is_signed_;
   const bool& is_dying_;
   bool is_reading_ = false;
   std::chrono::seconds probe_interval_{};
+  Time padded_at_ = never;
+  Time next_padding_ = never;
   mutable Time looked_at_{};
   mutable Time repeated_at_{};
   mutable std::uint32_t data_packets_ = 0;
@@ -139,6 +160,7 @@ std::uint16_t SocketNetwork::take_signed_calls(os::Socket listener) {
   }
   signed_reception_.emplace(poller_, std::move(listener), secret_, Callees{{Purpose::mesh, self_}});
   signed_reception_->tolerate_shortage();
+  signed_reception_->allow_padding();
   return signed_reception_->address().port();
 }
 

@@ -136,6 +136,50 @@ class PacketsThatCannotLeave(Hosts):
         self.assert_finishes()
 
 
+class KeptCall(Hosts):
+    """Host 1 is paused and has lost its connections. Only a signed call shows that it lives."""
+
+    @contextlib.contextmanager
+    def kept_call(self):
+        self.start_job(2, timeout_s=6)
+        # Signed packets have no timestamps.
+        agents = [line for line in shell("ss -tnpiHO state established").splitlines()
+                  if f"pid={self.launchers[1].pid}," in line and " ts " not in line]
+        ports = {re.search(r":(\d+) ", line)[1] for line in agents}
+        called = ports & set(re.findall(r":(\d+) ", shell("ss -tlnH")))
+        if not called:
+            programs.skip_script("this needs a kernel that signs packets")
+        self.port = called.pop()
+        self.start_load()
+        with paused([self.launchers[1].pid, self.pids[1]]):
+            shell("nft 'add table inet wall; "
+                  "add chain inet wall arrivals { type filter hook input priority 0; }'")
+            for line in agents:
+                own, other = re.findall(r"127.0.0.1\]?:(\d+)", line)
+                for ends in (f"sport {own} tcp dport {other}", f"sport {other} tcp dport {own}"):
+                    shell(f"nft add rule inet wall arrivals tcp {ends} reject with tcp reset")
+            self.addCleanup(shell, "nft delete table inet wall")
+            programs.wait_until(self.bytes_with_the_callee, "a call waits", interval_s=0.1)
+            yield
+
+    def bytes_with_the_callee(self):
+        lines = shell(f"ss -tnpH state established sport = :{self.port}").splitlines()
+        return sum(int(line.split()[0]) for line in lines if "pid=" not in line)
+
+    def test_shows_life_for_as_long_as_it_takes_bytes(self):
+        with self.kept_call():
+            first = self.bytes_with_the_callee()
+            programs.wait_until(lambda: self.bytes_with_the_callee() >= first + 2,
+                                "it has taken more", interval_s=0.5)
+        self.assert_finishes()
+
+    def test_shows_none_by_answers_that_could_be_replays(self):
+        """All that still comes from there is the same answer to each probe."""
+        with self.kept_call(), dropping("new", f"tcp dport {self.port} tcp flags & (syn | psh) != 0"):
+            result = programs.finish(self.launchers[0], programs.PATIENCE_S)
+        self.assertIn("lost rank 1", result.stdout + result.stderr)
+
+
 class DroppedHello(Hosts):
     # The handshake's packets are smaller.
     HELLO = f"tcp dport {FIRST_PORT + 1} meta length gt 110"
