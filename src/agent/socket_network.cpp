@@ -25,6 +25,12 @@ class SocketConnection final : public Connection {
   ~SocketConnection() override {
     channel_->leave_poller();
     if (!is_dying_) channel_->socket().reset_on_close();
+    // A host that was evicted behind a cut is not waited for. The kernel carries the ruling and the
+    // farewell on, and must not back off beyond the moment at which that host gives up.
+    if (is_dying_ && channel_->state() == Channel::State::open && !is_signed_) {
+      channel_->socket().limit_back_off(2s);
+      channel_->socket().retry_for(10min);
+    }
   }
 
   State state() const override {

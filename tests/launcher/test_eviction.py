@@ -1,13 +1,14 @@
 """A job stops waiting for a host on an operator's word, or sooner if it can do without it."""
 
 import os
+import re
 import signal
 import time
 import unittest
 from pathlib import Path
 
 from gated import GatedTest, needs_namespaces
-from programs import clean_environment, run
+from programs import clean_environment, program, run, skip_case, wait_until
 
 NEVER = ["--timeout", 10000]
 
@@ -124,6 +125,30 @@ class SilentHosts(GatedTest):
         self.release()
         self.assertEqual(self.give_order("evict", [2], through=1).returncode, 0)
         self.assert_ends(6, failing=[2])
+
+    def test_one_that_is_evicted_is_soon_told_though_the_others_have_ended(self):
+        if not Path("/proc/sys/net/ipv4/tcp_rto_max_ms").exists():
+            skip_case(self, "this needs Linux 6.15")
+        self.make_machines(4)
+        enter = self.machines.on
+        self.machines.on = lambda host: [*enter(host), program("hostile-no-signing")]
+        self.start_job(4, *NEVER)
+        ports = re.findall(rf":(\d+) .*pid={self.hosts[2].pid},",
+                           run([*enter(2), "ss", "-tlnpH"]).stdout)
+        self.cut_off([2])
+        self.release()
+        self.assertEqual(self.give_order("evict", [2], through=1).returncode, 0)
+        self.hosts[1].finish()
+
+        def is_retried_often():
+            calls = " or ".join(f"dport = :{port}" for port in ports)
+            left = run([*enter(1), "ss", "-tniHO", "state", "fin-wait-1", calls]).stdout
+            return re.search(r" rto:[12]\d{3} backoff:([5-9]|\d\d)", left)
+
+        wait_until(is_retried_often, "the farewell's retries stop slowing", interval_s=0.5)
+        self.machines.filter([])
+        self.assert_ends(6, failing=[2])
+        self.assertIn("the others have gone on without this process", self.log)
 
     def test_a_name_that_several_machines_share_evicts_none(self):
         self.make_machines(5)

@@ -2,6 +2,7 @@
 //   ITEMS     how many each process pushes in an epoch; 3,000 by default
 //   FIRST_ITEMS  how many instead in the first 40 epochs of each generation
 //   REGROUPS  if set, it regroups after a failure and goes on
+//   ENDS_WELL  if set, it regroups after a failure and then ends in good order
 //   NEW_CONVEYORS  if set, each epoch has its own
 //   LINGERS   if set, it stays for a minute after a failure
 //   AWAITS    a file that must exist before it makes its conveyor
@@ -50,6 +51,12 @@ int main() try {
     while (::access(file, F_OK) != 0) ::usleep(50'000);
   }
   for (run_until_failure(job); std::getenv("REGROUPS"); run_until_failure(job)) job = job.regroup();
+  if (std::getenv("ENDS_WELL")) {
+    job = job.regroup();
+    relay::Conveyor<long> conveyor{job};
+    for (conveyor.begin(); conveyor.advance(true) == relay::Status::working;) continue;
+    return 0;
+  }
   if (std::getenv("LINGERS")) ::sleep(60);
   return 1;
 } catch (const relay::RegroupRefused& error) {
