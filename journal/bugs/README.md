@@ -451,6 +451,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1366](1366-long-name-fails-the-restore.md) | A long name of a `Checkpoints` aborted its first restore |
 | [1390](1390-two-launchers-of-one-node-rank.md) | A second launcher of one node rank was told that it would only wait |
 | [1391](1391-old-disk-before-the-digests.md) | relay-kmer counted the old file of a host that came back before the digests |
+| [1340](1340-evicted-host-misses-the-farewell.md) | A host that is evicted behind a cut names those that have finished (open) |
 | [1420](1420-dropped-process-gets-no-advice.md) | A process that was dropped for a shortage did not say what to do |
 | [1421](1421-pipeline-passes-for-a-circle.md) | A pipeline of three mailboxes overflowed |
 | [1422](1422-queue-for-a-hall-passes-for-a-circle.md) | A queue for a hall passed for a circle |
