@@ -13,6 +13,9 @@ so that cuts don't stall a link for minutes. By reading, the same comes after fo
 **Fix.** A lower limit makes it worse, as [bug 266](266-stall-after-a-late-handshake.md) showed, and a higher one only puts it off and lengthens the stall.
 So a sender that is calling `advance` raises it only while a retry goes unanswered, to two thirds of the silence. The next retry is then 10 s later. The tests are `DeafnessWatch.LeavesAMarginForALostRetryToAPeerWithoutRoom` and, on real processes, `cluster.stalls.ShrunkWindow`.
 
-**What is left.** A sender that computes or is paused itself raises nothing.
+While the sender computes, its control thread does the same (`BackOffKeeper`). That costs a system call for each link every 6 s. The second case of `cluster.stalls.ShrunkWindow` fails without it.
+
+**What is left.** A sender that is paused itself raises nothing. A limit that is set beforehand does not help, since retries grow to any limit, and then have no margin again.
+Only [a link that outlives its connection](68-kernel-gives-up-first.md) would.
 
 **Test.** `known_bugs.268-lost_retry_at_a_shrunk_window`, expected to fail. It starts the retries 15 s apart by a route, to save time, and does not show the bug before Linux 6.15.

@@ -314,9 +314,10 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   // packets that it had invited. The sender's retries would then grow to minutes apart.
   constexpr std::size_t overhead_of_small_packets = 4;
   socket.widen_receive_buffer(credit_bytes * overhead_of_small_packets);
-  return gateway.add_link(std::make_unique<TcpStream>(std::move(*connection).dismantle(),
-                                                      process_.waiter().poller(), watch, splicer_),
-                          sequences);
+  return gateway.add_link(
+      std::make_unique<TcpStream>(std::move(*connection).dismantle(), process_.waiter().poller(),
+                                  watch, splicer_, &generation_.back_off_keeper),
+      sequences);
 }
 
 std::unique_ptr<Stream> Wiring::make_fabric_stream(std::unique_ptr<Channel> connection,

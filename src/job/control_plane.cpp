@@ -44,6 +44,10 @@ void ControlPlane::step(Time now) {
       wait_tracer_->step(now);
       report_trouble();
       report_pace(now);
+      if (generation_->shape.node_count() > 1) {
+        switchboard_.wake_by(
+            generation_->back_off_keeper.step(switchboard_.timeouts.for_one_connection(), now));
+      }
       if (generation_->ledger.has_news()) parts_.doorbell.ring();
     }
     answer_callers(now);

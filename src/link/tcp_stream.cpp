@@ -7,13 +7,14 @@ namespace relay {
 using Result = os::Transfer::Result;
 
 TcpStream::TcpStream(os::Socket socket, os::Poller& poller, DeafnessWatch watch,
-                     std::shared_ptr<os::Splicer> splicer)
+                     std::shared_ptr<os::Splicer> splicer, BackOffKeeper* keeper)
     : socket_(std::move(socket)),
       readiness_(poller, socket_.descriptor(), os::Readiness::Interest::reading_and_writing),
       watch_(std::move(watch)),
       splicer_(std::move(splicer)) {
   readiness_.readable = true;
   readiness_.writable = true;
+  if (keeper != nullptr) kept_.emplace(*keeper, socket_);
 }
 
 std::size_t TcpStream::write(std::span<const std::span<std::byte>> parts) {

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
+#include "link/back_off_keeper.hpp"
 #include "link/deafness_watch.hpp"
 #include "link/stream.hpp"
 #include "os/poller.hpp"
@@ -14,7 +16,7 @@ namespace relay {
 class TcpStream final : public Stream {
  public:
   TcpStream(os::Socket socket, os::Poller& poller, DeafnessWatch watch = {},
-            std::shared_ptr<os::Splicer> splicer = nullptr);
+            std::shared_ptr<os::Splicer> splicer = nullptr, BackOffKeeper* keeper = nullptr);
 
   std::size_t write(std::span<const std::span<std::byte>> parts) override;
   std::size_t lend(std::span<const std::span<std::byte>> parts) override;
@@ -34,6 +36,7 @@ class TcpStream final : public Stream {
   os::Socket socket_;
   os::Readiness readiness_;
   DeafnessWatch watch_;
+  std::optional<BackOffKeeper::Entry> kept_;
   std::shared_ptr<os::Splicer> splicer_;
 };
 

@@ -181,7 +181,8 @@ add_drivers(waiting cuts AwaitedVerdict HandlerUnderACap LateHandshake
 add_drivers(waiting stalls KeptCall)
 add_drivers(light stalls Congestion.test_at_the_senders_host Congestion.test_at_the_receivers_host
   Congestion.test_hides_a_deaf_link_only_while_it_lasts)
-add_drivers(waiting stalls ShortCutsOnAnOldKernel DroppedHello PacketsThatCannotLeave ShrunkWindow)
+add_drivers(waiting stalls ShortCutsOnAnOldKernel DroppedHello PacketsThatCannotLeave
+  ShrunkWindow.test_one_lost_retry_only_delays ShrunkWindow.test_so_it_does_while_the_sender_computes)
 add_scenarios(light SHAPES 2:2:1 SCENARIOS
   DeafLinks.TheTwoEndsOfAnIdleLinkDoNotProbeInStep DeafLinks.AnIdleLinkAsksSixTimesWithinThePatience
   DeafLinks.FewProbesOfAnIdleLinkFitIntoACut)

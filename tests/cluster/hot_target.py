@@ -2,6 +2,7 @@
 
 Each process tells its "pid". At the order "start" it makes its conveyor, tells its memory "bound",
 and pushes at a hot target that lags. At "jam" nobody pulls any more, and at "stop" the epoch ends.
+While the order "compute" stands, nobody calls Relay.
 """
 
 import contextlib
@@ -20,6 +21,9 @@ class Load:
 
     def order(self, order):
         (self.meeting / order).touch()
+
+    def withdraw(self, order):
+        (self.meeting / order).unlink(missing_ok=True)
 
     def hear(self, fact):
         """Waits until every process has told this fact, and returns the values by rank."""

@@ -225,6 +225,12 @@ class ShrunkWindow(Hosts):
     """A paused process's kernel drops bytes that it had offered room for, and closes its window."""
 
     def test_one_lost_retry_only_delays(self):
+        self.lose_a_retry(while_computing=False)
+
+    def test_so_it_does_while_the_sender_computes(self):
+        self.lose_a_retry(while_computing=True)
+
+    def lose_a_retry(self, while_computing):
         if not can_limit_back_off():
             programs.skip_script("this needs Linux 6.15")
         self.start_job(2, timeout_s=20)
@@ -243,6 +249,8 @@ class ShrunkWindow(Hosts):
                 set_receive_buffers(receiver, 1)
             programs.wait_until(self.silence_at_the_limit_s, "the retries are 30 s apart",
                                 interval_s=0.5)
+            if while_computing:
+                self.load.order("compute")
             first_retry = f"{self.packets(1, 0)} meta length gt 100 numgen inc mod 1000000 0"
             with dropping("lossy", f"{first_retry} counter"):
                 programs.wait_until(lambda: "packets 1 " in shell("nft list table inet lossy"),
@@ -251,6 +259,7 @@ class ShrunkWindow(Hosts):
                                 "the next is answered, or the link has ended", interval_s=0.5)
             set_receive_buffers(receiver, 1 << 24)
         shell("ip rule del pref 1")
+        self.load.withdraw("compute")
         self.assert_finishes()
 
     @staticmethod

@@ -55,6 +55,7 @@ TEST_F(Memory, HotTargetFallsBehind) {
       while (conveyor.push(target, {1, 2})) {
       }
     }
+    while (is_told("compute")) std::this_thread::sleep_for(100ms);
     stopped = is_told("stop");
   }
 }
