@@ -38,3 +38,10 @@ Beside two cuts it is told after 24.3 s. Probes that were repeated ten times in 
 
 **Idle links probe sooner.** The first probe now leaves after a quarter of the timeout, so a link that stays idle is at most that late: 9 s in place of 31 at the default. That costs four times the packets on idle links.
 It is no sooner than 5 s, since each probe is a chance for [bug 352](352-heavy-loss-names-a-host.md). To count the idle time too would close the gap, but could fail a link early.
+
+**And every 2 or 3 s,** from a timeout of 20 s on. A link that stays idle was told after 63.4 to 69.5 s in five runs at the default, and now after 62.9 to 64.1 s, where one in use takes 63.
+A shorter idle time alone gave 62.7 to 67.7 s: after any probe, Linux waits for the interval between unanswered ones, which bug 167 keeps long. So each look at an idle link now starts that timer anew.
+That costs two system calls a second for each idle link, and four times the probes, both only while the process calls `advance`. At shorter timeouts, where few tries fit into the wait, an idle link is still up to 5 s late.
+
+**No fix is possible beside cuts.** In one run a link is deaf, and cuts cover its retries. In another it is sound, and the same cuts cover them. The same packets are lost in both, and the second must never be told.
+They differ only from the first retry that meets no cut.

@@ -16,3 +16,6 @@ But all six can fall into one spell of congestion: three hosts of four processes
 That is worse than late news. So hurried retries now get as long as six slowing ones would take (`Watched.HurriedRetriesGetAsLongAsSlowingOnes`), and that job goes on again.
 
 **Attempt to break it.** The one-way cut is told after 29.3 s. The quicker verdict failed a congested job, and was undone.
+
+**Two runs that look alike.** At a timeout of 2 s, a link must be told after 6 s, and a few tries fit into that. In one run it is deaf. In another, others' traffic takes just those tries, and the next passes.
+Until then no end sees a difference, so to be on time in the first is to fail the second. Only the job's own congestion [can be seen](163-congestion-breaks-a-link.md).

@@ -286,7 +286,7 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   // Unanswered probes count towards tcp_retries2 once data can't leave, so a cut must hold few.
   // Each probe is also a chance for a lossy path to look deaf, so short timeouts get no more.
   const Duration timeout = process_.timeouts().timeout;
-  const Duration idle_time = std::max<Duration>(timeout / 4, std::min<Duration>(timeout, 5s));
+  const Duration idle_time = timeout >= 20s ? 2s : std::min<Duration>(timeout, 5s);
   socket.keep_alive(in_seconds(idle_time) + offset, in_seconds(timeout / 4) + offset);
   // A parent in the tree may close with `done` still on its way. No other end has anything left to
   // say, and its reset frees the ports at once, which an orderly close would hold for a minute.

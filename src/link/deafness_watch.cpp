@@ -57,7 +57,10 @@ bool DeafnessWatch::examine(os::Socket& socket, Duration patience) {
     socket.limit_back_off(limit);
   const Time now = Clock::now();
   const bool is_deaf = look(signs, patience, now);
-  if (take_probe(signs, patience, now)) socket.probe_now();
+  // After a probe the kernel waits for the longer of its two intervals, even if that was answered.
+  const bool is_idle = !signs.is_waiting && signs.backlog_bytes == 0;
+  if (take_probe(signs, patience, now) || (is_idle && signs.silence >= look_interval))
+    socket.probe_now();
   if (!on_trouble_) return is_deaf;
   if (congestion_.look(signs.totals)) on_trouble_(Trouble::congested);
   if (waiting_since_ < now) {

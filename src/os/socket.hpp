@@ -138,7 +138,7 @@ class Socket {
   void keep_alive(std::chrono::seconds interval) { keep_alive(interval, interval); }
   /// The same, but a probe that has no answer is repeated after `retry_interval`.
   void keep_alive(std::chrono::seconds interval, std::chrono::seconds retry_interval);
-  /// Has the kernel send its next probe at once, if the connection is idle and is being probed.
+  /// Has the kernel send its next probe as soon as the connection has been idle for its interval.
   void probe_now();
   void stop_keeping_alive();
   /// Has the kernel retry for this long, but at most 20 days, whatever net.ipv4.tcp_retries2 says.

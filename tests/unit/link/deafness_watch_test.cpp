@@ -341,5 +341,26 @@ TEST(DeafnessWatch, KeepsASilentSocketFromBackingOffUntilItIsAnswered) {
   EXPECT_TRUE(comes_to(patience / 2));
 }
 
+// The wait for one that has gone deaf begins only with its next probe.
+TEST(DeafnessWatch, KeepsAnIdleConnectionProbingAtItsShorterInterval) {
+  const os::Socket listener = test::listen_on_loopback();
+  os::Socket idle = test::connect_to(listener.own_address());
+  idle.keep_alive(1s, 1h);
+  os::Poller poller;
+  DeafnessWatch watch;
+  int answers = 0;
+  Time answered_at = Clock::now();
+  EXPECT_TRUE(test::eventually(poller, [&] {
+    // Each look starts the kernel's timer anew.
+    poller.wait(100ms);
+    watch.examine(idle, patience);
+    const Time now = Clock::now();
+    const Time latest = now - idle.peer_signs().silence;
+    if (latest > answered_at + 500ms) ++answers;
+    answered_at = std::max(answered_at, latest);
+    return answers >= 2;
+  }));
+}
+
 }  // namespace
 }  // namespace relay
