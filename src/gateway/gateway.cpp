@@ -87,11 +87,16 @@ void Gateway::set_time(Time now) {
 }
 
 Time Gateway::serve() {
+  NetworkLink* busy = nullptr;
   for (NetworkLink* const link : links_) {
-    while (link->read_frame()) {
-    }
+    while (link->read_frame()) busy = link;
     link->continue_writing();
     link->take_up_offer();
+  }
+  // Until a fall of the MTU is seen, every grant is too large.
+  if (busy != nullptr && now_ >= next_look_at_packets_ && settings_.counts_acknowledgements) {
+    next_look_at_packets_ = now_ + interval_of_costly_looks();
+    busy->look_at_packet_size();
   }
   const Time next_release = release_chains();
   const Time next_grant = grant_credit();
@@ -300,11 +305,14 @@ void Gateway::look_at_acknowledgements() {
   }
 }
 
+Duration Gateway::interval_of_costly_looks() const {
+  return std::max<Duration>(loss_look_interval, settings_.processes_per_core * loss_look_share);
+}
+
 /// Congestion shows on most links at once. So until one has shown a loss, a few stand for all.
 void Gateway::look_for_losses() {
   if (now_ < next_look_for_losses_) return;
-  next_look_for_losses_ =
-      now_ + std::max<Duration>(loss_look_interval, settings_.processes_per_core * loss_look_share);
+  next_look_for_losses_ = now_ + interval_of_costly_looks();
   int looks = 0;
   for (std::size_t visited = 0; visited < links_.size(); ++visited) {
     NetworkLink& link = *links_[next_to_look_at_++ % links_.size()];

@@ -97,6 +97,7 @@ class Gateway {
   void offer_credit();
   void count_grants();
   void look_at_acknowledgements();
+  Duration interval_of_costly_looks() const;
   void look_for_losses();
   void pace_if_congested();
   Duration shortest_wait_for_acknowledgements() const;
@@ -132,6 +133,7 @@ class Gateway {
 
   CongestionWindow window_;
   bool is_paced_ = false;
+  Time next_look_at_packets_{};
   Time next_look_for_losses_{};
   std::size_t next_to_look_at_ = 0;
   bool has_seen_a_loss_ = false;

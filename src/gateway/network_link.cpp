@@ -545,12 +545,16 @@ void NetworkLink::accept_frame() {
   gateway_.window().note_moved(header_.blocks);
 }
 
-void NetworkLink::examine(Duration patience) {
-  stream_->examine(patience);
+void NetworkLink::look_at_packet_size() {
   if (const std::size_t bytes = stream_->packet_bytes();
       bytes > 0 && std::exchange(packet_bytes_, bytes) != bytes) {
     gateway_.fit_credit_to_packets();
   }
+}
+
+void NetworkLink::examine(Duration patience) {
+  stream_->examine(patience);
+  look_at_packet_size();
   // What has arrived may never be pulled, and a broken connection must be reported all the same.
   if (fault_ == LinkFault::none && stream_->fault() == LinkFault::reset) fault_ = LinkFault::reset;
 }

@@ -83,6 +83,7 @@ class NetworkLink final : public LaneExit {
   void look_at_acknowledgements();
   void note_unacknowledged(int blocks, int in_flight);
   void look_for_losses();
+  void look_at_packet_size();
   /// In either direction.
   void note_lost(int blocks);
 
@@ -110,7 +111,7 @@ class NetworkLink final : public LaneExit {
   std::unique_ptr<Stream> stream_;
   FrameSequences sequences_;
   Cargo cargo_;
-  /// As of the last examine().
+  /// As of the last look.
   std::size_t packet_bytes_ = GatewaySizes::usual_packet_bytes;
 
   // Outgoing blocks go from the tail to the chain, and then leave.

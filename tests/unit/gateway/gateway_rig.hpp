@@ -87,6 +87,7 @@ class Path {
   /// Nothing arrives and nothing is acknowledged.
   bool is_cut = false;
   std::uint64_t lost_bytes = 0;
+  std::size_t packet_bytes = 0;
   std::size_t lent_bytes = 0;
   bool is_paced = false;
   bool can_retry_sooner = false;
@@ -158,6 +159,7 @@ class MemoryStream final : public Stream {
   std::size_t unacknowledged_bytes() override { return out_.unacknowledged_bytes(); }
   void acknowledge() override { in_.acknowledge(); }
   std::uint64_t lost_bytes() override { return out_.lost_bytes; }
+  std::size_t packet_bytes() override { return out_.packet_bytes; }
 
  private:
   Path& out_;

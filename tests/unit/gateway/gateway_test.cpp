@@ -325,6 +325,22 @@ TEST(Gateway, GoesOnSendingLargeBlocksAfterLosses) {
   }
 }
 
+TEST(Gateway, GrantsLessSoonAfterPacketsShrinkWithoutBeingExamined) {
+  Rig rig;
+  const auto flow = rig.connect(rig.add_node(roomy(1)), rig.add_node(roomy(1)));
+  const auto most_granted = [&] {
+    long most = 0;
+    static_cast<void>(rig.run_until(
+        [&] { return most = std::max(most, flow.far.granted_blocks()), false; }, patience));
+    return most;
+  };
+  flow.near.to_push = endless;
+  const long before = most_granted();
+  flow.far.out.packet_bytes = GatewaySizes::usual_packet_bytes / 16;
+  rig.run_for(200ms);
+  EXPECT_LE(4 * most_granted(), before);
+}
+
 TEST(Quota, AdmitsABlockWithNothingInFlightWhateverTheWindowAndItsParts) {
   for (const int window : {0, 1, 2}) {
     for (const int part : {0, 1, 2, 8}) {
