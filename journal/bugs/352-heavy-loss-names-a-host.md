@@ -8,4 +8,6 @@ At 10 s and at 30 s nobody was, and no epoch failed, in 3 runs of two minutes ea
 **Cause.** A host all of whose tries within the timeout are lost looks just like one that is cut off, which must be named by then. A short timeout holds few tries.
 The same goes for one link, which then gives `broken_link`: see [bug 351](351-loss-made-an-idle-link-deaf.md).
 
+**Two runs that look alike.** In one, a host is cut off for the timeout and a little more. In the other, chance drops every packet to and from it in the same time. The same packets arrive in both, and the first must name it.
+
 **Tried.** Nothing new. Bugs 75 and 183 added tries, and made it rarer. No number of them rules it out.

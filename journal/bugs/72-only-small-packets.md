@@ -64,3 +64,6 @@ Links that are reset again and again still name nobody. That was not tried, sinc
 - A nested `run_with_recovery` counted as progress in every attempt, so the job regrouped for ever. A fourth failure in a row now counts in spite of progress.
 
 `Removals.ForAFailingLinkCostTheOtherEnd*`, `AgentAmongPeers.KnowsThatAReplacement*` and `DeafLinksTest.ProgressExcuses*` show them.
+
+The tests of this rule were checked afterwards. The one on real processes, and that of [bug 234](234-dropped-answers-name-nobody.md), fail at 43d67413. Each of the others fails with its part of the rule taken out.
+The job's own congestion [no longer counts](163-congestion-breaks-a-link.md) as such a failure.
