@@ -108,7 +108,7 @@ class Congestion(Hosts):
 
 
 class ShortCutsOnAnOldKernel(Hosts):
-    """Each retry of a link falls into a cut. To be sure of that, they are dropped in between too."""
+    """Each retry of a link falls into a cut. To be sure, they are dropped in between too."""
 
     def test_only_delay(self):
         # The link retries after 14 and 27 s, and would be deaf after 30 s.
@@ -142,15 +142,15 @@ class KeptCall(Hosts):
     @contextlib.contextmanager
     def kept_call(self):
         self.start_job(2, timeout_s=6)
-        # Signed packets have no timestamps.
-        agents = [line for line in shell("ss -tnpiHO state established").splitlines()
-                  if f"pid={self.launchers[1].pid}," in line and " ts " not in line]
-        ports = {re.search(r":(\d+) ", line)[1] for line in agents}
-        called = ports & set(re.findall(r":(\d+) ", shell("ss -tlnH")))
-        if not called:
-            programs.skip_script("this needs a kernel that signs packets")
-        self.port = called.pop()
         self.start_load()
+        # On busy cores the first connections may be plain ones.
+        end = time.monotonic() + 30
+        while len(agents := self.signed_connections()) != 2:
+            if time.monotonic() > end:
+                programs.skip_case(self, "this needs a kernel that signs packets")
+            time.sleep(0.2)
+        ports = {re.search(r":(\d+) ", line)[1] for line in agents}
+        [self.port] = ports & set(re.findall(r":(\d+) ", shell("ss -tlnH")))
         with paused([self.launchers[1].pid, self.pids[1]]):
             shell("nft 'add table inet wall; "
                   "add chain inet wall arrivals { type filter hook input priority 0; }'")
@@ -161,6 +161,11 @@ class KeptCall(Hosts):
             self.addCleanup(shell, "nft delete table inet wall")
             programs.wait_until(self.bytes_with_the_callee, "a call waits", interval_s=0.1)
             yield
+
+    def signed_connections(self):
+        """Those of host 1's agent. Signed packets have no timestamps."""
+        return [line for line in shell("ss -tnpiHO state established").splitlines()
+                if f"pid={self.launchers[1].pid}," in line and " ts " not in line]
 
     def bytes_with_the_callee(self):
         lines = shell(f"ss -tnpH state established sport = :{self.port}").splitlines()
@@ -175,7 +180,8 @@ class KeptCall(Hosts):
 
     def test_shows_none_by_answers_that_could_be_replays(self):
         """All that still comes from there is the same answer to each probe."""
-        with self.kept_call(), dropping("new", f"tcp dport {self.port} tcp flags & (syn | psh) != 0"):
+        calls_and_bytes = "tcp flags & (syn | psh) != 0"
+        with self.kept_call(), dropping("new", f"tcp dport {self.port} {calls_and_bytes}"):
             result = programs.finish(self.launchers[0], programs.PATIENCE_S)
         self.assertIn("lost rank 1", result.stdout + result.stderr)
 
@@ -210,13 +216,13 @@ class DroppedHello(Hosts):
         self.assert_finishes()
 
 
-def set_receive_buffers(pid, size):
+def set_receive_buffers(test, pid, size):
     pidfd_getfd = 438
     with open(os.pidfd_open(pid)) as process:
         for number in re.findall(rf"pid={pid},fd=(\d+)", shell("ss -tnpH state established")):
             copy = ctypes.CDLL(None).syscall(pidfd_getfd, process.fileno(), int(number), 0)
             if copy < 0:
-                programs.skip_script("this needs pidfd_getfd")
+                programs.skip_case(test, "this needs pidfd_getfd")
             with socket.socket(fileno=copy) as theirs:
                 theirs.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, size)
 
@@ -232,7 +238,7 @@ class ShrunkWindow(Hosts):
 
     def lose_a_retry(self, while_computing):
         if not can_limit_back_off():
-            programs.skip_script("this needs Linux 6.15")
+            programs.skip_case(self, "this needs Linux 6.15")
         self.start_job(2, timeout_s=20)
         # The sender's retries start 15 s apart, which saves waiting for them to back off.
         shell("ip route add local 127.0.0.1 dev lo table 7 rto_min 15s && "
@@ -246,7 +252,7 @@ class ShrunkWindow(Hosts):
             with paused([sender]):
                 time.sleep(1)
                 pause.enter_context(paused([receiver]))
-                set_receive_buffers(receiver, 1)
+                set_receive_buffers(self, receiver, 1)
             programs.wait_until(self.silence_at_the_limit_s, "the retries are 30 s apart",
                                 interval_s=0.5)
             if while_computing:
@@ -257,7 +263,7 @@ class ShrunkWindow(Hosts):
                                     "a retry is lost", interval_s=0.5)
             programs.wait_until(lambda: self.silence_at_the_limit_s() < 25,
                                 "the next is answered, or the link has ended", interval_s=0.5)
-            set_receive_buffers(receiver, 1 << 24)
+            set_receive_buffers(self, receiver, 1 << 24)
         shell("ip rule del pref 1")
         self.load.withdraw("compute")
         self.assert_finishes()
