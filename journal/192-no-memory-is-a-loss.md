@@ -6,7 +6,7 @@
 |---|---|
 | The process exits | If the table is too large, all do at once. The commit is gone, and nobody says why. |
 | The process decides, by the copies that are left | It can't know how many others are deciding the same. |
-| **It reports a shortage, and the ruling decides** | The proposer has all reports. The starved are lost if most processes and every commit are left, and otherwise the job is aborted with their message. |
+| **It reports a shortage, and the ruling decides** | The proposer has all reports. The starved are lost if [any process is left](bugs/1300-starved-majority-aborts.md), and otherwise the job is aborted with their message. |
 
 It applies only in `run_with_recovery` with regroups left, and not in a hand-over, whose leavers must hear that there is no room.
 

@@ -82,7 +82,7 @@ class Job {
   /// `misuse` or `overflow`: the others are for Relay to find.
   void abort(const std::string& message, Reason reason = Reason::aborted);
   /// For a process that has been refused memory. Only this one is lost, as if it had been killed.
-  /// If most processes call it, or the job would not regroup, it is abort(message, reason).
+  /// If all processes call it, or the job would not regroup, it is abort(message, reason).
   void abort_for_memory(const std::string& message, Reason reason = Reason::aborted);
 
   /// Returns a new job of the survivors, and of any replacements and spares that are waiting.

@@ -191,7 +191,7 @@ void Job::interrupt(const std::string& message) {
 
 void Job::drop_out(const std::string& message) {
   const Cause cause{Reason::lost, concat("could not join the state: ", message)};
-  process_->report_for_good(*generation_, {cause, message, /*is_new=*/true});
+  process_->report_for_good(*generation_, {cause, message});
 }
 
 void Job::note_phases_left(bool are_any) {

@@ -162,7 +162,7 @@ bool ControlPlane::report_shortage(const Shortage& shortage, const std::string& 
 bool ControlPlane::report_lack(const char* resource, const std::string& message) {
   const Cause cause{Reason::lost, concat("ran out of ", resource)};
   note_lack();
-  return report_shortage({cause, message, generation_->is_fresh_newcomer}, "; " + message);
+  return report_shortage({cause, message}, "; " + message);
 }
 
 void ControlPlane::note_lack() {

@@ -51,8 +51,6 @@ class Generation {
   std::shared_ptr<Lookout> lookout;
   /// See RegroupNews::has_progressed.
   bool has_progressed = false;
-  /// It was admitted at a regroup, and no restore or commit has been done since.
-  std::atomic<bool> is_fresh_newcomer = false;
   /// This process has reported a shortage, and its later errors only follow from that.
   std::atomic<bool> is_starved = false;
   /// What was refused, and what to do about it. Written once, before `is_starved`.

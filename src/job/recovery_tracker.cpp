@@ -116,8 +116,7 @@ void RecoveryTracker::publish() {
   flags_.short_timeout = flags_.will_recover ? short_timeout_ : 0s;
   flags_.spare_nodes = spare_nodes();
   has_seen_progress_ |= generation_->has_progressed;
-  generation_->is_fresh_newcomer = custody_.is_new;
-  flags_.holds_nothing = generation_->is_fresh_newcomer && !has_seen_progress_;
+  flags_.holds_nothing = custody_.is_new && !has_seen_progress_;
 }
 
 int RecoveryTracker::spare_nodes() const {

@@ -7,16 +7,14 @@ namespace relay {
 void judge_shortages(const ReportTable& reports, const Roster& roster, Verdict& verdict) {
   const Shortage* first = nullptr;
   RankSet lost = verdict.lost;
-  int starved_veterans = 0;
   for (const Report& report : reports.all()) {
     if (report.starved.empty()) continue;
     if (first == nullptr) first = &report.shortage;
     lost.merge(report.starved);
-    if (!report.shortage.is_new) starved_veterans += report.starved.count();
   }
   if (first == nullptr) return;
   // An abort is sure to lose the commits in memory, and a loss only might.
-  if (2 * starved_veterans <= roster.size() && lost.count() < roster.size()) {
+  if (lost.count() < roster.size()) {
     verdict.lost = std::move(lost);
     verdict.cause = std::min(verdict.cause, first->cause);
   } else {

@@ -7,8 +7,7 @@
 
 namespace relay {
 
-/// Adds the starved to the lost. It aborts if they are most of the job, not counting newcomers, or
-/// if nobody would be left.
+/// Adds the starved to the lost. It aborts only if nobody would be left.
 void judge_shortages(const ReportTable& reports, const Roster& roster, Verdict& verdict);
 
 /// Misuse beside hosts on probation may come from another build of the program. It costs those

@@ -44,11 +44,9 @@ struct Shortage {
   /// For the loss, and for the abort.
   Cause cause;
   std::string message;
-  /// A newcomer that has been through no restore.
-  bool is_new = false;
 
   bool operator==(const Shortage&) const = default;
-  static auto fields(auto& self) { return std::tie(self.cause, self.message, self.is_new); }
+  static auto fields(auto& self) { return std::tie(self.cause, self.message); }
 };
 
 /// To go on without all those agents before their timeout. See removals.hpp.

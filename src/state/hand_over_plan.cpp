@@ -79,7 +79,7 @@ HandOver::Outcome judge(std::span<const Holdings> by_rank, const std::vector<boo
   }
   if (staying == 0) return HandOver::Outcome::no_heir;
   const auto has_work_left = [](const Estate& estate) { return !estate.terms.has_run_to_the_end; };
-  // A restore for which most have no memory aborts the job.
+  // Most would be lost in the restore, which gives them their shares all the same.
   const bool has_room = 2 * std::count(is_heir.begin(), is_heir.end(), true) >= staying;
   if (is_any_needed && !has_room) return HandOver::Outcome::no_room;
   const bool are_untried = (!has_veteran && std::ranges::any_of(will.estates, has_work_left)) ||

@@ -40,6 +40,10 @@ class NoMemory(GatedTest):
         self.starve([2, 3], 2)
         self.assert_ends(2, failing=[1])
 
+    def test_so_may_most_of_it(self):
+        self.starve([2, 3, 4, 5], 3)
+        self.assert_ends(2, failing=[1, 2])
+
     def test_the_job_is_aborted_if_it_would_not_regroup(self):
         self.starve([3], 3, "--max-regroups", 0)
         self.assert_all_are_told()
