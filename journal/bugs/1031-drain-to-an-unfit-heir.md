@@ -12,7 +12,7 @@ Their agent does not interrupt that restore, or a large one would use up all fiv
 **An attempt to break it** had an heir that fitted only the first of two stores, and a drain after the last commit. The leavers now stay until an heir has restored
 the furthest store that their `run_with_recovery` had come to.
 
-**Left.** SIGTERM and `leave()` can't be called off, so they go at once, and lose nothing that staying would have kept.
+**Left.** SIGTERM and `leave()`: see bugs [1301](1301-sigterm-trusts-untried-heirs.md) and [1303](1303-leave-trusts-untried-heirs.md).
 
 **Cost.** One more restore and regroup. If the program never restores again, the drain waits for its end.
 

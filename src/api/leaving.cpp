@@ -79,7 +79,7 @@ std::optional<Failure> Job::regroup_or_leave(const RegroupOptions& options) {
 
   Job next{process_, generation};
   RecoveryFlags& flags = process_->recovery().flags();
-  custody().may_stay = flags.may_stay;
+  custody().may_stay = true;
   const state::HandOver hand_over =
       state::take_part_in_hand_over(next, custody(), /*is_leaving=*/true);
   const bool is_done = hand_over.outcome == state::HandOver::Outcome::done;
@@ -132,8 +132,12 @@ void Job::hand_over() {
 }
 
 void Job::note_secured(const state::Store& store) {
-  if (const auto furthest = custody().furthest.lock(); !furthest || furthest.get() == &store)
-    process_->recovery().flags().tries_its_heirs = false;
+  RecoveryFlags& flags = process_->recovery().flags();
+  const auto furthest = custody().furthest.lock();
+  // A host with SIGTERM has little time, so it does not wait for its agent's next try.
+  if ((!furthest || furthest.get() == &store) && flags.tries_its_heirs.exchange(false) &&
+      flags.has_notice)
+    interrupt(concat(host_of(rank()), " has notice, and hands over now that its heirs fit"));
   for (const std::weak_ptr<state::Store>& known : custody().stores) {
     if (known.lock().get() == &store)
       process_->recovery().note_secured(known, spare_nodes(store, state::copies_in(store.options)));

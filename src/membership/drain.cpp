@@ -70,9 +70,7 @@ void Drain::give_up(const std::string& why) {
 
 void Drain::tell_processes(bool is_leaving) {
   for (auto& [incarnation, process] : context_.processes) {
-    if (!process.is_member()) continue;
-    process.flags().may_stay = !must_go_;
-    process.flags().has_notice = is_leaving;
+    if (process.is_member()) process.flags().has_notice = is_leaving;
   }
 }
 
@@ -106,7 +104,7 @@ void Drain::step(Time now) {
   for (auto& [incarnation, process] : context_.processes) {
     // An alarm would fail the very hand-over that it asks for.
     if (!process.is_member() || process.flags().is_regrouping) continue;
-    if (process.flags().tries_its_heirs && !must_go_) continue;
+    if (process.flags().tries_its_heirs) continue;
     context_.processes.raise_alarm(
         {Reason::regrouping,
          concat(process.standing.member.host, " has notice, and hands over before it leaves")});

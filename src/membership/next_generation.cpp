@@ -36,6 +36,8 @@ void limit_new_hosts(const Findings& known, Succession& succession) {
   const bool wins_a_tie = lowest_holder && next.members.front().launch_rank == *lowest_holder;
   // A job of one host can grow in no other way, and the Electorate lets that host win the tie.
   int most = std::max(holders - (wins_a_tie ? 0 : 1), 1) - newcomers;
+  // Newcomers that differ from each other are all dropped, which must not cost the last heirs.
+  if (succession.news.is_only_of_leavers()) most = std::min(most, 1);
   // Broken hosts that are started again and again must not keep the job from its work.
   const Probation probation = roster.after(succession).probation;
   if (!succession.news.has_progressed && !succession.news.is_only_of_leavers() &&

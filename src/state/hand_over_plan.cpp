@@ -58,8 +58,12 @@ bool has_any_come_as_far(std::span<const Holdings> by_rank) {
   return furthest.empty();
 }
 
-HandOver::Outcome judge(std::span<const Holdings> by_rank, const std::vector<bool>& is_heir,
-                        const HandOverPlan::Will& will) {
+HandOver::Outcome judge(std::span<const Holdings> by_rank, std::span<const int> node_of_rank,
+                        const std::vector<bool>& is_heir, const HandOverPlan::Will& will) {
+  std::set<int> new_nodes;
+  for (std::size_t rank = 0; rank < by_rank.size(); ++rank) {
+    if (is_heir[rank] && by_rank[rank].report.is_new) new_nodes.insert(node_of_rank[rank]);
+  }
   bool is_any_needed = false;
   bool has_veteran = false;
   bool may_all_stay = true;
@@ -78,12 +82,15 @@ HandOver::Outcome judge(std::span<const Holdings> by_rank, const std::vector<boo
     }
   }
   if (staying == 0) return HandOver::Outcome::no_heir;
-  const auto has_work_left = [](const Estate& estate) { return !estate.terms.has_run_to_the_end; };
+  const auto rests_on_newcomers = [&](const Estate& estate) {
+    return !estate.terms.has_run_to_the_end &&
+           (!has_veteran || std::ssize(new_nodes) > estate.terms.copies);
+  };
   // Most would be lost in the restore, which gives them their shares all the same.
   const bool has_room = 2 * std::count(is_heir.begin(), is_heir.end(), true) >= staying;
   if (is_any_needed && !has_room) return HandOver::Outcome::no_room;
-  const bool are_untried = (!has_veteran && std::ranges::any_of(will.estates, has_work_left)) ||
-                           !has_any_come_as_far(by_rank);
+  const bool are_untried =
+      std::ranges::any_of(will.estates, rests_on_newcomers) || !has_any_come_as_far(by_rank);
   if (are_untried && may_all_stay) return HandOver::Outcome::untried_heirs;
   if (!is_any_needed || has_veteran) return HandOver::Outcome::done;
   // By themselves, newcomers match only Checkpoints that all exist at once: see identify().
@@ -166,7 +173,7 @@ HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, std::span<const i
     }
   }
   plan.will.has_any_declined = std::ranges::any_of(by_rank, &Holdings::has_no_room);
-  plan.will.outcome = judge(by_rank, is_heir, plan.will);
+  plan.will.outcome = judge(by_rank, node_of_rank, is_heir, plan.will);
   return plan;
 }
 

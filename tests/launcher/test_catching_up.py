@@ -156,6 +156,26 @@ class CatchingUp(JoiningTest):
         self.assert_counted()
         self.assert_no_sample_began_twice()
 
+    def give_two_notice(self, hosts, unfit, fit=()):
+        for gate in [f"maxima-{2 * host + place}" for host in unfit for place in range(2)]:
+            (self.folder / gate).touch()
+        self.start_samples("again", hosts=hosts)
+        for host in [*unfit, *fit]:
+            self.join(host, self.address_by(1))
+        self.send(signal.SIGTERM, [0, 1])
+        for host in [0, 1]:
+            self.hosts[host].wait_for_error("has notice")
+        self.await_failure()
+        self.release()
+        self.assert_counted(failing=unfit)
+        self.assert_no_sample_began_twice()
+
+    def test_sigterm_leaves_the_job_to_the_heir_that_fits(self):
+        self.give_two_notice(hosts=2, unfit=[2], fit=[3])
+
+    def test_and_not_to_more_unfit_heirs_than_there_are_copies(self):
+        self.give_two_notice(hosts=3, unfit=[3, 4, 5])
+
     def test_hosts_that_have_all_come_late_can_evict_one_beside_unused_and_finished_stages(self):
         self.start_samples("told", hosts=3)
         self.go_on_to("making", 11, range(3))
@@ -261,8 +281,10 @@ class CatchingUp(JoiningTest):
         self.go_on_to("restoring", 1, [0, 1, 2])
         self.drain_the_old(held_at=("restoring", 1))
         self.assertNotEqual(self.finish()[2], 0, self.log)
-        self.assertEqual(self.numbers_after("restored"), [(0, 0)], self.log)
-        self.assertIn("only new hosts are left", self.hosts[2].errors)
+        self.assertEqual(self.numbers_after("restored").count((0, 0)), 1, self.log)
+        self.assertEqual([line for host, line in self.said
+                          if host == 2 and line.startswith(("restored", "total"))], [], self.log)
+        self.assertIn("is not the directory that rank 0 sees", self.log)
 
     def test_a_newcomer_that_cannot_tell_the_samples_apart_refuses(self):
         self.start_samples("in-turn")

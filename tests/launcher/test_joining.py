@@ -242,7 +242,7 @@ class Joining(JoiningTest):
         self.await_failure(through=3)
         self.release("restoring", 1)
         self.assert_ends(2)
-        self.assertEqual(self.numbers_after("restored"), [(0, 6), (2, 2)], self.log)
+        self.assertEqual(self.numbers_after("restored"), [(0, 6), (2, 8), (2, 2)], self.log)
 
     def test_a_host_that_has_just_come_inherits_from_all_the_others(self):
         self.leave_all_to_the_newcomer()
