@@ -24,4 +24,4 @@ The rules, for jobs with a `Checkpoints`:
 
 With them, the job above ends after 48 s.
 
-**Left.** Without a `Checkpoints`, nothing shows that a newcomer works, so such a job limits no admissions. It admits only at regroups that it makes anyway.
+[Bug 1302](bugs/1302-newcomers-end-a-job-without-checkpoints.md) has the rules for a job without a `Checkpoints`.

@@ -153,7 +153,13 @@ int LocalProcesses::spare_nodes() const {
 }
 
 bool LocalProcesses::hold_nothing() const {
-  return has_member() && !is_stateless() && std::ranges::all_of(processes_, [](const auto& entry) {
+  // In such a job, only an epoch shows that a host works.
+  if (is_stateless()) {
+    const RankSet& ranks = membership_->electorate().ranks_of(membership_->self());
+    return roster().probation.ranks.includes(roster().shown_ranks(ranks)) &&
+           !exceeds(membership_->own_report().done, {});
+  }
+  return has_member() && std::ranges::all_of(processes_, [](const auto& entry) {
            const RecoveryFlags& flags = entry.second.flags();
            return !entry.second.is_member() || flags.holds_nothing;
          });
@@ -229,8 +235,10 @@ Wishes LocalProcesses::wishes() const {
         process.asked_at +
         std::min<std::uint64_t>(process.request->replacement_wait_ms, 1ULL << 40) * 1ms;
     wishes.replacements_due = std::max(due, wishes.replacements_due.value_or(due));
-    if (!process.request->waits_only_for_expected)
+    if (!process.request->waits_only_for_expected) {
       wishes.unexpected_due = std::max(due, wishes.unexpected_due);
+      wishes.awaits_any_replacement |= due > process.asked_at;
+    }
     wishes.allow_minority &= process.request->allow_minority;
     wishes.news.merge(process.request->news);
   }

@@ -379,7 +379,7 @@ void Membership::seek_succession(const Wishes& wishes, Time now) {
                      !std::ranges::all_of((known_.staying - known_.to_remove).ranks(), is_ready))) {
     succession.reset();
   }
-  if (succession) limit_new_hosts(known_, *succession);
+  if (succession) limit_new_hosts(known_, *succession, wishes.awaits_any_replacement);
   succession_ready_at_ = succession ? std::min(succession_ready_at_, now) : never;
   pursue(regrouping_, succession, succession_ready_at_,
          minority_ && wishes.allow_minority && wishes.replacements_due ? Voters::quorum_or_all

@@ -4,14 +4,9 @@
 #include <set>
 
 namespace relay {
-namespace {
 
-constexpr int most_fruitless_admissions = 3;
-
-}  // namespace
-
-void limit_new_hosts(const Findings& known, Succession& succession) {
-  if (succession.applicants.empty() || !succession.news.has_checkpoints) return;
+void limit_new_hosts(const Findings& known, Succession& succession, bool awaits_any_replacement) {
+  if (succession.applicants.empty()) return;
   const Roster& roster = known.roster;
   int holders = 0;
   int newcomers = 0;
@@ -37,11 +32,14 @@ void limit_new_hosts(const Findings& known, Succession& succession) {
   // A job of one host can grow in no other way, and the Electorate lets that host win the tie.
   int most = std::max(holders - (wins_a_tie ? 0 : 1), 1) - newcomers;
   // Newcomers that differ from each other are all dropped, which must not cost the last heirs.
-  if (succession.news.is_only_of_leavers()) most = std::min(most, 1);
+  if (succession.news.has_checkpoints && succession.news.is_only_of_leavers())
+    most = std::min(most, 1);
   // Broken hosts that are started again and again must not keep the job from its work.
   const Probation probation = roster.after(succession).probation;
+  // Without commits, a job may never tell of its progress.
+  const int fruitless = succession.news.has_checkpoints ? roster.fruitless_regroups : 0;
   if (!succession.news.has_progressed && !succession.news.is_only_of_leavers() &&
-      roster.fruitless_regroups + probation.failed_admissions >= most_fruitless_admissions)
+      fruitless + probation.failed_admissions >= Probation::most_failed_admissions)
     most = 0;
   const auto has_a_vote = [&](const Member& member) {
     return known.electorate.number_of(member.agent).has_value();
@@ -52,6 +50,12 @@ void limit_new_hosts(const Findings& known, Succession& succession) {
     return probation.failures_of(member.launch_rank);
   });
   std::set<AgentId> admitted;
+  // No commit would bring them in later, and the program may need its whole size.
+  if (awaits_any_replacement && !succession.news.has_checkpoints) {
+    for (const Member& member : candidates) {
+      if (!roster.is_added(member)) admitted.insert(member.agent);
+    }
+  }
   for (const Member& member : candidates) {
     if (std::ssize(admitted) < most) admitted.insert(member.agent);
   }

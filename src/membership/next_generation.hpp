@@ -18,6 +18,8 @@ struct Wishes {
   RegroupNews news;
   /// Until when some of them wait even for replacements that no agent expects.
   Time unexpected_due{};
+  /// They do so for some time at all.
+  bool awaits_any_replacement = false;
 };
 
 /// The reports must be assessed. `ruling` is the decision, or else what this agent has told.
@@ -29,8 +31,10 @@ bool has_waited_enough(const Findings& known, const Wishes& wishes, const Succes
                        Deadline& deadline, Time now);
 
 /// A host votes from its admission, before anything shows that it works. So those that hold the
-/// state must be a quorum without the newcomers. The rest wait for the next commit, as do those
-/// that keep failing.
-void limit_new_hosts(const Findings& known, Succession& succession);
+/// state must be a quorum without the newcomers. The rest wait for the next commit or regroup,
+/// as do those that keep failing. But a job without commits gets the replacements that it waits
+/// for.
+void limit_new_hosts(const Findings& known, Succession& succession,
+                     bool awaits_any_replacement = false);
 
 }  // namespace relay

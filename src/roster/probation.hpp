@@ -9,10 +9,14 @@
 
 namespace relay {
 
-/// In a job with checkpoints, a new host is on probation until the job has made progress with it. A
+/// A new host is on probation until the job has made progress with it, and in a job without
+/// checkpoints for one generation at the most. A
 /// replacement on an old host is not, since it may die of the work that killed the last. Ranks are
 /// those that programs see.
 struct Probation {
+  /// After so many, new hosts wait.
+  static constexpr int most_failed_admissions = 3;
+
   struct Record {
     Rank launch_rank = 0;
     int failures = 0;

@@ -30,8 +30,13 @@ Probation probation_after(const Roster& roster, const Succession& succession, co
       roster.interim ? probation.follows_a_failure && (is_covered || lost.empty()) : is_covered;
   if (probation.follows_a_failure && !next.interim) ++probation.failed_admissions;
 
-  const RankSet earlier = std::exchange(probation.ranks, {});
-  if (!succession.news.has_checkpoints) return probation;
+  RankSet earlier = std::exchange(probation.ranks, {});
+  if (!succession.news.has_checkpoints) {
+    if (!next.interim) earlier = {};
+    if (!probation.follows_a_failure) probation.failed_admissions = 0;
+    // Replacements still get in, so from now on their loss must count.
+    if (probation.failed_admissions >= Probation::most_failed_admissions) return probation;
+  }
   std::set<AgentId> proven;
   for (Rank rank = 0; rank < roster.size(); ++rank) {
     if (!earlier.contains(roster.shown_rank(rank))) proven.insert(roster.members[rank].agent);

@@ -1,0 +1,18 @@
+# Bug 1302: new hosts could outvote a job that has no `Checkpoints`
+
+**Found by** a review of [bug 836](836-new-hosts-outvote-the-job.md)'s fix.
+
+**How it showed.** Three hosts joined a job of two and died. The two were refused their regroup. So was the only host of a job after a lower one had returned and died.
+
+**Cause.** Only jobs with a `Checkpoints` limited their admissions, or had a [probation](../1000-newcomers-are-on-probation.md), since only a commit ended that.
+
+**Fix.** All jobs do. Without a `Checkpoints`, probation lasts for one generation, and a host counts as untried until it has seen an epoch done.
+After three failed admissions in a row, one regroup admits no new host. Counting all since the last progress would bar hosts for good from a program that never reports any.
+
+**Cost.** Such a job at most doubles its hosts in a regroup. The rest wait for the next, and the job does not stop for them.
+
+**Left.** A regroup that is told to wait for replacements gets all that come for its empty seats, since no commit would bring them in later, and the program may need its size.
+If they are most of the job and die, it has no quorum. To admit them without votes was weighed, and not built: the one old host of three would then be a single point of failure.
+Behind a cut, each side sees just what it would if the other had died, so only one of those two losses can be outlived.
+
+**Test.** `launcher.test_stateless_newcomers`.
