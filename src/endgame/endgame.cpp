@@ -122,8 +122,9 @@ Endgame::Output Endgame::answer(Tally own, Time now) {
   if (is_root_ && invitation_ == Invitation::pending) return invite();
   const bool accepts = would_accept(now);
   answered_at_ = now;
-  if (wave_ != Kind::count) {
-    has_voted_ = ledger_.vote(conveyor_, epoch_);
+  if (wave_ == Kind::witnesses_vote || (wave_ == Kind::count_and_vote && !awaits_proof())) {
+    const bool is_complete = wave_ == Kind::witnesses_vote || terms_.ending == Ending::when_closed;
+    has_voted_ = ledger_.vote(conveyor_, epoch_, is_complete);
     if (!has_voted_) return {};
   } else if (may_be_empty_ && (!is_witness_ || accepts)) {
     has_voted_early_ = ledger_.vote(conveyor_, epoch_);
@@ -140,6 +141,10 @@ Endgame::Output Endgame::answer(Tally own, Time now) {
 Endgame::Output Endgame::invite() {
   invitation_ = Invitation::none;
   return {.to_witnesses = message_of(may_be_empty_ ? Kind::invitation : Kind::no_invitation)};
+}
+
+bool Endgame::awaits_proof() const {
+  return terms_.ending == Ending::when_quiet && (is_root_ ? witness_children_ > 0 : is_witness_);
 }
 
 bool Endgame::would_accept(Time now) const {
@@ -179,9 +184,9 @@ Endgame::Output Endgame::judge_wave(Time now) {
     return acceptances_ < witness_children_ ? start_wave(Kind::witnesses_vote) : finish();
   }
   const bool is_unchanged = sums_ == previous_sums_;
-  if (wave_ == Kind::witnesses_vote || (wave_ == Kind::count_and_vote && is_unchanged)) {
-    return finish();
-  }
+  if (wave_ == Kind::witnesses_vote) return finish();
+  if (wave_ == Kind::count_and_vote && is_unchanged)
+    return awaits_proof() ? start_wave(Kind::witnesses_vote) : finish();
   pause_ = is_unchanged ? std::clamp(2 * pause_, shortest_pause, longest_pause) : Duration{};
   resume_at_ = now + pause_;
   previous_sums_ = sums_;

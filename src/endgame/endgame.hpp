@@ -13,6 +13,10 @@
 // wave goes to them alone. Until then each of them can vouch that nobody is done, so that a paused
 // node does not hold back the news of a loss.
 //
+// A witness that has voted knows that the epoch is complete, so the agents can rule it done without
+// a paused node. Under Ending::when_quiet, sums that balance once prove nothing. There the
+// witnesses vote in a wave of their own, after the closing one.
+//
 // In a deep tree, an epoch that follows an empty one can save that wave too. The root *invites* the
 // witnesses as soon as its own node is at rest, and they vote as they answer. The root votes last,
 // so it can vouch. A witness declines if the invitation may be old, since the root's node could
@@ -63,7 +67,7 @@ struct WaveMessage {
     /// An answer to the first wave: no process below has carried an item, and all but the
     /// witnesses have voted.
     empty_answer,
-    /// The closing wave of an empty epoch.
+    /// The last wave of an empty epoch, or of one that ends when quiet.
     witnesses_vote,
     /// From the root: its node is at rest, and has carried no item.
     invitation,
@@ -128,6 +132,8 @@ class Endgame {
  private:
   void hear_notice(const WaveMessage& notice);
   Output invite();
+  /// Whether this process answers a closing wave without voting.
+  bool awaits_proof() const;
   bool would_accept(Time now) const;
   Output start_wave(WaveMessage::Kind kind);
   Output judge_wave(Time now);

@@ -162,6 +162,13 @@ Assessment assess(const ReportTable& reports, const Electorate& electorate, Agen
           possible.value()};
 }
 
+EpochByConveyor complete_epochs(const ReportTable& reports, const EpochByConveyor& possible) {
+  EpochByConveyor complete;
+  for (const Report& report : reports.all()) raise_to(complete, report.complete);
+  lower_to(complete, possible);
+  return complete;
+}
+
 bool exceeds(const EpochByConveyor& epochs, EpochByConveyor floor) {
   return raise_to(floor, epochs);
 }

@@ -35,6 +35,9 @@ struct Assessment {
 /// At least one report must have a cause.
 Assessment assess(const ReportTable& reports, const Electorate& electorate, AgentSet named);
 
+/// Of the `possible` epochs, those for which some report shows that P3 holds.
+EpochByConveyor complete_epochs(const ReportTable& reports, const EpochByConveyor& possible);
+
 /// In any conveyor.
 bool exceeds(const EpochByConveyor& epochs, EpochByConveyor floor);
 /// Whether a program would take the same course after either.

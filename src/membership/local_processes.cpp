@@ -65,7 +65,7 @@ void LocalProcesses::report_exit(const LocalProcess& process) {
   if (!process.was_refused && process.has_called_leave) report.withdrawn.insert(*process.rank);
   if (has_told_ruling_) report.dismissed.insert(*process.rank);
   if (report.cause) return;
-  auto [done, possible, made] = process.ledger->read();
+  auto [done, possible, made, complete] = process.ledger->read();
   // It may have been told of its last epoch by this agent, and not by the endgame.
   if (leavers_) raise_to(done, leavers_->done);
   raise_to(report.done, done);
@@ -190,6 +190,7 @@ void LocalProcesses::read_ledgers() {
     if (!process.rank) continue;
     const LedgerMemory::Reading reading = process.ledger->read();
     raise_to(report.done, reading.done);
+    raise_to(report.complete, reading.complete);
     if (!possible) possible = reading.possible;
     lower_to(*possible, reading.possible);
   }

@@ -286,6 +286,10 @@ Assessment Membership::draw_ruling() const {
     drawn.ruling.verdict.cause = cause;
     drawn.ruling.removed = known_.to_remove;
   }
+  // Those that have not reported may have told `done`, but not `failed`, which takes a decision.
+  if (known_.staying.contains(self_) && known_.is_quorum(known_.reported - drawn.ruling.named) &&
+      !known_.reported.includes(known_.staying - known_.timed_out - known_.to_remove))
+    raise_to(drawn.ruling.done, complete_epochs(known_.reports, drawn.possible));
   judge_misuse(roster_, drawn.ruling.verdict);
   judge_shortages(known_.reports, roster_, drawn.ruling.verdict);
   return drawn;

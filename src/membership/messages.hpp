@@ -74,6 +74,8 @@ struct Report {
   /// These two are final once it has halted or left, but for what leavers in `gone` add to `done`.
   EpochByConveyor done;
   EpochByConveyor possible;
+  /// As in LedgerMemory::Row, by the process that knows most.
+  EpochByConveyor complete;
   /// What all of its processes that left in good order knew to be done.
   std::optional<EpochByConveyor> done_by_leavers;
   /// The conveyors that all of those had made, as in LedgerMemory::Reading.
@@ -150,7 +152,8 @@ struct Report {
                     self.has_left, self.made_by_leavers, self.has_quitter, self.epochs_begun,
                     self.is_suspect, self.left, self.withdrawn, self.expects_applicant,
                     self.has_notice, self.may_stay, self.starved, self.shortage, self.requests,
-                    self.spare_nodes, self.holds_nothing, self.silent_later, self.voted);
+                    self.spare_nodes, self.holds_nothing, self.silent_later, self.voted,
+                    self.complete);
   }
 };
 

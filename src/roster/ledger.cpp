@@ -38,16 +38,18 @@ LedgerMemory::Reading LedgerMemory::read() {
     reading.done.push_back(row.done);
     reading.possible.push_back(std::max<Epoch>(reading.done.back(), row.voted));
     reading.made.push_back(row.is_made ? 1 : 0);
+    reading.complete.push_back(row.complete);
   }
   while (!reading.made.empty() && reading.made.back() == 0) reading.made.pop_back();
   while (!reading.possible.empty() && reading.possible.back() == 0) reading.possible.pop_back();
   reading.done.resize(reading.possible.size());
+  reading.complete.resize(reading.possible.size());
   return reading;
 }
 
 void LedgerMemory::reset() {
   for (Row& row : rows()) {
-    row.voted = row.done = 0;
+    row.voted = row.done = row.complete = 0;
     row.is_made = false;
   }
   header().is_halted = false;
@@ -85,8 +87,9 @@ void Ledger::await(ConveyorId conveyor, Epoch epoch) {
   check_against_leavers(conveyor);
 }
 
-bool Ledger::vote(ConveyorId conveyor, Epoch epoch) {
+bool Ledger::vote(ConveyorId conveyor, Epoch epoch, bool is_complete) {
   const std::scoped_lock lock{mutex_};
+  if (!is_halted() && is_complete) memory_.row(conveyor).complete = epoch;
   if (!is_halted()) memory_.row(conveyor).voted = epoch;
   return !is_halted();
 }

@@ -5,6 +5,7 @@
 // P6 rests on one rule: an epoch is done only after every process has voted for it, and a halted
 // ledger takes no more votes and accepts no more `done` from the endgame. So what the agent reads
 // as it halts one stays true: `done` is a floor, and `possible` is a ceiling, for the whole job.
+// Between the two, a ruling may choose `done` for an epoch that is known to be `complete`.
 #pragma once
 
 #include <array>
@@ -130,6 +131,8 @@ class LedgerMemory {
   struct Row {
     std::atomic<Epoch> voted = 0;
     std::atomic<Epoch> done = 0;
+    /// The process knows that all have closed this epoch, and that every item is delivered.
+    std::atomic<Epoch> complete = 0;
     /// The process has all its links for this conveyor.
     std::atomic<bool> is_made = false;
   };
@@ -138,6 +141,7 @@ class LedgerMemory {
     EpochByConveyor possible;
     /// 1 for each conveyor that is made.
     EpochByConveyor made;
+    EpochByConveyor complete;
   };
 
   virtual ~LedgerMemory() = default;
@@ -189,8 +193,8 @@ class Ledger {
   void finish_connecting(ConveyorId conveyor);
   /// This process now depends on all the others reaching this epoch; 0 for "on nothing".
   void await(ConveyorId conveyor, Epoch epoch);
-  /// False if halted.
-  [[nodiscard]] bool vote(ConveyorId conveyor, Epoch epoch);
+  /// False if halted. For `is_complete`, see LedgerMemory::Row.
+  [[nodiscard]] bool vote(ConveyorId conveyor, Epoch epoch, bool is_complete = false);
   /// The wave that was voted in has failed.
   void withdraw_vote(ConveyorId conveyor);
   /// The endgame says that the epoch is done. False if halted.

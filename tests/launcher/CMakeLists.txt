@@ -14,6 +14,8 @@ add_executable(launcher-gated-phases gated_phases.cpp)
 target_link_libraries(launcher-gated-phases PRIVATE relay_program)
 add_executable(launcher-after-a-loss after_a_loss.cpp)
 target_link_libraries(launcher-after-a-loss PRIVATE relay_program)
+add_executable(launcher-pausing-root pausing_root.cpp)
+target_link_libraries(launcher-pausing-root PRIVATE relay_program)
 add_executable(launcher-as-linux-4-18 as_linux_4_18.cpp)
 
 file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} test_*.py)

@@ -90,7 +90,19 @@ bool P3_holds = true, P4_holds = true, P6_holds = true;
 #endif
 #define may_judge(reports, needed) (HAS(reported, _pid) && \
     (!is_possible(reports) || ((reports) & report_done) || (needed & ~(reports)) == 0))
-#define may_propose(reports) (may_judge(reports, awaited) && has_majority)
+/* A witness that votes uninvited knows that the epoch is complete. */
+#if defined(BUG_ANY_VOTE_IS_PROOF)
+#define PROVERS EVERYONE
+#elif defined(INVITED)
+#define PROVERS 0
+#else
+#define PROVERS WITNESSES
+#endif
+#define may_presume_done(reports) (HAS(staying, _pid) && \
+    is_possible(reports) && ((reports) & PROVERS) && (awaited & ~(reports)))
+#define proposal_from(reports) (ruling_from(reports) | (may_presume_done(reports) -> IS_DONE : 0))
+#define may_propose(reports) (has_majority && \
+    (may_judge(reports, awaited) || (HAS(reported, _pid) && may_presume_done(reports))))
 #define has_value may_propose(REPORTS(0))
 
 #include "ballots.pml"
@@ -185,7 +197,8 @@ inline judge_wave() {
 #ifdef INVITED
   :: self.may_be_empty -> begin_writing(finishing)
 #endif
-  :: !self.may_be_empty && (is_final || self.wave == witnesses_vote) -> begin_writing(finishing)
+  :: !self.may_be_empty && self.wave == witnesses_vote -> begin_writing(finishing)
+  :: !self.may_be_empty && self.wave != witnesses_vote && is_final -> start_wave(witnesses_vote)
   :: else ->
      previous_pushed = self.sum_pushed;
      previous_delivered = self.sum_delivered;
@@ -263,9 +276,12 @@ inline tell_process() {
 /* An agent may give its own ruling if it can't be part of a quorum, or if no decision could differ
  * on the outcome. It then takes no other's word that an agent has left, and so has the farewell. */
 #define OWN_SIGHT (REPORTS(1) | can_hear(left))
+/* A leader does without an agent's vote only once that one's kernel has its proposal. */
+#define has_ballot_begun \
+    (ballot(1).is_started || ballot(2).is_started || ballot(BALLOTS + 1).is_started)
 #define may_rule_alone(reports) (is_undecided && self.told == 0 && \
     may_judge(reports, can_hear(staying)) && \
-    (!has_majority || !HAS(staying, _pid) || !is_possible(reports) || \
+    (!has_majority || !HAS(staying, _pid) || (!is_possible(reports) && !has_ballot_begun) || \
      HAS(report_done, _pid)))
 
 /* What it has voted for may have been decided, and so comes before its own ruling. */
@@ -338,19 +354,21 @@ inline note_items() {
 
 #define steps_with_farewells(set) \
   :: d_step { may_ask_to_accept(set) && may_propose(REPORTS(0)) -> \
-       farewells = set; own_value = ruling_from(REPORTS(0)); ask_to_accept() } \
+       farewells = set; own_value = proposal_from(REPORTS(0)); ask_to_accept() } \
   :: d_step { may_ask_to_accept(set) && may_propose(REPORTS(1)) -> \
-       farewells = set; own_value = ruling_from(REPORTS(1)); ask_to_accept() } \
+       farewells = set; own_value = proposal_from(REPORTS(1)); ask_to_accept() } \
   :: d_step { may_decide(set) -> decide(); take_decision() }
 
 hidden byte child_pushed, child_delivered, child_is_empty;
 
+#define is_last_wave \
+    (self.wave == witnesses_vote || (self.wave == count_and_vote && !HAS(WITNESSES, _pid)))
 #ifdef BUG_NO_EARLY_VOTE
-#define must_vote (self.wave != count)
+#define must_vote is_last_wave
 #elif defined(INVITED)
-#define must_vote (self.wave != count || self.may_be_empty)
+#define must_vote (is_last_wave || self.may_be_empty)
 #else
-#define must_vote (self.wave != count || (self.may_be_empty && !HAS(WITNESSES, _pid)))
+#define must_vote (is_last_wave || (self.may_be_empty && !HAS(WITNESSES, _pid)))
 #endif
 
 #define is_at_rest (is_running && !self.is_open && self.heard == CHILDREN(_pid))
@@ -377,7 +395,7 @@ active [N] proctype relay() {
        from_parent[_pid] ? _; start_wave(witnesses_vote) }
   :: d_step { is_running && from_parent[_pid] ? [announcement] ->
        from_parent[_pid] ? _; begin_writing(finishing) }
-  :: d_step { is_at_rest && self.wave == count && !must_vote -> answer_wave() }
+  :: d_step { is_at_rest && self.wave != none && !must_vote -> answer_wave() }
   :: d_step { is_at_rest && self.wave != none && must_vote -> begin_writing(voting) }
   /* The root may take the long way after all, so that searches without pushes cover both. */
   :: d_step { _pid == 0 && is_at_rest && self.may_be_empty ->

@@ -160,6 +160,7 @@ void Agent::keep_record() {
   record_->reading = memory_of(ranks.front()).read();
   for (const Rank rank : ranks) {
     const LedgerMemory::Reading reading = memory_of(rank).read();
+    raise_to(record_->reading.complete, reading.complete);
     raise_to(record_->reading.done, reading.done);
     lower_to(record_->reading.possible, reading.possible);
   }

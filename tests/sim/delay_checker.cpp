@@ -183,7 +183,7 @@ class DelayChecker {
   struct Witnesses {
     bool are_a_quorum = false;
     Time first_alarm = never;
-    /// All had voted for an epoch that none had done.
+    /// All had voted for an epoch that none had done, or knew to be complete.
     bool are_in_doubt = false;
   };
 
@@ -206,6 +206,7 @@ class DelayChecker {
       if (!possible) possible = record.reading.possible;
       lower_to(*possible, record.reading.possible);
       raise_to(done, record.reading.done);
+      raise_to(done, record.reading.complete);
     }
     witnesses.are_a_quorum = troubles_.is_quorum(running, left);
     // Without a majority, an agent can't tell its own processes more than it knows itself.
