@@ -14,15 +14,18 @@ namespace {
 Probation probation_after(const Roster& roster, const Succession& succession, const Roster& next) {
   Probation probation = roster.probation;
   const RankSet lost = roster.shown_ranks(succession.lost);
+  // A hand-over is progress, but a newcomer's program has no part in it.
+  const bool have_worked = succession.news.has_progressed && !roster.begins_with_hand_over;
   for (Rank rank = 0; rank < roster.size() && !probation.ranks.empty(); ++rank) {
     if (!probation.ranks.contains(roster.shown_rank(rank))) continue;
-    if (succession.news.has_progressed) {
+    if (have_worked) {
       probation.note_success(roster.members[rank].launch_rank);
     } else if (succession.lost.contains(rank)) {
       probation.note_failure(roster.members[rank].launch_rank);
     }
   }
-  if (succession.news.has_progressed) probation = {.records = std::move(probation.records)};
+  if (succession.news.has_progressed) probation.failed_admissions = 0;
+  if (have_worked) probation = {.records = std::move(probation.records)};
 
   // The regroups into an interim and out of it are one.
   const bool is_covered = probation.covers(lost, roster.shown_rank(roster.size()));

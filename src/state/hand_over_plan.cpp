@@ -42,6 +42,29 @@ std::vector<bool> find_heirs(std::span<const Holdings> by_rank, std::span<const 
   return is_heir;
 }
 
+/// Those in leave() can't stay to see whether newcomers fit. So if there is room elsewhere, no more
+/// new nodes inherit than could all be lost.
+std::vector<bool> prefer_tried_heirs(std::span<const Holdings> by_rank,
+                                     std::span<const int> node_of_rank, std::vector<bool> is_heir) {
+  std::optional<int> copies;
+  std::set<int> nodes;
+  for (std::size_t rank = 0; rank < by_rank.size(); ++rank) {
+    const Holdings& holdings = by_rank[rank];
+    if (holdings.has_no_room) return is_heir;
+    if (is_heir[rank] && !holdings.report.is_new) nodes.insert(node_of_rank[rank]);
+    if (!holdings.report.is_leaving || holdings.may_stay) continue;
+    for (const Holdings::Standing& standing : holdings.standings)
+      copies = std::min(standing.terms.copies, copies.value_or(standing.terms.copies));
+  }
+  if (!copies || nodes.empty()) return is_heir;
+  const std::size_t most = nodes.size() + *copies;
+  for (std::size_t rank = 0; rank < by_rank.size(); ++rank) {
+    if (is_heir[rank] && nodes.size() < most) nodes.insert(node_of_rank[rank]);
+    is_heir[rank] = is_heir[rank] && nodes.contains(node_of_rank[rank]);
+  }
+  return is_heir;
+}
+
 /// Whether a process that stays has come as far in its program as each leaver.
 bool has_any_come_as_far(std::span<const Holdings> by_rank) {
   std::set<std::uint64_t> furthest;
@@ -163,7 +186,8 @@ HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, std::span<const i
   plan.will.news = merge_reports(reports);
   for (const std::uint64_t lineage : plan.will.news.retired) lineages.erase(lineage);
   plan.by_rank.resize(by_rank.size());
-  const std::vector<bool> is_heir = find_heirs(by_rank, node_of_rank);
+  const std::vector<bool> could_inherit = find_heirs(by_rank, node_of_rank);
+  const std::vector<bool> is_heir = prefer_tried_heirs(by_rank, node_of_rank, could_inherit);
   for (const std::uint64_t lineage : lineages) {
     Estate& estate = plan.will.estates.emplace_back(Estate{.lineage = lineage});
     std::vector<Bequest> bequests =
@@ -173,7 +197,7 @@ HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, std::span<const i
     }
   }
   plan.will.has_any_declined = std::ranges::any_of(by_rank, &Holdings::has_no_room);
-  plan.will.outcome = judge(by_rank, node_of_rank, is_heir, plan.will);
+  plan.will.outcome = judge(by_rank, node_of_rank, could_inherit, plan.will);
   return plan;
 }
 

@@ -17,6 +17,7 @@
 //   differs-later-LAUNCH_RANK  The same, from the second sample on.
 //   maxima-LAUNCH_RANK         It has another operation.
 //   narrow-PHASE               All make a scratch map then, which differs from launch rank 4 on.
+//   leave-first-LAUNCH_RANK    It leaves as an attempt begins.
 //   linger-SAMPLE              All run empty epochs before they sum that sample up.
 // Its gates are numbered 10 times the sample, which counts from 0, plus:
 //   making       the phase
@@ -90,6 +91,10 @@ class Program {
   }
 
   Status attempt() {
+    if (std::filesystem::exists(gates_ / fmt::format("leave-first-{}", launch_rank_))) {
+      job_.leave();
+      return Status::done;
+    }
     relay::Collectives all{job_};
     if (has_outer_state()) return count_in_phases(all);
     const bool is_told = mode_ == "told" || mode_ == "in-turn";

@@ -176,6 +176,21 @@ class CatchingUp(JoiningTest):
     def test_and_not_to_more_unfit_heirs_than_there_are_copies(self):
         self.give_two_notice(hosts=3, unfit=[3, 4, 5])
 
+    def test_an_unfit_heir_is_still_dropped_after_the_hand_over(self):
+        self.give_two_notice(hosts=3, unfit=[3])
+
+    def test_leave_gives_unfit_heirs_no_more_than_can_be_lost(self):
+        for rank in range(6, 12):
+            (self.folder / f"maxima-{rank}").touch()
+        self.start_samples("again", hosts=3)
+        for host in [3, 4, 5]:
+            self.join(host, self.address_by(1))
+        for rank in range(4):
+            (self.folder / f"leave-first-{rank}").touch()
+        self.release()
+        self.assert_counted(failing=[3, 4, 5])
+        self.assert_no_sample_began_twice()
+
     def test_hosts_that_have_all_come_late_can_evict_one_beside_unused_and_finished_stages(self):
         self.start_samples("told", hosts=3)
         self.go_on_to("making", 11, range(3))
