@@ -12,12 +12,11 @@ A seed replays only on one commit, so the causes were mended and not the seeds.
 | A link that could not be made to a paused node was ruled `broken_link` before its complaint was out | Its agent has doubts until the other has reported | None of its own |
 | The checker overflowed if no agent had raised an alarm | It takes the time of the news | |
 
-**Open.** `known_bugs.76-unmade_link_to_a_paused_launcher` shows what seed 522013346 once did: a link that could not be made to a node whose agent is paused is reported only when that wakes.
-The process may be dead, which only its agent can tell, so to name its node might name a host for a pause alone. To name just that process was tried, once its agent ignores a roll call.
-The seed then passed. But if the process is alive, its neighbours are told that it alone is lost, which broke the simulator's rule of accuracy in 60 of 100 runs of a story made for this.
+**A link that can't be made to a node whose agent is paused** was reported only when that woke, as seed 522013346 once showed.
+If the calls are refused, [bug 77](77-crash-under-a-paused-agent.md)'s fix now names the process that was called: after 6.5 s at a timeout of 4 s. `launcher.test_paused_host` has the test.
 
-**Given up,** after that attempt. Behind a paused agent, a dead process and a live one that a firewall hides refuse a call alike. The first needs a list with just that process, and the second one with a whole end of the link.
-What could tell them apart is [bug 77](77-crash-under-a-paused-agent.md)'s watcher on the same host.
+**Open,** if a firewall drops them in silence. A paused process whose queue of calls is full ignores them in just that way, and P5 forbids naming it. Only its agent can tell those runs apart.
+`known_bugs.76-unmade_link_to_a_paused_launcher` shows it.
 
 **Attempt to break it.** Of the 15 known seeds, 12 pass, 69's two failed until that was mended, and 2409596513 did not end within 20 s.
 

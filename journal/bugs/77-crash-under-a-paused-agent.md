@@ -1,4 +1,4 @@
-# Bug 77: a crash under a paused agent is told only when that wakes (open)
+# Bug 77: a crash under a paused agent was told only when that woke (open)
 
 **Found by** the review of commit 149963b that made the first list of bugs.
 
@@ -6,15 +6,17 @@
 
 **Cause.** Only a node's own agent reports its exits.
 
-**Given up,** where nothing of the job runs on that host. With the agent paused and the process dead, nothing that holds the secret may be running on that host. All that comes from it is its kernel's closes, resets and refusals.
-A firewall that rejects, or a forger, makes the same of a process that is only paused with its agent. And a process that has finished its epoch and left makes them too.
-To believe them would name the healthy, which is worse than to wait.
+**Fix.** A process whose link has broken calls that rank again and again, if no ruling comes within a second. A paused process's kernel takes a call or ignores it.
+So one whose host *refuses* every call for the timeout is dead or behind a firewall, and either may be named. The ruling names just that rank, if its agent has not reported and nothing else explains the failure.
+At a timeout of 4 s, the other hosts are told after 5.6 s.
+
+It may be alive, and the fault the caller's. So [the one judge](../835-one-judge-of-removals.md) grants that only if the job could spare its whole host.
+
+**Cost.** The protocol changes. The simulator has no calls between processes, so only real jobs test this.
 
 **A try that failed.** The process could leave a message with a MAC in a socket, for the kernel to send only as it closes that. But Linux holds nothing back for long:
 with `TCP_CORK` or `MSG_MORE` it left after 0.21 s, and with the lowest pacing rate at once.
 
-**Left to try,** where something does, or packets can be signed. It was not built. Another process on that host can know for certain, if there is one and it is running. It would need a watch on each neighbour, and a way of its own to an agent elsewhere.
-That would tell only the other hosts, and only if they are a quorum and the paused agent can't be alone in knowing an epoch to be done. Their `regroup()` would still wait for it to wake.
-A second watcher beside the agent can be paused with it. A connection from each process to another host's agent, with packets that the kernel signs, would make a close worth believing wherever signing works.
+**Open.** The news waits for the agent if the job could not spare the host: it is the first of two, or its loss might cost a commit. The paused host's own processes always wait.
 
-**Test.** `known_bugs.77-crash_under_paused_launcher`, which is expected to fail.
+**Tests.** `UnderAPausedLauncher` in `launcher.test_paused_host`. `known_bugs.77-crash_under_paused_launcher` has two hosts, and is expected to fail.

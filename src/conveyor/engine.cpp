@@ -393,7 +393,9 @@ void Engine::report_faults() {
       return;
     }
   }
-  if (faulty) ledger_.raise_alarm(cause_of(*faulty, self_));
+  if (!faulty) return;
+  ledger_.note_broken_link(faulty->peer);
+  ledger_.raise_alarm(cause_of(*faulty, self_));
 }
 
 Status Engine::end_epoch(Status outcome) {

@@ -43,6 +43,8 @@ void ControlPlane::step(Time now) {
       presence_check_->step(now);
       wait_tracer_->step(now);
       report_trouble();
+      for (const Rank peer : refusal_watch_->step(now))
+        tell_agent(DeadLink{peer, /*is_refused=*/true});
       report_pace(now);
       if (generation_->shape.node_count() > 1) {
         switchboard_.wake_by(
@@ -125,6 +127,7 @@ void ControlPlane::enter(SharedRoster roster) {
   wait_tracer_.reset();
   presence_check_.reset();
   deadlock_watch_.reset();
+  refusal_watch_.reset();
   link_broker_.reset();
   is_regrouping_ = false;
   conduct().has_starved = false;
@@ -138,6 +141,7 @@ void ControlPlane::enter(SharedRoster roster) {
   link_broker_.emplace(switchboard_, *generation_, parts_.doorbell);
   presence_check_.emplace(switchboard_, *generation_, parts_.ledger_memory->header().attendance,
                           parts_.observer);
+  refusal_watch_.emplace(switchboard_, *generation_);
   wait_tracer_.emplace(switchboard_, *generation_, *presence_check_, parts_.doorbell);
   deadlock_watch_.emplace(switchboard_, *generation_, *link_broker_,
                           parts_.ledger_memory->header().attendance);
@@ -178,7 +182,10 @@ void ControlPlane::report_trouble() {
   }
   for (const Rank peer : link_broker_->take_queue_queries()) tell_agent(QueueQuery{peer});
   for (const Rank peer : link_broker_->take_dead_links()) tell_agent(DeadLink{peer});
-  for (const Rank peer : link_broker_->take_unanswered_calls()) tell_agent(UnansweredCall{peer});
+  for (const Rank peer : link_broker_->take_unanswered_calls()) {
+    tell_agent(UnansweredCall{peer});
+    refusal_watch_->suspect(peer, Clock::now());
+  }
   for (const auto& [peer, has_rare_retries] : ledger.take_stalled_links())
     tell_agent(StalledLink{peer, has_rare_retries});
   const std::optional<Cause> cause = ledger.take_cause();

@@ -13,6 +13,7 @@
 #include "job/link_broker.hpp"
 #include "job/observer.hpp"
 #include "job/presence_check.hpp"
+#include "job/refusal_watch.hpp"
 #include "job/stop_meter.hpp"
 #include "job/wait_tracer.hpp"
 
@@ -93,6 +94,7 @@ class ControlPlane {
   std::optional<LinkBroker> link_broker_;
   std::optional<DeadlockWatch> deadlock_watch_;
   std::optional<PresenceCheck> presence_check_;
+  std::optional<RefusalWatch> refusal_watch_;
   std::optional<WaitTracer> wait_tracer_;
   std::optional<std::string> refusal_;
   bool is_regrouping_ = false;

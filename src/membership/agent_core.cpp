@@ -76,7 +76,7 @@ void AgentCore::hear_of_a_link(Rank rank, const FromProcess& message, Time now) 
   const auto is_a_rank = [&](Rank peer) { return peer >= 0 && peer < roster()->size(); };
   const auto agent_of = [&](Rank peer) { return roster()->members[peer].agent; };
   if (const auto* const link = std::get_if<DeadLink>(&message)) {
-    if (is_a_rank(link->peer)) report_dead_link(rank, link->peer);
+    if (is_a_rank(link->peer)) report_dead_link(rank, *link);
   } else if (const auto* const call = std::get_if<UnansweredCall>(&message)) {
     if (is_a_rank(call->peer)) membership_->complaints().note_unanswered_call(call->peer, now);
   } else if (const auto* const silent = std::get_if<SilentLink>(&message)) {
@@ -87,11 +87,16 @@ void AgentCore::hear_of_a_link(Rank rank, const FromProcess& message, Time now) 
   }
 }
 
-void AgentCore::report_dead_link(Rank rank, Rank peer) {
-  membership_->complaints().note_dead_link(peer);
+void AgentCore::report_dead_link(Rank rank, const DeadLink& link) {
+  // Refusals are only for the ruling to judge. A complaint would cost a host, whatever it holds.
+  if (link.is_refused) {
+    membership_->own_report().refusing.insert(link.peer);
+  } else {
+    membership_->complaints().note_dead_link(link.peer);
+  }
   processes_.raise_alarm(
       {Reason::broken_link, concat("rank ", rank, " could not connect to ",
-                                   name_ranks(*roster(), {peer}), " for the timeout")});
+                                   name_ranks(*roster(), {link.peer}), " for the timeout")});
 }
 
 bool AgentCore::is_hung(std::uint64_t incarnation, Time now) const {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "membership/removals.hpp"
 #include "os/text.hpp"
 
 namespace relay {
@@ -160,7 +161,8 @@ bool Complaints::awaits_word_of_a_dead_link() const {
     return report.cause && report.cause->reason != Reason::broken_link;
   };
   return std::ranges::none_of(known_.reports.all(), is_a_reason) &&
-         !known_.electorate.ranks_of(known_.reported).includes(uncallable_);
+         !known_.electorate.ranks_of(known_.reported).includes(uncallable_) &&
+         grant_refusing_ranks(known_).empty();
 }
 
 }  // namespace relay

@@ -117,7 +117,7 @@ bool Membership::is_well_formed(const Report& report) const {
   return report.exited.fits(roster_.size()) && report.left.fits(roster_.size()) &&
          report.withdrawn.fits(roster_.size()) && report.dismissed.fits(roster_.size()) &&
          report.expelled.fits(roster_.size()) && report.starved.fits(roster_.size()) &&
-         (!report.told || is_well_formed(*report.told)) &&
+         report.refusing.fits(roster_.size()) && (!report.told || is_well_formed(*report.told)) &&
          (!report.voted || is_well_formed(*report.voted)) &&
          are_agents(report.gone, report.dead, report.given_up, report.unreachable, report.vouched,
                     report.silent_later) &&
@@ -292,6 +292,11 @@ Assessment Membership::draw_ruling() const {
     raise_to(drawn.ruling.done, complete_epochs(known_.reports, drawn.possible));
   judge_misuse(roster_, drawn.ruling.verdict);
   judge_shortages(known_.reports, roster_, drawn.ruling.verdict);
+  Verdict& verdict = drawn.ruling.verdict;
+  if (verdict.lost.empty() && verdict.cause.reason == Reason::broken_link) {
+    verdict.lost = grant_refusing_ranks(known_);
+    if (!verdict.lost.empty()) verdict.cause = {Reason::lost, "refused every call for the timeout"};
+  }
   return drawn;
 }
 

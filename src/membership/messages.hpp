@@ -95,6 +95,8 @@ struct Report {
   Epoch epochs_begun = 0;
   /// Processes anywhere that have passed the pause limit.
   RankSet expelled;
+  /// Processes elsewhere whose hosts have refused every call to them for the timeout.
+  RankSet refusing;
   /// Agents that it saw exit.
   AgentSet gone;
   /// Of those, the ones that said no farewell, and so have ended and have nothing more to say.
@@ -153,7 +155,7 @@ struct Report {
                     self.is_suspect, self.left, self.withdrawn, self.expects_applicant,
                     self.has_notice, self.may_stay, self.starved, self.shortage, self.requests,
                     self.spare_nodes, self.holds_nothing, self.silent_later, self.voted,
-                    self.complete);
+                    self.complete, self.refusing);
   }
 };
 
@@ -323,8 +325,10 @@ struct RegroupRequest {
 /// A conveyor's link to that rank could not be made for the timeout.
 struct DeadLink {
   Rank peer = 0;
+  /// Its host has refused every call, which no pause explains.
+  bool is_refused = false;
 
-  static auto fields(auto& self) { return std::tie(self.peer); }
+  static auto fields(auto& self) { return std::tie(self.peer, self.is_refused); }
 };
 
 /// A call to that rank has had no answer yet, and may become a DeadLink. This is said several times

@@ -87,6 +87,16 @@ AgentSet grant_removals(const Findings& known, const AgentSet& named, const Agen
   return would_do ? other_ends : AgentSet{};
 }
 
+RankSet grant_refusing_ranks(const Findings& known) {
+  RankSet refusing = known.own.refusing;
+  for (const Report& report : known.reports.all()) refusing.merge(report.refusing);
+  refusing = refusing - known.electorate.ranks_of(known.reported);
+  AgentSet hosts;
+  for (const Rank rank : refusing.ranks())
+    hosts.insert(known.electorate.number_of(known.roster.members[rank].agent).value());
+  return hosts.empty() || objection_to_removing(hosts, {}, known) ? RankSet{} : refusing;
+}
+
 Cause cause_of_removals(const Findings& known) {
   for (const int author : known.requesting.ranks()) {
     for (const RemovalRequest& request : known.report_of(author).requests) {

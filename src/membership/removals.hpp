@@ -19,6 +19,10 @@ std::optional<std::string> objection_to_removing(const AgentSet& agents, const A
 /// remain. Those that are `named` or `unheard` may be lost, and their own requests have lapsed.
 AgentSet grant_removals(const Findings& known, const AgentSet& named, const AgentSet& unheard);
 
+/// The ranks that refuse calls while their own agents have not reported, if the job can spare their
+/// hosts. They may be alive, and the fault that of the callers.
+RankSet grant_refusing_ranks(const Findings& known);
+
 /// Of those that have been granted.
 Cause cause_of_removals(const Findings& known);
 

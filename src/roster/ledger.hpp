@@ -199,6 +199,8 @@ class Ledger {
   void withdraw_vote(ConveyorId conveyor);
   /// The endgame says that the epoch is done. False if halted.
   [[nodiscard]] bool finish(ConveyorId conveyor, Epoch epoch);
+  /// Just before the alarm for that.
+  void note_broken_link(Rank peer) { broken_link_ = peer; }
   /// Halts, and has the whole job fail.
   void raise_alarm(Cause cause);
   /// See Unwinding. If it returns false, it has done nothing, and the caller must raise the alarm.
@@ -224,6 +226,8 @@ class Ledger {
 
   // For the thread that speaks with the agent.
 
+  /// The peer of the last, or a negative number.
+  Rank broken_link() const { return broken_link_; }
   std::optional<Cause> take_cause();
   RankSet take_silent_links();
   /// With whether their retries are rare.
@@ -247,6 +251,7 @@ class Ledger {
   /// Unlike the shared flag, this stays set when the memory goes on to the next generation.
   std::atomic<bool> is_halted_ = false;
   std::atomic<bool> has_news_ = false;
+  std::atomic<Rank> broken_link_ = -1;
 
   mutable std::mutex mutex_;
   EpochByConveyor awaited_;

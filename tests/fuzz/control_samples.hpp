@@ -26,7 +26,7 @@ inline Succession sample_succession() {
 inline std::vector<FromProcess> samples_from_a_process() {
   return {Cause{Reason::aborted, "gave up"},
           DeadLink{1},
-          DeadLink{2},
+          DeadLink{2, true},
           FailureSeen{},
           RegroupRequest{500, true},
           QueueQuery{1},

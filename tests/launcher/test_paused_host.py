@@ -2,8 +2,10 @@
 
 import os
 import signal
+import time
 import unittest
 
+from gated import GatedTest, needs_namespaces
 from harness import LauncherTest
 from programs import program, reserve_port, state_of, wait_until
 
@@ -35,6 +37,52 @@ class AsAnEpochEnds(LauncherTest):
 
     def test_when_quiet(self):
         self.pause_after_each_turn("quiet", 6)
+
+
+class UnderAPausedLauncher(GatedTest):
+    TIMEOUT_S = 4
+
+    def pause_launcher(self, host):
+        self.send(signal.SIGSTOP, [host])
+        wait_until(lambda: state_of(self.hosts[host].pid) == "T", "it has stopped")
+
+    def test_a_crash_is_told_to_the_other_hosts(self):
+        self.start_job(3, "--timeout", self.TIMEOUT_S)
+        self.pause_launcher(0)
+        os.kill(self.hosts[0].children()[0], signal.SIGKILL)
+        self.release()
+        self.wait_for("regrouping 0", [1, 2])
+        self.send(signal.SIGCONT, [0])
+        self.assert_ends(5)
+        self.assertRegex(self.log, "lost rank 0 .*refused every call")
+
+    def refuse_calls_to_host_2(self, *flags):
+        """From generation 1 on, which the crash of a process on host 0 brings about."""
+        self.make_machines(3)
+        self.command = ["env", "RELAY_PORT_RANGE=9100-9101", *self.command]
+        self.start_job(3, "--timeout", self.TIMEOUT_S, *flags)
+        self.hold("restoring", 1, range(3))
+        os.kill(self.hosts[0].children()[0], signal.SIGKILL)
+        self.release()
+        self.wait_for("held restoring 1", [1, 2])
+        self.pause_launcher(2)
+        self.machines.filter_input(2, ["tcp dport 9100-9101 reject with tcp reset"])
+        self.release("restoring", 1)
+
+    @needs_namespaces
+    def test_so_is_a_link_that_cannot_be_made(self):
+        self.refuse_calls_to_host_2()
+        self.wait_for("regrouping 1", [1])
+        self.send(signal.SIGCONT, [2])
+        self.assert_ends(3, failing=[2])
+
+    @needs_namespaces
+    def test_but_not_at_the_price_of_a_commit(self):
+        self.refuse_calls_to_host_2("--copies", 1)
+        time.sleep(2 * self.TIMEOUT_S)
+        self.machines.filter_input(2, [])
+        self.send(signal.SIGCONT, [2])
+        self.assert_ends(5)
 
 
 if __name__ == "__main__":
