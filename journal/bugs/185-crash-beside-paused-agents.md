@@ -1,22 +1,46 @@
-# Bug 185: a crash is not told while most agents are paused (open)
+# Bug 185: a crash was not told while most agents are paused (open)
 
 **Found by** an outside check against the promises, at commit 3bbd24f.
 
-**How it shows.** In a job of two launchers the first is paused, and a process on the second host is killed. Even its neighbour there
-is told only when the first wakes or passes the pause limit. It is the same with two of three paused. At 149963b it took 1.2 s.
+**How it showed.** In a job of two launchers the first was paused, and a process on the second host was killed. Even its neighbour there was told only when the first woke.
+In an independent check only the first of six hosts was paused, and in 4 of 15 runs the news waited too.
 
-**Cause.** It is the price of [bug 60's fix](60-two-lists.md): agents that are no quorum without the paused tell only what has been decided.
+## One paused host
 
-**Why bug 60's fix stays.** To tell at once is what gave bug 60, where survivors went on together with different lists. That wrong answer is worse than this wait, in which nothing is lost.
+**Cause.** All that ran had voted for an epoch's end, so the paused host might have told `done`. The others could not say `failed`, and did not know that they might say `done`.
 
-**Given up,** for a crash that comes once every process has voted for the epoch's end. Take two runs in which the paused agent's processes are paused with it. In one they were told `done` just before, and in the other they were not, and the
-paused agent has just ruled the epoch failed. Those that run have heard the same in both, and P6 demands different outcomes.
+**Fix.** They may: an epoch is *complete* once all have closed it and every item is delivered, and a vote in the last wave shows that. Ledgers and reports now record it.
+If a quorum has voted and one knows the epoch complete, it is ruled done without the paused, who can't have told `failed` without a decision. The next epoch fails.
+Under `Ending::when_quiet` one balanced wave proves nothing, so the witnesses now vote in a wave of their own.
 
-**Left to try,** for a crash at any other time. By votes alone the running agents can't bind a quorum that they are no part of: it may wake while they are paused, and decide another list. But a paused agent's kernel
-acknowledges what it is sent, which a cut one's does not. So an agent could tell a list once every paused agent's kernel has it, if no agent tells any list before its own proposal has been acknowledged and it has read all that
-came before that. Exits on the paused nodes would go in the next list, as [bug 186](186-second-crash-in-no-list.md)'s fix now allows. This is a second consensus, with sockets as its memory. It needs an answer for a reset, which throws away
-what was acknowledged and not read, and for a full socket. It was not built.
+**Cost.** An epoch with items that ends when quiet takes one more round trip to at most 16 nodes. The protocol changes.
 
-**Test.** `known_bugs.185-crash_beside_paused_launcher`, expected to fail.
+**Tests.** `AsAnEpochEnds` in `launcher.test_paused_host` pauses the root after each of its turns. Without the fix, one turn of each kind of epoch held the news back. The Spin model has the rule, and `model.catches_any_vote_is_proof`.
 
-**With one paused host.** In an independent check, only the first of six hosts was paused, and in 4 of 15 runs a crash elsewhere was told only when it woke. By reading, an epoch was ending whose outcome it alone could know.
+## Most paused
+
+**Cause.** It was the price of [bug 60's fix](60-two-lists.md): agents that are no quorum without the paused told only what had been decided.
+
+| Attempt | Result |
+|---|---|
+| Tell a list of exits at once | 491 of 18,389 exhaustive simulated runs broke a rule. |
+| And have a later proposer adopt that ruling, even if agents have died since | None did, but a third more regroups were refused. |
+| **Announce it first, and tell it once all that run have announced the same and every paused agent's kernel has it.** A later proposer adopts the list, and names the hosts that are lost since, which the next list has. | Told after 1.8 s. In 13,413 exhaustive runs, 1,044 regroups were refused with it and without. |
+
+In 75,000 runs of the story `faults-beside-a-paused-majority`, no decision differed from a list that its teller had announced. In 20,000 of them 4,324 regroups were refused, against 4,306 without the fix; single seeds change both ways.
+By reading, a teller can still lose its place if a reset discards its unread announcement, and it is itself paused when the others wake.
+
+**Cost.** Exits on the paused hosts come in the next list, as they do beside a paused minority.
+
+**Tests.** `UnderAPausedLauncher` in `launcher.test_paused_host`, `fault.agent-stopped-on-most-beside-crash`, and that story.
+
+## Open
+
+The news still waits for a paused majority if a whole host is lost, since only a decision may take its vote, or if a ballot had begun.
+
+It also waits for a crash that comes once all that run have voted for the epoch's end. Take two runs in which the paused agent's processes are paused with it. In one they were told `done` just before, and in the other they were not, and the
+paused majority has just ruled the epoch failed. Those that run have heard the same in both, and P6 demands different outcomes.
+
+Above 17 nodes, an invited witness of an empty epoch votes without proof. A root that is paused within 0.1 s of inviting still holds the news back.
+
+**Test.** `known_bugs.185-crash_beside_paused_launcher` kills a whole host, and is expected to fail.

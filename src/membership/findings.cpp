@@ -127,6 +127,9 @@ std::optional<Ruling> Findings::precedent() const {
         exceeds(assessed.done, theirs->done)) {
       continue;
     }
+    // Hosts that have been lost since a list of exits was announced go in the next list.
+    if (has_quorum && theirs->named.empty())
+      return Ruling{theirs->verdict, assessed.named, theirs->done};
     // It must not cost the job anyone who could stay, nor keep any that can't.
     if (has_quorum ? theirs->named == assessed.named : assessed.named.includes(theirs->named))
       return theirs;

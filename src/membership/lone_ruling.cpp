@@ -84,6 +84,18 @@ bool LoneRuling::may_rule_alone(Time ready_at, Time now) {
              ready_at + time_to_set_a_precedent + 2 * colleagues_.latency_of(known_.staying), now);
 }
 
+bool LoneRuling::may_announce(Time ready_at, Time now) {
+  return (known_.precedent() || known_.reported.ranks().front() == known_.self) &&
+         may_rule_alone(ready_at, now);
+}
+
+bool LoneRuling::is_announcement_with_all() const {
+  return std::ranges::all_of(known_.staying.ranks(), [&](int agent) {
+    return (agent == known_.self || colleagues_.status_of(agent).is_told) &&
+           (!known_.reported.contains(agent) || known_.reports[agent].told == known_.own.told);
+  });
+}
+
 bool LoneRuling::have_answered(const AgentSet& agents, Time since) const {
   return std::ranges::all_of(
       agents.ranks(), [&](int agent) { return colleagues_.status_of(agent).answered_at >= since; });

@@ -1,5 +1,5 @@
-// When an agent may tell its processes a ruling that no ballot has decided: it has no quorum, or it
-// is to go itself while most of the others are paused.
+// When an agent may tell its processes a ruling that no ballot has decided: it has no quorum, or
+// most of the others are paused.
 #pragma once
 
 #include "membership/complaints.hpp"
@@ -35,6 +35,11 @@ class LoneRuling {
   /// What another that stays has voted for, if this agent can tell that too.
   std::optional<Ruling> vote_of_this_side() const;
   bool are_most_paused(Time now);
+  /// Whether an agent that stays may put a ruling in its report, for the paused to find as they
+  /// wake.
+  bool may_announce(Time ready_at, Time now);
+  /// Whether all that run have announced the same, and the kernels of the rest have it.
+  bool is_announcement_with_all() const;
 
  private:
   AgentSet accused_but_in_touch() const;

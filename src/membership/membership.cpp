@@ -324,10 +324,9 @@ void Membership::seek_ruling(Time now) {
 
   if (judging_.decision()) return take_ruling(*judging_.decision(), now);
   if (known_.told || !ruling) return;
-  // A paused agent may know of a loss, so no ruling but the decision is safe for one that stays.
-  const bool may_tell =
-      has_quorum ? !known_.staying.contains(self_) && !is_unexplained && alone_.are_most_paused(now)
-                 : alone_.may_rule_alone(ruling_ready_at_, now);
+  if (has_quorum && known_.staying.contains(self_)) return tell_ahead_of_the_paused(*ruling, now);
+  const bool may_tell = has_quorum ? !is_unexplained && alone_.are_most_paused(now)
+                                   : alone_.may_rule_alone(ruling_ready_at_, now);
   if (!may_tell) return;
   if (!has_quorum) {
     ruling = alone_.ruling_of_the_other_side(ruling_ready_at_).value_or(*ruling);
@@ -336,6 +335,22 @@ void Membership::seek_ruling(Time now) {
   // What it has voted for may have been decided, and others told so.
   known_.told = judging_.vote().value.value_or(*ruling);
   known_.own.told = known_.told;
+  known_.lost.merge(known_.told->verdict.lost);
+}
+
+void Membership::tell_ahead_of_the_paused(const Ruling& ruling, Time now) {
+  // A ballot that has begun may have its value already. And only a decision may cost a host.
+  if (judging_.vote().promised.round > 0 || known_.is_quorum(known_.reported) ||
+      !ruling.named.empty() || ruling.verdict.lost.empty())
+    return;
+  if (!known_.own.told) {
+    if (!alone_.may_announce(ruling_ready_at_, now)) return;
+    known_.own.told = ruling;
+    if (!sender_.is_broadcasting()) sender_.turn_to_broadcast(now);
+    return publish(now);
+  }
+  if (!alone_.is_announcement_with_all()) return;
+  known_.told = known_.own.told;
   known_.lost.merge(known_.told->verdict.lost);
 }
 

@@ -7,9 +7,10 @@
 // lowest agent that has reported proposes it, and Paxos fixes it. Once every agent that stays is
 // ready, a second instance fixes the succession. Those that the ruling names have no vote in that.
 //
-// Those that stay and are a quorum tell their processes only what has been decided, however long
-// that takes. An agent that finds no quorum gives them the ruling that another on its side has
-// given, or else its own. It goes on only with those that were told the same.
+// Those that stay and are a quorum tell their processes only what has been decided. But if most are
+// paused, the rest may announce a list of exits, which any later proposer adopts. An agent that
+// finds no quorum gives them the ruling that another on its side has given, or else its own. It
+// goes on only with those that were told the same.
 //
 // This holds the ballots. findings.hpp has what is known, complaints.hpp writes this agent's
 // report, lone_ruling.hpp rules without a ballot, and next_generation.hpp draws the succession.
@@ -125,6 +126,8 @@ class Membership {
   void seek_ruling(Time now);
   /// The most that a slow network adds to a round trip with any that stay.
   Duration latency() const { return colleagues_.latency_of(known_.staying); }
+  /// For an agent that stays, while too few run to decide.
+  void tell_ahead_of_the_paused(const Ruling& ruling, Time now);
   void take_ruling(const Ruling& ruling, Time now);
   void seek_succession(const Wishes& wishes, Time now);
 

@@ -118,7 +118,8 @@ struct Report {
   bool has_doubts = false;
   /// If so, only by agents that another has found unreachable already.
   bool doubts_only_the_accused = false;
-  /// What its processes have been told, once it has found no quorum.
+  /// What its processes have been told, once it has found no quorum. Beside a paused majority, what
+  /// they are about to be told.
   std::optional<Ruling> told;
   /// What it had voted for by then. That may have been decided, so its whole side is told that.
   std::optional<Ruling> voted;

@@ -56,6 +56,23 @@ class UnderAPausedLauncher(GatedTest):
         self.assert_ends(5)
         self.assertRegex(self.log, "lost rank 0 .*refused every call")
 
+    def crash_beside(self, count, paused, told):
+        self.start_job(count, "--timeout", self.TIMEOUT_S)
+        for host in paused:
+            self.pause_launcher(host)
+        os.kill(self.hosts[count - 1].children()[0], signal.SIGKILL)
+        self.release()
+        wait_until(lambda: len(self.numbers_after("regrouping")) == told, "the running are told")
+        os.kill(self.hosts[0].children()[0], signal.SIGKILL)
+        self.send(signal.SIGCONT, paused)
+        self.assert_ends(2 * count - 2)
+
+    def test_a_crash_elsewhere_is_told_while_the_first_of_two_is_paused(self):
+        self.crash_beside(2, paused=[0], told=1)
+
+    def test_or_while_most_are(self):
+        self.crash_beside(5, paused=[0, 1, 2], told=3)
+
     def refuse_calls_to_host_2(self, *flags):
         """From generation 1 on, which the crash of a process on host 0 brings about."""
         self.make_machines(3)
@@ -70,7 +87,7 @@ class UnderAPausedLauncher(GatedTest):
         self.release("restoring", 1)
 
     @needs_namespaces
-    def test_so_is_a_link_that_cannot_be_made(self):
+    def test_a_link_that_cannot_be_made_is_told(self):
         self.refuse_calls_to_host_2()
         self.wait_for("regrouping 1", [1])
         self.send(signal.SIGCONT, [2])

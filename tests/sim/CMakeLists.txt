@@ -187,6 +187,8 @@ foreach(seed 616002485 616017271 626015700)
   add_sim_test(pause_limit_with_full_sockets_${seed} sim --seed ${seed} --scale mixed --timeout 30)
 endforeach()
 add_sim_test(pause_limit_ends_a_wait sim --seed 70012560 --scale mixed --timeout 10)
+add_sim_test(faults-beside-a-paused-majority sim
+             --seed 1 --runs 3000 --story faults-beside-a-paused-majority)
 add_sim_test(leaver-behind-a-glitch sim --seed 1 --runs 1000 --story leaver-behind-a-glitch)
 add_sim_test(hang_up_behind_a_welcome sim --seed 728012107 --scale mixed --timeout 30 --signing all)
 add_sim_test(pause_as_a_cut_heals sim --seed 745014369 --scale mixed --timeout 10)

@@ -451,6 +451,29 @@ Scenario crashes_beside_a_paused_majority(std::uint64_t seed) {
   return scenario;
 }
 
+/// A crash is told while most agents are stopped. More faults strike until they have woken.
+Scenario faults_beside_a_paused_majority(std::uint64_t seed) {
+  Random random{seed + 1};
+  Scenario scenario = job_of_pairs(seed, random);
+  const int first = random.below(scenario.host_count);
+  const auto rank_on = [&](int host) { return 2 * ((first + host) % scenario.host_count); };
+  for (int host = 1; host <= scenario.host_count / 2 + 1; ++host) {
+    scenario.faults.push_back(
+        after_first_epoch(random.pick({Kind::stop_agent, Kind::stop_launcher}), rank_on(host),
+                          1s + random.up_to(timeout)));
+  }
+  scenario.faults.push_back(after_first_epoch(Kind::crash, rank_on(0)));
+  for (int left = random.between(1, 3); left > 0; --left) {
+    const Kind kind =
+        random.pick({Kind::crash, Kind::kill_launcher, Kind::end_launcher, Kind::abort,
+                     Kind::stop_agent, Kind::partition, Kind::dead_link});
+    Fault fault = after_first_epoch(kind, random.below(scenario.size()), random.up_to(2 * timeout));
+    fault.delay = random.up_to(timeout);
+    scenario.faults.push_back(fault);
+  }
+  return scenario;
+}
+
 /// Neither the cut nor the pause that follows it reaches the pause limit, but together they do.
 Scenario pause_after_a_cut(std::uint64_t seed) {
   Random random{seed + 1};
@@ -875,6 +898,7 @@ const std::map<std::string, Story>& stories() {
       {"launcher-dies-after-its-ranks-left", launcher_dies_after_its_ranks_left},
       {"leaver-behind-a-glitch", leaver_behind_a_glitch},
       {"crashes-beside-a-paused-majority", crashes_beside_a_paused_majority},
+      {"faults-beside-a-paused-majority", faults_beside_a_paused_majority},
       {"pause-after-a-cut", pause_after_a_cut},
       {"minority-comes-back", minority_comes_back},
       {"cut-beside-a-slow-agent", cut_beside_a_slow_agent},

@@ -88,17 +88,16 @@ void expect_untold(Trial& trial, const Ranks& ranks) {
   }
 }
 
-/// The running nodes are told of a crash on one of them at once, if they are a quorum. A regroup
+/// The running nodes are told of a crash on one of them at once. A regroup
 /// waits for the paused.
-auto crash_beside(Nodes nodes, bool stops_processes, Rank victim, bool has_quorum = true) {
+auto crash_beside(Nodes nodes, bool stops_processes, Rank victim) {
   return [=](Trial& trial) {
     start_under_load(trial);
     const Ranks survivors = trial.members() - Ranks{victim};
     AgentPause pause{trial, nodes, stops_processes};
     trial.kill({victim});
-    if (has_quorum && !pause.ranks().contains(victim)) trial.await_told(survivors - pause.ranks());
+    if (!pause.ranks().contains(victim)) trial.await_told(survivors - pause.ranks());
     pause.outlast_timeout();
-    if (!has_quorum) expect_untold(trial, survivors);
     for (const ClientView* const client : trial.clients(survivors)) {
       Trial::expect(!stops_processes || client->record.stints.size() == 1,
                     "the regroup to wait for the paused");
@@ -176,8 +175,7 @@ std::vector<Scenario> agent_scenarios() {
       {"agent-stopped-everywhere", loaded, stop_agents({0, 1, 2, 3}, with_processes)},
       {"agent-stopped-beside-crash", loaded, crash_beside({0}, alone, 7)},
       {"agent-stopped-with-processes-beside-crash", loaded, crash_beside({0}, with_processes, 7)},
-      {"agent-stopped-on-most-beside-crash", loaded,
-       crash_beside({0, 1, 2}, with_processes, 10, /*has_quorum=*/false)},
+      {"agent-stopped-on-most-beside-crash", loaded, crash_beside({0, 1, 2}, with_processes, 10)},
       {"agent-stopped-over-crash", loaded, crash_beside({0}, alone, 1)},
       {"agent-stopped-with-processes-over-crash", loaded, crash_beside({0}, with_processes, 1)},
       {"agent-stopped-over-and-beside-crash", loaded, crash_under_and_beside},
