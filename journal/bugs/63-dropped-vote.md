@@ -22,6 +22,9 @@ That is what the rule for a tie already does for the lowest.
 Take three nodes, of which the first has left, and the third hears nothing more from the second. In one run the second is dead, and in the other it is behind a cut and, being the lower, goes on.
 The third would have to go on in the first run, and must not in the second.
 
+**Tried: never to make way.** The case's survivor then goes on. But the others wait their whole 8 s for a replacement that can't be started, and regroup without it.
+The same kill just after that regroup is refused as before, with "only 1 of 2 nodes". So the risk only moves, and `--replacement-wait` no longer works for a launcher. It was not kept.
+
 **Left to try.** The third can tell those runs apart if the second's agent was killed on a host that still answers, as in the case here, since it sees the connection close. A killed agent could then stop counting, like one that left.
 But it may have voted for a succession before it died that the survivor has not heard of, so that is safe only if every other agent is heard from or has said farewell. It changes the rule for a quorum, and was not built.
 
