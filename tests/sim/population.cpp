@@ -65,9 +65,14 @@ Cohort& Population::cohort_of(const Roster& roster) {
   if (roster.interim) std::ranges::copy(roster.interim->awaited, std::back_inserter(voters));
   std::ranges::stable_sort(voters, {}, &Member::launch_rank);
   if (const Cohort* const last = find_cohort(roster.previous_id);
-      last != nullptr && stage.scenario.keeps_state) {
+      last != nullptr && (stage.scenario.keeps_state ||
+                          roster.probation.failed_admissions < Probation::most_failed_admissions)) {
     cohort.proven = last->proven;
-    if (last->has_committed()) cohort.proven = agents_of(last->roster.members);
+    // Without state, a probation lasts for one generation.
+    const bool have_passed = stage.scenario.keeps_state
+                                 ? last->has_committed() && !last->roster.begins_with_hand_over
+                                 : !roster.interim;
+    if (have_passed) cohort.proven = agents_of(last->roster.members);
     const std::set<AgentId> seated = agents_of(last->roster.members);
     std::erase_if(cohort.proven, [&](AgentId agent) { return !seated.contains(agent); });
     // Of two hosts, one that has yet to see a commit loses the tie.
