@@ -44,6 +44,7 @@ class Process:
     pauses: list = dataclasses.field(default_factory=list)
     ending: Ending = None
     gone: float = None
+    launcher: int = 0  # Of its host's, from 0.
     agent_killed: float = None  # Perhaps after the process itself had died.
 
     def __repr__(self):
@@ -187,7 +188,8 @@ class History:
             elif kind == "killed" and pid == 0:
                 blows[len(crews) - 1] = Ending(time, kind, "with its launcher")
             elif kind == "started":
-                by_pid[pid] = Process(host, pid, int(words[0]), time, [time])
+                by_pid[pid] = Process(host, pid, int(words[0]), time, [time],
+                                      launcher=len(crews) - 1)
                 crews[-1].append(by_pid[pid])
             elif pid != 0:
                 self.read_event(by_pid[pid], time, kind, words)

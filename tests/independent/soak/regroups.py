@@ -2,9 +2,9 @@
 
 import collections
 
+from electorate import is_quorum, preferred_host, seats_in
 from history import BLOWS
 from verdicts import as_ranges
-from world import is_quorum
 
 # A newcomer that has been running this long before a failure is surely waiting.
 SETTLED_IN_S = 3
@@ -87,8 +87,9 @@ def check_majority(world, view):
     counted |= voters & hosts_with_replacements(world, parent)
     counted |= hosts_with_replacements(world, parent, surely_waiting=True)
     named = hosts_named(world, view) - voters
-    if not (may_regroup(voters, electorate, left, named)
-            or may_regroup(voters & counted, counted, left, named)):
+    preferred = preferred_host(world, parent)
+    if not (may_regroup(voters, electorate, left, named, preferred)
+            or may_regroup(voters & counted, counted, left, named, preferred)):
         yield f"a minority regrouped: hosts {as_ranges(voters)} of {as_ranges(electorate)}"
 
 
@@ -109,32 +110,14 @@ def hosts_named(world, view):
     return set.intersection(*named) if named else set()
 
 
-def may_regroup(voters, electorate, left, named):
+def may_regroup(voters, electorate, left, named, preferred):
     """The named no longer count, if the rest could decide that list."""
+    def has_majority(some, among):
+        return is_quorum(some, among, preferred) or is_quorum(some, among - left, preferred)
+
     rest = electorate - named
-    return (has_majority(voters, electorate, left)
-            or has_majority(rest, electorate, left) and has_majority(voters, rest, left))
-
-
-def has_majority(voters, electorate, left):
-    return is_quorum(voters, electorate) or is_quorum(voters, electorate - left)
-
-
-def seats_in(world, view):
-    """The seats of an interim: veterans that were lost before it was formed, never entered it, and
-    are in every list of it."""
-    absent = set(view.previous_ranks) - set(view.by_rank)
-    for stint in view.told:
-        # An interim has a loss from its start, which goes before these reasons.
-        if stint.failure.reason in ("regrouping", "broken_link"):
-            return set()
-        if stint.failure.reason == "lost":
-            absent &= set(stint.failure.lost)
-    if not absent or not view.parent:
-        return set()
-    hosts = {stint.process.host for stint in view.stints}
-    lost = {rank for host in hosts for rank in world.losses(view.parent, host, view.entered)}
-    return {rank for rank in absent if view.previous_ranks[rank] in lost}
+    return (has_majority(voters, electorate)
+            or has_majority(rest, electorate) and has_majority(voters, rest))
 
 
 def hosts_with_replacements(world, view, surely_waiting=False):
@@ -233,8 +216,10 @@ def has_quorum(world, view, losses, time):
                   | hosts_with_replacements(world, view, surely_waiting=True)
                   | hosts_with_replacements(world, view) & absent)
     voters = electorate - absent
+    preferred = preferred_host(world, view)
     # A host that left behind a cut can't have said so.
-    return is_quorum(voters, electorate - left) and (not silent or is_quorum(voters, electorate))
+    return (is_quorum(voters, electorate - left, preferred)
+            and (not silent or is_quorum(voters, electorate, preferred)))
 
 
 def check_newcomers(world, view):

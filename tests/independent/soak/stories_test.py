@@ -246,6 +246,42 @@ class Interims(Story):
             self.assertEqual("a minority regrouped" in self.findings(), not is_replaced)
 
 
+class Ties(Story):
+    """Only host 1 and a replacement of rank 0 are left, and then those two are parted."""
+
+    def wrongs(self, winner, is_relaunched, generations):
+        self.setUp()
+        lost = [0, 1, *range(4, 10)]
+        self.note(10, lost, "killed")
+        self.note(10.3, [2, 3], f"failed lost {listed(lost)}")
+        newcomer = self.records[0]
+        newcomer += ["10.4 0 launched"] * is_relaunched + ["10.5 200 started 0"]
+        for generation, lineup in enumerate(["0,2,3 2,3 0", "0,2,3 0,1,2 -"][:generations], 1):
+            newcomer.append(f"{10 + generation} 200 member {generation} 0 {lineup}")
+            for rank in (2, 3):
+                self.note(10 + generation, [rank], f"member {generation} {rank - 1} {lineup}")
+        newcomer.append("23 200 failed lost 1,2")
+        self.note(23, [2, 3], "failed lost 0")
+        last = f"member {generations + 1}"
+        newcomer.append(f"23.1 200 {last} 0 0 0 -" if winner == 0 else "23.1 200 refused")
+        for rank in (2, 3):
+            self.note(23.1, [rank], f"{last} {rank - 2} 2,3 1,2 -" if winner == 1 else "refused")
+        return re.findall("a minority regrouped|was refused", self.findings(cut([0], 20, 30)))
+
+    def expect_winner(self, winner, **story):
+        self.assertEqual(self.wrongs(winner, **story), [])
+        self.assertEqual(self.wrongs(1 - winner, **story), ["a minority regrouped", "was refused"])
+
+    def test_a_new_launcher_loses(self):
+        self.expect_winner(1, is_relaunched=True, generations=1)
+
+    def test_it_wins_in_its_second_generation(self):
+        self.expect_winner(0, is_relaunched=True, generations=2)
+
+    def test_a_replacement_under_the_old_launcher_wins(self):
+        self.expect_winner(0, is_relaunched=False, generations=1)
+
+
 class Lists(Story):
     def test_those_that_go_on_together_may_not_differ_even_by_a_later_loss(self):
         self.note(10, [9], "killed")

@@ -5,7 +5,7 @@ import dataclasses
 import functools
 
 from history import Failure
-from world import is_quorum
+from electorate import is_quorum, preferred_host
 
 # From an alarm to the news.
 RULING_S = 1
@@ -133,7 +133,7 @@ def had_running_majority(world, view, verdict):
     if not (frozen := world.frozen(time - RULING_S, time)):
         return True
     dead = {host for host, (earliest, _) in world.agent_deaths(view).items() if earliest < time}
-    return is_quorum(hosts - frozen - dead, hosts)
+    return is_quorum(hosts - frozen - dead, hosts, preferred_host(world, view))
 
 
 def check_whole_hosts(verdicts):

@@ -55,11 +55,6 @@ def kind_of(cause):
     return cause.kind if isinstance(cause, Fault) else "pause" if cause == "pause" else "crash"
 
 
-def is_quorum(voters, electorate):
-    """More than half of the hosts, or half with the lowest."""
-    return (2 * len(voters & electorate), min(electorate) in voters) >= (len(electorate), True)
-
-
 class World:
     def __init__(self, history, faults, skew_s):
         self.history, self.skew_s = history, skew_s
