@@ -5,6 +5,7 @@ import ctypes
 import os
 import pathlib
 import re
+import signal
 import socket
 import time
 import unittest
@@ -164,7 +165,7 @@ class KeptCall(Hosts):
 
     def signed_connections(self):
         """Those of host 1's agent. Signed packets have no timestamps."""
-        return [line for line in shell("ss -tnpiHO state established").splitlines()
+        return [line for line in shell("ss -tnpioHO state established").splitlines()
                 if f"pid={self.launchers[1].pid}," in line and " ts " not in line]
 
     def bytes_with_the_callee(self):
@@ -236,25 +237,51 @@ class ShrunkWindow(Hosts):
     def test_so_it_does_while_the_sender_computes(self):
         self.lose_a_retry(while_computing=True)
 
-    def lose_a_retry(self, while_computing):
+    def setUp(self):
         if not can_limit_back_off():
             programs.skip_case(self, "this needs Linux 6.15")
+
+    def shrink_the_window(self):
+        """Leaves the receiver paused. Returns whether the sender's retries came to the limit."""
         self.start_job(2, timeout_s=20)
-        # The sender's retries start 15 s apart, which saves waiting for them to back off.
-        shell("ip route add local 127.0.0.1 dev lo table 7 rto_min 15s && "
-              f"ip rule add pref 1 sport {FIRST_PORT + 1} table 7 && "
-              "ip rule add pref 2 table local && ip rule del pref 0")
         self.start_load()
         receiver, sender = self.pids
-        time.sleep(1)
-        with contextlib.ExitStack() as pause:
-            # The sender gathers credit, and spends it once the receiver is short of memory.
-            with paused([sender]):
-                time.sleep(1)
-                pause.enter_context(paused([receiver]))
-                set_receive_buffers(self, receiver, 1)
-            programs.wait_until(self.silence_at_the_limit_s, "the retries are 30 s apart",
-                                interval_s=0.5)
+        programs.wait_until(lambda: re.search(r" bytes_acked:\d{7}", self.senders_links()),
+                            "the link is up to speed", interval_s=0.1)
+        # The sender gathers credit, and spends it once the receiver is short of memory.
+        with paused([sender]):
+            time.sleep(1)
+            os.kill(receiver, signal.SIGSTOP)
+            programs.wait_until(lambda: programs.state_of(receiver) == "T", "it has stopped")
+            set_receive_buffers(self, receiver, 1)
+        end = time.monotonic() + 22
+        while not self.silence_at_the_limit_s() and time.monotonic() < end:
+            time.sleep(0.5)
+        return time.monotonic() < end
+
+    @contextlib.contextmanager
+    def shrunk_window(self):
+        # The sender's retries start 15 s apart, which saves waiting for them to back off.
+        shell("ip link set lo up && ip route add local 127.0.0.1 dev lo table 7 rto_min 15s && "
+              f"ip rule add pref 1 sport {FIRST_PORT + 1} table 7 && "
+              "ip rule add pref 2 table local && ip rule del pref 0")
+        # They don't back off at all if fewer than four packets happen to be dropped.
+        for _ in range(4):
+            if self.shrink_the_window():
+                break
+            print("no link came to retry at the limit:", self.senders_links())
+            self.assertEqual([launcher.poll() for launcher in self.launchers], [None, None])
+            self.doCleanups()
+            programs.wait_until(lambda: not any(map(programs.is_alive, self.pids)), "it has ended")
+        else:
+            self.fail("the fault could not be made")
+        yield
+        set_receive_buffers(self, self.pids[0], 1 << 24)
+        os.kill(self.pids[0], signal.SIGCONT)
+        shell("ip rule del pref 1")
+
+    def lose_a_retry(self, while_computing):
+        with self.shrunk_window():
             if while_computing:
                 self.load.order("compute")
             first_retry = f"{self.packets(1, 0)} meta length gt 100 numgen inc mod 1000000 0"
@@ -263,16 +290,16 @@ class ShrunkWindow(Hosts):
                                     "a retry is lost", interval_s=0.5)
             programs.wait_until(lambda: self.silence_at_the_limit_s() < 25,
                                 "the next is answered, or the link has ended", interval_s=0.5)
-            set_receive_buffers(self, receiver, 1 << 24)
-        shell("ip rule del pref 1")
         self.load.withdraw("compute")
         self.assert_finishes()
 
     @staticmethod
-    def silence_at_the_limit_s():
+    def senders_links():
+        return shell(f"ss -tniHO state established sport = :{FIRST_PORT + 1}")
+
+    def silence_at_the_limit_s(self):
         """Of the sender's link whose retries are 30 s apart or more. Zero if there is none."""
-        found = re.search(r" rto:[3-9]\d{4} .* lastack:(\d+)",
-                          shell(f"ss -tniHO state established sport = :{FIRST_PORT + 1}"))
+        found = re.search(r" rto:[3-9]\d{4} .* lastack:(\d+)", self.senders_links())
         return int(found[1]) / 1000 if found else 0
 
 
