@@ -29,6 +29,7 @@
 #include <chrono>
 #include <cstdio>
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <string>
 #include <thread>
@@ -137,6 +138,17 @@ class Program {
     });
   }
 
+  void make_scratch_map(std::shared_ptr<void>& map, relay::Updates& updates,
+                        std::uint64_t phase) const {
+    if (!std::filesystem::exists(gates_ / fmt::format("narrow-{}", phase))) return;
+    const relay::UpdateOptions options{.is_scratch = true};
+    if (launch_rank_ < 4) {
+      map = std::make_shared<relay::HashMap<int, long>>(updates, options);
+    } else {
+      map = std::make_shared<relay::HashMap<int, short>>(updates, options);
+    }
+  }
+
   Status count(relay::Checkpoints& checkpoints, relay::Collectives& all,
                relay::State* beside = nullptr) {
     pass("restoring", job_.generation());
@@ -152,15 +164,10 @@ class Program {
     relay::State state{checkpoints, updates};
     if (state.restore() == Status::failed) return Status::failed;
     if (job_.rank() == 0) fmt::print("restored {} at {}\n", sample_, state.phase());
-    std::optional<relay::HashMap<int, long>> wide;
-    std::optional<relay::HashMap<int, short>> narrow;
+    std::shared_ptr<void> scratch;
     const auto add = [&](std::uint64_t phase) {
       pass("making", phase);
-      if (std::filesystem::exists(gates_ / fmt::format("narrow-{}", phase))) {
-        const relay::UpdateOptions scratch{.is_scratch = true};
-        if (launch_rank_ < 4) wide.emplace(updates, scratch);
-        if (launch_rank_ >= 4) narrow.emplace(updates, scratch);
-      }
+      make_scratch_map(scratch, updates, phase);
       for (int key = job_.rank(); key < keys; key += job_.size()) counts.add(key, sample_ + 1);
     };
     while (state.phase() < phases) {
