@@ -14,4 +14,4 @@ A leaver now fails the generation itself as soon as that restore is done, and do
 
 **Left.** [Bug 1303](1303-leave-trusts-untried-heirs.md).
 
-**Tests.** `test_sigterm_leaves_the_job_to_the_heir_that_fits` and `test_and_not_to_more_unfit_heirs_than_there_are_copies` in `launcher.test_catching_up`.
+**Tests.** `test_sigterm_leaves_the_job_to_the_heir_that_fits` and `test_a_notice_leaves_no_part_to_unfit_heirs_alone` in `launcher.test_catching_up`.

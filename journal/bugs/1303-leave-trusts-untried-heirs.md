@@ -7,7 +7,7 @@
 **Cause.** Only a restore shows whether a newcomer fits. A host with notice [stays for one](1301-sigterm-trusts-untried-heirs.md). A process in `leave()` can't, since its program makes no more containers.
 
 **Fixed** where a tried host stays. No more new nodes then inherit than there are copies, unless some process has declined its share. A hand-over also no longer ends a probation, which had let one unfit heir end the job as `misuse`, after a notice too.
-`test_leave_gives_unfit_heirs_no_more_than_can_be_lost` in `launcher.test_catching_up` shows that.
+`test_leave_leaves_no_part_to_unfit_heirs_alone` and `test_an_unfit_heir_is_still_dropped_after_the_hand_over` in `launcher.test_catching_up` show those.
 
 **Open** where only newcomers stay. If their containers differ, the job ends as `misuse`, though some of them could have gone on. They find that out as they connect, before any has compared its containers with the commit.
 

@@ -191,6 +191,30 @@ class CatchingUp(JoiningTest):
         self.assert_counted(failing=[3, 4, 5])
         self.assert_no_sample_began_twice()
 
+    def offer_three_unfit_heirs_to_five_hosts(self):
+        """Unlike in a job of three, the last host lacks copies of some of the state."""
+        for rank in range(10, 16):
+            (self.folder / f"maxima-{rank}").touch()
+        self.start_samples("again", hosts=5)
+        for host in [5, 6, 7]:
+            self.join(host, self.address_by(1))
+
+    def test_a_notice_leaves_no_part_to_unfit_heirs_alone(self):
+        self.offer_three_unfit_heirs_to_five_hosts()
+        self.send(signal.SIGTERM, range(4))
+        for host in range(4):
+            self.hosts[host].wait_for_error("has notice")
+        self.await_failure(through=4)
+        self.release()
+        self.assert_counted(failing=[5, 6, 7])
+
+    def test_leave_leaves_no_part_to_unfit_heirs_alone(self):
+        self.offer_three_unfit_heirs_to_five_hosts()
+        for rank in range(8):
+            (self.folder / f"leave-first-{rank}").touch()
+        self.release()
+        self.assert_counted(failing=[5, 6, 7])
+
     def test_hosts_that_have_all_come_late_can_evict_one_beside_unused_and_finished_stages(self):
         self.start_samples("told", hosts=3)
         self.go_on_to("making", 11, range(3))
