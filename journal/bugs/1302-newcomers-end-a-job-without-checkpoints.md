@@ -1,4 +1,4 @@
-# Bug 1302: new hosts could outvote a job that has no `Checkpoints`
+# Bug 1302: new hosts could outvote a job that has no `Checkpoints` (open)
 
 **Found by** a review of [bug 836](836-new-hosts-outvote-the-job.md)'s fix.
 
@@ -11,8 +11,8 @@ After three failed admissions in a row, one regroup admits no new host. Counting
 
 **Cost.** Such a job at most doubles its hosts in a regroup. The rest wait for the next, and the job does not stop for them.
 
-**Left.** A regroup that is told to wait for replacements gets all that come for its empty seats, since no commit would bring them in later, and the program may need its size.
+**Open.** A regroup that is told to wait for replacements gets all that come for its empty seats, since no commit would bring them in later, and the program may need its size.
 If they are most of the job and die, it has no quorum. To admit them without votes was weighed, and not built: the one old host of three would then be a single point of failure.
 Behind a cut, each side sees just what it would if the other had died, so only one of those two losses can be outlived.
 
-**Test.** `launcher.test_stateless_newcomers`.
+**Test.** `launcher.test_stateless_newcomers`. `known_bugs.1302-awaited_hosts_outvote_the_job` is expected to fail.

@@ -29,6 +29,7 @@ Under `Ending::when_quiet` one balanced wave proves nothing, so the witnesses no
 
 In 75,000 runs of the story `faults-beside-a-paused-majority`, no decision differed from a list that its teller had announced. In 20,000 of them 4,324 regroups were refused, against 4,306 without the fix; single seeds change both ways.
 By reading, a teller can still lose its place if a reset discards its unread announcement, and it is itself paused when the others wake.
+So can one that wakes to a paused majority whose ballot a reset has discarded.
 
 **Cost.** Exits on the paused hosts come in the next list, as they do beside a paused minority.
 
