@@ -5,8 +5,10 @@
 
 namespace relay {
 
-void limit_new_hosts(const Findings& known, Succession& succession, bool awaits_any_replacement) {
-  if (succession.applicants.empty()) return;
+namespace {
+
+/// So many that the hosts which hold the state are a quorum without them.
+int room_for_new_hosts(const Findings& known, const Roster& next) {
   const Roster& roster = known.roster;
   int holders = 0;
   int newcomers = 0;
@@ -19,6 +21,16 @@ void limit_new_hosts(const Findings& known, Succession& succession, bool awaits_
       lowest_holder = roster.members[running.ranks().front()].launch_rank;
   }
 
+  const bool wins_a_tie = lowest_holder && next.members.front().launch_rank == *lowest_holder;
+  // A job of one host can grow in no other way, and the Electorate lets that host win the tie.
+  return std::max(holders - (wins_a_tie ? 0 : 1), 1) - newcomers;
+}
+
+}  // namespace
+
+void limit_new_hosts(const Findings& known, Succession& succession, bool awaits_any_replacement) {
+  if (succession.applicants.empty()) return;
+  const Roster& roster = known.roster;
   // One that has failed would put a drain's hand-over at risk.
   if (succession.news.asks_for_hand_over && succession.news.goes_on) {
     std::erase_if(succession.applicants, [&](const Member& applicant) {
@@ -28,9 +40,7 @@ void limit_new_hosts(const Findings& known, Succession& succession, bool awaits_
 
   const Roster next = roster.after(
       {.lost = known.lost, .applicants = succession.applicants, .news = succession.news});
-  const bool wins_a_tie = lowest_holder && next.members.front().launch_rank == *lowest_holder;
-  // A job of one host can grow in no other way, and the Electorate lets that host win the tie.
-  int most = std::max(holders - (wins_a_tie ? 0 : 1), 1) - newcomers;
+  int most = room_for_new_hosts(known, next);
   // Newcomers that differ from each other are all dropped, which must not cost the last heirs.
   if (succession.news.has_checkpoints && succession.news.is_only_of_leavers())
     most = std::min(most, 1);
