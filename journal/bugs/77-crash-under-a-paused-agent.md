@@ -19,4 +19,8 @@ with `TCP_CORK` or `MSG_MORE` it left after 0.21 s, and with the lowest pacing r
 
 **Open.** The news waits for the agent if the job could not spare the host: it is the first of two, or its loss might cost a commit. The paused host's own processes always wait.
 
+**An attempt to break it** found that it also waits if the others are making a conveyor, and the dead process was to call them all, as rank 0 is. `known_bugs.77-caller_dies_under_paused_launcher` shows that.
+No fix was tried. They would have to call a peer that is merely late again and again, which fills its queue if it is paused.
+By reading, a process also watches each peer only once in a generation, and at most four at a time.
+
 **Tests.** `UnderAPausedLauncher` in `launcher.test_paused_host`. `known_bugs.77-crash_under_paused_launcher` has two hosts, and is expected to fail.
