@@ -10,6 +10,9 @@
 
 A leaver now fails the generation itself as soon as that restore is done, and does not wait for its agent's next try.
 
+**An attempt to break it** had a program whose retry did not restore. The leavers waited until they were killed, and the heir had no quorum.
+So a host with SIGTERM gives a trial 10 s, and then hands over untried. `test_sigterm_does_not_wait_for_ever_for_a_restore` shows that.
+
 **Cost.** In those cases a host with SIGTERM needs one more restore and regroup before it exits. Each unfit heir uses up one of its five tries.
 
 **Left.** [Bug 1303](1303-leave-trusts-untried-heirs.md).

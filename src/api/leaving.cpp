@@ -79,7 +79,7 @@ std::optional<Failure> Job::regroup_or_leave(const RegroupOptions& options) {
 
   Job next{process_, generation};
   RecoveryFlags& flags = process_->recovery().flags();
-  custody().may_stay = true;
+  custody().may_stay = flags.may_stay;
   const state::HandOver hand_over =
       state::take_part_in_hand_over(next, custody(), /*is_leaving=*/true);
   const bool is_done = hand_over.outcome == state::HandOver::Outcome::done;

@@ -60,7 +60,7 @@ struct Custody {
   bool is_new = true;
   /// It has found a directory with the claim of another side of the job.
   bool was_left_behind = false;
-  /// It is leaving for its host's notice, so unlike in leave(), its program can restore once more.
+  /// It is leaving for its host's notice, and its program has time to restore once more.
   bool may_stay = false;
   /// How many Checkpoints it had made when its first restore began.
   std::int64_t made_at_first = 0;

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration time_to_gather_notices = 500ms;
 /// For an heir to finish starting or connecting, or to find room.
 constexpr Duration time_between_tries = 1s;
+/// A host that must go waits no longer for its heirs to restore. Kubernetes kills it after 30 s.
+constexpr Duration longest_trial = 10s;
 constexpr const char* lack_of_an_heir = "no other host stays in the job that could take over";
 
 }  // namespace
@@ -39,6 +41,7 @@ std::optional<std::string> Drain::order(Time now, const std::vector<AgentId>& co
 void Drain::hear(const FailedHandOver& failure, Time now) {
   if (!has_notice() || failure_ || std::exchange(has_failed_in_generation_, true)) return;
   notice_due_ = now + time_between_tries;
+  trial_due_ = now + longest_trial;
   if (++failed_tries_ == most_tries)
     give_up(concat(most_tries, " hand-overs have failed. The last: ", failure.why));
 }
@@ -56,13 +59,14 @@ bool Drain::has_heir(const std::set<AgentId>& companions, Time now,
 }
 
 void Drain::give_up(const std::string& why) {
-  notice_due_ = never;
+  notice_due_ = trial_due_ = never;
   tell_processes(/*is_leaving=*/false);
   for (const auto& [id, process] : std::exchange(orders_, {}))
     context_.processes.tell({{process}, OrderReply{id, why}});
   if (must_go_) return void(failure_ = why);
   notice_at_ = never;
   failed_tries_ = 0;
+  has_overlong_trial_ = false;
   Report& report = context_.membership->own_report();
   report.has_notice = report.may_stay = false;
   keep_applicants_out();
@@ -70,7 +74,9 @@ void Drain::give_up(const std::string& why) {
 
 void Drain::tell_processes(bool is_leaving) {
   for (auto& [incarnation, process] : context_.processes) {
-    if (process.is_member()) process.flags().has_notice = is_leaving;
+    if (!process.is_member()) continue;
+    process.flags().may_stay = may_try_heirs();
+    process.flags().has_notice = is_leaving;
   }
 }
 
@@ -86,6 +92,10 @@ void Drain::step(Time now) {
   // Each generation must hear afresh who else has notice.
   if (!std::exchange(report.has_notice, true)) notice_due_ = now + time_to_gather_notices;
   if (now >= notice_due_) notice_due_ = never;
+  if (now >= trial_due_) {
+    trial_due_ = never;
+    has_overlong_trial_ = true;
+  }
   if (is_over()) return;
   // One that must go waits for the others to call off their orders.
   if (!has_heir(companions_, now, /*counts_those_that_may_stay=*/must_go_))
@@ -104,7 +114,7 @@ void Drain::step(Time now) {
   for (auto& [incarnation, process] : context_.processes) {
     // An alarm would fail the very hand-over that it asks for.
     if (!process.is_member() || process.flags().is_regrouping) continue;
-    if (process.flags().tries_its_heirs) continue;
+    if (process.flags().tries_its_heirs && may_try_heirs()) continue;
     context_.processes.raise_alarm(
         {Reason::regrouping,
          concat(process.standing.member.host, " has notice, and hands over before it leaves")});

@@ -34,9 +34,9 @@ class Drain {
   void keep_applicants_out();
   /// While the agent has members.
   void step(Time now);
-  Time deadline() const { return notice_due_; }
+  Time deadline() const { return std::min(notice_due_, trial_due_); }
   void close_generation() {
-    notice_due_ = never;
+    notice_due_ = trial_due_ = never;
     has_failed_in_generation_ = false;
   }
 
@@ -44,6 +44,7 @@ class Drain {
   /// Whether another host could take over that has no notice, or else one that `may_stay`.
   bool has_heir(const std::set<AgentId>& companions, Time now,
                 bool counts_those_that_may_stay = false) const;
+  bool may_try_heirs() const { return !must_go_ || !has_overlong_trial_; }
   void give_up(const std::string& why);
   void tell_processes(bool is_leaving);
 
@@ -52,6 +53,9 @@ class Drain {
   Time notice_at_ = never;
   /// When the notice is to fail this generation, until that time has come.
   Time notice_due_ = never;
+  /// By when the heirs should have restored, after a hand-over that was not done.
+  Time trial_due_ = never;
+  bool has_overlong_trial_ = false;
   bool must_go_ = false;
   std::set<AgentId> companions_;
   /// The processes that wait for an answer, by their orders' ids.

@@ -110,6 +110,8 @@ struct RecoveryFlags {
   // The agent writes these.
   /// The host is leaving, so the process is to hand over and leave instead of regrouping.
   std::atomic<bool> has_notice = false;
+  /// The host has time to stay until its heirs have been through a restore.
+  std::atomic<bool> may_stay = false;
   /// A regroup would admit somebody.
   std::atomic<bool> has_applicant = false;
   /// The agent has been in the job from its start, so its host has not been away.

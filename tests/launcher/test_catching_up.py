@@ -215,6 +215,21 @@ class CatchingUp(JoiningTest):
         self.release()
         self.assert_counted(failing=[5, 6, 7])
 
+    def test_sigterm_does_not_wait_for_ever_for_a_restore(self):
+        self.start_samples("again")
+        self.go_on_to("making", 11, [0, 1])
+        (self.folder / "linger-0").touch()
+        self.join(2, self.address_by(1))
+        self.send(signal.SIGTERM, [0, 1])
+        for host in [0, 1]:
+            self.hosts[host].wait_for_error("has notice")
+        self.await_failure()
+        self.release("making", 11)
+        self.assertEqual([self.hosts[host].finish() for host in [0, 1]], [0, 0])
+        (self.folder / "linger-0").unlink()
+        self.assert_counted()
+        self.assert_no_sample_began_twice()
+
     def test_hosts_that_have_all_come_late_can_evict_one_beside_unused_and_finished_stages(self):
         self.start_samples("told", hosts=3)
         self.go_on_to("making", 11, range(3))
