@@ -11,9 +11,9 @@
 namespace relay {
 namespace {
 
-Probation probation_after(const Roster& roster, const Succession& succession, const Roster& next) {
+/// With the successes and failures of the generation that ends.
+Probation judge_probation(const Roster& roster, const Succession& succession) {
   Probation probation = roster.probation;
-  const RankSet lost = roster.shown_ranks(succession.lost);
   // A hand-over is progress, but a newcomer's program has no part in it.
   const bool have_worked = succession.news.has_progressed && !roster.begins_with_hand_over;
   for (Rank rank = 0; rank < roster.size() && !probation.ranks.empty(); ++rank) {
@@ -26,6 +26,12 @@ Probation probation_after(const Roster& roster, const Succession& succession, co
   }
   if (succession.news.has_progressed) probation.failed_admissions = 0;
   if (have_worked) probation = {.records = std::move(probation.records)};
+  return probation;
+}
+
+Probation probation_after(const Roster& roster, const Succession& succession, const Roster& next) {
+  Probation probation = judge_probation(roster, succession);
+  const RankSet lost = roster.shown_ranks(succession.lost);
 
   // The regroups into an interim and out of it are one.
   const bool is_covered = probation.covers(lost, roster.shown_rank(roster.size()));
@@ -49,6 +55,52 @@ Probation probation_after(const Roster& roster, const Succession& succession, co
     if (!proven.contains(shown.members[rank].agent)) probation.ranks.insert(rank);
   }
   return probation;
+}
+
+struct Seat {
+  const Member* member;
+  Rank previous_rank;
+  bool is_lost = false;
+};
+
+/// They point into the roster and the applicants.
+std::vector<Seat> seats_after(const Roster& roster, const Succession& succession,
+                              const std::vector<Member>& applicants) {
+  std::vector<Seat> seats;
+  std::set<Rank> launch_ranks;
+  for (Rank rank = 0; rank < roster.size(); ++rank) {
+    const bool is_unlisted = succession.unlisted.contains(rank);
+    if (succession.lost.contains(rank) && !is_unlisted) continue;
+    seats.push_back({&roster.members[rank], roster.shown_rank(rank), is_unlisted});
+    launch_ranks.insert(roster.members[rank].launch_rank);
+  }
+
+  auto free_seats = roster.launch_size - std::ranges::count_if(seats, [&](const Seat& seat) {
+                      return !roster.is_added(*seat.member);
+                    });
+  // The leavers can't give up their seats before somebody has taken over.
+  if (succession.news.is_only_of_leavers()) free_seats = roster.launch_size;
+  for (const Member& applicant : applicants) {
+    if (free_seats <= 0 && !roster.is_added(applicant) &&
+        !(succession.news.has_checkpoints && roster.is_returning(applicant)))
+      continue;
+    if (!launch_ranks.insert(applicant.launch_rank).second) continue;
+    seats.push_back({&applicant, Roster::newcomer});
+    --free_seats;
+  }
+  std::ranges::stable_sort(seats, {}, [](const Seat& seat) { return seat.member->launch_rank; });
+  return seats;
+}
+
+std::vector<AgentAddress> addresses_of(std::set<AgentId> agents, const Roster& roster,
+                                       const Succession& succession) {
+  std::vector<AgentAddress> addresses;
+  for (const auto* const known : {&roster.agents, &succession.agents}) {
+    for (const AgentAddress& agent : *known) {
+      if (agents.erase(agent.id) > 0) addresses.push_back(agent);
+    }
+  }
+  return addresses;
 }
 
 }  // namespace
@@ -77,37 +129,10 @@ Rank Roster::rank_of(std::uint64_t incarnation) const {
 }
 
 Roster Roster::after(const Succession& succession) const {
-  struct Seat {
-    const Member* member;
-    Rank previous_rank;
-    bool is_lost = false;
-  };
-  std::vector<Seat> seats;
-  std::set<Rank> launch_ranks;
-  for (Rank rank = 0; rank < size(); ++rank) {
-    const bool is_unlisted = succession.unlisted.contains(rank);
-    if (succession.lost.contains(rank) && !is_unlisted) continue;
-    seats.push_back({&members[rank], shown_rank(rank), is_unlisted});
-    launch_ranks.insert(members[rank].launch_rank);
-  }
-
   // In this order, replacements come before spares.
   std::vector<Member> applicants = succession.applicants;
   std::ranges::stable_sort(applicants, {}, &Member::launch_rank);
-  auto free_seats = launch_size - std::ranges::count_if(seats, [this](const Seat& seat) {
-                      return !is_added(*seat.member);
-                    });
-  // The leavers can't give up their seats before somebody has taken over.
-  if (succession.news.is_only_of_leavers()) free_seats = launch_size;
-  for (const Member& applicant : applicants) {
-    if (free_seats <= 0 && !is_added(applicant) &&
-        !(succession.news.has_checkpoints && is_returning(applicant)))
-      continue;
-    if (!launch_ranks.insert(applicant.launch_rank).second) continue;
-    seats.push_back({&applicant, newcomer});
-    --free_seats;
-  }
-  std::ranges::stable_sort(seats, {}, [](const Seat& seat) { return seat.member->launch_rank; });
+  const std::vector<Seat> seats = seats_after(*this, succession, applicants);
 
   Roster next{.generation = generation + 1,
               .launch_size = launch_size,
@@ -125,12 +150,11 @@ Roster Roster::after(const Succession& succession) const {
     if (!seat.is_lost) staying.insert(seat.member->agent);
   }
   if (!held.seats.empty()) {
-    for (const Member& member : after({succession.lost, succession.applicants}).members) {
-      if (std::ranges::binary_search(next.members, member.launch_rank, {}, &Member::launch_rank))
-        continue;
-      held.awaited.push_back(member);
-      staying.insert(member.agent);
-    }
+    held.awaited = after({succession.lost, succession.applicants}).members;
+    std::erase_if(held.awaited, [&](const Member& member) {
+      return std::ranges::binary_search(next.members, member.launch_rank, {}, &Member::launch_rank);
+    });
+    for (const Member& member : held.awaited) staying.insert(member.agent);
     next.interim = std::move(held);
   }
   next.probation = probation_after(*this, succession, next);
@@ -146,11 +170,7 @@ Roster Roster::after(const Succession& succession) const {
   next.lacks_quorum = lacks_quorum || !succession.minority.empty();
   next.has_had_checkpoints = has_had_checkpoints || succession.news.has_checkpoints;
   next.id = checksum(std::as_bytes(std::span{incarnations}), id);
-  for (const auto* const known : {&agents, &succession.agents}) {
-    for (const AgentAddress& agent : *known) {
-      if (staying.erase(agent.id) > 0) next.agents.push_back(agent);
-    }
-  }
+  next.agents = addresses_of(std::move(staying), *this, succession);
   return next;
 }
 
