@@ -873,6 +873,69 @@ Scenario flaky_hosts_among_120(std::uint64_t seed) {
   return scenario;
 }
 
+/// A spare has taken the seat of a launcher that then returns. The job stops for it only if it will
+/// be admitted, which takes --state.
+Scenario launcher_returns_to_a_full_job(std::uint64_t seed) {
+  Scenario scenario = job_on({0, 1, 2}, seed);
+  scenario.host_count = 4;
+  scenario.spares = 1;
+  scenario.has_spare_host = scenario.launchers_return = scenario.admits_early = true;
+  scenario.faults = {
+      after_first_epoch(Kind::power_loss, 2, 2 * timeout),
+      {.kind = Kind::stall, .moment = Moment::new_generation, .victim = 0, .length = 2 * timeout}};
+  return scenario;
+}
+
+/// The leader is cut off while its succession is accepted, so the others must adopt that. Host 2
+/// has no place in it, and host 1 then loses the tie to a host whose farewell it can't have heard.
+Scenario leader_is_cut_off_with_its_succession(std::uint64_t seed) {
+  Scenario scenario = job_on({0, 1, 2}, seed);
+  constexpr int last_vote = 4;
+  scenario.faults = {after_first_epoch(Kind::crash, 2),
+                     {.kind = Kind::partition,
+                      .moment = Moment::ballot,
+                      .count = last_vote,
+                      .victim = 2,
+                      .length = timeout * 3 / 2,
+                      .side_of_host = {1, -1, -1},
+                      .manner = Cut::Manner::resets},
+                     {.kind = Kind::stop_agent,
+                      .moment = Moment::ballot,
+                      .count = last_vote,
+                      .victim = 2,
+                      .length = 3 * timeout}};
+  return scenario;
+}
+
+/// The end that is to stay is paused as it leads the ballot. The other must not give itself up
+/// while a ballot may yet keep it.
+Scenario end_of_a_dead_link_stops_in_its_ballot(std::uint64_t seed) {
+  Scenario scenario = job_on({0, 1, 2}, seed);
+  Random random{seed + 1};
+  scenario.faults = {random.one_in(2)
+                         ? cut_between({1, -1, 0}, Cut::Manner::silent)
+                         : after_first_epoch(Kind::freeze_machine, 1, timeout - random.up_to(50ms)),
+                     {.kind = Kind::stop_launcher,
+                      .moment = Moment::ballot,
+                      .count = random.between(1, 4),
+                      .victim = 0,
+                      .length = 10 * timeout}};
+  return scenario;
+}
+
+/// Only a leaver regroups, and the others go without a word. So an interim holds their seats beside
+/// the heirs.
+Scenario heirs_beside_an_unlisted_loss(std::uint64_t seed) {
+  Scenario scenario = job_on({0, 1}, seed);
+  scenario.host_count = 3;
+  scenario.spares = 2;
+  scenario.has_spare_host = true;
+  scenario.faults = {after_first_epoch(Kind::stall, 0, 2s),
+                     {.kind = Kind::notice, .delay = 500ms, .victim = 0},
+                     {.kind = Kind::crash, .moment = Moment::failed, .victim = 1}};
+  return scenario;
+}
+
 }  // namespace
 
 const std::map<std::string, Story>& stories() {
@@ -904,6 +967,10 @@ const std::map<std::string, Story>& stories() {
       {"cut-beside-a-slow-agent", cut_beside_a_slow_agent},
       {"choices-between-commits", choices_between_commits},
       {"only-replacements-are-left", only_replacements_are_left},
+      {"launcher-returns-to-a-full-job", launcher_returns_to_a_full_job},
+      {"leader-is-cut-off-with-its-succession", leader_is_cut_off_with_its_succession},
+      {"end-of-a-dead-link-stops-in-its-ballot", end_of_a_dead_link_stops_in_its_ballot},
+      {"heirs-beside-an-unlisted-loss", heirs_beside_an_unlisted_loss},
       {"ballots", ballots},
       {"troubled-ballots", troubled_ballots},
       {"paused-host-loses-its-connections", paused_host_loses_its_connections},
