@@ -62,8 +62,7 @@ void Process::step_application() {
     agent_.hear(*this, Shortage{shortage_cause(), "it was refused memory"});
     generation_->ledger.raise_alarm(shortage_cause());
   }
-  if (stage_.scenario.admits_early && !is_handing_over_ && flags().has_applicant &&
-      !generation_->ledger.is_halted() && !generation_->post.record().outcomes.empty()) {
+  if (stops_for_an_applicant()) {
     generation_->post.cohort.was_failed_to_admit = true;
     generation_->ledger.raise_alarm({Reason::regrouping, "somebody waits"});
   }
@@ -73,6 +72,15 @@ void Process::step_application() {
     publish_budget();
   }
   if (status != Status::working && body_.is_alive()) end_program(status);
+}
+
+bool Process::stops_for_an_applicant() {
+  const Scenario& scenario = stage_.scenario;
+  // The flag holds for a job with commits, where a launcher that returns needs no free seat.
+  const bool can_admit = scenario.keeps_state || scenario.adds_the_spares ||
+                         generation_->post.cohort.roster.size() < scenario.size();
+  return scenario.admits_early && can_admit && !is_handing_over_ && flags().has_applicant &&
+         !generation_->ledger.is_halted() && !generation_->post.record().outcomes.empty();
 }
 
 void Process::publish_budget() {

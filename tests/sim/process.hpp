@@ -53,6 +53,7 @@ class Process {
 
   RecoveryFlags& flags() { return ledger_memory_.header().recovery; }
   void step_application();
+  bool stops_for_an_applicant();
   bool connect();
   void end_program(Status outcome);
 
