@@ -101,6 +101,12 @@ struct Cohort {
   std::set<AgentId> proven;
   /// What the agents told each other had been decided.
   std::optional<Ruling> decision;
+  /// Whom a ballot's ruling names, and who has said that it accepts that.
+  struct Acceptance {
+    AgentSet named;
+    std::set<int> agent_ids;
+  };
+  std::map<Ballot, Acceptance> acceptances;
   /// Stage::messages, when the last agent entered it and when the first halted its ledgers.
   std::uint64_t messages_until_all_entered = 0;
   std::optional<std::uint64_t> messages_until_alarm;

@@ -83,8 +83,11 @@ class RegroupChecker {
       leavers += !is_new && body.agent.has_notice ? 1 : 0;
     }
     const bool may_share_seats = newcomers == 0 || leavers + newcomers == roster.size();
-    if (roster.shown().size() - (may_share_seats ? leavers : 0) >
-        most_seats() + count_returners(roster.shown()))
+    // They get those that an interim holds for the lost as well.
+    const bool has_heirs = may_share_seats && leavers > 0 && newcomers > 0;
+    const int seats =
+        has_heirs ? newcomers : roster.shown().size() - (may_share_seats ? leavers : 0);
+    if (seats > most_seats() + count_returners(roster.shown()))
       stage_.report("regroup", "the job has outgrown its launch");
     std::map<std::uint64_t, Rank> old_ranks;
     for (const Member& member : cohort_.roster.members) {
@@ -229,7 +232,18 @@ class RegroupChecker {
   }
 
   /// Those that the decided ruling has taken out of the quorum.
-  AgentSet named() const { return cohort_.decision.value_or(Ruling{}).named; }
+  AgentSet named() const {
+    if (cohort_.decision) return cohort_.decision->named;
+    // Its proposer may have had nobody left to announce it to.
+    for (const auto& [ballot, acceptance] : cohort_.acceptances) {
+      AgentSet voters;
+      for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
+        if (acceptance.agent_ids.contains(cohort_.agents[agent].body->id)) voters.insert(agent);
+      }
+      if (troubles_.is_quorum(voters, {})) return acceptance.named;
+    }
+    return {};
+  }
 
   /// Each vote takes an agent that lived to see a request, and could then reach one that goes on.
   void check_quorum(const Cohort& next) {
@@ -369,6 +383,15 @@ class RegroupChecker {
     return agents;
   }
 
+  /// A cut that had timed out by then parted it from that host, from its farewell to its end.
+  bool has_left_unheard(const AgentBody& leaver, int host) const {
+    return std::ranges::any_of(stage_.paths.cuts(), [&](const Cut& cut) {
+      return cut.stops_connections() && cut.start + harmless_cut() < leaver.left_at &&
+             cut.is_in_the_way(leaver.host, host, leaver.ended_at) &&
+             cut.fate_of(leaver.host, leaver.host, /*is_call=*/false) != Fate::passes;
+    });
+  }
+
   /// The death of processes never costs a vote, so an agent counts as gone only if it had to go.
   bool is_quorum_without(const AgentSet& out, const MemberRecord& refused) const {
     const Time time = refused.refused_at;
@@ -376,7 +399,12 @@ class RegroupChecker {
     AgentSet left;
     for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
       if (out.contains(agent)) continue;
-      (cohort_.agents[agent].body->left_at <= time ? left : voters).insert(agent);
+      const AgentBody& body = *cohort_.agents[agent].body;
+      if (body.left_at > time) {
+        voters.insert(agent);
+      } else if (!has_left_unheard(body, refused.body->host)) {
+        left.insert(agent);
+      }
     }
     if (cohort_.announcers.contains(refused.body->agent.id) &&
         cohort_.announcers.at(refused.body->agent.id) <= refused.told_at)

@@ -120,6 +120,17 @@ void Wiretap::examine(const PeerMessage& message) {
     requested_at = std::min(requested_at, stage.now());
   }
 
+  const auto note_acceptance = [&](Ballot ballot, const std::optional<Ruling>& value) {
+    if (!value) return;
+    auto& [named, agent_ids] = population_.find_cohort(message.roster_id)->acceptances[ballot];
+    named = value->named;
+    agent_ids.insert(sender_.id);
+  };
+  if (const auto* const proposal = std::get_if<Proposal<Ruling>>(&message.body))
+    note_acceptance(proposal->ballot, proposal->value);
+  if (const auto* const vote = std::get_if<Vote<Ruling>>(&message.body))
+    note_acceptance(vote->accepted, vote->value);
+
   const auto* const ruling = std::get_if<Ruling>(&message.body);
   if (ruling == nullptr) return;
   std::optional<Ruling>& decision = population_.find_cohort(message.roster_id)->decision;
