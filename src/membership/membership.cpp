@@ -336,6 +336,8 @@ void Membership::seek_ruling(Time now) {
   known_.told = judging_.vote().value.value_or(*ruling);
   known_.own.told = known_.told;
   known_.lost.merge(known_.told->verdict.lost);
+  // That can't be taken back, so the dead link must not cost its other end as well.
+  if (has_quorum && known_.told->named.contains(self_)) known_.own.given_up.insert(self_);
 }
 
 void Membership::tell_ahead_of_the_paused(const Ruling& ruling, Time now) {
@@ -449,8 +451,7 @@ void Membership::pursue(Paxos<Value>& paxos, std::optional<Value> value, Time re
   // It takes seconds to show that one is paused that has no room or no connection. Whoever took
   // over meanwhile would have to start on that afresh, so this agent shows that it is still at
   // work.
-  const bool are_many = electorate_.size() > most_hosts_of_a_small_job;
-  if (are_many && value && !is_fresh && needed != Voters::all && !paxos.proposal()->value &&
+  if (value && !is_fresh && needed != Voters::all && !paxos.proposal()->value &&
       now < paxos.proposed_at() + mesh_.timing().keepalive + time_to_decide &&
       deadline_.has_come(std::max(repeated_at_, paxos.proposed_at()) + repeat_interval +
                              electorate_.size() * turn_per_agent,
