@@ -237,7 +237,8 @@ class DelayChecker {
       if (body.agent.thread.was_paused_in(hidden)) continue;
       // The order lay unread with the sleeper.
       if (sleeper.body->was_given_an_order && body.agent.evicted_at >= pause.end &&
-          body.agent.evicted_at <= told.told_at)
+          body.agent.evicted_at != never && cohort_.decision &&
+          cohort_.decision->removed.contains(cohort_.records[rank].agent))
         continue;
       // One that is still there can't be named before it has passed the pause limit.
       const Time limit_at = troubles_.passes_limit_at(body.application);

@@ -93,7 +93,10 @@ class OutcomeChecker {
   bool has_lost_a_waiting_node(Time time) const {
     if (!cohort_.roster.interim) return false;
     for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
-      if (cohort_.agents[agent].ranks.empty() && troubles_.may_name_agent(agent, time)) return true;
+      const AgentRecord& record = cohort_.agents[agent];
+      if (record.ranks.empty() &&
+          (troubles_.may_name_agent(agent, time) || record.body->left_at <= time))
+        return true;
     }
     return false;
   }
