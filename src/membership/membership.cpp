@@ -258,7 +258,8 @@ bool Membership::has_settled(Time now) {
   }
   // A farewell that is on its way may yet make a quorum.
   if (!known_.is_quorum(known_.staying) &&
-      !(known_.own.gone | known_.timed_out).includes(known_.gone))
+      electorate_.is_quorum(known_.staying,
+                            known_.left | (known_.gone - known_.own.gone - known_.timed_out)))
     return false;
   // The list must be whole, so every agent that stays has to answer or time out. One with doubts
   // will know within the timeout, unless it has been paused, and may yet clear itself or another.
