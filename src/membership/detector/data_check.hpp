@@ -12,6 +12,8 @@ class DataCheck {
  public:
   /// For the timeout, the peer's kernel has taken calls, and no data on any connection.
   bool has_failed() const { return has_failed_; }
+  /// It has taken a call and not its data, and nothing since.
+  bool is_in_doubt() const { return empty_since_ != never; }
   /// While the outbound connection does not work. `has_no_room` may excuse the peer.
   void try_calls(Path& path, const std::function<bool()>& has_no_room, Time now);
 

@@ -17,6 +17,15 @@ void call_the_roll(PeerState& peer, Time now) {
   peer.write(own_message(peer.roll_caller.call(peer.path.inbound, now)), now);
 }
 
+/// The kernel may end a connection that has no room, and a cut the call that stood in for it, and
+/// the peer's queue may be full by then. Nobody else can answer a signed probe.
+bool is_still_jammed(const PeerState& peer) {
+  const Path& path = peer.path;
+  return path.inbound.is_up() && path.inbound.connection()->is_signed() &&
+         peer.jammed_at > std::max({path.inbound.heard_at(), path.outbound.moved_at(),
+                                    path.outbound.opened_at()});
+}
+
 void update_callable(PeerState& peer, Time overdue_at, Time now) {
   const bool is_stalled = peer.calling(now).needs_call();
   if (is_stalled) {
@@ -30,9 +39,12 @@ void update_callable(PeerState& peer, Time overdue_at, Time now) {
                           (peer.path.outbound.is_up() && peer.path.dialer.call().is_ringing());
   peer.status.is_jammed =
       (is_ringing && !peer.data_check.has_failed()) ||
-      (now < overdue_at + peer.path.trips.latency() && peer.calling(now).has_no_room());
+      (now < overdue_at + peer.path.trips.latency() &&
+       (peer.calling(now).has_no_room() ||
+        (is_stalled && !is_ringing && !peer.data_check.is_in_doubt() && is_still_jammed(peer))));
   peer.status.is_callable = !is_stalled || peer.status.is_jammed;
   if (peer.status.is_jammed) {
+    peer.jammed_at = now;
     peer.liveness.note_callable(now);
     peer.roll_answerer.note_delivery();
   } else if (peer.status.is_callable) {

@@ -33,6 +33,8 @@ struct PeerState {
   Context* context;
   AgentAddress address;
   PeerStatus status;
+  /// When it was last seen to be jammed.
+  Time jammed_at{};
   Path path;
   Liveness liveness;
   CloseCheck close_check;

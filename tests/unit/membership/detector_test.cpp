@@ -193,6 +193,25 @@ TEST(Detector, APeerThatTakesNoWritesIsFoundSoonAfterALongTimeout) {
   EXPECT_LT(time, 31500ms);
 }
 
+TEST(Detector, APausedPeerWithFullQueuesLivesWhileItAnswersSignedProbes) {
+  for (const bool does_wake : {false, true}) {
+    Pair pair{4s};
+    const auto answer_probes = [&] { pair.incoming->answered_at = pair.now; };
+    pair.incoming->is_signed = true;
+    pair.send();
+    ASSERT_FALSE(pair.run_for(3s, [&] {
+      answer_probes();
+      pair.set_new_calls(greeting);
+    }));
+    for (Line& line : pair.calls()) line.state = failed;
+    EXPECT_FALSE(pair.run_for(1min, answer_probes));
+
+    // One that runs must take calls, and one that is paused must answer.
+    if (does_wake) pair.hear();
+    EXPECT_TRUE(does_wake ? pair.run_for(5s, answer_probes) : pair.run_for(5s));
+  }
+}
+
 TEST(Detector, AStrangerThatTakesACallAtTheLastMomentBarelyDelaysTheNews) {
   Pair pair{30s};
   ASSERT_FALSE(pair.run_for(29s));

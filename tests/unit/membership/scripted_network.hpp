@@ -22,6 +22,7 @@ struct Line {
   bool is_hung_up = false;
   bool carries_data = true;
   bool is_challenged = false;
+  bool is_signed = false;
   std::chrono::seconds probe_interval{};
   int forced_probes = 0;
   bool keeps_back_off = false;
@@ -94,6 +95,7 @@ class ScriptedNetwork : public Network {
     std::size_t count_unacknowledged() override { return line_.sent.size() - line_.acknowledged; }
     bool carries_data() override { return line_.carries_data; }
     bool is_challenged() const override { return line_.is_challenged; }
+    bool is_signed() const override { return line_.is_signed; }
     bool keeps_back_off() const override { return line_.keeps_back_off; }
     void keep_alive(std::chrono::seconds interval) override { line_.probe_interval = interval; }
     void probe_now() override { ++line_.forced_probes; }
