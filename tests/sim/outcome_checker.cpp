@@ -71,7 +71,7 @@ class OutcomeChecker {
     }
   }
 
-  /// A shortage aborts a job only if it strikes most processes, or all that are left.
+  /// A shortage aborts a job only if it strikes all that are left.
   bool is_starved_out(Time time) const {
     int starved = 0;
     int nameable = 0;
@@ -79,8 +79,7 @@ class OutcomeChecker {
       starved += cohort_.body_of(rank).starved_at <= time ? 1 : 0;
       nameable += troubles_.may_name(rank, time) ? 1 : 0;
     }
-    return 2 * starved > cohort_.roster.size() ||
-           (starved > 0 && nameable == cohort_.roster.size());
+    return starved > 0 && nameable == cohort_.roster.size();
   }
 
   bool was_regroup_wanted(Time time) const {
