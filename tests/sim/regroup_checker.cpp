@@ -56,12 +56,20 @@ class RegroupChecker {
     }));
   }
 
-  /// With state, a regroup need only admit a new host if it is the first since a commit.
-  bool may_keep_new_hosts_out(const Cohort& next) const {
-    if (!stage_.scenario.keeps_state) return false;
+  /// With state, a regroup need only admit a new host if it is the first since a commit. Without,
+  /// it must if no other is new or was in the last generation, or if it waits for that replacement.
+  bool may_keep_out(const Member& applicant, const Cohort& next) const {
+    const Scenario& scenario = stage_.scenario;
+    if (!scenario.keeps_state && scenario.replacement_wait() > 0s &&
+        !next.roster.is_added(applicant))
+      return false;
     const auto has_committed = [&](Rank rank) { return cohort_.records[rank].has_committed(); };
-    const auto is_new = [&](const Member& member) { return !next.proven.contains(member.agent); };
-    return std::ranges::none_of(cohort_.ranks_of(next.roster.members).ranks(), has_committed) ||
+    const auto is_new = [&](const Member& member) {
+      return !next.proven.contains(member.agent) ||
+             (!scenario.keeps_state && !cohort_.proven.contains(member.agent));
+    };
+    return (scenario.keeps_state &&
+            std::ranges::none_of(cohort_.ranks_of(next.roster.members).ranks(), has_committed)) ||
            std::ranges::any_of(next.roster.members, is_new) ||
            (next.roster.interim && std::ranges::any_of(next.roster.interim->awaited, is_new));
   }
@@ -176,7 +184,7 @@ class RegroupChecker {
       };
       if (std::ranges::any_of(population_.cohorts, was_member)) continue;
       if (std::ranges::count(cohort_.agents, &body.agent, &AgentRecord::body) == 0 &&
-          may_keep_new_hosts_out(next))
+          may_keep_out(process->member(), next))
         continue;
       return stage_.report("regroup", "process {} applied in time, and was not admitted", body.id);
     }
