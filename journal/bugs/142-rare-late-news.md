@@ -84,3 +84,16 @@ while it was paused kept every promise. It was broken no further than is said ab
 
 **Five more seeds,** of 1,000,000 at 1e597f6, are late, and are so at dd3a727 too. All are signed and have a pause; none was traced. At a timeout of 10 s, 2421412559 is 0.3 s late. At 2 s, 2978787657 is 1.7 s late,
 2978766750 3.5 s, 2978827960 13.5 s and 2978816353 15.4 s. The last three have a freeze of 20 s, and the last has a case.
+
+## Each seed, traced
+
+| Seeds | Cause | Now |
+|---|---|---|
+| 1833695697, 2421412559; 245 and 882 of `paused-host-under-losses` | Leaders outbid each other while each proves a pause | Mended: a waiting proposal is repeated in jobs of any size. `sim.leaders_do_not_duel_beside_a_pause` |
+| 143011764 | A minority waited for a farewell that could not have made it a quorum | Mended: `sim.no_farewell_could_make_a_quorum` |
+| 1677626766, 2978827960 | An agent raises the alarm, and is paused before it says who has timed out | Not tried: it needs a new field in the report |
+| 218116259 | The first of two is paused with the decision | [Bug 185](185-crash-beside-paused-agents.md) |
+| 2978816353 | A link can't be made to a paused host | Bug 76 |
+| 2978766750 | A machine thaws, and its paused peer's report probably waits for TCP's next try. The fake TCP has no limit on its back-off | Not tried |
+| 801001257 | An agent wakes behind a one-way firewall, and calls for half a timeout | Not tried |
+| 7310031224 | Three cuts overlap, and the last complaint comes 0.6 s after the first | Not tried |

@@ -36,7 +36,7 @@ Since the fix of [bug 236](236-named-end-is-not-told-so.md) it gets their list a
 - In 2818005986, at 30 s and signed, a pause limit of 15 s strikes after 20 s. The paused agent's socket is full from the start, so it counts as late until a call is made a keepalive interval later. The trace bears that out: the call is taken at 3.05 s,
   the limit runs from the review at 3.75 s, and the kernel's answer after 18.75 s is seen at the review at 20 s. So it may strike a keepalive interval and two reviews late. To count from when the socket had no room would
   spare the first of those. But the kernel's word on that may be from before a cut, so a running host might be named ([bug 67](67-cut-and-pause-limit.md)).
-- Seeds 245 and 882 of `paused-host-under-losses` are told up to 1.7 s late at 4 s. They have not been traced.
+- Seeds 245 and 882 of `paused-host-under-losses` were told up to 1.7 s late at 4 s. They are mended: see [bug 142](142-rare-late-news.md).
 
 Of 1,000,000 fresh mixed seeds at ba473ba, half of them signed and a quarter at each timeout, five broke a rule. None named a healthy host. Four are late news: see [bug 142](142-rare-late-news.md).
 In the fifth, 2183947415 at 10 s, a list lacked a lost rank, as it did at b42480d. That is mended.
@@ -70,4 +70,21 @@ An agent that wakes behind a one-way cut to its only ally is told a timeout afte
 - In 3061707999, at 10 s, a list lacks a lost rank, with no pause. Rank 7 crashes, its agent reports a broken link, and its host loses power before it has seen the crash. Then four of the other five agents are killed.
   The last has no quorum, and rules alone 0.35 s later, on that old report. Its processes can't regroup, but their list lacks that host.
   **Mended** by [the rule for lists](../100-who-is-in-a-list.md): an agent that rules alone waits for a fresh answer, or the timeout, from each agent that it would keep, whether it was paused or not.
-- In 2978813106, at 2 s and signed, a machine freezes for 1.988 s, a launcher is stopped, and a majority is refused. It was not traced, and looks like [bug 190](190-cut-just-under-the-timeout.md).
+- In 2978813106, at 2 s and signed, a machine freezes for 1.988 s, a launcher is stopped, and a majority is refused. See below.
+
+## A dead link cost both its ends
+
+In 2978813106 the end that was to stay was paused in its ballot. The other told its process `excluded`, ahead of the decision. The third host's word for the paused one then lapsed, so the ballot named that one, and the third was left without a quorum.
+
+**Fix.** An agent that tells its processes that they are out also gives itself up in its report, which voids its complaints. `sim.end-of-a-dead-link-stops-in-its-ballot` failed in 5 runs of 2,000 before, and in none of 10,000 since.
+By reading, a ballot that already has its value can still name the other end.
+
+## The simulator's own mistakes
+
+| Seeds | What the checker said | Why Relay was right | Test |
+|---|---|---|---|
+| 122016166, 911013475 | A majority was refused | The leader was cut off while its succession was accepted, so the rest had to adopt it. In that generation of two, the leader wins the tie. The other host sees the same whether it has gone on, or was refused and said a farewell that the cut swallowed. The checker counted that farewell. The job does end, with two of three hosts connected | `sim.leader-is-cut-off-with-its-succession` |
+| 8100134648 | A minority regrouped | A quorum had accepted a ruling, and its proposer had nobody left to tell. The checker now counts the votes too | `sim.unannounced_decision` |
+| 8100006843, 8100090364, 8100037005 | The job outgrew its launch | Heirs get the seats that an interim holds for the lost, which were counted twice | `sim.heirs-beside-an-unlisted-loss` |
+| 8100277564 | An empty list | A node that was in an interim only for its applicant had left. A real process has the interim's seats in its list | `sim.waiting_node_leaves` |
+| 8100091322 | Late news | An order to evict lay with a paused agent. That was allowed only if that agent heard the decision before any process did | None |

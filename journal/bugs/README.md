@@ -441,7 +441,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1203](1203-later-twin-takes-the-rank.md) | The later of two processes of one rank can take it |
 | [1204](1204-unfit-joiner-ends-the-job.md) | A joiner whose container differs only after the restore ends the job |
 | [1205](1205-regroup-misses-the-replacement.md) | A regroup went on without the replacement that it had waited for |
-| [1206](1206-simulated-job-keeps-regrouping.md) | A simulated job keeps regrouping (open) |
+| [1206](1206-simulated-job-keeps-regrouping.md) | A simulated job kept regrouping |
 | [1360](1360-mark-outlives-the-commits.md) | A directory was refused after all its commits had been removed |
 | [1361](1361-retry-inside-except-is-refused.md) | A second `run_with_recovery` inside `except` was refused |
 | [1362](1362-old-error-decides-a-later-epoch.md) | An error that a script had got over decided a later epoch |
