@@ -28,6 +28,10 @@ A signal that cuts short the 10 s wait for an idle monitor fails the job too, si
 
 **Given up.** A monitor with a log and a helper that writes its results slowly make the same calls for as long as any launcher can wait. The first needs 0 and the second must not get it.
 So it is with each pair above. Any rule is wrong for one of the two, and only moves cases between this bug and bug 12. What is killed is always named, so nothing is dropped in silence.
+For any wait that is shorter than `$long`, these two differ only in what the user wants of a file:
+
+    relay run sh -c 'prog; (sleep $long; date) >log &'           # a monitor: the job is done
+    relay run sh -c 'prog; (sleep $long; cat part) >result &'    # a helper: the result is missing
 
 **Attempt to break it.** Seven kinds of idle monitor all gave 0, 10 s later than before. It found the blocked `cat`, which the test now has. A monitor that is mostly running, and
 a signal during the wait, now fail a job that used to give 0. Both come from the fix of bug 12, and stay, since lost output is worse.

@@ -24,3 +24,7 @@ Seconds for two million members on 4 emulated nodes and 4 cores of a busy machin
 
 **Large grids still crawled,** as a second check found. A round's asks queued behind all walking joins. Long walks now rest during a round, up to eight for each member, and go on a few at a time afterwards.
 Room for one a member was tried first, and filled up. On 3 nodes, a grid of 2,000 by 2,000 took 15 to over 60 s and takes 4, and one of 3,000 by 3,000 took over 150 s and takes 10. Only the time shows this, so the tests check the answers alone.
+
+**A test that counts bytes was tried for the grids, and dropped.** On 3 nodes, a grid of 600 by 600 sent 78 to 148 bytes a member, and 98 to 123 with the resting taken out.
+At 1,200 by 1,200 it sent 30 to 78. Without the resting, four runs passed a limit of 5 s, as did one with it, but on busy cores one sent only 28.
+The count follows the ranks' timing more than the fix, so no bound parts the two. The grids still have no test that fails without it.
