@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
+#include <sched.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -40,6 +42,15 @@ microseconds time_denied_to(const std::string& thread) {
   return microseconds{nanoseconds / 1000};
 }
 
+/// Whether the program has told the kernel to keep that thread waiting, more than its first.
+bool is_in_the_background(const std::filesystem::path& thread) {
+  const int id = std::stoi(thread.filename());
+  const auto niceness_of = [](int task) {
+    return ::sched_getscheduler(task) == SCHED_IDLE ? PRIO_MAX : ::getpriority(PRIO_PROCESS, task);
+  };
+  return niceness_of(id) > niceness_of(::getpid());
+}
+
 }  // namespace
 
 microseconds processor_time() {
@@ -58,7 +69,7 @@ microseconds DeniedTime::look() {
   for (auto& [thread, time] : latest) {
     const microseconds before = by_thread_[thread];
     time = std::max(before, time_denied_to(thread));
-    longest = std::max(longest, time - before);
+    if (time - before > longest && !is_in_the_background(thread)) longest = time - before;
   }
   by_thread_ = std::move(latest);
   return so_far_ += longest;

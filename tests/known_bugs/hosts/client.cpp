@@ -3,6 +3,7 @@
 //   FIRST_ITEMS  how many instead in the first 40 epochs of each generation
 //   REGROUPS  if set, it regroups after a failure and goes on
 //   ENDS_WELL  if set, it regroups after a failure and then ends in good order
+//   WORKERS   if set, a new thread computes for 20 ms before each epoch
 //   NEW_CONVEYORS  if set, each epoch has its own
 //   LINGERS   if set, it stays for a minute after a failure
 //   AWAITS    a file that must exist before it makes its conveyor
@@ -12,12 +13,18 @@
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
+#include <ctime>
 #include <relay/relay.hpp>
+#include <thread>
 
 namespace {
 
 double now() {
   return std::chrono::duration<double>{std::chrono::system_clock::now().time_since_epoch()}.count();
+}
+
+void compute() {
+  for (const std::clock_t end = std::clock() + CLOCKS_PER_SEC / 50; std::clock() < end;) continue;
 }
 
 void run_until_failure(relay::Job& job) {
@@ -27,6 +34,7 @@ void run_until_failure(relay::Job& job) {
   for (int epoch = 0; !conveyor.failure(); ++epoch, ::usleep(50'000)) {
     const long items = first_items && epoch < 40 ? std::atol(first_items) : usual_items;
     if (std::getenv("NEW_CONVEYORS")) conveyor = relay::Conveyor<long>{job};
+    if (std::getenv("WORKERS")) std::getenv("CONTROL") ? compute() : std::thread{compute}.join();
     conveyor.begin();
     for (long next = 0; conveyor.advance(next == items) == relay::Status::working;) {
       while (next < items && conveyor.push(next % job.size(), next * 0x9e3779b97f4a7c15ul)) ++next;
