@@ -452,6 +452,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1390](1390-two-launchers-of-one-node-rank.md) | A second launcher of one node rank was told that it would only wait |
 | [1391](1391-old-disk-before-the-digests.md) | relay-kmer counted the old file of a host that came back before the digests |
 | [1340](1340-evicted-host-misses-the-farewell.md) | A host that is evicted behind a cut names those that have finished (open) |
+| [1342](1342-pace-of-the-wrong-thread.md) | A host's pace is judged by the wrong threads (open) |
 | [1300](1300-starved-majority-aborts.md) | A job was aborted if most of its processes lacked memory or descriptors |
 | [1301](1301-sigterm-trusts-untried-heirs.md) | Hosts with notice left the job to heirs that could not restore |
 | [1302](1302-newcomers-end-a-job-without-checkpoints.md) | New hosts could outvote a job that has no `Checkpoints` (open) |

@@ -43,6 +43,7 @@ add_known_bug_script(200 hosts/short_cuts_name_a_crowded_host.sh)
 add_known_bug_script(268 hosts/lost_retry_at_a_shrunk_window.sh)
 add_known_bug_script(352 hosts/heavy_loss_names_a_host.sh)
 add_known_bug_script(1340 hosts/evicted_host_misses_the_farewell.sh)
+add_known_bug_script(1342 hosts/starved_short_threads.sh)
 # It needs the machine to itself.
 set_tests_properties(known_bugs.65-many_agents_told_late
                      PROPERTIES RUN_SERIAL ON LABELS campaign)
