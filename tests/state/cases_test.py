@@ -353,6 +353,9 @@ class Restores(CaseTest):
     def test_and_the_refusal_of_a_thread(self):
         self.assertEqual(lines_of(3, "throw-in-a-body", "thread"), ["ended with 2"])
 
+    def test_also_in_a_slice(self):
+        self.assertEqual(lines_of(3, "throw-in-a-body", "slice"), ["ended with 2"])
+
     def test_they_are_still_missed_after_another_exception_or_one_that_is_caught(self):
         for how, told in ("other", 2), ("caught", 3), ("finished-by-a-thread", 3), ("awaited", 3):
             with self.subTest(how):

@@ -29,6 +29,16 @@ void throw_beside_helpers(relay::Updates& updates, const std::string& what, bool
   static_cast<void>(updates.finish());  // After a failure, the commit fails too.
 }
 
+void lack_a_thread_in_a_slice(const relay::Job& job, relay::State& state,
+                              relay::Array<int>& counts) {
+  const bool is_due = state.phase() == 1 && job.generation() == 0 && job.rank() == 2;
+  // After a failure, the commit fails too.
+  static_cast<void>(state.run_resumable(counts, 3, [&](std::uint64_t /*slice*/, auto /*update*/) {
+    if (is_due)
+      throw std::system_error{std::make_error_code(std::errc::resource_unavailable_try_again)};
+  }));
+}
+
 void go_on_after_catching(const relay::Job& job, relay::Updates& updates, const std::string& how) {
   if (how == "finished-by-a-thread") {
     std::thread{[&] {
@@ -49,10 +59,12 @@ int throw_in_a_body(const Arguments& arguments) try {
   relay::Checkpoints checkpoints{{.copies = 2}};
   return recover([&](relay::Job& job) {
     relay::Updates updates{job};
-    const relay::Array<int> counts{updates, 10};
+    relay::Array<int> counts{updates, 10};
     if (arguments.at(0) == "outside")
       throw_beside_helpers(updates, "", job.generation() == 0 && job.rank() == 2);
-    const Status status = relay::State{checkpoints, updates}.run(2, [&](std::uint64_t phase) {
+    relay::State state{checkpoints, updates};
+    const Status status = state.run(2, [&](std::uint64_t phase) {
+      if (arguments.at(0) == "slice") return lack_a_thread_in_a_slice(job, state, counts);
       try {
         throw_beside_helpers(updates, arguments.at(0),
                              phase == 1 && job.generation() == 0 && job.rank() == 2);
