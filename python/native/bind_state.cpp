@@ -9,6 +9,7 @@
 #include "phases.hpp"
 #include "relay/state/state.hpp"
 #include "slice_feed.hpp"
+#include "state/state_access.hpp"
 
 namespace relay::python {
 namespace {
@@ -175,6 +176,7 @@ void bind_state(py::module_& module) {
       .def(py::init<const std::shared_ptr<Checkpoints>&, const UpdatesHandle&>())
       .def("restore", &StateHandle::run<&State::restore>)
       .def("commit", &StateHandle::run<&State::commit>)
+      .def("end_committed_body", &StateHandle::run<state::StateAccess::end_committed_body>)
       .def("start_resumable", &StateHandle::start_resumable)
       .def("stop_making", &StateHandle::stop_making)
       .def("note_pending_phase", &StateHandle::note_pending_phase)

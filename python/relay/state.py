@@ -123,6 +123,8 @@ class State:
             yield current
             if self.phase == current:
                 self.commit()
+            else:
+                self._native.end_committed_body(*self._encoded_values())
         self._native.note_the_end()
 
     def _encoded_values(self):

@@ -48,6 +48,20 @@ void Keeper::commit() {
   committer_->commit_phase();
 }
 
+void Keeper::require_nothing_since_commit() {
+  contents_->require_unchanged();
+  contents_->align_values(exchange_);
+  Bytes values;
+  contents_->values().save(values);
+  bool is_same = values == committer_->last()->manifest.values;
+  for (std::size_t part = 0; part < contents_->parts().size(); ++part)
+    is_same &= contents_->parts()[part]->updates_sent() == committer_->sent_at_last_commit(part);
+  if (is_same) return;
+  throw MisuseError(
+      "a phase has changed a kept container or value after its own commit() or run_resumable(), "
+      "which a loss would undo for good. Do that before the call, or in a phase of its own");
+}
+
 void Keeper::run_feed(const detail::Feed& feed) {
   contents_->require_unchanged();
   Resumer{job_, *store_, exchange_, *contents_, *committer_}.run(feed);

@@ -23,6 +23,8 @@ class Keeper {
 
   void restore();
   void commit();
+  /// For a body that has committed. A restore would skip the rest of it.
+  void require_nothing_since_commit();
   /// Runs a resumable phase and commits it. If that fails, it salvages what has been applied here.
   void run_feed(const detail::Feed& feed);
   /// Salvages half a phase that has been restored and not resumed, which only its container has.

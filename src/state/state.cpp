@@ -98,12 +98,17 @@ Status State::run(std::uint64_t end, const std::function<void(std::uint64_t)>& b
     state::JobAccess job{updates_.job()};
     job.note_phases_left(true);
     job.report_lack_in([&] { body(current); });
-    if (phase() == current && commit() == Status::failed) break;
+    if ((phase() == current ? commit() : end_committed_body()) == Status::failed) break;
   }
   store_.has_run_to_the_end = !has_failed_;
   if (!has_failed_)
     state::JobAccess{updates_.job()}.note_phases_left(may_have_phases_left(updates_.job()));
   return has_failed_ ? Status::failed : Status::done;
+}
+
+/// Only the end of a phase shows all updates, since some wait in buffers.
+Status State::end_committed_body() {
+  return finish_phase_and([this] { keeper_->require_nothing_since_commit(); });
 }
 
 Status State::run_feed(const detail::Feed& feed) {

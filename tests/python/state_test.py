@@ -293,6 +293,35 @@ class State(unittest.TestCase):
                         nodes=1).results[0] for restores in (False, True)]
         self.assertEqual(outcomes, [[0], "refused"])
 
+    def test_a_phase_may_change_nothing_that_is_kept_after_its_own_commit(self):
+        def program(call, changed):
+            updates = relay.Updates(relay.Job.join())
+            counts = relay.Array(updates, 1)
+            maps = {"kept": relay.HashMap(updates),
+                    "scratch": relay.HashMap(updates, np.float64, is_scratch=True)}
+            state = relay.State(relay.Checkpoints(), updates, rounds=0)
+            try:
+                for _ in state.phases(2):
+                    state.values["rounds"] += 1
+                    if call == "commit":
+                        state.commit()
+                    else:
+                        state.run_resumable(counts, 4, lambda _slice, add: add(0))
+                    if changed == "value":
+                        state.values["rounds"] += 1
+                    elif launch_rank == 1:
+                        maps[changed].add(7)
+                updates.finish()
+            except relay.JobFailed as failure:
+                return "after its own commit" in str(failure) and failure.reason
+            return "done"
+
+        for call in ("commit", "run_resumable"):
+            for changed, end in ("kept", "misuse"), ("value", "misuse"), ("scratch", "done"):
+                with self.subTest(call=call, changed=changed):
+                    self.assertEqual(run(program, call, changed, processes=2).results,
+                                     {0: end, 1: end})
+
     def test_each_name_has_its_own_commits_in_a_directory(self):
         def program(directory, name):
             checkpoints = relay.Checkpoints(directory=directory, name=name)

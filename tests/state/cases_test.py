@@ -354,7 +354,12 @@ class Restores(CaseTest):
         self.assertEqual(lines_of(3, "throw-in-a-body", "thread"), ["ended with 2"])
 
     def test_also_in_a_slice(self):
-        self.assertEqual(lines_of(3, "throw-in-a-body", "slice"), ["ended with 2"])
+        ending, *others = sorted(lines_of(3, "throw-in-a-body", "slice"))
+        self.assertEqual(ending, "ended with 2")
+        self.assert_all_fail(others, 1, "excluded: .*ran out of threads")
+
+    def test_a_body_that_updates_after_its_own_commit_is_refused(self):
+        self.assert_all_fail(lines_of(2, "throw-in-a-body", "tail"), 2, "misuse: .*its own commit")
 
     def test_they_are_still_missed_after_another_exception_or_one_that_is_caught(self):
         for how, told in ("other", 2), ("caught", 3), ("finished-by-a-thread", 3), ("awaited", 3):

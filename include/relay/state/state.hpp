@@ -28,7 +28,8 @@ namespace relay {
 
 namespace state {
 class Keeper;
-}
+struct StateAccess;
+}  // namespace state
 
 /// Every process makes the same calls. After `failed`, the job's failure() says why.
 class State {
@@ -55,7 +56,7 @@ class State {
   std::uint64_t phase() const;
 
   /// Restores, unless that has been done. Then, until phase() is `end`, it calls body(phase()) and
-  /// commits, unless the body has.
+  /// commits, unless the body has. Such a body must change nothing that is kept after its commit.
   [[nodiscard]] Status run(std::uint64_t end, const std::function<void(std::uint64_t)>& body);
 
   /// Runs a whole phase and commits it. After a loss, the same call sends only what the survivors
@@ -86,6 +87,9 @@ class State {
   State(detail::KeptValues values, Checkpoints& checkpoints, Updates& updates);
 
  private:
+  friend struct state::StateAccess;
+
+  Status end_committed_body();
   Status run_feed(const detail::Feed& feed);
   const std::atomic<bool>& halt_flag() const;
   void require_restore(const char* call) const;

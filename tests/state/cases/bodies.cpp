@@ -65,6 +65,7 @@ int throw_in_a_body(const Arguments& arguments) try {
     relay::State state{checkpoints, updates};
     const Status status = state.run(2, [&](std::uint64_t phase) {
       if (arguments.at(0) == "slice") return lack_a_thread_in_a_slice(job, state, counts);
+      if (arguments.at(0) == "tail" && state.commit() == Status::done) return counts.add(0, 1);
       try {
         throw_beside_helpers(updates, arguments.at(0),
                              phase == 1 && job.generation() == 0 && job.rank() == 2);
