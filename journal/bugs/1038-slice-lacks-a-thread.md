@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `python.test_troubles`, and `state.cases.Restores`.
+
+The first C++ test threw in a body, and passed without the fix. `test_also_in_a_slice` fails without it.

@@ -3,7 +3,7 @@
 **Found by** an independent check of the fix of bug 72.
 
 **How it shows.** Each attempt first calls a helper with a `run_with_recovery` of its own, which succeeds, and then meets the same failure.
-`max_regroups` never ends the job, and a host whose links keep going deaf is never named.
+`max_regroups` never ends the job. A host whose links keep going deaf was never named either, but `DeafLinks` now excuses only three failures in a row.
 
 **Open.** `known_bugs.1107-inner_recovery_resets_the_limit` shows it.
 
@@ -17,3 +17,6 @@
 
 If an inner phase were no progress, or none for the outer limit, the first would lose its job. To count it only when a generation finishes more inner phases than
 the last would do so too, since the first skips what it has done. Neither was built.
+
+**Both were run,** as one script with a variable that says whether the inner phase got anything done, a limit of 2, and a kill in each generation. The first finished after four regroups,
+and the second was still going. With plain epochs in place of the inner call, which is what any rule that ends the second would make of them, both gave up.

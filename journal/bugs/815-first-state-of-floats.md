@@ -18,3 +18,7 @@ promised: a map that differs in a last bit looks the same whether the order chan
 **Cost.** One more write of the state, in jobs that fill it before their first restore.
 
 **Test.** `state.cases.Restores`, the three of `fill-first`.
+
+**Without a directory, both runs were made.** A key first got 2^-53, 2^-53 and 1, which gave 1 + 2^-52. After a loss with no copies, one retry added them with the 1 first, and the other added only the 1.
+Both then held exactly 1, and both were told that the state is gone. A digest of the updates would tell them apart. But they are made before any `State` exists, so every program with floats would pay
+for it, and the manual promises that it does not. No phase has been committed then, and the manual demands the same bits, so this is a limit of too few copies.
