@@ -14,6 +14,9 @@ That left MPICH, which gives the other ranks a pipe that never ends, and a task 
 A process waits if its input is a named pipe, differs from that of a parent with the same rank, or is written by a process of its rank or as any process's standard output.
 Under srun it also waits if rank 0 was given `/dev/null`, as by `--input=1`.
 
+A check of that fix found a hang under MPICH if a wrapper handed on the launcher's own pipe through another descriptor. A pipe that the launcher is seen to write is now never awaited.
+`mpiexec sh -c 'zcat | relay-kmer count -'` never ended before either, but now writes no result.
+
 Reading that code showed one more form. A process with its own process ids can't reach rank 0's copy, and compared nothing, so even early reads were dropped. It is now sent the copy's length and checksum.
 
 **Still open** for late reads from a writer that `/proc` does not show, under launchers other than `relay run` and Open MPI. Until the reads come, rank 1 sees a silent pipe and no other process in both of these:

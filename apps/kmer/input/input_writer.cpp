@@ -89,9 +89,13 @@ bool is_fed_by_a_wrapper() {
   if (!is_socket && holds_writing_end(self, stream)) return false;
   // A named pipe is the user's.
   if (stream.is_absolute()) return true;
-  for (fs::path above = parent_of(self); is_of_this_rank(above); above = parent_of(above)) {
-    if (target_of(above / "fd/0") != stream) return true;
-  }
+  bool is_redirected = false;
+  fs::path above = parent_of(self);
+  for (; is_of_this_rank(above); above = parent_of(above))
+    is_redirected |= target_of(above / "fd/0") != stream;
+  // A wrapper may hand on the launcher's own stream by way of another descriptor.
+  if (!is_socket && holds_writing_end(above, stream)) return false;
+  if (is_redirected) return true;
   // The wrapper may have given its place to this program, as by `exec relay-kmer < <(producer)`.
   return !is_socket && has_entry("/proc", [&](const fs::path& process) {
     return writes_to(process / "fd/1", stream) ||
