@@ -14,4 +14,15 @@ Its host had other tenants, and the last column is how long its processors waite
 | Ratio of the medians | 0.95 | 0.95 | 1.19 | |
 
 The rates lie within the noise, and agree with [the cost of the check for two threads](bugs/951-two-threads-in-a-plain-conveyor.md).
-The count was slower in every run. That was not traced. A guess is the sum over all letters that finds [repeated reads](bugs/931-same-reads-in-two-forms.md).
+
+**The count** was slower in every run, and `perf` shows two causes, both in the step that reads.
+
+- The sum over all letters that finds [repeated reads](bugs/931-same-reads-in-two-forms.md) was the first guess. The whole function that holds it takes only 2.4% of the time.
+- GCC no longer inlined `push`, `pull` and `home_of` in the loop, which had 43 calls of them in its various forms. The file had used up the growth that GCC allows, most likely when
+  [the fix for large buckets](bugs/928-large-buckets.md) doubled those forms. With `--param=inline-unit-growth=200` for that file it has no such call. That was tried and not kept, since it is only for speed.
+
+| `relay-kmer count -n 1 -k 31` of `simulate-reads 2000000` | 40e7e104 | As it is | With that flag |
+|---|---|---|---|
+| Seconds of user time on a busy machine, the median of 15 | 0.661 | 0.757 | 0.722 |
+
+The rest was not traced, and the run on 32 processes was not repeated.
