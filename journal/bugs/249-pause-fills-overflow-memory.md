@@ -61,10 +61,11 @@ A lead that a paused hot owner's helpers add up without bound is wrong: every 25
 **A fault in the fix,** found by an independent check. A process left its containers out of its answer while it was in a handler, but that state lasts to the end of a turn. So with several mailboxes, trails ended falsely:
 a circle stood still for a minute, and a cut passed for a circle. They are now always in it. The test is `OverflowStop.ACircleIsFoundFromTheTurnOfAnyContainer`.
 
-**The last two forms.** A walk that polls under a cap now stops taking arrivals at the same mark. It may wait for anybody, so its trail ends at once, and the mark rises only when all are found to run.
+**The last two forms.** A walk that polls under a cap now stops taking arrivals two batches, or a 64th, short of the cap. It may wait for anybody, so its trail ends at once, and the mark rises only when all are found to run.
 A process with a connection whose last bytes are unanswered does not count as running. That covers a cut on no trail: between a polling walk and its informant, or between a hall and its borrower.
 The tests are `OverflowStop.AWalkThatPolls...` and `ACutLinkThatIsOnNoTrailOnlyDelays`.
 
-A stop only at the very cap was considered, so that no program which fitted would wait for a bystander. It leaves no room for the time between the end of the pause and the answer.
+It first stopped at half of the cap, to leave room for the time between the end of a pause and the answer. An independent check then hung a walk that fitted, by a bystander that waited for it outside Relay.
+So that time now comes from nine checks that all run. Such a bystander still holds up a walk that needs the last of its cap, or more.
 
 Two runs still look alike, and both get `overflow` at the cap. In one, the walk polls for a process that calls Relay all the time and will answer later. In the other, that process answers only after the senders have sent more than the cap holds.

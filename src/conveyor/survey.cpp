@@ -21,6 +21,7 @@ void survey_queues(Engine& engine, const QueueId& overflow, const ContainerWaits
   } else if (waits.handler_awaits == conveyor) {
     // With nothing to send, only a walk of the program's holds the handler back.
     of_overflow.items_taken = engine.pulled();
+    of_overflow.may_end_soon = true;
   }
   QueueWait& of_handler = survey[{self, conveyor, QueueId::handler}];
   if (waits.handler_awaits) {
@@ -46,7 +47,7 @@ void survey_queues(Engine& engine, const QueueId& overflow, const ContainerWaits
       }
     }
   }
-  of_handler.is_for_a_hall = true;
+  of_handler.may_end_soon = true;
 }
 
 }  // namespace relay

@@ -36,11 +36,11 @@ struct QueueWait {
   std::optional<QueueId> next;
   /// Set if it waits for the process's program: how many items that has taken on this hop.
   std::optional<std::uint64_t> items_taken;
-  /// The program may have nothing to take as yet, since a hall is changing hands.
-  bool is_for_a_hall = false;
+  /// A hall may be changing hands, or the answer for which a walk polls may be on its way.
+  bool may_end_soon = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.next, self.items_taken, self.is_for_a_hall);
+    return std::tie(self.next, self.items_taken, self.may_end_soon);
   }
 };
 

@@ -13,7 +13,7 @@ using Microseconds = std::chrono::microseconds;
 constexpr Duration shortest_interval = 1ms;
 /// The request, the grant and the first cells may each take three hops, and a check leaves time for
 /// little more than one.
-constexpr int checks_for_a_hall = 9;
+constexpr int checks_for_an_answer = 9;
 
 }  // namespace
 
@@ -89,7 +89,7 @@ bool WaitTracer::end_walk(Trace& trace, const QueueWait& last, Time now) {
   if (last.items_taken) dead_end = {trace.queue, *last.items_taken};
   if (std::exchange(trace.dead_end, dead_end) != dead_end || !dead_end) {
     trace.presence_ticket.reset();
-    trace.checks_left = last.is_for_a_hall ? checks_for_a_hall : 1;
+    trace.checks_left = last.may_end_soon ? checks_for_an_answer : 1;
   } else if (trace.have_all_run && --trace.checks_left == 0) {
     return true;
   } else if (trace.have_all_run || !trace.presence_ticket) {

@@ -206,8 +206,11 @@ void Chute::send_from_handler(Rank target, std::span<const std::byte> item) {
   set_clearance(Clearance::none);
   if (!add_to_backlog(target, item)) return;
   Chute& sender = *updates_.handling_;
-  if (!sender.may_wait_for(*this) && backlog_.may_grow() && backlog_.used_bytes() > brake_bytes_)
+  if (sender.may_wait_for(*this)) {
+    awaited_bytes_ += item.size();
+  } else if (backlog_.may_grow() && backlog_.used_bytes() > brake_bytes_) {
     brake_handler();
+  }
   if (stops_handler_of(sender)) {
     updates_.should_handler_yield_ = true;
     std::vector<Chute*>& stops = sender.stopped_by_;
@@ -217,6 +220,9 @@ void Chute::send_from_handler(Rank target, std::span<const std::byte> item) {
 
 const Chute* Chute::obstacle_to_handler() const {
   if (reach_ == Reach::nowhere) return obstacle_to_walk();
+  for (const Chute* const other : updates_.chutes_) {
+    if (other->holds_a_large_call() && may_wait_for(*other)) return other;
+  }
   return stopped_by_.empty() ? nullptr : stopped_by_.front();
 }
 
@@ -233,7 +239,7 @@ Chute::Obstacles Chute::obstacles() const {
 Chute* Chute::obstacle_to_walk() const {
   const HeldArrivals* const held = part_owner_->held_;
   if (held == nullptr || !held->is_full()) return nullptr;
-  return updates_.sending_ == nullptr && held->has_cap() ? part_owner_ : updates_.sending_;
+  return updates_.sending_ == nullptr && held->is_at_cap() ? part_owner_ : updates_.sending_;
 }
 
 void Chute::review_stops() {
@@ -304,6 +310,7 @@ void Chute::drain_backlog() {
     } else {
       backlog_.pop();
       has_drained_ = true;
+      awaited_bytes_ = std::min(awaited_bytes_, backlog_.used_bytes());
       stop_.fall(backlog_.used_bytes());
       if (waiting_) --waiting_->entries_ahead;
     }

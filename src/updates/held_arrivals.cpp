@@ -25,6 +25,14 @@ HeldArrivals::HeldArrivals(const Job& job, const WalkGuard& guard,
       table_work_(table_work),
       spool_(most_memory_bytes) {}
 
+bool HeldArrivals::is_at_cap() const {
+  if (!cap_bytes_) return false;
+  // The next may be larger than any so far.
+  const std::size_t margin =
+      std::max(2 * largest_batch_ * (item_bytes_ + overhead_bytes), *cap_bytes_ / 64);
+  return spool_.used_bytes() + margin > *cap_bytes_;
+}
+
 std::size_t HeldArrivals::start_run(std::size_t arrivals) {
   const std::size_t arrival_bytes = item_bytes_ + overhead_bytes;
   const std::size_t count = std::min(arrivals, most_run_bytes / arrival_bytes + 1);

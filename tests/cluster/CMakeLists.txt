@@ -349,7 +349,8 @@ add_scenarios(light SHAPES 1:1:1 3:1:1 5:2:2 SCENARIOS
   Handlers.WithoutACapOverflowMemoryGrowsAndKeepsTheOrder
   Handlers.WithoutACapAGatherTakesValuesOfAnySize)
 add_scenarios(light SHAPES 9:3:3 SCENARIOS OverflowStop.AQueueForAHallIsNoCircle)
-add_scenarios(light SHAPES 4:1:1 SCENARIOS OverflowStop.APipelineIsNoCircleInAnyOrderOfItsMailboxes)
+add_scenarios(light SHAPES 4:1:1 SCENARIOS OverflowStop.APipelineIsNoCircleInAnyOrderOfItsMailboxes
+  OverflowStop.LargeCallsOfSeveralHandlersTakeTurnsAtAnEarlierMailbox)
 add_scenarios(light SHAPES 5:1:1 5:2:2 SCENARIOS OverflowStop.APauseOnlyDelaysUnderACap
   OverflowStop.ACircleMayFillNearlyAllOfItsCap OverflowStop.ACircleThatOutgrowsItsCapFailsAndDoesNotHang)
 add_scenarios(heavy SHAPES 5:5:1 SCENARIOS

@@ -66,7 +66,7 @@ class OverflowStop : public UpdatesScenario {
   }
 
   /// Rank 0 polls inside a walk while rank 1 updates that part. It waits for the end of rank 2's
-  /// pause, or else for the last of those updates.
+  /// pause, or else for the last of those updates. If they fit, rank 3 waits outside Relay.
   relay::Status poll_in_a_walk(Word adds, bool awaits_the_paused) {
     const Board board{job, 3};
     Counter& has_begun = board.counters()[0];
@@ -87,6 +87,8 @@ class OverflowStop : public UpdatesScenario {
       while ((awaits_the_paused ? has_woken == 0 : added < adds) && !updates.failure())
         updates.progress();
     });
+    while (self == 3 && adds < cap_items && added < adds && !job.failure())
+      std::this_thread::sleep_for(1ms);
     while (self == 1 && has_begun < 2) updates.progress();
     for (; self == 1 && added < adds; ++added) map.add(key, 3);
     if (updates.finish() != relay::Status::done) return relay::Status::failed;
@@ -356,6 +358,27 @@ TEST_F(OverflowStop, APipelineIsNoCircleInAnyOrderOfItsMailboxes) {
     finish();
     EXPECT_EQ(received, self == 1 ? items * ranks : 0);
   } while (std::ranges::next_permutation(order).found);
+}
+
+TEST_F(OverflowStop, LargeCallsOfSeveralHandlersTakeTurnsAtAnEarlierMailbox) {
+  constexpr Word calls = 10;
+  const std::vector<std::byte> bytes(*capped.overflow_bytes * 2 / 3);
+  Word received = 0;
+  relay::ByteMailbox sink{updates,
+                          bytes.size(),
+                          [&](std::span<const std::byte> /*item*/, Rank /*from*/) { ++received; },
+                          {.overflow_bytes = capped.overflow_bytes}};
+  std::deque<relay::Mailbox<Word>> asks;
+  for (Word label = 0; label < 5; ++label) {
+    asks.emplace_back(
+        updates, [&](Word /*item*/, Rank /*from*/) { sink.send(2, bytes); },
+        relay::UpdateOptions{.conveyor = {.label = label}});
+  }
+  for (Word call = 0; self == 0 && call < calls; ++call) {
+    for (auto& ask : asks) ask.send(1, call);
+  }
+  finish();
+  EXPECT_EQ(received, self == 2 ? calls * asks.size() : 0);
 }
 
 TEST_F(OverflowStop, AQueueForAHallIsNoCircle) {

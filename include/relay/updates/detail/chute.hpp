@@ -156,8 +156,13 @@ class Chute : public ConveyorClient {
   bool stops_handler_of(const Chute& sender) const {
     return sender.may_wait_for(*this) ? !backlog_.empty() : stop_.is_passed(backlog_.used_bytes());
   }
+  /// Then even handlers that have added nothing wait, if they may, since theirs might not fit.
+  bool holds_a_large_call() const {
+    return !backlog_.may_grow() && !backlog_.empty() &&
+           awaited_bytes_ > backlog_.capacity_bytes() / 16;
+  }
   /// The chute on which a walk of this one's part is sending, if that holds enough arrivals. A
-  /// walk that only polls may wait for anybody, and under a cap the part's own chute stands for
+  /// walk that only polls may wait for anybody, and at its cap the part's own chute stands for
   /// that.
   Chute* obstacle_to_walk() const;
   /// Raises the stops that wait for this one's items to leave, if they form a circle.
@@ -214,6 +219,8 @@ class Chute : public ConveyorClient {
   std::size_t brake_bytes_ = 0;
   /// An item has left overflow memory since the brake last gave way.
   bool has_drained_ = false;
+  /// What handlers that wait for this overflow memory may have in it.
+  std::size_t awaited_bytes_ = 0;
   OverflowStop stop_;
   /// The chutes whose overflow memory this one's handler has added to, and now waits for.
   std::vector<Chute*> stopped_by_;

@@ -3,6 +3,7 @@
 // journal/144-arrivals-wait-for-a-walk.md.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstring>
 #include <functional>
@@ -26,7 +27,8 @@ class HeldArrivals final : public DeferredWork {
                DeferredWork* table_work);
 
   bool empty() const { return spool_.empty(); }
-  bool has_cap() const { return cap_bytes_.has_value(); }
+  /// Another batch might not fit.
+  bool is_at_cap() const;
   /// No more should be pulled while the walk may be waiting for a paused process.
   bool is_full() const { return guard_.is_walked() && stop_.is_passed(spool_.used_bytes()); }
   void raise_stop() { stop_.rise(spool_.used_bytes()); }
@@ -36,6 +38,7 @@ class HeldArrivals final : public DeferredWork {
   [[gnu::noinline]] void hold(const Arrivals<T> batch) {
     item_bytes_ = sizeof(T);
     held_ += batch.size();
+    largest_batch_ = std::max(largest_batch_, batch.size());
     for (std::size_t next = 0; next < batch.size();) {
       const std::size_t count = start_run(batch.size() - next);
       std::byte* record = run_.data();
@@ -75,6 +78,7 @@ class HeldArrivals final : public DeferredWork {
   DeferredWork* table_work_;
   std::size_t item_bytes_ = 0;
   std::size_t held_ = 0;
+  std::size_t largest_batch_ = 0;
   /// Records that are tagged with their indices, and then the sender of each.
   std::vector<std::byte> run_;
   /// Its items are runs.
