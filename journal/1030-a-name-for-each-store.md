@@ -18,7 +18,8 @@ first sample, and the second would then be its only one. The folder `checkpoints
 when each `Checkpoints` is given its folder as `directory`. A sign counts only while there is a commit to doubt.
 
 **Who may take a folder over.** Each process notes which `Checkpoints` last restored in each folder of its job (`FolderUsers`). Another stands for it only if a retry
-can have made it: the first was made by an attempt that failed, and the second after that failure. Any other is a rival. With a name, a rival is refused while
+can have made it: the first was made by an attempt that failed, and the second after that failure. An abort ends all retries, and one made outside a `run_with_recovery` that used it has none: an independent check had
+the sample after an aborted one get its commit. Any other is a rival. With a name, a rival is refused while
 the first exists, since afterwards the name says that it is the same work. Without one, it is refused if the first had phases to run and a commit is there.
 
 | Option | Why not |

@@ -36,9 +36,15 @@ void FolderUsers::begin_recovery(std::int64_t made) {
 }
 
 void FolderUsers::end_recovery(bool has_failed) {
+  for (auto& [folder, user] : by_folder_) {
+    const bool may_be_made_again = has_failed && user.number > made_outside_;
+    user.is_finished |= std::exchange(user.is_in_recovery, false) && !may_be_made_again;
+  }
   made_outside_ = 0;
-  for (auto& [folder, user] : by_folder_)
-    user.is_finished |= std::exchange(user.is_in_recovery, false) && !has_failed;
+}
+
+void FolderUsers::note_work_given_up() {
+  for (auto& [folder, user] : by_folder_) user.is_finished = true;
 }
 
 }  // namespace relay::state

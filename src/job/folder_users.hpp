@@ -25,6 +25,8 @@ class FolderUsers {
 
   /// The program has been told of a failure, or regroups.
   void note_failure(std::int64_t made);
+  /// The program has regrouped after a failure that no retry cures, such as an abort.
+  void note_work_given_up();
   /// Of an outermost run_with_recovery().
   void begin_recovery(std::int64_t made);
   void end_recovery(bool has_failed);
@@ -33,7 +35,7 @@ class FolderUsers {
   struct User : Rival {
     /// It has been restored since the last run_with_recovery() began.
     bool is_in_recovery = false;
-    /// That has ended without a failure, so nothing of it is tried again.
+    /// No retry makes it again.
     bool is_finished = false;
     /// It was made by an attempt that has failed. One with a higher number than this is a retry's.
     std::optional<std::int64_t> made_at_failure = {};

@@ -145,6 +145,7 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation, const Regro
     conduct().has_left_work_undone = !has_finished();
   }
   const std::optional<Verdict> verdict = generation.ledger.verdict();
+  if (verdict && verdict->cause.reason < Reason::lost) custody_.folders.note_work_given_up();
   if (news.goes_on && verdict && verdict->lost != verdict->left)
     conduct().generation_after_loss = next->roster.generation;
   has_successors_ = news.asks_for_hand_over && !next->roster.has_only_leavers;

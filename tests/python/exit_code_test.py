@@ -65,6 +65,8 @@ def only_restore_after_a_crash(failing_call, then):
         attempt(job)
     job = job.regroup()
     attempt(job)
+    if then == "leaves":
+        job.leave()
     if then == "a barrier":
         relay.Collectives(job).barrier()
     if then == "another restore":
@@ -106,6 +108,7 @@ class AfterACrash(unittest.TestCase):
         for failing_call in ("barrier", "commit", "run_resumable"):
             with self.subTest(failing_call):
                 self.assertEqual(self.code_of_bare_restore(failing_call), 137)
+                self.assertEqual(self.code_of_bare_restore(failing_call, "leaves"), 137)
 
     def test_nor_with_that_of_another_checkpoints(self):
         for then in ("another restore", "another with no phase left"):

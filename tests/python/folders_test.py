@@ -146,6 +146,27 @@ class AfterALoss(unittest.TestCase):
                     outcome = run(meet_a_twin_after_a_loss, name, made, processes=3, nodes=3)
                     self.assertIn(words, outcome.results[0])
 
+    def test_the_sample_after_one_that_was_given_up_is_no_retry(self):
+        def program(aborts, is_made_inside):
+            def make():
+                return relay.Checkpoints(directory=folder / "saved")
+
+            def attempt(job):
+                for phase in relay.State(outside or make(), relay.Updates(job)).phases(2):
+                    if (job.generation, job.rank, phase) == (0, 2, 1):
+                        job.abort("bad record") if aborts else os.kill(os.getpid(), signal.SIGKILL)
+
+            job = relay.Job.join()
+            for words in ("bad record|rank 2", "second Checkpoints without a name"):
+                outside = None if is_made_inside else make()
+                raises(relay.JobFailed, words, job.run_with_recovery, attempt, max_regroups=0)
+                job = job.regroup()
+            return "refused"
+
+        for how in (True, False), (True, True), (False, False):
+            with self.subTest(how):
+                self.assertEqual(run(program, *how, processes=3, nodes=3).results.get(0), "refused")
+
     def test_one_that_a_retry_makes_again_goes_on(self):
         for name in ("reads", ""):
             for loop in ("recovery", "own", "recovery inside except"):
