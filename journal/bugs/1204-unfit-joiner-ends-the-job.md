@@ -16,6 +16,3 @@ its state is gone, and only the failure before that names the misuse.
 **Left.** A host that has been through progress and another regroup is a member like any other, and nothing says whose build is the right one.
 
 **Tests.** `launcher.test_catching_up`, the two with a scratch map that differs.
-
-**An attempt to break it** had a joiner whose collective differed. It was dropped, and the next generation failed with the same `misuse`: collectives report by `abort()`, which outlasts a ruling of loss.
-An abort for misuse no longer outlasts a ruling that has blamed newcomers for misuse. `test_or_if_a_collective_differs` in `launcher.test_catching_up` shows that.

@@ -3,11 +3,6 @@
 #include <algorithm>
 
 namespace relay {
-namespace {
-
-constexpr const char* may_not_fit = "may not fit the job, since ";
-
-}  // namespace
 
 void judge_shortages(const ReportTable& reports, const Roster& roster, Verdict& verdict) {
   const Shortage* first = nullptr;
@@ -32,11 +27,7 @@ void judge_misuse(const Roster& roster, Verdict& verdict) {
   RankSet lost = verdict.lost | roster.probation.ranks;
   if (roster.probation.ranks.empty() || lost.count() == roster.size()) return;
   verdict.lost = std::move(lost);
-  verdict.cause = {Reason::lost, may_not_fit + verdict.cause.detail};
-}
-
-bool blames_newcomers(const Cause& cause) {
-  return cause.reason == Reason::lost && cause.detail.starts_with(may_not_fit);
+  verdict.cause = {Reason::lost, "may not fit the job, since " + verdict.cause.detail};
 }
 
 }  // namespace relay

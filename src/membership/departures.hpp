@@ -13,7 +13,5 @@ void judge_shortages(const ReportTable& reports, const Roster& roster, Verdict& 
 /// Misuse beside hosts on probation may come from another build of the program. It costs those
 /// first, and comes again without them if it is the job's own.
 void judge_misuse(const Roster& roster, Verdict& verdict);
-/// Whether judge_misuse() has made that cause.
-bool blames_newcomers(const Cause& cause);
 
 }  // namespace relay

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "membership/departures.hpp"
 #include "membership/pause_monitor.hpp"
 #include "os/text.hpp"
 
@@ -228,11 +227,8 @@ void LocalProcesses::publish_lateness(const Mesh& mesh, Time now) {
 Wishes LocalProcesses::wishes() const {
   Wishes wishes{.is_ready = true, .allow_minority = true};
   if (!membership_->ruling()) return {};
-  const Cause& cause = membership_->ruling()->verdict.cause;
-  const bool is_abort_judged =
-      abort_ && abort_->reason == Reason::misuse && blames_newcomers(cause);
   // The reasons from `lost` on are those that a program takes for a call to go on.
-  if (cause.reason >= Reason::lost && !is_abort_judged) wishes.news.late_abort = abort_;
+  if (membership_->ruling()->verdict.cause.reason >= Reason::lost) wishes.news.late_abort = abort_;
   for (const auto& [incarnation, process] : processes_) {
     if (!process.is_member() || membership_->is_excluded(*process.rank)) continue;
     if (!process.request) return {};

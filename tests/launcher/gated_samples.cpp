@@ -18,7 +18,6 @@
 //   maxima-LAUNCH_RANK         It has another operation.
 //   narrow-PHASE               All make a scratch map then, which differs from launch rank 4 on.
 //   leave-first-LAUNCH_RANK    It leaves as an attempt begins.
-//   doubles-LAUNCH_RANK        Its first collective has another type.
 //   linger-SAMPLE              All run empty epochs before they sum that sample up.
 // Its gates are numbered 10 times the sample, which counts from 0, plus:
 //   making       the phase
@@ -99,8 +98,6 @@ class Program {
     }
     relay::Collectives all{job_};
     if (has_outer_state()) return count_in_phases(all);
-    if (std::filesystem::exists(gates_ / fmt::format("doubles-{}", launch_rank_)))
-      return all.all_reduce(0.0, relay::Max{}) ? Status::done : Status::failed;
     const bool is_told = mode_ == "told" || mode_ == "in-turn";
     const std::optional<int> first = all.all_reduce(is_told ? sample_ : 0, relay::Max{});
     if (!first) return Status::failed;
