@@ -137,6 +137,8 @@ class Job {
   void report_lack_in(const std::function<void()>& work, bool spares_a_sound_job);
   /// Fails the generation with `regrouping`, so that nobody is lost.
   void interrupt(const std::string& message);
+  /// For calls that differ between processes. That may cost only the hosts that have last joined.
+  void report_mismatch(const std::string& message);
   /// See RecoveryTracker for these five. The first takes RecoveryOptions::max_regroups.
   std::optional<int> set_max_regroups(std::optional<int> max_regroups);
   void restore_max_regroups(std::optional<int> outer_limit);

@@ -8,6 +8,8 @@
 
 **Fix.** It blames every host that the roster has on probation. That lasts until the first regroup after the job has made progress with it.
 
+**An attempt to break it** had a joiner whose `all_reduce` differed. That was reported by `abort()`, which outlasts a loss, so the job still ended. It now fails only the generation. A program's own `abort()` still ends the job.
+
 **Not chosen.** To stop at the first commit would miss a container that is made in a later phase, as the second test has.
 
 **Cost.** The job's own misuse in such a generation first has the hosts that joined named, and is told a regroup later. If they are more than the copies, the job ends because

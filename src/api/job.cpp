@@ -189,6 +189,12 @@ void Job::interrupt(const std::string& message) {
   generation_->ledger.raise_alarm({Reason::regrouping, message});
 }
 
+void Job::report_mismatch(const std::string& message) {
+  if (generation_->roster.probation().ranks.empty()) return abort(message, Reason::misuse);
+  // An abort would outlast their loss. The job's own mismatch comes again without them.
+  generation_->ledger.raise_alarm({Reason::misuse, message});
+}
+
 void Job::drop_out(const std::string& message) {
   const Cause cause{Reason::lost, concat("could not join the state: ", message)};
   process_->report_for_good(*generation_, {cause, message});

@@ -10,6 +10,7 @@
 #include "api/two_threads.hpp"
 #include "channel/checksum.hpp"
 #include "os/text.hpp"
+#include "state/job_access.hpp"
 
 namespace relay::collectives {
 namespace {
@@ -140,11 +141,10 @@ void TreeExchange::reject(Rank from, std::uint64_t signature) {
                   name_of_call(its_signature));
   };
   const bool is_same_kind = ((signature ^ signature_) & kind_mask) == 0;
-  job_to_abort_.abort(
+  state::JobAccess{job_to_abort_}.report_mismatch(
       concat(describe(job().rank(), signature_), ", but ", describe(from, signature),
              is_same_kind ? " with another type, length, operation or root" : "",
-             ". Make the same collective calls in the same order in every process"),
-      Reason::misuse);
+             ". Make the same collective calls in the same order in every process"));
 }
 
 }  // namespace relay::collectives

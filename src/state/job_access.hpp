@@ -25,6 +25,7 @@ struct JobAccess {
     job.report_lack_in(work, /*spares_a_sound_job=*/false);
   }
   void interrupt(const std::string& message) { job.interrupt(message); }
+  void report_mismatch(const std::string& message) { job.report_mismatch(message); }
 
   Job job;
 };

@@ -16,6 +16,7 @@
 //   differs-LAUNCH_RANK        That process has other options.
 //   differs-later-LAUNCH_RANK  The same, from the second sample on.
 //   maxima-LAUNCH_RANK         It has another operation.
+//   reals-LAUNCH_RANK          Its first collective has another type.
 //   narrow-PHASE               All make a scratch map then, which differs from launch rank 4 on.
 //   leave-first-LAUNCH_RANK    It leaves as an attempt begins.
 //   linger-SAMPLE              All run empty epochs before they sum that sample up.
@@ -97,6 +98,9 @@ class Program {
       return Status::done;
     }
     relay::Collectives all{job_};
+    if (std::filesystem::exists(gates_ / fmt::format("reals-{}", launch_rank_)) &&
+        !all.all_reduce(0.0))
+      return Status::failed;
     if (has_outer_state()) return count_in_phases(all);
     const bool is_told = mode_ == "told" || mode_ == "in-turn";
     const std::optional<int> first = all.all_reduce(is_told ? sample_ : 0, relay::Max{});

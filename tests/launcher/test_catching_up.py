@@ -316,6 +316,15 @@ class CatchingUp(JoiningTest):
     def test_or_after_a_commit(self):
         self.join_with_a_scratch_map_that_differs(phase=1)
 
+    def test_so_is_one_whose_collective_differs(self):
+        for rank in [4, 5]:
+            (self.folder / f"reals-{rank}").touch()
+        self.start_samples("again")
+        self.join(2, self.address_by(1))
+        self.release()
+        self.assert_counted(failing=[2])
+        self.assert_no_sample_began_twice()
+
     def test_an_old_copy_of_the_second_directory_is_refused(self):
         shared, own = self.folder / "shared", self.folder / "own"
         second = shared / "commit-of-reads%2F1"

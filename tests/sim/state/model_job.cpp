@@ -75,6 +75,10 @@ void Job::note_hand_over(const std::vector<Rank>& /*leavers*/, bool /*has_any_de
 void Job::note_commit() {}
 void Job::drop_out(const std::string& /*message*/) {}
 
+void Job::report_mismatch(const std::string& message) {
+  abort(message, Reason::misuse);
+}
+
 /// Its program does not use run_with_recovery().
 void Job::abort_for_memory(const std::string& message, Reason reason) {
   abort(message, reason);
