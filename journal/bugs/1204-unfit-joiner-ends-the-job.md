@@ -8,7 +8,7 @@
 
 **Fix.** It blames every host that the roster has on probation. That lasts until the first regroup after the job has made progress with it.
 
-**An attempt to break it** had a joiner whose `all_reduce` differed. That was reported by `abort()`, which outlasts a loss, so the job still ended. It now fails only the generation. A program's own `abort()` still ends the job.
+**An attempt to break it** had a joiner whose `all_reduce` differed. That was reported by `abort()`, which outlasts a loss, so the job still ended. It now fails only the generation. A first mend forgot every `misuse` that had been blamed on newcomers, which would have lost a program's own `abort()`.
 
 **Not chosen.** To stop at the first commit would miss a container that is made in a later phase, as the second test has.
 
