@@ -95,13 +95,16 @@ void Pipes::copy_and_share(Team& team, std::span<InputFile> inputs) {
       refuse_unread_pipe(inputs[index], offer);
     if (offer != nullptr) take_up(*offer, inputs[index]);
   }
-  if (standard_input != inputs.end() && add_up(team, standard_input->is_here() ? 0 : 1) > 0) {
-    StreamSum sum;
-    if (is_reader_) sum.extend(team, standard_input->open(), standard_input->bytes);
-    if (const auto told = broadcast(team, is_reader_ ? std::optional{sum} : std::nullopt))
-      sum_of_copy_ = told;
-  }
+  if (standard_input != inputs.end()) share_sum_of(team, *standard_input);
   refuse_other_input(team, inputs);
+}
+
+void Pipes::share_sum_of(Team& team, const InputFile& standard_input) {
+  if (add_up(team, standard_input.is_here() ? 0 : 1) == 0) return;
+  StreamSum sum;
+  if (is_reader_) sum.extend(team, standard_input.open(), standard_input.bytes);
+  if (const auto told = broadcast(team, is_reader_ ? std::optional{sum} : std::nullopt))
+    sum_of_copy_ = told;
 }
 
 void Pipes::drain_beside_the_others(Team& team, std::size_t standard_input) {

@@ -37,6 +37,8 @@ class Pipes {
   void drain_all(Team& team);
   /// Collective.
   void drain_beside_the_others(Team& team, std::size_t standard_input);
+  /// Collective.
+  void share_sum_of(Team& team, const InputFile& standard_input);
   void refuse_other_input(Team& team, std::span<const InputFile> inputs);
 
   /// Not in a replacement, which would get only what the lost process had left in the pipe.
