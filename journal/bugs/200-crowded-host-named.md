@@ -1,4 +1,4 @@
-# Bug 200: short cuts had a paused host named if strangers had filled its queues (partly fixed)
+# Bug 200: short cuts had a paused host named if strangers had filled its queues
 
 **Found by** someone attacking the fix of bug 184.
 
@@ -15,10 +15,14 @@ more a late look is the likelier reason. And from Linux 6.15 the retries on a si
 A single cut of nearly three quarters of such a timeout is [bug 190](190-cut-just-under-the-timeout.md), and a full queue takes away the calls that would see sooner that it has healed.
 A cut of 2.9 s had the host named in one run of four, and later in none of eight.
 
-A long pause also lets Relay's own pings close the peer's receive window, and its own calls fill the queue. Then a cut of 0.6 s at a timeout of 2 s can have the host named, with or without these fixes.
-With `tcp_rmem` at 4,096 and `somaxconn` at 2 that takes about a minute: `known_bugs.200-short_cuts_name_a_crowded_host`. Why the probes that the host answers don't save it has not been traced.
+**A closed window.** A long pause also lets Relay's own pings close the peer's receive window, and its own calls fill the queue. Then a cut of 0.6 s at a timeout of 2 s had the host named.
+With `tcp_rmem` at 4,096 and `somaxconn` at 2 that took one or two minutes. `ss` showed why: one lost retry had the kernel end the connection, a later cut had the agent give up the call that stood in for it, and no new call found room.
+So the peer was uncallable for the timeout, though it answered every probe.
 
-**Left to try.** Whatever mends bug 190 with a probe, and not with a call, should mend the long cuts too. For the closed window, trace it first. The limit could be left out where `tcp_retries2` is below its default.
+Now a peer that was jammed, and has said nothing since, stays so while it answers probes on its own signed connection. With 25 cuts of 0.6 s or 0.95 s, 3 runs of 4 named the host before. With 25 of 0.6 s, none of 6 has since.
+The test is `Detector.APausedPeerWithFullQueuesLivesWhileItAnswersSignedProbes`. The cost: a firewall that bars only calls to such a host is found when that wakes, and replayed answers can hide its death (bug 70).
+
+**Left to try.** Whatever mends bug 190 with a probe, and not with a call, should mend the long cuts too. The limit could be left out where `tcp_retries2` is below its default.
 
 **Tests.** `Mesh.EndsTheKernelsBackOffWithOnePingAsSoonAsACutHasHealed`, `SignedMesh.RetriesOnTheOldConnectionNeverGrowFarApart` and `.NorDoTheyUseUpTheKernelsTriesBeforeTheTimeout`. On real sockets the cuts of 2 s named nobody in 6 runs with the limit alone, nor in 4 with the ping alone.
 

@@ -159,7 +159,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [194](194-a-huge-bound-starts-slowly.md) | A job with `RELAY_MEMORY_BYTES=64G` seemed to hang (no bug) |
 | [196](196-farewell-before-signing.md) | After a very short job, an agent could take a timeout to leave |
 | [199](199-paused-process-named.md) | Resets during a pause had the paused process named |
-| [200](200-crowded-host-named.md) | Short cuts had a paused host named if strangers had filled its queues (partly fixed) (open) |
+| [200](200-crowded-host-named.md) | Short cuts had a paused host named if strangers had filled its queues |
 | [202](202-cut-that-passes-syns.md) | A cut that passed only SYNs hung the job |
 | [203](203-signing-takes-a-needed-port.md) | The port for signed calls was one that a process needed |
 | [204](204-crash-beside-a-deaf-connection.md) | Without signing, a crash was told a timeout late if one connection was deaf |
