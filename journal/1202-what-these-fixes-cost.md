@@ -26,3 +26,5 @@ The rates lie within the noise, and agree with [the cost of the check for two th
 | Seconds of user time on a busy machine, the median of 15 | 0.661 | 0.757 | 0.722 |
 
 The rest was not traced, and the run on 32 processes was not repeated.
+
+**Later fixes.** The first two commands together took 20.9, 21.5 and 19.5 s at deb916ca, in turn with 29.6, 20.1 and 19.2 s at 40e7e104. That is 1.04 times as long by the medians, and within the noise.

@@ -14,3 +14,9 @@
 **Not tried.** To drop one side blindly would be right half of the time. Each would have to check its containers against the inherited manifest before it connects them, when nothing yet says which `Checkpoints` they are for.
 
 **Test.** `known_bugs.1303-leave_trusts_unfit_heirs`, expected to fail.
+
+**Three forms with SIGTERM,** found by an attempt to break the fix of bug 1301. No fix was tried.
+
+- Heirs that need over 10 s to restore are trusted untried. With one of two unfit, 3 of 3 jobs lost their commits.
+- Each trial counts as one of the five tries. Five unfit heirs ahead of a fit one lost the job, in one run.
+- So do trials that go well, which is new with that fix. With 26 fit hosts waiting, two leavers exited with 143 and handed nothing over, in 4 of 4 runs. No data was lost. A trial that ended in a restore should not count.

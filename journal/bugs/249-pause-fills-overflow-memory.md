@@ -62,7 +62,7 @@ A lead that a paused hot owner's helpers add up without bound is wrong: every 25
 a circle stood still for a minute, and a cut passed for a circle. They are now always in it. The test is `OverflowStop.ACircleIsFoundFromTheTurnOfAnyContainer`.
 
 **The last two forms.** A walk that polls under a cap now stops taking arrivals two batches, or a 64th, short of the cap. It may wait for anybody, so its trail ends at once, and the mark rises only when all are found to run.
-A process with a connection whose last bytes are unanswered does not count as running. That covers a cut on no trail: between a polling walk and its informant, or between a hall and its borrower.
+A process with a connection whose last bytes are unanswered does not count as running. An independent check added those whose bytes cannot leave their host. That covers a cut on no trail: between a polling walk and its informant, or between a hall and its borrower.
 The tests are `OverflowStop.AWalkThatPolls...` and `ACutLinkThatIsOnNoTrailOnlyDelays`.
 
 It first stopped at half of the cap, to leave room for the time between the end of a pause and the answer. An independent check then hung a walk that fitted, by a bystander that waited for it outside Relay.

@@ -115,8 +115,10 @@ bool SocketGauge::is_unanswered() const {
   // Linux may put an acknowledgement off for 40 ms.
   constexpr unsigned patience_ms = 50;
   tcp_info info{};
-  return read(info) && info.tcpi_unacked > 0 &&
-         info.tcpi_last_ack_recv >= info.tcpi_last_data_sent &&
+  if (!read(info)) return false;
+  // Bytes that can't leave this host are tried as probes.
+  if (info.tcpi_probes > 0) return true;
+  return info.tcpi_unacked > 0 && info.tcpi_last_ack_recv >= info.tcpi_last_data_sent &&
          (info.tcpi_retransmits > 0 || info.tcpi_last_data_sent > patience_ms);
 }
 

@@ -185,9 +185,12 @@ class HandlerUnderACap(unittest.TestCase):
     def test_a_walk_waits_for_any_link(self):
         self.run_through_a_cut("OverflowStop.ACutLinkThatIsOnNoTrailOnlyDelays")
 
-    def run_through_a_cut(self, scenario):
+    def test_also_if_the_packets_cannot_leave(self):
+        self.run_through_a_cut("OverflowStop.ACutLinkThatIsOnNoTrailOnlyDelays", hook="output")
+
+    def run_through_a_cut(self, scenario, hook="input"):
         shell("ip link set lo up && nft add table inet deaf && "
-              "nft add chain inet deaf arrivals '{ type filter hook input priority 0; }'")
+              f"nft add chain inet deaf arrivals '{{ type filter hook {hook} priority 0; }}'")
         # The process of host N listens at port 9100 + N. New calls still get through.
         cut = ("for port in $(ss -tnpH state established | "
                "grep pid=$PPID, | grep -oP '127.0.0.1:\\K\\d+(?= +127.0.0.1:9102)'); do "
