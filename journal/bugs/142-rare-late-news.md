@@ -89,7 +89,7 @@ while it was paused kept every promise. It was broken no further than is said ab
 
 | Seeds | Cause | Now |
 |---|---|---|
-| 1833695697, 2421412559; 245 and 882 of `paused-host-under-losses` | Leaders outbid each other while each proves a pause | Mended: a waiting proposal is repeated in jobs of any size. `sim.leaders_do_not_duel_beside_a_pause` |
+| 1833695697, 2421412559; 245 and 882 of `paused-host-under-losses` | Leaders outbid each other while each proves a pause | Undone: to repeat a waiting proposal in jobs of any size mended these, but made three seeds of two other stories up to 1.1 s late |
 | 143011764 | A minority waited for a farewell that could not have made it a quorum | Mended: `sim.no_farewell_could_make_a_quorum` |
 | 1677626766, 2978827960 | An agent raises the alarm, and is paused before it says who has timed out | Not tried: it needs a new field in the report |
 | 218116259 | The first of two is paused with the decision | [Bug 185](185-crash-beside-paused-agents.md) |

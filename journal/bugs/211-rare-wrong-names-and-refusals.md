@@ -36,7 +36,7 @@ Since the fix of [bug 236](236-named-end-is-not-told-so.md) it gets their list a
 - In 2818005986, at 30 s and signed, a pause limit of 15 s strikes after 20 s. The paused agent's socket is full from the start, so it counts as late until a call is made a keepalive interval later. The trace bears that out: the call is taken at 3.05 s,
   the limit runs from the review at 3.75 s, and the kernel's answer after 18.75 s is seen at the review at 20 s. So it may strike a keepalive interval and two reviews late. To count from when the socket had no room would
   spare the first of those. But the kernel's word on that may be from before a cut, so a running host might be named ([bug 67](67-cut-and-pause-limit.md)).
-- Seeds 245 and 882 of `paused-host-under-losses` were told up to 1.7 s late at 4 s. They are mended: see [bug 142](142-rare-late-news.md).
+- Seeds 245 and 882 of `paused-host-under-losses` are told up to 1.7 s late at 4 s: see [bug 142](142-rare-late-news.md).
 
 Of 1,000,000 fresh mixed seeds at ba473ba, half of them signed and a quarter at each timeout, five broke a rule. None named a healthy host. Four are late news: see [bug 142](142-rare-late-news.md).
 In the fifth, 2183947415 at 10 s, a list lacked a lost rank, as it did at b42480d. That is mended.

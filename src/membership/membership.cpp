@@ -452,7 +452,8 @@ void Membership::pursue(Paxos<Value>& paxos, std::optional<Value> value, Time re
   // It takes seconds to show that one is paused that has no room or no connection. Whoever took
   // over meanwhile would have to start on that afresh, so this agent shows that it is still at
   // work.
-  if (value && !is_fresh && needed != Voters::all && !paxos.proposal()->value &&
+  const bool are_many = electorate_.size() > most_hosts_of_a_small_job;
+  if (are_many && value && !is_fresh && needed != Voters::all && !paxos.proposal()->value &&
       now < paxos.proposed_at() + mesh_.timing().keepalive + time_to_decide &&
       deadline_.has_come(std::max(repeated_at_, paxos.proposed_at()) + repeat_interval +
                              electorate_.size() * turn_per_agent,

@@ -131,7 +131,6 @@ add_sim_test(launcher-returns-to-a-full-job_with_state sim
              --seed 1 --runs 100 --story launcher-returns-to-a-full-job --state)
 add_sim_test(end-of-a-dead-link-stops-in-its-ballot sim --seed 1 --runs 2000
              --story end-of-a-dead-link-stops-in-its-ballot --timeout 2 --signing all)
-add_sim_test(leaders_do_not_duel_beside_a_pause sim --seed 1 --runs 1000 --story paused-host-under-losses)
 add_sim_test(no_farewell_could_make_a_quorum sim --seed 143011764 --scale mixed --departures)
 add_sim_test(unannounced_decision sim --seed 8100134648 --scale mixed --timeout 30 --signing all)
 add_sim_test(waiting_node_leaves sim --seed 8100277564 --scale mixed --departures --state)
