@@ -102,9 +102,7 @@ class Search {
   }
 
   bool may_have_more_neighbours() const {
-    const bool are_all_alone = lineup_->size() == node_count_;
-    return !options_.hops &&
-           (are_all_alone || lineup_->size() > tuning::largest_job_with_firm_limit);
+    return !options_.hops && lineup_->size() > tuning::largest_job_with_firm_limit;
   }
 
   Choice cheapest_beside(Choice best, int usual_limit) {

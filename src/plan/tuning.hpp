@@ -22,7 +22,7 @@ inline std::size_t job_allowance_bytes(int job_size) {
   return std::min<std::size_t>(job_size, 4096) * 128;
 }
 
-/// Up to this size the limit below is firm, unless each process is alone on its node.
+/// Up to this size the limit below is firm, unless the hops are forced.
 inline constexpr int largest_job_with_firm_limit = 4096;
 /// The most distinct data peers that a process may have, unless more would save it a crossing.
 inline int neighbour_limit(int job_size) {

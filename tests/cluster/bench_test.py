@@ -72,13 +72,11 @@ class Shapes(BenchCase):
             self.assertEqual((result.returncode, result.stdout), (0, ""), result.stderr)
 
     def test_many_processes(self):
-        # Left to choose, lone processes cross the network once, and so are all neighbours.
-        for processes, nodes, hops, most in ((128, 1, (), 64), (101, 101, ("--hops", 2), 64),
-                                             (101, 101, (), 100), (256, 16, (), 64)):
-            with self.subTest(processes=processes, nodes=nodes, hops=hops):
+        for processes, nodes in ((128, 1), (101, 101), (256, 16)):
+            with self.subTest(processes=processes, nodes=nodes):
                 figures = self.run_bench(processes, nodes, "--items", 20000, "--pattern", "hot",
-                                         "--check-order", *hops)
-                self.assertLessEqual(figures["max_neighbours"], most if figures["hops"] == 1 else 64)
+                                         "--check-order")
+                self.assertLessEqual(figures["max_neighbours"], 64)
                 self.assertLessEqual(figures["max_bytes_per_process"], 8 << 20)
 
 

@@ -88,8 +88,7 @@ TEST(Plan, KeepsTheDefaultBoundAndPassesTheNeighbourLimitOnlyToSaveACrossing) {
     const int size = count % 2 == 0 ? most : 1 + static_cast<int>(random() % most);
     const Shape shape = samples::ragged(size, random);
     const Plan plan = plan_for(shape);
-    const bool is_firm = size <= 4096 && shape.node_count() < size;
-    if (is_firm || plan.network_crossings() == 0 || plan.network_crossings() == 3) {
+    if (size <= 4096 || plan.network_crossings() == 0 || plan.network_crossings() == 3) {
       ASSERT_LE(plan.max_neighbours(), size <= 4096 ? 64 : 96) << samples::describe(shape);
     }
     ASSERT_LE(plan.max_memory_bytes(), 8 * mib) << samples::describe(shape);
@@ -125,11 +124,21 @@ TEST(Plan, HasNoCliffAsNodesAreAdded) {
   }
 }
 
-TEST(Plan, LoneProcessesCrossOnceWhereMemoryAllows) {
-  EXPECT_EQ(plan_for(uniform(256, 1)).network_crossings(), 1);
-  EXPECT_EQ(plan_for(uniform(300, 1)).network_crossings(), 2) << "its bursts would be too short";
+TEST(Plan, LoneProcessesKeepTheNeighbourLimitHoweverMuchMemoryTheyHave) {
+  for (const int nodes : {66, 101, 256, 300, 1000, 4096}) {
+    for (const std::size_t bound_bytes : {8 * mib, 32 * mib, 256 * mib}) {
+      EXPECT_LE(plan_for(uniform(nodes, 1), {.memory_bytes = bound_bytes}).max_neighbours(), 64)
+          << nodes << " nodes in " << bound_bytes << " bytes";
+    }
+  }
+}
+
+TEST(Plan, LoneProcessesCrossOnceWithinTheLimitOrIfAskedTo) {
+  EXPECT_EQ(plan_for(uniform(65, 1)).network_crossings(), 1);
+  EXPECT_EQ(plan_for(uniform(256, 1)).network_crossings(), 2);
   EXPECT_EQ(plan_for(uniform(1000, 1)).network_crossings(), 2);
-  EXPECT_EQ(plan_for(uniform(1000, 1), {.memory_bytes = 32 * mib}).network_crossings(), 1);
+  EXPECT_EQ(plan_for(uniform(256, 1), {.memory_bytes = 32 * mib, .hops = 1}).network_crossings(),
+            1);
 }
 
 TEST(Plan, WideNodesKeepLongBurstsEvenIfTheyDiffer) {
