@@ -463,5 +463,5 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1421](1421-pipeline-passes-for-a-circle.md) | A pipeline of three mailboxes overflowed |
 | [1422](1422-queue-for-a-hall-passes-for-a-circle.md) | A queue for a hall passed for a circle |
 | [1423](1423-ucx-tcp-spins-at-a-cut.md) | Over UCX's TCP transport, a conveyor's destructor could spin at a cut |
-| [1424](1424-lone-processes-have-many-neighbours.md) | A process that is alone on its node can have hundreds of neighbours (open) |
+| [1424](1424-lone-processes-have-many-neighbours.md) | A process that was alone on its node could have hundreds of neighbours |
 | [1425](1425-eviction-costs-a-copy.md) | The eviction of a healthy host uses up a spare copy (open) |
