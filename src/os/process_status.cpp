@@ -22,6 +22,12 @@ std::string status_field(int process_id, std::string_view label) {
 
 }  // namespace
 
+int own_id_in_proc() {
+  std::error_code error;
+  const std::string number = std::filesystem::read_symlink("/proc/self", error);
+  return error ? 0 : std::stoi(number);
+}
+
 int parent_of(int process_id) {
   const std::string number = status_field(process_id, "PPid:\t");
   return number.empty() ? 0 : std::stoi(number);

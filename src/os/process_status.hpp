@@ -6,6 +6,10 @@
 
 namespace relay::os {
 
+/// This process's id as /proc has it, which is not getpid() if only the ids are a container's own.
+/// Zero if /proc does not show it.
+int own_id_in_proc();
+
 /// Zero if it has no parent here, or has gone.
 int parent_of(int process_id);
 
