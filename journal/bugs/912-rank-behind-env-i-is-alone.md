@@ -9,7 +9,7 @@
 **Fix.** A process without any launcher's variables looks at its ancestors, nearest first. One that is in a job has taken the rank, so
 this is its helper, and is alone as before. One that began as one of several ranks, or is a launcher's daemon, has the join refused.
 
-**What is left.** A process that a daemon of Docker starts, or that has its own process ids, has no such ancestor. It sees exactly what
+**What is left.** A process that a daemon of Docker starts, or that has its own process ids and its own `/proc`, has no such ancestor. It sees exactly what
 it would see if a user had started it so at a prompt. Each of these processes has the same variables and ancestors:
 
     mpirun -n 2 unshare --pid --fork --mount-proc env -i prog     # should be refused
@@ -27,3 +27,6 @@ A member's helper in such a container now needs `RELAY_LAUNCHER=none` too.
 
 **Attempt to break it.** An outer launch of one task hid an inner one of two. And `relay run` was not looked for, so its ranks wrote their results alone
 before it failed. Both are refused now.
+
+A later check found ranks that ran alone under `unshare --pid --fork env -i`, where `/proc` is still the host's. The search began at `getppid()`, which is 0 there.
+Every walk through the ancestors in `src/bootstrap` now begins at `/proc/self`. `test_also_in_a_container_that_has_its_own_ids_but_shows_the_launcher` shows it.

@@ -24,6 +24,10 @@ bool is_set(const char* variable) {
   return os::text_from_environment(variable).has_value();
 }
 
+int own_parent() {
+  return os::parent_of(os::own_id_in_proc());
+}
+
 std::string values_of(std::initializer_list<const char*> variables) {
   std::string values;
   for (const char* const variable : variables) {
@@ -49,7 +53,7 @@ Step open_mpi_step() {
 /// MPICH puts no name in the environment. Its proxy on each host is an ancestor of the processes,
 /// and has the address of mpiexec on its command line. The next mpiexec may have the same.
 Step mpich_step() {
-  for (int process = ::getppid(); process > 0; process = os::parent_of(process)) {
+  for (int process = own_parent(); process > 0; process = os::parent_of(process)) {
     std::ifstream arguments{concat("/proc/", process, "/cmdline")};
     std::string word;
     if (!std::getline(arguments, word, '\0') || !word.ends_with("hydra_pmi_proxy")) continue;
@@ -143,7 +147,7 @@ bool starts_ranks(int process) {
 /// between.
 std::optional<int> child_of_slurm() {
   if (!is_set("SLURM_JOB_ID")) return std::nullopt;
-  for (int process = ::getpid(); process > 0 && !starts_ranks(process);) {
+  for (int process = os::own_id_in_proc(); process > 0 && !starts_ranks(process);) {
     const int child = std::exchange(process, os::parent_of(process));
     const std::string step = step_served_by(process);
     if (step == "batch" || (!step.empty() && starts_ranks(process))) return child;
@@ -171,7 +175,7 @@ Launchers without_those_of_a_submitter() {
 std::optional<int> slurms_task() {
   if (!is_set("SLURM_STEP_ID")) return std::nullopt;
   std::optional<int> task;
-  for (int process = ::getppid(); process > 0; process = os::parent_of(process)) {
+  for (int process = own_parent(); process > 0; process = os::parent_of(process)) {
     // mpiexec may have put the step of the batch script's submitter over its own.
     if (starts_ranks(process) && !step_served_by(os::parent_of(process)).empty()) return process;
     if (began_with(process, "SLURM_STEP_ID") && began_with(process, "SLURM_JOB_ID")) task = process;
@@ -218,7 +222,7 @@ bool was_typed_at_slurms_prompt() {
 /// MPI_Init() without a launcher gives its own process the variables of a rank 0, but no size.
 bool was_set_by_a_lone_mpi(const Launcher& launcher) {
   return launcher.is_generic && os::text_from_environment(launcher.rank) == "0" &&
-         !is_set(launcher.size) && !began_with(::getpid(), launcher.rank);
+         !is_set(launcher.size) && !began_with(os::own_id_in_proc(), launcher.rank);
 }
 
 const Launcher* detect_launcher() {
@@ -296,7 +300,7 @@ std::optional<std::string> witness_of_cleared_variables() {
   if (is_set("RELAY_LAUNCHER") || std::ranges::any_of(launchers, is_set, &Launcher::sign))
     return std::nullopt;
   std::optional<std::string> witness;
-  for (int process = ::getppid(); process > 0; process = os::parent_of(process)) {
+  for (int process = own_parent(); process > 0; process = os::parent_of(process)) {
     // The rank has been taken, so this is a helper.
     if (os::has_thread_named(process, control_thread_name)) return std::nullopt;
     if (os::first_value_in(process, "RELAY_LAUNCHER") == "none") return witness;

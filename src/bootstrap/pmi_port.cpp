@@ -48,9 +48,7 @@ std::set<std::string> callers_of(std::uint16_t port) {
 bool is_connected_to(std::uint16_t port) {
   namespace fs = std::filesystem;
   const std::set<std::string> callers = callers_of(port);
-  // In a container, getpid() need not be its number in /proc.
-  for (int process = std::stoi(fs::read_symlink("/proc/self")); process > 0;
-       process = os::parent_of(process)) {
+  for (int process = os::own_id_in_proc(); process > 0; process = os::parent_of(process)) {
     std::error_code error;
     for (fs::directory_iterator entry{concat("/proc/", process, "/fd"), error};
          entry != fs::directory_iterator{}; entry.increment(error)) {

@@ -156,6 +156,14 @@ class Launchers(Step):
         self.assertEqual(result.stdout, "")
         self.assertIn("none of its variables", result.stderr)
 
+    def test_also_in_a_container_that_has_its_own_ids_but_shows_the_launcher(self):
+        container = "unshare --map-root-user --pid --fork --kill-child"
+        if programs.run([*container.split(), "true"]).returncode != 0:
+            self.skipTest("no container can be made here")
+        self.assert_refused("none of its variables", f"{container} env -i $PROGRAM; exit")
+        self.assert_done(f"{container} env -i RELAY_LAUNCHER=none $PROGRAM; exit")
+        self.assert_done(f"{container} $PROGRAM start-helper", jobs=2)
+
     def test_also_in_a_container_that_shows_only_slurm_s_control_group(self):
         container = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c",
                      'mount --bind groups /proc/1/cgroup && exec env -i "$@"', "-"]
