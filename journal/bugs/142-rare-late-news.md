@@ -97,3 +97,8 @@ while it was paused kept every promise. It was broken no further than is said ab
 | 2978766750 | A machine thaws, and its paused peer's report probably waits for TCP's next try. The fake TCP has no limit on its back-off | Not tried |
 | 801001257 | An agent wakes behind a one-way firewall, and calls for half a timeout | Not tried |
 | 7310031224 | Three cuts overlap, and the last complaint comes 0.6 s after the first | Not tried |
+
+**On real hosts,** an independent record of 300 jobs had one late verdict, at the default timeout. A host was paused for 35 s, and from 1 s on all that it sent was dropped.
+The others named it after 29 s, but it named them only after 58 s. Without the pause it took 32 s, and it was on time if both directions were cut. Only a host that is already excluded waits so.
+By reading, the others' packets count as answers until they drop it, and its own pause is taken off the time for which it could not write. If it slept throughout, the detector's evidence on waking is that of
+a cut in both directions which began at 28 s, and that one has to be outlasted. A host that ran for 50 ms in each second was just as late, though it had a write to go by. No fix has been tried.
