@@ -11,6 +11,7 @@ PauseMonitor::PauseMonitor(const Roster& roster, Membership& membership, const T
     : roster_(roster),
       membership_(membership),
       limit_(timeouts.pause_limit),
+      time_to_resend_(timeouts.for_one_connection() - timeouts.timeout),
       long_wait_(std::clamp<Duration>(timeouts.timeout, 2s, 10s)),
       next_warning_(long_wait_),
       interval_(std::min(long_wait_, limit_.value_or(long_wait_)) / 8) {}
@@ -38,7 +39,7 @@ std::optional<std::string> PauseMonitor::review(const Presence& own, Time now) {
       is_covered = is_covered || judge(agent, now);
     } else if (!needed.contains(agent)) {
       // Nobody looks at what holds up its answer meanwhile, so this time must not count later.
-      peers_[agent].late_at = now;
+      peers_[agent].counts_from = now;
       continue;
     } else if (!is_covered && peers_[agent].asked_at != never) {
       // Only its silence matters. It has no caller, and covers nobody.
@@ -71,15 +72,13 @@ bool PauseMonitor::judge(int agent, Time now) {
     }
     return peer.presence.is_any_waiting;
   }
-  // Its time runs from when it could have answered. A cut may have caught only the answer, and
-  // then shows in a later write, such as the roll call.
-  const bool is_pending = status.pending_since <= peer.asked_at || status.has_lost_a_write;
-  if (std::exchange(peer.was_pending, is_pending) || is_pending) peer.late_at = now;
-  peer.late_at = std::max(peer.late_at, status.troubled_at);
   const Time silent_since = std::max(peer.asked_at, waiting_since_);
   for (const Rank rank : ranks.ranks()) note_absence(rank, now - silent_since);
-  const Time due =
-      limit_ && !status.is_late ? std::max(silent_since, peer.late_at) + *limit_ : never;
+  peer.discount_trouble(status, silent_since, now);
+  const Time due = limit_ && !status.is_late
+                       ? std::max(peer.counts_from + *limit_,
+                                  peer.troubled_at + std::min(*limit_, time_to_resend_))
+                       : never;
   // Only a kernel that still answers shows that this is a pause, and not a cut.
   // On a slow network, its answer may be held up for longer than the limit by a cut that is over.
   const bool is_slow = status.latency > 0s;
@@ -98,6 +97,22 @@ bool PauseMonitor::judge(int agent, Time now) {
   return false;
 }
 
+void PauseMonitor::Peer::discount_trouble(const PeerStatus& status, Time silent_since, Time now) {
+  // Its time runs from when it could have answered.
+  const bool is_pending = status.pending_since <= asked_at;
+  if (std::exchange(was_pending, is_pending) || is_pending) counts_from = now;
+  counts_from = std::max(counts_from, silent_since);
+  // A cut may have caught only the answer, and then shows in a later write, such as the roll call.
+  const bool is_losing = std::exchange(was_losing, status.has_lost_a_write) || was_losing;
+  const Time until = is_losing ? now : status.troubled_at;
+  if (until > troubled_at) {
+    const Time since = std::max({troubled_at, worked_at, counts_from});
+    counts_from += std::max(until - since, Duration{});
+    troubled_at = until;
+  }
+  worked_at = std::min(status.answered_at, now);
+}
+
 void PauseMonitor::note_absence(Rank rank, Duration absence) {
   if (absence < long_wait_ || unawaited_.contains(rank)) return;
   awaited_.insert(rank);
@@ -110,7 +125,7 @@ void PauseMonitor::hear(int agent, const Presence& presence, Time now) {
 
 void PauseMonitor::ask_again(int agent, Time now) {
   if (peers_[agent].asked_at == never) return;
-  peers_[agent].late_at = now;
+  peers_[agent].counts_from = now;
   membership_.send(agent, PresenceQuery{}, now);
 }
 

@@ -31,11 +31,18 @@ class PauseMonitor {
   struct Peer {
     Time asked_at = never;
     Time answered_at{};
+    /// When its silence would have begun, without the time in which the network was to blame.
+    Time counts_from{};
     /// Until then, the network may have been why it did not answer.
-    Time late_at{};
-    /// The question, or an overdue write, was not with its kernel at the last review.
+    Time troubled_at{};
+    // At the last review: when the path had last worked, whether the question was not yet with its
+    // kernel, and whether a write was overdue.
+    Time worked_at{};
     bool was_pending = false;
+    bool was_losing = false;
     Presence presence;
+
+    void discount_trouble(const PeerStatus& status, Time silent_since, Time now);
   };
 
   /// Returns whether that agent covers those after it.
@@ -45,6 +52,8 @@ class PauseMonitor {
   const Roster& roster_;
   Membership& membership_;
   std::optional<Duration> limit_;
+  /// After a cut, TCP's back-off can hold an answer up for this long.
+  Duration time_to_resend_;
   /// A wait is logged after this long, and then whenever it has doubled.
   Duration long_wait_;
   Duration next_warning_;

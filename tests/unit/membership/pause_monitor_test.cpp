@@ -27,6 +27,14 @@ struct Waiting {
     }
   }
 
+  /// It is noticed only as it heals.
+  void cut_for(Duration span) {
+    is_cut_off = true;
+    wait_for(span);
+    is_cut_off = false;
+    const_cast<PeerStatus&>(membership->status_of(1)).troubled_at = now;
+  }
+
   /// That agent's only process has gone.
   void hear_of_exit(int agent, bool is_ready = false) {
     Report report;
@@ -96,6 +104,28 @@ TEST(PauseMonitor, ACutThatCatchesOnlyTheAnswerDoesNotCountTowardsTheLimit) {
   waiting.wait_for(1500ms);
   EXPECT_THAT(waiting.past_limit(), ElementsAre());
   waiting.wait_for(1s);
+  EXPECT_THAT(waiting.past_limit(), ElementsAre(1));
+}
+
+TEST(PauseMonitor, RecurringLossesTakeOnlyTheirOwnTimeOffALongLimit) {
+  Waiting waiting{60s};
+  for (int loss = 0; loss < 5; ++loss) {
+    waiting.wait_for(10s);
+    waiting.cut_for(1s);
+  }
+  waiting.wait_for(9s);
+  EXPECT_THAT(waiting.past_limit(), ElementsAre());
+  waiting.wait_for(6s);
+  EXPECT_THAT(waiting.past_limit(), ElementsAre(1));
+}
+
+TEST(PauseMonitor, AnAnswerHasTimeToArriveAfterACutAtTheEndOfALongLimit) {
+  Waiting waiting{60s};
+  waiting.wait_for(59s);
+  waiting.cut_for(3s);
+  waiting.wait_for(5s);
+  EXPECT_THAT(waiting.past_limit(), ElementsAre());
+  waiting.wait_for(3s);
   EXPECT_THAT(waiting.past_limit(), ElementsAre(1));
 }
 
