@@ -404,6 +404,9 @@ foreach(scenario AnExtraConveyorBeforeAFinish ABarrierBeforeAFinishOfOneThatHasH
 endforeach()
 add_standstill(MoreThanACapForATargetInAConstructor 1)
 add_standstill(MoreThanACapForATargetOnAnotherNode 2)
+add_cluster_test(Standstill.NotWhileACutKeepsAMailboxOfLargeItemsFromEnding waiting
+  ${bin}/relay run -n 2 --emulate-nodes 2 --timeout 60
+  ${bin}/cluster-client Standstill.NotWhileACutKeepsAMailboxOfLargeItemsFromEnding)
 
 # On one hop, room appears while the sender rests. On more, it may have to forward to itself first.
 add_scenarios(light SHAPES 2:1:1 SCENARIOS Handlers.NoSendOvertakesOverflowMemoryWhenRoomAppears)

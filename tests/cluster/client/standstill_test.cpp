@@ -1,10 +1,16 @@
 // Processes that wait for each other fail with `misuse`, and those that wait for a slow one don't.
 #include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
 
+#include <algorithm>
 #include <atomic>
 #include <chrono>
 #include <filesystem>
 #include <thread>
+#include <vector>
 
 #include "board.hpp"
 #include "updates_fixture.hpp"
@@ -14,6 +20,25 @@ namespace {
 
 using namespace std::chrono_literals;
 using Word = std::uint64_t;
+
+std::vector<int> tcp_connections() {
+  std::vector<int> sockets;
+  for (int number = 0; number < 1024; ++number) {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    if (::getsockopt(number, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+        info.tcpi_state == TCP_ESTABLISHED) {
+      sockets.push_back(number);
+    }
+  }
+  return sockets;
+}
+
+void set_deaf(int socket, bool is_deaf) {
+  sock_filter step = BPF_STMT(BPF_RET | BPF_K, is_deaf ? 0 : UINT32_MAX);
+  const sock_fprog filter{1, &step};
+  EXPECT_EQ(::setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
+}
 
 class Standstill : public UpdatesScenario {
  protected:
@@ -180,6 +205,27 @@ TEST_F(Standstill, NotWhileOneIsAway) {
   finish();
   close_epoch();
   EXPECT_FALSE(job.failure());
+}
+
+// Such a mailbox has a second conveyor, whose epoch ends after that of the items.
+TEST_F(Standstill, NotWhileACutKeepsAMailboxOfLargeItemsFromEnding) {
+  const std::vector<int> older = tcp_connections();
+  Word handled = 0;
+  relay::ByteMailbox post{updates, 20'000, [&](auto, auto) { ++handled; }, {.assembly_bytes = 0}};
+  std::vector<int> links;
+  std::ranges::set_difference(tcp_connections(), older, std::back_inserter(links));
+  links.erase(links.begin(), links.begin() + std::ssize(links) / 2);
+  ASSERT_FALSE(links.empty());
+  if (self != 0) links.clear();
+
+  for (const int link : links) set_deaf(link, true);
+  const std::jthread healer{[&] {
+    std::this_thread::sleep_for(long_time);
+    for (const int link : links) set_deaf(link, false);
+  }};
+  post.send(next_rank(), {});
+  finish();
+  EXPECT_EQ(handled, 1);
 }
 
 }  // namespace
