@@ -1,17 +1,29 @@
 # Bug 1367: a loss dropped what a body did after its own commit
 
-**Found by** an independent check of the clients, by reading.
+**Found by** an independent check of the clients, by reading. Another found the form with two commits.
 
 **How it showed.** Each round of `phases()` called `run_resumable`, and then added to another counter. After a loss in the next round, that addition was missing, and the job ended well. `State::run` has the same loop.
+So it was with a write through `local()`, and a join of `DisjointSets`. A body that filled two maps by two calls of `run_resumable` gave 32,000 and 24,000 after a loss between them, and 24,000 twice without one.
 
 **Cause.** The commit counted the round as done, so a restore skipped the rest of its body.
 
-**Fix.** After such a body, the phase is finished. It is misuse if a kept container has been sent an update, or a kept value differs from the commit's. So the program fails in its first run, without any loss.
+**Fix.** After such a body, the phase is finished. It is misuse if the body has committed again, a kept container has been sent an update, a kept value differs from the commit's,
+or a part's digest differs from the one that was taken after the commit. So the program fails in its first run, without any loss.
 
-**Not chosen.** To commit again would leave the gap between the two commits. To put off the first would take back a commit that had returned `done`.
+The digest is a sum over the entries, so `reserve()` does not change it. `DisjointSets::finish()` rewrites the trees only to read them, so there the roots are counted instead.
 
-**Left.** A write through `local()` is not seen, as in a resumable phase. That includes a handler's, and so the joins of `DisjointSets`.
+| Not chosen | Why |
+|---|---|
+| Commit again | That leaves the gap between the two commits. |
+| Put off the first commit | That takes back a commit that had returned `done`. |
+| Note each call of `local()` | Readers call it too, and a writer may have an older reference. |
+| Compare the part with the commit's bytes | It saves one pass, but `reserve()` changes their order. |
+| Refuse a second commit as it is called | Python can't tell whether its loop has been left by `break`, after which commits are free. |
 
-**Cost.** One empty phase for each body that commits by itself, and in Python a broadcast. They were not timed.
+**Limit.** The check needs one such body to come to its end. If a loss cuts short the only one that makes the mistake, the survivors can't know what the rest of it would have done.
 
-**Tests.** `python.test_state`, and `state.cases.Restores`.
+**Cost.** For each body that commits by itself: one empty phase, in Python a broadcast, and two passes over the kept parts. With 4 million entries of a map in each of two processes, such a body with nothing else in it took 216 ms in place of 106 ms, on a busy machine.
+Other bodies pay nothing.
+A body that goes on into the next phase's work and commits that too was right if it also could start there. It makes the same calls as the wrong one, and is refused.
+
+**Tests.** `python.test_state`, and `state.cases.Restores`. Both also have bodies that only read.

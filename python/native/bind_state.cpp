@@ -1,5 +1,6 @@
 // Commits and restores, for relay/state.py.
 #include <cstring>
+#include <functional>
 #include <memory>
 #include <string>
 #include <thread>
@@ -101,12 +102,12 @@ class StateHandle {
   }
 
   /// Takes the program's values, and returns them as they are afterwards.
-  template <Status (State::*call)()>
-  std::string run(const std::string& values, const std::string& digest) {
-    return session_.wait_for([phases = phases_, keeping = keeping_, values, digest] {
+  template <auto call, typename... Arguments>
+  std::string run(const std::string& values, const std::string& digest, Arguments... arguments) {
+    return session_.wait_for([phases = phases_, keeping = keeping_, values, digest, arguments...] {
       keeping->values = values;
       keeping->digest = digest;
-      const Status status = (keeping->state.*call)();
+      const Status status = std::invoke(call, keeping->state, arguments...);
       if (status == Status::failed) throw JobFailed{phases->updates.job().failure().value()};
       phases->is_open = false;
       return keeping->values;
@@ -133,8 +134,8 @@ class StateHandle {
 
   void stop_making() { session_.set_making_slices(false); }
 
-  void note_pending_phase() {
-    session_.call([&] { Session::note_pending_phase(phases_->updates.job()); });
+  void begin_body() {
+    session_.call([&] { state::StateAccess::begin_body(keeping_->state); });
   }
 
   /// Python has run the phases itself, so this run has none left.
@@ -176,10 +177,10 @@ void bind_state(py::module_& module) {
       .def(py::init<const std::shared_ptr<Checkpoints>&, const UpdatesHandle&>())
       .def("restore", &StateHandle::run<&State::restore>)
       .def("commit", &StateHandle::run<&State::commit>)
-      .def("end_committed_body", &StateHandle::run<state::StateAccess::end_committed_body>)
+      .def("end_body", &StateHandle::run<&state::StateAccess::end_body, std::uint64_t>)
       .def("start_resumable", &StateHandle::start_resumable)
       .def("stop_making", &StateHandle::stop_making)
-      .def("note_pending_phase", &StateHandle::note_pending_phase)
+      .def("begin_body", &StateHandle::begin_body)
       .def("note_the_end", &StateHandle::note_the_end)
       .def("phase", &StateHandle::phase);
 }

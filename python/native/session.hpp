@@ -142,7 +142,6 @@ class Session {
   /// Undoes that. It is no call, since an exception may be on its way out of the script: it waits
   /// for nothing, and runs nothing that has been put off.
   void restore_max_regroups(Job& job, std::optional<int> limit, bool has_raised);
-  static void note_pending_phase(Job job) { job.note_phases_left(true); }
 
  private:
   using Turn = std::unique_lock<std::timed_mutex>;

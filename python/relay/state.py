@@ -119,12 +119,9 @@ class State:
         if not self._was_restored:
             self.restore()
         while (current := self.phase) < end:
-            self._native.note_pending_phase()
+            self._native.begin_body()
             yield current
-            if self.phase == current:
-                self.commit()
-            else:
-                self._native.end_committed_body(*self._encoded_values())
+            self._native.end_body(*self._encoded_values(), current)
         self._native.note_the_end()
 
     def _encoded_values(self):

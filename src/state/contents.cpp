@@ -89,6 +89,13 @@ FirstContents Keeper::Contents::sum_up() const {
   return own;
 }
 
+std::vector<std::uint64_t> Keeper::Contents::fingerprints() const {
+  std::vector<std::uint64_t> digests;
+  for (const auto& [number, part] : parts_by_number_)
+    digests.push_back(part->digest_of_meaning ? part->digest_of_meaning() : part->digest());
+  return digests;
+}
+
 std::uint64_t Keeper::Contents::place_in_round() const {
   return std::ranges::find(makers_, updates_.job().rank()) - makers_.begin();
 }

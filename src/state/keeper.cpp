@@ -48,6 +48,11 @@ void Keeper::commit() {
   committer_->commit_phase();
 }
 
+/// A write through a reference leaves no other trace.
+void Keeper::remember_contents() {
+  job_.show_life_during([this] { fingerprints_ = contents_->fingerprints(); });
+}
+
 void Keeper::require_nothing_since_commit() {
   contents_->require_unchanged();
   contents_->align_values(exchange_);
@@ -56,6 +61,7 @@ void Keeper::require_nothing_since_commit() {
   bool is_same = values == committer_->last()->manifest.values;
   for (std::size_t part = 0; part < contents_->parts().size(); ++part)
     is_same &= contents_->parts()[part]->updates_sent() == committer_->sent_at_last_commit(part);
+  job_.show_life_during([&] { is_same = is_same && contents_->fingerprints() == fingerprints_; });
   if (is_same) return;
   throw MisuseError(
       "a phase has changed a kept container or value after its own commit() or run_resumable(), "

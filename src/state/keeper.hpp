@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 #include "relay/state/detail/feed.hpp"
 #include "relay/state/detail/kept_values.hpp"
@@ -24,6 +25,8 @@ class Keeper {
   void restore();
   void commit();
   /// For a body that has committed. A restore would skip the rest of it.
+  void remember_contents();
+  /// At the end of that body.
   void require_nothing_since_commit();
   /// Runs a resumable phase and commits it. If that fails, it salvages what has been applied here.
   void run_feed(const detail::Feed& feed);
@@ -49,6 +52,7 @@ class Keeper {
   std::unique_ptr<Contents> contents_;
   std::unique_ptr<DiskWriter> disk_;
   std::unique_ptr<Committer> committer_;
+  std::vector<std::uint64_t> fingerprints_;
 };
 
 }  // namespace relay::state

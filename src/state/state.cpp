@@ -81,9 +81,7 @@ Status State::restore() {
 }
 
 Status State::commit() {
-  require_restore("commit");
-  note_work(store_, updates_);
-  return finish_phase_and([this] { keeper_->commit(); });
+  return commit_by("commit", [this] { keeper_->commit(); });
 }
 
 std::uint64_t State::phase() const {
@@ -95,10 +93,9 @@ Status State::run(std::uint64_t end, const std::function<void(std::uint64_t)>& b
   note_work(store_, updates_);
   while (!has_failed_ && phase() < end) {
     const std::uint64_t current = phase();
-    state::JobAccess job{updates_.job()};
-    job.note_phases_left(true);
-    job.report_lack_in([&] { body(current); });
-    if ((phase() == current ? commit() : end_committed_body()) == Status::failed) break;
+    begin_body();
+    state::JobAccess{updates_.job()}.report_lack_in([&] { body(current); });
+    if (end_body(current) == Status::failed) break;
   }
   store_.has_run_to_the_end = !has_failed_;
   if (!has_failed_)
@@ -106,15 +103,34 @@ Status State::run(std::uint64_t end, const std::function<void(std::uint64_t)>& b
   return has_failed_ ? Status::failed : Status::done;
 }
 
-/// Only the end of a phase shows all updates, since some wait in buffers.
-Status State::end_committed_body() {
-  return finish_phase_and([this] { keeper_->require_nothing_since_commit(); });
+void State::begin_body() {
+  state::JobAccess{updates_.job()}.note_phases_left(true);
+  ++open_bodies_;
+}
+
+Status State::end_body(std::uint64_t its_phase) {
+  --open_bodies_;
+  if (phase() == its_phase) return commit();
+  // Only the end of a phase shows all updates, since some wait in buffers.
+  return finish_phase_and([&] {
+    if (phase() == its_phase + 1) return keeper_->require_nothing_since_commit();
+    throw MisuseError(
+        "a phase has committed again after its own commit() or run_resumable(), and a loss in "
+        "between would skip the rest of it. Give each such call a phase of its own");
+  });
 }
 
 Status State::run_feed(const detail::Feed& feed) {
-  require_restore("run_resumable");
+  return commit_by("run_resumable", [&] { keeper_->run_feed(feed); });
+}
+
+Status State::commit_by(const char* call, const std::function<void()>& step) {
+  require_restore(call);
   note_work(store_, updates_);
-  return finish_phase_and([&] { keeper_->run_feed(feed); });
+  return finish_phase_and([&] {
+    step();
+    if (open_bodies_ > 0) keeper_->remember_contents();
+  });
 }
 
 const std::atomic<bool>& State::halt_flag() const {

@@ -6,7 +6,8 @@
 namespace relay::state {
 
 struct StateAccess {
-  static constexpr auto end_committed_body = &State::end_committed_body;
+  static void begin_body(State& state) { state.begin_body(); }
+  static Status end_body(State& state, std::uint64_t phase) { return state.end_body(phase); }
 };
 
 }  // namespace relay::state

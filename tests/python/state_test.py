@@ -309,6 +309,10 @@ class State(unittest.TestCase):
                         state.run_resumable(counts, 4, lambda _slice, add: add(0))
                     if changed == "value":
                         state.values["rounds"] += 1
+                    elif changed == "again":
+                        state.commit()
+                    elif changed in ("written", "read"):
+                        counts.local[:] += changed == "written"
                     elif launch_rank == 1:
                         maps[changed].add(7)
                 updates.finish()
@@ -317,10 +321,29 @@ class State(unittest.TestCase):
             return "done"
 
         for call in ("commit", "run_resumable"):
-            for changed, end in ("kept", "misuse"), ("value", "misuse"), ("scratch", "done"):
+            for changed, end in ("kept", "misuse"), ("value", "misuse"), ("scratch", "done"), \
+                                ("written", "misuse"), ("read", "done"), ("again", "misuse"):
                 with self.subTest(call=call, changed=changed):
                     self.assertEqual(run(program, call, changed, processes=2).results,
                                      {0: end, 1: end})
+
+    def test_after_a_break_the_program_may_commit_as_it_likes(self):
+        def program():
+            updates = relay.Updates(relay.Job.join())
+            counts = relay.Array(updates, 1)
+            state = relay.State(relay.Checkpoints(), updates)
+            phases = state.phases(9)
+            for _ in phases:
+                state.commit()
+                break
+            for _ in range(2):
+                counts.local[:] += 1
+                state.commit()
+            for _ in state.phases(5):
+                counts.local[:] += 1
+            return counts.local.tolist()
+
+        self.assertEqual(run(program, processes=1, nodes=1).results, {0: [4]})
 
     def test_each_name_has_its_own_commits_in_a_directory(self):
         def program(directory, name):

@@ -361,6 +361,18 @@ class Restores(CaseTest):
     def test_a_body_that_updates_after_its_own_commit_is_refused(self):
         self.assert_all_fail(lines_of(2, "throw-in-a-body", "tail"), 2, "misuse: .*its own commit")
 
+    def test_so_is_one_that_writes_to_its_part_joins_sets_or_commits_again(self):
+        for call in "commit", "resumable":
+            for tail in "array", "list", "handler", "join", "again":
+                with self.subTest(call=call, tail=tail):
+                    self.assert_all_fail(lines_of(2, "go-on-after-a-commit", call, tail), 2,
+                                         "misuse: .*its own commit")
+
+    def test_but_not_one_that_only_reads(self):
+        for call in "commit", "resumable":
+            self.assertEqual(lines_of(2, "go-on-after-a-commit", call, "read"),
+                             2 * ["96 is with 0"])
+
     def test_they_are_still_missed_after_another_exception_or_one_that_is_caught(self):
         for how, told in ("other", 2), ("caught", 3), ("finished-by-a-thread", 3), ("awaited", 3):
             with self.subTest(how):

@@ -56,7 +56,8 @@ class State {
   std::uint64_t phase() const;
 
   /// Restores, unless that has been done. Then, until phase() is `end`, it calls body(phase()) and
-  /// commits, unless the body has. Such a body must change nothing that is kept after its commit.
+  /// commits, unless the body has. After its commit, a body must neither change what is kept nor
+  /// commit again.
   [[nodiscard]] Status run(std::uint64_t end, const std::function<void(std::uint64_t)>& body);
 
   /// Runs a whole phase and commits it. After a loss, the same call sends only what the survivors
@@ -89,7 +90,9 @@ class State {
  private:
   friend struct state::StateAccess;
 
-  Status end_committed_body();
+  void begin_body();
+  Status end_body(std::uint64_t its_phase);
+  Status commit_by(const char* call, const std::function<void()>& step);
   Status run_feed(const detail::Feed& feed);
   const std::atomic<bool>& halt_flag() const;
   void require_restore(const char* call) const;
@@ -98,6 +101,8 @@ class State {
   state::Store& store_;
   Updates& updates_;
   std::unique_ptr<state::Keeper> keeper_;
+  /// Of run(), which a body may call again.
+  int open_bodies_ = 0;
   bool was_restored_ = false;
   bool has_failed_ = false;
 };

@@ -29,6 +29,7 @@
 
 namespace relay {
 
+class DisjointSets;
 class State;
 
 namespace detail {
@@ -186,6 +187,7 @@ class Container {
  private:
   template <detail::Gatherable Source>
   friend class Gather;
+  friend class DisjointSets;
   friend class State;
   friend class ThreadHandle<Container>;
   friend class detail::ApplyingBatch<Container, Operation>;

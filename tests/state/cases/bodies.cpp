@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <csignal>
+#include <map>
 #include <new>
 #include <system_error>
 #include <thread>
@@ -79,6 +80,50 @@ int throw_in_a_body(const Arguments& arguments) try {
   });
 } catch (const std::exception&) {
   return 1;
+}
+
+int go_on_after_a_commit(const Arguments& arguments) {
+  constexpr std::uint64_t size = 100;
+  relay::Checkpoints checkpoints;
+  return recover([&](relay::Job& job) {
+    relay::Updates updates{job};
+    relay::Array<int> counts{updates, size};
+    relay::KeyedLists<std::uint64_t, int> lists{updates};
+    relay::DisjointSets sets{updates, 3 * size};
+    relay::Mailbox<int> notes{updates,
+                              [&](int note, relay::Rank) { *counts.local().find(0) += note; }};
+    // References that are taken before the commit.
+    const std::span<int> own_counts = counts.local().values();
+    auto& own_lists = lists.local();
+    const auto read = [&](std::uint64_t phase) {
+      own_lists.reserve(10'000 * (phase + 1));
+      own_lists.for_each([&](std::uint64_t, std::vector<int>& list) { list.shrink_to_fit(); });
+      notes.send(0, 0);
+      sets.join(0, size - 1);
+      // It flattens the trees.
+      if (sets.finish() == Status::done && job.rank() == 0)
+        say(job, fmt::format("{} is with {}", size - 4, *sets.local().find(size - 4)));
+    };
+    relay::State state{checkpoints, updates};
+    const auto commit = [&] {
+      if (arguments.at(0) == "commit") return state.commit();
+      return state.run_resumable(counts, 4, [](std::uint64_t, auto update) { update(1, 1); });
+    };
+    const std::map<std::string, std::function<void(std::uint64_t)>> tails{
+        {"read", read},
+        {"again", [&](auto) { commit(); }},
+        {"array", [&](auto) { ++own_counts.back(); }},
+        {"list", [&](auto) { own_lists.for_each([](auto, auto& list) { list.pop_back(); }); }},
+        {"handler", [&](auto) { notes.send(0, 1); }},
+        {"join", [&](auto) { sets.join(0, 3 * size - 1); }}};
+    return state.run(2, [&](std::uint64_t phase) {
+      for (std::uint64_t key = size - 1; key > 0; --key) {
+        lists.append(key, 1);
+        if (job.rank() == 0) sets.join(phase * size + key, phase * size + key - 1);
+      }
+      if (commit() == Status::done) tails.at(arguments.at(1))(phase);
+    });
+  });
 }
 
 int dawdle_in_a_replay(const Arguments& arguments) {

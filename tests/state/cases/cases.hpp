@@ -26,6 +26,10 @@ int run_phases(const Arguments& arguments);
 /// After it was caught, the phase may also be "finished-by-a-thread", or its failure "awaited".
 /// The refusal may also come "outside" the body, or be of a "thread".
 int throw_in_a_body(const Arguments& arguments);
+/// Arguments: whether each body calls "commit" or is "resumable", and what it does after that. It
+/// may only "read", or change an "array" or a "list", also in a "handler", "join" two sets, or
+/// commit "again".
+int go_on_after_a_commit(const Arguments& arguments);
 /// A slice whose updates are all skipped goes on for 10 s after a failure, unless it is ended.
 /// Any argument is the number of quick updates with which it begins.
 int dawdle_in_a_replay(const Arguments& arguments);

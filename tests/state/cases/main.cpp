@@ -424,6 +424,7 @@ int main(int argc, char** argv) {
   const std::map<std::string, int (*)(const Arguments&)> by_name{
       {"phases", run_phases},
       {"throw-in-a-body", throw_in_a_body},
+      {"go-on-after-a-commit", go_on_after_a_commit},
       {"dawdle", dawdle_in_a_replay},
       {"narrow", keep_narrow_nodes},
       {"wide", keep_wide_nodes},

@@ -56,6 +56,8 @@ struct KeptPart {
   std::function<std::uint64_t()> entries = [] { return 0; };
   /// The sum of a hash of each of those, with its key.
   std::function<std::uint64_t()> digest;
+  /// Only for a part whose entries change as it is read. It changes only with what they mean.
+  std::function<std::uint64_t()> digest_of_meaning;
   /// If so, follow() loses nothing.
   std::function<bool()> is_as_made;
   /// Places keys by that map from now on. If that changes an owner, what the part holds is void.
