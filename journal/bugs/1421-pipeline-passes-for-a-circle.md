@@ -9,7 +9,8 @@ Without a cap the last stage starved for 60 s, while 443 MiB piled up.
 
 **Fix.** One rule for both kinds of wait: a handler waits only for overflow memory to which it has added.
 
-That let five handlers each put a call of 1 MB in a cap of 4 MiB, as an independent check found. So once such calls take a 16th of a cap, all later handlers wait as before.
+That let five handlers each put a call of 1 MB in a cap of 4 MiB, as an independent check found. So once such calls take a 16th of a cap, all later handlers wait as before,
+unless that [makes a circle](1541-precaution-makes-a-circle.md).
 
 **Cost.** Without a cap, that memory may hold one call of each handler that sends to it, in place of one call in all.
 

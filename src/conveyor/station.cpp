@@ -235,9 +235,13 @@ bool Station::is_standstill_a_circle() {
 }
 
 void Station::add_to(QueueSurvey& survey) {
+  const bool is_lifted = generation_->wait_board.take_lift(id_);
   if (!is_containers() || !is_unfinished_) return;
+  if (is_lifted) client_->lift_precaution();
   const auto obstacles = client_->obstacles();
-  ContainerWaits waits{.target = obstacles.target, .needs_consent = obstacles.needs_consent};
+  ContainerWaits waits{.target = obstacles.target,
+                       .needs_consent = obstacles.needs_consent,
+                       .is_precaution = obstacles.is_precaution};
   if (obstacles.of_handler != nullptr) waits.handler_awaits = obstacles.of_handler->station_->id();
   survey_queues(*engine_, {generation_->self, id_}, waits, survey);
 }

@@ -26,6 +26,7 @@ void survey_queues(Engine& engine, const QueueId& overflow, const ContainerWaits
   QueueWait& of_handler = survey[{self, conveyor, QueueId::handler}];
   if (waits.handler_awaits) {
     of_handler.next = QueueId{self, *waits.handler_awaits};
+    of_handler.is_precaution = waits.is_precaution;
   } else {
     of_handler.items_taken = engine.pulled();
   }

@@ -13,6 +13,7 @@ struct ContainerWaits {
   std::optional<ConveyorId> handler_awaits;
   std::optional<Rank> target;
   bool needs_consent = false;
+  bool is_precaution = false;
 };
 
 /// `overflow` is that container's overflow memory.

@@ -85,9 +85,11 @@ struct AskQueue {
   QueueId queue;
   /// The answer must be younger than this.
   std::uint64_t walk_microseconds = 0;
+  /// The last walk found a circle with a precaution on its trail.
+  bool lifts_precautions = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.roster_id, self.queue, self.walk_microseconds);
+    return std::tie(self.roster_id, self.queue, self.walk_microseconds, self.lifts_precautions);
   }
 };
 
@@ -96,8 +98,12 @@ struct QueueReport {
   /// Of the last of this process's queues on the trail.
   std::optional<QueueWait> wait;
   bool is_in_circle = false;
+  /// Among this process's queues on the trail.
+  bool has_precaution = false;
 
-  static auto fields(auto& self) { return std::tie(self.wait, self.is_in_circle); }
+  static auto fields(auto& self) {
+    return std::tie(self.wait, self.is_in_circle, self.has_precaution);
+  }
 };
 
 using Message = std::variant<Hello, Accepted, Later, AskWait, WaitReport, AskPresence,

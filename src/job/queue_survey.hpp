@@ -38,9 +38,11 @@ struct QueueWait {
   std::optional<std::uint64_t> items_taken;
   /// A hall may be changing hands, or the answer for which a walk polls may be on its way.
   bool may_end_soon = false;
+  /// Its handler waits for `next` only in case it should send there. It can be let through.
+  bool is_precaution = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.next, self.items_taken, self.may_end_soon);
+    return std::tie(self.next, self.items_taken, self.may_end_soon, self.is_precaution);
   }
 };
 

@@ -7,6 +7,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -70,6 +71,17 @@ class WaitBoard {
     return std::exchange(standstills_, {});
   }
 
+  /// The next survey does that.
+  void lift_precaution(ConveyorId conveyor) {
+    const std::scoped_lock lock{mutex_};
+    lifted_.insert(conveyor);
+    wants_survey_ = true;
+  }
+  bool take_lift(ConveyorId conveyor) {
+    const std::scoped_lock lock{mutex_};
+    return lifted_.erase(conveyor) > 0;
+  }
+
   void ask_for_survey() { wants_survey_ = true; }
   bool wants_survey() const { return wants_survey_; }
   void post_survey(Survey survey) {
@@ -90,6 +102,7 @@ class WaitBoard {
   mutable std::mutex mutex_;
   std::optional<Notice> notice_;
   std::vector<Standstill> standstills_;
+  std::set<ConveyorId> lifted_;
   Survey survey_;
 };
 

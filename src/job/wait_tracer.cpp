@@ -28,15 +28,23 @@ QueueReport WaitTracer::answer(const AskQueue& ask, Time now) {
     return {};
   }
   QueueId queue = ask.queue;
+  bool has_precaution = false;
   for (std::size_t steps = 0; steps <= survey->size(); ++steps) {
     const auto entry = survey->find(queue);
     const QueueWait wait = entry == survey->end() ? QueueWait{.items_taken = 0} : entry->second;
+    has_precaution = has_precaution || wait.is_precaution;
+    if (wait.is_precaution && ask.lifts_precautions) {
+      generation_.wait_board.lift_precaution(queue.conveyor);
+      doorbell_.ring();
+      return {.wait = QueueWait{}};
+    }
     // The first to find a circle opens it, and the others would each have to wait for a new one.
     if (wait.items_taken && is_recent(closed_at_)) break;
-    if (!wait.next || wait.next->rank != generation_.self) return {.wait = wait};
+    if (!wait.next || wait.next->rank != generation_.self)
+      return {.wait = wait, .has_precaution = has_precaution};
     queue = *wait.next;
   }
-  return {.is_in_circle = true};
+  return {.is_in_circle = true, .has_precaution = has_precaution};
 }
 
 void WaitTracer::step(Time now) {
@@ -47,6 +55,12 @@ void WaitTracer::step(Time now) {
     const auto is_circle = trace.standstill.is_circle.lock();
     if (!is_circle) return true;
     if (!walk(trace, now)) return false;
+    if (trace.has_met_precaution) {
+      // More memory would not end that wait.
+      trace = {.standstill = trace.standstill, .began = now, .lifts_precautions = true};
+      switchboard_.wake_by(now);
+      return false;
+    }
     *is_circle = true;
     doorbell_.ring();
     return true;
@@ -56,15 +70,18 @@ void WaitTracer::step(Time now) {
 bool WaitTracer::walk(Trace& trace, Time now) {
   if (!trace.inquiry && now >= trace.walk_start) {
     trace.trail.clear();
+    trace.has_met_precaution = false;
     trace.walk_start = now;
     trace.have_all_run = trace.presence_ticket && presence_.is_confirmed(*trace.presence_ticket);
     move_on(trace, {generation_.self, trace.standstill.conveyor}, now);
   }
   while (trace.inquiry) {
     const AskQueue ask{generation_.roster.id, trace.queue,
-                       static_cast<std::uint64_t>((now - trace.walk_start) / Microseconds{1})};
+                       static_cast<std::uint64_t>((now - trace.walk_start) / Microseconds{1}),
+                       trace.lifts_precautions};
     const auto report = trace.inquiry->pursue(
         switchboard_, generation_, ask, [&] { return answer(ask, now); }, now);
+    if (report && report->has_precaution) trace.has_met_precaution = true;
     if (report && report->is_in_circle) return true;
     if (!report || !report->wait) return false;
     const std::optional<QueueId>& next = report->wait->next;
@@ -80,7 +97,7 @@ bool WaitTracer::move_on(Trace& trace, const QueueId& queue, Time now) {
   trace.queue = queue;
   trace.inquiry.emplace(queue.rank, shortest_interval, longest_interval(), now);
   if (trace.trail.insert(queue).second) return false;
-  closed_at_ = now;
+  if (!trace.has_met_precaution) closed_at_ = now;
   return true;
 }
 
@@ -96,6 +113,7 @@ bool WaitTracer::end_walk(Trace& trace, const QueueWait& last, Time now) {
     trace.presence_ticket = presence_.ask(now);
   }
   trace.inquiry.reset();
+  trace.lifts_precautions = false;
   trace.walk_start = now + std::clamp(now - trace.began, shortest_interval, longest_interval());
   switchboard_.wake_by(trace.walk_start);
   return false;

@@ -4,6 +4,7 @@
 // only from inside a call of Relay. So the trail ends at one that is paused, computing or out of
 // reach, and at a link on which nothing has arrived. Nobody else is asked, unless it ends at a
 // program that runs and takes nothing: that one may wait for anybody, which takes a PresenceCheck.
+// If a handler on a closed trail waits only as a precaution, the next walk lets it through instead.
 // See journal/bugs/249-pause-fills-overflow-memory.md.
 #pragma once
 
@@ -48,6 +49,9 @@ class WaitTracer {
     /// How often all must still be found to have run, while the dead end stays the same.
     int checks_left = 0;
     bool have_all_run = false;
+    /// In this walk.
+    bool has_met_precaution = false;
+    bool lifts_precautions = false;
   };
 
   /// These return whether the trail has closed.

@@ -214,20 +214,40 @@ void Chute::send_from_handler(Rank target, std::span<const std::byte> item) {
   if (stops_handler_of(sender)) {
     updates_.should_handler_yield_ = true;
     std::vector<Chute*>& stops = sender.stopped_by_;
-    if (std::ranges::find(stops, this) == stops.end()) stops.push_back(this);
+    if (std::ranges::find(stops, this) == stops.end()) {
+      stops.push_back(this);
+      if (sender.may_wait_for(*this)) sender.heeds_large_calls_[this] = true;
+    }
   }
 }
 
 const Chute* Chute::obstacle_to_handler() const {
   if (reach_ == Reach::nowhere) return obstacle_to_walk();
   for (const Chute* const other : updates_.chutes_) {
-    if (other->holds_a_large_call() && may_wait_for(*other)) return other;
+    if (!other->holds_a_large_call()) continue;
+    const auto known = heeds_large_calls_.find(other);
+    if (known != heeds_large_calls_.end() && known->second) return other;
   }
-  return stopped_by_.empty() ? nullptr : stopped_by_.front();
+  return stopped_by_.empty() ? precaution() : stopped_by_.front();
+}
+
+const Chute* Chute::precaution() const {
+  if (reach_ == Reach::nowhere) return nullptr;
+  for (const Chute* const other : updates_.chutes_) {
+    if (other->holds_a_large_call() && may_wait_for(*other) && !heeds_large_calls_.contains(other))
+      return other;
+  }
+  return nullptr;
+}
+
+void Chute::lift_precaution() {
+  if (const Chute* const other = precaution()) heeds_large_calls_[other] = false;
+  notes().has_worked = true;
 }
 
 Chute::Obstacles Chute::obstacles() const {
   Obstacles found{.of_handler = obstacle_to_handler(), .needs_consent = needs_consent()};
+  found.is_precaution = found.of_handler != nullptr && found.of_handler == precaution();
   if (waiting_ && waiting_->entries_ahead == 0) {
     found.target = waiting_->entry.target;
   } else if (!backlog_.empty()) {

@@ -143,6 +143,7 @@ void Updates::begin_phase_if_needed() {
     chute->begin(chute == leader_ ? Ending::when_quiet : Ending::when_closed);
     chute->brake_bytes_ = chute->backlog_.capacity_bytes() / 2;
     chute->stopped_by_.clear();
+    chute->heeds_large_calls_.clear();
     chute->status_ = Status::working;
     chute->is_closed_ = false;
     chute->wants_to_close_ = false;

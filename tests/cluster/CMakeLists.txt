@@ -348,6 +348,8 @@ add_scenarios(light SHAPES 1:1:1 3:1:1 5:2:2 SCENARIOS
   Handlers.NoItemOfAnySizeOvertakesOrCutsIntoOneForWhichTheProgramWaits
   Handlers.WithoutACapOverflowMemoryGrowsAndKeepsTheOrder
   Handlers.WithoutACapAGatherTakesValuesOfAnySize)
+add_scenarios(light SHAPES 1:1:1 4:4:1 5:2:2 SCENARIOS
+  OverflowStop.APipelineIsNoCircleWithLargeCallsEither)
 add_scenarios(light SHAPES 9:3:3 SCENARIOS OverflowStop.AQueueForAHallIsNoCircle)
 add_scenarios(light SHAPES 4:1:1 SCENARIOS OverflowStop.APipelineIsNoCircleInAnyOrderOfItsMailboxes
   OverflowStop.LargeCallsOfSeveralHandlersTakeTurnsAtAnEarlierMailbox)

@@ -381,6 +381,36 @@ TEST_F(OverflowStop, LargeCallsOfSeveralHandlersTakeTurnsAtAnEarlierMailbox) {
   EXPECT_EQ(received, self == 2 ? calls * asks.size() : 0);
 }
 
+TEST_F(OverflowStop, APipelineIsNoCircleWithLargeCallsEither) {
+  constexpr Word burst = cap_items / 3;
+  constexpr Word copies = 8;
+  // Each stage is in every process, or the middle one in only one, or the others both are.
+  for (const auto& [workers, sinks] : {std::pair{ranks, ranks}, {1, ranks}, {ranks, 1}}) {
+    const auto pick = [](Word item, Word among) { return static_cast<Rank>(item / 7 % among); };
+    Word received = 0;
+    std::optional<relay::Mailbox<Word>> sink;
+    relay::Mailbox<Word> work{updates,
+                              [&, among = sinks](Word item, Rank /*from*/) {
+                                for (Word copy = 0; copy < copies; ++copy)
+                                  sink->send(job.size() - 1 - pick(item + copy, among), item);
+                              },
+                              with_label(1, capped)};
+    sink.emplace(
+        updates, [&](Word /*item*/, Rank /*from*/) { ++received; }, with_label(2, capped));
+    relay::Mailbox<Word> start{updates,
+                               [&, among = workers](Word /*call*/, Rank /*from*/) {
+                                 for (Word item = 0; item < burst; ++item)
+                                   work.send(pick(item, among), item);
+                               },
+                               with_label(3, capped)};
+    for (int phase = 0; phase < 2; ++phase) {
+      for (Word call = 0; call < 2; ++call) start.send(job.rank(), call);
+      finish();
+    }
+    EXPECT_EQ(relay::Collectives{job}.all_reduce(received), 4 * ranks * burst * copies);
+  }
+}
+
 TEST_F(OverflowStop, AQueueForAHallIsNoCircle) {
   constexpr Word items = 200'000;
   const std::vector<std::byte> bytes(20'000);

@@ -88,6 +88,8 @@ class ConveyorClient {
     std::optional<Rank> target;
     /// That item needs the consent of the target's handler, and not room in the conveyor.
     bool needs_consent = false;
+    /// The handler has added nothing to that overflow memory, and may never.
+    bool is_precaution = false;
   };
 
   ConveyorClient() = default;
@@ -112,6 +114,8 @@ class ConveyorClient {
 
   virtual Terms terms() const { return {}; }
   virtual Obstacles obstacles() const { return {}; }
+  /// It has been found on the trail of a circle.
+  virtual void lift_precaution() {}
   /// Pulls and sets aside, as far as there is room.
   virtual Room keep_up(std::size_t /*allowance_bytes*/) { return Room::left; }
 

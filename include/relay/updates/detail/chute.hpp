@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -125,6 +126,7 @@ class Chute : public ConveyorClient {
   ConveyorFamily* family() final { return &updates_.family_; }
   Terms terms() const final;
   Obstacles obstacles() const final;
+  void lift_precaution() final;
   Room keep_up(std::size_t allowance_bytes) final;
 
   virtual void begin(Ending ending) = 0;
@@ -150,6 +152,8 @@ class Chute : public ConveyorClient {
   void brake_handler();
   /// The chute for whose overflow memory this one's handler waits, if any.
   const Chute* obstacle_to_handler() const;
+  /// One with a large call, to which this one's handler has not added in this phase.
+  const Chute* precaution() const;
   /// Lifts the stops on this one's handler that have ended, or that form a circle.
   void review_stops();
   /// For a handler that has added to this one's overflow memory.
@@ -224,6 +228,9 @@ class Chute : public ConveyorClient {
   OverflowStop stop_;
   /// The chutes whose overflow memory this one's handler has added to, and now waits for.
   std::vector<Chute*> stopped_by_;
+  /// For this phase, by the other chute: whether the handler waits for any large call there. It
+  /// does once it has added to that overflow memory, and does not once that has made a circle.
+  std::map<const Chute*, bool> heeds_large_calls_;
 };
 
 }  // namespace relay::detail
