@@ -43,4 +43,7 @@ Each pair makes the same calls on the same bytes. In each, the first run must go
 | A newcomer's first `Checkpoints`, unnamed, is for the job's first stage. | A file has told it to skip that stage. |
 | A retry makes its `Checkpoints` again, inside the retried function. | A variable tells it to skip to the next sample, which has the same name or none. |
 | A named `Checkpoints` is destroyed, and a later stage opens it again. | Two samples have one name. |
+| A job that has finished all its phases is started again, to add more or to read the result. | It is started on the next input, with the same directory. |
+| A job is started again, and first fills its containers or values from a clock or a new seed, which the restore replaces. | It first fills them from another input. |
+| A program's own operation is renamed, or compiled again with a change that keeps its meaning. | It now multiplies where it added. Its name may be the same, and its code differs in both. |
 | An enum has gained a value at its end. | Two of its values have changed places. C++20 can't list them, and an integer's meaning can change as well. |

@@ -68,4 +68,5 @@ For each of the others there is a right run with the same calls, commands and fi
 |---|---|
 | `for s in A B; do prog <$s.$RANK; done`, and rank 1's first `prog` dies before `join()`, or is never started. | `prog <$input`, where rank 0 is meant to read `A.0` and rank 1 `B.1`. |
 | A process loops over `join()`, and rank 1 skips the first turn. | The same, and rank 1 skips the last. Each makes one call of `join()`, and only the program's variables differ. |
+| Every host loops over `relay run` with one name, and one host's script skips the first input. Its launcher for the second is the first that the name sees from there. | That host is late, and its launcher is for the first input. |
 | A loop gives `--rejoin` with one name, and a host times out on the first input. | A supervisor starts that launcher again for the same input. |
