@@ -449,7 +449,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1364](1364-survivors-trade-keys.md) | Survivors lost keys to each other in a second restore |
 | [1365](1365-link-in-the-middle-of-a-path.md) | Another user's link in the middle of a path was followed |
 | [1366](1366-long-name-fails-the-restore.md) | A long name of a `Checkpoints` aborted its first restore |
-| [1367](1367-updates-after-the-bodys-commit.md) | A loss dropped what a body did after its own commit (open) |
+| [1367](1367-updates-after-the-bodys-commit.md) | A loss dropped what a body did after its own commit |
 | [1368](1368-destroyed-updates-give-broken-link.md) | An `Updates` that only some processes destroy gives `broken_link` (open) |
 | [1390](1390-two-launchers-of-one-node-rank.md) | A second launcher of one node rank was told that it would only wait |
 | [1391](1391-old-disk-before-the-digests.md) | relay-kmer counted the old file of a host that came back before the digests |
@@ -466,3 +466,5 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1424](1424-lone-processes-have-many-neighbours.md) | A process that was alone on its node could have hundreds of neighbours |
 | [1425](1425-eviction-costs-a-copy.md) | The eviction of a healthy host uses up a spare copy (open) |
 | [1600](1600-losses-put-off-the-pause-limit.md) | A little packet loss keeps the pause limit from striking (open) |
+| [1540](1540-ended-epoch-passes-for-awaited.md) | A cut at the end of a phase passed for a deadlock |
+| [1541](1541-precaution-makes-a-circle.md) | A large call made a pipeline a circle again |
