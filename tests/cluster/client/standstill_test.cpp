@@ -215,8 +215,9 @@ TEST_F(Standstill, NotWhileACutKeepsAMailboxOfLargeItemsFromEnding) {
   std::vector<int> links;
   std::ranges::set_difference(tcp_connections(), older, std::back_inserter(links));
   links.erase(links.begin(), links.begin() + std::ssize(links) / 2);
-  ASSERT_FALSE(links.empty());
+  // Only the caller's links are sure to be new, since calls are accepted early.
   if (self != 0) links.clear();
+  ASSERT_EQ(links.empty(), self != 0);
 
   for (const int link : links) set_deaf(link, true);
   const std::jthread healer{[&] {
