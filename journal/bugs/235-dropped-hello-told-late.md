@@ -16,4 +16,4 @@ To wait for three retries, as in the handshake, took 6.2 s, where 6 are promised
 
 **Cost.** One new message. Loss that takes a `Hello` three times, and then every trial for the timeout, now has a host named, as it would in the handshake ([bug 352](352-heavy-loss-names-a-host.md)).
 
-**Tests.** `cluster.stalls.DroppedHello`. Its first case fails without the fix, and the second shows that single connections still only delay.
+**Tests.** `cluster.stalls.DroppedHello`. Its first case fails without the fix. The second holds the news to the promised time, with 5 s for a busy machine: at a timeout of 12 s it comes after 13.3 to 13.7 s, and after 20 s if trials wait for five retries. The third shows that single connections still only delay.

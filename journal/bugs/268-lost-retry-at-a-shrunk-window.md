@@ -15,6 +15,8 @@ So a sender that is calling `advance` raises it only while a retry goes unanswer
 
 While the sender computes, its control thread does the same (`BackOffKeeper`). That costs a system call for each link every 6 s. The second case of `cluster.stalls.ShrunkWindow` fails without it.
 
+That test's set-up once failed. It gave the receiver a second by the clock to grant credit, and a sender without credit has nothing to be dropped. With that second taken out, 7 set-ups of 8 failed in the same way. It now counts the receiver's turns.
+
 **What is left.** A sender that is paused itself raises nothing. A limit that is set beforehand does not help, since retries grow to any limit, and then have no margin again.
 Only [a link that outlives its connection](68-kernel-gives-up-first.md) would.
 

@@ -140,15 +140,18 @@ class PacketsThatCannotLeave(Hosts):
 class KeptCall(Hosts):
     """Host 1 is paused and has lost its connections. Only a signed call shows that it lives."""
 
+    def setUp(self):
+        if not programs.can_sign():
+            programs.skip_case(self, "this needs a kernel that signs packets")
+
     @contextlib.contextmanager
     def kept_call(self):
         self.start_job(2, timeout_s=6)
         self.start_load()
         # On busy cores the first connections may be plain ones.
-        end = time.monotonic() + 30
+        end = time.monotonic() + programs.PATIENCE_S
         while len(agents := self.signed_connections()) != 2:
-            if time.monotonic() > end:
-                programs.skip_case(self, "this needs a kernel that signs packets")
+            self.assertLess(time.monotonic(), end, f"the agents' signed connections are {agents}")
             time.sleep(0.2)
         ports = {re.search(r":(\d+) ", line)[1] for line in agents}
         [self.port] = ports & set(re.findall(r":(\d+) ", shell("ss -tlnH")))
@@ -165,8 +168,14 @@ class KeptCall(Hosts):
 
     def signed_connections(self):
         """Those of host 1's agent. Signed packets have no timestamps."""
-        return [line for line in shell("ss -tnpioHO state established").splitlines()
-                if f"pid={self.launchers[1].pid}," in line and " ts " not in line]
+        def is_signed(line):
+            # One at a time, since ss can garble the lines that follow a key.
+            own, other = re.findall(r"127.0.0.1\]?:(\d+)", line)
+            details = shell(f"ss -tnioH state established sport = :{own} dport = :{other}")
+            return " sack " in details and " ts sack " not in details
+
+        return [line for line in shell("ss -tnpH state established").splitlines()
+                if f"pid={self.launchers[1].pid}," in line and is_signed(line)]
 
     def bytes_with_the_callee(self):
         lines = shell(f"ss -tnpH state established sport = :{self.port}").splitlines()
@@ -204,6 +213,24 @@ class DroppedHello(Hosts):
         self.assertIn("lost rank", result.stdout + result.stderr)
         self.assertIn(doublings, range(1, 6))
 
+    def test_has_it_named_when_that_is_promised(self):
+        # The timeout is long, so that a busy machine's delay can't be mistaken for a second one.
+        timeout_s, promised_s, delay_s = 12, 14, 5
+        self.start_job(2, timeout_s)
+        with dropping("hellos", f"{self.HELLO} counter"):
+            ordered_at = time.monotonic()
+            self.load.order("start")
+            programs.wait_until(lambda: "packets 0 " not in shell("nft list table inet hellos"),
+                                "the first is dropped", interval_s=0.1)
+            dropped_at = time.monotonic()
+            programs.wait_until(lambda: not programs.is_alive(self.pids[0]), "rank 0 is told")
+            told_at = time.monotonic()
+        result = programs.finish(self.launchers[0])
+        print(f"told after {told_at - dropped_at:.1f} s")
+        self.assertIn("lost rank", result.stdout + result.stderr)
+        self.assertGreater(told_at - ordered_at, timeout_s)
+        self.assertLess(told_at - dropped_at, promised_s + delay_s)
+
     def test_on_some_connections_only_delays(self):
         self.start_job(2, timeout_s=6)
         with contextlib.ExitStack() as faults:
@@ -228,6 +255,11 @@ def set_receive_buffers(test, pid, size):
                 theirs.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, size)
 
 
+def sleeps_of(pid):
+    status = pathlib.Path(f"/proc/{pid}/status").read_text()
+    return int(re.search(r"^voluntary_ctxt_switches:\s+(\d+)", status, re.MULTILINE)[1])
+
+
 class ShrunkWindow(Hosts):
     """A paused process's kernel drops bytes that it had offered room for, and closes its window."""
 
@@ -242,7 +274,7 @@ class ShrunkWindow(Hosts):
             programs.skip_case(self, "this needs Linux 6.15")
 
     def shrink_the_window(self):
-        """Leaves the receiver paused. Returns whether the sender's retries came to the limit."""
+        """Leaves the receiver paused, and the sender's retries at their limit."""
         self.start_job(2, timeout_s=20)
         self.start_load()
         receiver, sender = self.pids
@@ -250,14 +282,15 @@ class ShrunkWindow(Hosts):
                             "the link is up to speed", interval_s=0.1)
         # The sender gathers credit, and spends it once the receiver is short of memory.
         with paused([sender]):
-            time.sleep(1)
+            programs.wait_until(lambda: programs.state_of(sender) == "T", "the sender has stopped")
+            # The receiver sleeps after each turn, and grants only what it has pulled.
+            enough = sleeps_of(receiver) + 300
+            programs.wait_until(lambda: sleeps_of(receiver) > enough, "it has granted all it will")
             os.kill(receiver, signal.SIGSTOP)
             programs.wait_until(lambda: programs.state_of(receiver) == "T", "it has stopped")
             set_receive_buffers(self, receiver, 1)
-        end = time.monotonic() + 22
-        while not self.silence_at_the_limit_s() and time.monotonic() < end:
-            time.sleep(0.5)
-        return time.monotonic() < end
+        programs.wait_until(self.silence_at_the_limit_s, "the retries are 30 s apart",
+                            interval_s=0.5)
 
     @contextlib.contextmanager
     def shrunk_window(self):
@@ -265,16 +298,7 @@ class ShrunkWindow(Hosts):
         shell("ip link set lo up && ip route add local 127.0.0.1 dev lo table 7 rto_min 15s && "
               f"ip rule add pref 1 sport {FIRST_PORT + 1} table 7 && "
               "ip rule add pref 2 table local && ip rule del pref 0")
-        # They don't back off at all if fewer than four packets happen to be dropped.
-        for _ in range(4):
-            if self.shrink_the_window():
-                break
-            print("no link came to retry at the limit:", self.senders_links())
-            self.assertEqual([launcher.poll() for launcher in self.launchers], [None, None])
-            self.doCleanups()
-            programs.wait_until(lambda: not any(map(programs.is_alive, self.pids)), "it has ended")
-        else:
-            self.fail("the fault could not be made")
+        self.shrink_the_window()
         yield
         set_receive_buffers(self, self.pids[0], 1 << 24)
         os.kill(self.pids[0], signal.SIGCONT)

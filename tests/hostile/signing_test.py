@@ -12,8 +12,8 @@ import threading
 import time
 import unittest
 
-from programs import new_job, program, reserve_port, skip_case, skip_script, wait_until
-from victims import SECRET, VictimTest, as_node, can_sign, listeners_of
+from programs import can_sign, new_job, program, reserve_port, skip_case, skip_script, wait_until
+from victims import SECRET, VictimTest, as_node, listeners_of
 
 TIMEOUT_S = 3
 LOOPBACK = socket.inet_aton("127.0.0.1")

@@ -4,17 +4,16 @@ import collections
 import contextlib
 import resource
 import socket
-import struct
 import subprocess
 import threading
 import time
 import unittest
 from pathlib import Path
 
-from programs import PATIENCE_S, clean_environment, program, socket_inodes, temporary_folder
+from programs import (PATIENCE_S, can_sign, clean_environment, program, socket_inodes,
+                      temporary_folder)
 
 SECRET = "open, o sesame"
-TCP_MD5SIG = 14
 
 Event = collections.namedtuple("Event", "rank kind detail")
 
@@ -35,15 +34,6 @@ def listed_among(held):
                 ip, _, port = row[3].rpartition(":")
                 # A star stands for all addresses of both families.
                 yield "127.0.0.1" if ip == "*" else ip, int(port)
-
-
-def can_sign():
-    """Whether this kernel has TCP_MD5SIG."""
-    with socket.socket() as probe, contextlib.suppress(OSError):
-        option = struct.pack("H126xBBHi80s", socket.AF_INET, 0, 0, 1, 0, b"k")
-        probe.setsockopt(socket.IPPROTO_TCP, TCP_MD5SIG, option)
-        return True
-    return False
 
 
 def ignores_plain_calls(address):

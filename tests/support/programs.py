@@ -10,6 +10,7 @@ import pathlib
 import secrets
 import shutil
 import socket
+import struct
 import subprocess
 import sys
 import tempfile
@@ -24,6 +25,8 @@ PATIENCE_S = 120
 
 # The exit code that CTest reports as a skip.
 SKIPPED = 77
+
+TCP_MD5SIG = 14
 
 
 def program(name):
@@ -100,6 +103,15 @@ def socket_inodes(pid):
         with contextlib.suppress(FileNotFoundError):  # It was closed just now.
             names.append(os.readlink(descriptor))
     return {name[len("socket:["):-1] for name in names if name.startswith("socket:[")}
+
+
+def can_sign():
+    """Whether this kernel has TCP_MD5SIG."""
+    with socket.socket() as probe, contextlib.suppress(OSError):
+        option = struct.pack("H126xBBHi80s", socket.AF_INET, 0, 0, 1, 0, b"k")
+        probe.setsockopt(socket.IPPROTO_TCP, TCP_MD5SIG, option)
+        return True
+    return False
 
 
 def free_port():
