@@ -10,7 +10,7 @@ It held at most 66% with no fall, 73% after a fall to 576, and 68% after one fro
 **Fix.** Each link looks at its packets' size once a second, for one more system call, and its gateway scales its credit to the smallest. The test is `cluster.small_packets.SmallPackets`, with a falling MTU.
 
 A process that was paused 0.3 s after the fall still held 134 to 139%. So a gateway also looks at one link that has just brought a frame, ten times a second, and less often on a crowded core. That process now holds 52%.
-The test is `Gateway.GrantsLessSoonAfterPacketsShrinkWithoutBeingExamined`.
+The tests are `Gateway.GrantsLessSoonAfterPacketsShrinkWithoutBeingExamined` and a case of `SmallPackets` that pauses a process as soon as its earlier grants are used up. That holds 57%, and 109 to 211% without this look.
 
 **No fix is possible** for grants that are out when the MTU falls, if the process is paused before they are used up. When they were made, that run and one with no fall looked alike. For those the kernel must either
 hold the packets, and pass the bound, or drop them, which a cap on the socket's buffer would do at the price of G9. To plan for the smallest MTU would shrink every job's credit.
