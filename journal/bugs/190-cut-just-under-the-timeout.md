@@ -23,5 +23,8 @@ It was undone for what it cost:
 In the other it began just before the next probe, and lasted a little less. The same packets pass in both, so no detector can both outlast every cut that is shorter than the timeout and name for every cut that is longer.
 More probes narrow the doubt, and can't close it. Relay settles it on the side of telling.
 
-**Test.** `known_bugs.190-cut_just_under_the_timeout`, which is expected to fail. So is `known_bugs.190-seed_2749`, where lost packets do the same at a timeout of 2 s:
+**Test.** `known_bugs.190-cut_just_under_the_timeout`, which is expected to fail. So is `known_bugs.190-cut_beside_full_queues`, for what is left of [bug 200](200-crowded-host-named.md): cuts of 3.3 s at a timeout of 4 s had a paused host named in 10 runs of 10.
+Full queues add little. Cuts of 3.1 s did it in 2 runs of 2 with them and 1 of 2 without, and cuts of 2.9 s in 1 of 4 and none of 4. Cuts of 2 s did it once in 15 runs, on a core so crowded that their real length is unknown.
+
+Lost packets rarely do the same at a timeout of 2 s:
 a paused host has no room for a ping, and the answers to several probes in a row are lost. [Bug 280](280-one-lost-probe.md) made that rarer, and has a cut that heals just before the timeout seen sooner.
