@@ -28,9 +28,9 @@ These demand less than before:
 | `PlanAfterALoss` lets a given bound grow. | Bug 340. |
 | `Reuse.ASpareIsTaken...` frees a conveyor one phase later. | Bug 1062. |
 | Bug 135's test has a timeout of 10 s, and no bound of 22 s. | The fix waits for the timeout too. |
-| The simulator's wide stories have fewer seeds, and `kill-among-1000` is not in CI. | A full mesh takes several times as long to simulate. |
+| The simulator's wide stories have fewer seeds, and `kill-among-1000` is not in CI. | A full mesh takes several times as long to simulate. [They are back](changed-fault-tests.md). |
 | `is_starved_out` lets a job be aborted if most of its processes starve. | The manual allows that, but healthy processes may be left. Before, any shortage was excused. |
-| `test_many_processes` lets 101 lone processes have 100 neighbours by default, where bba8e21 allowed 64. | They cross the network once, within the same memory. With two hops the limit is still 64. |
+| `test_many_processes` lets 101 lone processes have 100 neighbours by default, where bba8e21 allowed 64. | They cross the network once, within the same memory. With two hops the limit is still 64. That was bug 1424, and is undone. |
 | `RandomPrograms` may take 1,200 s, where it had 300. | It once took longer under load. Side by side, the old code is as slow. |
 | Bug 268's case now pauses the sender too. | That is what is left of it. The first form has only a unit test. |
 | `stripe_test` allows 7 rows on eight nodes, where it once allowed 6. | A stripe leaves a node spare, which makes 104 rows for 16 processes. |
