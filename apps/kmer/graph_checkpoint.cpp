@@ -39,8 +39,10 @@ struct Shelves {
   std::optional<relay::State> state;
 };
 
-std::uint64_t hash_of_recipe(const Recipe& recipe, std::uint64_t fingerprint) {
-  return hash_text(fmt::format("{} {} {}", fingerprint, recipe.k, recipe.min_count));
+/// The hash also tells how the unitigs are saved: as their records, or by earlier releases as text.
+std::uint64_t hash_of_recipe(const Recipe& recipe, std::uint64_t fingerprint, bool is_packed) {
+  return hash_text(fmt::format("{} {} {}{}", fingerprint, recipe.k, recipe.min_count,
+                               is_packed ? " packed" : ""));
 }
 
 void put_number(Shelf& shelf, std::uint64_t number) {
@@ -67,26 +69,38 @@ std::string_view take_text(std::span<const char>& rest) {
   return text;
 }
 
+void take_unitig(std::span<const char>& rest, bool is_packed, Segments& unitigs) {
+  if (is_packed) {
+    const Segment unitig{{rest.data(), rest.size()}};
+    unitigs.add(unitig);
+    rest = rest.subspan(unitig.record().size());
+  } else {
+    const std::string_view bases = take_text(rest);
+    unitigs.add(bases, take_number(rest));
+  }
+}
+
 }  // namespace
 
 std::optional<BuiltGraph> GraphCheckpoint::load(Team& team, const Recipe& recipe) {
   Shelves shelves{team, checkpoints_};
   if (shelves.state->phase() == 0) return std::nullopt;
-  if (shelves.recipe == hash_of_recipe(recipe, recipe.ends)) {
+  const bool is_packed = shelves.recipe == hash_of_recipe(recipe, recipe.content, true);
+  if (shelves.recipe == hash_of_recipe(recipe, recipe.ends, false)) {
     if (team.is_lead()) {
       print_notice(
           "the checkpoint is of the first format, which knows each input only by its size and 4 "
           "KiB "
           "at each end. If the reads have changed in between, use another directory");
     }
-  } else if (shelves.recipe != hash_of_recipe(recipe, recipe.content)) {
+  } else if (!is_packed && shelves.recipe != hash_of_recipe(recipe, recipe.content, false)) {
     throw std::runtime_error(
         "the checkpoint is of other reads, or another -k or --min-count. Use another directory");
   }
   BuiltGraph graph{Segments{recipe.k}, {}, {}};
   for (std::span<const char> rest : shelves.for_unitigs()) {
     while (!rest.empty()) {
-      graph.unitigs.add({take_text(rest), take_number(rest)});
+      take_unitig(rest, is_packed, graph.unitigs);
       team.tick();
     }
   }
@@ -103,12 +117,18 @@ std::optional<BuiltGraph> GraphCheckpoint::load(Team& team, const Recipe& recipe
 
 void GraphCheckpoint::save(Team& team, const Recipe& recipe, const BuiltGraph& graph) {
   Shelves shelves{team, checkpoints_};
-  shelves.recipe = hash_of_recipe(recipe, recipe.content);
+  shelves.recipe = hash_of_recipe(recipe, recipe.content, true);
   const std::span<Shelf> own = shelves.for_unitigs();
-  for (std::size_t index = 0; index < graph.unitigs.size(); ++index) {
-    team.tick();
-    put_text(own[index % own.size()], graph.unitigs[index].bases);
-    put_number(own[index % own.size()], graph.unitigs[index].occurrences);
+  Shelf filling;
+  for (std::size_t shelf = 0; shelf < own.size(); ++shelf) {
+    for (std::size_t index = shelf; index < graph.unitigs.size(); index += own.size()) {
+      team.tick();
+      const std::string_view record = graph.unitigs[index].record();
+      filling.insert(filling.end(), record.begin(), record.end());
+    }
+    // A copy has no room to spare.
+    own[shelf] = filling;
+    filling.clear();
   }
   if (team.is_lead()) {
     put_text(shelves.for_the_lead(), graph.summary);

@@ -190,6 +190,7 @@ class Pipeline {
       graph = {std::move(unitigs), spectrum_, summary_.lines()};
       kept_.graph.save(team_, recipe, *graph);
     }
+    team_.return_freed_memory_if_limited();
     return std::move(graph->unitigs);
   }
 
@@ -207,7 +208,7 @@ class Pipeline {
     });
     merge_counts(intake);
     filing_.discard();
-    if (team_.memory().limit_bytes()) return_freed_memory();
+    team_.return_freed_memory_if_limited();
 
     team_.move_to(Step::compacting);
     Segments unitigs =
@@ -251,8 +252,11 @@ class Pipeline {
 
   void write_unitigs(Segments unitigs) {
     team_.move_to(Step::writing);
-    const NumberedGraph graph = number_unitigs(team_, std::move(unitigs));
-    outputs_.result()->write_in_rank_order(format_graph(team_, graph, settings_.graph_format));
+    const BatchOrder order =
+        settings_.writes_parts ? BatchOrder::rank_by_rank : BatchOrder::round_by_round;
+    number_unitigs(team_, std::move(unitigs), order, [&](const Batch& batch) {
+      outputs_.result()->write_in_rank_order(format_graph(team_, batch, settings_.graph_format));
+    });
     outputs_.result()->finish();
   }
 

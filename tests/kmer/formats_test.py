@@ -21,9 +21,9 @@ class EveryFormat(KmerTest):
                 "--checkpoint", folder / "kmer", "-o", folder / "again.fa"]
 
     def test_the_graph_is_restored(self):
-        for number in FORMATS:
-            with self.subTest(format=number):
-                folder = unpack(self, number)
+        for number, kind in [*((number, "format") for number in FORMATS), (4, "packed")]:
+            with self.subTest(format=number, kind=kind):
+                folder = unpack(self, number, kind)
                 self.assertIn("without counting", self.kmer(*self.unitigs(folder)).stderr)
                 self.assertGreater(len(sequences_of(folder / "unitigs.fa")), 1)
                 self.assertEqual(sequences_of(folder / "again.fa"),

@@ -33,10 +33,14 @@ constexpr std::uint64_t spreading_hash(Word word) {
   return hash_of(hash_of(word)) >> 32;
 }
 
+constexpr int spread_by_hash(std::uint64_t spreading_hash, int ranks) {
+  return static_cast<int>(spreading_hash * ranks >> 32);
+}
+
 /// Spreads words evenly over the ranks, in the order of their spreading hashes.
 template <KmerWord Word>
 constexpr int spread(Word word, int ranks) {
-  return static_cast<int>(spreading_hash(word) * ranks >> 32);
+  return spread_by_hash(spreading_hash(word), ranks);
 }
 
 }  // namespace kmer

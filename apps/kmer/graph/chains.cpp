@@ -51,9 +51,9 @@ class Chains {
     for (std::size_t index = 0; index < partners.size(); ++index) {
       team.tick();
       for (const int end : {front, back}) {
-        const std::optional<Port> partner = partners[index][end];
+        const Port partner = partners[index][end];
         reaches_[index][end] =
-            partner ? Reach{*partner, 1, true} : Reach{port(index, end), 0, false};
+            partner.exists() ? Reach{partner, 1, true} : Reach{port(index, end), 0, false};
       }
       if (!is_last(index)) contenders_.push_back(index);
     }
@@ -165,8 +165,10 @@ class Chains {
 
 }  // namespace
 
-std::vector<Place> place_in_chains(Team& team, const std::vector<Partners>& partners) {
-  return Chains{team, partners}.place();
+std::vector<Place> place_in_chains(Team& team, std::vector<Partners> partners) {
+  Chains chains{team, partners};
+  partners = std::vector<Partners>{};
+  return std::move(chains).place();
 }
 
 }  // namespace kmer

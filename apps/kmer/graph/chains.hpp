@@ -4,7 +4,6 @@
 
 #include <array>
 #include <cstdint>
-#include <optional>
 #include <vector>
 
 #include "graph/segments.hpp"
@@ -12,20 +11,21 @@
 
 namespace kmer {
 
-/// For each end of a segment, the end that it is to be joined to. That one names it in turn.
-using Partners = std::array<std::optional<Port>, 2>;
+/// For each end of a segment, the end that it is to be joined to, if that exists. It names this one
+/// in turn.
+using Partners = std::array<Port, 2>;
 
 struct Place {
   /// The outer end of the chain's first segment.
   Port head;
-  std::uint64_t position = 0;
+  std::uint64_t position : 62 = 0;
   /// Whether the segment's back is towards the head.
-  bool is_flipped = false;
+  bool is_flipped : 1 = false;
   /// Whether the chain is a cycle that was cut at the head.
-  bool is_on_cycle = false;
+  bool is_on_cycle : 1 = false;
 };
 
 /// Collective.
-std::vector<Place> place_in_chains(Team& team, const std::vector<Partners>& partners);
+std::vector<Place> place_in_chains(Team& team, std::vector<Partners> partners);
 
 }  // namespace kmer

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cmath>
+#include <utility>
 
 #include "graph/compaction.hpp"
 #include "graph/meeting.hpp"
@@ -71,13 +72,11 @@ Findings examine(const Caller<Word>& end, std::span<const Caller<Word>> junction
 template <KmerWord Word>
 std::vector<BothEnds> examine_all(Team& team, const Segments& unitigs, const CleaningRules& rules) {
   const int k = unitigs.k();
-  const auto visits =
-      visit_junctions<Word, Profile<Word>>(team, unitigs, [&](std::size_t index, int end) {
-        const auto [bases, occurrences] = unitigs[index];
-        return Profile<Word>{dock_of_text<Word>(bases, 1 - end, k),
-                             encode<Word>(bases.substr(0, k)), unitigs.kmers_in(index),
-                             occurrences};
-      });
+  const auto describe = [&](std::size_t index, int end) {
+    const Segment unitig = unitigs[index];
+    return Profile<Word>{dock_of_segment<Word>(unitig, 1 - end, k), unitig.word_at<Word>(0, k),
+                         unitigs.kmers_in(index), unitig.occurrences()};
+  };
   const auto judge = [&](std::span<const Caller<Word>> junction, const auto& reply) {
     for (const Caller<Word>& end : junction) {
       if (end.details.kmers > std::max(rules.tip_kmers, rules.bubble_kmers)) continue;
@@ -85,8 +84,10 @@ std::vector<BothEnds> examine_all(Team& team, const Segments& unitigs, const Cle
     }
   };
   auto findings = gated_vector<BothEnds>(unitigs.size());
-  answer_visits<Findings>(team, visits, judge, [&](Port port, const Findings& found) {
-    findings[port.index()][port.end()] = found;
+  visit_junctions<Word, Profile<Word>>(team, unitigs, describe, [&](const auto& visits) {
+    answer_visits<Findings>(team, visits, judge, [&](Port port, const Findings& found) {
+      findings[port.index()][port.end()] = found;
+    });
   });
   return findings;
 }
@@ -106,21 +107,22 @@ Cleaning clean(Team& team, Segments& unitigs, const CleaningRules& rules) {
     Segments kept{unitigs.k()};
     std::uint64_t tips = 0;
     std::uint64_t bubbles = 0;
-    for (std::size_t index = 0; index < unitigs.size(); ++index) {
+    unitigs.consume([&](std::size_t index, const Segment& unitig) {
       team.tick();
       if (is_tip(findings[index])) {
         ++tips;
       } else if (findings[index][front].is_outweighed_by_parallel) {
         ++bubbles;
       } else {
-        kept.add(unitigs[index]);
+        kept.add(unitig);
       }
-    }
+    });
+    unitigs = std::move(kept);
     tips = add_up(team, tips);
     bubbles = add_up(team, bubbles);
     if (tips + bubbles == 0) return cleaning;
     cleaning = {cleaning.tips + tips, cleaning.bubbles + bubbles, cleaning.rounds + 1};
-    unitigs = compact(team, kept);
+    unitigs = compact(team, std::move(unitigs));
   }
 }
 

@@ -10,6 +10,6 @@ namespace kmer {
 ///
 /// A unitig is spelled the same however it was pieced together: a path on whichever strand sorts
 /// first, and a cycle from its lowest canonical k-mer on.
-Segments compact(Team& team, const Segments& segments);
+Segments compact(Team& team, Segments segments);
 
 }  // namespace kmer

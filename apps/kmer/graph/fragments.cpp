@@ -9,33 +9,70 @@
 #include <string>
 
 #include "dna/hash.hpp"
+#include "graph/crowded_buckets.hpp"
 #include "graph/junction.hpp"
 #include "team/epoch.hpp"
 
 namespace kmer {
 namespace {
 
-/// Leaves only the partition's buckets. All processes have as many beyond those.
+/// Calls `take(entry, home)` for each k-mer.
 template <KmerWord Word>
-void send_home(Team& team, KmerBuckets<Word>& buckets, const Partition& partition, int k) {
-  if (std::ssize(buckets) == partition.buckets_per_rank()) return;
-  struct Parcel {
-    CountedKmer<Word> entry;
-    std::uint16_t bucket = 0;
-  };
-  auto epoch = begin_epoch<Parcel>(team, [&](const Parcel& parcel, relay::Rank) {
-    buckets[parcel.bucket].push_back(parcel.entry);
-  });
+void for_each_home(std::span<const CountedKmer<Word>> kmers, const Partition& partition, int k,
+                   const auto& take) {
   std::vector<EndMinimizers> ends;
-  for (; std::ssize(buckets) > partition.buckets_per_rank(); buckets.pop_back()) {
-    find_end_minimizers<Word>(buckets.back(), k, partition.minimizer_length(k), ends);
-    for (auto next = ends.begin(); const CountedKmer<Word>& entry : buckets.back()) {
-      const auto [first, last] = *next++;
-      const Home home = partition.home_of(std::min(first, last));
-      epoch.send(home.rank, {entry, home.bucket});
+  find_end_minimizers<Word>(kmers, k, partition.minimizer_length(k), ends);
+  for (auto next = ends.begin(); const CountedKmer<Word>& entry : kmers) {
+    const auto [first, last] = *next++;
+    take(entry, partition.home_of(std::min(first, last)));
+  }
+}
+
+/// How many k-mers each of this process's buckets would have, if all were at home.
+template <KmerWord Word>
+std::vector<std::uint64_t> tally(Team& team, const KmerBuckets<Word>& buckets,
+                                 const Partition& partition, int k) {
+  std::vector<std::uint64_t> sizes(partition.buckets_per_rank());
+  auto epoch =
+      begin_epoch<std::uint16_t>(team, [&](std::uint16_t bucket, relay::Rank) { ++sizes[bucket]; });
+  for (std::size_t bucket = 0; bucket < buckets.size(); ++bucket) {
+    if (bucket < sizes.size()) {
+      sizes[bucket] += buckets[bucket].size();
+    } else {
+      for_each_home<Word>(buckets[bucket], partition, k,
+                          [&](const auto&, Home home) { epoch.send(home.rank, home.bucket); });
     }
   }
   epoch.finish();
+  return sizes;
+}
+
+/// Leaves the partition's buckets, and one more with the loose k-mers: those of crowded buckets,
+/// spread by their own hashes. All processes come with as many buckets.
+template <KmerWord Word>
+void send_home(Team& team, KmerBuckets<Word>& buckets, const Partition& partition,
+               const CrowdedBuckets& crowded, int k) {
+  struct Parcel {
+    CountedKmer<Word> entry;
+    std::uint16_t bucket = 0;
+    bool is_loose = false;
+  };
+  std::vector<CountedKmer<Word>> loose;
+  auto epoch = begin_epoch<Parcel>(team, [&](const Parcel& parcel, relay::Rank) {
+    (parcel.is_loose ? loose : buckets[parcel.bucket]).push_back(parcel.entry);
+  });
+  const auto send = [&](const CountedKmer<Word>& entry, Home home) {
+    const bool is_loose = crowded.contains(home.rank, home.bucket);
+    epoch.send(is_loose ? spread(entry.kmer, team.size()) : home.rank,
+               {entry, home.bucket, is_loose});
+  };
+  for (int bucket = 0; bucket < std::ssize(buckets); ++bucket) {
+    if (bucket >= partition.buckets_per_rank() || crowded.contains(team.rank(), bucket))
+      for_each_home<Word>(std::exchange(buckets[bucket], {}), partition, k, send);
+  }
+  epoch.finish();
+  buckets.resize(partition.buckets_per_rank());
+  buckets.push_back(std::move(loose));
 }
 
 /// By bucket: the junctions at which k-mers of other buckets may dock.
@@ -44,7 +81,7 @@ using Borders = std::vector<std::vector<Word>>;
 
 template <KmerWord Word>
 Borders<Word> find_borders(Team& team, const KmerBuckets<Word>& buckets, const Partition& partition,
-                           int k) {
+                           const CrowdedBuckets& crowded, int k) {
   struct Notice {
     Word junction = 0;
     std::uint16_t bucket = 0;
@@ -62,8 +99,8 @@ Borders<Word> find_borders(Team& team, const KmerBuckets<Word>& buckets, const P
       if (first == last) continue;
       const Home home = partition.home_of(std::max(first, last));
       const Word junction = dock_of(entry.kmer, first > last ? front : back, k).junction();
-      borders[bucket].push_back(junction);
-      epoch.send(home.rank, {junction, home.bucket});
+      if (bucket + 1 < buckets.size()) borders[bucket].push_back(junction);
+      if (!crowded.contains(home.rank, home.bucket)) epoch.send(home.rank, {junction, home.bucket});
     }
     epoch.poll_while_busy();
   }
@@ -144,7 +181,7 @@ class Gluer {
       bases_ += letter_of(static_cast<unsigned>(entered_by(end)));
       occurrences += kmers_[end / 2].count;
     }
-    fragments.add({bases_, occurrences});
+    fragments.add(bases_, occurrences);
   }
 
   int k_;
@@ -159,13 +196,24 @@ class Gluer {
 
 template <KmerWord Word>
 Segments glue_fragments(Team& team, KmerBuckets<Word> buckets, const Partition& partition, int k) {
-  send_home(team, buckets, partition, k);
-  const Borders<Word> borders = find_borders(team, buckets, partition, k);
+  std::uint64_t held_kmers = 0;
+  for (const auto& bucket : buckets) held_kmers += bucket.size();
+  const CrowdedBuckets crowded{team, tally(team, buckets, partition, k), held_kmers,
+                               sizeof(CountedKmer<Word>)};
+  send_home(team, buckets, partition, crowded, k);
+  team.return_freed_memory_if_limited();
+  const Borders<Word> borders = find_borders(team, buckets, partition, crowded, k);
   Segments fragments{k};
   Gluer<Word> gluer{k};
-  for (std::size_t bucket = 0; bucket < buckets.size(); ++bucket) {
+  for (int bucket = 0; bucket < partition.buckets_per_rank(); ++bucket) {
     gluer.glue(std::exchange(buckets[bucket], {}), borders[bucket], fragments);
     team.attend();
+  }
+  std::string bases(k, 'A');
+  for (const CountedKmer<Word>& loose : buckets.back()) {
+    decode(loose.kmer, k, bases.data());
+    fragments.add(bases, loose.count);
+    team.tick();
   }
   return fragments;
 }

@@ -46,9 +46,8 @@ Dock<Word> dock_of(Word kmer, int end, int k) {
 }
 
 template <KmerWord Word>
-Dock<Word> dock_of_text(std::string_view bases, int end, int k) {
-  const std::size_t overlap = k - 1;
-  return {encode<Word>(bases.substr(end == front ? 0 : bases.size() - overlap, overlap)), end, k};
+Dock<Word> dock_of_segment(const Segment& segment, int end, int k) {
+  return {segment.word_at<Word>(end == front ? 0 : segment.length() - (k - 1), k - 1), end, k};
 }
 
 }  // namespace kmer

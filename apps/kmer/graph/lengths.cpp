@@ -13,7 +13,7 @@ Lengths measure(Team& team, const Segments& unitigs) {
   };
   std::map<std::uint64_t, std::uint64_t> own;
   for (std::size_t index = 0; index < unitigs.size(); ++index) {
-    ++own[unitigs[index].bases.size()];
+    ++own[unitigs[index].length()];
     team.tick();
   }
 

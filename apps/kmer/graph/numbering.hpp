@@ -4,6 +4,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "graph/segments.hpp"
@@ -33,15 +34,24 @@ struct Edge {
   auto operator<=>(const Edge&) const = default;
 };
 
-/// This process's unitigs have the numbers from `first_number` on. Lower ranks have lower numbers.
-struct NumberedGraph {
+/// Some of this process's unitigs, which have the numbers from `first_number` on.
+struct Batch {
   Segments unitigs;
   std::uint64_t first_number = 0;
   /// All that leave these unitigs, sorted.
   std::vector<Edge> edges;
+  bool is_first_of_all = false;
 };
 
-/// Collective.
-NumberedGraph number_unitigs(Team& team, Segments unitigs);
+/// Every process has one batch in each round. This is how the numbers run through them.
+enum class BatchOrder : std::uint8_t {
+  round_by_round,  ///< Within a round, by rank.
+  rank_by_rank,    ///< Within a rank, by round.
+};
+
+/// Collective, and so may `take` be. It is called once in each round, of which there are several if
+/// the edges and the text of all unitigs would be large beside the graph.
+void number_unitigs(Team& team, Segments unitigs, BatchOrder order,
+                    const std::function<void(const Batch&)>& take);
 
 }  // namespace kmer

@@ -23,48 +23,50 @@ template <typename Label>
 struct Shipment {
   Segments segments;
   std::vector<Label> labels;
+
+  void add(const Segment& segment, const Label& label) {
+    segments.add(segment);
+    labels.push_back(label);
+  }
 };
 
-/// Collective. Sends each segment to `address_of(index)`, and returns what has arrived here.
-template <typename Label, typename AddressOf>
-Shipment<Label> ship(Team& team, const Segments& segments, AddressOf address_of) {
+/// Collective. Sends each segment to `address_of(index)`, where it leads to a call of
+/// `receive(segment, label)`. Leaves `segments` empty.
+template <typename Label, typename AddressOf, typename Receive>
+void ship(Team& team, Segments& segments, AddressOf address_of, Receive receive) {
   // Most fragments fit in one parcel. A longer one relies on the conveyor to keep the order.
   struct Parcel {
     Label label;
-    std::uint64_t occurrences = 0;
     std::uint8_t size = 0;
     bool is_last = false;
-    std::array<char, 62> bases{};
+    std::array<char, 30> bytes{};
   };
-  Shipment<Label> arrived{Segments{segments.k()}, {}};
   std::vector<std::string> unfinished(team.size());
   auto epoch = begin_epoch<Parcel>(team, [&](const Parcel& parcel, relay::Rank from) {
-    unfinished[from].append(parcel.bases.data(), parcel.size);
+    unfinished[from].append(parcel.bytes.data(), parcel.size);
     if (!parcel.is_last) return;
-    arrived.segments.add({unfinished[from], parcel.occurrences});
-    arrived.labels.push_back(parcel.label);
+    receive(Segment{unfinished[from]}, parcel.label);
     unfinished[from].clear();
   });
-  for (std::size_t index = 0; index < segments.size(); ++index) {
+  segments.consume([&](std::size_t index, const Segment& segment) {
     const Address<Label> address = address_of(index);
-    Parcel parcel{address.label, segments[index].occurrences};
-    for (std::string_view rest = segments[index].bases; !parcel.is_last;) {
-      parcel.size = static_cast<std::uint8_t>(rest.copy(parcel.bases.data(), parcel.bases.size()));
+    Parcel parcel{address.label};
+    for (std::string_view rest = segment.record(); !parcel.is_last;) {
+      parcel.size = static_cast<std::uint8_t>(rest.copy(parcel.bytes.data(), parcel.bytes.size()));
       rest.remove_prefix(parcel.size);
       parcel.is_last = rest.empty();
       epoch.send(address.rank, parcel);
     }
-  }
+  });
   epoch.finish();
-  return arrived;
 }
 
-/// The indices of a shipment's segments, in the order of `key_of(label)`.
-template <typename Label, typename KeyOf>
-std::vector<std::size_t> order_by(Team& team, const Shipment<Label>& shipment, KeyOf key_of) {
-  auto order = gated_vector<std::size_t>(shipment.labels.size());
+/// The indices of the segments, in the order of `key_of(index)`.
+template <typename KeyOf>
+std::vector<std::size_t> order_by(Team& team, const Segments& segments, KeyOf key_of) {
+  auto order = gated_vector<std::size_t>(segments.size());
   std::iota(order.begin(), order.end(), 0);
-  sort_attending(team, order, [&](std::size_t index) { return key_of(shipment.labels[index]); });
+  sort_attending(team, order, key_of);
   return order;
 }
 

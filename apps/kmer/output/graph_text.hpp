@@ -8,6 +8,6 @@
 
 namespace kmer {
 
-std::string format_graph(Team& team, const NumberedGraph& graph, GraphFormat format);
+std::string format_graph(Team& team, const Batch& graph, GraphFormat format);
 
 }  // namespace kmer

@@ -19,7 +19,7 @@ class JointOutput {
 
   virtual ~JointOutput() = default;
 
-  /// Collective. Adds the texts of all ranks, in order. Parts allow only one call.
+  /// Collective. Adds the texts of all ranks, in order. Parts keep each rank's texts together.
   virtual void write_in_rank_order(std::string_view text) = 0;
   /// Whole, short lines, which mix with those of other processes. No other epoch may begin between
   /// the first call and settle() or finish().

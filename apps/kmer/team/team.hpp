@@ -72,6 +72,10 @@ class Team {
   int processes_on_host() const { return processes_on_host_; }
   /// How much more memory this process may take.
   std::uint64_t room_bytes() const { return memory_.room_bytes(processes_on_host_); }
+  /// Call it after a step that has freed many small pieces, which --max-memory would still count.
+  void return_freed_memory_if_limited() const {
+    if (memory_.limit_bytes()) return_freed_memory();
+  }
 
  private:
   static constexpr std::uint32_t ticks_per_look = 4096;
