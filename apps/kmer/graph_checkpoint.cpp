@@ -82,7 +82,7 @@ void take_unitig(std::span<const char>& rest, bool is_packed, Segments& unitigs)
 
 }  // namespace
 
-std::optional<BuiltGraph> GraphCheckpoint::load(Team& team, const Recipe& recipe) {
+std::optional<BuiltGraph> GraphCheckpoint::load(Team& team, const Recipe& recipe, bool is_of_cram) {
   Shelves shelves{team, checkpoints_};
   if (shelves.state->phase() == 0) return std::nullopt;
   const bool is_packed = shelves.recipe == hash_of_recipe(recipe, recipe.content, true);
@@ -96,6 +96,15 @@ std::optional<BuiltGraph> GraphCheckpoint::load(Team& team, const Recipe& recipe
   } else if (!is_packed && shelves.recipe != hash_of_recipe(recipe, recipe.content, false)) {
     throw std::runtime_error(
         "the checkpoint is of other reads, or another -k or --min-count. Use another directory");
+  }
+  // Releases that saved text took any reference whose small sequences had the right names.
+  if (is_of_cram && !is_packed) {
+    if (team.is_lead()) {
+      print_notice(
+          "the checkpoint is from a release that may not have checked the reference of CRAM, so "
+          "the reads are counted again");
+    }
+    return std::nullopt;
   }
   BuiltGraph graph{Segments{recipe.k}, {}, {}};
   for (std::span<const char> rest : shelves.for_unitigs()) {
@@ -131,6 +140,7 @@ void GraphCheckpoint::save(Team& team, const Recipe& recipe, const BuiltGraph& g
     filling.clear();
   }
   if (team.is_lead()) {
+    shelves.for_the_lead().clear();
     put_text(shelves.for_the_lead(), graph.summary);
     for (const auto& [times, kmers] : graph.spectrum.exact_bins()) {
       put_number(shelves.for_the_lead(), times);

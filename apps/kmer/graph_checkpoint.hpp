@@ -36,8 +36,8 @@ class GraphCheckpoint {
   explicit GraphCheckpoint(const std::string& directory)
       : checkpoints_({.directory = directory, .may_start_afresh = true}) {}
 
-  /// Throws if the saved graph has another recipe.
-  std::optional<BuiltGraph> load(Team& team, const Recipe& recipe);
+  /// Throws if the saved graph has another recipe. Nothing also if it can't be trusted.
+  std::optional<BuiltGraph> load(Team& team, const Recipe& recipe, bool is_of_cram);
   void save(Team& team, const Recipe& recipe, const BuiltGraph& graph);
 
  private:

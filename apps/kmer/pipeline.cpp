@@ -178,7 +178,7 @@ class Pipeline {
     // A graph that this job has built is of one version of the reads, whatever they hold by now.
     const std::uint64_t content = settings_.checkpoint_directory.empty() ? 0 : reads_.fingerprint();
     const Recipe recipe{content, reads_.fingerprint_of_ends(), settings_.k, settings_.min_count};
-    std::optional<BuiltGraph> graph = kept_.graph.load(team_, recipe);
+    std::optional<BuiltGraph> graph = kept_.graph.load(team_, recipe, reads_.has_cram());
     if (graph) {
       spectrum_ = graph->spectrum;
       if (!settings_.checkpoint_directory.empty()) check_restored_graph();

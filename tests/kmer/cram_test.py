@@ -2,7 +2,9 @@
 
 import hashlib
 import os
+import pathlib
 import random
+import tarfile
 import unittest
 
 from harness import KMER, KmerTest
@@ -57,6 +59,22 @@ class References(KmerTest):
                 self.write(name, as_fasta(self.genome | {"s39": wrong}))
                 self.assert_one_error(self.count("in.cram", *flags), f"s39 in .*{name} is not the")
                 (self.directory / f"{name}.fai").unlink()
+
+    def test_a_checkpoint_from_before_references_were_checked_is_not_trusted(self):
+        """Commit 40e7e104 saved it, with a reference that differs in five bases."""
+        archive = pathlib.Path(__file__).with_name("checkpoint-of-a-wrong-reference.tar.gz")
+        with tarfile.open(archive) as tar:
+            tar.extractall(self.directory)
+
+        def unitigs(*flags):
+            result = self.succeed([*launcher(3), KMER, "unitigs", "in.cram", "--min-count", "1",
+                                   "--reference", "genome.fa", "-o", "out.fa", "--histo", "histo",
+                                   *flags], variables=self.variables)
+            return self.read("out.fa"), self.read("histo"), "without counting" in result.stderr
+
+        graph, histogram, _ = unitigs()
+        self.assertEqual(unitigs("--checkpoint", "saved"), (graph, histogram, False))
+        self.assertEqual(unitigs("--checkpoint", "saved"), (graph, histogram, True))
 
     def test_files_that_are_named_by_their_md5_come_before_the_header_and_are_checked(self):
         for bases in self.genome.values():

@@ -134,6 +134,10 @@ Reads::Reads(Team& team, const Settings& settings, KnownInputs& known)
   }
 }
 
+bool Reads::has_cram() const {
+  return std::ranges::count(inputs_, Packing::cram, &InputFile::packing) > 0;
+}
+
 std::uint64_t Reads::fingerprint_of_ends() const {
   std::string text;
   for (const InputFile& input : inputs_) text += std::to_string(input.fingerprint) + " ";

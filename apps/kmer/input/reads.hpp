@@ -93,6 +93,7 @@ class Reads {
   /// Of the content, and of all else that decides which bytes a round covers.
   std::uint64_t fingerprint_of_rounds() const { return fingerprint_of_rounds_; }
 
+  bool has_cram() const;
   /// Whether every process can enter every input at any byte.
   bool can_be_sliced() const;
   /// How many slices of the plain files each process should read, if none is to be smaller.
