@@ -223,6 +223,15 @@ class Alignments(InputTest):
         self.write("lane.txt", self.line(4, self.reads[0]))
         self.refuses("lane.txt .*looks like reads", "--histo", "lane.txt", "in.sam")
 
+    def test_nor_if_its_first_cigar_is_long_and_then_it_is_read_too(self):
+        for pairs in (190, 300, 3000):
+            bases = random_bases(random.Random(pairs), 21 * pairs)
+            self.write("lane.txt", f"r\t0\tchr1\t1\t60\t{'20M1I' * pairs}\t*\t0\t0\t{bases}\t*\n")
+            self.refuses("lane.txt .*looks like reads", "--histo", "lane.txt", "in.sam")
+            self.kmer("count", "lane.txt", "--sorted", "--dump", "long")
+            self.kmer("count", self.write("long.fa", fasta([bases])), "--sorted", "--dump", "plain")
+            self.assertEqual(self.read("long"), self.read("plain"))
+
     def test_sam_in_any_packing_and_as_tools_leave_it(self):
         text = self.read("in.sam").encode()
         for other in (lzma.compress(text), bz2.compress(text), text + b"\n \n",

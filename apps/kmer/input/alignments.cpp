@@ -8,6 +8,7 @@
 #include <array>
 #include <climits>
 #include <new>
+#include <regex>
 #include <string_view>
 #include <utility>
 
@@ -118,6 +119,16 @@ RawFile open_start_of(std::string_view text) {
   return raw;
 }
 
+/// Up to the start of its CIGAR. htslib wants to see more columns than a long one leaves in sight.
+/// A line that starts with '>' or '@' may be the header of FASTA or FASTQ.
+bool begins_with_an_alignment(std::string_view text) {
+  constexpr std::size_t most_bytes_before_a_cigar = 1024;
+  const std::regex columns{R"((?![>@])[!-~]+\t\d+\t[!-~]+\t\d+\t\d+\t\d+[MIDNSHP=X])"};
+  text = text.substr(0, most_bytes_before_a_cigar);
+  return std::regex_search(text.begin(), text.end(), columns,
+                           std::regex_constants::match_continuous);
+}
+
 }  // namespace
 
 std::optional<Packing> packing_of_binary_alignments(const File& file) {
@@ -134,8 +145,10 @@ std::optional<Packing> packing_of_binary_alignments(const File& file) {
 }
 
 bool is_sam(std::string_view start_of_text) {
-  const htsFormat format = format_of(open_start_of(without_byte_order_mark(start_of_text)));
-  return format.format == sam && format.compression == no_compression;
+  const std::string_view text = without_byte_order_mark(start_of_text);
+  const htsFormat format = format_of(open_start_of(text));
+  return (format.format == sam && format.compression == no_compression) ||
+         begins_with_an_alignment(text);
 }
 
 std::unique_ptr<ByteSource> open_alignments(const InputFile& input, const File& file,
