@@ -1,6 +1,6 @@
 # Bug 1129: a graph of barcodes took far more memory than the manual said
 
-**Lessened, and still open.** A sweep of `unitigs` at small limits found it. 360,569 k-mers in 238,546 unitigs stopped with "too little memory" on 3 processes of 52 to 64 MiB.
+**Fixed for k up to 32, and open above.** A sweep of `unitigs` at small limits found it. 360,569 k-mers in 238,546 unitigs stopped with "too little memory" on 3 processes of 52 to 64 MiB.
 Graphs of long unitigs kept to the stated 80 bytes for each k-mer.
 
 The heap that the count had freed stayed resident, the unitigs were held three times while they were numbered, and the text grew by doubling. Those are mended, and an edge takes 16 bytes in place of 32.
@@ -11,7 +11,7 @@ The heap that the count had freed stayed resident, the unitigs were held three t
 | On 3 | 62 | 47 |
 | On 3, with `--clean` to GFA | 77 | 51 |
 
-That graph now fits in 52 MiB. It still takes more than 80 bytes for each k-mer, since each unitig is kept as text, also in the commit and its two copies. `known_bugs.1129-short_unitigs_need_more_memory` shows that.
+That graph then fitted in 52 MiB, but still took more than 80 bytes for each k-mer, since each unitig was kept as text, also in the commit and its two copies.
 
 The heap is given back only under `--max-memory`. In every run, it let a graph fit in 90% of its unlimited peak, where `kmer.faults.ControlGroup` expects a refusal, and its cost in speed was not measured.
 
@@ -21,3 +21,30 @@ The test of the savings is `test_a_graph_of_barcodes_in_which_few_kmers_join` in
 With the commit's lists sized exactly too, and the heap given back around the commit, it was 163 MiB, and the case still failed at 117 and at 150.
 The peak is 118 MiB by the end of the compaction. After the commit 68 MiB stay, and the output adds its whole text of 50 MiB to those and the edges.
 To fit would take unitigs of two bits a base, and an output that is written in pieces.
+
+**The fix** does both, and more.
+
+- A segment is a record of two bits a base, in memory, on its way and in the commit. A unitig of one 31-mer takes 18 bytes in place of 47, and 10 in the commit. Records lie in blocks, which are freed as they are sent or filtered.
+- Segments that have no partner skip the list contraction, which took about 100 bytes for each.
+- If memory is short, the ends visit their junctions in rounds, and the edges and the text are made in rounds. The numbers are the same for any count of rounds.
+- With only those, 12 processes still failed on barcodes, since a few minimizers have most k-mers. A bucket that its process has no room to glue is now spread over all, k-mer by k-mer.
+
+Each output below was the same as before, byte for byte. The peaks are of one process, with no limit before and with the stated need as the limit after. The machine was busy.
+
+| Input | K-mers | Unitigs | Stated need, MiB | Before | After |
+|---|---|---|---|---|---|
+| 600,000 barcodes | 867,257 | 584,222 | 117 | 227 | 67 |
+| 4 million barcodes, `--clean` | 5,771,160 | 3,820,599 | 491 | 1,200 | 304 |
+| Random 31-mers, `--clean` | 5,000,000 | 5,000,000 | 432 | 1,000 | 257 |
+| Random 63-mers | 3,000,000 | 3,000,000 | 279 | 958 | 211 |
+| A genome at k = 12 | 5,155,786 | 4,956,268 | 444 | 1,400 | 239 |
+| A tip at every base, `--clean` | 1,999,930 | 1,999,920 | 203 | 477 | 138 |
+| A genome at k = 31 | 7,999,970 | 1 | 661 | 210 | 155 |
+
+On three nodes, with the commit's copies, 15 million lone 31-mers took 362 MiB of the stated 432 in each process. With whole vectors in place of the blocks they took 455.
+
+**Cost.** Checkpoints of `relay-kmer` hold the new records, which their recipe's hash tells. Old ones still open, and an earlier release takes a new one for that of other reads.
+The rounds take time: the 4 million barcodes took 73 s within the limit, and 52 s before without one. The genome took 3.4 s and 3.2 s.
+
+**What is left.** A 127-mer that joins no other is 32 bytes of pure information, so it and three copies in a commit can't fit in 80. Lone 127-mers miss the stated need even on one node, and lone 63-mers on three.
+`known_bugs.1129-short_unitigs_need_more_memory` shows that. The tests of the rest are in `tests/kmer/short_unitigs_test.py`.
