@@ -465,6 +465,8 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1423](1423-ucx-tcp-spins-at-a-cut.md) | Over UCX's TCP transport, a conveyor's destructor could spin at a cut |
 | [1424](1424-lone-processes-have-many-neighbours.md) | A process that was alone on its node could have hundreds of neighbours |
 | [1425](1425-eviction-costs-a-copy.md) | The eviction of a healthy host uses up a spare copy (open) |
+| [1560](1560-old-checkpoint-of-cram.md) | An old checkpoint brought back the graph of a wrong reference |
+| [1561](1561-sam-with-a-long-cigar.md) | SAM of long reads without a header was refused, and not protected |
 | [1600](1600-losses-put-off-the-pause-limit.md) | A little packet loss keeps the pause limit from striking (open) |
 | [1540](1540-ended-epoch-passes-for-awaited.md) | A cut at the end of a phase passed for a deadlock |
 | [1541](1541-precaution-makes-a-circle.md) | A large call made a pipeline a circle again |
