@@ -42,7 +42,12 @@ void Drain::hear(const FailedHandOver& failure, Time now) {
   if (!has_notice() || failure_ || std::exchange(has_failed_in_generation_, true)) return;
   notice_due_ = now + time_between_tries;
   trial_due_ = now + longest_trial;
-  if (++failed_tries_ == most_tries)
+  // Each newcomer is owed one try, or a queue of them would use up all before the one that fits.
+  const std::size_t tried_before = tried_.size();
+  const Roster roster = context_.roster().shown();
+  for (const Rank rank : roster.probation.ranks.ranks())
+    tried_.insert(roster.members[rank].launch_rank);
+  if (tried_.size() == tried_before && ++failed_tries_ == most_tries)
     give_up(concat(most_tries, " hand-overs have failed. The last: ", failure.why));
 }
 
@@ -66,6 +71,7 @@ void Drain::give_up(const std::string& why) {
   if (must_go_) return void(failure_ = why);
   notice_at_ = never;
   failed_tries_ = 0;
+  tried_.clear();
   has_overlong_trial_ = false;
   Report& report = context_.membership->own_report();
   report.has_notice = report.may_stay = false;

@@ -60,6 +60,8 @@ class Drain {
   std::set<AgentId> companions_;
   /// The processes that wait for an answer, by their orders' ids.
   std::map<std::uint64_t, std::uint64_t> orders_;
+  /// The launch ranks that were on probation in some try. One with any other is no failed try.
+  std::set<Rank> tried_;
   int failed_tries_ = 0;
   bool has_failed_in_generation_ = false;
   std::optional<std::string> failure_;

@@ -173,6 +173,28 @@ class CatchingUp(JoiningTest):
     def test_sigterm_leaves_the_job_to_the_heir_that_fits(self):
         self.give_two_notice(hosts=2, unfit=[2], fit=[3])
 
+    def test_however_many_unfit_ones_come_before_it(self):
+        self.give_two_notice(hosts=2, unfit=range(2, 8), fit=[8])
+
+    def test_heirs_that_fit_use_up_no_tries(self):
+        """They get in over five regroups, since each at most doubles the job."""
+        self.start_samples("again")
+        address, heirs = self.address_by(1), range(2, 28)
+        for host in heirs:
+            self.follow(host, self.knock(host, address))
+        for host in heirs:
+            self.hosts[host].wait_for_error("waits for a regroup")
+        self.await_application(heirs[-1])
+        (self.folder / "linger-0").touch()
+        self.send(signal.SIGTERM, [0, 1])
+        self.await_failure()
+        self.release()
+        self.assertEqual([self.hosts[host].finish() for host in [0, 1]], [0, 0])
+        (self.folder / "linger-0").unlink()
+        # The job may end before it has admitted all.
+        self.assert_counted(failing=heirs)
+        self.assert_no_sample_began_twice()
+
     def test_and_not_to_more_unfit_heirs_than_there_are_copies(self):
         self.give_two_notice(hosts=3, unfit=[3, 4, 5])
 
