@@ -79,6 +79,7 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
   };
   order(LinkId::tree, WaveLinks::peers_of(tree));
   for (int hop = 0; hop < plan.hops(); ++hop) order(hop, routes.hops[hop].peers);
+  process.recovery().note_conveyor(plan.label());
   parts_ = process.connect_links(generation, conveyor, plan.fingerprint(), orders, meanwhile);
   descriptors_.clear();
 }

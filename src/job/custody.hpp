@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -34,7 +35,14 @@ struct UsedNumbers {
 struct Custody {
   /// If so, newcomers must catch up.
   bool knows_of_checkpoints() const { return used.made > 0 || checkpoints_made() > 0; }
+  void note_label(std::uint64_t label) {
+    if (labels.size() < most_labels) labels.insert(label);
+  }
 
+  /// A program may make ever new ones. Those that an attempt begins with come early.
+  static constexpr std::size_t most_labels = 128;
+  /// Of the conveyors that the job's tried processes have made. They stand for containers' types.
+  std::set<std::uint64_t> labels;
   /// Of each Checkpoints that a State of this job has used, for as long as the program keeps it,
   /// and the inherited.
   std::vector<std::weak_ptr<Store>> stores;

@@ -73,7 +73,7 @@ void RecoveryTracker::enter(std::shared_ptr<Generation> generation) {
   }
   budgets_of_heirs_.clear();
   generation_ = std::move(generation);
-  is_just_after_commit_ = false;
+  is_just_after_commit_ = is_last_conveyor_strange_ = false;
   publish();
 }
 
@@ -104,6 +104,12 @@ void RecoveryTracker::note_inherited(const std::weak_ptr<const void>& store, int
   publish();
 }
 
+void RecoveryTracker::note_conveyor(std::uint64_t label) {
+  is_last_conveyor_strange_ = !custody_.labels.empty() && !custody_.labels.contains(label);
+  if (!custody_.is_new) custody_.note_label(label);
+  publish();
+}
+
 bool RecoveryTracker::should_admit() {
   return std::exchange(is_just_after_commit_, false) && flags_.will_recover && flags_.has_applicant;
 }
@@ -117,6 +123,8 @@ void RecoveryTracker::publish() {
   flags_.spare_nodes = spare_nodes();
   has_seen_progress_ |= generation_->has_progressed;
   flags_.holds_nothing = custody_.is_new && !has_seen_progress_;
+  const Misfit otherwise = custody_.is_new ? Misfit::untried : Misfit::nothing;
+  flags_.misfit = is_last_conveyor_strange_ ? Misfit::strange : otherwise;
 }
 
 int RecoveryTracker::spare_nodes() const {

@@ -37,6 +37,8 @@ class RecoveryTracker {
   void note_inherited(const std::weak_ptr<const void>& store, int spare_nodes);
   /// A phase has been committed, which is when a regroup costs least.
   void note_commit() { is_just_after_commit_ = true; }
+  /// Call before a conveyor connects.
+  void note_conveyor(std::uint64_t label);
   /// Call as an epoch begins. Returns whether to fail it, so that a regroup admits somebody.
   bool should_admit();
   bool may_regroup() const { return flags_.may_regroup(generation_->roster.generation); }
@@ -56,6 +58,7 @@ class RecoveryTracker {
   const Duration short_timeout_;
   std::shared_ptr<Generation> generation_;
   bool has_seen_progress_ = false;
+  bool is_last_conveyor_strange_ = false;
   std::optional<int> max_regroups_;
   Budgets budgets_;
   /// They count if just the leavers of this generation's hand-over are missing from the next.

@@ -135,6 +135,7 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
     if (Report& report = membership_->own_report(); report.cause) {
       report.spare_nodes = processes_.spare_nodes();
       report.holds_nothing = processes_.hold_nothing();
+      report.misfit = processes_.misfit();
       report.applicants = processes_.applicants();
       report.expects_applicant = expects_applicant_ && !drain_.has_notice();
     }
@@ -200,8 +201,10 @@ void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
   } else if (agent && membership_) {
     if (std::holds_alternative<PresenceQuery>(body))
       lineage_.send(from, processes_.presence(now), now);
-    if (const auto* const theirs = std::get_if<Presence>(&body))
+    if (const auto* const theirs = std::get_if<Presence>(&body)) {
       pauses_->hear(*agent, *theirs, now);
+      drain_.hear(*theirs, now);
+    }
     queues_.hear(from, body, now);
     path_checks_.hear(from, body, now);
     if (const auto* const pace = std::get_if<Pace>(&body)) slow_hosts_.hear_pace(from, *pace, now);

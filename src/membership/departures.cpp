@@ -22,12 +22,20 @@ void judge_shortages(const ReportTable& reports, const Roster& roster, Verdict& 
   }
 }
 
-void judge_misuse(const Roster& roster, Verdict& verdict) {
+void judge_misuse(const ReportTable& reports, const Electorate& electorate, const Roster& roster,
+                  Verdict& verdict) {
   if (verdict.cause.reason != Reason::misuse || roster.interim) return;
-  RankSet lost = verdict.lost | roster.probation.ranks;
-  if (roster.probation.ranks.empty() || lost.count() == roster.size()) return;
-  verdict.lost = std::move(lost);
-  verdict.cause = {Reason::lost, "may not fit the job, since " + verdict.cause.detail};
+  for (const Misfit least : {Misfit::strange, Misfit::untried, Misfit::nothing}) {
+    RankSet suspects = roster.probation.ranks;
+    for (const int agent : electorate.everyone().ranks()) {
+      if (reports[agent].misfit < least) suspects = suspects - electorate.ranks_of(agent);
+    }
+    RankSet lost = verdict.lost | suspects;
+    if (suspects.empty() || lost.count() == roster.size()) continue;
+    verdict.lost = std::move(lost);
+    verdict.cause = {Reason::lost, "may not fit the job, since " + verdict.cause.detail};
+    return;
+  }
 }
 
 }  // namespace relay

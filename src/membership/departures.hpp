@@ -11,7 +11,9 @@ namespace relay {
 void judge_shortages(const ReportTable& reports, const Roster& roster, Verdict& verdict);
 
 /// Misuse beside hosts on probation may come from another build of the program. It costs those
-/// first, and comes again without them if it is the job's own.
-void judge_misuse(const Roster& roster, Verdict& verdict);
+/// first, and comes again without them if it is the job's own. Only the likeliest of them go, since
+/// the rest may be all that hold the state.
+void judge_misuse(const ReportTable& reports, const Electorate& electorate, const Roster& roster,
+                  Verdict& verdict);
 
 }  // namespace relay

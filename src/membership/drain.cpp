@@ -14,6 +14,9 @@ constexpr Duration time_to_gather_notices = 500ms;
 constexpr Duration time_between_tries = 1s;
 /// A host that must go waits no longer for its heirs to restore. Kubernetes kills it after 30 s.
 constexpr Duration longest_trial = 10s;
+/// Or for so long after a slow one has come, since no hand-over could have begun without it.
+constexpr Duration trial_of_a_slow_heir = 4s;
+constexpr Duration time_between_queries = 1s;
 constexpr const char* lack_of_an_heir = "no other host stays in the job that could take over";
 
 }  // namespace
@@ -41,6 +44,7 @@ std::optional<std::string> Drain::order(Time now, const std::vector<AgentId>& co
 void Drain::hear(const FailedHandOver& failure, Time now) {
   if (!has_notice() || failure_ || std::exchange(has_failed_in_generation_, true)) return;
   notice_due_ = now + time_between_tries;
+  trial_began_ = query_due_ = now;
   trial_due_ = now + longest_trial;
   // Each newcomer is owed one try, or a queue of them would use up all before the one that fits.
   const std::size_t tried_before = tried_.size();
@@ -49,6 +53,31 @@ void Drain::hear(const FailedHandOver& failure, Time now) {
     tried_.insert(roster.members[rank].launch_rank);
   if (tried_.size() == tried_before && ++failed_tries_ == most_tries)
     give_up(concat(most_tries, " hand-overs have failed. The last: ", failure.why));
+}
+
+void Drain::hear(const Presence& presence, Time now) {
+  // One that works in bursts may never come to a restore, so only most of the trial counts.
+  const auto is_still_starting = [&](const Presence::Absence& absence) {
+    return 2 * absence.milliseconds * 1ms > now - trial_began_;
+  };
+  if (trial_due_ != never && std::ranges::any_of(presence.absences, is_still_starting))
+    trial_due_ = std::max(trial_due_, now + trial_of_a_slow_heir);
+}
+
+void Drain::time_the_trial(Time now) {
+  if (now >= trial_due_) {
+    trial_due_ = never;
+    has_overlong_trial_ = true;
+  }
+  if (now < query_due_) return;
+  query_due_ = trial_due_ == never ? never : now + time_between_queries;
+  if (!must_go_) return;
+  const Roster& roster = context_.roster();
+  Membership& membership = *context_.membership;
+  for (const int agent : membership.known().possible_heirs().ranks()) {
+    if (roster.probation.ranks.includes(roster.shown_ranks(context_.electorate().ranks_of(agent))))
+      membership.send(agent, PresenceQuery{}, now);
+  }
 }
 
 bool Drain::has_heir(const std::set<AgentId>& companions, Time now,
@@ -64,7 +93,7 @@ bool Drain::has_heir(const std::set<AgentId>& companions, Time now,
 }
 
 void Drain::give_up(const std::string& why) {
-  notice_due_ = trial_due_ = never;
+  notice_due_ = trial_due_ = query_due_ = never;
   tell_processes(/*is_leaving=*/false);
   for (const auto& [id, process] : std::exchange(orders_, {}))
     context_.processes.tell({{process}, OrderReply{id, why}});
@@ -98,10 +127,7 @@ void Drain::step(Time now) {
   // Each generation must hear afresh who else has notice.
   if (!std::exchange(report.has_notice, true)) notice_due_ = now + time_to_gather_notices;
   if (now >= notice_due_) notice_due_ = never;
-  if (now >= trial_due_) {
-    trial_due_ = never;
-    has_overlong_trial_ = true;
-  }
+  time_the_trial(now);
   if (is_over()) return;
   // One that must go waits for the others to call off their orders.
   if (!has_heir(companions_, now, /*counts_those_that_may_stay=*/must_go_))

@@ -23,6 +23,7 @@ class Drain {
   /// If the order is called off, that process is told why.
   void reply_through(std::uint64_t process, const Order& order) { orders_[order.id] = process; }
   void hear(const FailedHandOver& failure, Time now);
+  void hear(const Presence& presence, Time now);
 
   bool has_notice() const { return notice_at_ != never; }
   /// It has notice and no member left, so nothing will keep it in the job.
@@ -34,9 +35,9 @@ class Drain {
   void keep_applicants_out();
   /// While the agent has members.
   void step(Time now);
-  Time deadline() const { return std::min(notice_due_, trial_due_); }
+  Time deadline() const { return std::min({notice_due_, trial_due_, query_due_}); }
   void close_generation() {
-    notice_due_ = trial_due_ = never;
+    notice_due_ = trial_due_ = query_due_ = never;
     has_failed_in_generation_ = false;
   }
 
@@ -45,6 +46,7 @@ class Drain {
   bool has_heir(const std::set<AgentId>& companions, Time now,
                 bool counts_those_that_may_stay = false) const;
   bool may_try_heirs() const { return !must_go_ || !has_overlong_trial_; }
+  void time_the_trial(Time now);
   void give_up(const std::string& why);
   void tell_processes(bool is_leaving);
 
@@ -55,6 +57,9 @@ class Drain {
   Time notice_due_ = never;
   /// By when the heirs should have restored, after a hand-over that was not done.
   Time trial_due_ = never;
+  Time trial_began_;
+  /// When the new hosts are next asked whether their programs have come to Relay.
+  Time query_due_ = never;
   bool has_overlong_trial_ = false;
   bool must_go_ = false;
   std::set<AgentId> companions_;

@@ -165,6 +165,14 @@ bool LocalProcesses::hold_nothing() const {
          });
 }
 
+Misfit LocalProcesses::misfit() const {
+  Misfit most = Misfit::nothing;
+  for (const auto& [incarnation, process] : processes_) {
+    if (process.rank) most = std::max<Misfit>(most, process.flags().misfit);
+  }
+  return most;
+}
+
 bool LocalProcesses::have_progressed() const {
   return std::ranges::any_of(processes_, [](const auto& entry) {
     return entry.second.is_member() && entry.second.ledger->header().conduct.has_progressed;

@@ -97,6 +97,7 @@ class LocalProcesses {
   /// As in RecoveryFlags, by the member that knows best.
   int spare_nodes() const;
   bool hold_nothing() const;
+  Misfit misfit() const;
   /// In this generation.
   bool have_progressed() const;
   Presence presence(Time now) const;

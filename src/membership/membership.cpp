@@ -291,7 +291,7 @@ Assessment Membership::draw_ruling() const {
   if (known_.staying.contains(self_) && known_.is_quorum(known_.reported - drawn.ruling.named) &&
       !known_.reported.includes(known_.staying - known_.timed_out - known_.to_remove))
     raise_to(drawn.ruling.done, complete_epochs(known_.reports, drawn.possible));
-  judge_misuse(roster_, drawn.ruling.verdict);
+  judge_misuse(known_.reports, electorate_, roster_, drawn.ruling.verdict);
   judge_shortages(known_.reports, roster_, drawn.ruling.verdict);
   Verdict& verdict = drawn.ruling.verdict;
   if (verdict.lost.empty() && verdict.cause.reason == Reason::broken_link) {

@@ -110,6 +110,8 @@ struct Report {
   /// As in RecoveryFlags: by the member that knows best, and of all its members.
   int spare_nodes = 0;
   bool holds_nothing = false;
+  /// The most of any of its members.
+  Misfit misfit = Misfit::nothing;
   /// Of those that others find unreachable, the ones that do answer it.
   AgentSet vouched;
   /// Agents that fell silent well after those that it finds unreachable. No ruling waits for them.
@@ -156,7 +158,7 @@ struct Report {
                     self.is_suspect, self.left, self.withdrawn, self.expects_applicant,
                     self.has_notice, self.may_stay, self.starved, self.shortage, self.requests,
                     self.spare_nodes, self.holds_nothing, self.silent_later, self.voted,
-                    self.complete, self.refusing);
+                    self.complete, self.refusing, self.misfit);
   }
 };
 

@@ -43,6 +43,7 @@ class Plan {
   bool lends_bursts(Rank rank, bool shares_its_core) const;
   bool may_pack() const { return may_pack_; }
   Fabric fabric() const { return fabric_; }
+  std::uint64_t label() const { return label_; }
   Occasion occasion() const { return occasion_; }
   /// Differs between two plans that could not work together.
   std::uint64_t fingerprint() const;

@@ -81,6 +81,15 @@ struct Conduct {
   std::atomic<int> working_generation = 0;
 };
 
+/// How much suggests that a process has another build of the program than the job.
+enum class Misfit : std::uint8_t {
+  nothing,
+  /// It has been through no restore.
+  untried,
+  /// Its last conveyor has a label that the job had never used.
+  strange
+};
+
 /// How a process stands towards a regroup, and what its agent wants of the next.
 struct RecoveryFlags {
   static constexpr int any_number = std::numeric_limits<int>::max();
@@ -104,6 +113,7 @@ struct RecoveryFlags {
   std::atomic<int> spare_nodes = 0;
   /// It is a newcomer that has been through no restore or hand-over, and has finished no phase.
   std::atomic<bool> holds_nothing = false;
+  std::atomic<Misfit> misfit = Misfit::nothing;
   /// What a silent host gets while the job can do without it. Zero for the whole timeout.
   std::atomic<Duration> short_timeout{};
 

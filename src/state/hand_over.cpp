@@ -129,6 +129,7 @@ Holdings list_holdings(const Job& job, const Custody& custody, const Stores& sto
                custody.has_no_room, custody.may_stay,
                has_made_more || JobAccess{job}.lacks_quorum()};
   if (const auto furthest = custody.furthest.lock()) own.furthest = furthest->lineage;
+  own.labels.assign(custody.labels.begin(), custody.labels.end());
   for (const auto& [lineage, store] : stores) {
     const CheckpointOptions& options = store->options;
     own.inventories.push_back(take_inventory(*store, {}));
@@ -188,6 +189,7 @@ HandOver run_epochs(const Job& job, Exchange& exchange, Custody& custody, bool i
     learn_from(estate, *store);
   }
   take_news(custody, will.news);
+  for (const std::uint64_t label : will.labels) custody.note_label(label);
 
   const auto bequests = decode<std::vector<Bequest>>(exchange.scatter(bequests_by_rank));
   for (std::size_t index = 0; index < will.estates.size(); ++index) {

@@ -197,6 +197,8 @@ HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, std::span<const i
     }
   }
   plan.will.has_any_declined = std::ranges::any_of(by_rank, &Holdings::has_no_room);
+  const auto count_labels = [](const Holdings& holdings) { return holdings.labels.size(); };
+  plan.will.labels = std::ranges::max_element(by_rank, {}, count_labels)->labels;
   plan.will.outcome = judge(by_rank, node_of_rank, could_inherit, plan.will);
   return plan;
 }

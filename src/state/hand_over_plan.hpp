@@ -53,10 +53,12 @@ struct Holdings {
   /// Both have one for each of its Stores.
   std::vector<Inventory> inventories = {};
   std::vector<Standing> standings = {};
+  /// As in Custody.
+  std::vector<std::uint64_t> labels = {};
 
   static auto fields(auto& self) {
     return std::tie(self.report, self.has_no_room, self.may_stay, self.needs_a_veteran,
-                    self.furthest, self.inventories, self.standings);
+                    self.furthest, self.inventories, self.standings, self.labels);
   }
 };
 
@@ -113,9 +115,12 @@ struct HandOverPlan {
     std::vector<Estate> estates = {};
     std::vector<Rank> leavers = {};
     bool has_any_declined = false;
+    /// The most that any has in its Custody.
+    std::vector<std::uint64_t> labels = {};
 
     static auto fields(auto& self) {
-      return std::tie(self.outcome, self.news, self.estates, self.leavers, self.has_any_declined);
+      return std::tie(self.outcome, self.news, self.estates, self.leavers, self.has_any_declined,
+                      self.labels);
     }
   };
 

@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 import unittest
 
 from programs import program, run, skip_case, started, wait_until
@@ -156,7 +157,7 @@ class CatchingUp(JoiningTest):
         self.assert_counted()
         self.assert_no_sample_began_twice()
 
-    def give_two_notice(self, hosts, unfit, fit=()):
+    def give_two_notice(self, hosts, unfit, fit=(), meanwhile=lambda: None):
         for gate in [f"maxima-{2 * host + place}" for host in unfit for place in range(2)]:
             (self.folder / gate).touch()
         self.start_samples("again", hosts=hosts)
@@ -167,11 +168,24 @@ class CatchingUp(JoiningTest):
             self.hosts[host].wait_for_error("has notice")
         self.await_failure()
         self.release()
+        meanwhile()
         self.assert_counted(failing=unfit)
         self.assert_no_sample_began_twice()
 
     def test_sigterm_leaves_the_job_to_the_heir_that_fits(self):
         self.give_two_notice(hosts=2, unfit=[2], fit=[3])
+
+    def test_also_if_an_unfit_one_comes_after_it(self):
+        self.give_two_notice(hosts=2, unfit=[3], fit=[2])
+
+    def test_or_if_the_first_takes_long_to_come_to_its_restore(self):
+        def outlast_the_trial():
+            self.wait_for("held restoring 1", [2])
+            time.sleep(12)
+            self.release("restoring", 1)
+
+        self.hold("restoring", 1, [2])
+        self.give_two_notice(hosts=2, unfit=[2, 3], fit=[4], meanwhile=outlast_the_trial)
 
     def test_however_many_unfit_ones_come_before_it(self):
         self.give_two_notice(hosts=2, unfit=range(2, 8), fit=[8])
@@ -212,6 +226,24 @@ class CatchingUp(JoiningTest):
         self.release()
         self.assert_counted(failing=[3, 4, 5])
         self.assert_no_sample_began_twice()
+
+    def leave_two_newcomers_alone(self, unfit):
+        for rank in [2 * unfit, 2 * unfit + 1]:
+            (self.folder / f"maxima-{rank}").touch()
+        self.start_samples("again")
+        for host in [2, 3]:
+            self.join(host, self.address_by(1))
+        for rank in range(4):
+            (self.folder / f"leave-first-{rank}").touch()
+        self.release()
+        self.assert_counted(failing=[unfit])
+        self.assert_no_sample_began_twice()
+
+    def test_newcomers_alone_drop_the_one_whose_container_the_job_never_had(self):
+        self.leave_two_newcomers_alone(unfit=2)
+
+    def test_whichever_rank_it_has(self):
+        self.leave_two_newcomers_alone(unfit=3)
 
     def offer_three_unfit_heirs_to_five_hosts(self):
         """Unlike in a job of three, the last host lacks copies of some of the state."""
