@@ -14,7 +14,7 @@ NEVER = ["--timeout", 10000]
 
 
 class Evict(GatedTest):
-    def test_a_healthy_host_is_told_and_the_answer_is_right(self):
+    def test_a_stuck_host_is_told_and_the_answer_is_right(self):
         self.start_job(4)
         self.assertEqual(self.give_order("evict", [0], through=0).returncode, 0)
         self.release()
@@ -98,6 +98,50 @@ class Evict(GatedTest):
         self.release()
         self.assert_ends(6)
         self.assertEqual(self.numbers_after("restored"), [(0, 6)])
+
+
+class WorkingHosts(GatedTest):
+    """They run empty epochs after their commits. See gated_samples.cpp."""
+
+    def start_working(self, count, copies):
+        self.command = [program("launcher-gated-samples"), self.folder, "again"]
+        self.start_job(count, "--copies", copies)
+        self.hold("counted", 0, range(count))
+        self.release()
+        self.wait_for("held counted 0", range(count))
+        (self.folder / "linger-1").touch()
+        self.release("counted", 0)
+        wait_until(lambda: (1, 0) in self.numbers_after("restored"), "the second sample begins")
+
+    def evict_and_lose_another(self, hosts, victim):
+        for generation in range(1, 5):
+            self.hold("restoring", generation, [victim])
+        result = self.give_order("evict", hosts)
+        self.assertEqual(result.returncode, 0, result)
+        wait_until(lambda: any(line.startswith("held restoring") for _, line in self.said),
+                   "the next restore is due")
+        for pid in self.hosts[victim].children():
+            os.kill(pid, signal.SIGKILL)
+        (self.folder / "linger-1").unlink()
+
+    def assert_counted(self, failing):
+        codes = self.finish()
+        self.assertEqual(set(self.numbers_after("total")), {(0, 3007), (1, 6007), (2, 9007)},
+                         self.log)
+        self.assertEqual(self.numbers_after("restored").count((0, 0)), 1, self.log)
+        self.assertEqual({host for host, code in codes.items() if code}, set(failing), self.log)
+
+    def test_one_hands_over_first_and_so_costs_no_copy(self):
+        self.start_working(3, copies=1)
+        self.evict_and_lose_another([2], victim=1)
+        self.assert_counted(failing=[1])
+
+    def test_also_beside_one_that_does_not_answer(self):
+        self.start_working(5, copies=2)
+        self.send(signal.SIGSTOP, [4])
+        self.evict_and_lose_another([3, 4], victim=2)
+        self.send(signal.SIGCONT, [4])
+        self.assert_counted(failing=[2, 4])
 
 
 class Quorum(GatedTest):
