@@ -1,11 +1,21 @@
-# Bug 1425: the eviction of a healthy host uses up a spare copy
+# Bug 1425: the eviction of a healthy host used up a spare copy
 
 **Found by** an independent check of clients' records, in 1 of 300 jobs.
 
-**How it shows.** A host that answered was evicted. Two processes were killed before the restore had ended, and a commit with two spare copies was gone. With a drain in its place, the state survives.
+**How it showed.** A host that answered was evicted. Two processes were killed before the restore had ended, and a commit with two spare copies was gone. With a drain in its place, the state survived.
 
-**Cause.** An evicted host is treated as lost, and hands nothing over, even if it could.
+**Cause.** An evicted host was treated as lost, and handed nothing over, even if it could.
 
-**Not tried.** To have a host that still answers hand over first, for a bounded time.
+**Fix.** `relay evict` gives a working host an order to drain, and removes only one that has failed. That is a host whose agent or processes don't answer in 2 s,
+whose program stays outside Relay for 10 s, or whose drain is called off or takes over 60 s. If another host is what holds that drain up, the command says so and the notice stands.
 
-**Test.** `known_bugs.1425-eviction_costs_a_copy`.
+| Option | Why not, or why |
+|---|---|
+| Refuse to evict a host that answers | A stuck program answers too. |
+| Always drain first | That fails the generation with nobody named. The eviction of a stuck host would then have to wait for the regroup, and so for every other process. |
+| Have the agents do it | It needs a new message, and a second way to take a notice back. |
+| **The command drains a host once it has seen its programs call Relay** | It needs only the two orders that exist. |
+
+**Cost.** A dead host is evicted 2 s later, and a stuck one up to 10 s later. One that works but can't hand over, as behind a deaf link, takes a minute. A working host now exits with 0.
+
+**Tests.** `WorkingHosts` in `launcher.test_eviction`. `kmer.hosts` now stops the launcher that it evicts, which would otherwise be drained.

@@ -113,18 +113,12 @@ class WorkingHosts(GatedTest):
         self.release("counted", 0)
         wait_until(lambda: (1, 0) in self.numbers_after("restored"), "the second sample begins")
 
-    def evict_and_lose_another(self, hosts, victim):
-        for generation in range(1, 5):
-            self.hold("restoring", generation, [victim])
+    def evict(self, hosts):
         result = self.give_order("evict", hosts)
         self.assertEqual(result.returncode, 0, result)
-        wait_until(lambda: any(line.startswith("held restoring") for _, line in self.said),
-                   "the next restore is due")
-        for pid in self.hosts[victim].children():
-            os.kill(pid, signal.SIGKILL)
-        (self.folder / "linger-1").unlink()
 
     def assert_counted(self, failing):
+        (self.folder / "linger-1").unlink()
         codes = self.finish()
         self.assertEqual(set(self.numbers_after("total")), {(0, 3007), (1, 6007), (2, 9007)},
                          self.log)
@@ -133,15 +127,21 @@ class WorkingHosts(GatedTest):
 
     def test_one_hands_over_first_and_so_costs_no_copy(self):
         self.start_working(3, copies=1)
-        self.evict_and_lose_another([2], victim=1)
+        for generation in range(1, 5):
+            self.hold("restoring", generation, [1])
+        self.evict([2])
+        wait_until(lambda: any(line.startswith("held restoring") for _, line in self.said),
+                   "the next restore is due")
+        for pid in self.hosts[1].children():
+            os.kill(pid, signal.SIGKILL)
         self.assert_counted(failing=[1])
 
     def test_also_beside_one_that_does_not_answer(self):
         self.start_working(5, copies=2)
         self.send(signal.SIGSTOP, [4])
-        self.evict_and_lose_another([3, 4], victim=2)
+        self.evict([3, 4])
         self.send(signal.SIGCONT, [4])
-        self.assert_counted(failing=[2, 4])
+        self.assert_counted(failing=[4])
 
 
 class Quorum(GatedTest):

@@ -156,9 +156,26 @@ class Target {
     };
     for (const Time until = Clock::now() + longest_hand_over; !agents.empty();) {
       agents = without(agents, those_that_pass(agents, order, time_to_answer, has_left));
-      if (is_called_off || Clock::now() >= until || those_not_stuck(agents) != agents) break;
+      if (is_called_off || those_not_stuck(agents) != agents) break;
+      if (agents.empty() || Clock::now() < until) continue;
+      require_the_rest();
+      break;
     }
     return agents;
+  }
+
+  /// If another host holds the hand-over up, an eviction would cost a copy and gain no time.
+  void require_the_rest() const {
+    const Survey job = survey(job_, {});
+    for (Rank rank = 0; rank < job.roster.size(); ++rank) {
+      const Observation& seen = job.observations[rank];
+      const bool is_there = seen.response == Response::replied &&
+                            std::chrono::microseconds{seen.after.away} < longest_absence;
+      if (is_there || agents_.contains(job.roster.members[rank].agent)) continue;
+      fail("evict",
+           "it has notice, and leaves once the others have come to hand over. See "
+           "`relay status` for who is missing");
+    }
   }
 
   Agents those_not_stuck(const Agents& agents) const {
