@@ -8,7 +8,7 @@ The agent fails the generation again a second later. After five tries, or with n
 | Question | Options, all weighed by reading | Choice |
 |---|---|---|
 | Who retries? | A loop in the process, as in `leave()`, would have a limit of its own, and could go on regrouping after the others had given up. | The agent. All processes take the same path through `run_with_recovery`. |
-| Which tries count? | Leaving out those that a loss interrupts would never end with an heir that the kernel kills for its memory each time. | All but interims. |
+| Which tries count? | Leaving out those that a loss interrupts would never end with an heir that the kernel kills for its memory each time. | All but interims, and [each new host's first](bugs/1500-heirs-use-up-the-tries.md). |
 | How does a spare get in when no seat is free? | A regroup of its own first costs one more generation. Always giving it a leaver's seat would show every program more ranks than it was launched with. | It gets a leaver's seat only if no member stays. |
 | SIGTERM to one host, and an order to the only other? | Each sees no heir, so both could give up, and the signal would kill a holder needlessly. | Reports say who may stay. The signal waits for the order to be called off. |
 

@@ -13,8 +13,8 @@ A leaver now fails the generation itself as soon as that restore is done, and do
 **An attempt to break it** had a program whose retry did not restore. The leavers waited until they were killed, and the heir had no quorum.
 So a host with SIGTERM gives a trial 10 s, and then hands over untried. `test_sigterm_does_not_wait_for_ever_for_a_restore` shows that.
 
-**Cost.** In those cases a host with SIGTERM needs one more restore and regroup before it exits. Each unfit heir uses up one of its five tries.
+**Cost.** In those cases a host with SIGTERM needs one more restore and regroup before it exits.
 
-**Left.** [Bug 1303](1303-leave-trusts-untried-heirs.md).
+**Left.** [Bug 1303](1303-leave-trusts-untried-heirs.md). The fix also caused [bug 1500](1500-heirs-use-up-the-tries.md).
 
 **Tests.** `test_sigterm_leaves_the_job_to_the_heir_that_fits` and `test_a_notice_leaves_no_part_to_unfit_heirs_alone` in `launcher.test_catching_up`.

@@ -1,22 +1,22 @@
-# Bug 1303: `leave()` hands the state to newcomers that may not fit (open)
+# Bug 1303: leavers hand the state to newcomers that may not fit (open)
 
-**Found by** a review of [bug 1031](1031-drain-to-an-unfit-heir.md)'s fix.
+**Found by** a review of [bug 1031](1031-drain-to-an-unfit-heir.md)'s fix, and an attempt to break that of [bug 1301](1301-sigterm-trusts-untried-heirs.md).
 
-**How it shows.** Hosts call `leave()` just after others have joined, and before any restore. If too many of those have another build, the job ends.
+**Cause.** Only a restore shows whether a newcomer fits. A process in `leave()` can't stay for one, since its program makes no more containers. A host with SIGTERM can't stay for long.
 
-**Cause.** Only a restore shows whether a newcomer fits. A host with notice [stays for one](1301-sigterm-trusts-untried-heirs.md). A process in `leave()` can't, since its program makes no more containers.
+| How it showed | Fix |
+|---|---|
+| Hosts called `leave()` beside a tried one, and more new hosts than there are copies had another build. | No more new nodes inherit than there are copies, unless some process has declined its share. A hand-over no longer ends a probation. |
+| Only newcomers stayed, and one had other containers. All ended with `misuse`, since they find that out as they connect, before any has compared itself with the commit. So it was if one of them had restored, but not yet committed. | Newcomers inherit the labels of the job's conveyors. Misuse first costs the hosts on probation whose last conveyor has a strange label, then those that have never restored, and only then all. |
+| To drop three such hosts of four lost the state, with one spare copy. | Where all are on probation, the ruling names nobody, and the strange hosts hand over and leave. They get one chance, and are dropped at the next misuse. |
+| Heirs took 12 s to come to their restore, and SIGTERM's trial ended after 10 s. | The trial goes on while an heir has been away for most of it, and for 4 s more. No hand-over could begin without that heir. Once the notice is 10 s old, a trial that ends in a restore is the last, or slow heirs in turn would outlast Kubernetes' 30 s. |
 
-**Fixed** where a tried host stays. No more new nodes then inherit than there are copies, unless some process has declined its share. A hand-over also no longer ends a probation, which had let one unfit heir end the job as `misuse`, after a notice too.
-`test_leave_leaves_no_part_to_unfit_heirs_alone` and `test_an_unfit_heir_is_still_dropped_after_the_hand_over` in `launcher.test_catching_up` show those.
+**Weighed, and not built.** To drop one side blindly is right half of the time. To check containers against the inherited manifest fails because nothing says yet which `Checkpoints` they are for.
+To give SIGTERM no limit had lost jobs whose retry does not restore.
 
-**Open** where only newcomers stay. If their containers differ, the job ends as `misuse`, though some of them could have gone on. They find that out as they connect, before any has compared its containers with the commit.
+**Cost.** A hand-over carries up to 128 labels for each process. Reports have one more byte.
 
-**Not tried.** To drop one side blindly would be right half of the time. Each would have to check its containers against the inherited manifest before it connects them, when nothing yet says which `Checkpoints` they are for.
+**Open.** Newcomers that are left alone still end the job if they differ only in something that has no label, such as the type of a collective. So does a sole heir that is unfit, even if a fit host waits.
+That takes `leave()` by all, or SIGTERM and a program that works for 10 s without a restore. Until that restore, a run with a fit heir looks just the same, and there the leavers must go before they are killed.
 
-**Test.** `known_bugs.1303-leave_trusts_unfit_heirs`, expected to fail.
-
-**Three forms with SIGTERM,** found by an attempt to break the fix of bug 1301. No fix was tried.
-
-- Heirs that need over 10 s to restore are trusted untried. With one of two unfit, 3 of 3 jobs lost their commits.
-- Each trial counts as one of the five tries. Five unfit heirs ahead of a fit one lost the job, in one run.
-- So do trials that go well, which is new with that fix. With 26 fit hosts waiting, two leavers exited with 143 and handed nothing over, in 4 of 4 runs. No data was lost. A trial that ended in a restore should not count.
+**Tests.** In `launcher.test_catching_up`, those from `test_also_if_an_unfit_one_comes_after_it` to `test_leave_leaves_no_part_to_unfit_heirs_alone`. `known_bugs.1303-leave_trusts_unfit_heirs` is expected to fail.

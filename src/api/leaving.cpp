@@ -92,12 +92,15 @@ std::optional<Failure> Job::regroup_or_leave(const RegroupOptions& options) {
     if (generation->roster.interim_seats().empty())
       process_->report_failed_hand_over(hand_over.why_not);
   } else if (has_notice && !objection) {
-    process_->note_drained();
+    if (!flags.is_sent_away) process_->note_drained();
+    const char* const why = flags.is_sent_away
+                                ? "it may not fit the job: its containers are not those of the rest"
+                                : "its host had notice";
     process_->leave();
     return Failure{Reason::excluded,
                    {rank()},
                    concat(name_ranks(generation_->roster, {rank()}),
-                          " has handed over and left, since its host had notice")};
+                          " has handed over and left, since ", why)};
   } else {
     // The program objects, or the agent has taken the notice back for lack of heirs.
     next.note_progress();

@@ -135,7 +135,7 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
     if (Report& report = membership_->own_report(); report.cause) {
       report.spare_nodes = processes_.spare_nodes();
       report.holds_nothing = processes_.hold_nothing();
-      report.misfit = processes_.misfit();
+      report.misfit = std::max(report.misfit, processes_.misfit());
       report.applicants = processes_.applicants();
       report.expects_applicant = expects_applicant_ && !drain_.has_notice();
     }

@@ -3,6 +3,19 @@
 #include <algorithm>
 
 namespace relay {
+namespace {
+
+constexpr const char* misfits_must_go = "a new host may not fit the job, and is to leave, since ";
+
+bool may_misfits_hand_over(const ReportTable& reports, const Roster& roster) {
+  const auto has_had_its_chance = [](const Report& report) {
+    return report.misfit == Misfit::strange && report.has_notice;
+  };
+  return roster.has_had_checkpoints && roster.probation.ranks.count() == roster.size() &&
+         std::ranges::none_of(reports.all(), has_had_its_chance);
+}
+
+}  // namespace
 
 void judge_shortages(const ReportTable& reports, const Roster& roster, Verdict& verdict) {
   const Shortage* first = nullptr;
@@ -32,10 +45,19 @@ void judge_misuse(const ReportTable& reports, const Electorate& electorate, cons
     }
     RankSet lost = verdict.lost | suspects;
     if (suspects.empty() || lost.count() == roster.size()) continue;
+    if (least == Misfit::strange && may_misfits_hand_over(reports, roster)) {
+      verdict.cause = {verdict.lost.empty() ? Reason::regrouping : Reason::lost,
+                       misfits_must_go + verdict.cause.detail};
+      return;
+    }
     verdict.lost = std::move(lost);
     verdict.cause = {Reason::lost, "may not fit the job, since " + verdict.cause.detail};
     return;
   }
+}
+
+bool sends_misfits_away(const Cause& cause) {
+  return cause.reason >= Reason::lost && cause.detail.starts_with(misfits_must_go);
 }
 
 }  // namespace relay

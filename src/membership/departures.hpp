@@ -16,4 +16,8 @@ void judge_shortages(const ReportTable& reports, const Roster& roster, Verdict& 
 void judge_misuse(const ReportTable& reports, const Electorate& electorate, const Roster& roster,
                   Verdict& verdict);
 
+/// Where all are on probation, the strange ones may have the only copies of some of the state. So
+/// they first get one chance to hand over, by a ruling that loses nobody.
+bool sends_misfits_away(const Cause& cause);
+
 }  // namespace relay

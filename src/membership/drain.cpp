@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "membership/departures.hpp"
 #include "os/text.hpp"
 
 namespace relay {
@@ -65,7 +66,14 @@ void Drain::hear(const Presence& presence, Time now) {
 }
 
 void Drain::time_the_trial(Time now) {
-  if (now >= trial_due_) {
+  // The flag outlasts the regroup after a trial that has failed, until the process has its roster.
+  const bool is_on_trial =
+      has_failed_in_generation_ && std::ranges::any_of(context_.processes, [](const auto& entry) {
+        return entry.second.is_member() && entry.second.flags().tries_its_heirs;
+      });
+  // One heir that fits will do, if time is short.
+  const bool has_passed = std::exchange(was_on_trial_, is_on_trial) && !is_on_trial;
+  if (now >= trial_due_ || (has_passed && now >= notice_at_ + longest_trial)) {
     trial_due_ = never;
     has_overlong_trial_ = true;
   }
@@ -101,7 +109,7 @@ void Drain::give_up(const std::string& why) {
   notice_at_ = never;
   failed_tries_ = 0;
   tried_.clear();
-  has_overlong_trial_ = false;
+  has_overlong_trial_ = was_on_trial_ = false;
   Report& report = context_.membership->own_report();
   report.has_notice = report.may_stay = false;
   keep_applicants_out();
@@ -111,6 +119,7 @@ void Drain::tell_processes(bool is_leaving) {
   for (auto& [incarnation, process] : context_.processes) {
     if (!process.is_member()) continue;
     process.flags().may_stay = may_try_heirs();
+    process.flags().is_sent_away = is_misfit_;
     process.flags().has_notice = is_leaving;
   }
 }
@@ -121,8 +130,14 @@ void Drain::keep_applicants_out() {
 }
 
 void Drain::step(Time now) {
-  if (!has_notice() || failure_) return;
   Report& report = context_.membership->own_report();
+  const std::optional<Ruling>& ruling = context_.membership->ruling();
+  if (ruling && report.misfit == Misfit::strange && sends_misfits_away(ruling->verdict.cause)) {
+    is_misfit_ = true;
+    give_notice(now);
+  }
+  if (is_misfit_ && failure_) report.has_notice = true;
+  if (!has_notice() || failure_) return;
   report.may_stay = !must_go_ && !is_over();
   // Each generation must hear afresh who else has notice.
   if (!std::exchange(report.has_notice, true)) notice_due_ = now + time_to_gather_notices;

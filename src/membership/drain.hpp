@@ -38,14 +38,14 @@ class Drain {
   Time deadline() const { return std::min({notice_due_, trial_due_, query_due_}); }
   void close_generation() {
     notice_due_ = trial_due_ = query_due_ = never;
-    has_failed_in_generation_ = false;
+    has_failed_in_generation_ = was_on_trial_ = false;
   }
 
  private:
   /// Whether another host could take over that has no notice, or else one that `may_stay`.
   bool has_heir(const std::set<AgentId>& companions, Time now,
                 bool counts_those_that_may_stay = false) const;
-  bool may_try_heirs() const { return !must_go_ || !has_overlong_trial_; }
+  bool may_try_heirs() const { return !is_misfit_ && (!must_go_ || !has_overlong_trial_); }
   void time_the_trial(Time now);
   void give_up(const std::string& why);
   void tell_processes(bool is_leaving);
@@ -60,8 +60,11 @@ class Drain {
   Time trial_began_;
   /// When the new hosts are next asked whether their programs have come to Relay.
   Time query_due_ = never;
+  bool was_on_trial_ = false;
   bool has_overlong_trial_ = false;
   bool must_go_ = false;
+  /// It must go because a ruling says so. See sends_misfits_away().
+  bool is_misfit_ = false;
   std::set<AgentId> companions_;
   /// The processes that wait for an answer, by their orders' ids.
   std::map<std::uint64_t, std::uint64_t> orders_;

@@ -122,6 +122,8 @@ struct RecoveryFlags {
   std::atomic<bool> has_notice = false;
   /// The host has time to stay until its heirs have been through a restore.
   std::atomic<bool> may_stay = false;
+  /// Its notice is for a program that may not fit the job, so its leaving is no success.
+  std::atomic<bool> is_sent_away = false;
   /// A regroup would admit somebody.
   std::atomic<bool> has_applicant = false;
   /// The agent has been in the job from its start, so its host has not been away.

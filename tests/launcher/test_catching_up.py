@@ -187,6 +187,18 @@ class CatchingUp(JoiningTest):
         self.hold("restoring", 1, [2])
         self.give_two_notice(hosts=2, unfit=[2, 3], fit=[4], meanwhile=outlast_the_trial)
 
+    def test_one_slow_heir_that_fits_is_enough_for_sigterm(self):
+        def outlast_the_trial():
+            self.wait_for("held restoring 1", [2])
+            time.sleep(11)
+            self.release("restoring", 1)
+            self.assertEqual([self.hosts[host].finish() for host in [0, 1]], [0, 0])
+            self.release("restoring", 2)
+
+        self.hold("restoring", 1, [2])
+        self.hold("restoring", 2, [3, 4, 5])
+        self.give_two_notice(hosts=2, unfit=[], fit=[2, 3, 4, 5], meanwhile=outlast_the_trial)
+
     def test_however_many_unfit_ones_come_before_it(self):
         self.give_two_notice(hosts=2, unfit=range(2, 8), fit=[8])
 
@@ -227,23 +239,29 @@ class CatchingUp(JoiningTest):
         self.assert_counted(failing=[3, 4, 5])
         self.assert_no_sample_began_twice()
 
-    def leave_two_newcomers_alone(self, unfit):
-        for rank in [2 * unfit, 2 * unfit + 1]:
+    def leave_newcomers_alone(self, count, unfit):
+        for rank in [2 * host + place for host in unfit for place in range(2)]:
             (self.folder / f"maxima-{rank}").touch()
-        self.start_samples("again")
-        for host in [2, 3]:
-            self.join(host, self.address_by(1))
-        for rank in range(4):
+        self.start_samples("again", "--copies", 1, hosts=count)
+        for host in range(count, 2 * count):
+            self.join(host, self.address_by(1), "--copies", 1)
+        for rank in range(2 * count):
             (self.folder / f"leave-first-{rank}").touch()
         self.release()
-        self.assert_counted(failing=[unfit])
+        self.assert_counted(failing=unfit)
         self.assert_no_sample_began_twice()
+        for host in unfit:
+            self.assertNotEqual(self.hosts[host].finish(), 0, self.log)
+        self.assertIn("may not fit the job", self.log)
 
     def test_newcomers_alone_drop_the_one_whose_container_the_job_never_had(self):
-        self.leave_two_newcomers_alone(unfit=2)
+        self.leave_newcomers_alone(2, unfit=[2])
 
     def test_whichever_rank_it_has(self):
-        self.leave_two_newcomers_alone(unfit=3)
+        self.leave_newcomers_alone(2, unfit=[3])
+
+    def test_and_more_such_than_there_are_copies_hand_over_first(self):
+        self.leave_newcomers_alone(4, unfit=[4, 5, 6])
 
     def offer_three_unfit_heirs_to_five_hosts(self):
         """Unlike in a job of three, the last host lacks copies of some of the state."""
