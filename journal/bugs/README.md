@@ -458,13 +458,14 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1300](1300-starved-majority-aborts.md) | A job was aborted if most of its processes lacked memory or descriptors |
 | [1301](1301-sigterm-trusts-untried-heirs.md) | Hosts with notice left the job to heirs that could not restore |
 | [1302](1302-newcomers-end-a-job-without-checkpoints.md) | New hosts could outvote a job that has no `Checkpoints` (open) |
-| [1303](1303-leave-trusts-untried-heirs.md) | `leave()` hands the state to newcomers that may not fit (open) |
+| [1303](1303-leave-trusts-untried-heirs.md) | Leavers hand the state to newcomers that may not fit (open) |
 | [1420](1420-dropped-process-gets-no-advice.md) | A process that was dropped for a shortage did not say what to do |
 | [1421](1421-pipeline-passes-for-a-circle.md) | A pipeline of three mailboxes overflowed |
 | [1422](1422-queue-for-a-hall-passes-for-a-circle.md) | A queue for a hall passed for a circle |
 | [1423](1423-ucx-tcp-spins-at-a-cut.md) | Over UCX's TCP transport, a conveyor's destructor could spin at a cut |
 | [1424](1424-lone-processes-have-many-neighbours.md) | A process that was alone on its node could have hundreds of neighbours |
-| [1425](1425-eviction-costs-a-copy.md) | The eviction of a healthy host uses up a spare copy (open) |
+| [1425](1425-eviction-costs-a-copy.md) | The eviction of a healthy host used up a spare copy |
+| [1500](1500-heirs-use-up-the-tries.md) | Trials of heirs used up SIGTERM's five tries |
 | [1560](1560-old-checkpoint-of-cram.md) | An old checkpoint brought back the graph of a wrong reference |
 | [1561](1561-sam-with-a-long-cigar.md) | SAM of long reads without a header was refused, and not protected |
 | [1600](1600-losses-put-off-the-pause-limit.md) | A little packet loss keeps the pause limit from striking (open) |

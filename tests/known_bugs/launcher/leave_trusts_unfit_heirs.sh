@@ -1,21 +1,18 @@
 #!/usr/bin/env bash
 # P11: committed state is back "after any number leave in good order". Both hosts call leave() just after
-# two have joined. One of those has another build, and the other could go on.
-# With a second argument they get SIGTERM instead, and the newcomers take 15 s to come to their restore.
+# two have joined. One of those has another build, whose collective differs, and the other could go on.
 # shellcheck disable=SC1091,SC2154,SC2016
 source "$(dirname "$0")/common.bash"
 python=$1
-export BY_SIGNAL=$2
 cat >count.py <<'END'
 import os, time, numpy as np, relay
 checkpoints = relay.Checkpoints()
 def attempt(job):
-    if int(os.environ["RELAY_RANK"]) >= 2:
-        time.sleep(15 if os.environ.pop("BY_SIGNAL", "") else 0)
-    elif job.generation > 0 and not os.environ["BY_SIGNAL"]:
+    if int(os.environ["RELAY_RANK"]) < 2 and job.generation > 0:
         return job.leave()
+    relay.Collectives(job).all_reduce(np.zeros(1, os.environ["DTYPE"]))
     updates = relay.Updates(job)
-    counts = relay.HashMap(updates, np.dtype(os.environ["DTYPE"]))
+    counts = relay.HashMap(updates)
     for phase in relay.State(checkpoints, updates).phases(3):
         if job.generation == 0 and phase == 1:
             open("running", "w").close()
@@ -34,11 +31,10 @@ port=$((${rendezvous#*:} + 1))
 host 0 uint64 --rendezvous "$rendezvous" --join-port "$port"
 host 1 uint64 --rendezvous "$rendezvous"
 within 30 '[ -e running ]' || verdict 2 "the job did not start"
-host 2 "${OTHER_DTYPE:-uint32}" --join "127.0.0.1:$port"
+host 2 "${OTHER_DTYPE:-float64}" --join "127.0.0.1:$port"
 host 3 uint64 --join "127.0.0.1:$port"
 within 30 '[ "$(cat out2 out3 | grep -c "waits for a regroup")" = 2 ]' || verdict 2 "nobody applied"
 sleep 1
-[ -z "$BY_SIGNAL" ] || { kill -TERM "${launchers[@]:0:2}"; sleep 2; }
 touch go
 wait
 grep -q finished out3 && verdict 0 "OK: the heir that fits went on"
