@@ -12,8 +12,7 @@
 
 **Not chosen.** To stop at the first commit would miss a container that is made in a later phase, as the second test has.
 
-**Cost.** The job's own misuse in such a generation first has the hosts that joined named, and is told a regroup later. If they are more than the copies, the job ends because
-its state is gone, and only the failure before that names the misuse.
+**Cost.** The job's own misuse in such a generation first has the hosts that joined named, and is told a regroup later. It also caused [bug 1501](1501-own-error-drops-a-joined-host.md).
 
 **Left.** A host that has been through progress and another regroup is a member like any other, and nothing says whose build is the right one.
 

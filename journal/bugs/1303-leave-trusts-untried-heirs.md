@@ -8,13 +8,13 @@
 |---|---|
 | Hosts called `leave()` beside a tried one, and more new hosts than there are copies had another build. | No more new nodes inherit than there are copies, unless some process has declined its share. A hand-over no longer ends a probation. |
 | Only newcomers stayed, and one had other containers. All ended with `misuse`, since they find that out as they connect, before any has compared itself with the commit. So it was if one of them had restored, but not yet committed. | Newcomers inherit the labels of the job's conveyors. Misuse first costs the hosts on probation whose last conveyor has a strange label, then those that have never restored, and only then all. |
-| To drop three such hosts of four lost the state, with one spare copy. | Where all are on probation, the ruling names nobody, and the strange hosts hand over and leave. They get one chance, and are dropped at the next misuse. |
+| To drop three such hosts of four lost the state, with one spare copy. | If their loss could cost a commit, the ruling names nobody, and they hand over and leave. They get one chance, and are dropped at the next misuse. |
 | Heirs took 12 s to come to their restore, and SIGTERM's trial ended after 10 s. | The trial goes on while an heir has been away for most of it, and for 4 s more. No hand-over could begin without that heir. Once the notice is 10 s old, a trial that ends in a restore is the last, or slow heirs in turn would outlast Kubernetes' 30 s. |
 
 **Weighed, and not built.** To drop one side blindly is right half of the time. To check containers against the inherited manifest fails because nothing says yet which `Checkpoints` they are for.
 To give SIGTERM no limit had lost jobs whose retry does not restore.
 
-**Cost.** A hand-over carries up to 128 labels for each process. Reports have one more byte.
+**Cost.** A hand-over carries up to 128 labels for each process. Reports and rulings have three more fields.
 
 **Open.** Newcomers that are left alone still end the job if they differ only in something that has no label, such as the type of a collective. So does a sole heir that is unfit, even if a fit host waits.
 That takes `leave()` by all, or SIGTERM and a program that works for 10 s without a restore. Until that restore, a run with a fit heir looks just the same, and there the leavers must go before they are killed.

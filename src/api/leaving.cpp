@@ -93,9 +93,8 @@ std::optional<Failure> Job::regroup_or_leave(const RegroupOptions& options) {
       process_->report_failed_hand_over(hand_over.why_not);
   } else if (has_notice && !objection) {
     if (!flags.is_sent_away) process_->note_drained();
-    const char* const why = flags.is_sent_away
-                                ? "it may not fit the job: its containers are not those of the rest"
-                                : "its host had notice";
+    const char* const why =
+        flags.is_sent_away ? "its program may not fit the job" : "its host had notice";
     process_->leave();
     return Failure{Reason::excluded,
                    {rank()},

@@ -54,8 +54,7 @@ Engine::Engine(Ledger& ledger, ConveyorId conveyor, Rank self, Routes routes,
 
 Engine::~Engine() {
   if (!is_running() || ledger_.is_halted()) return;
-  const Cause cause{Reason::misuse,
-                    concat("rank ", self_, " destroyed a conveyor in the middle of an epoch")};
+  const Cause cause = abandonment_cause(self_);
   if (!ledger_.withhold(cause)) ledger_.raise_alarm(cause);
 }
 

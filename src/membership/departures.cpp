@@ -2,17 +2,47 @@
 
 #include <algorithm>
 
+#include "membership/removals.hpp"
+
 namespace relay {
 namespace {
 
-constexpr const char* misfits_must_go = "a new host may not fit the job, and is to leave, since ";
+/// Who may have caused the misuse by not fitting the job, the likeliest first.
+std::vector<RankSet> list_suspects(const Findings& known) {
+  const RankSet& probation = known.roster.probation.ranks;
+  RankSet erring;
+  for (const Report& report : known.reports.all()) erring.merge(report.erring);
+  if (!probation.includes(erring)) return {};
+  if (!erring.empty()) return {erring};
+  std::vector<RankSet> tiers;
+  for (const Misfit least : {Misfit::strange, Misfit::untried, Misfit::nothing}) {
+    AgentSet others;
+    for (const int agent : known.electorate.everyone().ranks()) {
+      if (known.reports[agent].misfit < least) others.insert(agent);
+    }
+    tiers.push_back(probation - known.electorate.ranks_of(others));
+  }
+  return tiers;
+}
 
-bool may_misfits_hand_over(const ReportTable& reports, const Roster& roster) {
-  const auto has_had_its_chance = [](const Report& report) {
-    return report.misfit == Misfit::strange && report.has_notice;
-  };
-  return roster.has_had_checkpoints && roster.probation.ranks.count() == roster.size() &&
-         std::ranges::none_of(reports.all(), has_had_its_chance);
+/// The hosts of those ranks, if the job can't simply do without them, and they have not had their
+/// chance to hand over.
+AgentSet choose_to_send_away(const RankSet& ranks, const Findings& known, const AgentSet& named) {
+  // Either it has had that, or its hand-over would cut short another host's trial of its heirs.
+  if (std::ranges::any_of(known.reports.all(), &Report::has_notice)) return {};
+  AgentSet hosts;
+  for (const Rank rank : ranks.ranks()) {
+    const Member& member = known.roster.members[rank];
+    const int agent = known.electorate.number_of(member.agent).value();
+    // A hand-over is progress, so a host that comes back each time could keep the job from its
+    // work.
+    const int failures = known.roster.probation.failures_of(member.launch_rank);
+    if (failures >= Probation::most_failed_admissions) return {};
+    hosts.insert(agent);
+  }
+  const bool are_needed =
+      known.roster.has_had_checkpoints && objection_to_removing(hosts, named, known);
+  return are_needed ? hosts : AgentSet{};
 }
 
 }  // namespace
@@ -35,29 +65,22 @@ void judge_shortages(const ReportTable& reports, const Roster& roster, Verdict& 
   }
 }
 
-void judge_misuse(const ReportTable& reports, const Electorate& electorate, const Roster& roster,
-                  Verdict& verdict) {
-  if (verdict.cause.reason != Reason::misuse || roster.interim) return;
-  for (const Misfit least : {Misfit::strange, Misfit::untried, Misfit::nothing}) {
-    RankSet suspects = roster.probation.ranks;
-    for (const int agent : electorate.everyone().ranks()) {
-      if (reports[agent].misfit < least) suspects = suspects - electorate.ranks_of(agent);
-    }
-    RankSet lost = verdict.lost | suspects;
-    if (suspects.empty() || lost.count() == roster.size()) continue;
-    if (least == Misfit::strange && may_misfits_hand_over(reports, roster)) {
+void judge_misuse(const Findings& known, Ruling& ruling) {
+  Verdict& verdict = ruling.verdict;
+  if (verdict.cause.reason != Reason::misuse || known.roster.interim) return;
+  for (const RankSet& suspects : list_suspects(known)) {
+    if (suspects.empty() || (verdict.lost | suspects).count() == known.roster.size()) continue;
+    const std::string why = "may not fit the job, since " + verdict.cause.detail;
+    ruling.sent_away = choose_to_send_away(suspects - verdict.lost, known, ruling.named);
+    if (ruling.sent_away.empty()) {
+      verdict.lost.merge(suspects);
+      verdict.cause = {Reason::lost, why};
+    } else {
       verdict.cause = {verdict.lost.empty() ? Reason::regrouping : Reason::lost,
-                       misfits_must_go + verdict.cause.detail};
-      return;
+                       "a new host is to hand over and leave. It " + why};
     }
-    verdict.lost = std::move(lost);
-    verdict.cause = {Reason::lost, "may not fit the job, since " + verdict.cause.detail};
     return;
   }
-}
-
-bool sends_misfits_away(const Cause& cause) {
-  return cause.reason >= Reason::lost && cause.detail.starts_with(misfits_must_go);
 }
 
 }  // namespace relay

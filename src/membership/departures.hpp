@@ -2,22 +2,16 @@
 // See journal/192-no-memory-is-a-loss.md.
 #pragma once
 
-#include "membership/electorate.hpp"
-#include "membership/report_table.hpp"
+#include "membership/findings.hpp"
 
 namespace relay {
 
 /// Adds the starved to the lost. It aborts only if nobody would be left.
 void judge_shortages(const ReportTable& reports, const Roster& roster, Verdict& verdict);
 
-/// Misuse beside hosts on probation may come from another build of the program. It costs those
-/// first, and comes again without them if it is the job's own. Only the likeliest of them go, since
-/// the rest may be all that hold the state.
-void judge_misuse(const ReportTable& reports, const Electorate& electorate, const Roster& roster,
-                  Verdict& verdict);
-
-/// Where all are on probation, the strange ones may have the only copies of some of the state. So
-/// they first get one chance to hand over, by a ruling that loses nobody.
-bool sends_misfits_away(const Cause& cause);
+/// Misuse beside hosts on probation may come from another build of the program, unless it is an old
+/// member's own deed. It costs the likeliest of those first, and comes again without them if it is
+/// the job's own. If their loss could cost a commit, they get one chance to hand over.
+void judge_misuse(const Findings& known, Ruling& ruling);
 
 }  // namespace relay

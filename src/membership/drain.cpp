@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "membership/departures.hpp"
 #include "os/text.hpp"
 
 namespace relay {
@@ -132,7 +131,7 @@ void Drain::keep_applicants_out() {
 void Drain::step(Time now) {
   Report& report = context_.membership->own_report();
   const std::optional<Ruling>& ruling = context_.membership->ruling();
-  if (ruling && report.misfit == Misfit::strange && sends_misfits_away(ruling->verdict.cause)) {
+  if (ruling && ruling->sent_away.contains(context_.membership->self())) {
     is_misfit_ = true;
     give_notice(now);
   }

@@ -63,7 +63,7 @@ class Drain {
   bool was_on_trial_ = false;
   bool has_overlong_trial_ = false;
   bool must_go_ = false;
-  /// It must go because a ruling says so. See sends_misfits_away().
+  /// It must go because a ruling has sent it away.
   bool is_misfit_ = false;
   std::set<AgentId> companions_;
   /// The processes that wait for an answer, by their orders' ids.

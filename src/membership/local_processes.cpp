@@ -10,10 +10,15 @@ namespace relay {
 
 void LocalProcesses::hear(LocalProcess& process, const FromProcess& message, Time now) {
   if (const auto* const cause = std::get_if<Cause>(&message)) {
-    if (process.rank && !process.request) raise_alarm(*cause);
+    if (!process.rank || process.request) return;
+    if (*cause == abandonment_cause(*process.rank))
+      membership_->own_report().erring.insert(*process.rank);
+    raise_alarm(*cause);
   } else if (const auto* const abort = std::get_if<Abort>(&message)) {
     if (!process.rank || membership_->is_excluded(*process.rank)) return;
     keep_least(abort_, abort->cause);
+    if (abort->cause.reason == Reason::misuse)
+      membership_->own_report().erring.insert(*process.rank);
     if (!has_told_ruling_) raise_alarm(abort->cause);
   } else if (const auto* const request = std::get_if<RegroupRequest>(&message)) {
     process.request = *request;

@@ -117,7 +117,8 @@ bool Membership::is_well_formed(const Report& report) const {
   return report.exited.fits(roster_.size()) && report.left.fits(roster_.size()) &&
          report.withdrawn.fits(roster_.size()) && report.dismissed.fits(roster_.size()) &&
          report.expelled.fits(roster_.size()) && report.starved.fits(roster_.size()) &&
-         report.refusing.fits(roster_.size()) && (!report.told || is_well_formed(*report.told)) &&
+         report.refusing.fits(roster_.size()) && report.erring.fits(roster_.size()) &&
+         (!report.told || is_well_formed(*report.told)) &&
          (!report.voted || is_well_formed(*report.voted)) &&
          are_agents(report.gone, report.dead, report.given_up, report.unreachable, report.vouched,
                     report.silent_later) &&
@@ -126,7 +127,8 @@ bool Membership::is_well_formed(const Report& report) const {
 
 bool Membership::is_well_formed(const Ruling& ruling) const {
   return ruling.verdict.lost.fits(roster_.size()) && ruling.verdict.left.fits(roster_.size()) &&
-         ruling.named.fits(electorate_.size()) && ruling.named.includes(ruling.removed);
+         ruling.named.fits(electorate_.size()) && ruling.named.includes(ruling.removed) &&
+         ruling.sent_away.fits(electorate_.size());
 }
 
 void Membership::repeat_to(int agent, Time now) {
@@ -291,7 +293,7 @@ Assessment Membership::draw_ruling() const {
   if (known_.staying.contains(self_) && known_.is_quorum(known_.reported - drawn.ruling.named) &&
       !known_.reported.includes(known_.staying - known_.timed_out - known_.to_remove))
     raise_to(drawn.ruling.done, complete_epochs(known_.reports, drawn.possible));
-  judge_misuse(known_.reports, electorate_, roster_, drawn.ruling.verdict);
+  judge_misuse(known_, drawn.ruling);
   judge_shortages(known_.reports, roster_, drawn.ruling.verdict);
   Verdict& verdict = drawn.ruling.verdict;
   if (verdict.lost.empty() && verdict.cause.reason == Reason::broken_link) {

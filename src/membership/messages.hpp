@@ -31,10 +31,12 @@ struct Ruling {
   EpochByConveyor done;
   /// Those of the named that go on request, and did not get their timeout.
   AgentSet removed;
+  /// These may not fit the job. They are not named, but must hand over and leave.
+  AgentSet sent_away;
 
   bool operator==(const Ruling&) const = default;
   static auto fields(auto& self) {
-    return std::tie(self.verdict, self.named, self.done, self.removed);
+    return std::tie(self.verdict, self.named, self.done, self.removed, self.sent_away);
   }
 };
 
@@ -112,6 +114,8 @@ struct Report {
   bool holds_nothing = false;
   /// The most of any of its members.
   Misfit misfit = Misfit::nothing;
+  /// Its processes whose misuse was their own deed, and no disagreement with another.
+  RankSet erring;
   /// Of those that others find unreachable, the ones that do answer it.
   AgentSet vouched;
   /// Agents that fell silent well after those that it finds unreachable. No ruling waits for them.
@@ -158,7 +162,7 @@ struct Report {
                     self.is_suspect, self.left, self.withdrawn, self.expects_applicant,
                     self.has_notice, self.may_stay, self.starved, self.shortage, self.requests,
                     self.spare_nodes, self.holds_nothing, self.silent_later, self.voted,
-                    self.complete, self.refusing, self.misfit);
+                    self.complete, self.refusing, self.misfit, self.erring);
   }
 };
 

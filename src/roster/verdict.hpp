@@ -37,6 +37,11 @@ inline Cause deafness_cause() {
           "had links that went deaf again after a regroup. Check the MTU and the fabric"};
 }
 
+inline Cause abandonment_cause(Rank rank) {
+  return {Reason::misuse,
+          "rank " + std::to_string(rank) + " destroyed a conveyor in the middle of an epoch"};
+}
+
 inline Cause regroup_cause() {
   return {Reason::regrouping, "a process called regroup()"};
 }

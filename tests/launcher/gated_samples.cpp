@@ -18,6 +18,7 @@
 //   maxima-LAUNCH_RANK         It has another operation.
 //   reals-LAUNCH_RANK          Its first collective has another type.
 //   narrow-PHASE               All make a scratch map then, which differs from launch rank 4 on.
+//   throws-LAUNCH_RANK         It throws an exception in the middle of a phase.
 //   leave-first-LAUNCH_RANK    It leaves as an attempt begins.
 //   linger-SAMPLE              All run empty epochs before they sum that sample up.
 // Its gates are numbered 10 times the sample, which counts from 0, plus:
@@ -32,6 +33,7 @@
 #include <filesystem>
 #include <memory>
 #include <optional>
+#include <stdexcept>
 #include <string>
 #include <thread>
 #include <utility>
@@ -173,6 +175,8 @@ class Program {
       pass("making", phase);
       make_scratch_map(scratch, updates, phase);
       for (int key = job_.rank(); key < keys; key += job_.size()) counts.add(key, sample_ + 1);
+      if (std::filesystem::exists(gates_ / fmt::format("throws-{}", launch_rank_)))
+        throw std::runtime_error("its own error");
     };
     while (state.phase() < phases) {
       if (beside != nullptr && beside->commit() == Status::failed) return Status::failed;

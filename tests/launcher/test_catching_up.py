@@ -388,7 +388,33 @@ class CatchingUp(JoiningTest):
     def test_or_after_a_commit(self):
         self.join_with_a_scratch_map_that_differs(phase=1)
 
-    def test_so_is_one_whose_collective_differs(self):
+    def test_more_such_than_there_are_copies_hand_over_what_they_have_committed(self):
+        (self.folder / "narrow-1").touch()
+        self.start_samples("again", "--copies", 1)
+        for host in [2, 3]:
+            self.join(host, self.address_by(1), "--copies", 1)
+        self.release()
+        self.assert_counted(failing=[2, 3])
+        self.assert_no_sample_began_twice()
+
+    def throw_beside_a_newcomer(self, launch_rank):
+        self.start_samples("again")
+        self.admit_in_the_second_sample()
+        (self.folder / f"throws-{launch_rank}").touch()
+        self.release("restoring", 11)
+
+    def test_an_old_member_s_own_error_is_not_blamed_on_a_newcomer(self):
+        self.throw_beside_a_newcomer(0)
+        self.finish()
+        self.assertIn("destroyed a conveyor", self.log)
+        self.assertNotIn("may not fit", self.log)
+
+    def test_a_newcomer_s_own_error_costs_only_that_process(self):
+        self.throw_beside_a_newcomer(4)
+        self.assert_counted(failing=[2])
+        self.assertNotIn("gone on without this process", self.log)
+
+    def test_a_newcomer_whose_collective_differs_is_turned_away(self):
         for rank in [4, 5]:
             (self.folder / f"reals-{rank}").touch()
         self.start_samples("again")
