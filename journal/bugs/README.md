@@ -468,6 +468,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1500](1500-heirs-use-up-the-tries.md) | Trials of heirs used up SIGTERM's five tries |
 | [1560](1560-old-checkpoint-of-cram.md) | An old checkpoint brought back the graph of a wrong reference |
 | [1561](1561-sam-with-a-long-cigar.md) | SAM of long reads without a header was refused, and not protected |
+| [1501](1501-own-error-drops-a-joined-host.md) | One process's own error had a healthy host named that had joined long before |
 | [1600](1600-losses-put-off-the-pause-limit.md) | A little packet loss keeps the pause limit from striking (open) |
 | [1540](1540-ended-epoch-passes-for-awaited.md) | A cut at the end of a phase passed for a deadlock |
 | [1541](1541-precaution-makes-a-circle.md) | A large call made a pipeline a circle again |
