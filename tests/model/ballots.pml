@@ -27,11 +27,11 @@
 #define is_quorum(voters, gone) \
     is_majority((voters) & ~((gone) | uncounted), EVERYONE & ~((gone) | uncounted))
 
-typedef Acceptor { unsigned promised : 3; unsigned accepted : 3; unsigned value : 5 }
+typedef Acceptor { unsigned promised : 3; unsigned accepted : 3; unsigned value : 8 }
 
 /* What its leader knows. Until `is_accepting`, `value` is that of the ballot `latest`. */
 typedef Ballot {
-  unsigned leader : 4; unsigned voters : 4; unsigned latest : 3; unsigned value : 5;
+  unsigned leader : 4; unsigned voters : 4; unsigned latest : 3; unsigned value : 8;
   bit is_started, is_accepting
 }
 

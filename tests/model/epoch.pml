@@ -10,7 +10,8 @@
  *
  * CMakeLists.txt says how the states are spent: on PUSHES, FAULTS or BALLOTS. -DCHAIN makes the
  * tree 0-1-2 instead of 0 with two children, so that node 2 is no witness and may vote early. With
- * -DINVITED the witnesses do too. Each -DBUG_... plants a bug. */
+ * -DINVITED the witnesses do too. With -DEXITS a node may instead lose a second process, which has
+ * no part in the endgame, and its agent may tell of that early. Each -DBUG_... plants a bug. */
 
 #define N 3
 #ifdef CHAIN
@@ -37,7 +38,7 @@ typedef Node {
   bit is_halted, row_voted, row_done;
   /* The agent. */
   bit has_told_of_leaver, has_given_up;
-  unsigned told : 5;
+  unsigned told : 8;
 
   mtype wave = count, to_tell = none, half_done = none, outcome = working
 }
@@ -48,7 +49,7 @@ chan to_parent[N] = [1] of { byte, byte, bit };
 byte previous_pushed = 255, previous_delivered;
 
 /* The agents whose reports are final, and what those say. */
-byte reported, report_done, report_possible;
+byte reported, report_done, report_possible, exited;
 /* Nothing passes between these two sets of agents. */
 byte side_a, side_b;
 
@@ -63,9 +64,10 @@ bool P3_holds = true, P4_holds = true, P6_holds = true;
 #define timed_out (HAS(side_a, _pid) -> side_b : (HAS(side_b, _pid) -> side_a : 0))
 #define can_hear(agents) ((agents) & ~timed_out)
 
-/* A ruling is the agents that it names, and these bits. */
+/* A ruling is the agents that it names, these bits, and those whose exits it lists. */
 #define IS_DONE 8
 #define IS_RULING 16
+#define EXITS_OF(agents) ((agents) << 5)
 
 /* An agent names those that have gone, and one end of a dead link if a third vouches for both. */
 #ifdef BUG_SILENCE_IS_LOSS
@@ -79,7 +81,8 @@ bool P3_holds = true, P4_holds = true, P6_holds = true;
 
 /* It has heard all the reports that can reach it, or only those that do not say `done`. */
 #define REPORTS(choice) (can_hear(reported) & ~(choice -> report_done & ~BIT(_pid) : 0))
-#define ruling_from(reports) (IS_RULING | named | ((reports) & report_done -> IS_DONE : 0))
+#define ruling_from(reports) (IS_RULING | named | EXITS_OF((reports) & exited) | \
+    ((reports) & report_done -> IS_DONE : 0))
 #define is_possible(reports) (((reports) & ~report_possible) == 0)
 #if defined(BUG_NO_WAIT_IN_DOUBT)
 #define awaited 0
@@ -100,12 +103,14 @@ bool P3_holds = true, P4_holds = true, P6_holds = true;
 #endif
 #define may_presume_done(reports) (HAS(staying, _pid) && \
     is_possible(reports) && ((reports) & PROVERS) && (awaited & ~(reports)))
-#define proposal_from(reports) (ruling_from(reports) | (may_presume_done(reports) -> IS_DONE : 0))
+#define proposal_from(reports) \
+    precedent_or(reports, ruling_from(reports) | (may_presume_done(reports) -> IS_DONE : 0))
 #define may_propose(reports) (has_majority && \
     (may_judge(reports, awaited) || (HAS(reported, _pid) && may_presume_done(reports))))
 #define has_value may_propose(REPORTS(0))
 
 #include "ballots.pml"
+#include "early_news.pml"
 
 #define is_running (is_present && self.half_done == none && !self.is_halted && \
                     self.outcome == working && self.untold == 0)
@@ -273,16 +278,11 @@ inline tell_process() {
   fi
 }
 
-/* An agent may give its own ruling if it can't be part of a quorum, or if no decision could differ
- * on the outcome. It then takes no other's word that an agent has left, and so has the farewell. */
+/* An agent may give its own ruling if it can't be part of a quorum. It then takes no other's word
+ * that an agent has left, and so has the farewell. */
 #define OWN_SIGHT (REPORTS(1) | can_hear(left))
-/* A leader does without an agent's vote only once that one's kernel has its proposal. */
-#define has_ballot_begun \
-    (ballot(1).is_started || ballot(2).is_started || ballot(BALLOTS + 1).is_started)
 #define may_rule_alone(reports) (is_undecided && self.told == 0 && \
-    may_judge(reports, can_hear(staying)) && \
-    (!has_majority || !HAS(staying, _pid) || (!is_possible(reports) && !has_ballot_begun) || \
-     HAS(report_done, _pid)))
+    may_judge(reports, can_hear(staying)) && (!has_majority || !HAS(staying, _pid)))
 
 /* What it has voted for may have been decided, and so comes before its own ruling. */
 inline rule_alone() {
@@ -293,8 +293,8 @@ inline rule_alone() {
 #ifdef BUG_CONTRADICTED_AGENT_STAYS
 #define is_contradicted false
 #else
-#define is_contradicted \
-    (((self.told ^ decision) & IS_DONE) || (self.told & ~decision & EVERYONE & ~gone))
+#define is_contradicted (((self.told ^ decision) & (IS_DONE | EXITS_OF(EVERYONE))) || \
+    (self.told & ~decision & EVERYONE & ~gone))
 #endif
 
 inline take_decision() {
@@ -303,6 +303,9 @@ inline take_decision() {
   :: else -> self.has_given_up = is_contradicted && !HAS(decision, _pid)
   fi;
   check_agreement();
+  /* Early news costs nobody its place. */
+  P4_holds = !self.has_given_up || timed_out;
+  assert(P4_holds);
   self.told = IS_RULING
 }
 
@@ -354,9 +357,11 @@ inline note_items() {
 
 #define steps_with_farewells(set) \
   :: d_step { may_ask_to_accept(set) && may_propose(REPORTS(0)) -> \
-       farewells = set; own_value = proposal_from(REPORTS(0)); ask_to_accept() } \
+       farewells = set; own_value = proposal_from(REPORTS(0)); \
+       wait_for_the_kernels(); ask_to_accept() } \
   :: d_step { may_ask_to_accept(set) && may_propose(REPORTS(1)) -> \
-       farewells = set; own_value = proposal_from(REPORTS(1)); ask_to_accept() } \
+       farewells = set; own_value = proposal_from(REPORTS(1)); \
+       wait_for_the_kernels(); ask_to_accept() } \
   :: d_step { may_decide(set) -> decide(); take_decision() }
 
 hidden byte child_pushed, child_delivered, child_is_empty;
@@ -414,6 +419,7 @@ active [N] proctype relay() {
 #endif
   :: d_step { may_rule_alone(REPORTS(0)) -> self.told = ruling_from(REPORTS(0)); rule_alone() }
   :: d_step { may_rule_alone(OWN_SIGHT) -> self.told = ruling_from(OWN_SIGHT); rule_alone() }
+  steps_of_early_news
 
   /* The ballots. */
   steps_of_ballot(1)
@@ -441,7 +447,12 @@ active [N] proctype relay() {
        fi;
        vanish();
        left = left | BIT(_pid) }
+#ifdef EXITS
+  :: d_step { faults_left > 0 && is_present && !HAS(exited, _pid) ->
+       exited = exited | BIT(_pid); raise_alarm(side_a, side_b) }
+#else
   :: d_step { may_raise_alarm -> raise_alarm(0, 0) }
+#endif
   :: d_step { may_raise_alarm -> raise_alarm(BIT(_pid), EVERYONE - BIT(_pid)) }
   :: d_step { faults_left > 0 -> faults_left = 0 }
 
