@@ -487,6 +487,22 @@ TEST_P(PlantedInATie, ANewLauncherWinsItAfterACommit) {
   expect_the_tie_to_go_to(0);
 }
 
+TEST_P(PlantedInATie, ANewLauncherLosesItAfterAMereRestore) {
+  replace_rank_0(/*launcher_pid=*/1);
+  job[1].note_keeping({}, 1, true);
+  job[1].note_commit({.is_restore = true});
+  job[1].note_failed_step(Moment::committing);
+  expect_the_tie_to_go_to(1);
+}
+
+TEST_P(PlantedInATie, ANewLauncherWinsItAfterACommitOfAJobThatDidNotStartAfresh) {
+  replace_rank_0(/*launcher_pid=*/1);
+  job[1].note_keeping({.may_start_afresh = true}, 1, true);
+  job[1].note_commit({.is_restore = true, .phase = 1, .stamp = 1});
+  job[1].note_commit({.phase = 2, .stamp = 3, .previous_stamp = 1});
+  expect_the_tie_to_go_to(0);
+}
+
 INSTANTIATE_TEST_SUITE_P(EachWinner, PlantedInATie, testing::Values(0, 1));
 
 TEST_F(PlantedInFailure, MostProcessesOnFewNodesAreAMinority) {

@@ -2,6 +2,8 @@
 
 # After so many failed admissions in a row, new hosts are not put on probation.
 MOST_FAILED_ADMISSIONS = 3
+# A replacement that has run this long when an interim is entered had applied in time for it.
+TIME_TO_APPLY_S = 1
 
 
 def is_quorum(voters, electorate, preferred):
@@ -25,6 +27,24 @@ def seats_in(world, view):
     hosts = {stint.process.host for stint in view.stints}
     lost = {rank for host in hosts for rank in world.losses(view.parent, host, view.entered)}
     return {rank for rank in absent if view.previous_ranks[rank] in lost}
+
+
+def hosts_with_replacements(world, view, surely_waiting=False):
+    """A seat in an interim gives its host a vote only if a replacement is waiting there."""
+    def may_count(process):
+        death = world.deaths.get(process)
+        if not surely_waiting:
+            if death and death.kind == "exit":
+                death = death._replace(latest=process.ending.time + world.skew_s)
+            return (process.started < view.entered
+                    and not (death and death.latest + TIME_TO_APPLY_S < view.entered))
+        return (process.started + TIME_TO_APPLY_S + world.skew_s < view.entered
+                and not (death and death.earliest < view.entered))
+
+    replaced = {seat for seat in seats_in(world, view) for dead in world.occupants(view, seat)[:1]
+                for other in world.by_launch_rank[view.launch_ranks[seat]]
+                if other.started > dead.started and may_count(other)}
+    return world.history.hosts_of(view, replaced)
 
 
 def launchers_in(world, view):
@@ -69,6 +89,13 @@ def may_follow_failed_admissions(world, view):
     return True
 
 
+def may_have_a_third_voter(world, view, hosts):
+    """A host that has only seats votes too, if a replacement there was in time."""
+    unrecorded = {seat for seat in seats_in(world, view) if not world.occupants(view, seat)}
+    return bool((hosts_with_replacements(world, view) | world.history.hosts_of(view, unrecorded))
+                - set(hosts))
+
+
 def preferred_host(world, view):
     """The second of two, if the first alone is on probation. Where the records can't show that, one
     host still wins the tie: the one that fared better."""
@@ -85,9 +112,7 @@ def preferred_host(world, view):
     first, second = hosts
     answers = {one and not other for one in on_probation(world, view, first)
                for other in on_probation(world, view, second)}
-    # A host that has only seats makes a third, if a replacement there was in time.
-    if (len(world.history.hosts_of(view, range(view.size))) > 2
-            or may_follow_failed_admissions(world, view)):
+    if may_have_a_third_voter(world, view, hosts) or may_follow_failed_admissions(world, view):
         answers.add(False)
     is_second = fate(second) > fate(first) if len(answers) > 1 else answers.pop()
     return second if is_second else None

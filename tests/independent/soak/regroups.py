@@ -2,14 +2,12 @@
 
 import collections
 
-from electorate import is_quorum, preferred_host, seats_in
+from electorate import hosts_with_replacements, is_quorum, preferred_host, seats_in
 from history import BLOWS
 from verdicts import as_ranges
 
 # A newcomer that has been running this long before a failure is surely waiting.
 SETTLED_IN_S = 3
-# A replacement that has run this long when an interim is entered had applied in time for it.
-TIME_TO_APPLY_S = 1
 
 
 def check(world):
@@ -118,24 +116,6 @@ def may_regroup(voters, electorate, left, named, preferred):
     rest = electorate - named
     return (has_majority(voters, electorate)
             or has_majority(rest, electorate) and has_majority(voters, rest))
-
-
-def hosts_with_replacements(world, view, surely_waiting=False):
-    """A seat in an interim gives its host a vote only if a replacement is waiting there."""
-    def may_count(process):
-        death = world.deaths.get(process)
-        if not surely_waiting:
-            if death and death.kind == "exit":
-                death = death._replace(latest=process.ending.time + world.skew_s)
-            return (process.started < view.entered
-                    and not (death and death.latest + TIME_TO_APPLY_S < view.entered))
-        return (process.started + TIME_TO_APPLY_S + world.skew_s < view.entered
-                and not (death and death.earliest < view.entered))
-
-    replaced = {seat for seat in seats_in(world, view) for dead in world.occupants(view, seat)[:1]
-                for other in world.by_launch_rank[view.launch_ranks[seat]]
-                if other.started > dead.started and may_count(other)}
-    return world.history.hosts_of(view, replaced)
 
 
 def votes_for(world, view, kept):

@@ -249,19 +249,21 @@ class Interims(Story):
 class Ties(Story):
     """Only host 1 and a replacement of rank 0 are left, and then those two are parted."""
 
-    def wrongs(self, winner, is_relaunched, generations):
+    def wrongs(self, winner, is_relaunched, generations, has_seat=False):
         self.setUp()
         lost = [0, 1, *range(4, 10)]
         self.note(10, lost, "killed")
         self.note(10.3, [2, 3], f"failed lost {listed(lost)}")
+        lineups = ["0,2,3,4 2,3,4 0"] if has_seat else ["0,2,3 2,3 0", "0,2,3 0,1,2 -"]
+        seat = ",3" * has_seat
         newcomer = self.records[0]
         newcomer += ["10.4 0 launched"] * is_relaunched + ["10.5 200 started 0"]
-        for generation, lineup in enumerate(["0,2,3 2,3 0", "0,2,3 0,1,2 -"][:generations], 1):
+        for generation, lineup in enumerate(lineups[:generations], 1):
             newcomer.append(f"{10 + generation} 200 member {generation} 0 {lineup}")
             for rank in (2, 3):
                 self.note(10 + generation, [rank], f"member {generation} {rank - 1} {lineup}")
-        newcomer.append("23 200 failed lost 1,2")
-        self.note(23, [2, 3], "failed lost 0")
+        newcomer.append(f"23 200 failed lost 1,2{seat}")
+        self.note(23, [2, 3], f"failed lost 0{seat}")
         last = f"member {generations + 1}"
         newcomer.append(f"23.1 200 {last} 0 0 0 -" if winner == 0 else "23.1 200 refused")
         for rank in (2, 3):
@@ -280,6 +282,9 @@ class Ties(Story):
 
     def test_a_replacement_under_the_old_launcher_wins(self):
         self.expect_winner(0, is_relaunched=False, generations=1)
+
+    def test_a_host_that_has_only_seats_and_no_replacement_leaves_no_doubt(self):
+        self.expect_winner(1, is_relaunched=True, generations=1, has_seat=True)
 
 
 class Lists(Story):

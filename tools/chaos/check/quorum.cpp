@@ -4,6 +4,7 @@
 #include <map>
 
 #include "check/losses.hpp"
+#include "record/moment.hpp"
 
 namespace chaos {
 namespace {
@@ -18,14 +19,25 @@ Standings::key_type launcher_of(const Generation& generation, Rank rank) {
   return {generation.lineup.hosts[rank], process != nullptr ? process->launcher_pid : 0};
 }
 
-/// A commit proves all who took part. So may half a phase, which the records don't show.
-Standing earned_in(const Generation& generation) {
-  Standing earned = Standing::on_probation;
+bool has_failed_in(const Generation& generation, Moment step) {
+  return std::ranges::any_of(generation.members, [&](const Member& member) {
+    return member.stint != nullptr && member.stint->failed_step == name_of(step);
+  });
+}
+
+/// A commit proves all who took part, unless they have started afresh. So may a part of a resumable
+/// phase, or the restore that keeps it, and the records don't show how large that was.
+Standing earned_in(const Generation& generation, bool may_have_kept_a_part) {
+  Standing earned = may_have_kept_a_part || has_failed_in(generation, Moment::resumable)
+                        ? Standing::in_doubt
+                        : Standing::on_probation;
   for (const Member& member : generation.members) {
-    if (member.stint == nullptr || !member.process->state) continue;
-    if (member.has_gone_on() && !member.process->state->may_start_afresh &&
-        !std::ranges::all_of(member.stint->commits, &CommitSeen::is_restore))
-      return Standing::proven;
+    if (member.stint == nullptr ||
+        std::ranges::all_of(member.stint->commits, &CommitSeen::is_restore))
+      continue;
+    const bool is_afresh =
+        member.process->state->may_start_afresh && member.stint->commits.front().phase == 0;
+    if (member.has_gone_on() && !is_afresh) return Standing::proven;
     earned = Standing::in_doubt;
   }
   return earned;
@@ -34,10 +46,13 @@ Standing earned_in(const Generation& generation) {
 /// Any launcher that is not among them is new, and on probation.
 Standings standings_before(const History& history, const Generation& last) {
   Standings standings;
+  bool has_resumable_phase_failed = false;
   for (const Generation& generation : history.generations()) {
     if (generation.lineup.generation >= last.lineup.generation) break;
-    const Standing earned =
-        generation.lineup.generation == 0 ? Standing::proven : earned_in(generation);
+    const Standing earned = generation.lineup.generation == 0
+                                ? Standing::proven
+                                : earned_in(generation, has_resumable_phase_failed);
+    has_resumable_phase_failed |= has_failed_in(generation, Moment::resumable);
     const Ranks seats = find_seats(history, generation);
     Standings next;
     for (Rank rank = 0; rank < generation.size(); ++rank) {
@@ -61,6 +76,23 @@ int fate_of(const Generation& generation, int node) {
   return fate;
 }
 
+/// A node that has only seats votes too, if an applicant there was in time.
+bool may_have_a_third_voter(const History& history, const Generation& generation,
+                            const std::map<int, Ranks>& ranks_by_node) {
+  for (Rank rank = 0; rank < generation.size(); ++rank) {
+    if (ranks_by_node.contains(generation.lineup.nodes[rank])) continue;
+    const Member& seat = generation.members[rank];
+    const auto may_be_awaited = [&](const Process& process) {
+      return process.launch_rank == seat.launch_rank &&
+             process.started_at > seat.process->started_at &&
+             process.started_at < generation.formed_at + history.clock_skew();
+    };
+    if (seat.process == nullptr || std::ranges::any_of(history.processes(), may_be_awaited))
+      return true;
+  }
+  return false;
+}
+
 /// The second of two nodes, if it is proven and the first is on probation.
 std::optional<int> find_preferred(const History& history, const Generation& generation) {
   const Ranks seats = find_seats(history, generation);
@@ -80,10 +112,9 @@ std::optional<int> find_preferred(const History& history, const Generation& gene
   const int second = ranks_by_node.rbegin()->first;
   if (standing_of(first) == Standing::proven || standing_of(second) == Standing::on_probation)
     return std::nullopt;
-  // A node that has only seats makes a third, if an applicant there was in time.
-  const bool is_sure =
-      standing_of(first) == Standing::on_probation && standing_of(second) == Standing::proven &&
-      Nodes(generation.lineup.nodes.begin(), generation.lineup.nodes.end()).size() == 2;
+  const bool is_sure = standing_of(first) == Standing::on_probation &&
+                       standing_of(second) == Standing::proven &&
+                       !may_have_a_third_voter(history, generation, ranks_by_node);
   if (is_sure || fate_of(generation, second) > fate_of(generation, first)) return second;
   return std::nullopt;
 }
