@@ -44,4 +44,7 @@ paused majority has just ruled the epoch failed. Those that run have heard the s
 
 Above 17 nodes, an invited witness of an empty epoch votes without proof. A root that is paused within 0.1 s of inviting still holds the news back.
 
+Seed 8300082571, at 30 s and signed, is that too. The first of two agents decides alone, and is paused before it has sent the decision. The other has promised, so any list of its own might be contradicted, which would cost its place.
+It waits until the pause limit, 18 s longer than a cut that had just healed allows.
+
 **Test.** `known_bugs.185-crash_beside_paused_launcher` kills a whole host, and is expected to fail.

@@ -60,6 +60,8 @@ Seed 4410600461, at 10 s and signed, names a healthy host, as it does at dd3a727
 Its machine then freezes for 1.2 s. Agent 3 says that it is held up from 8.7 s, can't replace its connection, and times out at 11.05 s; the others vouch for both, and host 3 is named.
 That TCP had backed off and the freeze took its one try in between is inferred: the trace shows no packets. No fix was tried.
 
+It needs no freeze at that timeout. With calls refused, a cut of 5 to 8 s falls across TCP's try after 6 s, and the next is too late: 161 runs in 500 of `cut-beside-refused-calls`. At 4 s and at 30 s none failed.
+
 **Tests.** `known_bugs.211-seed_*`, which are expected to fail.
 
 **Attempt to break the fix of the short list.** 439 real jobs with about 2,900 faults, aimed at an agent that wakes without a quorum, gave no wrong list and no hang. They did not reproduce the seed's held-up report.
@@ -87,4 +89,4 @@ By reading, a ballot that already has its value can still name the other end.
 | 8100134648 | A minority regrouped | A quorum had accepted a ruling, and its proposer had nobody left to tell. The checker now counts the votes too | `sim.unannounced_decision` |
 | 8100006843, 8100090364, 8100037005 | The job outgrew its launch | Heirs get the seats that an interim holds for the lost, which were counted twice | `sim.heirs-beside-an-unlisted-loss` |
 | 8100277564 | An empty list | A node that was in an interim only for its applicant had left. A real process has the interim's seats in its list | `sim.waiting_node_leaves` |
-| 8100091322 | Late news | An order to evict lay with a paused agent. That was allowed only if that agent heard the decision before any process did | None |
+| 8100091322 | Late news | An order to evict lay with a paused agent. That was allowed only if that agent heard the decision before any process did | `sim.order-lies-with-a-paused-agent` |

@@ -231,6 +231,14 @@ foreach(timeout 10 20)
                --seed 1 --runs 300 --story launcher-stops-in-a-cut --timeout ${timeout})
 endforeach()
 add_sim_test(second-silent-host sim --seed 1 --runs 150 --story second-silent-host --timeout 30)
+add_sim_test(order-lies-with-a-paused-agent sim --seed 1 --runs 200 --story order-lies-with-a-paused-agent)
+add_sim_test(pauses-in-the-ballot-on-a-dead-link sim --seed 1 --runs 2000
+             --story pauses-in-the-ballot-on-a-dead-link --timeout 2 --signing all)
+add_sim_test(cut-beside-refused-calls sim --seed 1 --runs 200 --story cut-beside-refused-calls --timeout 30)
+add_sim_test(eviction-before-failures sim --seed 1 --runs 500 --story eviction-before-failures --state)
+add_sim_test(catches_curt-eviction sim
+             --seed 1 --runs 20 --story eviction-before-failures --state --plant curt-eviction)
+set_tests_properties(sim.catches_curt-eviction PROPERTIES PASS_REGULAR_EXPRESSION "an eviction has cost")
 
 # Reports through a leader: what they cost in large jobs, and every kind of fault in small ones.
 add_sim_test(kill-among-200 sim --seed 1 --runs 6 --story kill-among-200 --timeout 30)

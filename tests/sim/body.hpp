@@ -75,6 +75,8 @@ struct AgentBody {
   std::map<std::uint64_t, Time> evictions;
   /// When an agent accepted the first of those.
   Time evicted_at = never;
+  /// `relay evict` was run for it while it worked.
+  bool was_evicted_in_health = false;
   bool was_given_an_order = false;
   bool was_killed = false;
   bool must_leave = false;

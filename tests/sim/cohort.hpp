@@ -87,6 +87,8 @@ struct Cohort {
     return ranks;
   }
   bool has_committed() const { return std::ranges::any_of(records, &MemberRecord::has_committed); }
+  /// Then no new host gets in, unless the regroup waits for it, and none is on probation.
+  bool has_had_too_many_failures() const { return failed_admissions >= 3; }
 
   const Roster roster;
   const Shape shape;
@@ -99,6 +101,9 @@ struct Cohort {
   std::vector<AgentRecord> agents;
   /// The agents that were in the job at its last commit before this generation.
   std::set<AgentId> proven;
+  /// The regroups in a row that have dropped only hosts on probation.
+  int failed_admissions = 0;
+  bool follows_a_failed_admission = false;
   /// What the agents told each other had been decided.
   std::optional<Ruling> decision;
   /// Whom a ballot's ruling names, and who has said that it accepts that.
@@ -132,6 +137,14 @@ struct Cohort {
   std::vector<std::vector<Wave>> waves;
   std::map<EpochId, DeliveryChecker> deliveries;
 };
+
+/// The nodes of the applicants that an interim keeps waiting vote too.
+inline std::vector<Member> voters_of(const Roster& roster) {
+  std::vector<Member> voters = roster.members;
+  if (roster.interim) std::ranges::copy(roster.interim->awaited, std::back_inserter(voters));
+  std::ranges::stable_sort(voters, {}, &Member::launch_rank);
+  return voters;
+}
 
 /// Incarnations are process ids in disguise, since none may be zero.
 inline std::uint64_t incarnation_of(int process) {

@@ -130,7 +130,7 @@ class DelayChecker {
           agent.body->thread.was_paused_in({cut.start, std::min(time, mended_by(cut))});
       needs_a_call |= agent.body->ended_at <= time;
     }
-    return has_a_sleeper && needs_a_call;
+    return has_a_sleeper && needs_a_call && stage_.scenario.excuses(Excuse::second_timeout);
   }
 
   /// By then every connection that it broke has been replaced.
@@ -216,15 +216,13 @@ class DelayChecker {
   }
 
   /// A paused agent may hold back what it alone could know: that an epoch was done, or that there
-  /// was an exit or an unmade link on its node. Only an exit would explain a link that broke.
+  /// was an exit on its node. Only an exit would explain a link that broke.
   Time end_of_wait_for(const AgentRecord& sleeper, const Interval& pause,
                        const Witnesses& witnesses, const MemberRecord& told) const {
     if (witnesses.are_in_doubt || pause.end <= witnesses.first_alarm) return pause.end;
-    if (!witnesses.are_a_quorum && needs_the_decision(sleeper, pause, told)) return pause.end;
-    const auto was_found_by_a_sleeper = [&](const auto& link) {
-      return cohort_.body_of(std::get<0>(link)).agent.thread.was_paused_in(pause);
-    };
-    if (std::ranges::any_of(cohort_.unmade_links, was_found_by_a_sleeper)) return pause.end;
+    if (!witnesses.are_a_quorum && stage_.scenario.excuses(Excuse::paused_majority) &&
+        needs_the_decision(sleeper, pause, told))
+      return pause.end;
     if (!told.verdict) return pause.end;
     // The list may have only what came to light when the wait was over.
     Time end = pause.end;
@@ -234,7 +232,9 @@ class DelayChecker {
       const Interval hidden = body.ended_at > pause.end
                                   ? pause
                                   : Interval{body.ended_at, body.ended_at + news_of_a_crash};
-      if (body.agent.thread.was_paused_in(hidden)) continue;
+      if (body.agent.thread.was_paused_in(hidden) &&
+          stage_.scenario.excuses(Excuse::exit_under_a_paused_agent))
+        continue;
       // The order lay unread with the sleeper.
       if (sleeper.body->was_given_an_order && body.agent.evicted_at >= pause.end &&
           body.agent.evicted_at != never && cohort_.decision &&

@@ -33,6 +33,9 @@ struct Settings {
   Story story = nullptr;
   /// --plant: a bug that must be caught. Use it to test the checkers. See journal/07-simulation.md.
   Plant plant = Plant::none;
+  /// --deny: the checkers do without one excuse. Use it to show the open bug behind that. See
+  /// journal/1523-which-excuses-stay.md.
+  Excuse denied = Excuse::none;
   /// --exhaustive: a fault before every send, which took 2,000 small seeds to 123,470 runs for
   /// crashes alone. Use it on small jobs. See journal/07-simulation.md.
   bool is_exhaustive = false;
@@ -147,6 +150,7 @@ class Sweep {
     add_sockets(scenario);
     add_gateways(scenario);
     scenario.plant = settings_.plant;
+    scenario.denied = settings_.denied;
     scenario.has_firewalls = !settings_.has_silent_cuts;
     scenario.blocks_ports = settings_.blocks_ports;
     scenario.keeps_state = settings_.keeps_state;
@@ -248,6 +252,13 @@ void add_options(CLI::App& app, Settings& settings) {
              {{"none", Signing::none}, {"all", Signing::all}, {"mixed", Signing::mixed}});
   add_choice(app, "--story", settings.story,
              "A scenario written by hand. The seed varies its delays", stories());
+  add_choice(app, "--deny", settings.denied, "Do without an excuse that an open bug needs",
+             {{"reset-beside-a-pause", Excuse::reset_beside_a_pause},
+              {"exit-under-a-paused-agent", Excuse::exit_under_a_paused_agent},
+              {"paused-majority", Excuse::paused_majority},
+              {"second-timeout", Excuse::second_timeout},
+              {"second-cut", Excuse::second_cut},
+              {"missed-farewell", Excuse::missed_farewell}});
   add_choice(app, "--plant", settings.plant, "Put a bug into the fakes, which must be caught",
              {{"dropped-item", Plant::dropped_item},
               {"repeated-item", Plant::repeated_item},
@@ -268,6 +279,7 @@ void add_options(CLI::App& app, Settings& settings) {
               {"late-farewell", Plant::late_farewell},
               {"early-farewell", Plant::early_farewell},
               {"forgotten-losses", Plant::forgotten_losses},
+              {"curt-eviction", Plant::curt_eviction},
               {"reckless-budget", Plant::reckless_budget}});
 }
 

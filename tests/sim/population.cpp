@@ -18,6 +18,32 @@ std::set<AgentId> agents_of(const std::vector<Member>& members) {
   return agents;
 }
 
+/// Whether the regroup has dropped some, but only of hosts on probation. Those into an interim and
+/// out of it are one.
+bool is_a_failed_admission(const Cohort& last, const Roster& next) {
+  const std::vector<Rank> dropped =
+      (last.ranks_of(last.roster.members) - last.ranks_of(next.members)).ranks();
+  const auto is_proven = [&](const Member& member) { return last.proven.contains(member.agent); };
+  if (last.roster.interim && (!last.follows_a_failed_admission || dropped.empty()))
+    return last.follows_a_failed_admission;
+  return !dropped.empty() && std::ranges::any_of(last.roster.shown().members, is_proven) &&
+         std::ranges::none_of(dropped,
+                              [&](Rank rank) { return is_proven(last.roster.members[rank]); });
+}
+
+void judge_probation(const Cohort& last, Cohort& next, bool keeps_state) {
+  next.follows_a_failed_admission = is_a_failed_admission(last, next.roster);
+  if (next.follows_a_failed_admission)
+    next.failed_admissions = last.failed_admissions + (next.roster.interim ? 0 : 1);
+  if (!keeps_state && next.has_had_too_many_failures()) return;
+  // Without state, a probation lasts for one generation.
+  const bool have_passed = keeps_state ? last.has_committed() && !last.roster.begins_with_hand_over
+                                       : !next.roster.interim;
+  next.proven = agents_of(last.roster.members);
+  if (!have_passed)
+    std::erase_if(next.proven, [&](AgentId agent) { return !last.proven.contains(agent); });
+}
+
 }  // namespace
 
 Population::Population(Stage& shared) : stage(shared) {}
@@ -60,28 +86,14 @@ Cohort& Population::cohort_of(const Roster& roster) {
   std::vector<int> ids;
   std::map<AgentId, int> places;
   std::set<std::uint64_t> nodes;
-  // The nodes of the applicants that an interim keeps waiting vote too.
-  std::vector<Member> voters = roster.members;
-  if (roster.interim) std::ranges::copy(roster.interim->awaited, std::back_inserter(voters));
-  std::ranges::stable_sort(voters, {}, &Member::launch_rank);
-  if (const Cohort* const last = find_cohort(roster.previous_id);
-      last != nullptr && (stage.scenario.keeps_state ||
-                          roster.probation.failed_admissions < Probation::most_failed_admissions)) {
-    cohort.proven = last->proven;
-    // Without state, a probation lasts for one generation.
-    const bool have_passed = stage.scenario.keeps_state
-                                 ? last->has_committed() && !last->roster.begins_with_hand_over
-                                 : !roster.interim;
-    if (have_passed) cohort.proven = agents_of(last->roster.members);
-    const std::set<AgentId> seated = agents_of(last->roster.members);
-    std::erase_if(cohort.proven, [&](AgentId agent) { return !seated.contains(agent); });
-    // Of two hosts, one that has yet to see a commit loses the tie.
-    if (agents_of(voters).size() == 2 && agents_of(roster.members).size() == 2)
-      std::ranges::stable_sort(
-          voters, {}, [&](const Member& member) { return !cohort.proven.contains(member.agent); });
-  } else {
-    cohort.proven = agents_of(roster.members);
-  }
+  std::vector<Member> voters = voters_of(roster);
+  cohort.proven = agents_of(roster.members);
+  if (const Cohort* const last = find_cohort(roster.previous_id))
+    judge_probation(*last, cohort, stage.scenario.keeps_state);
+  // Of two hosts, one on probation loses the tie.
+  if (agents_of(voters).size() == 2 && agents_of(roster.members).size() == 2)
+    std::ranges::stable_sort(
+        voters, {}, [&](const Member& member) { return !cohort.proven.contains(member.agent); });
   for (const Member& member : voters) {
     Body& body = processes[process_of(member.incarnation)]->body();
     const auto [place, is_new] = places.try_emplace(member.agent, places.size());

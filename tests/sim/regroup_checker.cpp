@@ -56,22 +56,48 @@ class RegroupChecker {
     }));
   }
 
-  /// With state, a regroup need only admit a new host if it is the first since a commit. Without,
-  /// it must if no other is new or was in the last generation, or if it waits for that replacement.
+  /// How many new hosts leave those that have done some work a quorum. One always may get in.
+  int room_for_new_hosts(const Member& applicant, const Cohort& next) const {
+    const RankSet taken = cohort_.ranks_of(next.roster.members);
+    std::set<AgentId> holders;
+    std::set<AgentId> untried;
+    for (const Rank rank : taken.ranks()) {
+      const AgentId agent = cohort_.roster.members[rank].agent;
+      const bool has_worked =
+          cohort_.proven.contains(agent) || cohort_.records[rank].has_committed();
+      (has_worked ? holders : untried).insert(agent);
+    }
+    std::erase_if(untried, [&](AgentId agent) { return holders.contains(agent); });
+    // They count on the tie only if they had it already, and the applicant would not take it.
+    const Member lowest = voters_of(next.roster).front();
+    const auto goes_on = [&](const AgentRecord& agent) {
+      return agent.ranks - taken != agent.ranks;
+    };
+    const Rank rank = cohort_.roster.rank_of(lowest.incarnation);
+    const bool wins_a_tie = rank != Roster::newcomer && holders.contains(lowest.agent) &&
+                            std::ranges::find_if(cohort_.agents, goes_on)->ranks.contains(rank) &&
+                            lowest.launch_rank < applicant.launch_rank;
+    return std::max<int>(std::ssize(holders) - (wins_a_tie ? 0 : 1), 1) - std::ssize(untried);
+  }
+
+  /// Only for want of room, or after regroups in vain. Without state, a regroup that waits for
+  /// replacements takes them all.
   bool may_keep_out(const Member& applicant, const Cohort& next) const {
     const Scenario& scenario = stage_.scenario;
     if (!scenario.keeps_state && scenario.replacement_wait() > 0s &&
         !next.roster.is_added(applicant))
       return false;
     const auto has_committed = [&](Rank rank) { return cohort_.records[rank].has_committed(); };
-    const auto is_new = [&](const Member& member) {
-      return !next.proven.contains(member.agent) ||
-             (!scenario.keeps_state && !cohort_.proven.contains(member.agent));
-    };
-    return (scenario.keeps_state &&
-            std::ranges::none_of(cohort_.ranks_of(next.roster.members).ranks(), has_committed)) ||
-           std::ranges::any_of(next.roster.members, is_new) ||
-           (next.roster.interim && std::ranges::any_of(next.roster.interim->awaited, is_new));
+    if (scenario.keeps_state
+            ? std::ranges::none_of(cohort_.ranks_of(next.roster.members).ranks(), has_committed)
+            : next.has_had_too_many_failures())
+      return true;
+    const auto admitted = std::ranges::count_if(next.agents, [&](const AgentRecord& agent) {
+      return std::ranges::count(cohort_.agents, agent.body, &AgentRecord::body) == 0;
+    });
+    // Heirs come one at a time, if none but leavers are left.
+    const bool is_for_heirs = scenario.keeps_state && next.roster.begins_with_hand_over;
+    return admitted >= room_for_new_hosts(applicant, next) || (is_for_heirs && admitted > 0);
   }
 
   int most_seats() const {
@@ -348,23 +374,30 @@ class RegroupChecker {
     return last;
   }
 
+  /// Its agent was there to vote, and nothing but a cut could have it named.
+  bool was_refused_in_health(const MemberRecord& record) const {
+    const AgentBody& agent = record.body->agent;
+    const Time time = record.refused_at;
+    return time != never && !agent.had_died_by(time) && !was_evicted_by(agent, time) &&
+           !troubles_.has_passed_pause_limit(agent.thread, time) &&
+           !troubles_.is_unfit(*record.body, time);
+  }
+
   /// However one cut heals, it does not end a job of which a majority could always reach each
-  /// other.
+  /// other. Those that reach both sides count with either, unless the other side failed too.
   void check_job_goes_on() {
     const std::span<const Cut> cuts = stage_.paths.cuts();
     if (cuts.size() != 1 || !cohort_.unmade_links.empty()) return;
+    std::map<int, AgentSet> refused;
+    std::map<int, AgentSet> all;
+    for (const MemberRecord& record : cohort_.records) {
+      const int side = cuts.front().side_of_host[record.body->host];
+      all[side].insert(record.agent);
+      if (was_refused_in_health(record)) refused[side].insert(record.agent);
+    }
     for (const int side : {1, -1}) {
-      AgentSet refused;
-      for (const MemberRecord& record : cohort_.records) {
-        const bool is_there = cuts.front().side_of_host[record.body->host] == side;
-        const AgentBody& agent = record.body->agent;
-        if (is_there && record.refused_at != never && !agent.had_died_by(record.refused_at) &&
-            !troubles_.has_passed_pause_limit(agent.thread, record.refused_at) &&
-            !was_evicted_by(record.body->agent, record.refused_at) &&
-            !troubles_.is_unfit(*record.body, record.refused_at))
-          refused.insert(record.agent);
-      }
-      if (!troubles_.is_quorum(refused, {})) continue;
+      const AgentSet company = refused[-side] == all[-side] ? refused[0] : AgentSet{};
+      if (!troubles_.is_quorum(refused[side] | company, {})) continue;
       return stage_.report("Quorum", "a majority was refused, although it was never parted");
     }
   }

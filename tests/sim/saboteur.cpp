@@ -57,6 +57,10 @@ void Saboteur::strike(const Fault& fault, Process& victim) {
       return;
     case Kind::evict:
       return evict(victim.agent());
+    case Kind::evict_command:
+      victim.body().agent.was_evicted_in_health = true;
+      if (scenario_.plant == Plant::curt_eviction) return evict(victim.agent());
+      return victim.agent().give_notice();
     case Kind::notice:
     case Kind::crash_node:
     case Kind::freeze_node:

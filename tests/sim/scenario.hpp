@@ -79,6 +79,8 @@ struct Fault {
     evict,   ///< An operator tells some process that the victim's host is dead, whether or not it
              ///< is.
     starve,  ///< The process is refused memory.
+    /// `relay evict` is run for a host that works, and so drains it. `evict` is its last resort.
+    evict_command,
   };
 
   Kind kind = Kind::crash;
@@ -123,6 +125,19 @@ enum class Plant {
   early_farewell,
   reckless_budget,
   forgotten_losses,
+  curt_eviction,
+};
+
+/// What the checkers let pass only because a bug is open. journal/1523-which-excuses-stay.md has
+/// each.
+enum class Excuse {
+  none,
+  reset_beside_a_pause,
+  exit_under_a_paused_agent,
+  paused_majority,
+  second_timeout,
+  second_cut,
+  missed_farewell,
 };
 
 /// `any` is mostly `mixed`, a tenth of the time `large`, and now and then `full`. From `ambush` on,
@@ -232,11 +247,13 @@ struct Scenario {
   /// If so, one in this many is a stranger.
   int usurpers_per_stranger = 4;
   Plant plant = Plant::none;
+  Excuse denied = Excuse::none;
 
   int size() const { return static_cast<int>(host_of_rank.size()); }
   std::uint64_t node_of(int host, Rank launch_rank) const {
     return host * nodes_per_host + launch_rank % nodes_per_host;
   }
+  bool excuses(Excuse excuse) const { return excuse != denied; }
   bool has_tiny_sockets() const { return messages_per_socket < 100; }
   bool can_sign(int host) const;
   /// Whether a signed call from the one host to the other gets through.

@@ -27,20 +27,48 @@ RankSet chosen_losses(const Stage& stage, const Cohort& cohort, const Cohort& ne
   return chosen;
 }
 
+const Cohort& last_to_commit(Population& population, const Cohort& cohort) {
+  const Cohort* committers = &cohort;
+  while (committers->roster.generation > 0 && !committers->has_committed())
+    committers = population.find_cohort(committers->roster.previous_id);
+  return *committers;
+}
+
+/// The eviction of a working host is no failure, so it leaves all the copies for those that follow.
+void check_evictions(Population& population, const Cohort& cohort, const Cohort& next) {
+  const Cohort& committers = last_to_commit(population, cohort);
+  const RankSet gone =
+      committers.ranks_of(committers.roster.members) - committers.ranks_of(next.roster.members);
+  std::set<std::uint64_t> lost;
+  std::set<std::uint64_t> failed;
+  for (const Rank rank : gone.ranks()) {
+    const MemberRecord& record = committers.records[rank];
+    const Body& body = *record.body;
+    if (committers.roster.begins_with_hand_over && body.agent.has_notice && record.has_committed())
+      continue;
+    const std::uint64_t node = committers.roster.members[rank].node_key;
+    lost.insert(node);
+    if (body.has_crashed || !body.agent.was_evicted_in_health) failed.insert(node);
+  }
+  const int copies = population.stage.scenario.spare_nodes;
+  if (std::ssize(failed) <= copies && std::ssize(lost) > copies) {
+    population.stage.report("Chosen losses", "an eviction has cost generation {} its last commit",
+                            next.roster.generation);
+  }
+}
+
 /// A choice must allow for all that was lost before its alarm. It can't foresee what comes after.
 void check_regroup(Population& population, const Cohort& cohort, const Cohort& next) {
   Stage& stage = population.stage;
   const RankSet chosen = chosen_losses(stage, cohort, next);
   if (chosen.empty()) return;
-  const Cohort* committers = &cohort;
-  while (committers->roster.generation > 0 && !committers->has_committed())
-    committers = population.find_cohort(committers->roster.previous_id);
+  const Cohort& committers = last_to_commit(population, cohort);
 
   const Time alarm = Troubles{stage, cohort}.first_alarm();
   std::set<std::uint64_t> lost_nodes;
   bool was_a_holder_chosen = false;
   bool is_a_holder_left = false;
-  for (const Member& holder : committers->roster.members) {
+  for (const Member& holder : committers.roster.members) {
     const Rank rank = cohort.roster.rank_of(holder.incarnation);
     const bool is_member = rank != Roster::newcomer;
     was_a_holder_chosen |= is_member && chosen.contains(rank);
@@ -63,8 +91,10 @@ void check_regroup(Population& population, const Cohort& cohort, const Cohort& n
 void check_state(Population& population) {
   if (!population.stage.scenario.keeps_state) return;
   for (const Cohort& next : population.cohorts) {
-    if (const Cohort* const cohort = population.find_cohort(next.roster.previous_id))
-      check_regroup(population, *cohort, next);
+    const Cohort* const cohort = population.find_cohort(next.roster.previous_id);
+    if (cohort == nullptr) continue;
+    check_regroup(population, *cohort, next);
+    check_evictions(population, *cohort, next);
   }
 }
 

@@ -3,40 +3,12 @@
 #include <numeric>
 #include <utility>
 
-#include "random.hpp"
+#include "story_parts.hpp"
 
 namespace relay::sim {
 namespace {
 
 using Kind = Fault::Kind;
-
-/// A job that is still at work when its faults strike, and whose survivors all regroup.
-Scenario job_on(std::vector<int> host_of_rank, std::uint64_t seed) {
-  const int host_count = std::ranges::max(host_of_rank) + 1;
-  Random random{seed};
-  return {.seed = seed,
-          .host_of_rank = std::move(host_of_rank),
-          .host_count = host_count,
-          .epochs = 4,
-          .most_items = 2,
-          .regrouping_percent = 100,
-          .longest_transit = random.pick<Duration>({20us, 1ms, 20ms}),
-          .longest_wake_up = random.pick<Duration>({5us, 200us, 5ms}),
-          .longest_exit = 10ms};
-}
-
-/// It strikes when rank 0 has its first epoch done.
-Fault cut_between(std::vector<int> side_of_host, Cut::Manner manner) {
-  return {.kind = Kind::dead_link,
-          .moment = Moment::done,
-          .victim = 0,
-          .side_of_host = std::move(side_of_host),
-          .manner = manner};
-}
-
-Fault after_first_epoch(Kind kind, Rank victim, std::optional<Duration> length = {}) {
-  return {.kind = kind, .moment = Moment::done, .victim = victim, .length = length};
-}
 
 /// Hosts 1 and 2 started with three processes each. What is left of host 1 has no quorum even with
 /// rank 0, which both ends can reach, and which puts the regroup off until the link has timed out.
@@ -938,8 +910,8 @@ Scenario heirs_beside_an_unlisted_loss(std::uint64_t seed) {
 
 }  // namespace
 
-const std::map<std::string, Story>& stories() {
-  static const std::map<std::string, Story> by_name{
+std::map<std::string, Story> stories() {
+  std::map<std::string, Story> by_name{
       {"silence-among-100", silence_among_100},
       {"kill-among-200", kill_among_200},
       {"kill-among-1000", kill_among_1000},
@@ -996,6 +968,7 @@ const std::map<std::string, Story>& stories() {
       {"cut-off-with-no-watch-left", cut_off_with_no_watch_left},
       {"crash-hidden-beside-a-dead-link", crash_hidden_beside_a_dead_link},
       {"crash-hidden-beside-a-sleeper", crash_hidden_beside_a_sleeper}};
+  by_name.merge(traced_stories());
   return by_name;
 }
 

@@ -12,6 +12,8 @@ namespace relay::sim {
 using Story = Scenario (*)(std::uint64_t seed);
 
 /// By name.
-const std::map<std::string, Story>& stories();
+std::map<std::string, Story> stories();
+/// Those of them that each pin the cause of one seed.
+std::map<std::string, Story> traced_stories();
 
 }  // namespace relay::sim

@@ -73,6 +73,7 @@ Time Troubles::nameable_from(Rank rank) const {
 
 bool Troubles::is_behind_a_second_cut(const Body& body, int teller, const RankSet& named,
                                       Time time) const {
+  if (!stage_.scenario.excuses(Excuse::second_cut)) return false;
   const std::span<const Cut> cuts = stage_.paths.cuts();
   const Time end = std::min(body.ended_at, body.agent.ended_at);
   return std::ranges::any_of(cuts, [&](const Cut& second) {
@@ -95,8 +96,8 @@ bool Troubles::may_miss_farewell(int agent, int leaver) const {
     return cut.separates(one.host, other.host) && cut.start <= other.parted_at &&
            mended_at(cut.end, one, other) >= other.left_at - keepalive_gap();
   };
-  return one.evicted_at != never && other.parted_at != never &&
-         std::ranges::any_of(one.evictions, came_before) &&
+  return stage_.scenario.excuses(Excuse::missed_farewell) && one.evicted_at != never &&
+         other.parted_at != never && std::ranges::any_of(one.evictions, came_before) &&
          std::ranges::any_of(stage_.paths.cuts(), is_in_the_way);
 }
 
@@ -110,7 +111,8 @@ std::vector<Interval> Troubles::outages_between(int agent, int other) const {
     if (!cut.separates(one.host, two.host)) continue;
     Interval outage{cut.start, cut.end_between(one.host, two.host)};
     if (!cut.stops_connections()) continue;
-    if (cut.manner == Cut::Manner::resets && !is_signed)
+    if (cut.manner == Cut::Manner::resets && !is_signed &&
+        stage_.scenario.excuses(Excuse::reset_beside_a_pause))
       outage.end = mended_at(outage.end, one, two);
     // The packets just before it, and just after, may be among those that are lost.
     if (stage_.paths.is_lossy(one.host, two.host, outage.start)) outage.start -= keepalive_gap();
@@ -126,14 +128,8 @@ std::vector<Interval> Troubles::outages_between(int agent, int other) const {
     }
   }
   std::erase_if(outages, [&](const Interval& outage) {
-    // Where no new call can be made, it takes TCP's next try, which may be as long again in coming.
-    const bool must_retry = std::ranges::any_of(stage_.paths.cuts(), [&](const Cut& cut) {
-      return cut.manner == Cut::Manner::refuses_calls && cut.separates(one.host, two.host) &&
-             cut.start <= outage.start + timeout && cut.end >= outage.end;
-    });
-    return outage.end <= outage.start + std::min(must_retry ? timeout / 2
-                                                            : stage_.scenario.longest_harmless_cut,
-                                                 shortened_cut()) ||
+    return outage.end <=
+               outage.start + std::min(stage_.scenario.longest_harmless_cut, shortened_cut()) ||
            outage.end < cohort_.founded_at - timeout;
   });
   for (const auto& [rank, peer, time] : cohort_.unmade_links) {
