@@ -92,6 +92,8 @@ void Peer::read(Duration pause, std::vector<Event>& events, Time now) {
     if (state_.path.outbound.is_up()) state_.write(own_message(Ping{}), now);
   }
   if (!is_closed(*inbound)) return;
+  // A roll call says how long the peer has gone unheard, and may have it time out on that word.
+  if (const auto answer = inbound->last_answer(now)) state_.path.inbound.note_answer(*answer);
   if (pause >= own_pause) state_.path.inbound.backdate(alive_at, now);
   // A leaver can't tell the reset of the other connection from a firewall's.
   if (state_.status.is_gone && !is_finished && state_.path.outbound.is_up())
