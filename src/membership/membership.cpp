@@ -151,8 +151,17 @@ std::optional<Cause> Membership::look_for_trouble(Time now) {
   if (decision() && !was_dead && known_.own.dead.contains(proposer)) {
     sender_.broadcast(*decision(), now);
   }
+  // One that has missed the decision would take itself for a minority, and start no ballot.
+  if (is_quorum_only_by_the_decision() && !std::exchange(has_spread_decision_, true))
+    sender_.broadcast(*decision(), now);
   if (cause || known_.own.cause) return cause;
   return decision() ? decision()->verdict.cause : known_.alarm;
+}
+
+bool Membership::is_quorum_only_by_the_decision() const {
+  if (!decision() || decision()->named.empty() || decision()->named.contains(self_)) return false;
+  return !electorate_.is_quorum(electorate_.everyone() - known_.written_off() - decision()->named,
+                                known_.left - decision()->named);
 }
 
 void Membership::step(const Wishes& wishes, Time now) {

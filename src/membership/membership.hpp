@@ -106,6 +106,8 @@ class Membership {
   void publish(Time now);
   /// Whether the agents may not all reach one leader, or each must hear the others at first hand.
   bool needs_broadcast() const;
+  /// Whether those that stay may be no quorum, if the named were still counted.
+  bool is_quorum_only_by_the_decision() const;
 
   void update_doubts(Time now);
   void judge_requests(Time now);
@@ -156,6 +158,7 @@ class Membership {
   /// To send at the next step, and to whom.
   std::vector<std::pair<int, PeerMessage::Body>> votes_;
   bool has_taken_decision_ = false;
+  bool has_spread_decision_ = false;
   std::optional<int> minority_;
 };
 
