@@ -79,7 +79,9 @@ An agent that wakes behind a one-way cut to its only ally is told a timeout afte
 In 2978813106 the end that was to stay was paused in its ballot. The other told its process `excluded`, ahead of the decision. The third host's word for the paused one then lapsed, so the ballot named that one, and the third was left without a quorum.
 
 **Fix.** An agent that tells its processes that they are out also gives itself up in its report, which voids its complaints. `sim.end-of-a-dead-link-stops-in-its-ballot` failed in 5 runs of 2,000 before, and in none of 10,000 since.
-By reading, a ballot that already has its value can still name the other end.
+
+A ballot that already had its value could still name the other end, if its leader was paused before it had sent that. Now an agent that has promised does not tell its processes that they are out, unless it has accepted a value.
+`sim.ballot-has-named-the-other-end` failed in 829 runs of 1,000 before. The cost is that such an end's news waits for a paused majority, as [all others' does](185-crash-beside-paused-agents.md) once a ballot has begun.
 
 ## The simulator's own mistakes
 

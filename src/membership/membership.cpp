@@ -337,6 +337,8 @@ void Membership::seek_ruling(Time now) {
   if (judging_.decision()) return take_ruling(*judging_.decision(), now);
   if (known_.told || !ruling) return;
   if (has_quorum && known_.staying.contains(self_)) return tell_ahead_of_the_paused(*ruling, now);
+  // A ballot that has begun may name the other end of the dead link, and both would then be out.
+  if (has_quorum && judging_.vote().promised.round > 0 && !judging_.vote().value) return;
   const bool may_tell = has_quorum ? !is_unexplained && alone_.are_most_paused(now)
                                    : alone_.may_rule_alone(ruling_ready_at_, now);
   if (!may_tell) return;

@@ -241,6 +241,7 @@ add_sim_test(catches_curt-eviction sim
 set_tests_properties(sim.catches_curt-eviction PROPERTIES PASS_REGULAR_EXPRESSION "an eviction has cost")
 add_sim_test(reset-hides-an-answer sim --seed 1 --runs 200 --story reset-hides-an-answer --timeout 30)
 add_sim_test(decision-stops-at-a-dead-link sim --seed 1 --runs 500 --story decision-stops-at-a-dead-link)
+add_sim_test(ballot-has-named-the-other-end sim --seed 1 --runs 200 --story ballot-has-named-the-other-end)
 
 # Reports through a leader: what they cost in large jobs, and every kind of fault in small ones.
 add_sim_test(kill-among-200 sim --seed 1 --runs 6 --story kill-among-200 --timeout 30)
