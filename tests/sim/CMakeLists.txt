@@ -56,9 +56,11 @@ add_sim_test(flooded_lanes sim --seed 1 --runs 2000 --scale flood --lanes --batc
 add_sim_test(lanes_at_every_step sim --seed 1 --runs 150 --scale small --lanes --exhaustive)
 add_sim_test(few_lanes "sim;sanitize" --seed 1 --runs 100 --scale flood --lanes --batches)
 add_sim_test(large_jobs sim --seed 1 --runs 40 --scale large)
-add_sim_test(full_jobs sim --seed 1 --runs 3 --scale full)
+add_sim_test(full_jobs sim --seed 1 --runs 8 --scale full)
 add_sim_test(wide_jobs sim --seed 1 --runs 10 --scale wide)
 set_tests_properties(sim.wide_jobs PROPERTIES COST 300) # The longest test of all starts first.
+add_sim_test(more_wide_jobs campaign --seed 11 --runs 50 --scale wide)
+set_tests_properties(sim.more_wide_jobs PROPERTIES TIMEOUT 7200)
 add_sim_test(ambushes sim --seed 1 --runs 60 --scale ambush)
 add_sim_test(few_seeds "sim;sanitize" --seed 1 --runs 150 --scale mixed)
 
@@ -242,9 +244,11 @@ set_tests_properties(sim.catches_curt-eviction PROPERTIES PASS_REGULAR_EXPRESSIO
 add_sim_test(reset-hides-an-answer sim --seed 1 --runs 200 --story reset-hides-an-answer --timeout 30)
 add_sim_test(decision-stops-at-a-dead-link sim --seed 1 --runs 500 --story decision-stops-at-a-dead-link)
 add_sim_test(ballot-has-named-the-other-end sim --seed 1 --runs 200 --story ballot-has-named-the-other-end)
+add_sim_test(second-silent-host_with_a_leader sim
+             --seed 1 --runs 50 --story second-silent-host --timeout 30 --most-to-broadcast 0)
 
 # Reports through a leader: what they cost in large jobs, and every kind of fault in small ones.
-add_sim_test(kill-among-200 sim --seed 1 --runs 6 --story kill-among-200 --timeout 30)
+add_sim_test(kill-among-200 sim --seed 1 --runs 12 --story kill-among-200 --timeout 30)
 add_sim_test(silence-among-100 sim --seed 1 --runs 8 --story silence-among-100 --timeout 30)
 add_sim_test(catches_broadcast sim --seed 1 --story kill-among-200 --timeout 30 --most-to-broadcast 200)
 set_tests_properties(sim.catches_broadcast PROPERTIES PASS_REGULAR_EXPRESSION "Traffic: 200 agents")
@@ -258,6 +262,7 @@ foreach(story troubled-ballots crashes-beside-a-paused-majority split-heals-at-t
 endforeach()
 
 # Dozens of hosts, which take far longer to simulate.
+add_sim_test(kill-among-1000 sim --seed 1 --story kill-among-1000 --timeout 30)
 add_sim_test(split-among-100 sim --seed 1 --runs 6 --story split-among-100 --timeout 30)
 add_sim_test(faults-among-40 sim --seed 1 --runs 200 --story faults-among-40)
 foreach(signing none all)
@@ -265,5 +270,5 @@ foreach(signing none all)
                --seed 1 --runs 40 --story loss-beside-paused-watchers --timeout 30 --signing ${signing})
 endforeach()
 add_sim_test(most-die-among-40 sim --seed 1 --runs 20 --story most-die-among-40)
-add_sim_test(flaky-hosts-among-120 sim --seed 1 --runs 6 --story flaky-hosts-among-120)
+add_sim_test(flaky-hosts-among-120 sim --seed 1 --runs 10 --story flaky-hosts-among-120)
 add_subdirectory(state)
