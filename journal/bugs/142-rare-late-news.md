@@ -102,3 +102,6 @@ while it was paused kept every promise. It was broken no further than is said ab
 The others named it after 29 s, but it named them only after 58 s. Without the pause it took 32 s, and it was on time if both directions were cut. Only a host that is already excluded waits so.
 By reading, the others' packets count as answers until they drop it, and its own pause is taken off the time for which it could not write. If it slept throughout, the detector's evidence on waking is that of
 a cut in both directions which began at 28 s, and that one has to be outlasted. A host that ran for 50 ms in each second was just as late, though it had a write to go by. No fix has been tried.
+
+Of 90,000 seeds of `faults-beside-a-paused-majority` at 30 s, unsigned, 12 were late, and three of those were traced. In 129689 and 128478 a launcher is killed while it is paused, and is named only a timeout later.
+Probably its full sockets end in resets, which show no death. In 100686 a paused agent's connections are reset. No fix was tried.

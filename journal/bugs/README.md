@@ -472,3 +472,6 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1600](1600-losses-put-off-the-pause-limit.md) | A little packet loss keeps the pause limit from striking (open) |
 | [1540](1540-ended-epoch-passes-for-awaited.md) | A cut at the end of a phase passed for a deadlock |
 | [1541](1541-precaution-makes-a-circle.md) | A large call made a pipeline a circle again |
+| [1520](1520-reset-hides-an-answer.md) | A cut of under 25 s could cost a host, if a firewall reset its connections |
+| [1521](1521-death-behind-a-second-cut.md) | A list can lack a death behind a second cut (open) |
+| [1522](1522-decision-stops-at-a-dead-link.md) | A majority was refused, since one of it had missed the decision |
