@@ -241,7 +241,8 @@ void Station::add_to(QueueSurvey& survey) {
   const auto obstacles = client_->obstacles();
   ContainerWaits waits{.target = obstacles.target,
                        .needs_consent = obstacles.needs_consent,
-                       .is_precaution = obstacles.is_precaution};
+                       .is_precaution = obstacles.is_precaution,
+                       .is_advanced = Clock::now() < advanced_at_ + 1s};
   if (obstacles.of_handler != nullptr) waits.handler_awaits = obstacles.of_handler->station_->id();
   survey_queues(*engine_, {generation_->self, id_}, waits, survey);
 }

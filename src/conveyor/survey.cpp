@@ -43,7 +43,7 @@ void survey_queues(Engine& engine, const QueueId& overflow, const ContainerWaits
         wait = of_handler;
       } else if (const auto awaited = porter.awaited_link(link)) {
         wait.next = far_end(hop + 1, *awaited);
-      } else {
+      } else if (!waits.is_advanced) {
         wait.items_taken = porter.passed_on();
       }
     }

@@ -8,12 +8,14 @@
 
 namespace relay {
 
-/// As ConveyorClient::Obstacles.
+/// Mostly as ConveyorClient::Obstacles.
 struct ContainerWaits {
   std::optional<ConveyorId> handler_awaits;
   std::optional<Rank> target;
   bool needs_consent = false;
   bool is_precaution = false;
+  /// The program advances the conveyor, so a hop that has room needs only time.
+  bool is_advanced = false;
 };
 
 /// `overflow` is that container's overflow memory.

@@ -87,9 +87,12 @@ struct AskQueue {
   std::uint64_t walk_microseconds = 0;
   /// The last walk found a circle with a precaution on its trail.
   bool lifts_precautions = false;
+  /// The one at whose overflow memory the trail starts.
+  ConveyorId origin = 0;
 
   static auto fields(auto& self) {
-    return std::tie(self.roster_id, self.queue, self.walk_microseconds, self.lifts_precautions);
+    return std::tie(self.roster_id, self.queue, self.walk_microseconds, self.lifts_precautions,
+                    self.origin);
   }
 };
 
@@ -100,9 +103,11 @@ struct QueueReport {
   bool is_in_circle = false;
   /// Among this process's queues on the trail.
   bool has_precaution = false;
+  /// The origin's overflow memory is among them, or if they form a circle, in that.
+  bool has_origin = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.wait, self.is_in_circle, self.has_precaution);
+    return std::tie(self.wait, self.is_in_circle, self.has_precaution, self.has_origin);
   }
 };
 

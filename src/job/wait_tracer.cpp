@@ -14,6 +14,8 @@ constexpr Duration shortest_interval = 1ms;
 /// The request, the grant and the first cells may each take three hops, and a check leaves time for
 /// little more than one.
 constexpr int checks_for_an_answer = 9;
+/// They take over a second, in which a member that runs its handlers has long opened it.
+constexpr int most_walks_into_a_circle = 14;
 
 }  // namespace
 
@@ -27,24 +29,41 @@ QueueReport WaitTracer::answer(const AskQueue& ask, Time now) {
     doorbell_.ring();
     return {};
   }
+  const auto opening = closed_at_.find(ask.origin);
+  return follow(*survey, ask, opening != closed_at_.end() && is_recent(opening->second));
+}
+
+QueueReport WaitTracer::follow(const QueueSurvey& survey, const AskQueue& ask,
+                               bool has_opened_circle) {
+  QueueReport report;
+  std::map<QueueId, std::size_t> steps;
+  std::size_t last_at_origin = 0;
   QueueId queue = ask.queue;
-  bool has_precaution = false;
-  for (std::size_t steps = 0; steps <= survey->size(); ++steps) {
-    const auto entry = survey->find(queue);
-    const QueueWait wait = entry == survey->end() ? QueueWait{.items_taken = 0} : entry->second;
-    has_precaution = has_precaution || wait.is_precaution;
+  while (steps.emplace(queue, steps.size() + 1).second) {
+    const auto entry = survey.find(queue);
+    const QueueWait wait = entry == survey.end() ? QueueWait{.items_taken = 0} : entry->second;
+    if (queue == QueueId{generation_.self, ask.origin}) last_at_origin = steps.size();
+    report.has_origin = last_at_origin > 0;
+    report.has_precaution = report.has_precaution || wait.is_precaution;
     if (wait.is_precaution && ask.lifts_precautions) {
       generation_.wait_board.lift_precaution(queue.conveyor);
       doorbell_.ring();
       return {.wait = QueueWait{}};
     }
     // The first to find a circle opens it, and the others would each have to wait for a new one.
-    if (wait.items_taken && is_recent(closed_at_)) break;
-    if (!wait.next || wait.next->rank != generation_.self)
-      return {.wait = wait, .has_precaution = has_precaution};
+    if (wait.items_taken && has_opened_circle) {
+      report.is_in_circle = report.has_origin = true;
+      return report;
+    }
+    if (!wait.next || wait.next->rank != generation_.self) {
+      report.wait = wait;
+      return report;
+    }
     queue = *wait.next;
   }
-  return {.is_in_circle = true, .has_precaution = has_precaution};
+  report.is_in_circle = true;
+  report.has_origin = last_at_origin >= steps.at(queue);
+  return report;
 }
 
 void WaitTracer::step(Time now) {
@@ -70,6 +89,7 @@ void WaitTracer::step(Time now) {
 bool WaitTracer::walk(Trace& trace, Time now) {
   if (!trace.inquiry && now >= trace.walk_start) {
     trace.trail.clear();
+    trace.last_at_origin = 0;
     trace.has_met_precaution = false;
     trace.walk_start = now;
     trace.have_all_run = trace.presence_ticket && presence_.is_confirmed(*trace.presence_ticket);
@@ -78,27 +98,42 @@ bool WaitTracer::walk(Trace& trace, Time now) {
   while (trace.inquiry) {
     const AskQueue ask{generation_.roster.id, trace.queue,
                        static_cast<std::uint64_t>((now - trace.walk_start) / Microseconds{1}),
-                       trace.lifts_precautions};
+                       trace.lifts_precautions, trace.standstill.conveyor};
     const auto report = trace.inquiry->pursue(
         switchboard_, generation_, ask, [&] { return answer(ask, now); }, now);
-    if (report && report->has_precaution) trace.has_met_precaution = true;
-    if (report && report->is_in_circle) return true;
-    if (!report || !report->wait) return false;
+    if (!report) return false;
+    if (report->has_precaution) trace.has_met_precaution = true;
+    if (report->has_origin) trace.last_at_origin = trace.trail.size();
+    if (report->is_in_circle) return report->has_origin || end_at_others_circle(trace, now);
+    if (!report->wait) return false;
     const std::optional<QueueId>& next = report->wait->next;
     if (!next || next->rank < 0 || next->rank >= generation_.roster.size())
       return end_walk(trace, *report->wait, now);
-    if (move_on(trace, *next, now)) return true;
+    if (trace.trail.contains(*next)) return close_trail(trace, *next, now);
+    move_on(trace, *next, now);
   }
   switchboard_.wake_by(trace.walk_start);
   return false;
 }
 
-bool WaitTracer::move_on(Trace& trace, const QueueId& queue, Time now) {
+void WaitTracer::move_on(Trace& trace, const QueueId& queue, Time now) {
   trace.queue = queue;
   trace.inquiry.emplace(queue.rank, shortest_interval, longest_interval(), now);
-  if (trace.trail.insert(queue).second) return false;
-  if (!trace.has_met_precaution) closed_at_ = now;
+  trace.trail.emplace(queue, trace.trail.size() + 1);
+}
+
+bool WaitTracer::close_trail(Trace& trace, const QueueId& repeated, Time now) {
+  if (trace.last_at_origin < trace.trail.at(repeated)) return end_at_others_circle(trace, now);
+  if (!trace.has_met_precaution) closed_at_[trace.standstill.conveyor] = now;
   return true;
+}
+
+/// Its members open it, unless their programs wait outside the phase, perhaps for this one.
+bool WaitTracer::end_at_others_circle(Trace& trace, Time now) {
+  const int walks = trace.walks_into_a_circle + 1;
+  end_walk(trace, {}, now);
+  trace.walks_into_a_circle = walks;
+  return walks >= most_walks_into_a_circle;
 }
 
 bool WaitTracer::end_walk(Trace& trace, const QueueWait& last, Time now) {
@@ -114,6 +149,7 @@ bool WaitTracer::end_walk(Trace& trace, const QueueWait& last, Time now) {
   }
   trace.inquiry.reset();
   trace.lifts_precautions = false;
+  trace.walks_into_a_circle = 0;
   trace.walk_start = now + std::clamp(now - trace.began, shortest_interval, longest_interval());
   switchboard_.wake_by(trace.walk_start);
   return false;

@@ -4,13 +4,14 @@
 // only from inside a call of Relay. So the trail ends at one that is paused, computing or out of
 // reach, and at a link on which nothing has arrived. Nobody else is asked, unless it ends at a
 // program that runs and takes nothing: that one may wait for anybody, which takes a PresenceCheck.
+// A circle counts only for the conveyors whose overflow memory is in it. Others merely lead there.
 // If a handler on a closed trail waits only as a precaution, the next walk lets it through instead.
 // See journal/bugs/249-pause-fills-overflow-memory.md.
 #pragma once
 
 #include <list>
+#include <map>
 #include <optional>
-#include <set>
 #include <utility>
 
 #include "job/presence_check.hpp"
@@ -41,7 +42,12 @@ class WaitTracer {
     Time began;
     /// Of this walk, or between two of the next.
     Time walk_start = began;
-    std::set<QueueId> trail;
+    /// Its steps count from 1.
+    std::map<QueueId, std::size_t> trail;
+    /// The last step that passed overflow memory of the standstill's conveyor, in any process.
+    std::size_t last_at_origin = 0;
+    /// In a row, into one of other conveyors.
+    int walks_into_a_circle = 0;
     QueueId queue;
     std::optional<Inquiry> inquiry;
     std::optional<DeadEnd> dead_end;
@@ -54,9 +60,12 @@ class WaitTracer {
     bool lifts_precautions = false;
   };
 
-  /// These return whether the trail has closed.
+  QueueReport follow(const QueueSurvey& survey, const AskQueue& ask, bool has_opened_circle);
+  void move_on(Trace& trace, const QueueId& queue, Time now);
+  /// These return whether the standstill will not end by itself.
   bool walk(Trace& trace, Time now);
-  bool move_on(Trace& trace, const QueueId& queue, Time now);
+  bool close_trail(Trace& trace, const QueueId& repeated, Time now);
+  bool end_at_others_circle(Trace& trace, Time now);
   bool end_walk(Trace& trace, const QueueWait& last, Time now);
   Duration longest_interval() const;
 
@@ -65,8 +74,8 @@ class WaitTracer {
   PresenceCheck& presence_;
   const Doorbell& doorbell_;
   std::list<Trace> traces_;
-  /// When a walk of this process's own last came back to a queue.
-  Time closed_at_{};
+  /// When a walk of this process's own last found a circle through that conveyor.
+  std::map<ConveyorId, Time> closed_at_;
 };
 
 }  // namespace relay

@@ -33,6 +33,12 @@ bool HeldArrivals::is_at_cap() const {
   return spool_.used_bytes() + margin > *cap_bytes_;
 }
 
+std::size_t HeldArrivals::half_of_the_room(std::size_t item_bytes) const {
+  const std::size_t cap_bytes = cap_bytes_.value_or(SIZE_MAX);
+  const std::size_t free_bytes = cap_bytes - std::min(cap_bytes, spool_.used_bytes());
+  return std::max<std::size_t>(free_bytes / 2 / (item_bytes + overhead_bytes), 1);
+}
+
 std::size_t HeldArrivals::start_run(std::size_t arrivals) {
   const std::size_t arrival_bytes = item_bytes_ + overhead_bytes;
   const std::size_t count = std::min(arrivals, most_run_bytes / arrival_bytes + 1);

@@ -305,6 +305,7 @@ add_scenarios(heavy SHAPES 64:64:1 80:64:3 SCENARIOS
 add_scenarios(heavy SHAPES 64:64:1 SCENARIOS
   Bundling.ALoopWhoseKeysGoIntoBinsIsNotTakenForIdle
   Bundling.ATargetThatPollsAddsUpWhatComesInBundles
+  Bundling.AWalkUnderASmallCapWaitsForAPausedTarget
   SlowRanks.AHandlersCountsNeedNoRoomForABundleUnderACap)
 add_scenarios(heavy SHAPES 6:2:2 SCENARIOS SlowRanks.SumsForAHotOwnerAgreeWithTheModel)
 add_scenarios(light SHAPES 3:2:2 SCENARIOS
@@ -350,6 +351,9 @@ add_scenarios(light SHAPES 1:1:1 3:1:1 5:2:2 SCENARIOS
   Handlers.WithoutACapAGatherTakesValuesOfAnySize)
 add_scenarios(light SHAPES 1:1:1 4:4:1 5:2:2 SCENARIOS
   OverflowStop.APipelineIsNoCircleWithLargeCallsEither)
+add_scenarios(heavy SHAPES 1:1:1 3:1:1 SCENARIOS
+  OverflowStop.AStageThatOnlyLeadsIntoACircleKeepsHalfItsCapFree)
+add_scenarios(heavy SHAPES 5:2:2 SCENARIOS OverflowStop.AHopThatTakesItsTimeIsNoCircle)
 add_scenarios(light SHAPES 9:3:3 SCENARIOS OverflowStop.AQueueForAHallIsNoCircle)
 add_scenarios(light SHAPES 4:1:1 SCENARIOS OverflowStop.APipelineIsNoCircleInAnyOrderOfItsMailboxes
   OverflowStop.LargeCallsOfSeveralHandlersTakeTurnsAtAnEarlierMailbox)
@@ -358,6 +362,7 @@ add_scenarios(light SHAPES 5:1:1 5:2:2 SCENARIOS OverflowStop.APauseOnlyDelaysUn
 add_scenarios(heavy SHAPES 5:5:1 SCENARIOS
   OverflowStop.AHandlerThatSendsToItsOwnProcessWaitsForNoBystander
   OverflowStop.AWalkThatWaitsForAPausedTargetHoldsBackItsSenders
+  OverflowStop.AlsoUnderACapThatIsSmallerThanABatch
   OverflowStop.AWalkThatPollsForAPausedProcessHoldsBackItsSenders
   OverflowStop.AWalkThatPollsForItsSendersGetsAllOfItsCapAndNoMore
   OverflowStop.HelpersOfAPausedHotOwnerHoldBackItsSenders

@@ -156,7 +156,8 @@ class Container {
         chute_(updates, detail::Reach::nowhere,
                detail::labelled<Container>(options, {extent..., digest_of(initial)}),
                detail::Puller{[this, operation](Conveyor<Update>& conveyor) mutable {
-                 const Arrivals<Update> batch = conveyor.pull_batch();
+                 const Arrivals<Update> batch =
+                     conveyor.pull_batch(held_.most_to_pull(sizeof(Update)));
                  sort_out(batch, operation);
                  return !batch.empty();
                }}) {
@@ -241,7 +242,7 @@ class Container {
     if constexpr (can_bundle) {
       if (!has_no_cap || !detail::is_worth_bundling(job)) return;
       chute_.add_detour(bundles_.emplace(
-          options, chute_,
+          options, chute_, held_,
           [this, operation](Arrivals<Update> batch) mutable { receive(batch, operation); },
           [this] { return !is_in_resumable_phase(); }));
       kept_.updates_pulled = [this] { return statistics().pulled; };

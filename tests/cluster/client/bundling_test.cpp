@@ -1,7 +1,9 @@
 // Counts that travel in bundles are exact, whatever else the phase does.
 #include <gmock/gmock.h>
 
+#include <chrono>
 #include <csignal>
+#include <thread>
 
 #include "board.hpp"
 #include "updates_fixture.hpp"
@@ -87,6 +89,37 @@ TEST_F(Bundling, ATargetThatPollsAddsUpWhatComesInBundles) {
   EXPECT_LT(updates.backlog_bytes(), 12 << 20);
   finish();
   expect_each(map, job.rank(), rounds / 2 * (ranks / 16));
+}
+
+TEST_F(Bundling, AWalkUnderASmallCapWaitsForAPausedTarget) {
+  constexpr Word rounds = 200;
+  const Board board{job, 2};
+  Counter& added = board.counters()[0];
+  Counter& is_walking = board.counters()[1];
+  const auto rest_until_still = [&](int quarters) {
+    for (Word seen = 0; std::exchange(seen, added.load()) != added;)
+      std::this_thread::sleep_for(quarters * std::chrono::milliseconds{250});
+  };
+  Counts map{updates, {.overflow_bytes = 4096}};
+  relay::Mailbox<Word> post{updates, [](Word /*item*/, relay::Rank /*from*/) {}, tight};
+  for (Word step = 0; self == 1 && step < rounds * keys; ++step, ++added) {
+    map.add(wide(step), 1);
+    // By now its keys go in bundles.
+    while (step == 10 * keys && is_walking == 0 && !job.failure()) updates.progress();
+  }
+  while (self == 2 && is_walking == 0 && !job.failure()) updates.progress();
+  if (self == 0) {
+    while ((added < 10 * keys || map.local().size() == 0) && !job.failure()) updates.progress();
+    const auto walk = map.local().begin();
+    EXPECT_NE(walk, map.local().end());
+    ++is_walking;
+    // So that its first batch is a full one.
+    rest_until_still(1);
+    for (Word item = 0; item < 100'000; ++item) post.send(2, item);
+  }
+  if (self == 2) rest_until_still(4);
+  finish();
+  expect_each(map, job.rank(), rounds);
 }
 
 /// After the first loss, one home has several owners.

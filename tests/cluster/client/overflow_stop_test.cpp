@@ -116,6 +116,29 @@ class OverflowStop : public UpdatesScenario {
     return updates.finish();
   }
 
+  /// Rank 0 sends to rank 2 inside a walk, while rank 1 updates that part.
+  void walk_beside_a_pause(const relay::UpdateOptions& options) {
+    constexpr Word adds = 4 * cap_items;
+    const Board board{job, 2};
+    Counter& has_begun = board.counters()[0];
+    Counter& added = board.counters()[1];
+    relay::HashMap<Word, Word> map{updates, options};
+    relay::Array<Word> sums{updates, ranks, tight};
+    Word key = 0;
+    while (map.owner(key) != 0) ++key;
+    map.add(key, 3);
+    finish();
+    if (self == 2) rest_while_it_grows(added);
+    map.local().for_each([&](Word /*key*/, Word /*count*/) {
+      ++has_begun;
+      for (Word add = 0; add < adds; ++add) sums.add(2, 1);
+    });
+    while (self == 1 && has_begun == 0) updates.progress();
+    for (; self == 1 && added < adds; ++added) map.add(key, 3);
+    finish();
+    map.local().for_each([&](Word /*key*/, Word count) { EXPECT_EQ(count, 3 * (ranks + adds)); });
+  }
+
   /// Stays outside Relay until a count that has begun stands still.
   void rest_while_it_grows(const Counter& count) {
     while (count == 0 && !job.failure()) std::this_thread::sleep_for(1ms);
@@ -238,25 +261,11 @@ TEST_F(OverflowStop, APauseAfterACircleStillLeavesHalfTheCapForOneCall) {
 }
 
 TEST_F(OverflowStop, AWalkThatWaitsForAPausedTargetHoldsBackItsSenders) {
-  constexpr Word adds = 4 * cap_items;
-  const Board board{job, 2};
-  Counter& has_begun = board.counters()[0];
-  Counter& added = board.counters()[1];
-  relay::HashMap<Word, Word> map{updates, capped};
-  relay::Array<Word> sums{updates, ranks, tight};
-  Word key = 0;
-  while (map.owner(key) != 0) ++key;
-  map.add(key, 3);
-  finish();
-  if (self == 2) rest_while_it_grows(added);
-  map.local().for_each([&](Word /*key*/, Word /*count*/) {
-    ++has_begun;
-    for (Word add = 0; add < adds; ++add) sums.add(2, 1);
-  });
-  while (self == 1 && has_begun == 0) updates.progress();
-  for (; self == 1 && added < adds; ++added) map.add(key, 3);
-  finish();
-  map.local().for_each([&](Word /*key*/, Word count) { EXPECT_EQ(count, 3 * (ranks + adds)); });
+  walk_beside_a_pause(capped);
+}
+
+TEST_F(OverflowStop, AlsoUnderACapThatIsSmallerThanABatch) {
+  walk_beside_a_pause({.overflow_bytes = 1024});
 }
 
 TEST_F(OverflowStop, AWalkThatPollsForAPausedProcessHoldsBackItsSenders) {
@@ -409,6 +418,56 @@ TEST_F(OverflowStop, APipelineIsNoCircleWithLargeCallsEither) {
     }
     EXPECT_EQ(relay::Collectives{job}.all_reduce(received), 4 * ranks * burst * copies);
   }
+}
+
+TEST_F(OverflowStop, AStageThatOnlyLeadsIntoACircleKeepsHalfItsCapFree) {
+  // Large enough for the search to pass the mark that it has without a cap.
+  using Step = std::array<Word, 64>;
+  constexpr Word depth = 6;
+  constexpr Word burst = cap_items * 2 / 5;
+  constexpr Word calls = 16;
+  Word leaves = 0;
+  std::optional<relay::Mailbox<Word>> parse;
+  std::optional<relay::Mailbox<Step>> search;
+  const auto any_rank = [&] { return static_cast<Rank>(random() % ranks); };
+  relay::Mailbox<Word> read{updates, [&](Word call, Rank /*from*/) {
+                              for (Word item = 0; item < burst; ++item)
+                                parse->send(any_rank(), item + call == 0 ? depth : 0);
+                            }};
+  parse.emplace(
+      updates, [&](Word left, Rank /*from*/) { search->send(any_rank(), {left}); },
+      with_label(1, capped));
+  search.emplace(updates, [&](const Step& step, Rank /*from*/) {
+    if (step[0] == 0) return static_cast<void>(++leaves);
+    for (int child = 0; child < 8; ++child) search->send(any_rank(), {step[0] - 1});
+  });
+  for (Word call = 0; call < calls; ++call) read.send(job.rank(), call);
+  finish();
+  EXPECT_EQ(relay::Collectives{job}.all_reduce(leaves),
+            ranks * (calls * burst - 1 + (Word{1} << 3 * depth)));
+}
+
+// On shared cores, a hop may wait some milliseconds for a burst before it passes anything on.
+TEST_F(OverflowStop, AHopThatTakesItsTimeIsNoCircle) {
+  constexpr Word burst = cap_items * 2 / 5;
+  constexpr Word calls = 400;
+  const relay::UpdateOptions options{.conveyor = {.buffers = {.ring_bytes = 2048,
+                                                              .block_bytes = 512,
+                                                              .frame_bytes = 1024,
+                                                              .socket_bytes = 16384},
+                                                  .label = 1},
+                                     .overflow_bytes = capped.overflow_bytes};
+  Word received = 0;
+  std::optional<relay::Mailbox<Word>> sink;
+  relay::Mailbox<Word> start{updates, [&](Word /*call*/, Rank /*from*/) {
+                               for (Word item = 0; item < burst; ++item)
+                                 sink->send(static_cast<Rank>(random() % ranks), random());
+                             }};
+  sink.emplace(
+      updates, [&](Word /*item*/, Rank /*from*/) { ++received; }, options);
+  for (Word call = 0; self == 0 && call < calls; ++call) start.send(0, call);
+  finish();
+  EXPECT_EQ(relay::Collectives{job}.all_reduce(received), calls * burst);
 }
 
 TEST_F(OverflowStop, AQueueForAHallIsNoCircle) {

@@ -2,6 +2,7 @@
 // fill no bundle in time leave as ordinary updates. See journal/291-bundles-without-a-switch.md.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
@@ -10,6 +11,7 @@
 #include <utility>
 
 #include "relay/updates/detail/detour.hpp"
+#include "relay/updates/detail/held_arrivals.hpp"
 #include "relay/updates/detail/key_bins.hpp"
 #include "relay/updates/detail/label.hpp"
 #include "relay/updates/detail/typed_chute.hpp"
@@ -30,14 +32,15 @@ class Bundles final : public Detour {
 
   enum class Verdict : std::uint8_t { taken, send_it_alone, busy };
 
-  Bundles(const UpdateOptions& options, TypedChute<Update>& singles, Receive receive,
-          std::function<bool()> may_collect)
+  Bundles(const UpdateOptions& options, TypedChute<Update>& singles, const HeldArrivals& held,
+          Receive receive, std::function<bool()> may_collect)
       : gate_(singles.thread_guard()),
         has_pause_limit_(singles.work_flag().is_watched()),
         bins_(singles.updates().partition_map(), singles.updates().job().rank()),
         receive_(std::move(receive)),
         may_collect_(std::move(may_collect)),
         singles_(singles),
+        held_(held),
         bundles_(singles.updates(), Reach::nowhere, labelled<Bundles>(options),
                  Puller{[this](Conveyor<KeyBundle>& conveyor) { return unpack(conveyor); }}) {
     bundles_.share_part_with(singles);
@@ -136,7 +139,9 @@ class Bundles final : public Detour {
 
   bool unpack(Conveyor<KeyBundle>& conveyor) {
     UpdateRun<Update> run;
-    const Arrivals<KeyBundle> batch = conveyor.pull_batch(run.capacity / KeyBundle::keys);
+    const std::size_t most_keys =
+        std::clamp<std::size_t>(held_.most_to_pull(sizeof(Update)), KeyBundle::keys, run.capacity);
+    const Arrivals<KeyBundle> batch = conveyor.pull_batch(most_keys / KeyBundle::keys);
     if (batch.empty()) return false;
     Update* next = run.updates.data();
     for (const auto& [bundle, from] : batch) {
@@ -168,6 +173,7 @@ class Bundles final : public Detour {
   Receive receive_;
   std::function<bool()> may_collect_;
   TypedChute<Update>& singles_;
+  const HeldArrivals& held_;
   TypedChute<KeyBundle> bundles_;
 };
 

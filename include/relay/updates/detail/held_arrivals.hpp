@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdint>
 #include <cstring>
 #include <functional>
 #include <optional>
@@ -32,6 +33,11 @@ class HeldArrivals final : public DeferredWork {
   /// No more should be pulled while the walk may be waiting for a paused process.
   bool is_full() const { return guard_.is_walked() && stop_.is_passed(spool_.used_bytes()); }
   void raise_stop() { stop_.rise(spool_.used_bytes()); }
+
+  /// A stop comes only between two batches, so one must not take all the room.
+  std::size_t most_to_pull(std::size_t item_bytes) const {
+    return cap_bytes_ && guard_.is_walked() ? half_of_the_room(item_bytes) : SIZE_MAX;
+  }
 
   /// Fails the phase if there is no room.
   template <typename T>
@@ -67,6 +73,8 @@ class HeldArrivals final : public DeferredWork {
   void catch_up() override;
 
  private:
+  /// In arrivals, and at least one.
+  std::size_t half_of_the_room(std::size_t item_bytes) const;
   /// Sizes run_ for up to that many arrivals, and returns for how many.
   std::size_t start_run(std::size_t arrivals);
   void keep_run();
