@@ -469,9 +469,12 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1560](1560-old-checkpoint-of-cram.md) | An old checkpoint brought back the graph of a wrong reference |
 | [1561](1561-sam-with-a-long-cigar.md) | SAM of long reads without a header was refused, and not protected |
 | [1501](1501-own-error-drops-a-joined-host.md) | One process's own error had a healthy host named that had joined long before |
-| [1600](1600-losses-put-off-the-pause-limit.md) | A little packet loss keeps the pause limit from striking (open) |
 | [1540](1540-ended-epoch-passes-for-awaited.md) | A cut at the end of a phase passed for a deadlock |
 | [1541](1541-precaution-makes-a-circle.md) | A large call made a pipeline a circle again |
 | [1520](1520-reset-hides-an-answer.md) | A cut of under 25 s could cost a host, if a firewall reset its connections |
 | [1521](1521-death-behind-a-second-cut.md) | A list can lack a death behind a second cut (open) |
 | [1522](1522-decision-stops-at-a-dead-link.md) | A majority was refused, since one of it had missed the decision |
+| [1542](1542-stage-before-a-circle-overflows.md) | A mailbox that only led into a circle overflowed |
+| [1543](1543-one-batch-passes-a-walks-cap.md) | One batch passed the small cap of a walked container |
+| [1544](1544-slow-hop-passes-for-a-circle.md) | A hop that waited for a burst passed for a circle |
+| [1600](1600-losses-put-off-the-pause-limit.md) | A little packet loss keeps the pause limit from striking (open) |
