@@ -108,6 +108,8 @@ void Agent::step(Time now) {
     const auto notices = core_->step(now);
     for (const AgentCore::Notice& notice : notices) deliver(notice);
     if (is_vacated()) core_->leave(now);
+    // `relay drain` takes that to mean that the host may be switched off.
+    if (has_notice() && core_->has_left()) network_->close_plain_port();
     if (calls_) call_the_others(now);
   }
   const auto needs_retry = [](const Guest& guest) {

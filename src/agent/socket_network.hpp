@@ -19,6 +19,7 @@ class SocketNetwork final : public Network {
   void expect_joiners(const Secret& secret) {
     if (reception_) reception_->take_rendezvous_calls(secret);
   }
+  void close_plain_port() { reception_.reset(); }
   /// Those that accept() has come across.
   std::vector<Caller> take_joiners() { return std::exchange(joiners_, {}); }
 

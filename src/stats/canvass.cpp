@@ -58,7 +58,7 @@ class Canvass {
     const Addressee& addressee = addressees_[call.index];
     call.dialled = Clock::now();
     call.channel = Channel::dial(poller_, addressee.address, secret_,
-                                 {Purpose::status, addressee.incarnation});
+                                 {addressee.purpose, addressee.incarnation});
     // Thousands of orderly closes would each hold a port for a minute.
     call.channel->socket().reset_on_close();
     // The callee speaks first, and one that dies as it is called may send no reset.

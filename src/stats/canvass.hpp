@@ -15,6 +15,7 @@ namespace relay::insight {
 struct Addressee {
   std::uint64_t incarnation = 0;
   os::Address address;
+  Purpose purpose = Purpose::status;
 };
 
 enum class Response : std::uint8_t {

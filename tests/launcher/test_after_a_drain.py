@@ -4,6 +4,7 @@ import signal
 import unittest
 
 from gated import EACH, GatedTest
+from programs import clean_environment, started
 
 
 class AfterADrain(GatedTest):
@@ -23,6 +24,35 @@ class AfterADrain(GatedTest):
         self.drain_before("sleep 1000", "--exit-timeout", 1)
         self.assert_ends(4, failing=[2])
         self.assertIn("raise --exit-timeout", self.hosts[2].errors)
+
+    def drain_the_first_of_two(self):
+        self.hold("failed", 1, [1])
+        self.hold("restoring", 1, [1])
+        with started(self.order_command("drain", [0], through=0), env=clean_environment()) as order:
+            self.await_failure(through=1)
+            self.release()
+            self.assertEqual(order.wait(timeout=120), 0)
+
+    def go_on_without_it(self):
+        self.crash([0])
+        self.release("failed", 1)
+        self.release("restoring", 1)
+        self.finish()
+        self.assertEqual(self.numbers_after("ended"), [(EACH,)], self.log)
+
+    def test_the_command_does_not_wait_for_that_work(self):
+        self.command = ["sh", "-c", '"$@" || exec sleep 1000', "-", *self.command]
+        self.start_job(2, "--exit-timeout", 1000)
+        self.drain_the_first_of_two()
+        self.go_on_without_it()
+
+    def test_but_it_does_until_the_host_has_given_up_its_vote(self):
+        """A spare that is slow to start puts that off."""
+        self.command = ["sh", "-c", f'[ $RELAY_RANK -lt {2 * EACH} ] || exec sleep 1000; exec "$@"',
+                        "-", *self.command]
+        self.start_job(2, "--spares", 1, "--replacement-wait", 0)
+        self.drain_the_first_of_two()
+        self.go_on_without_it()
 
 
 if __name__ == "__main__":

@@ -67,11 +67,13 @@ class Target {
     if (!silent.empty())
       fail("drain", "no process on a host answers. If it is dead, use `relay evict`");
 
+    const Time until = Clock::now() + patience;
     const Order order{.id = random_number(), .to_drain = {agents_.begin(), agents_.end()}};
     const std::vector<Response> ends = ask(ranks_, order, patience);
     if (std::ranges::count(ends, Response::gone) > 0)
       fail("drain", "a process there ended before it had handed over, which is a loss like any");
-    if (std::ranges::count(ends, Response::replied) < std::ssize(ends))
+    if (std::ranges::count(ends, Response::replied) < std::ssize(ends) ||
+        !await_farewells(agents_, until).empty())
       fail("drain", "it has notice, but has not left within --wait. See `relay status`");
     fmt::print("{} handed over and left\n", name_ranks(view_.roster, ranks_));
   }
@@ -94,7 +96,9 @@ class Target {
     find_messenger(agents_);
     const Agents working = find_working();
     remove(without(agents_, working));
-    remove(try_to_drain(working));
+    Agents rest = try_to_drain(working);
+    rest.merge(await_farewells(without(working, rest), Clock::now() + longest_hand_over));
+    remove(rest);
     fmt::print("evicted {}\n", name_ranks(view_.roster, ranks_));
   }
 
@@ -176,6 +180,27 @@ class Target {
            "it has notice, and leaves once the others have come to hand over. See "
            "`relay status` for who is missing");
     }
+  }
+
+  /// A host has a vote until the others have its agent's farewell. That then closes its port.
+  /// Returns those that still take calls.
+  Agents await_farewells(Agents agents, Time until) const {
+    const auto go_on = [](std::size_t /*index*/, const Reply& /*reply*/) { return true; };
+    do {
+      std::vector<Addressee> ports;
+      for (const AgentAddress& agent : view_.roster.agents) {
+        const auto address = os::Address::parse(agent.ip, agent.port);
+        if (address && agents.contains(agent.id))
+          ports.push_back({agent.id, *address, Purpose::mesh});
+      }
+      const std::vector<Response> responses =
+          insight::canvass(job_.secret, ports, insight::AskReading{}, time_to_answer, go_on);
+      agents.clear();
+      for (std::size_t index = 0; index < ports.size(); ++index) {
+        if (responses[index] == Response::silent) agents.insert(ports[index].incarnation);
+      }
+    } while (!agents.empty() && Clock::now() < until);
+    return agents;
   }
 
   Agents those_not_stuck(const Agents& agents) const {
