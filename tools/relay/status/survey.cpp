@@ -85,8 +85,8 @@ class Surveyor {
     std::ranges::sort(launch_ranks);
     throw Error(fmt::format(
         "no answer from {} of {}, which is all of the job on this host. It is paused here, has "
-        "just ended, is in another network namespace, or is of another version of Relay. Try a "
-        "longer --wait, or another host",
+        "just ended, is in another network namespace, or is of another version of Relay. Try "
+        "another host, or `relay status` with a longer --wait",
         list_named("launch rank", launch_ranks), job_.program));
   }
 
