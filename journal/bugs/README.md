@@ -469,6 +469,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1560](1560-old-checkpoint-of-cram.md) | An old checkpoint brought back the graph of a wrong reference |
 | [1561](1561-sam-with-a-long-cigar.md) | SAM of long reads without a header was refused, and not protected |
 | [1501](1501-own-error-drops-a-joined-host.md) | One process's own error had a healthy host named that had joined long before |
+| [1502](1502-drain-succeeds-too-early.md) | `relay drain` succeeded while the host still had its vote |
 | [1540](1540-ended-epoch-passes-for-awaited.md) | A cut at the end of a phase passed for a deadlock |
 | [1541](1541-precaution-makes-a-circle.md) | A large call made a pipeline a circle again |
 | [1520](1520-reset-hides-an-answer.md) | A cut of under 25 s could cost a host, if a firewall reset its connections |
