@@ -27,9 +27,9 @@ class derived from `std::bad_alloc`, so the message names `--max-memory`.
 **Cost.** A thread during those calls, and a counter in each comparison of a sort. With `--max-memory`, a look at `/proc`
 for each large allocation, and a run may be refused within the unused part of one, such as a slab of 8 MiB.
 
-**Still open.** What is filled bit by bit passes the limit until the next check, by about 1%, and the run then stops with the
-right message. Pages become resident without any call that could refuse them. Only a control group limits them exactly, and that
-kills. A check against a lower figure would refuse runs that fit. `known_bugs.53-gradual_filling_passes_the_limit` shows it.
+**What is filled bit by bit** passed the limit until the next check, by about 1%. Pages become resident without any call that could refuse them.
+So the check now [stops a sixteenth short of the limit](../210-more-passes.md), which refuses runs that would only just have fitted.
+The test is `test_memory_that_fills_bit_by_bit_stays_within_the_limit` in `tests/kmer/reuse_test.py`.
 
 **A try that failed.** No check can be exact, since a run that will touch one more page and one that will not look the same at the last check. Only
 a handler of page faults could be, through `userfaultfd`. One was built in a small program of its own, and run without privileges on Linux 7.3:

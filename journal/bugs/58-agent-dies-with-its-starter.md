@@ -36,7 +36,8 @@ what the ended knew, and leave word for the paused. On several hosts the process
 before an heir can call. A host whose other processes are paused would then hide its agent's death. That changes the detector and the regroup protocol.
 
 **A refusal was weighed too.** `join()` could compare PID namespaces and refuse. That would stop every such job, also those that finish today,
-as in `launcher.test_containers`, to spare some a prompt error. It was not built.
+as in `launcher.test_containers`, to spare some a prompt error. It was not built. Its price was measured later: `relay-kmer count` ran on four ranks, each behind `unshare --pid --fork`,
+30 times under Open MPI and 30 under MPICH. All 60 runs were right and exited with 0, and the refusal would have ended each.
 
 **A fourth try** gave each namespace an agent again, and meant to share a node's vote among its agents. Four ranks ran on one host, once for each row:
 

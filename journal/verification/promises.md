@@ -37,6 +37,7 @@ Each job was then started again under its spent name, with or without `--rejoin`
 Two had the right answer and the code 137, as L1 wants for a rank that is killed after the last epoch. The summary first took that for a finding, and now counts it.
 Eighteen had no answer and the code 137. In 16, of a series that aimed at the start, the job had not formed. The messages of the other two were not kept,
 and 100 runs with their seed did not show it again. The script now prints them.
+A later series killed one to three of four ranks, only once all had joined, and in half of its runs at once. All 300 runs had the right answer, and four of them the code 137.
 
 ## Programs and data of bba8e21
 
