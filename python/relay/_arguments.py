@@ -4,6 +4,7 @@ import datetime
 import hashlib
 import numbers
 import weakref
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -123,7 +124,10 @@ def as_array(values):
     _require_unmasked(values)
     array = np.asarray(values)
     is_kept = hasattr(values, "dtype") and not isinstance(values, (bytes, str))
-    if is_kept or array.dtype.kind not in "fcSU" or array.size == 0:
+    if is_kept or array.dtype.kind not in "fcSUmM" or array.size == 0:
+        return array
+    if array.dtype.kind in "mM":
+        _require_same_times(values, array)
         return array
     members = _members_of(values)
     if all(issubclass(kind, _INTEGER_TYPES) for kind in set(map(type, members))):
@@ -138,6 +142,17 @@ def as_array(values):
             raise TypeError(f"NumPy would make {text!r} of the {type(member).__name__} {member!r}. "
                             "Give texts of one type, and bytes as np.frombuffer(data, np.uint8)")
     return array
+
+
+def _require_same_times(values: Any, converted: np.ndarray) -> None:
+    """NumPy takes the finest of their units, and a time beyond its range wraps round."""
+    for index, part in enumerate(values if isinstance(values, Sequence) else ()):
+        given = as_array(part)
+        if given.dtype == converted.dtype:
+            continue
+        is_alike = given.dtype.kind == converted.dtype.kind
+        if not is_alike or not np.array_equal(converted[index].astype(given.dtype), given, True):
+            raise ValueError(f"{part!r} does not fit in {converted.dtype}")
 
 
 def _members_of(values: ArrayLike) -> list[Any]:

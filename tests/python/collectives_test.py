@@ -53,6 +53,13 @@ class Collectives(unittest.TestCase):
             assert team.broadcast([["a", "bc"]]).tolist() == [["a", "bc"]]
             moment = np.datetime64("2020-01-01T00:00:00.000000001")
             assert repr(team.broadcast(moment)) == repr(moment)
+            day, end, never = map(np.datetime64, ("2020-01-02", "9999-12-31", "NaT"))
+            times = [[moment, day], np.array([day, never])]
+            assert repr(team.broadcast(times)) == repr(np.array(times))
+            for times in ([moment, end], [[moment], np.array([end])], [[moment, end]],
+                          [np.timedelta64(1, "ns"), np.timedelta64(10**6, "D")],
+                          [np.timedelta64(1, "s"), 5]):
+                raises(ValueError, "does not fit", team.all_gather, times)
             for mixed in ((key, 0.5), [[0.5], [2**53 + 1]], [np.array([key]), np.array([1j])]):
                 raises(ValueError, "does not fit", team.all_gather, mixed)
             raises(OverflowError, "does not fit", team.all_reduce, [[key, -1]])
