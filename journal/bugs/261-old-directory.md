@@ -1,4 +1,4 @@
-# Bug 261: a directory that comes back old or empty is not always caught up
+# Bug 261: a directory that comes back old or empty is not always caught up (open)
 
 **Found by** the comparison of the documents with the brief: row D14 of [the list of promises](../verification/list-of-promises.md).
 

@@ -189,7 +189,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [258](258-cut-plain-fasta.md) | Plain FASTA that was cut short passes for whole (open) |
 | [259](259-damaged-file-beside-a-copy.md) | A damaged file lost a commit, though its part was still in memory |
 | [260](260-swapped-across-a-commit.md) | Like containers got each other's contents in a restore, even with labels |
-| [261](261-old-directory.md) | A directory that comes back old or empty is not always caught up |
+| [261](261-old-directory.md) | A directory that comes back old or empty is not always caught up (open) |
 | [262](262-zeros-in-a-header.md) | Zeros that began in a header hid the reads that they covered |
 | [265](265-late-lead-replaces-a-result.md) | A lead that was named lost replaced a newer result |
 | [266](266-stall-after-a-late-handshake.md) | A stall after heavy loss has ended |
