@@ -16,6 +16,9 @@ whose program stays outside Relay for 10 s, or whose drain is called off or take
 | Have the agents do it | It needs a new message, and a second way to take a notice back. |
 | **The command drains a host once it has seen its programs call Relay** | It needs only the two orders that exist. |
 
-**Cost.** A dead host is evicted 2 s later, and a stuck one up to 10 s later. One that works but can't hand over, as behind a deaf link, takes a minute. A working host now exits with 0.
+**An attempt to break it** evicted one end of a dead path. That passed for working, and its drain waited until the timeout had named the other end, in 4 of 4 runs.
+So a host has also failed if its agent, at two looks, can't reach a host that answers the command.
+
+**Cost.** A dead host is evicted 2 s later, and a stuck one up to 10 s later. One behind a dead path takes about 8 s. One whose agent gets through but whose items don't takes up to a minute. A working host now exits with 0.
 
 **Tests.** `WorkingHosts` in `launcher.test_eviction`. `kmer.hosts` now stops the launcher that it evicts, which would otherwise be drained.

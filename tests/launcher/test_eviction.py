@@ -103,9 +103,9 @@ class Evict(GatedTest):
 class WorkingHosts(GatedTest):
     """They run empty epochs after their commits. See gated_samples.cpp."""
 
-    def start_working(self, count, copies):
+    def start_working(self, count, copies, *flags):
         self.command = [program("launcher-gated-samples"), self.folder, "again"]
-        self.start_job(count, "--copies", copies)
+        self.start_job(count, "--copies", copies, *flags)
         self.hold("counted", 0, range(count))
         self.release()
         self.wait_for("held counted 0", range(count))
@@ -142,6 +142,16 @@ class WorkingHosts(GatedTest):
         self.evict([3, 4])
         self.send(signal.SIGCONT, [4])
         self.assert_counted(failing=[4])
+
+    @needs_namespaces
+    def test_one_end_of_a_dead_path_goes_before_the_timeout_names_the_other(self):
+        self.make_machines(4)
+        self.start_working(4, 2, "--timeout", 50)
+        self.machines.filter([f"iifname port{one} oifname port{other} drop"
+                              for one, other in [(1, 2), (2, 1)]])
+        self.evict([1])
+        self.machines.filter([])
+        self.assert_counted(failing=[1])
 
 
 class Quorum(GatedTest):

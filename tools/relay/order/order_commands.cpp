@@ -135,10 +135,32 @@ class Target {
       fail("evict", "no decision has come back. See `relay status` for whether it is still there");
   }
 
-  /// Those of the hosts whose agents answer, and whose programs all come to call Relay.
+  /// The hosts whose agents answer, and reach every other host that does. Behind a dead path, the
+  /// hand-over would wait for the timeout, which may name the other end.
+  Agents those_in_touch(const Agents& agents) const {
+    const auto is_any = [](const Reply& /*reply*/) { return true; };
+    const auto is_clear = [](const Reply& reply) {
+      const auto* const answer = std::get_if<OrderReply>(&reply);
+      return answer != nullptr && answer->objection.empty();
+    };
+    const Agents running = those_that_pass(agents, trial_for(agents_), time_for_a_sign, is_any);
+    Agents clear = those_that_pass(running, trial_for(agents_), time_for_a_sign, is_clear);
+    if (clear == running) return clear;
+
+    // It may only have lost a packet, or the other may be dead.
+    std::this_thread::sleep_for(time_for_a_sign);
+    Agents all;
+    for (const Member& member : view_.roster.members) all.insert(member.agent);
+    Agents excused = agents_;
+    excused.merge(
+        without(all, those_that_pass(all, insight::AskReading{}, time_for_a_sign, is_any)));
+    clear.merge(those_that_pass(running, trial_for(excused), time_for_a_sign, is_clear));
+    return clear;
+  }
+
+  /// Those of the hosts that are in touch, and whose programs all come to call Relay.
   Agents find_working() const {
-    const auto any_reply = [](const Reply& /*reply*/) { return true; };
-    Agents awaited = those_that_pass(agents_, trial_for(agents_), time_for_a_sign, any_reply);
+    Agents awaited = those_in_touch(agents_);
     Agents working;
     for (const Time start = Clock::now(); !awaited.empty(); awaited = those_not_stuck(awaited)) {
       std::this_thread::sleep_for(time_between_looks);
@@ -160,7 +182,7 @@ class Target {
     };
     for (const Time until = Clock::now() + longest_hand_over; !agents.empty();) {
       agents = without(agents, those_that_pass(agents, order, time_to_answer, has_left));
-      if (is_called_off || those_not_stuck(agents) != agents) break;
+      if (is_called_off || those_in_touch(those_not_stuck(agents)) != agents) break;
       if (agents.empty() || Clock::now() < until) continue;
       require_the_rest();
       break;
