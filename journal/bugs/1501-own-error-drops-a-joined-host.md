@@ -13,6 +13,8 @@ For a disagreement between processes, the judge of removals is asked. If it obje
 **Wrong guesses.** To count a deed only if it was the host's first alarm missed the exception, whose closed links are reported first.
 To send hosts away while another had notice ended that one's trial of its heirs, and lost a job of the tests.
 
+An attempt to break the fix had such a host exit with 0, since its program did. Its launcher now fails, as it does for one that is dropped.
+
 **Cost.** The job's own mismatch still costs the hosts on probation before it is told.
 
 **Tests.** In `launcher.test_catching_up`, the two about an own error, and `test_more_such_than_there_are_copies_hand_over_what_they_have_committed`.

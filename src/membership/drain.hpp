@@ -28,6 +28,7 @@ class Drain {
   bool has_notice() const { return notice_at_ != never; }
   /// It has notice and no member left, so nothing will keep it in the job.
   bool is_over() const { return has_notice() && !context_.processes.has_member(); }
+  bool was_sent_away() const { return is_misfit_; }
   /// Set once a host that must go has given up handing over: why.
   const std::optional<std::string>& failure() const { return failure_; }
 

@@ -12,6 +12,7 @@
 //   skipping     As `late`, but it skips each sample that has a file "finished-SAMPLE".
 // Other files among the gates have these effects:
 //   named                      Each Checkpoints has a name.
+//   exits-with-0               Even after a failure.
 //   minority                   A minority may go on.
 //   differs-LAUNCH_RANK        That process has other options.
 //   differs-later-LAUNCH_RANK  The same, from the second sample on.
@@ -68,7 +69,7 @@ class Program {
       for (std::optional<relay::Checkpoints>& checkpoints : checkpoints_) checkpoints.reset();
       job_.leave();
     }
-    return failure ? 1 : 0;
+    return failure && !std::filesystem::exists(gates_ / "exits-with-0") ? 1 : 0;
   }
 
  private:

@@ -390,11 +390,14 @@ class CatchingUp(JoiningTest):
 
     def test_more_such_than_there_are_copies_hand_over_what_they_have_committed(self):
         (self.folder / "narrow-1").touch()
+        # Their launchers must fail all the same.
+        (self.folder / "exits-with-0").touch()
         self.start_samples("again", "--copies", 0)
         for host in [2, 3]:
             self.join(host, self.address_by(1), "--copies", 0)
         self.release()
         self.assert_counted(failing=[2, 3])
+        self.assertNotIn(0, [self.hosts[host].finish() for host in [2, 3]], self.log)
         self.assert_no_sample_began_twice()
 
     def throw_beside_a_newcomer(self, launch_rank):

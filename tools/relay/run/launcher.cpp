@@ -516,6 +516,8 @@ const char* Launcher::shortcoming_of(const Exit& exit) const {
                : "it ended before it had joined. A wrapper must wait for its program. Start one "
                  "that does not call Job::join(), as with --help, without `relay run`";
   }
+  if (agent_.has_notice() && agent_.drain().was_sent_away())
+    return "this host had to hand over and leave, since its program may not fit the job";
   if (agent_.standing(exit.serial).has_failed) return "it had been told of a failure";
   if (program.has_unfinished_epoch) return "its program did not finish an epoch that it began";
   if (program.has_left_work_undone)
