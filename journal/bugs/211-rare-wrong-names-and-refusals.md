@@ -92,3 +92,11 @@ A ballot that already had its value could still name the other end, if its leade
 | 8100006843, 8100090364, 8100037005 | The job outgrew its launch | Heirs get the seats that an interim holds for the lost, which were counted twice | `sim.heirs-beside-an-unlisted-loss` |
 | 8100277564 | An empty list | A node that was in an interim only for its applicant had left. A real process has the interim's seats in its list | `sim.waiting_node_leaves` |
 | 8100091322 | Late news | An order to evict lay with a paused agent. That was allowed only if that agent heard the decision before any process did | `sim.order-lies-with-a-paused-agent` |
+
+## The decision lies with a paused agent
+
+Found by an attempt to break the fix of [bug 1522](1522-decision-stops-at-a-dead-link.md), on real sockets, in 6 of 6 runs. The leader is lost while it tells its decision, and the one agent that got it is paused.
+The other has accepted that value, but does not know that it was decided. It counts four hosts, is refused as a minority, and leaves. The two were a quorum of the three that counted.
+
+**Not tried.** An agent that has accepted a value by which its side would be a quorum could wait for a fresh word from each of that side before it refuses the regroup.
+The story `decision-lies-with-a-paused-agent` shows it in 89 of 4,000 runs.

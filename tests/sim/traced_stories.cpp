@@ -94,6 +94,19 @@ Scenario decision_stops_at_a_dead_link(std::uint64_t seed) {
   return scenario;
 }
 
+/// The same, and the one that has the decision is paused before it sees that the other needs it.
+Scenario decision_lies_with_a_paused_agent(std::uint64_t seed) {
+  Scenario scenario = decision_stops_at_a_dead_link(seed);
+  Random random{seed + 2};
+  scenario.faults.push_back({.kind = Kind::stop_agent,
+                             .moment = Moment::ballot,
+                             .count = random.between(1, 10),
+                             .delay = random.up_to(5ms),
+                             .victim = 3,
+                             .length = 3 * timeout});
+  return scenario;
+}
+
 /// A link dies. Within its timeout one end is cut off with another host, which then dies unseen.
 Scenario death_behind_a_second_cut(std::uint64_t seed) {
   Scenario scenario = job_on({0, 1, 2, 3, 4}, seed);
@@ -144,6 +157,7 @@ std::map<std::string, Story> traced_stories() {
           {"death-behind-a-second-cut", death_behind_a_second_cut},
           {"ballot-has-named-the-other-end", ballot_has_named_the_other_end},
           {"decision-stops-at-a-dead-link", decision_stops_at_a_dead_link},
+          {"decision-lies-with-a-paused-agent", decision_lies_with_a_paused_agent},
           {"cut-beside-refused-calls", cut_beside_refused_calls},
           {"eviction-before-failures", eviction_before_failures}};
 }
