@@ -1,5 +1,7 @@
 # Up to how many hosts does every agent watch every other? 512
 
+The limit has since gone, with the sparse mesh: see [the runs of up to 1,000 launchers](1200-launchers-by-the-hundred.md).
+
 **The problem.** The failure detector needs connections that stood before the fault. In a [sparse mesh](113-a-sparse-mesh.md) most are made on demand, so their clocks start late, and a firewall can refuse them.
 An independent check found all 8 failures among 132,000 fresh seeds there, and three ways for real launchers not to end. With [a limit of 100](261-a-sparse-mesh-by-default.md), a job of 256 hosts had all those bugs.
 

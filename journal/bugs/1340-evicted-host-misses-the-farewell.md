@@ -12,3 +12,5 @@ The test is `SilentHosts.test_one_that_is_evicted_is_soon_told_though_the_others
 
 **What is left.** Before Linux 6.15 there is no such limit. And the leavers' machines may be switched off once they have finished. For that no fix is possible but the wait that the eviction was to end:
 in one run they finished in the cut, and in another they lost power in it, and no packet of theirs arrives in either. `known_bugs.1340-evicted_host_misses_the_farewell` shows the first, and is expected to fail.
+
+A pause can take the place of the cut. In `known_bugs.1340-seed_9400127350` the evicted host's agent wakes 5 s after the others have ended, reads no ruling, and names them. Probably its sockets were full. No fix was tried.

@@ -100,3 +100,14 @@ The other has accepted that value, but does not know that it was decided. It cou
 
 **Not tried.** An agent that has accepted a value by which its side would be a quorum could wait for a fresh word from each of that side before it refuses the regroup.
 The story `decision-lies-with-a-paused-agent` shows it in 89 of 4,000 runs.
+
+## The last sweep
+
+At 51334fec, 2 of 300,000 fresh mixed seeds broke a rule: 200,000 at 30 s and signed, and 100,000 with `--departures`, half of those with `--state`. So did 2 of 240,000 of `troubled-ballots`. All four do so at 1ed929b2 too. No fix was tried.
+
+| Seed | What happens | Cause, from the trace and by reading |
+|---|---|---|
+| 9400041398 | Five of eight agents are killed. One of the rest names a process that had been told 6 ms before, and had left | A third agent's word that it had gone came before its farewell. An agent waits for that only if it could make a quorum |
+| 9503029834 | The first of two hosts decides a succession alone, and dies as a cut heals. The second would win the tie in the new generation, and is refused | It never hears the decision, and in the old one it is a minority. It has accepted the proposal, so it could have known |
+| 9400127350 | An evicted host names those that have finished | [Bug 1340](1340-evicted-host-misses-the-farewell.md) |
+| 9501099012 | News is 0.1 s late beside three pauses | Leaders outbid each other: [bug 142](142-rare-late-news.md) |

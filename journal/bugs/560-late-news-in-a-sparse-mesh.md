@@ -6,9 +6,7 @@
 
 **Cause, by reading.** The detector needs connections that stood before the fault, and calls on demand start their clocks late. Farewells go through relays that may be dead.
 
-**Fix.** None in the sparse mesh. [It is used only above 512 hosts](../834-a-full-mesh-up-to-512-hosts.md).
-
-**Tests.** The seeds of `known_bugs.560-*`, expected to fail.
+**A first step** was to use it [only above 512 hosts](../834-a-full-mesh-up-to-512-hosts.md).
 
 **Fix.** The sparse mesh is deleted, with its ties, hubs, surveys, relayed farewells and hang-ups: [every agent watches every other](../834-a-full-mesh-up-to-512-hosts.md). Its seeds went with it.
 Three sweeps of 1,000 seeds have exactly the same events as before, so smaller jobs are unchanged. The simulator's wide stories now run in the full mesh, without the sparse one's excuses, and must tell a cut within the timeout plus 2 s.

@@ -21,4 +21,4 @@ If the calls are refused, [bug 77](77-crash-under-a-paused-agent.md)'s fix now n
 **Attempt to break it.** Of the 15 known seeds, 12 pass, 69's two failed until that was mended, and 2409596513 did not end within 20 s.
 
 The checker now holds a cut to be harmless for the documents' five sixths of the timeout, or 2 s less than it if that is shorter, and never for less than half.
-Half remains beside a firewall that refuses calls: only TCP's next try can end that silence, and with five sixths 5 of 20,000 seeds of `troubled-ballots` named a host at a timeout of 10 s.
+Beside a firewall that refuses calls, only TCP's next try can end that silence, so 5 of 20,000 seeds of `troubled-ballots` named a host at a timeout of 10 s. That is [no longer excused](../1523-which-excuses-stay.md).

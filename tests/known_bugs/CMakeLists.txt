@@ -102,6 +102,9 @@ add_known_seed(142 P4 129689 --story faults-beside-a-paused-majority --timeout 3
 add_known_seed(211 Accuracy 1 --runs 20 --story cut-beside-refused-calls --timeout 10)
 add_known_seed(211 Quorum 3700 --runs 200 --story decision-lies-with-a-paused-agent)
 add_known_seed(1521 P4 1 --story death-behind-a-second-cut --timeout 30)
+add_known_seed(211 Accuracy 9400041398 --scale mixed --timeout 30 --signing all)
+add_known_seed(211 "Chosen losses" 9503029834 --story troubled-ballots --most-to-broadcast 0)
+add_known_seed(1340 Accuracy 9400127350 --scale mixed --departures --state)
 # The checkers' excuses.
 add_known_seed(69 Accuracy 1 --runs 1500 --story troubled-ballots --deny reset-beside-a-pause)
 add_known_seed(77 P4 40 --scale small --exhaustive --deny exit-under-a-paused-agent)
