@@ -95,6 +95,8 @@ while it was paused kept every promise. It was broken no further than is said ab
 | 218116259 | The first of two is paused with the decision | [Bug 185](185-crash-beside-paused-agents.md) |
 | 2978816353 | A link can't be made to a paused host | Bug 76 |
 | 2978766750 | A machine thaws, and its paused peer's report probably waits for TCP's next try. The fake TCP has no limit on its back-off | Not tried |
+| 8100242626 | A link can't be made to a paused host, and no end is named until that wakes | Bug 76 |
+| 8200033892 | After two cuts, four of six hosts are left, and the lowest is paused. The other three are half without it, so their ballots fail | Of the kind of [bug 185](185-crash-beside-paused-agents.md) |
 | 801001257 | An agent wakes behind a one-way firewall, and calls for half a timeout | Not tried |
 | 7310031224 | Three cuts overlap, and the last complaint comes 0.6 s after the first | Not tried |
 
