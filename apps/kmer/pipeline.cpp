@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <cstdlib>
+#include <iterator>
 #include <stdexcept>
 #include <utility>
 
@@ -195,10 +197,14 @@ class Pipeline {
   }
 
   Segments build_graph() {
+    // A larger bucket is kept in pieces, since a vector that grows is held twice.
+    constexpr std::size_t most_at_home = 1 << 19;
     KmerBuckets<Word> solid;
+    KmerBuckets<Word> strays;
     std::vector<CountedKmer<Word>> bucket;
     const auto keep = [&](Counts counts) {
       counts = within_limits(counts);
+      if (bucket.size() + counts.size() > most_at_home) strays.push_back(std::exchange(bucket, {}));
       bucket.insert(bucket.end(), counts.begin(), counts.end());
     };
     const auto end_bucket = [&] { solid.push_back(std::exchange(bucket, {})); };
@@ -206,13 +212,15 @@ class Pipeline {
     const Intake intake = with_room([&](std::uint64_t room) {
       return count(room / 2, {.take = keep, .end_bucket = end_bucket});
     });
+    std::ranges::move(strays, std::back_inserter(solid));
     merge_counts(intake);
     filing_.discard();
     team_.return_freed_memory_if_limited();
 
     team_.move_to(Step::compacting);
-    Segments unitigs =
-        compact(team_, glue_fragments(team_, std::move(solid), filing_.partition(), settings_.k));
+    // In one statement, the k-mers would stay until the compaction had ended.
+    Segments fragments = glue_fragments(team_, std::move(solid), filing_.partition(), settings_.k);
+    Segments unitigs = compact(team_, std::move(fragments));
     add_graph("graph", unitigs);
     return unitigs;
   }

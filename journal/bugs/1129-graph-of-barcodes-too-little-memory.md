@@ -1,6 +1,6 @@
 # Bug 1129: a graph of barcodes took far more memory than the manual said
 
-**Fixed for k up to 32, and open above.** A sweep of `unitigs` at small limits found it. 360,569 k-mers in 238,546 unitigs stopped with "too little memory" on 3 processes of 52 to 64 MiB.
+**Fixed, but for k above 32 and for one crowded minimizer among many processes.** A sweep of `unitigs` at small limits found it. 360,569 k-mers in 238,546 unitigs stopped with "too little memory" on 3 processes of 52 to 64 MiB.
 Graphs of long unitigs kept to the stated 80 bytes for each k-mer.
 
 The heap that the count had freed stayed resident, the unitigs were held three times while they were numbered, and the text grew by doubling. Those are mended, and an edge takes 16 bytes in place of 32.
@@ -46,5 +46,12 @@ On three nodes, with the commit's copies, 15 million lone 31-mers took 362 MiB o
 **Cost.** Checkpoints of `relay-kmer` hold the new records, which their recipe's hash tells. Old ones still open, and an earlier release takes a new one for that of other reads.
 The rounds take time: the 4 million barcodes took 73 s within the limit, and 52 s before without one. The genome took 3.4 s and 3.2 s.
 
-**What is left.** A 127-mer that joins no other is 32 bytes of pure information, so it and three copies in a commit can't fit in 80. Lone 127-mers miss the stated need even on one node, and lone 63-mers on three.
+**A check of the fix** found that spread k-mers which lie in paths, as around a constant linker, took about 95 bytes each. One run on one process failed that had passed before.
+The k-mers stayed in memory throughout the compaction, the list contraction kept each segment's reaches beside its place, and a large bucket was held twice as it grew.
+With those mended, that run takes 268 MiB of 384, and the check's two others fit in their stated need.
+
+**What is left.** A bucket is spread only after the count. Until then one process holds its k-mers, at 16 bytes each, unless even their runs were too many for it.
+So 4.2 million k-mers of one minimizer fit the stated need on 3 processes, but not on 8. To send them off while they are counted has not been tried.
+
+A 127-mer that joins no other is 32 bytes of pure information, so it and three copies in a commit can't fit in 80. Lone 127-mers miss the stated need even on one node, and lone 63-mers on three.
 `known_bugs.1129-short_unitigs_need_more_memory` shows that. The tests of the rest are in `tests/kmer/short_unitigs_test.py`.

@@ -64,6 +64,13 @@ class CrowdedMinimizers(ShortUnitigs):
         self.within_the_stated_need("-o", "out.gfa", shape=(6, 2))
         self.assert_same_text(self.read("out.gfa"), expected)
 
+    def test_nor_is_more_needed_if_those_lie_in_paths(self):
+        self.write("in.fa", "".join(f">r\n{self.bases(18)}CCGGCCCAGTTCC{self.bases(18)}\n"
+                                    for _ in range(220_000)))
+        expected = self.expect("--min-count", 1)
+        self.within_the_stated_need("-o", "out.gfa", shape=(3, 1))
+        self.assert_same_text(self.read("out.gfa"), expected)
+
 
 class Rounds(ShortUnitigs):
     def test_a_dense_graph_in_every_kind_of_output_and_through_a_loss(self):

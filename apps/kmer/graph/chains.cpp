@@ -44,39 +44,61 @@ struct Repayment {
   bool is_nearer_to_head = false;
 };
 
+struct Placing {
+  Place place;
+  std::uint64_t cycle_length = 0;
+};
+
+/// A segment needs its reaches only until it has its place. Every k-mer may be a segment, and there
+/// is no room for both.
+union Knowledge {
+  Knowledge() : reaches{} {}
+  explicit Knowledge(const Placing& found) : placing(found) {}
+
+  /// Those of a segment that has dropped out stay as they were then.
+  std::array<Reach, 2> reaches;
+  Placing placing;
+};
+
 class Chains {
  public:
   Chains(Team& team, const std::vector<Partners>& partners)
-      : team_(team), reaches_(gated_vector<std::array<Reach, 2>>(partners.size())) {
+      : team_(team), known_(gated_vector<Knowledge>(partners.size())) {
     for (std::size_t index = 0; index < partners.size(); ++index) {
       team.tick();
       for (const int end : {front, back}) {
         const Port partner = partners[index][end];
-        reaches_[index][end] =
+        known_[index].reaches[end] =
             partner.exists() ? Reach{partner, 1, true} : Reach{port(index, end), 0, false};
       }
-      if (!is_last(index)) contenders_.push_back(index);
     }
   }
 
   std::vector<Place> place() && {
-    while (add_up(team_, contenders_.size()) > 0) contract();
-    contenders_ = std::vector<std::size_t>{};
-    places_ = gated_vector<Place>(reaches_.size());
-    cycle_lengths_ = gated_vector<std::uint64_t>(reaches_.size());
-    for (std::size_t index = 0; index < reaches_.size(); ++index) {
+    for (std::size_t index = 0; index < known_.size(); ++index) {
       team_.tick();
-      if (is_last(index)) place_last(index);
+      if (!is_last(index)) contenders_.push_back(index);
+    }
+    while (add_up(team_, contenders_.size()) > 0) contract();
+    for (std::size_t index = 0; index < known_.size(); ++index) {
+      team_.tick();
+      if (is_last(index)) known_[index] = Knowledge{placing_of_last(index)};
     }
     for (; !debts_by_round_.empty(); debts_by_round_.pop_back()) repay(debts_by_round_.back());
-    return std::move(places_);
+    team_.return_freed_memory_if_limited();
+    auto places = gated_vector<Place>(known_.size());
+    for (std::size_t index = 0; index < known_.size(); ++index) {
+      team_.tick();
+      places[index] = known_[index].placing.place;
+    }
+    return places;
   }
 
  private:
   Port port(std::size_t index, int end) const { return {team_.rank(), index, end}; }
 
   bool is_last(std::size_t index) const {
-    const auto& [to_front, to_back] = reaches_[index];
+    const auto& [to_front, to_back] = known_[index].reaches;
     return to_front.is_open ? to_front.far == port(index, back) : !to_back.is_open;
   }
 
@@ -88,7 +110,7 @@ class Chains {
 
   bool drops_out(std::size_t index) const {
     const std::uint64_t own = lot_of(port(index, front));
-    return std::ranges::all_of(reaches_[index], [&](const Reach& reach) {
+    return std::ranges::all_of(known_[index].reaches, [&](const Reach& reach) {
       return !reach.is_open || own < lot_of(reach.far);
     });
   }
@@ -104,13 +126,13 @@ class Chains {
       return true;
     });
     auto epoch = begin_epoch<Extension>(team_, [&](const Extension& extension, relay::Rank) {
-      Reach& reach = reaches_[extension.port.index()][extension.port.end()];
+      Reach& reach = known_[extension.port.index()].reaches[extension.port.end()];
       if (extension.asks_for_place) debts.push_back({reach.far, extension.port});
       const Reach& more = extension.reach;
       reach = {more.far, reach.steps + more.steps, more.is_open};
     });
     for (const std::size_t index : leavers) {
-      const std::array<Reach, 2>& reaches = reaches_[index];
+      const std::array<Reach, 2>& reaches = known_[index].reaches;
       for (bool is_first = true; const int end : {front, back}) {
         if (!reaches[end].is_open) continue;
         const Port neighbour = reaches[end].far;
@@ -119,48 +141,43 @@ class Chains {
     }
     epoch.finish();
     std::erase_if(contenders_, [&](std::size_t index) { return is_last(index); });
+    leavers = std::vector<std::size_t>{};
+    contenders_ = std::vector(contenders_.begin(), contenders_.end());
   }
 
-  void place_last(std::size_t index) {
-    const std::array<Reach, 2>& reaches = reaches_[index];
-    if (reaches[front].is_open) {
-      places_[index] = {.head = port(index, front), .is_on_cycle = true};
-      cycle_lengths_[index] = reaches[front].steps;
-      return;
-    }
+  Placing placing_of_last(std::size_t index) const {
+    const std::array<Reach, 2>& reaches = known_[index].reaches;
+    if (reaches[front].is_open)
+      return {{.head = port(index, front), .is_on_cycle = true}, reaches[front].steps};
     const bool is_flipped = reaches[back].far < reaches[front].far;
     const Reach& to_head = reaches[is_flipped ? back : front];
-    places_[index] = {to_head.far, to_head.steps, is_flipped};
+    return {{to_head.far, to_head.steps, is_flipped}};
   }
 
   void repay(const std::vector<Debt>& debts) {
     auto epoch = begin_epoch<Repayment>(team_, [&](const Repayment& other, relay::Rank) {
       const std::size_t index = other.port.index();
-      const std::uint64_t steps = reaches_[index][other.port.end()].steps;
+      const std::uint64_t steps = known_[index].reaches[other.port.end()].steps;
       std::uint64_t position =
           other.position + (other.is_nearer_to_head ? steps : other.cycle_length - steps);
       if (other.cycle_length > 0) position %= other.cycle_length;
       const bool is_flipped = other.is_nearer_to_head == (other.port.end() == back);
-      places_[index] = {other.head, position, is_flipped, other.cycle_length > 0};
-      cycle_lengths_[index] = other.cycle_length;
+      known_[index] = Knowledge{
+          Placing{{other.head, position, is_flipped, other.cycle_length > 0}, other.cycle_length}};
     });
     for (const auto& [creditor, own] : debts) {
-      const Place& place = places_[own.index()];
-      epoch.send(creditor.rank(),
-                 {creditor, place.head, place.position, cycle_lengths_[own.index()],
-                  place.is_flipped == (own.end() == front)});
+      const auto [place, cycle_length] = known_[own.index()].placing;
+      epoch.send(creditor.rank(), {creditor, place.head, place.position, cycle_length,
+                                   place.is_flipped == (own.end() == front)});
     }
     epoch.finish();
   }
 
   Team& team_;
-  /// Those of a segment that has dropped out stay as they were then.
-  std::vector<std::array<Reach, 2>> reaches_;
+  std::vector<Knowledge> known_;
   /// The segments that have neither dropped out nor are the last of their chains.
   std::vector<std::size_t> contenders_;
   std::vector<std::vector<Debt>> debts_by_round_;
-  std::vector<Place> places_;
-  std::vector<std::uint64_t> cycle_lengths_;
 };
 
 }  // namespace

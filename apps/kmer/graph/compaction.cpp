@@ -154,6 +154,7 @@ relay::Rank new_home_of(Port port, const Team& team) {
 }  // namespace
 
 Segments compact(Team& team, Segments segments) {
+  team.return_freed_memory_if_limited();
   Joints joints = with_word_for(segments.k(), [&]<KmerWord Word>(Word) {
     return keep_the_joined(team, find_partners<Word>(team, segments));
   });
@@ -166,6 +167,7 @@ Segments compact(Team& team, Segments segments) {
       },
       [&](const Segment& unitig, Plain) { unitigs.add(unitig); });
 
+  team.return_freed_memory_if_limited();
   std::vector<Place> places = place_in_chains(team, std::move(joints.partners));
   Shipment<Place> pieces{Segments{segments.k()}, {}};
   ship<Place>(

@@ -48,7 +48,7 @@ std::vector<std::uint64_t> tally(Team& team, const KmerBuckets<Word>& buckets,
 }
 
 /// Leaves the partition's buckets, and one more with the loose k-mers: those of crowded buckets,
-/// spread by their own hashes. All processes come with as many buckets.
+/// spread by their own hashes.
 template <KmerWord Word>
 void send_home(Team& team, KmerBuckets<Word>& buckets, const Partition& partition,
                const CrowdedBuckets& crowded, int k) {
