@@ -50,6 +50,9 @@ The rounds take time: the 4 million barcodes took 73 s within the limit, and 52 
 The k-mers stayed in memory throughout the compaction, the list contraction kept each segment's reaches beside its place, and a large bucket was held twice as it grew.
 With those mended, that run takes 268 MiB of 384, and the check's two others fit in their stated need.
 
+The check also saw a graph that did not fit pass `--max-memory` by 14% before its error. A vector that was made at its full size was admitted for half, and beside the smaller segments that showed.
+It is now admitted whole: `test_so_does_a_vector_that_is_made_at_its_full_size` in `tests/kmer/reuse_test.py`.
+
 **What is left.** A bucket is spread only after the count. Until then one process holds its k-mers, at 16 bytes each, unless even their runs were too many for it.
 So 4.2 million k-mers of one minimizer fit the stated need on 3 processes, but not on 8. To send them off while they are counted has not been tried.
 

@@ -16,8 +16,7 @@ would not fit beside what is resident. One from `new` counts half, since a vecto
 `RLIMIT_DATA` would count pages that are never touched, and so refuse runs that fit.
 
 In sweeps of `count`, `--updates`, `--resume` and `unitigs`, the worst run stopped at 387 MiB under a limit of 383,
-and all that fitted were done. What is filled bit by bit is still seen only by the check every 20 ms, and so is the
-second half of a vector that is made at its full size.
+and all that fitted were done. What is filled bit by bit is still seen only by the check every 20 ms.
 
 The library catches such a refusal first if the allocation was its own, and blamed the system. It now passes on the `what()` of a
 class derived from `std::bad_alloc`, so the message names `--max-memory`.

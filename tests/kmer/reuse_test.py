@@ -191,6 +191,16 @@ class Passes(RealReadsTest):
             self.assertIn("too little memory", errors)
             self.assertLessEqual(peak, limit)
 
+    def test_so_does_a_vector_that_is_made_at_its_full_size(self):
+        bases = random.Random(1).randbytes(31 * 4_000_000).translate(b"ACGT" * 64)
+        self.write("lone.fa", b"".join(b">r\n%s\n" % bases[at:at + 31]
+                                       for at in range(0, len(bases), 31)))
+        for limit in (135, 145, 155):
+            errors, peak = self.peak_mib("unitigs", "lone.fa", "--min-count", 1, "-o", "out.fa",
+                                         "--max-memory", f"{limit}M")
+            self.assertIn("too little memory", errors)
+            self.assertLessEqual(peak, limit)
+
 
 class Thrift(KmerTest):
     def test_hot_kmers_and_short_ones_take_no_more_memory_if_there_are_more(self):

@@ -49,6 +49,7 @@ class MemoryGate {
 /// Use it in place of the constructor that takes a size, of whose memory the gate sees only half.
 template <typename T>
 std::vector<T> gated_vector(std::size_t size) {
+  MemoryGate::admit(size * sizeof(T));
   std::vector<T> values;
   values.reserve(size);
   MemoryGate::take(values.data(), size * sizeof(T));
