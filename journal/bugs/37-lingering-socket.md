@@ -29,3 +29,6 @@ dropped with unread bytes in its handshake.
 **Attempt to break it.** Nothing was found. On a pretended old kernel, callers who left unread bytes without a break at a
 launcher and a process cost no epochs, piled up no threads, and had nobody named under a pause limit of 2 s. A crash was told
 as fast as before.
+
+**Why what is left has no row among the open bugs.** The held threads fail no epoch and delay no news, which is what the manual promises about strangers, and it names this limit.
+So it does with guessing a secret offline from a handshake: the secret never travels, and a random one can't be guessed. Neither has been mended.

@@ -26,3 +26,8 @@ preload, and which is never installed. So a build with tests installs what any o
 that install would have needed a way round the refusal, and users could have taken it too. It costs nothing.
 
 **Test.** `packaging.install` asks an installed `relay-bench` for `ucx-tcp`, which ran before the fix.
+
+## What has no row among the open bugs
+
+Over RDMA, UCX reads what any host of the fabric sends, and waits for ever for memory that it can't pin. Both are UCX's own, and the manual has always excepted them from its promises.
+Neither has been seen or has a case, since Relay has never run on RDMA hardware. No fix has been tried.
