@@ -56,5 +56,7 @@ It is now admitted whole: `test_so_does_a_vector_that_is_made_at_its_full_size` 
 **What is left.** A bucket is spread only after the count. Until then one process holds its k-mers, at 16 bytes each, unless even their runs were too many for it.
 So 4.2 million k-mers of one minimizer fit the stated need on 3 processes, but not on 8. To send them off while they are counted has not been tried.
 
+A checkpoint of an earlier release is restored as text, with its copies, before it can be packed. One of 3 million lone 31-mers opened on three nodes at 330 MiB, where 127 are stated. It stays intact if it does not fit. No fix has been tried.
+
 A 127-mer that joins no other is 32 bytes of pure information, so it and three copies in a commit can't fit in 80. Lone 127-mers miss the stated need even on one node, and lone 63-mers on three.
 `known_bugs.1129-short_unitigs_need_more_memory` shows that. The tests of the rest are in `tests/kmer/short_unitigs_test.py`.
