@@ -7,7 +7,7 @@
 **Cause.** An evicted host was treated as lost, and handed nothing over, even if it could.
 
 **Fix.** `relay evict` gives a working host an order to drain, and removes only one that has failed. That is a host whose agent or processes don't answer in 2 s,
-whose program stays outside Relay for 10 s, or whose drain is called off or takes over 60 s. If another host is what holds that drain up, the command says so and the notice stands.
+whose program stays outside Relay for 10 s, or whose drain is called off or takes over 60 s. If another host or its paused launcher is what holds that drain up, the command says so and the notice stands.
 
 | Option | Why not, or why |
 |---|---|

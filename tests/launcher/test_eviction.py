@@ -8,7 +8,7 @@ import unittest
 from pathlib import Path
 
 from gated import GatedTest, needs_namespaces
-from programs import clean_environment, program, run, skip_case, wait_until
+from programs import clean_environment, program, run, skip_case, started, wait_until
 
 NEVER = ["--timeout", 10000]
 
@@ -142,6 +142,16 @@ class WorkingHosts(GatedTest):
         self.evict([3, 4])
         self.send(signal.SIGCONT, [4])
         self.assert_counted(failing=[4])
+
+    def test_its_notice_stands_while_another_launcher_is_paused(self):
+        self.start_working(5, copies=2)
+        self.send(signal.SIGSTOP, [3])
+        with started(self.order_command("evict", [1], through=0), env=clean_environment()) as order:
+            errors = order.communicate(timeout=300)[1]
+        self.send(signal.SIGCONT, [3])
+        self.assertIn("it has notice", errors)
+        self.assertEqual(self.hosts[1].finish(), 0)
+        self.assert_counted(failing=[])
 
     @needs_namespaces
     def test_one_end_of_a_dead_path_goes_before_the_timeout_names_the_other(self):

@@ -143,7 +143,7 @@ class Target {
       const auto* const answer = std::get_if<OrderReply>(&reply);
       return answer != nullptr && answer->objection.empty();
     };
-    const Agents running = those_that_pass(agents, trial_for(agents_), time_for_a_sign, is_any);
+    const Agents running = those_that_run(agents);
     Agents clear = those_that_pass(running, trial_for(agents_), time_for_a_sign, is_clear);
     if (clear == running) return clear;
 
@@ -193,15 +193,25 @@ class Target {
   /// If another host holds the hand-over up, an eviction would cost a copy and gain no time.
   void require_the_rest() const {
     const Survey job = survey(job_, {});
+    Agents rest;
+    bool are_all_there = true;
     for (Rank rank = 0; rank < job.roster.size(); ++rank) {
+      if (agents_.contains(job.roster.members[rank].agent)) continue;
+      rest.insert(job.roster.members[rank].agent);
       const Observation& seen = job.observations[rank];
-      const bool is_there = seen.response == Response::replied &&
-                            std::chrono::microseconds{seen.after.away} < longest_absence;
-      if (is_there || agents_.contains(job.roster.members[rank].agent)) continue;
-      fail("evict",
-           "it has notice, and leaves once the others have come to hand over. See "
-           "`relay status` for who is missing");
+      are_all_there &= seen.response == Response::replied &&
+                       std::chrono::microseconds{seen.after.away} < longest_absence;
     }
+    if (are_all_there && those_that_run(rest) == rest) return;
+    fail("evict",
+         "it has notice, and leaves once the others have come to hand over. See "
+         "`relay status` for who is missing");
+  }
+
+  /// The hosts whose agents answer.
+  Agents those_that_run(const Agents& agents) const {
+    const auto is_any = [](const Reply& /*reply*/) { return true; };
+    return those_that_pass(agents, trial_for(agents_), time_for_a_sign, is_any);
   }
 
   /// A host has a vote until the others have its agent's farewell. That then closes its port.
