@@ -24,3 +24,12 @@ In the full mesh every list had the right length, the pause failed nothing, ever
 Neither that delay nor the sparse mesh's silence was traced. The split took the sparse mesh's three hubs, after which all agents call all at once.
 
 **Choice.** The full mesh costs a hundredth of a core on each of 1,000 hosts, and the sparse one fails at the very size that it was made for. So the sparse one goes.
+
+**Again, without the sparse mesh.** The same faults ran once at each size at commit 51334fec. No entry was wrong, the pause failed nothing, and all 239 and 479 surviving launchers exited with 0.
+
+| Hosts | The kill is told | ... and the job has regrouped | The split is told to all | All launchers have ended |
+|---|---|---|---|---|
+| 256 | 0.5 | 0.7 | 30.4 | 2.4 |
+| 512 | 0.7 | 1.2 | 30.9 | 5.5 |
+
+At that commit, `SlowRanks.ACountOfSkewedKeysIsExactBesideAPausedRank` also passed with 4,096 processes on 256 emulated nodes, at `COUNT_STEPS=700000`.

@@ -28,3 +28,27 @@ The rates lie within the noise, and agree with [the cost of the check for two th
 The rest was not traced, and the run on 32 processes was not repeated.
 
 **Later fixes.** The first two commands together took 20.9, 21.5 and 19.5 s at deb916ca, in turn with 29.6, 20.1 and 19.2 s at 40e7e104. That is 1.04 times as long by the medians, and within the noise.
+
+## All the fixes together
+
+40e7e104 and e8353a65 ran in turn, three times each, on one Zen 3 machine. Its processors waited 34, 28 and 1 s in the old build's runs, and 13, 2 and 2 s in the new one's.
+[current.txt](../bench/results/current.txt) has every run of the fifteen cases, and the manual's table is made from it.
+
+| | Rate over that of 40e7e104, by the medians |
+|---|---|
+| 1 x 32 | 0.91, and lower in every run |
+| 1 x 32 with a hot target | 0.74 |
+| 8 x 4, three kinds of traffic | 0.89 to 0.94 |
+| 256 x 16, three kinds of traffic | 1.01 to 1.06 |
+| `relay-kmer count` and `unitigs --clean` of the reads above, with equal output | 0.96 and 0.98 |
+
+The loss is largest where one process's `pull` is the limit. The check for two threads is the likely cause, but that was not traced.
+
+**Through a silent host.** `bench/silent-host build/bin` ran in turn at 40e7e104 and at 1ed929b2. These are seconds for the whole job, which verified each time.
+
+| | Calm | One of four hosts falls silent | ... with `--short-timeout 8` |
+|---|---|---|---|
+| 40e7e104 | 3.1, 3.3, 3.1 | 17.9, 18.4, 18.0 | 17.6, 17.4, 18.4 |
+| 1ed929b2 | 3.2, 3.3, 3.4 | 40.6, 39.9, 39.0 | 17.5, 17.6, 16.8 |
+
+So a dead host costs 22 s more, which is the price of [outlasting every cut that the guarantees name](bugs/950-early-drops-by-default.md).
