@@ -1,4 +1,4 @@
-# Bug 1425: the eviction of a healthy host used up a spare copy
+# Bug 1425: the eviction of a healthy host can use up a spare copy (open)
 
 **Found by** an independent check of clients' records, in 1 of 300 jobs.
 
@@ -21,4 +21,6 @@ So a host has also failed if its agent, at two looks, can't reach a host that an
 
 **Cost.** A dead host is evicted 2 s later, and a stuck one up to 10 s later. One behind a dead path takes about 8 s. One whose agent gets through but whose items don't takes up to a minute. A working host now exits with 0.
 
-**Tests.** `WorkingHosts` in `launcher.test_eviction`. `kmer.hosts` now stops the launcher that it evicts, which would otherwise be drained.
+**Open.** A healthy host still costs a copy if it computes for over 10 s, or is one end of a dead path. At any limit, a program that is about to return looks just like one that is stuck, and the command is there to remove the second.
+
+**Tests.** `known_bugs.1425-eviction_costs_a_copy` is expected to fail. `WorkingHosts` in `launcher.test_eviction`. `kmer.hosts` evicts a host whose processes are stopped, and one that works.
