@@ -20,6 +20,9 @@ The digest is a sum over the entries, so `reserve()` does not change it. `Disjoi
 | Compare the part with the commit's bytes | It saves one pass, but `reserve()` changes their order. |
 | Refuse a second commit as it is called | Python can't tell whether its loop has been left by `break`, after which commits are free. |
 
+**An attempt to break it** mended a refused program, and ran it again with the same directory. It went on from the refused body's commit, and gave 24 in place of 32.
+The refusal now leaves the empty folder `incomplete` inside that commit, and a new job refuses a commit that has one.
+
 **Limit.** The check needs one such body to come to its end. If a loss cuts short the only one that makes the mistake, the survivors can't know what the rest of it would have done.
 
 **Cost.** For each body that commits by itself: one empty phase, in Python a broadcast, and two passes over the kept parts. With 4 million entries of a map in each of two processes, such a body with nothing else in it took 216 ms in place of 106 ms, on a busy machine.

@@ -19,6 +19,8 @@ namespace fs = std::filesystem;
 constexpr const char* manifest_name = "manifest";
 /// No process holds what a manifest says, and without that no shard can be read.
 constexpr const char* spare_manifest_name = "manifest-copy";
+/// Inside the commit's folder, so that it is copied and removed with that.
+constexpr const char* mark_of_incomplete = "incomplete";
 constexpr const char* unfinished_suffix = ".partial";
 constexpr const char* discarded_suffix = ".discarded";
 
@@ -249,6 +251,26 @@ void Directory::remove_older(Claim claim) const {
   for (const Folder& folder : folders) {
     if (folder.serial < newest->serial) remove_if_possible(folder.path);
   }
+}
+
+void Directory::mark_incomplete(std::uint64_t serial, Claim writer) const {
+  const fs::path folder = path_ / folder_name(serial, writer);
+  try {
+    fs::create_directory(folder / mark_of_incomplete);
+    os::sync_folder(folder);
+  } catch (const std::runtime_error&) {
+    // The misuse is what the user must hear of.
+  }
+}
+
+void Directory::require_complete(const WrittenCommit& commit) const {
+  const fs::path mark =
+      path_ / folder_name(commit.manifest.serial, commit.writer) / mark_of_incomplete;
+  if (!fs::exists(mark)) return;
+  throw MisuseError(concat(mark.string(),
+                           " shows that a phase made changes after this commit, which a job that "
+                           "goes on from it would lack. Empty the directory to start afresh, or "
+                           "remove that folder to go on without them"));
 }
 
 std::uint64_t Directory::highest_serial() const {

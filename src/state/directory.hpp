@@ -59,6 +59,11 @@ class Directory {
   /// none be under way. It does nothing if the claim has been replaced.
   void remove_older(Claim claim) const;
 
+  /// The commit lacks work of a phase that it counts as done. It marks that as far as it can.
+  void mark_incomplete(std::uint64_t serial, Claim writer) const;
+  /// Throws MisuseError if it has that mark.
+  void require_complete(const WrittenCommit& commit) const;
+
   /// Of the newest commit, or 0.
   std::uint64_t highest_serial() const;
   /// If that one is damaged, no older one will do, since it may have been confirmed.

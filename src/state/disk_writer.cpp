@@ -148,6 +148,7 @@ Keeper::DiskWriter::TakeOver Keeper::DiskWriter::plan_take_over(
     if (store_.has_launch_directory) require_no_successor();
     if (store_.options.name.empty()) require_only_one_unnamed(store_);
     const std::optional<WrittenCommit> written = directory_->newest();
+    if (written) directory_->require_complete(*written);
     if (written && !written->manifest.is_untouched()) contents_.require_types_of(*written);
     const Claim current = directory_->current_claim();
     const auto has_missed_it = [&](const Inventory& held) {

@@ -63,6 +63,8 @@ void Keeper::require_nothing_since_commit() {
     is_same &= contents_->parts()[part]->updates_sent() == committer_->sent_at_last_commit(part);
   job_.show_life_during([&] { is_same = is_same && contents_->fingerprints() == fingerprints_; });
   if (is_same) return;
+  if (const auto& directory = disk_->directory())
+    directory->mark_incomplete(committer_->last()->manifest.serial, committer_->last()->writer);
   throw MisuseError(
       "a phase has changed a kept container or value after its own commit() or run_resumable(), "
       "which a loss would undo for good. Do that before the call, or in a phase of its own");

@@ -113,7 +113,8 @@ Status State::end_body(std::uint64_t its_phase) {
   if (phase() == its_phase) return commit();
   // Only the end of a phase shows all updates, since some wait in buffers.
   return finish_phase_and([&] {
-    if (phase() == its_phase + 1) return keeper_->require_nothing_since_commit();
+    keeper_->require_nothing_since_commit();
+    if (phase() == its_phase + 1) return;
     throw MisuseError(
         "a phase has committed again after its own commit() or run_resumable(), and a loss in "
         "between would skip the rest of it. Give each such call a phase of its own");

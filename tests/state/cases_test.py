@@ -368,6 +368,17 @@ class Restores(CaseTest):
                     self.assert_all_fail(lines_of(2, "go-on-after-a-commit", call, tail), 2,
                                          "misuse: .*its own commit")
 
+    def test_a_new_job_does_not_go_on_from_the_commit_of_a_refused_body(self):
+        def lines_after(tail):
+            return lines_of(2, "go-on-after-a-commit", "resumable", tail,
+                            flags=["--checkpoint-dir", self.directory])
+
+        self.assert_all_fail(lines_after("join"), 2, "misuse: .*its own commit")
+        self.assert_all_fail(lines_after("read"), 2, "misuse: .*incomplete shows")
+        mark, = self.directory.glob("commit-*/incomplete")
+        mark.rmdir()
+        self.assertEqual(lines_after("read"), ["96 is with 0"])
+
     def test_but_not_one_that_only_reads(self):
         for call in "commit", "resumable":
             self.assertEqual(lines_of(2, "go-on-after-a-commit", call, "read"),
