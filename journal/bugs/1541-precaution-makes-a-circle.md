@@ -11,6 +11,9 @@ which waited for `sink`. The tracer rightly found a circle, and raised the mark 
 **Fix.** Such a wait is a *precaution* until the handler has added to that memory in the phase. If a closed trail has one, no mark rises. The tracer walks it again and lets that handler
 through, for the rest of the phase or until it does add there. A pause closes no trail, so it lifts nothing.
 
+**An attempt to break it** had two precautions on one trail, of which only one was needless. The other was lifted, its large call met another, and a pipeline that had worked overflowed in 5 of 6 runs.
+Until those handlers run, the two look alike. So a precaution is now lifted only under a cap: if it is the trail's only one, or less than a 32nd of the cap is free. Otherwise the mark rises, as it did before.
+
 | Not chosen | Why |
 |---|---|
 | Never hold a handler that has not sent there | First calls would no longer take turns, which the amendment was for. |
@@ -18,5 +21,6 @@ through, for the rest of the phase or until it does add there. A pause closes no
 | Each process lifts its own precaution when it finds a circle | Others find the same circle and raise their marks, which keeps its items moving and so restarts its search. |
 
 **Cost.** The protocol changes. Such a pipeline stands still for a few traces in each phase. A handler that is let through, and then does make a large call there, may not fit. It is part of a true circle then, or leads into one.
+A pipeline with two precautions on a trail can still fill the cap of a later stage, which [bug 1546](1546-two-precautions.md) is about.
 
-**Test.** `OverflowStop.APipelineIsNoCircleWithLargeCallsEither`.
+**Test.** `OverflowStop.APipelineIsNoCircleWithLargeCallsEither`, `LargeCallsStillTakeTurnsIfTwoPrecautionsMakeACircle` and `BothPrecautionsAreLiftedWhenACapIsNearlyFull`.

@@ -122,8 +122,8 @@ bool detail::ConveyorClient::may_skip_turn() const {
   return station_->may_skip_turn();
 }
 
-bool detail::ConveyorClient::is_standstill_a_circle() {
-  return station_->is_standstill_a_circle();
+bool detail::ConveyorClient::is_standstill_a_circle(std::optional<double> free_share) {
+  return station_->is_standstill_a_circle(free_share);
 }
 
 void ConveyorBase::note_caller(detail::CallerKind kind) {

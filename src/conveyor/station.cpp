@@ -218,7 +218,7 @@ bool Station::may_skip_turn() const {
          waiter.last_return() < std::min(due, engine_->deadline());
 }
 
-bool Station::is_standstill_a_circle() {
+bool Station::is_standstill_a_circle(std::optional<double> free_share) {
   const Time now = Clock::now();
   auto& standstill = client_->standstill_;
   // A target that is only busy may have to serve every other process first.
@@ -229,7 +229,7 @@ bool Station::is_standstill_a_circle() {
   }
   if (!standstill->is_circle) {
     standstill->is_circle = std::make_shared<std::atomic<bool>>(false);
-    generation_->wait_board.post_standstill({id_, standstill->is_circle});
+    generation_->wait_board.post_standstill({id_, standstill->is_circle, free_share});
   }
   return *standstill->is_circle;
 }

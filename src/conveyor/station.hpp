@@ -48,7 +48,7 @@ class Station final : private Waiter::Client {
   /// See ConveyorBase and ConveyorClient.
   void note_caller(detail::CallerKind kind);
   bool may_skip_turn() const;
-  bool is_standstill_a_circle();
+  bool is_standstill_a_circle(std::optional<double> free_share);
 
   // For spare_stations.hpp.
 

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <tuple>
 #include <variant>
+#include <vector>
 
 #include "channel/channel.hpp"
 #include "job/queue_survey.hpp"
@@ -101,13 +102,14 @@ struct QueueReport {
   /// Of the last of this process's queues on the trail.
   std::optional<QueueWait> wait;
   bool is_in_circle = false;
-  /// Among this process's queues on the trail.
-  bool has_precaution = false;
+  /// Among this process's queues on the trail. Each stands for a handler's conveyor and the one
+  /// for which it waits.
+  std::vector<std::uint64_t> precautions = {};
   /// The origin's overflow memory is among them, or if they form a circle, in that.
   bool has_origin = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.wait, self.is_in_circle, self.has_precaution, self.has_origin);
+    return std::tie(self.wait, self.is_in_circle, self.precautions, self.has_origin);
   }
 };
 

@@ -53,6 +53,8 @@ class WaitBoard {
   struct Standstill {
     ConveyorId conveyor = 0;
     std::weak_ptr<std::atomic<bool>> is_circle;
+    /// Of its cap, if it has one.
+    std::optional<double> free_share = {};
   };
   struct Survey {
     std::shared_ptr<const QueueSurvey> queues;

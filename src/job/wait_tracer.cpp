@@ -44,7 +44,8 @@ QueueReport WaitTracer::follow(const QueueSurvey& survey, const AskQueue& ask,
     const QueueWait wait = entry == survey.end() ? QueueWait{.items_taken = 0} : entry->second;
     if (queue == QueueId{generation_.self, ask.origin}) last_at_origin = steps.size();
     report.has_origin = last_at_origin > 0;
-    report.has_precaution = report.has_precaution || wait.is_precaution;
+    if (wait.is_precaution && wait.next)
+      report.precautions.push_back(std::uint64_t{queue.conveyor} << 32 | wait.next->conveyor);
     if (wait.is_precaution && ask.lifts_precautions) {
       generation_.wait_board.lift_precaution(queue.conveyor);
       doorbell_.ring();
@@ -74,8 +75,7 @@ void WaitTracer::step(Time now) {
     const auto is_circle = trace.standstill.is_circle.lock();
     if (!is_circle) return true;
     if (!walk(trace, now)) return false;
-    if (trace.has_met_precaution) {
-      // More memory would not end that wait.
+    if (trace.should_lift()) {
       trace = {.standstill = trace.standstill, .began = now, .lifts_precautions = true};
       switchboard_.wake_by(now);
       return false;
@@ -90,7 +90,7 @@ bool WaitTracer::walk(Trace& trace, Time now) {
   if (!trace.inquiry && now >= trace.walk_start) {
     trace.trail.clear();
     trace.last_at_origin = 0;
-    trace.has_met_precaution = false;
+    trace.precautions.clear();
     trace.walk_start = now;
     trace.have_all_run = trace.presence_ticket && presence_.is_confirmed(*trace.presence_ticket);
     move_on(trace, {generation_.self, trace.standstill.conveyor}, now);
@@ -102,7 +102,7 @@ bool WaitTracer::walk(Trace& trace, Time now) {
     const auto report = trace.inquiry->pursue(
         switchboard_, generation_, ask, [&] { return answer(ask, now); }, now);
     if (!report) return false;
-    if (report->has_precaution) trace.has_met_precaution = true;
+    trace.precautions.insert(report->precautions.begin(), report->precautions.end());
     if (report->has_origin) trace.last_at_origin = trace.trail.size();
     if (report->is_in_circle) return report->has_origin || end_at_others_circle(trace, now);
     if (!report->wait) return false;
@@ -124,7 +124,7 @@ void WaitTracer::move_on(Trace& trace, const QueueId& queue, Time now) {
 
 bool WaitTracer::close_trail(Trace& trace, const QueueId& repeated, Time now) {
   if (trace.last_at_origin < trace.trail.at(repeated)) return end_at_others_circle(trace, now);
-  if (!trace.has_met_precaution) closed_at_[trace.standstill.conveyor] = now;
+  if (trace.precautions.empty()) closed_at_[trace.standstill.conveyor] = now;
   return true;
 }
 

@@ -5,13 +5,14 @@
 // reach, and at a link on which nothing has arrived. Nobody else is asked, unless it ends at a
 // program that runs and takes nothing: that one may wait for anybody, which takes a PresenceCheck.
 // A circle counts only for the conveyors whose overflow memory is in it. Others merely lead there.
-// If a handler on a closed trail waits only as a precaution, the next walk lets it through instead.
+// If a handler on a closed trail waits only as a precaution, the next walk may let it through.
 // See journal/bugs/249-pause-fills-overflow-memory.md.
 #pragma once
 
 #include <list>
 #include <map>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "job/presence_check.hpp"
@@ -56,8 +57,15 @@ class WaitTracer {
     int checks_left = 0;
     bool have_all_run = false;
     /// In this walk.
-    bool has_met_precaution = false;
+    std::set<std::uint64_t> precautions;
     bool lifts_precautions = false;
+
+    /// A precaution may be needed, so it is lifted only to spare a cap. If the handlers form no
+    /// circle, a sole one is needless, but of several nothing shows which. So those come last.
+    bool should_lift() const {
+      if (!standstill.free_share || precautions.empty()) return false;
+      return precautions.size() == 1 || *standstill.free_share < 1.0 / 32;
+    }
   };
 
   QueueReport follow(const QueueSurvey& survey, const AskQueue& ask, bool has_opened_circle);

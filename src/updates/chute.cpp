@@ -276,7 +276,12 @@ void Chute::review_stops() {
 }
 
 void Chute::break_circle() {
-  if (!is_standstill_a_circle()) return;
+  std::optional<double> free_share;
+  if (!backlog_.may_grow()) {
+    const auto cap_bytes = static_cast<double>(std::max<std::size_t>(backlog_.capacity_bytes(), 1));
+    free_share = 1 - static_cast<double>(backlog_.used_bytes()) / cap_bytes;
+  }
+  if (!is_standstill_a_circle(free_share)) return;
   end_standstill();
   stop_.rise(backlog_.used_bytes());
   for (const Chute* const other : updates_.chutes_) {

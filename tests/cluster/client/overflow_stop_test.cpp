@@ -23,6 +23,8 @@ using Word = std::uint64_t;
 class OverflowStop : public UpdatesScenario {
  protected:
   static constexpr Word cap_items = 1 << 16;
+  static constexpr Word large_call = cap_items * 3 / 4;
+  static constexpr Word copies_each = 3;
   static inline const relay::UpdateOptions capped{.conveyor = tiny_buffers,
                                                   .overflow_bytes = cap_items * 16};
 
@@ -137,6 +139,36 @@ class OverflowStop : public UpdatesScenario {
     for (; self == 1 && added < adds; ++added) map.add(key, 3);
     finish();
     map.local().for_each([&](Word /*key*/, Word count) { EXPECT_EQ(count, 3 * (ranks + adds)); });
+  }
+
+  /// `split` and `sink` both wait as a precaution. Only that of `split` can be needed.
+  void run_two_pipelines(Word split_call, std::size_t later_cap_bytes) {
+    constexpr Word burst = large_call;
+    constexpr Word copies = copies_each;
+    Word splits = 0;
+    Word received = 0;
+    std::optional<relay::Mailbox<Word>> split;
+    std::optional<relay::Mailbox<Word>> sink;
+    const auto send = [](relay::Mailbox<Word>& post, Word items) {
+      for (Word item = 0; item < items; ++item) post.send(0, item);
+    };
+    relay::Mailbox<Word> parse{updates, [&](auto, auto) { send(*split, copies); },
+                               with_label(1, capped)};
+    relay::Mailbox<Word> count{updates, [&](auto, auto) { send(*sink, copies); },
+                               with_label(2, capped)};
+    const relay::UpdateOptions roomy{.conveyor = tiny_buffers, .overflow_bytes = later_cap_bytes};
+    split.emplace(
+        updates, [&](auto, auto) { send(count, ++splits == 1000 ? split_call : 0); },
+        with_label(3, roomy));
+    sink.emplace(
+        updates, [&](auto, auto) { ++received; }, with_label(4, roomy));
+    relay::Mailbox<Word> start{updates, [&](auto, auto) {
+                                 send(parse, burst);
+                                 send(count, burst);
+                               }};
+    start.send(0, 0);
+    finish();
+    EXPECT_EQ(received, (burst + split_call) * copies);
   }
 
   /// Stays outside Relay until a count that has begun stands still.
@@ -438,6 +470,15 @@ TEST_F(OverflowStop, APipelineIsNoCircleWithLargeCallsEither) {
     }
     EXPECT_EQ(relay::Collectives{job}.all_reduce(received), 4 * ranks * burst * copies);
   }
+}
+
+TEST_F(OverflowStop, LargeCallsStillTakeTurnsIfTwoPrecautionsMakeACircle) {
+  // The later stages hold all that comes, but only beyond their first mark.
+  run_two_pipelines(/*split_call=*/large_call, large_call * copies_each * 18);
+}
+
+TEST_F(OverflowStop, BothPrecautionsAreLiftedWhenACapIsNearlyFull) {
+  run_two_pipelines(/*split_call=*/1, *capped.overflow_bytes);
 }
 
 TEST_F(OverflowStop, AStageThatOnlyLeadsIntoACircleKeepsHalfItsCapFree) {

@@ -100,7 +100,8 @@ class ConveyorClient {
   bool may_skip_turn() const;
   /// Ask in each turn in which handlers wait for this client's items to leave. It turns true once
   /// it is known that they wait for each other, and never for a pause or a cut.
-  bool is_standstill_a_circle();
+  /// `free_share` is of its cap, if it has one.
+  bool is_standstill_a_circle(std::optional<double> free_share);
   void end_standstill() { standstill_.reset(); }
 
  private:

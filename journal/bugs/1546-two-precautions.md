@@ -1,0 +1,12 @@
+# Bug 1546: large calls in two mailboxes at once can overflow without a circle (open)
+
+**Found by** an independent check of the fix of [bug 1541](1541-precaution-makes-a-circle.md).
+
+**How it shows.** Two capped mailboxes each hold a call of over a 16th of their cap, and their handlers feed later mailboxes with caps. Those fill beyond their half, and the phase can fail with `overflow`.
+
+**Cause.** The handlers of both later mailboxes wait in case they should send to the earlier ones, and so make a circle. One of them must run, and Relay can't know which would send nothing there.
+
+**Tries.** To let the first on the trail run overflowed a pipeline that had worked, in 5 of 6 runs. To raise the marks only overflowed one whose later stages have little room.
+Now the marks rise first, and a handler runs when a cap is nearly full. That serves both, and leaves the pipeline that has both traits, or large calls into the later stages.
+
+**Test.** `known_bugs.1546-two_precautions_fill_a_cap` is expected to fail.
