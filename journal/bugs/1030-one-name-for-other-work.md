@@ -16,4 +16,7 @@ two samples printed the first one's total. And a twin after a loss, which passed
 
 **Cost.** A job that works in a directory, and opens it again with a new `Checkpoints` without a name, is refused too. It makes the same calls as two samples do.
 
+**Old formats.** Formats 1 and 2 hold no names of fields. So a struct whose two like fields have changed places has the same label as one that has only gained its `RELAY_FIELDS`,
+which must open. `known_bugs.1030-edited_type_under_an_old_format` shows that.
+
 **Tests.** `python.test_folders`. `launcher.test_catching_up`, the two of a newcomer with another name. `known_bugs.1030-other_input_gets_the_commit` is expected to fail.
