@@ -282,7 +282,7 @@ ConveyorBase::Entry::Entry(detail::ThreadGuard::Gate& gate)
 ConveyorBase::Entry::~Entry() = default;
 
 // The model has no pauses that a handler would have to wait for.
-bool detail::ConveyorClient::is_standstill_a_circle() {
+bool detail::ConveyorClient::is_standstill_a_circle(std::optional<double> /*free_share*/) {
   return true;
 }
 
