@@ -24,6 +24,7 @@ The digest is a sum over the entries, so `reserve()` does not change it. `Disjoi
 The refusal now leaves the empty folder `incomplete` inside that commit, and a new job refuses a commit that has one.
 
 **Limit.** The check needs one such body to come to its end. If a loss cuts short the only one that makes the mistake, the survivors can't know what the rest of it would have done.
+Nor is a Python body checked that ends by `break` or `return`. What it does after its commit makes the same calls as code behind the loop, which may change anything.
 
 **Cost.** For each body that commits by itself: one empty phase, in Python a broadcast, and two passes over the kept parts. With 4 million entries of a map in each of two processes, such a body with nothing else in it took 216 ms in place of 106 ms, on a busy machine.
 Other bodies pay nothing.

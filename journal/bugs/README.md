@@ -480,4 +480,5 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1544](1544-slow-hop-passes-for-a-circle.md) | A hop that waited for a burst passed for a circle |
 | [1545](1545-times-in-a-list-wrap.md) | Python's collectives altered a list of times in different units |
 | [1546](1546-two-precautions.md) | Large calls in two mailboxes at once can overflow without a circle (open) |
+| [1547](1547-many-handlers-overflow-in-a-pause.md) | A pause overflows a later mailbox to which several handlers send (open) |
 | [1600](1600-losses-put-off-the-pause-limit.md) | A little packet loss keeps the pause limit from striking (open) |
