@@ -22,6 +22,7 @@ The table has how many runs then broke a rule, in CI and among the fresh seeds.
 | So may a cut of three eighths of the short timeout | 0, 0 at a half; 0, 2 at the timeout's own rule | Stays. The user asks for it, and the manual gives that figure |
 | An outcome may wait for a paused agent that alone could know it | 0, 0 | Stays. Either answer could break P6 |
 | So may a failure in which nobody is lost, or an order to evict that lies with it | 69, 65; and 0, 0 | Stays. Nobody has crashed, so the pause only delays |
+| A job without state may keep new hosts out after three failed admissions in a row, and one with state until it has committed again | Not tried | Stays. Otherwise broken hosts that are started again and again keep a job from its work: [probation](1000-newcomers-are-on-probation.md). The first of the two is new in the checker |
 | A farewell that a cut swallowed does not lower the quorum | 54, 0 | Stays. The others can't tell it from a side that goes on |
 
 Each excuse behind `--deny` has an expected failure among [the open bugs](../tests/known_bugs/README.md). To remove those outright would fail CI's sweeps for known causes, and hide any new one among them.
