@@ -475,6 +475,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1520](1520-reset-hides-an-answer.md) | A cut of under 25 s could cost a host, if a firewall reset its connections |
 | [1521](1521-death-behind-a-second-cut.md) | A list can lack a death behind a second cut (open) |
 | [1522](1522-decision-stops-at-a-dead-link.md) | A majority was refused, since one of it had missed the decision |
+| [1524](1524-repeated-resets-name-nobody.md) | A path that keeps resetting connections has neither end named (open) |
 | [1542](1542-stage-before-a-circle-overflows.md) | A mailbox that only led into a circle overflowed |
 | [1543](1543-one-batch-passes-a-walks-cap.md) | One batch passed the small cap of a walked container |
 | [1544](1544-slow-hop-passes-for-a-circle.md) | A hop that waited for a burst passed for a circle |

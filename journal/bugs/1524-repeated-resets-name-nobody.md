@@ -1,0 +1,11 @@
+# Bug 1524: a path that keeps resetting connections has neither end named (open)
+
+**Found by** a reading of [bug 72](72-only-small-packets.md)'s fix.
+
+**How it shows.** A firewall on one of three hosts resets its process's connections at the first large packet. Eight generations in a row failed with nobody named, in 3 runs of 3. The other two hosts could have gone on.
+
+**Cause.** Only links that fall silent are counted against a path.
+
+**Not tried.** To count resets too. A peer that lets go of its conveyor resets its links as well, and must not cost a host.
+
+**Test.** `known_bugs.1524-repeated_resets_name_nobody`, which is expected to fail.
