@@ -268,9 +268,9 @@ void Directory::require_complete(const WrittenCommit& commit) const {
       path_ / folder_name(commit.manifest.serial, commit.writer) / mark_of_incomplete;
   if (!fs::exists(mark)) return;
   throw MisuseError(concat(mark.string(),
-                           " shows that a phase made changes after this commit, which a job that "
-                           "goes on from it would lack. Empty the directory to start afresh, or "
-                           "remove that folder to go on without them"));
+                           " shows that the phase which made this commit was refused, so a job "
+                           "that goes on from it may skip work. Empty the directory to start "
+                           "afresh, or remove that folder to go on all the same"));
 }
 
 std::uint64_t Directory::highest_serial() const {

@@ -53,7 +53,7 @@ void Keeper::remember_contents() {
   job_.show_life_during([this] { fingerprints_ = contents_->fingerprints(); });
 }
 
-void Keeper::require_nothing_since_commit() {
+void Keeper::require_nothing_since_commit(std::uint64_t its_phase) {
   contents_->require_unchanged();
   contents_->align_values(exchange_);
   Bytes values;
@@ -62,9 +62,15 @@ void Keeper::require_nothing_since_commit() {
   for (std::size_t part = 0; part < contents_->parts().size(); ++part)
     is_same &= contents_->parts()[part]->updates_sent() == committer_->sent_at_last_commit(part);
   job_.show_life_during([&] { is_same = is_same && contents_->fingerprints() == fingerprints_; });
-  if (is_same) return;
+  const bool has_committed_again = phases() != its_phase + 1;
+  if (is_same && !has_committed_again) return;
   if (const auto& directory = disk_->directory())
     directory->mark_incomplete(committer_->last()->manifest.serial, committer_->last()->writer);
+  if (has_committed_again) {
+    throw MisuseError(
+        "a phase has committed again after its own commit() or run_resumable(), and a loss in "
+        "between would skip the rest of it. Give each such call a phase of its own");
+  }
   throw MisuseError(
       "a phase has changed a kept container or value after its own commit() or run_resumable(), "
       "which a loss would undo for good. Do that before the call, or in a phase of its own");

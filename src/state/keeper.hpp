@@ -27,7 +27,7 @@ class Keeper {
   /// For a body that has committed. A restore would skip the rest of it.
   void remember_contents();
   /// At the end of that body.
-  void require_nothing_since_commit();
+  void require_nothing_since_commit(std::uint64_t its_phase);
   /// Runs a resumable phase and commits it. If that fails, it salvages what has been applied here.
   void run_feed(const detail::Feed& feed);
   /// Salvages half a phase that has been restored and not resumed, which only its container has.

@@ -112,13 +112,7 @@ Status State::end_body(std::uint64_t its_phase) {
   --open_bodies_;
   if (phase() == its_phase) return commit();
   // Only the end of a phase shows all updates, since some wait in buffers.
-  return finish_phase_and([&] {
-    keeper_->require_nothing_since_commit();
-    if (phase() == its_phase + 1) return;
-    throw MisuseError(
-        "a phase has committed again after its own commit() or run_resumable(), and a loss in "
-        "between would skip the rest of it. Give each such call a phase of its own");
-  });
+  return finish_phase_and([&] { keeper_->require_nothing_since_commit(its_phase); });
 }
 
 Status State::run_feed(const detail::Feed& feed) {

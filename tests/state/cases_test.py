@@ -378,6 +378,9 @@ class Restores(CaseTest):
         mark, = self.directory.glob("commit-*/incomplete")
         mark.rmdir()
         self.assertEqual(lines_after("read"), ["96 is with 0"])
+        shutil.rmtree(self.directory)
+        self.assert_all_fail(lines_after("again"), 2, "misuse: .*committed again")
+        self.assert_all_fail(lines_after("read"), 2, "misuse: .*incomplete shows")
 
     def test_but_not_one_that_only_reads(self):
         for call in "commit", "resumable":
