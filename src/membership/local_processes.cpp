@@ -15,11 +15,7 @@ void LocalProcesses::hear(LocalProcess& process, const FromProcess& message, Tim
       membership_->own_report().erring.insert(*process.rank);
     raise_alarm(*cause);
   } else if (const auto* const abort = std::get_if<Abort>(&message)) {
-    if (!process.rank || membership_->is_excluded(*process.rank)) return;
-    keep_least(abort_, abort->cause);
-    if (abort->cause.reason == Reason::misuse)
-      membership_->own_report().erring.insert(*process.rank);
-    if (!has_told_ruling_) raise_alarm(abort->cause);
+    if (process.rank) hear_abort(*process.rank, abort->cause);
   } else if (const auto* const request = std::get_if<RegroupRequest>(&message)) {
     process.request = *request;
     process.asked_at = now;
@@ -43,6 +39,13 @@ void LocalProcesses::hear(LocalProcess& process, const FromProcess& message, Tim
     process.has_left_excluded = process.rank && membership_->is_excluded(*process.rank);
     note_exit(process.standing.member.incarnation);
   }
+}
+
+void LocalProcesses::hear_abort(Rank rank, const Cause& cause) {
+  if (membership_->is_excluded(rank)) return;
+  keep_least(abort_, cause);
+  if (cause.reason == Reason::misuse) membership_->own_report().erring.insert(rank);
+  if (!has_told_ruling_) raise_alarm(cause);
 }
 
 void LocalProcesses::note_exit(std::uint64_t incarnation, bool is_orderly) {

@@ -122,6 +122,7 @@ class LocalProcesses {
   /// A newcomer can't tell by itself that the job has no commits to lose.
   bool is_stateless() const;
   const Roster& roster() const { return membership_->known().roster; }
+  void hear_abort(Rank rank, const Cause& cause);
   void report_exit(const LocalProcess& process);
   void tell_members(ToProcess message);
 

@@ -5,8 +5,8 @@ source "$(dirname "$0")/common.bash"
 export REGROUPS=1
 
 start 3 --timeout 10 --pause-limit 8
-begun=$(date +%s.%N); kill -STOP ${launcher[1]}
-for round in 1 2 3 4; do
+begun=$(date +%s.%N); kill -STOP "${launcher[1]}"
+for _ in 1 2 3 4; do
   [ "$CONTROL" ] || cut_off 1
   sleep 3; heal; sleep 6
 done
