@@ -7,6 +7,9 @@
 **Cause.** The handlers of both later mailboxes wait in case they should send to the earlier ones, and so make a circle. One of them must run, and Relay can't know which would send nothing there.
 
 **Tries.** To let the first on the trail run overflowed a pipeline that had worked, in 5 of 6 runs. To raise the marks only overflowed one whose later stages have little room.
-Now the marks rise first, and a handler runs when a cap is nearly full. That serves both, and leaves the pipeline that has both traits, or large calls into the later stages.
+Now the marks rise first, and a handler runs when a cap is nearly full. That serves both, and leaves the pipeline that has both traits, or calls of over a 64th into the later stages.
 
 **Test.** `known_bugs.1546-two_precautions_fill_a_cap` is expected to fail.
+
+**Another form.** A handler is let through only when a 32nd of the cap is free, so a call of over a 64th into a later stage can overflow first. One chain of eight mailboxes with calls of a 20th failed in 13 of 20 runs,
+as it did before bug 1541's fix. To let it through at an 8th was not tried: by reading, that would fail pipelines which need between 7/8 and 31/32 of such a cap, and now work.
