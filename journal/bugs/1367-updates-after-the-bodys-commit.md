@@ -31,4 +31,4 @@ Nor is a Python body checked that ends by `break` or `return`. What it does afte
 Other bodies pay nothing.
 A body that goes on into the next phase's work and commits that too was right if it also could start there. It makes the same calls as the wrong one, and is refused.
 
-**Tests.** `python.test_state`, and `state.cases.Restores`. Both also have bodies that only read.
+**Tests.** `python.test_state`, and `state.cases.Restores`. Both also have bodies that only read. `known_bugs.1367-loss_in_the_only_wrong_body` shows the limit.

@@ -449,7 +449,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1364](1364-survivors-trade-keys.md) | Survivors lost keys to each other in a second restore |
 | [1365](1365-link-in-the-middle-of-a-path.md) | Another user's link in the middle of a path was followed |
 | [1366](1366-long-name-fails-the-restore.md) | A long name of a `Checkpoints` aborted its first restore |
-| [1367](1367-updates-after-the-bodys-commit.md) | A loss dropped what a body did after its own commit |
+| [1367](1367-updates-after-the-bodys-commit.md) | A loss dropped what a body did after its own commit (open) |
 | [1368](1368-destroyed-updates-give-broken-link.md) | An `Updates` that only some processes destroy gives `broken_link` (open) |
 | [1390](1390-two-launchers-of-one-node-rank.md) | A second launcher of one node rank was told that it would only wait |
 | [1391](1391-old-disk-before-the-digests.md) | relay-kmer counted the old file of a host that came back before the digests |
