@@ -11,7 +11,7 @@ The table has how many runs then broke a rule, in CI and among the fresh seeds.
 | News may wait for a paused agent whose process could not make a link | 0, 0 | **Removed** |
 | Only a whole side of a cut has to go on, so a dead link may cost both its ends | 1, not tried | **Removed.** That found [bug 1522](bugs/1522-decision-stops-at-a-dead-link.md), and shows the last form of a dead link in bug 211. Both are mended |
 | Once any new host is in, the rest may be kept out | 0, not tried | **Removed.** They may be only for want of room, by the product's limit worked out anew. Failed admissions are counted here too, and no longer read from the roster |
-| What fails after an eviction is not its fault | 0, not tried | **Removed** for a working host. `relay evict` itself is not simulated, only the drain that it orders |
+| What fails after an eviction is not its fault | 0, not tried | Stays: [bug 1425](bugs/1425-eviction-costs-a-copy.md). The story `eviction-before-failures` passes only because it drains the host. With `--plant curt-eviction` it does what `relay evict` does, and breaks the rule |
 | A plain connection that was reset stays down while either end is paused | 167, 11 | `--deny reset-beside-a-pause`: [bug 69](bugs/69-paused-host-named.md) |
 | News of an exit may wait for its own paused agent | 25, 19 | `--deny exit-under-a-paused-agent`: [bug 77](bugs/77-crash-under-a-paused-agent.md) |
 | A side that is a quorum only with the paused waits for them | 992, 91 | `--deny paused-majority`: [bug 185](bugs/185-crash-beside-paused-agents.md) |

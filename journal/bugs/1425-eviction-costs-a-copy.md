@@ -1,26 +1,25 @@
-# Bug 1425: the eviction of a healthy host can use up a spare copy (open)
+# Bug 1425: the eviction of a healthy host uses up a spare copy (open)
 
 **Found by** an independent check of clients' records, in 1 of 300 jobs.
 
-**How it showed.** A host that answered was evicted. Two processes were killed before the restore had ended, and a commit with two spare copies was gone. With a drain in its place, the state survived.
+**How it shows.** A host that answered was evicted. Two processes were killed before the restore had ended, and a commit with two spare copies was gone. With a drain in its place, the state survives.
 
-**Cause.** An evicted host was treated as lost, and handed nothing over, even if it could.
+**Cause.** An evicted host is treated as lost, and hands nothing over, even if it could.
 
-**Fix.** `relay evict` gives a working host an order to drain, and removes only one that has failed. That is a host whose agent or processes don't answer in 2 s,
-whose program stays outside Relay for 10 s, or whose drain is called off or takes over 60 s. If another host or its paused launcher is what holds that drain up, the command says so and the notice stands.
+**An attempt that was undone.** `relay evict` first drained a working host. It removed one whose agent or processes did not answer in 2 s, whose program stayed outside Relay for 10 s, or whose drain took over 60 s.
+That mended the case, though not for a host in a long computation. But a host behind a bad path passes for working, and its drain waits until Relay has dropped the other end.
 
-| Option | Why not, or why |
-|---|---|
-| Refuse to evict a host that answers | A stuck program answers too. |
-| Always drain first | That fails the generation with nobody named. The eviction of a stuck host would then have to wait for the regroup, and so for every other process. |
-| Have the agents do it | It needs a new message, and a second way to take a notice back. |
-| **The command drains a host once it has seen its programs call Relay** | It needs only the two orders that exist. |
+| Independent checks found | Before | With the attempt | Then |
+|---|---|---|---|
+| One end of a dead path is evicted | 0.3 s, one host goes | 29 s, both go, in 4 of 4 runs | Mended by asking its agent whom it can't reach: 7.6 s |
+| Another host's launcher is paused | 1 s | An error after 127 s, in 3 of 3 | An error after 62 s, with the notice standing |
+| The command itself is behind the dead path | 0.3 s, one host goes | 27 s, both go, in 4 of 4 | Not mended |
+| The same path, with `--short-timeout 8` | 0.3 s, one host goes | 7.5 s, both go, in 4 of 4 | Not mended |
 
-**An attempt to break it** evicted one end of a dead path. That passed for working, and its drain waited until the timeout had named the other end, in 4 of 4 runs.
-So a host has also failed if its agent, at two looks, can't reach a host that answers the command.
+To lose a second host in the very case that the command is for is worse than the bug.
 
-**Cost.** A dead host is evicted 2 s later, and a stuck one up to 10 s later. One behind a dead path takes about 8 s. One whose agent gets through but whose items don't takes up to a minute. A working host now exits with 0.
+**Weighed.** To refuse a host that answers would keep a stuck program, which answers too. To drain always has the same faults, and makes every eviction wait for the regroup.
 
-**Open.** A healthy host still costs a copy if it computes for over 10 s, or is one end of a dead path. At any limit, a program that is about to return looks just like one that is stuck, and the command is there to remove the second.
+**Left to try.** Have the choice between a bad path's ends prefer the one with notice, in `ends_to_drop` and `grant_removals`, and then drain first again.
 
-**Tests.** `known_bugs.1425-eviction_costs_a_copy` is expected to fail. `WorkingHosts` in `launcher.test_eviction`. `kmer.hosts` evicts a host whose processes are stopped, and one that works.
+**Tests.** `known_bugs.1425-eviction_costs_a_copy` is expected to fail. `WorkingHosts` in `launcher.test_eviction` guards against the first two rows.

@@ -6,7 +6,7 @@
 
 **Cause.** The leaving processes answer the command. Their agent's farewell comes after that.
 
-**Fix.** An agent with notice closes its port once the others have its farewell, and the command waits for that. So does `relay evict`. A host that no longer answers at all counts as gone after 5 s.
+**Fix.** An agent with notice closes its port once the others have its farewell, and the command waits for that. A host that no longer answers at all counts as gone after 5 s.
 
 **Not chosen.** To ask the hosts that stay fails if all of them are new, since the command knows none. To wait for the launcher's exit would also wait for whatever its scripts still do.
 

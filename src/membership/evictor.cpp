@@ -9,27 +9,12 @@
 namespace relay {
 
 void Evictor::take(std::uint64_t process, const Order& order, Time now) {
-  if (order.is_trial && targets_of(order).contains(context_.membership->self()))
-    return context_.processes.tell(
-        {{process}, OrderReply{order.id, obstacle_to_draining(order, now)}});
   // This agent may have been paused since.
   const Time given_at = order.received_at().value_or(now);
   const Eviction eviction{process, order, std::min(given_at, now) + Order::life_of_an_eviction};
   if (settle(eviction, plain_objection_to(order), now)) return;
   if (order.is_trial) return context_.processes.tell({{process}, OrderReply{order.id}});
   evictions_.push_back(eviction);
-}
-
-std::string Evictor::obstacle_to_draining(const Order& order, Time now) const {
-  const Membership& membership = *context_.membership;
-  for (const int agent : (membership.known().staying - targets_of(order)).ranks()) {
-    const PeerStatus& status = membership.status_of(agent);
-    // With a long timeout, it would be long before a peer is late.
-    const bool is_stalled = status.pending_since < now - 2s;
-    if (!status.is_gone && (is_stalled || status.is_late || status.is_unreachable()))
-      return "it can't reach another host";
-  }
-  return {};
 }
 
 AgentSet Evictor::targets_of(const Order& order) const {

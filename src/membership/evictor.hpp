@@ -36,8 +36,6 @@ class Evictor {
     bool has_expired = false;
   };
 
-  /// Empty if this agent reaches all that the order leaves in the job.
-  std::string obstacle_to_draining(const Order& order, Time now) const;
   /// Those of them that are still in the job.
   AgentSet targets_of(const Order& order) const;
   std::optional<std::string> plain_objection_to(const Order& order) const;

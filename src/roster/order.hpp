@@ -21,8 +21,7 @@ struct Order {
   std::vector<AgentId> to_evict;
   /// All that are drained together. None of them is an heir to another.
   std::vector<AgentId> to_drain;
-  /// Of an eviction: it only asks whether the agent runs, and has any objection by now. One
-  /// that is to go objects if it can't reach all the rest, and so can't hand over.
+  /// Of an eviction: it only asks whether the agent runs, and has any objection by now.
   bool is_trial = false;
   /// When the process got it, by the clock that it shares with its agent.
   std::optional<Duration::rep> received_ticks;

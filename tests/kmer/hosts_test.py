@@ -84,25 +84,10 @@ class Hosts(GatedTest):
 
     def test_the_lead_s_host_is_evicted(self):
         self.start_kmer(COUNT, "counting")
-        # A host that works would be drained.
-        processes = self.hosts[0].children()
-        for pid in processes:
-            os.kill(pid, signal.SIGSTOP)
         result = self.give_order("evict", [0], through=2)
-        for pid in processes:
-            os.kill(pid, signal.SIGCONT)
         self.assertEqual(result.returncode, 0, result.stderr)
         self.await_failure(through=1)
         self.assert_right_after(4, failing=[0])
-        self.assertIn("from before the loss", self.log)
-
-    def test_it_hands_over_first_if_it_still_works(self):
-        self.start_kmer(COUNT, "counting")
-        with started(self.order_command("evict", [0], through=2), env=clean_environment()) as order:
-            self.await_failure(through=1)
-            (self.folder / "released").touch()
-            self.assertEqual(order.wait(timeout=120), 0)
-        self.assert_right_after(4)
         self.assertIn("from before the loss", self.log)
 
     def test_a_new_host_takes_the_place_of_one_that_leaves(self):

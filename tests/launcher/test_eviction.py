@@ -8,13 +8,13 @@ import unittest
 from pathlib import Path
 
 from gated import GatedTest, needs_namespaces
-from programs import clean_environment, program, run, skip_case, started, wait_until
+from programs import clean_environment, program, run, skip_case, wait_until
 
 NEVER = ["--timeout", 10000]
 
 
 class Evict(GatedTest):
-    def test_a_stuck_host_is_told_and_the_answer_is_right(self):
+    def test_a_healthy_host_is_told_and_the_answer_is_right(self):
         self.start_job(4)
         self.assertEqual(self.give_order("evict", [0], through=0).returncode, 0)
         self.release()
@@ -125,33 +125,12 @@ class WorkingHosts(GatedTest):
         self.assertEqual(self.numbers_after("restored").count((0, 0)), 1, self.log)
         self.assertEqual({host for host, code in codes.items() if code}, set(failing), self.log)
 
-    def test_one_hands_over_first_and_so_costs_no_copy(self):
-        self.start_working(3, copies=1)
-        for generation in range(1, 5):
-            self.hold("restoring", generation, [1])
-        self.evict([2])
-        wait_until(lambda: any(line.startswith("held restoring") for _, line in self.said),
-                   "the next restore is due")
-        for pid in self.hosts[1].children():
-            os.kill(pid, signal.SIGKILL)
-        self.assert_counted(failing=[1])
-
-    def test_also_beside_one_that_does_not_answer(self):
-        self.start_working(5, copies=2)
-        self.send(signal.SIGSTOP, [4])
-        self.evict([3, 4])
-        self.send(signal.SIGCONT, [4])
-        self.assert_counted(failing=[4])
-
-    def test_its_notice_stands_while_another_launcher_is_paused(self):
+    def test_one_goes_while_another_launcher_is_paused(self):
         self.start_working(5, copies=2)
         self.send(signal.SIGSTOP, [3])
-        with started(self.order_command("evict", [1], through=0), env=clean_environment()) as order:
-            errors = order.communicate(timeout=300)[1]
+        self.evict([1])
         self.send(signal.SIGCONT, [3])
-        self.assertIn("it has notice", errors)
-        self.assertEqual(self.hosts[1].finish(), 0)
-        self.assert_counted(failing=[])
+        self.assert_counted(failing=[1])
 
     @needs_namespaces
     def test_one_end_of_a_dead_path_goes_before_the_timeout_names_the_other(self):

@@ -79,7 +79,7 @@ struct Fault {
     evict,   ///< An operator tells some process that the victim's host is dead, whether or not it
              ///< is.
     starve,  ///< The process is refused memory.
-    /// `relay evict` is run for a host that works, and so drains it. `evict` is its last resort.
+    /// A working host is drained in place of an eviction, which would cost a copy (bug 1425).
     evict_command,
   };
 

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A commit with one spare copy outlives one crash, whatever was evicted meanwhile. Here a healthy
-# host is evicted in a long computation, and a process dies before the next restore. With CONTROL=1
-# the host is drained.
+# host is evicted, and a process dies before the next restore. With CONTROL=1 the host is drained.
 # shellcheck disable=SC1091,SC2154,SC2016
 if [ $$ != 1 ]; then
   unshare --pid --fork --mount-proc true || exit 2
@@ -9,7 +8,7 @@ if [ $$ != 1 ]; then
 fi
 source "$(dirname "$0")/common.bash"
 cat >count.py <<'END'
-import os, time, relay
+import os, relay
 checkpoints = relay.Checkpoints(copies=1)
 def attempt(job):
     if job.size == 2 and os.environ["RELAY_RANK"] == "1":
@@ -19,9 +18,7 @@ def attempt(job):
     for phase in relay.State(checkpoints, updates).phases(2):
         counts.add(list(range(100)))
         while job.generation == 0 and phase == 1:
-            if job.rank == 2:
-                open("running", "w").close()
-                time.sleep(20)
+            open("running", "w").close()
             updates.finish()
     print("finished")
 relay.Job.join().run_with_recovery(attempt)
@@ -34,7 +31,7 @@ done
 within 30 '[ -e running ]' || verdict 2 "the job did not start"
 order=evict
 [ -z "$CONTROL" ] || order=drain
-timeout 60 relay "$order" --pid "${launchers[0]}" --rank=2
+timeout 30 relay "$order" --pid "${launchers[0]}" --rank=2
 within 30 'grep -qE "finished|state is gone" out0' || verdict 2 "the job went wrong in another way"
 grep -q finished out0 && verdict 0 "OK: the job kept its state"
 verdict 1 "BUG: one crash after an eviction lost a commit that had a spare copy"

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <memory>
 #include <set>
-#include <thread>
 
 #include "job/messages.hpp"
 #include "roster/verdict.hpp"
@@ -22,13 +21,6 @@ using insight::Response;
 constexpr Duration time_to_answer = 5s;
 /// For the order of an eviction, this many hosts are tried.
 constexpr std::size_t most_messengers = 8;
-/// A host that is to be evicted hands over first, unless it takes this long to answer,
-constexpr Duration time_for_a_sign = 2s;
-/// or one of its programs stays away from Relay for this long,
-constexpr Duration longest_absence = 10s;
-/// or it has not left after this.
-constexpr Duration longest_hand_over = 60s;
-constexpr Duration time_between_looks = 100ms;
 
 constexpr const char* footer =
     "Run it on any host of the job, as the user who started the job, since it needs the job's\n"
@@ -91,132 +83,31 @@ class Target {
                               host, fmt::join(addresses, ", ")));
   }
 
-  /// A host that is only removed takes a copy of the commits with it.
+  /// Only one agent gets the order itself, so none is left with a sleeper after a refusal.
   void evict() const {
-    find_messenger(agents_);
-    const Agents working = find_working();
-    remove(without(agents_, working));
-    Agents rest = try_to_drain(working);
-    rest.merge(await_farewells(without(working, rest), Clock::now() + longest_hand_over));
-    remove(rest);
-    fmt::print("evicted {}\n", name_ranks(view_.roster, ranks_));
-  }
-
- private:
-  using Agents = std::set<AgentId>;
-
-  static Agents without(Agents agents, const Agents& others) {
-    for (const AgentId agent : others) agents.erase(agent);
-    return agents;
-  }
-
-  /// A process whose agent runs. Throws if that has an objection to the eviction.
-  Rank find_messenger(const Agents& agents) const {
+    const Order order{.id = random_number(), .to_evict = {agents_.begin(), agents_.end()}};
+    const Order trial{.id = random_number(), .to_evict = order.to_evict, .is_trial = true};
     const std::vector<std::vector<Rank>> candidates = messengers();
     if (candidates.empty()) fail("evict", "no host would be left");
     for (const std::vector<Rank>& host : candidates) {
-      const std::vector<Response> signs = ask(host, trial_for(agents), time_to_answer);
+      const std::vector<Response> signs = ask(host, trial, time_to_answer);
       const auto awake = std::ranges::find(signs, Response::replied);
-      if (awake != signs.end()) return host[awake - signs.begin()];
+      if (awake == signs.end()) continue;
+      const Rank rank = host[awake - signs.begin()];
+      const Duration patience = Order::life_of_an_eviction + time_to_answer;
+      if (ask({rank}, order, patience).front() != Response::replied)
+        fail("evict",
+             "no decision has come back. See `relay status` for whether it is still there");
+      fmt::print("evicted {}\n", name_ranks(view_.roster, ranks_));
+      return;
     }
     fail("evict", "the other hosts don't answer. See `relay status`");
   }
 
-  static Order trial_for(const Agents& agents) {
-    return {.id = random_number(), .to_evict = {agents.begin(), agents.end()}, .is_trial = true};
-  }
-
-  /// Only one agent gets the order itself, so none is left with a sleeper after a refusal.
-  void remove(const Agents& agents) const {
-    if (agents.empty()) return;
-    const Order order{.id = random_number(), .to_evict = {agents.begin(), agents.end()}};
-    const Duration patience = Order::life_of_an_eviction + time_to_answer;
-    if (ask({find_messenger(agents)}, order, patience).front() != Response::replied)
-      fail("evict", "no decision has come back. See `relay status` for whether it is still there");
-  }
-
-  /// The hosts whose agents answer, and reach every other host that does. Behind a dead path, the
-  /// hand-over would wait for the timeout, which may name the other end.
-  Agents those_in_touch(const Agents& agents) const {
-    const auto is_any = [](const Reply& /*reply*/) { return true; };
-    const auto is_clear = [](const Reply& reply) {
-      const auto* const answer = std::get_if<OrderReply>(&reply);
-      return answer != nullptr && answer->objection.empty();
-    };
-    const Agents running = those_that_run(agents);
-    Agents clear = those_that_pass(running, trial_for(agents_), time_for_a_sign, is_clear);
-    if (clear == running) return clear;
-
-    // It may only have lost a packet, or the other may be dead.
-    std::this_thread::sleep_for(time_for_a_sign);
-    Agents all;
-    for (const Member& member : view_.roster.members) all.insert(member.agent);
-    Agents excused = agents_;
-    excused.merge(
-        without(all, those_that_pass(all, insight::AskReading{}, time_for_a_sign, is_any)));
-    clear.merge(those_that_pass(running, trial_for(excused), time_for_a_sign, is_clear));
-    return clear;
-  }
-
-  /// Those of the hosts that are in touch, and whose programs all come to call Relay.
-  Agents find_working() const {
-    Agents awaited = those_in_touch(agents_);
-    Agents working;
-    for (const Time start = Clock::now(); !awaited.empty(); awaited = those_not_stuck(awaited)) {
-      std::this_thread::sleep_for(time_between_looks);
-      const Duration waited = Clock::now() - start;
-      working.merge(those_seen_within(waited, awaited));
-      awaited = without(awaited, working);
-    }
-    return working;
-  }
-
-  /// Returns those that have not handed over and left.
-  Agents try_to_drain(Agents agents) const {
-    const Order order{.id = random_number(), .to_drain = {agents.begin(), agents.end()}};
-    bool is_called_off = false;
-    const auto has_left = [&](const Reply& reply) {
-      const auto* const answer = std::get_if<OrderReply>(&reply);
-      is_called_off |= answer == nullptr || !answer->objection.empty();
-      return !is_called_off;
-    };
-    for (const Time until = Clock::now() + longest_hand_over; !agents.empty();) {
-      agents = without(agents, those_that_pass(agents, order, time_to_answer, has_left));
-      if (is_called_off || those_in_touch(those_not_stuck(agents)) != agents) break;
-      if (agents.empty() || Clock::now() < until) continue;
-      require_the_rest();
-      break;
-    }
-    return agents;
-  }
-
-  /// If another host holds the hand-over up, an eviction would cost a copy and gain no time.
-  void require_the_rest() const {
-    const Survey job = survey(job_, {});
-    Agents rest;
-    bool are_all_there = true;
-    for (Rank rank = 0; rank < job.roster.size(); ++rank) {
-      if (agents_.contains(job.roster.members[rank].agent)) continue;
-      rest.insert(job.roster.members[rank].agent);
-      const Observation& seen = job.observations[rank];
-      are_all_there &= seen.response == Response::replied &&
-                       std::chrono::microseconds{seen.after.away} < longest_absence;
-    }
-    if (are_all_there && those_that_run(rest) == rest) return;
-    fail("evict",
-         "it has notice, and leaves once the others have come to hand over. See "
-         "`relay status` for who is missing");
-  }
-
-  /// The hosts whose agents answer.
-  Agents those_that_run(const Agents& agents) const {
-    const auto is_any = [](const Reply& /*reply*/) { return true; };
-    return those_that_pass(agents, trial_for(agents_), time_for_a_sign, is_any);
-  }
-
+ private:
   /// A host has a vote until the others have its agent's farewell. That then closes its port.
   /// Returns those that still take calls.
-  Agents await_farewells(Agents agents, Time until) const {
+  std::set<AgentId> await_farewells(std::set<AgentId> agents, Time until) const {
     const auto go_on = [](std::size_t /*index*/, const Reply& /*reply*/) { return true; };
     do {
       std::vector<Addressee> ports;
@@ -233,41 +124,6 @@ class Target {
       }
     } while (!agents.empty() && Clock::now() < until);
     return agents;
-  }
-
-  Agents those_not_stuck(const Agents& agents) const {
-    return those_seen_within(longest_absence, agents);
-  }
-
-  Agents those_seen_within(Duration span, const Agents& agents) const {
-    const auto was_seen = [&](const Reply& reply) {
-      const auto* const reading = std::get_if<insight::Reading>(&reply);
-      return reading != nullptr && std::chrono::microseconds{reading->away} < span;
-    };
-    return those_that_pass(agents, insight::AskReading{}, time_for_a_sign, was_seen);
-  }
-
-  /// The hosts all of whose processes give a good reply.
-  Agents those_that_pass(Agents agents, const insight::Question& question, Duration patience,
-                         const std::function<bool(const Reply&)>& is_good) const {
-    const std::vector<Rank> ranks = ranks_of(agents);
-    std::vector<bool> has_passed(ranks.size());
-    const auto note = [&](std::size_t index, const Reply& reply) {
-      has_passed[index] = is_good(reply);
-      return true;
-    };
-    insight::canvass(job_.secret, addressees_of(ranks), question, patience, note);
-    for (std::size_t index = 0; index < ranks.size(); ++index) {
-      if (!has_passed[index]) agents.erase(view_.roster.members[ranks[index]].agent);
-    }
-    return agents;
-  }
-
-  std::vector<Addressee> addressees_of(const std::vector<Rank>& ranks) const {
-    std::vector<Addressee> addressees;
-    addressees.reserve(ranks.size());
-    for (const Rank rank : ranks) addressees.push_back(view_.addressee(rank));
-    return addressees;
   }
 
   static LocalJob only_job(const Request& request, const char* command) {
@@ -314,6 +170,9 @@ class Target {
   /// Throws at the first objection.
   std::vector<Response> ask(const std::vector<Rank>& ranks, const insight::Question& question,
                             Duration patience) const {
+    std::vector<Addressee> addressees;
+    addressees.reserve(ranks.size());
+    for (const Rank rank : ranks) addressees.push_back(view_.addressee(rank));
     const auto check = [&](std::size_t /*index*/, const Reply& reply) {
       const auto* const answer = std::get_if<OrderReply>(&reply);
       const auto* const order = std::get_if<Order>(&question);
@@ -322,7 +181,7 @@ class Target {
       // One answer to a trial is enough.
       return order == nullptr || !order->is_trial;
     };
-    return insight::canvass(job_.secret, addressees_of(ranks), question, patience, check);
+    return insight::canvass(job_.secret, addressees, question, patience, check);
   }
 
   [[noreturn]] void fail(const char* verb, const std::string& why) const {
