@@ -15,6 +15,7 @@ That mended the case, though not for a host in a long computation. But a host be
 | Another host's launcher is paused | 1 s | An error after 127 s, in 3 of 3 | An error after 62 s, with the notice standing |
 | The command itself is behind the dead path | 0.3 s, one host goes | 27 s, both go, in 4 of 4 | Not mended |
 | The same path, with `--short-timeout 8` | 0.3 s, one host goes | 7.5 s, both go, in 4 of 4 | Not mended |
+| The path drops only large packets | One host goes | Both go, in 11 of 11. With one regroup left, the job ends | Not mended |
 
 To lose a second host in the very case that the command is for is worse than the bug.
 
