@@ -12,8 +12,6 @@ Without a cap the last stage starved for 60 s, while 443 MiB piled up.
 That let five handlers each put a call of 1 MB in a cap of 4 MiB, as an independent check found. So once such calls take a 16th of a cap, all later handlers wait as before,
 unless that [makes a circle](1541-precaution-makes-a-circle.md).
 
-That 16th was first counted without each item's 8 bytes of overhead, so a call of single bytes could take half of a cap unnoticed. `OverflowStop.SoDoLargeCallsOfTinyItems` shows it.
-
 **Cost.** Without a cap, that memory may hold one call of each handler that sends to it, in place of one call in all.
 
 **Test.** `OverflowStop.APipelineIsNoCircleInAnyOrderOfItsMailboxes` and `LargeCallsOfSeveralHandlersTakeTurnsAtAnEarlierMailbox`.

@@ -13,3 +13,6 @@ Now the marks rise first, and a handler runs when a cap is nearly full. That ser
 
 **Another form.** A handler is let through only when a 32nd of the cap is free, so a call of over a 64th into a later stage can overflow first. One chain of eight mailboxes with calls of a 20th failed in 13 of 20 runs,
 as it did before bug 1541's fix. To let it through at an 8th was not tried: by reading, that would fail pipelines which need between 7/8 and 31/32 of such a cap, and now work.
+
+**Tiny items.** A call's size is counted without each item's 8 bytes of overhead, so two calls of single bytes can fill a cap together. Counting the overhead mended that, and was undone:
+more handlers then waited as a precaution, and 2 of 675 random chains of 8-byte items overflowed that had not. This form has no case.

@@ -204,11 +204,10 @@ void Chute::send_from_handler(Rank target, std::span<const std::byte> item) {
   if (may_pass) waiting_->entries_ahead = 1;
 
   set_clearance(Clearance::none);
-  const std::size_t bytes_before = backlog_.used_bytes();
   if (!add_to_backlog(target, item)) return;
   Chute& sender = *updates_.handling_;
   if (sender.may_wait_for(*this)) {
-    awaited_bytes_ += backlog_.used_bytes() - bytes_before;
+    awaited_bytes_ += item.size();
   } else if (backlog_.may_grow() && backlog_.used_bytes() > brake_bytes_) {
     brake_handler();
   }

@@ -354,7 +354,7 @@ add_scenarios(light SHAPES 1:1:1 4:4:1 5:2:2 SCENARIOS
 add_scenarios(heavy SHAPES 1:1:1 3:1:1 SCENARIOS
   OverflowStop.AStageThatOnlyLeadsIntoACircleKeepsHalfItsCapFree)
 add_scenarios(heavy SHAPES 5:2:2 SCENARIOS OverflowStop.AHopThatTakesItsTimeIsNoCircle)
-add_scenarios(light SHAPES 1:1:1 SCENARIOS OverflowStop.SoDoLargeCallsOfTinyItems
+add_scenarios(light SHAPES 1:1:1 SCENARIOS
   OverflowStop.LargeCallsStillTakeTurnsIfTwoPrecautionsMakeACircle
   OverflowStop.BothPrecautionsAreLiftedWhenACapIsNearlyFull)
 add_scenarios(light SHAPES 9:3:3 SCENARIOS OverflowStop.AQueueForAHallIsNoCircle)

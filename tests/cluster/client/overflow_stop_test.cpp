@@ -422,26 +422,6 @@ TEST_F(OverflowStop, LargeCallsOfSeveralHandlersTakeTurnsAtAnEarlierMailbox) {
   EXPECT_EQ(received, self == 2 ? calls * asks.size() : 0);
 }
 
-TEST_F(OverflowStop, SoDoLargeCallsOfTinyItems) {
-  // Each takes nine bytes.
-  const Word burst = *capped.overflow_bytes / 18;
-  Word received = 0;
-  relay::Mailbox<char> sink{updates, [&](char /*item*/, Rank /*from*/) { ++received; }, capped};
-  std::deque<relay::Mailbox<Word>> asks;
-  for (Word label = 0; label < 2; ++label) {
-    const auto handle = [&](Word copies, Rank /*from*/) {
-      for (Word item = 0; item < copies; ++item) sink.send(0, 0);
-    };
-    asks.emplace_back(updates, handle, with_label(label));
-  }
-
-  // The later mailbox is served first.
-  asks[1].send(0, burst);
-  asks[0].send(0, burst * 3 / 2);
-  finish();
-  EXPECT_EQ(received, burst + burst * 3 / 2);
-}
-
 TEST_F(OverflowStop, APipelineIsNoCircleWithLargeCallsEither) {
   constexpr Word burst = cap_items / 3;
   constexpr Word copies = 8;
