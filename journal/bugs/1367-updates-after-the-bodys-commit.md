@@ -23,8 +23,9 @@ The digest is a sum over the entries, so `reserve()` does not change it. `Disjoi
 **An attempt to break it** mended a refused program, and ran it again with the same directory. It went on from the refused body's commit, and gave 24 in place of 32.
 The refusal now leaves the empty folder `incomplete` inside that commit, and a new job refuses a commit that has one.
 A second commit was at first left unmarked, since it lacks nothing. But it counts two phases for one, and a mended program gave 48 in place of 64.
+A body that made a container after its commit was left unmarked too, so now every refusal at a body's end sets the mark.
 
-**Limit.** The check needs one such body to come to its end. If a loss cuts short the only one that makes the mistake, the survivors can't know what the rest of it would have done.
+**Limit.** The check and the mark need one such body to come to its end, and another misuse can end it first. If a loss cuts short the only one that makes the mistake, the survivors can't know what the rest of it would have done.
 Nor is a Python body checked that ends by `break` or `return`. What it does after its commit makes the same calls as code behind the loop, which may change anything.
 
 **Cost.** For each body that commits by itself: one empty phase, in Python a broadcast, and two passes over the kept parts. With 4 million entries of a map in each of two processes, such a body with nothing else in it took 216 ms in place of 106 ms, on a busy machine.

@@ -53,7 +53,7 @@ void Keeper::remember_contents() {
   job_.show_life_during([this] { fingerprints_ = contents_->fingerprints(); });
 }
 
-void Keeper::require_nothing_since_commit(std::uint64_t its_phase) {
+void Keeper::require_nothing_since_commit(std::uint64_t its_phase) try {
   contents_->require_unchanged();
   contents_->align_values(exchange_);
   Bytes values;
@@ -64,8 +64,6 @@ void Keeper::require_nothing_since_commit(std::uint64_t its_phase) {
   job_.show_life_during([&] { is_same = is_same && contents_->fingerprints() == fingerprints_; });
   const bool has_committed_again = phases() != its_phase + 1;
   if (is_same && !has_committed_again) return;
-  if (const auto& directory = disk_->directory())
-    directory->mark_incomplete(committer_->last()->manifest.serial, committer_->last()->writer);
   if (has_committed_again) {
     throw MisuseError(
         "a phase has committed again after its own commit() or run_resumable(), and a loss in "
@@ -74,6 +72,11 @@ void Keeper::require_nothing_since_commit(std::uint64_t its_phase) {
   throw MisuseError(
       "a phase has changed a kept container or value after its own commit() or run_resumable(), "
       "which a loss would undo for good. Do that before the call, or in a phase of its own");
+} catch (const MisuseError&) {
+  // Only the State of the last restore still has its commit.
+  if (const auto& directory = disk_->directory(); directory && contents_->is_of_last_restore())
+    directory->mark_incomplete(committer_->last()->manifest.serial, committer_->last()->writer);
+  throw;
 }
 
 void Keeper::run_feed(const detail::Feed& feed) {

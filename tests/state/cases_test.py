@@ -378,9 +378,10 @@ class Restores(CaseTest):
         mark, = self.directory.glob("commit-*/incomplete")
         mark.rmdir()
         self.assertEqual(lines_after("read"), ["96 is with 0"])
-        shutil.rmtree(self.directory)
-        self.assert_all_fail(lines_after("again"), 2, "misuse: .*committed again")
-        self.assert_all_fail(lines_after("read"), 2, "misuse: .*incomplete shows")
+        for tail, error in ("again", "committed again"), ("container", "is not scratch"):
+            shutil.rmtree(self.directory)
+            self.assert_all_fail(lines_after(tail), 2, f"misuse: .*{error}")
+            self.assert_all_fail(lines_after("read"), 2, "misuse: .*incomplete shows")
 
     def test_but_not_one_that_only_reads(self):
         for call in "commit", "resumable":

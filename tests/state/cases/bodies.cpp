@@ -5,6 +5,7 @@
 #include <csignal>
 #include <map>
 #include <new>
+#include <optional>
 #include <system_error>
 #include <thread>
 
@@ -109,9 +110,11 @@ int go_on_after_a_commit(const Arguments& arguments) {
       if (arguments.at(0) == "commit") return state.commit();
       return state.run_resumable(counts, 4, [](std::uint64_t, auto update) { update(1, 1); });
     };
+    std::optional<relay::HashMap<int, int>> late;
     const std::map<std::string, std::function<void(std::uint64_t)>> tails{
         {"read", read},
         {"again", [&](auto) { commit(); }},
+        {"container", [&](auto) { late.emplace(updates); }},
         {"array", [&](auto) { ++own_counts.back(); }},
         {"list", [&](auto) { own_lists.for_each([](auto, auto& list) { list.pop_back(); }); }},
         {"handler", [&](auto) { notes.send(0, 1); }},
