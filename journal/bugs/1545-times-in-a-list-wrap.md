@@ -8,6 +8,8 @@
 
 **Fix.** Each member of another unit is converted back and compared. One that differs raises `ValueError`, and so does a number or a duration among dates.
 
-**Cost.** About 1.5 µs for each member of a list of times. An array costs nothing.
+A later check found the same in the fields of records, which are now compared too. A class that has `__getitem__` but is no `Sequence` is still not looked into.
+
+**Cost.** A time within one unit of the earliest in nanoseconds is refused needlessly. About 1.5 µs for each member of a list of times. An array costs nothing.
 
 **Test.** `python.test_collectives`, in `test_members_of_lists_come_back_exactly_or_are_refused`.

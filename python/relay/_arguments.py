@@ -124,10 +124,10 @@ def as_array(values):
     _require_unmasked(values)
     array = np.asarray(values)
     is_kept = hasattr(values, "dtype") and not isinstance(values, (bytes, str))
-    if is_kept or array.dtype.kind not in "fcSUmM" or array.size == 0:
+    if is_kept or array.dtype.kind not in "fcSUmMV" or array.size == 0:
         return array
-    if array.dtype.kind in "mM":
-        _require_same_times(values, array)
+    if array.dtype.kind in "mMV":
+        _require_same_parts(values, array)
         return array
     members = _members_of(values)
     if all(issubclass(kind, _INTEGER_TYPES) for kind in set(map(type, members))):
@@ -144,14 +144,20 @@ def as_array(values):
     return array
 
 
-def _require_same_times(values: Any, converted: np.ndarray) -> None:
-    """NumPy takes the finest of their units, and a time beyond its range wraps round."""
+def _are_equal(one: np.ndarray, other: np.ndarray) -> bool:
+    if one.dtype.names:
+        return all(_are_equal(one[name], other[name]) for name in one.dtype.names)
+    return np.array_equal(one, other, equal_nan=one.dtype.kind in "fcmM")
+
+
+def _require_same_parts(values: Any, converted: np.ndarray) -> None:
+    """NumPy gives times the finest of their units, also in records, and a far one wraps round."""
     for index, part in enumerate(values if isinstance(values, Sequence) else ()):
         given = as_array(part)
         if given.dtype == converted.dtype:
             continue
         is_alike = given.dtype.kind == converted.dtype.kind
-        if not is_alike or not np.array_equal(converted[index].astype(given.dtype), given, True):
+        if not is_alike or not _are_equal(converted[index, ...].astype(given.dtype), given):
             raise ValueError(f"{part!r} does not fit in {converted.dtype}")
 
 

@@ -60,6 +60,10 @@ class Collectives(unittest.TestCase):
                           [np.timedelta64(1, "ns"), np.timedelta64(10**6, "D")],
                           [np.timedelta64(1, "s"), 5]):
                 raises(ValueError, "does not fit", team.all_gather, times)
+            fine, near, far = (np.array([(time, np.nan)], [("at", time.dtype), ("x", "f4")])[0]
+                               for time in (moment, day, end))
+            assert repr(team.broadcast([fine, near])) == repr(np.array([fine, near]))
+            raises(ValueError, "does not fit", team.broadcast, [fine, far])
             for mixed in ((key, 0.5), [[0.5], [2**53 + 1]], [np.array([key]), np.array([1j])]):
                 raises(ValueError, "does not fit", team.all_gather, mixed)
             raises(OverflowError, "does not fit", team.all_reduce, [[key, -1]])
