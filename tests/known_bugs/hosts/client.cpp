@@ -2,6 +2,7 @@
 //   ITEMS     how many each process pushes in an epoch; 3,000 by default
 //   FIRST_ITEMS  how many instead in the first 40 epochs of each generation
 //   REGROUPS  if set, it regroups after a failure and goes on
+//   RECOVERS  if set, it does that in run_with_recovery(), and so can be drained
 //   ENDS_WELL  if set, it regroups after a failure and then ends in good order
 //   WORKERS   if set, a new thread computes for 20 ms before each epoch
 //   NEW_CONVEYORS  if set, each epoch has its own
@@ -57,6 +58,13 @@ int main() try {
   if (const char* const file = std::getenv("AWAITS")) {
     std::puts("done joining");
     while (::access(file, F_OK) != 0) ::usleep(50'000);
+  }
+  if (std::getenv("RECOVERS")) {
+    static_cast<void>(job.run_with_recovery([](relay::Job& current) {
+      run_until_failure(current);
+      return relay::Status::failed;
+    }));
+    return 1;
   }
   for (run_until_failure(job); std::getenv("REGROUPS"); run_until_failure(job)) job = job.regroup();
   if (std::getenv("ENDS_WELL")) {
