@@ -11,6 +11,7 @@
 #include "job/generation.hpp"
 #include "link/doorbell.hpp"
 #include "link/link.hpp"
+#include "link/redialer.hpp"
 
 namespace relay {
 
@@ -20,9 +21,12 @@ struct LinkOrder {
   std::shared_ptr<const os::Descriptor> pool;
 };
 
-/// What a link is built from: a connection, or else the other three.
+/// What a link is built from: a connection and what gets it the next, or else the other three.
 struct LinkParts {
   std::unique_ptr<Channel> connection;
+  std::unique_ptr<Redialer> redialer;
+  /// Of that first connection. See NewConnection.
+  bool is_detour = false;
   os::Descriptor pool;
   os::Descriptor doorbell_memory;
   os::Descriptor doorbell_bell;
