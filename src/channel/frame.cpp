@@ -9,6 +9,12 @@ namespace relay {
 FrameSequence::FrameSequence(std::uint64_t key_low, std::uint64_t key_high)
     : key_{key_low, key_high}, seed_(derive(Use::seed)[0]), masks_(derive(Use::masks)) {}
 
+void FrameSequence::continue_on(const FrameSequence& next) {
+  const std::uint64_t seed = seed_;
+  *this = next;
+  seed_ = seed;
+}
+
 std::uint64_t FrameSequence::checksum_of_block(std::span<const std::byte> block) const {
   return checksum(block, seed_);
 }

@@ -11,48 +11,63 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <limits>
 #include <optional>
 #include <span>
 
 namespace relay {
+
+/// A count since the link began, of which only the low bits travel.
+using RunningTotal = std::uint16_t;
+
+/// Where one end of a link stands. Each frame says all of it anew, so nothing is lost with a frame.
+struct LinkNews {
+  static constexpr int most_backlog = (1 << 20) - 1;
+  /// The most that a link may have under way, so that no total wraps round unseen.
+  static constexpr int most_credit = std::numeric_limits<RunningTotal>::max();
+
+  /// The blocks that may be sent the other way, beyond the first credit.
+  RunningTotal credit = 0;
+  /// Credit that its sender was offered, and had no use for.
+  RunningTotal returned_credit = 0;
+  /// How many blocks are ready to follow this frame. Beyond its credit, this is how a sender asks.
+  std::uint32_t backlog : 20 = 0;
+  /// The latest credit was not asked for. It is to be used or returned at once.
+  std::uint32_t is_offer : 1 = 0;
+  /// See Link::has_more().
+  std::uint32_t has_more : 1 = 0;
+  std::uint32_t unused : 2 = 0;
+  /// A running total: how many blocks' worth of packets to this receiver had to be sent again.
+  std::uint32_t lost_blocks : 8 = 0;
+};
 
 /// A frame is this header and then up to eight blocks of records. One without blocks carries only
 /// the header's news.
 struct FrameHeader {
   static constexpr std::size_t max_blocks = 8;
   static constexpr std::uint32_t epoch_mask = (1 << 16) - 1;
-  static constexpr int most_backlog = (1 << 20) - 1;
-  static constexpr int most_returned_credit = (1 << 12) - 1;
 
   std::uint64_t payload_checksum = 0;
   /// Its low bits.
-  std::uint32_t epoch : 16 = 0;
-  /// How many more of the frames that wanted a receipt have been read.
-  std::uint32_t receipts : 8 = 0;
-  /// A bit for each block that is narrow. Its constant comes last, however the rest is laid out.
-  std::uint32_t narrow : 8 = 0;
+  std::uint16_t epoch = 0;
+  /// The blocks that have come the other way, whole and checked. Their sender need not keep them.
+  RunningTotal confirmed = 0;
   std::uint32_t item_bytes = 0;
-  /// How many more blocks may be sent the other way.
-  std::uint32_t credit = 0;
-  /// How many blocks are ready to follow this frame. Beyond its credit, this is how a sender asks.
-  std::uint32_t backlog : 20 = 0;
-  /// Credit that its sender was offered, and has no use for.
-  std::uint32_t returned_credit : 12 = 0;
+  LinkNews news{};
   std::uint8_t blocks : 4 = 0;
-  /// The credit was not asked for. It is to be used or returned at once.
-  std::uint8_t is_offer : 1 = 0;
-  /// It ends a burst whose memory its sender has lent to the stream.
+  /// It opens a connection that is not the link's first, and only `confirmed` counts.
+  std::uint8_t is_greeting : 1 = 0;
+  /// Its sender is waiting to use the blocks' memory again, so they should be confirmed soon.
   std::uint8_t wants_receipt : 1 = 0;
   /// Its sender can't wait for the kernel's delayed acknowledgement.
   std::uint8_t wants_acknowledgement : 1 = 0;
-  /// See Link::has_more().
-  std::uint8_t has_more : 1 = 0;
+  std::uint8_t unused : 1 = 0;
+  /// A bit for each block that is narrow. Its constant comes last, however the rest is laid out.
+  std::uint8_t narrow = 0;
   /// A bit for each block that is in the form of packing.hpp.
   std::uint8_t packed = 0;
   /// A bit for each block that is in the form of runs.hpp.
   std::uint8_t sorted = 0;
-  /// How many more blocks' worth of packets to this receiver had to be sent again.
-  std::uint8_t lost_blocks = 0;
   /// As they travel.
   std::array<std::uint32_t, max_blocks> block_bytes{};
   /// The header is checked by itself, or a damaged length would leave its reader waiting for ever.
@@ -73,6 +88,9 @@ class FrameSequence {
  public:
   FrameSequence() : FrameSequence(0) {}
   explicit FrameSequence(std::uint64_t key_low, std::uint64_t key_high = 0);
+
+  /// Goes on with the numbers and masks of a link's next connection. Blocks keep their checksums.
+  void continue_on(const FrameSequence& next);
 
   /// The same for whichever frame takes the block, so it can be had while that is in the cache.
   std::uint64_t checksum_of_block(std::span<const std::byte> block) const;

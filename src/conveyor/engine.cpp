@@ -100,6 +100,7 @@ void Engine::pass_on(std::size_t item_bytes, Time now) {
   }
   deadline_ = never;
   move_items(now, /*is_caller_streaming=*/false);
+  mend_links(now);
   // Until an item has come there may be no next epoch, and peers may let go of their links.
   if (opened_early_at_ == passed_on()) return;
   for (Porter& porter : porters_) {
@@ -133,6 +134,7 @@ Status Engine::advance(bool no_more_pushes, Time now) {
     move_items(now, is_streaming_);
   }
   run_endgame(now);
+  if (!endgame_.is_done()) mend_links(now);
   report_faults();
   return endgame_.is_done() ? end_epoch(Status::done) : Status::working;
 }
@@ -228,7 +230,7 @@ bool Engine::expects_more() const {
 
 std::uint64_t Engine::activity() const {
   std::uint64_t count = porters_.front().taken() + porters_.back().pulled_from(*pull_) +
-                        waves_.messages() + epochs_done_ + work_noted_;
+                        waves_.activity() + epochs_done_ + work_noted_;
   for (const Porter& porter : porters_) count += porter.activity();
   return count;
 }
@@ -378,6 +380,27 @@ void Engine::run_endgame(Time now) {
     if (endgame_.wants_tally(now)) deadline_ = now;
   }
   deadline_ = std::min(deadline_, endgame_.deadline(now));
+}
+
+/// While others may have let go in good order, only `done` is missing. If the epoch goes on after
+/// all, whoever has something to send calls.
+Need Engine::need_of_parent() const {
+  if (is_running()) return endgame_.may_be_done_elsewhere() ? Need::outcome : Need::traffic;
+  return opened_early_at_ && opened_early_at_ != passed_on() ? Need::traffic : Need::none;
+}
+
+void Engine::mend_links(Time now) {
+  if (ledger_.is_halted()) return;
+  if (const Need need = need_of_parent(); std::exchange(need_of_parent_, need) != need) {
+    const Need need_of_others = need == Need::traffic ? Need::traffic : Need::none;
+    waves_.set_needs(need, need_of_others);
+    for (const Porter& porter : porters_) {
+      if (!porter.has_gateway()) continue;
+      for (const auto& link : porter.links()) link->set_need(need_of_others);
+    }
+  }
+  waves_.mend(now);
+  for (Porter& porter : porters_) deadline_ = std::min(deadline_, porter.mend(now));
 }
 
 void Engine::report_faults() {

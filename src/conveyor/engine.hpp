@@ -55,6 +55,9 @@ class Engine {
   /// Moves items for a caller that waits elsewhere, and takes no part in the endgame. Between
   /// epochs, it opens the links for the next, whose items may then be pushed and pulled.
   void pass_on(std::size_t item_bytes, Time now);
+  /// Gets links through the loss of their connections. Both advance() and pass_on() do it, and it
+  /// may be done at any other time, for a conveyor that the program is neglecting.
+  void mend_links(Time now);
 
   bool has_failed() const { return phase_ == Phase::failed; }
   bool has_voted() const { return endgame_.has_voted(); }
@@ -103,6 +106,7 @@ class Engine {
   bool may_have_items_to_move() const;
   void move_items(Time now, bool is_caller_streaming);
   void run_endgame(Time now);
+  Need need_of_parent() const;
   void report_faults();
   Status end_epoch(Status outcome);
 
@@ -129,6 +133,8 @@ class Engine {
   Ending ending_ = Ending::when_closed;
   Revision revision_ = 0;
   Time deadline_ = never;
+  /// As the links have it. The rest follows from it.
+  Need need_of_parent_ = Need::none;
   /// As of the last advance(true).
   std::uint64_t pulled_when_closed_ = 0;
   /// As of the last unpull(), to catch a second in a row.

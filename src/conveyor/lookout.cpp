@@ -85,6 +85,10 @@ void Lookout::survey(Time now) {
 
 void Lookout::review(Time now, bool is_making) {
   const Time last_review = std::exchange(reviewed_at_, now);
+  // What a neglected conveyor has sent would have arrived without it, but for a lost connection.
+  for (Station* const station : generation_.stations) {
+    if (station->advanced_at() < now) station->mend_links(now);
+  }
   // The others may have taken up a spare conveyor, or kept a container, that this process has not.
   if (std::ranges::any_of(generation_.stations, &Station::is_laid_up)) {
     for (Station* const station : generation_.stations) {

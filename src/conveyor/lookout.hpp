@@ -4,6 +4,7 @@
 // their updates. So the lookout *tends* the containers' conveyors: their items are passed on, and
 // those for this process are set aside. It also posts a wait in which nothing moves, for
 // job/deadlock_watch.hpp, which says when more should be set aside than is allowed at first.
+// And it mends the links of conveyors that are not being advanced.
 #pragma once
 
 #include <algorithm>

@@ -104,7 +104,7 @@ void Station::connect(const ConveyorOptions& options) {
     adopt_own_options(options);
     probe_->attach(*engine_);
     has_sockets_ = wiring.has_sockets();
-    network_links_ = wiring.network_links();
+    examination_interval_ = wiring.examination_interval();
     own_statistics_.memory_bound_bytes += wiring.unplanned_bytes();
     if (!BoundIsAWish::holds() && wiring.packet_bytes() < GatewaySizes::usual_packet_bytes &&
         own_statistics_.memory_bound_bytes > plan.bound_bytes()) {
@@ -156,12 +156,13 @@ void Station::poll_sockets(Time now) {
   if (has_sockets_) {
     waiter.poll_for_turn(now);
     if (adapter_ && adapter_->poll()) waiter.disarm();
-    if (now >= next_examination_) {
-      for (Link* const link : network_links_)
-        link->examine(process_->timeouts().for_one_connection());
-      next_examination_ = now + DeafnessWatch::look_interval;
-    }
   }
+}
+
+void Station::mend_links(Time now) {
+  if (!has_sockets_) return;
+  poll_sockets(now);
+  engine_->mend_links(now);
 }
 
 Status Station::advance(bool no_more_pushes) {
@@ -195,6 +196,8 @@ Status Station::advance(bool no_more_pushes) {
   stance_.is_closed = no_more_pushes || (is_containers() && stance_.is_closed);
   Lookout& lookout = *generation_->lookout;
   Duration max_nap = std::min(max_nap_, lookout.longest_nap(now));
+  // Nothing wakes a process whose connection has fallen silent.
+  if (has_sockets_) max_nap = std::min(max_nap, examination_interval_);
   if (!is_containers()) {
     using enum Lookout::Manner;
     const auto manner = engine_->has_voted() ? has_voted : is_held_up ? held_up : free_to_push;

@@ -69,6 +69,8 @@ class Station final : private Waiter::Client {
   /// The two halves of tending, which do nothing to a plain conveyor.
   void pass_on(Time now);
   void set_aside(Time now, Relief relief);
+  /// See Engine::mend_links().
+  void mend_links(Time now);
   /// Of the time since the last call. A look at the network costs a system call for each link.
   Stance take_stance(bool looks_at_network);
   void add_to(QueueSurvey& survey);
@@ -102,8 +104,8 @@ class Station final : private Waiter::Client {
   std::unique_ptr<Adapter> adapter_;
   std::optional<Engine> engine_;
   std::optional<Probe> probe_;
-  std::vector<Link*> network_links_;
   bool has_sockets_ = false;
+  Duration examination_interval_{};
   /// An epoch has begun, and advance() has not returned `done`.
   bool is_unfinished_ = false;
 
@@ -113,7 +115,6 @@ class Station final : private Waiter::Client {
   std::optional<std::uint64_t> activity_when_advanced_;
   Stance stance_;
 
-  Time next_examination_{};
   /// Those that the engine does not keep.
   Statistics own_statistics_;
   /// The engine's, as of take_up().

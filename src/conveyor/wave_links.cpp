@@ -51,6 +51,18 @@ void WaveLinks::send(const Endgame::Output& output) {
   if (gateway_ && messages_ != messages_before) gateway_->serve();
 }
 
+void WaveLinks::set_needs(Need of_parent, Need of_children) {
+  if (parent_) parent_->link->set_need(of_parent);
+  for (const TreeLink& child : children_) child.link->set_need(of_children);
+}
+
+void WaveLinks::mend(Time now) {
+  if (!gateway_) return;
+  const std::uint64_t activity_before = gateway_->activity();
+  if (gateway_->mend(now)) gateway_->serve();
+  mending_activity_ += gateway_->activity() - activity_before;
+}
+
 std::vector<WaveMessage> WaveLinks::peek() {
   std::vector<WaveMessage> messages;
   for (Link* const link : links()) {

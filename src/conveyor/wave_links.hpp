@@ -25,11 +25,14 @@ class WaveLinks {
   /// The first message that waits on each link. They stay there.
   std::vector<WaveMessage> peek();
 
-  /// Sent and received, over all epochs.
-  std::uint64_t messages() const { return messages_; }
+  void set_needs(Need of_parent, Need of_children);
+  /// See Gateway::mend().
+  void mend(Time now);
+
+  /// Changes with each message that is sent or received, and as a link catches up.
+  std::uint64_t activity() const { return messages_ + mending_activity_; }
   LinkTraffic traffic() const { return gateway_ ? gateway_->traffic() : LinkTraffic{}; }
-  /// A child may let go of its link as soon as it has learnt the outcome from anyone. Over TCP that
-  /// is a reset. If the connection has really broken, the child reports it.
+  /// A child may let go of its link as soon as it has learnt the outcome from anyone.
   std::optional<FaultyLink> find_fault(bool may_children_close) const;
   std::vector<Link*> links() const;
 
@@ -47,6 +50,7 @@ class WaveLinks {
   std::vector<TreeLink> children_;
   std::size_t witness_children_;
   std::uint64_t messages_ = 0;
+  std::uint64_t mending_activity_ = 0;
 };
 
 }  // namespace relay

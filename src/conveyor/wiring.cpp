@@ -1,10 +1,10 @@
 #include "conveyor/wiring.hpp"
 
+#include "conveyor/link_sockets.hpp"
 #include "gateway/loopback_link.hpp"
 #include "link/footprint.hpp"
 #include "link/lane_link.hpp"
 #include "link/shared_link.hpp"
-#include "link/tcp_stream.hpp"
 #include "os/cores.hpp"
 
 namespace relay {
@@ -42,12 +42,6 @@ std::vector<bool> find_cold_hops(const Process& process, const Generation& gener
     is_cold.push_back(!do_all_fit && hop.peers.size() >= fewest_links);
   }
   return is_cold;
-}
-
-void note_trouble(Ledger& ledger, Rank peer, DeafnessWatch::Trouble trouble) {
-  using enum DeafnessWatch::Trouble;
-  if (trouble == congested) return ledger.note_congestion(Clock::now());
-  ledger.note_stalled_link(peer, trouble == stalled_with_rare_retries);
 }
 
 }  // namespace
@@ -151,6 +145,8 @@ LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
   std::size_t credit_bytes = 0;
   if (parts_ && !remote_peers.empty()) {
     Gateway::Settings settings = gateway_settings(hop, remote_peers);
+    settings.timeouts = process_.timeouts();
+    settings.examination_interval = examination_interval();
     // Fibonacci hashing, which spreads any even sequence of ranks.
     const std::uint32_t fraction = static_cast<std::uint32_t>(generation_.self) * 0x9e3779b9U;
     settings.first_link = std::uint64_t{fraction} * remote_peers.size() >> 32;
@@ -168,7 +164,7 @@ LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
       set.links.push_back(std::make_unique<UnmadeLink>());
     } else if (is_remote(peer)) {
       set.links.push_back(make_network_link({hop, peer}, *set.gateway, credit_bytes));
-      network_links_.push_back(set.links.back().get());
+      has_sockets_ = true;
     } else if (set.intake) {
       set.links.push_back(std::make_unique<LoopbackLink>(set.intake));
     } else {
@@ -271,58 +267,31 @@ std::shared_ptr<const Doorbell> Wiring::meet_neighbour(LinkId id) {
 
 std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
                                                 std::size_t credit_bytes) {
-  std::unique_ptr<Channel> connection = std::move(parts_->at(id).connection);
-  os::Socket& socket = connection->socket();
-  // Nothing may follow the end of a burst to show that a packet was lost.
-  socket.retry_steadily();
-  // After several cuts a link would stand still for minutes.
-  const Duration patience = std::min<Duration>(process_.timeouts().for_one_connection(), 100h);
-  socket.limit_back_off(DeafnessWatch::longest_back_off(patience));
-  // An end that only waits would never find out that the other end has been reset.
-  // The two ends must not probe in step: Linux drops a probe that an acknowledgement has overtaken.
-  const std::chrono::seconds offset{id.peer < generation_.self ? 1 : 0};
-  const auto in_seconds = [](Duration time) {
-    return std::chrono::ceil<std::chrono::seconds>(time);
-  };
-  // Unanswered probes count towards tcp_retries2 once data can't leave, so a cut must hold few.
-  // Each probe is also a chance for a lossy path to look deaf, so short timeouts get no more.
-  const Duration timeout = process_.timeouts().timeout;
-  const Duration idle_time = timeout >= 20s ? 2s : std::min<Duration>(timeout, 5s);
-  socket.keep_alive(in_seconds(idle_time) + offset, in_seconds(timeout / 4) + offset);
-  // A parent in the tree may close with `done` still on its way. No other end has anything left to
-  // say, and its reset frees the ports at once, which an orderly close would hold for a minute.
-  const bool outlives_its_close = id.hop == LinkId::tree && id.peer != parent_;
-  if (!outlives_its_close) socket.reset_on_close();
-  // Relay decides when silence has lasted too long. But nobody is left to end a connection that has
-  // been closed, so that one gets a limit. It carries too little to fill a paused peer's buffer.
-  socket.retry_for(outlives_its_close ? 1h + 5 * patience : Duration::max());
-
-  DeafnessWatch watch{
-      process_.late_at(generation_.roster.members[id.peer].agent), &process_.agent_ran_at(),
-      [&ledger = generation_.ledger, peer = id.peer] { ledger.note_silent_link(peer); },
-      std::bind_front(note_trouble, std::ref(generation_.ledger), id.peer)};
-
+  LinkParts& parts = parts_->at(id);
+  const FrameSequences sequences = parts.connection->frame_sequences();
+  const LinkSockets sockets{.poller = process_.waiter().poller(),
+                            .splicer = splicer_,
+                            .timeout = process_.timeouts().timeout,
+                            .is_higher = id.peer < generation_.self,
+                            .carries_done = id.hop == LinkId::tree && id.peer != parent_,
+                            .moves_in_batches = policy_.moves_in_batches,
+                            .credit_bytes = credit_bytes};
   // The tree stays on TCP, where the kernel carries `done` on after its sender has stopped calling.
-  const FrameSequences sequences = connection->frame_sequences();
   if (plan_.fabric() != Fabric::tcp && id.hop != LinkId::tree) {
-    return gateway.add_link(make_fabric_stream(std::move(connection), watch), sequences);
+    sockets.prepare(parts.connection->socket());
+    return gateway.add_link(make_fabric_stream(std::move(parts.connection), id.peer), sequences);
   }
-  // Credit must not wait behind a long queue of this end's items. A short one has to be refilled
-  // often, which on a shared core would cost a wake-up each time.
-  constexpr std::size_t most_unsent_bytes = 16 << 10;
-  if (!policy_.moves_in_batches) socket.limit_unsent(most_unsent_bytes);
-  // While this process is paused its kernel must take all that was granted, or it might drop
-  // packets that it had invited. The sender's retries would then grow to minutes apart.
-  constexpr std::size_t overhead_of_small_packets = 4;
-  socket.widen_receive_buffer(credit_bytes * overhead_of_small_packets);
-  return gateway.add_link(
-      std::make_unique<TcpStream>(std::move(*connection).dismantle(), process_.waiter().poller(),
-                                  watch, splicer_, &generation_.back_off_keeper),
-      sequences);
+  return gateway.add_link(sockets.make_stream(std::move(*parts.connection).dismantle()), sequences,
+                          sockets.make_source(std::move(parts.redialer)));
 }
 
-std::unique_ptr<Stream> Wiring::make_fabric_stream(std::unique_ptr<Channel> connection,
-                                                   DeafnessWatch watch) {
+/// A look costs a system call for each link, and on a shared core a wake-up. A fabric's links count
+/// their looks as seconds.
+Duration Wiring::examination_interval() const {
+  return policy_.moves_in_batches || plan_.fabric() != Fabric::tcp ? 1000ms : 500ms;
+}
+
+std::unique_ptr<Stream> Wiring::make_fabric_stream(std::unique_ptr<Channel> connection, Rank peer) {
   if (!adapter_) {
     adapter_ =
         open_adapter(process_.waiter().poller(), {.fabric = plan_.fabric(),
@@ -331,7 +300,9 @@ std::unique_ptr<Stream> Wiring::make_fabric_stream(std::unique_ptr<Channel> conn
                                                   .own_address = connection->socket().own_address(),
                                                   .is_newcomer = process_.first_generation() > 0});
   }
-  return adapter_->make_stream(std::move(connection), watch);
+  return adapter_->make_stream(std::move(connection), [&ledger = generation_.ledger, peer] {
+    ledger.note_silent_link(peer);
+  });
 }
 
 const BufferSizes& Wiring::buffers_of(int hop) const {

@@ -26,8 +26,8 @@ class Wiring {
   /// Once for each hop, and for the tree. If the generation has failed, the links carry nothing.
   LinkSet make_links(int hop, std::span<const Rank> peers);
   const FlushPolicy& flush_policy() const { return policy_; }
-  bool has_sockets() const { return !network_links_.empty(); }
-  const std::vector<Link*>& network_links() const { return network_links_; }
+  bool has_sockets() const { return has_sockets_; }
+  Duration examination_interval() const;
   /// Beyond the plan's bound, if packets are so small that not even a block for each link fits it.
   std::size_t unplanned_bytes() const { return unplanned_bytes_; }
   /// The least that any link's full packets hold.
@@ -49,8 +49,7 @@ class Wiring {
   std::size_t smallest_packet_bytes(int hop, std::span<const Rank> remote_peers) const;
   std::unique_ptr<Link> make_shared_link(LinkId id);
   std::unique_ptr<Link> make_network_link(LinkId id, Gateway& gateway, std::size_t credit_bytes);
-  std::unique_ptr<Stream> make_fabric_stream(std::unique_ptr<Channel> connection,
-                                             DeafnessWatch watch);
+  std::unique_ptr<Stream> make_fabric_stream(std::unique_ptr<Channel> connection, Rank peer);
   const BufferSizes& buffers_of(int hop) const;
 
   Process& process_;
@@ -70,7 +69,7 @@ class Wiring {
   std::shared_ptr<LaneIntake> intake_;
   std::optional<std::map<LinkId, LinkParts>> parts_;
   std::shared_ptr<os::Splicer> splicer_;
-  std::vector<Link*> network_links_;
+  bool has_sockets_ = false;
   std::size_t unplanned_bytes_ = 0;
   std::size_t packet_bytes_ = GatewaySizes::usual_packet_bytes;
 };

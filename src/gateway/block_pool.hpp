@@ -26,8 +26,6 @@ struct Block {
   bool is_packed = false;
   bool is_sorted = false;
   // Of a block that is to be sent.
-  /// If it is the last of a loan: how many its link has sent, up to this one. Otherwise zero.
-  std::uint64_t loan_end = 0;
   std::uint64_t checksum = 0;
   // Of a block that has been received.
   std::uint32_t epoch = 0;
@@ -53,6 +51,11 @@ class BlockChain {
     block.next = nullptr;
     (size_++ == 0 ? front_ : back_->next) = &block;
     back_ = &block;
+  }
+
+  /// Moves all of the other's to the back of this one.
+  void append(BlockChain& other) {
+    while (!other.empty()) push(other.pop());
   }
 
   Block& pop() {

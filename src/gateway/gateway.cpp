@@ -21,6 +21,8 @@ constexpr int links_in_a_sample = 3;
 constexpr Duration shortest_look_interval = 50us;
 constexpr Duration longest_look_interval = 100ms;
 constexpr Duration longest_receipt_delay = 1ms;
+/// So much of the pool may wait for frames that come anyway, and for so much of the patience.
+constexpr int unhurried_receipts_divisor = 4;
 
 std::size_t own_pool_bytes(const GatewaySizes& sizes, bool has_lanes) {
   return has_lanes ? 0 : BlockPool::bytes_for(sizes.pool, sizes.block_bytes);
@@ -51,8 +53,9 @@ Gateway::Gateway(const Settings& settings, std::shared_ptr<LaneIntake> intake)
 }
 
 std::unique_ptr<Link> Gateway::add_link(std::unique_ptr<Stream> stream,
-                                        const FrameSequences& sequences) {
-  auto link = std::make_unique<NetworkLink>(*this, std::move(stream), sequences);
+                                        const FrameSequences& sequences,
+                                        std::unique_ptr<StreamSource> source) {
+  auto link = std::make_unique<NetworkLink>(*this, std::move(stream), sequences, std::move(source));
   links_.push_back(link.get());
   if (std::ssize(links_) == sizes().links) {
     const auto first = links_.begin() + settings_.first_link % links_.size();
@@ -78,12 +81,25 @@ Duration Gateway::receipt_delay() const {
   return settings_.processes_per_core == 1 ? longest_receipt_delay : Duration{};
 }
 
+/// A receipt is a packet, and on a shared core a wake-up. A grant serves as one.
+bool Gateway::needs_receipt(int blocks, bool awaits_grant) const {
+  if (!settings_.counts_acknowledgements) return false;
+  return blocks * sizes().links * unhurried_receipts_divisor > sizes().pool ||
+         (!awaits_grant && free_blocks() <= low_water());
+}
+
+/// The sender may have come to need those blocks since.
+Time Gateway::unwanted_receipt_due(Time owed_since) const {
+  if (!settings_.counts_acknowledgements) return never;
+  return owed_since + settings_.patience / unhurried_receipts_divisor;
+}
+
 void Gateway::set_time(Time now) {
   // A turn visits every link several times. After a sleep, this lets all their misses overlap.
   const Time before = std::exchange(now_, now);
   if (now < before + cooling_time) return;
   for (const NetworkLink* const link : links_) fetch(std::as_bytes(std::span{link, 1}));
-  for (const NetworkLink* const link : links_) __builtin_prefetch(link->stream_.get());
+  for (const NetworkLink* const link : links_) __builtin_prefetch(&link->transport_.stream());
 }
 
 Time Gateway::serve() {
@@ -105,9 +121,21 @@ Time Gateway::serve() {
   Time next_receipt = never;
   for (NetworkLink* const link : links_) {
     if (link->has_news()) link->transmit(0);
-    next_receipt = std::min(next_receipt, link->receipts_due());
+    next_receipt = std::min(next_receipt, link->receipt_due());
   }
   return std::min({next_release, next_grant, next_send, next_receipt});
+}
+
+bool Gateway::mend(Time now) {
+  const bool examines = now >= next_examination_;
+  if (examines) next_examination_ = now + settings_.examination_interval;
+  bool is_any_resuming = false;
+  for (NetworkLink* const link : links_) {
+    if (examines) link->examine(settings_.timeouts.for_one_connection(), now);
+    if (examines || link->reconnector_.is_in_trouble()) link->reconnect(now);
+    is_any_resuming |= link->is_resuming();
+  }
+  return is_any_resuming;
 }
 
 LinkTraffic Gateway::traffic() const {
@@ -135,17 +163,28 @@ Block& Gateway::prepare_to_lend(Block& block) {
   return pool_ && should_lend(sizes().burst) ? pool_->move_out_of_cache(block) : block;
 }
 
-void Gateway::prepare_to_give_back(const BlockChain& chain) const {
-  if (!intake_ || chain.empty()) return;
-  for (const Block* block = &chain.front(); block != nullptr; block = block->next) {
-    intake_->prefetch_label(*block);
+void Gateway::give_back(const NetworkLink& link, BlockChain& blocks) {
+  if (intake_) {
+    for (const Block* block = &blocks.front(); block != nullptr; block = block->next) {
+      intake_->prefetch_label(*block);
+    }
+    while (!blocks.empty()) intake_->give_back(blocks.pop());
+    return;
   }
+  while (!blocks.empty()) pool_->give_back(blocks.pop());
+  if (link.blocks_taken() == 0) ++empty_links_;
 }
 
-void Gateway::give_back(const NetworkLink& link, Block& block) {
-  if (intake_) return intake_->give_back(block);
-  pool_->give_back(block);
-  if (link.blocks_taken() == 0) ++empty_links_;
+void Gateway::give_back_to_lanes(Block& block) {
+  intake_->give_back(block);
+}
+
+int Gateway::free_blocks() const {
+  return intake_ ? intake_->free_blocks() : pool_->free_count() - empty_links_;
+}
+
+int Gateway::low_water() const {
+  return intake_ ? intake_->low_water() : sizes().pool / low_water_divisor;
 }
 
 /// A kernel holds back the acknowledgement of a last packet, and until it comes the burst keeps
@@ -175,18 +214,17 @@ int Gateway::blocks_worth_a_wake_up() const {
 
 Time Gateway::release_chains() {
   Time next = never;
-  const int free = intake_ ? intake_->free_blocks() : pool_->free_count() - empty_links_;
+  const int free = free_blocks();
   int soon_free = free;
-  const int low_water = intake_ ? intake_->low_water() : sizes().pool / low_water_divisor;
   // Chains that leave together share their wake-ups, and give a lane's writer a long turn.
-  const int high_water = intake_ ? 2 * low_water : 0;
+  const int high_water = intake_ ? 2 * low_water() : 0;
   NetworkLink* longest = nullptr;
   for (NetworkLink* const link : links_) {
     // Small bursts gain nothing from long chains, and keep the wire busy only if many links ask.
     if (window_.is_congested() && link->blocks_held_back() >= congested_burst()) {
       link->stop_holding_back();
     }
-    const int on_their_way = link->due_blocks_ + link->leaving_.size() + link->lent_.size();
+    const int on_their_way = link->blocks_on_their_way();
     if (const Time stall = link->due_since_ + settings_.patience;
         on_their_way > 0 && now_ < stall) {
       soon_free += on_their_way;
@@ -194,7 +232,7 @@ Time Gateway::release_chains() {
     }
     if (link->blocks_held_back() > (longest ? longest->blocks_held_back() : 0)) longest = link;
   }
-  if (longest != nullptr && soon_free <= low_water) {
+  if (longest != nullptr && soon_free <= low_water()) {
     do {
       soon_free += longest->blocks_held_back();
       longest->stop_holding_back();
@@ -215,8 +253,8 @@ Time Gateway::grant_credit() {
     if (link->blocks_asked_for() > 0) {
       is_anyone_asking = true;
     } else if (link->standing_owed() > sizes().standing / 2) {
-      link->grant(link->standing_owed());
-      link->is_grant_urgent_ = true;
+      link->account_.grant(link->standing_owed());
+      link->account_.hurry_grant();
     }
   }
   if (!is_anyone_asking) return never;
@@ -225,12 +263,12 @@ Time Gateway::grant_credit() {
   for (std::size_t visited = 0; visited < links_.size(); ++visited) {
     NetworkLink& link = *links_[next_to_grant_];
     if (const int wanted = link.blocks_asked_for(); wanted > 0) {
-      auto [blocks, keeps_its_turn] = grants_.admit(link.granted_, wanted);
+      auto [blocks, keeps_its_turn] = grants_.admit(link.account_.granted(), wanted);
       if (keeps_its_turn) break;
       // Its standing credit for afterwards would otherwise take a packet of its own.
-      if (blocks == wanted) blocks += grants_.admit_idle(link.granted_, sizes().standing);
-      link.grant(blocks);
-      link.is_grant_urgent_ |= blocks > 0;
+      if (blocks == wanted) blocks += grants_.admit_idle(link.account_.granted(), sizes().standing);
+      link.account_.grant(blocks);
+      if (blocks > 0) link.account_.hurry_grant();
       // Bursts that cross share packets: this grant brings a request, and the peer's burst a grant.
       if (blocks > 0 && 2 * link.blocks_held_back() >= sizes().burst) link.stop_holding_back();
     }
@@ -249,15 +287,14 @@ void Gateway::offer_credit() {
         std::ranges::any_of(links_, &NetworkLink::is_asked))
       continue;
     count_grants();
-    if (!grants_.admit_offer(link->granted_, blocks)) return;
-    link->grant(blocks);
-    link->is_grant_urgent_ = link->is_grant_an_offer_ = true;
+    if (!grants_.admit_offer(link->account_.granted(), blocks)) return;
+    link->account_.offer(blocks);
   }
 }
 
 void Gateway::count_grants() {
   grants_.start_count(now_, window_.blocks(), window_.part());
-  for (NetworkLink* const link : links_) grants_.count(link->granted_);
+  for (NetworkLink* const link : links_) grants_.count(link->account_.granted());
 }
 
 Time Gateway::send_bursts() {
@@ -328,10 +365,11 @@ void Gateway::look_for_losses() {
 /// random.
 void Gateway::pace_if_congested() {
   if (!window_.is_congested() || std::exchange(is_paced_, true)) return;
-  for (NetworkLink* const link : links_) {
-    Stream& stream = *link->stream_;
-    if (!window_.is_left_to_tcp() || !stream.can_retry_sooner()) stream.start_pacing();
-  }
+  for (NetworkLink* const link : links_) pace(link->transport_.stream());
+}
+
+void Gateway::pace(Stream& stream) const {
+  if (is_paced_ && (!window_.is_left_to_tcp() || !stream.can_retry_sooner())) stream.start_pacing();
 }
 
 /// The others on a shared core keep the wire busy meanwhile, unless their windows are small.

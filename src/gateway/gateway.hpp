@@ -16,6 +16,7 @@
 #include "gateway/network_link.hpp"
 #include "link/shared_pool.hpp"
 #include "os/mapping.hpp"
+#include "roster/timeouts.hpp"
 
 namespace relay {
 
@@ -36,11 +37,16 @@ class Gateway {
     Duration patience = 100ms;
     /// Each look at a stream costs a wake-up on a shared core, so looks are that much rarer.
     int processes_per_core = 1;
-    /// If not, credit alone bounds what the kernel holds, and every peer must have these sizes.
+    /// If not, credit alone bounds what the kernel holds and what is unconfirmed, and every peer
+    /// must have these sizes.
     bool counts_acknowledgements = true;
     /// Of the links in the order of add_link(), the one that is served first. If all nodes began
     /// with the same, they would all send to one node at a time.
     std::size_t first_link = 0;
+    /// The job's.
+    Timeouts timeouts{.timeout = 30s};
+    /// Between two looks for connections that have stalled, or that a peer has replaced.
+    Duration examination_interval = 1s;
   };
 
   /// With lanes, the blocks that it sends come from their intake.
@@ -48,8 +54,10 @@ class Gateway {
   Gateway(const Gateway&) = delete;
   Gateway& operator=(const Gateway&) = delete;
 
-  /// Once for each of sizes.links. They must all last as long as the gateway is used.
-  std::unique_ptr<Link> add_link(std::unique_ptr<Stream> stream, const FrameSequences& sequences);
+  /// Once for each of sizes.links. They must all last as long as the gateway is used. Without a
+  /// source, a link ends with its stream.
+  std::unique_ptr<Link> add_link(std::unique_ptr<Stream> stream, const FrameSequences& sequences,
+                                 std::unique_ptr<StreamSource> source = nullptr);
 
   /// Call before using the links, whenever some time may have passed.
   void set_time(Time now);
@@ -57,6 +65,9 @@ class Gateway {
   /// Reads all that has come, grants credit and sends what is due. Returns when to call again if no
   /// stream stirs.
   Time serve();
+  /// Replaces the connections that have failed. Call it in every turn, also while nothing else is
+  /// done with the links. Returns whether serve() should follow, for a link to catch up.
+  bool mend(Time now);
   /// Changes whenever a byte moves.
   std::uint64_t activity() const { return activity_; }
   LinkTraffic traffic() const;
@@ -71,6 +82,10 @@ class Gateway {
   bool should_lend(int blocks) const;
   /// How long a receipt may wait for a frame that leaves anyway.
   Duration receipt_delay() const;
+  /// For a link that is about to have so many blocks unconfirmed.
+  bool needs_receipt(int blocks, bool awaits_grant) const;
+  Time unwanted_receipt_due(Time owed_since) const;
+  Duration timeout() const { return settings_.timeouts.timeout; }
   Time now() const { return now_; }
   void note_activity() { ++activity_; }
   /// Returns whether bursts follow each other so closely that this one should be acknowledged at
@@ -80,8 +95,12 @@ class Gateway {
   Block* take_block_for(const NetworkLink& link);
   /// For a block that was filled here, and is encoded. Returns the one to send in its place.
   Block& prepare_to_lend(Block& block);
-  void prepare_to_give_back(const BlockChain& chain) const;
-  void give_back(const NetworkLink& link, Block& block);
+  /// Empties the chain, which the link no longer counts as its own.
+  void give_back(const NetworkLink& link, BlockChain& blocks);
+  void give_back_to_lanes(Block& block);
+  /// Blocks of the pool that any link could take.
+  int free_blocks() const;
+  int low_water() const;
   BlockPool& inbox() { return inbox_; }
   CongestionWindow& window() { return window_; }
 
@@ -100,6 +119,7 @@ class Gateway {
   Duration interval_of_costly_looks() const;
   void look_for_losses();
   void pace_if_congested();
+  void pace(Stream& stream) const;
   Duration shortest_wait_for_acknowledgements() const;
   /// The most blocks that may be unacknowledged, as far as the network goes.
   int send_limit() const;
@@ -133,6 +153,7 @@ class Gateway {
 
   CongestionWindow window_;
   bool is_paced_ = false;
+  Time next_examination_{};
   Time next_look_at_packets_{};
   Time next_look_for_losses_{};
   std::size_t next_to_look_at_ = 0;

@@ -37,11 +37,17 @@ constexpr int two_way_percent = 70;
 constexpr std::size_t short_burst_bytes = 96 << 10;
 constexpr std::size_t short_write_bytes = 48 << 10;
 
+/// It may be bought twice, and each link has one block besides.
+int credit_for(std::size_t bytes, const GatewaySizes& one_block) {
+  return static_cast<int>(
+      std::min<std::size_t>(bytes / one_block.footprint(), LinkNews::most_credit / 2));
+}
+
 /// Spends so many bytes on credit, beyond the block that each link has already.
 void buy_credit(GatewaySizes& sizes, std::size_t bytes, int standing_percent) {
   const GatewaySizes one_block{
       .block_bytes = sizes.block_bytes, .floating = 1, .packet_bytes = sizes.packet_bytes};
-  const auto credit = static_cast<int>(bytes / one_block.footprint());
+  const int credit = credit_for(bytes, one_block);
   sizes.standing += credit * standing_percent / 100 / sizes.links;
   sizes.floating = credit - (sizes.standing - 1) * sizes.links;
 }
@@ -86,7 +92,7 @@ GatewaySizes GatewaySizes::for_lanes(std::size_t bytes, int links, int pool,
   buy_credit(sizes, spare_bytes() * two_way_percent / 100, standing_percent_with_lanes);
   const GatewaySizes one_block{
       .block_bytes = block_bytes, .floating = 1, .packet_bytes = packet_bytes, .only_granted = 1};
-  sizes.only_granted = static_cast<int>(spare_bytes() / one_block.footprint());
+  sizes.only_granted = credit_for(spare_bytes(), one_block);
   sizes.floating += sizes.only_granted;
   sizes.burst = std::min(longest_burst(sizes, with_many_links.longest_burst_bytes),
                          std::max(2 * pool / links, 1));

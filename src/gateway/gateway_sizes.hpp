@@ -50,10 +50,11 @@ struct GatewaySizes {
   static std::size_t least_bytes(int links, std::size_t block_bytes) {
     return GatewaySizes{.links = links, .block_bytes = block_bytes, .pool = links}.footprint();
   }
-  /// For links that carry only a few small messages at a time.
+  /// For links that carry only a few small messages at a time. The pool holds all that may be
+  /// unconfirmed and two blocks more for each, so that none needs a receipt.
   static GatewaySizes for_notes(int links, std::size_t block_bytes) {
     constexpr int credit = 4;
-    return {links, block_bytes, credit, /*pool=*/2 * links, /*burst=*/1, credit};
+    return {links, block_bytes, credit, /*pool=*/(credit + 2) * links, /*burst=*/1, credit};
   }
 
   /// The most that is under way in one direction: on all links, and on any one.

@@ -1,12 +1,11 @@
 #include "gateway/network_link.hpp"
 
 #include <algorithm>
-#include <cstring>
+#include <array>
 #include <limits>
 #include <utility>
 
 #include "gateway/gateway.hpp"
-#include "link/runs.hpp"
 
 namespace relay {
 namespace {
@@ -16,46 +15,17 @@ constexpr int looks_for_losses_after_a_burst = 6;
 /// A chain of less than this share of a burst brings no offer, and takes none up.
 constexpr int short_chain_divisor = 4;
 
-using Parts = std::span<std::span<std::byte>>;
-
-std::span<std::byte> bytes_of(FrameHeader& header) {
-  return std::as_writable_bytes(std::span{&header, 1});
-}
-
-/// What is left of the parts after so many bytes.
-Parts skip(Parts parts, std::size_t bytes) {
-  for (; !parts.empty() && bytes >= parts.front().size(); parts = parts.subspan(1)) {
-    bytes -= parts.front().size();
-  }
-  if (bytes > 0) parts.front() = parts.front().subspan(bytes);
-  return parts;
-}
-
-bool has_one_byte_tags(const Cargo& cargo) {
-  return cargo.item_bytes > 0 && cargo.record_bytes == cargo.item_bytes + 1;
-}
-
-/// Moves a narrow block's constant from its payload to its form. False if nothing else is there.
-bool take_constant(Block& block) {
-  const std::size_t bytes = block.form.constant_bytes();
-  if (block.payload.size() <= bytes) return false;
-  std::memcpy(&block.form.constant, block.payload.last(bytes).data(), bytes);
-  block.payload = block.payload.first(block.payload.size() - bytes);
-  return true;
-}
+/// Added to the balance of a link that is between connections, so that no sum comes to zero.
+constexpr std::uint64_t bytes_in_doubt = std::uint64_t{1} << 40;
 
 }  // namespace
 
 NetworkLink::NetworkLink(Gateway& gateway, std::unique_ptr<Stream> stream,
-                         const FrameSequences& sequences)
+                         const FrameSequences& sequences, std::unique_ptr<StreamSource> source)
     : gateway_(gateway),
-      stream_(std::move(stream)),
-      sequences_(sequences),
-      credit_(gateway.sizes().first_credit),
-      granted_{.blocks = credit_},
-      peers_credit_(credit_),
-      parts_to_read_{bytes_of(next_header_)},
-      unread_(parts_to_read_.data(), 1) {}
+      account_(gateway.sizes().first_credit),
+      transport_(std::move(stream), sequences, gateway.inbox(), gateway.sizes().block_bytes),
+      reconnector_(transport_, std::move(source), gateway.timeout()) {}
 
 std::span<std::byte> NetworkLink::reserve() {
   if (fault_ != LinkFault::none) return {};
@@ -91,13 +61,13 @@ Holding NetworkLink::send(std::size_t bytes, SendReason reason) {
   stop_holding_back();
   is_tail_due_ = tail_ != nullptr && !tail_->payload.empty();
   // Its blocks are then filled again while they are still in the cache.
-  if (reason == SendReason::full && credit_ >= backlog()) gateway_.send_bursts();
+  if (reason == SendReason::full && account_.credit() >= backlog()) gateway_.send_bursts();
   return Holding::nothing;
 }
 
 Holding NetworkLink::adopt(Block& block, bool is_full) {
   if (!is_full && append_to_tail(block)) {
-    gateway_.give_back(*this, block);
+    gateway_.give_back_to_lanes(block);
     return Holding::nothing;
   }
   if (tail_ != nullptr) chain_.push(close_tail());
@@ -127,40 +97,18 @@ Block& NetworkLink::close_tail() {
 }
 
 Block& NetworkLink::encode(Block& block) {
-  const Cargo cargo = cargo_.in(block.form);
-  const auto runs = has_one_byte_tags(cargo) && gateway_.should_sort()
-                        ? RunWriter::sort(block.payload, cargo.item_bytes)
-                        : std::nullopt;
-  block.is_sorted = runs.has_value();
-  if (runs) block.payload = runs->items();
-
-  const std::span buffer{block.payload.data() - packing_headroom_bytes,
-                         packing_headroom_bytes + block.payload.size()};
-  const std::size_t row_bytes = runs ? cargo.item_bytes : cargo.record_bytes;
-  const auto packed_bytes = should_try_packing() ? pack(buffer, row_bytes) : std::nullopt;
-  block.is_packed = packed_bytes.has_value();
-  unpacked_blocks_ = block.is_packed ? 0 : unpacked_blocks_ + 1;
-  if (packed_bytes) block.payload = buffer.first(*packed_bytes);
-
-  if (runs) block.payload = runs->put_table_before(block.payload);
-  std::memcpy(block.payload.data() + block.payload.size(), &block.form.constant,
-              block.form.constant_bytes());
-  block.payload = {block.payload.data(), block.payload.size() + block.form.constant_bytes()};
-  block.checksum = sequences_.sending.checksum_of_block(block.payload);
+  encoder_.encode(block, cargo_,
+                  {.sorts = gateway_.should_sort(),
+                   .may_pack = gateway_.may_pack(),
+                   .tries_seldom = gateway_.has_lanes()});
+  block.checksum = transport_.checksum_of(block);
   return block;
-}
-
-/// The blocks of lanes are small, and trying each would cost random items a nanosecond.
-bool NetworkLink::should_try_packing() const {
-  constexpr std::uint64_t first_tries = 4;
-  constexpr std::uint64_t blocks_per_try = 64;
-  return gateway_.may_pack() && (!gateway_.has_lanes() || unpacked_blocks_ < first_tries ||
-                                 unpacked_blocks_ % blocks_per_try == 0);
 }
 
 bool NetworkLink::drain() {
   continue_writing();
-  return chain_.empty() && (tail_ == nullptr || tail_->payload.empty()) && !is_writing();
+  return chain_.empty() && (tail_ == nullptr || tail_->payload.empty()) &&
+         transport_.unsent().empty() && !transport_.is_writing();
 }
 
 void NetworkLink::stop_holding_back() {
@@ -169,157 +117,130 @@ void NetworkLink::stop_holding_back() {
 }
 
 void NetworkLink::take_up_offer() {
-  if (offered_credit_ == 0 || short_chain_divisor * chain_.size() < gateway_.sizes().burst) return;
+  if (!account_.has_offer() || short_chain_divisor * chain_.size() < gateway_.sizes().burst) return;
   if (due_blocks_ == 0) due_since_ = gateway_.now();
-  due_blocks_ = std::max(due_blocks_, std::min(chain_.size(), credit_));
+  due_blocks_ = std::max(due_blocks_, std::min(chain_.size(), account_.credit()));
 }
 
-int NetworkLink::credit_to_return() const {
-  if (offered_credit_ == 0 || backlog() > 0) return 0;
-  return std::clamp(credit_ - gateway_.sizes().standing, 0, offered_credit_);
-}
-
-Time NetworkLink::receipts_due() const {
-  if (untold_receipts_ == 0 || is_writing()) return never;
-  return receipts_owed_since_ + (has_more_ ? gateway_.receipt_delay() : Duration{});
+Time NetworkLink::receipt_due() const {
+  if (unconfirmed_since_ == never || !can_send()) return never;
+  if (receipt_wanted_since_ == never) return gateway_.unwanted_receipt_due(unconfirmed_since_);
+  return receipt_wanted_since_ + (has_more_ ? gateway_.receipt_delay() : Duration{});
 }
 
 bool NetworkLink::has_news() const {
-  if (is_writing()) return false;
+  if (!can_send()) return false;
   // A single block needs no request: standing credit comes back unasked.
-  const bool must_ask = credit_ == 0 && told_backlog_ == 0 && backlog() > 1;
+  const bool must_ask = account_.credit() == 0 && account_.told_backlog() == 0 && backlog() > 1;
   // A receiver that knows what is being held back here will not hurry other links' items along.
-  const bool has_stream_begun = !told_has_more_ && has_more_ && blocks_held_back() > 0;
-  const bool has_stream_ended = told_has_more_ && !has_more_ && backlog() == 0;
-  return must_ask || has_stream_begun || has_stream_ended || is_grant_urgent_ ||
-         gateway_.now() >= receipts_due() || credit_to_return() > 0;
+  const bool has_stream_begun = !account_.told_has_more() && has_more_ && blocks_held_back() > 0;
+  const bool has_stream_ended = account_.told_has_more() && !has_more_ && backlog() == 0;
+  const bool returns_credit =
+      account_.unwanted_credit(gateway_.sizes().standing) > 0 && backlog() == 0;
+  return must_ask || has_stream_begun || has_stream_ended || account_.is_grant_urgent() ||
+         gateway_.now() >= receipt_due() || returns_credit || must_repeat_news_;
 }
 
 void NetworkLink::transmit(int blocks) {
-  if (blocks_asked_for() <= 0) grant(standing_owed());
-  credit_ -= blocks;
+  if (!is_asked()) account_.grant(standing_owed());
+  account_.spend(blocks);
   if (blocks > 0) {
     gateway_.window().note_moved(blocks);
     looks_for_losses_left_ = looks_for_losses_after_a_burst;
     due_since_ = gateway_.now();
+    is_lending_ = gateway_.should_lend(blocks);
+    awaits_receipt_ =
+        is_lending_ || gateway_.needs_receipt(transport_.unconfirmed_blocks() + blocks,
+                                              /*awaits_grant=*/backlog() > blocks);
   }
-  parts_to_write_.clear();
-  is_lending_ = gateway_.should_lend(blocks);
+  const bool lends = blocks > 0 && is_lending_;
   do {
-    const int frame_blocks = std::min<int>(blocks, FrameHeader::max_blocks);
+    // Only whole frames count, and a connection that has failed once may soon fail again.
+    const int frame_blocks =
+        std::min<int>(blocks, transport_.unsent().empty() ? FrameHeader::max_blocks : 1);
     blocks -= frame_blocks;
     append_frame(frame_blocks, /*is_last=*/blocks == 0);
   } while (blocks > 0);
-  unwritten_ = parts_to_write_;
-  if (is_lending_ && fault_ == LinkFault::none) note_written(stream_->lend(unwritten_));
-  continue_writing();
+  must_repeat_news_ = false;
+  unconfirmed_since_ = receipt_wanted_since_ = never;
+  transport_.send(lends);
+  count_bytes();
+  note_fault(ending());
 }
 
 void NetworkLink::append_frame(int blocks, bool is_last) {
-  FrameHeader header{.epoch = static_cast<std::uint32_t>(cargo_.epoch) & FrameHeader::epoch_mask,
-                     .item_bytes = static_cast<std::uint32_t>(cargo_.item_bytes),
-                     .credit = static_cast<std::uint32_t>(std::exchange(untold_credit_, 0)),
-                     .lost_blocks = std::exchange(untold_losses_, 0)};
-  is_grant_urgent_ = false;
-  header.is_offer = std::exchange(is_grant_an_offer_, false);
-  header.receipts = std::min<int>(untold_receipts_, std::numeric_limits<std::uint8_t>::max());
-  untold_receipts_ -= header.receipts;
-  header.wants_receipt = is_lending_ && is_last;
-
-  BlockChecksums checksums{};
-  const std::size_t header_part = parts_to_write_.size();
-  parts_to_write_.push_back(bytes_of(lone_header_));
+  std::array<Block*, FrameHeader::max_blocks> payload{};
   for (int index = 0; index < blocks; ++index) {
-    Block& block = next_due_block();
-    if (gateway_.has_lanes()) {
-      if (leaving_.empty()) fetch(block.payload);
-      if ((index + 1 < blocks || !is_last) && !chain_.empty()) {
-        const Block& next = chain_.front();
-        if (next.next != nullptr) fetch(std::as_bytes(std::span{next.next, 1}));
-        fetch(next.payload);
-      }
-      encode(block);
-    }
-    ++sent_blocks_;
-    block.loan_end = header.wants_receipt && index + 1 == blocks ? sent_blocks_ : 0;
-    leaving_.push(block);
-    header.narrow |= (block.form.is_narrow ? 1 : 0) << index;
-    header.packed |= (block.is_packed ? 1 : 0) << index;
-    header.sorted |= (block.is_sorted ? 1 : 0) << index;
-    checksums[index] = block.checksum;
-    if (index == 0)
-      parts_to_write_[header_part] = {block.payload.data() - frame_header_bytes,
-                                      frame_header_bytes};
-    parts_to_write_.push_back(block.payload);
+    payload[index] = &next_due_block(is_last && index + 1 == blocks);
   }
+  const bool ends_burst = is_last && blocks > 0;
+  FrameHeader header{.epoch = static_cast<std::uint16_t>(cargo_.epoch),
+                     .item_bytes = static_cast<std::uint32_t>(cargo_.item_bytes)};
+  header.wants_receipt = ends_burst && awaits_receipt_;
+  header.wants_acknowledgement = ends_burst && !awaits_receipt_ && should_ask_for_acknowledgement();
+  header.news = account_.tell(backlog(), has_more_, gateway_.sizes().standing);
+  header.news.lost_blocks = own_losses_;
+  transport_.add_frame(header, std::span{payload}.first(blocks));
+  ++traffic_.frames_sent;
+}
 
+bool NetworkLink::should_ask_for_acknowledgement() {
   const bool has_borrowed = unacknowledged_.blocks > gateway_.sizes().standing;
   // The peer may wait for the rest of its grant before it sends anything.
   const GatewaySizes sizes = gateway_.sizes().for_sending();
   const int most_unacknowledged =
       sizes.floating < sizes.links ? sizes.standing : sizes.link_credit();
-  const bool holds_back_the_rest =
-      unacknowledged_.blocks >= most_unacknowledged && credit_ > 0 && (has_more_ || backlog() > 0);
-  header.wants_acknowledgement = is_last && blocks > 0 && !is_lending_ &&
-                                 ((has_borrowed && gateway_.note_burst()) || holds_back_the_rest);
-  header.returned_credit = credit_to_return();
-  credit_ -= header.returned_credit;
-  if (backlog() == 0) offered_credit_ = 0;
-  header.backlog = told_backlog_ = std::min(backlog(), FrameHeader::most_backlog);
-  header.has_more = told_has_more_ = has_more_ || backlog() > 0;
-  sequences_.sending.seal(header, std::span{parts_to_write_}.subspan(header_part + 1), checksums);
-  std::memcpy(parts_to_write_[header_part].data(), &header, sizeof header);
-  ++traffic_.frames_sent;
-  if (blocks == 0) return;
-  // Each part costs the kernel something, so the header and the first block go as one.
-  std::span<std::byte>& first = *parts_to_write_.erase(parts_to_write_.begin() + header_part);
-  first = {first.data() - frame_header_bytes, frame_header_bytes + first.size()};
+  const bool holds_back_the_rest = unacknowledged_.blocks >= most_unacknowledged &&
+                                   account_.credit() > 0 && (has_more_ || backlog() > 0);
+  return (has_borrowed && gateway_.note_burst()) || holds_back_the_rest;
 }
 
-Block& NetworkLink::next_due_block() {
+/// A block that was lost is of this epoch, which can't have ended without it.
+Block& NetworkLink::next_due_block(bool is_last) {
+  if (!transport_.unsent().empty()) return transport_.unsent().pop();
+  Block* block = nullptr;
   if (due_blocks_ == 0) {
     is_tail_due_ = false;
-    return close_tail();
+    block = &close_tail();
+  } else {
+    --due_blocks_;
+    block = &chain_.pop();
   }
-  --due_blocks_;
-  return chain_.pop();
+  if (!gateway_.has_lanes()) return *block;
+  if (!std::exchange(is_next_block_fetched_, !is_last)) fetch(block->payload);
+  if (!is_last && !chain_.empty()) {
+    const Block& next = chain_.front();
+    if (next.next != nullptr) fetch(std::as_bytes(std::span{next.next, 1}));
+    fetch(next.payload);
+  }
+  return encode(*block);
 }
 
 void NetworkLink::continue_writing() {
-  if (!is_writing() && leaving_.empty()) return;
-  while (is_writing() && fault_ == LinkFault::none) {
-    const std::size_t bytes = stream_->write(unwritten_);
-    if (bytes == 0) return note_fault(stream_->fault());
-    note_written(bytes);
-  }
-  while (is_lending_ && !leaving_.empty()) lent_.push(leaving_.pop());
-  gateway_.prepare_to_give_back(leaving_);
-  while (!leaving_.empty()) gateway_.give_back(*this, leaving_.pop());
+  if (!transport_.is_writing() || fault_ != LinkFault::none) return;
+  transport_.continue_writing();
+  count_bytes();
+  free_confirmed_blocks();
+  note_fault(ending());
 }
 
-void NetworkLink::note_written(std::size_t bytes) {
-  unwritten_ = skip(unwritten_, bytes);
-  traffic_.wire_bytes += bytes;
+void NetworkLink::count_bytes() {
+  if (std::exchange(counted_bytes_, transport_.moved_bytes()) == transport_.moved_bytes()) return;
+  traffic_.wire_bytes = transport_.written_bytes();
   gateway_.note_activity();
 }
 
-bool NetworkLink::end_loans(int loans) {
-  while (loans > 0 && !lent_.empty()) {
-    Block& block = lent_.pop();
-    if (block.loan_end != 0) {
-      --loans;
-      const auto later = static_cast<int>(sent_blocks_ - block.loan_end);
-      note_unacknowledged(later, later);
-    }
-    gateway_.give_back(*this, block);
-  }
-  return loans == 0;
+void NetworkLink::free_confirmed_blocks() {
+  if (!transport_.has_confirmed()) return;
+  note_unacknowledged(transport_.unconfirmed_blocks(), transport_.unconfirmed_blocks());
+  BlockChain blocks = transport_.take_confirmed();
+  gateway_.give_back(*this, blocks);
 }
 
 void NetworkLink::look_at_acknowledgements() {
   if (!needs_a_look()) return;
-  std::size_t bytes = stream_->unacknowledged_bytes();
-  for (const std::span<std::byte> part : unwritten_) bytes += part.size();
+  const std::size_t bytes =
+      transport_.stream().unacknowledged_bytes() + transport_.unwritten_bytes();
 
   // A kernel may be slow to acknowledge a small last packet, which then holds memory but is no load
   // on the network. A few headers are neither.
@@ -342,41 +263,36 @@ void NetworkLink::note_unacknowledged(int blocks, int in_flight) {
 void NetworkLink::look_for_losses() {
   --looks_for_losses_left_;
   const std::size_t block_bytes = gateway_.sizes().block_bytes;
-  const std::uint64_t seen = (stream_->lost_bytes() + block_bytes / 2) / block_bytes;
+  const std::uint64_t seen = (transport_.stream().lost_bytes() + block_bytes / 2) / block_bytes;
   const std::uint64_t certain = std::min(seen, std::exchange(lost_blocks_seen_, seen));
   if (seen == certain && unacknowledged_.blocks == 0) looks_for_losses_left_ = 0;
   if (certain <= lost_blocks_) return;
   const auto blocks = static_cast<int>(certain - std::exchange(lost_blocks_, certain));
   note_lost(blocks);
   constexpr int most_in_a_frame = std::numeric_limits<std::uint8_t>::max();
-  untold_losses_ = static_cast<std::uint8_t>(std::min(untold_losses_ + blocks, most_in_a_frame));
+  own_losses_ = static_cast<std::uint8_t>(own_losses_ + std::min(blocks, most_in_a_frame));
 }
 
 /// While TCP waits to retry, this link's blocks fill the pool and the whole job stops. Both ends
 /// come here. Links that lose nothing keep the long wait, which saves them acknowledgements.
 void NetworkLink::note_lost(int blocks) {
   gateway_.window().note_lost(blocks);
-  if (!std::exchange(is_lossy_, true)) stream_->retry_sooner();
+  if (!std::exchange(is_lossy_, true)) transport_.stream().retry_sooner();
 }
 
 int NetworkLink::standing_owed() const {
-  return std::max(gateway_.sizes().standing - granted_.blocks, 0);
-}
-
-void NetworkLink::grant(int blocks) {
-  peers_credit_ += blocks;
-  untold_credit_ += blocks;
-  granted_.blocks = peers_credit_ + arriving_.size() + arrived_.size();
+  return account_.standing_owed(gateway_.sizes().standing);
 }
 
 /// Both chains were begun at the last exchange, so under even traffic they are about as long.
 int NetworkLink::blocks_worth_offering() const {
   const GatewaySizes& sizes = gateway_.sizes();
-  const bool is_about_to_ask = told_backlog_ == 0 && due_blocks_ > credit_ && !is_writing();
+  const bool is_about_to_ask =
+      account_.told_backlog() == 0 && due_blocks_ > account_.credit() && can_send();
   if (!is_about_to_ask || short_chain_divisor * due_blocks_ < sizes.burst) return 0;
-  if (!peer_has_more_ || peers_backlog_ > 0 || granted_.blocks > sizes.standing) return 0;
-  return std::min({due_blocks_ + due_blocks_ / 8 + sizes.standing,
-                   sizes.link_credit() - granted_.blocks, FrameHeader::most_returned_credit});
+  const int granted = account_.granted().blocks;
+  if (!peer_has_more_ || account_.peers_backlog() > 0 || granted > sizes.standing) return 0;
+  return std::min(due_blocks_ + due_blocks_ / 8 + sizes.standing, sizes.link_credit() - granted);
 }
 
 /// The few blocks that bring a request can wait for the burst that has been granted.
@@ -385,8 +301,8 @@ bool NetworkLink::is_pressing() {
   const int few = gateway_.sizes().first_credit;
   bool has_read = false;
   while (arrived_.size() <= few && read_frame()) has_read = true;
-  if (std::exchange(has_news_of_stream_, false) || stream_->fault() != LinkFault::none) return true;
-  const bool is_burst_coming = granted_.in_flight > 0 || (has_read && blocks_asked_for() > 0);
+  if (std::exchange(has_news_of_stream_, false) || ending() != LinkFault::none) return true;
+  const bool is_burst_coming = account_.granted().in_flight > 0 || (has_read && is_asked());
   return arrived_.size() > (is_burst_coming ? few : 0);
 }
 
@@ -395,7 +311,7 @@ std::span<const std::byte> NetworkLink::peek() {
   while (arrived_.empty() && read_frame()) {
   }
   if (!arrived_.empty() && fault_ == LinkFault::none) open_next_block();
-  note_fault(stream_->fault());
+  note_fault(ending());
   return records_;
 }
 
@@ -405,165 +321,123 @@ void NetworkLink::open_next_block() {
   if (epochs_ahead == 1) return;
   if (epochs_ahead != 0) return note_fault(LinkFault::damaged);
   if (block.item_bytes != cargo_.item_bytes) return note_fault(LinkFault::mismatched);
-  if (block.form.is_narrow && !cargo_.can_narrow(gateway_.sizes().block_bytes)) {
-    return note_fault(LinkFault::damaged);
-  }
-
   peeked_form_ = block.form;
-  const Cargo cargo = cargo_.in(block.form);
-  if (block.is_sorted) {
-    records_ = restore_sorted(block, cargo);
-    if (records_.empty()) note_fault(LinkFault::damaged);
-    return;
-  }
-  if (!block.is_packed) {
-    if (block.payload.size() % cargo.record_bytes != 0) return note_fault(LinkFault::damaged);
-    records_ = block.payload;
-    return;
-  }
-  if (!unpacker_) {
-    unpacker_ = Unpacker::open(block.payload, cargo.record_bytes,
-                               gateway_.sizes().block_bytes / cargo.record_bytes);
-    if (!unpacker_) return note_fault(LinkFault::damaged);
-  }
-  records_ = unpacker_->unpack(block.memory.data());
-}
-
-std::span<const std::byte> NetworkLink::restore_sorted(const Block& block, const Cargo& cargo) {
-  RunReader runs;
-  const std::size_t max_records = gateway_.sizes().block_bytes / cargo.record_bytes;
-  if (!has_one_byte_tags(cargo) || !runs.open(block.payload, max_records)) return {};
-  std::span<const std::byte> items = runs.items();
-  if (block.is_packed) {
-    // The block has room for all of them at once, with a byte to spare for each.
-    auto unpacker = Unpacker::open(items, cargo.item_bytes, runs.count());
-    if (!unpacker) return {};
-    items = unpacker->unpack(block.memory.data() + runs.count());
-  }
-  if (items.size() != runs.count() * cargo.item_bytes) return {};
-  return runs.restore(items.data(), cargo.item_bytes, block.memory.data());
+  records_ = decoder_.decode(block, cargo_, gateway_.sizes().block_bytes);
+  if (records_.empty()) note_fault(LinkFault::damaged);
 }
 
 void NetworkLink::release(std::size_t bytes) {
   records_ = records_.subspan(bytes);
-  if (bytes == 0 || !records_.empty() || (unpacker_ && !unpacker_->is_finished())) return;
-  unpacker_.reset();
+  if (bytes == 0 || !records_.empty() || !decoder_.finish()) return;
   gateway_.inbox().give_back(arrived_.pop());
-  // This is no progress to wait for: a link that is read slowly would hold up all the others.
-  --granted_.blocks;
+  account_.note_release();
 }
 
 bool NetworkLink::read_frame() {
+  using enum Transport::Event;
   while (fault_ == LinkFault::none) {
-    // The last part is the next header, which need not have come for this frame to be whole.
-    if (!arriving_.empty() && unread_.size() <= 1) {
-      accept_frame();
+    const Transport::Event event = transport_.read();
+    count_bytes();
+    if (event == none) break;
+    if (event == nonsense) note_fault(LinkFault::damaged);
+    if (event == resumed) resume();
+    if (event == header) accept_header(transport_.header());
+    if (event == frame) {
+      accept_frame(transport_.header());
       return true;
     }
-    if (unread_.empty() ? !accept_header() : !read_parts()) break;
   }
+  if (transport_.is_damaged()) note_fault(ending());
   return false;
 }
 
-bool NetworkLink::read_parts() {
-  if (!stream_->is_readable() || stream_->fault() != LinkFault::none) return false;
-  const std::size_t bytes = stream_->read(unread_);
-  if (bytes == 0) return false;
-  unread_ = skip(unread_, bytes);
-  read_bytes_ += bytes;
-  gateway_.note_activity();
-  return true;
+void NetworkLink::accept_header(const FrameHeader& header) {
+  if (!account_.hear(header.news, header.blocks)) return note_fault(LinkFault::damaged);
+  free_confirmed_blocks();
+  const auto losses = static_cast<std::uint8_t>(header.news.lost_blocks);
+  const auto blocks = static_cast<std::uint8_t>(losses - std::exchange(peers_losses_, losses));
+  if (blocks > 0) note_lost(blocks);
 }
 
-bool NetworkLink::accept_header() {
-  header_ = next_header_;
-  constexpr std::uint32_t most_blocks = 1 << 28;
-  const auto fits = [&](std::uint32_t bytes) {
-    return bytes > 0 && bytes <= gateway_.sizes().block_bytes;
-  };
-  if (!sequences_.receiving.check_header(header_) ||
-      header_.blocks + header_.returned_credit > peers_credit_ ||
-      header_.credit > most_blocks - credit_ || header_.blocks > FrameHeader::max_blocks ||
-      !std::ranges::all_of(std::span{header_.block_bytes}.first(header_.blocks), fits) ||
-      !end_loans(header_.receipts)) {
-    note_fault(LinkFault::damaged);
-    return false;
-  }
-
-  for (std::size_t index = 0; index < header_.blocks; ++index) {
-    Block& block = gateway_.inbox().take();
-    block.epoch = header_.epoch;
-    block.item_bytes = header_.item_bytes;
-    block.form = {.is_narrow = (header_.narrow >> index & 1) != 0};
-    block.is_packed = (header_.packed >> index & 1) != 0;
-    block.is_sorted = (header_.sorted >> index & 1) != 0;
-    // Anything but plain records goes to the back, and becomes records at the front.
-    const bool is_plain = !block.is_packed && !block.is_sorted;
-    const std::size_t bytes = header_.block_bytes[index];
-    const std::size_t back = block.memory.size() - packing_slack_bytes - bytes;
-    block.payload = block.memory.subspan(is_plain ? Block::records_offset : back, bytes);
-    arriving_.push(block);
-    parts_to_read_[index] = block.payload;
-  }
-  parts_to_read_[header_.blocks] = bytes_of(next_header_);
-  unread_ = std::span{parts_to_read_}.first(header_.blocks + 1);
-
-  credit_ += static_cast<int>(header_.credit);
-  if (header_.is_offer) {
-    offered_credit_ = std::min<int>(header_.credit, FrameHeader::most_returned_credit);
-  }
-  peers_credit_ -= header_.blocks + header_.returned_credit;
-  granted_.blocks -= header_.returned_credit;
-  peers_backlog_ = static_cast<int>(header_.backlog);
-  granted_.in_flight = std::min(peers_credit_, peers_backlog_) + header_.blocks;
-  if (header_.lost_blocks > 0) note_lost(header_.lost_blocks);
-  if (arriving_.empty()) accept_frame();
-  return true;
-}
-
-void NetworkLink::accept_frame() {
-  std::array<std::span<std::byte>, FrameHeader::max_blocks> payload;
-  const Block* block = arriving_.empty() ? nullptr : &arriving_.front();
-  for (std::size_t index = 0; block != nullptr; block = block->next) {
-    payload[index++] = block->payload;
-  }
-  if (!sequences_.receiving.check_payload(header_, std::span{payload}.first(header_.blocks))) {
-    return note_fault(LinkFault::damaged);
-  }
-  while (!arriving_.empty()) {
-    Block& whole = arriving_.pop();
+void NetworkLink::accept_frame(const FrameHeader& header) {
+  while (!transport_.arrivals().empty()) {
+    Block& whole = transport_.arrivals().pop();
     arrived_.push(whole);
-    if (!take_constant(whole)) return note_fault(LinkFault::damaged);
+    if (!BlockDecoder::take_constant(whole)) return note_fault(LinkFault::damaged);
   }
-  has_news_of_stream_ |= peer_has_more_ != (header_.has_more != 0);
-  peer_has_more_ = header_.has_more != 0;
-  granted_.in_flight -= header_.blocks;
-  if (header_.wants_acknowledgement) stream_->acknowledge();
-  if (untold_receipts_ == 0) receipts_owed_since_ = gateway_.now();
-  untold_receipts_ += header_.wants_receipt;
-  granted_.moved_at = gateway_.now();
-  gateway_.window().note_moved(header_.blocks);
+  const Time now = gateway_.now();
+  has_news_of_stream_ |= peer_has_more_ != (header.news.has_more != 0);
+  peer_has_more_ = header.news.has_more != 0;
+  account_.note_arrival(now);
+  if (header.wants_acknowledgement) transport_.stream().acknowledge();
+  if (header.blocks > 0) unconfirmed_since_ = std::min(unconfirmed_since_, now);
+  if (header.wants_receipt) receipt_wanted_since_ = std::min(receipt_wanted_since_, now);
+  gateway_.window().note_moved(header.blocks);
 }
 
 void NetworkLink::look_at_packet_size() {
-  if (const std::size_t bytes = stream_->packet_bytes();
+  if (const std::size_t bytes = transport_.stream().packet_bytes();
       bytes > 0 && std::exchange(packet_bytes_, bytes) != bytes) {
     gateway_.fit_credit_to_packets();
   }
 }
 
-void NetworkLink::examine(Duration patience) {
-  stream_->examine(patience);
-  look_at_packet_size();
-  // What has arrived may never be pulled, and a broken connection must be reported all the same.
-  if (fault_ == LinkFault::none && stream_->fault() == LinkFault::reset) fault_ = LinkFault::reset;
+Transit NetworkLink::transit() {
+  const bool has_blocks =
+      !chain_.empty() || backlog() > 0 || (tail_ != nullptr && !tail_->payload.empty());
+  const bool may_yet_ask = blocks_held_back() > 0 && account_.told_backlog() == 0;
+  const bool is_in_doubt = is_resuming() || (need_ != Need::none && reconnector_.is_in_trouble());
+  return {
+      .balance = transport_.balance() + (is_in_doubt ? bytes_in_doubt : 0),
+      .may_send = transport_.is_writing() || (has_blocks && account_.credit() > 0) || may_yet_ask};
 }
 
-Transit NetworkLink::transit() {
-  const bool has_blocks = !chain_.empty() || (tail_ != nullptr && !tail_->payload.empty());
-  const bool may_yet_ask = blocks_held_back() > 0 && told_backlog_ == 0;
-  return {.balance = traffic_.wire_bytes - read_bytes_ - stream_->unread_bytes(),
-          .may_send = is_writing() || (has_blocks && credit_ > 0) || may_yet_ask};
+bool NetworkLink::is_resuming() const {
+  return (!transport_.has_peer_resumed() || must_repeat_news_ || !transport_.unsent().empty()) &&
+         transport_.breakage() == LinkFault::none;
+}
+
+void NetworkLink::examine(Duration patience, Time now) {
+  Stream& stream = transport_.stream();
+  const bool is_in_use = need_ != Need::none || stream.unacknowledged_bytes() > 0;
+  reconnector_.note_health(is_in_use ? stream.examine(patience) : Stream::Health::sound, now);
+  if (is_in_use) look_at_packet_size();
+  // Nobody may be reading it, and both ends should know if it has broken.
+  while (need_ == Need::none && reconnector_.has_source() && read_frame()) {
+  }
+  // What has arrived may never be pulled, and a link that has gone must be reported all the same.
+  if (fault_ == LinkFault::none && (has_peer_let_go_ || ending() == LinkFault::reset)) {
+    fault_ = ending();
+  }
+}
+
+void NetworkLink::reconnect(Time now) {
+  if (!reconnector_.has_source() || has_peer_let_go_ || fault_ != LinkFault::none) return;
+  if (reconnector_.has_peer_let_go()) {
+    has_peer_let_go_ = true;
+    return note_fault(ending());
+  }
+  const bool has_switched = reconnector_.step(need_, now);
+  // The kernel has dropped what it held for the old connection.
+  if (has_switched || transport_.breakage() != LinkFault::none) unacknowledged_ = {};
+  if (!has_switched) return;
+  lost_blocks_seen_ = lost_blocks_ = 0;
+  looks_for_losses_left_ = 0;
+  is_lossy_ = false;
+  gateway_.pace(transport_.stream());
+  look_at_packet_size();
+  count_bytes();
+}
+
+void NetworkLink::resume() {
+  account_.refund(transport_.newly_unsent_blocks());
+  free_confirmed_blocks();
+  must_repeat_news_ = true;
+}
+
+LinkFault NetworkLink::ending() const {
+  if (!reconnector_.has_source()) return transport_.breakage();
+  return has_peer_let_go_ ? LinkFault::closed : LinkFault::none;
 }
 
 /// The end of a stream comes after the items that came before it.

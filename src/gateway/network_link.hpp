@@ -3,18 +3,17 @@
 // The receiver has a free block for each credit, so it can always empty the stream. Credit and
 // requests therefore share the stream with the items, and never wait behind unread ones.
 //
-// This class keeps one link's books and speaks the frames. Its gateway decides who gets what.
+// This class queues one link's blocks, and joins its codec, its account of credit and its
+// transport. Its gateway decides who gets what.
 #pragma once
 
-#include <array>
 #include <memory>
-#include <optional>
-#include <vector>
 
-#include "gateway/block_pool.hpp"
+#include "gateway/block_codec.hpp"
+#include "gateway/credit_account.hpp"
 #include "gateway/lane_intake.hpp"
-#include "gateway/quota.hpp"
-#include "link/stream.hpp"
+#include "gateway/reconnector.hpp"
+#include "gateway/transport.hpp"
 
 namespace relay {
 
@@ -22,7 +21,8 @@ class Gateway;
 
 class NetworkLink final : public LaneExit {
  public:
-  NetworkLink(Gateway& gateway, std::unique_ptr<Stream> stream, const FrameSequences& sequences);
+  NetworkLink(Gateway& gateway, std::unique_ptr<Stream> stream, const FrameSequences& sequences,
+              std::unique_ptr<StreamSource> source);
 
   void begin(const Cargo& cargo) override { cargo_ = cargo; }
   std::span<std::byte> reserve() override;
@@ -33,7 +33,6 @@ class NetworkLink final : public LaneExit {
   std::span<const std::byte> peek() override;
   bool has_more() const override { return peer_has_more_; }
   void release(std::size_t bytes) override;
-  void examine(Duration patience) override;
   Transit transit() override;
 
  private:
@@ -42,28 +41,31 @@ class NetworkLink final : public LaneExit {
   // Sending.
 
   /// Blocks of the pool that this link has.
-  int blocks_taken() const {
-    return chain_.size() + (tail_ ? 1 : 0) + leaving_.size() + lent_.size();
-  }
+  int blocks_taken() const { return chain_.size() + (tail_ ? 1 : 0) + transport_.blocks_held(); }
   /// Full blocks that wait for more to join them.
   int blocks_held_back() const { return chain_.size() - due_blocks_; }
   void stop_holding_back();
   /// Blocks that should leave as soon as they can.
-  int backlog() const { return due_blocks_ + (is_tail_due_ ? 1 : 0); }
+  int backlog() const { return transport_.unsent().size() + due_blocks_ + (is_tail_due_ ? 1 : 0); }
+  bool can_send() const { return transport_.can_send() && fault_ == LinkFault::none; }
   /// How many of those could leave now, as far as this link goes.
-  int blocks_ready() const { return is_writing() ? 0 : std::min(backlog(), credit_); }
+  int blocks_ready() const { return can_send() ? std::min(backlog(), account_.credit()) : 0; }
+  /// Those that will be free again as soon as the peer has had its turns.
+  int blocks_on_their_way() const {
+    return due_blocks_ + (awaits_receipt_ ? transport_.blocks_held() : 0);
+  }
   /// Spends the credit that the peer has offered on what is being held back, if that is worth it.
   void take_up_offer();
-  /// Offered credit that is due back.
-  int credit_to_return() const;
-  /// When the receipts that it owes need a frame of their own.
-  Time receipts_due() const;
+  /// When the receipt that it owes needs a frame of its own.
+  Time receipt_due() const;
   /// Whether the peer needs to hear something even if no block can carry it.
   bool has_news() const;
   /// Sends frames with that many blocks, or one with none.
   void transmit(int blocks);
   void append_frame(int blocks, bool is_last);
-  Block& next_due_block();
+  /// It is encoded.
+  Block& next_due_block(bool is_last);
+  bool should_ask_for_acknowledgement();
   /// Without the spare ones.
   std::size_t records_left_in_tail() const;
   Block& close_tail();
@@ -71,14 +73,12 @@ class NetworkLink final : public LaneExit {
   bool append_to_tail(const Block& block);
   /// Turns its records into what travels, and takes the checksum of that.
   Block& encode(Block& block);
-  bool should_try_packing() const;
-  bool is_writing() const { return !unwritten_.empty(); }
   void continue_writing();
-  void note_written(std::size_t bytes);
-  /// Returns false if there were not so many.
-  bool end_loans(int loans);
+  void free_confirmed_blocks();
   /// Whether some blocks may be in the kernel of which no receipt will tell.
-  bool needs_a_look() const { return unacknowledged_.blocks > lent_.size(); }
+  bool needs_a_look() const {
+    return unacknowledged_.blocks > (is_lending_ ? transport_.unconfirmed_blocks() : 0);
+  }
   /// Brings unacknowledged_ up to date.
   void look_at_acknowledgements();
   void note_unacknowledged(int blocks, int in_flight);
@@ -89,32 +89,37 @@ class NetworkLink final : public LaneExit {
 
   // Receiving.
 
-  /// How many blocks the peer is waiting to be granted.
-  int blocks_asked_for() const { return peers_backlog_ - peers_credit_; }
+  int blocks_asked_for() const { return account_.blocks_asked_for(); }
   bool is_asked() const { return blocks_asked_for() > 0; }
-  /// Standing credit that the peer has used, and could have again.
   int standing_owed() const;
-  void grant(int blocks);
   /// If this end is about to ask for a burst: how long a one the peer is likely to have for it.
   int blocks_worth_offering() const;
   /// Returns whether it read a whole frame.
   bool read_frame();
-  bool accept_header();
-  void accept_frame();
-  bool read_parts();
+  void accept_header(const FrameHeader& header);
+  void accept_frame(const FrameHeader& header);
   void open_next_block();
-  /// Returns nothing if it is malformed.
-  std::span<const std::byte> restore_sorted(const Block& block, const Cargo& cargo);
+  /// Tells the gateway and the statistics of the bytes that the transport has moved.
+  void count_bytes();
+
+  // Connections.
+
+  /// Whether it has a new connection, and the two ends have yet to catch up on it.
+  bool is_resuming() const;
+  void examine(Duration patience, Time now);
+  void reconnect(Time now);
+  void resume();
+  /// Why nothing more will come, or none.
+  LinkFault ending() const;
   void note_fault(LinkFault fault);
 
   Gateway& gateway_;
-  std::unique_ptr<Stream> stream_;
-  FrameSequences sequences_;
   Cargo cargo_;
+  CreditAccount account_;
   /// As of the last look.
   std::size_t packet_bytes_ = GatewaySizes::usual_packet_bytes;
 
-  // Outgoing blocks go from the tail to the chain, and then leave.
+  // Outgoing blocks go from the tail to the chain, and then to the transport.
   Block* tail_ = nullptr;
   bool is_tail_due_ = false;
   BlockChain chain_;
@@ -122,57 +127,43 @@ class NetworkLink final : public LaneExit {
   int due_blocks_ = 0;
   /// When its backlog began, or last shrank.
   Time due_since_{};
-  BlockChain leaving_;
-  /// Those are being lent to the stream. They will then wait for the peer's receipt.
+  // Of the last burst.
   bool is_lending_ = false;
-  BlockChain lent_;
-  std::uint64_t sent_blocks_ = 0;
-  std::vector<std::span<std::byte>> parts_to_write_;
-  std::span<std::span<std::byte>> unwritten_;
-  FrameHeader lone_header_;
-  /// In a row.
-  std::uint64_t unpacked_blocks_ = 0;
+  bool awaits_receipt_ = false;
+  /// In the middle of one that comes from lanes.
+  bool is_next_block_fetched_ = false;
+  BlockEncoder encoder_;
+  bool has_more_ = false;
+  /// The peer may have missed the last frame's news.
+  bool must_repeat_news_ = false;
 
-  int credit_ = 0;
-  /// Of that, until it has been used or returned.
-  int offered_credit_ = 0;
+  // Of the connection.
   Claim unacknowledged_;
   int looks_for_losses_left_ = 0;
-  /// Since the stream began: as the last look had it, and as far as is certain.
+  /// As the last look had it, and as far as is certain.
   std::uint64_t lost_blocks_seen_ = 0;
   std::uint64_t lost_blocks_ = 0;
   bool is_lossy_ = false;
-  bool has_more_ = false;
-  // As the last frame had it, or for the next.
-  bool told_has_more_ = false;
-  int told_backlog_ = 0;
-  int untold_credit_ = 0;
-  int untold_receipts_ = 0;
-  Time receipts_owed_since_{};
-  std::uint8_t untold_losses_ = 0;
-  bool is_grant_urgent_ = false;
-  bool is_grant_an_offer_ = false;
+  // The running totals of LinkNews::lost_blocks.
+  std::uint8_t own_losses_ = 0;
+  std::uint8_t peers_losses_ = 0;
 
-  /// The peer's credit, and the blocks that have arrived and are not yet released.
-  Claim granted_;
-  int peers_credit_ = 0;
-  int peers_backlog_ = 0;
+  /// When the first block came that no frame has confirmed, and the first that wanted a receipt.
+  Time unconfirmed_since_ = never;
+  Time receipt_wanted_since_ = never;
   bool peer_has_more_ = false;
   /// That has changed since is_pressing() was last asked.
   bool has_news_of_stream_ = false;
+  bool has_peer_let_go_ = false;
+  std::uint64_t counted_bytes_ = 0;
 
-  // A frame's blocks are read together with the header that follows.
-  FrameHeader header_;
-  FrameHeader next_header_;
-  BlockChain arriving_;
-  std::array<std::span<std::byte>, FrameHeader::max_blocks + 1> parts_to_read_;
-  std::span<std::span<std::byte>> unread_;
-
-  std::uint64_t read_bytes_ = 0;
   BlockChain arrived_;
   /// What is left of the first of those.
   std::span<const std::byte> records_;
-  std::optional<Unpacker> unpacker_;
+
+  Transport transport_;
+  Reconnector reconnector_;
+  BlockDecoder decoder_;
 };
 
 }  // namespace relay

@@ -46,10 +46,6 @@ void ControlPlane::step(Time now) {
       for (const Rank peer : refusal_watch_->step(now))
         tell_agent(DeadLink{peer, /*is_refused=*/true});
       report_pace(now);
-      if (generation_->shape.node_count() > 1) {
-        switchboard_.wake_by(
-            generation_->back_off_keeper.step(switchboard_.timeouts.for_one_connection(), now));
-      }
       if (generation_->ledger.has_news()) parts_.doorbell.ring();
     }
     answer_callers(now);

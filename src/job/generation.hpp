@@ -1,5 +1,5 @@
 // One generation of a job, as the application's thread and the control thread both see it. Only the
-// ledger, the wait board and the keeper ever change for both, and each has a lock of its own.
+// ledger and the wait board ever change for both, and each has a lock of its own.
 #pragma once
 
 #include <algorithm>
@@ -11,7 +11,6 @@
 #include <vector>
 
 #include "job/wait_board.hpp"
-#include "link/back_off_keeper.hpp"
 #include "relay/base/detail/thread_guard.hpp"
 #include "roster/ledger.hpp"
 #include "roster/shared_roster.hpp"
@@ -42,7 +41,6 @@ class Generation {
   const Rank self;
   Ledger ledger;
   WaitBoard wait_board;
-  BackOffKeeper back_off_keeper;
   detail::ThreadGuard thread_guard;
 
   // For the application's thread alone, so that a call that waits can see to the rest.

@@ -2,10 +2,10 @@
 // which must not outlive it, and moves their bytes only while it is being polled.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "channel/channel.hpp"
-#include "link/deafness_watch.hpp"
 #include "link/stream.hpp"
 #include "relay/base/options.hpp"
 
@@ -29,9 +29,10 @@ class Adapter {
   Adapter& operator=(const Adapter&) = delete;
   virtual ~Adapter() = default;
 
-  /// Over `connection`, the two ends tell each other where they are on the fabric.
+  /// Over `connection`, the two ends tell each other where they are on the fabric. `on_silence` is
+  /// called now and then while the link is half way to a fault, or further.
   virtual std::unique_ptr<Stream> make_stream(std::unique_ptr<Channel> connection,
-                                              DeafnessWatch watch) = 0;
+                                              std::function<void()> on_silence) = 0;
   /// Never blocks. Returns whether anything happened.
   virtual bool poll() = 0;
   /// Has the next event wake the poller. Returns false if one has come since the last poll().

@@ -76,9 +76,18 @@ enum class Holding : std::uint8_t {
 enum class LinkFault : std::uint8_t {
   none,
   closed,      ///< The peer has let go of the link, and all that it sent has been read.
-  reset,       ///< The connection broke, or stopped answering.
-  damaged,     ///< Bytes arrived that fail their checksum.
+  reset,       ///< The connection broke, and the link can't get another.
+  damaged,     ///< Bytes arrived that make no sense, and that can't be had again.
   mismatched,  ///< The peer began this epoch with another item size.
+};
+
+/// Whether a link whose connection has broken is to call for another.
+enum class Need : std::uint8_t {
+  none,     ///< The peer may have let go in good order. If it has not, it can call.
+  traffic,  ///< The epoch can't end without the link.
+  /// The same, and the peer may stop calling advance() with `done` unsent. The answer to a call
+  /// brings that, so calls are repeated until the peer has resumed the link.
+  outcome,
 };
 
 struct LinkTraffic {
@@ -136,8 +145,7 @@ class Link {
   /// Gives up the front of what was last peeked.
   virtual void release(std::size_t bytes) = 0;
 
-  /// A costly look for a connection that has gone silent by itself, to be made now and then.
-  virtual void examine(Duration /*patience*/) {}
+  void set_need(Need need) { need_ = need; }
 
   /// May cost a system call.
   virtual Transit transit() { return {}; }
@@ -153,6 +161,7 @@ class Link {
   std::size_t escapes_ = 0;
   Form peeked_form_;
   LinkFault fault_ = LinkFault::none;
+  Need need_ = Need::none;
   LinkTraffic traffic_;
 };
 

@@ -12,6 +12,12 @@ namespace relay {
 
 class Stream {
  public:
+  enum class Health : std::uint8_t {
+    sound,
+    waiting,  ///< Something that it has sent is not acknowledged yet.
+    stalled,  ///< That has lasted so long that another connection may do better.
+  };
+
   Stream() = default;
   Stream(const Stream&) = delete;
   Stream& operator=(const Stream&) = delete;
@@ -46,8 +52,9 @@ class Stream {
   /// Has the kernel acknowledge what has arrived, if it is still waiting to.
   virtual void acknowledge() {}
 
-  /// See Link::examine().
-  virtual void examine(Duration /*patience*/) {}
+  /// A costly look at whether the peer still answers, to be made now and then. A stream that can't
+  /// be replaced takes a fault once it has been silent for `patience`.
+  virtual Health examine(Duration /*patience*/) { return Health::sound; }
 
   LinkFault fault() const { return fault_; }
 

@@ -6,15 +6,12 @@ namespace relay {
 
 using Result = os::Transfer::Result;
 
-TcpStream::TcpStream(os::Socket socket, os::Poller& poller, DeafnessWatch watch,
-                     std::shared_ptr<os::Splicer> splicer, BackOffKeeper* keeper)
+TcpStream::TcpStream(os::Socket socket, os::Poller& poller, std::shared_ptr<os::Splicer> splicer)
     : socket_(std::move(socket)),
       readiness_(poller, socket_.descriptor(), os::Readiness::Interest::reading_and_writing),
-      watch_(std::move(watch)),
       splicer_(std::move(splicer)) {
   readiness_.readable = true;
   readiness_.writable = true;
-  if (keeper != nullptr) kept_.emplace(*keeper, socket_);
 }
 
 std::size_t TcpStream::write(std::span<const std::span<std::byte>> parts) {
@@ -47,9 +44,12 @@ std::size_t TcpStream::read(std::span<const std::span<std::byte>> parts) {
   return transfer.bytes;
 }
 
-/// A silent host is the watch connections' business. This is for one connection that fails alone.
-void TcpStream::examine(Duration patience) {
-  if (watch_.examine(socket_, patience)) fault_ = LinkFault::reset;
+Stream::Health TcpStream::examine(Duration /*patience*/) {
+  const os::PeerSigns signs = socket_.peer_signs();
+  // After a probe the kernel waits for the longer of its two intervals, even if that was answered.
+  const bool is_idle = !signs.is_waiting && signs.backlog_bytes == 0;
+  if (is_idle && signs.silence >= 1s) socket_.probe_now();
+  return stall_detector_.look(signs, Clock::now());
 }
 
 }  // namespace relay

@@ -2,10 +2,8 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 
-#include "link/back_off_keeper.hpp"
-#include "link/deafness_watch.hpp"
+#include "link/stall_detector.hpp"
 #include "link/stream.hpp"
 #include "os/poller.hpp"
 #include "os/socket.hpp"
@@ -15,8 +13,7 @@ namespace relay {
 
 class TcpStream final : public Stream {
  public:
-  TcpStream(os::Socket socket, os::Poller& poller, DeafnessWatch watch = {},
-            std::shared_ptr<os::Splicer> splicer = nullptr, BackOffKeeper* keeper = nullptr);
+  TcpStream(os::Socket socket, os::Poller& poller, std::shared_ptr<os::Splicer> splicer = nullptr);
 
   std::size_t write(std::span<const std::span<std::byte>> parts) override;
   std::size_t lend(std::span<const std::span<std::byte>> parts) override;
@@ -30,13 +27,12 @@ class TcpStream final : public Stream {
   bool can_retry_sooner() const override { return socket_.can_retry_sooner(); }
   void acknowledge() override { socket_.acknowledge_now(); }
   std::size_t packet_bytes() override { return socket_.full_packet_bytes(); }
-  void examine(Duration patience) override;
+  Health examine(Duration patience) override;
 
  private:
   os::Socket socket_;
   os::Readiness readiness_;
-  DeafnessWatch watch_;
-  std::optional<BackOffKeeper::Entry> kept_;
+  StallDetector stall_detector_;
   std::shared_ptr<os::Splicer> splicer_;
 };
 

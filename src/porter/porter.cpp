@@ -202,6 +202,12 @@ Time Porter::serve() {
       {next_waking, next_serving, returns_blocks ? intake_->wake_writers(now_) : never});
 }
 
+Time Porter::mend(Time now) {
+  if (!gateway_ || !gateway_->mend(now)) return never;
+  set_time(now);
+  return serve();
+}
+
 Time Porter::wake_writers() {
   pool_->wake_writers();
   if (now_ >= passed_over_due_) pool_->wake_passed_over();

@@ -71,6 +71,8 @@ class Porter {
   Time flush(bool is_more_coming);
   /// Call at the end of each turn, to move bytes and credit between nodes. It returns the same.
   Time serve();
+  /// See Gateway::mend(). Returns when to call again if no stream stirs.
+  Time mend(Time now);
   /// Sends every window, and leaves nothing to a timer: the caller may not be back for a while.
   void flush_now();
   /// Items written to this porter, over all epochs.
@@ -111,6 +113,7 @@ class Porter {
   std::optional<FaultyLink> find_fault();
   std::span<const std::unique_ptr<Link>> links() const { return links_; }
   std::span<const Rank> peers() const { return routes_.peers; }
+  bool has_gateway() const { return gateway_ != nullptr; }
   LinkTraffic traffic() const { return gateway_ ? gateway_->traffic() : LinkTraffic{}; }
   /// By peer.
   std::span<LinkLoad> loads() { return loads_; }

@@ -38,8 +38,8 @@ struct End {
 
 /// Carries the numbers 0, 1, 2 and so on.
 struct Flow {
-  std::unique_ptr<Link> sender;
-  std::unique_ptr<Link> receiver;
+  std::unique_ptr<LoneLink> sender;
+  std::unique_ptr<LoneLink> receiver;
   /// The receiver's.
   ucx::UcxStream* stream = nullptr;
   std::uint64_t sent = 0;
@@ -63,7 +63,7 @@ struct Flow {
   }
 };
 
-std::unique_ptr<Link> link_on(std::unique_ptr<Stream> stream) {
+std::unique_ptr<LoneLink> link_on(std::unique_ptr<Stream> stream) {
   auto link = std::make_unique<LoneLink>(std::move(stream), sizes.frame_bytes, /*may_pack=*/false);
   link->begin(cargo);
   return link;
@@ -114,10 +114,10 @@ class UcxStream : public testing::Test {
     EXPECT_TRUE(carries(flow, 1));
     flow.send(cargo.item_bytes);
     for (int second = 0; second < 100; ++second) {
-      if (is_sender_running || second == 0) flow.sender->examine(1s);
+      if (is_sender_running || second == 0) flow.sender->examine();
       far.poller.wait(5ms);
       flow.stream->tend();
-      flow.receiver->examine(1s);
+      flow.receiver->examine();
     }
     return flow.receiver->fault();
   }

@@ -226,9 +226,9 @@ class Receiver {
     const bool is_packed = action == said_to_be_packed || action == narrow_and_packed ||
                            (action == packed_records && try_to_pack(payload, cargo.record_bytes));
     const FrameHeader header{
-        .epoch = static_cast<std::uint32_t>(cargo.epoch + (action == next_epoch ? 1 : 0)),
-        .narrow = is_narrow(action),
+        .epoch = static_cast<std::uint16_t>(cargo.epoch + (action == next_epoch ? 1 : 0)),
         .item_bytes = static_cast<std::uint32_t>(cargo.item_bytes + (action == other_size ? 1 : 0)),
+        .narrow = is_narrow(action),
         .packed = is_packed};
     if (action != several_blocks) return test::sealed(sender.sequence, header, {payload});
     return test::sealed(sender.sequence, header, cut_into_blocks(payload, 2 * cargo.record_bytes));
@@ -321,7 +321,8 @@ std::vector<Script> seeds() {
                            narrow(link, narrow_records, bytes, 8)});
       }
       const Step burst = step_of(link * action_count + several_blocks, std::string(250, 'x'));
-      scripts.push_back({{setting}, news_of(link, {.credit = 9, .backlog = 20}), burst, burst});
+      scripts.push_back(
+          {{setting}, news_of(link, {.news = {.credit = 9, .backlog = 20}}), burst, burst});
       using enum WaveMessage::Kind;
       scripts.push_back({{setting}, wave(link, count_and_vote), wave(link, done)});
     }

@@ -18,8 +18,11 @@ class LoneLink final : public Link {
                             .pool = 4,
                             .standing = 2,
                             .floating = 4},
-                  .may_pack = may_pack}),
-        link_(gateway_.add_link(std::move(stream), {})) {}
+                  .may_pack = may_pack,
+                  .timeouts = {.timeout = 1s}}),
+        link_(gateway_.add_link(std::move(stream), {})) {
+    link_->set_need(Need::traffic);
+  }
 
   void begin(const Cargo& cargo) override { link_->begin(cargo); }
   std::span<std::byte> reserve() override {
@@ -43,8 +46,9 @@ class LoneLink final : public Link {
   }
   bool has_more() const override { return link_->has_more(); }
   void release(std::size_t bytes) override { link_->release(bytes); }
-  void examine(Duration patience) override {
-    link_->examine(patience);
+  /// As if a second had passed.
+  void examine() {
+    gateway_.mend(examined_at_ += 1s);
     fault_ = link_->fault();
   }
 
@@ -58,6 +62,7 @@ class LoneLink final : public Link {
 
   Gateway gateway_;
   std::unique_ptr<Link> link_;
+  Time examined_at_{};
 };
 
 }  // namespace relay::test

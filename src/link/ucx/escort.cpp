@@ -13,8 +13,9 @@ constexpr Duration least_patience = 12s;
 
 }  // namespace
 
-Escort::Escort(std::unique_ptr<Channel> connection, DeafnessWatch watch, os::Poller& poller)
-    : connection_(std::move(connection)), watch_(std::move(watch)) {
+Escort::Escort(std::unique_ptr<Channel> connection, std::function<void()> on_silence,
+               os::Poller& poller)
+    : connection_(std::move(connection)), on_silence_(std::move(on_silence)) {
   connection_->move_to(poller);
   connection_->socket().limit_buffers(escort_socket_bytes);
 }
@@ -41,7 +42,11 @@ std::optional<Introduction> Escort::listen() {
 }
 
 void Escort::examine(const MessageCounts& own, Duration patience) {
-  if (watch_.examine(connection_->socket(), patience)) fault_ = LinkFault::reset;
+  const os::PeerSigns signs = connection_->socket().peer_signs();
+  if (signs.is_deaf(patience / 2) && on_silence_) on_silence_();
+  if (signs.is_deaf(patience)) fault_ = LinkFault::reset;
+  // After a cut of the whole path, the fabric needs time to retry.
+  if (stall_detector_.look(signs, Clock::now()) == Stream::Health::stalled) vain_looks_ = 0;
   look_for_stall(own, patience);
   // Both ends fall silent once each knows that all has arrived.
   const bool has_news = own.received != received_at_last_look_;
@@ -54,13 +59,13 @@ void Escort::examine(const MessageCounts& own, Duration patience) {
 /// Only seconds in which both ends are known to have polled UCX count, so no pause of either does.
 void Escort::look_for_stall(const MessageCounts& own, Duration patience) {
   const bool is_peer_running = std::exchange(has_fresh_counts_, false);
-  if (own.received != received_at_last_look_ || watch_.was_host_late()) {
+  if (own.received != received_at_last_look_) {
     vain_looks_ = 0;
   } else if (is_peer_running && peers_counts_.sent > own.received) {
     ++vain_looks_;
   }
   const Duration limit = std::max(patience, least_patience);
-  if (vain_looks_ * 1s >= limit / 2) watch_.report_silence();
+  if (vain_looks_ * 1s >= limit / 2 && on_silence_) on_silence_();
   if (vain_looks_ * 1s >= limit) fault_ = LinkFault::reset;
 }
 

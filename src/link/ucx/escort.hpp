@@ -3,14 +3,14 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <tuple>
 
 #include "channel/channel.hpp"
 #include "channel/wire.hpp"
-#include "link/deafness_watch.hpp"
-#include "link/link.hpp"
+#include "link/stall_detector.hpp"
 
 namespace relay::ucx {
 
@@ -33,7 +33,7 @@ struct MessageCounts {
 
 class Escort {
  public:
-  Escort(std::unique_ptr<Channel> connection, DeafnessWatch watch, os::Poller& poller);
+  Escort(std::unique_ptr<Channel> connection, std::function<void()> on_silence, os::Poller& poller);
 
   /// Call once. Counts may go before it.
   void introduce(const Introduction& own) { connection_->send(wire::encode(own)); }
@@ -48,7 +48,8 @@ class Escort {
   void look_for_stall(const MessageCounts& own, Duration patience);
 
   std::unique_ptr<Channel> connection_;
-  DeafnessWatch watch_;
+  std::function<void()> on_silence_;
+  StallDetector stall_detector_;
   LinkFault fault_ = LinkFault::none;
   bool is_introduced_ = false;
 

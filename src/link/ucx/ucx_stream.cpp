@@ -16,11 +16,11 @@ std::uint64_t checksum_of(const Envelope& envelope) {
 
 }  // namespace
 
-UcxStream::UcxStream(Worker& worker, std::unique_ptr<Channel> connection, DeafnessWatch watch,
-                     os::Poller& poller, const BufferSizes& sizes)
+UcxStream::UcxStream(Worker& worker, std::unique_ptr<Channel> connection,
+                     std::function<void()> on_silence, os::Poller& poller, const BufferSizes& sizes)
     : worker_(worker),
       token_(random_number()),
-      escort_(std::move(connection), watch, poller),
+      escort_(std::move(connection), std::move(on_silence), poller),
       inbox_(ucx_window_bytes(sizes)),
       window_bytes_(ucx_window_bytes(sizes)) {
   if (worker_.is_started()) introduce();
@@ -31,12 +31,13 @@ UcxStream::~UcxStream() {
   worker_.remove(token_);
 }
 
-void UcxStream::examine(Duration patience) {
+Stream::Health UcxStream::examine(Duration patience) {
   // Nothing is sent before UCX has connected, so until then a new endpoint loses nothing.
   if (counts_.sent == 0 && endpoint_ && endpoint_->has_failed() && fault_ == LinkFault::none)
     connect();
   // The peer is to miss a message that waits for that, as it would one that was lost.
   escort_.examine({std::max<std::uint64_t>(counts_.sent, is_needed_), counts_.received}, patience);
+  return Health::sound;
 }
 
 void UcxStream::introduce() {

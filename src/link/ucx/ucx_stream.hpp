@@ -13,7 +13,7 @@ namespace relay::ucx {
 
 class UcxStream final : public Stream {
  public:
-  UcxStream(Worker& worker, std::unique_ptr<Channel> connection, DeafnessWatch watch,
+  UcxStream(Worker& worker, std::unique_ptr<Channel> connection, std::function<void()> on_silence,
             os::Poller& poller, const BufferSizes& sizes);
   ~UcxStream() override;
 
@@ -21,7 +21,7 @@ class UcxStream final : public Stream {
   bool is_readable() const override { return !inbox_.is_empty(); }
   std::size_t read(std::span<const std::span<std::byte>> parts) override;
   std::size_t unread_bytes() override { return inbox_.unread_bytes(); }
-  void examine(Duration patience) override;
+  Health examine(Duration patience) override;
 
   // The rest is for the worker.
 

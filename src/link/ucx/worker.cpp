@@ -85,8 +85,8 @@ Worker::~Worker() {
 }
 
 std::unique_ptr<Stream> Worker::make_stream(std::unique_ptr<Channel> connection,
-                                            DeafnessWatch watch) {
-  return std::make_unique<UcxStream>(*this, std::move(connection), watch, poller_,
+                                            std::function<void()> on_silence) {
+  return std::make_unique<UcxStream>(*this, std::move(connection), std::move(on_silence), poller_,
                                      settings_.buffers);
 }
 

@@ -21,7 +21,7 @@ class Worker final : public Adapter {
   ~Worker() override;
 
   std::unique_ptr<Stream> make_stream(std::unique_ptr<Channel> connection,
-                                      DeafnessWatch watch) override;
+                                      std::function<void()> on_silence) override;
   bool poll() override;
   bool arm() override;
 

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <functional>
 #include <list>
 
 #include "../frames.hpp"
@@ -31,7 +32,11 @@ class Path {
     packets_.push_back({now_ + latency, {bytes.begin(), bytes.end()}});
     originals_.emplace_back();
     unacknowledged_.emplace_back(now_ + round_trip + acknowledgement_delay, bytes.size());
-    while (!bytes.empty()) bytes = bytes.subspan(overhear(bytes));
+    while (!bytes.empty()) {
+      const std::size_t heard = overhear(bytes);
+      bytes = bytes.subspan(heard);
+      put_bytes_ += heard;
+    }
   }
 
   void lend(std::span<const std::byte> bytes) {
@@ -60,7 +65,21 @@ class Path {
       }
       moved += bytes;
     }
+    taken_bytes_ += moved;
     return moved;
+  }
+
+  /// A packet that confirms blocks also acknowledges their bytes.
+  void hear_confirmations_on(Path& back) {
+    if (back.greeting_) confirmed_ = *std::exchange(back.greeting_, std::nullopt);
+    for (auto& heard = back.confirmations_;
+         !heard.empty() && heard.front().first <= back.taken_bytes_; heard.pop_front()) {
+      for (; !block_ends_.empty() && confirmed_ != heard.front().second; ++confirmed_) {
+        const std::size_t later_bytes = put_bytes_ - std::min(put_bytes_, block_ends_.front());
+        block_ends_.pop_front();
+        while (unacknowledged_bytes() > later_bytes) unacknowledged_.pop_front();
+      }
+    }
   }
 
   std::size_t unacknowledged_bytes() {
@@ -110,9 +129,17 @@ class Path {
     if (header_.size() == frame_header_bytes) {
       const FrameHeader header = header_of(std::exchange(header_, {}));
       blocks += header.blocks;
-      credit += header.credit;
-      returned_credit += header.returned_credit;
-      for (const std::uint32_t block_bytes : header.block_bytes) payload_left_bytes_ += block_bytes;
+      if (header.is_greeting) {
+        greeting_ = header.confirmed;
+      } else {
+        confirmations_.emplace_back(put_bytes_ + 1, header.confirmed);
+        credit += static_cast<RunningTotal>(header.news.credit - credit);
+        returned_credit += static_cast<RunningTotal>(header.news.returned_credit - returned_credit);
+      }
+      for (const std::uint32_t block_bytes : header.block_bytes) {
+        payload_left_bytes_ += block_bytes;
+        if (block_bytes > 0) block_ends_.push_back(put_bytes_ + 1 + payload_left_bytes_);
+      }
     }
     return 1;
   }
@@ -122,6 +149,13 @@ class Path {
   /// By packet: where its bytes lie, if they were lent.
   std::deque<std::span<const std::byte>> originals_;
   std::deque<std::pair<Time, std::size_t>> unacknowledged_;
+  std::size_t put_bytes_ = 0;
+  std::size_t taken_bytes_ = 0;
+  // Both by their place in the stream.
+  std::deque<std::size_t> block_ends_;
+  std::deque<std::pair<std::size_t, RunningTotal>> confirmations_;
+  RunningTotal confirmed_ = 0;
+  std::optional<RunningTotal> greeting_;
   Bytes header_;
   std::size_t payload_left_bytes_ = 0;
 };
@@ -154,6 +188,7 @@ class MemoryStream final : public Stream {
   std::size_t read(std::span<const std::span<std::byte>> parts) override {
     std::size_t bytes = 0;
     for (const std::span<std::byte> room : parts) bytes += in_.take(room);
+    out_.hear_confirmations_on(in_);
     return bytes;
   }
   std::size_t unacknowledged_bytes() override { return out_.unacknowledged_bytes(); }
@@ -201,6 +236,8 @@ struct End {
   Path& out;
   Path& in;
   std::unique_ptr<Link> link;
+  /// Only for a link that has more connections than those paths. Whether its node is woken.
+  std::function<bool()> stirs;
 
   std::uint64_t to_push = 0;
   std::uint64_t pushed = 0;
@@ -216,11 +253,21 @@ struct End {
 
 class Node {
  public:
-  explicit Node(const Gateway::Settings& settings) : sizes(settings.sizes), gateway_(settings) {}
+  explicit Node(const Gateway::Settings& settings)
+      : sizes(settings.sizes),
+        examination_interval_(settings.examination_interval),
+        gateway_(settings) {}
 
   End& add_end(Path& out, Path& in) {
+    return add_end(out, in, std::make_unique<MemoryStream>(out, in), {}, nullptr);
+  }
+
+  End& add_end(Path& out, Path& in, std::unique_ptr<Stream> stream, const FrameSequences& sequences,
+               std::unique_ptr<StreamSource> source) {
     End& end = ends_.emplace_back(End{out, in});
-    end.link = gateway_.add_link(std::make_unique<MemoryStream>(out, in), {});
+    can_mend_ = source != nullptr;
+    end.link = gateway_.add_link(std::move(stream), sequences, std::move(source));
+    end.link->set_need(Need::traffic);
     end.link->begin({1, rig_item_bytes, rig_item_bytes});
     return end;
   }
@@ -229,6 +276,7 @@ class Node {
 
   void take_turn_if_due(Time now) {
     const auto stirs = [](const End& end) {
+      if (end.stirs) return end.stirs();
       return end.in.has_arrivals() || (end.out.is_awaited && end.out.has_room());
     };
     if (is_paused || (now < deadline_ && std::ranges::none_of(ends_, stirs))) return;
@@ -240,8 +288,17 @@ class Node {
       end.pull(now);
       if (end.next_pull > now) deadline_ = std::min(deadline_, end.next_pull);
     }
+    if (can_mend_) {
+      if (gateway_.mend(now)) deadline_ = std::min(deadline_, gateway_.serve());
+      deadline_ = std::min(deadline_, now + examination_interval_);
+    }
     if (activity() != activity_before) wake();
     check_bounds();
+  }
+
+  /// A page for each link is allowed for frames without blocks.
+  std::size_t most_kernel_bytes() const {
+    return sizes.total_credit() * (sizes.block_bytes + frame_header_bytes) + sizes.links * 4096;
   }
 
   const GatewaySizes sizes;
@@ -255,6 +312,7 @@ class Node {
   }
 
   void check_bounds() {
+    if (can_mend_) return;
     long granted = 0;
     std::size_t unacknowledged_bytes = 0;
     for (End& end : ends_) {
@@ -265,11 +323,11 @@ class Node {
       unacknowledged_bytes += end.out.unacknowledged_bytes();
     }
     ASSERT_LE(granted, sizes.total_credit());
-    // A page for each link is allowed for frames without blocks.
-    ASSERT_LE(unacknowledged_bytes,
-              sizes.total_credit() * (sizes.block_bytes + frame_header_bytes) + sizes.links * 4096);
+    ASSERT_LE(unacknowledged_bytes, most_kernel_bytes());
   }
 
+  Duration examination_interval_;
+  bool can_mend_ = false;
   Gateway gateway_;
   std::list<End> ends_;
   Time deadline_{};
@@ -291,6 +349,7 @@ class Rig {
   }
 
   Time now() const { return now_; }
+  const Time& clock() const { return now_; }
 
   /// Starts with a turn for each node, since its program may have been given something to do.
   [[nodiscard]] bool run_until(auto is_over, Duration limit) {

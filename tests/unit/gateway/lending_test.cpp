@@ -69,7 +69,7 @@ TEST(BlockPool, TradesABlockForACopyAndHandsOutTheOriginalNext) {
 TEST_F(Lending, AReceiptForNothingIsDamage) {
   sender.is_paused = true;
   FrameSequence sequence;
-  link.far.in.put(sealed(sequence, {.epoch = 1, .receipts = 1, .item_bytes = rig_item_bytes}));
+  link.far.in.put(sealed(sequence, {.epoch = 1, .confirmed = 1, .item_bytes = rig_item_bytes}));
   run_for(10 * round_trip);
   EXPECT_EQ(link.far.link->fault(), LinkFault::damaged);
 }

@@ -76,7 +76,7 @@ TEST(NetworkLink, RefusesABlockOfAnImpossibleSize) {
 }
 
 TEST(NetworkLink, RefusesABlockOfAnEpochThatIsNeitherThisNorTheNext) {
-  for (const std::uint32_t epoch : {0U, 3U, UINT32_MAX}) {
+  for (const std::uint16_t epoch : {0, 3, UINT16_MAX}) {
     Fed fed;
     fed.feed({.epoch = epoch, .item_bytes = rig_item_bytes}, {one_item});
     EXPECT_EQ(fed.outcome(), LinkFault::damaged) << epoch;
@@ -85,13 +85,16 @@ TEST(NetworkLink, RefusesABlockOfAnEpochThatIsNeitherThisNorTheNext) {
 }
 
 TEST(NetworkLink, RefusesCountsThatWouldOverflow) {
-  for (const FrameHeader& header :
-       {FrameHeader{.credit = UINT32_MAX}, FrameHeader{.credit = INT32_MAX},
-        FrameHeader{.credit = 1 << 27},
-        FrameHeader{.returned_credit = FrameHeader::most_returned_credit}}) {
+  for (const LinkNews step : {LinkNews{.credit = UINT16_MAX}, LinkNews{.credit = 1 << 12},
+                              LinkNews{.returned_credit = UINT16_MAX}}) {
     Fed fed;
-    for (int frame = 0; frame < 17; ++frame) fed.feed(header);
-    EXPECT_EQ(fed.outcome(), LinkFault::damaged) << header.credit << ' ' << header.returned_credit;
+    LinkNews news;
+    for (int frame = 0; frame < 17; ++frame) {
+      news.credit += step.credit;
+      news.returned_credit += step.returned_credit;
+      fed.feed({.news = news});
+    }
+    EXPECT_EQ(fed.outcome(), LinkFault::damaged) << step.credit << ' ' << step.returned_credit;
   }
 }
 
@@ -100,11 +103,11 @@ TEST(NetworkLink, APeerThatAsksAndOffersWithoutMeasureGetsNoMoreThanItsShare) {
   Fed fed;
   fed.victim.out.is_cut = true;
   fed.victim.to_push = endless;
-  for (int frame = 0; frame < 1000; ++frame) {
-    fed.feed({.credit = 100'000,
-              .backlog = frame % 2 * unsigned{FrameHeader::most_backlog},
-              .has_more = 1,
-              .lost_blocks = 1});
+  for (unsigned frame = 0; frame < 1000; ++frame) {
+    fed.feed({.news = {.credit = LinkNews::most_credit - Fed::first_credit,
+                       .backlog = frame % 2 * unsigned{LinkNews::most_backlog},
+                       .has_more = 1,
+                       .lost_blocks = frame % 256}});
     fed.run_for(latency);
   }
   EXPECT_EQ(fed.outcome(), LinkFault::none);

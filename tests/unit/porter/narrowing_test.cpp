@@ -118,7 +118,7 @@ class Route {
     begin(item_bytes);
     FrameSequence sequence;
     const Bytes frame =
-        test::sealed(sequence, {.epoch = 1, .narrow = 1, .item_bytes = item_bytes}, {narrow_block});
+        test::sealed(sequence, {.epoch = 1, .item_bytes = item_bytes, .narrow = 1}, {narrow_block});
     first_stream_->bytes.assign(frame.begin(), frame.end());
     advance(/*is_more_coming=*/false);
     return porters_[1].find_fault().value_or(FaultyLink{}).fault;

@@ -1,0 +1,71 @@
+#include "gateway/reconnector.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace relay {
+namespace {
+
+constexpr Duration shortest_wait_for_peer = 500ms;
+constexpr Duration longest_wait_for_peer = 4s;
+/// A connection that is answered at this age works, even if the peer's program is busy.
+constexpr Duration age_of_a_proven_connection = 2s;
+/// Time enough to stall and be replaced. Any more was a pause or a cut, which others judge.
+constexpr Duration longest_failure = 5s;
+/// On a lossy path a few fail in a row by chance, and can take up a short timeout.
+constexpr int fewest_failures = 4;
+
+}  // namespace
+
+void Reconnector::note_health(Stream::Health health, Time now) {
+  is_stalled_ = health == Stream::Health::stalled;
+  if (health == Stream::Health::sound && transport_.breakage() == LinkFault::none &&
+      now >= connected_at_ + age_of_a_proven_connection) {
+    forget_failures();
+  }
+}
+
+bool Reconnector::step(Need need, Time now) {
+  const bool is_broken = transport_.breakage() != LinkFault::none;
+  if (auto connection = source_->take()) {
+    if (is_broken || is_stalled_) count_failure(now);
+    wait_for_peer_ =
+        transport_.has_peer_resumed()
+            ? shortest_wait_for_peer
+            : std::clamp(2 * wait_for_peer_, shortest_wait_for_peer, longest_wait_for_peer);
+    transport_.switch_to(std::move(connection->stream), connection->sequences);
+    connected_at_ = now;
+    has_asked_ = is_stalled_ = false;
+    return true;
+  }
+  if (is_broken) transport_.hang_up();
+
+  const bool may_miss_outcome = need == Need::outcome && !transport_.has_peer_resumed() &&
+                                now >= connected_at_ + wait_for_peer_;
+  // A peer that lets go in good order breaks the connection, but never stalls it.
+  const bool should_ask = is_broken ? need != Need::none : is_stalled_ || may_miss_outcome;
+  if (std::exchange(has_asked_, should_ask) == should_ask) return false;
+  if (should_ask) {
+    source_->ask();
+  } else {
+    source_->call_off();
+  }
+  return false;
+}
+
+void Reconnector::count_failure(Time now) {
+  const RunningTotal confirmed = transport_.confirmed_total();
+  const bool has_gained = std::exchange(confirmed_total_, confirmed) != confirmed ||
+                          (transport_.has_peer_resumed() && transport_.blocks_held() == 0);
+  if (has_gained) return forget_failures();
+  // The first may have been sound for most of its life.
+  if (failures_++ > 0) failing_for_ += std::min(now - connected_at_, longest_failure);
+  if (failures_ >= fewest_failures && failing_for_ >= timeout_) source_->give_up();
+}
+
+void Reconnector::forget_failures() {
+  failures_ = 0;
+  failing_for_ = {};
+}
+
+}  // namespace relay

@@ -1,0 +1,65 @@
+// What is a stall, and what is only a busy, idle or paused connection.
+#include "link/stall_detector.hpp"
+
+#include <gtest/gtest.h>
+
+namespace relay {
+namespace {
+
+using enum Stream::Health;
+
+/// The verdict after 3 s of looks. `signs_at` is given the time since the first.
+Stream::Health verdict(auto signs_at) {
+  StallDetector detector;
+  Stream::Health health = sound;
+  for (Duration time{}; time <= 3s; time += 500ms) {
+    health = detector.look(signs_at(time), Time{1h} + time);
+  }
+  return health;
+}
+
+TEST(StallDetector, FindsDataOrAProbeThatGetsNoAnswer) {
+  for (const bool is_data : {false, true}) {
+    EXPECT_EQ(verdict([&](Duration time) {
+                return os::PeerSigns{.silence = time, .is_waiting = true, .is_resending = is_data};
+              }),
+              stalled);
+  }
+}
+
+TEST(StallDetector, FindsDataThatGetsNoFurtherThoughThePeerIsHeard) {
+  EXPECT_EQ(
+      verdict([](Duration) { return os::PeerSigns{.is_waiting = true, .is_resending = true}; }),
+      stalled);
+}
+
+TEST(StallDetector, DoesNotCountTheIdleTimeBeforeAPacket) {
+  EXPECT_EQ(verdict([](Duration time) {
+              return os::PeerSigns{.silence = 1h + time, .is_waiting = time >= 2s};
+            }),
+            waiting);
+}
+
+TEST(StallDetector, LeavesAloneALossyConnectionThatGetsOn) {
+  EXPECT_EQ(verdict([](Duration time) {
+              return os::PeerSigns{.is_waiting = true,
+                                   .is_resending = true,
+                                   .delivered_bytes = static_cast<std::uint64_t>(time / 1s)};
+            }),
+            waiting);
+}
+
+TEST(StallDetector, LeavesAloneAPeerThatAnswersAndHasNoRoom) {
+  EXPECT_EQ(verdict([](Duration) { return os::PeerSigns{.silence = 300ms, .is_waiting = true}; }),
+            waiting);
+}
+
+TEST(StallDetector, GivesASlowPathItsRoundTrips) {
+  EXPECT_EQ(verdict([](Duration time) {
+              return os::PeerSigns{.silence = time, .is_waiting = true, .round_trip = 2s};
+            }),
+            waiting);
+}
+
+}  // namespace
+}  // namespace relay
