@@ -281,8 +281,12 @@ struct QueueState {
   bool is_full = false;
   /// How often the process has said QueueEmptied. It grows only while that runs, and is asked.
   std::uint64_t times_emptied = 0;
+  /// What its ledger has, unless that is halted. See job/done_query.hpp.
+  EpochByConveyor done{};
 
-  static auto fields(auto& self) { return std::tie(self.rank, self.is_full, self.times_emptied); }
+  static auto fields(auto& self) {
+    return std::tie(self.rank, self.is_full, self.times_emptied, self.done);
+  }
 };
 
 /// To an agent whose host has been setting the pace.

@@ -45,6 +45,8 @@ QueueState QueueQueries::queue_state(Rank rank) {
   if (process.is_present && !std::exchange(process.is_asked_about_queue, true))
     context_.processes.tell({{member.incarnation}, QueueQuery{rank}});
   state.times_emptied = process.times_emptied;
+  if (process.is_member() && !process.ledger->header().is_halted)
+    state.done = process.ledger->read().done;
   return state;
 }
 

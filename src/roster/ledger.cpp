@@ -171,6 +171,24 @@ std::optional<Cause> Ledger::take_cause() {
   return std::exchange(cause_, std::nullopt);
 }
 
+Ledger::Progress Ledger::progress_of(ConveyorId conveyor) const {
+  const std::scoped_lock lock{mutex_};
+  if (conveyor >= awaited_.size()) return {};
+  const Epoch awaited = awaited_[conveyor];
+  return {awaited, done_[conveyor], !is_halted() && memory_.row(conveyor).voted == awaited};
+}
+
+void Ledger::learn_done(ConveyorId conveyor, Epoch epoch) {
+  const std::scoped_lock lock{mutex_};
+  // No epoch is done without this process's vote, so any other is an old one.
+  if (is_halted() || epoch <= epoch_of(done_, conveyor) || epoch != epoch_of(awaited_, conveyor))
+    return;
+  memory_.row(conveyor).done = epoch;
+  if (is_halted()) return;
+  done_[conveyor] = epoch;
+  has_news_ = true;
+}
+
 RankSet Ledger::take_silent_links() {
   const std::scoped_lock lock{mutex_};
   return std::exchange(silent_links_, {});

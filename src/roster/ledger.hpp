@@ -193,6 +193,13 @@ class Ledger {
     Ledger& ledger_;
   };
 
+  struct Progress {
+    Epoch awaited = 0;
+    Epoch done = 0;
+    /// For the awaited one. It is not known of a ledger that is halted.
+    bool has_voted = false;
+  };
+
   /// `memory` must outlive it. `on_cause` is called, from either thread, when there
   /// is a new cause or news of a link to take to the agent.
   explicit Ledger(
@@ -243,6 +250,9 @@ class Ledger {
   /// The peer of the last, or a negative number.
   Rank broken_link() const { return broken_link_; }
   std::optional<Cause> take_cause();
+  Progress progress_of(ConveyorId conveyor) const;
+  /// Another process's ledger has that epoch as done. It counts as `done` from the endgame would.
+  void learn_done(ConveyorId conveyor, Epoch epoch);
   RankSet take_silent_links();
   /// With whether their retries are rare.
   std::map<Rank, bool> take_stalled_links();

@@ -75,6 +75,7 @@ class SharedRoster {
   RankSet interim_seats() const { return heading_.interim ? heading_.interim->seats : RankSet{}; }
   RankSet shown_ranks(const RankSet& ranks) const { return heading_.shown_ranks(ranks); }
   std::optional<std::uint32_t> pause_limit_ms() const { return heading_.pause_limit_ms; }
+  std::span<const AgentAddress> agents() const { return heading_.agents; }
   const Probation& probation() const { return heading_.probation; }
   /// A private copy of all of it, which takes about 100 bytes for each rank.
   Roster to_roster() const;
