@@ -214,7 +214,7 @@ void Engine::give_notice(Revision revision) {
 bool Engine::look_ahead() {
   if (is_running() || ledger_.is_halted()) return false;
   bool has_begun = false;
-  for (const WaveMessage& message : waves_.peek()) {
+  for (const WaveMessage& message : waves_.peek(epoch_)) {
     has_begun = endgame_.overhear(message, revision_) || has_begun;
   }
   return has_begun;
@@ -392,7 +392,8 @@ void Engine::report_faults() {
       return;
     }
   }
-  if (!faulty) return;
+  // A parent that has let go may have said with it that the epoch is done.
+  if (!faulty || ledger_.progress_of(conveyor_).done >= epoch_) return;
   ledger_.note_broken_link(faulty->peer);
   ledger_.raise_alarm(cause_of(*faulty, self_));
 }

@@ -51,12 +51,19 @@ void WaveLinks::send(const Endgame::Output& output) {
   if (gateway_ && messages_ != messages_before) gateway_->serve();
 }
 
-std::vector<WaveMessage> WaveLinks::peek() {
+std::vector<WaveMessage> WaveLinks::peek(Epoch ended) {
   std::vector<WaveMessage> messages;
   for (Link* const link : links()) {
-    const std::span<const std::byte> records = link->peek();
-    if (!records.empty())
-      std::memcpy(&messages.emplace_back(), records.data(), sizeof(WaveMessage));
+    for (auto records = link->peek(); !records.empty(); records = link->peek()) {
+      WaveMessage message;
+      std::memcpy(&message, records.data(), sizeof message);
+      if (message.epoch > ended) {
+        messages.push_back(message);
+        break;
+      }
+      // The ledger learnt of this `done` before the link brought it.
+      link->release(sizeof message);
+    }
   }
   return messages;
 }

@@ -22,8 +22,8 @@ class WaveLinks {
   /// Hands the endgame what has arrived, and sends what it makes of that.
   void feed(Endgame& endgame);
   void send(const Endgame::Output& output);
-  /// The first message that waits on each link. They stay there.
-  std::vector<WaveMessage> peek();
+  /// The first message that waits on each link, of a later epoch than `ended`. They stay there.
+  std::vector<WaveMessage> peek(Epoch ended);
 
   /// Sent and received, over all epochs.
   std::uint64_t messages() const { return messages_; }
