@@ -111,6 +111,7 @@ void Agent::step(Time now) {
     // `relay drain` takes that to mean that the host may be switched off.
     if (has_notice() && core_->has_left()) network_->close_plain_port();
     if (calls_) call_the_others(now);
+    for (Caller& caller : network_->take_detour_calls()) bridge_.serve(std::move(caller), roster());
   }
   const auto needs_retry = [](const Guest& guest) {
     return guest.channel && guest.channel->needs_retry();

@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 
+#include "agent/bridge.hpp"
 #include "agent/paced_calls.hpp"
 #include "agent/socket_network.hpp"
 #include "bootstrap/entrance.hpp"
@@ -195,6 +196,7 @@ class Agent {
   std::optional<AgentCore> core_;
   /// From the directory to the roster.
   std::optional<PacedCalls> calls_;
+  Bridge bridge_;
 };
 
 }  // namespace relay

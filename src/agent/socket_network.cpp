@@ -155,7 +155,8 @@ SocketNetwork::SocketNetwork(os::Poller& poller, const Secret& secret, AgentId s
                              std::optional<os::Socket> listener)
     : poller_(poller), secret_(secret), self_(self) {
   if (!listener) return;
-  reception_.emplace(poller, std::move(*listener), secret, Callees{{Purpose::mesh, self}});
+  reception_.emplace(poller, std::move(*listener), secret,
+                     Callees{{Purpose::mesh, self}, {Purpose::detour, self}});
   reception_->tolerate_shortage();
 }
 
@@ -208,6 +209,10 @@ std::vector<Network::Call> SocketNetwork::accept(Time now) {
     for (Caller& caller : reception ? reception->step(now) : std::vector<Caller>{}) {
       if (caller.channel->callee().purpose == Purpose::rendezvous) {
         joiners_.push_back(std::move(caller));
+        continue;
+      }
+      if (caller.channel->callee().purpose == Purpose::detour) {
+        detour_calls_.push_back(std::move(caller));
         continue;
       }
       calls.push_back(

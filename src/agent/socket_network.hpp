@@ -22,6 +22,8 @@ class SocketNetwork final : public Network {
   void close_plain_port() { reception_.reset(); }
   /// Those that accept() has come across.
   std::vector<Caller> take_joiners() { return std::exchange(joiners_, {}); }
+  /// Likewise, the processes that ask for a detour.
+  std::vector<Caller> take_detour_calls() { return std::exchange(detour_calls_, {}); }
 
   std::unique_ptr<Connection> dial(const AgentAddress& agent) override;
   std::unique_ptr<Connection> dial_signed(const AgentAddress& agent) override;
@@ -43,6 +45,7 @@ class SocketNetwork final : public Network {
   std::optional<Reception> reception_;
   std::optional<Reception> signed_reception_;
   std::vector<Caller> joiners_;
+  std::vector<Caller> detour_calls_;
   bool is_dying_ = false;
   bool has_warned_ = false;
 };

@@ -16,6 +16,7 @@ enum class Purpose : std::uint8_t {
   mesh,        ///< From another agent. Its id is its AgentId.
   enrolment,   ///< From one of its processes. Its id is made of its local socket's name.
   rendezvous,  ///< It has no id: the caller's announcement says which job it is for.
+  detour,      ///< From a process that can't reach another. Its id is its AgentId. See detour.hpp.
 };
 
 struct Callee {

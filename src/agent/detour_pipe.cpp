@@ -1,0 +1,116 @@
+#include "agent/detour_pipe.hpp"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "channel/detour.hpp"
+
+namespace relay {
+namespace {
+
+using Result = os::Transfer::Result;
+
+constexpr std::size_t buffer_bytes = 32 << 10;
+/// So that one busy detour does not hold up the others.
+constexpr int most_transfers_in_a_step = 16;
+constexpr std::chrono::seconds look_interval = 1s;
+/// Longer than an end waits for its own leg, since giving up here ends the old connection before a
+/// new one stands.
+constexpr Duration longest_silence = 4s;
+
+/// The probes of a full peer grow far apart, so one that has just left proves nothing.
+bool is_silent(const os::Socket& socket) {
+  const os::PeerSigns signs = socket.peer_signs();
+  return signs.tries >= 2 && signs.silence >= longest_silence;
+}
+
+}  // namespace
+
+DetourPipe::DetourPipe(os::Poller& poller, std::unique_ptr<Channel> caller,
+                       const os::Address& target, Time now)
+    : poller_(poller),
+      target_address_(target),
+      caller_(std::move(caller)),
+      to_target_{.socket = os::Socket::open(target)},
+      next_look_(now + DetourCall::longest_try),
+      next_step_(now) {
+  caller_->move_to(poller);
+  to_caller_.buffer.resize(buffer_bytes);
+  to_target_.buffer.resize(buffer_bytes);
+  to_target_.socket.avoid_pacing();
+}
+
+/// An orderly close may follow last words, and is passed on as such.
+DetourPipe::~DetourPipe() {
+  if (!to_target_.has_finished) to_caller_.socket.reset_on_close();
+  if (!to_caller_.has_finished) to_target_.socket.reset_on_close();
+}
+
+bool DetourPipe::step(Time now) try {
+  if (caller_ && !call_target(now)) return false;
+  next_step_ = next_look_;
+  if (caller_) return true;
+
+  const std::array flows{pass_on(to_caller_, to_target_), pass_on(to_target_, to_caller_)};
+  if (std::ranges::count(flows, Flow::ended) > 0) return false;
+  if (now >= next_look_) {
+    if (is_silent(to_caller_.socket) || is_silent(to_target_.socket)) return false;
+    next_look_ = now + look_interval;
+  }
+  next_step_ = std::ranges::count(flows, Flow::has_more) > 0 ? now : next_look_;
+  return true;
+} catch (const std::exception&) {
+  // The poller has no memory for a leg.
+  return false;
+}
+
+bool DetourPipe::call_target(Time now) {
+  if (caller_->receive() || caller_->is_closed()) return false;
+  const os::Connecting outcome = to_target_.socket.connect(target_address_);
+  // Only now, because a socket that is not yet connecting polls as hung up.
+  if (!to_target_.readiness) open(to_target_);
+  if (outcome == os::Connecting::in_progress && now < next_look_) return true;
+
+  const bool is_bridged = outcome == os::Connecting::connected;
+  caller_->send(wire::encode(DetourAnswer{is_bridged}));
+  if (!is_bridged || !caller_->is_flushed()) return false;
+  caller_->leave_poller();
+  to_caller_.socket = std::move(*caller_).dismantle();
+  caller_.reset();
+  open(to_caller_);
+  return true;
+}
+
+void DetourPipe::open(Leg& leg) {
+  leg.readiness.emplace(poller_, leg.socket.descriptor(),
+                        os::Readiness::Interest::reading_and_writing);
+  leg.socket.keep_alive(look_interval);
+  leg.socket.retry_steadily();
+  leg.socket.limit_back_off(longest_silence);
+  // A paused end may have no room for any time.
+  leg.socket.retry_for(Duration::max());
+  leg.socket.limit_unsent(buffer_bytes);
+}
+
+DetourPipe::Flow DetourPipe::pass_on(Leg& from, Leg& to) {
+  for (int transfers = 0; transfers < most_transfers_in_a_step; ++transfers) {
+    const bool is_reading = from.waiting.empty();
+    bool& is_ready = is_reading ? from.readiness->readable : to.readiness->writable;
+    if (!is_ready) return Flow::blocked;
+    const os::Transfer transfer =
+        is_reading ? from.socket.receive(from.buffer) : to.socket.send(from.waiting);
+    if (transfer.result == Result::would_block) {
+      is_ready = false;
+    } else if (transfer.result != Result::moved) {
+      from.has_finished = transfer.result == Result::finished;
+      return Flow::ended;
+    } else {
+      from.waiting = is_reading ? std::span{std::as_const(from.buffer)}.first(transfer.bytes)
+                                : from.waiting.subspan(transfer.bytes);
+    }
+  }
+  return Flow::has_more;
+}
+
+}  // namespace relay

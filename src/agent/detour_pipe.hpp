@@ -1,0 +1,58 @@
+// One detour, at its third host: it calls the target, answers the caller, and then passes bytes
+// both ways without looking at them.
+//
+// Each end's kernel sees only its own leg. So when either leg breaks or falls silent, both are
+// reset, and the ends dial again. An end that is only paused still acknowledges, and is waited for.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "channel/channel.hpp"
+
+namespace relay {
+
+class DetourPipe {
+ public:
+  /// `caller` is open, and in no poller. Throws without descriptors or memory.
+  DetourPipe(os::Poller& poller, std::unique_ptr<Channel> caller, const os::Address& target,
+             Time now);
+  DetourPipe(const DetourPipe&) = delete;
+  DetourPipe& operator=(const DetourPipe&) = delete;
+  ~DetourPipe();
+
+  /// Call after every wait on the poller, until it returns false.
+  bool step(Time now);
+  Time deadline() const { return next_step_; }
+
+ private:
+  struct Leg {
+    os::Socket socket;
+    std::optional<os::Readiness> readiness;
+    std::vector<std::byte> buffer;
+    /// What has come on this leg, and the other has yet to take.
+    std::span<const std::byte> waiting;
+    bool has_finished = false;
+  };
+
+  enum class Flow { blocked, has_more, ended };
+
+  /// Returns false once the caller has been declined, or has gone.
+  bool call_target(Time now);
+  void open(Leg& leg);
+  static Flow pass_on(Leg& from, Leg& to);
+
+  os::Poller& poller_;
+  os::Address target_address_;
+  /// Until it has been answered.
+  std::unique_ptr<Channel> caller_;
+  Leg to_caller_;
+  Leg to_target_;
+  Time next_look_;
+  Time next_step_;
+};
+
+}  // namespace relay

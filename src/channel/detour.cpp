@@ -1,0 +1,37 @@
+#include "channel/detour.hpp"
+
+#include <utility>
+
+namespace relay {
+
+DetourCall::DetourCall(os::Poller& poller, const Secret& secret, const os::Address& third,
+                       std::uint64_t third_id, const DetourRequest& request) {
+  os::Socket socket = os::Socket::open(third);
+  socket.avoid_pacing();
+  channel_ = Channel::dial(poller, std::move(socket), third, secret, {Purpose::detour, third_id});
+  channel_->send(wire::encode(request));
+}
+
+DetourCall::State DetourCall::step() {
+  // Whatever follows the answer is the target's.
+  if (!answer_) answer_ = channel_->receive_as<DetourAnswer>();
+  if (answer_) return answer_->is_bridged ? State::bridged : State::declined;
+  switch (channel_->state()) {
+    case Channel::State::connecting:
+      return State::connecting;
+    case Channel::State::greeting:
+      return State::ringing;
+    case Channel::State::open:
+      return State::asking;
+    default:
+      return State::failed;
+  }
+}
+
+os::Socket DetourCall::take() && {
+  const std::unique_ptr<Channel> channel = std::move(channel_);
+  channel->leave_poller();
+  return std::move(*channel).dismantle();
+}
+
+}  // namespace relay
