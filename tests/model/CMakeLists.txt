@@ -1,4 +1,5 @@
-# The Spin models of an epoch's end and of a regroup. They need spin and gcc.
+# The Spin models of an epoch's end, a regroup, a link's resumption and the naming of hosts. They need
+# spin and gcc.
 function(add_model_test name)
   add_test(NAME model.${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check ${ARGN})
   set_tests_properties(model.${name} PROPERTIES LABELS model TIMEOUT 900)
@@ -25,6 +26,9 @@ add_model_test(early_news_in_an_invited_chain ${one_fault} -DCHAIN -DINVITED -DE
 add_model_test(regroup ${regroup})
 add_model_test(regroup_without_the_lowest ${regroup} -DNAMED=1)
 add_model_test(regroup_without_a_half ${regroup} -DNAMED=12)
+add_model_test(resumption_with_more_frames resumption -DFRAMES=2 -DFAULTS=1)
+add_model_test(resumption_with_two_faults resumption -DFRAMES=1 -DFAULTS=2)
+add_model_test(naming naming -DCHANGES=8)
 
 # Each planted bug must break the promise that it is aimed at.
 function(add_model_bug name promise)
@@ -53,3 +57,16 @@ endforeach()
 foreach(bug early_list_counts proposal_without_the_ruling)
   add_model_bug(${bug} one_decision ${regroup} -DNAMED=1)
 endforeach()
+
+set(resumption resumption -DFRAMES=1 -DFAULTS=1)
+add_model_bug(kernels_word_frees retention ${resumption})
+add_model_bug(latest_connection_wins retention ${resumption})
+add_model_bug(old_connection_read order ${resumption})
+add_model_bug(own_call_given_up calm ${resumption})
+add_model_bug(only_one_end_dials delivery ${resumption})
+
+foreach(bug hearsay_counts detours_acknowledgement_counts any_pause_waited_for)
+  add_model_bug(${bug} P4 naming -DCHANGES=8)
+endforeach()
+add_model_bug(one_third_only accuracy naming -DCHANGES=8)
+add_model_bug(paused_third_ignored P5 naming -DCHANGES=8)
