@@ -73,7 +73,7 @@ bool DetourPipe::call_target(Time now) {
   if (outcome == os::Connecting::in_progress && now < next_look_) return true;
 
   const bool is_bridged = outcome == os::Connecting::connected;
-  caller_->send(wire::encode(DetourAnswer{is_bridged}));
+  caller_->send(wire::encode(DetourAnswer{is_bridged, outcome == os::Connecting::refused}));
   if (!is_bridged || !caller_->is_flushed()) return false;
   caller_->leave_poller();
   to_caller_.socket = std::move(*caller_).dismantle();

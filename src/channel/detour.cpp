@@ -15,7 +15,8 @@ DetourCall::DetourCall(os::Poller& poller, const Secret& secret, const os::Addre
 DetourCall::State DetourCall::step() {
   // Whatever follows the answer is the target's.
   if (!answer_) answer_ = channel_->receive_as<DetourAnswer>();
-  if (answer_) return answer_->is_bridged ? State::bridged : State::declined;
+  if (answer_ && answer_->is_bridged) return State::bridged;
+  if (answer_) return answer_->is_refused ? State::refused : State::declined;
   switch (channel_->state()) {
     case Channel::State::connecting:
       return State::connecting;

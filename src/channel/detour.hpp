@@ -26,8 +26,10 @@ struct DetourRequest {
 
 struct DetourAnswer {
   bool is_bridged = false;
+  /// The target's host says that nobody listens there.
+  bool is_refused = false;
 
-  static auto fields(auto& self) { return std::tie(self.is_bridged); }
+  static auto fields(auto& self) { return std::tie(self.is_bridged, self.is_refused); }
 };
 
 /// One attempt through one third. It has no clock, so its owner decides when to give it up.
@@ -40,6 +42,7 @@ class DetourCall {
     // The rest are final.
     bridged,
     declined,  ///< The agent runs, and has no way to the target.
+    refused,   ///< It runs, and the target's host has refused its call.
     failed,    ///< The third is out of reach or gone, or the connection broke.
   };
 

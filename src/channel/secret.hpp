@@ -26,6 +26,7 @@ class Secret {
     diallers_message_key = 'd',
     acceptors_message_key = 'a',
     frame_keys = 'K',
+    link_keys = 'L',
     packet_key = 'P',
     narrowing = 'N',
     fingerprint = 'F',

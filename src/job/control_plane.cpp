@@ -42,6 +42,9 @@ void ControlPlane::step(Time now) {
       deadlock_watch_->step(now);
       presence_check_->step(now);
       wait_tracer_->step(now);
+      switchboard_.wake_by(switchboard_.thirds.step(now));
+      if (auto gauges = link_broker_->take_gauges(); !gauges.empty())
+        parts_.observer.watch_connections(std::move(gauges));
       report_trouble();
       for (const Rank peer : refusal_watch_->step(now))
         tell_agent(DeadLink{peer, /*is_refused=*/true});
@@ -138,6 +141,7 @@ void ControlPlane::enter(SharedRoster roster) {
     generation_->ledger.raise_alarm({Reason::regrouping, interim_cause().detail});
   const int ranks_here = generation_->roster.ranks_of(parts_.self.agent).count();
   next_pace_ = ranks_here < generation_->roster.size() ? Clock::now() + Pace::interval / 4 : never;
+  switchboard_.thirds.enter(generation_->roster, rank);
   link_broker_.emplace(switchboard_, *generation_, parts_.doorbell);
   presence_check_.emplace(switchboard_, *generation_, parts_.ledger_memory->header().attendance,
                           parts_.observer);
@@ -180,12 +184,7 @@ void ControlPlane::report_trouble() {
         concat(name_ranks(generation_->roster, {generation_->self}), ' ', *switchboard_.shortage);
     if (!report_lack(switchboard_.lacking, message)) ledger.raise_alarm({Reason::aborted, message});
   }
-  for (const Rank peer : link_broker_->take_queue_queries()) tell_agent(QueueQuery{peer});
-  for (const Rank peer : link_broker_->take_dead_links()) tell_agent(DeadLink{peer});
-  for (const Rank peer : link_broker_->take_unanswered_calls()) {
-    tell_agent(UnansweredCall{peer});
-    refusal_watch_->suspect(peer, Clock::now());
-  }
+  for (const FromProcess& message : link_broker_->take_messages()) tell_agent(message);
   for (const auto& [peer, has_rare_retries] : ledger.take_stalled_links())
     tell_agent(StalledLink{peer, has_rare_retries});
   const std::optional<Cause> cause = ledger.take_cause();
@@ -326,8 +325,11 @@ void ControlPlane::answer(Caller caller, Time now) {
     tell(*caller.channel, wait_tracer_->answer(*ask, Clock::now()));
     return switchboard_.hang_up(std::move(caller.channel), now);
   }
-  if (message && std::holds_alternative<TrialHello>(*message))
-    return put_off(std::move(caller), now);
+  if (const auto* const ask = message ? std::get_if<AskDone>(&*message) : nullptr) {
+    if (!generation_ || ask->roster_id != generation_->roster.id) return;
+    tell(*caller.channel, DoneReport{generation_->ledger.progress_of(ask->conveyor).done});
+    return switchboard_.hang_up(std::move(caller.channel), now);
+  }
   const Hello* const hello = message ? std::get_if<Hello>(&*message) : nullptr;
   if (hello == nullptr || hello->to != parts_.self.incarnation) return;
   if (!generation_ || hello->roster_id != generation_->roster.id) {
@@ -338,7 +340,7 @@ void ControlPlane::answer(Caller caller, Time now) {
   }
   const Rank rank = generation_->roster.rank_of(hello->from);
   if (rank == Roster::newcomer || rank == generation_->self) return;
-  link_broker_->welcome(rank, *hello, std::move(caller.channel));
+  link_broker_->welcome(rank, *hello, std::move(caller.channel), now);
   switchboard_.wake_by(now);
 }
 

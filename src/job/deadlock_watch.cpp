@@ -116,11 +116,8 @@ bool DeadlockWatch::start(Time now) {
 
 void DeadlockWatch::hear_answers(Time now) {
   sweep(calls_, [&](Call& call) {
-    std::optional<Message> answer = call.channel->receive_as<Message>();
-    if (!answer && !call.channel->is_closed()) {
-      if (call.channel->needs_retry()) switchboard_.wake_by(now + interval);
-      return false;
-    }
+    std::optional<Message> answer = call.question->step(now);
+    if (!call.question->is_over()) return false;
     WaitReport* const report = answer ? std::get_if<WaitReport>(&*answer) : nullptr;
     if (!is_over_ &&
         !(report != nullptr && record(call.rank, std::move(*report), call.dialled, Clock::now()))) {
@@ -143,8 +140,8 @@ void DeadlockWatch::make_calls(Time now) {
 }
 
 void DeadlockWatch::call(Rank rank, const AskWait& ask, Time now) {
-  calls_.push_back({rank, now, put_question(switchboard_, generation_, rank, ask)});
-  switchboard_.wake_by(now);
+  calls_.push_back(
+      {rank, now, std::make_unique<Question>(switchboard_, generation_, rank, ask, now)});
 }
 
 bool DeadlockWatch::record(Rank rank, WaitReport report, Time asked, Time heard) {

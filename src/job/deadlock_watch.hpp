@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "job/link_broker.hpp"
+#include "job/question.hpp"
 
 namespace relay {
 
@@ -30,7 +31,7 @@ class DeadlockWatch {
   struct Call {
     Rank rank = 0;
     Time dialled;
-    std::unique_ptr<Channel> channel;
+    std::unique_ptr<Question> question;
   };
 
   /// For this process. Empty unless it stands still.

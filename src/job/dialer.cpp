@@ -2,216 +2,260 @@
 
 #include <algorithm>
 
+#include "os/sweep.hpp"
+
 namespace relay {
 namespace {
+
+using Stage = Attempt::Stage;
 
 constexpr Duration shortest_back_off = 2ms;
 constexpr Duration longest_back_off = 500ms;
 /// Strangers take the places in a queue as they come free, so a rare caller would never get one.
 constexpr Duration longest_back_off_in_a_crowd = 8ms;
-constexpr std::chrono::seconds late_handshakes_keepalive = 1s;
-constexpr Duration look_at_a_greeting = 100ms;
-constexpr int most_retries_of_a_greeting = 3;
-/// A trial costs nothing but a call, so it need not wait as long.
-constexpr int most_retries_of_a_hello = 2;
+constexpr Duration shortest_time_to_connect = 250ms;
 
-bool has_connected(const Channel& attempt) {
-  using enum Channel::State;
-  return attempt.state() != connecting && attempt.state() != unreachable &&
-         attempt.state() != refused;
-}
-
-/// Nothing is sent before the challenge has come. The kernel counts the SYN as a byte.
-bool awaits_challenge(const Channel& attempt) {
-  return attempt.state() == Channel::State::greeting && attempt.socket().is_acknowledged() &&
-         attempt.socket().peer_signs().delivered_bytes <= 1;
-}
-
-std::optional<Dialer::Awaited> awaited_by(const std::unique_ptr<Channel>& attempt) {
-  if (!attempt || attempt->state() != Channel::State::greeting ||
-      !attempt->socket().is_acknowledged())
-    return std::nullopt;
-  return awaits_challenge(*attempt) ? Dialer::Awaited::challenge : Dialer::Awaited::verdict;
-}
+constexpr Duration head_start_of_direct = 500ms;
+constexpr Duration head_start_of_detours = 1500ms;
+/// After so many, a direct attempt that is held no longer keeps detours from being tried.
+constexpr int failures_of_a_bad_path = 2;
+/// So many thirds are tried in quick succession, and must fail before a peer is reported.
+constexpr int first_thirds = 4;
+constexpr Duration gap_between_first_thirds = 250ms;
+constexpr Duration gap_between_later_thirds = 1s;
 
 }  // namespace
 
-Dialer::Dialer(Switchboard& switchboard, const os::Address& address, const Hello& hello,
-               std::vector<int> descriptors)
+Dialer::Dialer(Switchboard& switchboard, Request request, Time now)
     : switchboard_(switchboard),
-      address_(address),
-      hello_(hello),
-      descriptors_(std::move(descriptors)) {}
+      request_(std::move(request)),
+      began_(now),
+      next_direct_(now),
+      next_detour_(now + head_start_of_direct) {
+  if (request_.address.is_local()) request_.routes = Routes::direct_only;
+  const Thirds& thirds = switchboard.thirds;
+  if (request_.routes == Routes::direct_only) {
+    next_detour_ = never;
+  } else if ((request_.routes == Routes::detour_first || thirds.needs_detour(request_.peer)) &&
+             thirds.count_for(request_.peer) > 0) {
+    next_detour_ = now;
+    next_direct_ = now + head_start_of_detours;
+  }
+  switchboard.wake_by(now);
+}
 
-std::unique_ptr<Channel> Dialer::step(Time now) {
-  if (stuck_attempt_) {
-    if (std::unique_ptr<Channel> accepted = follow_stuck_attempt(now)) return accepted;
+std::optional<Dialer::Answer> Dialer::step(Time now) {
+  for (Attempt& attempt : attempts_) {
+    attempt.step(now);
+    if (attempt.stage() != Stage::answered) continue;
+    switchboard_.thirds.note_route(request_.peer, attempt.third());
+    return Answer{attempt.take_answer(), attempt.take_channel(), attempt.third()};
   }
-  if (patient_attempt_) follow_patient_attempt();
-  if (!channel_ && now >= next_dial_) dial(now);
-  if (channel_) {
-    const std::optional<Message> answer = channel_->receive_as<Message>();
-    if (answer && std::holds_alternative<Accepted>(*answer)) {
-      channel_->socket().stop_keeping_alive();
-      return std::move(channel_);
-    }
-    const bool has_ended =
-        answer || channel_->is_closed() || now >= attempt_deadline() || has_handshake_died(now);
-    if (has_ended || is_stuck(now)) {
-      if (!address_.is_local() && has_connected(*channel_))
-        ending_ = answer || channel_->was_put_off() ? Ending::put_off : Ending::cut_off;
-      if (!has_ended && is_past_handshake() && !stuck_attempt_)
-        stuck_attempt_ = std::move(channel_);
-      drop(now);
-    }
-  }
-  if (probed_for_) follow_probe(now);
-  if (!channel_) {
-    switchboard_.wake_by(next_dial_);
+  sweep(attempts_, [&](const Attempt& attempt) { return judge(attempt, now); });
+  const auto open = std::ranges::find(attempts_, Stage::open, &Attempt::stage);
+  if (open != attempts_.end()) introduce(*open, now);
+
+  if (held_attempt() == nullptr && now >= next_direct_) dial_directly(now);
+  if (held_attempt() != nullptr) {
+    is_refused_ = was_queue_full_ = false;
   } else {
-    switchboard_.wake_by(channel_->needs_retry() ? now + shortest_back_off : attempt_deadline());
-    switchboard_.wake_by(next_examination_);
+    switchboard_.wake_by(next_direct_);
   }
-  return nullptr;
+  if (!is_held_by(/*is_detour=*/true) &&
+      (held_attempt() == nullptr ||
+       (direct_failures_ >= failures_of_a_bad_path && !has_spoken()))) {
+    if (now >= next_detour_) dial_by_third(now);
+    switchboard_.wake_by(next_detour_);
+  }
+  return std::nullopt;
 }
 
-bool Dialer::is_held() const {
-  return !address_.is_local() && channel_ && awaits_challenge(*channel_);
+bool Dialer::judge(const Attempt& attempt, Time now) {
+  const AgentAddress* const third = attempt.third();
+  const Stage stage = attempt.stage();
+  if (third != nullptr && switchboard_.thirds.is_paused(*third)) {
+    owed_thirds_.insert(third);
+    return true;
+  }
+  // Nothing is said before the peer has spoken, so the attempt that loses leaves no trace there.
+  if (stage == Stage::connecting) return is_held_by(third != nullptr);
+  if (!attempt.has_ended()) return false;
+
+  if (stage == Stage::put_off || stage == Stage::cut_off) ending_ = stage;
+  if (stage != Stage::put_off) note_failure(attempt);
+  if (third != nullptr) {
+    was_third_refused_ |= stage == Stage::refused;
+    // That third has done its part.
+    if (stage == Stage::put_off) turn_ = std::max(turn_ - 1, 0);
+    return true;
+  }
+  is_refused_ = stage == Stage::refused;
+  was_queue_full_ = request_.address.is_local() && stage == Stage::unreachable;
+  if (stage == Stage::put_off) next_detour_ = std::max(next_detour_, now + 2 * longest_back_off);
+  next_direct_ = now + back_off_;
+  back_off_ = std::clamp(2 * back_off_, shortest_back_off,
+                         was_queue_full_ ? longest_back_off_in_a_crowd : longest_back_off);
+  return true;
 }
 
-std::optional<Dialer::Awaited> Dialer::awaited() const {
-  if (address_.is_local()) return std::nullopt;
-  return awaited_by(probed_for_ ? probe_ : channel_);
+void Dialer::note_failure(const Attempt& attempt) {
+  if (attempt.third() == nullptr) {
+    direct_failures_ = std::min(direct_failures_ + 1, failures_of_a_bad_path);
+    return;
+  }
+  failed_thirds_.insert(attempt.third());
+  owed_thirds_.erase(attempt.third());
 }
 
-void Dialer::probe(Time now) {
-  if (!probed_for_) probed_for_ = is_held() ? Awaited::challenge : Awaited::verdict;
-  probe_.reset();
-  probe_until_ = now + std::clamp<Duration>(switchboard_.timeouts.timeout / 10, 2s, 5s);
+void Dialer::introduce(Attempt& attempt, Time now) {
+  const auto earlier = std::ranges::find(attempts_, Stage::introduced, &Attempt::stage);
+  const bool must_wait = !request_.may_repeat && earlier != attempts_.end() &&
+                         now < earlier->since() + switchboard_.timeouts.timeout / 2;
+  const Attempt* const kept = must_wait ? &*earlier : &attempt;
+  attempts_.remove_if([&](const Attempt& each) { return &each != kept; });
+  if (!must_wait)
+    attempt.introduce(request_.message(attempt.third() != nullptr), request_.descriptors, now);
+}
+
+void Dialer::dial_directly(Time now) {
+  next_direct_ = now + time_to_connect(now);
+  make_room_for_direct(now);
   try {
-    probe_ = Channel::dial(switchboard_.poller, address_, switchboard_.secret,
-                           {Purpose::link, hello_.to});
-  } catch (const os::Exhausted&) {
-    // The call can do without one.
+    Attempt& attempt = attempts_.emplace_back(switchboard_, request_.address, request_.incarnation,
+                                              nullptr, nullptr, now);
+    // It may have connected or failed at once.
+    attempt.step(now);
+    if (judge(attempt, now)) attempts_.pop_back();
+  } catch (const os::Exhausted& error) {
+    if (attempts_.empty() && request_.is_essential) switchboard_.note_shortage(error);
+    attempts_.clear();
+    next_direct_ = now + (request_.is_essential ? shortest_back_off : longest_back_off);
   }
-  switchboard_.wake_by(now);
 }
 
-/// A probe gets the Hello only once it has taken the attempt's place, so the peer never has two.
-void Dialer::follow_probe(Time now) {
-  using enum Channel::State;
-  const bool is_for_challenge = probed_for_ == Awaited::challenge;
-  if (channel_ && channel_->state() == greeting && (!is_for_challenge || is_held())) {
-    if (probe_) probe_->receive();
-    const bool is_ahead =
-        probe_ && (probe_->state() == open ||
-                   (is_for_challenge && probe_->state() == greeting && !awaits_challenge(*probe_)));
-    if (!is_ahead) {
-      if (probe_ && probe_->is_closed()) {
-        if (probe_->was_put_off()) ending_ = Ending::put_off;
-        probe_.reset();
-      }
-      if (now >= probe_until_ && !awaited()) probe(now);
-      return;
-    }
-    channel_ = std::move(probe_);
-    introduce();
-    switchboard_.wake_by(now);
+/// One earlier attempt stays, since on a slow or lossy path fresh ones would all end too soon.
+void Dialer::make_room_for_direct(Time now) {
+  std::vector<const Attempt*> direct;
+  for (const Attempt& attempt : attempts_) {
+    if (attempt.third() == nullptr) direct.push_back(&attempt);
   }
-  probe_.reset();
-  probed_for_.reset();
+  if (direct.size() < 2) return;
+  const Attempt& older = *direct.front();
+  const Attempt& newer = *direct.back();
+  const bool keeps_older =
+      older.stage() > newer.stage() ||
+      (older.stage() == newer.stage() && now < older.since() + switchboard_.timeouts.timeout);
+  const Attempt* const dropped = keeps_older ? &newer : &older;
+  attempts_.remove_if([&](const Attempt& each) { return &each == dropped; });
 }
 
 /// The kernel's own retries grow ever further apart, so a fresh attempt finds a healed path sooner.
 /// Each has a new port, and so may be given a different route.
-Time Dialer::attempt_deadline() const {
-  if (!is_connecting()) return never;
-  return dialled_at_ + std::clamp<Duration>(switchboard_.timeouts.timeout / 10, 1s, 5s);
+Duration Dialer::time_to_connect(Time now) const {
+  const auto longest = std::clamp<Duration>(switchboard_.timeouts.timeout / 10, 1s, 5s);
+  return request_.is_urgent ? std::clamp((now - began_) / 8, shortest_time_to_connect, longest)
+                            : longest;
 }
 
-void Dialer::dial(Time now) {
-  dialled_at_ = now;
-  next_examination_ = address_.is_local() ? never : now + switchboard_.timeouts.timeout;
+void Dialer::dial_by_third(Time now) {
+  next_detour_ = now + gap_between_first_thirds;
+  if (attempts_by(/*is_detour=*/true) >= first_thirds) {
+    const auto stale = std::ranges::find_if(attempts_, [](const Attempt& attempt) {
+      return attempt.third() != nullptr && attempt.stage() != Stage::connecting;
+    });
+    if (stale == attempts_.end()) return;
+    note_failure(*stale);
+    attempts_.erase(stale);
+  }
+  Thirds::Ticket ticket = switchboard_.thirds.take_ticket();
+  const AgentAddress* const third = ticket ? choose_third() : nullptr;
+  if (third == nullptr) return;
+  if (has_tried_thirds()) next_detour_ = now + gap_between_later_thirds;
   try {
-    os::Socket socket = os::Socket::open(address_);
-    socket.avoid_pacing();
-    channel_ = Channel::dial(switchboard_.poller, std::move(socket), address_, switchboard_.secret,
-                             {Purpose::link, hello_.to});
-  } catch (const os::Exhausted& error) {
-    if (!std::exchange(patient_attempt_, nullptr)) switchboard_.note_shortage(error);
-    return drop(now);
+    attempts_.emplace_back(switchboard_, request_.address, request_.incarnation, third,
+                           std::move(ticket), now);
+  } catch (const os::Exhausted&) {
+    // The direct attempts tell of a shortage that lasts.
   }
-  introduce();
 }
 
-void Dialer::introduce() {
-  tell(*channel_, stuck_attempt_ ? Message{TrialHello{hello_}} : Message{hello_}, descriptors_);
-}
-
-std::unique_ptr<Channel> Dialer::follow_stuck_attempt(Time now) {
-  os::Socket& socket = stuck_attempt_->socket();
-  const std::optional<Message> answer = stuck_attempt_->receive_as<Message>();
-  if (answer && std::holds_alternative<Accepted>(*answer)) {
-    socket.stop_keeping_alive();
-    return std::move(stuck_attempt_);
+const AgentAddress* Dialer::choose_third() {
+  Thirds& thirds = switchboard_.thirds;
+  const auto is_in_use = [&](const AgentAddress* third) {
+    return std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
+      return attempt.third() == third && attempt.stage() == Stage::connecting;
+    });
+  };
+  for (const AgentAddress* const third : owed_thirds_) {
+    if (!thirds.is_paused(*third) && !is_in_use(third)) return third;
   }
-  const bool has_ended = answer || stuck_attempt_->is_closed() ||
-                         socket.peer_signs().is_deaf(switchboard_.timeouts.for_one_connection());
-  if (!has_ended && !socket.is_acknowledged()) {
-    switchboard_.wake_by(now + look_at_a_greeting);
-    return nullptr;
+  const int count = thirds.count_for(request_.peer);
+  if (count == 0) next_detour_ = never;
+  for (int tries = 0; tries < count; ++tries) {
+    const AgentAddress* const third = &thirds.candidate(request_.peer, turn_++);
+    if (thirds.is_paused(*third)) {
+      owed_thirds_.insert(third);
+    } else if (count > 1 && third == request_.failed_third) {
+      request_.failed_third = nullptr;
+    } else if (!is_in_use(third)) {
+      return third;
+    }
   }
-  drop(now);
-  probe_.reset();
-  probed_for_.reset();
-  channel_ = std::move(stuck_attempt_);
-  if (answer || !has_ended) ending_ = Ending::put_off;
-  if (has_ended) drop(now);
   return nullptr;
 }
 
-void Dialer::follow_patient_attempt() {
-  // Nothing is said before the peer has spoken, so the attempt that loses leaves no trace there.
-  const bool has_lost = is_answered();
-  if (!has_lost) patient_attempt_->receive();
-  if (has_lost || patient_attempt_->is_closed()) {
-    patient_attempt_.reset();
-  } else if (patient_attempt_->state() != Channel::State::connecting) {
-    channel_ = std::move(patient_attempt_);
+void Dialer::distrust() {
+  for (Attempt& attempt : attempts_) {
+    if (!attempt.is_held()) continue;
+    attempt.distrust();
+    note_failure(attempt);
+    if (attempt.third() == nullptr) next_direct_ = {};
   }
+  switchboard_.wake_by({});
 }
 
-/// Only keepalive can tell a paused peer from one whose reset was lost, or from a dead route.
-bool Dialer::has_handshake_died(Time now) {
-  if (now < next_examination_) return false;
-  next_examination_ = now + switchboard_.timeouts.timeout;
-  channel_->socket().keep_alive(late_handshakes_keepalive);
-  return channel_->socket().peer_signs().is_deaf(switchboard_.timeouts.for_one_connection());
+const Attempt* Dialer::held_attempt() const {
+  const auto held = std::ranges::find_if(attempts_, &Attempt::is_held);
+  return held != attempts_.end() ? &*held : nullptr;
 }
 
-/// A paused peer's kernel acknowledges what it is sent.
-bool Dialer::is_stuck(Time now) {
-  if (address_.is_local() || is_connecting() || channel_->socket().is_acknowledged()) return false;
-  switchboard_.wake_by(now + look_at_a_greeting);
-  return channel_->socket().peer_signs().unanswered >=
-         (is_past_handshake() ? most_retries_of_a_hello : most_retries_of_a_greeting);
+bool Dialer::is_held_by(bool is_detour) const {
+  return std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
+    return attempt.is_held() && (attempt.third() != nullptr) == is_detour;
+  });
 }
 
-void Dialer::drop(Time now) {
-  // There is no other way for a local socket to be out of reach.
-  was_queue_full_ =
-      address_.is_local() && channel_ && channel_->state() == Channel::State::unreachable;
-  if (!is_connecting()) {
-    if (channel_) channel_->socket().reset_on_close();
-    patient_attempt_.reset();
-  } else if (!patient_attempt_ || now >= patient_until_) {
-    patient_attempt_ = std::move(channel_);
-    patient_until_ = now + switchboard_.timeouts.timeout;
-  }
-  channel_.reset();
-  next_dial_ = now + back_off_;
-  back_off_ = std::clamp(2 * back_off_, shortest_back_off,
-                         was_queue_full_ ? longest_back_off_in_a_crowd : longest_back_off);
+int Dialer::attempts_by(bool is_detour) const {
+  return static_cast<int>(std::ranges::count_if(attempts_, [&](const Attempt& attempt) {
+    return (attempt.third() != nullptr) == is_detour;
+  }));
+}
+
+std::optional<std::uint64_t> Dialer::held_progress() const {
+  const Attempt* const held = held_attempt();
+  return held != nullptr ? std::optional{held->progress()} : std::nullopt;
+}
+
+bool Dialer::has_spoken() const {
+  return std::ranges::any_of(attempts_, [](const Attempt& attempt) {
+    return attempt.stage() == Stage::introduced && attempt.is_held();
+  });
+}
+
+bool Dialer::is_refused_everywhere() const {
+  return is_refused_ && (was_third_refused_ || has_tried_thirds());
+}
+
+bool Dialer::has_tried_thirds() const {
+  if (request_.routes == Routes::direct_only) return true;
+  const int wanted = std::min(switchboard_.thirds.count_for(request_.peer), first_thirds);
+  return owed_thirds_.empty() && std::ssize(failed_thirds_) >= wanted;
+}
+
+bool Dialer::awaits_a_paused_third() const {
+  return std::ranges::any_of(owed_thirds_, [&](const AgentAddress* third) {
+    return switchboard_.thirds.is_paused(*third);
+  });
 }
 
 }  // namespace relay

@@ -1,85 +1,109 @@
-// A call for one link, which is made again and again until it is accepted.
+// A call to another process, which is made again and again until it is answered: directly, and
+// through third hosts once that is slow or fails. The attempts race, and the first whose handshake
+// ends carries the message. While the peer's kernel holds one, no more are made.
 #pragma once
 
+#include <functional>
+#include <list>
 #include <memory>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
-#include "job/messages.hpp"
-#include "job/switchboard.hpp"
+#include "job/attempt.hpp"
 
 namespace relay {
 
 class Dialer {
  public:
-  /// How an attempt over TCP ended that had connected.
-  enum class Ending {
-    put_off,  ///< The peer has asked to be called again, or has the Hello after all.
-    cut_off,  ///< Without a word from the peer.
+  enum class Routes { direct_only, direct_first, detour_first };
+
+  struct Request {
+    Rank peer = 0;
+    std::uint64_t incarnation = 0;
+    os::Address address;
+    /// Called for each attempt that is to carry it.
+    std::function<Message(bool is_detour)> message;
+    /// They go with the message, and must outlive the call.
+    std::vector<int> descriptors{};
+    Routes routes = Routes::direct_first;
+    /// A third to leave until last.
+    const AgentAddress* failed_third = nullptr;
+    /// Items wait for it, so a path that heals must be found soon.
+    bool is_urgent = false;
+    /// A lack of descriptors fails the job.
+    bool is_essential = false;
+    /// Whether the peer can make up for having acted on a message that is then sent again.
+    bool may_repeat = true;
   };
 
-  /// What an attempt over TCP waits for in its handshake, once the peer's kernel has all its bytes.
-  enum class Awaited { challenge, verdict };
+  struct Answer {
+    Message message;
+    std::unique_ptr<Channel> channel;
+    /// Null if it came directly.
+    const AgentAddress* third = nullptr;
+  };
 
-  /// The descriptors go with every Hello, and must outlive it.
-  Dialer(Switchboard& switchboard, const os::Address& address, const Hello& hello,
-         std::vector<int> descriptors);
+  Dialer(Switchboard& switchboard, Request request, Time now);
 
-  /// Call at every step, until it returns the connection.
-  std::unique_ptr<Channel> step(Time now);
-  /// Whether the peer's kernel has taken the current attempt, or has said that its queue is full.
-  /// A paused peer leaves it at that.
-  bool is_answered() const { return channel_ ? !is_connecting() : was_queue_full_; }
-  /// Whether the peer's kernel has taken the current attempt over TCP, and no challenge has come.
-  bool is_held() const;
-  /// By the latest probe, if there has been one beside the current attempt.
-  std::optional<Awaited> awaited() const;
-  bool is_past_handshake() const { return channel_ && channel_->state() == Channel::State::open; }
-  /// For an attempt that waits: makes a fresh one beside it, since the peer's kernel may have
-  /// backed off. That takes over only if it gets further, so a lossy path loses nothing by it.
-  void probe(Time now);
-  /// Each is given once, after the step in which it came about.
-  std::optional<Ending> take_ending() { return std::exchange(ending_, std::nullopt); }
+  /// Call at every step, until it returns the answer.
+  std::optional<Answer> step(Time now);
+
+  /// Whether the peer's kernel holds an attempt, or has said that its queue is full. A paused peer
+  /// leaves it at that.
+  bool is_held() const { return was_queue_full_ || held_attempt() != nullptr; }
+  /// Only a neighbour's kernel says so.
+  bool was_queue_full() const { return was_queue_full_; }
+  /// Equal for as long as the same attempt is held, and gets no further.
+  std::optional<std::uint64_t> held_progress() const;
+  /// Makes fresh attempts beside those that are held. They take over only if they get further.
+  void distrust();
+  /// Whether a message is on its way, on which the peer may have acted.
+  bool has_spoken() const;
+  /// Whether the last direct attempt was refused, and none has been held since.
+  bool is_refused() const { return is_refused_; }
+  /// The same, and no third may still find a way.
+  bool is_refused_everywhere() const;
+  /// Whether enough thirds have failed, and none is left that was passed over as paused.
+  bool has_tried_thirds() const;
+  bool awaits_a_paused_third() const;
+  /// How an attempt ended that had reached the peer. Each is given once.
+  std::optional<Attempt::Stage> take_ending() { return std::exchange(ending_, std::nullopt); }
 
  private:
-  bool is_connecting() const { return channel_ && channel_->state() == Channel::State::connecting; }
-  Time attempt_deadline() const;
-  void dial(Time now);
-  void follow_patient_attempt();
-  void follow_probe(Time now);
-  /// Returns it if it has been accepted.
-  std::unique_ptr<Channel> follow_stuck_attempt(Time now);
-  bool has_handshake_died(Time now);
-  bool is_stuck(Time now);
-  void introduce();
-  void drop(Time now);
+  const Attempt* held_attempt() const;
+  bool is_held_by(bool is_detour) const;
+  int attempts_by(bool is_detour) const;
+  /// Returns whether it is to be dropped.
+  bool judge(const Attempt& attempt, Time now);
+  void note_failure(const Attempt& attempt);
+  void introduce(Attempt& attempt, Time now);
+  void dial_directly(Time now);
+  void make_room_for_direct(Time now);
+  Duration time_to_connect(Time now) const;
+  void dial_by_third(Time now);
+  const AgentAddress* choose_third();
 
   Switchboard& switchboard_;
-  os::Address address_;
-  Hello hello_;
-  std::vector<int> descriptors_;
+  Request request_;
+  Time began_;
+  /// Oldest first.
+  std::list<Attempt> attempts_;
+  std::optional<Attempt::Stage> ending_;
 
-  std::unique_ptr<Channel> channel_;
-  /// An earlier one that is still unanswered. On a slow path, fresh attempts would all end too
-  /// soon.
-  std::unique_ptr<Channel> patient_attempt_;
-  Time patient_until_{};
-  /// One whose Hello is not acknowledged. The peer may have made its link of it all the same, so it
-  /// can't be given up. Until it ends, the attempts are trials, which tell a bad path from one bad
-  /// connection.
-  std::unique_ptr<Channel> stuck_attempt_;
-  std::unique_ptr<Channel> probe_;
-  /// What the current attempt lacks, from the first probe beside it.
-  std::optional<Awaited> probed_for_;
-  Time probe_until_{};
-  Time dialled_at_{};
-  Time next_dial_{};
-  /// Of a handshake that is late.
-  Time next_examination_ = never;
+  Time next_direct_;
   Duration back_off_{};
+  int direct_failures_ = 0;
   bool was_queue_full_ = false;
-  std::optional<Ending> ending_;
+  bool is_refused_ = false;
+
+  Time next_detour_;
+  int turn_ = 0;
+  std::set<const AgentAddress*> failed_thirds_;
+  /// They were paused when their turn came, and have not failed since.
+  std::set<const AgentAddress*> owed_thirds_;
+  bool was_third_refused_ = false;
 };
 
 }  // namespace relay

@@ -30,6 +30,7 @@ class Generation {
         self(own_rank),
         ledger(*memory, on_cause),
         wait_board(on_cause, /*calls_the_roll=*/own_rank == 0),
+        wake_control_thread(std::move(on_cause)),
         ledger_memory_(std::move(memory)),
         own_entry_(roster.members[own_rank]) {}
 
@@ -42,6 +43,7 @@ class Generation {
   const Rank self;
   Ledger ledger;
   WaitBoard wait_board;
+  const std::function<void()> wake_control_thread;
   BackOffKeeper back_off_keeper;
   detail::ThreadGuard thread_guard;
 

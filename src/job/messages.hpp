@@ -1,5 +1,5 @@
 // How one process calls another for a conveyor's link. The dialler opens with a Hello, and the
-// answer is Accepted or Later. In a roll call it opens with AskWait, and gets a WaitReport.
+// answer is Accepted, Later or LetGo. In a roll call it opens with AskWait, and gets a WaitReport.
 #pragma once
 
 #include <cstdint>
@@ -25,21 +25,40 @@ struct Hello {
   int hop = 0;
   /// The fingerprint of the dialler's plan for the conveyor.
   std::uint64_t plan = 0;
+  /// Zero for the link's first connection. See link_keeper.hpp.
+  std::uint64_t count = 0;
+  bool is_detour = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.from, self.to, self.roster_id, self.conveyor, self.hop, self.plan);
+    return std::tie(self.from, self.to, self.roster_id, self.conveyor, self.hop, self.plan,
+                    self.count, self.is_detour);
   }
 };
 
 using Accepted = Signal<20>;
-/// This process is not in the dialler's generation, or not yet.
+/// This process is not in the dialler's generation or not ready for it, or has a later connection.
 using Later = Signal<21>;
 
-/// Shows whether a Hello would get through. It is as long, and the answer is always Later.
-struct TrialHello {
-  Hello hello;
+/// This process has destroyed the conveyor.
+struct LetGo {
+  /// Its last epoch that is done.
+  Epoch done = 0;
 
-  static auto fields(auto& self) { return std::tie(self.hello); }
+  static auto fields(auto& self) { return std::tie(self.done); }
+};
+
+/// See done_query.hpp.
+struct AskDone {
+  std::uint64_t roster_id = 0;
+  ConveyorId conveyor = 0;
+
+  static auto fields(auto& self) { return std::tie(self.roster_id, self.conveyor); }
+};
+
+struct DoneReport {
+  Epoch done = 0;
+
+  static auto fields(auto& self) { return std::tie(self.done); }
 };
 
 struct AskWait {
@@ -114,7 +133,7 @@ struct QueueReport {
 };
 
 using Message = std::variant<Hello, Accepted, Later, AskWait, WaitReport, AskPresence,
-                             PresenceReport, AskQueue, QueueReport, TrialHello>;
+                             PresenceReport, AskQueue, QueueReport, LetGo, AskDone, DoneReport>;
 
 inline void tell(Channel& channel, const Message& message, std::vector<int> descriptors = {}) {
   channel.send(wire::encode(message), std::move(descriptors));
@@ -122,6 +141,8 @@ inline void tell(Channel& channel, const Message& message, std::vector<int> desc
 
 /// Where a process listens for others on its node.
 os::Address local_address_of(std::uint64_t incarnation);
+/// One that can't be parsed becomes one that can't be reached.
+os::Address address_at(const std::string& ip, std::uint16_t port);
 /// How `caller` reaches `member`.
 os::Address address_of(const Member& member, const Member& caller);
 

@@ -196,9 +196,9 @@ std::optional<std::map<LinkId, LinkParts>> Process::connect_links(
     plane.link_broker().order(conveyor, plan, links, now);
     return true;
   });
-  const auto collect = [&](ControlPlane& plane, Time) {
+  const auto collect = [&](ControlPlane& plane, Time now) {
     if (generation.ledger.is_halted()) return true;
-    parts = plane.link_broker().collect();
+    parts = plane.link_broker().collect(now);
     return parts.has_value();
   };
   control_->run(collect, meanwhile);

@@ -2,30 +2,29 @@
 #pragma once
 
 #include <algorithm>
-#include <chrono>
 #include <memory>
 #include <optional>
 #include <type_traits>
 
-#include "job/generation.hpp"
-#include "job/messages.hpp"
-#include "job/switchboard.hpp"
+#include "job/link_call.hpp"
 
 namespace relay {
 
 /// The call has no time limit, since each would stay in the queue of a paused process.
-inline std::unique_ptr<Channel> put_question(Switchboard& switchboard, const Generation& generation,
-                                             Rank rank, const Message& question) {
-  constexpr std::chrono::seconds keepalive{30};
-  const Member& member = generation.roster.members[rank];
-  const os::Address address = address_of(member, generation.own_entry());
-  auto channel = Channel::dial(switchboard.poller, address, switchboard.secret,
-                               {Purpose::link, member.incarnation});
-  channel->socket().reset_on_close();
-  if (!address.is_local()) channel->socket().keep_alive(keepalive);
-  tell(*channel, question);
-  return channel;
-}
+class Question {
+ public:
+  Question(Switchboard& switchboard, const Generation& generation, Rank rank, Message message,
+           Time now);
+
+  /// Call at every step until it is over. Returns the answer, if it ends with one.
+  std::optional<Message> step(Time now);
+  /// The peer has answered or hung up, or is not there.
+  bool is_over() const { return is_over_; }
+
+ private:
+  Dialer dialer_;
+  bool is_over_ = false;
+};
 
 /// A question that is put to one process again and again, more and more seldom.
 class Inquiry {
@@ -41,24 +40,20 @@ class Inquiry {
                                const Message& question, OwnAnswer own_answer, Time now) {
     std::optional<Message> reply;
     try {
-      if (!channel_ && now >= next_call()) {
+      if (!call_ && now >= next_call()) {
         dialled_ = now;
         if (rank_ == generation.self) {
           reply = own_answer();
         } else {
-          channel_ = put_question(switchboard, generation, rank_, question);
+          call_ = std::make_unique<Question>(switchboard, generation, rank_, question, now);
         }
       }
-      if (channel_) reply = channel_->receive_as<Message>();
-      if (channel_ && (reply || channel_->is_closed())) channel_.reset();
+      if (call_) reply = call_->step(now);
+      if (call_ && call_->is_over()) call_.reset();
     } catch (const os::Exhausted&) {
-      channel_.reset();
+      call_.reset();
     }
-    if (!channel_) {
-      switchboard.wake_by(next_call());
-    } else if (channel_->needs_retry()) {
-      switchboard.wake_by(now + 1s);
-    }
+    if (!call_) switchboard.wake_by(next_call());
     const Report* const report = reply ? std::get_if<Report>(&*reply) : nullptr;
     return report != nullptr ? std::optional{*report} : std::nullopt;
   }
@@ -73,7 +68,7 @@ class Inquiry {
   Duration longest_;
   Time began_;
   Time dialled_{};
-  std::unique_ptr<Channel> channel_;
+  std::unique_ptr<Question> call_;
 };
 
 }  // namespace relay

@@ -1,7 +1,7 @@
-// Calls a rank whose link has broken or can't be made, for as long as its host refuses the calls. A
-// paused process's kernel takes or ignores a call, so one that is refused for the whole timeout is
-// with a process that is dead or behind a firewall. That needs no word from the rank's own agent,
-// which may be paused.
+// Calls a rank whose link has broken for good, as one over UCX does, for as long as its host
+// refuses the calls. A paused process's kernel takes or ignores a call, so one that is refused for
+// the whole timeout is with a process that is dead or behind a firewall. That needs no word from
+// the rank's own agent, which may be paused.
 #pragma once
 
 #include <map>
@@ -18,8 +18,6 @@ class RefusalWatch {
   RefusalWatch(Switchboard& switchboard, const Generation& generation)
       : switchboard_(switchboard), generation_(generation) {}
 
-  /// Only the first time counts.
-  void suspect(Rank peer, Time now);
   /// Returns those that have refused every call for the timeout, each once.
   std::vector<Rank> step(Time now);
 
@@ -31,6 +29,8 @@ class RefusalWatch {
     std::optional<os::Socket> attempt{};
   };
 
+  /// Only the first time counts.
+  void suspect(Rank peer, Time now);
   /// Returns false once the peer has taken a call.
   bool call(Rank peer, Suspect& suspect, Time now) const;
 

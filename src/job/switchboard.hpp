@@ -1,5 +1,5 @@
-// What every part of the control thread shares: its poller, the job's secret and timeouts, and the
-// connections that are on their way out.
+// What every part of the control thread shares: its poller, the job's secret and timeouts, the
+// hosts that can carry its calls, and the connections that are on their way out.
 #pragma once
 
 #include <list>
@@ -8,6 +8,7 @@
 #include <string>
 
 #include "channel/channel.hpp"
+#include "job/thirds.hpp"
 #include "os/lack.hpp"
 #include "roster/timeouts.hpp"
 
@@ -37,6 +38,7 @@ class Switchboard {
   os::Poller poller;
   const Secret secret;
   const Timeouts timeouts;
+  Thirds thirds{poller, secret};
   /// What note_shortage() was last told, and what is lacking.
   std::optional<std::string> shortage;
   const char* lacking = nullptr;

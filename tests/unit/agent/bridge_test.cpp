@@ -102,10 +102,10 @@ TEST_F(BridgeTest, ItLeadsOnlyToMembers) {
   EXPECT_FALSE(target.accept());
 }
 
-TEST_F(BridgeTest, AMemberThatDoesNotListenIsDeclined) {
+TEST_F(BridgeTest, AMemberThatDoesNotListenIsRefused) {
   target = {};
   DetourCall detour = call(member_id);
-  EXPECT_EQ(outcome_of(detour), declined);
+  EXPECT_EQ(outcome_of(detour), refused);
 }
 
 TEST_F(BridgeTest, AMemberThatIsSilentIsDeclined) {

@@ -408,7 +408,7 @@ TEST_F(TurnedAway, InSilenceAnAttemptThatHadItsChallengeMayStillBeAnswered) {
   EXPECT_FALSE(is_reported_within(2 * timeout, [&] {
     if (first.receive()) tell(first, Accepted{});
   }));
-  EXPECT_TRUE(plane.link_broker().collect());
+  EXPECT_TRUE(plane.link_broker().collect(now));
 }
 
 TEST_F(TurnedAway, InSilenceForLessThanTheTimeoutOnlyDelays) {
@@ -426,7 +426,7 @@ TEST_F(TurnedAway, InSilenceForLessThanTheTimeoutOnlyDelays) {
     }
   }));
   EXPECT_EQ(callers.size(), 1U);
-  EXPECT_TRUE(plane.link_broker().collect());
+  EXPECT_TRUE(plane.link_broker().collect(now));
 }
 
 TEST_F(TurnedAway, InSilenceTheFirstAttemptMayStillBeAnswered) {
@@ -437,7 +437,7 @@ TEST_F(TurnedAway, InSilenceTheFirstAttemptMayStillBeAnswered) {
   EXPECT_FALSE(is_reported_within(2 * timeout, [&] {
     if (first->receive()) tell(*first, Accepted{});
   }));
-  EXPECT_TRUE(plane.link_broker().collect());
+  EXPECT_TRUE(plane.link_broker().collect(now));
 }
 
 TEST_F(TurnedAway, ByWhatMayBeAFullQueueIsNoDeadLink) {

@@ -36,6 +36,12 @@ std::set<std::uint32_t> unanswered_callers_of(const os::Socket& listener) {
   return ports;
 }
 
+Dialer::Request direct_call_to(const os::Socket& listener) {
+  return {.address = listener.own_address(),
+          .message = [](bool) { return Hello{}; },
+          .routes = Dialer::Routes::direct_only};
+}
+
 struct StalledCall {
   explicit StalledCall(const Timeouts& timeouts) : switchboard(Secret{"sesame"}, timeouts) {}
 
@@ -46,13 +52,13 @@ struct StalledCall {
     return test::eventually(switchboard.poller, [&] {
       dialer.step(now);
       if (auto connection = listener.accept()) connections.push_back(std::move(*connection));
-      return connections.size() > count_before && dialer.is_answered();
+      return connections.size() > count_before && dialer.is_held();
     });
   }
 
   bool is_connected_after(Duration span) {
     dialer.step(now += span);
-    return dialer.is_answered();
+    return dialer.is_held();
   }
 
   /// Returns the ports that were seen to call meanwhile.
@@ -68,8 +74,8 @@ struct StalledCall {
   os::Socket listener = test::listen_on_loopback();
   std::vector<os::Socket> connections;
   Switchboard switchboard;
-  Dialer dialer{switchboard, listener.own_address(), {}, {}};
   Time now = Time{} + 1h;
+  Dialer dialer{switchboard, direct_call_to(listener), now};
 };
 
 TEST(Dialer, WaitsForEverForAPausedPeerAndDoesNotFillItsQueue) {
@@ -84,15 +90,15 @@ TEST(Dialer, ANeighbourWhoseQueueIsFullHasAnswered) {
   ASSERT_EQ(::listen(listener.descriptor().number(), 0), 0);
   const os::Socket stranger = test::connect_to(listener.own_address());
   Switchboard switchboard{Secret{"sesame"}, {.timeout = 30s}};
-  Dialer dialer{switchboard, listener.own_address(), {}, {}};
   Time now = Time{} + 1h;
+  Dialer dialer{switchboard, direct_call_to(listener), now};
   for (int look = 0; look < 20; ++look) {
     dialer.step(now += 100ms);
-    EXPECT_TRUE(dialer.is_answered());
+    EXPECT_TRUE(dialer.is_held());
   }
   listener = {};
   dialer.step(now += 1s);
-  EXPECT_FALSE(dialer.is_answered());
+  EXPECT_FALSE(dialer.is_held());
 }
 
 TEST(Dialer, AnAnswerCountsThoughFreshAttemptsHaveBeenMadeSince) {

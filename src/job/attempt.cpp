@@ -1,0 +1,123 @@
+#include "job/attempt.hpp"
+
+#include <utility>
+
+namespace relay {
+namespace {
+
+constexpr Duration retry_after_shortage = 2ms;
+constexpr Duration look_interval = 100ms;
+/// Until then a third is taken to run.
+constexpr Duration time_for_a_third = 250ms;
+constexpr Duration time_to_bridge = DetourCall::longest_try + 3s;
+constexpr std::chrono::seconds late_handshakes_keepalive = 1s;
+constexpr int most_retries = 2;
+
+}  // namespace
+
+Attempt::Attempt(Switchboard& switchboard, const os::Address& address, std::uint64_t incarnation,
+                 const AgentAddress* third, Thirds::Ticket ticket, Time now)
+    : switchboard_(switchboard),
+      address_(address),
+      incarnation_(incarnation),
+      third_(third),
+      ticket_(std::move(ticket)),
+      since_(now),
+      next_examination_(address.is_local() ? never : now + switchboard.timeouts.timeout) {
+  if (third != nullptr) {
+    detour_ = switchboard.thirds.call(*third, {incarnation});
+    return;
+  }
+  os::Socket socket = os::Socket::open(address);
+  socket.avoid_pacing();
+  greet(std::move(socket));
+}
+
+Attempt::~Attempt() {
+  // Or the kernel would go on trying to deliver a Hello that has been given up.
+  if (channel_) channel_->socket().reset_on_close();
+}
+
+void Attempt::greet(os::Socket socket) {
+  channel_ = Channel::dial(switchboard_.poller, std::move(socket), address_, switchboard_.secret,
+                           {Purpose::link, incarnation_});
+}
+
+void Attempt::step(Time now) {
+  if (detour_) follow_detour(now);
+  if (channel_) follow_channel(now);
+  if (third_ == nullptr || has_ended()) return;
+  if (now >= since_ + time_for_a_third) switchboard_.thirds.check(*third_, now);
+  switchboard_.wake_by(now + time_for_a_third);
+}
+
+void Attempt::follow_detour(Time now) {
+  using enum DetourCall::State;
+  const DetourCall::State state = detour_->step();
+  if (state == bridged) {
+    ticket_.reset();
+    return greet(std::move(*std::exchange(detour_, nullptr)).take());
+  }
+  if (state == refused) {
+    stage_ = Stage::refused;
+  } else if (state == declined || state == failed || now >= since_ + time_to_bridge) {
+    stage_ = Stage::unreachable;
+  }
+}
+
+void Attempt::follow_channel(Time now) {
+  if (std::optional<Message> answer = channel_->receive_as<Message>()) {
+    const bool is_put_off = std::holds_alternative<Later>(*answer);
+    stage_ = is_put_off ? Stage::put_off : Stage::answered;
+    answer_ = std::move(*answer);
+    return;
+  }
+  using enum Channel::State;
+  const Channel::State state = channel_->state();
+  if (state == connecting) return;
+  if (state == unreachable || state == refused) {
+    stage_ = state == refused ? Stage::refused : Stage::unreachable;
+  } else if (channel_->is_closed() || has_died(now)) {
+    stage_ = channel_->was_put_off() ? Stage::put_off : Stage::cut_off;
+  } else if (stage_ != Stage::introduced) {
+    stage_ = state == open ? Stage::open : Stage::greeting;
+  }
+  if (has_ended()) return;
+  switchboard_.wake_by(channel_->needs_retry() ? now + retry_after_shortage : next_examination_);
+  const bool is_waiting = !address_.is_local() && !channel_->socket().is_acknowledged();
+  is_stuck_ = is_waiting && channel_->socket().peer_signs().unanswered >= most_retries;
+  if (is_waiting) switchboard_.wake_by(now + look_interval);
+}
+
+/// Only keepalive can tell a paused peer from one whose reset was lost, or from a dead route.
+bool Attempt::has_died(Time now) {
+  if (now < next_examination_) return false;
+  next_examination_ = now + switchboard_.timeouts.timeout;
+  channel_->socket().keep_alive(late_handshakes_keepalive);
+  keeps_alive_ = true;
+  return channel_->socket().peer_signs().is_deaf(switchboard_.timeouts.for_one_connection());
+}
+
+void Attempt::introduce(const Message& message, std::vector<int> descriptors, Time now) {
+  tell(*channel_, message, std::move(descriptors));
+  stage_ = Stage::introduced;
+  since_ = now;
+  is_distrusted_ = false;
+  switchboard_.wake_by(now + (channel_->needs_retry() ? retry_after_shortage : look_interval));
+}
+
+bool Attempt::is_held() const {
+  return stage_ != Stage::connecting && !has_ended() && !is_distrusted_ && !is_stuck_;
+}
+
+std::uint64_t Attempt::progress() const {
+  const auto began = static_cast<std::uint64_t>(since_.time_since_epoch().count());
+  return began + channel_->socket().peer_signs().totals.bytes;
+}
+
+std::unique_ptr<Channel> Attempt::take_channel() {
+  if (keeps_alive_) channel_->socket().stop_keeping_alive();
+  return std::move(channel_);
+}
+
+}  // namespace relay

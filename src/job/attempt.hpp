@@ -1,0 +1,78 @@
+// One try to reach another process, by one route, up to its answer to the first message.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "job/messages.hpp"
+#include "job/switchboard.hpp"
+
+namespace relay {
+
+class Attempt {
+ public:
+  enum class Stage {
+    connecting,  ///< To the peer, or through the third.
+    greeting,    ///< The peer's kernel has taken it. A paused peer leaves it here.
+    open,
+    introduced,  ///< The first message has been sent.
+    // The rest are final.
+    answered,
+    unreachable,  ///< Of a local peer, this means that its queue is full.
+    refused,
+    put_off,  ///< The peer has asked to be called again.
+    cut_off,  ///< Without a word from the peer.
+  };
+
+  /// Directly if `third` is null. Throws os::Exhausted without descriptors.
+  Attempt(Switchboard& switchboard, const os::Address& address, std::uint64_t incarnation,
+          const AgentAddress* third, Thirds::Ticket ticket, Time now);
+  Attempt(const Attempt&) = delete;
+  Attempt& operator=(const Attempt&) = delete;
+  ~Attempt();
+
+  void step(Time now);
+  /// Once it is open.
+  void introduce(const Message& message, std::vector<int> descriptors, Time now);
+
+  Stage stage() const { return stage_; }
+  bool has_ended() const { return stage_ > Stage::introduced; }
+  const AgentAddress* third() const { return third_; }
+  /// When it began, or was introduced.
+  Time since() const { return since_; }
+  /// Whether all is as it would be with a paused peer, so that another attempt would be no use.
+  bool is_held() const;
+  /// The peer has run and has not taken this further. It may still come through.
+  void distrust() { is_distrusted_ = true; }
+  /// While it is held: changes whenever it gets further.
+  std::uint64_t progress() const;
+
+  // Once it is answered.
+  Message take_answer() { return std::move(answer_); }
+  std::unique_ptr<Channel> take_channel();
+
+ private:
+  void follow_detour(Time now);
+  void follow_channel(Time now);
+  bool has_died(Time now);
+  void greet(os::Socket socket);
+
+  Switchboard& switchboard_;
+  os::Address address_;
+  std::uint64_t incarnation_;
+  const AgentAddress* third_;
+  Thirds::Ticket ticket_;
+  /// It has one of the two.
+  std::unique_ptr<DetourCall> detour_;
+  std::unique_ptr<Channel> channel_;
+  Message answer_;
+  Stage stage_ = Stage::connecting;
+  Time since_;
+  Time next_examination_;
+  bool is_distrusted_ = false;
+  /// The kernel at the other end acknowledges nothing, which no pause explains.
+  bool is_stuck_ = false;
+  bool keeps_alive_ = false;
+};
+
+}  // namespace relay

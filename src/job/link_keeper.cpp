@@ -1,0 +1,173 @@
+#include "job/link_keeper.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace relay {
+namespace {
+
+/// At a normal end, the link is often destroyed within this time of its peer's reset.
+constexpr Duration wait_before_a_call = 5ms;
+constexpr Duration look_interval = 250ms;
+/// A link takes about half of this to notice that a connection carries nothing.
+constexpr Duration short_life = 4s;
+constexpr int short_lives_of_a_bad_path = 2;
+/// It doubles with each short life, since a path may take calls and yet carry no items.
+constexpr Duration wait_before_going_back = 1s;
+constexpr int most_doublings = 6;
+
+}  // namespace
+
+LinkKeeper::LinkKeeper(Context& context, Rank peer, const Hello& hello, Route route, Time now)
+    : context_(context),
+      peer_(peer),
+      hello_(hello),
+      box_(std::make_shared<RedialBox>(context.generation.wake_control_thread)),
+      route_(route),
+      stood_at_(now),
+      has_had_trouble_(route.is_detour) {}
+
+bool LinkKeeper::leads_to_parent() const {
+  return hello_.hop == LinkId::tree && peer_ == context_.parent;
+}
+
+void LinkKeeper::step(Time now) {
+  if (box_->take_giving_up() && !context_.switchboard.thirds.is_any_paused() &&
+      !std::exchange(is_given_up_, true))
+    context_.for_agent.emplace_back(DeadLink{peer_});
+  if (!call_ && !box_->is_asked() && route_.third == nullptr) {
+    call_at_ = never;
+    return;
+  }
+
+  // Once a process has left, the ledger ends every epoch, and calls to that one would be refused.
+  const Ledger& ledger = context_.generation.ledger;
+  const bool is_over = has_peer_let_go_ || ledger.has_leavers() || ledger.verdict();
+  if (is_over || ledger.is_halted()) {
+    way_back_.reset();
+    if (is_over || (call_ && !call_->is_overdue() && !call_->is_refused())) call_.reset();
+  } else if (wants_call(now)) {
+    has_had_trouble_ = true;
+    way_back_.reset();
+    call_at_ = std::min(call_at_, now + wait_before_a_call);
+    if (!call_ && now >= call_at_) {
+      judge_life(now);
+      using enum Dialer::Routes;
+      const bool is_path_bad = short_lives_ >= short_lives_of_a_bad_path;
+      call_.emplace(context_.switchboard, context_.generation, context_.for_agent,
+                    request(is_path_bad ? detour_first : direct_first), now);
+    }
+    if (!call_) context_.switchboard.wake_by(call_at_);
+  } else {
+    call_at_ = never;
+    // The peer may have adopted what was offered.
+    if (call_ && !call_->has_spoken()) call_.reset();
+    if (!call_ && route_.third != nullptr) continue_going_back(now);
+  }
+  if (call_) continue_call(now);
+}
+
+bool LinkKeeper::wants_call(Time now) {
+  if (route_.third == nullptr) return box_->is_asked();
+  // A paused third's kernel goes on acknowledging, so the link notices nothing.
+  Thirds& thirds = context_.switchboard.thirds;
+  thirds.check(*route_.third, now);
+  context_.switchboard.wake_by(now + look_interval);
+  return box_->is_asked() || thirds.is_paused(*route_.third);
+}
+
+/// After its vote a process waits only for its parent, and other peers may finish and exit.
+bool LinkKeeper::is_needed() const {
+  const Ledger::Progress progress = context_.generation.ledger.progress_of(hello_.conveyor);
+  return progress.awaited > progress.done && (!progress.has_voted || leads_to_parent());
+}
+
+void LinkKeeper::continue_call(Time now) {
+  if (!is_needed()) {
+    call_->restart_clock(now);
+    context_.switchboard.wake_by(now + look_interval);
+  }
+  if (std::optional<Dialer::Answer> answer = call_->step(now)) take_answer(std::move(*answer), now);
+}
+
+void LinkKeeper::continue_going_back(Time now) {
+  const int doublings = std::min(short_lives_, most_doublings);
+  if (now < stood_at_ + wait_before_going_back * (1 << doublings)) return;
+  if (!way_back_)
+    way_back_.emplace(context_.switchboard, request(Dialer::Routes::direct_only), now);
+  if (std::optional<Dialer::Answer> answer = way_back_->step(now))
+    take_answer(std::move(*answer), now);
+}
+
+Dialer::Request LinkKeeper::request(Dialer::Routes routes) {
+  Dialer::Request request = request_to(context_.generation, peer_);
+  request.message = [this](bool is_detour) {
+    offered_ = {++highest_count_, context_.generation.self};
+    Hello hello = hello_;
+    hello.count = offered_.count;
+    hello.is_detour = is_detour;
+    return hello;
+  };
+  request.routes = routes;
+  request.failed_third = route_.third;
+  request.is_urgent = request.is_essential = routes != Dialer::Routes::direct_only;
+  return request;
+}
+
+void LinkKeeper::hear(const QueueState& state) {
+  if (call_) call_->hear(state);
+}
+
+void LinkKeeper::take_answer(Dialer::Answer answer, Time now) {
+  call_.reset();
+  way_back_.reset();
+  context_.switchboard.wake_by(now);
+  if (std::holds_alternative<Accepted>(answer.message))
+    return adopt(offered_, std::move(answer.channel), {answer.third != nullptr, answer.third}, now);
+  const LetGo* const let_go = std::get_if<LetGo>(&answer.message);
+  if (let_go == nullptr) return;
+  // First, so that the link's end is no fault.
+  if (leads_to_parent()) context_.generation.ledger.learn_done(hello_.conveyor, let_go->done);
+  has_peer_let_go_ = true;
+  route_ = {};
+  box_->note_let_go();
+  context_.doorbell.ring();
+}
+
+void LinkKeeper::welcome(const Hello& hello, std::unique_ptr<Channel> channel, Time now) {
+  const Number number{hello.count, peer_};
+  highest_count_ = std::max(highest_count_, hello.count);
+  const bool is_offering = (call_ && call_->has_spoken()) || (way_back_ && way_back_->has_spoken());
+  if (number <= number_ || (is_offering && number < offered_)) {
+    tell(*channel, Later{});
+    return context_.switchboard.hang_up(std::move(channel), now);
+  }
+  tell(*channel, Accepted{});
+  // A new connection has room for it, so this one has broken, and the peer will call again.
+  if (!channel->is_flushed()) return;
+  if (number.count > number_.count) judge_life(now);
+  call_.reset();
+  way_back_.reset();
+  adopt(number, std::move(channel), {hello.is_detour}, now);
+}
+
+void LinkKeeper::adopt(Number number, std::unique_ptr<Channel> channel, Route route, Time now) {
+  number_ = number;
+  route_ = route;
+  stood_at_ = now;
+  is_life_judged_ = false;
+  call_at_ = never;
+  has_had_trouble_ = true;
+  channel->leave_poller();
+  context_.gauges.emplace_back(peer_, channel->socket().descriptor());
+  const FrameSequences sequences = channel->frame_sequences();
+  box_->put({std::move(*channel).dismantle(), sequences, route.is_detour});
+  context_.doorbell.ring();
+}
+
+void LinkKeeper::judge_life(Time now) {
+  if (route_.is_detour || std::exchange(is_life_judged_, true)) return;
+  short_lives_ = now < stood_at_ + short_life ? short_lives_ + 1 : 0;
+}
+
+}  // namespace relay

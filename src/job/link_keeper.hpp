@@ -1,0 +1,100 @@
+// Keeps one link to another node supplied with connections, after its first. It calls when the link
+// asks, when the third of its detour is paused, and to get off a detour.
+//
+// Either end may call. A link's connections are numbered, and an end adopts only a higher one than
+// it has, or than it is itself offering. So two calls that cross settle on the same connection.
+#pragma once
+
+#include <compare>
+#include <memory>
+#include <optional>
+
+#include "job/link_call.hpp"
+#include "job/redial_box.hpp"
+#include "link/doorbell.hpp"
+#include "link/link.hpp"
+#include "os/usage.hpp"
+
+namespace relay {
+
+class LinkKeeper {
+ public:
+  /// What all of a generation's have in common.
+  struct Context {
+    Switchboard& switchboard;
+    Generation& generation;
+    const Doorbell& doorbell;
+    std::vector<FromProcess> for_agent{};
+    /// Of the connections that have been adopted.
+    std::vector<std::pair<Rank, os::SocketGauge>> gauges{};
+    /// In the endgame's tree.
+    std::optional<Rank> parent{};
+  };
+
+  /// How a connection leads to the peer. Only the end that made a detour knows its third.
+  struct Route {
+    bool is_detour = false;
+    const AgentAddress* third = nullptr;
+  };
+
+  /// `hello` is the one that this end would send for the first connection.
+  LinkKeeper(Context& context, Rank peer, const Hello& hello, Route route, Time now);
+  LinkKeeper(const LinkKeeper&) = delete;
+  LinkKeeper& operator=(const LinkKeeper&) = delete;
+
+  /// Once.
+  std::unique_ptr<Redialer> make_redialer() { return RedialBox::redialer_of(box_); }
+  bool is_abandoned() const { return box_->is_abandoned(); }
+  bool is_on_detour() const { return route_.is_detour; }
+  /// Whether it leads to the parent in the tree, and a `done` on it may have gone astray.
+  bool may_miss_done() const { return leads_to_parent() && has_had_trouble_; }
+
+  void step(Time now);
+  void hear(const QueueState& state);
+  /// The peer has called for a later connection.
+  void welcome(const Hello& hello, std::unique_ptr<Channel> channel, Time now);
+
+ private:
+  struct Number {
+    std::uint64_t count = 0;
+    Rank dialler = 0;
+
+    auto operator<=>(const Number&) const = default;
+  };
+
+  bool leads_to_parent() const;
+  bool wants_call(Time now);
+  bool is_needed() const;
+  void continue_call(Time now);
+  void continue_going_back(Time now);
+  Dialer::Request request(Dialer::Routes routes);
+  void take_answer(Dialer::Answer answer, Time now);
+  void adopt(Number number, std::unique_ptr<Channel> channel, Route route, Time now);
+  void judge_life(Time now);
+
+  Context& context_;
+  Rank peer_;
+  Hello hello_;
+  std::shared_ptr<RedialBox> box_;
+
+  // Of the current connection.
+  Number number_;
+  Route route_;
+  Time stood_at_;
+  bool is_life_judged_ = false;
+
+  /// The highest that either end has used, and this end's last.
+  std::uint64_t highest_count_ = 0;
+  Number offered_;
+  /// How many direct connections in a row have failed soon after they stood.
+  int short_lives_ = 0;
+  Time call_at_ = never;
+  /// It has at most one of the two.
+  std::optional<LinkCall> call_;
+  std::optional<Dialer> way_back_;
+  bool has_had_trouble_ = false;
+  bool has_peer_let_go_ = false;
+  bool is_given_up_ = false;
+};
+
+}  // namespace relay

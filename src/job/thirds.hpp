@@ -1,0 +1,73 @@
+// The other hosts, whose agents can carry a call to a peer that is out of direct reach: in which
+// order to try them, which of them are paused, and which peers have needed one.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <span>
+
+#include "channel/detour.hpp"
+#include "roster/shared_roster.hpp"
+
+namespace relay {
+
+class Thirds {
+ public:
+  /// Allows one call through a third for as long as it is held.
+  using Ticket = std::shared_ptr<const int>;
+
+  Thirds(os::Poller& poller, const Secret& secret) : poller_(poller), secret_(secret) {}
+
+  /// Forgets all that it knew. The roster must stay until the next call.
+  void enter(const SharedRoster& roster, Rank self);
+
+  /// How many could lie between this host and that rank's.
+  int count_for(Rank peer) const;
+  /// They come round in an order that differs from pair to pair, so that the load spreads. The one
+  /// that last led to that rank is first.
+  const AgentAddress& candidate(Rank peer, int turn) const;
+  /// Null if too many calls are under way, as after a split, when no third can help.
+  Ticket take_ticket() const;
+  /// Throws os::Exhausted without descriptors.
+  std::unique_ptr<DetourCall> call(const AgentAddress& third, const DetourRequest& request) const;
+
+  /// A call to that rank has got through, directly if `third` is null.
+  void note_route(Rank peer, const AgentAddress* third);
+  /// Whether the last call to that rank's host took a detour.
+  bool needs_detour(Rank peer) const;
+
+  /// Finds out whether it runs, unless that was done lately.
+  void check(const AgentAddress& third, Time now);
+  /// Its kernel has taken a check, which it leaves unanswered. That lies there until it wakes.
+  bool is_paused(const AgentAddress& third) const;
+  bool is_any_paused() const;
+  /// Returns when the next step is due.
+  Time step(Time now);
+
+ private:
+  struct Check {
+    std::unique_ptr<DetourCall> call;
+    /// When that began, was taken by the third's kernel, or ended.
+    Time since{};
+    bool is_taken = false;
+    bool is_paused = false;
+  };
+
+  /// Returns whether it has ended.
+  static bool follow(Check& check, Time now);
+  bool is_third_for(Rank peer, const AgentAddress& agent) const;
+
+  os::Poller& poller_;
+  const Secret& secret_;
+  const SharedRoster* roster_ = nullptr;
+  std::span<const AgentAddress> agents_;
+  Rank self_ = 0;
+  Ticket tickets_ = std::make_shared<int>();
+  std::map<Rank, const AgentAddress*> last_thirds_;
+  std::set<AgentId> detoured_hosts_;
+  std::map<AgentId, Check> checks_;
+};
+
+}  // namespace relay
