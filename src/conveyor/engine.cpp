@@ -366,7 +366,7 @@ void Engine::move_items(Time now, bool is_caller_streaming) {
 }
 
 void Engine::run_endgame(Time now) {
-  waves_.feed(endgame_);
+  waves_.feed(endgame_, epoch_);
   if (has_carried_items() || std::ranges::any_of(followers_, &Engine::has_carried_items)) {
     endgame_.note_items();
   }
@@ -384,19 +384,19 @@ void Engine::run_endgame(Time now) {
 
 /// While others may have let go in good order, only `done` is missing. If the epoch goes on after
 /// all, whoever has something to send calls.
-Need Engine::need_of_parent() const {
-  if (is_running()) return endgame_.may_be_done_elsewhere() ? Need::outcome : Need::traffic;
-  return opened_early_at_ && opened_early_at_ != passed_on() ? Need::traffic : Need::none;
+Engine::NeededLinks Engine::needed_links() const {
+  using enum NeededLinks;
+  if (is_running()) return endgame_.may_be_done_elsewhere() ? parent : all;
+  return opened_early_at_ && opened_early_at_ != passed_on() ? all : none;
 }
 
 void Engine::mend_links(Time now) {
   if (ledger_.is_halted()) return;
-  if (const Need need = need_of_parent(); std::exchange(need_of_parent_, need) != need) {
-    const Need need_of_others = need == Need::traffic ? Need::traffic : Need::none;
-    waves_.set_needs(need, need_of_others);
+  if (const NeededLinks needed = needed_links(); std::exchange(needed_links_, needed) != needed) {
+    waves_.set_needed(needed != NeededLinks::none, needed == NeededLinks::all);
     for (const Porter& porter : porters_) {
       if (!porter.has_gateway()) continue;
-      for (const auto& link : porter.links()) link->set_need(need_of_others);
+      for (const auto& link : porter.links()) link->set_needed(needed == NeededLinks::all);
     }
   }
   waves_.mend(now);

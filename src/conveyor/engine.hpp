@@ -87,6 +87,7 @@ class Engine {
 
  private:
   enum class Phase { unused, open, closed, done, failed };
+  enum class NeededLinks { none, parent, all };
 
   bool is_running() const { return phase_ == Phase::open || phase_ == Phase::closed; }
   std::uint64_t passed_on() const;
@@ -106,7 +107,7 @@ class Engine {
   bool may_have_items_to_move() const;
   void move_items(Time now, bool is_caller_streaming);
   void run_endgame(Time now);
-  Need need_of_parent() const;
+  NeededLinks needed_links() const;
   void report_faults();
   Status end_epoch(Status outcome);
 
@@ -133,8 +134,8 @@ class Engine {
   Ending ending_ = Ending::when_closed;
   Revision revision_ = 0;
   Time deadline_ = never;
-  /// As the links have it. The rest follows from it.
-  Need need_of_parent_ = Need::none;
+  /// As the links have been told.
+  NeededLinks needed_links_ = NeededLinks::none;
   /// As of the last advance(true).
   std::uint64_t pulled_when_closed_ = 0;
   /// As of the last unpull(), to catch a second in a row.

@@ -16,6 +16,7 @@ class TcpSource final : public StreamSource {
   void ask() override { redialer_->ask(); }
   void call_off() override { redialer_->call_off(); }
   void give_up() override { redialer_->give_up(); }
+  bool has_news() const override { return redialer_->has_news(); }
   bool has_peer_let_go() const override {
     return redialer_->has_news() && redialer_->has_peer_let_go();
   }

@@ -19,11 +19,11 @@ WaveLinks::WaveLinks(const TreePosition& tree, LinkSet set)
   for (Link* const link : links()) link->begin({1, sizeof(WaveMessage), sizeof(WaveMessage)});
 }
 
-void WaveLinks::feed(Endgame& endgame) {
+void WaveLinks::feed(Endgame& endgame, Epoch epoch) {
   if (parent_) {
     parent_->link->drain();
     while (!endgame.is_done()) {
-      const auto message = receive_from(*parent_->link);
+      const auto message = receive_from(*parent_->link, epoch);
       if (!message) break;
       send(endgame.hear_parent(*message));
     }
@@ -32,7 +32,7 @@ void WaveLinks::feed(Endgame& endgame) {
   if (endgame.is_done()) return;
   for (const TreeLink& child : children_) {
     child.link->drain();
-    while (const auto message = receive_from(*child.link)) endgame.hear_child(*message);
+    while (const auto message = receive_from(*child.link, epoch)) endgame.hear_child(*message);
   }
 }
 
@@ -51,9 +51,9 @@ void WaveLinks::send(const Endgame::Output& output) {
   if (gateway_ && messages_ != messages_before) gateway_->serve();
 }
 
-void WaveLinks::set_needs(Need of_parent, Need of_children) {
-  if (parent_) parent_->link->set_need(of_parent);
-  for (const TreeLink& child : children_) child.link->set_need(of_children);
+void WaveLinks::set_needed(bool is_parent_needed, bool are_children_needed) {
+  if (parent_) parent_->link->set_needed(is_parent_needed);
+  for (const TreeLink& child : children_) child.link->set_needed(are_children_needed);
 }
 
 void WaveLinks::mend(Time now) {
@@ -100,11 +100,12 @@ std::vector<Link*> WaveLinks::links() const {
   return links;
 }
 
-std::optional<WaveMessage> WaveLinks::receive_from(Link& link) {
+std::optional<WaveMessage> WaveLinks::receive_from(Link& link, Epoch epoch) {
   const std::span<const std::byte> records = link.peek();
   if (records.empty()) return std::nullopt;
   WaveMessage message;
   std::memcpy(&message, records.data(), sizeof message);
+  if (message.epoch > epoch) return std::nullopt;
   link.release(sizeof message);
   ++messages_;
   return message;

@@ -19,13 +19,14 @@ class WaveLinks {
 
   WaveLinks(const TreePosition& tree, LinkSet set);
 
-  /// Hands the endgame what has arrived, and sends what it makes of that.
-  void feed(Endgame& endgame);
+  /// Hands the endgame what has arrived, and sends what it makes of that. Messages of a later epoch
+  /// stay: a child can learn `done` from this process's ledger before the endgame here has.
+  void feed(Endgame& endgame, Epoch epoch);
   void send(const Endgame::Output& output);
   /// The first message that waits on each link, of a later epoch than `ended`. They stay there.
   std::vector<WaveMessage> peek(Epoch ended);
 
-  void set_needs(Need of_parent, Need of_children);
+  void set_needed(bool is_parent_needed, bool are_children_needed);
   /// See Gateway::mend().
   void mend(Time now);
 
@@ -42,7 +43,7 @@ class WaveLinks {
     std::unique_ptr<Link> link;
   };
 
-  std::optional<WaveMessage> receive_from(Link& link);
+  std::optional<WaveMessage> receive_from(Link& link, Epoch epoch);
   void send_on(Link& link, const WaveMessage& message);
 
   std::unique_ptr<Gateway> gateway_;

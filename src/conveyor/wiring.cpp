@@ -68,7 +68,7 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
     for (const Rank peer : peers) {
       // A neighbour's memory has the pools of all hops that are alike.
       if (peer == generation.self || (!is_remote(peer) && hop != first_alike(hop))) continue;
-      orders.push_back({{hop, peer}, is_remote(peer) ? nullptr : descriptors_.at(hop)});
+      orders.push_back({{hop, peer}, is_remote(peer) ? nullptr : descriptors_.at(hop), /*can_resume=*/!is_on_fabric(hop)});
     }
   };
   order(LinkId::tree, WaveLinks::peers_of(tree));
@@ -131,6 +131,11 @@ SharedPool::Memory Wiring::memory_of(LinkId owner) const {
 
 bool Wiring::is_remote(Rank peer) const {
   return !generation_.shape.share_node(generation_.self, peer);
+}
+
+/// The tree stays on TCP, where the kernel carries `done` on after its sender has stopped calling.
+bool Wiring::is_on_fabric(int hop) const {
+  return plan_.fabric() != Fabric::tcp && hop != LinkId::tree;
 }
 
 LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
@@ -268,7 +273,6 @@ std::shared_ptr<const Doorbell> Wiring::meet_neighbour(LinkId id) {
 std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
                                                 std::size_t credit_bytes) {
   LinkParts& parts = parts_->at(id);
-  const FrameSequences sequences = parts.connection->frame_sequences();
   const LinkSockets sockets{.poller = process_.waiter().poller(),
                             .splicer = splicer_,
                             .timeout = process_.timeouts().timeout,
@@ -276,12 +280,11 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
                             .carries_done = id.hop == LinkId::tree && id.peer != parent_,
                             .moves_in_batches = policy_.moves_in_batches,
                             .credit_bytes = credit_bytes};
-  // The tree stays on TCP, where the kernel carries `done` on after its sender has stopped calling.
-  if (plan_.fabric() != Fabric::tcp && id.hop != LinkId::tree) {
+  if (is_on_fabric(id.hop)) {
     sockets.prepare(parts.connection->socket());
-    return gateway.add_link(make_fabric_stream(std::move(parts.connection), id.peer), sequences);
+    return gateway.add_link(make_fabric_stream(std::move(parts.connection), id.peer), parts.sequences);
   }
-  return gateway.add_link(sockets.make_stream(std::move(*parts.connection).dismantle()), sequences,
+  return gateway.add_link(sockets.make_stream(std::move(*parts.connection).dismantle()), parts.sequences,
                           sockets.make_source(std::move(parts.redialer)));
 }
 

@@ -45,6 +45,7 @@ class Wiring {
   int pools_alike(int hop) const;
   SharedPool::Memory memory_of(LinkId owner) const;
   bool is_remote(Rank peer) const;
+  bool is_on_fabric(int hop) const;
   Gateway::Settings gateway_settings(int hop, std::span<const Rank> remote_peers) const;
   std::size_t smallest_packet_bytes(int hop, std::span<const Rank> remote_peers) const;
   std::unique_ptr<Link> make_shared_link(LinkId id);

@@ -45,7 +45,7 @@ class Gateway {
     std::size_t first_link = 0;
     /// The job's.
     Timeouts timeouts{.timeout = 30s};
-    /// Between two looks for connections that have stalled, or that a peer has replaced.
+    /// Between two looks for connections that have stalled.
     Duration examination_interval = 1s;
   };
 

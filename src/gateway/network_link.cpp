@@ -386,7 +386,7 @@ Transit NetworkLink::transit() {
   const bool has_blocks =
       !chain_.empty() || backlog() > 0 || (tail_ != nullptr && !tail_->payload.empty());
   const bool may_yet_ask = blocks_held_back() > 0 && account_.told_backlog() == 0;
-  const bool is_in_doubt = is_resuming() || (need_ != Need::none && reconnector_.is_in_trouble());
+  const bool is_in_doubt = is_resuming() || (is_needed_ && reconnector_.is_in_trouble());
   return {
       .balance = transport_.balance() + (is_in_doubt ? bytes_in_doubt : 0),
       .may_send = transport_.is_writing() || (has_blocks && account_.credit() > 0) || may_yet_ask};
@@ -399,11 +399,11 @@ bool NetworkLink::is_resuming() const {
 
 void NetworkLink::examine(Duration patience, Time now) {
   Stream& stream = transport_.stream();
-  const bool is_in_use = need_ != Need::none || stream.unacknowledged_bytes() > 0;
+  const bool is_in_use = is_needed_ || stream.unacknowledged_bytes() > 0;
   reconnector_.note_health(is_in_use ? stream.examine(patience) : Stream::Health::sound, now);
   if (is_in_use) look_at_packet_size();
   // Nobody may be reading it, and both ends should know if it has broken.
-  while (need_ == Need::none && reconnector_.has_source() && read_frame()) {
+  while (!is_needed_ && reconnector_.has_source() && read_frame()) {
   }
   // What has arrived may never be pulled, and a link that has gone must be reported all the same.
   if (fault_ == LinkFault::none && (has_peer_let_go_ || ending() == LinkFault::reset)) {
@@ -417,7 +417,7 @@ void NetworkLink::reconnect(Time now) {
     has_peer_let_go_ = true;
     return note_fault(ending());
   }
-  const bool has_switched = reconnector_.step(need_, now);
+  const bool has_switched = reconnector_.step(is_needed_, now);
   // The kernel has dropped what it held for the old connection.
   if (has_switched || transport_.breakage() != LinkFault::none) unacknowledged_ = {};
   if (!has_switched) return;

@@ -6,8 +6,6 @@
 namespace relay {
 namespace {
 
-constexpr Duration shortest_wait_for_peer = 500ms;
-constexpr Duration longest_wait_for_peer = 4s;
 /// A connection that is answered at this age works, even if the peer's program is busy.
 constexpr Duration age_of_a_proven_connection = 2s;
 /// Time enough to stall and be replaced. Any more was a pause or a cut, which others judge.
@@ -25,14 +23,10 @@ void Reconnector::note_health(Stream::Health health, Time now) {
   }
 }
 
-bool Reconnector::step(Need need, Time now) {
+bool Reconnector::step(bool is_needed, Time now) {
   const bool is_broken = transport_.breakage() != LinkFault::none;
   if (auto connection = source_->take()) {
     if (is_broken || is_stalled_) count_failure(now);
-    wait_for_peer_ =
-        transport_.has_peer_resumed()
-            ? shortest_wait_for_peer
-            : std::clamp(2 * wait_for_peer_, shortest_wait_for_peer, longest_wait_for_peer);
     transport_.switch_to(std::move(connection->stream), connection->sequences);
     connected_at_ = now;
     has_asked_ = is_stalled_ = false;
@@ -40,10 +34,8 @@ bool Reconnector::step(Need need, Time now) {
   }
   if (is_broken) transport_.hang_up();
 
-  const bool may_miss_outcome = need == Need::outcome && !transport_.has_peer_resumed() &&
-                                now >= connected_at_ + wait_for_peer_;
   // A peer that lets go in good order breaks the connection, but never stalls it.
-  const bool should_ask = is_broken ? need != Need::none : is_stalled_ || may_miss_outcome;
+  const bool should_ask = is_broken ? is_needed : is_stalled_;
   if (std::exchange(has_asked_, should_ask) == should_ask) return false;
   if (should_ask) {
     source_->ask();

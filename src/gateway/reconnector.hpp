@@ -19,14 +19,14 @@ class Reconnector {
   bool has_source() const { return source_ != nullptr; }
   /// Until this is true, step() has something to do only after an examination.
   bool is_in_trouble() const {
-    return has_source() && (has_asked_ || !transport_.has_peer_resumed() ||
+    return has_source() && (has_asked_ || source_->has_news() ||
                             transport_.breakage() != LinkFault::none);
   }
   bool has_peer_let_go() const { return source_->has_peer_let_go(); }
 
   void note_health(Stream::Health health, Time now);
   /// Returns whether the transport has a new connection.
-  bool step(Need need, Time now);
+  bool step(bool is_needed, Time now);
 
  private:
   void count_failure(Time now);
@@ -39,8 +39,6 @@ class Reconnector {
   bool has_asked_ = false;
   bool is_stalled_ = false;
   Time connected_at_{};
-  /// For Need::outcome: how long this connection gets to be resumed.
-  Duration wait_for_peer_{};
 
   // Since anything was last gained.
   RunningTotal confirmed_total_ = 0;

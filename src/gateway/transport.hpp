@@ -47,8 +47,7 @@ class Transport {
   /// Closes a broken connection, so that the peer learns of it.
   void hang_up();
   void switch_to(std::unique_ptr<Stream> stream, const FrameSequences& sequences);
-  /// Whether the peer has been heard to go on since the last switch. It had then written what it
-  /// could of all that it had to send again.
+  /// Whether the peer has been heard to go on since the last switch.
   bool has_peer_resumed() const { return has_peer_resumed_; }
 
   // Sending. Call add_frame() for each frame of a burst, and then send().

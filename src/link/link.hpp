@@ -81,15 +81,6 @@ enum class LinkFault : std::uint8_t {
   mismatched,  ///< The peer began this epoch with another item size.
 };
 
-/// Whether a link whose connection has broken is to call for another.
-enum class Need : std::uint8_t {
-  none,     ///< The peer may have let go in good order. If it has not, it can call.
-  traffic,  ///< The epoch can't end without the link.
-  /// The same, and the peer may stop calling advance() with `done` unsent. The answer to a call
-  /// brings that, so calls are repeated until the peer has resumed the link.
-  outcome,
-};
-
 struct LinkTraffic {
   std::uint64_t frames_sent = 0;
   std::uint64_t wire_bytes = 0;
@@ -145,7 +136,9 @@ class Link {
   /// Gives up the front of what was last peeked.
   virtual void release(std::size_t bytes) = 0;
 
-  void set_need(Need need) { need_ = need; }
+  /// Whether it is to call for another connection if its own has broken. Say no while the peer may
+  /// have let go in good order. If it has not, it can call.
+  void set_needed(bool is_needed) { is_needed_ = is_needed; }
 
   /// May cost a system call.
   virtual Transit transit() { return {}; }
@@ -161,7 +154,7 @@ class Link {
   std::size_t escapes_ = 0;
   Form peeked_form_;
   LinkFault fault_ = LinkFault::none;
-  Need need_ = Need::none;
+  bool is_needed_ = false;
   LinkTraffic traffic_;
 };
 

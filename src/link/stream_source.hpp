@@ -26,6 +26,7 @@ class StreamSource {
   virtual void ask() = 0;
   virtual void call_off() = 0;
   virtual void give_up() = 0;
+  virtual bool has_news() const = 0;
   virtual std::optional<Connection> take() = 0;
   virtual bool has_peer_let_go() const = 0;
 };

@@ -21,7 +21,7 @@ class LoneLink final : public Link {
                   .may_pack = may_pack,
                   .timeouts = {.timeout = 1s}}),
         link_(gateway_.add_link(std::move(stream), {})) {
-    link_->set_need(Need::traffic);
+    link_->set_needed(true);
   }
 
   void begin(const Cargo& cargo) override { link_->begin(cargo); }

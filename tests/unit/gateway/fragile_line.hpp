@@ -148,6 +148,7 @@ class FragileLine {
       side_.is_asking = false;
     }
     void give_up() override { ++line_.reports; }
+    bool has_news() const override { return has_peer_let_go() || line_.has_news(end_); }
     bool has_peer_let_go() const override { return side_.is_told_to_let_go; }
     std::optional<StreamSource::Connection> take() override {
       if (!line_.has_news(end_)) return std::nullopt;

@@ -267,7 +267,7 @@ class Node {
     End& end = ends_.emplace_back(End{out, in});
     can_mend_ = source != nullptr;
     end.link = gateway_.add_link(std::move(stream), sequences, std::move(source));
-    end.link->set_need(Need::traffic);
+    end.link->set_needed(true);
     end.link->begin({1, rig_item_bytes, rig_item_bytes});
     return end;
   }

@@ -131,12 +131,12 @@ TEST(Resumption, TheOldConnectionIsUsedUntilANewOneStands) {
 
 TEST(Resumption, AnIdleLinkCallsOnlyOnceItIsNeeded) {
   Pair pair;
-  pair.near.link->set_need(Need::none);
-  pair.far.link->set_need(Need::none);
+  pair.near.link->set_needed(false);
+  pair.far.link->set_needed(false);
   pair.line.latest().reset();
   pair.run_for(1s);
   EXPECT_EQ(pair.line.asks, 0);
-  pair.near.link->set_need(Need::traffic);
+  pair.near.link->set_needed(true);
   pair.near.to_push = 100;
   EXPECT_TRUE(pair.delivers_all(1s));
 }
@@ -149,20 +149,15 @@ TEST(Resumption, APeerThatHasLetGoClosesTheLink) {
   EXPECT_EQ(pair.near.link->fault(), LinkFault::closed);
 }
 
-TEST(Resumption, AnEndThatAwaitsTheOutcomeCallsAgainUntilItsPeerHasResumed) {
+TEST(Resumption, AConnectionThatComesUnaskedIsTakenAtOnce) {
   Pair pair;
-  pair.near.link->set_need(Need::outcome);
-  pair.far_node.is_paused = true;
-  pair.line.latest().reset();
-  pair.run_for(5 * timeout);
-  EXPECT_GE(pair.line.asks, 10);
-  EXPECT_LE(pair.line.asks, 20);
-  pair.far_node.is_paused = false;
-  pair.run_for(1s);
-  const int asks = pair.line.asks;
-  pair.run_for(timeout);
-  EXPECT_EQ(pair.line.asks, asks);
-  EXPECT_EQ(pair.line.reports, 0);
+  pair.run_for(a_moment);
+  pair.line.connect_unasked();
+  pair.run_for(FragileLine::time_to_dial + latency);
+  pair.near.to_push = 1;
+  EXPECT_TRUE(pair.delivers_all(a_moment));
+  EXPECT_EQ(pair.line.latest().from[0].path.blocks, 1);
+  EXPECT_EQ(pair.line.asks, 0);
 }
 
 TEST(Resumption, APeerIsReportedOnceConnectionsHaveGainedNothingForTheTimeout) {
