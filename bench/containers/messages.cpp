@@ -110,7 +110,7 @@ void time_steps(Trial& trial) {
   time_step("one array of a new size", [&] { use_array(++last_size); });
   time_step("one array made, used and destroyed", [&] { use_array(ranks); });
   const relay::Array<Word> unused{trial.updates(), ranks};
-  time_step("one progress", [&] { trial.updates().progress(); });
+  time_step("one progress", [&] { trial.updates().begin_and_serve(); });
   time_step("one finish", [&] { trial.finish(); });
 
   relay::Collectives& all = trial.all();

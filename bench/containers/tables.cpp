@@ -119,7 +119,7 @@ void time_arrays(Trial& trial) {
   for (int round = 1; round <= trial.settings().rounds; ++round) {
     trial.time_each("array add", [&](Word key) { counts.add(key, 1); });
     trial.time_each("array try_update", [&](Word key) {
-      while (!counts.try_update(key, 1) && !trial.updates().failure()) trial.updates().progress();
+      while (!counts.try_update(key, 1) && !trial.updates().failure()) trial.updates().serve();
     });
     time_walk(trial, "array", counts.local(), 2 * round);
     time_gather(trial, "array", gather, counts, 2 * round);

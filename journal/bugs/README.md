@@ -154,7 +154,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [188](188-other-compressed-files.md) | Outputs replaced `.zip`, `.lz4` and `.Z` files |
 | [189](189-flush-stops-at-the-first-hop.md) | `flush()` left items with their sender (open) |
 | [190](190-cut-just-under-the-timeout.md) | A cut of just under the timeout has the host named (open) |
-| [192](192-progress-between-phases.md) | `progress()` between phases changes the part (open) |
+| [192](192-progress-between-phases.md) | `progress()` between phases changes the part |
 | [193](193-absorbed-in-a-walk.md) | A combining map took an update inside its own `for_each` |
 | [194](194-a-huge-bound-starts-slowly.md) | A job with `RELAY_MEMORY_BYTES=64G` seemed to hang (no bug) |
 | [196](196-farewell-before-signing.md) | After a very short job, an agent could take a timeout to leave |

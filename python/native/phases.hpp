@@ -26,7 +26,7 @@ struct Phases {
   void progress(bool is_blocked = false) {
     if (has_conveyors && !is_open) session.note_epoch_begun();
     is_open = has_conveyors;
-    is_blocked ? updates.progress_while_blocked() : updates.progress();
+    is_blocked ? updates.serve_while_blocked() : updates.begin_and_serve();
     throw_if_failed();
   }
 

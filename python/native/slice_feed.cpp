@@ -22,7 +22,7 @@ SliceFeed::Batch SliceFeed::take(Updates& updates) {
   Lock lock{mutex_};
   while (!changed_.wait_for(lock, is_serving() ? turn_interval : signal_interval, has_news)) {
     lock.unlock();
-    if (is_serving() || updates.job().failure()) updates.progress();
+    if (is_serving() || updates.job().failure()) updates.begin_and_serve();
     lock.lock();
   }
   if (const std::optional<GivingUp> why = why_given_up_) {

@@ -24,7 +24,7 @@ Time WorkWatch::look(Rank self, Time now) {
   if (now - last_turn_ >= next_warning_) {
     os::log(os::LogLevel::warn, "rank ", self, " has worked for ", next_warning_ / 1s,
             " s without serving the others, who may be waiting for it. A slow loop should call "
-            "progress()");
+            "serve(), or begin_and_serve() before its first update");
     next_warning_ *= 2;
   }
   return next_look_;

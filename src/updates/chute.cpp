@@ -104,7 +104,7 @@ void Chute::set_aside(Rank from, std::span<const std::byte> item) {
   updates_.give_up_for_memory(
       "the system refused more than " + std::to_string(used_bytes) +
       " bytes for updates that came while it waited for a plain conveyor. Call "
-      "progress() meanwhile, or finish() first");
+      "serve() meanwhile, or finish() first");
 }
 
 std::optional<Backlog::Entry> Chute::oldest_set_aside() {
@@ -167,7 +167,7 @@ void Chute::send_bytes(Rank target, std::span<const std::byte> item) {
 /// The item waits behind what is in the backlog, and ahead of what handlers add meanwhile. That
 /// keeps the order, and admits new work only as old work leaves.
 void Chute::send_from_program(Rank target, std::span<const std::byte> item) {
-  updates_.begin_phase_if_needed();
+  begin_phase_if_needed();
   show_life();
   if (updates_.failure()) return;
   waiting_ = {.entry = {target, item}, .entries_ahead = backlog_.size()};

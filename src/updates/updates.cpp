@@ -74,17 +74,27 @@ void Updates::await_the_others() {
   if (barrier_->barrier() == Status::failed) failure_ = barrier_->failure();
 }
 
-void Updates::progress() {
+void Updates::serve() {
   const detail::ThreadGuard::Entry entry{thread_guard_};
   if (!entry) return;
-  reject_if_in_handler("progress");
+  reject_if_in_handler("serve");
+  if (state_ == State::between_phases) return show_life();
+  take_turn(Turn::single);
+}
+
+void Updates::begin_and_serve() {
+  const detail::ThreadGuard::Entry entry{thread_guard_};
+  if (!entry) return;
+  reject_if_in_handler("begin_and_serve");
   begin_phase_if_needed();
   take_turn(Turn::single);
 }
 
-void Updates::progress_while_blocked() {
-  for (Chute* const chute : chutes_) chute->notes().caller = detail::CallerKind::awaits_items;
-  progress();
+void Updates::serve_while_blocked() {
+  if (state_ != State::between_phases) {
+    for (Chute* const chute : chutes_) chute->notes().caller = detail::CallerKind::awaits_items;
+  }
+  serve();
 }
 
 std::size_t Updates::memory_bound_bytes() const {
@@ -215,7 +225,7 @@ bool Updates::serve_chutes(Turn turn) {
   const auto is_leader_working = [&] {
     return leader_ != nullptr && leader_->status_ == Status::working;
   };
-  if (is_leader_working() && !serve(*leader_, is_finishing, turn)) return false;
+  if (is_leader_working() && !serve_chute(*leader_, is_finishing, turn)) return false;
   bool is_any_working = is_leader_working();
 
   // From the last to the first: a chute may close once no handler can send to it.
@@ -226,7 +236,7 @@ bool Updates::serve_chutes(Turn turn) {
     if (&chute == leader_ || chute.status_ != Status::working) continue;
     const bool may_close = are_mailboxes_quiet && (are_later_ones_quiet || chute.is_mailbox());
     const bool skips = may_skip && !may_close && chute.is_idle() && chute.may_skip_turn();
-    if (!skips && !serve(chute, may_close, turn)) return false;
+    if (!skips && !serve_chute(chute, may_close, turn)) return false;
     if (chute.status_ == Status::done) continue;
     is_any_working = true;
     are_later_ones_quiet = are_later_ones_quiet && chute.reach_ != Reach::earlier;
@@ -237,7 +247,7 @@ bool Updates::serve_chutes(Turn turn) {
   return is_any_working || (has_given_up_ && !failure_);
 }
 
-bool Updates::serve(Chute& chute, bool may_close, Turn turn) {
+bool Updates::serve_chute(Chute& chute, bool may_close, Turn turn) {
   has_served_any_ = true;
   // A phase that was given up in finish() must not open again, which would be misuse.
   if (!has_given_up_) {

@@ -235,8 +235,10 @@ add_scenarios(heavy SHAPES 256:16:3 SCENARIOS
   SizedItems.HandlersPassLargeItemsRoundARing)
 
 add_scenarios(light SHAPES 4:2:2 SCENARIOS
-  Containers.ProgressAloneDeliversBeforeTheFinish
-  Containers.ProgressServesForAProcessThatMakesNoUpdate
+  Containers.ServingAloneDeliversBeforeTheFinish
+  Containers.AProcessThatMakesNoUpdateCanBeginAndServe
+  Containers.ServingBetweenPhasesBeginsNone
+  Containers.EachKindOfTryBeginsThePhase
   Containers.MisuseIsRejectedAndThePhaseGoesOn
   Containers.TryUpdateOfASecondUpdatesTakesNothing
   Containers.ACopyOfAMapAndAPlainArrayMayBeWalkedWhileTheyAreUpdated
@@ -446,3 +448,7 @@ add_python_test(cluster.example.graphs graphs_test.py TIMEOUT 300 LABELS cluster
 # It checks the result of every call.
 add_cluster_test(bench.containers heavy
   ${bin}/relay run -n 3 --emulate-nodes 2 ${bin}/relay-containers --items 200 --runs 1 --rounds 2)
+
+add_python_test(cluster.old_calls old_calls_test.py TIMEOUT 300 LABELS cluster PROCESSORS 1
+                ENVIRONMENT CXX=${CMAKE_CXX_COMPILER}
+                            RELAY_INCLUDES=${PROJECT_SOURCE_DIR}/include:${PROJECT_BINARY_DIR}/include)

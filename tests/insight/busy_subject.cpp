@@ -13,7 +13,7 @@ int main() {
     counts.add(0, 1);
     // Stands for work of the program's own.
     std::this_thread::sleep_for(std::chrono::milliseconds{5});
-    updates.progress();
+    updates.begin_and_serve();
   }
   return updates.finish() == relay::Status::done ? 0 : 1;
 }

@@ -89,7 +89,7 @@ Status count_in_bundles(relay::Job& job) {
   const auto add = [&counts, key = std::uint64_t{1} << 60]() mutable { counts.add(++key, 1); };
   if (job.rank() == 1) {
     repeat(70'000, add);
-    updates.progress();
+    updates.begin_and_serve();
     repeat(3, [&] { slowly(add); });
   }
   return updates.finish();
@@ -100,8 +100,8 @@ void work_through_a_failure(relay::Job& job, bool has_updates) {
   relay::Updates updates{job};
   relay::Array<long> array{updates, 3};
   if (job.rank() == 2) std::raise(SIGKILL);
-  while (!updates.failure()) updates.progress();
-  if (job.rank() == 1) slowly([&] { has_updates ? array.add(0, 1) : updates.progress(); });
+  while (!updates.failure()) updates.begin_and_serve();
+  if (job.rank() == 1) slowly([&] { has_updates ? array.add(0, 1) : updates.begin_and_serve(); });
   static_cast<void>(updates.finish());
   job = job.regroup();
   // One that was named during the regroup would fail this generation at once.
@@ -120,7 +120,7 @@ Status replay(relay::Job& job, relay::Checkpoints& checkpoints) {
     if (slice == 0) repeat(steps, [&] { update(0, 1); });
     if (job.rank() != 2) return;
     repeat(10, [&] {
-      updates.progress();
+      updates.begin_and_serve();
       take_a_step();
     });
     std::raise(SIGKILL);

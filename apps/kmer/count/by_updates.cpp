@@ -62,7 +62,7 @@ Intake count_in_one_go(Team& team, Reads& reads, relay::Updates& updates,
   const auto add_block = [&](const TextBlock& block) {
     add_kmers<Word>(block.text(), reads,
                     [&](const Key<Word>& key, int one) { counters.add(key, one); });
-    updates.progress();
+    updates.begin_and_serve();
   };
   Intake intake;
   team.abort_on_error([&] {
@@ -94,7 +94,7 @@ std::optional<Intake> count_resumably(Team& team, Reads& reads, relay::Checkpoin
   const auto make = [&](std::uint64_t slice, auto update) {
     const auto add_block = [&](const TextBlock& block) {
       add_kmers<Word>(block.text(), reads, update);
-      updates.progress();
+      updates.begin_and_serve();
     };
     try {
       team.abort_on_error([&] {

@@ -136,7 +136,7 @@ class Combiner final : public detail::Holder {
       start_watch();
     }
     // A process whose updates are all absorbed would otherwise never serve the others.
-    updates().progress();
+    updates().serve();
   }
 
   void start_watch() {

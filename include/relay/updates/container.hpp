@@ -88,7 +88,7 @@ class Container {
   }
 
   /// The same for a caller that must not be kept waiting, but never combined. False means that the
-  /// update was not taken: call Updates::progress(), look at its failure(), and try again.
+  /// update was not taken: call Updates::serve(), look at its failure(), and try again.
   [[nodiscard, gnu::always_inline]] bool try_update(const Key& key, const Argument& argument) {
     const detail::Place<Key> place = part_.place_of(key);
     if constexpr (is_counting) return count</*MayWait=*/false>(key, argument, place.owner);

@@ -20,7 +20,7 @@ template <Item T>
 class Mailbox {
  public:
   /// The handler may use any mailbox or container of the same Updates. It runs inside this
-  /// process's own updates, progress() and finish(), and never inside another handler.
+  /// process's own updates, serve() and finish(), and never inside another handler.
   template <std::invocable<const T&, Rank> Handler>
   Mailbox(Updates& updates, Handler handler, const UpdateOptions& options = {})
       : registration_(updates, typeid(Mailbox), options),

@@ -61,10 +61,26 @@ class Updates {
 
   /// Passes on and applies what has arrived. Updates do that themselves when they have to wait, so
   /// this is only for a process that computes for long between them while others are sending.
-  /// Between phases it starts the next, as an update does.
-  void progress();
-  /// For a binding: the same as one turn of its wait for room, which nothing else can end.
-  void progress_while_blocked();
+  /// Between phases it only shows life to a pause limit, so the parts keep their results.
+  void serve();
+  /// Begins a phase if none is open, as an update would, and serves it. This is for a process that
+  /// must get updates, or answer a gather, before it has made any.
+  void begin_and_serve();
+  /// For a binding: serve() as one turn of its wait for room, which nothing else can end.
+  void serve_while_blocked();
+
+  /// These only tell a program that calls them what to write instead.
+  template <bool Exists = false>
+  void progress() {
+    static_assert(Exists,
+                  "progress() is now two calls. Write serve(), which does nothing between phases, "
+                  "so that your part keeps the last phase's results. Write begin_and_serve() where "
+                  "a process must get updates before it has made one");
+  }
+  template <bool Exists = false>
+  void progress_while_blocked() {
+    static_assert(Exists, "write serve_while_blocked(), after a try_update() that was refused");
+  }
 
   /// Set once a phase is known to have failed, which may be before finish(). From then on updates
   /// are dropped at once, and finish() returns `failed`.
@@ -119,7 +135,7 @@ class Updates {
   bool take_turn(Turn turn);
   bool serve_chutes(Turn turn);
   /// False if the phase has failed.
-  bool serve(detail::Chute& chute, bool may_close, Turn turn);
+  bool serve_chute(detail::Chute& chute, bool may_close, Turn turn);
   /// Keeps the streams of the other chutes open for one more turn.
   void note_wait_for(const detail::Chute& full);
   void run_handler_of(detail::Chute& chute);

@@ -57,7 +57,7 @@ TEST_F(BesideAPhase, AnEpochRunsNoHandler) {
 TEST_F(BesideAPhase, ASlowTargetIsWaitedFor) {
   relay::Lists<Word> lists{updates, ranks, tight};
   plain.begin();
-  updates.progress();
+  updates.begin_and_serve();
   if (self == 1) std::this_thread::sleep_for(std::chrono::milliseconds{1500});
   for (Word item = 0; self == 0 && item < 40'000; ++item) lists.append(1, item);
   EXPECT_EQ(updates.backlog_bytes(), 0);
@@ -206,7 +206,7 @@ TEST_F(BesideAPhase, UpdatesWaitInOrderAndUnappliedForATargetInAnEpoch) {
   relay::Mailbox<Word> inbox{updates, handle, tight};
   const bool is_sender = self == ranks - 1;
   for (Word round = 0; round < 2; ++round) {
-    if (round == 1) updates.progress();
+    if (round == 1) updates.begin_and_serve();
     const Word before = handled;
     const auto send = [&](Word first) {
       for (Word item = first; is_sender && item < first + many / 4; ++item) {

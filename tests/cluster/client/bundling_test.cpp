@@ -43,7 +43,7 @@ TEST_F(Bundling, IsExactAmongOtherAmountsHandlersAndWalks) {
     if (self % 2 == 0) {
       map.add(wide(step), 1);
     } else {
-      while (!map.try_update(wide(step), 1)) updates.progress();
+      while (!map.try_update(wide(step), 1)) updates.serve();
     }
     if (step % rounds == 0) add_for_me.send(next_rank(), wide(step / rounds));
   }
@@ -68,7 +68,7 @@ TEST_F(Bundling, ALoopWhoseKeysGoIntoBinsIsNotTakenForIdle) {
   // Enough for the bins to be used, and too few to fill one.
   for (Word step = 0; self == 0 && step < 3 * keys; ++step) {
     map.add(wide(step), 1);
-    if (step > 2 * keys && step % 5 == 0) updates.progress();
+    if (step > 2 * keys && step % 5 == 0) updates.begin_and_serve();
   }
   EXPECT_LT(map.statistics().naps, 10);
   finish();
@@ -83,7 +83,7 @@ TEST_F(Bundling, ATargetThatPollsAddsUpWhatComesInBundles) {
   plain.begin();
   for (Word step = 0; self % 16 == 0 && step < rounds * keys / 2; ++step) map.add(wide(step), 1);
   for (sent.reach(); !sent.is_reached_by_all();) {
-    self == 1 ? static_cast<void>(still_working(plain, false)) : updates.progress();
+    self == 1 ? static_cast<void>(still_working(plain, false)) : updates.begin_and_serve();
   }
   while (still_working(plain, true)) continue;
   EXPECT_LT(updates.backlog_bytes(), 12 << 20);
@@ -105,11 +105,12 @@ TEST_F(Bundling, AWalkUnderASmallCapWaitsForAPausedTarget) {
   for (Word step = 0; self == 1 && step < rounds * keys; ++step, ++added) {
     map.add(wide(step), 1);
     // By now its keys go in bundles.
-    while (step == 10 * keys && is_walking == 0 && !job.failure()) updates.progress();
+    while (step == 10 * keys && is_walking == 0 && !job.failure()) updates.begin_and_serve();
   }
-  while (self == 2 && is_walking == 0 && !job.failure()) updates.progress();
+  while (self == 2 && is_walking == 0 && !job.failure()) updates.begin_and_serve();
   if (self == 0) {
-    while ((added < 10 * keys || map.local().size() == 0) && !job.failure()) updates.progress();
+    while ((added < 10 * keys || map.local().size() == 0) && !job.failure())
+      updates.begin_and_serve();
     const auto walk = map.local().begin();
     EXPECT_NE(walk, map.local().end());
     ++is_walking;

@@ -147,7 +147,7 @@ TEST_F(Combining, AnEndlessCycleServesTheOthersAndEndsWithAFailure) {
     pair[side].emplace(
         updates, [&, side](Word key, Word sum) { EXPECT_TRUE(pair[1 - side]->absorb(key, sum)); });
   }
-  updates.progress();
+  updates.begin_and_serve();
   if (self == 0) {
     EXPECT_TRUE(pair[0]->absorb(0, 1));
   } else if (self == 1) {
@@ -165,7 +165,7 @@ TEST_F(Combining, ASendFunctionCannotFinishThePhase) {
                                       EXPECT_THROW((void)updates.finish(), relay::MisuseError);
                                       total.add(key, sum);
                                     }};
-  updates.progress();
+  updates.begin_and_serve();
   EXPECT_TRUE(front.absorb(0, 1));
   finish();
   for (const Word sum : total.local().values()) EXPECT_EQ(sum, ranks);
@@ -180,7 +180,7 @@ TEST_F(Combining, AnOperationThatThrowsWhileMergingFailsThePhase) {
     }
   };
   relay::Array<Word, relay::Combining<AddUnlessZero>> total{updates, 1};
-  updates.progress();
+  updates.begin_and_serve();
   total.update(0, 1);
   if (self == 1) {
     EXPECT_THROW(total.update(0, 0), std::runtime_error);
@@ -198,7 +198,7 @@ TEST_F(Combining, ASendThatThrowsFailsThePhase) {
                                       if (++sends == 2) throw std::runtime_error("no room");
                                       total.add(key, sum);
                                     }};
-  updates.progress();
+  updates.begin_and_serve();
   if (job.rank() == 1) {
     EXPECT_TRUE(front.absorb(0, 1) && front.absorb(1, 1));
     EXPECT_THROW((void)updates.finish(), std::runtime_error);
@@ -241,7 +241,7 @@ TEST_F(Combining, ALoopWhoseUpdatesAreAbsorbedIsNotTakenForIdle) {
   relay::Array<Word, relay::Combining<relay::Add>> total{updates, 1};
   for (Word step = 0; step < steps; ++step) {
     total.add(0, 1);
-    updates.progress();
+    updates.begin_and_serve();
   }
   EXPECT_LT(total.statistics().naps, 10);
   finish();

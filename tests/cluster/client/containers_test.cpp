@@ -147,21 +147,57 @@ TEST_F(Containers, ProcessesThatFloodDifferentContainersDoNotDeadlock) {
   EXPECT_EQ(second.local().values()[0], count);
 }
 
-TEST_F(Containers, ProgressAloneDeliversBeforeTheFinish) {
+TEST_F(Containers, ServingAloneDeliversBeforeTheFinish) {
   relay::Array<Word> flags{updates, ranks};
   flags.add(next_rank(), 1);
-  while (flags.local().values()[0] == 0) updates.progress();
+  while (flags.local().values()[0] == 0) updates.serve();
   finish();
 }
 
-TEST_F(Containers, ProgressServesForAProcessThatMakesNoUpdate) {
+TEST_F(Containers, AProcessThatMakesNoUpdateCanBeginAndServe) {
   relay::Array<Word> flags{updates, ranks};
   finish();
   if (self == 0) {
     for (Word rank = 0; rank < ranks; ++rank) flags.add(rank, 1);
   }
-  while (flags.local().values()[0] == 0) updates.progress();
+  while (flags.local().values()[0] == 0) updates.begin_and_serve();
   finish();
+}
+
+TEST_F(Containers, ServingBetweenPhasesBeginsNone) {
+  relay::Array<Word> counts{updates, ranks};
+  counts.add(self, 1);
+  finish();
+  relay::Collectives all{job};
+  if (self != 0) {
+    counts.add(0, 1);
+    for (int turn = 0; turn < 100; ++turn) updates.serve();
+  }
+  ASSERT_EQ(all.barrier(), relay::Status::done);
+  if (self == 0) {
+    for (int turn = 0; turn < 100; ++turn) updates.serve();
+    EXPECT_THAT(counts.local().values(), testing::ElementsAre(1));
+  }
+  finish();
+  EXPECT_THAT(counts.local().values(), testing::ElementsAre(self == 0 ? ranks : 1));
+  updates.serve();
+  // A container can be made only between phases.
+  EXPECT_NO_THROW((relay::HashSet<Word>{updates}));
+}
+
+TEST_F(Containers, EachKindOfTryBeginsThePhase) {
+  relay::HashMap<Word, Word, relay::Erasable<relay::Add>> map{updates};
+  relay::Gather gather{updates, map};
+  const auto phase_of = [&](auto try_once) {
+    while (!try_once()) updates.serve();
+    EXPECT_THROW(relay::HashSet<Word>{updates}, relay::MisuseError);
+    finish();
+  };
+  phase_of([&] { return map.try_update(self, 7); });
+  phase_of([&] { return gather.try_ask(next_rank()); });
+  EXPECT_THAT(gather.take_answers(), testing::ElementsAre(7));
+  phase_of([&] { return map.try_erase(self); });
+  EXPECT_EQ(map.local().size(), 0U);
 }
 
 TEST_F(Containers, TryUpdateOfASecondUpdatesTakesNothing) {
@@ -169,8 +205,9 @@ TEST_F(Containers, TryUpdateOfASecondUpdatesTakesNothing) {
   relay::Updates other{job};
   relay::Array<Word> second{other, ranks};
   first.add(self, 1);
-  EXPECT_FALSE(second.try_update(self, 1));
-  EXPECT_THROW(other.progress(), relay::MisuseError);
+  EXPECT_THROW(static_cast<void>(second.try_update(self, 1)), relay::MisuseError);
+  EXPECT_NO_THROW(other.serve());
+  EXPECT_THROW(other.begin_and_serve(), relay::MisuseError);
   finish();
   ASSERT_EQ(other.finish(), relay::Status::done);
   EXPECT_THAT(second.local().values(), testing::ElementsAre(0));

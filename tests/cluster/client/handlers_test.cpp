@@ -300,7 +300,7 @@ TEST_F(Handlers, ProgressAfterAFinishThatThrewReportsOnlyThatFailure) {
   if (self == 0) {
     thrower.send(0, 0);
     EXPECT_THROW((void)updates.finish(), std::range_error);
-    EXPECT_NO_THROW(updates.progress());
+    EXPECT_NO_THROW(updates.begin_and_serve());
   }
   ASSERT_EQ(updates.finish(), Status::failed);
   EXPECT_THAT(updates.failure()->message, HasSubstr("bad item"));

@@ -57,7 +57,7 @@ TEST_F(LargeCounts, AGatherSeesThoseThatWait) {
     if (map.owner(key) == job.rank()) map.add(key, 1);
   }
   const Word own = count_own(map, keys);
-  while (map.statistics().pulled < own) updates.progress();
+  while (map.statistics().pulled < own) updates.begin_and_serve();
   for (Word key = 0; key < keys; ++key) {
     if (map.owner(key) == job.rank()) gather.ask(key);
   }
@@ -111,7 +111,7 @@ TEST_F(LargeCounts, ProgressAloneShowsThemToAReferenceThatWasTakenBefore) {
   map.add(marker, 1);
   if (self == 0) {
     while (part.find(marker) == nullptr || *part.find(marker) < ranks) {
-      updates.progress();
+      updates.begin_and_serve();
       ASSERT_FALSE(updates.failure());
     }
     // Each sender's marker came after its other updates.

@@ -296,12 +296,12 @@ TEST_F(Maps, TryUpdateAndProgressInAWalkLeaveItsPartStill) {
   map.local().for_each([&](Word key, Word count) {
     unchanged += count;
     for (const Word target : {key, key + keys}) {
-      while (!map.try_update(target, 10) && !updates.failure()) updates.progress();
+      while (!map.try_update(target, 10) && !updates.failure()) updates.serve();
     }
     if (++visited < own) return;
     // The walk outlasts the arrival of everything that is meant for this part.
     const Word all = own + count_own(map, 2 * keys);
-    while (map.statistics().pulled < all && !updates.failure()) updates.progress();
+    while (map.statistics().pulled < all && !updates.failure()) updates.begin_and_serve();
     EXPECT_EQ(map.local().size(), own);
     EXPECT_EQ(*map.local().find(key), 1);
   });

@@ -47,7 +47,7 @@ class OverflowStop : public UpdatesScenario {
                                 ++passed_on;
                               },
                               options};
-    for (ready.reach(); !ready.is_reached_by_all();) updates.progress();
+    for (ready.reach(); !ready.is_reached_by_all();) updates.begin_and_serve();
     std::jthread pauser{[&] {
       for (Word pause = 0; self == 1 && pause < 3; ++pause) {
         while (passed_on < pause * items * copies / 3 && !job.failure())
@@ -87,11 +87,11 @@ class OverflowStop : public UpdatesScenario {
     map.local().for_each([&](Word /*key*/, Word /*count*/) {
       ++has_begun;
       while ((awaits_the_paused ? has_woken == 0 : added < adds) && !updates.failure())
-        updates.progress();
+        updates.begin_and_serve();
     });
     while (self == 3 && adds < cap_items && added < adds && !job.failure())
       std::this_thread::sleep_for(1ms);
-    while (self == 1 && has_begun < 2) updates.progress();
+    while (self == 1 && has_begun < 2) updates.begin_and_serve();
     for (; self == 1 && added < adds; ++added) map.add(key, 3);
     if (updates.finish() != relay::Status::done) return relay::Status::failed;
     map.local().for_each([&](Word /*key*/, Word count) { EXPECT_EQ(count, 3 * (ranks + adds)); });
@@ -112,7 +112,7 @@ class OverflowStop : public UpdatesScenario {
                               capped};
     if (self == 1) post.send(2, 0);
     while (!end.is_reached_by_any() && !job.failure()) {
-      do_others_poll || self == 1 || self == 2 ? updates.progress()
+      do_others_poll || self == 1 || self == 2 ? updates.begin_and_serve()
                                                : std::this_thread::sleep_for(1ms);
     }
     return updates.finish();
@@ -135,7 +135,7 @@ class OverflowStop : public UpdatesScenario {
       ++has_begun;
       for (Word add = 0; add < adds; ++add) sums.add(2, 1);
     });
-    while (self == 1 && has_begun == 0) updates.progress();
+    while (self == 1 && has_begun == 0) updates.begin_and_serve();
     for (; self == 1 && added < adds; ++added) map.add(key, 3);
     finish();
     map.local().for_each([&](Word /*key*/, Word count) { EXPECT_EQ(count, 3 * (ranks + adds)); });
@@ -226,7 +226,7 @@ TEST_F(OverflowStop, AHandlerThatSendsToItsOwnProcessWaitsForNoBystander) {
                             capped};
   if (self == 1) post.send(1, 0);
   while (!end.is_reached_by_any() && !job.failure()) {
-    self == 1 ? updates.progress() : std::this_thread::sleep_for(1ms);
+    self == 1 ? updates.begin_and_serve() : std::this_thread::sleep_for(1ms);
   }
   finish();
   EXPECT_EQ(handled, self == 1 ? 2 * items + 1 : 0);
@@ -283,10 +283,10 @@ TEST_F(OverflowStop, APauseAfterACircleStillLeavesHalfTheCapForOneCall) {
   relay::Mailbox<Word> post{updates, [&](Word item, Rank from) { handle(item, from, post); },
                             capped};
   if (self == 1) {
-    for (post.send(3, 0); in_circle <= 4 * items && !updates.failure();) updates.progress();
+    for (post.send(3, 0); in_circle <= 4 * items && !updates.failure();) updates.begin_and_serve();
     for (Word call = 0; call < calls; ++call) post.send(1, 1);
   }
-  while (self == 2 && in_circle <= 4 * items && !updates.failure()) updates.progress();
+  while (self == 2 && in_circle <= 4 * items && !updates.failure()) updates.begin_and_serve();
   if (self == 2) rest_while_it_grows(large_calls);
   finish();
   EXPECT_EQ(self == 2 ? handled : calls * copies, calls * copies);
@@ -316,7 +316,7 @@ TEST_F(OverflowStop, HelpersOfAPausedHotOwnerHoldBackItsSenders) {
   const Board board{job, 1};
   Counter& added = board.counters()[0];
   relay::HashMap<Word, Word> map{updates, tight};
-  while (self != 1 && added < (self == 2 ? adds / 4 : adds)) updates.progress();
+  while (self != 1 && added < (self == 2 ? adds / 4 : adds)) updates.begin_and_serve();
   if (self == 2) {
     rest_while_it_grows(added);
     EXPECT_LT(added, adds);
@@ -360,7 +360,7 @@ TEST_F(OverflowStop, ACutLinkThatIsOnNoTrailOnlyDelays) {
   const std::jthread healer = cut_while_it_grows(one);
   if (self == 1) answers.send(2, 0);
   map.local().for_each([&](Word /*key*/, Word /*count*/) {
-    while (!is_answered && !updates.failure()) updates.progress();
+    while (!is_answered && !updates.failure()) updates.begin_and_serve();
   });
   for (Word add = 0; self == 0 && add < adds; ++add) map.add(key, 3);
   finish();
@@ -558,7 +558,7 @@ TEST_F(OverflowStop, ATargetThatWaitsInABarrierForTheHandlerIsPartOfACircle) {
                             },
                             capped};
   for (Word item = 0; self == 1 && item < items; ++item) post.send(2, item);
-  while (self == 2 && handled < items && !updates.failure()) updates.progress();
+  while (self == 2 && handled < items && !updates.failure()) updates.begin_and_serve();
   EXPECT_EQ(all.barrier(), relay::Status::done);
   finish();
   EXPECT_EQ(handled, self == 2 || self == 3 ? items : 0);

@@ -198,7 +198,7 @@ Status Run::run_phase(int phase) {
   program_.make_updates(phase, rank_, [&](const Update& update) {
     try {
       // A combiner would take nothing before the phase has begun.
-      if (step++ % 5000 == 0) updates_.progress();
+      if (step++ % 5000 == 0) updates_.begin_and_serve();
       feed(update);
       if (step % 97 == 0) gather_->ask(asked_.emplace_back(update.key));
     } catch (const MishapError&) {

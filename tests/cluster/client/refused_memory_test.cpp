@@ -53,7 +53,7 @@ TEST_F(RefusedMemory, InACollective) {
 TEST_F(RefusedMemory, InACombiner) {
   expect_loss_of_rank_0([&](relay::Updates& updates) {
     relay::Combiner<Word, Word> combiner{updates, [](Word, Word) { throw std::bad_alloc{}; }};
-    updates.progress();
+    updates.begin_and_serve();
     EXPECT_TRUE(self != 0 || combiner.absorb(0, 1));
     EXPECT_EQ(updates.finish(), relay::Status::failed);
   });

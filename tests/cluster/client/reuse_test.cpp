@@ -55,7 +55,7 @@ TEST_F(Reuse, ASpareIsTakenWithoutWaitingOrFreedInTheEnd) {
     Counts counts{updates, ranks};
     EXPECT_EQ(updates.memory_bound_bytes(), counts.memory_bound_bytes());
     counts.add(next_rank(), 7);
-    updates.progress();
+    updates.begin_and_serve();
     has_sent.reach();
     finish();
     EXPECT_THAT(counts.local().values(), testing::ElementsAre(7));

@@ -117,7 +117,7 @@ TEST_F(SlowRanks, ACountOfSkewedKeysIsExactBesideAPausedRank) {
       refusals = 0;
     } else {
       ++refusals;
-      updates.progress();
+      updates.begin_and_serve();
     }
   }
   for (Word step = 1; step <= steps; ++step) {
@@ -129,7 +129,7 @@ TEST_F(SlowRanks, ACountOfSkewedKeysIsExactBesideAPausedRank) {
     map.add(key_of(number), 1);
     model.add(number, 1);
     if (step % 1000 != 0) continue;
-    updates.progress();
+    updates.begin_and_serve();
     ++steps_made.counters()[0];
   }
   // So that no sum is zero, which the model takes for no entry.
@@ -154,7 +154,7 @@ TEST_F(SlowRanks, SumsForAHotOwnerAgreeWithTheModel) {
     model.add(number, amount);
     rest_now_and_then();
   }
-  for (sent.reach(); !sent.is_reached_by_all();) updates.progress();
+  for (sent.reach(); !sent.is_reached_by_all();) updates.begin_and_serve();
   model.share();
   finish();
   model.expect_in(map);
@@ -252,7 +252,7 @@ TEST_F(SlowRanks, AHandlersCountsNeedNoRoomForABundleUnderACap) {
                                   ++count;
                                 }};
   // Once the bins are in use, an owner rests until the handler has stopped.
-  while (self == 2 && count < 150'000) updates.progress();
+  while (self == 2 && count < 150'000) updates.begin_and_serve();
   for (Word seen = 0; self == 2 && std::exchange(seen, count.load()) != count;) {
     std::this_thread::sleep_for(500ms);
   }

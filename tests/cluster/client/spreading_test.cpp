@@ -28,7 +28,7 @@ void expect_each(const Counts& map, const std::vector<Word>& keys, Word count, r
   map.local().for_each([&](Word /*key*/, Word value) { ASSERT_EQ(value, count); });
 }
 
-/// Adds 1 to each key that often, and then waits in progress() until all processes have done so.
+/// Adds 1 to each key that often, and then serves until all processes have done so.
 /// One that had finished would no longer take on clients.
 void add_rounds(relay::Updates& updates, Counts& map, relay::Array<Word>& senders_done,
                 const std::vector<Word>& keys, Word rounds) {
@@ -39,11 +39,11 @@ void add_rounds(relay::Updates& updates, Counts& map, relay::Array<Word>& sender
     if (updates.job().rank() % 2 == 0) {
       map.add(key, 1);
     } else {
-      while (!map.try_update(key, 1)) updates.progress();
+      while (!map.try_update(key, 1)) updates.serve();
     }
   }
   for (Word rank = 0; rank < ranks; ++rank) senders_done.add(rank, 1);
-  while (senders_done.local().values()[0] < awaited) updates.progress();
+  while (senders_done.local().values()[0] < awaited) updates.begin_and_serve();
 }
 
 TEST_F(Spreading, NobodyGetsMostUpdatesOfAHotOwnerOrAHotKey) {
@@ -107,7 +107,7 @@ TEST_F(Spreading, AllArrivesBeforeFinishWhileHelpersWaitInACollective) {
   for (Word step = 0; step < rounds * keys.size(); ++step) map.add(keys[step % keys.size()], 1);
   for (const Word key : self == 0 ? keys : std::vector<Word>{}) {
     while (!map.local().contains(key) || *map.local().find(key) < rounds * ranks) {
-      updates.progress();
+      updates.begin_and_serve();
     }
   }
   ASSERT_EQ(all.barrier(), relay::Status::done);

@@ -75,7 +75,7 @@ TEST_F(Standstill, ABarrierBeforeAFinishOfOneThatHasHelpers) {
   }
   for (Word step = 0; self == 1 && step < 1'000'000; ++step) counts.add(hot[step % hot.size()], 1);
   // The helpers accept, and their conveyors then stay open for rank 1.
-  for (const Timer timer{1s}; !timer.has_run_out();) updates.progress();
+  for (const Timer timer{1s}; !timer.has_run_out();) updates.begin_and_serve();
   if (self == 1) (void)all.barrier();
   EXPECT_EQ(updates.finish(), relay::Status::failed);
   expect_misuse("waits for rank 1 to finish a phase");

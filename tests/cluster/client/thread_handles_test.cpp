@@ -173,7 +173,7 @@ TEST_F(ThreadHandles, AReadOfALargePartThatOverlapsACallFailsThePhase) {
   in_a_call.send(0, 0);
   while (!has_read) {
     for (Word key = 0; key < 10'000; ++key) map.add(key, 1);
-    updates.progress();
+    updates.begin_and_serve();
   }
   ASSERT_EQ(updates.finish(), Status::failed);
   EXPECT_THAT(updates.failure()->message, HasSubstr("two threads at once"));

@@ -42,7 +42,7 @@ class Threads : public UpdatesScenario {
         case 6:
           return gather.ask(target);
         default:
-          while (!array.try_update(target, 1) && !has_failed()) updates.progress();
+          while (!array.try_update(target, 1) && !has_failed()) updates.serve();
       }
     }
 
@@ -107,7 +107,7 @@ TEST_F(Threads, AtOnceAreNeverDoneAndWrong) {
     {
       relay::Updates racing{job};
       Containers containers{racing};
-      racing.progress();
+      racing.begin_and_serve();
       in_threads([&] {
         for (std::uint64_t step = 0; step < steps; ++step) containers.update(kind, step);
       });

@@ -28,7 +28,7 @@ int main(int, char** arguments) {
   if (job.rank() == 1) sleep(3);
   for (int call = 0; job.rank() == 0 && call < 40; ++call) {
     for (Post& source : sources) source.send(0, call);
-    for (int turn = 0; turn < 20; ++turn, usleep(1000)) updates.progress();
+    for (int turn = 0; turn < 20; ++turn, usleep(1000)) updates.begin_and_serve();
   }
   return updates.finish() == relay::Status::done ? 0 : 1;
 }

@@ -403,7 +403,7 @@ int half_apply(const Arguments& arguments) {
     const Status status = state.run_resumable(counts, 1, [&](std::uint64_t, auto update) {
       update(0, 1);
       try {
-        while (job.generation() == 0 && !updates.failure()) updates.progress();
+        while (job.generation() == 0 && !updates.failure()) updates.begin_and_serve();
       } catch (const std::runtime_error&) {
         // The phase has been given up.
       }

@@ -95,7 +95,7 @@ class Client {
     // Victims also die by the count of their updates, which does not depend on the machine's speed.
     std::uint64_t made = 0;
     const auto before_update = [&] {
-      if (++made % 50 == 0) program.updates.progress();
+      if (++made % 50 == 0) program.updates.begin_and_serve();
       drill_.note_progress(static_cast<double>(made * job.size()) / Program::updates_per_phase());
       return !is_unsteady || made % 2 == 0;
     };

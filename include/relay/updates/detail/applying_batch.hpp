@@ -87,7 +87,7 @@ class ApplyingBatch final : public ThreadBatch {
       chute.send_all(foreign);
       // Even if nothing had to wait, since others may be waiting for this process.
       chute.note_work();
-      chute.updates().progress();
+      chute.updates().begin_and_serve();
     } catch (...) {
       divert(nullptr);
       throw;

@@ -95,7 +95,8 @@ class Chute : public ConveyorClient {
     work_flag().raise();
     return true;
   }
-  /// Needs an Entry.
+  /// These two need an Entry.
+  void begin_phase_if_needed() { updates_.begin_phase_if_needed(); }
   void update_clearance();
   /// Ask between two deliveries, and stop delivering if so.
   bool should_yield() const { return updates_.should_handler_yield_; }

@@ -52,7 +52,7 @@ class TypedChute final : public Chute {
     send_copy(target, item);
   }
 
-  /// False where send() would have had to wait, or to begin the phase.
+  /// False where send() would have had to wait. It begins the phase either way.
   template <Target Kind = Target::any>
   [[gnu::always_inline]] bool try_send(Rank target, const T& item) {
     {
@@ -140,6 +140,7 @@ class TypedChute final : public Chute {
     const ThreadGuard::Entry entry{thread_guard()};
     // The phase will fail, and its updates are dropped.
     if (!entry) return true;
+    begin_phase_if_needed();
     if (clearance() == Clearance::none) return false;
     update_clearance();
     if (clearance() == Clearance::none || !push<Target::any>(target, item)) return false;
