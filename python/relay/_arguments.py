@@ -4,7 +4,6 @@ import datetime
 import hashlib
 import numbers
 import weakref
-from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -16,6 +15,8 @@ _NUMBER_KINDS = "biufc"
 _NUMBER_TYPES = (int, float, complex, np.bool_, np.number)
 _INTEGER_TYPES = (numbers.Integral, np.bool_)
 _LISTS = (list, tuple, range)
+_TAKEN_AS_THEY_ARE = (numbers.Number, str, bytes, np.generic, range)
+_ARRAY_PROTOCOLS = ("__array__", "__array_interface__", "__array_struct__")
 
 _holders_of_parts = weakref.WeakValueDictionary()
 
@@ -46,7 +47,7 @@ def conveyor_options(*, memory_bytes=None, hops=None, max_nap=None, packing=None
 
 def items(values, dtype):
     """A contiguous array of this dtype. Only plain numbers are ever converted to it."""
-    _require_unmasked(values)
+    values = _plain(values)
     if isinstance(values, _LISTS):
         return _from_list(values, dtype)
     array = np.asarray(values)
@@ -65,14 +66,35 @@ def _not_one_array(what, dtype):
                      "dtype, such as np.array(items, conveyor.dtype.base)")
 
 
-def _require_unmasked(values):
-    if isinstance(values, np.ma.MaskedArray) and any(np.ma.getmask(values).tobytes()):
-        raise ValueError("masked values can't be sent. Leave them out, or use filled()")
+def _plain(values: Any) -> Any:
+    """The same in lists and NumPy's own arrays, which are all that the checks here look into."""
+    if isinstance(values, _TAKEN_AS_THEY_ARE):
+        return values
+    if _is_array(values):
+        array = np.asanyarray(values)
+        if isinstance(array, np.ma.MaskedArray) and any(np.ma.getmask(array).tobytes()):
+            raise ValueError("masked values can't be sent. Leave them out, or use filled()")
+        return np.asarray(array)
     if isinstance(values, (list, tuple)):
-        kinds = set(map(type, values))
-        if any(issubclass(kind, (list, tuple, np.ma.MaskedArray)) for kind in kinds):
-            for part in values:
-                _require_unmasked(part)
+        is_flat = all(issubclass(kind, _TAKEN_AS_THEY_ARE) for kind in set(map(type, values)))
+        return values if is_flat else [_plain(part) for part in values]
+    if hasattr(values, "__getitem__"):
+        raise TypeError(f"this {type(values).__name__} can't be sent. Give an array, a list, a "
+                        "tuple or a range, such as list(values)")
+    return values
+
+
+def _is_array(values: Any) -> bool:
+    """Whether NumPy takes it whole, with a dtype of its own, and not member by member."""
+    if type(values) in _LISTS:
+        return False
+    if any(hasattr(values, protocol) for protocol in _ARRAY_PROTOCOLS):
+        return True
+    try:
+        memoryview(values).release()
+    except TypeError:
+        return False
+    return True
 
 
 def _require_unrounded(integers, converted):
@@ -121,7 +143,7 @@ def _is_nearest(value, result):
 
 def as_array(values):
     """As np.asarray, which would alter some members of a list to give them all one dtype."""
-    _require_unmasked(values)
+    values = _plain(values)
     array = np.asarray(values)
     is_kept = hasattr(values, "dtype") and not isinstance(values, (bytes, str))
     if is_kept or array.dtype.kind not in "fcSUmMV" or array.size == 0:
@@ -144,20 +166,22 @@ def as_array(values):
     return array
 
 
-def _are_equal(one: np.ndarray, other: np.ndarray) -> bool:
-    if one.dtype.names:
-        return all(_are_equal(one[name], other[name]) for name in one.dtype.names)
-    return np.array_equal(one, other, equal_nan=one.dtype.kind in "fcmM")
+def _converts_back(converted: np.ndarray, given: np.ndarray) -> bool:
+    # Field by field, since NumPy casts no record to one with a time that has no unit.
+    if given.dtype.names:
+        return all(_converts_back(converted[name], given[name]) for name in given.dtype.names)
+    return np.array_equal(converted.astype(given.dtype), given,
+                          equal_nan=given.dtype.kind in "fcmM")
 
 
 def _require_same_parts(values: Any, converted: np.ndarray) -> None:
     """NumPy gives times the finest of their units, also in records, and a far one wraps round."""
-    for index, part in enumerate(values if isinstance(values, Sequence) else ()):
+    for index, part in enumerate(values):
         given = as_array(part)
         if given.dtype == converted.dtype:
             continue
         is_alike = given.dtype.kind == converted.dtype.kind
-        if not is_alike or not _are_equal(converted[index, ...].astype(given.dtype), given):
+        if not is_alike or not _converts_back(converted[index, ...], given):
             raise ValueError(f"{part!r} does not fit in {converted.dtype}")
 
 
@@ -179,6 +203,7 @@ def _require_unrounded_members(members: list[Any], converted: np.ndarray) -> Non
 
 def floats(values: ArrayLike, dtype: np.dtype) -> np.ndarray:
     """As amounts for such a dtype, except that an integer must stay exact."""
+    values = _plain(values)
     converted = amounts(values, dtype)
     array = np.asarray(values) if hasattr(values, "dtype") else None
     if array is None or array.dtype == object:
@@ -190,7 +215,7 @@ def floats(values: ArrayLike, dtype: np.dtype) -> np.ndarray:
 
 def amounts(values, dtype):
     """To be added to counters of this dtype. Integers wrap and floats are rounded, as sums are."""
-    _require_unmasked(values)
+    values = _plain(values)
     array = np.asarray(values) if dtype.kind == "f" else as_array(values)
     if dtype.kind == "f" and array.dtype == object:
         if all(isinstance(value, numbers.Number) and not value.imag for value in array.flat):
@@ -232,7 +257,7 @@ def steady(array):
 
 
 def unshared(values):
-    """For a stream, whose loop may add to counters long before it has read them all."""
+    """For a stream, whose loop may add to counters long before it fetches this batch."""
     if not isinstance(values, _LISTS) and _is_view_of_counters(np.asarray(values)):
         raise ValueError("a stream can't send a view of counters, since they may change meanwhile. "
                          "Take counters.local.copy() before the stream, and send that")
@@ -253,6 +278,13 @@ class LocalParts:
     def __init__(self):
         self.parts = []
         _holders_of_parts[id(self)] = self
+
+
+def without_subclasses(description: Any) -> Any:
+    """For the repr() of fields' names: that of an np.str_ is not a str's, since NumPy 2."""
+    if type(description) in (list, tuple):
+        return type(description)(map(without_subclasses, description))
+    return str.__str__(description) if isinstance(description, str) else description
 
 
 def as_bytes(contiguous):

@@ -80,7 +80,8 @@ def _encode(value: Any) -> bytes:
     if array.dtype.hasobject:
         raise TypeError(f"NumPy can't hold this {type(value).__name__}. Give a number of at most "
                         "64 bits, a string or an array, such as np.frombuffer(data, np.uint8)")
-    header = repr((np.lib.format.dtype_to_descr(array.dtype), array.shape))
+    description = _arguments.without_subclasses(np.lib.format.dtype_to_descr(array.dtype))
+    header = repr((description, array.shape))
     return header.encode() + b"\n" + array.tobytes()
 
 

@@ -54,11 +54,16 @@ class _Batch(NamedTuple):
     targets: np.ndarray
     item_bytes: np.ndarray
 
+    def copy(self) -> "_Batch":
+        # One rank for all items stays one number.
+        distinct = self.targets[:1] if self.targets.strides == (0,) else self.targets
+        return _Batch(np.broadcast_to(distinct.copy(), self.targets.shape), self.item_bytes.copy())
+
 
 def _layout_of(dtype: np.dtype) -> tuple[object, ...]:
     """The same for equal dtypes, however they were spelled."""
     base = dtype.base
-    fields = sorted((field[1], name, _layout_of(field[0]))
+    fields = sorted((field[1], _arguments.without_subclasses(name), _layout_of(field[0]))
                     for name, field in (base.fields or {}).items() if name in (base.names or ()))
     return base.str, dtype.shape, fields
 
@@ -183,12 +188,12 @@ class Conveyor:
             with conveyor.stream(batches) as arrivals:
                 for items, senders in arrivals: ...
 
-        A batch is fetched when the one before has been accepted, so its arrays may be reused then.
-        Until then they are read in place, so the loop must not change them, and they must not be
-        views of counters. Once the loop ends, every process has dealt with all its arrivals.
-        Leaving the block before that fails the job. Raises JobFailed.
+        A batch is fetched and copied when the one before has been accepted. Its arrays may then be
+        reused. They must not be views of counters, which may have changed by that time. Once the
+        loop ends, every process has dealt with all its arrivals. Leaving the block before that
+        fails the job. Raises JobFailed.
         """
-        batches = (self._batch(_arguments.unshared(targets), _arguments.unshared(items))
+        batches = (self._batch(_arguments.unshared(targets), _arguments.unshared(items)).copy()
                    for targets, items in batches)
         epoch = self._run_epoch(batches, lambda: _room_for(self._batch_items, self.dtype),
                                 _native.CallerKind.awaits_items)

@@ -64,6 +64,11 @@ class Collectives(unittest.TestCase):
                                for time in (moment, day, end))
             assert repr(team.broadcast([fine, near])) == repr(np.array([fine, near]))
             raises(ValueError, "does not fit", team.broadcast, [fine, far])
+            unknown = np.array([(never, np.nan)], [("at", "M8"), ("x", "f4")])[0]
+            assert repr(team.broadcast([near, unknown])) == repr(np.array([near, unknown]))
+            edges = np.array([(1, 2), (3, 4)], "u8,u4")
+            assert team.broadcast(memoryview(edges)).tolist() == edges.tolist()
+            assert team.broadcast([memoryview(edges)]).tolist() == [edges.tolist()]
             for mixed in ((key, 0.5), [[0.5], [2**53 + 1]], [np.array([key]), np.array([1j])]):
                 raises(ValueError, "does not fit", team.all_gather, mixed)
             raises(OverflowError, "does not fit", team.all_reduce, [[key, -1]])

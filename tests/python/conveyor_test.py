@@ -74,6 +74,42 @@ class Delivery(unittest.TestCase):
         self.assertEqual(run_cleanly(program, processes=9, nodes=3),
                          [[4_500_000 if rank == 5 else 0, 500_000, 3, 1] for rank in range(9)])
 
+    def test_a_stream_sends_a_batch_as_it_was_when_fetched(self):
+        def program():
+            job = relay.Job.join()
+            conveyor, totals = relay.Conveyor(job, np.int64), []
+            for targets in (np.full(2_000_000, job.rank), np.array(job.rank)):
+                ones, total = np.ones(2_000_000, np.int64), 0
+                with conveyor.stream([(targets, ones)]) as arrivals:
+                    for items, _ in arrivals:
+                        total += int(items.sum())
+                        ones[:], targets[...] = 0, 0
+                totals.append(total)
+            return totals
+
+        self.assertEqual(run_cleanly(program, processes=2), [[2_000_000] * 2] * 2)
+
+    def test_fields_may_be_named_by_any_kind_of_string(self):
+        def program():
+            class Name(str):
+                """As np.str_ is in NumPy 2."""
+
+                def __repr__(self):
+                    return f"Name({str(self)!r})"
+
+            job = relay.Job.join()
+            team = relay.Collectives(job)
+            for name in (Name, np.str_):
+                plain, named = (np.dtype([(kind("edge"), [(kind("to"), "u8")], 2),
+                                          ((kind("title"), kind("count")), "u4")])
+                                for kind in (str, name))
+                sent = np.ones(2, named if job.rank == 0 else plain)
+                arrived = relay.Conveyor(job, sent.dtype).exchange(1 - job.rank, sent).items
+                assert np.array_equal(arrived, sent)
+                assert np.array_equal(team.broadcast(sent), sent)
+
+        run_cleanly(program, processes=2)
+
     def test_a_stream_ends_only_when_every_process_has_dealt_with_its_arrivals(self):
         def program():
             job = relay.Job.join()
@@ -229,7 +265,7 @@ class Misuse(unittest.TestCase):
             raises(TypeError, "", relay.Conveyor(job, "m8[s]").exchange, 0, [np.uint64(2**63)])
             for dtype, items in [
                     ("i8,M8[ns]", Column(timed)), ("i8", Column([1, 2])), ("u1", bytearray(b"ab")),
-                    ("u4", range(3)), ("i8", collections.deque([1])), ("i8", np.ma.array([1, 2])),
+                    ("u4", range(3)), ("i8", np.ma.array([1, 2])),
                     ("u4", [enum.IntFlag("Strand", "PLUS").PLUS]),
                     (edge[::-1], memoryview(swapped))]:
                 arrived = relay.Conveyor(job, dtype).exchange(0, items).items
@@ -244,6 +280,50 @@ class Misuse(unittest.TestCase):
             sums.add([0, 1, 2], [0.5, 2**70, np.inf])
             updates.finish()
             assert sums.local.tolist() == [0.5, 2**70, np.inf]
+
+        run_alone(program)
+
+    def test_other_sequences_are_refused_by_every_call_and_at_every_depth(self):
+        def program():
+            import array, collections
+
+            class Rows:
+                def __init__(self, rows):
+                    self.rows = rows
+
+                def __len__(self):
+                    return len(self.rows)
+
+                def __getitem__(self, index):
+                    return self.rows[index]
+
+            class RowsWithDtype(Rows):
+                dtype = np.dtype(np.int64)
+
+            class Masked:
+                def __array__(self, dtype=None, copy=None):
+                    return np.ma.array([0, 0], mask=[0, 1])
+
+            job = relay.Job.join()
+            team, conveyor = relay.Collectives(job), relay.Conveyor(job, np.int64)
+            updates = relay.Updates(job)
+            sums = relay.Array(updates, 1, np.float64)
+            least = relay.HashMap(updates, np.float32, operation="min")
+            lists = relay.Lists(updates, 1)
+            for call in (team.broadcast, team.all_gather, team.all_reduce, team.prefix_sum,
+                         lambda given: conveyor.exchange(0, given), sums.add, sums.owners,
+                         lambda given: conveyor.exchange(given, [1, 2]),
+                         lambda given: sums.add([0, 0], given),
+                         lambda given: least.update([0, 0], given),
+                         lambda given: lists.append([0, 0], given)):
+                for kind in (Rows, RowsWithDtype, collections.deque, collections.UserList):
+                    for given in (kind([0, 0]), [kind([0])], ([[0], kind([0])],)):
+                        raises(TypeError, f"this {kind.__name__} .* a list", call, given)
+                for given in (Masked(), [Masked()]):
+                    raises(ValueError, "masked", call, given)
+                for given in ([0, 0], (0, 0), array.array("q", [0, 0]), bytearray(2)):
+                    call(given)
+                updates.finish()
 
         run_alone(program)
 
