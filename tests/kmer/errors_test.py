@@ -486,12 +486,14 @@ class Exhaustion(ErrorTest):
         self.assertEqual(overruled.returncode, 0, overruled.stderr)
 
     def test_a_control_group_that_reports_itself_nearly_full(self):
-        for folder, limit_file, key in (("v2", "memory.max", "anon"),
+        for folder, limit_file, key in (("max", "memory.max", "anon"),
+                                        ("high", "memory.high", "anon"),
                                         ("v1/memory", "memory.limit_in_bytes", "total_rss")):
             (self.directory / folder).mkdir(parents=True)
+            self.write(f"{folder}/memory.max", "max\n")
             self.write(f"{folder}/{limit_file}", f"{100 << 20}\n")
             self.write(f"{folder}/memory.stat", f"file 1\n{key} {99 << 20}\n")
-            script = f'mount --bind {folder[:2]} /sys/fs/cgroup && exec "$@"'
+            script = f'mount --bind {folder.split("/")[0]} /sys/fs/cgroup && exec "$@"'
             self.assert_one_error(self.with_own_mounts(script, "count", REAL_READS),
                                   "too little memory.*control group has used 99.0 MiB of 100.0 MiB")
 

@@ -14,7 +14,7 @@
 
 namespace kmer {
 
-/// Where one version of control groups keeps its figures on memory.
+/// Where a control group keeps one of its limits on memory, and what counts against it.
 struct GroupLayout {
   std::string_view controller;
   const char* limit_file;
@@ -61,9 +61,11 @@ std::optional<std::uint64_t> share_of_pools_kib() {
   return share;
 }
 
-constexpr std::array<GroupLayout, 2> group_layouts{{
+constexpr std::array<GroupLayout, 3> group_layouts{{
     {"memory", "memory.limit_in_bytes", {"total_rss", "total_shmem"}},
     {"", "memory.max", {"anon", "shmem"}},
+    // Beyond this one the kernel kills nothing, but slows the group almost to a halt.
+    {"", "memory.high", {"anon", "shmem"}},
 }};
 
 constexpr std::string_view advice = "Allow more, or spread the job over more hosts";
