@@ -61,7 +61,7 @@ class Pipeline {
       write_unitigs(std::move(unitigs));
     }
     add_memory();
-    kept_.inputs.pipes.require_no_more(team_, kept_.inputs.files);
+    kept_.inputs.pipes.require_no_more();
     reads_.verify_unchanged();
     team_.move_to(Step::publishing);
     const std::vector<std::string> names = outputs_.publish(spectrum_);

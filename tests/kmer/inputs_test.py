@@ -310,52 +310,28 @@ class Pipes(InputTest):
         self.check("-", "b.fa", script='gzip <a.fq | "$@"')
         self.check(script='"$@" <(cat a.fq) <(xz <b.fa)')
 
-    def test_the_same_standard_input_may_go_to_every_process(self):
-        """As under srun, where nobody gets more while one does not read."""
-        self.write("in.fq", b"\n" * (4 << 20) + self.text)
-        self.check("-", script='mkfifo p0 p1 p2; timeout 60 tee p0 p1 <in.fq >p2 & "$@"',
-                   each='exec "$@" <p$RELAY_RANK')
-        self.check("-", each='exec "$@" <in.fq')
-        self.check("-", script='cat in.fq >p0 & "$@" 7<p0', each='exec "$@" <&7')
+    def test_another_rank_may_have_no_standard_input_of_any_kind(self):
+        """A pipe that is silent and never ends is refused as promptly as one with reads."""
+        os.mkfifo(self.directory / "silent")
+        for start in ('exec "$@" <>silent', 'exec "$@" <b.fa', 'exec "$@" <in.fq',
+                      'exec "$@" </dev/zero', 'head -2 b.fa | "$@"'):
+            with self.subTest(start):
+                self.refuses("that of rank 2 would go uncounted.*--input=0", "-", script=self.PIPED,
+                             each=f'[ $RELAY_RANK = 2 ] || exec "$@"; {start}')
+        self.check("-", script=self.PIPED, each='[ $RELAY_RANK = 0 ] || exec <&-; exec "$@"')
+        self.check("in.fq", each='exec "$@" <>silent')
 
-    def test_that_of_another_process_may_stay_open_but_may_not_differ(self):
-        self.check("-", script='mkfifo 1 2; cp in.fq 0; "$@"',
-                   each='exec env -u RELAY_NODE_RANK "$@" <>$RELAY_RANK')
-        self.refuses("that of rank 2, which differs", "-", each=(
-            'if [ $RELAY_RANK = 2 ]; then sleep 2; head -2 b.fa; else cat a.fq; fi | "$@"'))
-        for other in ("cat b.fa", "cat a.fq b.fa", "sed 900s/./N/ a.fq"):
-            self.refuses("that of rank 2, which differs", "-", each='exec "$@" <own$RELAY_RANK',
-                         script=f'tee own0 <a.fq >own1; {other} >own2; "$@"')
+    def test_the_refusal_does_not_wait_for_the_end_of_rank_0_s_input(self):
+        self.refuses("that of rank 1 would go uncounted", "-", shape=(2, 1),
+                     script='mkfifo 0 1; exec "$@"', each='exec "$@" <>$RELAY_RANK')
 
-    def test_under_srun_only_a_pipe_of_the_task_s_own_is_awaited(self):
-        """With the variables that srun gives a task, whose standard input may stay open."""
-        task = "unset RELAY_NODE_RANK; export SLURM_STEP_ID=0 SLURM_TASK_PID=$$; "
-        self.check("-", script='mkfifo 1 2; cp in.fq 0; timeout 60 "$@"',
-                   each=task + 'exec "$@" <>$RELAY_RANK')
-        self.refuses("that of rank 2, which differs", "-", each=task + (
-            'if [ $RELAY_RANK = 2 ]; then sleep 2; head -2 b.fa; else cat a.fq; fi |'
-            'PMI_FD=99 PMI_JOBID=1.0 "$@"'))
-
-    def test_under_any_launcher_what_a_wrapper_sends_late_is_awaited(self):
-        def under_a_launcher(wrapper):
-            self.write("wrapper", wrapper)
-            return 'exec env -u RELAY_NODE_RANK PMI_FD=99 PMI_RANK=$RELAY_RANK bash wrapper "$@"'
-
-        self.write("feed", "if [ $1 = 2 ]; then sleep 2; head -2 b.fa; else cat a.fq; fi")
-        for wrapper in ('sh feed $PMI_RANK | "$@"', 'exec "$@" < <(exec env -i sh feed $PMI_RANK)',
-                        'exec "$@" < <(exec 7>&1 >&-; all=$(sh feed $PMI_RANK); echo "$all" >&7)',
-                        'mkfifo $$; env -i sh feed $PMI_RANK >$$ & exec "$@" <$$'):
-            with self.subTest(wrapper):
-                self.refuses("that of rank 2, which differs", "-", each=under_a_launcher(wrapper))
-        self.check("-", each=under_a_launcher('cat in.fq | "$@"'))
-
-    def test_a_process_that_cannot_reach_the_copy_compares_its_input_too(self):
+    def test_a_process_that_cannot_reach_the_copy_follows_the_same_rule(self):
         container = "unshare --pid --fork --kill-child --mount-proc"
         if self.attempt([*container.split(), "true"]).returncode != 0:
             self.skipTest("it takes root to make a PID namespace")
-        each = f'exec {container} "$@" <own$RELAY_RANK'
-        self.check("-", each=each, script='tee own0 <in.fq >own1; : >own2; "$@"')
-        self.refuses("that of rank 2, which differs", "-", each=each, script='cp b.fa own2; "$@"')
+        self.check("-", each=f'exec {container} "$@"', script=self.PIPED)
+        self.refuses("that of rank 2 would go uncounted", "-", script="mkfifo silent; " + self.PIPED,
+                     each=f'[ $RELAY_RANK != 2 ] || exec <>silent; exec {container} "$@"')
 
     def test_one_writer_may_fill_its_pipes_in_any_order(self):
         self.check("one", "two", script='mkfifo one two; (cat in.fq >two; : >one) & "$@"')

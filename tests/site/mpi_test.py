@@ -24,12 +24,16 @@ class EitherMpi:
     def test_reads_that_come_late_to_another_rank_are_not_dropped(self):
         self.check_late_reads_are_refused([*self.local_launcher, "-n", 2], self.rank_variable)
 
-    def test_the_launchers_own_input_is_not_awaited_though_a_wrapper_hands_it_on(self):
+    def test_a_plain_pipe_is_counted_unless_the_launcher_gives_other_ranks_one_too(self):
         (self.home / "in.fa").write_text(">a\nAAAAA\n")
-        wrapper = (f"[ ${self.rank_variable} = 1 ] || exec <in.fa; exec 33<&0; echo 3 | "
-                   "while read k; do relay-kmer count -q -k $k - --dump out <&33; done")
-        self.succeed(self.start(*self.local_launcher, "-n", 2, "bash", "-c", wrapper))
-        self.assertEqual((self.home / "out").read_text().split(), ["AAA", "3"])
+        run = self.start("sh", "-c", 'cat in.fa | "$@"', "-", *self.local_launcher, "-n", 2, "sh",
+                         "-c", "exec relay-kmer count -q -k 3 - --dump out 2>>errors")
+        if self.rank_variable == "PMI_RANK":
+            self.assertNotEqual(run.finish().code, 0)
+            self.assertIn("Give the other ranks /dev/null", (self.home / "errors").read_text())
+        else:
+            self.succeed(run)
+            self.assertEqual((self.home / "out").read_text().split(), ["AAA", "3"])
 
     def test_two_jobs_start_at_once(self):
         held = with_last_rank_held(self.rank_variable)

@@ -143,19 +143,21 @@ class SiteTest(unittest.TestCase):
         return run
 
     def check_late_reads_are_refused(self, launcher, rank_variable):
-        """Those that a wrapper pipes to rank 1. The launcher's own stream is not waited for."""
+        """Those that a wrapper pipes to rank 1, also from outside its container."""
         (self.home / "0.fa").write_text(">a\nAAAAA\n")
         (self.home / "1.fa").write_text(">b\nCCCCC\n")
         feed = f"sleep $((2 * {rank_variable})); cat ${rank_variable}.fa"
         count = "relay-kmer count -q -k 3 - --dump out 2>>errors"
-        for wrapper in (f"({feed}) | {count}", f"exec {count} < <({feed})"):
+        container = "unshare --map-current-user --pid --fork --kill-child --mount-proc"
+        for wrapper in (f"({feed}) | {count}", f"exec {count} < <({feed})",
+                        f"({feed}) | RELAY_JOB_NAME=$HOME {container} {count}"):
             run = self.start(*launcher, "bash", "-c", wrapper).finish()
             self.assertNotEqual(run.code, 0, wrapper)
-            self.assertIn("that of rank 1, which differs", (self.home / "errors").read_text())
+            self.assertIn("that of rank 1 would go uncounted", (self.home / "errors").read_text())
+            self.assertFalse((self.home / "out").exists())
             (self.home / "errors").unlink()
-        never_ending = ["sh", "-c", 'mkfifo open; exec "$@" <>open', "-"]
-        wrapper = f"[ ${rank_variable} = 1 ] || exec <0.fa; {count}; exit $?"
-        self.succeed(self.start(*never_ending, *launcher, "bash", "-c", wrapper))
+        wrapper = f"[ ${rank_variable} = 0 ] || exec </dev/null; exec {count}"
+        self.succeed(self.start("sh", "-c", 'cat 0.fa | "$@"', "-", *launcher, "sh", "-c", wrapper))
         self.assertEqual((self.home / "out").read_text().split(), ["AAA", "3"])
 
     def check_verified(self, run, *shapes):

@@ -50,8 +50,11 @@ class Starting(AsSlurmUser, SiteTest):
         self.check_late_reads_are_refused(["srun", "-N1", "-n2"], "SLURM_PROCID")
         late = "(sleep 3; cat 1.fa) | srun -N1 -n2 --input=1 relay-kmer count -k 3 - 0.fa"
         run = self.start("sh", "-c", late).finish()
-        self.assertIn("that of rank 1, which differs", run.output)
+        self.assertIn("that of rank 1 would go uncounted", run.output)
         self.assertNotEqual(run.code, 0)
+        advised = "cat 1.fa | srun -N1 -n2 --input=0 relay-kmer count -k 3 - --dump out"
+        self.succeed(self.start("sh", "-c", advised))
+        self.assertEqual((self.home / "out").read_text().split(), ["CCC", "3"])
 
     def test_the_agent_can_be_a_file(self):
         self.check_verified(self.start(*SRUN, *BRIEFLY, RELAY_AGENT=str(BIN / "relay")), (6, 3))

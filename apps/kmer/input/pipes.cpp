@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -58,22 +59,36 @@ void refuse_unread_pipe(const InputFile& input, const Offer* offer) {
       input.path, host_name()));
 }
 
+/// Relay fills a closed descriptor with /dev/null too.
+bool is_standard_input_null() {
+  struct stat own {};
+  struct stat null {};
+  return ::fstat(STDIN_FILENO, &own) == 0 && ::stat("/dev/null", &null) == 0 &&
+         S_ISCHR(own.st_mode) && own.st_rdev == null.st_rdev;
+}
+
+/// A silent pipe may yet bring reads, or may never end, so it can be neither ignored nor awaited.
+void refuse_unread_standard_input(const relay::Job& job) {
+  if (job.node_count() > 1) {
+    throw std::runtime_error(
+        "only rank 0 gets standard input, so that of the other nodes would go uncounted. Give "
+        "files, or a named pipe that only rank 0's host has");
+  }
+  const relay::Rank launch_rank = job.launch_rank(job.rank());
+  if (launch_rank == lead || is_standard_input_null()) return;
+  throw std::runtime_error(fmt::format(
+      "only rank 0's standard input is read, so that of rank {} would go uncounted. Give the other "
+      "ranks /dev/null, as `srun --input=0` does, or give files or a named pipe",
+      launch_rank));
+}
+
 }  // namespace
 
 void Pipes::copy_and_share(Team& team, std::span<InputFile> inputs) {
-  const auto standard_input = std::ranges::find(inputs, Origin::standard_input, &InputFile::origin);
-  if (team.job().node_count() > 1 && standard_input != inputs.end()) {
-    throw std::runtime_error(
-        "only rank 0 gets standard input, so that of the other nodes would go uncounted. Give "
-        "files, "
-        "or a named pipe that only rank 0's host has");
-  }
+  if (std::ranges::count(inputs, Origin::standard_input, &InputFile::origin) > 0)
+    refuse_unread_standard_input(team.job());
   if (is_reader_ && copies_.empty()) open_all(inputs);
-  if (standard_input != inputs.end()) {
-    drain_beside_the_others(team, standard_input->number);
-  } else {
-    drain_all(team);
-  }
+  drain_all(team);
   std::vector<Offer> offers;
   for (const Copy& copy : copies_) {
     InputFile& input = inputs[copy.input];
@@ -95,44 +110,9 @@ void Pipes::copy_and_share(Team& team, std::span<InputFile> inputs) {
       refuse_unread_pipe(inputs[index], offer);
     if (offer != nullptr) take_up(*offer, inputs[index]);
   }
-  if (standard_input != inputs.end()) share_sum_of(team, *standard_input);
-  refuse_other_input(team, inputs);
 }
 
-void Pipes::share_sum_of(Team& team, const InputFile& standard_input) {
-  if (add_up(team, standard_input.is_here() ? 0 : 1) == 0) return;
-  StreamSum sum;
-  if (is_reader_) sum.extend(team, standard_input.open(), standard_input.bytes);
-  if (const auto told = broadcast(team, is_reader_ ? std::optional{sum} : std::nullopt))
-    sum_of_copy_ = told;
-}
-
-void Pipes::drain_beside_the_others(Team& team, std::size_t standard_input) {
-  const auto copy = std::ranges::find(copies_, standard_input, &Copy::input);
-  const auto of_reader =
-      broadcast(team, copy != copies_.end() ? std::optional{copy->pipe.version()} : std::nullopt);
-  if (of_reader && !is_reader_ && !unread_) unread_.emplace(*of_reader);
-
-  bool is_copied = team.is_lead();
-  auto epoch = begin_epoch<char>(team, [&](char, relay::Rank) { is_copied = true; });
-  drain_all(team);
-  for (relay::Rank rank = 0; rank < team.size() && team.is_lead(); ++rank) epoch.send(rank, {});
-  while (!is_copied && unread_ && !unread_->has_ended()) {
-    unread_->take_some(wait_ms);
-    epoch.poll_while_busy();
-  }
-  epoch.finish();
-}
-
-void Pipes::refuse_other_input(Team& team, std::span<const InputFile> inputs) {
-  const auto input = std::ranges::find(inputs, Origin::standard_input, &InputFile::origin);
-  if (!unread_) return;
-  if (input->is_here()) return unread_->require_start_of(team, input->open());
-  if (sum_of_copy_) unread_->require_none_or_all_of(team, *sum_of_copy_);
-}
-
-void Pipes::require_no_more(Team& team, std::span<const InputFile> inputs) {
-  refuse_other_input(team, inputs);
+void Pipes::require_no_more() const {
   for (const Copy& copy : copies_) {
     int bytes = 0;
     const int pipe = copy.pipe.descriptor();

@@ -4,11 +4,9 @@
 
 #include <cstdint>
 #include <list>
-#include <optional>
 #include <span>
 
 #include "input/input_file.hpp"
-#include "input/unread_input.hpp"
 #include "team/team.hpp"
 
 namespace kmer {
@@ -22,7 +20,7 @@ class Pipes {
   /// Collective. Examines the copies of those inputs that are pipes, where they can be reached.
   void copy_and_share(Team& team, std::span<InputFile> inputs);
   /// Throws if a pipe has got more since it ended, which would go uncounted.
-  void require_no_more(Team& team, std::span<const InputFile> inputs);
+  void require_no_more() const;
 
  private:
   struct Copy {
@@ -35,18 +33,10 @@ class Pipes {
 
   void open_all(std::span<const InputFile> inputs);
   void drain_all(Team& team);
-  /// Collective.
-  void drain_beside_the_others(Team& team, std::size_t standard_input);
-  /// Collective.
-  void share_sum_of(Team& team, const InputFile& standard_input);
-  void refuse_other_input(Team& team, std::span<const InputFile> inputs);
 
   /// Not in a replacement, which would get only what the lost process had left in the pipe.
   bool is_reader_;
   std::list<Copy> copies_;
-  std::optional<UnreadInput> unread_;
-  /// Of standard input, if some process can't reach that copy.
-  std::optional<StreamSum> sum_of_copy_;
 };
 
 }  // namespace kmer
