@@ -1,9 +1,9 @@
 # Bug 1124: relay-kmer ignored the standard input of other ranks
 
-**Fixed, but for one case.** An independent check of the interfaces found two forms. Reads that a wrapper piped to ranks other than 0 were dropped, with exit code 0.
+**Fixed.** An independent check of the interfaces found two forms. Reads that a wrapper piped to ranks other than 0 were dropped, with exit code 0.
 And `producer | srun -n 3 relay-kmer count -` hung, since srun gives every task the stream and stops when one does not read.
 
-While rank 0 copies, the others now take what comes to them. It must be the start of rank 0's copy, which is checked then and before the outputs are published.
+At first, the others took what came to them while rank 0 copied. It had to be the start of rank 0's copy.
 Closing the descriptor would have mended only the hang.
 
 A check of that fix found that a slow producer's reads were still dropped. Under `relay run`, srun and Open MPI, the others now wait for their input's end.
@@ -19,14 +19,14 @@ A check of that fix found a hang under MPICH if a wrapper handed on the launcher
 
 Reading that code showed one more form. A process with its own process ids can't reach rank 0's copy, and compared nothing, so even early reads were dropped. It is now sent the copy's length and checksum.
 
-**Still open** for late reads from a writer that `/proc` does not show, under launchers other than `relay run` and Open MPI. Until the reads come, rank 1 sees a silent pipe and no other process in both of these:
+**That left** late reads from a writer that `/proc` does not show, under launchers other than `relay run` and Open MPI. Until the reads come, rank 1 sees a silent pipe and no other process in both of these:
 
     mpiexec -n 2 unshare -pf --mount-proc relay-kmer count - <reads                 # a wait would never end
     mpiexec -n 2 sh -c 'slow | unshare -pf --mount-proc relay-kmer count -'         # it must wait
 
-`known_bugs.1124-late_input_of_another_rank` shows it.
+**Fix.** Six rounds of guessing who feeds a pipe could not tell those two apart, so both are now refused. With `-` as an input, every rank but 0 must have `/dev/null`.
+That is one `fstat`, and replaces about 330 lines that read, summed and traced the other ranks' streams. An empty pipe is refused too, since nothing says that it will stay empty.
 
-**Cost.** Under srun, each process sums the stream and the copy. `--input=0` avoids that. A process whose input has not ended looks through `/proc`.
-A wrapper that gives another rank a pipe of its own and never closes it now holds up the count under every launcher. After 15 s the process says so.
+**Cost.** `srun` needs `--input=0`, and MPICH a named pipe or a wrapper. A rank that dies before its first look at the inputs is not checked.
 
 The tests are in `Pipes` of `tests/kmer/inputs_test.py`, and on the real launchers in `site.mpi` and `site.slurm`.

@@ -428,7 +428,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1121](1121-abort-waits-for-another-thread.md) | Python's abort() waited for another thread |
 | [1122](1122-unused-spare-prints-a-traceback.md) | An unused Python spare printed a traceback |
 | [1123](1123-buckets-miss-a-renumbering.md) | relay-kmer printed wrong counts after two losses close together |
-| [1124](1124-standard-input-of-other-ranks.md) | relay-kmer ignored the standard input of other ranks (open) |
+| [1124](1124-standard-input-of-other-ranks.md) | relay-kmer ignored the standard input of other ranks |
 | [1125](1125-returning-host-ends-the-count.md) | A host that came back with an old disk ended a healthy relay-kmer |
 | [1126](1126-long-window-too-little-memory.md) | A long window of zstd gave "too little memory" in place of more passes |
 | [1127](1127-drain-ends-a-count-under-mpirun.md) | A drain of relay-kmer ended the job under mpirun |

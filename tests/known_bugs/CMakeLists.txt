@@ -13,7 +13,6 @@ function(add_known_bug_script number script)
 endfunction()
 
 add_known_bug_script(258 kmer/cut_plain_fasta.sh)
-add_known_bug_script(1124 kmer/late_input_of_another_rank.sh)
 add_known_bug_script(1129 kmer/short_unitigs_need_more_memory.sh)
 add_known_bug_script(45 hosts/crowd_stalls_conveyors.sh)
 add_known_bug_script(58 launcher/agent_dies_on_one_host.sh)
