@@ -330,7 +330,8 @@ class Pipes(InputTest):
         if self.attempt([*container.split(), "true"]).returncode != 0:
             self.skipTest("it takes root to make a PID namespace")
         self.check("-", each=f'exec {container} "$@"', script=self.PIPED)
-        self.refuses("that of rank 2 would go uncounted", "-", script="mkfifo silent; " + self.PIPED,
+        self.refuses("that of rank 2 would go uncounted", "-",
+                     script="mkfifo silent; " + self.PIPED,
                      each=f'[ $RELAY_RANK != 2 ] || exec <>silent; exec {container} "$@"')
 
     def test_one_writer_may_fill_its_pipes_in_any_order(self):
