@@ -62,6 +62,12 @@ class Starting(LauncherTest):
         launcher = self.start("-n", 1, "--restart", "env", RELAY_REPLACEMENT_WAIT_S="1")
         self.assertIn("RELAY_REPLACEMENT_WAIT_S=1", launcher.remaining_lines())
 
+    def test_resume_takes_a_value_only_after_an_equals_sign(self):
+        for flags, value in [([], []), (["--resume"], ["1"]), (["--resume=12"], ["12"]),
+                             (["--resume=any"], ["any"])]:
+            launcher = self.start("-n", 1, *flags, "printenv", "RELAY_RESUME")
+            self.assertEqual(launcher.remaining_lines(), value)
+
     def test_only_rank_0_reads_the_input(self):
         launcher = self.start("-n", 3, "sh", "-c", 'echo "$RELAY_RANK:$(cat)"')
         self.assertEqual(sorted(launcher.lines(2)), ["1:", "2:"])
@@ -117,6 +123,11 @@ class FailingToStart(LauncherTest):
             ("--emulate-nodes 3", "--emulate-nodes"),
             ("--timeout soon", "RELAY_TIMEOUT_S"),
             ("--memory lots", "RELAY_MEMORY_BYTES"),
+            ("--resume=0", "--resume takes"),
+            ("--resume=false", "--resume takes"),
+            ("--resume=-1", "--resume takes"),
+            ("--resume 3", "write --resume=3"),
+            ("--resume any", "write --resume=any"),
             ("--nodes 2", "--rendezvous"),
             ("--nodes 2 --node-rank 2 --rendezvous a:1", "--node-rank"),
             ("--nodes 2 --node-rank 1 --rendezvous a", "HOST:PORT"),

@@ -36,6 +36,8 @@ constexpr auto settings = std::to_array<Setting>({
     {"RELAY_TIMEOUT_S"},
     {"RELAY_SHORT_TIMEOUT_S"},
     {"RELAY_PAUSE_LIMIT_S"},
+    // A newcomer may be the one to open the directory.
+    {"RELAY_RESUME"},
 });
 
 void adopt(const Setting& setting, const std::string& value) {

@@ -15,6 +15,7 @@
 #include "bootstrap/launch.hpp"
 #include "os/environment.hpp"
 #include "os/log.hpp"
+#include "os/numbers.hpp"
 #include "roster/timeouts.hpp"
 #include "run/launcher.hpp"
 #include "stats/stats_writer.hpp"
@@ -131,6 +132,24 @@ void add_rendezvous_flags(CLI::App& command, Flags& flags) {
              "the hosts or ranks run different commands");
 }
 
+bool is_a_demand_to_resume(const std::string& text) {
+  return text == "any" || os::parse_number<std::uint64_t>(text).value_or(0) > 0;
+}
+
+/// As a flag, it takes a value only after an equals sign, and so never takes the program for one.
+CLI::Option* add_resume_flag(CLI::App& command) {
+  const auto set = [](const std::string& value) {
+    if (!is_a_demand_to_resume(value))
+      throw MisuseError(concat("--resume takes a number of phases from 1, or any, not ", value));
+    ::setenv("RELAY_RESUME", value.c_str(), 1);
+  };
+  return command.add_flag("--resume{1}")
+      ->description(
+          "RELAY_RESUME: go on from an earlier job's commit. --resume=N demands N phases, and "
+          "--resume=any takes whatever is there")
+      ->each(set);
+}
+
 void add_environment_flags(CLI::App& command) {
   const auto add = [&](const char* flag, const char* type, const char* variable, const char* help) {
     const auto set = [variable](const std::string& value) { ::setenv(variable, value.c_str(), 1); };
@@ -156,7 +175,8 @@ void add_environment_flags(CLI::App& command) {
   add("--copies", "N", "RELAY_COPIES", "how many nodes a commit outlives (2)");
   // Off by default: see CheckpointOptions::directory, and journal/68-when-a-commit-counts.md.
   add("--checkpoint-dir", "PATH", "RELAY_CHECKPOINT_DIR",
-      "a shared folder for commits, from which a new job goes on");
+      "a shared folder for commits, which outlives the job");
+  add_resume_flag(command)->group("Environment of the processes");
   add("--max-regroups", "N", "RELAY_MAX_REGROUPS", "give up after so many without progress (20)");
   add("--replacement-wait", "SECONDS", "RELAY_REPLACEMENT_WAIT_S",
       "how long a regroup waits for replacements (only for those of --restart)");
@@ -314,6 +334,8 @@ void add_run_command(CLI::App& app, int& exit_code, std::span<char* const> argum
   command->callback([=, &exit_code] {
     const auto words = arguments.last(std::ranges::count(command->parse_order(), program));
     flags->options.command.assign(words.begin(), words.end());
+    if (command->count("--resume") > 0 && is_a_demand_to_resume(words.front()))
+      throw MisuseError(concat("write --resume=", words.front(), ", with an equals sign"));
     if (command->count("--nodes") == 0) {
       bootstrap::refuse_to_be_one_of_many(
           "For one job, leave out `relay run`, or give it --nodes, --node-rank and --rendezvous. "
