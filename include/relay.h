@@ -62,6 +62,8 @@ typedef struct relay_job_options {
   const char* interface; /* Such as "ib0" or "10.1.0.0/16". */
   uint16_t first_port;
   uint16_t last_port;
+  /* Off by default: see JobOptions too, and journal/1740-a-job-of-one-is-asked-for.md. */
+  bool may_run_alone; /* Without a launcher, make a job of one. */
 } relay_job_options;
 
 typedef struct relay_regroup_options {
@@ -97,7 +99,8 @@ typedef struct relay_conveyor_options {
 
 typedef struct relay_job relay_job;
 
-/* Waits until every process has joined. Without a launcher, this process is a job of one. */
+/* Waits until every process has joined. Without a launcher this is misuse, unless may_run_alone or
+ * RELAY_LAUNCHER=none asks for a job of one. */
 int relay_job_join(const relay_job_options* options, relay_job** job);
 
 /* Processes that already know each other through some other runtime, such as MPI. */

@@ -43,7 +43,7 @@ int run(const Settings& settings, std::span<char* const> arguments) {
     job.reset();
     launch_on_this_host(settings, arguments);
   }
-  if (!job) job = relay::Job::join();
+  if (!job) job = relay::Job::join({.may_run_alone = true});
   // Only --checkpoint, which has read it, checks that a directory is of the same reads.
   ::unsetenv("RELAY_CHECKPOINT_DIR");
   return run_with_recovery(*job, settings);

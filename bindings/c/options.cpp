@@ -61,6 +61,7 @@ JobOptions translate(const relay_job_options* options) {
     }
     result.port_range = {options->first_port, options->last_port};
   }
+  result.may_run_alone = options->may_run_alone;
   return result;
 }
 

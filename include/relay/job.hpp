@@ -36,9 +36,9 @@ struct Store;
 class Job {
  public:
   /// Waits until every process of the job has called join(). The launcher may be `relay run`, srun,
-  /// Open MPI's mpirun or MPICH's mpiexec, and without one this process is a job of one. A spare or
-  /// a replacement waits here until a regroup admits it.
-  /// Throws StartupError if the job does not form.
+  /// Open MPI's mpirun or MPICH's mpiexec. A spare or a replacement waits here until a regroup
+  /// admits it. Throws StartupError if the job does not form, and MisuseError without a launcher,
+  /// unless RELAY_LAUNCHER=none or JobOptions::may_run_alone asks for a job of one.
   static Job join(const JobOptions& options = {});
   /// Makes a job of that group, whatever launched it, and keeps its ranks. A process may be in
   /// several such jobs at once.

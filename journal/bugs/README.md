@@ -351,7 +351,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [909](909-spare-keeps-a-host-out.md) | A spare keeps a returning host out |
 | [910](910-drain-takes-the-only-input.md) | A drain took away the only copy of an input |
 | [911](911-skipped-sample-lends-its-commit.md) | A sample got the commit of one that the script had skipped |
-| [912](912-rank-behind-env-i-is-alone.md) | A rank behind `env -i` was a job of one (open) |
+| [912](912-rank-behind-env-i-is-alone.md) | A rank behind `env -i` was a job of one |
 | [913](913-restore-makes-up-for-a-crash.md) | A restore alone made up for a crash |
 | [914](914-operation-changes-at-a-restore.md) | A container's operation could change at a restore |
 | [915](915-caught-memory-error-ends-the-job.md) | A MemoryError that a script's own loop caught ended the job |

@@ -1,12 +1,13 @@
 #include "bootstrap/launch.hpp"
 
-#include <fnmatch.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <cctype>
 #include <filesystem>
 #include <fstream>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -280,67 +281,30 @@ std::optional<std::string> sign_of_an_unknown_launcher() {
   return std::nullopt;
 }
 
-/// Slurm may give each task a control group, such as .../job_7/step_0/task_1, which shows even
-/// where its processes are hidden. Task 0 may be the only one.
-std::optional<std::string> group_of_a_later_slurm_task() {
-  std::ifstream groups{"/proc/self/cgroup"};
-  for (std::string line; std::getline(groups, line);) {
-    if (::fnmatch("*slurm*/step_[0-9]*/task_[1-9]*", line.c_str(), 0) == 0)
-      return concat("the control group ", line.substr(line.find('/')));
-  }
-  return std::nullopt;
-}
-
-std::string name_of_process(int process) {
-  return concat(os::program_of(process), " (process ", process, ')');
-}
-
-/// What shows that a wrapper has kept a launcher's variables from this process.
-std::optional<std::string> witness_of_cleared_variables() {
-  if (is_set("RELAY_LAUNCHER") || std::ranges::any_of(launchers, is_set, &Launcher::sign))
-    return std::nullopt;
-  std::optional<std::string> witness;
-  for (int process = own_parent(); process > 0; process = os::parent_of(process)) {
-    // The rank has been taken, so this is a helper.
-    if (os::has_thread_named(process, control_thread_name)) return std::nullopt;
-    if (os::first_value_in(process, "RELAY_LAUNCHER") == "none") return witness;
-    if (step_served_by(process) == "batch") return std::nullopt;
-    if (starts_ranks(process)) return witness.value_or(name_of_process(process));
-    // To unset only the ticket is to ask for a job of one.
-    if (std::filesystem::path{os::title_of(process)}.filename() == "relay")
-      return is_set("RELAY_SIZE") ? std::nullopt
-                                  : std::optional{witness.value_or(name_of_process(process))};
-    if (witness) continue;
-    const auto is_its_launcher = [&](const Launcher& each) {
-      return os::first_value_in(process, each.sign).has_value();
-    };
-    const auto has_several = [&](const Launcher& each) {
-      return is_its_launcher(each) &&
-             (os::first_value_in(process, each.size).value_or("1") != "1" ||
-              os::first_value_in(process, each.rank) != "0");
-    };
-    if (std::ranges::any_of(launchers, has_several)) {
-      witness = name_of_process(process);
-    } else if (std::ranges::any_of(launchers, is_its_launcher)) {
-      return std::nullopt;
-    }
-  }
-  return witness ? witness : group_of_a_later_slurm_task();
-}
-
 void refuse_an_unknown_launcher(const char* advice) {
-  if (const auto witness = witness_of_cleared_variables()) {
-    throw MisuseError(concat(
-        "this process on ", os::host_name(), " runs under a launcher, by way of ", *witness,
-        ", but has none of its variables, so ",
-        "each rank would run a job of its own. Have the wrapper that clears the environment pass ",
-        "them on. For a job of one, set RELAY_LAUNCHER=none"));
-  }
   const auto sign = sign_of_an_unknown_launcher();
   if (!sign) return;
   throw MisuseError(concat("a launcher that Relay does not know has set ", *sign, " on ",
                            os::host_name(), ", and each of its processes would run a job of its ",
                            "own. ", advice));
+}
+
+/// It is cut short at a word that would need quotes, or make it too long for a message.
+std::string own_command_for_a_shell() {
+  constexpr std::size_t most_bytes = 120;
+  const auto is_plain = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 ||
+           std::string_view{"%+,-./:=@_"}.find(letter) != std::string_view::npos;
+  };
+  std::ifstream words{"/proc/self/cmdline"};
+  std::string command;
+  for (std::string word; std::getline(words, word, '\0');) {
+    if (word.empty() || !std::ranges::all_of(word, is_plain) ||
+        command.size() + word.size() > most_bytes)
+      return command.empty() ? "PROGRAM" : command + " ...";
+    command += command.empty() ? word : ' ' + word;
+  }
+  return command.empty() ? "PROGRAM" : command;
 }
 
 struct Place {
@@ -372,6 +336,15 @@ bool is_in_a_batch_job() {
 Step Step::from_environment() {
   const Launcher* const launcher = find_launcher();
   return launcher == nullptr ? Step{} : step_of(*launcher);
+}
+
+void require_a_wish_to_run_alone() {
+  if (os::text_from_environment("RELAY_LAUNCHER") == "none") return;
+  const std::string command = own_command_for_a_shell();
+  throw MisuseError(concat(
+      "this process on ", os::host_name(), " sees no launcher. Start it with `relay run -n 4 ",
+      command, "`, srun or mpirun. If it has one, have the container or wrapper pass on the ",
+      "launcher's variables. For a job of one, type `RELAY_LAUNCHER=none ", command, '`'));
 }
 
 void refuse_to_be_one_of_many(const char* advice) {

@@ -9,9 +9,6 @@
 
 namespace relay::bootstrap {
 
-/// Every process that is in a job has such a thread.
-inline constexpr const char* control_thread_name = "relay-control";
-
 /// One run of a launcher.
 struct Step {
   /// The same in all its processes, and in none of another step that runs at the time. Empty if the
@@ -26,6 +23,10 @@ struct Step {
 
 /// Whether this process stems from a script that sbatch has submitted.
 bool is_in_a_batch_job();
+
+/// For a process that sees no launcher, which may be a rank whose container hides it. Throws
+/// MisuseError unless RELAY_LAUNCHER is none.
+void require_a_wish_to_run_alone();
 
 /// For a process that takes no rank from its launcher. Throws MisuseError if that has several.
 void refuse_to_be_one_of_many(const char* advice);

@@ -36,7 +36,7 @@ std::optional<Ticket> Ticket::from_environment() {
   if (!words || ticket.secret.empty()) {
     throw MisuseError(concat(ticket_variable, " and ", secret_variable,
                              " are not as `relay run` sets them. Pass both on unchanged, or unset "
-                             "both for a job of one"));
+                             "both and set RELAY_LAUNCHER=none for a job of one"));
   }
   std::string allocation;
   if (!(words >> allocation) || allocation == own_allocation() || !is_in_a_batch_job())

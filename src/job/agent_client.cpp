@@ -38,7 +38,9 @@ AgentClient::AgentClient(const JobOptions& options, const std::optional<Group>& 
   } else if (auto ticket = Ticket::from_environment()) {
     // `srun relay run` has both, and the nearer launcher counts.
     ticket_ = std::move(*ticket);
-  } else if (const auto launch = Launch::from_environment(); launch && launch->size > 1) {
+  } else if (const auto launch = Launch::from_environment(); !launch) {
+    if (!options.may_run_alone) require_a_wish_to_run_alone();
+  } else if (launch->size > 1) {
     command_ = fingerprint_of_own_command();
     min_nodes_ = min_nodes_from_environment();
     arrive(launch->rank, launch->size, *by_file(*launch, next_turn(*launch)), options);

@@ -1,5 +1,5 @@
-// A process's side of start-up: it finds its agent, or starts one, and enrols. With no launcher and
-// no group, the process is a job of one, and has no agent.
+// A process's side of start-up: it finds its agent, or starts one, and enrols. A job of one that
+// has no launcher has no agent.
 #pragma once
 
 #include <memory>

@@ -6,7 +6,6 @@
 #include <system_error>
 #include <utility>
 
-#include "bootstrap/launch.hpp"
 #include "os/address.hpp"
 #include "os/log.hpp"
 #include "os/signals.hpp"
@@ -76,7 +75,7 @@ void ControlThread::run(const Errand& errand, const std::function<Duration()>& m
 
 void ControlThread::serve(SharedLedger& ledger) {
   const SharedLedger::Vigil vigil{ledger};
-  ::pthread_setname_np(::pthread_self(), bootstrap::control_thread_name);
+  ::pthread_setname_np(::pthread_self(), "relay-control");
   // The news must get through even if standard error is full.
   std::optional<os::BackgroundLog> log{std::in_place};
   while (!plane_.has_left(Clock::now())) {

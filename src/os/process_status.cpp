@@ -66,16 +66,6 @@ std::string title_of(int process_id) {
   return title;
 }
 
-bool has_thread_named(int process_id, const std::string& name) {
-  std::error_code error;
-  for (std::filesystem::directory_iterator thread{concat("/proc/", process_id, "/task"), error};
-       thread != std::filesystem::directory_iterator{}; thread.increment(error)) {
-    std::string found;
-    if (std::getline(std::ifstream{thread->path() / "comm"}, found) && found == name) return true;
-  }
-  return false;
-}
-
 std::optional<std::string> first_value_in(int process_id, const std::string& variable) {
   std::ifstream file{concat("/proc/", process_id, "/environ")};
   for (std::string entry; std::getline(file, entry, '\0');) {

@@ -25,8 +25,6 @@ std::string program_of(int process_id);
 /// The first word of its command line, or the title that it has put there.
 std::string title_of(int process_id);
 
-bool has_thread_named(int process_id, const std::string& name);
-
 /// What that variable was as its program began. Nothing also if that can't be read.
 std::optional<std::string> first_value_in(int process_id, const std::string& variable);
 

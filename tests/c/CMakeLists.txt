@@ -81,6 +81,10 @@ add_c_scenarios(threads SHAPES 1:1 SCENARIOS
   a_push_beside_the_copy_of_an_epull_is_misuse
   a_fixed_pull_beside_another_is_misuse)
 
+add_executable(alone-test alone_test.c harness.c)
+target_link_libraries(alone-test PRIVATE Relay::convey)
+add_c_test(without_a_launcher ${bin}/alone-test)
+
 add_c_script(convey.failure convey_failure_test.py)
 add_c_script(convey.small_packets convey_small_packets_test.py)
 

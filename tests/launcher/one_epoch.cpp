@@ -26,6 +26,7 @@ int main(int argc, char** argv) {
   relay::JobOptions options;
   if (argc > 1 && argv[1] == std::string{"endless-timeouts"})
     options.timeout = options.pause_limit = std::chrono::milliseconds::max();
+  options.may_run_alone = argc > 1 && argv[1] == std::string{"may-run-alone"};
   auto job = relay::Job::join(options);
   const auto is_told = [&](const std::string& word) {
     return argc > 1 && argv[1] == word && (argc < 3 || std::stoi(argv[2]) == job.rank());
@@ -37,7 +38,7 @@ int main(int argc, char** argv) {
       std::fputs("caught\n", stderr);
     }
   }
-  if (is_told("start-helper") && std::system("env -i $PROGRAM") != 0) return 4;
+  if (is_told("start-helper") && std::system("env -i $PROGRAM may-run-alone") != 0) return 4;
   if (is_told("stop-before")) std::raise(SIGSTOP);
   if (is_told("only-make")) ::sleep(2);
   relay::Conveyor<int> conveyor{job};

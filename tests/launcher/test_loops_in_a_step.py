@@ -10,6 +10,7 @@ SIZE = 3
 CRASH = "BEFORE_JOINING=crash $PROGRAM"
 SPENT = "has had its job.*its own RELAY_JOB_NAME"
 OTHER_COMMAND = "lack of rank 1: .*another command.*RELAY_COMMANDS_DIFFER=1"
+UNSEEN = "sees no launcher"
 OPEN_MPI = "PMIX_NAMESPACE={step} OMPI_COMM_WORLD_RANK={rank} OMPI_COMM_WORLD_SIZE={size}"
 SLURM = "SLURM_JOB_ID={step} SLURM_STEP_ID=0 SLURM_PROCID={rank} SLURM_STEP_NUM_TASKS={size}"
 
@@ -144,44 +145,26 @@ class Launchers(Step):
             self.assertRegex(result.stderr, "not a rank and a size")
 
     def test_so_is_one_whose_wrapper_has_cleared_the_environment(self):
-        self.assert_refused("none of its variables", "env -i $PROGRAM; exit")
+        self.assert_refused(UNSEEN, "env -i $PROGRAM; exit")
         self.assert_done("env -i RELAY_LAUNCHER=none $PROGRAM; exit")
 
     def test_also_inside_another_launch_of_one(self):
         self.launcher += " FLUX_TASK_RANK=0 FLUX_JOB_SIZE=1"
-        self.assert_refused("none of its variables", "env -i $PROGRAM; exit")
+        self.assert_refused(UNSEEN, "env -i $PROGRAM; exit")
 
     def test_also_under_relay_run(self):
         result = programs.run([*programs.launcher(2), "env", "-i", ONE_EPOCH])
         self.assertEqual(result.stdout, "")
-        self.assertIn("none of its variables", result.stderr)
+        self.assertIn(UNSEEN, result.stderr)
 
-    def test_also_in_a_container_that_has_its_own_ids_but_shows_the_launcher(self):
-        container = "unshare --map-root-user --pid --fork --kill-child"
+    def test_also_in_a_container_that_hides_the_launchers_processes(self):
+        container = "unshare --map-root-user --pid --fork --kill-child --mount-proc"
         if programs.run([*container.split(), "true"]).returncode != 0:
             self.skipTest("no container can be made here")
-        self.assert_refused("none of its variables", f"{container} env -i $PROGRAM; exit")
+        self.assert_refused(UNSEEN, f"{container} env -i $PROGRAM; exit")
         self.assert_done(f"{container} env -i RELAY_LAUNCHER=none $PROGRAM; exit")
-        self.assert_done(f"{container} $PROGRAM start-helper", jobs=2)
 
-    def test_also_in_a_container_that_shows_only_slurm_s_control_group(self):
-        container = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c",
-                     'mount --bind groups /proc/1/cgroup && exec env -i "$@"', "-"]
-        for group, is_one_of_several in [
-            ("4:memory:/slurm/uid_1000/job_7/step_0/task_1", True),
-            ("0::/system.slice/slurmstepd.scope/job_7/step_12/user/task_10", True),
-            ("4:memory:/slurm/uid_1000/job_7/step_1/task_0", False),
-            ("0::/system.slice/slurmstepd.scope/job_7/step_batch/user/task_0", False),
-            ("0::/system.slice/slurmstepd.scope/job_7/step_extern/user/task_special", False),
-        ]:
-            (self.folder / "groups").write_text(f"5:devices:/\n{group}\n")
-            if programs.run([*container, "true"], cwd=self.folder).returncode != 0:
-                self.skipTest("it takes root to make a container")
-            result = programs.run([*container, ONE_EPOCH], cwd=self.folder)
-            self.assertEqual((result.stdout, "none of its variables" in result.stderr),
-                             ("" if is_one_of_several else "done\n", is_one_of_several), group)
-
-    def test_but_a_helper_that_a_member_starts_so_is_a_job_of_one(self):
+    def test_a_helper_that_a_member_starts_so_may_ask_to_be_a_job_of_one(self):
         self.assert_done("$PROGRAM start-helper", jobs=2)
 
     def test_nested_ones_that_disagree_are_refused_until_one_is_chosen(self):

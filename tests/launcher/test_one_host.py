@@ -2,11 +2,12 @@
 
 import json
 import os
+import re
 import subprocess
 import unittest
 
-from harness import ENDLESS, PUPPET, LauncherTest, unless_rank, values
-from programs import clean_environment
+from harness import ENDLESS, ONE_EPOCH, PUPPET, LauncherTest, unless_rank, values
+from programs import clean_environment, run
 
 
 class Starting(LauncherTest):
@@ -20,8 +21,22 @@ class Starting(LauncherTest):
             self.assertEqual(values(joined, field), [joined[0][field]] * 5)
         self.assertEqual(values(joined, "ip"), ["127.0.0.1"] * 5)
 
-    def test_without_a_launcher_a_process_is_a_job_of_one(self):
-        alone = json.loads(subprocess.check_output([PUPPET], env=clean_environment()))
+    def test_without_a_launcher_a_process_is_refused_with_a_line_that_works(self):
+        here = {"env": clean_environment(), "cwd": os.path.dirname(ONE_EPOCH)}
+        refused = run(["./launcher-one-epoch", "as-usual"], **here)
+        self.assertEqual((refused.stdout, refused.returncode != 0), ("", True))
+        self.assertIn("`relay run -n 4 ./launcher-one-epoch as-usual`", refused.stderr)
+        line = re.search("For a job of one, type `(.*)`", refused.stderr)[1]
+        self.assertEqual(run(["sh", "-c", line], **here).stdout, "done\n")
+
+    def test_a_program_that_may_run_alone_does_so_only_without_a_launcher(self):
+        self.assertEqual(run([ONE_EPOCH, "may-run-alone"], env=clean_environment()).stdout, "done\n")
+        # Only ranks that have joined the launcher's job let it end well.
+        self.assertEqual(self.start("-n", 2, ONE_EPOCH, "may-run-alone").finish(), 0)
+
+    def test_a_process_that_asks_for_it_is_a_job_of_one(self):
+        asking = clean_environment(RELAY_LAUNCHER="none")
+        alone = json.loads(subprocess.check_output([PUPPET], env=asking))
         self.assertEqual((alone["size"], alone["roster_rank"], alone["must_apply"]), (1, 0, False))
 
     def test_emulated_nodes_are_even_with_the_wider_first(self):
@@ -123,6 +138,7 @@ class FailingToStart(LauncherTest):
             ("--emulate-nodes 3", "--emulate-nodes"),
             ("--timeout soon", "RELAY_TIMEOUT_S"),
             ("--memory lots", "RELAY_MEMORY_BYTES"),
+            ("--checkpoint-dir s3://bucket/saved", "is an address"),
             ("--resume=0", "--resume takes"),
             ("--resume=false", "--resume takes"),
             ("--resume=-1", "--resume takes"),

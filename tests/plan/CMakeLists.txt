@@ -34,6 +34,6 @@ add_plan_test(CountsUnder32MiBForAProcessOfAThousandFatNodes ARGS -n 128000 --no
 if(NOT RELAY_SANITIZE)
   add_executable(plan-whole-process whole_process.cpp)
   target_link_libraries(plan-whole-process PRIVATE relay_internals)
-  add_test(NAME plan.whole_process COMMAND env -i $<TARGET_FILE:plan-whole-process> 1000 128)
+  add_test(NAME plan.whole_process COMMAND env -i RELAY_LAUNCHER=none $<TARGET_FILE:plan-whole-process> 1000 128)
   set_tests_properties(plan.whole_process PROPERTIES LABELS cluster TIMEOUT 240)
 endif()

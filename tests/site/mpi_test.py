@@ -19,7 +19,7 @@ class EitherMpi:
         logged = ["/bin/sh", "-c", 'exec "$@" 2>>errors', "-", *BRIEFLY]
         run = self.start(*self.local_launcher, "-n", 2, "env", "-i", f"PATH={BIN}", *logged)
         self.assertNotEqual(run.finish().code, 0)
-        self.assertIn("none of its variables", (self.home / "errors").read_text(), run.output)
+        self.assertIn("sees no launcher", (self.home / "errors").read_text(), run.output)
 
     def test_reads_that_come_late_to_another_rank_are_not_dropped(self):
         self.check_late_reads_are_refused([*self.local_launcher, "-n", 2], self.rank_variable)

@@ -28,12 +28,13 @@ class Starting(AsSlurmUser, SiteTest):
             run = self.start("srun", "-N3", "-n7", f"--distribution={layout}", *BRIEFLY)
             self.check_verified(run, (7, 3))
 
-    def test_without_slurms_variables_only_a_batch_script_is_a_job_of_one(self):
-        cleared = ["env", "-i", f"PATH={BIN}", *map(str, BRIEFLY)]
-        run = self.start(*SRUN, *cleared).finish()
-        self.assertIn("none of its variables", run.output)
+    def test_without_slurms_variables_a_process_is_a_job_of_one_only_if_it_asks(self):
+        cleared = ["env", "-i", f"PATH={BIN}"]
+        run = self.start(*SRUN, *cleared, *BRIEFLY).finish()
+        self.assertIn("sees no launcher", run.output)
         self.assertNotEqual(run.code, 0)
-        self.succeed(self.start("sbatch", "--wait", "--wrap", f"exec {shlex.join(cleared)}"))
+        asking = shlex.join([*cleared, "RELAY_LAUNCHER=none", *map(str, BRIEFLY)])
+        self.succeed(self.start("sbatch", "--wait", "--wrap", f"exec {asking}"))
 
     def test_statistics_come_whole_through_labelled_output(self):
         run = self.start(*SRUN, "--label", BENCH, "--items", 100_000, "--epochs", 200,
@@ -138,13 +139,14 @@ class Starting(AsSlurmUser, SiteTest):
             script = f"{launcher} -n 2 {BRIEFLY_IN_SHELL}; exit"
             self.check_verified(self.start("srun", "-N1", "-n1", "sh", "-c", script), (2, 1))
 
-    def test_a_batch_script_that_a_rank_submitted_is_a_job_of_one(self):
+    def test_a_batch_script_that_a_rank_submitted_has_no_launcher(self):
         inherited = {"OMPI_COMM_WORLD_SIZE": "1", "OMPI_COMM_WORLD_RANK": "0",
                      "SLURM_STEP_NUM_TASKS": "3", "RELAY_STARTUP_TIMEOUT_S": "5"}
         command = ["sbatch", "--wait", "-n1", "--output=out", "--wrap", BRIEFLY_IN_SHELL]
-        self.succeed(self.start(*command, **inherited))
-        self.assertIn('"processes":1,', (self.home / "out").read_text())
+        self.assertNotEqual(self.start(*command, **inherited).finish().code, 0)
+        self.assertIn("sees no launcher", (self.home / "out").read_text())
         self.succeed(self.start(*command, **inherited, RELAY_LAUNCHER="none"))
+        self.assertIn('"processes":1,', (self.home / "out").read_text())
 
     def test_either_mpi_counts_in_a_job_that_a_rank_of_it_asked_for(self):
         inherited = {"mpirun.openmpi": {"OMPI_COMM_WORLD_SIZE": "6", "OMPI_COMM_WORLD_RANK": "0"},

@@ -39,6 +39,10 @@ struct JobOptions {
   /// in that subnet, such as "10.1.0.0/16". Commas separate alternatives. listen_address wins.
   /// "ib0+ib1" deals both out among the processes of a node.
   std::optional<std::string> interface;
+  /// If this process sees no launcher, it makes a job of one instead of being refused. It is off
+  /// because a container can hide the launcher, and each rank would then run alone. Set it only if
+  /// that would do no harm. See journal/1740-a-job-of-one-is-asked-for.md.
+  bool may_run_alone = false;
 };
 
 /// Sizes that Relay otherwise derives from the memory bound. Zero leaves one to Relay.

@@ -23,7 +23,7 @@ bool damage_scratch_file() {
 
 TEST(HeldArrivals, BlameTheScratchFileForItsDamageAndNoHandler) {
   if (!os::ScratchFile::try_make()) GTEST_SKIP() << "no disk has room for scratch files";
-  const Job job = Job::join();
+  const Job job = Job::join({.may_run_alone = true});
   Updates updates{job};
   auto keep_last = [](std::uint64_t& kept, std::uint64_t offered) { kept = offered; };
   HashMap<std::uint64_t, std::uint64_t, decltype(keep_last)> map{updates};

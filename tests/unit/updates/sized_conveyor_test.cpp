@@ -7,7 +7,10 @@ namespace relay {
 namespace {
 
 TEST(SizedConveyor, CountsAnEpochOnlyOnceItIsDone) {
-  SizedConveyor conveyor{Job::join(), /*max_item_bytes=*/1 << 20, {}, /*assembly_bytes=*/1 << 16};
+  SizedConveyor conveyor{Job::join({.may_run_alone = true}),
+                         /*max_item_bytes=*/1 << 20,
+                         {},
+                         /*assembly_bytes=*/1 << 16};
   conveyor.begin(Ending::when_closed);
   while (conveyor.advance(true) == Status::working) {
     ASSERT_EQ(conveyor.statistics().epochs_done, 0);

@@ -145,8 +145,8 @@ CLI::Option* add_resume_flag(CLI::App& command) {
   };
   return command.add_flag("--resume{1}")
       ->description(
-          "RELAY_RESUME: go on from an earlier job's commit. --resume=N demands N phases, and "
-          "--resume=any takes whatever is there")
+          "RELAY_RESUME: go on from an earlier job's commits. --resume=N demands N phases, and "
+          "--resume=any takes whatever is there, and needs named Checkpoints")
       ->each(set);
 }
 
@@ -245,6 +245,16 @@ void read_timeouts(RunOptions& options) {
       os::seconds_from_environment("RELAY_REPLACEMENT_WAIT_S").value_or(usual_wait);
 }
 
+/// Made absolute, it would pass for a folder on this host.
+void refuse_an_address_for_commits() {
+  const std::string path = os::text_from_environment("RELAY_CHECKPOINT_DIR").value_or("");
+  const std::size_t scheme_end = path.find("://");
+  if (scheme_end == std::string::npos || path.find('/') < scheme_end) return;
+  throw MisuseError(concat("--checkpoint-dir or RELAY_CHECKPOINT_DIR is ", path,
+                           ", which is an address, and Relay writes commits only to a file system. "
+                           "Give a path on a file system that all hosts share"));
+}
+
 /// The program, or its wrapper, may change the working directory before Relay reads these.
 void make_paths_absolute() {
   for (const char* const variable : {"RELAY_CHECKPOINT_DIR", "RELAY_STATS"}) {
@@ -291,6 +301,7 @@ RunOptions settle(const Flags& flags, bool has_node_rank) {
   }
   if (flags.restart) options.max_restarts = flags.max_restarts;
   read_timeouts(options);
+  refuse_an_address_for_commits();
   make_paths_absolute();
   // Better one error now than one from every process.
   os::seconds_from_environment("RELAY_PAUSE_LIMIT_S");
