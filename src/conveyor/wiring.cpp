@@ -68,7 +68,9 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
     for (const Rank peer : peers) {
       // A neighbour's memory has the pools of all hops that are alike.
       if (peer == generation.self || (!is_remote(peer) && hop != first_alike(hop))) continue;
-      orders.push_back({{hop, peer}, is_remote(peer) ? nullptr : descriptors_.at(hop), /*can_resume=*/!is_on_fabric(hop)});
+      orders.push_back({{hop, peer},
+                        is_remote(peer) ? nullptr : descriptors_.at(hop),
+                        /*can_resume=*/!is_on_fabric(hop)});
     }
   };
   order(LinkId::tree, WaveLinks::peers_of(tree));
@@ -282,10 +284,11 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
                             .credit_bytes = credit_bytes};
   if (is_on_fabric(id.hop)) {
     sockets.prepare(parts.connection->socket());
-    return gateway.add_link(make_fabric_stream(std::move(parts.connection), id.peer), parts.sequences);
+    return gateway.add_link(make_fabric_stream(std::move(parts.connection), id.peer),
+                            parts.sequences);
   }
-  return gateway.add_link(sockets.make_stream(std::move(*parts.connection).dismantle()), parts.sequences,
-                          sockets.make_source(std::move(parts.redialer)));
+  return gateway.add_link(sockets.make_stream(std::move(*parts.connection).dismantle()),
+                          parts.sequences, sockets.make_source(std::move(parts.redialer)));
 }
 
 /// A look costs a system call for each link, and on a shared core a wake-up. A fabric's links count

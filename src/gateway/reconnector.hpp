@@ -19,8 +19,8 @@ class Reconnector {
   bool has_source() const { return source_ != nullptr; }
   /// Until this is true, step() has something to do only after an examination.
   bool is_in_trouble() const {
-    return has_source() && (has_asked_ || source_->has_news() ||
-                            transport_.breakage() != LinkFault::none);
+    return has_source() &&
+           (has_asked_ || source_->has_news() || transport_.breakage() != LinkFault::none);
   }
   bool has_peer_let_go() const { return source_->has_peer_let_go(); }
 
