@@ -11,8 +11,8 @@
 
 #include "delivery_checker.hpp"
 #include "endgame/endgame.hpp"
+#include "fake_line.hpp"
 #include "fake_shared_link.hpp"
-#include "fake_stream.hpp"
 #include "membership/messages.hpp"
 #include "plan/plan.hpp"
 
@@ -130,7 +130,8 @@ struct Cohort {
   /// By conveyor, hop, writer and reader.
   using Direction = std::tuple<ConveyorId, int, Rank, Rank>;
   std::map<Direction, Pipe> pipes;
-  std::map<Direction, Wire> wires;
+  /// From the lower rank.
+  std::map<Direction, FakeLine> lines;
   /// By conveyor and gateway.
   std::map<std::pair<ConveyorId, Rank>, std::shared_ptr<LanePool>> lane_pools;
   /// By reader.

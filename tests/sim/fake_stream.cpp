@@ -14,9 +14,16 @@ void wake_at(Stage& stage, Body& body, Time time) {
 
 }  // namespace
 
-FakeStream::FakeStream(Stage& stage, Body& self, Body& peer, Wire& out, Wire& in, Use use)
-    : stage_(stage), self_(self), peer_(peer), out_(out), in_(in), use_(use) {
-  out_.has_writer = true;
+FakeStream::FakeStream(Stage& stage, Body& self, Body& peer, FakeConnection& connection, int end,
+                       Use use, std::function<void()> call_anyway)
+    : stage_(stage),
+      self_(self),
+      peer_(peer),
+      connection_(connection),
+      out_(connection.from[end]),
+      in_(connection.from[1 - end]),
+      use_(use),
+      call_anyway_(std::move(call_anyway)) {
   peer_.application.wake();
 }
 
@@ -50,6 +57,11 @@ std::size_t FakeStream::write(std::span<const std::span<std::byte>> parts) {
     wake_at(stage_, self_, writable_at_);
   }
   bytes.resize(taken);
+  if (stage_.connection_faults < stage_.scenario.most_connection_faults &&
+      stage_.scenario.can_links_resume() &&
+      stage_.random.one_in(stage_.scenario.writes_per_connection_fault)) {
+    strike(bytes, departure);
+  }
   transmit(std::move(bytes), departure);
   return taken;
 }
@@ -101,7 +113,48 @@ std::size_t FakeStream::some_of(std::size_t bytes) {
   return stage_.random.one_in(8) ? stage_.random.between(1, static_cast<int>(bytes)) : bytes;
 }
 
+void FakeStream::strike(std::vector<std::byte>& bytes, Time departure) {
+  enum class Blow { reset, half_open, damage, silence, late_bytes, needless_call };
+  using enum Blow;
+  Random& random = stage_.random;
+  const Blow blow =
+      random.pick({reset, reset, half_open, damage, silence, late_bytes, needless_call});
+  ++stage_.connection_faults;
+  stage_.trace("blow {} strikes a connection from process {} to process {}", static_cast<int>(blow),
+               self_.id, peer_.id);
+  const int place = random.below(static_cast<int>(bytes.size()));
+  if (blow == needless_call) return call_anyway_();
+  if (blow == damage) {
+    bytes[place] ^= std::byte{16};
+  } else if (blow == silence || blow == late_bytes) {
+    // The peer's probes go unanswered too.
+    out_.is_silent = in_.is_silent = true;
+    const Time arrival = blow == silence ? never : departure + random.up_to(3s);
+    out_.last_arrival = std::max(out_.last_arrival, arrival);
+  } else {
+    // The kernel has taken them all, but only so many get through.
+    bytes.resize(place);
+    connection_.is_half_open |= blow == half_open;
+    in_.ending = LinkFault::reset;
+    in_.ends_at = std::min(in_.ends_at, departure);
+    in_.packets.clear();
+    fault_ = LinkFault::reset;
+    end(LinkFault::reset, departure + random.skewed_up_to(2 * stage_.scenario.longest_transit));
+  }
+  // Real processes look at their links without being woken.
+  self_.application.wake();
+  peer_.application.wake();
+}
+
+Stream::Health FakeStream::examine(Duration /*patience*/) {
+  // A probe would be answered with a reset.
+  if (connection_.is_half_open) fault_ = LinkFault::reset;
+  const bool is_cut = !stage_.paths.is_open(self_.host, peer_.host, stage_.now());
+  return out_.is_silent || is_cut ? Health::stalled : Health::sound;
+}
+
 void FakeStream::transmit(std::vector<std::byte> bytes, Time departure) {
+  if (bytes.empty()) return;
   Random& random = stage_.random;
   const Time arrival = stage_.paths.arrival(self_.host, peer_.host, departure);
   out_.last_arrival = std::max(out_.last_arrival, arrival);
@@ -121,7 +174,7 @@ void FakeStream::transmit(std::vector<std::byte> bytes, Time departure) {
 
 /// A reset overtakes what is on its way, and a close comes after it.
 void FakeStream::end(LinkFault ending, Time departure) {
-  if (out_.ending != LinkFault::none) return;
+  if (out_.ending != LinkFault::none || connection_.is_half_open || out_.is_silent) return;
   out_.ending = ending;
   out_.ends_at = stage_.paths.arrival(self_.host, peer_.host, departure);
   if (ending == LinkFault::closed) out_.ends_at = std::max(out_.ends_at, out_.last_arrival);

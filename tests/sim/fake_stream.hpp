@@ -1,7 +1,10 @@
 // A connection between hosts, under a real link and gateway. It takes and gives any number of bytes
 // at a time, delays them and their acknowledgements, and ends as TCP does, with a close or a reset.
+// It may also be damaged, fall silent or be left half open, at any byte.
 #pragma once
 
+#include <array>
+#include <functional>
 #include <list>
 #include <vector>
 
@@ -20,17 +23,30 @@ struct Wire {
 
   std::list<Packet> packets;
   Time last_arrival{};
-  bool has_writer = false;
   /// How and when the reader finds it ended.
   LinkFault ending = LinkFault::none;
   Time ends_at = never;
+  /// What is written arrives late or never, and is not acknowledged.
+  bool is_silent = false;
+};
+
+struct FakeConnection {
+  /// Whether that end can find out only by an examination that it has failed.
+  bool is_in_trouble(int end) const { return is_half_open || from[end].is_silent; }
+
+  /// By end.
+  std::array<Wire, 2> from;
+  /// One end has been reset, and has told the other nothing.
+  bool is_half_open = false;
 };
 
 class FakeStream final : public Stream {
  public:
   enum class Use { items, to_parent, to_child };
 
-  FakeStream(Stage& stage, Body& self, Body& peer, Wire& out, Wire& in, Use use);
+  /// `call_anyway` has this end get a connection that it has not asked for.
+  FakeStream(Stage& stage, Body& self, Body& peer, FakeConnection& connection, int end, Use use,
+             std::function<void()> call_anyway);
   ~FakeStream() override;
 
   std::size_t write(std::span<const std::span<std::byte>> parts) override;
@@ -38,6 +54,7 @@ class FakeStream final : public Stream {
   std::size_t read(std::span<const std::span<std::byte>> parts) override;
   std::size_t unacknowledged_bytes() override;
   std::uint64_t lost_bytes() override;
+  Health examine(Duration patience) override;
 
  private:
   struct Acknowledgement {
@@ -52,15 +69,19 @@ class FakeStream final : public Stream {
   void take_acknowledgements();
   /// Mostly all of them.
   std::size_t some_of(std::size_t bytes);
+  /// Has something befall the connection, which these bytes are about to enter.
+  void strike(std::vector<std::byte>& bytes, Time departure);
   void transmit(std::vector<std::byte> bytes, Time departure);
   void end(LinkFault ending, Time departure);
 
   Stage& stage_;
   Body& self_;
   Body& peer_;
+  FakeConnection& connection_;
   Wire& out_;
   Wire& in_;
   Use use_;
+  std::function<void()> call_anyway_;
   Time writable_at_{};
   std::list<Acknowledgement> acknowledgements_;
   std::size_t unacknowledged_bytes_ = 0;

@@ -87,7 +87,7 @@ LinkSet Lane::make_links(int hop, std::span<const Rank> peers) {
   }
   for (const Rank peer : peers) {
     if (is_remote(peer)) {
-      set.links.push_back(set.gateway->add_link(make_stream({hop, peer}), {}));
+      set.links.push_back(make_network_link({hop, peer}, *set.gateway));
     } else if (set.intake) {
       set.links.push_back(std::make_unique<LoopbackLink>(set.intake));
     } else {
@@ -188,17 +188,31 @@ std::unique_ptr<Link> Lane::make_shared_link(LinkId id) {
                                           out, in, id.hop == LinkId::tree);
 }
 
-std::unique_ptr<Stream> Lane::make_stream(LinkId id) {
+std::unique_ptr<Link> Lane::make_network_link(LinkId id, Gateway& gateway) {
   using enum FakeStream::Use;
-  Wire& out = post_.cohort.wires[{epoch_.conveyor, id.hop, post_.rank, id.peer}];
-  Wire& in = post_.cohort.wires[{epoch_.conveyor, id.hop, id.peer, post_.rank}];
-  far_ends_.push_back(&in.has_writer);
+  Cohort& cohort = post_.cohort;
+  const auto [lower, higher] = std::minmax(post_.rank, id.peer);
+  FakeLine& line = cohort.lines
+                       .try_emplace({epoch_.conveyor, id.hop, lower, higher}, post_.stage,
+                                    std::array{&cohort.body_of(lower), &cohort.body_of(higher)})
+                       .first->second;
+  const int end = post_.rank == lower ? 0 : 1;
+  far_ends_.push_back(&line.is_opened_by(1 - end));
   FakeStream::Use use = items;
   if (id.hop == LinkId::tree) {
-    use = id.peer == tree_position(post_.cohort.shape, post_.rank).parent ? to_parent : to_child;
+    use = id.peer == tree_position(cohort.shape, post_.rank).parent ? to_parent : to_child;
   }
-  return std::make_unique<FakeStream>(post_.stage, post_.body, post_.cohort.body_of(id.peer), out,
-                                      in, use);
+  const auto done = [&record = post_.record(), conveyor = epoch_.conveyor] {
+    Epoch last = 0;
+    for (const auto& [epoch, outcome] : record.outcomes) {
+      if (epoch.conveyor == conveyor && outcome.status == Status::done) last = epoch.epoch;
+    }
+    return last;
+  };
+  auto stream = line.open(end, {&post_.body, use, &post_.ledger, epoch_.conveyor, done});
+  return gateway.add_link(
+      std::move(stream), {},
+      post_.stage.scenario.can_links_resume() ? line.make_source(end) : nullptr);
 }
 
 Rank Lane::sender_of(const std::byte* record) const {

@@ -40,7 +40,7 @@ class Lane {
   std::shared_ptr<LanePool> lane_pool_of(Rank gateway) const;
   Gateway::Settings draw_gateway(int hop, int links) const;
   std::unique_ptr<Link> make_shared_link(LinkId id);
-  std::unique_ptr<Stream> make_stream(LinkId id);
+  std::unique_ptr<Link> make_network_link(LinkId id, Gateway& gateway);
   Rank sender_of(const std::byte* record) const;
 
   Post post_;

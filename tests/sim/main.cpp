@@ -149,6 +149,7 @@ class Sweep {
     if (!settings_.story && settings_.scale < Scale::ambush) add_agents(scenario);
     add_sockets(scenario);
     add_gateways(scenario);
+    if (!settings_.story) add_connection_faults(scenario);
     scenario.plant = settings_.plant;
     scenario.denied = settings_.denied;
     scenario.has_firewalls = !settings_.has_silent_cuts;

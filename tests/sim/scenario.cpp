@@ -222,6 +222,16 @@ void add_gateways(Scenario& scenario) {
   scenario.flushes = random.one_in(4);
 }
 
+void add_connection_faults(Scenario& scenario) {
+  Random random{scenario.seed ^ scramble(40)};
+  scenario.most_connection_faults = random.pick({0, 0, 0, 1, 4, 30});
+  scenario.writes_per_connection_fault = random.pick({3, 10, 40, 200});
+}
+
+bool Scenario::can_links_resume() const {
+  return std::ranges::count(faults, Fault::Kind::reset_link, &Fault::kind) == 0;
+}
+
 void add_sockets(Scenario& scenario) {
   Random random{scenario.seed ^ scramble(2)};
   scenario.messages_per_socket = random.pick({3, 1000, 1000, 1000});

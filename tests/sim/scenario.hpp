@@ -61,7 +61,7 @@ struct Fault {
     stall,        ///< Only the application's thread stops.
     partition,
     dead_link,
-    reset_link,     ///< One data connection breaks between two live processes.
+    reset_link,     ///< A link that can't resume, as over UCX, breaks between two live processes.
     leave,          ///< The process leaves in good order when its epoch ends.
     ambush,         ///< Half of the processes elsewhere die, and then a firewall shuts a host in.
     power_loss,     ///< A host's programs die with their kernel, which is back after `length`.
@@ -208,6 +208,9 @@ struct Scenario {
   bool has_least_gateways = false;
   /// In every generation whose grid suits them.
   bool has_lanes = false;
+  /// They only delay. See FakeStream::strike().
+  int most_connection_faults = 0;
+  int writes_per_connection_fault = 1;
   // Of the links within a host.
   int records_per_buffer = 1;
   int buffers_per_link = 1;
@@ -253,6 +256,7 @@ struct Scenario {
   std::uint64_t node_of(int host, Rank launch_rank) const {
     return host * nodes_per_host + launch_rank % nodes_per_host;
   }
+  bool can_links_resume() const;
   bool excuses(Excuse excuse) const { return excuse != denied; }
   bool has_tiny_sockets() const { return messages_per_socket < 100; }
   bool can_sign(int host) const;
@@ -266,6 +270,8 @@ struct Scenario {
 Scenario draw_scenario(std::uint64_t seed, Scale scale);
 /// Draws what only the links between hosts care about, for a story too. Nothing else changes.
 void add_gateways(Scenario& scenario);
+/// Has the connections of those links fail now and then. Nothing else changes.
+void add_connection_faults(Scenario& scenario);
 /// Draws what only agents care about, and their faults. Call it after draw_scenario().
 void add_agents(Scenario& scenario);
 /// The same for a story, whose job and faults stay as they are.

@@ -58,6 +58,7 @@ struct Stage {
   std::vector<Violation> violations;
   /// Of every kind, between all agents, so far.
   std::uint64_t messages = 0;
+  int connection_faults = 0;
   bool has_plant_sprung = false;
 };
 
