@@ -299,6 +299,21 @@ void ControlPlane::answer_order(const OrderReply& reply) {
   switchboard_.hang_up(std::move(channel), Clock::now());
 }
 
+std::optional<Message> ControlPlane::reply_to(const Message& question) {
+  const auto is_ours = [&](const auto* ask) {
+    return ask != nullptr && generation_ && ask->roster_id == generation_->roster.id;
+  };
+  if (const auto* const ask = std::get_if<AskWait>(&question))
+    return is_ours(ask) ? deadlock_watch_->answer(*ask, Clock::now()) : WaitReport{};
+  if (const auto* const ask = std::get_if<AskPresence>(&question); is_ours(ask))
+    return presence_check_->answer(*ask, Clock::now());
+  if (const auto* const ask = std::get_if<AskQueue>(&question); is_ours(ask))
+    return wait_tracer_->answer(*ask, Clock::now());
+  if (const auto* const ask = std::get_if<AskDone>(&question); is_ours(ask))
+    return DoneReport{generation_->ledger.progress_of(ask->conveyor).done};
+  return std::nullopt;
+}
+
 void ControlPlane::answer(Caller caller, Time now) {
   if (caller.channel->callee().purpose == Purpose::status) {
     const auto question = wire::decode<insight::Question>(caller.introduction);
@@ -310,27 +325,12 @@ void ControlPlane::answer(Caller caller, Time now) {
     return switchboard_.hang_up(std::move(caller.channel), now);
   }
   const auto message = wire::decode<Message>(caller.introduction);
-  if (const AskWait* const ask = message ? std::get_if<AskWait>(&*message) : nullptr) {
-    const bool is_ours = generation_ && ask->roster_id == generation_->roster.id;
-    tell(*caller.channel, is_ours ? deadlock_watch_->answer(*ask, Clock::now()) : WaitReport{});
+  if (!message) return;
+  if (const std::optional<Message> reply = reply_to(*message)) {
+    tell(*caller.channel, *reply);
     return switchboard_.hang_up(std::move(caller.channel), now);
   }
-  if (const auto* const ask = message ? std::get_if<AskPresence>(&*message) : nullptr) {
-    if (!presence_check_ || ask->roster_id != generation_->roster.id) return;
-    tell(*caller.channel, presence_check_->answer(*ask, Clock::now()));
-    return switchboard_.hang_up(std::move(caller.channel), now);
-  }
-  if (const auto* const ask = message ? std::get_if<AskQueue>(&*message) : nullptr) {
-    if (!wait_tracer_ || ask->roster_id != generation_->roster.id) return;
-    tell(*caller.channel, wait_tracer_->answer(*ask, Clock::now()));
-    return switchboard_.hang_up(std::move(caller.channel), now);
-  }
-  if (const auto* const ask = message ? std::get_if<AskDone>(&*message) : nullptr) {
-    if (!generation_ || ask->roster_id != generation_->roster.id) return;
-    tell(*caller.channel, DoneReport{generation_->ledger.progress_of(ask->conveyor).done});
-    return switchboard_.hang_up(std::move(caller.channel), now);
-  }
-  const Hello* const hello = message ? std::get_if<Hello>(&*message) : nullptr;
+  const Hello* const hello = std::get_if<Hello>(&*message);
   if (hello == nullptr || hello->to != parts_.self.incarnation) return;
   if (!generation_ || hello->roster_id != generation_->roster.id) {
     if (!is_regrouping_ || refusal_) return put_off(std::move(caller), now);

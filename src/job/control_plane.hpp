@@ -79,6 +79,8 @@ class ControlPlane {
   void report_trouble();
   void report_pace(Time now);
   void answer_callers(Time now);
+  /// Nothing unless it is a question that this process can answer.
+  std::optional<Message> reply_to(const Message& question);
   void answer(Caller caller, Time now);
   void answer_early_callers(Time now);
   void put_off(Caller caller, Time now);

@@ -47,17 +47,7 @@ void LinkKeeper::step(Time now) {
     way_back_.reset();
     if (is_over || (call_ && !call_->is_overdue() && !call_->is_refused())) call_.reset();
   } else if (wants_call(now)) {
-    has_had_trouble_ = true;
-    way_back_.reset();
-    call_at_ = std::min(call_at_, now + wait_before_a_call);
-    if (!call_ && now >= call_at_) {
-      judge_life(now);
-      using enum Dialer::Routes;
-      const bool is_path_bad = short_lives_ >= short_lives_of_a_bad_path;
-      call_.emplace(context_.switchboard, context_.generation, context_.for_agent,
-                    request(is_path_bad ? detour_first : direct_first), now);
-    }
-    if (!call_) context_.switchboard.wake_by(call_at_);
+    if (!call_) begin_call(now);
   } else {
     call_at_ = never;
     // The peer may have adopted what was offered.
@@ -65,6 +55,18 @@ void LinkKeeper::step(Time now) {
     if (!call_ && route_.third != nullptr) continue_going_back(now);
   }
   if (call_) continue_call(now);
+}
+
+void LinkKeeper::begin_call(Time now) {
+  has_had_trouble_ = true;
+  way_back_.reset();
+  call_at_ = std::min(call_at_, now + wait_before_a_call);
+  if (now < call_at_) return context_.switchboard.wake_by(call_at_);
+  judge_life(now);
+  using enum Dialer::Routes;
+  const bool is_path_bad = short_lives_ >= short_lives_of_a_bad_path;
+  call_.emplace(context_.switchboard, context_.generation, context_.for_agent,
+                request(is_path_bad ? detour_first : direct_first), now);
 }
 
 bool LinkKeeper::wants_call(Time now) {

@@ -65,6 +65,7 @@ class LinkKeeper {
   bool leads_to_parent() const;
   bool wants_call(Time now);
   bool is_needed() const;
+  void begin_call(Time now);
   void continue_call(Time now);
   void continue_going_back(Time now);
   Dialer::Request request(Dialer::Routes routes);
