@@ -319,6 +319,7 @@ void ControlPlane::answer(Caller caller, Time now) {
     const auto question = wire::decode<insight::Question>(caller.introduction);
     if (const Order* const order = question ? std::get_if<Order>(&*question) : nullptr)
       return take_order(*order, std::move(caller.channel));
+    if (link_broker_) parts_.observer.set_detours(link_broker_->detoured_peers().ranks());
     const auto reply = parts_.observer.answer(caller.introduction, now);
     if (!reply) return;
     caller.channel->send(*reply);

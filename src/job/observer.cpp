@@ -153,6 +153,7 @@ Reading Observer::read(Time now) {
       in_microseconds(now - std::min(now, attendance_.last_call.load(std::memory_order_relaxed)));
   reading.processor_time = in_microseconds(os::processor_time());
   reading.denied = in_microseconds(denied_.look() + stopped_ + stolen_.so_far());
+  reading.detours = detours_;
   for (const auto& [peer, gauge] : connections_) {
     if (const auto time = gauge.time_in_transit())
       reading.transits.push_back({gauge.cookie(), peer, in_microseconds(*time)});

@@ -51,6 +51,8 @@ class Observer {
   std::optional<Pace> take_pace(Time now);
   /// For the control thread. See StopMeter.
   void set_time_stopped(Duration time) { stopped_ = time; }
+  /// For the control thread: the peers that a link reaches through a third host.
+  void set_detours(std::vector<Rank> peers) { detours_ = std::move(peers); }
 
  private:
   // These three need the lock.
@@ -75,6 +77,7 @@ class Observer {
   std::shared_ptr<const Generation> current_;
   std::optional<insight::Reading> last_for_pace_;
   Duration stopped_{};
+  std::vector<Rank> detours_;
   os::DeniedTime denied_;
   os::StolenTime stolen_;
   std::vector<std::pair<Rank, os::SocketGauge>> connections_;

@@ -99,10 +99,12 @@ struct Reading {
   /// hypervisor.
   Microseconds denied = 0;
   std::vector<Transit> transits;
+  /// The peers that a link reaches through a third host.
+  std::vector<Rank> detours{};
 
   static auto fields(auto& self) {
     return std::tie(self.generation, self.age, self.away, self.counts, self.conveyors, self.failure,
-                    self.processor_time, self.denied, self.transits);
+                    self.processor_time, self.denied, self.transits, self.detours);
   }
 };
 

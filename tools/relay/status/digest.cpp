@@ -103,6 +103,7 @@ class Digest {
             {"fullest_queues", fullest_queues(top)},
             {"hottest_targets", hottest_targets(top)},
             {"slow_hosts", slow_hosts()},
+            {"detours", detours()},
             {"join_at", join_addresses(top)},
             {"launch_ranks", roster_.generation > 0 ? Json(launch_ranks) : Json{}}};
   }
@@ -324,6 +325,35 @@ class Digest {
       list.push_back(group(ranks));
       list.back()["cause"] = slow.cause == SlowHost::Cause::link ? "link" : "processor";
       list.back()["evidence"] = slow.evidence;
+    }
+    return list;
+  }
+
+  /// Each pair of hosts is given once, under the one that has more such paths.
+  Json detours() const {
+    std::map<AgentId, std::set<AgentId>> paths;
+    std::map<AgentId, std::string> names;
+    for (const Witness& witness : witnesses_) {
+      const Member& own = roster_.members[witness.rank];
+      for (const Rank rank : witness.after.detours) {
+        if (rank < 0 || rank >= roster_.size()) continue;
+        const Member& peer = roster_.members[rank];
+        paths[own.agent].insert(peer.agent);
+        paths[peer.agent].insert(own.agent);
+        names.insert({{own.agent, own.host}, {peer.agent, peer.host}});
+      }
+    }
+    Json list = Json::array();
+    while (!paths.empty()) {
+      const auto worst = paths.extract(std::ranges::max_element(
+          paths, {}, [](const auto& entry) { return entry.second.size(); }));
+      std::multiset<std::string> others;
+      for (const AgentId other : worst.mapped()) {
+        others.insert(names.at(other));
+        if (const auto entry = paths.find(other); entry != paths.end())
+          entry->second.erase(worst.key());
+      }
+      if (!others.empty()) list.push_back({{"host", names.at(worst.key())}, {"to_hosts", others}});
     }
     return list;
   }

@@ -13,6 +13,8 @@ namespace {
 
 using Lines = std::vector<std::string>;
 
+constexpr std::size_t most_hosts = 4;
+
 const std::map<std::string, std::string> explanations{
     {"paused", "paused, or too slow to answer"},
     {"unreachable", "no answer from the host"},
@@ -38,7 +40,6 @@ std::string section(std::string title, const Lines& lines) {
 }
 
 Lines group_lines(const Json& groups) {
-  constexpr std::size_t most_hosts = 4;
   Lines lines;
   for (const Json& group : groups) {
     Lines hosts = group["hosts"];
@@ -47,6 +48,19 @@ Lines group_lines(const Json& groups) {
     lines.push_back(fmt::format(
         "{} (on {}{}): {}", list_named("rank", group["ranks"].get<std::vector<Rank>>()),
         fmt::join(hosts, ", "), has_more ? " and others" : "", explanations.at(group["reason"])));
+  }
+  return lines;
+}
+
+Lines detour_lines(const Json& detours) {
+  Lines lines;
+  for (const Json& detour : detours) {
+    Lines hosts = detour["to_hosts"];
+    const std::size_t more = hosts.size() - std::min(hosts.size(), most_hosts);
+    hosts.resize(hosts.size() - more);
+    lines.push_back(fmt::format("{} reaches {}{} only through other hosts", text_of(detour["host"]),
+                                fmt::join(hosts, ", "),
+                                more > 0 ? fmt::format(" and {} more", more) : ""));
   }
   return lines;
 }
@@ -114,6 +128,7 @@ std::string status_text(const Json& status) {
                                text_of(host["hosts"].front()), text_of(host["evidence"])));
   }
   text += section("setting the pace", slow);
+  text += section("detours", detour_lines(status["detours"]));
   text += section("not answering", group_lines(status["not_answering"]));
   text += section("fullest queues", queue_lines(status["fullest_queues"]));
   text += section("hottest targets", target_lines(status["hottest_targets"], status["answered"]));
