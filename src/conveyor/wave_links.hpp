@@ -19,17 +19,21 @@ class WaveLinks {
 
   WaveLinks(const TreePosition& tree, LinkSet set);
 
-  /// Hands the endgame what has arrived, and sends what it makes of that.
-  void feed(Endgame& endgame);
+  /// Hands the endgame what has arrived, and sends what it makes of that. Messages of a later epoch
+  /// stay: a child can learn `done` from this process's ledger before the endgame here has.
+  void feed(Endgame& endgame, Epoch epoch);
   void send(const Endgame::Output& output);
   /// The first message that waits on each link, of a later epoch than `ended`. They stay there.
   std::vector<WaveMessage> peek(Epoch ended);
 
-  /// Sent and received, over all epochs.
-  std::uint64_t messages() const { return messages_; }
+  void set_needed(bool is_parent_needed, bool are_children_needed);
+  /// See Gateway::mend().
+  void mend(Time now);
+
+  /// Changes with each message that is sent or received, and as a link catches up.
+  std::uint64_t activity() const { return messages_ + mending_activity_; }
   LinkTraffic traffic() const { return gateway_ ? gateway_->traffic() : LinkTraffic{}; }
-  /// A child may let go of its link as soon as it has learnt the outcome from anyone. Over TCP that
-  /// is a reset. If the connection has really broken, the child reports it.
+  /// A child may let go of its link as soon as it has learnt the outcome from anyone.
   std::optional<FaultyLink> find_fault(bool may_children_close) const;
   std::vector<Link*> links() const;
 
@@ -39,7 +43,7 @@ class WaveLinks {
     std::unique_ptr<Link> link;
   };
 
-  std::optional<WaveMessage> receive_from(Link& link);
+  std::optional<WaveMessage> receive_from(Link& link, Epoch epoch);
   void send_on(Link& link, const WaveMessage& message);
 
   std::unique_ptr<Gateway> gateway_;
@@ -47,6 +51,7 @@ class WaveLinks {
   std::vector<TreeLink> children_;
   std::size_t witness_children_;
   std::uint64_t messages_ = 0;
+  std::uint64_t mending_activity_ = 0;
 };
 
 }  // namespace relay

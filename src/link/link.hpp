@@ -76,8 +76,8 @@ enum class Holding : std::uint8_t {
 enum class LinkFault : std::uint8_t {
   none,
   closed,      ///< The peer has let go of the link, and all that it sent has been read.
-  reset,       ///< The connection broke, or stopped answering.
-  damaged,     ///< Bytes arrived that fail their checksum.
+  reset,       ///< The connection broke, and the link can't get another.
+  damaged,     ///< Bytes arrived that make no sense, and that can't be had again.
   mismatched,  ///< The peer began this epoch with another item size.
 };
 
@@ -136,8 +136,9 @@ class Link {
   /// Gives up the front of what was last peeked.
   virtual void release(std::size_t bytes) = 0;
 
-  /// A costly look for a connection that has gone silent by itself, to be made now and then.
-  virtual void examine(Duration /*patience*/) {}
+  /// Whether it is to call for another connection if its own has broken. Say no while the peer may
+  /// have let go in good order. If it has not, it can call.
+  void set_needed(bool is_needed) { is_needed_ = is_needed; }
 
   /// May cost a system call.
   virtual Transit transit() { return {}; }
@@ -153,6 +154,7 @@ class Link {
   std::size_t escapes_ = 0;
   Form peeked_form_;
   LinkFault fault_ = LinkFault::none;
+  bool is_needed_ = false;
   LinkTraffic traffic_;
 };
 
