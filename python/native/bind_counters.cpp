@@ -53,7 +53,8 @@ void bind_counters(py::module_& module) {
   py::class_<UpdatesHandle>(module, "Updates")
       .def(py::init<const JobHandle&>())
       .def("finish", &UpdatesHandle::finish)
-      .def("progress", &UpdatesHandle::progress);
+      .def("serve", &UpdatesHandle::serve)
+      .def("begin_and_serve", &UpdatesHandle::begin_and_serve);
   py::class_<GatherHandle>(module, "Gather")
       .def("ask", &GatherHandle::ask)
       .def("take_answers", &GatherHandle::take_answers);

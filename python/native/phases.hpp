@@ -23,7 +23,7 @@ struct Phases {
     if (updates.failure()) throw JobFailed{*updates.failure()};
   }
 
-  void progress(bool is_blocked = false) {
+  void begin_and_serve(bool is_blocked = false) {
     if (has_conveyors && !is_open) session.note_epoch_begun();
     is_open = has_conveyors;
     is_blocked ? updates.serve_while_blocked() : updates.begin_and_serve();
@@ -59,8 +59,15 @@ struct UpdatesHandle {
     });
   }
 
-  void progress() const {
-    session->call([&] { phases->progress(); });
+  void serve() const {
+    session->call([&] {
+      phases->updates.serve();
+      phases->throw_if_failed();
+    });
+  }
+
+  void begin_and_serve() const {
+    session->call([&] { phases->begin_and_serve(); });
   }
 
   Session* session;

@@ -42,7 +42,7 @@ void offer_all(const UpdatesHandle& updates, auto try_one, std::size_t count,
       do {
         row += offer_until_refused(try_one, count - row, columns.from(row)...);
         // After the last row too, so that the others have room while this process is in Python.
-        updates.phases->progress(is_blocked && row == next);
+        updates.phases->begin_and_serve(is_blocked && row == next);
       } while (row < count && !stint.is_over());
       return row;
     });

@@ -2,12 +2,13 @@
 
 import copy
 import operator
-from typing import NamedTuple
+from typing import NamedTuple, NoReturn
 
 import numpy as np
 
 from relay import _arguments, _native
 from relay._containers import Container, Keyed, exact_values, view
+from relay.errors import MisuseError
 
 
 class Entries(NamedTuple):
@@ -32,9 +33,23 @@ class Updates:
         """Returns once every process's updates have been applied. Raises JobFailed."""
         self._native.finish()
 
-    def progress(self):
-        """Passes on and applies what has arrived, for a process that computes for long."""
-        self._native.progress()
+    def serve(self) -> None:
+        """Passes on and applies what has arrived, for a process that computes for long.
+
+        Between phases it only shows life to a pause limit. Raises JobFailed if a phase has failed.
+        """
+        self._native.serve()
+
+    def begin_and_serve(self) -> None:
+        """As serve(), but first begins a phase if none is open, as an update would."""
+        self._native.begin_and_serve()
+
+    def progress(self) -> NoReturn:
+        """Only says what to write instead."""
+        raise MisuseError("progress() is now two calls. Write serve(), which does nothing between "
+                          "phases, so that your part keeps the last phase's results. Write "
+                          "begin_and_serve() where a process must get updates before it has made "
+                          "one")
 
 
 class _Counters(Container):

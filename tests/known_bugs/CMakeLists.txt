@@ -70,7 +70,6 @@ if(TARGET relay_python)
   add_known_bug_of_python(169 closed_loop_sets_updates_aside)
   add_known_bug_of_python(169 bystander_slows_the_loop)
   add_known_bug_of_python(171 deadlocks_that_are_not_certain)
-  add_known_bug_of_python(192 progress_between_phases)
   add_known_bug_of_python(1367 loss_in_the_only_wrong_body)
   add_known_bug_of_python(1368 one_process_drops_its_updates)
 

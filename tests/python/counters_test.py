@@ -502,13 +502,13 @@ class Counters(unittest.TestCase):
                 for items, _ in arrivals:
                     total += int(items.sum())
                     counts.add(np.arange(0, counts.size, 1000))
-                    updates.progress()
+                    updates.serve()
             updates.finish()
             return total
 
         self.assertEqual(run_alone(program), 4_000_000)
 
-    def test_a_part_is_still_until_progress_starts_the_next_phase(self):
+    def test_a_part_is_still_until_its_process_begins_the_next_phase(self):
         def program():
             job = relay.Job.join()
             updates = relay.Updates(job)
@@ -516,13 +516,18 @@ class Counters(unittest.TestCase):
             updates.finish()
             if job.rank == 1:
                 counts.add([0])
-                updates.progress()
+                updates.serve()
                 announce("added")
             else:
                 wait_for("added")
+                for _ in range(200):
+                    updates.serve()
+                    time.sleep(0.001)
+                raises(relay.MisuseError, r"serve\(\).*begin_and_serve\(\)", updates.progress)
                 assert not counts.local.any()
+                updates.begin_and_serve()
                 while not counts.local.any():
-                    updates.progress()
+                    updates.serve()
             updates.finish()
             return counts.local.tolist()
 

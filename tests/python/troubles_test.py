@@ -281,13 +281,25 @@ class Troubles(unittest.TestCase):
                 self.assertEqual(outcome.results, dict.fromkeys(range(size), size))
                 self.assertEqual("restarting rank 2" in outcome.stderr, size == 3)
 
-    def test_progress_without_containers_opens_no_epoch(self):
+    def test_serving_without_containers_opens_no_epoch(self):
         def program():
             def attempt(job):
-                relay.Updates(job).progress()
+                relay.Updates(job).begin_and_serve()
                 return int(relay.Collectives(job).all_reduce(1, "add"))
 
             return relay.Job.join().run_with_recovery(attempt)
+
+        self.assertEqual(run(program, processes=2).results, {0: 2, 1: 2})
+
+    def test_nor_does_serving_between_phases(self):
+        def program():
+            job = relay.Job.join()
+            updates = relay.Updates(job)
+            relay.Array(updates, 2).add(0)
+            updates.finish()
+            updates.serve()
+            del updates
+            return relay.Collectives(job).all_reduce(1)
 
         self.assertEqual(run(program, processes=2).results, {0: 2, 1: 2})
 
@@ -311,7 +323,7 @@ class Troubles(unittest.TestCase):
                     updates.finish()
                 counts.add(0)
                 while True:
-                    updates.progress()
+                    updates.serve()
             return caught.exception.reason
 
         for regroups in (False, True):
@@ -381,7 +393,7 @@ class Troubles(unittest.TestCase):
                 if job.rank == 1:
                     counts.add(0)
                     while not (folder / "interrupted").exists():
-                        updates.progress()
+                        updates.serve()
                     sys.exit()
 
                 # Nothing but finish() can apply that update.

@@ -90,7 +90,7 @@ class Counters:
                 for index in random.permutation(len(ledgers)):
                     self.tallies[index].add_batch(ledgers[index], random, hot_share)
                 if random.random() < 0.1:
-                    self.updates.progress()
+                    self.updates.serve()
                 last_call = clock.now()
             before_finish()
             last_call = clock.now()
