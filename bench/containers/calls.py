@@ -112,7 +112,7 @@ def time_steps(trial: Trial, updates: relay.Updates) -> None:
     relay.Array(updates, trial.job.size)
     steps: dict[str, Callable[[], Any]] = {
         "array made, used and destroyed": use_an_array,
-        "begin_and_serve": updates.begin_and_serve,
+        "progress": updates.begin_and_serve,
         "finish": updates.finish,
         "barrier": trial.all.barrier,
         "broadcast": lambda: trial.all.broadcast(1),
