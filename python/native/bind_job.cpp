@@ -84,7 +84,8 @@ void bind_options(py::module_& module) {
       .def_readwrite("pause_limit", &JobOptions::pause_limit)
       .def_readwrite("listen_address", &JobOptions::listen_address)
       .def_readwrite("interface", &JobOptions::interface)
-      .def_readwrite("port_range", &JobOptions::port_range);
+      .def_readwrite("port_range", &JobOptions::port_range)
+      .def_readwrite("may_run_alone", &JobOptions::may_run_alone);
   py::class_<RegroupOptions>(module, "RegroupOptions")
       .def(py::init())
       .def_readwrite("replacement_wait", &RegroupOptions::replacement_wait)

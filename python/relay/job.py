@@ -33,14 +33,16 @@ class Job:
         self._native = native
 
     # pause_limit is off by default: see JobOptions in include/relay/base/options.hpp, and
-    # journal/bugs/43-pause-limit-expels-healthy.md.
+    # journal/bugs/43-pause-limit-expels-healthy.md. So is may_run_alone: see there, and
+    # journal/1740-a-job-of-one-is-asked-for.md.
     @classmethod
     def join(cls, *, timeout=None, pause_limit=None, listen_address=None, interface=None,
-             port_range=None):
-        """Waits until every process has joined. Without a launcher, this is a job of one.
+             port_range=None, may_run_alone=False):
+        """Waits until every process has joined. Raises StartupError if the job does not form.
 
-        Times are in seconds, and `port_range` is (first, last). An option left out is read from
-        the environment. Raises StartupError if the job does not form.
+        Without a launcher it raises MisuseError, unless `may_run_alone` or RELAY_LAUNCHER=none asks
+        for a job of one. Times are in seconds, and `port_range` is (first, last). An option left
+        out is read from the environment.
         """
         options = _native.JobOptions()
         options.timeout = duration(timeout)
@@ -48,6 +50,7 @@ class Job:
         options.listen_address = listen_address
         options.interface = interface
         options.port_range = None if port_range is None else _native.PortRange(*port_range)
+        options.may_run_alone = may_run_alone
         _leave_when_the_script_ends()
         return cls(_native.Job.join(options))
 

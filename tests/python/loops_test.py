@@ -1,4 +1,4 @@
-"""Scripts that follow each other in one step of another launcher."""
+"""Scripts without `relay run`: alone, or one after another in a step of another launcher."""
 
 import secrets
 import sys
@@ -13,6 +13,19 @@ for turn in range(2):
     print(job.size, flush=True)
     job.leave()
 """
+
+
+class WithoutALauncher(unittest.TestCase):
+    def test_a_script_is_refused_unless_it_asks_to_run_alone(self):
+        def join(arguments, **variables):
+            script = f"import relay; print(relay.Job.join({arguments}).size)"
+            return programs.run([sys.executable, "-B", "-c", script], variables)
+
+        refused = join("")
+        self.assertEqual((refused.returncode, refused.stdout), (1, ""))
+        self.assertRegex(refused.stderr, "MisuseError.*relay run")
+        self.assertEqual(join("may_run_alone=True").stdout, "1\n")
+        self.assertEqual(join("", RELAY_LAUNCHER="none").stdout, "1\n")
 
 
 class LoopsInAStep(unittest.TestCase):
