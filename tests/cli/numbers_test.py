@@ -47,7 +47,7 @@ class Numbers(unittest.TestCase):
 
     def test_the_benchmark_runs_what_was_asked(self):
         command = "relay-bench --json --items 0100 --epochs 09 --item-bytes 016 --seed 077"
-        figures = json.loads(self.output_of(command))
+        figures = json.loads(self.output_of(command, RELAY_LAUNCHER="none"))
         self.assertEqual([figures[name] for name in ("items", "epochs", "item_bytes", "seed")],
                          [100, 9, 16, 77])
 

@@ -10,6 +10,8 @@ import unittest
 
 import programs
 
+ALONE = {"RELAY_LAUNCHER": "none"}
+
 
 def bench(*options):
     return [programs.program("relay-bench"), "--json", *options]
@@ -37,11 +39,12 @@ class Shapes(BenchCase):
                 self.assertEqual(figures["wire_bytes"] > 0, nodes > 1)
 
     def test_no_launcher(self):
-        figures = self.verified(programs.run(bench("--items", 100000, "--check-order")))
+        figures = self.verified(programs.run(bench("--items", 100000, "--check-order"), ALONE))
         self.assertEqual((figures["updates"], figures["max_neighbours"]), (100000, 0))
 
     def test_a_result_that_can_not_be_written_is_a_failure(self):
-        result = programs.run(["sh", "-c", '"$@" >/dev/full', "sh", *bench("--items", "1000")])
+        result = programs.run(["sh", "-c", '"$@" >/dev/full', "sh", *bench("--items", "1000")],
+                              ALONE)
         self.assertEqual(result.returncode, 1)
         self.assertIn("could not write the result", result.stderr)
 

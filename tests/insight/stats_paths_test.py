@@ -183,13 +183,14 @@ class Streams(PathTest):
         reader, pipe = os.pipe()
         self.addCleanup(os.close, pipe)
         os.close(reader)
-        result = run([ONE_EPOCH], stderr=pipe, env=clean_environment(RELAY_STATS="/dev/stderr"))
+        result = run([ONE_EPOCH], stderr=pipe,
+                     env=clean_environment(RELAY_STATS="/dev/stderr", RELAY_LAUNCHER="none"))
         self.assertEqual(result.returncode, 0)
 
     def test_a_limit_on_the_size_of_files_kills_nobody(self):
         self.path.write_text("." * (64 << 20))
         result = run(["bash", "-c", 'ulimit -f 65536; exec "$@" 3>>"$0"', self.path, ONE_EPOCH],
-                     env=clean_environment(RELAY_STATS="/dev/fd/3"))
+                     env=clean_environment(RELAY_STATS="/dev/fd/3", RELAY_LAUNCHER="none"))
         self.assertEqual(result.returncode, 0, result.stderr)
         self.assertIn("File too large", result.stderr)
 

@@ -132,7 +132,7 @@ class Status(SubjectTest):
         self.status_when(launchers[1].pid, lambda status: status["answered"] == 4)
 
     def test_needs_no_launcher(self):
-        with subprocess.Popen([SUBJECT, self.folder], env=clean_environment(),
+        with subprocess.Popen([SUBJECT, self.folder], env=clean_environment(RELAY_LAUNCHER="none"),
                               stdout=subprocess.DEVNULL) as alone:
             try:
                 self.status_when(alone.pid, lambda status: status["state"] == "running")
@@ -149,7 +149,8 @@ class Status(SubjectTest):
 
     def test_shows_each_job_of_a_process_that_is_in_two(self):
         self.tell("twice")
-        subject = self.enterContext(started([SUBJECT, self.folder], env=clean_environment()))
+        alone = clean_environment(RELAY_LAUNCHER="none")
+        subject = self.enterContext(started([SUBJECT, self.folder], env=alone))
 
         def states():
             answer = relay("status", "--pid", subject.pid, "--json", "--interval", 0.3)

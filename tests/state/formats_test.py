@@ -92,10 +92,11 @@ class EveryFormat(unittest.TestCase):
 class Clang(unittest.TestCase):
     def test_a_struct_inside_a_lambda_opens_though_that_has_another_number_now(self):
         folder = unpack(self, 2, "lambda")
-        result = run([program("state-lambda")], cwd=folder)
+        alone = ["env", "RELAY_LAUNCHER=none", program("state-lambda")]
+        result = run(alone, cwd=folder)
         self.assertEqual(result.returncode, 0, result)
         self.assertEqual(format_of(folder / "saved"), 2)
-        self.assertNotEqual(run([program("state-lambda"), "other"], cwd=folder).returncode, 0)
+        self.assertNotEqual(run([*alone, "other"], cwd=folder).returncode, 0)
 
 
 if __name__ == "__main__":

@@ -19,6 +19,7 @@ int main(int, char** arguments) {
 END
 c++ -std=c++20 case.cpp -o case $(pkg-config --cflags --libs relay) ||
   { echo "could not build"; exit 2; }
+export RELAY_LAUNCHER=none
 ./case 1 && cp -a saved old && [ "$(./case 3)" = 3 ] || { echo "could not commit"; exit 2; }
 rm -r saved && mv old saved
 phase=$(./case 0) || exit 0
