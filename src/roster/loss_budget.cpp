@@ -10,17 +10,22 @@
 namespace relay {
 namespace {
 
-/// As for the places of copies, a node is a machine unless the job has only one.
+std::uint64_t machine_of(const Member& member) {
+  return std::hash<std::string>{}(member.host) ^ member.kernel_key;
+}
+
+/// No two copies share both a kernel and a host name, so each such pair counts as a node, unless
+/// the job has only one. Copies may share a kernel, if a job had too few when they were placed.
 template <typename AnyRoster>
 std::set<std::uint64_t> nodes_of(const AnyRoster& roster, const RankSet& ranks) {
   bool spans_machines = false;
   for (Rank rank = 1; rank < roster.size() && !spans_machines; ++rank) {
-    spans_machines = roster.members[rank].host != roster.members[0].host;
+    spans_machines = machine_of(roster.members[rank]) != machine_of(roster.members[0]);
   }
   std::set<std::uint64_t> nodes;
   for (const Rank rank : ranks.ranks()) {
     const Member& member = roster.members[rank];
-    nodes.insert(spans_machines ? std::hash<std::string>{}(member.host) : member.node_key);
+    nodes.insert(spans_machines ? machine_of(member) : member.node_key);
   }
   return nodes;
 }

@@ -7,6 +7,7 @@ namespace relay {
 
 bool PackedRoster::Run::can_hold(const Member& member) const {
   return member.node_key == node_key && member.host == host && member.agent == agent &&
+         member.kernel_key == kernel_key &&
          ips.size() < std::numeric_limits<decltype(Seat::ip)>::max();
 }
 
@@ -30,7 +31,7 @@ PackedRoster::PackedRoster(const Roster& roster)
   for (Rank rank = 0; rank < roster.size(); ++rank) {
     const Member& member = roster.members[rank];
     if (runs_.empty() || !runs_.back().can_hold(member)) {
-      runs_.push_back({member.node_key, member.host, {}, member.agent});
+      runs_.push_back({member.node_key, member.host, {}, member.agent, member.kernel_key});
     }
     Seat seat{member.incarnation, member.launch_rank, member.port};
     if (roster.previous_ranks[rank] != Roster::newcomer) {
@@ -52,7 +53,7 @@ std::optional<Roster> PackedRoster::unpack() const {
       if (seat.ip >= run.ips.size() || run.ips[seat.ip].size() > max_text_bytes)
         return std::nullopt;
       roster.members.push_back({seat.incarnation, seat.launch_rank, run.node_key, run.host,
-                                run.ips[seat.ip], seat.port, run.agent});
+                                run.ips[seat.ip], seat.port, run.agent, run.kernel_key});
       roster.previous_ranks.push_back(seat.previous_rank.value_or(Roster::newcomer));
     }
   }

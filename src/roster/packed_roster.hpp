@@ -45,11 +45,12 @@ class PackedRoster {
     std::string host;
     std::vector<std::string> ips;
     AgentId agent = 0;
+    std::uint64_t kernel_key = 0;
     std::vector<Seat> seats;
 
     bool can_hold(const Member& member) const;
     static auto fields(auto& self) {
-      return std::tie(self.node_key, self.host, self.ips, self.agent, self.seats);
+      return std::tie(self.node_key, self.host, self.ips, self.agent, self.kernel_key, self.seats);
     }
   };
 

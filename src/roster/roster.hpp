@@ -42,10 +42,12 @@ struct Member {
   std::string ip;
   std::uint16_t port = 0;
   AgentId agent = 0;
+  /// Equal for the containers of one machine, whatever their names, and for clones of one snapshot.
+  std::uint64_t kernel_key = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.incarnation, self.launch_rank, self.node_key, self.host, self.ip,
-                    self.port, self.agent);
+                    self.port, self.agent, self.kernel_key);
   }
   bool operator==(const Member&) const = default;
 };

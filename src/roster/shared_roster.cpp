@@ -43,7 +43,8 @@ Member MemberTable::operator[](Rank rank) const {
           .host = site.host,
           .ip = site.ip,
           .port = static_cast<std::uint16_t>(row.port),
-          .agent = site.agent};
+          .agent = site.agent,
+          .kernel_key = site.kernel_key};
 }
 
 struct SharedRoster::Trailer {
@@ -63,9 +64,9 @@ std::vector<std::byte> SharedRoster::image_of(const Roster& roster) {
   std::vector<MemberTable::Row> rows;
   for (Rank rank = 0; rank < shape.size(); ++rank) {
     const Member& member = all[rank];
-    const auto [site, is_new] =
-        site_numbers.try_emplace({member.node_key, member.host, member.ip, member.agent},
-                                 static_cast<std::uint32_t>(trailer.sites.size()));
+    const auto [site, is_new] = site_numbers.try_emplace(
+        {member.node_key, member.host, member.ip, member.agent, member.kernel_key},
+        static_cast<std::uint32_t>(trailer.sites.size()));
     if (is_new) trailer.sites.push_back(site->first);
     rows.push_back({member.incarnation, member.launch_rank, site->second,
                     static_cast<std::uint32_t>(shape.node_of(rank)), member.port});

@@ -22,6 +22,7 @@ class MemberTable {
   Member operator[](Rank rank) const;
   const std::string& host_of(Rank rank) const { return site_of(rank).host; }
   AgentId agent_of(Rank rank) const { return site_of(rank).agent; }
+  std::uint64_t kernel_key_of(Rank rank) const { return site_of(rank).kernel_key; }
   Rank launch_rank_of(Rank rank) const { return rows_[rank].launch_rank; }
 
  private:
@@ -33,9 +34,10 @@ class MemberTable {
     std::string host;
     std::string ip;
     AgentId agent = 0;
+    std::uint64_t kernel_key = 0;
 
     static auto fields(auto& self) {
-      return std::tie(self.node_key, self.host, self.ip, self.agent);
+      return std::tie(self.node_key, self.host, self.ip, self.agent, self.kernel_key);
     }
     bool operator<(const Site& other) const;
   };
