@@ -477,7 +477,8 @@ std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment
             client_.config().node.host,
             enrolment.ip,
             enrolment.port,
-            id_};
+            id_,
+            client_.config().node.kernel_key};
   guest_of_[member.incarnation] = &guest;
   if (descriptors.size() == 3)
     guest.lifeline.emplace(std::move(descriptors[1]), std::move(descriptors[2]));
