@@ -1,4 +1,4 @@
-# Bug 1425: the eviction of a healthy host uses up a spare copy (open)
+# Bug 1425: the eviction of a healthy host uses up a spare copy
 
 **Found by** an independent check of clients' records, in 1 of 300 jobs.
 
@@ -21,6 +21,7 @@ To lose a second host in the very case that the command is for is worse than the
 
 **Weighed.** To refuse a host that answers would keep a stuck program, which answers too. To drain always has the same faults, and makes every eviction wait for the regroup.
 
-**Left to try.** Have the choice between a bad path's ends prefer the one with notice, in `ends_to_drop` and `grant_removals`, and then drain first again.
+**Fix.** The agent that gets the order pings those hosts, and refuses if any answers within a second. The refusal advises `relay drain`, and `--force` is for the stuck program.
+No alarm is raised before that second is over, so this refusal costs no phase. A paused agent does not answer, and needs no flag.
 
-**Tests.** `known_bugs.1425-eviction_costs_a_copy` is expected to fail. `WorkingHosts` in `launcher.test_eviction` guards against the first two rows.
+**Tests.** `Evict` in `launcher.test_eviction`, and `AgentThatCanRecover.RefusesToEvictAHostThatAnswersAndRaisesNoAlarm`. `WorkingHosts` guards against the first two rows.

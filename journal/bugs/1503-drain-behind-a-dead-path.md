@@ -1,4 +1,4 @@
-# Bug 1503: the drain of one end of a dead path costs both ends (open)
+# Bug 1503: the drain of one end of a dead path costs both ends
 
 **Found by** an independent check of evictions and drains, in 12 of 12 jobs.
 
@@ -6,6 +6,7 @@
 
 **Cause.** `ends_to_drop` spares a drain's last heir, but otherwise does not ask who has notice.
 
-**Not tried.** To prefer the end that has notice. It would then hand nothing over, so that needs a weighing of copies. [Bug 1425](1425-eviction-costs-a-copy.md) waits for the same change.
+**Fix.** Among choices that cost as many hosts, `ends_to_drop` takes the one with notice. Either way one host goes without a hand-over, so the copies are no worse off.
+The term comes after the count of hosts: ahead of it, three hosts with notice would go unasked in place of one without.
 
-**Test.** `known_bugs.1503-drain_behind_a_dead_path` is expected to fail.
+**Test.** `Removals.ADeadLinkCostsTheEndThatHasNotice`.

@@ -10,13 +10,15 @@ namespace {
 
 /// The less, the better the job can spare them. The last heirs of hosts with notice cost most. One
 /// that has no process left costs nothing, and any number that hold nothing cost less than one that
-/// holds state. A suspect goes first, then one that already counts against the copies, and then one
-/// that has not complained, since it is paused or on its way out. The lowest agent breaks a tie.
+/// holds state. Among as many, one with notice goes first, since it would go anyway. Then a
+/// suspect, then one that already counts against the copies, and then one that has not complained,
+/// since it is paused or on its way out. The lowest agent breaks a tie.
 struct Cost {
-  std::tuple<bool, int, int, int, int, int, int> operator()(const AgentSet& agents) const {
+  std::tuple<bool, int, int, int, int, int, int, int> operator()(const AgentSet& agents) const {
     return {!heirs.empty() && agents.includes(heirs),
             electorate.votes_of(agents - vacant - holding_nothing),
             electorate.votes_of(agents - vacant),
+            electorate.votes_of(agents - vacant - with_notice),
             (agents - suspect).count() - agents.count(),
             (agents - charged).count() - agents.count(),
             (agents - uncomplaining).count(),
@@ -29,6 +31,7 @@ struct Cost {
   AgentSet suspect;
   AgentSet holding_nothing;
   AgentSet charged;
+  AgentSet with_notice;
   /// Empty unless a host has notice.
   AgentSet heirs;
 };
@@ -90,7 +93,6 @@ AgentSet ends_to_drop(const DeadLinks& links, const ReportTable& reports,
                       const Electorate& electorate, const AgentSet& named) {
   if (links.empty()) return {};
   Cost cost{electorate};
-  bool has_any_notice = false;
   for (const int agent : (electorate.everyone() - named).ranks()) {
     if (reports[agent].unreachable.empty()) cost.uncomplaining.insert(agent);
     if (reports[agent].holds_nothing) cost.holding_nothing.insert(agent);
@@ -98,10 +100,10 @@ AgentSet ends_to_drop(const DeadLinks& links, const ReportTable& reports,
     if (reports[agent].exited.includes(electorate.ranks_of(agent))) cost.vacant.insert(agent);
     if (reports[agent].spare_nodes > 0 && !reports[agent].left.includes(reports[agent].exited))
       cost.charged.insert(agent);
-    has_any_notice |= reports[agent].has_notice;
+    if (reports[agent].has_notice) cost.with_notice.insert(agent);
     if (!reports[agent].has_notice && !cost.vacant.contains(agent)) cost.heirs.insert(agent);
   }
-  if (!has_any_notice) cost.heirs = {};
+  if (cost.with_notice.empty()) cost.heirs = {};
   return cover(links, cost);
 }
 

@@ -7,14 +7,51 @@
 #include "os/text.hpp"
 
 namespace relay {
+namespace {
+
+/// For an agent that runs to answer a ping, with TCP's second and third try.
+constexpr Duration time_to_show_life = 1s;
+
+}  // namespace
 
 void Evictor::take(std::uint64_t process, const Order& order, Time now) {
   // This agent may have been paused since.
   const Time given_at = order.received_at().value_or(now);
-  const Eviction eviction{process, order, std::min(given_at, now) + Order::life_of_an_eviction};
+  Eviction eviction{process, order, std::min(given_at, now) + Order::life_of_an_eviction};
   if (settle(eviction, plain_objection_to(order), now)) return;
   if (order.is_trial) return context_.processes.tell({{process}, OrderReply{order.id}});
+  if (!order.is_forced) {
+    eviction.asked_at = now;
+    for (const int agent : targets_of(order).ranks()) context_.membership->send(agent, Ping{}, now);
+  }
   evictions_.push_back(eviction);
+}
+
+Time Evictor::end_of_wait(const Eviction& eviction) const {
+  Duration latency{};
+  for (const int agent : targets_of(eviction.order).ranks())
+    latency = std::max(latency, context_.membership->status_of(agent).latency);
+  return eviction.asked_at.value() + time_to_show_life + 2 * latency;
+}
+
+/// A host that is evicted hands nothing over, and so uses up a copy that a drain would keep.
+bool Evictor::refuse_if_answered(Eviction& eviction, Time now) {
+  if (!eviction.asked_at) return false;
+  AgentSet running;
+  for (const int agent : targets_of(eviction.order).ranks()) {
+    if (context_.membership->known().heard_at[agent] > *eviction.asked_at) running.insert(agent);
+  }
+  if (running.empty()) {
+    if (now >= end_of_wait(eviction)) eviction.asked_at.reset();
+    return false;
+  }
+  const Roster& roster = context_.roster();
+  const RankSet ranks = roster.shown_ranks(context_.electorate().ranks_of(running));
+  return settle(eviction,
+                concat("the host of ", name_ranks(roster.shown(), ranks.ranks()),
+                       " answers. Use `relay drain`, which hands its state over first. If its "
+                       "program is stuck, add --force, which uses up a spare copy"),
+                now);
 }
 
 AgentSet Evictor::targets_of(const Order& order) const {
@@ -54,10 +91,13 @@ bool Evictor::settle(const Eviction& eviction, const std::optional<std::string>&
 }
 
 void Evictor::make_requests(Time now) {
+  for (auto next = evictions_.begin(); next != evictions_.end();)
+    next = refuse_if_answered(*next, now) ? evictions_.erase(next) : next + 1;
   std::vector<RemovalRequest> requests;
   for (Eviction& eviction : evictions_) {
     eviction.has_expired = now >= eviction.expires_at;
-    if (!eviction.has_expired) requests.push_back({targets_of(eviction.order), "was evicted"});
+    if (!eviction.has_expired && !eviction.asked_at)
+      requests.push_back({targets_of(eviction.order), "was evicted"});
   }
   if (auto request = apply_short_timeout(now)) requests.push_back(std::move(*request));
   if (!requests.empty())
@@ -132,6 +172,7 @@ Time Evictor::deadline() const {
   Time deadline = short_timeout_.deadline();
   for (const Eviction& eviction : evictions_) {
     if (!eviction.has_expired) deadline = std::min(deadline, eviction.expires_at);
+    if (eviction.asked_at) deadline = std::min(deadline, end_of_wait(eviction));
   }
   return deadline;
 }

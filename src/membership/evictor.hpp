@@ -32,6 +32,9 @@ class Evictor {
     std::uint64_t process = 0;
     Order order;
     Time expires_at;
+    /// Unless it is forced: when its hosts were asked for a sign of life. It is requested only once
+    /// they have had time to give one.
+    std::optional<Time> asked_at;
     /// It is no longer requested, but a ballot that is under way may yet grant it.
     bool has_expired = false;
   };
@@ -39,6 +42,9 @@ class Evictor {
   /// Those of them that are still in the job.
   AgentSet targets_of(const Order& order) const;
   std::optional<std::string> plain_objection_to(const Order& order) const;
+  Time end_of_wait(const Eviction& eviction) const;
+  /// Returns whether it has been refused, and is over.
+  bool refuse_if_answered(Eviction& eviction, Time now);
   std::optional<RemovalRequest> apply_short_timeout(Time now);
   std::optional<RemovalRequest> judge_silent_links(Time now);
   /// Call only at a decision. Returns whether it has replied, and that order is over.

@@ -23,6 +23,8 @@ struct Order {
   std::vector<AgentId> to_drain;
   /// Of an eviction: it only asks whether the agent runs, and has any objection by now.
   bool is_trial = false;
+  /// Of an eviction: it goes ahead even if those agents answer.
+  bool is_forced = false;
   /// When the process got it, by the clock that it shares with its agent.
   std::optional<Duration::rep> received_ticks;
 
@@ -31,7 +33,8 @@ struct Order {
   }
   bool is_drain() const { return to_evict.empty(); }
   static auto fields(auto& self) {
-    return std::tie(self.id, self.to_evict, self.to_drain, self.is_trial, self.received_ticks);
+    return std::tie(self.id, self.to_evict, self.to_drain, self.is_trial, self.is_forced,
+                    self.received_ticks);
   }
 };
 

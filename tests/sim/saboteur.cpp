@@ -146,7 +146,8 @@ void Saboteur::evict(Agent& agent) {
   const auto id = static_cast<std::uint64_t>(faults_struck_);
   agent.body().evictions[id] = stage_.now();
   messenger.agent().body().was_given_an_order = true;
-  messenger.agent().hear(messenger, Order{id, {agent.address().id}});
+  messenger.agent().hear(messenger,
+                         Order{.id = id, .to_evict = {agent.address().id}, .is_forced = true});
 }
 
 void Saboteur::stop(Agent& agent, Time until) {

@@ -79,7 +79,7 @@ struct Fault {
     evict,   ///< An operator tells some process that the victim's host is dead, whether or not it
              ///< is.
     starve,  ///< The process is refused memory.
-    /// A working host is drained in place of an eviction, which would cost a copy (bug 1425).
+    /// A working host is drained in place of an eviction, which would cost a copy.
     evict_command,
   };
 

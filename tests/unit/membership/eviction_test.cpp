@@ -95,8 +95,24 @@ TEST_F(AgentThatCanRecover, GivesTheLastHostBehindAHealingCutTheWholeTimeout) {
   EXPECT_TRUE(requested().empty());
 }
 
+TEST_F(AgentThatCanRecover, RefusesToEvictAHostThatAnswersAndRaisesNoAlarm) {
+  core.hear(process, Order{.id = 1, .to_evict = {id_of(4)}}, now);
+  run_for(500ms);
+  EXPECT_FALSE(out[4]->all<Ping>().empty());
+  say(4, Pong{});
+  run_for(2s);
+  EXPECT_THAT(reply().objection, testing::HasSubstr("relay drain"));
+  EXPECT_FALSE(last_report().cause);
+}
+
+TEST_F(AgentThatCanRecover, EvictsAPausedHostWithoutForce) {
+  core.hear(process, Order{.id = 1, .to_evict = {id_of(4)}}, now);
+  run_for(1200ms);
+  EXPECT_EQ(requested(), set_of({4}));
+}
+
 TEST_F(AgentThatCanRecover, AnswersAnEvictionOnlyFromTheDecision) {
-  core.hear(process, Order{1, {id_of(4)}}, now);
+  core.hear(process, Order{.id = 1, .to_evict = {id_of(4)}, .is_forced = true}, now);
   run_for(100ms);
   EXPECT_EQ(requested(), set_of({4}));
   EXPECT_FALSE(was_told<OrderReply>());
@@ -106,7 +122,7 @@ TEST_F(AgentThatCanRecover, AnswersAnEvictionOnlyFromTheDecision) {
 }
 
 TEST_F(AgentThatCanRecover, TakesBackAnEvictionThatTheRulingLeavesNoRoomFor) {
-  core.hear(process, Order{1, {id_of(4)}}, now);
+  core.hear(process, Order{.id = 1, .to_evict = {id_of(4)}, .is_forced = true}, now);
   run_for(100ms);
   say(1, Ruling{{crash_cause(), set_of({3})}, set_of({3})});
   run_for(100ms);

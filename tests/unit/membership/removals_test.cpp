@@ -5,6 +5,7 @@
 
 #include "jobs.hpp"
 #include "membership/next_generation.hpp"
+#include "roster/loss_budget.hpp"
 
 namespace relay::test {
 namespace {
@@ -157,6 +158,26 @@ TEST(Removals, ADeadLinkDoesNotCostTheLastHeir) {
   judge.hear(1, {.unreachable = set_of({2}), .has_notice = true});
   judge.hear(2, {.unreachable = set_of({1})});
   EXPECT_EQ(judge.named(), set_of({1}));
+}
+
+TEST(Removals, ADeadLinkCostsTheEndThatHasNotice) {
+  for (const int leaver : {1, 2}) {
+    Judge judge{4};
+    judge.hear(0, {.vouched = set_of({1, 2})});
+    judge.hear(1, {.unreachable = set_of({2}), .has_notice = leaver == 1});
+    judge.hear(2, {.unreachable = set_of({1}), .has_notice = leaver == 2});
+    EXPECT_EQ(judge.named(), set_of({leaver}));
+  }
+}
+
+TEST(LossBudget, MachinesThatShareANameCountApartAndSoDoClonesThatShareAKernel) {
+  Roster roster = spread_roster(5);
+  for (Member& member : roster.members) member.host = "twin";
+  roster.members[4].host = "other";
+  EXPECT_TRUE(is_within_budget(roster, set_of({0, 1}), set_of({4}), 1));
+  EXPECT_FALSE(is_within_budget(roster, set_of({0, 4}), set_of({1}), 1));
+  roster.members[1].kernel_key = 7;
+  EXPECT_FALSE(is_within_budget(roster, set_of({0, 1}), set_of({4}), 1));
 }
 
 TEST(Removals, ADeadLinkCostsTheEndThatAlreadyCountsAgainstTheCopies) {
