@@ -84,7 +84,7 @@ class Hosts(GatedTest):
 
     def test_the_lead_s_host_is_evicted(self):
         self.start_kmer(COUNT, "counting")
-        result = self.give_order("evict", [0], through=2)
+        result = self.give_order("evict", [0], through=2, force=True)
         self.assertEqual(result.returncode, 0, result.stderr)
         self.await_failure(through=1)
         self.assert_right_after(4, failing=[0])

@@ -90,8 +90,9 @@ class GatedTest(LauncherTest):
                  else [f"--rank={host * EACH}" for host in hosts])
         return [*prefix, RELAY, verb, "--pid", self.hosts[through].pid, *names]
 
-    def give_order(self, verb, hosts, through=0):
-        return run(self.order_command(verb, hosts, through), env=clean_environment())
+    def give_order(self, verb, hosts, through=0, force=False):
+        command = self.order_command(verb, hosts, through) + ["--force"] * force
+        return run(command, env=clean_environment())
 
     def send(self, number, hosts):
         for host in hosts:

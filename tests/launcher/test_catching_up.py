@@ -315,7 +315,7 @@ class CatchingUp(JoiningTest):
         self.hold("counted", 10, [3, 4, 5])
         self.release("making", 12)
         self.wait_for("held counted 10", [3, 4, 5])
-        order = self.give_order("evict", [5], through=3)
+        order = self.give_order("evict", [5], through=3, force=True)
         self.assertEqual(order.returncode, 0, order)
         self.release("counted", 10)
         self.assert_counted(failing=[5])

@@ -16,7 +16,7 @@ NEVER = ["--timeout", 10000]
 class Evict(GatedTest):
     def test_a_healthy_host_is_told_and_the_answer_is_right(self):
         self.start_job(4)
-        self.assertEqual(self.give_order("evict", [0], through=0).returncode, 0)
+        self.assertEqual(self.give_order("evict", [0], through=0, force=True).returncode, 0)
         self.release()
         self.assert_ends(6, failing=[0])
         self.assertIn("was evicted", self.log)
@@ -40,7 +40,7 @@ class Evict(GatedTest):
         for pid in self.hosts[0].children():
             if b"RELAY_RANK=0\0" in Path(f"/proc/{pid}/environ").read_bytes():
                 os.kill(pid, signal.SIGSTOP)
-                result = self.give_order("evict", [1])
+                result = self.give_order("evict", [1], force=True)
                 os.kill(pid, signal.SIGCONT)
         self.assertEqual(result.returncode, 0, result)
         self.release()
@@ -51,10 +51,17 @@ class Evict(GatedTest):
         self.assertEqual(result.returncode, 1, result)
         self.assertIn(why, result.stderr)
 
+    def test_a_host_that_answers_stays_and_the_job_does_not_regroup(self):
+        self.start_job(4)
+        self.assert_refused([2], "Use `relay drain`")
+        self.release()
+        self.assert_ends(8)
+        self.assertEqual(self.numbers_after("restored"), [(0, 8)])
+
     def test_it_is_refused_if_it_could_lose_the_commit(self):
         self.start_job(7)
         self.assert_refused([1, 3, 5], "the last commit could be lost")
-        self.assertEqual(self.give_order("evict", [1, 3]).returncode, 0)
+        self.assertEqual(self.give_order("evict", [1, 3], force=True).returncode, 0)
         self.assert_refused([5], "the last commit could be lost")
         # Nor has a regroup made new copies.
         self.hold("restoring", 1, [0, 2, 4, 5, 6])
@@ -67,7 +74,7 @@ class Evict(GatedTest):
     def test_a_paused_launcher_counts_as_a_loss_and_keeps_no_order(self):
         self.start_job(7)
         self.send(signal.SIGSTOP, [0])
-        result = self.give_order("evict", [2, 4], through=1)
+        result = self.give_order("evict", [2, 4], through=1, force=True)
         self.send(signal.SIGCONT, [0])
         self.assertIn("the last commit could be lost", result.stderr)
         self.release()
@@ -80,7 +87,7 @@ class Evict(GatedTest):
         self.release()
         self.wait_for("held failed 0", [3])
         self.hold("making", 2, range(3))
-        self.assertEqual(self.give_order("evict", [3]).returncode, 0)
+        self.assertEqual(self.give_order("evict", [3], force=True).returncode, 0)
         self.wait_for("held making 2", range(3))
         self.release("failed", 0)
         self.release("making", 2)
@@ -114,7 +121,7 @@ class WorkingHosts(GatedTest):
         wait_until(lambda: (1, 0) in self.numbers_after("restored"), "the second sample begins")
 
     def evict(self, hosts):
-        result = self.give_order("evict", hosts)
+        result = self.give_order("evict", hosts, force=True)
         self.assertEqual(result.returncode, 0, result)
 
     def assert_counted(self, failing):

@@ -31,6 +31,7 @@ struct Request {
   std::vector<Rank> launch_ranks;
   std::optional<int> process_id;
   double wait_s = 600;
+  bool is_forced = false;
 };
 
 /// A job, and the hosts in it that a request is about.
@@ -84,8 +85,10 @@ class Target {
   }
 
   /// Only one agent gets the order itself, so none is left with a sleeper after a refusal.
-  void evict() const {
-    const Order order{.id = random_number(), .to_evict = {agents_.begin(), agents_.end()}};
+  void evict(bool is_forced) const {
+    const Order order{.id = random_number(),
+                      .to_evict = {agents_.begin(), agents_.end()},
+                      .is_forced = is_forced};
     const Order trial{.id = random_number(), .to_evict = order.to_evict, .is_trial = true};
     const std::vector<std::vector<Rank>> candidates = messengers();
     if (candidates.empty()) fail("evict", "no host would be left");
@@ -221,12 +224,15 @@ void add_order_commands(CLI::App& app) {
     const std::chrono::duration<double> wait{request->wait_s};
     Target{*request, "drain"}.drain(std::chrono::duration_cast<Duration>(wait));
   });
-  add_command(app, "evict", "Tell a job that hosts are dead, so that it stops waiting", *request)
-      ->callback([request] {
-        const Target target{*request, "evict"};
-        for (const std::string& host : request->hosts) target.require_one_address(host);
-        target.evict();
-      });
+  CLI::App* const evict = add_command(
+      app, "evict", "Tell a job that hosts are dead, so that it stops waiting", *request);
+  evict->add_flag("--force", request->is_forced,
+                  "Even a host that answers, such as one whose program is stuck");
+  evict->callback([request] {
+    const Target target{*request, "evict"};
+    for (const std::string& host : request->hosts) target.require_one_address(host);
+    target.evict(request->is_forced);
+  });
 }
 
 }  // namespace relay::tool
