@@ -464,7 +464,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1422](1422-queue-for-a-hall-passes-for-a-circle.md) | A queue for a hall passed for a circle |
 | [1423](1423-ucx-tcp-spins-at-a-cut.md) | Over UCX's TCP transport, a conveyor's destructor could spin at a cut |
 | [1424](1424-lone-processes-have-many-neighbours.md) | A process that was alone on its node could have hundreds of neighbours |
-| [1425](1425-eviction-costs-a-copy.md) | The eviction of a healthy host uses up a spare copy (open) |
+| [1425](1425-eviction-costs-a-copy.md) | The eviction of a healthy host uses up a spare copy |
 | [1500](1500-heirs-use-up-the-tries.md) | Trials of heirs used up SIGTERM's five tries |
 | [1560](1560-old-checkpoint-of-cram.md) | An old checkpoint brought back the graph of a wrong reference |
 | [1561](1561-sam-with-a-long-cigar.md) | SAM of long reads without a header was refused, and not protected |
@@ -483,5 +483,5 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1546](1546-two-precautions.md) | Large calls in two mailboxes at once can overflow without a circle (open) |
 | [1547](1547-many-handlers-overflow-in-a-pause.md) | A pause overflows a later mailbox to which several handlers send (open) |
 | [1600](1600-losses-put-off-the-pause-limit.md) | A little packet loss keeps the pause limit from striking (open) |
-| [1503](1503-drain-behind-a-dead-path.md) | The drain of one end of a dead path costs both ends (open) |
+| [1503](1503-drain-behind-a-dead-path.md) | The drain of one end of a dead path costs both ends |
 | [1562](1562-first-hosts-all-return-at-once.md) | If all of a job's first hosts return at once, they don't find it (open) |
