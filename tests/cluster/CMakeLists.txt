@@ -172,18 +172,17 @@ add_drivers(waiting logged_waits Log.test_finish Log.test_container Log.test_epo
 add_drivers(waiting cuts AwaitedVerdict HandlerUnderACap LateHandshake
   CutsThatNoAgentSees.test_beside_paused_agents CutsThatNoAgentSees.test_short_ones
   CutsThatNoAgentSees.test_under_a_shorter_pause_limit
-  OnlySmallPackets.test_arrive OnlySmallPackets.test_leave
-  OnlySmallPackets.test_leave_for_one_host_at_a_time OnlySmallPackets.test_on_starved_links
   FaultFromTheStart.test_calls_that_connect_and_hear_nothing
   FaultFromTheStart.test_a_limit_that_no_full_packet_meets
-  FaultFromTheStart.test_a_port_that_passes_only_the_handshake
   FaultFromTheStart.test_a_limit_just_under_the_full_size)
 add_drivers(light healing Connection DeadPath Start Third)
 add_drivers(waiting stalls KeptCall)
 add_drivers(light stalls Congestion.test_at_the_senders_host Congestion.test_at_the_receivers_host
-  Congestion.test_hides_a_deaf_link_only_while_it_lasts)
+  BadPort)
+add_drivers(waiting broken_links OnlySmallPackets ResettingHost LostDone FullQueues)
+add_drivers(light broken_links Damage)
 add_drivers(waiting stalls ShortCutsOnAnOldKernel DroppedHello PacketsThatCannotLeave
-  ShrunkWindow.test_one_lost_retry_only_delays ShrunkWindow.test_so_it_does_while_the_sender_computes)
+  ShrunkWindow.test_lost_retries_only_delay ShrunkWindow.test_so_they_do_while_the_sender_is_paused)
 add_scenarios(light SHAPES 2:2:1 SCENARIOS
   DeafLinks.TheTwoEndsOfAnIdleLinkDoNotProbeInStep DeafLinks.AnIdleLinkAsksSixTimesWithinThePatience
   DeafLinks.FewProbesOfAnIdleLinkFitIntoACut)

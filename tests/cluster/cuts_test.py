@@ -1,7 +1,6 @@
 """Cuts that heal within the timeout only delay (P5), whatever they do to one connection's retries.
 
-A connection that stays deaf while its hosts answer each other still fails the epoch. If that
-recurs, a host is named.
+So does a connection that stays deaf. If no connection between two hosts carries items, one is named.
 """
 
 import os
@@ -81,7 +80,6 @@ class RepeatedCuts(TwoHosts):
     """Each retry of a link falls into a cut. To be sure of that, they are dropped in between too."""
 
     def test_only_delay(self):
-        # One connection may be deaf for 22 s.
         self.start_load(timeout_s=10)
         self.deafen_links()
         for _ in range(4):
@@ -97,7 +95,6 @@ class CutsThatNoAgentSees(TwoHosts):
     """To a link these are like retries that are dropped while the launchers hear each other."""
 
     def test_beside_paused_agents(self):
-        # One connection may be deaf for 6 s, and is then found by 15 s on any kernel.
         self.start_load(timeout_s=2)
         with paused([launcher.pid for launcher in self.launchers]):
             self.deafen_links()
@@ -228,16 +225,15 @@ class RefusedFabric(TwoHosts):
 
 
 class LargePacketsLost(unittest.TestCase):
-    """The last host's links lose their large packets, while the launchers hear each other."""
+    """No large packet arrives anywhere, while the launchers hear each other."""
 
-    def run_job(self, hosts, scenario, end=None, per_host=1):
-        """Returns each host's lines. All TCP links of the last host have its process's port at
-        `end`. Without that, no large packet arrives anywhere."""
+    def run_job(self, hosts, scenario):
+        """Returns each host's lines."""
         shell("ip link set lo up")
         variables = {"RELAY_SECRET": os.urandom(16).hex(), "RELAY_HOPS": "1"}
         variables |= programs.new_job()
         launchers = [self.enterContext(programs.started(
-            [programs.program("relay"), "run", "-n", str(per_host), "--nodes", str(hosts),
+            [programs.program("relay"), "run", "-n", "1", "--nodes", str(hosts),
              "--node-rank", str(node), "--rendezvous", "127.0.0.1:7000", "--timeout", "2",
              programs.program("cluster-client"), f"DeafLinks.{scenario}"], variables))
             for node in range(hosts)]
@@ -248,10 +244,9 @@ class LargePacketsLost(unittest.TestCase):
             ports = [re.search(r":(\d+) ", line)[1] for line in shell("ss -tlnpH").splitlines()
                      if "cluster-client" in line
                      and any(f"pid={pid}," in line for pid in children.read_text().split())]
-        which = f"tcp {end} {ports[0]}" if end else ""
         shell("nft flush ruleset && nft add table inet small && "
               "nft add chain inet small arrivals '{ type filter hook input priority 0; }' && "
-              f"nft add rule inet small arrivals {which} meta length gt 1200 drop")
+              "nft add rule inet small arrivals meta length gt 1200 drop")
         return [programs.finish(launcher).stdout.splitlines() for launcher in launchers]
 
     def assert_only_the_last_goes(self, lines):
@@ -302,25 +297,6 @@ class FabricPortDown(LargePacketsLost):
         self.assert_only_the_last_goes(self.run_with_ports("PortStaysDown"))
 
 
-class OnlySmallPackets(LargePacketsLost):
-    def test_arrive(self):
-        self.assert_only_the_last_goes(self.run_job(3, "AllToAll", "dport"))
-
-    def test_leave(self):
-        self.assert_only_the_last_goes(self.run_job(3, "AllToAll", "sport"))
-
-    def test_leave_for_one_host_at_a_time(self):
-        """Nothing shows which end of the first link is at fault, but the second does."""
-        lines = self.run_job(4, "Gather", "sport")
-        self.assertGreaterEqual(sum("went on" in host for host in lines[:-1]), 2, lines)
-        self.assertNotIn("went on", lines[-1])
-
-    def test_on_starved_links(self):
-        """As in congestion, the job gets on in spite of them."""
-        for lines in self.run_job(2, "ProgressBetweenFailures", "dport", per_host=2):
-            self.assertEqual(lines, 2 * 3 * ["failed: broken_link, 0 named"])
-
-
 class FaultFromTheStart(unittest.TestCase):
     def run_job(self, hosts, scenario, dropped):
         """Returns each host's lines. The process of host N listens at port 9100 + N."""
@@ -346,30 +322,20 @@ class FaultFromTheStart(unittest.TestCase):
 
     def test_a_limit_just_under_the_full_size(self):
         lines = self.run_job(2, "MiddlingPacketsFirst", "meta length gt 1400")
-        self.assertEqual(lines[0][-2:], ["failed: lost, 1 named", "went on"])
+        self.assertEqual(lines[0], ["failed: lost, 1 named", "went on"])
         self.assertIn("failed: excluded, 1 named", lines[1])
         self.assertNotIn("went on", lines[1])
 
     def test_a_limit_that_no_full_packet_meets(self):
         lines = self.run_job(2, "NoPacketIsFull", "meta length gt 1200")
-        self.assertEqual(lines[0],
-                         ["failed: broken_link, 0 named", "failed: lost, 1 named", "went on"])
-
-    def test_a_port_that_passes_only_the_handshake(self):
-        lines = self.run_job(3, "EmptyEpochs", "tcp sport 9102 meta length gt 100")
-        self.assertEqual(lines[:2],
-                         2 * [["failed: broken_link, 0 named", "failed: lost, 1 named", "went on"]])
+        self.assertEqual(lines[0], ["failed: lost, 1 named", "went on"])
 
 
 class DeafLink(TwoHosts):
-    def test_fails_the_epoch(self):
+    def test_is_replaced(self):
         self.start_load(timeout_s=6)
         self.deafen_links()
-        results = [programs.finish(launcher) for launcher in self.launchers]
-        for result in results:
-            self.assertNotEqual(result.returncode, 0)
-        self.assertRegex("".join(result.stdout + result.stderr for result in results),
-                         "the connection between rank . and rank . broke")
+        self.assert_finishes()
 
 
 if __name__ == "__main__":

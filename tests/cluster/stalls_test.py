@@ -1,4 +1,4 @@
-"""A link whose retries have no fair chance only delays (P5), for longer than a deaf one would."""
+"""A link whose retries have no fair chance only delays (P5)."""
 
 import contextlib
 import ctypes
@@ -27,6 +27,12 @@ def dropping(table, *matches, hook="input"):
         yield
     finally:
         shell(f"nft delete table inet {table}")
+
+
+def wait_for_a_match(table):
+    """Of a rule with a counter."""
+    programs.wait_until(lambda: "packets 0 " not in shell(f"nft list table inet {table}"),
+                        "a packet is dropped", interval_s=0.1)
 
 
 def kernels_count(name):
@@ -74,24 +80,13 @@ class Hosts(unittest.TestCase):
 class Congestion(Hosts):
     """The link from rank 1 to rank 2 starves, while one of rank 3's loses much and gets on."""
 
-    # At this timeout, a link that is deaf is found after 13 s.
-    TIMEOUT_S = 4
-    CONGESTION_S = 20
-
-    def setUp(self):
-        self.start_job(4, self.TIMEOUT_S)
-        self.start_load()
-
-    def congestion_at(self, rank):
-        return dropping("lossy", f"{self.packets(3, rank)} meta length gt 1000 numgen inc mod 5 0")
-
-    def starvation(self):
-        return dropping("starved", f"{self.packets(1, 2)} meta length gt 1000")
-
     def assert_only_delays_at(self, rank):
-        with self.congestion_at(rank), self.starvation():
-            time.sleep(self.CONGESTION_S)
-        self.assert_finishes()
+        self.start_job(4, timeout_s=4)
+        self.start_load()
+        with (dropping("lossy", f"{self.packets(3, rank)} meta length gt 1000 numgen inc mod 5 0"),
+              dropping("starved", f"{self.packets(1, 2)} meta length gt 1000 counter")):
+            wait_for_a_match("starved")
+            self.assert_finishes()
 
     def test_at_the_senders_host(self):
         self.assert_only_delays_at(1)
@@ -99,20 +94,32 @@ class Congestion(Hosts):
     def test_at_the_receivers_host(self):
         self.assert_only_delays_at(2)
 
-    def test_hides_a_deaf_link_only_while_it_lasts(self):
-        with self.starvation():
-            with self.congestion_at(2):
-                time.sleep(self.TIMEOUT_S)
-            result = programs.finish(self.launchers[0])
-        self.assertRegex(result.stdout + result.stderr,
-                         "the connection between rank [12] and rank [12] broke")
+
+class BadPort(Hosts):
+    """No connection to the last process's port carries items, but those that it makes do."""
+
+    def assert_only_delays(self, match):
+        self.start_job(3, timeout_s=10)
+        with dropping("small", f"{match} counter"):
+            self.start_load()
+            wait_for_a_match("small")
+            self.assert_finishes()
+
+    def test_that_takes_only_small_packets(self):
+        self.assert_only_delays(f"tcp dport {FIRST_PORT + 2} meta length gt 1200")
+
+    def test_that_sends_only_small_packets(self):
+        self.assert_only_delays(f"tcp sport {FIRST_PORT + 2} meta length gt 1200")
+
+    def test_that_passes_only_the_handshake(self):
+        self.assert_only_delays(f"tcp sport {FIRST_PORT + 2} meta length gt 100")
 
 
 class ShortCutsOnAnOldKernel(Hosts):
     """Each retry of a link falls into a cut. To be sure, they are dropped in between too."""
 
     def test_only_delay(self):
-        # The link retries after 14 and 27 s, and would be deaf after 30 s.
+        # The link retries after 14 and 27 s.
         self.start_job(2, timeout_s=14, wrapper=[programs.program("launcher-as-linux-4-18")])
         self.start_load()
         with dropping("deaf", self.packets(0, 1), self.packets(1, 0)):
@@ -263,18 +270,15 @@ def sleeps_of(pid):
 class ShrunkWindow(Hosts):
     """A paused process's kernel drops bytes that it had offered room for, and closes its window."""
 
-    def test_one_lost_retry_only_delays(self):
-        self.lose_a_retry(while_computing=False)
+    def test_lost_retries_only_delay(self):
+        self.lose_retries(contextlib.nullcontext())
 
-    def test_so_it_does_while_the_sender_computes(self):
-        self.lose_a_retry(while_computing=True)
+    def test_so_they_do_while_the_sender_is_paused(self):
+        self.lose_retries(paused([self.pids[1]]))
 
     def setUp(self):
         if not can_limit_back_off():
             programs.skip_case(self, "this needs Linux 6.15")
-
-    def shrink_the_window(self):
-        """Leaves the receiver paused, and the sender's retries at their limit."""
         self.start_job(2, timeout_s=20)
         self.start_load()
         receiver, sender = self.pids
@@ -289,42 +293,21 @@ class ShrunkWindow(Hosts):
             os.kill(receiver, signal.SIGSTOP)
             programs.wait_until(lambda: programs.state_of(receiver) == "T", "it has stopped")
             set_receive_buffers(self, receiver, 1)
-        programs.wait_until(self.silence_at_the_limit_s, "the retries are 30 s apart",
-                            interval_s=0.5)
+        programs.wait_until(lambda: re.search(r" backoff:.* unacked:", self.senders_links()),
+                            "the sender retries in vain", interval_s=0.1)
 
-    @contextlib.contextmanager
-    def shrunk_window(self):
-        # The sender's retries start 15 s apart, which saves waiting for them to back off.
-        shell("ip link set lo up && ip route add local 127.0.0.1 dev lo table 7 rto_min 15s && "
-              f"ip rule add pref 1 sport {FIRST_PORT + 1} table 7 && "
-              "ip rule add pref 2 table local && ip rule del pref 0")
-        self.shrink_the_window()
-        yield
-        set_receive_buffers(self, self.pids[0], 1 << 24)
+    def lose_retries(self, senders_state):
+        """Until the sender's kernel has ended the connection."""
+        before = kernels_count("TCPAbortOnTimeout")
+        with senders_state, dropping("lossy", f"{self.packets(1, 0)} meta length gt 100"):
+            programs.wait_until(lambda: kernels_count("TCPAbortOnTimeout") > before,
+                                "the kernel gives up", interval_s=0.5)
         os.kill(self.pids[0], signal.SIGCONT)
-        shell("ip rule del pref 1")
-
-    def lose_a_retry(self, while_computing):
-        with self.shrunk_window():
-            if while_computing:
-                self.load.order("compute")
-            first_retry = f"{self.packets(1, 0)} meta length gt 100 numgen inc mod 1000000 0"
-            with dropping("lossy", f"{first_retry} counter"):
-                programs.wait_until(lambda: "packets 1 " in shell("nft list table inet lossy"),
-                                    "a retry is lost", interval_s=0.5)
-            programs.wait_until(lambda: self.silence_at_the_limit_s() < 25,
-                                "the next is answered, or the link has ended", interval_s=0.5)
-        self.load.withdraw("compute")
         self.assert_finishes()
 
     @staticmethod
     def senders_links():
         return shell(f"ss -tniHO state established sport = :{FIRST_PORT + 1}")
-
-    def silence_at_the_limit_s(self):
-        """Of the sender's link whose retries are 30 s apart or more. Zero if there is none."""
-        found = re.search(r" rto:[3-9]\d{4} .* lastack:(\d+)", self.senders_links())
-        return int(found[1]) / 1000 if found else 0
 
 
 if __name__ == "__main__":

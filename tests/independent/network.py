@@ -54,6 +54,10 @@ class Network:
     def filter_input(self, host, rules):
         shell(*self.on(host), "nft", "-f", "-", feed=ruleset("ip", "input", rules))
 
+    def has_input_matched(self, host):
+        """Whether the counter in that host's rule has counted a packet."""
+        return "counter packets 0 " not in shell(*self.on(host), "nft", "list", "ruleset")
+
     def cut(self, directions):
         """Drops everything, ARP included, for each (sending host, receiving host)."""
         self.filter([f"iifname port{source} oifname port{sink} drop"

@@ -168,7 +168,7 @@ def heal_at_the_timeout(trial):
 def settle_any_way(trial, view):
     """All must hear of the failure, and either carry on together or be refused."""
     for rank in view.ranks:
-        trial.told(view, [rank], view.ranks, ("lost", "excluded", "broken_link"), exact=False)
+        trial.told(view, [rank], view.ranks, ("lost", "excluded"), exact=False)
     trial.job.set_mode(Mode.mixed)
 
     def refused_ranks():
@@ -288,17 +288,19 @@ def packet_loss(trial):
 
 
 def spoil_one_packet(trial, view, action, promise):
+    """The link goes on over a new connection, and no epoch fails."""
+    trial.expect_only_delay(promise)
     trial.load(view, [Mode.flood])
     host = trial.random.choice(all_hosts(trial))
     first_full_packet = "iifname eth0 ip protocol tcp meta length > 400 numgen inc mod 2000000000 0"
-    trial.job.network.filter_input(host, [f"{first_full_packet} {action}"])
+    network = trial.job.network
+    network.filter_input(host, [f"{first_full_packet} counter {action}"])
     trial.step(f"one packet to host {host}: {action}")
-    trial.told(view, view.ranks, [], ("broken_link",), promise=promise)
-    trial.regrouped(view, view.ranks)
+    trial.job.wait("a packet to be spoilt", lambda: network.has_input_matched(host))
 
 
 def reset_connection(trial):
-    spoil_one_packet(trial, trial.start(), "reject with tcp reset", "P4")
+    spoil_one_packet(trial, trial.start(), "reject with tcp reset", "P5")
 
 
 def damaged_frame(trial):

@@ -1,4 +1,4 @@
-// Scenarios about links that go deaf, or might be taken for it. cuts_test.py makes the faults.
+// Scenarios about links that go deaf, or might be taken for it. The scripts make the faults.
 #include <gmock/gmock.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -7,6 +7,8 @@
 #include <chrono>
 #include <cstdint>
 #include <cstdlib>
+#include <filesystem>
+#include <fstream>
 #include <iostream>
 #include <set>
 #include <thread>
@@ -127,32 +129,30 @@ TEST(DeafLinks, MiddlingPacketsFirst) {
   recover_from_growing_packets(310, 6000);
 }
 
-// Each generation finishes a phase before its links starve.
-TEST(DeafLinks, ProgressBetweenFailures) {
-  relay::Job job = relay::Job::join();
-  for (int failure = 0; failure < 3; ++failure) {
-    while (exchange(job, /*is_gather=*/false) == relay::Status::done) continue;
-    job = job.regroup();
-    EXPECT_FALSE(job.run_with_recovery([](relay::Job&) { return relay::Status::done; }));
-  }
-}
-
 // For two processes. Packets of about 1,100 bytes come first, and then some of 1,300.
 TEST(DeafLinks, NoPacketIsFull) {
   recover_from_growing_packets(260, 310);
 }
 
-TEST(DeafLinks, EmptyEpochs) {
-  relay::Job job = relay::Job::join();
-  const auto phase = [first_size = job.size()](relay::Job& current) {
-    relay::Conveyor<std::uint64_t> conveyor{current};
-    while (exchange(current, conveyor, /*is_gather=*/false, 0) == relay::Status::done) {
-      if (current.size() < first_size) return relay::Status::done;
-      std::this_thread::sleep_for(std::chrono::milliseconds{50});
-    }
-    return relay::Status::failed;
+// For two processes, whose network loses every `done`. Rank 0 stops calling, destroys the conveyor,
+// and leaves, and each time waits until rank 1 has had `done` all the same.
+TEST(DeafLinks, DoneArrivesWithoutItsSender) {
+  const relay::Job job = relay::Job::join();
+  const auto meet = [&](const char* name) {
+    const auto path = std::filesystem::path{std::getenv("MEETING_DIR")} / name;
+    if (job.rank() == 1) std::ofstream{path} << '\n';
+    while (!std::filesystem::exists(path))
+      std::this_thread::sleep_for(std::chrono::milliseconds{10});
   };
-  if (!job.run_with_recovery(phase, {.max_regroups = 3})) std::cout << "went on" << std::endl;
+  {
+    relay::Conveyor<std::uint64_t> conveyor{job};
+    ASSERT_EQ(exchange(job, conveyor, /*is_gather=*/false), relay::Status::done);
+    meet("kept");
+  }
+  ASSERT_EQ(exchange(job, /*is_gather=*/false), relay::Status::done);
+  meet("destroyed");
+  ASSERT_EQ(exchange(job, /*is_gather=*/false), relay::Status::done);
+  std::cout << "done" << std::endl;
 }
 
 /// That option of each of this process's connections that has keepalive on.

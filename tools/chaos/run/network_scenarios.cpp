@@ -181,6 +181,7 @@ auto break_connection(void (Trial::*fault)()) {
     start_under_load(trial);
     const Ranks everyone = trial.members();
     (trial.*fault)();
+    if (Trial::can_links_resume()) return trial.expect_no_failure();
     trial.await_told(everyone);
     trial.heal();
     trial.expect_job_of(everyone);
@@ -189,7 +190,7 @@ auto break_connection(void (Trial::*fault)()) {
 
 void damage_frame(Trial& trial) {
   trial.cluster().network().stop_loss_probes();
-  const auto script = break_connection(&Trial::damage_one_packet);
+  const auto script = break_connection(&Trial::damage_one_packet_for_certain);
   script(trial);
 }
 

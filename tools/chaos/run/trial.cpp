@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstdlib>
+#include <string_view>
 
 namespace chaos {
 namespace {
@@ -130,8 +132,18 @@ void Trial::reject(const Nodes& some, const Nodes& others, bool with_resets) {
   });
 }
 
+bool Trial::can_links_resume() {
+  const char* const fabric = std::getenv("RELAY_FABRIC");
+  return fabric == nullptr || !std::string_view{fabric}.starts_with("ucx");
+}
+
+void Trial::spoil_a_connection(const std::function<void()>& action) {
+  if (can_links_resume()) return action();
+  inflict({.kind = Kind::breakage}, action);
+}
+
 void Trial::reset_one_connection() {
-  inflict({.kind = Kind::breakage}, [&] { cluster_.network().reset_one_connection(); });
+  spoil_a_connection([&] { cluster_.network().reset_one_connection(); });
 }
 
 void Trial::reset_one_connection_for_certain() {
@@ -153,7 +165,15 @@ void Trial::reset_one_connection_for_certain() {
 }
 
 void Trial::damage_one_packet() {
-  inflict({.kind = Kind::breakage}, [&] { cluster_.network().damage_one_packet(); });
+  spoil_a_connection([&] { cluster_.network().damage_one_packet(); });
+}
+
+void Trial::damage_one_packet_for_certain() {
+  const long before = cluster_.network().connections_reset();
+  damage_one_packet();
+  if (!can_links_resume()) return;
+  await("the damaged connection to be closed",
+        [&] { return cluster_.network().connections_reset() > before; });
 }
 
 void Trial::heal() {

@@ -49,10 +49,14 @@ class Trial {
   void mute(const Nodes& senders, const Nodes& receivers);
   /// A cut made by a firewall that answers. See Network::reject().
   void reject(const Nodes& some, const Nodes& others, bool with_resets);
+  /// Over UCX they can't, and a reset or a damaged packet may fail an epoch.
+  static bool can_links_resume();
   void reset_one_connection();
   /// Forges one reset after another, until a kernel has believed one.
   void reset_one_connection_for_certain();
   void damage_one_packet();
+  /// The same, and waits until a link that can resume has noticed.
+  void damage_one_packet_for_certain();
   /// Ends every fault of the network.
   void heal();
 
@@ -95,6 +99,8 @@ class Trial {
  private:
   /// Returns the fault with its times.
   Fault inflict(Fault fault, const std::function<void()>& action);
+  /// It is logged only where it may fail an epoch, since the checker would then excuse that.
+  void spoil_a_connection(const std::function<void()>& action);
   void signal_agents(Fault::Kind kind, const Nodes& nodes, int number);
   void signal(Fault::Kind kind, const Ranks& ranks, int number);
   void await_exit_of(const std::vector<const ClientView*>& clients);
