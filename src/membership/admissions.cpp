@@ -80,8 +80,8 @@ void Admissions::announce_applicants(Time now) {
   }
 }
 
-/// Only those that are connected with all the rest: one that was paused before it could be called
-/// would pass for unreachable.
+/// Only those that are connected with all the rest, if only by a third: one that was paused before
+/// it could be called would pass for unreachable.
 Succession Admissions::outsiders() const {
   Succession admitted;
   if (join_requests_.empty()) return admitted;

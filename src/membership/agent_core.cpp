@@ -9,7 +9,7 @@ namespace relay {
 
 AgentCore::AgentCore(Network& network, AgentAddress self, const Timeouts& timeouts,
                      QueueGauge is_queue_full, const TrafficLimits& limits)
-    : mesh_(network, std::move(self), timeouts.timeout),
+    : mesh_(network, std::move(self), timeouts.timeout, limits),
       timeouts_(timeouts),
       most_to_broadcast_(limits.most_to_broadcast),
       queues_(context_, std::move(is_queue_full)) {}

@@ -25,8 +25,9 @@ class AgentCore {
 
   void set_seater(Lineage::Seater seater) { lineage_.set_seater(std::move(seater)); }
 
-  /// The others' addresses are known before the roster is. Only a whole mesh may form a job, or an
-  /// agent that was paused before it could be called would pass for unreachable.
+  /// The others' addresses are known before the roster is. A job forms only once any two are
+  /// connected, directly or by a third, or an agent that was paused before it could be called would
+  /// pass for unreachable.
   void connect_to(const std::vector<AgentAddress>& agents, Time now);
   bool is_connected() const;
   /// Of an agent that connect_to() was given.

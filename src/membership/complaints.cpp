@@ -52,6 +52,8 @@ std::optional<Cause> Complaints::look_for_trouble(Time now) {
       known_.own.dead.insert(agent);
     }
   }
+  for (const int agent : (known_.given_up | known_.own.given_up).ranks())
+    mesh_.write_off(known_.electorate.id_of(agent));
   std::optional<Cause> of_a_link = look_at_process_links(now);
   return of_a_link ? of_a_link : cause;
 }

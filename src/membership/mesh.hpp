@@ -21,14 +21,15 @@
 //
 // Every agent watches every other. See journal/834-a-full-mesh-up-to-512-hosts.md.
 //
-// detector/ has the parts, and detector/peer.hpp puts them together for one peer.
+// detector/ has the parts, and detector/peer.hpp puts them together for one peer. All that is about
+// direct connections. detour/ gets round a dead path, and a status here takes that into account.
 #pragma once
 
 #include <map>
 #include <memory>
 
-#include "membership/agent_list.hpp"
-#include "membership/detector/peer.hpp"
+#include "membership/detour/detours.hpp"
+#include "membership/traffic_limits.hpp"
 
 namespace relay {
 
@@ -36,44 +37,47 @@ class Mesh {
  public:
   using Event = detector::Event;
 
-  Mesh(Network& network, AgentAddress self, Duration timeout);
+  Mesh(Network& network, AgentAddress self, Duration timeout, const TrafficLimits& limits = {});
   /// The peers point into it.
   Mesh(const Mesh&) = delete;
   Mesh& operator=(const Mesh&) = delete;
 
   void set_timeout(Duration timeout);
-  Duration timeout() const { return context_.timing.timeout; }
-  const AgentAddress& self() const { return context_.self; }
-  const detector::Timing& timing() const { return context_.timing; }
+  Duration timeout() const { return direct_.context.timing.timeout; }
+  const AgentAddress& self() const { return direct_.context.self; }
+  const detector::Timing& timing() const { return direct_.context.timing; }
 
   /// The agents of the generation. This may be among them.
   void set_members(std::shared_ptr<const AgentList> members);
   void call_members(Time now);
 
-  /// Connects with that agent, as it does with any that calls. The status lasts until the peer is
-  /// forgotten.
+  /// Connects with that agent, as it does with any that calls. The status is that of the direct
+  /// path, and lasts until the peer is forgotten.
   const PeerStatus& add(const AgentAddress& agent, Time now) { return open(agent, now).status(); }
   /// Not while it is still leaving.
   void forget(AgentId peer);
   std::vector<AgentId> peers() const;
+  /// These two last until the next step.
   const PeerStatus& status_of(AgentId peer) const;
   const PeerStatus& status_at(int member) const { return *statuses_[member]; }
   /// They are connected, or it has gone.
   bool has_met(AgentId peer) const;
-  const AgentAddress& address_of(AgentId peer) const { return peers_.at(peer).address(); }
+  const AgentAddress& address_of(AgentId peer) const { return direct_.peers.at(peer).address(); }
 
   /// Reads, calls and judges. `ping` is what to send to a silent peer.
   std::vector<Event> step(const wire::Bytes& ping, Time now);
-  Time deadline() const { return context_.deadline; }
+  Time deadline() const { return direct_.context.deadline; }
   /// If it can't be sent now, an Event says when to try again.
   void send(AgentId peer, const wire::Bytes& message, Time now);
   /// From now on a connection that works is not replaced by a signed one. A peer that has the
   /// farewell would take the reset for the hang-up, and end before this agent knew that it was
   /// told.
-  void begin_to_leave() { context_.is_leaving = true; }
+  void begin_to_leave() { direct_.context.is_leaving = true; }
   /// Whether its kernel has taken questions from that time on, and the peer has let them lie. To
   /// ask this is to have it found out.
   bool is_paused(AgentId peer, Time since, Time now);
+  /// In this generation, no verdict waits for that member to wake and bridge a path.
+  void write_off(AgentId member) { detours_.write_off(member); }
 
  private:
   static constexpr PeerStatus unknown_status{.is_told = true};
@@ -82,12 +86,11 @@ class Mesh {
   detector::Peer* reach(AgentId peer, Time now);
   detector::Peer& open(const AgentAddress& agent, Time now);
   void index(AgentId peer, const PeerStatus& status);
+  void index_all();
   void accept(Time now);
 
-  detector::Context context_;
-  std::map<AgentId, detector::Peer> peers_;
-
-  std::shared_ptr<const AgentList> members_ = std::make_shared<const AgentList>();
+  detour::DirectPaths direct_;
+  detour::Detours detours_;
   /// By member.
   std::vector<const PeerStatus*> statuses_;
 };

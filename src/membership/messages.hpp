@@ -9,6 +9,7 @@
 #include <variant>
 #include <vector>
 
+#include "membership/detour/messages.hpp"
 #include "membership/paxos.hpp"
 #include "roster/ledger.hpp"
 #include "roster/order.hpp"
@@ -300,11 +301,12 @@ struct PathState {
 /// Every connection opens with the dialler's AgentAddress. After that it carries these.
 struct PeerMessage {
   /// A bare Ruling or Succession is a decision. A roster is for an agent that is far behind.
-  using Body = std::variant<Ping, Pong, Report, Proposal<Ruling>, Vote<Ruling>, Ruling,
-                            Proposal<Succession>, Vote<Succession>, Succession, Farewell,
-                            PackedRoster, JoinRequest, OtherApplicants, PresenceQuery, Presence,
-                            RollCall, HeldUp, QueueQuery, QueueState, FarewellHeard, Submission,
-                            Digest, Receipt, Pace, TooSlow, PathQuery, PathState>;
+  using Body =
+      std::variant<Ping, Pong, Report, Proposal<Ruling>, Vote<Ruling>, Ruling, Proposal<Succession>,
+                   Vote<Succession>, Succession, Farewell, PackedRoster, JoinRequest,
+                   OtherApplicants, PresenceQuery, Presence, RollCall, HeldUp, QueueQuery,
+                   QueueState, FarewellHeard, Submission, Digest, Receipt, Pace, TooSlow, PathQuery,
+                   PathState, Parcel, SightingQuery, Sightings, RelayRequest, RelayReceipt>;
 
   /// The generation that it is about.
   std::uint64_t roster_id = 0;

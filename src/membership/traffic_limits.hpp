@@ -12,6 +12,9 @@ struct TrafficLimits {
   /// round is under a thousand messages.
   /// See journal/111-reports-through-a-leader.md.
   int most_to_broadcast = 32;
+  /// How many are asked at once whether they could bridge a dead path. With none, no path is
+  /// bridged, so that any dead path tries the choice of an end to name.
+  int most_thirds = 16;
 };
 
 }  // namespace relay

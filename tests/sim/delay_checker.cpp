@@ -89,6 +89,10 @@ class DelayChecker {
       }
       Time due = start + allowed;
       for (const Cut& cut : stage_.paths.cuts()) {
+        if (stage_.scenario.has_a_third_for_each_path) {
+          due = start + allowed + delay_of_a_detour;
+          break;
+        }
         if (cut.start > time || noticed_until(cut) < cohort_.founded_at - timeout) continue;
         const Time onset = std::max(cut.start, cohort_.founded_at);
         due = std::max(due, onset + news_of_a_cut + allowed - news_of_a_crash);
@@ -99,12 +103,31 @@ class DelayChecker {
             has_a_sleeper_to_call(cut, time) ? std::max(start, onset) : last_end_during(cut, time);
         due = std::max(due, restart + news_of_a_cut + allowed);
       }
+      if (time > due && !stage_.scenario.has_a_third_for_each_path)
+        due = std::max(due, due_without_a_third(time) + allowed);
       if (stage_.paths.was_lossy_by(time)) due += news_under_loss;
       due += round_trips_for_news * stage_.scenario.round_trip;
       if (time <= due) continue;
       return stage_.report("P4", "rank {} got the news {:.3f} s late", rank,
                            to_seconds(time - due));
     }
+  }
+
+  /// A dead path's timeout runs from when its last third failed, and it waits while only the paused
+  /// could bridge it.
+  Time due_without_a_third(Time time) const {
+    Time due = dawn;
+    if (!stage_.scenario.has_detours() || stage_.paths.cuts().empty()) return due;
+    for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
+      due = std::max(due, troubles_.end_of_wait_for_a_third(agent, time));
+      for (int other = 0; other < agent; ++other) {
+        for (const Interval& outage : troubles_.outages_between(agent, other)) {
+          if (outage.start <= time && outage.start > stage_.paths.cuts().front().start)
+            due = std::max(due, outage.start + timeout + time_to_tell_a_cut - news_of_a_crash);
+        }
+      }
+    }
+    return due;
   }
 
   /// The close of an agent that ends before its connections are mended is lost, which makes that a
@@ -232,7 +255,7 @@ class DelayChecker {
       const Interval hidden = body.ended_at > pause.end
                                   ? pause
                                   : Interval{body.ended_at, body.ended_at + news_of_a_crash};
-      if (body.agent.thread.was_paused_in(hidden) &&
+      if ((body.agent.thread.was_paused_in(hidden) || goes_in_place_of(sleeper, rank)) &&
           stage_.scenario.excuses(Excuse::exit_under_a_paused_agent))
         continue;
       // The order lay unread with the sleeper.
@@ -246,6 +269,17 @@ class DelayChecker {
       end = std::min(end, std::max(pause.start, limit_at));
     }
     return end;
+  }
+
+  /// Its host could not call the sleeper's, which alone can tell whether that was for an exit. Of
+  /// the two ends, the one with notice then goes.
+  bool goes_in_place_of(const AgentRecord& sleeper, Rank rank) const {
+    const MemberRecord& named = cohort_.records[rank];
+    return named.body->agent.has_notice &&
+           std::ranges::any_of(cohort_.unmade_links, [&](const auto& link) {
+             return cohort_.records[std::get<0>(link)].agent == named.agent &&
+                    sleeper.ranks.contains(std::get<1>(link));
+           });
   }
 
   /// Those that stay and are a quorum must hold one list, so it takes the votes of a quorum.

@@ -71,6 +71,8 @@ struct Settings {
   Signing signing = Signing::none;
   /// --most-to-broadcast: at 0, small jobs have a leader too. Use it after a change to how reports
   /// travel. See journal/111-reports-through-a-leader.md.
+  /// --most-thirds: at 0, no dead path is bridged. Use it after a change to whom a dead path costs.
+  /// See journal/1770-agents-go-round-a-dead-path.md.
   TrafficLimits traffic_limits;
   /// A share of the timeout.
   /// --round-trip: a slow network. Use it after a change to a timer. See
@@ -220,6 +222,9 @@ void add_options(CLI::App& app, Settings& settings) {
                "Every cut is a firewall that closes ports in one direction");
   app.add_option("--most-to-broadcast", settings.traffic_limits.most_to_broadcast,
                  "Among more agents, reports go through a leader. Default: as in a real job")
+      ->check(CLI::NonNegativeNumber);
+  app.add_option("--most-thirds", settings.traffic_limits.most_thirds,
+                 "How many are asked to bridge a dead path. With 0, none is bridged")
       ->check(CLI::NonNegativeNumber);
   app.add_option_function<int>(
          "--timeout", [](int seconds) { timeout = seconds * 1s; }, "In seconds. Default: 4")

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <span>
 #include <utility>
@@ -41,6 +42,7 @@ struct Cut {
   std::map<std::pair<int, int>, Time> early_ends;
 
   bool separates(int host, int other) const { return side_of_host[host] * side_of_host[other] < 0; }
+  bool spares_any_host() const { return std::ranges::count(side_of_host, 0) > 0; }
   bool stops_connections() const { return manner < Manner::refuses_calls; }
 
   bool is_in_the_way(int host, int other, Time time) const {
@@ -113,7 +115,10 @@ class Paths {
     });
   }
 
-  // For the conveyors' links, whose bytes a cut only holds back.
+  // For the conveyors' links, whose bytes a cut only holds back until it heals or is bridged.
+
+  /// By host: the first time from now on at which an agent there could pass bytes on.
+  void set_thirds(std::function<Time(int)> runs_at) { third_runs_at_ = std::move(runs_at); }
 
   /// The first time, from `time` on, at which the path is open. It may be `never`.
   Time opens_at(int host, int other, Time time) const {
@@ -129,12 +134,34 @@ class Paths {
   Time arrival(int from_host, int to_host, Time departure) {
     constexpr Duration longest_retransmission = 200ms;
     const Time opening = opens_at(from_host, to_host, departure);
+    if (opening > departure) {
+      const Time detour = detour_opens_at(from_host, to_host, departure);
+      if (detour < opening) return detour + draw_transit() + draw_transit();
+    }
     if (opening == never) return never;
     if (opening > departure) return opening + random_.up_to(longest_retransmission);
     return departure + draw_transit() - (from_host == to_host ? round_trip_ / 2 : 0s);
   }
 
  private:
+  Time detour_opens_at(int host, int other, Time time) const {
+    constexpr Duration time_to_find_a_third = 1s;
+    if (!third_runs_at_) return never;
+    for (const Cut& cut : cuts_) {
+      if (!cut.stops_connections() || !cut.is_in_the_way(host, other, time)) continue;
+      if (cut.end == never && !cut.spares_any_host()) return never;
+      time = std::max(time, cut.start + time_to_find_a_third);
+    }
+    Time first = never;
+    for (int third = 0; third < std::ssize(cuts_.front().side_of_host) && first > time; ++third) {
+      if (third == host || third == other) continue;
+      first = std::min(first, std::max({opens_at(host, third, time), opens_at(third, other, time),
+                                        third_runs_at_(third)}));
+    }
+    return first;
+  }
+
+  std::function<Time(int)> third_runs_at_;
   Random& random_;
   Duration longest_transit_;
   Duration round_trip_;

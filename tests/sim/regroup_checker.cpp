@@ -187,7 +187,9 @@ class RegroupChecker {
   /// No seat stays empty while a spare or a replacement could have had it.
   void check_applicants(const Cohort& next) {
     const Roster shown = next.roster.shown();
-    if (shown.size() >= most_seats() || !stage_.paths.cuts().empty()) return;
+    const bool is_bridged = stage_.scenario.has_a_third_for_each_path;
+    if (shown.size() >= most_seats() || (!stage_.paths.cuts().empty() && !is_bridged)) return;
+    const Duration time_to_get_in = time_to_apply + (is_bridged ? delay_of_a_detour : 0s);
     const auto was_paused = [](const auto& agent) {
       return !agent->body().thread.pauses().empty();
     };
@@ -196,7 +198,7 @@ class RegroupChecker {
       const Body& body = process->body();
       const bool is_waiting =
           body.id >= next.roster.launch_size && body.gone_at > next.founded_at &&
-          body.started_at + time_to_apply + 10 * stage_.scenario.round_trip < next.founded_at &&
+          body.started_at + time_to_get_in + 10 * stage_.scenario.round_trip < next.founded_at &&
           body.agent.ended_at > next.founded_at && !body.agent.has_notice &&
           !was_evicted_by(body.agent, next.founded_at) && !stage_.scenario.pause_limit &&
           cohort_.unmade_links.empty();

@@ -28,6 +28,9 @@ inline Duration keepalive_interval() {
   return std::max(std::chrono::floor<std::chrono::seconds>(timeout / 10), 1s);
 }
 
+/// For a few rounds of messages by a third, and for finding another if that has left.
+inline constexpr Duration delay_of_a_detour = 1s;
+
 enum class Workload {
   scatter,        ///< Push, close, and pull until the end.
   cascade,        ///< Ending::when_quiet: a delivery may cause another push.
@@ -237,6 +240,9 @@ struct Scenario {
   Duration longest_harmless_cut = harmless_cut();
   /// A later cut is no excuse for late news, on the hosts that neither has cut off.
   bool tells_the_first_cut_alone = false;
+  /// Its dead paths are old, and a third always runs. They excuse only a little delay of any news
+  /// or admission.
+  bool has_a_third_for_each_path = false;
   bool has_firewalls = true;
   /// Every cut that is drawn closes ports in one direction.
   bool blocks_ports = false;
@@ -254,6 +260,7 @@ struct Scenario {
     return host * nodes_per_host + launch_rank % nodes_per_host;
   }
   bool excuses(Excuse excuse) const { return excuse != denied; }
+  bool has_detours() const { return traffic_limits.most_thirds > 0; }
   bool has_tiny_sockets() const { return messages_per_socket < 100; }
   bool can_sign(int host) const;
   /// Whether a signed call from the one host to the other gets through.

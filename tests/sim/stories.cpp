@@ -969,6 +969,7 @@ std::map<std::string, Story> stories() {
       {"crash-hidden-beside-a-dead-link", crash_hidden_beside_a_dead_link},
       {"crash-hidden-beside-a-sleeper", crash_hidden_beside_a_sleeper}};
   by_name.merge(traced_stories());
+  by_name.merge(detour_stories());
   return by_name;
 }
 

@@ -15,5 +15,7 @@ using Story = Scenario (*)(std::uint64_t seed);
 std::map<std::string, Story> stories();
 /// Those of them that each pin the cause of one seed.
 std::map<std::string, Story> traced_stories();
+/// Those about dead paths and their thirds.
+std::map<std::string, Story> detour_stories();
 
 }  // namespace relay::sim

@@ -19,6 +19,18 @@ Time later_by(Time time, Duration duration) {
   return time == never ? never : time + duration;
 }
 
+/// A third is asked so often, and what it says is as old.
+constexpr Duration age_of_a_sighting = 600ms;
+
+std::vector<Interval> without(const std::vector<Interval>& spans, const Interval& gap) {
+  std::vector<Interval> rest;
+  for (const Interval& span : spans) {
+    if (span.start < gap.start) rest.push_back({span.start, std::min(span.end, gap.start)});
+    if (gap.end < span.end) rest.push_back({std::max(span.start, gap.end), span.end});
+  }
+  return rest;
+}
+
 /// One whose farewell has been heard is gone for the job, though it still waits for its children.
 bool had_gone_by(const AgentBody& agent, Time time) {
   return std::min(agent.parted_at, agent.ended_at) < time;
@@ -59,7 +71,10 @@ Troubles::Troubles(const Stage& stage, const Cohort& cohort, Choices choices)
   for (int agent = 0; agent < std::ssize(cohort.agents); ++agent) {
     for (int other = 0; other < agent; ++other) {
       for (const Interval& outage : outages_between(agent, other)) {
-        blame(agent, other, outage.start + std::min(harmless_cut(), shortened_cut()));
+        const Time due = outage.start + std::min(harmless_cut(), shortened_cut());
+        const bool may_wait = shortened_cut() == Duration::max() && outage.end != never;
+        if (!may_wait || !awaits_a_sleeper(agent, other, {due - 1s, outage.end}))
+          blame(agent, other, due);
       }
     }
   }
@@ -101,7 +116,7 @@ bool Troubles::may_miss_farewell(int agent, int leaver) const {
          std::ranges::any_of(stage_.paths.cuts(), is_in_the_way);
 }
 
-std::vector<Interval> Troubles::outages_between(int agent, int other) const {
+std::vector<Interval> Troubles::direct_outages(int agent, int other) const {
   const AgentBody& one = *cohort_.agents[agent].body;
   const AgentBody& two = *cohort_.agents[other].body;
   const bool is_signed =
@@ -127,6 +142,99 @@ std::vector<Interval> Troubles::outages_between(int agent, int other) const {
       outages.push_back(outage);
     }
   }
+  return outages;
+}
+
+std::vector<Interval> Troubles::spans_between(int agent, int third, int other) const {
+  const AgentRecord& record = cohort_.agents[third];
+  const auto is_new = [&](Rank rank) {
+    return cohort_.roster.previous_ranks[rank] == Roster::newcomer;
+  };
+  const bool has_just_come =
+      cohort_.roster.generation > 0 && std::ranges::all_of(record.ranks.ranks(), is_new);
+  std::vector<Interval> spans{{has_just_come ? cohort_.founded_at : Time{},
+                               std::min(record.body->left_at, record.body->ended_at)}};
+  for (const int end : {agent, other}) {
+    for (const Interval& outage : direct_outages(end, third)) spans = without(spans, outage);
+  }
+  return spans;
+}
+
+std::vector<Interval> Troubles::without_the_bridged(std::vector<Interval> outages, int agent,
+                                                    int other) const {
+  const auto may_be_bridged = [&](const Cut& cut) {
+    return cut.separates(cohort_.agents[agent].body->host, cohort_.agents[other].body->host) &&
+           (cut.spares_any_host() || !cut.early_ends.empty());
+  };
+  if (outages.empty() || !stage_.scenario.has_detours() ||
+      std::ranges::none_of(stage_.paths.cuts(), may_be_bridged))
+    return outages;
+  // The third may have to call both ends again, and then be found.
+  const Duration shortest_bridge = 2 * keepalive_gap() + 6 * stage_.scenario.round_trip;
+  for (int third = 0; third < std::ssize(cohort_.agents) && !outages.empty(); ++third) {
+    if (third == agent || third == other) continue;
+    std::vector<Interval> spans = spans_between(agent, third, other);
+    for (const Interval& pause : cohort_.agents[third].body->thread.pauses())
+      spans = without(spans, pause);
+    for (const Interval& span : spans) {
+      if (span.end - shortest_bridge >= span.start)
+        outages = without(outages, {span.start, later_by(span.end, -age_of_a_sighting)});
+    }
+  }
+  return outages;
+}
+
+bool Troubles::awaits_a_sleeper(int agent, int other, const Interval& wait) const {
+  if (!stage_.scenario.has_detours()) return false;
+  const auto covers = [](const Interval& inner) {
+    return [inner](const Interval& span) {
+      return span.start <= inner.start && inner.end <= span.end;
+    };
+  };
+  bool could_any = false;
+  for (int third = 0; third < std::ssize(cohort_.agents); ++third) {
+    const AgentBody& body = *cohort_.agents[third].body;
+    if (third == agent || third == other || had_gone_by(body, wait.start)) continue;
+    if (std::ranges::none_of(body.thread.pauses(), covers(wait))) return false;
+    could_any |= body.evictions.empty() && !has_passed_pause_limit(body.thread, wait.end) &&
+                 std::ranges::any_of(spans_between(agent, third, other),
+                                     covers({wait.start - timeout, later_by(wait.end, timeout)}));
+  }
+  return could_any;
+}
+
+Time Troubles::end_of_wait_for_a_third(int agent, Time time) const {
+  if (!stage_.scenario.has_detours()) return dawn;
+  std::vector<int> thirds;
+  std::optional<Time> due;
+  for (int other = 0; other < std::ssize(cohort_.agents); ++other) {
+    if (other == agent) continue;
+    const std::vector<Interval> outages = outages_between(agent, other);
+    const auto found =
+        std::ranges::find_if(outages, [&](const Interval& outage) { return outage.start <= time; });
+    if (found == outages.end() || found->end < time) thirds.push_back(other);
+    if (found != outages.end()) due = std::min(due.value_or(never), found->start + harmless_cut());
+  }
+  if (!due) return dawn;
+  Time last = dawn;
+  for (const int sleeper : thirds) {
+    const AgentBody& body = *cohort_.agents[sleeper].body;
+    for (const Interval& pause : body.thread.pauses()) {
+      const Time end = std::min({pause.end, body.ended_at, time});
+      const auto runs = [&](int third) {
+        const AgentBody& one = *cohort_.agents[third].body;
+        return std::min(one.left_at, one.ended_at) >= end &&
+               !one.thread.was_paused_in({end - 1ns, end - 1ns});
+      };
+      if (pause.start < end && end > *due && std::ranges::none_of(thirds, runs))
+        last = std::max(last, end);
+    }
+  }
+  return last;
+}
+
+std::vector<Interval> Troubles::outages_between(int agent, int other) const {
+  std::vector<Interval> outages = without_the_bridged(direct_outages(agent, other), agent, other);
   std::erase_if(outages, [&](const Interval& outage) {
     return outage.end <=
                outage.start + std::min(stage_.scenario.longest_harmless_cut, shortened_cut()) ||

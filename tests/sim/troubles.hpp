@@ -38,8 +38,12 @@ class Troubles {
   /// An eviction ends every wait for a host. So a cut of any length can keep a farewell from it.
   bool may_miss_farewell(int agent, int leaver) const;
 
-  /// The times in which two agents' connections were down, unless that was well within the timeout.
+  /// The times in which two agents' connections were down, and no third that ran could bridge them,
+  /// unless that was well within the timeout.
   std::vector<Interval> outages_between(int agent, int other) const;
+  /// If by then that agent had a dead path, and all whom it could ask about it were paused: when
+  /// the first of them woke or died. Otherwise dawn.
+  Time end_of_wait_for_a_third(int agent, Time time) const;
   /// The only cut that there was by then, if it is for good, began in this generation, and nothing
   /// else could have a live agent named. Otherwise null.
   const Cut* sole_cut(Time time) const;
@@ -51,6 +55,14 @@ class Troubles {
   Time first_alarm() const { return first_alarm_; }
 
  private:
+  /// However short.
+  std::vector<Interval> direct_outages(int agent, int other) const;
+  /// The times in which that third reached both, and was there to be asked.
+  std::vector<Interval> spans_between(int agent, int third, int other) const;
+  std::vector<Interval> without_the_bridged(std::vector<Interval> outages, int agent,
+                                            int other) const;
+  /// All that time a paused third could have bridged the two, and no other ran.
+  bool awaits_a_sleeper(int agent, int other, const Interval& wait) const;
   /// The longest harmless cut, if the shorter timeout may apply.
   Duration shortened_cut() const;
   /// A plain connection that was reset stays broken while either end is paused, or calls are

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "fake_network.hpp"
+
 namespace relay::sim {
 namespace {
 
@@ -77,6 +79,25 @@ std::string text_of(const HeldUp& held_up) {
   return held_up.has_timed_out ? "that it has timed out" : "that it is held up";
 }
 
+std::string text_of(const Sighting& sighting) {
+  return fmt::format("id {}: {}{}{}{}worked {} ms ago", sighting.peer,
+                     sighting.is_sound ? "sound, " : "", sighting.is_jammed ? "jammed, " : "",
+                     sighting.is_unsure ? "unsure, " : "", sighting.farewell ? "has left, " : "",
+                     sighting.worked_ms_ago.value_or(Sighting::long_ago));
+}
+
+std::string text_of(const Sightings& answer) {
+  std::string text = "sightings";
+  for (const Sighting& sighting : answer.sightings) text += "; " + text_of(sighting);
+  return text;
+}
+
+std::string text_of(const RelayReceipt& receipt) {
+  return fmt::format("that route {} is {} {}{}; {}", receipt.route,
+                     receipt.is_broken ? "broken at" : "told until", receipt.told_until,
+                     receipt.paused_for != 0 ? ", paused" : "", text_of(receipt.sighting));
+}
+
 /// Pings, questions and their answers.
 std::string text_of(const auto& /*message*/) {
   return {};
@@ -94,20 +115,40 @@ void Wiretap::note(std::span<const std::byte> bytes, int process) {
   ++population_.stage.messages;
   if (!std::ranges::equal(bytes, last_bytes_)) {
     last_bytes_.assign(bytes.begin(), bytes.end());
-    examine(wire::decode<PeerMessage>(bytes).value());
+    is_news_ = is_of_a_ballot_ = false;
+    unwrap(wire::decode<PeerMessage>(bytes).value());
   }
   if (is_news_) population_.stage.on_moment(Moment::message, process);
   if (is_of_a_ballot_) population_.stage.on_moment(Moment::ballot, process);
 }
 
+/// What a third passes on was examined as its author sent it.
+void Wiretap::unwrap(const PeerMessage& message) {
+  const auto* const parcel = std::get_if<Parcel>(&message.body);
+  const auto* const request = std::get_if<RelayRequest>(&message.body);
+  if (parcel == nullptr && request == nullptr) return examine(message);
+  if (parcel != nullptr && parcel->sender.id != id_of(sender_)) {
+    is_news_ = true;
+    return;
+  }
+  if (request != nullptr && request->first_number == request->route)
+    population_.stage.trace("agent {} opens a route to id {}", sender_.id, request->peer);
+  for (const wire::Bytes& bytes : parcel ? parcel->messages : request->messages)
+    examine(wire::decode<PeerMessage>(bytes).value());
+}
+
 void Wiretap::examine(const PeerMessage& message) {
   Stage& stage = population_.stage;
-  is_of_a_ballot_ = is_any_of<Proposal<Ruling>, Vote<Ruling>, Ruling, Proposal<Succession>,
-                              Vote<Succession>, Succession>(message.body);
-  is_news_ = is_of_a_ballot_ ||
-             is_any_of<Report, Submission, Digest, Receipt, Farewell, JoinRequest, PackedRoster>(
-                 message.body);
-  if (stage.is_traced && (is_news_ || is_any_of<HeldUp>(message.body))) {
+  const bool is_of_a_ballot =
+      is_any_of<Proposal<Ruling>, Vote<Ruling>, Ruling, Proposal<Succession>, Vote<Succession>,
+                Succession>(message.body);
+  const bool is_news =
+      is_of_a_ballot ||
+      is_any_of<Report, Submission, Digest, Receipt, Farewell, JoinRequest, PackedRoster>(
+          message.body);
+  is_of_a_ballot_ |= is_of_a_ballot;
+  is_news_ |= is_news;
+  if (stage.is_traced && (is_news || is_any_of<HeldUp, Sightings, RelayReceipt>(message.body))) {
     stage.trace("agent {} in {:x} sends {}", sender_.id, message.roster_id,
                 std::visit([](const auto& body) { return text_of(body); }, message.body));
   }

@@ -17,6 +17,7 @@ class Wiretap {
   void note(std::span<const std::byte> bytes, int process);
 
  private:
+  void unwrap(const PeerMessage& message);
   void examine(const PeerMessage& message);
 
   Population& population_;

@@ -28,6 +28,7 @@ class World {
  private:
   void launch();
   void start_job();
+  Time runs_at(int host) const;
   void note(Moment moment, int id);
   void succeed(Agent& agent);
   void bring_back(const Agent& predecessor, int host, std::uint16_t port);
@@ -47,6 +48,7 @@ class World {
 World::World(const Scenario& scenario, bool is_traced)
     : scenario_(scenario), stage_(scenario, is_traced) {
   stage_.on_moment = [this](Moment moment, int id) { note(moment, id); };
+  if (scenario.has_detours()) stage_.paths.set_thirds([this](int host) { return runs_at(host); });
   result_.steps.resize(scenario.size());
   result_.messages.resize(scenario.size());
 }
@@ -107,6 +109,14 @@ void World::start_job() {
     stage_.timeline.at(stage_.now() + stage_.paths.draw_transit(),
                        [&agent = *agent, &cohort] { agent.start(cohort.roster); });
   }
+}
+
+Time World::runs_at(int host) const {
+  Time first = population_.agents[host]->body().thread.runs_at();
+  for (const auto& later : std::span{population_.agents}.subspan(scenario_.host_count)) {
+    if (later->body().host == host) first = std::min(first, later->body().thread.runs_at());
+  }
+  return first;
 }
 
 void World::note(Moment moment, int id) {

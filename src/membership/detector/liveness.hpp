@@ -24,6 +24,7 @@ class Liveness {
 
   /// The last answer, or later by the time for which this agent was paused and could not tell.
   Time silent_since() const { return silent_since_; }
+  Time callable_at() const { return callable_at_; }
   /// The timeout draws near, so the peer is probed and called as often as can be.
   bool is_urgent() const { return is_urgent_; }
   /// The kernel's next probe, and TCP's next try, may both come just too late.

@@ -118,6 +118,16 @@ void judge(PeerState& peer, Time now) {
   if (peer.path.dialer.call().is_ringing()) peer.path.dialer.call().connection->probe_now();
 }
 
+std::optional<Time> last_worked_at(const PeerState& peer, Time now) {
+  const Path& path = peer.path;
+  if (!path.outbound.has_been_up() && peer.jammed_at == Time{}) return std::nullopt;
+  const Time worked_at =
+      std::min({peer.status.answered_at, peer.liveness.callable_at(),
+                peer.roll_caller.is_held_up() ? path.inbound.alive_at() : never});
+  return std::min(worked_at + path.trips.time_to_mend(),
+                  peer.status.is_unreachable() ? now - path.timing().timeout : now);
+}
+
 }  // namespace
 
 void look_at(PeerState& peer, const wire::Bytes& ping, Time now) {
@@ -145,6 +155,7 @@ void look_at(PeerState& peer, const wire::Bytes& ping, Time now) {
       now - peer.path.trips.time_to_reply() >= peer.status.pending_since && outbound.is_up() &&
       !outbound.connection()->has_no_room();
   judge(peer, now);
+  peer.status.worked_at = last_worked_at(peer, now);
   peer.roll_answerer.answer_if_held_up(peer.path, peer.status, peer.context->latency, now);
 
   if (awaits_probe) {

@@ -58,9 +58,31 @@ void Peer::step(const wire::Bytes& ping, Duration pause, std::vector<Event>& eve
   state_.context->step_by(state_.next_look);
 }
 
-void Peer::send(const wire::Bytes& message, Time now) {
-  if (!state_.status.is_gone && state_.path.outbound.admits_message())
-    state_.write_news(message, now);
+bool Peer::send(const wire::Bytes& message, Time now) {
+  if (state_.status.is_gone || !state_.path.outbound.admits_message()) return false;
+  state_.write_news(message, now);
+  return true;
+}
+
+void Peer::send_aside(const wire::Bytes& message, Time now) {
+  Outbound& outbound = state_.path.outbound;
+  if (state_.status.is_gone) {
+    if (outbound.is_up() && outbound.connection()->is_flushed())
+      outbound.connection()->send(message);
+  } else if (outbound.admits_message()) {
+    state_.write(message, now);
+  }
+}
+
+void Peer::ping(const wire::Bytes& ping, Time now) {
+  if (state_.path.outbound.is_clear() && now >= state_.status.answered_at + fast_round_trip)
+    state_.write(ping, now);
+}
+
+void Peer::note_farewell() {
+  if (!state_.path.inbound.is_up()) return clear();
+  state_.status = {.is_gone = true};
+  state_.close_check.disprove();
 }
 
 bool Peer::is_paused(Time since, Time now) {

@@ -27,7 +27,14 @@ class Peer {
   void accept(std::unique_ptr<Connection> connection, Time now);
   /// This step is late by `pause`.
   void step(const wire::Bytes& ping, Duration pause, std::vector<Event>& events, Time now);
-  void send(const wire::Bytes& message, Time now);
+  /// If it returns false, an Event says when to try again.
+  bool send(const wire::Bytes& message, Time now);
+  /// For what `is_told` need not wait for. It reaches even a peer that is leaving.
+  void send_aside(const wire::Bytes& message, Time now);
+  /// Has its kernel acknowledge something, unless it just has or is about to.
+  void ping(const wire::Bytes& ping, Time now);
+  /// For one that came by a detour, or in a Parcel.
+  void note_farewell();
   /// As Mesh::is_paused().
   bool is_paused(Time since, Time now);
 

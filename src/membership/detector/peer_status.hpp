@@ -26,6 +26,8 @@ std::string_view describe(Unreachable why);
 struct PeerStatus {
   /// The path worked in both directions at this time, or later.
   Time answered_at{};
+  /// Its timeout runs from then, but for this agent's own pauses. Nothing if it was never reached.
+  std::optional<Time> worked_at;
   /// Both connections are up.
   bool is_connected = false;
   /// It takes nothing on the connection that stands, but its kernel has taken another call.

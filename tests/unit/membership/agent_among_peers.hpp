@@ -45,6 +45,21 @@ class AgentAmongPeers : public testing::Test {
     for (auto& [agent, line] : in) line->answered_at = now;
     for (auto& [agent, line] : out) line->acknowledge();
     for (AgentCore::Notice& notice : core.step(now)) notices.push_back(std::move(notice.message));
+    for (auto& [agent, line] : in) deny_sightings(agent);
+  }
+
+  /// No peer reaches one that this agent does not.
+  void deny_sightings(int agent) {
+    if (!out.contains(agent)) return;
+    const Line& line = *out[agent];
+    for (std::size_t& read = read_[&line]; read < line.sent.size(); ++read) {
+      const auto message = wire::decode<PeerMessage>(line.sent[read]);
+      const auto* const query = message ? std::get_if<SightingQuery>(&message->body) : nullptr;
+      if (query == nullptr) continue;
+      Sightings answer{query->asked_ticks};
+      for (const AgentId peer : query->peers) answer.sightings.push_back({peer});
+      say(agent, std::move(answer));
+    }
   }
 
   void run_for(Duration span) {
@@ -86,6 +101,9 @@ class AgentAmongPeers : public testing::Test {
   std::map<int, Line*> in;
   std::map<int, Line*> out;
   std::vector<ToProcess> notices;
+
+ private:
+  std::map<const Line*, std::size_t> read_;
 };
 
 }  // namespace relay::test

@@ -1,0 +1,126 @@
+#include "membership/detour/detour.hpp"
+
+#include <algorithm>
+
+namespace relay::detour {
+namespace {
+
+/// A first call, or the one after a reset, has opened by then.
+constexpr Duration time_to_call_again = 200ms;
+
+/// A paused peer that has no room is late for a moment, and would have none for a third either.
+bool calls_for_a_third(const PeerStatus& direct) {
+  return !is_sound(direct) && (!direct.is_connected || direct.has_lost_a_write ||
+                               direct.is_held_up || direct.is_unreachable());
+}
+
+/// The route works, so the peer is neither late nor unreachable.
+PeerStatus better_of(const PeerStatus& direct, PeerStatus routed) {
+  routed.answered_at = std::max(routed.answered_at, direct.answered_at);
+  routed.is_connected |= direct.is_connected;
+  routed.is_told |= direct.is_told;
+  routed.has_closed = direct.has_closed;
+  return routed;
+}
+
+}  // namespace
+
+void Detour::send(const wire::Bytes& message, Time now) {
+  if (route_) route_->send(message, now);
+  status_.is_told = false;
+}
+
+bool Detour::hear(AgentId third, const Sighting& sighting, Time asked_at, DirectPaths& paths,
+                  Search& search, Time now) {
+  const Time in_time_until =
+      asked_at + std::max(paths.patience_with(third), paths.context.timing.timeout / 4);
+  const Time seen_at = std::min(now, in_time_until);
+  if (sighting.worked_ms_ago) worked_at_[third] = seen_at - *sighting.worked_ms_ago * 1ms;
+  if (sighting.detoured_ms_ago)
+    alive_at_ = std::max(alive_at_, std::optional{seen_at - *sighting.detoured_ms_ago * 1ms});
+  if (sighting.is_unsure || now > in_time_until) {
+    search.suggest(third);
+    search.hurry();
+    return false;
+  }
+  answered_for_ = std::max(answered_for_, asked_at);
+  if (route_ || !is_wanted_ || !sighting.is_sound) return false;
+  // The third may not have noticed yet that the peer has died.
+  if (now - sighting.answered_ms_ago * 1ms >= lost_at_) return true;
+  search.suggest(third);
+  return false;
+}
+
+Time Detour::timeout_ends_at(Duration timeout, const Search& search, Time now) const {
+  Time end{};
+  for (const auto& [third, time] : worked_at_) end = std::max(end, time + timeout);
+  if (alive_at_ && search.has_mute_third(peer_, now)) end = std::max(end, *alive_at_ + timeout);
+  return end;
+}
+
+bool Detour::review(const PeerStatus& direct, DirectPaths& paths, Search& search, Time now) {
+  if (route_ && route_->has_failed(paths, now)) {
+    route_.reset();
+    lost_at_ = now;
+    is_wanted_ = true;
+    search.hurry();
+  }
+  if (!is_sound(direct)) troubled_at_ = now;
+  if (is_sound(direct)) lost_at_ = now;
+
+  const Time due = timeout_ends_at(paths.context.timing.timeout, search, now);
+  const bool was_due = is_due_;
+  is_due_ = !route_ && direct.is_unreachable() && now >= due;
+  if (!route_ && direct.is_unreachable() && !is_due_) paths.context.step_by(due);
+  if (!is_due_) {
+    last_round_ = never;
+    is_ruled_out_ = false;
+  }
+
+  const Time wanted_at = lost_at_ + time_to_call_again + 2 * direct.latency;
+  const bool was_wanted = is_wanted_;
+  is_wanted_ = !route_ && calls_for_a_third(direct) && (was_wanted || is_due_ || now >= wanted_at);
+  if (!route_ && !is_wanted_ && now < wanted_at) paths.context.step_by(wanted_at);
+  if ((is_wanted_ && !was_wanted) || (is_due_ && !was_due)) search.hurry();
+  return is_wanted_;
+}
+
+void Detour::note_round(Time now) {
+  if (is_due()) last_round_ = std::min(last_round_, now);
+}
+
+void Detour::weigh_last_round(const DirectPaths& paths, Search& search, Time now) {
+  if (!search.has_possible_third(peer_)) {
+    is_ruled_out_ = true;
+  } else if (last_round_ != never && search.is_round_over(last_round_, now)) {
+    // No pause limit runs for a leaver, and it names nobody.
+    is_ruled_out_ = answered_for_ >= last_round_ || paths.context.is_leaving;
+    last_round_ = never;
+  }
+}
+
+void Detour::judge(const PeerStatus& direct, DirectPaths& paths, Search& search, Time now) {
+  if (is_due()) weigh_last_round(paths, search, now);
+  status_ = direct;
+  if (direct.is_gone) return;
+  if (route_) {
+    const PeerStatus routed = route_->status(paths.peers.at(route_->third()).status());
+    answered_at_ = std::max(answered_at_, std::optional{routed.answered_at});
+    if (!is_sound(direct) || !direct.is_told) status_ = better_of(direct, routed);
+  }
+  status_.answered_at = std::max(status_.answered_at, answered_at_.value_or(Time{}));
+  if (!is_ruled_out_) status_.unreachable.reset();
+  // The job is ending, and the hosts that bridged this path have left. They had its farewell, or
+  // nothing could bring it now.
+  if (paths.context.is_leaving && answered_at_ && !route_ && !is_sound(direct) &&
+      !search.has_possible_third(peer_))
+    status_.is_told = true;
+}
+
+bool Detour::is_needless(const PeerStatus& direct, const detector::Timing& timing, Time now) const {
+  if (direct.is_gone) return true;
+  return is_sound(direct) && direct.answered_at >= answered_at_ &&
+         (!route_ || (direct.is_told && now >= troubled_at_ + timing.keepalive));
+}
+
+}  // namespace relay::detour

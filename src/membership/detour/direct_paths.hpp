@@ -1,0 +1,47 @@
+// The failure detector's peers, as the parts of a detour use them.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "membership/agent_list.hpp"
+#include "membership/detector/own_message.hpp"
+#include "membership/detector/peer.hpp"
+
+namespace relay::detour {
+
+struct DirectPaths {
+  detector::Context context;
+  std::map<AgentId, detector::Peer> peers;
+  /// Only these are asked to be thirds.
+  std::shared_ptr<const AgentList> members = std::make_shared<const AgentList>();
+
+  /// Null if it is unknown.
+  detector::Peer* find(AgentId id) {
+    const auto found = peers.find(id);
+    return found == peers.end() ? nullptr : &found->second;
+  }
+  void send(AgentId id, PeerMessage::Body body, Time now) {
+    if (detector::Peer* const peer = find(id))
+      peer->send_aside(detector::own_message(std::move(body)), now);
+  }
+  /// How long a third that runs may take to answer.
+  Duration patience_with(AgentId third) {
+    constexpr Duration on_a_fast_network = 500ms;
+    const detector::Peer* const peer = find(third);
+    return on_a_fast_network + 3 * (peer != nullptr ? peer->status().latency : 0s);
+  }
+};
+
+/// Messages get through in both directions, or would if the peer were not paused.
+inline bool is_sound(const PeerStatus& status) {
+  return !status.is_absent() && !status.has_closed && !status.is_late && !status.is_held_up &&
+         status.is_callable;
+}
+
+/// An answer's own word on when it was asked for.
+inline Time asked_at(Duration::rep ticks, Time now) {
+  return std::clamp(Time{Duration{ticks}}, Time{}, now);
+}
+
+}  // namespace relay::detour

@@ -1,0 +1,61 @@
+// Asks the other members, in rounds, whether they reach the peers that this agent does not.
+//
+// All agents may be looking for the same dead host, so a round asks only some. That is enough: a
+// host with many dead paths asks only those that it reaches, finds a third at once, and its first
+// message shows the other end the way.
+#pragma once
+
+#include <set>
+
+#include "membership/detour/direct_paths.hpp"
+
+namespace relay::detour {
+
+class Search {
+ public:
+  /// `paths` must outlive this. A round asks up to `most_thirds`.
+  Search(DirectPaths& paths, int most_thirds) : paths_(paths), most_thirds_(most_thirds) {}
+
+  /// The next round is soon, and those after it ever further apart.
+  void hurry();
+  /// The next round asks this one, whomever else it does.
+  void suggest(AgentId third) { suggested_.insert(third); }
+  /// Returns whether a round has begun. A `full` one asks as many as it may.
+  bool step(const std::vector<AgentId>& wanted, bool full, Time now);
+
+  void note_answer(AgentId third) { unanswered_.erase(third); }
+  /// That third runs, and its answer or the question may have been lost.
+  void note_word_from(AgentId third, Time now);
+  /// All that were asked then have answered, or have had their time.
+  bool is_round_over(Time begun_at, Time now);
+
+  /// Whether some member other than `peer` is within reach, and so might bridge their path.
+  bool has_possible_third(AgentId peer) const;
+  /// And has let a question lie.
+  bool has_mute_third(AgentId peer, Time now) const;
+  /// It is no longer a reason for either of those.
+  void write_off(AgentId third) { written_off_.insert(third); }
+  void note_new_members();
+
+ private:
+  struct Question {
+    Time first_asked_at;
+    Time asked_at;
+  };
+
+  bool is_possible_third(AgentId third, AgentId peer) const;
+  bool ask(AgentId third, const std::vector<AgentId>& wanted, Time now);
+
+  DirectPaths& paths_;
+  int most_thirds_;
+  std::map<AgentId, Question> unanswered_;
+  std::set<AgentId> suggested_;
+  std::set<AgentId> written_off_;
+  /// Since hurry().
+  int rounds_ = 0;
+  Time last_round_{};
+  /// How far the full rounds have gone round the members.
+  int passed_ = 0;
+};
+
+}  // namespace relay::detour
