@@ -197,15 +197,12 @@ void Formation::await_addresses(Time now) {
 }
 
 void Formation::await_connections(Time now) {
-  AgentSet out;
-  for (int node = 0; node < std::ssize(seats_); ++node) {
-    if (seats_[node].trouble) out.insert(node);
-  }
-  const bool are_all_ready = std::ranges::all_of(seats_, [&](const Seat& seat) {
-    return seat.trouble || (seat.enrolled_count == seat.ranks.size() && seat.unreached &&
-                            out.includes(*seat.unreached));
+  const bool have_all_reported = std::ranges::all_of(seats_, [&](const Seat& seat) {
+    return seat.trouble || (seat.enrolled_count == seat.ranks.size() && seat.unreached);
   });
-  if (are_all_ready && can_spare(laggards())) return form_job(laggards());
+  if (have_all_reported && can_spare(laggards()) &&
+      choose_left_out(candidates(), /*is_up=*/false) == laggards())
+    return form_job(laggards());
   if (!is_look_due(now)) return;
 
   const std::vector<Candidate> hosts = candidates();

@@ -12,18 +12,31 @@
 namespace relay::bootstrap {
 namespace {
 
-/// A start is a first generation with dead links, in which each host has one vote.
-AgentSet ends_of_dead_links(std::span<const Candidate> hosts, const AgentSet& out) {
-  std::vector<Member> members(hosts.size());
-  std::vector<Report> reports(hosts.size());
-  for (std::size_t host = 0; host < hosts.size(); ++host) {
-    members[host].node_key = members[host].agent = host;
+/// The pairs among those that are not `out` which no third of them reaches both ends of.
+DeadLinks unbridged_links(std::span<const Candidate> hosts, const AgentSet& out) {
+  DeadLinks dead;
+  for (int host = 0; host < std::ssize(hosts); ++host) {
     // Which end has spoken says nothing of whose fault it is.
-    for (const int end : hosts[host].unreached.value_or(AgentSet{}).ranks()) {
-      reports[host].unreachable.insert(end);
-      reports[end].unreachable.insert(static_cast<int>(host));
+    if (!out.contains(host))
+      add_links(dead, host, hosts[host].unreached.value_or(AgentSet{}) - out);
+  }
+  DeadLinks unbridged;
+  for (const auto& [host, ends] : dead) {
+    const AgentSet useless = out | ends;
+    for (const int end : ends.ranks()) {
+      if ((useless | dead.at(end)).count() == std::ssize(hosts)) unbridged[host].insert(end);
     }
   }
+  return unbridged;
+}
+
+/// A start is a first generation with dead links, in which each host has one vote.
+AgentSet ends_of(const DeadLinks& links, std::size_t host_count, const AgentSet& out) {
+  std::vector<Member> members(host_count);
+  std::vector<Report> reports(host_count);
+  for (std::size_t host = 0; host < host_count; ++host)
+    members[host].node_key = members[host].agent = host;
+  for (const auto& [host, ends] : links) reports[host].unreachable = ends;
   const Electorate electorate{Roster::first(0, std::move(members))};
   // The rendezvous has heard from them all.
   for (Report& report : reports) report.vouched = electorate.everyone();
@@ -52,8 +65,13 @@ LeftOut choose_left_out(std::span<const Candidate> hosts, bool is_up) {
     }
     if (left_out.contains(host)) out.insert(host);
   }
-  for (const int host : ends_of_dead_links(hosts, out).ranks())
-    left_out[host] = Trouble::dead_links;
+  // One that goes may have been the only third of another pair.
+  for (DeadLinks links; !(links = unbridged_links(hosts, out)).empty();) {
+    for (const int host : ends_of(links, hosts.size(), out).ranks()) {
+      left_out[host] = Trouble::dead_links;
+      out.insert(host);
+    }
+  }
   return left_out;
 }
 

@@ -33,8 +33,8 @@ struct Candidate {
 /// By host.
 using LeftOut = std::map<int, Trouble>;
 
-/// As few as it can find, such that all the rest are connected with each other. Until the time
-/// `is_up`, a host whose processes have yet to join is waited for, and so stays.
+/// As few as it can find, such that any two of the rest are connected, directly or by a third.
+/// Until the time `is_up`, a host whose processes have yet to join is waited for, and so stays.
 LeftOut choose_left_out(std::span<const Candidate> hosts, bool is_up);
 
 /// Such as "did not come in time". It fits one host or many.

@@ -17,7 +17,11 @@ std::vector<Candidate> healthy(int count) {
   return hosts;
 }
 
-TEST(HostSelection, FindsTheFewBadHostsAmongAThousand) {
+void cut(std::vector<Candidate>& hosts, int host, std::initializer_list<int> others) {
+  for (const int other : others) hosts[host].unreached->insert(other);
+}
+
+TEST(HostSelection, KeepsBadHostsAmongAThousandAndFindsThoseThatReachNobody) {
   std::vector<Candidate> hosts = healthy(1000);
   std::mt19937 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp): the same hosts in every run.
   LeftOut bad;
@@ -30,6 +34,12 @@ TEST(HostSelection, FindsTheFewBadHostsAmongAThousand) {
       hosts[other].unreached->insert(host);
     }
   }
+  EXPECT_TRUE(choose_left_out(hosts, false).empty());
+  for (const auto& [host, trouble] : bad) {
+    for (int other = 0; other < 1000; ++other) {
+      if (other != host) hosts[host].unreached->insert(other);
+    }
+  }
   EXPECT_EQ(choose_left_out(hosts, false), bad);
 }
 
@@ -37,8 +47,20 @@ TEST(HostSelection, OneEndsWordIsEnoughAndTheRendezvousIsSparedInATie) {
   for (const int speaker : {0, 3}) {
     std::vector<Candidate> hosts = healthy(5);
     hosts[speaker].unreached->insert(3 - speaker);
+    cut(hosts, 0, {1, 2});
+    EXPECT_TRUE(choose_left_out(hosts, false).empty());
+    cut(hosts, 4, {3});
     EXPECT_EQ(choose_left_out(hosts, false), (LeftOut{{3, Trouble::dead_links}}));
   }
+}
+
+TEST(HostSelection, AHostThatIsLeftOutBridgesNothing) {
+  std::vector<Candidate> hosts = healthy(3);
+  cut(hosts, 0, {2});
+  EXPECT_TRUE(choose_left_out(hosts, true).empty());
+  hosts[1].has_joined = false;
+  EXPECT_EQ(choose_left_out(hosts, true),
+            (LeftOut{{1, Trouble::late_to_join}, {2, Trouble::dead_links}}));
 }
 
 TEST(HostSelection, LinksWithOneThatIsOutAnywayCostNobodyElse) {
