@@ -15,6 +15,7 @@
 #include "bootstrap/launch.hpp"
 #include "os/environment.hpp"
 #include "os/log.hpp"
+#include "os/numbers.hpp"
 #include "roster/timeouts.hpp"
 #include "run/launcher.hpp"
 #include "stats/stats_writer.hpp"
@@ -131,6 +132,24 @@ void add_rendezvous_flags(CLI::App& command, Flags& flags) {
              "the hosts or ranks run different commands");
 }
 
+bool is_a_demand_to_resume(const std::string& text) {
+  return text == "any" || os::parse_number<std::uint64_t>(text).value_or(0) > 0;
+}
+
+/// As a flag, it takes a value only after an equals sign, and so never takes the program for one.
+CLI::Option* add_resume_flag(CLI::App& command) {
+  const auto set = [](const std::string& value) {
+    if (!is_a_demand_to_resume(value))
+      throw MisuseError(concat("--resume takes a number of phases from 1, or any, not ", value));
+    ::setenv("RELAY_RESUME", value.c_str(), 1);
+  };
+  return command.add_flag("--resume{1}")
+      ->description(
+          "RELAY_RESUME: go on from an earlier job's commits. --resume=N demands N phases, and "
+          "--resume=any takes whatever is there, and needs named Checkpoints")
+      ->each(set);
+}
+
 void add_environment_flags(CLI::App& command) {
   const auto add = [&](const char* flag, const char* type, const char* variable, const char* help) {
     const auto set = [variable](const std::string& value) { ::setenv(variable, value.c_str(), 1); };
@@ -156,7 +175,8 @@ void add_environment_flags(CLI::App& command) {
   add("--copies", "N", "RELAY_COPIES", "how many nodes a commit outlives (2)");
   // Off by default: see CheckpointOptions::directory, and journal/68-when-a-commit-counts.md.
   add("--checkpoint-dir", "PATH", "RELAY_CHECKPOINT_DIR",
-      "a shared folder for commits, from which a new job goes on");
+      "a shared folder for commits, which outlives the job");
+  add_resume_flag(command)->group("Environment of the processes");
   add("--max-regroups", "N", "RELAY_MAX_REGROUPS", "give up after so many without progress (20)");
   add("--replacement-wait", "SECONDS", "RELAY_REPLACEMENT_WAIT_S",
       "how long a regroup waits for replacements (only for those of --restart)");
@@ -225,6 +245,16 @@ void read_timeouts(RunOptions& options) {
       os::seconds_from_environment("RELAY_REPLACEMENT_WAIT_S").value_or(usual_wait);
 }
 
+/// Made absolute, it would pass for a folder on this host.
+void refuse_an_address_for_commits() {
+  const std::string path = os::text_from_environment("RELAY_CHECKPOINT_DIR").value_or("");
+  const std::size_t scheme_end = path.find("://");
+  if (scheme_end == std::string::npos || path.find('/') < scheme_end) return;
+  throw MisuseError(concat("--checkpoint-dir or RELAY_CHECKPOINT_DIR is ", path,
+                           ", which is an address, and Relay writes commits only to a file system. "
+                           "Give a path on a file system that all hosts share"));
+}
+
 /// The program, or its wrapper, may change the working directory before Relay reads these.
 void make_paths_absolute() {
   for (const char* const variable : {"RELAY_CHECKPOINT_DIR", "RELAY_STATS"}) {
@@ -271,6 +301,7 @@ RunOptions settle(const Flags& flags, bool has_node_rank) {
   }
   if (flags.restart) options.max_restarts = flags.max_restarts;
   read_timeouts(options);
+  refuse_an_address_for_commits();
   make_paths_absolute();
   // Better one error now than one from every process.
   os::seconds_from_environment("RELAY_PAUSE_LIMIT_S");
@@ -314,6 +345,8 @@ void add_run_command(CLI::App& app, int& exit_code, std::span<char* const> argum
   command->callback([=, &exit_code] {
     const auto words = arguments.last(std::ranges::count(command->parse_order(), program));
     flags->options.command.assign(words.begin(), words.end());
+    if (command->count("--resume") > 0 && is_a_demand_to_resume(words.front()))
+      throw MisuseError(concat("write --resume=", words.front(), ", with an equals sign"));
     if (command->count("--nodes") == 0) {
       bootstrap::refuse_to_be_one_of_many(
           "For one job, leave out `relay run`, or give it --nodes, --node-rank and --rendezvous. "
