@@ -8,8 +8,8 @@
 namespace relay {
 namespace {
 
-/// A link and its stream.
-constexpr std::size_t link_object_bytes = 2048;
+/// A link, its stream, and what the control thread keeps to get it the next.
+constexpr std::size_t link_object_bytes = 3200;
 /// The kernel's bookkeeping for the few frames without blocks that a link can have under way.
 constexpr std::size_t link_kernel_bytes = page_bytes;
 
