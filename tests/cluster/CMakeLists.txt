@@ -178,7 +178,7 @@ add_drivers(waiting cuts AwaitedVerdict HandlerUnderACap LateHandshake
   FaultFromTheStart.test_a_limit_that_no_full_packet_meets
   FaultFromTheStart.test_a_port_that_passes_only_the_handshake
   FaultFromTheStart.test_a_limit_just_under_the_full_size)
-add_drivers(light healing Connection DeadPath Start Third)
+add_drivers(waiting healing Connection DeadPath Start Third)
 add_drivers(waiting stalls KeptCall)
 add_drivers(light stalls Congestion.test_at_the_senders_host Congestion.test_at_the_receivers_host
   Congestion.test_hides_a_deaf_link_only_while_it_lasts)

@@ -55,7 +55,7 @@ class Hosts(unittest.TestCase):
         hosts = len(self.holders)
         meeting = pathlib.Path(programs.temporary_folder(self))
         variables = {"MEETING_DIR": str(meeting), "RELAY_SECRET": os.urandom(16).hex(),
-                     "RELAY_HOPS": "1"} | programs.new_job()
+                     "RELAY_HOPS": "1", "RELAY_PACKING": "off"} | programs.new_job()
         self.launchers = [self.enterContext(programs.started(
             [*self.entering(host), programs.program("relay"), "run", "-n", "1", "--nodes", hosts,
              "--node-rank", host, "--rendezvous", f"{address_of(0)}:7000", "--timeout", timeout_s,
@@ -203,7 +203,7 @@ class Third(Hosts):
                           f"nft add rule ip faults calls ip saddr {address_of(3)} "
                           f"tcp dport {own_port} tcp flags == syn drop")
         self.cut(0, 1)
-        self.wait_for_detours(3, [(0, 1)])
+        self.wait_for_detours(2, [(0, 1)])
 
     def open_host_3(self):
         for host in (0, 1):
