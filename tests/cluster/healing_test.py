@@ -203,7 +203,7 @@ class Third(Hosts):
                           f"nft add rule ip faults calls ip saddr {address_of(3)} "
                           f"tcp dport {own_port} tcp flags == syn drop")
         self.cut(0, 1)
-        self.wait_for_detours(3, [(0, 1)])
+        self.wait_for_detours(2, [(0, 1)])
 
     def open_host_3(self):
         for host in (0, 1):
