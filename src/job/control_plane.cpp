@@ -181,8 +181,6 @@ void ControlPlane::report_trouble() {
     if (!report_lack(switchboard_.lacking, message)) ledger.raise_alarm({Reason::aborted, message});
   }
   for (const FromProcess& message : link_broker_->take_messages()) tell_agent(message);
-  for (const auto& [peer, has_rare_retries] : ledger.take_stalled_links())
-    tell_agent(StalledLink{peer, has_rare_retries});
   const std::optional<Cause> cause = ledger.take_cause();
   // Taken after the cause and sent before it, so that the agent knows of the link that it is about.
   for (const Rank peer : ledger.take_silent_links().ranks()) tell_agent(SilentLink{peer});

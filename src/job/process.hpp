@@ -81,13 +81,6 @@ class Process {
   int core_sharers() const { return agent_.core_sharers(); }
   Waiter& waiter() { return waiter_; }
   insight::Logbook& logbook() { return observer_.logbook(); }
-  /// When this node's agent last found that one's host late.
-  const std::atomic<Time>& late_at(AgentId agent) const {
-    return ledger_memory_->header().lateness.of(agent);
-  }
-  const std::atomic<Time>& agent_ran_at() const {
-    return ledger_memory_->header().lateness.looked_at;
-  }
   const Timeouts& timeouts() const { return timeouts_; }
 
  private:

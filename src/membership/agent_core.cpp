@@ -81,9 +81,6 @@ void AgentCore::hear_of_a_link(Rank rank, const FromProcess& message, Time now) 
     if (is_a_rank(call->peer)) membership_->complaints().note_unanswered_call(call->peer, now);
   } else if (const auto* const silent = std::get_if<SilentLink>(&message)) {
     if (is_a_rank(silent->peer)) evictor_.note_silent_link(agent_of(silent->peer), now);
-  } else if (const auto* const stalled = std::get_if<StalledLink>(&message)) {
-    if (is_a_rank(stalled->peer))
-      path_checks_.note_stall(agent_of(stalled->peer), stalled->has_rare_retries, now);
   }
 }
 
@@ -122,8 +119,6 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
   if (!roster() || leaving_.has_begun()) return processes_.take_notices();
 
   queues_.answer_for_the_gone();
-  processes_.publish_lateness(mesh_, now);
-  path_checks_.step(now);
   drain_.keep_applicants_out();
   while (membership_) {
     if (const auto cause = membership_->look_for_trouble(now)) processes_.raise_alarm(*cause);
@@ -166,7 +161,7 @@ Time AgentCore::deadline() const {
   if (leaving_.has_begun()) return of_mesh;
   if (!membership_) return std::min(of_mesh, admissions_.deadline());
   return std::min({of_mesh, membership_->deadline(), pauses_->deadline(), evictor_.deadline(),
-                   drain_.deadline(), admissions_.deadline(), path_checks_.deadline()});
+                   drain_.deadline(), admissions_.deadline()});
 }
 
 void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
@@ -206,7 +201,6 @@ void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
       drain_.hear(*theirs, now);
     }
     queues_.hear(from, body, now);
-    path_checks_.hear(from, body, now);
     if (const auto* const pace = std::get_if<Pace>(&body)) slow_hosts_.hear_pace(from, *pace, now);
     if (std::holds_alternative<TooSlow>(body)) slow_hosts_.hear_too_slow(now);
     membership_->hear(*agent, body, now);

@@ -8,7 +8,6 @@
 #include "membership/admissions.hpp"
 #include "membership/evictor.hpp"
 #include "membership/leaving.hpp"
-#include "membership/path_checks.hpp"
 #include "membership/pause_monitor.hpp"
 #include "membership/queue_queries.hpp"
 #include "membership/slow_host_watch.hpp"
@@ -125,7 +124,6 @@ class AgentCore {
   Evictor evictor_{context_};
   SlowHostWatch slow_hosts_{context_, drain_};
   QueueQueries queues_;
-  PathChecks path_checks_{context_};
 
   /// Agents of this generation that have gone on with another side.
   std::set<AgentId> rivals_;

@@ -1,4 +1,5 @@
-// What an agent remembers of its processes' deaf links, from one generation to the next.
+// What an agent remembers of its processes' deaf links, from one generation to the next. Only
+// links over UCX go deaf, since those over TCP dial again.
 //
 // One deaf connection may be chance, and the new ones of a regroup mend it. If the same two nodes
 // have another before the job has made any progress, then the path between them is at fault,

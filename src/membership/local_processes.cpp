@@ -227,19 +227,6 @@ Presence LocalProcesses::presence(Time now) const {
   return presence;
 }
 
-void LocalProcesses::publish_lateness(const Mesh& mesh, Time now) {
-  for (auto& [incarnation, process] : processes_) {
-    if (process.is_present) process.ledger->header().lateness.looked_at = now;
-  }
-  for (const AgentId peer : mesh.peers()) {
-    const PeerStatus& status = mesh.status_of(peer);
-    if (!status.is_late || status.is_absent()) continue;
-    for (auto& [incarnation, process] : processes_) {
-      if (process.is_member()) process.ledger->header().lateness.of(peer) = now;
-    }
-  }
-}
-
 Wishes LocalProcesses::wishes() const {
   Wishes wishes{.is_ready = true, .allow_minority = true};
   if (!membership_->ruling()) return {};

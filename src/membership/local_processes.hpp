@@ -86,7 +86,6 @@ class LocalProcesses {
   /// Halts the ledgers, and gives the report that cause unless it has a graver one.
   void raise_alarm(const Cause& cause);
   void read_ledgers();
-  void publish_lateness(const Mesh& mesh, Time now);
 
   /// Before the membership of a generation ends, and after that of the next has begun.
   void close_generation(const RanksByIncarnation& staying);

@@ -293,15 +293,6 @@ struct QueueState {
 /// To an agent whose host has been setting the pace.
 using TooSlow = Signal<20>;
 
-/// See path_checks.hpp.
-using PathQuery = Signal<40>;
-
-struct PathState {
-  bool is_congested = false;
-
-  static auto fields(auto& self) { return std::tie(self.is_congested); }
-};
-
 /// Every connection opens with the dialler's AgentAddress. After that it carries these.
 struct PeerMessage {
   /// A bare Ruling or Succession is a decision. A roster is for an agent that is far behind.
@@ -309,8 +300,8 @@ struct PeerMessage {
       std::variant<Ping, Pong, Report, Proposal<Ruling>, Vote<Ruling>, Ruling, Proposal<Succession>,
                    Vote<Succession>, Succession, Farewell, PackedRoster, JoinRequest,
                    OtherApplicants, PresenceQuery, Presence, RollCall, HeldUp, QueueQuery,
-                   QueueState, FarewellHeard, Submission, Digest, Receipt, Pace, TooSlow, PathQuery,
-                   PathState, Parcel, SightingQuery, Sightings, RelayRequest, RelayReceipt>;
+                   QueueState, FarewellHeard, Submission, Digest, Receipt, Pace, TooSlow, Parcel,
+                   SightingQuery, Sightings, RelayRequest, RelayReceipt>;
 
   /// The generation that it is about.
   std::uint64_t roster_id = 0;
@@ -352,21 +343,12 @@ struct UnansweredCall {
   static auto fields(auto& self) { return std::tie(self.peer); }
 };
 
-/// A link with that rank has carried nothing for the timeout, though its host answers. This is said
-/// about once a second for as long as it holds.
+/// A link over UCX with that rank has carried nothing for the timeout, though its host answers.
+/// This is said about once a second for as long as it holds.
 struct SilentLink {
   Rank peer = 0;
 
   static auto fields(auto& self) { return std::tie(self.peer); }
-};
-
-/// A link with that rank has had no answer for a second or more. This is said as often.
-struct StalledLink {
-  Rank peer = 0;
-  /// The kernel can't be kept from backing off.
-  bool has_rare_retries = false;
-
-  static auto fields(auto& self) { return std::tie(self.peer, self.has_rare_retries); }
 };
 
 struct Leave {
@@ -396,9 +378,9 @@ using FailureSeen = Signal<4>;
 using QueueEmptied = Signal<9>;
 
 /// A Cause raises the alarm.
-using FromProcess = std::variant<Cause, DeadLink, RegroupRequest, Leave, FailureSeen, QueueQuery,
-                                 SilentLink, QueueEmptied, UnansweredCall, Shortage, Order, Pace,
-                                 FailedHandOver, Abort, StalledLink>;
+using FromProcess =
+    std::variant<Cause, DeadLink, RegroupRequest, Leave, FailureSeen, QueueQuery, SilentLink,
+                 QueueEmptied, UnansweredCall, Shortage, Order, Pace, FailedHandOver, Abort>;
 
 // From an agent to one of its processes.
 

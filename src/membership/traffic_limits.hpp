@@ -14,7 +14,7 @@ struct TrafficLimits {
   int most_to_broadcast = 32;
   /// How many are asked at once whether they could bridge a dead path. With none, no path is
   /// bridged, so that any dead path tries the choice of an end to name.
-  int most_thirds = 16;
+  int most_thirds = 8;
 };
 
 }  // namespace relay

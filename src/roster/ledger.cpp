@@ -118,11 +118,6 @@ void Ledger::note_silent_link(Rank peer) {
   if (!is_halted() && silent_links_.insert(peer)) on_cause_();
 }
 
-void Ledger::note_stalled_link(Rank peer, bool has_rare_retries) {
-  const std::scoped_lock lock{mutex_};
-  if (!is_halted() && stalled_links_.emplace(peer, has_rare_retries).second) on_cause_();
-}
-
 Ledger::Unwinding::Unwinding(Ledger& ledger) : ledger_(ledger) {
   ++ledger_.unwinding_scopes_;
 }
@@ -192,11 +187,6 @@ void Ledger::learn_done(ConveyorId conveyor, Epoch epoch) {
 RankSet Ledger::take_silent_links() {
   const std::scoped_lock lock{mutex_};
   return std::exchange(silent_links_, {});
-}
-
-std::map<Rank, bool> Ledger::take_stalled_links() {
-  const std::scoped_lock lock{mutex_};
-  return std::exchange(stalled_links_, {});
 }
 
 void Ledger::note_leavers(const EpochByConveyor& done, const EpochByConveyor& done_by_all,

@@ -42,18 +42,6 @@ struct Attendance {
   std::atomic<Time> last_call{};
 };
 
-/// When the agent last found another's host late, so that a process does not blame a cut on one of
-/// its connections. Hosts may share an entry, which only makes it more patient.
-struct Lateness {
-  std::atomic<Time>& of(std::uint64_t agent) { return times[agent % times.size()]; }
-
-  std::array<std::atomic<Time>, 128> times{};
-  /// When the agent last looked. One that is paused finds nobody late.
-  std::atomic<Time> looked_at{};
-  /// The process writes this: when one of its links last showed congestion.
-  std::atomic<Time> congested_at{};
-};
-
 /// For `relay run`, which must not call a job finished on the word of a wrapper's exit code.
 struct Conduct {
   std::atomic<int> process_id = 0;
@@ -138,7 +126,6 @@ class LedgerMemory {
   struct Header {
     std::atomic<bool> is_halted = false;
     Attendance attendance;
-    Lateness lateness;
     Conduct conduct;
     RecoveryFlags recovery;
   };
@@ -226,11 +213,8 @@ class Ledger {
   void raise_alarm(Cause cause);
   /// See Unwinding. If it returns false, it has done nothing, and the caller must raise the alarm.
   [[nodiscard]] bool withhold(const Cause& cause);
-  /// A link with that rank has carried nothing for the timeout, though its host answers.
+  /// A link over UCX with that rank has carried nothing for the timeout, though its host answers.
   void note_silent_link(Rank peer);
-  /// One has had no answer for a second or more.
-  void note_stalled_link(Rank peer, bool has_rare_retries);
-  void note_congestion(Time now) { memory_.header().lateness.congested_at = now; }
 
   bool is_halted() const { return is_halted_.load() || shared_halt_.load(); }
   /// It is set once there is a verdict, or sooner.
@@ -254,8 +238,6 @@ class Ledger {
   /// Another process's ledger has that epoch as done. It counts as `done` from the endgame would.
   void learn_done(ConveyorId conveyor, Epoch epoch);
   RankSet take_silent_links();
-  /// With whether their retries are rare.
-  std::map<Rank, bool> take_stalled_links();
   /// Processes have left. All knew `done_by_all` to be done, so any later epoch raises the alarm.
   /// So does a conveyor that is not `made_by_all`.
   void note_leavers(const EpochByConveyor& done, const EpochByConveyor& done_by_all,
@@ -288,7 +270,6 @@ class Ledger {
   std::optional<Cause> withheld_;
   std::atomic<int> unwinding_scopes_ = 0;
   RankSet silent_links_;
-  std::map<Rank, bool> stalled_links_;
   std::optional<Verdict> verdict_;
 };
 

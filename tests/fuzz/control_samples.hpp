@@ -32,7 +32,6 @@ inline std::vector<FromProcess> samples_from_a_process() {
           QueueQuery{1},
           QueueQuery{2},
           SilentLink{2},
-          StalledLink{2, true},
           QueueEmptied{},
           UnansweredCall{2},
           Leave{}};

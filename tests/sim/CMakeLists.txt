@@ -261,6 +261,31 @@ foreach(story troubled-ballots crashes-beside-a-paused-majority split-heals-at-t
   add_sim_test(leaders_${story} sim --seed 1 --runs 2000 --story ${story} --most-to-broadcast 0)
 endforeach()
 
+# Dead paths and their thirds.
+foreach(story thirds-come-and-go every-third-is-paused no-third-reaches-both crash-behind-a-detour)
+  add_sim_test(${story}_4 sim --seed 1 --runs 500 --story ${story})
+  add_sim_test(${story}_30 sim --seed 1 --runs 150 --story ${story} --timeout 30 --signing all)
+endforeach()
+add_sim_test(bad-paths-keep-moving sim --seed 1 --runs 10 --story bad-paths-keep-moving)
+add_sim_test(few_detours "sim;sanitize" --seed 1 --runs 20 --story thirds-come-and-go)
+
+# A third would bridge most of these dead links, and then no end would have to be chosen.
+foreach(story dead-link-after-exits crash-hidden-beside-a-dead-link dead-link-beside-sleepers
+        dead-link-beside-late-sleepers dead-link-beside-random-sleepers dead-link-beside-newcomers
+        two-dead-links-beside-sleepers decision-stops-at-a-dead-link)
+  add_sim_test(${story}_unbridged sim --seed 1 --runs 500 --story ${story} --most-thirds 0)
+endforeach()
+foreach(story end-of-a-dead-link-stops-in-its-ballot pauses-in-the-ballot-on-a-dead-link)
+  add_sim_test(${story}_unbridged sim
+               --seed 1 --runs 2000 --story ${story} --timeout 2 --signing all --most-thirds 0)
+endforeach()
+add_sim_test(ballot-has-named-the-other-end_unbridged sim
+             --seed 1 --runs 200 --story ballot-has-named-the-other-end --most-thirds 0)
+add_sim_test(troubled-ballots_unbridged sim --seed 1 --runs 10000 --story troubled-ballots --most-thirds 0)
+add_sim_test(silence-among-100_unbridged sim
+             --seed 1 --story silence-among-100 --timeout 30 --most-thirds 0)
+add_sim_test(unbridged sim --seed 1 --runs 4000 --scale mixed --most-thirds 0)
+
 # Dozens of hosts, which take far longer to simulate.
 add_sim_test(kill-among-1000 sim --seed 1 --story kill-among-1000 --timeout 30)
 add_sim_test(split-among-100 sim --seed 1 --runs 6 --story split-among-100 --timeout 30)

@@ -131,7 +131,7 @@ void Wiretap::unwrap(const PeerMessage& message) {
     is_news_ = true;
     return;
   }
-  if (request != nullptr && request->first_number == request->route)
+  if (request != nullptr && request->first_number == request->route && !request->messages.empty())
     population_.stage.trace("agent {} opens a route to id {}", sender_.id, request->peer);
   for (const wire::Bytes& bytes : parcel ? parcel->messages : request->messages)
     examine(wire::decode<PeerMessage>(bytes).value());

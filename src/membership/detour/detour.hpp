@@ -29,12 +29,15 @@ class Detour {
   /// Takes a third's word. Returns whether that third could carry a new route.
   bool hear(AgentId third, const Sighting& sighting, Time asked_at, DirectPaths& paths,
             Search& search, Time now);
+  /// That third has passed a message of the peer's on. It may be gone before it can be asked.
+  void note_parcel(AgentId third, Time now) { worked_at_[third] = now; }
   void open(Route route) { route_ = std::move(route); }
 
   /// Drops a route that has failed. Returns whether the search is to look for another.
   bool review(const PeerStatus& direct, DirectPaths& paths, Search& search, Time now);
   /// Only a full round stands between the peer and its verdict.
   bool is_due() const { return is_due_ && !is_ruled_out_; }
+  bool is_ruled_out() const { return is_ruled_out_; }
   void note_round(Time now);
   void judge(const PeerStatus& direct, DirectPaths& paths, Search& search, Time now);
   /// The direct path has done without it for a while.

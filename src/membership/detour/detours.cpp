@@ -78,9 +78,10 @@ void Detours::hear(AgentId from, const Parcel& parcel, Time now) {
   if (sender == paths_.context.self.id) return;
   if (sender != from) {
     introduce_(parcel.sender, now);
-    const auto found = detours_.find(sender);
-    if ((found == detours_.end() || !found->second.has_route()) &&
-        paths_.members->number_of(from)) {
+    const auto [found, is_new] = detours_.try_emplace(sender, sender, now);
+    have_moved_ |= is_new;
+    found->second.note_parcel(from, now);
+    if (!found->second.has_route() && paths_.members->number_of(from)) {
       search_.suggest(from);
       search_.hurry();
     }
@@ -146,7 +147,7 @@ void Detours::open_route(Detour& detour, AgentId third, const Sighting& sighting
 
 void Detours::review(Time now) {
   // Before the first roster there are no thirds, and every peer is still being called.
-  if (paths_.members->size() == 0) return;
+  if (paths_.members->size() == 0) return detours_.clear();
   for (const auto& [id, peer] : paths_.peers) {
     if (!is_sound(peer.status()) && !peer.status().is_gone)
       have_moved_ |= detours_.try_emplace(id, id, now).second;
@@ -163,6 +164,8 @@ void Detours::review(Time now) {
     is_any_due |= detour.is_due();
     if (Route* const route = detour.route()) route->step(paths_, now);
   }
+  const auto is_ruled_out = [&](AgentId id) { return detours_.at(id).is_ruled_out(); };
+  if (!wanted.empty() && std::ranges::all_of(wanted, is_ruled_out)) search_.slow_down();
   const bool has_round_begun = search_.step(wanted, is_any_due, now);
   for (auto& [id, detour] : detours_) {
     if (has_round_begun) detour.note_round(now);

@@ -18,6 +18,10 @@ void Search::hurry() {
   rounds_ = 0;
 }
 
+void Search::slow_down() {
+  rounds_ = most_doublings;
+}
+
 bool Search::step(const std::vector<AgentId>& wanted, bool full, Time now) {
   if (wanted.empty()) {
     suggested_.clear();

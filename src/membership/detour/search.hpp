@@ -18,6 +18,7 @@ class Search {
 
   /// The next round is soon, and those after it ever further apart.
   void hurry();
+  void slow_down();
   /// The next round asks this one, whomever else it does.
   void suggest(AgentId third) { suggested_.insert(third); }
   /// Returns whether a round has begun. A `full` one asks as many as it may.
