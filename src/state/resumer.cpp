@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <array>
 #include <exception>
+#include <optional>
 #include <utility>
 
 #include "os/text.hpp"
 #include "state/owners.hpp"
+#include "updates/side_effect_check.hpp"
 
 namespace relay::state {
 
@@ -28,14 +30,18 @@ std::uint64_t most_slices_done(std::span<const Attempt> attempts) {
 
 void Keeper::Resumer::run(const detail::Feed& feed) {
   Progress progress = start_feed(feed);
+  // Without tallies nothing is salvaged, and all containers go back together.
+  std::optional<detail::SideEffectCheck> side_effects;
+  if (feed.applied_by_sender != nullptr) side_effects.emplace(contents_.updates(), *feed.part);
   require_same_feed(progress);
   committer_.take_unresumed();
   try {
     require_same_updates(run_rounds(feed, progress));
+    if (side_effects) side_effects->require_none();
     committer_.commit_phase();
   } catch (const EpochFailed&) {
     // An operation that threw may have left a value half changed.
-    if (feed.applied_by_sender != nullptr && !contents_.updates().has_met_error_) {
+    if (side_effects && !contents_.updates().has_met_error_ && side_effects->finds_none()) {
       try_to_salvage(progress, feed.applied_by_sender);
     }
     throw;

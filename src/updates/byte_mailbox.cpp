@@ -79,6 +79,7 @@ class SizedChute final : public detail::Chute {
   }
 
   std::size_t transport_bytes() const override { return items_.statistics().memory_bound_bytes; }
+  std::uint64_t items_pulled() const override { return items_.statistics().pulled; }
 
   ByteMailbox::Handler handler_;
   SizedConveyor items_;

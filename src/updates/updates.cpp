@@ -34,13 +34,37 @@ bool is_held_up_by_open_phase(const Updates& asker) {
   return owner != nullptr && (owner == &asker || !owner->job().failure());
 }
 
+struct Registry {
+  std::mutex mutex;
+  std::vector<const Updates*> all;
+};
+
+/// It is never destroyed, since a static Updates may be older.
+Registry& registry() {
+  static auto* const only = new Registry;
+  return *only;
+}
+
 }  // namespace
 
 Updates::Updates(const Job& job)
-    : job_(job), thread_guard_(ConveyorBase::thread_guard_of(job)), work_flag_(job.work_flag()) {}
+    : job_(job), thread_guard_(ConveyorBase::thread_guard_of(job)), work_flag_(job.work_flag()) {
+  const std::scoped_lock lock{registry().mutex};
+  registry().all.push_back(this);
+}
 
 Updates::~Updates() {
   end_phase();
+  const std::scoped_lock lock{registry().mutex};
+  std::erase(registry().all, this);
+}
+
+std::vector<const Updates*> Updates::all_of_its_job() const {
+  const std::scoped_lock lock{registry().mutex};
+  std::vector<const Updates*> found = registry().all;
+  std::erase_if(found,
+                [&](const Updates* other) { return &other->thread_guard_ != &thread_guard_; });
+  return found;
 }
 
 Status Updates::finish() {

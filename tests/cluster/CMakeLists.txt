@@ -285,6 +285,18 @@ add_scenarios(light SHAPES 1:1:1 2:2:1 SCENARIOS
   Maps.CountsThatWaitNeitherOvertakeAnEraseNorForgetTheInitialValue
   Maps.AppendsThatWaitKeepTheirOrderThroughReadsAndCaps)
 add_scenarios(light SHAPES 6:3:2 SCENARIOS Maps.AllOfItOutlivesLosses)
+add_scenarios(light SHAPES 3:3:1 SCENARIOS
+  SideEffects.AnOperationThatWritesAKeptPartIsRefused
+  SideEffects.AnOperationThatWritesAScratchPartIsRefused
+  SideEffects.AnOperationThatWritesAPartOfAnotherUpdatesIsRefused
+  SideEffects.AnOperationBesideValuesThatCannotBeComparedIsRefused
+  SideEffects.AnOperationThatWritesTheResumedPartIsRefused
+  SideEffects.AHandlerIsRefused
+  SideEffects.AHandlerOfBytesIsRefused
+  SideEffects.AnOperationThatWroteBeforeALossIsRefused
+  SideEffects.AHandlerThatRanBeforeALossIsRefused
+  SideEffects.AnOperationMayReadAnotherPartThroughALoss
+  SideEffects.BuiltInOperationsMayShareThePhaseThroughALoss)
 add_scenarios(light SHAPES 1:1:1 5:2:2 SCENARIOS
   DisjointSets.MergeFromPhaseToPhaseAndFromHandlers DisjointSets.ShowOnlyWhatAFinishHasFound
   DisjointSets.LongWalksAmongOtherJoinsAgreeWithASerialAnswer)

@@ -173,6 +173,7 @@ class Container {
     }
     kept_.enter(options, updates.partition_map());
     chute_.set_kept_part(&kept_);
+    chute_.set_runs_programs_code(!detail::is_built_in<detail::Plain<Operation>>);
     if constexpr (detail::is_combining<Operation>) {
       const auto send_merged = [this](const Key& key, const Value& merged) {
         send(part_.place_of(key), merged);

@@ -16,6 +16,8 @@
 
 namespace relay {
 
+class DisjointSets;
+
 template <Item T>
 class Mailbox {
  public:
@@ -37,6 +39,7 @@ class Mailbox {
   Statistics statistics() const { return chute_.statistics(); }
 
  private:
+  friend class DisjointSets;
   friend class ThreadHandle<Mailbox>;
 
   detail::Registration registration_;

@@ -12,6 +12,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -38,6 +39,7 @@ class Chute;
 class HandleAnchor;
 class Holder;
 class Registration;
+class SideEffectCheck;
 class ThreadBatch;
 struct KeptPart;
 }  // namespace detail
@@ -103,6 +105,7 @@ class Updates {
   friend class detail::HandleAnchor;
   friend class detail::Holder;
   friend class detail::Registration;
+  friend class detail::SideEffectCheck;
   friend class detail::ThreadBatch;
   friend class state::Keeper;
 
@@ -110,6 +113,9 @@ class Updates {
 
   /// Of the containers that are scratch, or are not, by the numbers of their chutes.
   std::map<std::size_t, const detail::KeptPart*> kept_parts(bool is_scratch = false) const;
+  /// This one, and the others that this process has made with the same generation of the job.
+  std::vector<const Updates*> all_of_its_job() const;
+  void show_life_during(const std::function<void()>& work) { job_.show_life_during(work); }
 
   void add(detail::Chute& chute);
   void remove(detail::Chute& chute);

@@ -62,6 +62,8 @@ class Chute : public ConveyorClient {
 
   /// What a State saves of the container that this chute serves.
   void set_kept_part(const KeptPart* part) { kept_part_ = part; }
+  /// Whether its handler is the program's, or calls an operation that is. A mailbox's is at first.
+  void set_runs_programs_code(bool runs) { runs_programs_code_ = runs; }
 
   void set_deferred_work(DeferredWork* work) { deferred_work_ = work; }
   /// Where its arrivals wait while their part is walked.
@@ -116,6 +118,7 @@ class Chute : public ConveyorClient {
 
  private:
   friend class relay::Updates;
+  friend class SideEffectCheck;
 
   /// The item for which the program waits. It has a place in the backlog, but takes no room there.
   struct Waiting {
@@ -141,6 +144,7 @@ class Chute : public ConveyorClient {
   /// Pulls what has arrived for set_aside(), and runs no code of the program's.
   virtual void set_arrivals_aside() = 0;
   virtual std::size_t transport_bytes() const = 0;
+  virtual std::uint64_t items_pulled() const = 0;
 
   void send_from_program(Rank target, std::span<const std::byte> item);
   void send_from_handler(Rank target, std::span<const std::byte> item);
@@ -213,6 +217,7 @@ class Chute : public ConveyorClient {
   DeferredWork* deferred_work_ = nullptr;
   HeldArrivals* held_ = nullptr;
   Chute* part_owner_ = this;
+  bool runs_programs_code_ = is_mailbox();
   std::vector<Detour*> detours_;
   Status status_ = Status::done;
   /// What the last advance() was told.

@@ -181,6 +181,7 @@ class TypedChute final : public Chute {
   }
 
   std::size_t transport_bytes() const override { return statistics().memory_bound_bytes; }
+  std::uint64_t items_pulled() const override { return statistics().pulled; }
 
   AttachedConveyor<T> conveyor_;
   std::function<void()> deliver_;
