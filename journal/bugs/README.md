@@ -351,7 +351,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [909](909-spare-keeps-a-host-out.md) | A spare keeps a returning host out |
 | [910](910-drain-takes-the-only-input.md) | A drain took away the only copy of an input |
 | [911](911-skipped-sample-lends-its-commit.md) | A sample got the commit of one that the script had skipped |
-| [912](912-rank-behind-env-i-is-alone.md) | A rank behind `env -i` was a job of one (open) |
+| [912](912-rank-behind-env-i-is-alone.md) | A rank behind `env -i` was a job of one |
 | [913](913-restore-makes-up-for-a-crash.md) | A restore alone made up for a crash |
 | [914](914-operation-changes-at-a-restore.md) | A container's operation could change at a restore |
 | [915](915-caught-memory-error-ends-the-job.md) | A MemoryError that a script's own loop caught ended the job |
@@ -428,7 +428,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1121](1121-abort-waits-for-another-thread.md) | Python's abort() waited for another thread |
 | [1122](1122-unused-spare-prints-a-traceback.md) | An unused Python spare printed a traceback |
 | [1123](1123-buckets-miss-a-renumbering.md) | relay-kmer printed wrong counts after two losses close together |
-| [1124](1124-standard-input-of-other-ranks.md) | relay-kmer ignored the standard input of other ranks (open) |
+| [1124](1124-standard-input-of-other-ranks.md) | relay-kmer ignored the standard input of other ranks |
 | [1125](1125-returning-host-ends-the-count.md) | A host that came back with an old disk ended a healthy relay-kmer |
 | [1126](1126-long-window-too-little-memory.md) | A long window of zstd gave "too little memory" in place of more passes |
 | [1127](1127-drain-ends-a-count-under-mpirun.md) | A drain of relay-kmer ended the job under mpirun |
