@@ -1,10 +1,12 @@
 // Job::run_with_recovery(): which failures are tried again, how often, and who says so.
 #include <chrono>
+#include <exception>
 #include <thread>
 
 #include "job/generation.hpp"
 #include "job/process.hpp"
 #include "os/environment.hpp"
+#include "os/lack.hpp"
 #include "os/log.hpp"
 #include "relay/job.hpp"
 #include "roster/verdict.hpp"
@@ -60,8 +62,13 @@ std::optional<Failure> Job::run_with_recovery(const std::function<Status(Job&)>&
   const Scope scope{*this, set_max_regroups(options.max_regroups)};
   const auto attempt = [&] {
     Status status = Status::failed;
-    // Between epochs, the caller may catch a refusal and go on with less.
-    report_lack_in([&] { status = phase(*this); }, /*spares_a_sound_job=*/true);
+    try {
+      // Between epochs, the caller may catch a refusal and go on with less.
+      report_lack_in([&] { status = phase(*this); }, /*spares_a_sound_job=*/true);
+    } catch (const std::exception& error) {
+      // A lack that has been reported is the job's failure, and is told as any other.
+      if (os::lack_behind(error) == nullptr || !generation_->ledger.is_halted()) throw;
+    }
     return status;
   };
   while (attempt() != Status::done) {

@@ -394,7 +394,13 @@ add_scenarios(light SHAPES 5:2:2 7:3:3 7:3:3:lanes SCENARIOS
 # Heavy, since a sanitizer ends a process whose allocation fails.
 add_scenarios(heavy SHAPES 3:1:1 SCENARIOS Handlers.WhenMemoryRunsOutThePhaseFailsEverywhere
   RefusedMemory.InACollective RefusedMemory.InACombiner RefusedMemory.InAThreadHandle
-  RefusedMemory.InOverflowMemory)
+  RefusedMemory.InOverflowMemory UncaughtRefusal.OfATableThatGrowsIsReturnedAsALoss)
+add_scenarios(light SHAPES 3:1:1 SCENARIOS UncaughtRefusal.InACommitIsReturnedAsALoss
+  UncaughtRefusal.BetweenEpochsPassesThroughAndLeavesTheJobSound)
+# The launcher does not count the exit code of a process that was lost.
+set_tests_properties(cluster.UncaughtRefusal.OfATableThatGrowsIsReturnedAsALoss/3_on_1_in_1_hops
+                     cluster.UncaughtRefusal.InACommitIsReturnedAsALoss/3_on_1_in_1_hops
+                     PROPERTIES FAIL_REGULAR_EXPRESSION "atal failure|died of signal")
 
 add_scenarios(light SHAPES 3:1:1 SCENARIOS
   BesideAPhase.AnEpochRunsNoHandler

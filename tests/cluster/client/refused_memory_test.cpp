@@ -6,6 +6,7 @@
 #include <fstream>
 #include <functional>
 #include <new>
+#include <optional>
 
 #include "relay/relay.hpp"
 
@@ -87,6 +88,57 @@ TEST_F(RefusedMemory, InAThreadHandle) {
     }
     EXPECT_EQ(updates.finish(), relay::Status::failed);
   });
+}
+
+/// As in the manual's programs, nothing here catches the refusal.
+class UncaughtRefusal : public RefusedMemory {
+ protected:
+  void expect_only_rank_0_to_be_lost(const std::optional<relay::Failure>& failure) {
+    ASSERT_EQ(failure.has_value(), self == 0);
+    if (!failure) return;
+    EXPECT_EQ(failure->reason, relay::Reason::excluded);
+    EXPECT_THAT(failure->message, testing::HasSubstr("too little memory"));
+  }
+};
+
+TEST_F(UncaughtRefusal, OfATableThatGrowsIsReturnedAsALoss) {
+  expect_only_rank_0_to_be_lost(job.run_with_recovery([&](relay::Job& now) {
+    relay::Updates updates{now};
+    relay::HashMap<Word, Word> map{updates};
+    if (self == 0) {
+      limit_memory();
+      for (Word key = 0; key < 100'000'000; ++key) {
+        if (map.owner(key) == 0) map.add(key, 1);
+      }
+    }
+    return updates.finish();
+  }));
+}
+
+TEST_F(UncaughtRefusal, InACommitIsReturnedAsALoss) {
+  relay::Checkpoints checkpoints;
+  const auto failure = job.run_with_recovery([&](relay::Job& now) {
+    const auto add = [&](Word& sum, Word amount) {
+      if (sum > 0 && self == 0) throw std::bad_alloc{};
+      sum += amount;
+    };
+    relay::Updates updates{now};
+    relay::Array<Word, decltype(add)> sums{updates, static_cast<Word>(ranks), {}, add};
+    relay::State state{checkpoints, updates};
+    const relay::Status status = state.run(2, [&](Word /*phase*/) {
+      for (int index = now.rank(); index < ranks; index += now.size()) sums.update(index, 1);
+    });
+    if (status == relay::Status::failed) return status;
+    EXPECT_THAT(sums.local().values(), testing::Each(2));
+    return updates.finish();
+  });
+  expect_only_rank_0_to_be_lost(failure);
+}
+
+TEST_F(UncaughtRefusal, BetweenEpochsPassesThroughAndLeavesTheJobSound) {
+  const auto refused = [](relay::Job& /*now*/) -> relay::Status { throw std::bad_alloc{}; };
+  EXPECT_THROW(static_cast<void>(job.run_with_recovery(refused)), std::bad_alloc);
+  EXPECT_EQ(relay::Collectives{job}.barrier(), relay::Status::done);
 }
 
 }  // namespace

@@ -105,7 +105,8 @@ TEST_F(SideEffects, AnOperationBesideValuesThatCannotBeComparedIsRefused) {
 TEST_F(SideEffects, AnOperationThatWritesTheResumedPartIsRefused) {
   expect_refusal(handled, [&](relay::Updates& phases) {
     relay::Array<Word> counts{phases, size};
-    Calling other{phases, size, with_label(1), {[&](Word index, Word) { ++*counts.local().find(index); }}};
+    Calling other{
+        phases, size, with_label(1), {[&](Word index, Word) { ++*counts.local().find(index); }}};
     return resume(phases, counts, [&](Word slice) { other.update(slice, 1); });
   });
 }
