@@ -344,14 +344,19 @@ class Restores(CaseTest):
         result = run(command(3, "lose-before-the-state"))
         self.assertEqual((result.returncode, result.stdout), (0, ""))
 
+    def assert_only_one_is_lost(self, how, resource, flags=()):
+        ending, *others = sorted(lines_of(3, "throw-in-a-body", how, flags=flags))
+        self.assertEqual(ending, "ended with 2")
+        self.assert_all_fail(others, 1, f"excluded: .*ran out of {resource}")
+
     def test_a_refusal_of_memory_beside_the_bodys_own_containers_is_only_a_loss(self):
-        self.assertEqual(lines_of(3, "throw-in-a-body", "memory"), ["ended with 2"])
+        self.assert_only_one_is_lost("memory", "memory")
 
     def test_so_is_one_in_a_phase_outside_the_body(self):
-        self.assertEqual(lines_of(3, "throw-in-a-body", "outside"), ["ended with 2"])
+        self.assert_only_one_is_lost("outside", "memory")
 
     def test_and_the_refusal_of_a_thread(self):
-        self.assertEqual(lines_of(3, "throw-in-a-body", "thread"), ["ended with 2"])
+        self.assert_only_one_is_lost("thread", "threads")
 
     def test_also_in_a_slice(self):
         ending, *others = sorted(lines_of(3, "throw-in-a-body", "slice"))
@@ -395,8 +400,7 @@ class Restores(CaseTest):
                                      "misuse: .*destroyed a")
 
     def test_two_copies_that_the_program_asks_for_beat_the_launchers_none(self):
-        self.assertEqual(lines_of(3, "throw-in-a-body", "memory", flags=["--copies", 0]),
-                         ["ended with 2"])
+        self.assert_only_one_is_lost("memory", "memory", flags=["--copies", 0])
 
     def test_a_filled_first_state_outlives_all_its_copies_in_a_directory(self):
         self.assertEqual(lines_of(6, "fill-first", self.directory, 1, "lose-most"), ["sum 4999500"])
