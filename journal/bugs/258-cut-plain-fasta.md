@@ -19,3 +19,5 @@ So do these, which end in a newline. Refusing FASTA without one would thus cost 
 
     printf '@a\nACGTA\n+\nIIIII\n' | relay-kmer count -k 5 -
     printf '@a\nACGTA\n+\nIIIII\n@b\nCCCCC\n+\nIIIII\n' | head -n 4 | relay-kmer count -k 5 -
+
+**Now [a limit](../../docs/limits.md#what-relay-cant-know), and no bug.** A file that was cut is another, valid file. Its case was `tests/known_bugs/kmer/cut_plain_fasta.sh`, last at commit 08f545a7.

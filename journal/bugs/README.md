@@ -67,7 +67,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [60](60-two-lists.md) | Survivors that went on together held different lists |
 | [61](61-one-way-firewall.md) | After a firewall closed ports in one direction, some were never told |
 | [62](62-minority-evicts.md) | A minority that came back evicted the majority |
-| [63](63-dropped-vote.md) | A host whose processes had died gave up its vote (open) |
+| [63](63-dropped-vote.md) | A host whose processes had died gave up its vote (a limit) |
 | [64](64-cuts-taken-for-a-deaf-link.md) | Cuts within the timeout were taken for a deaf link (open) |
 | [65](65-many-agents.md) | Among hundreds of agents a crash is told late (fixed at 512, partly at 1,000) (open) |
 | [66](66-slow-agent.md) | One slow or paused agent held back the news of a cut |
@@ -186,7 +186,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [249](249-pause-fills-overflow-memory.md) | A pause fills the overflow memory of a handler that feeds its own mailbox |
 | [250](250-ended-thread-hides-a-deadlock.md) | A thread that had ended hid a script's deadlock |
 | [257](257-more-losses-than-copies.md) | A commit is gone with its last copy |
-| [258](258-cut-plain-fasta.md) | Plain FASTA that was cut short passes for whole (open) |
+| [258](258-cut-plain-fasta.md) | Plain FASTA that was cut short passes for whole (a limit) |
 | [259](259-damaged-file-beside-a-copy.md) | A damaged file lost a commit, though its part was still in memory |
 | [260](260-swapped-across-a-commit.md) | Like containers got each other's contents in a restore, even with labels |
 | [261](261-old-directory.md) | A directory that comes back old or empty is not always caught up (open) |
@@ -199,7 +199,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [281](281-woken-end-of-a-dead-link.md) | The woken end of a dead link held back the news |
 | [282](282-voter-without-ledgers.md) | In an interim, one process got `done` and another `failed` |
 | [290](290-launcher-busy-with-strangers.md) | A launcher that was short of time left two crashes out of the list |
-| [300](300-loop-inside-a-step.md) | A rank that is one program ahead joins the others' job (narrowed) (open) |
+| [300](300-loop-inside-a-step.md) | A rank that is one program ahead joins the others' job (narrowed) (a limit) |
 | [301](301-restore-from-an-image.md) | A checkpoint on squashfs or erofs could not be restored |
 | [302](302-failure-of-the-last-start.md) | A rank's next program was told of the last one's failed start |
 | [303](303-notes-of-an-earlier-launch.md) | What a dead launch had left refused later ones |
@@ -457,7 +457,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1342](1342-pace-of-the-wrong-thread.md) | A host's pace is judged by the wrong threads (open) |
 | [1300](1300-starved-majority-aborts.md) | A job was aborted if most of its processes lacked memory or descriptors |
 | [1301](1301-sigterm-trusts-untried-heirs.md) | Hosts with notice left the job to heirs that could not restore |
-| [1302](1302-newcomers-end-a-job-without-checkpoints.md) | New hosts could outvote a job that has no `Checkpoints` (open) |
+| [1302](1302-newcomers-end-a-job-without-checkpoints.md) | New hosts could outvote a job that has no `Checkpoints` (a limit) |
 | [1303](1303-leave-trusts-untried-heirs.md) | Leavers hand the state to newcomers that may not fit (open) |
 | [1420](1420-dropped-process-gets-no-advice.md) | A process that was dropped for a shortage did not say what to do |
 | [1421](1421-pipeline-passes-for-a-circle.md) | A pipeline of three mailboxes overflowed |
