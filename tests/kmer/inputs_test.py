@@ -334,6 +334,29 @@ class Pipes(InputTest):
                      script="mkfifo silent; " + self.PIPED,
                      each=f'[ $RELAY_RANK != 2 ] || exec <>silent; exec {container} "$@"')
 
+    def test_empty_standard_input_is_refused_with_or_without_a_launcher(self):
+        """It is what a rank gets that is not the first, and can't see its launcher."""
+        for script in ('"$@" </dev/null', ': | "$@"'):
+            self.refuses("standard input is empty", "-", "a.fq", script=script)
+            for processes in (1, 2):
+                result = self.attempt(["sh", "-c", script, "-", KMER, "count", "-", "--dump",
+                                       "dump", "-n", processes])
+                self.assert_one_error(result, "standard input is empty")
+                self.assertNotIn("dump", self.files())
+        self.check("in.fq", self.write("none.fq", ""))
+
+    def test_two_jobs_do_not_share_out_a_named_pipe(self):
+        os.mkfifo(self.directory / "pipe")
+        with self.started([*launcher(2), KMER, "count", "pipe", "--dump", "dump"]) as first:
+            with open(self.directory / "pipe", "r+b", buffering=0) as pipe:
+                # More than a pipe holds, so the copying has begun.
+                pipe.write(b"\n" * (2 << 20))
+                second = self.attempt(["timeout", 20, KMER, "count", "pipe", "-n", 1])
+                pipe.write(self.text)
+            self.assertEqual(first.wait(), 0)
+        self.assert_one_error(second, "pipe is being read by another job")
+        self.assert_counted(self.reads)
+
     def test_one_writer_may_fill_its_pipes_in_any_order(self):
         self.check("one", "two", script='mkfifo one two; (cat in.fq >two; : >one) & "$@"')
 

@@ -76,6 +76,15 @@ class OpenMpi(EitherMpi, SiteTest):
     rank_variable = "OMPI_COMM_WORLD_RANK"
     teams = "mpi-teams-ompi-c"
 
+    def test_a_rank_that_cannot_see_the_launcher_publishes_no_empty_count(self):
+        (self.home / "in.fa").write_text(">a\nAAAAA\n")
+        run = self.start("sh", "-c", 'cat in.fa | "$@"', "-", *self.local_launcher, "-n", 3, "env",
+                         "-i", BIN / "relay-kmer", "count", "-k", 3, "-", "--dump", "out").finish()
+        self.assertNotEqual(run.code, 0)
+        self.assertIn("standard input is empty", run.output)
+        for out in self.home.glob("out"):
+            self.assertEqual(out.read_text().split(), ["AAA", "3"])
+
 
 class Mpich(EitherMpi, SiteTest):
     name = "mpich"

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -82,6 +83,24 @@ void refuse_unread_standard_input(const relay::Job& job) {
       launch_rank));
 }
 
+/// A rank whose launcher is hidden makes a job of its own, and gets nothing. Its result would
+/// replace that of rank 0.
+[[noreturn]] void refuse_empty_standard_input() {
+  throw std::runtime_error(
+      "standard input is empty. If there really are no reads, give an empty file. Under a "
+      "launcher, "
+      "have any wrapper or container pass on its input and variables");
+}
+
+/// Such ranks would also share out a named pipe among their jobs.
+void become_only_reader(const File& pipe) {
+  if (::flock(pipe.descriptor(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return;
+  throw std::runtime_error(
+      pipe.name() +
+      " is being read by another job. Under a launcher, have any wrapper or container pass on its "
+      "variables");
+}
+
 }  // namespace
 
 void Pipes::copy_and_share(Team& team, std::span<InputFile> inputs) {
@@ -92,6 +111,7 @@ void Pipes::copy_and_share(Team& team, std::span<InputFile> inputs) {
   std::vector<Offer> offers;
   for (const Copy& copy : copies_) {
     InputFile& input = inputs[copy.input];
+    if (input.origin == Origin::standard_input && copy.bytes == 0) refuse_empty_standard_input();
     if (!input.is_here()) input.examine(copy.file.duplicate(), /*holds_it_open=*/true);
     offers.push_back(
         {copy.input, copy.pipe.version(), copy.file.version(), ::getpid(), copy.file.descriptor()});
@@ -132,6 +152,7 @@ void Pipes::open_all(std::span<const InputFile> inputs) {
       if (!other.pipe.version().is_same_file(pipe.version())) continue;
       throw std::runtime_error(input.path + " is given twice, but can be read only once");
     }
+    if (input.origin == Origin::pipe) become_only_reader(pipe);
     copies_.push_back({index, std::move(pipe), File::temporary("a copy of " + input.path)});
   }
 }
