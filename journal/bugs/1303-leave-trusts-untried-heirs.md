@@ -1,4 +1,4 @@
-# Bug 1303: leavers hand the state to newcomers that may not fit (open)
+# Bug 1303: leavers hand the state to newcomers that may not fit
 
 **Found by** a review of [bug 1031](1031-drain-to-an-unfit-heir.md)'s fix, and an attempt to break that of [bug 1301](1301-sigterm-trusts-untried-heirs.md).
 
@@ -16,9 +16,12 @@ To give SIGTERM no limit had lost jobs whose retry does not restore.
 
 **Cost.** A hand-over carries up to 128 labels for each process. Reports and rulings have three more fields.
 
-**Open.** Newcomers that are left alone still end the job if they differ only in something that has no label, such as the type of a collective. If that comes after their restore, it did so after `relay drain` too, in 2 of 2 runs, and after SIGTERM in 3 of 3.
+**What that left.** Newcomers that are left alone still end the job if they differ only in something that has no label, such as the type of a collective. If that comes after their restore, it did so after `relay drain` too, in 2 of 2 runs, and after SIGTERM in 3 of 3.
 By reading, misfits can also lose a commit while any host has notice, since they are then dropped without a hand-over.
 A sole heir that is unfit ends the job, even if a fit host waits.
 That takes `leave()` by all, or SIGTERM and a program that works for 10 s without a restore. Until that restore, a run with a fit heir looks just the same, and there the leavers must go before they are killed.
 
-**Tests.** In `launcher.test_catching_up`, those from `test_also_if_an_unfit_one_comes_after_it` to `test_leave_leaves_no_part_to_unfit_heirs_alone`. `known_bugs.1303-leave_trusts_unfit_heirs` is expected to fail.
+**Tests.** In `launcher.test_catching_up`, those from `test_also_if_an_unfit_one_comes_after_it` to `test_leave_leaves_no_part_to_unfit_heirs_alone`.
+
+**Ending.** A process of another build [is refused before it applies](../1741-one-build-in-a-job.md). `launcher.test_other_builds` and `python.test_builds` take the place of the case,
+which made its other build with a variable. One build that makes other calls on one host is the program's own misuse.

@@ -2,6 +2,7 @@
 #include <string>
 
 #include "bindings.hpp"
+#include "bootstrap/program_build.hpp"
 #include "session.hpp"
 
 namespace relay::python {
@@ -77,6 +78,7 @@ auto from_roster(Result (Job::*query)(Arguments...) const) {
 }
 
 void bind_options(py::module_& module) {
+  module.def("set_own_build", &bootstrap::set_own_build);
   py::class_<PortRange>(module, "PortRange").def(py::init<std::uint16_t, std::uint16_t>());
   py::class_<JobOptions>(module, "JobOptions")
       .def(py::init())

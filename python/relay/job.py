@@ -3,6 +3,7 @@
 import atexit
 import errno
 import functools
+import hashlib
 import sys
 
 from relay import _native
@@ -24,6 +25,19 @@ def is_lack(error: object) -> bool:
 def is_own_trouble(error: object) -> bool:
     """Whether it ends one process, and says nothing against the program that the others run."""
     return is_lack(error) or isinstance(error, (KeyboardInterrupt, SystemExit))
+
+
+def _digest_of_the_script() -> str:
+    """Empty if there is no such file, as with -c, whose code is part of the command."""
+    try:
+        with open(sys.modules["__main__"].__file__ or "", "rb") as script:
+            return hashlib.sha256(script.read()).hexdigest()
+    except (KeyError, AttributeError, OSError):
+        return ""
+
+
+# As early as can be, since the file may be edited while the script runs.
+_native.set_own_build(_digest_of_the_script())
 
 
 class Job:

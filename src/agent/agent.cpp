@@ -145,8 +145,9 @@ void Agent::follow_start_up(Time now) {
   if (!outcome) return;
   // A launcher that rejoins may have a wrapper that has moved on to the next sample.
   if (command_ && *command_ != outcome->layout.command) {
-    return fail(concat("the processes on ", client_.config().node.host, " have another command or ",
-                       "RELAY_JOB_NAME than those of the running job. ", advice_on_commands));
+    return fail(concat("the processes on ", client_.config().node.host, " have ",
+                       what_differs(*command_, outcome->layout.command),
+                       " than those of the running job. ", advice_on_commands));
   }
   command_ = outcome->layout.command;
   if (std::exchange(calls_, std::nullopt)) {
@@ -463,8 +464,8 @@ std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment
     return who + " sent an enrolment that makes no sense";
   }
   if (command_ && enrolment.command != *command_) {
-    return concat(who, " has another command or RELAY_JOB_NAME than the first to join the job. ",
-                  advice_on_commands);
+    return concat(who, " has ", what_differs(enrolment.command, *command_),
+                  " than the first to join the job. ", advice_on_commands);
   }
   try {
     guest.ledger.emplace(std::move(descriptors.front()));

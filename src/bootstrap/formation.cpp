@@ -69,8 +69,9 @@ bool Formation::hear(Seat& seat, ToServer message) {
     layout_.command = enrolled_command_->first;
     if (enrolments->command == enrolled_command_->first)
       return enrol(seat, std::move(enrolments->members));
-    abandon({concat("the processes on ", seat.node.host, " have another command or RELAY_JOB_NAME ",
-                    "than those on ", enrolled_command_->second, ". ", advice_on_commands)});
+    abandon({concat("the processes on ", seat.node.host, " have ",
+                    what_differs(enrolments->command, enrolled_command_->first), " than those on ",
+                    enrolled_command_->second, ". ", advice_on_commands)});
     return true;
   }
   if (const auto* const address = std::get_if<AgentAddress>(&message))

@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "bootstrap/program_build.hpp"
 #include "channel/secret.hpp"
 #include "os/environment.hpp"
 #include "os/text.hpp"
@@ -25,6 +26,17 @@ std::string fingerprint_of_own_command() {
   for (std::string word; std::getline(file, word, '\0');) words.push_back(word);
   const std::string name = os::text_from_environment("RELAY_JOB_NAME").value_or("");
   return Secret{concat(fingerprint_of_command(words), ' ', name)}.fingerprint();
+}
+
+std::string fingerprint_of_own_program() {
+  const std::string command = fingerprint_of_own_command();
+  if (is_switched_on("RELAY_COMMANDS_DIFFER")) return command + command;
+  return command + Secret{own_build()}.fingerprint();
+}
+
+const char* what_differs(const std::string& program, const std::string& other_program) {
+  const bool has_same_command = other_program.starts_with(program.substr(0, program.size() / 2));
+  return has_same_command ? "another build of the program" : "another command or RELAY_JOB_NAME";
 }
 
 bool is_switched_on(const char* variable) {

@@ -129,7 +129,7 @@ void add_rendezvous_flags(CLI::App& command, Flags& flags) {
   // Off by default: see JobNaming, and fingerprint_of_command().
   add_switch("--rejoin", "RELAY_REJOIN", "return to the job of that name, if it is running");
   add_switch("--commands-differ", "RELAY_COMMANDS_DIFFER",
-             "the hosts or ranks run different commands");
+             "the hosts or ranks run different commands or builds");
 }
 
 bool is_a_demand_to_resume(const std::string& text) {

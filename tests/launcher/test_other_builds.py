@@ -1,0 +1,87 @@
+"""A process of another build never gets into a job, unless the job allows that."""
+
+import shutil
+import struct
+import unittest
+from pathlib import Path
+
+from test_joining import JoiningTest
+
+REFUSAL = "another build of the program.*RELAY_COMMANDS_DIFFER=1"
+# The type and the name of the ELF note that has the build id.
+BUILD_ID, OWNER = struct.pack("=I", 3), b"GNU\0"
+
+
+class OtherBuilds(JoiningTest):
+    """Every host runs ./program, in a folder of its own."""
+
+    def setUp(self):
+        super().setUp()
+        self.build = bytearray(Path(self.command[0]).read_bytes())
+        self.type_at = self.build.find(BUILD_ID + OWNER, 0, 4096)
+        self.original = self.command[0]
+        self.command = ["sh", "-c", f'cd {self.folder}/host$RELAY_NODE_RANK && exec "$@"', "-",
+                        "./program", *self.command[1:]]
+        self.install(range(4))
+
+    def install(self, hosts):
+        for host in hosts:
+            path = self.folder / f"host{host}/program"
+            path.parent.mkdir(exist_ok=True)
+            path.write_bytes(self.build)
+            shutil.copymode(self.original, path)
+
+    def rebuild(self, host):
+        if self.type_at >= 0:
+            self.build[self.type_at + len(BUILD_ID + OWNER)] ^= 1
+        else:
+            self.build += b"more"
+        self.install([host])
+
+    def assert_only_the_same_build_joins(self):
+        self.start_job(2)
+        stranger = self.knock(2, self.address_by(1))
+        self.join(3, self.address_by(1))
+        self.release()
+        self.assert_ends(6)
+        self.assertNotEqual(stranger.finish(), 0)
+        self.assertRegex(stranger.errors, REFUSAL)
+
+    def test_a_new_host_is_refused_and_the_job_goes_on(self):
+        self.rebuild(2)
+        self.assert_only_the_same_build_joins()
+
+    def test_also_if_the_linker_has_left_no_build_id(self):
+        if self.type_at >= 0:
+            self.build[self.type_at:self.type_at + len(BUILD_ID)] = bytes(len(BUILD_ID))
+        self.type_at = -1
+        self.install(range(4))
+        self.rebuild(2)
+        self.assert_only_the_same_build_joins()
+
+    def test_so_is_a_launcher_that_returns(self):
+        self.start_job(3)
+        self.crash([2])
+        self.rebuild(2)
+        self.launch(2)
+        self.assertNotEqual(self.hosts[2].finish(), 0)
+        self.assertRegex(self.hosts[2].errors, REFUSAL)
+        self.release()
+        self.assert_ends(4, failing=[2])
+
+    def test_a_job_does_not_start_with_two_builds(self):
+        self.rebuild(1)
+        for launcher in [self.start_node(host, 2, "-n", 1, *self.command) for host in range(2)]:
+            self.assertNotEqual(launcher.finish(), 0)
+            self.assertRegex(launcher.errors, REFUSAL)
+
+    def test_a_job_may_allow_it(self):
+        self.rebuild(2)
+        self.start_job(2, "--commands-differ")
+        self.join(2, self.address_by(1), "--commands-differ")
+        self.release()
+        self.assert_ends(6)
+
+
+if __name__ == "__main__":
+    unittest.main()
