@@ -99,7 +99,7 @@ class Conversation {
 
 int ask_pmi_for_size(const std::string& port, int rank) {
   try {
-    const os::Address proxy = RendezvousAddress::parse(port).resolve();
+    const os::Address proxy = RendezvousAddress::parse(port).resolve().front();
     // The proxy keeps one connection for each rank, and would forget MPI's.
     if (!is_connected_to(proxy.port())) {
       Conversation conversation{proxy};

@@ -1,5 +1,6 @@
 #include "bootstrap/rendezvous_address.hpp"
 
+#include <algorithm>
 #include <charconv>
 
 #include "bootstrap/listening.hpp"
@@ -48,11 +49,9 @@ RendezvousAddress RendezvousAddress::of_listener(const os::Address& address) {
 }
 
 os::Socket RendezvousAddress::listen() const {
-  os::Address address = resolve();
   // A host's own name often resolves to loopback there, and to something else everywhere else.
-  if (!fixed_ || !is_own(address)) {
-    address = wildcard_for(host_).with_port(port_);
-  }
+  const os::Address address =
+      fixed_ && is_own(*fixed_) ? *fixed_ : wildcard_for(host_).with_port(port_);
   auto listener = os::Socket::listen(address);
   if (!listener) {
     throw StartupError(concat("the rendezvous ", text_,
@@ -64,15 +63,15 @@ os::Socket RendezvousAddress::listen() const {
 
 std::optional<os::Socket> RendezvousAddress::listen_if_own() const {
   try {
-    if (!is_own(resolve())) return std::nullopt;
+    if (std::ranges::none_of(resolve(), is_own)) return std::nullopt;
     return listen();
   } catch (const Error&) {
     return std::nullopt;
   }
 }
 
-os::Address RendezvousAddress::resolve() const {
-  return fixed_ ? *fixed_ : os::Address::resolve(host_, port_);
+std::vector<os::Address> RendezvousAddress::resolve() const {
+  return fixed_ ? std::vector{*fixed_} : os::Address::resolve_all(host_, port_);
 }
 
 }  // namespace relay::bootstrap

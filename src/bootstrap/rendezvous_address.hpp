@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "os/socket.hpp"
 
@@ -18,14 +19,15 @@ class RendezvousAddress {
   /// The way to a listener of this process.
   static RendezvousAddress of_listener(const os::Address& address);
 
-  /// Listens on the host's address if it is numeric and this host's own, and otherwise on all.
+  /// Listens on the host's address if it is numeric and this host's own, and otherwise on all. A
+  /// name need not resolve yet.
   os::Socket listen() const;
   /// Nothing if it is another host's, or in use.
   std::optional<os::Socket> listen_if_own() const;
   /// Nothing if the host is a name.
   const std::optional<os::Address>& numeric() const { return fixed_; }
   /// May ask a name server. Throws Error if the host is unknown, which may pass.
-  os::Address resolve() const;
+  std::vector<os::Address> resolve() const;
   const std::string& to_string() const { return text_; }
 
  private:

@@ -91,39 +91,62 @@ void RendezvousClient::arrive(const Arrival& arrival) {
 }
 
 void RendezvousClient::send(const ToServer& message) {
-  if (channel_) channel_->send(wire::encode(message));
+  if (channel_ && !search_.is_probing()) channel_->send(wire::encode(message));
 }
 
 void RendezvousClient::dial(Time now) {
   try {
-    server_address_ = config_.address.resolve();
+    if (search_.is_round_over()) search_.begin_round(config_.address.resolve());
+  } catch (const Error& error) {
+    search_.note_unknown_name(error.what());
+    next_call_ = now + last_call_interval;
+    return;
+  }
+  try {
+    server_address_ = search_.call();
     channel_ = call_server(poller_, server_address_, Secret{config_.secret});
   } catch (const Error& error) {
-    last_obstacle_ = error.what();
+    return move_on(error.what(), now);
   }
+  if (!channel_) return move_on("nobody listens", now);
   // The answer may be long in coming, and if the far end's one reset is lost only a probe tells.
-  if (channel_) channel_->socket().keep_alive(probe_interval);
+  channel_->socket().keep_alive(probe_interval);
   send(config_.node);
   for (const Arrival& arrival : arrivals_) send(arrival);
-  next_call_ = now + (channel_ ? patience_with_a_silent_host : last_call_interval);
+  next_call_ = now + patience_with_a_silent_host;
 }
 
 void RendezvousClient::keep_calling(Time now) {
-  if (now >= next_call_ && (!channel_ || channel_->state() == Channel::State::connecting)) {
+  if (is_open() && search_.is_probing()) {
+    search_.note_answer();
     channel_.reset();
-    dial(now);
+    next_call_ = now;
   }
+  if (channel_ && channel_->state() == Channel::State::connecting && now >= next_call_)
+    move_on("no answer", now);
+  if (!channel_ && !is_settled_ && now >= next_call_) dial(now);
   if (!channel_ || !channel_->is_closed()) return;
   if (config_.is_invited && was_reached_)
     return blame_node_zero("rank 0 or its agent has gone before the job formed");
-  if (channel_->state() == Channel::State::denied && !config_.is_invited) {
-    return fail(
-        {concat("the rendezvous ", config_.address.to_string(),
-                " has a different secret, is of another version, or is not Relay. Give every "
-                "launcher the same RELAY_SECRET or --secret-file, and compare `relay --version`")});
+  if (channel_->state() == Channel::State::denied) {
+    was_denied_ = true;
+    return move_on("a stranger answers", now);
   }
-  last_obstacle_ = channel_->state() == Channel::State::refused ? "nobody listens" : "no answer";
+  move_on(channel_->state() == Channel::State::refused ? "nobody listens" : "no answer", now);
+}
+
+void RendezvousClient::move_on(std::string obstacle, Time now) {
   channel_.reset();
+  search_.note_failure(std::move(obstacle));
+  next_call_ = now;
+  if (!search_.is_round_over()) return;
+  if (std::exchange(was_denied_, false) && !config_.is_invited) {
+    return fail({concat(
+        "the rendezvous ", config_.address.to_string(),
+        " has a different secret, is of another version, or is not Relay (", search_.describe(),
+        "). Give every "
+        "launcher the same RELAY_SECRET or --secret-file, and compare `relay --version`")});
+  }
   next_call_ = now + call_interval_;
   call_interval_ = std::min(2 * call_interval_, last_call_interval);
 }
@@ -194,7 +217,7 @@ bool RendezvousClient::accept_placement(const Placement& placement) {
 
 void RendezvousClient::watch_the_clock(Time now) {
   if (now < timeout_) return;
-  if (channel_ && channel_->state() == Channel::State::open && !has_given_up_) {
+  if (is_open() && !has_given_up_) {
     send(GivingUp{});
     has_given_up_ = true;
     timeout_ = now + patience_for_the_names;
@@ -203,13 +226,13 @@ void RendezvousClient::watch_the_clock(Time now) {
   if (config_.is_invited) {
     return blame_node_zero(
         concat("the agent on ", config_.node.host, " timed out calling rank 0's at ",
-               config_.address.to_string(), " (", last_obstacle_,
+               config_.address.to_string(), " (", search_.describe(),
                "). If rank 0 is in Job::join(), set RELAY_INTERFACE to a network that all hosts "
                "share. If it is only slow, raise RELAY_STARTUP_TIMEOUT_S"));
   }
   if (config_.node.is_joining) {
     return fail({concat("timed out with no running job at ", config_.address.to_string(), " (",
-                        last_obstacle_,
+                        search_.describe(),
                         "). `relay status` on any of its hosts gives an address for --join")});
   }
   if (!other_job_.empty() && !placement_) {
@@ -217,9 +240,10 @@ void RendezvousClient::watch_the_clock(Time now) {
                                   ". ", advice_to_name_the_job));
   }
   const std::string or_over = concat(". Or the job of this name is over. ", advice_on_spent_names);
-  blame_node_zero(concat("timed out with node rank 0 missing (",
-                         channel_ && has_given_up_ ? "no answer" : last_obstacle_, " at ",
-                         config_.address.to_string(),
+  const std::string obstacles = channel_ && has_given_up_
+                                    ? concat("no answer at ", server_address_.to_string())
+                                    : search_.describe();
+  blame_node_zero(concat("timed out with node rank 0 missing (", obstacles,
                          "). Check that its launcher runs, or raise --startup-timeout",
                          config_.node.is_name_spent ? or_over : ""));
 }

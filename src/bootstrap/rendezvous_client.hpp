@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "bootstrap/address_search.hpp"
 #include "bootstrap/messages.hpp"
 #include "bootstrap/name_record.hpp"
 #include "bootstrap/rendezvous_address.hpp"
@@ -49,9 +50,7 @@ class RendezvousClient {
   Time deadline() const;
 
   const Config& config() const { return config_; }
-  bool has_reached_server() const {
-    return placement_ || (channel_ && channel_->state() == Channel::State::open);
-  }
+  bool has_reached_server() const { return placement_ || (is_open() && !search_.is_probing()); }
   const std::optional<Directory>& directory() const { return directory_; }
   const std::optional<Placement>& placement() const { return placement_; }
   /// Once placed: the address by which other hosts can reach this one.
@@ -67,7 +66,10 @@ class RendezvousClient {
   void fail(StartFailure failure);
 
  private:
+  bool is_open() const { return channel_ && channel_->state() == Channel::State::open; }
   void dial(Time now);
+  /// Gives up the call, and makes the next at once unless the round is over.
+  void move_on(std::string obstacle, Time now);
   void keep_calling(Time now);
   /// Returns whether the message made sense.
   bool handle(FromServer message);
@@ -84,7 +86,9 @@ class RendezvousClient {
   std::unique_ptr<Channel> channel_;
   Time next_call_;
   Duration call_interval_;
-  std::string last_obstacle_ = "no answer";
+  AddressSearch search_;
+  /// By some address of this round.
+  bool was_denied_ = false;
   /// Says that another job was found there, if one was.
   std::string other_job_;
 

@@ -46,16 +46,26 @@ void RendezvousWatch::say_ended_well() {
 void RendezvousWatch::call(Time now, const Roster& running) {
   deadline_ = now + patience_with_a_silent_host;
   look_up_the_name(now);
-  if (!config_.address) return;
+  const auto address = choose_address();
+  if (!address) return;
   try {
-    channel_ = call_server(poller_, *config_.address, config_.secret);
-  } catch (const os::Exhausted&) {
+    channel_ = call_server(poller_, *address, config_.secret);
+  } catch (const Error&) {
     // The job can do without this call, and there will be another.
   }
   if (!channel_) return;
   watch_the_host();
   config_.node.job = RunningJob{config_.layout.run_id, running.generation};
   channel_->send(wire::encode(ToServer{config_.node}));
+}
+
+/// The one that has worked, while the name still has it. Otherwise each in turn.
+std::optional<os::Address> RendezvousWatch::choose_address() {
+  const bool is_still_good =
+      config_.address &&
+      std::ranges::count(addresses_, config_.address->ip(), &os::Address::ip) > 0;
+  if (is_still_good || addresses_.empty()) return config_.address;
+  return addresses_[call_count_++ % addresses_.size()];
 }
 
 /// Its host may come back at another address. A name server that is down must not hold up the
@@ -67,14 +77,15 @@ void RendezvousWatch::look_up_the_name(Time now) {
   }
   try {
     if (lookup_.valid() && lookup_.wait_for(0s) == std::future_status::ready)
-      config_.address = lookup_.get();
+      addresses_ = lookup_.get();
     if (lookup_.valid() || now < next_lookup_) return;
     next_lookup_ = now + lookup_interval;
-    std::packaged_task<os::Address()> task{[name = config_.rendezvous] { return name.resolve(); }};
+    std::packaged_task<std::vector<os::Address>()> task{
+        [name = config_.rendezvous] { return name.resolve(); }};
     lookup_ = task.get_future();
     std::thread{std::move(task)}.detach();
   } catch (const std::exception&) {
-    // The last address stays, and there will be another try.
+    // The last addresses stay, and there will be another try.
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <future>
 #include <memory>
+#include <vector>
 
 #include "bootstrap/messages.hpp"
 #include "bootstrap/rendezvous_address.hpp"
@@ -36,6 +37,7 @@ class RendezvousWatch {
   void call(Time now, const Roster& running);
   /// Returns whether the channel is of any more use.
   bool listen(Time now, const Roster* running);
+  std::optional<os::Address> choose_address();
   void look_up_the_name(Time now);
   void watch_the_host();
   Duration draw_interval() const;
@@ -45,7 +47,10 @@ class RendezvousWatch {
   std::unique_ptr<Channel> channel_;
   /// When to give up a call that is still connecting, or to make the next.
   Time deadline_ = never;
-  std::future<os::Address> lookup_;
+  /// Those that the name last had.
+  std::vector<os::Address> addresses_;
+  std::size_t call_count_ = 0;
+  std::future<std::vector<os::Address>> lookup_;
   Time next_lookup_{};
   bool has_ended_well_ = false;
 };

@@ -63,17 +63,26 @@ std::optional<Address> Address::parse(const std::string& ip, std::uint16_t port)
 }
 
 Address Address::resolve(const std::string& host, std::uint16_t port) {
-  if (auto numeric = parse(host, port)) return *numeric;
+  return resolve_all(host, port).front();
+}
+
+std::vector<Address> Address::resolve_all(const std::string& host, std::uint16_t port) {
+  if (auto numeric = parse(host, port)) return {*numeric};
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   if (const int code = ::getaddrinfo(host.c_str(), nullptr, &hints, &found); code != 0) {
     throw Error(concat("could not find the address of \"", host, "\": ", ::gai_strerror(code)));
   }
   const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner{found, ::freeaddrinfo};
-  const addrinfo* chosen = found;
-  while (chosen->ai_family != AF_INET && chosen->ai_next != nullptr) chosen = chosen->ai_next;
-  if (chosen->ai_family != AF_INET) chosen = found;
-  return Address{chosen->ai_addr, chosen->ai_addrlen}.with_port(port);
+  std::vector<Address> addresses;
+  for (const addrinfo* each = found; each != nullptr; each = each->ai_next) {
+    const Address address = Address{each->ai_addr, each->ai_addrlen}.with_port(port);
+    if (std::ranges::count(addresses, address.ip(), &Address::ip) == 0)
+      addresses.push_back(address);
+  }
+  std::ranges::stable_sort(addresses, {},
+                           [](const Address& each) { return each.family() != AF_INET; });
+  return addresses;
 }
 
 Address Address::local(const std::string& name) {

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 namespace relay::os {
 
@@ -18,6 +19,8 @@ class Address {
   static std::optional<Address> parse(const std::string& ip, std::uint16_t port);
   /// A name or a numeric address, preferring IPv4. Throws Error if it is unknown.
   static Address resolve(const std::string& host, std::uint16_t port);
+  /// All of its addresses, with those of IPv4 first.
+  static std::vector<Address> resolve_all(const std::string& host, std::uint16_t port);
   /// A name in Linux's abstract namespace, which disappears with its socket.
   static Address local(const std::string& name);
 

@@ -1,5 +1,7 @@
-"""Hosts that meet by a name which means loopback on its own host, or whose address changes."""
+"""Hosts that meet by a name which means loopback on its own host, comes late, or has an address
+that changes or leads nowhere."""
 
+import os
 from pathlib import Path
 
 from site_harness import BIN, BRIEFLY, HOSTS, SiteTest, main, on_host, shell, wait_until
@@ -12,14 +14,17 @@ def launcher(node):
             "--rendezvous", "node1:7000"]
 
 
-def add_ipv6():
+def prepare_names():
     for number, host in enumerate(HOSTS, 1):
         shell(f"ip -n {host} address add fd00:77::{number}/64 dev eth0 nodad")
+    Path("/run/nsswitch.conf").write_text("hosts: files\n")
+    shell("mount --bind /run/nsswitch.conf /etc/nsswitch.conf")
     Path("/run/debian-hosts").write_text("127.0.0.1 localhost\n127.0.1.1 node1\n")
 
 
-def name_first_host(address):
-    Path("/run/hosts").write_text(f"127.0.0.1 localhost\n{address} node1\n")
+def name_first_host(*addresses):
+    lines = "".join(f"{address} node1\n" for address in addresses)
+    Path("/run/hosts").write_text(f"127.0.0.1 localhost\n{lines}")
 
 
 def with_debians_line(host):
@@ -47,7 +52,52 @@ class LoopbackOnIpv6(SiteTest):
                                         PMI_SIZE="3", **JOB) for rank, host in enumerate(HOSTS)])
 
 
+class Searching(SiteTest):
+    environment = {"RESOLV_MULTI": "on"}
+    # Every host has this one, as it would on docker0.
+    EVERYWHERE = "172.17.0.1"
+
+    def setUp(self):
+        super().setUp()
+        for host in HOSTS:
+            shell(f"ip -n {host} address add {self.EVERYWHERE}/32 dev lo")
+            self.addCleanup(shell, f"ip -n {host} address del {self.EVERYWHERE}/32 dev lo")
+
+    def launch(self, node, *flags):
+        return self.start(*on_host(HOSTS[node]), *launcher(node), *flags, *BRIEFLY, **JOB)
+
+    def assert_one_job(self, runs):
+        for run in runs:
+            self.succeed(run)
+        self.check_verified(runs[0], (3, 3))
+
+    def test_the_name_may_come_after_the_launchers(self):
+        name_first_host()
+        runs = [self.launch(node) for node in range(3)]
+        wait_until(lambda: b"could not find" in os.pread(runs[0].log.fileno(), 4096, 0), "it looked")
+        name_first_host("10.1.0.1")
+        self.assert_one_job(runs)
+
+    def test_the_first_address_may_be_every_hosts_own(self):
+        name_first_host(self.EVERYWHERE, "10.1.0.1")
+        self.assert_one_job([self.launch(node) for node in range(3)])
+
+    def test_also_under_another_launcher(self):
+        name_first_host(self.EVERYWHERE, "10.1.0.1")
+        self.assert_one_job([self.start(*on_host(host), *BRIEFLY, PMI_RANK=str(rank), PMI_SIZE="3",
+                                        **JOB) for rank, host in enumerate(HOSTS)])
+
+    def test_a_timeout_names_every_address(self):
+        name_first_host(self.EVERYWHERE, "10.1.0.1")
+        run = self.launch(1, "--startup-timeout", 2).finish()
+        self.assertNotEqual(run.code, 0)
+        for address in (self.EVERYWHERE, "10.1.0.1"):
+            self.assertIn(f"nobody listens at {address}:7000", run.output)
+
+
 class NewAddress(SiteTest):
+    environment = {"RESOLV_MULTI": "on"}
+
     def launch(self, node):
         return self.start(*on_host(HOSTS[node]), *launcher(node), "sh", "-c",
                           'exec "$0" . >>events', BIN / "launcher-puppet", **JOB)
@@ -57,6 +107,12 @@ class NewAddress(SiteTest):
         wait_until(lambda: events.exists() and events.read_text().count(text) == count, text)
 
     def test_node_rank_0_rejoins_under_its_old_name(self):
+        self.rejoin_at("10.1.0.51")
+
+    def test_also_if_that_now_has_a_first_address_where_nobody_listens(self):
+        self.rejoin_at("127.0.1.1", "10.1.0.51")
+
+    def rejoin_at(self, *addresses):
         shell("ip -n node1 address add 10.1.0.50/24 dev eth0")
         name_first_host("10.1.0.50")
         first, *_ = [self.launch(node) for node in range(3)]
@@ -65,9 +121,10 @@ class NewAddress(SiteTest):
         first.finish()
         shell("""ip -n node1 address del 10.1.0.50/24 dev eth0
                  ip -n node1 address add 10.1.0.51/24 dev eth0""")
-        name_first_host("10.1.0.51")
+        self.addCleanup(shell, "ip -n node1 address del 10.1.0.51/24 dev eth0")
+        name_first_host(*addresses)
         self.launch(0)
         self.await_events('"must_apply":true', 1)
 
 
-main(add_ipv6)
+main(prepare_names)

@@ -31,6 +31,15 @@ constexpr Duration pause_after_failed_spawn = 2s;
 /// A line names no more processes than this.
 constexpr std::size_t most_named = 8;
 
+/// A pod's name may come later. But if it is misspelt, node rank 0 learns only that nobody calls.
+void warn_if_unknown(const bootstrap::RendezvousAddress& rendezvous) {
+  try {
+    rendezvous.resolve();
+  } catch (const Error& error) {
+    os::log(os::LogLevel::warn, error.what(), ". Node rank 0 waits for the others all the same");
+  }
+}
+
 }  // namespace
 
 Launcher::Launcher(RunOptions options)
@@ -97,8 +106,10 @@ Agent::Config Launcher::agent_config() {
   config.rendezvous.node.is_joining = options_.is_joining;
   config.recovery_time = options_.recovery_time;
   config.own_port = options_.join_port;
-  if (options_.node_rank == 0 && !options_.is_joining)
+  if (options_.node_rank == 0 && !options_.is_joining) {
     config.rendezvous_listener = options_.address.listen();
+    warn_if_unknown(options_.address);
+  }
   return config;
 }
 
