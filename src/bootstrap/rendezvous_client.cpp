@@ -257,6 +257,10 @@ void RendezvousClient::blame_node_zero(const std::string& explanation) {
 
 void RendezvousClient::fail(StartFailure failure) {
   failure.message = explain(failure);
+  const std::string overflow =
+      os::describe_overflow(neighbours_at_first_, os::read_neighbour_tables());
+  if (!overflow.empty())
+    failure.message += concat(failure.message.ends_with('.') ? " " : ". ", overflow);
   failure_ = std::move(failure);
   is_settled_ = true;
 }

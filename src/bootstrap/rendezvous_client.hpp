@@ -12,6 +12,7 @@
 #include "bootstrap/name_record.hpp"
 #include "bootstrap/rendezvous_address.hpp"
 #include "channel/channel.hpp"
+#include "os/neighbour_table.hpp"
 
 namespace relay::bootstrap {
 
@@ -91,6 +92,7 @@ class RendezvousClient {
   bool was_denied_ = false;
   /// Says that another job was found there, if one was.
   std::string other_job_;
+  std::vector<os::NeighbourTable> neighbours_at_first_ = os::read_neighbour_tables();
 
   Time timeout_ = never;
   bool was_reached_ = false;
