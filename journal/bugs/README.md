@@ -484,4 +484,4 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1547](1547-many-handlers-overflow-in-a-pause.md) | A pause overflows a later mailbox to which several handlers send (open) |
 | [1600](1600-losses-put-off-the-pause-limit.md) | A little packet loss keeps the pause limit from striking (open) |
 | [1503](1503-drain-behind-a-dead-path.md) | The drain of one end of a dead path costs both ends (open) |
-| [1562](1562-first-hosts-all-return-at-once.md) | If all of a job's first hosts return at once, they don't find it (open) |
+| [1562](1562-first-hosts-all-return-at-once.md) | If all of a job's first hosts return at once, they don't find it |

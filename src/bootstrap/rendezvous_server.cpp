@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "bootstrap/entrance.hpp"
+#include "bootstrap/rendezvous_watch.hpp"
 #include "os/log.hpp"
 #include "os/sweep.hpp"
 
@@ -28,7 +29,9 @@ RendezvousServer::RendezvousServer(os::Poller& poller, os::Socket listener, cons
       identity_(std::move(expecting.identity)),
       seats_(expecting.node_count),
       min_nodes_(expecting.min_nodes),
-      formation_(seats_, expecting.job_size, expecting.min_nodes, expecting.startup_timeout) {}
+      formation_(seats_, expecting.job_size, expecting.min_nodes, expecting.startup_timeout),
+      patience_for_witnesses_(
+          std::min(round_of_calls(expecting.node_count), expecting.startup_timeout / 2)) {}
 
 void RendezvousServer::step(Time now) {
   // Seats first, so that a launcher that has gone is not mistaken for its successor's twin.
@@ -44,7 +47,9 @@ void RendezvousServer::step(Time now) {
   sweep(claims_, [&](Claim& claim) { return settle(claim, now); });
   next_review_ = claims_.empty() ? never : now + review_interval;
 
-  if (has_formed_) return;
+  if (witnesses_due_ == never) witnesses_due_ = now + patience_for_witnesses_;
+  is_awaiting_witnesses_ = awaits_witnesses(now);
+  if (has_formed_ || is_awaiting_witnesses_) return;
   formation_.step(now);
   if (formation_.phase() != Phase::formed) return;
   layout_ = formation_.layout();
@@ -53,8 +58,9 @@ void RendezvousServer::step(Time now) {
 }
 
 Time RendezvousServer::deadline() const {
+  const Time of_formation = is_awaiting_witnesses_ ? witnesses_due_ : formation_.deadline();
   return std::min({takes_calls_ ? reception_.deadline() : never, next_review_,
-                   has_formed_ ? never : formation_.deadline()});
+                   has_formed_ ? never : of_formation});
 }
 
 void RendezvousServer::note_roster(const Roster& roster) {
@@ -258,6 +264,12 @@ bool RendezvousServer::note_descriptor(const Seat& seat, JobDescriptor descripto
 void RendezvousServer::vacate(Seat& seat) {
   seat.channel.reset();
   if (!has_formed_) formation_.note_gone(seat);
+}
+
+/// Hosts that have joined hold no seat, so all seats can be taken while their job still runs.
+bool RendezvousServer::awaits_witnesses(Time now) const {
+  return phase() == Phase::announcing && now < witnesses_due_ &&
+         std::ranges::any_of(seats_, [](const Seat& seat) { return seat.node.is_name_spent; });
 }
 
 /// Those who were waiting for a new job claim their seats again, this time in the running one.

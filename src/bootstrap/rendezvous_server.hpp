@@ -82,6 +82,8 @@ class RendezvousServer {
   void vacate(Seat& seat);
 
   Phase phase() const { return has_formed_ ? Phase::formed : formation_.phase(); }
+  /// Whether it is too early to say that a name's job is over.
+  bool awaits_witnesses(Time now) const;
   void resume_job(Time now);
   void enter_formed_phase();
 
@@ -94,6 +96,10 @@ class RendezvousServer {
   std::list<Seat> witnesses_;
   int min_nodes_;
   Formation formation_;
+  Duration patience_for_witnesses_;
+  /// That long after the first step.
+  Time witnesses_due_ = never;
+  bool is_awaiting_witnesses_ = false;
   bool has_formed_ = false;
   bool takes_calls_ = true;
   std::list<Claim> claims_;

@@ -16,7 +16,16 @@ constexpr Duration shortest_interval = 500ms;
 constexpr Duration patience_with_a_silent_host = 900ms;
 constexpr Duration lookup_interval = 2s;
 
+Duration mean_interval(int node_count) {
+  return std::max(shortest_interval, node_count * interval_for_each_node);
+}
+
 }  // namespace
+
+Duration round_of_calls(int node_count) {
+  // The first turn may go to finding the old connection dead, or to looking up the name.
+  return 2 * (mean_interval(node_count) * 3 / 2 + patience_with_a_silent_host);
+}
 
 RendezvousWatch::RendezvousWatch(os::Poller& poller, Config config,
                                  std::unique_ptr<Channel> channel)
@@ -108,8 +117,7 @@ void RendezvousWatch::watch_the_host() {
 
 /// At random, since all the nodes lose the rendezvous at the same moment.
 Duration RendezvousWatch::draw_interval() const {
-  const Duration mean =
-      std::max(shortest_interval, config_.node.node_count * interval_for_each_node);
+  const Duration mean = mean_interval(config_.node.node_count);
   return mean / 2 + Duration{random_number() % static_cast<std::uint64_t>(mean.count())};
 }
 

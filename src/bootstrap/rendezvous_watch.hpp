@@ -12,6 +12,9 @@
 
 namespace relay::bootstrap {
 
+/// Within this time, every launcher of a running job of that many has called a new rendezvous.
+Duration round_of_calls(int node_count);
+
 class RendezvousWatch {
  public:
   struct Config {

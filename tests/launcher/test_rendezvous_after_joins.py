@@ -1,10 +1,14 @@
 """Launchers can come back by the rendezvous, whichever way the others have come in."""
 
+import re
+import signal
 import time
 import unittest
+from pathlib import Path
 
 from harness import SECRET, TIME_TO_APPLY_S, LauncherTest
-from programs import new_job, reserve_port
+from programs import new_job, reserve_port, wait_until
+from test_joining import JoiningTest
 
 
 class AfterJoins(LauncherTest):
@@ -42,6 +46,33 @@ class AfterJoins(LauncherTest):
     def test_a_node_rank_0_that_joins_opens_the_rendezvous_again(self):
         self.replace(0, self.join)
         self.replace(1, self.launch)
+
+
+class OnlyLaterHostsAreLeft(JoiningTest):
+    def test_all_the_first_hosts_return_at_once(self):
+        remembering = new_job() | {"RELAY_JOB_NAME": "job"}
+        self.start_job(2, **remembering)
+        self.join(2, self.address_by(1))
+        self.hold("making", 2, range(3))
+        self.release()
+        self.wait_for("held making 2", range(3))
+        self.crash([0, 1])
+        # So that its next call comes only after both seats are taken.
+        self.send(signal.SIGSTOP, [2])
+        for host in 0, 1:
+            self.launch(host, **remembering)
+        wait_until(lambda: callers_of(self.port) >= 2 or self.hosts[0].errors, "both have called")
+        self.send(signal.SIGCONT, [2])
+        for host in 0, 1:
+            wait_until(lambda: re.search("waits for a regroup|no job", self.hosts[host].errors),
+                       "it has had its answer")
+            self.assertNotIn("no job to rejoin", self.hosts[host].errors)
+
+
+def callers_of(port):
+    """How many established connections lead to that port of this host."""
+    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
+    return sum(row[1].endswith(f":{port:04X}") and row[3] == "01" for row in rows)
 
 
 if __name__ == "__main__":
