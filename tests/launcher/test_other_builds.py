@@ -45,7 +45,7 @@ class OtherBuilds(JoiningTest):
         self.release()
         self.assert_ends(6)
         self.assertNotEqual(stranger.finish(), 0)
-        self.assertRegex(stranger.errors, REFUSAL)
+        self.assertRegex(stranger.lines(1)[0], REFUSAL)
 
     def test_a_new_host_is_refused_and_the_job_goes_on(self):
         self.rebuild(2)
@@ -65,15 +65,15 @@ class OtherBuilds(JoiningTest):
         self.rebuild(2)
         self.launch(2)
         self.assertNotEqual(self.hosts[2].finish(), 0)
-        self.assertRegex(self.hosts[2].errors, REFUSAL)
         self.release()
         self.assert_ends(4, failing=[2])
+        self.assertRegex(self.log, REFUSAL)
 
     def test_a_job_does_not_start_with_two_builds(self):
         self.rebuild(1)
         for launcher in [self.start_node(host, 2, "-n", 1, *self.command) for host in range(2)]:
             self.assertNotEqual(launcher.finish(), 0)
-            self.assertRegex(launcher.errors, REFUSAL)
+            self.assertRegex(launcher.lines(1)[0], REFUSAL)
 
     def test_a_job_may_allow_it(self):
         self.rebuild(2)
