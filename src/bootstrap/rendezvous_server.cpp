@@ -160,7 +160,7 @@ std::optional<std::string> RendezvousServer::objection_to(const Announcement& no
   }
   if (const auto trouble = seats_[node.node_rank].trouble; trouble && !node.may_rejoin) {
     return concat("the job of this name has started without node rank ", node.node_rank, ", which ",
-                  to_string(*trouble), ". To be admitted at its next regroup, give --rejoin or ",
+                  to_string(*trouble), ". To be admitted at a regroup, give --rejoin or ",
                   "RELAY_REJOIN=1. ", advice_on_spent_names);
   }
   if (!node.job && !node.may_rejoin) {

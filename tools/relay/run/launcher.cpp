@@ -54,7 +54,7 @@ int Launcher::run() {
   if (!agent_.failure() && !ending_signal_) start_children();
   if (options_.is_joining && !children_.is_empty()) {
     os::write_log_line(concat(os::host_name(),
-                              " has found the job, and is admitted at its next commit or regroup, "
+                              " has found the job, and applies for its next commit or regroup, "
                               "with those ranks of node rank ",
                               options_.node_rank, " that no other launcher has"));
   }
