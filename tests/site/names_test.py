@@ -74,7 +74,7 @@ class Searching(SiteTest):
     def test_the_name_may_come_after_the_launchers(self):
         name_first_host()
         runs = [self.launch(node) for node in range(3)]
-        wait_until(lambda: b"could not find" in os.pread(runs[0].log.fileno(), 4096, 0), "it looked")
+        wait_until(lambda: b"could not find" in os.pread(runs[0].log.fileno(), 999, 0), "it looked")
         name_first_host("10.1.0.1")
         self.assert_one_job(runs)
 
