@@ -5,7 +5,8 @@ import unittest
 
 import programs
 
-SCRIPT = "import relay\nprint(relay.Job.join().size)\n"
+# One write, so that the ranks' lines do not mix.
+SCRIPT = "import os, relay\nos.write(1, b'%d\\n' % relay.Job.join().size)\n"
 
 
 class Builds(unittest.TestCase):
