@@ -458,7 +458,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1300](1300-starved-majority-aborts.md) | A job was aborted if most of its processes lacked memory or descriptors |
 | [1301](1301-sigterm-trusts-untried-heirs.md) | Hosts with notice left the job to heirs that could not restore |
 | [1302](1302-newcomers-end-a-job-without-checkpoints.md) | New hosts could outvote a job that has no `Checkpoints` (a limit) |
-| [1303](1303-leave-trusts-untried-heirs.md) | Leavers hand the state to newcomers that may not fit (open) |
+| [1303](1303-leave-trusts-untried-heirs.md) | Leavers hand the state to newcomers that may not fit |
 | [1420](1420-dropped-process-gets-no-advice.md) | A process that was dropped for a shortage did not say what to do |
 | [1421](1421-pipeline-passes-for-a-circle.md) | A pipeline of three mailboxes overflowed |
 | [1422](1422-queue-for-a-hall-passes-for-a-circle.md) | A queue for a hall passed for a circle |
@@ -484,5 +484,5 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1547](1547-many-handlers-overflow-in-a-pause.md) | A pause overflows a later mailbox to which several handlers send (open) |
 | [1600](1600-losses-put-off-the-pause-limit.md) | A little packet loss keeps the pause limit from striking (open) |
 | [1503](1503-drain-behind-a-dead-path.md) | The drain of one end of a dead path costs both ends |
-| [1562](1562-first-hosts-all-return-at-once.md) | If all of a job's first hosts return at once, they don't find it (open) |
 | [1721](1721-refused-memory-crashes-recovery.md) | A refusal of memory came out of `run_with_recovery` as an exception |
+| [1562](1562-first-hosts-all-return-at-once.md) | If all of a job's first hosts return at once, they don't find it |
