@@ -23,7 +23,7 @@ class TcpSource final : public StreamSource {
   std::optional<Connection> take() override {
     auto connection = redialer_->has_news() ? redialer_->take() : std::nullopt;
     if (!connection) return std::nullopt;
-    return Connection{sockets_.make_stream(std::move(connection->socket)), connection->sequences};
+    return Connection{sockets_.make_stream(std::move(connection->socket)), connection->sequences, connection->is_detour};
   }
 
  private:

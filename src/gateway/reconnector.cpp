@@ -8,6 +8,8 @@ namespace {
 
 /// A connection that is answered at this age works, even if the peer's program is busy.
 constexpr Duration age_of_a_proven_connection = 2s;
+/// On a detour it is the third that answers, and resets the connection if it gets no further.
+constexpr Duration age_of_a_proven_detour = 10s;
 /// Time enough to stall and be replaced. Any more was a pause or a cut, which others judge.
 constexpr Duration longest_failure = 5s;
 /// On a lossy path a few fail in a row by chance, and can take up a short timeout.
@@ -18,20 +20,21 @@ constexpr int fewest_failures = 4;
 void Reconnector::note_health(Stream::Health health, Time now) {
   is_stalled_ = health == Stream::Health::stalled;
   if (health == Stream::Health::sound && transport_.breakage() == LinkFault::none &&
-      now >= connected_at_ + age_of_a_proven_connection) {
+      now >= proven_at_) {
     forget_failures();
   }
 }
 
 bool Reconnector::step(bool is_needed, Time now) {
-  const bool is_broken = transport_.breakage() != LinkFault::none;
   if (auto connection = source_->take()) {
-    if (is_broken || is_stalled_) count_failure(now);
+    count_failure(now);
     transport_.switch_to(std::move(connection->stream), connection->sequences);
     connected_at_ = now;
+    proven_at_ = now + (connection->is_detour ? age_of_a_proven_detour : age_of_a_proven_connection);
     has_asked_ = is_stalled_ = false;
     return true;
   }
+  const bool is_broken = transport_.breakage() != LinkFault::none;
   if (is_broken) transport_.hang_up();
 
   // A peer that lets go in good order breaks the connection, but never stalls it.

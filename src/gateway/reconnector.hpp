@@ -29,6 +29,7 @@ class Reconnector {
   bool step(bool is_needed, Time now);
 
  private:
+  /// For a connection that is being replaced.
   void count_failure(Time now);
   void forget_failures();
 
@@ -39,6 +40,7 @@ class Reconnector {
   bool has_asked_ = false;
   bool is_stalled_ = false;
   Time connected_at_{};
+  Time proven_at_{};
 
   // Since anything was last gained.
   RunningTotal confirmed_total_ = 0;

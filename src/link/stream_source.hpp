@@ -15,6 +15,7 @@ class StreamSource {
   struct Connection {
     std::unique_ptr<Stream> stream;
     FrameSequences sequences;
+    bool is_detour = false;
   };
 
   StreamSource() = default;

@@ -100,7 +100,7 @@ class Damage(Scenario):
         self.start_load()
         self.wait_for_items(0, 1)
         first_connections = self.connections(0, 1)
-        self.drop(0, "meta l4proto tcp meta length gt 400 numgen inc mod 50 0 counter",
+        self.drop(0, "ip protocol tcp meta length gt 400 numgen inc mod 50 0 counter",
                   "@th,2048,32 set 0x5eedbeef")
         self.wait_until(lambda: self.matches(0) >= 20, "many packets are damaged")
         self.assertNotEqual(self.connections(0, 1).keys(), first_connections.keys())
