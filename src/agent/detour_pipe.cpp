@@ -15,15 +15,7 @@ constexpr std::size_t buffer_bytes = 32 << 10;
 /// So that one busy detour does not hold up the others.
 constexpr int most_transfers_in_a_step = 16;
 constexpr std::chrono::seconds look_interval = 1s;
-/// Longer than an end waits for its own leg, since giving up here ends the old connection before a
-/// new one stands.
-constexpr Duration longest_silence = 4s;
-
-/// The probes of a full peer grow far apart, so one that has just left proves nothing.
-bool is_silent(const os::Socket& socket) {
-  const os::PeerSigns signs = socket.peer_signs();
-  return signs.tries >= 2 && signs.silence >= longest_silence;
-}
+constexpr Duration longest_back_off = 4s;
 
 }  // namespace
 
@@ -55,7 +47,7 @@ bool DetourPipe::step(Time now) try {
   const std::array flows{pass_on(to_caller_, to_target_), pass_on(to_target_, to_caller_)};
   if (std::ranges::count(flows, Flow::ended) > 0) return false;
   if (now >= next_look_) {
-    if (is_silent(to_caller_.socket) || is_silent(to_target_.socket)) return false;
+    if (to_caller_.has_stalled(now) || to_target_.has_stalled(now)) return false;
     next_look_ = now + look_interval;
   }
   next_step_ = std::ranges::count(flows, Flow::has_more) > 0 ? now : next_look_;
@@ -63,6 +55,10 @@ bool DetourPipe::step(Time now) try {
 } catch (const std::exception&) {
   // The poller has no memory for a leg.
   return false;
+}
+
+bool DetourPipe::Leg::has_stalled(Time now) {
+  return stall_detector.look(socket.peer_signs(), now) == Stream::Health::stalled;
 }
 
 bool DetourPipe::call_target(Time now) {
@@ -87,7 +83,7 @@ void DetourPipe::open(Leg& leg) {
                         os::Readiness::Interest::reading_and_writing);
   leg.socket.keep_alive(look_interval);
   leg.socket.retry_steadily();
-  leg.socket.limit_back_off(longest_silence);
+  leg.socket.limit_back_off(longest_back_off);
   // A paused end may have no room for any time.
   leg.socket.retry_for(Duration::max());
   leg.socket.limit_unsent(buffer_bytes);

@@ -1,7 +1,7 @@
 // One detour, at its third host: it calls the target, answers the caller, and then passes bytes
 // both ways without looking at them.
 //
-// Each end's kernel sees only its own leg. So when either leg breaks or falls silent, both are
+// Each end's kernel sees only its own leg. So when either leg breaks or stalls, both are
 // reset, and the ends dial again. An end that is only paused still acknowledges, and is waited for.
 #pragma once
 
@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "channel/channel.hpp"
+#include "link/stall_detector.hpp"
 
 namespace relay {
 
@@ -30,12 +31,17 @@ class DetourPipe {
 
  private:
   struct Leg {
+    bool has_stalled(Time now);
+
     os::Socket socket;
     std::optional<os::Readiness> readiness;
     std::vector<std::byte> buffer;
     /// What has come on this leg, and the other has yet to take.
     std::span<const std::byte> waiting;
     bool has_finished = false;
+    /// It waits longer than an end does for its own leg, since giving up here ends the old
+    /// connection before a new one stands.
+    StallDetector stall_detector{2900ms};
   };
 
   enum class Flow { blocked, has_more, ended };
