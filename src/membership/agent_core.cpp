@@ -90,6 +90,7 @@ void AgentCore::report_dead_link(Rank rank, const DeadLink& link) {
     membership_->own_report().refusing.insert(link.peer);
   } else {
     membership_->complaints().note_dead_link(link.peer);
+    evictor_.note_dead_link(roster()->members[link.peer].agent);
   }
   processes_.raise_alarm(
       {Reason::broken_link, concat("rank ", rank, " could not connect to ",

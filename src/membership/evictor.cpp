@@ -111,6 +111,20 @@ void Evictor::note_silent_link(AgentId peer, Time now) {
   if (!failing_peers_) deaf_links_.note_silence(peer, now);
 }
 
+void Evictor::note_dead_link(AgentId peer) {
+  const std::optional<int> agent = context_.electorate().number_of(peer);
+  if (!agent || has_heard_ruling_) return;
+  ends_of_dead_links_.insert(*agent);
+}
+
+bool Evictor::is_named_on_own_word(const AgentSet& named) const {
+  if (named.count() != 1 || named != ends_of_dead_links_) return false;
+  const Findings& known = context_.membership->known();
+  return std::ranges::none_of(context_.electorate().everyone().ranks(), [&](int agent) {
+    return agent != known.self && known.report_of(agent).unreachable.includes(named);
+  });
+}
+
 std::optional<RemovalRequest> Evictor::judge_silent_links(Time now) {
   const Findings& known = context_.membership->known();
   if (!known.own.cause) return std::nullopt;
@@ -123,7 +137,8 @@ std::optional<RemovalRequest> Evictor::judge_silent_links(Time now) {
     }
     failing_peers_->erase(known.self);
     context_.membership->own_report().is_suspect =
-        !failing_peers_->empty() && deaf_links_.is_under_suspicion(generation);
+        !(*failing_peers_ | ends_of_dead_links_).empty() &&
+        deaf_links_.is_under_suspicion(generation);
   }
   // Another loss is reason enough to regroup, and a job that is aborted needs no better links.
   if (failing_peers_->empty() || !known.lost.empty() || known.told || known.is_ending())
@@ -154,7 +169,8 @@ void Evictor::hear_ruling(Time now) {
   Membership& membership = *context_.membership;
   if (!membership.decision() || std::exchange(has_heard_ruling_, true)) return;
   note_removal(membership.decision()->removed, now);
-  if (is_sole_accuser_ && membership.decision()->removed == failing_peers_)
+  if ((is_sole_accuser_ && membership.decision()->removed == failing_peers_) ||
+      is_named_on_own_word(membership.decision()->named))
     deaf_links_.note_doubtful_blame(context_.roster().generation);
   // An order that only came too late for the ruling is left to the succession.
   std::erase_if(evictions_, [&](const Eviction& eviction) {
@@ -188,6 +204,7 @@ void Evictor::close_generation(Time now) {
   dropped_early_.merge(std::exchange(removed_, {}));
   short_timeout_ = {};
   failing_peers_.reset();
+  ends_of_dead_links_ = {};
   has_heard_ruling_ = is_sole_accuser_ = false;
 }
 

@@ -26,6 +26,8 @@ class Evictor {
   const std::map<AgentId, Time>& dropped_early() const { return dropped_early_; }
   /// A process here has a silent link with one of that agent's.
   void note_silent_link(AgentId peer, Time now);
+  /// One has a link that no connection carries.
+  void note_dead_link(AgentId peer);
 
  private:
   struct Eviction {
@@ -47,6 +49,8 @@ class Evictor {
   bool refuse_if_answered(Eviction& eviction, Time now);
   std::optional<RemovalRequest> apply_short_timeout(Time now);
   std::optional<RemovalRequest> judge_silent_links(Time now);
+  /// Whether one agent is named, for a dead link of which only this one has complained.
+  bool is_named_on_own_word(const AgentSet& named) const;
   /// Call only at a decision. Returns whether it has replied, and that order is over.
   bool settle(const Eviction& eviction, const std::optional<std::string>& objection, Time now);
   void note_removal(const AgentSet& agents, Time now);
@@ -57,6 +61,7 @@ class Evictor {
   /// Set as the generation fails.
   std::optional<AgentSet> failing_peers_;
   bool is_sole_accuser_ = false;
+  AgentSet ends_of_dead_links_;
   std::vector<Eviction> evictions_;
   bool has_heard_ruling_ = false;
   std::map<AgentId, Time> dropped_early_;
