@@ -127,7 +127,10 @@ Status Engine::advance(bool no_more_pushes, Time now) {
     const Status ruling = ledger_.status(conveyor_, epoch_);
     if (ruling == Status::done) waves_.send(endgame_.accept_done());
     if (ruling != Status::working) return end_epoch(ruling);
-    if (ledger_.is_halted()) return Status::working;
+    if (ledger_.is_halted()) {
+      mend_links(now);
+      return Status::working;
+    }
   }
   if (may_have_items_to_move()) {
     is_streaming_ = is_caller_streaming(now);
@@ -391,7 +394,14 @@ Engine::NeededLinks Engine::needed_links() const {
 }
 
 void Engine::mend_links(Time now) {
-  if (ledger_.is_halted()) return;
+  if (ledger_.is_halted()) {
+    if (std::exchange(needed_links_, NeededLinks::none) == NeededLinks::none) return;
+    waves_.report_dead_links(now);
+    for (const Porter& porter : porters_) {
+      for (const auto& link : porter.links()) link->report_if_dead(now);
+    }
+    return;
+  }
   if (const NeededLinks needed = needed_links(); std::exchange(needed_links_, needed) != needed) {
     waves_.set_needed(needed != NeededLinks::none, needed == NeededLinks::all);
     for (const Porter& porter : porters_) {

@@ -63,6 +63,11 @@ void WaveLinks::mend(Time now) {
   mending_activity_ += gateway_->activity() - activity_before;
 }
 
+void WaveLinks::report_dead_links(Time now) {
+  if (parent_) parent_->link->report_if_dead(now);
+  for (const TreeLink& child : children_) child.link->report_if_dead(now);
+}
+
 std::vector<WaveMessage> WaveLinks::peek(Epoch ended) {
   std::vector<WaveMessage> messages;
   for (Link* const link : links()) {

@@ -29,6 +29,8 @@ class WaveLinks {
   void set_needed(bool is_parent_needed, bool are_children_needed);
   /// See Gateway::mend().
   void mend(Time now);
+  /// See Link::report_if_dead(). It allocates nothing, since a lack of memory halts a job too.
+  void report_dead_links(Time now);
 
   /// Changes with each message that is sent or received, and as a link catches up.
   std::uint64_t activity() const { return messages_ + mending_activity_; }

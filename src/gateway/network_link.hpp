@@ -33,6 +33,7 @@ class NetworkLink final : public LaneExit {
   std::span<const std::byte> peek() override;
   bool has_more() const override { return peer_has_more_; }
   void release(std::size_t bytes) override;
+  void report_if_dead(Time now) override { reconnector_.report_if_dead(now); }
   Transit transit() override;
 
  private:

@@ -30,7 +30,8 @@ bool Reconnector::step(bool is_needed, Time now) {
     count_failure(now);
     transport_.switch_to(std::move(connection->stream), connection->sequences);
     connected_at_ = now;
-    proven_at_ = now + (connection->is_detour ? age_of_a_proven_detour : age_of_a_proven_connection);
+    proven_at_ =
+        now + (connection->is_detour ? age_of_a_proven_detour : age_of_a_proven_connection);
     has_asked_ = is_stalled_ = false;
     return true;
   }
@@ -48,19 +49,36 @@ bool Reconnector::step(bool is_needed, Time now) {
   return false;
 }
 
+bool Reconnector::has_gained() const {
+  return confirmed_total_ != transport_.confirmed_total() ||
+         (transport_.has_peer_resumed() && transport_.blocks_held() == 0);
+}
+
+Duration Reconnector::counted_age(Time now) const {
+  return std::min(now - connected_at_, longest_failure);
+}
+
 void Reconnector::count_failure(Time now) {
-  const RunningTotal confirmed = transport_.confirmed_total();
-  const bool has_gained = std::exchange(confirmed_total_, confirmed) != confirmed ||
-                          (transport_.has_peer_resumed() && transport_.blocks_held() == 0);
-  if (has_gained) return forget_failures();
+  const bool is_forgiven = has_gained();
+  confirmed_total_ = transport_.confirmed_total();
+  if (is_forgiven) return forget_failures();
   // The first may have been sound for most of its life.
-  if (failures_++ > 0) failing_for_ += std::min(now - connected_at_, longest_failure);
-  if (failures_ >= fewest_failures && failing_for_ >= timeout_) source_->give_up();
+  if (failures_++ == 0) return;
+  failing_for_ += counted_age(now);
+  longest_life_ = std::max(longest_life_, counted_age(now));
+  // A report halts the job. Links that died with this one must have had their timeout by then.
+  if (failures_ >= fewest_failures && failing_for_ >= timeout_ + longest_life_) source_->give_up();
+}
+
+void Reconnector::report_if_dead(Time now) {
+  if (failures_ > 1 && !has_gained() && failing_for_ + counted_age(now) >= timeout_) {
+    source_->give_up();
+  }
 }
 
 void Reconnector::forget_failures() {
   failures_ = 0;
-  failing_for_ = {};
+  failing_for_ = longest_life_ = {};
 }
 
 }  // namespace relay

@@ -27,8 +27,12 @@ class Reconnector {
   void note_health(Stream::Health health, Time now);
   /// Returns whether the transport has a new connection.
   bool step(bool is_needed, Time now);
+  /// See Link::report_if_dead().
+  void report_if_dead(Time now);
 
  private:
+  bool has_gained() const;
+  Duration counted_age(Time now) const;
   /// For a connection that is being replaced.
   void count_failure(Time now);
   void forget_failures();
@@ -46,6 +50,7 @@ class Reconnector {
   RunningTotal confirmed_total_ = 0;
   int failures_ = 0;
   Duration failing_for_{};
+  Duration longest_life_{};
 };
 
 }  // namespace relay

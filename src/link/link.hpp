@@ -140,6 +140,10 @@ class Link {
   /// have let go in good order. If it has not, it can call.
   void set_needed(bool is_needed) { is_needed_ = is_needed; }
 
+  /// For a job that has halted. The agents must hear of all the links that have carried nothing for
+  /// the timeout, or they might blame the wrong ends.
+  virtual void report_if_dead(Time /*now*/) {}
+
   /// May cost a system call.
   virtual Transit transit() { return {}; }
 

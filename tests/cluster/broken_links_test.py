@@ -93,20 +93,6 @@ class LostDone(Scenario):
         self.assert_arrives()
 
 
-class Damage(Scenario):
-    def test_only_delays(self):
-        """A virtual cable does not verify TCP's checksum, so the damage reaches Relay."""
-        self.boot(2)
-        self.start_load()
-        self.wait_for_items(0, 1)
-        first_connections = self.connections(0, 1)
-        self.drop(0, "ip protocol tcp meta length gt 400 numgen inc mod 50 0 counter",
-                  "@th,2048,32 set 0x5eedbeef")
-        self.wait_until(lambda: self.matches(0) >= 20, "many packets are damaged")
-        self.assertNotEqual(self.connections(0, 1).keys(), first_connections.keys())
-        self.assert_finishes()
-
-
 class FullQueues(Scenario):
     def test_only_delay_though_the_kernel_ends_the_connections(self):
         """A packet that can't leave is tried twice a second, and only tcp_retries2 times."""

@@ -59,6 +59,7 @@ class FragileLine {
   /// Is shown each new connection.
   std::function<void(Connection&)> on_connection = [](Connection&) {};
   bool takes_calls = true;
+  bool are_detours = false;
   /// Every call is answered with that.
   bool has_let_go = false;
   int asks = 0;
@@ -176,7 +177,8 @@ class FragileLine {
     side.has_stream = true;
     return {std::make_unique<FragileStream>(*this, connections_[side.taken], end),
             {.sending = FrameSequence(side.taken, end),
-             .receiving = FrameSequence(side.taken, 1 - end)}};
+             .receiving = FrameSequence(side.taken, 1 - end)},
+            are_detours};
   }
 
   void dial() {

@@ -174,6 +174,38 @@ TEST(Resumption, APeerIsReportedOnceConnectionsHaveGainedNothingForTheTimeout) {
   }
 }
 
+TEST(Resumption, AHaltBringsOutALinkThatHasHadItsTimeoutAndNoOther) {
+  Pair pair;
+  pair.line.on_connection = [](auto& connection) { connection.silence(true); };
+  pair.line.takes_calls = false;
+  pair.line.on_connection(pair.line.latest());
+  pair.near.to_push = 100;
+  const auto fail_for = [&](int connections) {
+    for (; connections > 0; --connections) {
+      pair.line.connect_unasked();
+      pair.run_for(timeout / 4);
+    }
+  };
+  fail_for(3);
+  pair.near.link->report_if_dead(pair.now());
+  fail_for(2);
+  EXPECT_EQ(pair.line.reports, 0);
+  pair.near.link->report_if_dead(pair.now());
+  EXPECT_EQ(pair.line.reports, 1);
+}
+
+TEST(Resumption, TheAcknowledgementsOfADetourHideNoDeadLink) {
+  Pair pair;
+  pair.line.are_detours = true;
+  pair.far_node.is_paused = true;
+  pair.near.to_push = 100;
+  for (int reset = 0; reset < 6; ++reset) {
+    pair.run_for(4s);
+    pair.line.latest().reset();
+  }
+  EXPECT_GT(pair.line.reports, 0);
+}
+
 TEST(Resumption, NoNumberOfResetsHasAPeerReportedWhileBlocksGetThrough) {
   Pair pair;
   pair.line.on_connection = [](auto& connection) {
