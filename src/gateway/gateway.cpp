@@ -165,7 +165,8 @@ Block& Gateway::prepare_to_lend(Block& block) {
 
 void Gateway::give_back(const NetworkLink& link, BlockChain& blocks) {
   if (intake_) {
-    for (const Block* block = &blocks.front(); block != nullptr; block = block->next) {
+    const Block* block = &blocks.front();
+    for (int left = blocks.size(); left > 0; --left, block = block->next) {
       intake_->prefetch_label(*block);
     }
     while (!blocks.empty()) intake_->give_back(blocks.pop());

@@ -43,9 +43,10 @@ class FakeLine::Source final : public StreamSource {
     side_.is_asking = false;
     line_.stage_.trace("process {} takes connection {} to process {}", side_.body->id, side_.taken,
                        line_.sides_[1 - end_].body->id);
-    return Connection{line_.make_stream(end_),
-                      {.sending = FrameSequence(side_.taken, end_),
-                       .receiving = FrameSequence(side_.taken, 1 - end_)}};
+    Connection taken{.sequences = {.sending = FrameSequence(side_.taken, end_),
+                                   .receiving = FrameSequence(side_.taken, 1 - end_)}};
+    taken.stream = line_.make_stream(end_);
+    return taken;
   }
 
  private:
