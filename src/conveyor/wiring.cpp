@@ -306,6 +306,7 @@ std::unique_ptr<Stream> Wiring::make_fabric_stream(std::unique_ptr<Channel> conn
                                                   .own_address = connection->socket().own_address(),
                                                   .is_newcomer = process_.first_generation() > 0});
   }
+  generation_.ledger.note_unbridgeable_link();
   return adapter_->make_stream(std::move(connection), [&ledger = generation_.ledger, peer] {
     ledger.note_silent_link(peer);
   });

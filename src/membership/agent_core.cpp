@@ -108,6 +108,7 @@ bool AgentCore::has_any_given_up() const {
 }
 
 std::vector<AgentCore::Notice> AgentCore::step(Time now) {
+  if (processes_.need_direct_paths()) mesh_.stop_detours();
   for (const Mesh::Event& event : mesh_.step(lineage_.encode(Ping{}), now)) {
     if (event.message) {
       hear(event.peer, *event.message, now);

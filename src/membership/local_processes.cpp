@@ -227,6 +227,12 @@ Presence LocalProcesses::presence(Time now) const {
   return presence;
 }
 
+bool LocalProcesses::need_direct_paths() const {
+  return std::ranges::any_of(processes_, [](const auto& entry) {
+    return entry.second.is_present && entry.second.ledger->header().needs_direct_paths;
+  });
+}
+
 Wishes LocalProcesses::wishes() const {
   Wishes wishes{.is_ready = true, .allow_minority = true};
   if (!membership_->ruling()) return {};

@@ -99,6 +99,7 @@ class LocalProcesses {
   Misfit misfit() const;
   /// In this generation.
   bool have_progressed() const;
+  bool need_direct_paths() const;
   Presence presence(Time now) const;
   /// Without the outsiders.
   Wishes wishes() const;

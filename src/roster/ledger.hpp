@@ -125,6 +125,8 @@ class LedgerMemory {
  public:
   struct Header {
     std::atomic<bool> is_halted = false;
+    /// It has made a link that no third could bridge, as one over UCX is.
+    std::atomic<bool> needs_direct_paths = false;
     Attendance attendance;
     Conduct conduct;
     RecoveryFlags recovery;
@@ -213,6 +215,7 @@ class Ledger {
   void raise_alarm(Cause cause);
   /// See Unwinding. If it returns false, it has done nothing, and the caller must raise the alarm.
   [[nodiscard]] bool withhold(const Cause& cause);
+  void note_unbridgeable_link() { memory_.header().needs_direct_paths = true; }
   /// A link over UCX with that rank has carried nothing for the timeout, though its host answers.
   void note_silent_link(Rank peer);
 

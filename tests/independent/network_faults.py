@@ -185,17 +185,44 @@ def settle_any_way(trial, view):
 
 
 def dead_link(trial):
-    """Between two hosts only, in one direction or both. The ranks of one end are named."""
+    """Between two hosts only, in one direction or both. With a third host, that only delays."""
     job = trial.job
+    has_a_third = len(all_hosts(trial)) > 2
+    if has_a_third:
+        trial.expect_only_delay("P5")
     view = trial.start()
     trial.load(view, [Mode.flood])
     ends = trial.random.sample(all_hosts(trial), 2)
     directions = [ends, ends[::-1]][:trial.random.randint(1, 2)]
     job.network.cut(directions)
     since = trial.step(f"cut {directions}")
+    if has_a_third:
+        # It never heals, so the job has to finish by way of the third.
+        time.sleep(2 * job.shape.timeout_s + 3)
+    else:
+        expect_one_end_named(trial, view, ends, since, is_one_way=len(directions) == 1)
+
+
+def dead_link_without_a_third(trial):
+    """Each other host reaches just one end of the link."""
+    view = trial.start()
+    trial.load(view, [Mode.flood])
+    hosts = trial.random.sample(all_hosts(trial), len(all_hosts(trial)))
+    # Of three hosts, one end would be cut off from both others.
+    if len(hosts) == 3:
+        trial.job.network.split(hosts[:1])
+        expect_two_sides(trial, view, hosts[:1], trial.step(f"split off host {hosts[0]}"))
+        return
+    pairs = [hosts[:2], *([hosts[place % 2], hosts[place]] for place in range(2, len(hosts)))]
+    trial.job.network.cut(pairs + [pair[::-1] for pair in pairs])
+    expect_one_end_named(trial, view, hosts[:2], trial.step(f"cut {pairs}"), is_one_way=False)
+
+
+def expect_one_end_named(trial, view, ends, since, is_one_way):
+    job = trial.job
     failures = job.hear("failed", view.pids, generation=0)
     # Two hosts are two sides, unless the verdict got across by the direction that still works.
-    has_crossed = len(directions) == 1 and any(told["reason"] == "excluded" for told in failures)
+    has_crossed = is_one_way and any(told["reason"] == "excluded" for told in failures)
     if len(job.launchers) == 2 and not has_crossed:
         expect_two_sides(trial, view, ends[:1], since)
         return
@@ -349,4 +376,4 @@ def impostor(trial):
 SCENARIOS = (cut_of_24_s, partition, unplugged, partition_during_pause, heal_at_the_timeout,
              dead_link, short_cuts, crash_during_cut, packet_loss, reset_connection, damaged_frame,
              strangers, impostor, rejecting_host, shatter, cut_in_a_jam, allowed_minority,
-             silent_strangers_take_the_ports)
+             silent_strangers_take_the_ports, dead_link_without_a_third)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Starts a job on many namespaces, of which a few have dead links, and says who was left out.
 
-It needs root, and RELAY_BIN. Its exit code is 0 if all but some of the bad hosts ran the job.
+It needs root, and RELAY_BIN. Its exit code is 0 if all hosts ran the job.
 """
 
 import argparse
@@ -64,7 +64,7 @@ def main():
     failed = [host for host, code in enumerate(codes) if code != 0]
     print(f"bad {bad}, missing {event['missing']}, failed {failed}, "
           f"generation {event.get('generation')}, {seconds:.1f} s")
-    return first.returncode or not set(event["missing"] + failed) <= set(bad)
+    return first.returncode or bool(event["missing"] + failed)
 
 
 if __name__ == "__main__":

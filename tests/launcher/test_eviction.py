@@ -140,7 +140,7 @@ class WorkingHosts(GatedTest):
         self.assert_counted(failing=[1])
 
     @needs_namespaces
-    def test_one_end_of_a_dead_path_goes_before_the_timeout_names_the_other(self):
+    def test_one_end_of_a_dead_path_goes_and_the_other_stays(self):
         self.make_machines(4)
         self.start_working(4, 2, "--timeout", 50)
         self.machines.filter([f"iifname port{one} oifname port{other} drop"
@@ -241,16 +241,26 @@ class SilentHosts(GatedTest):
         self.assert_waits_for([3, 4], 5, "--short-timeout", 5, "--copies", 1)
 
     def test_dead_links_do_not_add_up_past_the_copies(self):
-        self.make_machines(5)
-        self.start_job(5, "--short-timeout", 5, "--copies", 1)
-        self.machines.filter([f"iifname port{one} oifname port{other} drop"
-                              for one, other in [(0, 1), (1, 0), (2, 3), (3, 2)]])
+        """In a ring of six, no third reaches both of two hosts that face each other."""
+        self.make_machines(6)
+        self.start_job(6, "--short-timeout", 5, "--copies", 1)
+        self.machines.cut([(one, other) for one in range(6) for other in range(6)
+                           if (one - other) % 6 in (2, 3, 4)])
         self.await_failure(through=4)
         time.sleep(3)
         self.machines.filter([])
         self.release()
         codes = self.finish()
         self.assertLessEqual(sum(map(bool, codes.values())), 1, self.log)
+
+    def test_a_dead_link_that_a_third_bridges_drops_nobody_early(self):
+        self.make_machines(3)
+        self.start_job(3, "--short-timeout", 5)
+        self.machines.cut([(1, 2), (2, 1)])
+        time.sleep(8)
+        self.release()
+        self.assert_ends(6)
+        self.assertEqual(self.numbers_after("restored"), [(0, 6)])
 
     def test_the_only_heir_of_a_host_with_notice_is_not_dropped(self):
         self.make_machines(2)

@@ -31,6 +31,12 @@ def named_in(text):
     return sorted({int(number) for number in re.findall(r"node rank (\d+) \(", text)})
 
 
+def shut_out(machines, hosts, port):
+    """They reach the rendezvous at that port, and nothing else, so no third can help them."""
+    machines.filter([f"tcp {end} {port} accept" for end in ("sport", "dport")] +
+                    [f"{way} port{host} drop" for host in hosts for way in ("iifname", "oifname")])
+
+
 class ShortStart(LauncherTest):
     def assert_run_without(self, launchers, nodes, left_out, each=2, generation=0):
         """`launchers` is by node rank. All but those left out must hear from each other."""
@@ -207,15 +213,19 @@ class DeadLinks(ShortStart):
         super().setUp()
         self.machines = self.enterContext(Machines(self.hosts))
 
-    def cut(self, pairs):
-        self.machines.cut(pairs + [(other, one) for one, other in pairs[1:]])
+    def shut_out_the_bad(self):
+        shut_out(self.machines, self.bad, self.port)
 
     def launch_all(self, *arguments, each=2):
         return [self.start_node(node, self.hosts, "-n", each, *arguments, host=address(0),
                                 prefix=self.machines.on(node)) for node in range(self.hosts)]
 
+    def test_pairs_that_a_third_can_bridge_keep_no_host_out(self):
+        self.machines.cut(self.pairs + [(other, one) for one, other in self.pairs[1:]])
+        self.assert_run_without(self.launch_all(ROLL_CALL), self.hosts, [])
+
     def test_by_default_the_error_names_exactly_the_bad_hosts(self):
-        self.cut(self.pairs)
+        self.shut_out_the_bad()
         for launcher in self.launch_all("--startup-timeout", 8, ROLL_CALL):
             self.assertEqual(launcher.events("refused", 2)[0]["missing"], [4, 5, 14, 15])
             self.assertEqual(launcher.finish(), 1)
@@ -223,7 +233,7 @@ class DeadLinks(ShortStart):
             self.assertIn("With --min-nodes 10", launcher.errors)
 
     def test_the_job_starts_without_exactly_those_and_they_are_told(self):
-        self.cut(self.pairs)
+        self.shut_out_the_bad()
         # Nobody may wait for them at the end, either.
         launchers = self.launch_all("--min-nodes", 7, "--timeout", 10000, *BRIEF, ROLL_CALL)
         self.assert_run_without(launchers, self.hosts, self.bad)
@@ -232,33 +242,41 @@ class DeadLinks(ShortStart):
             self.assert_told(launchers[node], "could not reach all the others")
 
     def test_links_that_heal_in_time_cost_no_host(self):
-        self.cut(self.pairs)
+        self.shut_out_the_bad()
         launchers = self.launch_all("--min-nodes", 7, "--timeout", 10, *ENDLESS, ROLL_CALL)
         time.sleep(3)
         self.machines.heal()
         self.assert_run_without(launchers, self.hosts, [])
 
     def test_too_many_bad_hosts_are_named_and_nothing_starts(self):
-        self.cut(self.pairs)
+        self.shut_out_the_bad()
         for launcher in self.launch_all("--min-nodes", 11, "--startup-timeout", 8, ROLL_CALL):
             self.assertEqual(launcher.finish(), 1)
             self.assertEqual(named_in(launcher.errors), self.bad)
             self.assertIn("leaves 10 nodes", launcher.errors)
 
-    def assert_one_regroup(self, late_ranks):
+    def make_a_conveyor_without(self, pairs, late_ranks=()):
         """The agents' connections stand, and only new calls between the pairs are lost."""
         launchers = self.launch_all("--timeout", 10, ROLL_CALL, self.folder)
         for launcher in launchers:
             launcher.events("joined", 2)
         self.machines.filter([f"iifname port{source} oifname port{sink} tcp flags == syn drop"
-                              for pair in self.pairs for source, sink in (pair, pair[::-1])])
+                              for pair in pairs for source, sink in (pair, pair[::-1])])
         for rank in set(range(2 * self.hosts)) - set(late_ranks):
             (self.folder / f"go-{rank}").touch()
         time.sleep(3 if late_ranks else 0)
         (self.folder / "go").touch()
+        return launchers
+
+    def assert_one_regroup(self, late_ranks):
+        pairs = [(host, other) for host in self.bad for other in range(self.hosts) if other != host]
+        launchers = self.make_a_conveyor_without(pairs, late_ranks)
         self.assert_run_without(launchers, self.hosts, self.bad, generation=1)
 
-    def test_pairs_that_are_found_dead_by_a_conveyor_cost_one_regroup(self):
+    def test_a_conveyor_goes_round_dead_pairs(self):
+        self.assert_run_without(self.make_a_conveyor_without(self.pairs), self.hosts, [])
+
+    def test_hosts_that_a_conveyor_cannot_call_cost_one_regroup(self):
         self.assert_one_regroup([])
 
     def test_that_holds_if_some_hosts_make_it_later(self):
@@ -290,7 +308,8 @@ class OtherLaunchers(LauncherTest):
         return {rank: each.communicate(timeout=PATIENCE_S)[0] for rank, each in processes.items()}
 
     def test_the_job_starts_without_an_absent_host_and_a_bad_one(self):
-        self.machines.cut([(2, 1), (2, 4)])
+        # Host 0 could bridge any other path, so only its rendezvous may be within reach.
+        self.machines.filter_input(2, ["tcp flags == syn drop"])
         said = self.outputs([0, 1, 2, 3, 4, 5, 8, 9])
         for rank in (0, 1, 2, 3, 8, 9):
             self.assertIn('"heard":[0,1,2,3,8,9],"missing":[4,5,6,7]', said[rank])

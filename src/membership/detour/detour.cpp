@@ -119,8 +119,10 @@ void Detour::judge(const PeerStatus& direct, DirectPaths& paths, Search& search,
 
 bool Detour::is_needless(const PeerStatus& direct, const detector::Timing& timing, Time now) const {
   if (direct.is_gone) return true;
-  return is_sound(direct) && direct.answered_at >= answered_at_ &&
-         (!route_ || (direct.is_told && now >= troubled_at_ + timing.keepalive));
+  if (!is_sound(direct) || direct.answered_at < answered_at_) return false;
+  // A bad path may seem sound for a moment, such as after each new call or a pause of this agent.
+  return worked_at_.empty() ||
+         (now >= troubled_at_ + timing.keepalive && (!route_ || direct.is_told));
 }
 
 }  // namespace relay::detour

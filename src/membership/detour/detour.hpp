@@ -30,7 +30,7 @@ class Detour {
   bool hear(AgentId third, const Sighting& sighting, Time asked_at, DirectPaths& paths,
             Search& search, Time now);
   /// That third has passed a message of the peer's on. It may be gone before it can be asked.
-  void note_parcel(AgentId third, Time now) { worked_at_[third] = now; }
+  void note_parcel(AgentId third, Time now) { worked_at_[third] = troubled_at_ = now; }
   void open(Route route) { route_ = std::move(route); }
 
   /// Drops a route that has failed. Returns whether the search is to look for another.

@@ -9,10 +9,12 @@ Detours::Detours(DirectPaths& paths, int most_thirds, Introduce introduce)
     : paths_(paths),
       introduce_(std::move(introduce)),
       search_(paths, most_thirds),
-      third_(paths, [this](AgentId peer) {
-        const auto found = detours_.find(peer);
-        return found == detours_.end() ? std::nullopt : found->second.answered_at();
-      }) {}
+      third_(paths,
+             [this](AgentId peer) {
+               const auto found = detours_.find(peer);
+               return found == detours_.end() ? std::nullopt : found->second.answered_at();
+             }),
+      is_stopped_(most_thirds == 0) {}
 
 const PeerStatus& Detours::status_of(const detector::Peer& peer) const {
   const auto found = detours_.find(peer.address().id);
@@ -147,7 +149,10 @@ void Detours::open_route(Detour& detour, AgentId third, const Sighting& sighting
 
 void Detours::review(Time now) {
   // Before the first roster there are no thirds, and every peer is still being called.
-  if (paths_.members->size() == 0) return detours_.clear();
+  if (is_stopped_ || paths_.members->size() == 0) {
+    have_moved_ |= !detours_.empty();
+    return detours_.clear();
+  }
   for (const auto& [id, peer] : paths_.peers) {
     if (!is_sound(peer.status()) && !peer.status().is_gone)
       have_moved_ |= detours_.try_emplace(id, id, now).second;

@@ -34,6 +34,7 @@ class Detours {
   void note_own_pause(Time now) { third_.note_own_pause(now); }
   void note_new_members() { search_.note_new_members(); }
   void write_off(AgentId third) { search_.write_off(third); }
+  void stop() { is_stopped_ = true; }
   void forget(AgentId peer);
 
  private:
@@ -52,6 +53,7 @@ class Detours {
   Third third_;
   std::map<AgentId, Detour> detours_;
   bool have_moved_ = false;
+  bool is_stopped_;
   Events events_;
   /// The numbers of the last messages, for each peer that has ever had a Parcel or sent one. They
   /// outlast forget(), since the peer may not have forgotten this agent.

@@ -82,7 +82,7 @@ bool Search::is_round_over(Time begun_at, Time now) {
 
 bool Search::is_possible_third(AgentId third, AgentId peer) const {
   const detector::Peer* const found = paths_.find(third);
-  return most_thirds_ > 0 && third != peer && found != nullptr && !found->status().is_absent() &&
+  return third != peer && found != nullptr && !found->status().is_absent() &&
          !written_off_.contains(third);
 }
 

@@ -90,6 +90,14 @@ void split_in_three(Trial& trial) {
   Trial::expect_refused(everyone);
 }
 
+void expect_one_end_named(Trial& trial) {
+  trial.await_told(trial.members());
+  const Ranks members = trial.await_steady();
+  Trial::expect(members == trial.cluster().ranks_on({0, 1, 2}) ||
+                    members == trial.cluster().ranks_on({0, 2, 3}),
+                "the job to go on without one end of the link, not as " + to_text(members));
+}
+
 auto kill_one_link(bool both_ways) {
   return [=](Trial& trial) {
     start_under_load(trial);
@@ -98,12 +106,28 @@ auto kill_one_link(bool both_ways) {
     } else {
       trial.mute({1}, {3});
     }
-    trial.await_told(trial.members());
-    const Ranks members = trial.await_steady();
-    Trial::expect(members == trial.cluster().ranks_on({0, 1, 2}) ||
-                      members == trial.cluster().ranks_on({0, 2, 3}),
-                  "the job to go on without one end of the link, not as " + to_text(members));
+    if (!Trial::can_links_resume()) return expect_one_end_named(trial);
+    sleep_for(3 * trial.timeout());
+    trial.expect_no_failure();
   };
+}
+
+/// Node 1 reaches only node 0, and node 3 only node 2.
+void kill_a_link_without_a_third(Trial& trial) {
+  start_under_load(trial);
+  trial.cut({1}, {2, 3});
+  trial.cut({0}, {3});
+  expect_one_end_named(trial);
+}
+
+void kill_a_link_beside_a_paused_third(Trial& trial) {
+  start_under_load(trial);
+  trial.stop_agents({1});
+  trial.cut({0}, {2});
+  sleep_for(3 * trial.timeout());
+  trial.resume_agents({1});
+  sleep_for(2 * trial.timeout());
+  trial.expect_no_failure();
 }
 
 void cut_briefly(Trial& trial, Seconds duration) {
@@ -236,6 +260,8 @@ std::vector<Scenario> network_scenarios() {
       {"dead-machine", loaded, lose_a_machine},
       {"dead-link", loaded, kill_one_link(/*both_ways=*/true)},
       {"dead-link-one-way", loaded, kill_one_link(/*both_ways=*/false)},
+      {"dead-link-without-a-third", loaded, kill_a_link_without_a_third},
+      {"dead-link-beside-paused-third", with_nodes({3, 3, 3}), kill_a_link_beside_a_paused_third},
       {"cut-heals-in-time", patient, heal_well_within_timeout},
       {"cut-heals-just-too-late", loaded, heal_as_it_is_settled},
       {"cut-heals-after-verdict", loaded, heal_after_timeout},

@@ -1,0 +1,65 @@
+"""Hosts are lost, leave and come beside dead paths. Only one that nobody can bridge costs a host."""
+
+import json
+import signal
+import time
+import unittest
+
+from gated import EACH, GatedTest, address, needs_namespaces
+from harness import RELAY, SECRET, TIME_TO_APPLY_S
+from programs import new_job, run, wait_until
+
+
+@needs_namespaces
+class DeadPaths(GatedTest):
+    def cut(self, *pairs):
+        self.machines.cut([*pairs, *(pair[::-1] for pair in pairs)])
+
+    def test_a_crash_is_told_and_the_job_ends_across_paths_that_were_never_alive(self):
+        self.make_machines(5)
+        self.cut((1, 2), (2, 3))
+        self.start_job(5)
+        self.crash([4])
+        self.release()
+        self.assert_ends(8, failing=[4])
+
+    def test_one_end_hands_over_and_the_other_stays(self):
+        self.make_machines(4)
+        self.start_job(4, "--timeout", 6)
+        self.cut((1, 2))
+        self.send(signal.SIGTERM, [1])
+        self.release()
+        self.assert_ends(6)
+
+    def test_without_a_third_the_end_that_has_notice_goes(self):
+        self.make_machines(4)
+        self.start_job(4, "--timeout", 4)
+        self.cut((1, 2), (1, 3), (0, 2))
+        self.send(signal.SIGTERM, [1])
+        self.release()
+        self.assert_ends(6, failing=[1])
+
+    def test_a_newcomer_gets_in_though_it_cannot_reach_the_leader(self):
+        self.make_machines(4)
+        self.cut((3, 0))
+        self.start_job(3)
+        variables = new_job() | {"RELAY_SECRET": SECRET, "RELAY_JOB_NAME": "job",
+                                 "RELAY_LOG": "info"}
+        self.follow(3, self.start("-n", EACH, "--nodes", 3, "--node-rank", 3, "--join",
+                                  self.join_address_of(1), *self.command,
+                                  prefix=self.machines.on(3), **variables))
+        wait_until(lambda: self.hosts[3].errors.count("waits for a regroup") == EACH,
+                   "its processes have applied")
+        time.sleep(2 * TIME_TO_APPLY_S)
+        self.release()
+        self.assert_ends(8)
+
+    def join_address_of(self, host):
+        status = run([*self.machines.on(host), RELAY, "status", "--pid", self.hosts[host].pid,
+                      "--json", "--interval", 0.1, "--wait", 30])
+        return next(place for place in json.loads(status.stdout)["join_at"]
+                    if place.startswith(f"{address(host)}:"))
+
+
+if __name__ == "__main__":
+    unittest.main()
