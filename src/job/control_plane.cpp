@@ -140,7 +140,7 @@ void ControlPlane::enter(SharedRoster roster) {
   switchboard_.thirds.enter(generation_->roster, rank);
   link_broker_.emplace(switchboard_, *generation_, parts_.doorbell);
   presence_check_.emplace(switchboard_, *generation_, parts_.ledger_memory->header().attendance,
-                          parts_.observer);
+                          parts_.observer, *link_broker_);
   refusal_watch_.emplace(switchboard_, *generation_);
   wait_tracer_.emplace(switchboard_, *generation_, *presence_check_, parts_.doorbell);
   deadlock_watch_.emplace(switchboard_, *generation_, *link_broker_,

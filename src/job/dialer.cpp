@@ -52,8 +52,11 @@ std::optional<Dialer::Answer> Dialer::step(Time now) {
     return Answer{attempt.take_answer(), attempt.take_channel(), attempt.third()};
   }
   sweep(attempts_, [&](const Attempt& attempt) { return judge(attempt, now); });
-  const auto open = std::ranges::find(attempts_, Stage::open, &Attempt::stage);
-  if (open != attempts_.end()) introduce(*open, now);
+  for (;;) {
+    const auto open = std::ranges::find(attempts_, Stage::open, &Attempt::stage);
+    if (open == attempts_.end()) break;
+    introduce(*open, now);
+  }
 
   if (held_attempt() == nullptr && now >= next_direct_) dial_directly(now);
   if (held_attempt() != nullptr) {
@@ -61,9 +64,7 @@ std::optional<Dialer::Answer> Dialer::step(Time now) {
   } else {
     switchboard_.wake_by(next_direct_);
   }
-  if (!is_held_by(/*is_detour=*/true) &&
-      (held_attempt() == nullptr ||
-       (direct_failures_ >= failures_of_a_bad_path && !has_spoken()))) {
+  if (!is_held_by(/*is_detour=*/true) && (held_attempt() == nullptr || is_path_bad())) {
     if (now >= next_detour_) dial_by_third(now);
     switchboard_.wake_by(next_detour_);
   }
@@ -111,10 +112,22 @@ void Dialer::introduce(Attempt& attempt, Time now) {
   const auto earlier = std::ranges::find(attempts_, Stage::introduced, &Attempt::stage);
   const bool must_wait = !request_.may_repeat && earlier != attempts_.end() &&
                          now < earlier->since() + switchboard_.timeouts.timeout / 2;
-  const Attempt* const kept = must_wait ? &*earlier : &attempt;
-  attempts_.remove_if([&](const Attempt& each) { return &each != kept; });
-  if (!must_wait)
-    attempt.introduce(request_.message(attempt.third() != nullptr), request_.descriptors, now);
+  if (must_wait) {
+    attempts_.remove_if([&](const Attempt& each) { return &each == &attempt; });
+    return;
+  }
+  if (earlier != attempts_.end()) note_failure(*earlier);
+  // Detours take longer, and a path that passes only handshakes must not keep ending them.
+  const bool spares_detours = attempt.third() == nullptr && is_path_bad();
+  attempts_.remove_if([&](const Attempt& each) {
+    const bool is_spared = spares_detours && each.third() != nullptr && each.stage() <= Stage::open;
+    return &each != &attempt && !is_spared;
+  });
+  attempt.introduce(request_.message(attempt.third() != nullptr), request_.descriptors, now);
+}
+
+bool Dialer::is_path_bad() const {
+  return direct_failures_ >= failures_of_a_bad_path;
 }
 
 void Dialer::dial_directly(Time now) {

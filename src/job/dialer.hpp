@@ -74,6 +74,7 @@ class Dialer {
  private:
   const Attempt* held_attempt() const;
   bool is_held_by(bool is_detour) const;
+  bool is_path_bad() const;
   int attempts_by(bool is_detour) const;
   /// Returns whether it is to be dropped.
   bool judge(const Attempt& attempt, Time now);

@@ -124,6 +124,12 @@ RankSet LinkBroker::detoured_peers() const {
   return peers;
 }
 
+Time LinkBroker::were_links_free_at(Time now) const {
+  Time earliest = now;
+  for (const auto& [key, keeper] : keepers_) earliest = std::min(earliest, keeper.was_free_at(now));
+  return earliest;
+}
+
 void LinkBroker::welcome(Rank rank, const Hello& hello, std::unique_ptr<Channel> channel,
                          Time now) {
   const Key key{hello.conveyor, {hello.hop, rank}};

@@ -56,6 +56,8 @@ class LinkBroker {
   auto take_gauges() { return std::exchange(context_.gauges, {}); }
   /// The peers to which a link leads through a third host.
   RankSet detoured_peers() const;
+  /// The last time at which no link waited for a connection, or for a third that may be paused.
+  Time were_links_free_at(Time now) const;
 
  private:
   using Key = std::pair<ConveyorId, LinkId>;

@@ -31,6 +31,12 @@ bool LinkKeeper::leads_to_parent() const {
   return hello_.hop == LinkId::tree && peer_ == context_.parent;
 }
 
+Time LinkKeeper::was_free_at(Time now) const {
+  if (has_peer_let_go_ || is_abandoned()) return now;
+  if (box_->is_asked()) return {};
+  return route_.third != nullptr ? context_.switchboard.thirds.ran_at(*route_.third) : now;
+}
+
 void LinkKeeper::step(Time now) {
   if (box_->take_giving_up() && !context_.switchboard.thirds.is_any_paused() &&
       !std::exchange(is_given_up_, true))

@@ -48,6 +48,8 @@ class LinkKeeper {
   bool is_on_detour() const { return route_.is_detour; }
   /// Whether it leads to the parent in the tree, and a `done` on it may have gone astray.
   bool may_miss_done() const { return leads_to_parent() && has_had_trouble_; }
+  /// The last time at which nothing that is known here held the link up.
+  Time was_free_at(Time now) const;
 
   void step(Time now);
   void hear(const QueueState& state);

@@ -24,9 +24,10 @@ PresenceReport PresenceCheck::answer(const AskPresence& ask, Time now) {
     rounds_wanted_ = wanted;
     switchboard_.wake_by(now);
   }
-  const Duration absence = observer_.has_unanswered_connection()
-                               ? Duration::max()
-                               : now - std::min(now, attendance_.last_call.load());
+  const Duration absence =
+      observer_.has_unanswered_connection()
+          ? Duration::max()
+          : now - std::min(links_.were_links_free_at(now), attendance_.last_call.load());
   return {static_cast<std::uint64_t>(absence / Microseconds{1}), rounds_done_};
 }
 

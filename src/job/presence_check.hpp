@@ -11,6 +11,7 @@
 #include <memory>
 #include <optional>
 
+#include "job/link_broker.hpp"
 #include "job/observer.hpp"
 #include "job/question.hpp"
 
@@ -19,11 +20,12 @@ namespace relay {
 class PresenceCheck {
  public:
   PresenceCheck(Switchboard& switchboard, Generation& generation, const Attendance& attendance,
-                Observer& observer)
+                Observer& observer, const LinkBroker& links)
       : switchboard_(switchboard),
         generation_(generation),
         attendance_(attendance),
-        observer_(observer) {}
+        observer_(observer),
+        links_(links) {}
 
   /// Starts a check, in place of any that is under way, and returns its ticket.
   std::uint64_t ask(Time now);
@@ -42,6 +44,7 @@ class PresenceCheck {
   Generation& generation_;
   const Attendance& attendance_;
   Observer& observer_;
+  const LinkBroker& links_;
 
   // For this process's own check.
   std::uint64_t ticket_ = 0;

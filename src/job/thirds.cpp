@@ -83,7 +83,7 @@ bool Thirds::needs_detour(Rank peer) const {
 void Thirds::check(const AgentAddress& third, Time now) {
   Check& check = checks_[third.id];
   if (check.call || now < check.since + check_interval) return;
-  check = {.since = now};
+  check.since = now;
   try {
     check.call = call(third, {});
   } catch (const os::Exhausted&) {
@@ -100,11 +100,16 @@ bool Thirds::is_any_paused() const {
   return std::ranges::any_of(checks_, [](const auto& entry) { return entry.second.is_paused; });
 }
 
+Time Thirds::ran_at(const AgentAddress& third) const {
+  const auto check = checks_.find(third.id);
+  return check != checks_.end() ? check->second.ran_at : Time{};
+}
+
 Time Thirds::step(Time now) {
   Time next_step = never;
   for (auto& [third, check] : checks_) {
     if (!check.call) continue;
-    if (follow(check, now)) check = {.since = now};
+    if (follow(check, now)) check = {.since = now, .ran_at = check.ran_at};
     next_step = now + look_interval;
   }
   return next_step;
@@ -114,6 +119,7 @@ bool Thirds::follow(Check& check, Time now) {
   using enum DetourCall::State;
   const DetourCall::State state = check.call->step();
   if (state == connecting) return now >= check.since + time_to_connect;
+  if (state == declined) check.ran_at = check.since;
   if (state != ringing && state != asking) return true;
   if (!std::exchange(check.is_taken, true)) check.since = now;
   if (now < check.since + shortest_pause) return false;

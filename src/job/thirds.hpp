@@ -43,6 +43,8 @@ class Thirds {
   /// Its kernel has taken a check, which it leaves unanswered. That lies there until it wakes.
   bool is_paused(const AgentAddress& third) const;
   bool is_any_paused() const;
+  /// A time after which it is known to have run.
+  Time ran_at(const AgentAddress& third) const;
   /// Returns when the next step is due.
   Time step(Time now);
 
@@ -53,6 +55,7 @@ class Thirds {
     Time since{};
     bool is_taken = false;
     bool is_paused = false;
+    Time ran_at{};
   };
 
   /// Returns whether it has ended.

@@ -38,6 +38,14 @@ struct Process {
   void hear(const ToProcess& message) { agent->send(wire::encode(bootstrap::FromAgent{message})); }
   Ledger& ledger() { return plane->generation()->ledger; }
   void cut_off() const { test::hear_only(front_number, test::no_port); }
+  /// The packets of a handshake are smaller than a Hello.
+  static void drop_hellos(int listener) {
+    sock_filter steps[] = {BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0),
+                           BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, 100, 1, 0),
+                           BPF_STMT(BPF_RET | BPF_K, UINT32_MAX), BPF_STMT(BPF_RET | BPF_K, 0)};
+    const sock_fprog filter{std::size(steps), steps};
+    ASSERT_EQ(::setsockopt(listener, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
+  }
   void heal() const {
     const int unused = 0;
     ::setsockopt(front_number, SOL_SOCKET, SO_DETACH_FILTER, &unused, sizeof unused);
@@ -417,6 +425,37 @@ TEST_F(LinkKeeperTest, APeerThatNoRouteLeadsToIsReportedAfterTheTimeout) {
   EXPECT_GE(Clock::now() + time_skipped - asked_at, timeout);
   EXPECT_EQ(child.dead_links.front().peer, 0);
   EXPECT_FALSE(child.dead_links.front().is_refused);
+}
+
+TEST_F(LinkKeeperTest, APathThatPassesOnlyHandshakesGivesWayToADetour) {
+  make_link();
+  Process::drop_hellos(parent.front_number);
+  child.link->redialer->ask();
+  EXPECT_TRUE(comes_true([&] { return are_joined_by(/*is_detour=*/true); }));
+}
+
+TEST_F(LinkKeeperTest, APeerThatGetsOnlyHandshakesByEveryRouteIsReported) {
+  make_link();
+  Process::drop_hellos(parent.front_number);
+  Process::drop_hellos(parent.back_number);
+  child.link->redialer->ask();
+  EXPECT_TRUE(comes_true([&] { return !child.dead_links.empty(); }));
+  EXPECT_EQ(child.taken, 0);
+}
+
+// Or a wait behind it could pass for a circle of handlers. See presence_check.hpp.
+TEST_F(LinkKeeperTest, ALinkIsNotFreeWhileItLacksAConnectionOrItsThirdIsPaused) {
+  const auto free_at = [&] { return child.plane->link_broker().were_links_free_at(Clock::now()); };
+  make_link();
+  child.link->redialer->ask();
+  EXPECT_EQ(free_at(), Time{});
+  parent.cut_off();
+  const Time cut_at = Clock::now();
+  ASSERT_TRUE(comes_true([&] { return are_joined_by(true) && free_at() > cut_at; }));
+  for (Third& third : thirds) third.is_paused = true;
+  const Time paused_at = Clock::now();
+  let_pass(timeout);
+  EXPECT_LT(free_at(), paused_at);
 }
 
 TEST_F(LinkKeeperTest, ACrashIsToldThoughItsAgentAndAThirdArePaused) {
