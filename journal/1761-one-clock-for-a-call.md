@@ -1,0 +1,25 @@
+# When is a peer that can't be called reported? By one clock
+
+## The problem
+
+A call for a link had three clocks: for attempts that never connect, for those that are cut off, and for those that connect and hear
+nothing. Each had its own way to excuse a paused peer, and together they had 15 fields. Detours would have needed each of them for every route.
+
+## The options
+
+1. **Keep the three for the direct path, and add a fourth for detours.** No test would have changed, but four clocks would have had to agree.
+2. **One clock that runs until the call is accepted,** and one list of excuses.
+
+We chose the second (`src/job/link_call.hpp`). The peer's agent is asked every half second or so. The time between two answers counts, unless the
+peer's queue of calls is full, or its kernel has held one attempt all that time and the peer has not run. A second of that starts the count again.
+The unit tests of the three clocks pass with their limits unchanged.
+
+A report also waits for the thirds: four must have failed, or all if there are fewer, and none may be left that was passed over as paused.
+To wait for every third would take a quarter of an hour among 1,000 hosts. At the default timeout about 30 are tried.
+
+## What stays
+
+- **Refusals need no word from the peer's agent,** since no pause explains them. One running third that is refused too is enough, so
+  a crash behind a paused agent is not held back by another paused host.
+- **`RefusalWatch`** still calls the peer of a link that has broken for good. A link over UCX has no call that could notice the refusals.
+- **The clock stands while no epoch needs the link.** After its vote a process waits only for its parent, and other peers may finish and exit.
