@@ -4,12 +4,16 @@
 
 #include <future>
 #include <memory>
+#include <vector>
 
 #include "bootstrap/messages.hpp"
 #include "bootstrap/rendezvous_address.hpp"
 #include "channel/channel.hpp"
 
 namespace relay::bootstrap {
+
+/// Within this time, every launcher of a running job of that many has called a new rendezvous.
+Duration round_of_calls(int node_count);
 
 class RendezvousWatch {
  public:
@@ -36,6 +40,7 @@ class RendezvousWatch {
   void call(Time now, const Roster& running);
   /// Returns whether the channel is of any more use.
   bool listen(Time now, const Roster* running);
+  std::optional<os::Address> choose_address();
   void look_up_the_name(Time now);
   void watch_the_host();
   Duration draw_interval() const;
@@ -45,7 +50,10 @@ class RendezvousWatch {
   std::unique_ptr<Channel> channel_;
   /// When to give up a call that is still connecting, or to make the next.
   Time deadline_ = never;
-  std::future<os::Address> lookup_;
+  /// Those that the name last had.
+  std::vector<os::Address> addresses_;
+  std::size_t call_count_ = 0;
+  std::future<std::vector<os::Address>> lookup_;
   Time next_lookup_{};
   bool has_ended_well_ = false;
 };
