@@ -257,7 +257,12 @@ std::vector<PeerMessage::Body> samples_from_a_peer() {
           JoinRequest{succession.applicants, {1, 2, 3}},
           OtherApplicants{{sample_address(5)}},
           PresenceQuery{},
-          Presence{true, {{2, 9000}}}};
+          Presence{true, {{2, 9000}}},
+          Parcel{sample_address(3), 1, {wire::encode(PeerMessage{7, 0, crash})}},
+          SightingQuery{0, {3}},
+          Sightings{0, {{.peer = 3, .is_sound = true, .answered_ms_ago = 0, .worked_ms_ago = 0}}},
+          RelayRequest{0, 3, 1, 1, {wire::encode(PeerMessage{7, 0, crash})}, 1},
+          RelayReceipt{.route = 2, .told_until = 3, .sighting = {3}}};
 }
 
 }  // namespace

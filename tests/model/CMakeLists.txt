@@ -70,3 +70,8 @@ foreach(bug hearsay_counts detours_acknowledgement_counts any_pause_waited_for)
 endforeach()
 add_model_bug(one_third_only accuracy naming -DCHANGES=8)
 add_model_bug(paused_third_ignored P5 naming -DCHANGES=8)
+
+add_model_test(refusal refusal)
+foreach(bug refusal_unasked any_word_answers)
+  add_model_bug(${bug} quorum refusal)
+endforeach()
