@@ -38,8 +38,10 @@ Time LinkKeeper::was_free_at(Time now) const {
 }
 
 void LinkKeeper::step(Time now) {
-  if (box_->take_giving_up() && !context_.switchboard.thirds.is_any_paused() &&
-      !std::exchange(is_given_up_, true))
+  // The link has counted the time in which a third that might bridge it was paused.
+  if (context_.switchboard.thirds.is_any_paused())
+    may_give_up_at_ = now + context_.switchboard.timeouts.timeout;
+  if (box_->take_giving_up() && now >= may_give_up_at_ && !std::exchange(is_given_up_, true))
     context_.for_agent.emplace_back(DeadLink{peer_});
   if (!call_ && !box_->is_asked() && route_.third == nullptr) {
     call_at_ = never;

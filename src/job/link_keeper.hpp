@@ -97,6 +97,7 @@ class LinkKeeper {
   std::optional<Dialer> way_back_;
   bool has_had_trouble_ = false;
   bool has_peer_let_go_ = false;
+  Time may_give_up_at_{};
   bool is_given_up_ = false;
 };
 

@@ -10,7 +10,7 @@ import unittest
 
 import programs
 from healing_test import Hosts, address_of
-from jam_test import enter_own_network
+from jam_test import enter_own_network, paused
 
 
 class Scenario(Hosts):
@@ -61,6 +61,17 @@ class OnlySmallPackets(Scenario):
         lines = self.run_scenario("Gather")
         self.assertGreaterEqual(sum("went on" in host for host in lines[:-1]), 2, lines)
         self.assertNotIn("went on", lines[-1])
+
+
+class PausedThird(Scenario):
+    def test_its_pause_does_not_count_against_a_path_that_loses_large_packets(self):
+        self.boot(3)
+        self.start_load()
+        with paused([self.launchers[2].pid]):
+            self.cut(0, 1, OnlySmallPackets.LARGE)
+            time.sleep(20)
+        self.wait_for_detours(2, [(0, 1)])
+        self.assert_finishes()
 
 
 class ResettingHost(Scenario):
