@@ -45,3 +45,5 @@ That costs two system calls a second for each idle link, and four times the prob
 
 **No fix is possible beside cuts.** In one run a link is deaf, and cuts cover its retries. In another it is sound, and the same cuts cover them. The same packets are lost in both, and the second must never be told.
 They differ only from the first retry that meets no cut.
+
+**Fixed later.** [A link now outlives its connection](../1750-a-link-outlives-its-connection.md), so a deaf one is replaced, and there is nothing to tell. The tests are `cluster.cuts.DeafLink` and `cluster.cuts.RepeatedCuts`.

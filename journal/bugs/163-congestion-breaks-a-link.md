@@ -38,3 +38,5 @@ Where others' traffic fills the queue, no fix is possible. In one run the queue 
 and the second must be told. If the agents' packets are lost too, the other run is a cut.
 
 **Tests.** The first two of `cluster.stalls.Congestion` fail without the fix, and the third shows that a deaf link is still told. `known_bugs.163-congestion_breaks_a_link` now has others' traffic, and is expected to fail.
+
+**Since.** [A link now outlives its connection](../1750-a-link-outlives-its-connection.md), and the watches above are gone. A connection that starves is replaced, which `cluster.stalls.Congestion` shows. The case still fails, and now has a host named at once: no connection gets a block through for the timeout, just as on a path that drops large packets.

@@ -21,3 +21,5 @@ That test's set-up once failed. It gave the receiver a second by the clock to gr
 Only [a link that outlives its connection](68-kernel-gives-up-first.md) would.
 
 **Test.** `known_bugs.268-lost_retry_at_a_shrunk_window`, expected to fail. It starts the retries 15 s apart by a route, to save time, and does not show the bug before Linux 6.15.
+
+**Fixed later.** [A link now outlives its connection](../1750-a-link-outlives-its-connection.md). Retries are at most 5 s apart, and if the kernel gives up, the link gets another connection. `cluster.stalls.ShrunkWindow` waits until it has, also while the sender is paused.

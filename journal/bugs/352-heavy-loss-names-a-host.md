@@ -11,3 +11,5 @@ The same goes for one link, which then gives `broken_link`: see [bug 351](351-lo
 **Two runs that look alike.** In one, a host is cut off for the timeout and a little more. In the other, chance drops every packet to and from it in the same time. The same packets arrive in both, and the first must name it.
 
 **Tried.** Nothing new. Bugs 75 and 183 added tries, and made it rarer. No number of them rules it out.
+
+**Since.** [A link now outlives its connection](../1750-a-link-outlives-its-connection.md), so loss no longer gives `broken_link`. In one run of the case nobody was named, and no epoch failed. The two runs that look alike remain, so the row does too.

@@ -48,3 +48,5 @@ brought [bug 113](113-old-retries-counted-again.md) to light.
 
 Later, its three scripts and the cuts beside paused agents only delayed. So did a cut, a pause of both processes and a second cut, though no window could be made to close.
 By reading, a socket stays hurried if its process stops calling, and Linux would end it early if the peer's window then closed. Five tries did not bring that about.
+
+**Fixed later.** [A link now outlives its connection](../1750-a-link-outlives-its-connection.md), so nothing has to tell a deaf connection from an unlucky one. The case then only delayed. `cluster.stalls.ShortCutsOnAnOldKernel` and `cluster.cuts.DeafLink` take its place.

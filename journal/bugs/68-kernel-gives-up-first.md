@@ -48,3 +48,5 @@ delivers an item twice or not at all. As it is, the epoch fails as `broken_link`
 
 **Given up.** The eleven options above were each tried behind such a queue, and failed. The kernel's count belongs to the host's settings, which a library may not change. What remains is no mend of this
 connection but a protocol that resumes a link on another, which would put P1 at risk to spare one regroup.
+
+**Fixed later.** [A link now outlives its connection](../1750-a-link-outlives-its-connection.md), so a kernel that gives one up costs only a call. The blocks that are kept come out of the pool, and take no second share of the bound. The case is now `cluster.broken_links.FullQueues`. An unsigned connection between agents that ends beside a pause is [bug 69](69-paused-host-named.md).

@@ -19,3 +19,5 @@ That is worse than late news. So hurried retries now get as long as six slowing 
 
 **Two runs that look alike.** At a timeout of 2 s, a link must be told after 6 s, and a few tries fit into that. In one run it is deaf. In another, others' traffic takes just those tries, and the next passes.
 Until then no end sees a difference, so to be on time in the first is to fail the second. Only the job's own congestion [can be seen](163-congestion-breaks-a-link.md).
+
+**Fixed later.** [A link now outlives its connection](../1750-a-link-outlives-its-connection.md), so a deaf one is replaced after about 2 s, and there is nothing to tell. The test is `cluster.cuts.DeafLink`.

@@ -68,16 +68,16 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [61](61-one-way-firewall.md) | After a firewall closed ports in one direction, some were never told |
 | [62](62-minority-evicts.md) | A minority that came back evicted the majority |
 | [63](63-dropped-vote.md) | A host whose processes had died gave up its vote (a limit) |
-| [64](64-cuts-taken-for-a-deaf-link.md) | Cuts within the timeout were taken for a deaf link (open) |
+| [64](64-cuts-taken-for-a-deaf-link.md) | Cuts within the timeout were taken for a deaf link |
 | [65](65-many-agents.md) | Among hundreds of agents a crash is told late (fixed at 512, partly at 1,000) (open) |
 | [66](66-slow-agent.md) | One slow or paused agent held back the news of a cut |
 | [67](67-cut-and-pause-limit.md) | A cut counted towards the pause limit |
-| [68](68-kernel-gives-up-first.md) | The kernel ended data connections before the timeout (open) |
+| [68](68-kernel-gives-up-first.md) | The kernel ended data connections before the timeout |
 | [69](69-paused-host-named.md) | A paused host is named after a reset, or a cut of nearly the timeout (open) |
 | [70](70-forged-packets.md) | Forged packets name a healthy node, or keep a dead one alive (open) |
 | [71](71-status-fills-a-queue.md) | Polling `relay status` had a paused process named |
 | [72](72-only-small-packets.md) | A host that passed only small packets was never named |
-| [73](73-late-news.md) | A one-way cut was told late (open) |
+| [73](73-late-news.md) | A one-way cut was told late |
 | [74](74-dead-link-and-crash.md) | A dead link whose one end had crashed cost the healthy end too |
 | [75](75-heavy-loss.md) | A loss of a quarter of the packets names a healthy host |
 | [76](76-simulator-seeds.md) | Other seeds of the simulator broke its rules (open) |
@@ -109,7 +109,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [104](104-escape-sequences-in-a-name.md) | `relay status` passed on escape sequences in a program's name |
 | [106](106-last-act-is-a-conveyor.md) | A slow rank was told of a loss if the job's last act was to make a conveyor |
 | [107](107-secret-in-ticket.md) | The secret travelled in each ticket |
-| [112](112-deaf-link-told-late.md) | A deaf link is told late beside cuts, or if it was idle (open) |
+| [112](112-deaf-link-told-late.md) | A deaf link is told late beside cuts, or if it was idle |
 | [113](113-old-retries-counted-again.md) | A link was taken for deaf on retries that had failed before its peer was last heard |
 | [123](123-a-reset-that-broke-nothing.md) | A test's forged reset sometimes broke nothing |
 | [124](124-global-locale.md) | Commits were lost under a locale that groups digits |
@@ -194,7 +194,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [265](265-late-lead-replaces-a-result.md) | A lead that was named lost replaced a newer result |
 | [266](266-stall-after-a-late-handshake.md) | A stall after heavy loss has ended |
 | [267](267-late-lead-without-a-fence.md) | Where the fence against a late lead did not hold |
-| [268](268-lost-retry-at-a-shrunk-window.md) | One lost retry breaks a link to a paused process (open) |
+| [268](268-lost-retry-at-a-shrunk-window.md) | One lost retry breaks a link to a paused process |
 | [280](280-one-lost-probe.md) | One lost probe, or a cut that healed between two tries, had a host named |
 | [281](281-woken-end-of-a-dead-link.md) | The woken end of a dead link held back the news |
 | [282](282-voter-without-ledgers.md) | In an interim, one process got `done` and another `failed` |
@@ -475,7 +475,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1520](1520-reset-hides-an-answer.md) | A cut of under 25 s could cost a host, if a firewall reset its connections |
 | [1521](1521-death-behind-a-second-cut.md) | A list can lack a death behind a second cut (open) |
 | [1522](1522-decision-stops-at-a-dead-link.md) | A majority was refused, since one of it had missed the decision |
-| [1524](1524-repeated-resets-name-nobody.md) | A path that keeps resetting connections has neither end named (open) |
+| [1524](1524-repeated-resets-name-nobody.md) | A path that keeps resetting connections has neither end named |
 | [1542](1542-stage-before-a-circle-overflows.md) | A mailbox that only led into a circle overflowed |
 | [1543](1543-one-batch-passes-a-walks-cap.md) | One batch passed the small cap of a walked container |
 | [1544](1544-slow-hop-passes-for-a-circle.md) | A hop that waited for a burst passed for a circle |

@@ -38,7 +38,7 @@ enum class Reason : std::uint8_t {
   overflow,     ///< Handlers filled their overflow memory; see UpdateOptions::overflow_bytes.
   lost,         ///< Processes crashed, left, became unreachable or passed the pause limit.
   regrouping,   ///< A process called Job::regroup() on a healthy job.
-  broken_link,  ///< A connection between two live processes was reset or carried damaged bytes.
+  broken_link,  ///< A link between two live processes has ended, and could not be mended.
 };
 
 std::string_view to_string(Reason reason);

@@ -13,5 +13,4 @@ ip netns exec h1 nft "add table ip t; add chain ip t c { type filter hook input 
 sleep 1.5; ip netns exec h1 nft flush ruleset
 sleep 12; kill -CONT $host1
 goes_on 15 && { echo "ok: the pause only delayed"; exit 0; }
-grep -q '^failed .* broken_link 0 named' out0 && { echo "ok: the reset failed the epoch, and nobody was named"; exit 0; }
 echo "BUG: a paused host was taken for lost: $(grep -h ^failed out0 | cut -d' ' -f3-)"; exit 1
