@@ -1,18 +1,18 @@
 #include "job/checkpoint_numbers.hpp"
 
-#include <atomic>
+#include <algorithm>
 #include <mutex>
 #include <vector>
 
 namespace relay::state {
 namespace {
 
-std::atomic<std::int64_t> last_used = 0;
-
 struct Made {
   std::mutex mutex;
   /// By number less one.
   std::vector<bool> is_destroyed;
+  std::int64_t last_used = 0;
+  std::map<std::int64_t, std::string> unused;
 };
 
 /// It is never destroyed, since a static Checkpoints may outlive any other static.
@@ -23,9 +23,10 @@ Made& made() {
 
 }  // namespace
 
-std::int64_t number_new_checkpoints() {
+std::int64_t number_new_checkpoints(const std::string& name) {
   const std::scoped_lock lock{made().mutex};
   made().is_destroyed.push_back(false);
+  made().unused.emplace(std::ssize(made().is_destroyed), name);
   return std::ssize(made().is_destroyed);
 }
 
@@ -37,6 +38,7 @@ std::int64_t checkpoints_made() {
 void note_checkpoints_destroyed(std::int64_t number) {
   const std::scoped_lock lock{made().mutex};
   made().is_destroyed[number - 1] = true;
+  made().unused.erase(number);
 }
 
 bool were_checkpoints_destroyed(std::int64_t number) {
@@ -44,14 +46,20 @@ bool were_checkpoints_destroyed(std::int64_t number) {
   return number <= std::ssize(made().is_destroyed) && made().is_destroyed[number - 1];
 }
 
+std::map<std::int64_t, std::string> names_of_unused_checkpoints() {
+  const std::scoped_lock lock{made().mutex};
+  return made().unused;
+}
+
 void note_checkpoints_used(std::int64_t number) {
-  std::int64_t known = last_used;
-  while (known < number && !last_used.compare_exchange_weak(known, number)) {
-  }
+  const std::scoped_lock lock{made().mutex};
+  made().unused.erase(number);
+  made().last_used = std::max(made().last_used, number);
 }
 
 std::int64_t last_checkpoints_used() {
-  return last_used;
+  const std::scoped_lock lock{made().mutex};
+  return made().last_used;
 }
 
 }  // namespace relay::state

@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "job/checkpoint_numbers.hpp"
-#include "job/folder_users.hpp"
 
 namespace relay::state {
 
@@ -50,7 +49,11 @@ struct Custody {
   std::map<std::uint64_t, std::weak_ptr<Store>> matched;
   /// By lineage: those that a hand-over has brought, and that the program has yet to restore.
   std::map<std::uint64_t, std::shared_ptr<Store>> inherited;
-  FolderUsers folders;
+  /// Of every Checkpoints that this process has restored in the job: its name by its number, its
+  /// number by its folder, and its whole directory.
+  std::map<std::int64_t, std::string> names;
+  std::map<std::string, std::int64_t> folders;
+  std::set<std::string> directories;
   /// The last that the program has come to for the first time, unless a run_with_recovery() has
   /// begun or ended since. An attempt that has restored it has been through all that it will
   /// repeat.

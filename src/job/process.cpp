@@ -113,7 +113,6 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation, const Regro
           ? std::optional{bounded(*options.replacement_wait)}
           : std::optional<Duration>{os::seconds_from_environment("RELAY_REPLACEMENT_WAIT_S")};
   const Duration wait = chosen.value_or(time_to_start_a_replacement);
-  custody_.folders.note_failure(state::checkpoints_made());
   news.has_progressed = generation.has_progressed;
   news.goes_on = !news.asks_for_hand_over;
   news.has_checkpoints = custody_.knows_of_checkpoints();
@@ -145,7 +144,6 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation, const Regro
     conduct().has_left_work_undone = !has_finished();
   }
   const std::optional<Verdict> verdict = generation.ledger.verdict();
-  if (verdict && verdict->cause.reason < Reason::lost) custody_.folders.note_work_given_up();
   if (news.goes_on && verdict && verdict->lost != verdict->left)
     conduct().generation_after_loss = next->roster.generation;
   has_successors_ = news.asks_for_hand_over && !next->roster.has_only_leavers;
@@ -309,7 +307,6 @@ void Process::abort(Generation& generation, const Cause& cause) {
 void Process::note_failure(const Generation& generation) {
   if (generation.roster.generation <= last_failure_reported_) return;
   last_failure_reported_ = generation.roster.generation;
-  custody_.folders.note_failure(state::checkpoints_made());
   logbook().catch_up();
   observer_.look_for_failure();
   if (!control_) return;

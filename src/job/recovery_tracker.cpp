@@ -79,8 +79,6 @@ void RecoveryTracker::enter(std::shared_ptr<Generation> generation) {
 
 std::optional<int> RecoveryTracker::set_max_regroups(std::optional<int> max_regroups) {
   if (!max_regroups || !max_regroups_) custody_.furthest.reset();
-  if (max_regroups && !max_regroups_) custody_.folders.begin_recovery(state::checkpoints_made());
-  if (!max_regroups && max_regroups_) custody_.folders.end_recovery(generation_->has_told_failure);
   std::swap(max_regroups, max_regroups_);
   publish();
   return max_regroups;

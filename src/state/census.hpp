@@ -71,15 +71,15 @@ struct Inventory {
   int first_generation = 0;
   /// Of the newest commit in the directory that it sees, if it can only read that. Otherwise 0.
   std::uint64_t read_only_serial = 0;
-  /// See follows_another_unnamed().
-  bool follows_another = false;
+  /// It has seen the job restore from some folder of the whole directory.
+  bool has_used_directory = false;
 
   static auto fields(auto& self) {
     return std::tie(self.commits, self.confirmed_phases, self.claims, self.setup,
                     self.knows_all_claims, self.all_claims, self.first_state, self.lineage,
                     self.dealt_serial, self.dealt_writer, self.dealt_shards, self.weight,
                     self.needs_same_owners, self.directory_proof, self.first_generation,
-                    self.read_only_serial, self.follows_another);
+                    self.read_only_serial, self.has_used_directory);
   }
 };
 

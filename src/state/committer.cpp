@@ -52,6 +52,7 @@ HeldCommit Keeper::Committer::start(std::uint64_t phases, std::vector<Attempt> a
   commit.manifest.first_digest = first_.digest;
   commit.manifest.was_filled = first_.is_filled;
   commit.manifest.operations = contents_.types().operations();
+  commit.manifest.value_names = contents_.types().value_names();
   commit.writer = disk_.claim();
   contents_.receipts().save_only_from(phases);
   for (const detail::KeptPart* const part : contents_.parts()) {
@@ -96,6 +97,40 @@ void Keeper::Committer::free_all_but(std::uint64_t serial) {
   }
   job_.custody().is_new = store_.is_new = false;
   job_.note_secured(store_);
+}
+
+void Keeper::Committer::note_restored_contents() {
+  if (!last_commit_->manifest.is_sequel()) return;
+  // The receipts come last.
+  std::vector<std::uint64_t> digests(contents_.parts().size() - 1);
+  for (std::size_t container = 0; container < digests.size(); ++container)
+    digests[container] = contents_.parts()[container]->digest();
+  digests_at_restore_ = std::move(digests);
+}
+
+/// A commit has this process's own shards, so it costs nothing until somebody asks.
+bool Keeper::Committer::is_as_committed(std::size_t container) {
+  const detail::KeptPart& part = *contents_.parts()[container];
+  const Manifest& manifest = last_commit_->manifest;
+  if (manifest.is_sequel()) {
+    // Until the restore has ended, the program has had no turn.
+    return digests_at_restore_.empty() ||
+           part.digest() == digests_at_restore_[container];
+  }
+  // A map's entries may only have moved, as by reserve(), and then the digests cancel out.
+  std::uint64_t difference = 0;
+  const ShardId first = manifest.first_shard(job_.rank(), container);
+  for (ShardId id = first; id < first + shards_per_part; ++id) {
+    const Bytes& committed = last_commit_->shards.at(id);
+    Bytes now = saver_.make_shard(part, id);
+    if (now != committed) {
+      if (!part.digest_of_shard) return false;
+      difference += part.digest_of_shard(detail::Reader{now}) -
+                    part.digest_of_shard(detail::Reader{committed});
+    }
+    store_.spares.give(std::move(now));
+  }
+  return difference == 0;
 }
 
 void Keeper::Committer::note_unresumed(const detail::KeptPart& part) {

@@ -29,6 +29,12 @@ class Keeper::Committer {
   HeldCommit& save(std::uint64_t phases, std::vector<Attempt> attempts);
   void confirm(HeldCommit& commit);
 
+  /// Call it at the end of a restore. A sequel has no shards to compare the containers with.
+  void note_restored_contents();
+  /// Whether this process's part holds what the last commit or restore left in it. A write through
+  /// a reference leaves no other trace.
+  bool is_as_committed(std::size_t container);
+
   /// Until the next commit, that container alone has the work of the last one's attempts.
   void note_unresumed(const detail::KeptPart& part);
   /// Forgets that. Returns whether the container still has just that work.
@@ -58,6 +64,8 @@ class Keeper::Committer {
   std::uint64_t seen_at_restore_ = 0;
   /// By container.
   std::vector<std::uint64_t> sent_at_last_commit_;
+  /// By container, if the restore ended with a sequel.
+  std::vector<std::uint64_t> digests_at_restore_;
   std::uint64_t phases_ = 0;
   std::uint64_t next_serial_ = 0;
   FirstContents first_;

@@ -24,7 +24,7 @@ void Keeper::Contents::list_parts() {
     }
     parts_.push_back(part);
   }
-  types_ = KeptTypes{values_.stored_type, parts_};
+  types_ = KeptTypes{values_, parts_};
   if (!store_.options.directory.empty()) types_.require_listed_fields();
   parts_.push_back(&receipts_.part());
 }
@@ -48,6 +48,7 @@ void Keeper::Contents::require_unchanged() const {
 
 void Keeper::Contents::require_types_of(const WrittenCommit& written) const {
   types_.require_same_as(written);
+  if (!store_.options.trusts_old_structs) types_.require_structs_recorded(written.manifest);
   require_same_order(written.manifest.names);
 }
 
@@ -87,13 +88,6 @@ FirstContents Keeper::Contents::sum_up() const {
     own.is_filled = own.is_filled || (!store_.options.directory.empty() && !part->is_as_made());
   }
   return own;
-}
-
-std::vector<std::uint64_t> Keeper::Contents::fingerprints() const {
-  std::vector<std::uint64_t> digests;
-  for (const auto& [number, part] : parts_by_number_)
-    digests.push_back(part->digest_of_meaning ? part->digest_of_meaning() : part->digest());
-  return digests;
 }
 
 std::uint64_t Keeper::Contents::place_in_round() const {

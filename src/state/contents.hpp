@@ -44,8 +44,6 @@ class Keeper::Contents {
   std::uint64_t digest_of_places() const;
   /// The sum over the job does not depend on who owns which.
   FirstContents sum_up() const;
-  /// One for each of this process's parts. Neither reading nor reserve() changes it.
-  std::vector<std::uint64_t> fingerprints() const;
 
   Updates& updates() const { return updates_; }
   const detail::KeptValues& values() const { return values_; }

@@ -253,16 +253,6 @@ void Directory::remove_older(Claim claim) const {
   }
 }
 
-void Directory::mark_incomplete(std::uint64_t serial, Claim writer) const {
-  const fs::path folder = path_ / folder_name(serial, writer);
-  try {
-    fs::create_directory(folder / mark_of_incomplete);
-    os::sync_folder(folder);
-  } catch (const std::runtime_error&) {
-    // The misuse is what the user must hear of.
-  }
-}
-
 void Directory::require_complete(const WrittenCommit& commit) const {
   const fs::path mark =
       path_ / folder_name(commit.manifest.serial, commit.writer) / mark_of_incomplete;
@@ -314,8 +304,8 @@ void Directory::require_claim(Claim claim) const {
 void Directory::report_taken() const {
   throw Error(concat(path_.string(),
                      " has been taken over by another job or another side of this one, or has been "
-                     "emptied. One job at a time may use it, and a new job goes on from its last "
-                     "commit"));
+                     "emptied. One job at a time may use it, and a new job can resume from its "
+                     "last commit"));
 }
 
 }  // namespace relay::state

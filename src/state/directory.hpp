@@ -59,9 +59,8 @@ class Directory {
   /// none be under way. It does nothing if the claim has been replaced.
   void remove_older(Claim claim) const;
 
-  /// The commit lacks work of a phase that it counts as done. It marks that as far as it can.
-  void mark_incomplete(std::uint64_t serial, Claim writer) const;
-  /// Throws MisuseError if it has that mark.
+  /// Throws MisuseError if it has the mark `incomplete`. An earlier release left that where a
+  /// commit lacks work of a phase that it counts as done.
   void require_complete(const WrittenCommit& commit) const;
 
   /// Of the newest commit, or 0.

@@ -6,7 +6,7 @@
 #include "job/custody.hpp"
 #include "os/file.hpp"
 #include "os/text.hpp"
-#include "state/own_folder.hpp"
+#include "state/earlier_jobs.hpp"
 
 namespace relay::state {
 
@@ -38,6 +38,12 @@ bool Keeper::DiskWriter::has_heard(Claim claim) const {
   return std::ranges::count(job_.claims_heard(), claim) > 0;
 }
 
+void Keeper::DiskWriter::require_own_or_resumed(const Manifest& written, Claim writer) const {
+  // Only a regroup can bring a process that has not heard all of the job's claims.
+  if (has_heard(writer) || (job_.generation() > 0 && is_of_run(writer, job_.run_key()))) return;
+  require_told_to_resume(store_, written);
+}
+
 bool Keeper::DiskWriter::is_left_behind() const {
   if (!directory_ || store_.is_new || store_.claims.empty()) return false;
   try {
@@ -56,7 +62,7 @@ void Keeper::DiskWriter::describe_directory(Inventory& own) const {
     own.directory_proof = fresh_claim;
   }
   if (directory_->is_read_only()) own.read_only_serial = directory_->highest_serial();
-  own.follows_another = follows_another_unnamed(job_.custody().folders, store_);
+  own.has_used_directory = job_.custody().directories.contains(store_.whole_directory);
 }
 
 void Keeper::DiskWriter::require_proof(std::span<const Inventory> by_rank) const {
@@ -67,7 +73,7 @@ void Keeper::DiskWriter::require_proof(std::span<const Inventory> by_rank) const
   throw Error(concat("only new hosts are left, which can't tell whether ",
                      directory_->path().string(),
                      " has the job's last commit. Check that it is the shared directory, and "
-                     "start a new job, which will go on from it"));
+                     "start a new job with --resume"));
 }
 
 void Keeper::DiskWriter::claim_directory(std::span<const Inventory> by_rank) {
@@ -75,7 +81,7 @@ void Keeper::DiskWriter::claim_directory(std::span<const Inventory> by_rank) {
   const auto order =
       decode<TakeOver>(exchange_.broadcast(encode(is_lead ? plan_take_over(by_rank) : TakeOver{})));
   claim_ = order.claim;
-  take_folder(job_.custody().folders, store_);
+  job_.custody().directories.insert(store_.whole_directory);
   // A job that can only read can undo nothing.
   if (claim_ == no_claim) {
     if (store_.is_new && directory_->highest_serial() != order.read_only_serial)
@@ -94,9 +100,7 @@ void Keeper::DiskWriter::claim_directory(std::span<const Inventory> by_rank) {
   std::string& first = job_.custody().first_launch_directory;
   if (store_.has_launch_directory && first.empty()) first = directory_->path().string();
   exchange_.barrier();
-  if (!is_lead) return;
-  directory_->discard_unfinished(claim_);
-  if (order.holds_nothing && store_.options.name.empty()) forget_several_unnamed(store_);
+  if (is_lead) directory_->discard_unfinished(claim_);
 }
 
 void Keeper::DiskWriter::discard_stale_first_state(std::span<const Inventory> by_rank) const {
@@ -135,19 +139,17 @@ Keeper::DiskWriter::TakeOver Keeper::DiskWriter::plan_take_over(
   if (order.read_only_serial == 0) order.claim = draw_claim(job_.run_key());
 
   directory_->require_own();
-  if (std::ranges::any_of(by_rank, &Inventory::follows_another)) {
-    // The program may have emptied the directory in between.
-    const std::optional<WrittenCommit> written = directory_->newest();
-    if (written && !written->manifest.is_untouched()) refuse_second_unnamed(directory_->path());
-  }
   std::set<Claim> claims;
   for (const Inventory& held : by_rank) claims.insert(held.claims.begin(), held.claims.end());
   order.holds_nothing =
       std::ranges::all_of(by_rank, [](const Inventory& held) { return held.commits.empty(); });
   if (order.holds_nothing) {
     if (store_.has_launch_directory) require_no_successor();
-    if (store_.options.name.empty()) require_only_one_unnamed(store_);
+    // Later, the program may have removed what it is done with.
+    if (std::ranges::none_of(by_rank, &Inventory::has_used_directory))
+      require_demanded_phases(store_);
     const std::optional<WrittenCommit> written = directory_->newest();
+    if (written) require_own_or_resumed(written->manifest, written->writer);
     if (written) directory_->require_complete(*written);
     if (written && !written->manifest.is_untouched()) contents_.require_types_of(*written);
     const Claim current = directory_->current_claim();

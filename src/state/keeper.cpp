@@ -1,7 +1,6 @@
 #include "state/keeper.hpp"
 
 #include <utility>
-#include <vector>
 
 #include "job/custody.hpp"
 #include "state/restorer.hpp"
@@ -39,44 +38,16 @@ Keeper::~Keeper() {
 void Keeper::restore() {
   store_->keeper = this;
   Restorer restorer{job_, store_, exchange_, *contents_, *disk_, *committer_, times_};
-  job_.show_life_during([&] { restorer.run(); });
+  job_.show_life_during([&] {
+    restorer.run();
+    committer_->note_restored_contents();
+  });
 }
 
 void Keeper::commit() {
   contents_->require_unchanged();
   if (!committer_->last()->manifest.attempts.empty()) throw MisuseError(Resumer::must_resume_alike);
   committer_->commit_phase();
-}
-
-/// A write through a reference leaves no other trace.
-void Keeper::remember_contents() {
-  job_.show_life_during([this] { fingerprints_ = contents_->fingerprints(); });
-}
-
-void Keeper::require_nothing_since_commit(std::uint64_t its_phase) try {
-  contents_->require_unchanged();
-  contents_->align_values(exchange_);
-  Bytes values;
-  contents_->values().save(values);
-  bool is_same = values == committer_->last()->manifest.values;
-  for (std::size_t part = 0; part < contents_->parts().size(); ++part)
-    is_same &= contents_->parts()[part]->updates_sent() == committer_->sent_at_last_commit(part);
-  job_.show_life_during([&] { is_same = is_same && contents_->fingerprints() == fingerprints_; });
-  const bool has_committed_again = phases() != its_phase + 1;
-  if (is_same && !has_committed_again) return;
-  if (has_committed_again) {
-    throw MisuseError(
-        "a phase has committed again after its own commit() or run_resumable(), and a loss in "
-        "between would skip the rest of it. Give each such call a phase of its own");
-  }
-  throw MisuseError(
-      "a phase has changed a kept container or value after its own commit() or run_resumable(), "
-      "which a loss would undo for good. Do that before the call, or in a phase of its own");
-} catch (const MisuseError&) {
-  // Only the State of the last restore still has its commit.
-  if (const auto& directory = disk_->directory(); directory && contents_->is_of_last_restore())
-    directory->mark_incomplete(committer_->last()->manifest.serial, committer_->last()->writer);
-  throw;
 }
 
 void Keeper::run_feed(const detail::Feed& feed) {

@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <vector>
 
 #include "relay/state/detail/feed.hpp"
 #include "relay/state/detail/kept_values.hpp"
@@ -24,10 +23,6 @@ class Keeper {
 
   void restore();
   void commit();
-  /// For a body that has committed. A restore would skip the rest of it.
-  void remember_contents();
-  /// At the end of that body.
-  void require_nothing_since_commit(std::uint64_t its_phase);
   /// Runs a resumable phase and commits it. If that fails, it salvages what has been applied here.
   void run_feed(const detail::Feed& feed);
   /// Salvages half a phase that has been restored and not resumed, which only its container has.
@@ -52,7 +47,6 @@ class Keeper {
   std::unique_ptr<Contents> contents_;
   std::unique_ptr<DiskWriter> disk_;
   std::unique_ptr<Committer> committer_;
-  std::vector<std::uint64_t> fingerprints_;
 };
 
 }  // namespace relay::state

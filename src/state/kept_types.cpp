@@ -15,11 +15,33 @@ constexpr const char* has_other_types =
     "the last commit has other containers or values than this State. Make the same types and "
     "sizes in the same order, or use another directory";
 
+/// Types that differ in the program, such as long and long long, may be one in a commit.
+void require_told_apart(const detail::KeptValues& values) {
+  for (std::size_t index = 0; index < values.names.size(); ++index) {
+    const std::string& name = values.names[index];
+    if (name.empty() && std::ranges::count(values.descriptions, values.descriptions[index]) > 1) {
+      throw MisuseError(concat("a State keeps two values that are both ",
+                               values.descriptions[index],
+                               ", so a restore could mix them up. Give each a name: "
+                               "relay::named(\"reads\", reads)"));
+    }
+    if (!name.empty() && std::ranges::count(values.names, name) > 1)
+      throw MisuseError(concat("a State keeps two values with the name ", name));
+  }
+}
+
+/// By the place of a field, or a version, as description_of() writes them.
+bool has_struct(const detail::StoredType& type) {
+  return type.description.find(" @") != std::string::npos ||
+         type.description.find("{version ") != std::string::npos;
+}
+
 }  // namespace
 
-KeptTypes::KeptTypes(const detail::StoredType& values,
+KeptTypes::KeptTypes(const detail::KeptValues& values,
                      std::span<const detail::KeptPart* const> containers)
-    : types_{values} {
+    : types_{values.stored_type}, value_names_(values.names) {
+  require_told_apart(values);
   std::set<std::pair<std::string, std::uint64_t>> types_and_labels;
   for (const detail::KeptPart* const part : containers) {
     const detail::StoredType& type = types_.emplace_back(part->stored_type());
@@ -82,6 +104,31 @@ void KeptTypes::require_label_of(const Manifest& manifest) const {
                              " with the operation ", before, ", where this State has ", now,
                              ". Give it the same operation, or use another directory"));
   }
+  require_value_names_of(manifest);
+}
+
+/// A value may gain a name. It can do without one only while no other has its type.
+void KeptTypes::require_value_names_of(const Manifest& manifest) const {
+  for (std::size_t index = 0; index < std::min(value_names_.size(), manifest.value_names.size());
+       ++index) {
+    const std::string& before = manifest.value_names[index];
+    const std::string& now = value_names_[index];
+    if (before == now || before.empty() || now.empty()) continue;
+    throw MisuseError(concat("the last commit has the value ", before, " where this State has ",
+                             now,
+                             ". Give it the same names in the same order, or use another "
+                             "directory"));
+  }
+}
+
+void KeptTypes::require_structs_recorded(const Manifest& manifest) const {
+  const auto found = std::ranges::find_if(types_, has_struct);
+  if (manifest.label == label_ || found == types_.end()) return;
+  throw MisuseError(concat("the last commit is of format 1 or 2, which can't show whether the "
+                           "fields of a struct have changed. If none has in ",
+                           found->description,
+                           " or in any other stored type, set the option trusts_old_structs of "
+                           "the Checkpoints until it has made one commit"));
 }
 
 void KeptTypes::require_same_as(const WrittenCommit& written) const {

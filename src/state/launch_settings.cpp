@@ -2,16 +2,17 @@
 
 #include <linux/limits.h>
 
-#include <atomic>
+#include <algorithm>
+#include <cctype>
 #include <string>
 #include <string_view>
 #include <system_error>
 #include <utility>
 
 #include "os/environment.hpp"
+#include "os/numbers.hpp"
 #include "os/text.hpp"
 #include "state/directory.hpp"
-#include "state/own_folder.hpp"
 
 namespace relay::state {
 namespace {
@@ -29,7 +30,64 @@ std::string folder_of(std::string_view name) {
   return concat(Directory::prefix_of_named, "%%", checksum_of(name));
 }
 
+fs::path own_folder(const fs::path& directory, const CheckpointOptions& options) {
+  if (options.subfolder == ".") return directory;
+  if (!options.subfolder.empty()) return directory / options.subfolder;
+  return options.name.empty() ? directory : directory / folder_of(options.name);
+}
+
+bool is_url(std::string_view text) {
+  const std::size_t end = text.find("://");
+  const auto is_of_scheme = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || letter == '+' || letter == '-' || letter == '.';
+  };
+  return end != std::string_view::npos && end > 0 &&
+         std::ranges::all_of(text.substr(0, end), is_of_scheme);
+}
+
+Resume resume_from_environment() {
+  const auto text = os::text_from_environment("RELAY_RESUME");
+  if (!text) return Resume::never();
+  if (*text == "any") return Resume::any();
+  if (const auto phases = os::parse_number<std::uint64_t>(*text); phases > 0U)
+    return Resume::at_least(*phases);
+  throw MisuseError(concat("RELAY_RESUME is \"", *text,
+                           "\", but must be a number of phases from 1 on, or any"));
+}
+
+void require_sense(const CheckpointOptions& options, const Resume& resume) {
+  if (is_url(options.directory.native())) {
+    throw MisuseError(concat(options.directory.string(),
+                             " is an address, and Relay writes commits only to a file system. "
+                             "Give a path on a file system that all hosts share"));
+  }
+  const std::string& subfolder = options.subfolder;
+  if (!subfolder.empty() && subfolder != "." && !is_subfolder_of_unnamed(subfolder)) {
+    throw MisuseError(concat("the option subfolder is \"", subfolder,
+                             "\", but must be \".\", or \"checkpoints-2\" and so on"));
+  }
+  if (resume.least_phases() > 0 && options.directory.empty()) {
+    throw MisuseError(
+        "the job is to resume, but a Checkpoints has no directory. Give one, as by relay run "
+        "--checkpoint-dir. If this Checkpoints is meant to be in memory only, set its option "
+        "resume to Resume::never(), or to False in Python");
+  }
+  if (resume.goes_on() && resume.least_phases() == 0 && options.name.empty() &&
+      !options.directory.empty()) {
+    throw MisuseError(
+        "--resume=any takes whatever is in the directory, so the Checkpoints needs a name that "
+        "says what work it is for: Checkpoints{{.name = sample}}, or Checkpoints(name=sample) in "
+        "Python. To keep the commits that it has made without a name, also set its option "
+        "subfolder to \".\"");
+  }
+}
+
 }  // namespace
+
+bool is_subfolder_of_unnamed(std::string_view name) {
+  constexpr std::string_view prefix = "checkpoints-";
+  return name.starts_with(prefix) && os::parse_number<unsigned>(name.substr(prefix.size())) > 1U;
+}
 
 void settle_options(const std::shared_ptr<Store>& store, CheckpointOptions options) {
   if (!options.copies) options.copies = os::count_from_environment("RELAY_COPIES");
@@ -37,18 +95,15 @@ void settle_options(const std::shared_ptr<Store>& store, CheckpointOptions optio
 
   const auto of_launcher = os::text_from_environment("RELAY_CHECKPOINT_DIR");
   store->has_launch_directory = of_launcher && options.directory.empty();
-  if (store->has_launch_directory) {
-    options.directory = *of_launcher;
-    static std::atomic<bool> has_made_unnamed = false;
-    if (options.name.empty() && has_made_unnamed.exchange(true))
-      refuse_second_unnamed(options.directory);
-  }
+  if (store->has_launch_directory) options.directory = *of_launcher;
+  if (!options.resume) options.resume = resume_from_environment();
+  require_sense(options, *options.resume);
   if (!options.directory.empty()) {
     // The program may change its working directory.
     std::error_code error;
-    const fs::path absolute = fs::absolute(options.directory, error);
+    store->whole_directory = fs::absolute(options.directory, error);
     if (error) throw Error(concat("could not find ", options.directory, ": ", error.message()));
-    options.directory = options.name.empty() ? absolute : absolute / folder_of(options.name);
+    options.directory = own_folder(store->whole_directory, options);
   }
   store->options = std::move(options);
 }

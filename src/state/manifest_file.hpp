@@ -5,7 +5,8 @@
 //   Format 2  The label also has sizes and some fields. Outlines and names may follow.
 //   Format 3  Has each type's description. Each attempt has room for its owners.
 //   Format 4  An attempt's owners may have moved, and a loss may undo earlier attempts too. An
-//             array's shard may have several runs: see array_shards.hpp. Operations may follow.
+//             array's shard may have several runs: see array_shards.hpp. Operations may follow,
+//             and then the names of the values.
 //
 // Only format 4 is written. tests/state/formats/ has a directory of each, which must always open.
 #pragma once

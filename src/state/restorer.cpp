@@ -7,10 +7,10 @@
 #include "job/custody.hpp"
 #include "state/identity.hpp"
 #include "state/known_manifests.hpp"
-#include "state/own_folder.hpp"
 #include "state/owners.hpp"
 #include "state/placement.hpp"
 #include "state/repair.hpp"
+#include "state/unique_names.hpp"
 
 namespace relay::state {
 
@@ -94,7 +94,7 @@ void Keeper::Restorer::run() {
   contents_.count_restore();
   if (store_.untold_error) std::rethrow_exception(store_.untold_error);
   store_.restored_in = job_.generation();
-  if (directory_) require_own_name(job_.custody().folders, store_);
+  take_name(job_.custody(), store_);
   contents_.list_parts();
   agree_on_store();
   if (restore_once()) restore_once();
@@ -177,6 +177,9 @@ std::pair<RestorePlan::Choice, RestorePlan::Orders> Keeper::Restorer::agree_on_p
     const Circumstances job{nodes_of(job_), store_.options,
                             encode_owners(*updates_.partition_map()), launchers_of(job_)};
     RestorePlan plan = plan_restore(inventories, directory_, job);
+    // Another job may have published it just before the claim was replaced.
+    if (plan.choice.source == Source::disk)
+      disk_.require_own_or_resumed(plan.choice.manifest, plan.choice.writer);
     // After the choice, which may be a commit whose publisher did not live to sync its name.
     if (directory_) directory_->make_durable();
     choice = encode(plan.choice);

@@ -28,6 +28,7 @@ std::uint64_t most_slices_done(std::span<const Attempt> attempts) {
 
 void Keeper::Resumer::run(const detail::Feed& feed) {
   Progress progress = start_feed(feed);
+  if (feed.applied_by_sender != nullptr) require_as_committed(progress.container);
   require_same_feed(progress);
   committer_.take_unresumed();
   try {
@@ -54,6 +55,17 @@ Progress Keeper::Resumer::start_feed(const detail::Feed& feed) const {
     }
   }
   return {container, feed.slices, 0};
+}
+
+/// A survivor would keep the change with its part, and the program would then make it again.
+void Keeper::Resumer::require_as_committed(std::size_t container) {
+  bool is_same = false;
+  job_.show_life_during([&] { is_same = committer_.is_as_committed(container); });
+  if (is_same) return;
+  throw MisuseError(
+      "run_resumable: its container got other updates since the last commit, or a write through "
+      "local(), which a loss would count twice. Make that change before the first restore, or "
+      "commit it in a phase of its own");
 }
 
 /// Its cells and its tag are those of send_copies(), so a process that commits instead is found.
@@ -140,6 +152,7 @@ void Keeper::Resumer::require_same_updates(std::uint64_t skipped_digest) {
 void Keeper::Resumer::try_to_salvage(const Progress& progress,
                                      const std::vector<detail::Tally>* applied_by_sender) noexcept {
   const auto work = [&] {
+    if (applied_by_sender == nullptr && !committer_.is_as_committed(progress.container)) return;
     const std::vector<detail::Tally> none(applied_by_sender == nullptr ? job_.size() : 0);
     salvage(progress, applied_by_sender != nullptr ? *applied_by_sender : none);
   };

@@ -30,6 +30,7 @@ class Keeper::Resumer {
     return committer_.last()->manifest.attempts;
   }
   Progress start_feed(const detail::Feed& feed) const;
+  void require_as_committed(std::size_t container);
   void require_same_feed(const Progress& progress);
   /// Returns the digest of the updates that this process has skipped.
   std::uint64_t run_rounds(const detail::Feed& feed, Progress& progress);

@@ -15,10 +15,6 @@
 namespace relay {
 namespace {
 
-void note_work(const state::Store& store, const Updates& updates) {
-  state::JobAccess{updates.job()}.custody().folders.note_work(store.number);
-}
-
 /// Of any Store that this generation has restored.
 bool may_have_phases_left(const Job& job) {
   return std::ranges::any_of(state::JobAccess{job}.custody().stores, [&](const auto& known) {
@@ -29,9 +25,16 @@ bool may_have_phases_left(const Job& job) {
 
 }  // namespace
 
+Resume Resume::at_least(std::uint64_t phases) {
+  if (phases == 0) {
+    throw MisuseError("a job can't resume from at least 0 phases. Give 1 or more, or resume any");
+  }
+  return {true, phases};
+}
+
 Checkpoints::Checkpoints(CheckpointOptions options) : store_(std::make_shared<state::Store>()) {
   state::settle_options(store_, std::move(options));
-  store_->number = state::number_new_checkpoints();
+  store_->number = state::number_new_checkpoints(store_->options.name);
   RecoveryTracker::count_checkpoints(1);
 }
 
@@ -89,13 +92,25 @@ std::uint64_t State::phase() const {
 }
 
 Status State::run(std::uint64_t end, const std::function<void(std::uint64_t)>& body) {
-  if (!was_restored_ && restore() == Status::failed) return Status::failed;
-  note_work(store_, updates_);
-  while (!has_failed_ && phase() < end) {
-    const std::uint64_t current = phase();
+  return repeat_until("run", end, [&](std::uint64_t current) {
     begin_body();
-    state::JobAccess{updates_.job()}.report_lack_in([&] { body(current); });
-    if (end_body(current) == Status::failed) break;
+    try {
+      state::JobAccess{updates_.job()}.report_lack_in([&] { body(current); });
+    } catch (...) {
+      is_in_body_ = false;
+      throw;
+    }
+    return end_body();
+  });
+}
+
+Status State::repeat_until(const char* call, std::uint64_t end,
+                           const std::function<Status(std::uint64_t)>& run_phase) {
+  if (is_in_body_) return refuse_in_body(call);
+  if (!was_restored_ && restore() == Status::failed) return Status::failed;
+  while (!has_failed_ && phase() < end) {
+    state::JobAccess{updates_.job()}.note_phases_left(true);
+    if (run_phase(phase()) == Status::failed) break;
   }
   store_.has_run_to_the_end = !has_failed_;
   if (!has_failed_)
@@ -105,14 +120,12 @@ Status State::run(std::uint64_t end, const std::function<void(std::uint64_t)>& b
 
 void State::begin_body() {
   state::JobAccess{updates_.job()}.note_phases_left(true);
-  ++open_bodies_;
+  is_in_body_ = true;
 }
 
-Status State::end_body(std::uint64_t its_phase) {
-  --open_bodies_;
-  if (phase() == its_phase) return commit();
-  // Only the end of a phase shows all updates, since some wait in buffers.
-  return finish_phase_and([&] { keeper_->require_nothing_since_commit(its_phase); });
+Status State::end_body() {
+  is_in_body_ = false;
+  return commit();
 }
 
 Status State::run_feed(const detail::Feed& feed) {
@@ -121,10 +134,16 @@ Status State::run_feed(const detail::Feed& feed) {
 
 Status State::commit_by(const char* call, const std::function<void()>& step) {
   require_restore(call);
-  note_work(store_, updates_);
+  return is_in_body_ ? refuse_in_body(call) : finish_phase_and(step);
+}
+
+Status State::refuse_in_body(const char* call) {
   return finish_phase_and([&] {
-    step();
-    if (open_bodies_ > 0) keeper_->remember_contents();
+    throw MisuseError(concat(
+        call,
+        ": a body of run() or phases() can't make its own commit, since a restore would skip the "
+        "rest of that body. Leave the commit to the loop. For rounds of run_resumable, give that "
+        "call the number of rounds, and use it in place of the loop"));
   });
 }
 

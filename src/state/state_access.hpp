@@ -7,7 +7,10 @@ namespace relay::state {
 
 struct StateAccess {
   static void begin_body(State& state) { state.begin_body(); }
-  static Status end_body(State& state, std::uint64_t phase) { return state.end_body(phase); }
+  /// It commits.
+  static Status end_body(State& state) { return state.end_body(); }
+  /// For a body that has not come to its end. The program may commit by itself after this.
+  static void leave_body(State& state) { state.is_in_body_ = false; }
 };
 
 }  // namespace relay::state

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <exception>
+#include <filesystem>
 #include <map>
 #include <optional>
 #include <string>
@@ -97,11 +98,13 @@ struct Manifest {
   std::vector<std::uint64_t> names = {};
   /// Of the values, and then of each container: see StoredType.
   std::vector<std::string> operations = {};
+  /// By value of the program's own. A file may lack these too.
+  std::vector<std::string> value_names = {};
 
   static auto fields(auto& self) {
     return std::tie(self.serial, self.phases, self.ranks, self.containers, self.label, self.values,
                     self.attempts, self.owners, self.sequel_of, self.first_digest, self.was_filled,
-                    self.names, self.operations);
+                    self.names, self.operations, self.value_names);
   }
 
   bool is_sequel() const { return sequel_of != 0; }
@@ -215,6 +218,8 @@ struct Store {
 
   /// The directory is its own folder: see launch_settings.hpp.
   CheckpointOptions options;
+  /// The one that was given, which has the folders of all names.
+  std::filesystem::path whole_directory;
   std::uint16_t weight = Checkpoints::default_weight;
   /// The same in every process, and never that of another Store of the job. 0 before a restore.
   std::uint64_t lineage = 0;

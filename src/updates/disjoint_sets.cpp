@@ -39,12 +39,7 @@ DisjointSets::DisjointSets(Updates& updates, std::uint64_t size, const UpdateOpt
           updates, [this](Link link, Rank /*from*/) { handle(link); }, options),
       all_(updates.job(), options.conveyor),
       most_asks_(most_open_asks(updates.job(), options)),
-      lap_steps_(std::min(64 + 4 * (size / updates.job().size() / most_asks_), longest_lap)) {
-  // finish() flattens the trees, but only a join of two sets takes a root away.
-  drops_.kept_.digest_of_meaning = [this]() -> std::uint64_t {
-    return std::ranges::count(drops_.local().values(), 0);
-  };
-}
+      lap_steps_(std::min(64 + 4 * (size / updates.job().size() / most_asks_), longest_lap)) {}
 
 void DisjointSets::handle(Link link) {
   switch (link.kind) {

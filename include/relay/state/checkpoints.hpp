@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <filesystem>
 #include <memory>
 #include <optional>
@@ -15,14 +16,36 @@ namespace state {
 struct Store;
 }
 
+/// What a job does with the commits that an earlier job has left in its directory.
+class Resume {
+ public:
+  /// It is refused if its Checkpoints has one, and leaves that as it is.
+  static Resume never() { return {false, 0}; }
+  /// It goes on from them, and is refused unless the directory as a whole has that many phases.
+  /// Part of a resumable phase will do for 1. Throws MisuseError for 0.
+  static Resume at_least(std::uint64_t phases);
+  /// It goes on from whatever is there, or starts afresh. The Checkpoints needs a name.
+  static Resume any() { return {true, 0}; }
+
+  bool goes_on() const { return goes_on_; }
+  std::uint64_t least_phases() const { return least_phases_; }
+
+ private:
+  Resume(bool goes_on, std::uint64_t least_phases)
+      : goes_on_(goes_on), least_phases_(least_phases) {}
+
+  bool goes_on_;
+  std::uint64_t least_phases_;
+};
+
 /// They must be the same in every process.
 struct CheckpointOptions {
   /// How many nodes may be lost at once. As many others hold a copy of each part, or its parity. A
   /// job with too few nodes gives the rest to other processes. See journal/95-where-copies-go.md.
   /// Without it, RELAY_COPIES counts, or else 2.
   std::optional<int> copies = {};
-  /// If set, a commit is also written here, and a new job goes on from it. Every process must see
-  /// the same directory, and one job at a time may use it: the one that has restored last.
+  /// If set, a commit is also written here, and a new job can `resume` from it. Every process must
+  /// see the same directory, and one job at a time may use it: the one that has restored last.
   /// A relative path starts from the working directory in which the Checkpoints is made.
   /// Commits then outlive the job, and more losses than `copies`. Neither that gain nor its cost
   /// was measured (journal/74-what-a-commit-costs.md). It is off because it needs a shared file
@@ -40,9 +63,18 @@ struct CheckpointOptions {
   /// See journal/133-a-code-for-large-parts.md.
   std::size_t large_part_bytes = std::size_t{4} << 20;
   /// Says whose commits these are, such as a sample's. No restore brings a commit of another name,
-  /// and each name has its own subfolder in a directory. In the launcher's directory, only one
-  /// Checkpoints of a program may lack a name.
+  /// and each name has its own subfolder in a directory. A job with more than one Checkpoints
+  /// must name them all, and use each name once.
   std::string name = {};
+  /// Without it, RELAY_RESUME counts, which is a number of phases or `any`, or else never().
+  std::optional<Resume> resume = {};
+  /// For one that has commits from before it had a name: the folder of those, inside the directory.
+  /// That is ".", or "checkpoints-2" for a program's second Checkpoints, and so on.
+  std::string subfolder = {};
+  /// A commit of format 1 or 2 can't show whether a struct's fields have changed places, so one
+  /// with a struct opens only with this. It vouches that no stored struct has been edited since.
+  /// See journal/1700-going-on-only-when-told.md.
+  bool trusts_old_structs = false;
 };
 
 /// It must outlive the regroups, so make it outside Job::run_with_recovery(). A State fills it.

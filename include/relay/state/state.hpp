@@ -16,6 +16,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <string>
 #include <utility>
 
 #include "relay/state/checkpoints.hpp"
@@ -31,13 +32,19 @@ class Keeper;
 struct StateAccess;
 }  // namespace state
 
+/// Gives one of a State's own values a name, which its commits record. Two of one type need names.
+template <typename Value>
+detail::NamedValue<Value> named(std::string name, Value& value) {
+  return {std::move(name), value};
+}
+
 /// Every process makes the same calls. After `failed`, the job's failure() says why.
 class State {
  public:
   /// Keeps every container of `updates` that is not scratch, and those values, which must be the
   /// same in every process and outlive this. It finishes any open phase, and makes a conveyor.
-  template <typename... Values>
-  State(Checkpoints& checkpoints, Updates& updates, Values&... values)
+  template <detail::LastingValue... Values>
+  State(Checkpoints& checkpoints, Updates& updates, Values&&... values)
       : State(detail::KeptValues::of(values...), checkpoints, updates) {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
@@ -56,8 +63,8 @@ class State {
   std::uint64_t phase() const;
 
   /// Restores, unless that has been done. Then, until phase() is `end`, it calls body(phase()) and
-  /// commits, unless the body has. After its commit, a body must neither change what is kept nor
-  /// commit again.
+  /// commits. A body must not call commit(), run() or run_resumable() of this State, since a
+  /// restore would skip the rest of it.
   [[nodiscard]] Status run(std::uint64_t end, const std::function<void(std::uint64_t)>& body);
 
   /// Runs a whole phase and commits it. After a loss, the same call sends only what the survivors
@@ -84,6 +91,17 @@ class State {
     return run_feed({&container.kept_, slices, counts, send_slice});
   }
 
+  /// Restores, unless that has been done. Then, until phase() is `end`, it runs a resumable phase
+  /// whose slices come from make(phase(), slice, update).
+  template <typename Part, typename Operation, typename Argument>
+  [[nodiscard]] Status run_resumable(Container<Part, Operation, Argument>& container,
+                                     std::uint64_t end, std::uint64_t slices, auto make) {
+    return repeat_until("run_resumable", end, [&](std::uint64_t round) {
+      return run_resumable(container, slices,
+                           [&](std::uint64_t slice, auto update) { make(round, slice, update); });
+    });
+  }
+
   /// For bindings.
   State(detail::KeptValues values, Checkpoints& checkpoints, Updates& updates);
 
@@ -91,18 +109,21 @@ class State {
   friend struct state::StateAccess;
 
   void begin_body();
-  Status end_body(std::uint64_t its_phase);
+  Status end_body();
+  /// Each call of `run_phase` commits one.
+  Status repeat_until(const char* call, std::uint64_t end,
+                      const std::function<Status(std::uint64_t)>& run_phase);
   Status commit_by(const char* call, const std::function<void()>& step);
   Status run_feed(const detail::Feed& feed);
   const std::atomic<bool>& halt_flag() const;
+  Status refuse_in_body(const char* call);
   void require_restore(const char* call) const;
   Status finish_phase_and(const std::function<void()>& step);
 
   state::Store& store_;
   Updates& updates_;
   std::unique_ptr<state::Keeper> keeper_;
-  /// Of run(), which a body may call again.
-  int open_bodies_ = 0;
+  bool is_in_body_ = false;
   bool was_restored_ = false;
   bool has_failed_ = false;
 };

@@ -14,7 +14,7 @@ Rank Generation::rank_of(const Process& process) const {
   return static_cast<Rank>(std::ranges::find(members, &process) - members.begin());
 }
 
-std::int64_t state::number_new_checkpoints() {
+std::int64_t state::number_new_checkpoints(const std::string& /*name*/) {
   return ++World::current->running()->checkpoints_made;
 }
 
@@ -26,6 +26,9 @@ std::int64_t state::checkpoints_made() {
 void state::note_checkpoints_destroyed(std::int64_t /*number*/) {}
 bool state::were_checkpoints_destroyed(std::int64_t /*number*/) {
   return false;
+}
+std::map<std::int64_t, std::string> state::names_of_unused_checkpoints() {
+  return {};
 }
 
 /// A process is in one job only.

@@ -56,8 +56,8 @@ struct KeptPart {
   std::function<std::uint64_t()> entries = [] { return 0; };
   /// The sum of a hash of each of those, with its key.
   std::function<std::uint64_t()> digest;
-  /// Only for a part whose entries change as it is read. It changes only with what they mean.
-  std::function<std::uint64_t()> digest_of_meaning;
+  /// Such a sum over a shard. Only for a part whose entries can move between and within its shards.
+  std::function<std::uint64_t(Reader shard)> digest_of_shard;
   /// If so, follow() loses nothing.
   std::function<bool()> is_as_made;
   /// Places keys by that map from now on. If that changes an owner, what the part holds is void.
@@ -94,6 +94,18 @@ void digest_saved(std::uint64_t& digest, const Value& value) {
   } else {
     digest_bytes(digest, value);
   }
+}
+
+template <typename Key, typename Value>
+std::uint64_t digest_of_map_shard(Reader shard) {
+  std::uint64_t sum = 0;
+  while (!shard.empty()) {
+    std::uint64_t digest = hash_key(shard.take<Key>());
+    [[maybe_unused]] const auto value = shard.take<Value>();
+    if constexpr (!std::is_empty_v<Value>) digest_saved(digest, value);
+    sum += hash_key(digest);
+  }
+  return sum;
 }
 
 template <typename Part>
@@ -147,6 +159,7 @@ KeptPart describe_part(Part& part, const auto& chute) {
       kept.clear = [&part](std::uint64_t entries, std::uint64_t slot_order) {
         Shards::clear(part, entries, slot_order);
       };
+      kept.digest_of_shard = digest_of_map_shard<typename Part::Key, typename Part::Value>;
       kept.slot_order = [&part] { return part.buffered_table().unsettled().slot_order(); };
     }
     kept.stored_type = [&part] { return stored_type_of<Operation>(part); };

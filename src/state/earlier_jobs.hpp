@@ -1,0 +1,15 @@
+// Whether a job may go on from the commits that earlier jobs have left in its directory. The checks
+// only read, and throw MisuseError. See journal/1700-going-on-only-when-told.md.
+#pragma once
+
+#include "state/store.hpp"
+
+namespace relay::state {
+
+/// For a commit that another job has written to that Store's folder.
+void require_told_to_resume(const Store& store, const Manifest& written);
+
+/// The directory as a whole must have the phases that Resume::at_least() demands.
+void require_demanded_phases(const Store& store);
+
+}  // namespace relay::state
