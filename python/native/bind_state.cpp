@@ -138,6 +138,10 @@ class StateHandle {
     session_.call([&] { state::StateAccess::begin_body(keeping_->state); });
   }
 
+  void leave_body() {
+    session_.call([&] { state::StateAccess::leave_body(keeping_->state); });
+  }
+
   /// Python has run the phases itself, so this run has none left.
   void note_the_end() {
     session_.call([&] { static_cast<void>(keeping_->state.run(0, {})); });
@@ -177,10 +181,11 @@ void bind_state(py::module_& module) {
       .def(py::init<const std::shared_ptr<Checkpoints>&, const UpdatesHandle&>())
       .def("restore", &StateHandle::run<&State::restore>)
       .def("commit", &StateHandle::run<&State::commit>)
-      .def("end_body", &StateHandle::run<&state::StateAccess::end_body, std::uint64_t>)
+      .def("end_body", &StateHandle::run<&state::StateAccess::end_body>)
       .def("start_resumable", &StateHandle::start_resumable)
       .def("stop_making", &StateHandle::stop_making)
       .def("begin_body", &StateHandle::begin_body)
+      .def("leave_body", &StateHandle::leave_body)
       .def("note_the_end", &StateHandle::note_the_end)
       .def("phase", &StateHandle::phase);
 }

@@ -120,8 +120,11 @@ class State:
             self.restore()
         while (current := self.phase) < end:
             self._native.begin_body()
-            yield current
-            self._native.end_body(*self._encoded_values(), current)
+            try:
+                yield current
+            finally:
+                self._native.leave_body()
+            self._native.end_body(*self._encoded_values())
         self._native.note_the_end()
 
     def _encoded_values(self):
