@@ -114,8 +114,7 @@ bool Keeper::Committer::is_as_committed(std::size_t container) {
   const Manifest& manifest = last_commit_->manifest;
   if (manifest.is_sequel()) {
     // Until the restore has ended, the program has had no turn.
-    return digests_at_restore_.empty() ||
-           part.digest() == digests_at_restore_[container];
+    return digests_at_restore_.empty() || part.digest() == digests_at_restore_[container];
   }
   // A map's entries may only have moved, as by reserve(), and then the digests cancel out.
   std::uint64_t difference = 0;

@@ -124,11 +124,12 @@ void KeptTypes::require_value_names_of(const Manifest& manifest) const {
 void KeptTypes::require_structs_recorded(const Manifest& manifest) const {
   const auto found = std::ranges::find_if(types_, has_struct);
   if (manifest.label == label_ || found == types_.end()) return;
-  throw MisuseError(concat("the last commit is of format 1 or 2, which can't show whether the "
-                           "fields of a struct have changed. If none has in ",
-                           found->description,
-                           " or in any other stored type, set the option trusts_old_structs of "
-                           "the Checkpoints until it has made one commit"));
+  throw MisuseError(
+      concat("the last commit is of format 1 or 2, which can't show whether the "
+             "fields of a struct have changed. If none has in ",
+             found->description,
+             " or in any other stored type, set the option trusts_old_structs of "
+             "the Checkpoints until it has made one commit"));
 }
 
 void KeptTypes::require_same_as(const WrittenCommit& written) const {

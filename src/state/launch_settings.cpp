@@ -51,8 +51,8 @@ Resume resume_from_environment() {
   if (*text == "any") return Resume::any();
   if (const auto phases = os::parse_number<std::uint64_t>(*text); phases > 0U)
     return Resume::at_least(*phases);
-  throw MisuseError(concat("RELAY_RESUME is \"", *text,
-                           "\", but must be a number of phases from 1 on, or any"));
+  throw MisuseError(
+      concat("RELAY_RESUME is \"", *text, "\", but must be a number of phases from 1 on, or any"));
 }
 
 void require_sense(const CheckpointOptions& options, const Resume& resume) {

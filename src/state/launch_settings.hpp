@@ -3,7 +3,7 @@
 // A new job may skip work that an earlier one has finished, so the order in which a program makes
 // its Checkpoints says nothing about whose commit a folder has. Only a name does. The directory
 // itself is for a program's one Checkpoints without a name.
-// See journal/1030-a-name-for-each-store.md.
+// See journal/1700-going-on-only-when-told.md.
 #pragma once
 
 #include <memory>
