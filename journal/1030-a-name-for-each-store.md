@@ -47,3 +47,5 @@ Each pair makes the same calls on the same bytes. In each, the first run must go
 | A job is started again, and first fills its containers or values from a clock or a new seed, which the restore replaces. | It first fills them from another input. |
 | A program's own operation is renamed, or compiled again with a change that keeps its meaning. | It now multiplies where it added. Its name may be the same, and its code differs in both. |
 | An enum has gained a value at its end. | Two of its values have changed places. C++20 can't list them, and an integer's meaning can change as well. |
+
+**Later.** [Entry 1700](1700-going-on-only-when-told.md) replaced these rules, and tells most of those runs apart.

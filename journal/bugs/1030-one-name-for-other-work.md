@@ -1,4 +1,4 @@
-# Bug 1030: one name for other work gets the old commit (open)
+# Bug 1030: one name for other work gets the old commit
 
 **Found by** a comparison of the manual with the promises, and by reading, as what [bug 800](800-commit-of-another-checkpoints.md) left.
 
@@ -17,6 +17,9 @@ two samples printed the first one's total. And a twin after a loss, which passed
 **Cost.** A job that works in a directory, and opens it again with a new `Checkpoints` without a name, is refused too. It makes the same calls as two samples do.
 
 **Old formats.** Formats 1 and 2 hold no names of fields. So a struct whose two like fields have changed places has the same label as one that has only gained its `RELAY_FIELDS`,
-which must open. `known_bugs.1030-edited_type_under_an_old_format` shows that.
+which must open.
 
-**Tests.** `python.test_folders`. `launcher.test_catching_up`, the two of a newcomer with another name. `known_bugs.1030-other_input_gets_the_commit` is expected to fail.
+**Fix.** The runs looked alike only because going on was the default. A job now does so only when told, a job with several `Checkpoints` names each once,
+like values have names, and a struct of format 1 or 2 needs an option. See [entry 1700](../1700-going-on-only-when-told.md). What an enum or an operation means is left to whoever says `--resume`.
+
+**Tests.** `state.cases.EarlierJobs`, `state.cases.Fence` and `state.formats.EveryFormat`. `launcher.test_catching_up`, the two of a newcomer with another name.

@@ -7,7 +7,7 @@ So it was with a write through `local()`, and a join of `DisjointSets`. A body t
 
 **Cause.** The commit counted the round as done, so a restore skipped the rest of its body.
 
-**Fix.** After such a body, the phase is finished. It is misuse if the body has committed again, a kept container has been sent an update, a kept value differs from the commit's,
+**First fix.** After such a body, the phase is finished. It is misuse if the body has committed again, a kept container has been sent an update, a kept value differs from the commit's,
 or a part's digest differs from the one that was taken after the commit. So the program fails in its first run, without any loss.
 
 The digest is a sum over the entries, so `reserve()` does not change it. `DisjointSets::finish()` rewrites the trees only to read them, so there the roots are counted instead.
@@ -32,4 +32,8 @@ Nor is a Python body checked that ends by `break` or `return`. What it does afte
 Other bodies pay nothing.
 A body that goes on into the next phase's work and commits that too was right if it also could start there. It makes the same calls as the wrong one, and is refused.
 
-**Tests.** `python.test_state`, and `state.cases.Restores`. Both also have bodies that only read. `known_bugs.1367-loss_in_the_only_wrong_body` shows the limit.
+**Second fix.** That limit was a wrong answer, so a body may no longer commit at all. The call is refused before anything is saved, with or without a loss.
+Python can tell a `break` after all, since the generator is closed. The checks at a body's end are gone, with their phase and their two passes, and the mark `incomplete` is only read.
+Rounds of `run_resumable` were the one use for such a body, and that call now takes a number of rounds.
+
+**Tests.** `state.cases.Bodies` and `python.test_state`.

@@ -147,6 +147,28 @@ class Fence(CaseTest):
             self.assert_all_fail(lines, 1, "misuse: .*other containers")
         self.assertEqual(later, ["committed 4"])
 
+    def test_nor_does_the_same_one_that_was_not_told_to_resume(self):
+        with self.held_job(1, 4, "WAIT_IN_PHASE_3") as later:
+            lines = lines_of(1, "stages", "at-once", 9, "",
+                             flags=["--checkpoint-dir", self.directory])
+            self.assert_all_fail(lines, 1, "misuse: .*a commit of another job")
+        self.assertEqual(later, ["committed 4"])
+
+    def test_a_first_commit_that_comes_just_before_the_claim_is_not_gone_on_from(self):
+        release = self.folder / "release"
+        self.phases(0)
+        other = self.folder / "other"
+        lines_of(1, "phases", other, 1)
+        with started(command(1, "stages", "at-once", 9, "",
+                             flags=["--checkpoint-dir", self.directory]),
+                     {"WAIT_TO_CLAIM": str(release)}) as job:
+            self.assertIn("waiting\n", job.stdout)
+            (commit,) = other.glob("commit-*")
+            commit.rename(self.directory / commit.name)
+            release.touch()
+            self.assertRegex(job.stdout.read(), "^failed, misuse: .*a commit of another job")
+            finish(job)
+
     def test_a_restore_frees_the_room_of_all_but_the_last_commit(self):
         self.phases(1)
         (first,) = self.commits()
@@ -358,36 +380,6 @@ class Restores(CaseTest):
         self.assertEqual(ending, "ended with 2")
         self.assert_all_fail(others, 1, "excluded: .*ran out of threads")
 
-    def test_a_body_that_updates_after_its_own_commit_is_refused(self):
-        self.assert_all_fail(lines_of(2, "throw-in-a-body", "tail"), 2, "misuse: .*its own commit")
-
-    def test_so_is_one_that_writes_to_its_part_joins_sets_or_commits_again(self):
-        for call in "commit", "resumable":
-            for tail in "array", "list", "handler", "join", "again":
-                with self.subTest(call=call, tail=tail):
-                    self.assert_all_fail(lines_of(2, "go-on-after-a-commit", call, tail), 2,
-                                         "misuse: .*its own commit")
-
-    def test_a_new_job_does_not_go_on_from_the_commit_of_a_refused_body(self):
-        def lines_after(tail):
-            return lines_of(2, "go-on-after-a-commit", "resumable", tail,
-                            flags=["--checkpoint-dir", self.directory])
-
-        self.assert_all_fail(lines_after("join"), 2, "misuse: .*its own commit")
-        self.assert_all_fail(lines_after("read"), 2, "misuse: .*incomplete shows")
-        mark, = self.directory.glob("commit-*/incomplete")
-        mark.rmdir()
-        self.assertEqual(lines_after("read"), ["96 is with 0"])
-        for tail, error in ("again", "committed again"), ("container", "is not scratch"):
-            shutil.rmtree(self.directory)
-            self.assert_all_fail(lines_after(tail), 2, f"misuse: .*{error}")
-            self.assert_all_fail(lines_after("read"), 2, "misuse: .*incomplete shows")
-
-    def test_but_not_one_that_only_reads(self):
-        for call in "commit", "resumable":
-            self.assertEqual(lines_of(2, "go-on-after-a-commit", call, "read"),
-                             2 * ["96 is with 0"])
-
     def test_they_are_still_missed_after_another_exception_or_one_that_is_caught(self):
         for how, told in ("other", 2), ("caught", 3), ("finished-by-a-thread", 3), ("awaited", 3):
             with self.subTest(how):
@@ -461,6 +453,150 @@ class Restores(CaseTest):
     def test_a_part_is_not_salvaged_after_its_operation_threw(self):
         self.assertEqual(lines_of(2, "half-apply", self.folder / "kill"),
                          ["waiting", "aborted", "count 1"])
+
+
+class EarlierJobs(CaseTest):
+    def stages(self, end, *stages, how="at-once", processes=2, **variables):
+        return lines_of(processes, "stages", how, end, *stages or [""],
+                        flags=["--checkpoint-dir", self.directory], **variables)
+
+    def assert_refused(self, words, *arguments, **variables):
+        before = self.contents()
+        self.assert_all_fail(self.stages(*arguments, **variables), 2, f"misuse: .*{words}")
+        self.assertEqual(self.contents(), before)
+
+    def test_a_job_goes_on_from_another_only_if_it_is_told_to(self):
+        for name in ["", "sample"]:
+            self.assertEqual(self.stages(2, name), ["restored 0"])
+            self.assert_refused("a commit of another job, with 2 phase.*--resume", 3, name)
+            self.assertEqual(self.stages(3, name, RELAY_RESUME="1"), ["restored 2"])
+
+    def test_its_own_commits_need_no_telling(self):
+        self.assertEqual(self.stages(3, processes=3, RELAY_COPIES="0", LOSE_IN_PHASE="2"),
+                         ["restored 0", "restored 2"])
+
+    def test_a_resumed_job_outlives_a_loss_before_its_first_commit(self):
+        self.stages(2)
+        self.assertEqual(self.stages(3, RELAY_RESUME="2", RELAY_COPIES="0", LOSE_IN_PHASE="2"),
+                         ["restored 2", "restored 2"])
+
+    def test_so_is_a_job_without_a_launcher_refused(self):
+        def alone():
+            return run([program("state-cases"), "stages", "at-once", 1, ""],
+                       {"RELAY_CHECKPOINT_DIR": str(self.directory), "RELAY_LAUNCHER": "none"})
+
+        self.assertEqual(alone().stdout, "restored 0\n")
+        self.assertRegex(alone().stdout, "^failed, misuse: .*a commit of another job")
+
+    def test_a_directory_that_was_put_back_or_emptied_is_refused(self):
+        self.assert_refused("at least 1 phase.*has 0", 3, RELAY_RESUME="1")
+        self.stages(1)
+        self.assert_refused("at least 3 phase.*has 1", 3, RELAY_RESUME="3")
+        shutil.rmtree(self.commits()[0])
+        self.assert_refused("at least 1 phase.*has 0", 3, RELAY_RESUME="1")
+
+    def test_the_phases_of_all_stages_count_together(self):
+        self.stages(2, "a", "b")
+        self.assert_refused("at least 5 phase.*has 4", 2, "a", "b", "c", RELAY_RESUME="5")
+        self.assert_refused("has 0.*only for a Checkpoints with a name", 2, RELAY_RESUME="1")
+        self.assertEqual(self.stages(2, "a", "b", "c", RELAY_RESUME="4"),
+                         ["restored 2", "restored 2", "restored 0"])
+        self.assertEqual(self.stages(2, "d", RELAY_RESUME="6"), ["restored 0"])
+
+    def test_any_takes_what_is_there_and_needs_a_name(self):
+        self.assertEqual(self.stages(1, "a", RELAY_RESUME="any"), ["restored 0"])
+        self.assertEqual(self.stages(2, "a", RELAY_RESUME="any"), ["restored 1"])
+        self.assertRegex(self.stages(2, RELAY_RESUME="any")[0], "^threw: .*needs a name")
+
+    def test_settings_that_make_no_sense_are_refused(self):
+        def complaint(stage="", **variables):
+            return run([program("state-cases"), "stages", "at-once", 1, stage],
+                       {"RELAY_LAUNCHER": "none", **variables}, cwd=self.folder).stdout
+
+        for value in ["0", "-1", "yes"]:
+            self.assertRegex(complaint(RELAY_RESUME=value), "^threw: RELAY_RESUME is")
+        self.assertRegex(complaint(RELAY_RESUME="1"), "^threw: .*has no directory")
+        self.assertRegex(complaint("a:../b"), "^threw: the option subfolder")
+        for url in ["s3://bucket/run7", "file:///saved", "git+ssh://host/saved"]:
+            self.assertRegex(complaint(RELAY_CHECKPOINT_DIR=url), "^threw: .* is an address")
+        self.assertEqual(list(self.folder.iterdir()), [])
+
+    def test_several_checkpoints_need_names_before_any_work(self):
+        for names in [("", ""), ("a", ""), ("", "a")]:
+            self.assert_refused("each needs a name", 1, *names)
+        self.assert_refused("two Checkpoints .* have the name a", 1, "a", "a")
+        self.assert_all_fail(lines_of(2, "stages", "at-once", 1, "", ""), 2,
+                             "misuse: .*each needs a name")
+
+    def test_neither_a_name_nor_a_folder_is_free_again_once_its_checkpoints_is_gone(self):
+        for stages, words in [(("", ""), "each needs a name"), (("a", "a"), "have the name a"),
+                              (("a:.", "b:."), "have the folder")]:
+            with self.subTest(stages):
+                shutil.rmtree(self.directory, ignore_errors=True)
+                lines = self.stages(1, *stages, how="in-turn")
+                lines.remove("restored 0")
+                self.assert_all_fail(lines, 2, f"misuse: .*{words}")
+
+    def test_nor_for_a_retry(self):
+        lines = self.stages(2, "a", how="in-turn", LOSE_IN_PHASE="1")
+        self.assert_all_fail(lines[1:], 1, "misuse: .*outside the function that is retried")
+
+    def test_the_folders_of_unnamed_checkpoints_open_under_new_names(self):
+        self.stages(2)
+        lines_of(2, "stages", "at-once", 3, "",
+                 flags=["--checkpoint-dir", self.directory / "checkpoints-2"])
+        (self.directory / "commit-in-doubt").mkdir()
+        self.assertEqual(self.stages(0, RELAY_RESUME="2"), ["restored 2"])
+        self.assert_refused("the option subfolder", 4, "a", "b", RELAY_RESUME="1")
+        self.assertEqual(self.stages(4, "a:.", "b:checkpoints-2", "c", RELAY_RESUME="5"),
+                         ["restored 2", "restored 3", "restored 0"])
+
+    def test_a_commit_that_an_earlier_release_marked_as_incomplete_is_refused(self):
+        self.stages(1)
+        mark = self.commits()[0] / "incomplete"
+        mark.mkdir()
+        self.assert_refused("incomplete shows", 2, RELAY_RESUME="1")
+        mark.rmdir()
+        self.assertEqual(self.stages(2, RELAY_RESUME="1"), ["restored 1"])
+
+    def test_values_that_have_changed_places_are_refused(self):
+        def lines_with(*names):
+            return lines_of(2, "named-values", self.directory, *names)
+
+        self.assert_all_fail(lines_with("", ""), 2, "misuse: .*both int64.*relay::named")
+        self.assert_all_fail(lines_with("a", "a"), 2, "misuse: .*two values with the name a")
+        for _ in range(2):
+            self.assertEqual(lines_with("reads", "errors"), ["1000 and 3"])
+        self.assert_all_fail(lines_with("errors", "reads"), 2,
+                             "misuse: .*the value reads where this State has errors")
+
+
+class Bodies(CaseTest):
+    def test_a_body_that_commits_is_refused_before_it_has(self):
+        for call in ["commit", "run", "resumable", "rounds"]:
+            with self.subTest(call):
+                directory = self.folder / call
+                lines = lines_of(2, "commit-in-a-body", call, flags=["--checkpoint-dir", directory])
+                self.assert_all_fail(lines, 2, "misuse: .*its own commit")
+                self.assertEqual(lines_of(2, "phases", directory, 0), ["restored 1"])
+
+    def test_a_write_before_a_resumable_phase_is_refused_with_and_without_a_loss(self):
+        for deed in ["array-write", "map-write"]:
+            for loss, told in [("no-loss", 4), ("loss", 4), ("only-after-a-loss", 3)]:
+                with self.subTest(deed=deed, loss=loss):
+                    self.assert_all_fail(lines_of(4, "touch", deed, loss), told,
+                                         r"misuse: .*a write through local\(\)")
+
+    def test_but_not_more_room_or_a_write_to_another_container(self):
+        for deed in ["map-reserve", "array-beside"]:
+            for loss in ["no-loss", "loss"]:
+                with self.subTest(deed=deed, loss=loss):
+                    self.assertEqual(lines_of(4, "touch", deed, loss), ["total 14400"])
+
+    def test_rounds_of_resumable_phases_outlive_a_loss_and_go_on_in_a_new_job(self):
+        for rounds in [3, 4]:
+            self.assertCountEqual(map(int, lines_of(3, "rounds", self.directory, rounds)),
+                                  [10 * done + piece for done in range(rounds) for piece in range(6)])
 
 
 class DifferingCalls(CaseTest):

@@ -11,7 +11,7 @@ class DirectoryTest(StateTest):
     def setUp(self):
         super().setUp()
         self.directory = temporary_folder(self) / "not" / "yet"
-        self.flags = ["--directory", self.directory]
+        self.flags = ["--resume-any", "--directory", self.directory]
 
     def only_commit(self):
         (folder,) = self.directory.glob("commit-*")
@@ -35,7 +35,8 @@ class NewJobs(DirectoryTest):
 
     def test_survivors_use_it_when_too_many_copies_are_gone(self):
         faults = ["commit 1.9 node 0 1", self.fault("restore", "rank"), "commit 0.7 rank 0"]
-        self.assert_right(self.run_job(10, 5, 5, faults, self.flags), 5, size=4)
+        record = self.run_job(10, 5, 5, faults, ["--directory", self.directory])
+        self.assert_right(record, 5, size=4)
 
     def test_other_files_are_left_alone(self):
         (self.directory / "commit-0-0.notes").mkdir(parents=True)
@@ -90,7 +91,7 @@ class BadFiles(DirectoryTest):
         for harm in self.harms_to("manifest"):
             with self.subTest(harm=harm):
                 copy = shutil.copytree(self.directory, temporary_folder(self) / "copy")
-                record = self.run_job(2, 1, 2, flags=["--directory", copy])
+                record = self.run_job(2, 1, 2, flags=["--resume-any", "--directory", copy])
                 self.assert_right(record, 2, 2, confirmed_before=2)
 
     def test_an_unfinished_commit_is_ignored_and_then_removed(self):
@@ -126,7 +127,7 @@ class FullDisk(DirectoryTest):
         self.run_job(2, 1, 1, flags=self.flags)
         script = (f"{mount} && cp -r {self.directory} {small}/saved || exit; "
                   f'cat /dev/zero >{small}/rest; "$@" && ls {small}/saved >{self.directory}/left')
-        record = self.run_job(3, 1, 1, flags=["--directory", small / "saved"],
+        record = self.run_job(3, 1, 1, flags=["--resume-any", "--directory", small / "saved"],
                               before=["unshare", "-rm", "sh", "-c", script, "sh"])
         self.assert_right(record, 1, 3, confirmed_before=1)
         self.assertEqual((self.directory / "left").read_text().split(),

@@ -42,7 +42,7 @@ class TwoLosses(EventTest):
         directory = temporary_folder(self) / "saved"
         self.assert_ends(self.run_job(5, 5, 1, DIRECTORY=str(directory)), 5, restored=[0])
         result = self.run_job(5, 5, 2, "damage making 1 3", "kill making 1 3 4",
-                              DIRECTORY=str(directory))
+                              DIRECTORY=str(directory), RELAY_RESUME="1")
         self.assert_ends(result, 3, restored=[1])
 
     def test_three_nodes_of_one_group_are_beyond_the_copies(self):
@@ -57,7 +57,7 @@ class DamagedFile(EventTest):
     def restart(self, processes, *events, **variables):
         variables["DIRECTORY"] = str(temporary_folder(self) / "saved")
         self.assert_ends(self.run_job(processes, processes, 1, **variables), processes, [0])
-        return self.run_job(processes, processes, 2, *events, **variables)
+        return self.run_job(processes, processes, 2, *events, RELAY_RESUME="1", **variables)
 
     def test_a_survivor_has_what_it_read_after_a_restart(self):
         result = self.restart(3, "damage restored 0 2", "kill restored 0 2",
@@ -115,7 +115,8 @@ class Leaving(EventTest):
         directory = str(temporary_folder(self) / "saved")
         result = self.run_job(3, 3, 3, "leave committed 1 0 1 2", DIRECTORY=directory)
         self.assertEqual((result.returncode, result.stdout.count("left\n")), (0, 3), result)
-        self.assert_ends(self.run_job(2, 2, 3, DIRECTORY=directory), 2, restored=[1])
+        result = self.run_job(2, 2, 3, DIRECTORY=directory, RELAY_RESUME="1")
+        self.assert_ends(result, 2, restored=[1])
 
     def test_all_may_leave_once_the_last_phase_is_run(self):
         self.assert_ends(self.run_job(4, 2, 2, LEAVE_AT_END="4"), 4, restored=[0], leavers=4)

@@ -33,6 +33,11 @@ class Compiling(unittest.TestCase):
             with self.subTest(case):
                 self.assertRegex(self.errors_of(case), words)
 
+    def test_values_of_one_type_need_names_and_none_may_be_a_temporary(self):
+        for case, words in [(10, "need names"), (11, "need names"), (12, "no matching")]:
+            with self.subTest(case):
+                self.assertRegex(self.errors_of(case), words)
+
 
 if __name__ == "__main__":
     unittest.main()

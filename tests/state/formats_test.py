@@ -12,9 +12,16 @@ def contents_of(directory):
     return {path: path.is_file() and path.read_bytes() for path in directory.rglob("*")}
 
 
+def go_on(processes, directory, *arguments, **variables):
+    if format_of(directory / variables.get("SUBFOLDER", ".")) <= 2:
+        variables["TRUST_OLD_STRUCTS"] = "1"
+    return run([*launcher(processes), program("state-formats"), directory, *arguments],
+               {"RELAY_RESUME": "3", **variables})
+
+
 class EveryFormat(unittest.TestCase):
-    def assert_goes_on(self, directory, processes, restored, end):
-        result = run([*launcher(processes), program("state-formats"), directory, end])
+    def assert_goes_on(self, directory, processes, restored, end, **variables):
+        result = go_on(processes, directory, end, **variables)
         self.assertEqual(result.returncode, 0, result)
         lines = result.stdout.splitlines()
         self.assertEqual([line for line in lines if not line.startswith("right ")],
@@ -37,16 +44,24 @@ class EveryFormat(unittest.TestCase):
                 self.assertEqual(format_of(directory), FORMATS[-1])
                 self.assert_goes_on(directory, 3, restored=5, end=5)
 
-    def test_the_folders_of_several_unnamed_checkpoints_open_once_each_is_given(self):
-        first = unpack(self, 4) / "whole"
-        second = first / "checkpoints-2"
-        (unpack(self, 4) / "half").rename(second)
-        before = contents_of(first)
-        result = run([*launcher(2), "--checkpoint-dir", first, program("state-formats"), "", 3])
-        self.assertRegex(result.stdout, f"option directory: {first} for the one .*{second} for the")
-        self.assertEqual(contents_of(first), before)
-        self.assert_goes_on(first, 2, restored=3, end=4)
-        self.assert_goes_on(second, 3, restored=3, end=4)
+    def test_the_folders_of_several_unnamed_checkpoints_open(self):
+        for number in FORMATS:
+            with self.subTest(format=number):
+                first = unpack(self, number) / "whole"
+                (unpack(self, number) / "half").rename(first / "checkpoints-2")
+                self.assert_goes_on(first, 2, restored=3, end=3)
+                self.assert_goes_on(first, 2, restored=3, end=5, SUBFOLDER=".")
+                self.assert_goes_on(first, 3, restored=3, end=4, SUBFOLDER="checkpoints-2")
+
+    def test_structs_of_the_first_two_formats_open_only_if_the_program_vouches_for_them(self):
+        for number in [1, 2]:
+            with self.subTest(format=number):
+                directory = unpack(self, number) / "whole"
+                before = contents_of(directory)
+                result = run([*launcher(1), program("state-formats"), directory, 3],
+                             {"RELAY_RESUME": "3"})
+                self.assertRegex(result.stdout, "^failed: .*set the option trusts_old_structs")
+                self.assertEqual(contents_of(directory), before)
 
     def test_half_a_phase_is_resumed(self):
         for number in FORMATS:
@@ -57,7 +72,7 @@ class EveryFormat(unittest.TestCase):
         for number in FORMATS:
             with self.subTest(format=number):
                 directory = unpack(self, number) / "half"
-                run([*launcher(3), program("state-formats"), directory, 4, "doomed"])
+                go_on(3, directory, 4, "doomed")
                 self.assertEqual(format_of(directory), FORMATS[-1])
                 self.assert_goes_on(directory, 2, restored=3, end=4)
 
@@ -65,7 +80,7 @@ class EveryFormat(unittest.TestCase):
         for number in FORMATS[1:]:
             with self.subTest(format=number):
                 directory = unpack(self, number) / "half"
-                result = run([*launcher(2), program("state-formats"), directory, 4, "reordered"])
+                result = go_on(2, directory, 4, "reordered")
                 self.assertRegex(result.stdout, "failed: .*other updates than before the loss")
                 self.assert_goes_on(directory, 2, restored=3, end=4)
 

@@ -74,7 +74,7 @@ class Owners(LargeTest):
             self.run_job(5, 5, kind, 2, "kill committed 5 1 0", "kill making 4 1 3",
                          "kill restored 3 1 1 2 4", "kill failed 3 1 1 2 4", DIRECTORY=directory)
             self.assertEqual(self.said("ended", "wrong"), [])
-            self.run_job(2, 1, kind, 2, DIRECTORY=directory)
+            self.run_job(2, 1, kind, 2, DIRECTORY=directory, RELAY_RESUME=1)
             self.assert_ends(2)
             self.assertLess(sum(self.said("ended", "sent")), 0.7 * UPDATES)
 
@@ -85,7 +85,8 @@ class Owners(LargeTest):
         for number in FORMATS[3:]:
             for kind in ["array", "lists"]:
                 directory = unpack(self, number, "moved") / kind
-                self.run_job(3, 1, kind, 2, DIRECTORY=directory, KEYS=1009, SLICE_UPDATES=10)
+                self.run_job(3, 1, kind, 2, DIRECTORY=directory, KEYS=1009, SLICE_UPDATES=10,
+                             RELAY_RESUME=1)
                 self.assert_ends(3)
                 self.assertLess(sum(self.said("ended", "sent")), 0.9 * 48 * 10)
 
@@ -190,12 +191,12 @@ class Newcomers(LargeTest):
             if not is_empty:
                 shutil.copytree(shared, own)
             self.grow("array", "kill making 5 1 1", "regroup committed 4 2", DIRECTORY=shared,
-                      NEWCOMERS_DIRECTORY=own)
+                      NEWCOMERS_DIRECTORY=own, RELAY_RESUME=1)
             self.assertRegex(self.result.stderr, "lost rank 1 .* could not join .* same directory")
             self.assertEqual(self.said("failed", "launch_rank"), [1])
             self.assertIn("the same directory", self.said("failed", "message")[0])
             self.assert_ends(4)
-            self.run_job(3, 3, "array", 3, DIRECTORY=shared)
+            self.run_job(3, 3, "array", 3, DIRECTORY=shared, RELAY_RESUME=3)
             self.assert_ends(3)
             self.assertEqual(self.said("restored", "phase"), [3] * 3)
 

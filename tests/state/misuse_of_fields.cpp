@@ -62,6 +62,19 @@ relay::Status run(relay::Checkpoints& checkpoints, relay::Updates& updates) {
   relay::KeyedLists<Key, Argument> lists{updates};
   const relay::Lists<Unlisted> not_resumed{updates, 1};
   Value value{};
-  relay::State state{checkpoints, updates, value};
+#if CASE == 10
+  Value like{};
+  relay::State state{checkpoints, updates, value, like};
+#elif CASE == 11
+  Value like{};
+  relay::State state{checkpoints, updates, value, relay::named("like", like)};
+#elif CASE == 12
+  relay::State state{checkpoints, updates, Value{value}};
+#else
+  int reads = 0;
+  int errors = 0;
+  relay::State state{checkpoints, updates, value, relay::named("reads", reads),
+                     relay::named("errors", errors)};
+#endif
   return state.run_resumable(lists, 1, [](std::uint64_t, auto update) { update({}, {}); });
 }

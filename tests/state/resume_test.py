@@ -54,7 +54,7 @@ class OnlyWhatIsMissing(StateTest):
         flags = [*RESUMABLE, "--directory", temporary_folder(self)]
         faults = ["resumable 1.8 rank 3", "resumable 0.1 node 0 1 2 3"]
         self.assertEqual(self.run_job(8, 4, 2, faults, flags).of("ended"), [])
-        record = self.run_job(3, 1, 2, flags=flags)
+        record = self.run_job(3, 1, 2, flags=[*flags, "--resume-any"])
         self.assert_right(record, 2, size=3, confirmed_before=1)
         self.assertLess(self.share_sent_again(record), 0.4)
 

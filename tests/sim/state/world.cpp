@@ -136,10 +136,20 @@ void World::live() {
                             .may_start_afresh = scenario_.state.may_start_afresh};
   options.large_part_bytes = scenario_.large_part_bytes.value_or(options.large_part_bytes);
   if (disk_) options.directory = disk_->root() / "not" / "yet";
+  // Only a job that follows another may go on from commits that are not its own.
+  if (disk_ && self.generation->serial != static_cast<std::uint64_t>(self.generation->number)) {
+    options.name = "again";
+    options.subfolder = ".";
+    options.resume = Resume::any();
+  }
   std::optional<Checkpoints> checkpoints{options};
   bool holds_phases = false;
   for (Job job = Job::join();; job = job.regroup()) {
-    if (has_plant(Plant::forgotten_copies)) checkpoints.emplace(options);
+    if (has_plant(Plant::forgotten_copies)) {
+      self.custody.names.clear();
+      self.custody.folders.clear();
+      checkpoints.emplace(options);
+    }
     if (scenario_.has_weights) checkpoints->set_weight(random_.pick({1, 30, 100, 100, 250}));
     Generation& generation = *self.generation;
     auto& record = generation.records[job.rank()];

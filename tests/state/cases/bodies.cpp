@@ -5,7 +5,6 @@
 #include <csignal>
 #include <map>
 #include <new>
-#include <optional>
 #include <system_error>
 #include <thread>
 
@@ -31,14 +30,13 @@ void throw_beside_helpers(relay::Updates& updates, const std::string& what, bool
   static_cast<void>(updates.finish());  // After a failure, the commit fails too.
 }
 
-void lack_a_thread_in_a_slice(const relay::Job& job, relay::State& state,
-                              relay::Array<int>& counts) {
-  const bool is_due = state.phase() == 1 && job.generation() == 0 && job.rank() == 2;
-  // After a failure, the commit fails too.
-  static_cast<void>(state.run_resumable(counts, 3, [&](std::uint64_t /*slice*/, auto /*update*/) {
-    if (is_due)
-      throw std::system_error{std::make_error_code(std::errc::resource_unavailable_try_again)};
-  }));
+Status lack_a_thread_in_a_slice(const relay::Job& job, relay::State& state,
+                                relay::Array<int>& counts) {
+  return state.run_resumable(
+      counts, 2, 3, [&](std::uint64_t round, auto /*slice*/, auto /*update*/) {
+        if (round == 1 && job.generation() == 0 && job.rank() == 2)
+          throw std::system_error{std::make_error_code(std::errc::resource_unavailable_try_again)};
+      });
 }
 
 void go_on_after_catching(const relay::Job& job, relay::Updates& updates, const std::string& how) {
@@ -65,9 +63,7 @@ int throw_in_a_body(const Arguments& arguments) try {
     if (arguments.at(0) == "outside")
       throw_beside_helpers(updates, "", job.generation() == 0 && job.rank() == 2);
     relay::State state{checkpoints, updates};
-    const Status status = state.run(2, [&](std::uint64_t phase) {
-      if (arguments.at(0) == "slice") return lack_a_thread_in_a_slice(job, state, counts);
-      if (arguments.at(0) == "tail" && state.commit() == Status::done) return counts.add(0, 1);
+    const auto body = [&](std::uint64_t phase) {
       try {
         throw_beside_helpers(updates, arguments.at(0),
                              phase == 1 && job.generation() == 0 && job.rank() == 2);
@@ -75,7 +71,9 @@ int throw_in_a_body(const Arguments& arguments) try {
         if (arguments.at(0) == "memory") throw;
         go_on_after_catching(job, updates, arguments.at(0));
       }
-    });
+    };
+    const Status status = arguments.at(0) == "slice" ? lack_a_thread_in_a_slice(job, state, counts)
+                                                     : state.run(2, body);
     if (status == Status::done) say(job, fmt::format("ended with {}", job.size()));
     return status;
   });
@@ -83,48 +81,20 @@ int throw_in_a_body(const Arguments& arguments) try {
   return 1;
 }
 
-int go_on_after_a_commit(const Arguments& arguments) {
-  constexpr std::uint64_t size = 100;
+int commit_in_a_body(const Arguments& arguments) {
   relay::Checkpoints checkpoints;
   return recover([&](relay::Job& job) {
     relay::Updates updates{job};
-    relay::Array<int> counts{updates, size};
-    relay::KeyedLists<std::uint64_t, int> lists{updates};
-    relay::DisjointSets sets{updates, 3 * size};
-    relay::Mailbox<int> notes{updates,
-                              [&](int note, relay::Rank) { *counts.local().find(0) += note; }};
-    // References that are taken before the commit.
-    const std::span<int> own_counts = counts.local().values();
-    auto& own_lists = lists.local();
-    const auto read = [&](std::uint64_t phase) {
-      own_lists.reserve(10'000 * (phase + 1));
-      own_lists.for_each([&](std::uint64_t, std::vector<int>& list) { list.shrink_to_fit(); });
-      notes.send(0, 0);
-      sets.join(0, size - 1);
-      // It flattens the trees.
-      if (sets.finish() == Status::done && job.rank() == 0)
-        say(job, fmt::format("{} is with {}", size - 4, *sets.local().find(size - 4)));
-    };
+    relay::Array<std::uint64_t> counts{updates, 4};
     relay::State state{checkpoints, updates};
-    const auto commit = [&] {
-      if (arguments.at(0) == "commit") return state.commit();
-      return state.run_resumable(counts, 4, [](std::uint64_t, auto update) { update(1, 1); });
-    };
-    std::optional<relay::HashMap<int, int>> late;
-    const std::map<std::string, std::function<void(std::uint64_t)>> tails{
-        {"read", read},
-        {"again", [&](auto) { commit(); }},
-        {"container", [&](auto) { late.emplace(updates); }},
-        {"array", [&](auto) { ++own_counts.back(); }},
-        {"list", [&](auto) { own_lists.for_each([](auto, auto& list) { list.pop_back(); }); }},
-        {"handler", [&](auto) { notes.send(0, 1); }},
-        {"join", [&](auto) { sets.join(0, 3 * size - 1); }}};
+    const std::map<std::string, std::function<Status()>> calls{
+        {"commit", [&] { return state.commit(); }},
+        {"run", [&] { return state.run(2, [](std::uint64_t /*phase*/) {}); }},
+        {"resumable", [&] { return state.run_resumable(counts, 4, [](auto, auto) {}); }},
+        {"rounds", [&] { return state.run_resumable(counts, 2, 4, [](auto, auto, auto) {}); }}};
     return state.run(2, [&](std::uint64_t phase) {
-      for (std::uint64_t key = size - 1; key > 0; --key) {
-        lists.append(key, 1);
-        if (job.rank() == 0) sets.join(phase * size + key, phase * size + key - 1);
-      }
-      if (commit() == Status::done) tails.at(arguments.at(1))(phase);
+      if (phase == 1 && calls.at(arguments.at(0))() == Status::done) say(job, "it has committed");
+      for (std::uint64_t& count : counts.local().values()) ++count;
     });
   });
 }

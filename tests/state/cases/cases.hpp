@@ -13,6 +13,18 @@ namespace cases {
 using Arguments = std::vector<std::string>;
 using Attempt = std::function<relay::Status(relay::Job&)>;
 
+/// A job goes on from whatever the directory itself has.
+inline relay::CheckpointOptions resuming_any(const std::string& directory,
+                                             relay::CheckpointOptions options = {}) {
+  options.directory = directory;
+  options.resume = relay::Resume::any();
+  if (options.name.empty()) {
+    options.name = "case";
+    options.subfolder = ".";
+  }
+  return options;
+}
+
 /// Only rank 0 prints it.
 void say(const relay::Job& job, const std::string& line);
 /// Joins, and makes attempts. Every process prints the failure that ends them.
@@ -26,10 +38,18 @@ int run_phases(const Arguments& arguments);
 /// After it was caught, the phase may also be "finished-by-a-thread", or its failure "awaited".
 /// The refusal may also come "outside" the body, or be of a "thread".
 int throw_in_a_body(const Arguments& arguments);
-/// Arguments: whether each body calls "commit" or is "resumable", and what it does after that. It
-/// may only "read", or change an "array" or a "list", also in a "handler", "join" two sets, or
-/// commit "again".
-int go_on_after_a_commit(const Arguments& arguments);
+/// Argument: whether the body of phase 1 calls "commit", "run", "resumable" or "rounds".
+int commit_in_a_body(const Arguments& arguments);
+/// Arguments: whether all Checkpoints are made "at-once" or "in-turn", the phases of each stage,
+/// and for each its NAME or NAME:SUBFOLDER. Rank 1 dies in the phase LOSE_IN_PHASE, if that is set.
+int run_stages(const Arguments& arguments);
+/// Arguments: DIRECTORY, and the names of two values that a commit records as one type.
+int keep_named_values(const Arguments& arguments);
+/// Arguments: what is done before a resumable phase, and whether there is "no-loss" or a "loss" in
+/// that, or the deed comes "only-after-a-loss".
+int touch_before_resuming(const Arguments& arguments);
+/// Arguments: DIRECTORY ROUNDS. It loses rank 1 in round 1, and prints an entry for each slice.
+int resume_in_rounds(const Arguments& arguments);
 /// A slice whose updates are all skipped goes on for 10 s after a failure, unless it is ended.
 /// Any argument is the number of quick updates with which it begins.
 int dawdle_in_a_replay(const Arguments& arguments);
@@ -44,7 +64,7 @@ int keep_nodes(const Arguments& arguments) {
   struct Keep {
     void operator()(Node& /*node*/, int /*argument*/) const {}
   };
-  relay::Checkpoints checkpoints{{.directory = arguments.at(0)}};
+  relay::Checkpoints checkpoints{resuming_any(arguments.at(0))};
   const bool is_value = arguments.at(1) == "value";
   return recover([&](relay::Job& job) {
     relay::Updates updates{job};
@@ -63,7 +83,7 @@ int keep_real_samples(const Arguments& arguments);
 
 template <typename Sample>
 int keep_samples(const Arguments& arguments) {
-  relay::Checkpoints checkpoints{{.directory = arguments.at(0)}};
+  relay::Checkpoints checkpoints{resuming_any(arguments.at(0))};
   return recover([&](relay::Job& job) {
     relay::Updates updates{job};
     relay::Lists<Sample> samples{updates, 8};

@@ -161,7 +161,7 @@ int start_afresh(const Arguments& /*arguments*/) {
 /// lost.
 int start_afresh_from_a_directory(const Arguments& arguments) {
   relay::Checkpoints checkpoints{
-      {.copies = 0, .directory = arguments.at(0), .may_start_afresh = true}};
+      resuming_any(arguments.at(0), {.copies = 0, .may_start_afresh = true})};
   int total = 5;
   return recover([&](relay::Job& job) {
     relay::Updates updates{job};
@@ -182,23 +182,27 @@ int start_afresh_from_a_directory(const Arguments& arguments) {
   });
 }
 
-/// Arguments: DIRECTORY, and whose claim the survivors of a loss find there when they hold nothing:
-/// their "own", or that of "another-side" of their job, or of "another-job".
+/// Arguments: DIRECTORY, and whose claim the survivors of a loss find in a folder of which they
+/// hold nothing: their "own", or that of "another-side" of their job, or of "another-job".
 int hold_nothing(const Arguments& arguments) {
-  const auto change_claim = [&](std::uint64_t bits) {
-    const auto folder = std::filesystem::path{arguments.at(0)} / "relay-claim";
-    const std::filesystem::path claim = *std::filesystem::directory_iterator{folder};
-    std::filesystem::rename(claim, folder / std::to_string(std::stoull(claim.filename()) ^ bits));
+  namespace fs = std::filesystem;
+  const auto copy_claim = [&](std::uint64_t bits) {
+    const fs::path directory = arguments.at(0);
+    const fs::path claim = *fs::directory_iterator{directory / "commit-of-first" / "relay-claim"};
+    const fs::path folder = directory / "commit-of-second" / "relay-claim";
+    fs::create_directories(folder);
+    fs::copy(claim, folder / std::to_string(std::stoull(claim.filename()) ^ bits));
   };
+  const std::map<std::string, std::uint64_t> changed_bits{
+      {"own", 0}, {"another-side", 2}, {"another-job", std::uint64_t{1} << 63}};
+  relay::Checkpoints first{{.directory = arguments.at(0), .name = "first"}};
+  relay::Checkpoints second{{.directory = arguments.at(0), .name = "second"}};
   return recover([&](relay::Job& job) {
-    if (job.generation() == 1 && job.rank() == 0) {
-      if (arguments.at(1) == "another-side") change_claim(2);
-      if (arguments.at(1) == "another-job") change_claim(std::uint64_t{1} << 63);
-    }
-    relay::Checkpoints checkpoints{{.directory = arguments.at(0)}};
+    if (job.generation() == 1 && job.rank() == 0) copy_claim(changed_bits.at(arguments.at(1)));
     relay::Updates updates{job};
     relay::Array<int> counts{updates, 10};
-    if (relay::State{checkpoints, updates}.restore() == Status::failed) return Status::failed;
+    if (relay::State{job.generation() == 0 ? first : second, updates}.restore() == Status::failed)
+      return Status::failed;
     kill_in(job, 0, 1);
     return updates.finish();
   });
@@ -214,14 +218,15 @@ int prefill_a_map(const Arguments& arguments) {
     for (int key = job.rank(); key < 12; key += job.size())
       map.add(100 * job.generation() + key, 1);
     relay::State state{checkpoints, updates};
-    const auto make = [&](std::uint64_t slice, auto update) {
+    const auto make = [&](std::uint64_t /*round*/, std::uint64_t slice, auto update) {
       if (slice >= 3) kill_in(job, 0, 1);
       update(static_cast<int>(slice), 1);
     };
-    const Status status = state.run(2, [&](std::uint64_t phase) {
-      if (arguments.at(0) == "resumable") static_cast<void>(state.run_resumable(map, 6, make));
+    const auto body = [&](std::uint64_t phase) {
       if (phase == 1) kill_in(job, 0, 1);
-    });
+    };
+    const Status status =
+        arguments.at(0) == "resumable" ? state.run_resumable(map, 2, 6, make) : state.run(2, body);
     if (status == Status::failed) return status;
     map.local().for_each([](int key, int /*count*/) { fmt::print("key {}\n", key); });
     return updates.finish();
@@ -232,7 +237,7 @@ int prefill_a_map(const Arguments& arguments) {
 /// Rank 1 is lost in all but the last.
 template <typename Second>
 int label_arrays(const Arguments& arguments) {
-  relay::Checkpoints checkpoints{{.directory = arguments.at(0)}};
+  relay::Checkpoints checkpoints{resuming_any(arguments.at(0))};
   return recover([&](relay::Job& job) {
     const auto options = [&](std::size_t index) {
       relay::UpdateOptions labelled;
@@ -316,7 +321,7 @@ int keep_like_arrays(const Arguments& arguments) {
 
 /// The arguments are a directory, and the operation of the array that goes there.
 int keep_by_an_operation(const Arguments& arguments) {
-  relay::Checkpoints checkpoints{{.directory = arguments.at(0)}};
+  relay::Checkpoints checkpoints{resuming_any(arguments.at(0))};
   const auto keep = [&]<typename Operation>(Operation /*operation*/) {
     return recover([&](relay::Job& job) {
       relay::Updates updates{job};
@@ -351,7 +356,7 @@ int change_a_slice(const Arguments& arguments) {
 
 /// The argument is a directory. With a second, all are killed once half the phase is saved there.
 int resume_half_a_phase(const Arguments& arguments) {
-  relay::Checkpoints checkpoints{{.directory = arguments.at(0)}};
+  relay::Checkpoints checkpoints{resuming_any(arguments.at(0))};
   const bool is_doomed = arguments.size() > 1;
   return recover([&](relay::Job& job) {
     relay::Updates updates{job};
@@ -424,7 +429,11 @@ int main(int argc, char** argv) {
   const std::map<std::string, int (*)(const Arguments&)> by_name{
       {"phases", run_phases},
       {"throw-in-a-body", throw_in_a_body},
-      {"go-on-after-a-commit", go_on_after_a_commit},
+      {"commit-in-a-body", commit_in_a_body},
+      {"stages", run_stages},
+      {"named-values", keep_named_values},
+      {"touch", touch_before_resuming},
+      {"rounds", resume_in_rounds},
       {"dawdle", dawdle_in_a_replay},
       {"narrow", keep_narrow_nodes},
       {"wide", keep_wide_nodes},

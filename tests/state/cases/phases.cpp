@@ -7,6 +7,7 @@
 //   NO_COPIES        If set, that loss takes a part along.
 //   FULL_IN_RESTORE  If set, no file of a commit can be synced in the restore after that loss.
 //   WAIT_TO_PUBLISH  A file for which rank 0 waits just before the rename that publishes a commit.
+//   WAIT_TO_CLAIM    The same, for the rename that replaces a claim.
 //   INTERRUPT        If set, every other fsync() fails with EINTR.
 //   SYNC_ERROR       If set, every fsync() fails with the error of that number.
 //   GROUP_DIGITS     If set, the global locale does that.
@@ -38,6 +39,10 @@ extern "C" int rename(const char* from, const char* to) noexcept {
   if (awaited != nullptr && name.starts_with("commit-") && name.find('.') == std::string::npos) {
     cases::wait_for_file(awaited);
   }
+  const char* const before_claim = std::getenv("WAIT_TO_CLAIM");
+  if (before_claim != nullptr &&
+      std::filesystem::path{to}.parent_path().filename() == "relay-claim")
+    cases::wait_for_file(before_claim);
   return ::renameat(AT_FDCWD, from, AT_FDCWD, to);
 }
 
@@ -73,9 +78,9 @@ int run_phases(const Arguments& arguments) {
     directory += std::to_string(relay::Job::rank_from_launcher().value() % 2);
   }
   const char* const name = std::getenv("STORE_NAME");
-  relay::Checkpoints checkpoints{{.copies = std::getenv("NO_COPIES") != nullptr ? 0 : 1,
-                                  .directory = directory,
-                                  .name = name != nullptr ? name : ""}};
+  relay::Checkpoints checkpoints{
+      resuming_any(directory, {.copies = std::getenv("NO_COPIES") != nullptr ? 0 : 1,
+                               .name = name != nullptr ? name : ""})};
   return recover([&](relay::Job& job) {
     relay::Updates updates{job};
     relay::Array<std::uint64_t> counts{updates, 4};

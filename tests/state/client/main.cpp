@@ -47,7 +47,9 @@ class Client {
     drill_.begin_generation(job);
     relay::Updates updates{job};
     Program program{updates, settings_.resumes};
-    relay::Checkpoints forgetful{settings_.checkpoints};
+    std::optional<relay::Checkpoints> forgetful;
+    if (settings_.plant == "forget")
+      forgetful.emplace(relay::CheckpointOptions{.name = std::to_string(job.generation())});
     int number = settings_.plant == "unequal" ? job.rank() / 2 : 0;
     relay::Array<int> resized{updates, settings_.plant == "resized" ? 2U : 1U};
     // Neither its type nor a size that follows the job's would do for a container that is kept.
@@ -58,8 +60,7 @@ class Client {
     if (settings_.plant == "open-phase" && job.rank() == 1) {
       for (int update = 0; update < 5'000'000; ++update) resized.add(0, 0);
     }
-    relay::State state{settings_.plant == "forget" ? forgetful : checkpoints_, updates,
-                       program.diary, number};
+    relay::State state{forgetful ? *forgetful : checkpoints_, updates, program.diary, number};
 
     const auto restore = [&] { return told(job, "restored", state, state.restore()); };
     if (drill_.run_step("restore", restore) == Status::failed) return Status::failed;
@@ -70,26 +71,32 @@ class Client {
     if (settings_.plant == "late")
       late.emplace(updates, 1, relay::UpdateOptions{.conveyor = {.label = 1}});
 
-    const Status status = state.run(settings_.phases, [&](std::uint64_t phase) {
-      if (settings_.resumes) return run_resumable(program, state);
-      const auto update = [&] {
-        program.update(phase);
-        return updates.finish();
-      };
-      drill_.run_step("update", update);
-      drill_.run_step("commit", [&] { return told(job, "committed", state, state.commit()); });
-    });
-    if (status == Status::failed) return status;
+    while (state.phase() < settings_.phases) {
+      const Status status =
+          settings_.resumes ? run_resumable(program, state) : run_plain(program, state);
+      if (status == Status::failed) return status;
+    }
+    // It has no phases left, and tells the job so.
+    if (state.run(settings_.phases, {}) == Status::failed) return Status::failed;
     say(job, "checked", state.phase(), program.find_error(state.phase()));
     say(job, "ended", state.phase(), std::to_string(checkpoints_.held_bytes()));
     return updates.finish();
   }
 
  private:
-  void run_resumable(Program& program, relay::State& state) {
+  Status run_plain(Program& program, relay::State& state) {
+    drill_.run_step("update", [&] {
+      program.update(state.phase());
+      return program.updates.finish();
+    });
+    return drill_.run_step("commit",
+                           [&] { return told(program.job, "committed", state, state.commit()); });
+  }
+
+  Status run_resumable(Program& program, relay::State& state) {
     const relay::Job& job = program.job;
     const bool is_planted = job.generation() > 0;
-    if (is_planted && settings_.plant == "other-phase") return;
+    if (is_planted && settings_.plant == "other-phase") return state.commit();
     const bool is_unsteady = is_planted && settings_.plant == "unsteady";
 
     // Victims also die by the count of their updates, which does not depend on the machine's speed.
@@ -107,8 +114,9 @@ class Client {
       return told(job, "committed", state,
                   program.run_resumable(state.phase(), state, before_update));
     };
-    if (drill_.run_step("resumable", run) == Status::failed) return;
+    if (drill_.run_step("resumable", run) == Status::failed) return Status::failed;
     say(job, "sent", state.phase(), std::to_string(sent() - sent_before));
+    return Status::done;
   }
 
   static Status told(const relay::Job& job, const char* event, relay::State& state, Status status) {
@@ -126,10 +134,13 @@ class Client {
 
 int main(int argc, char** argv) {
   client::Settings settings;
+  settings.checkpoints = {.name = "client", .subfolder = "."};
   CLI::App app;
   app.add_option("--phases", settings.phases);
   app.add_option("--copies", settings.checkpoints.copies);
   app.add_option("--directory", settings.checkpoints.directory);
+  app.add_flag_callback("--resume-any",
+                        [&] { settings.checkpoints.resume = relay::Resume::any(); });
   app.add_option("--fault", settings.faults, "See drill.hpp");
   app.add_option("--notes", settings.notes, "See drill.hpp")->required();
   app.add_flag("--resumable", settings.resumes);

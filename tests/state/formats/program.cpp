@@ -3,12 +3,13 @@
 //
 // Arguments: DIRECTORY END [doomed|reordered]. It runs phases up to END. With `doomed`, the last of
 // them loses a process, and all are killed once half of it has been saved. With `reordered`, slices
-// give their keys backwards.
+// give their keys backwards. Variables: TRUST_OLD_STRUCTS, and SUBFOLDER, which also gives a name.
 #include <algorithm>
 #include <array>
 #include <csignal>
 #include <cstdint>
 #include <cstdio>
+#include <cstdlib>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -97,17 +98,19 @@ class Program {
     if (state_.restore() == Status::failed) return Status::failed;
     if (is_doomed && job_.generation() > 0) die();
     if (job_.rank() == 0) std::printf("restored %d\n", static_cast<int>(state_.phase()));
-    const auto run_phase = [&](Word phase) {
-      if (phase % 2 == 0) return add_to_all();
-      add_edges(is_doomed && phase + 1 == end, mode == "reordered");
-    };
-    if (state_.run(end, run_phase) == Status::failed) return Status::failed;
+    while (state_.phase() < end) {
+      const Word phase = state_.phase();
+      const Status status = phase % 2 == 0
+                                ? add_to_all()
+                                : add_edges(is_doomed && phase + 1 == end, mode == "reordered");
+      if (status == Status::failed) return status;
+    }
     check(/*even=*/(state_.phase() + 1) / 2, /*odd=*/state_.phase() / 2);
     return updates_.finish();
   }
 
  private:
-  void add_to_all() {
+  Status add_to_all() {
     ++place_.offset;
     text_ += "ab";
     for (std::uint32_t key = job_.rank(); key < keys; key += job_.size()) {
@@ -116,16 +119,16 @@ class Program {
       samples_.append(key, {'s', static_cast<float>(key)});
       eithers_.update(key, key);
     }
+    return state_.commit();
   }
 
-  void add_edges(bool is_doomed, bool is_reordered) {
-    // The State remembers a failure.
-    static_cast<void>(state_.run_resumable(edges_, slices, [&](Word slice, auto update) {
+  Status add_edges(bool is_doomed, bool is_reordered) {
+    return state_.run_resumable(edges_, slices, [&](Word slice, auto update) {
       if (is_doomed && slice >= 3 && job_.rank() == 1) die();
       for (std::uint32_t key = 0; key < keys; ++key) {
         update(Place{7, is_reordered ? keys - 1 - key : key}, Sample{'e', 1});
       }
-    }));
+    });
   }
 
   /// Prints how many entries are right here, and each that is wrong.
@@ -165,6 +168,18 @@ class Program {
   relay::State state_;
 };
 
+/// It is a template, since earlier releases lack these options.
+auto with_later_options(auto options) {
+  if constexpr (requires { options.trusts_old_structs; }) {
+    options.trusts_old_structs = std::getenv("TRUST_OLD_STRUCTS") != nullptr;
+    if (const char* const subfolder = std::getenv("SUBFOLDER")) {
+      options.name = "stage";
+      options.subfolder = subfolder;
+    }
+  }
+  return options;
+}
+
 }  // namespace
 }  // namespace formats
 
@@ -172,7 +187,8 @@ int main(int argc, char** argv) {
   if (argc < 3) return 2;
   static_cast<void>(std::setvbuf(stdout, nullptr, _IOLBF, 0));
   auto job = relay::Job::join();
-  relay::Checkpoints checkpoints{{.directory = argv[1]}};
+  relay::Checkpoints checkpoints{
+      formats::with_later_options(relay::CheckpointOptions{.directory = argv[1]})};
   const auto failure = job.run_with_recovery([&](relay::Job& survivors) {
     return formats::Program{survivors, checkpoints}.run(std::stoul(argv[2]),
                                                         argc > 3 ? argv[3] : "");

@@ -1,4 +1,4 @@
-// Commit bba8e21, built with Clang 14, wrote lambda-2.tar.gz with this program.
+// Commit bba8e21, built with Clang 14, wrote lambda-2.tar.gz with this program, less two options.
 #include "relay/relay.hpp"
 
 #ifndef RELAY_FIELDS
@@ -15,7 +15,8 @@ struct Marked {
 template <typename Value>
 int keep_a_phase() {
   auto job = relay::Job::join();
-  relay::Checkpoints checkpoints{{.directory = "saved"}};
+  relay::Checkpoints checkpoints{
+      {.directory = "saved", .resume = relay::Resume::at_least(1), .trusts_old_structs = true}};
   relay::Updates updates{job};
   const relay::Lists<Value> lists{updates, 1};
   relay::State state{checkpoints, updates};
