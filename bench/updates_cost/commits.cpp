@@ -36,7 +36,7 @@ void measure_commits(Comparison& comparison, std::uint64_t items, std::uint64_t 
   relay::Updates updates{job};
   // A commit sends only what has changed, so every value changes before each.
   const auto compare = [&](const std::string& name, auto change_all, auto empty) {
-    relay::Checkpoints checkpoints;
+    relay::Checkpoints checkpoints{{.name = name}};
     std::optional<relay::State> state;
     const auto restore = [&] { require_done(state.emplace(checkpoints, updates).restore(), job); };
     restore();

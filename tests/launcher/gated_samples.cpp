@@ -11,7 +11,7 @@
 //   filled-once  As `again`, but only generation 0 fills the map before its restore.
 //   skipping     As `late`, but it skips each sample that has a file "finished-SAMPLE".
 // Other files among the gates have these effects:
-//   named                      Each Checkpoints has a name.
+//   unnamed                    No Checkpoints has a name.
 //   exits-with-0               Even after a failure.
 //   minority                   A minority may go on.
 //   differs-LAUNCH_RANK        That process has other options.
@@ -78,13 +78,14 @@ class Program {
   }
 
   relay::CheckpointOptions options_of(int sample) const {
-    if (std::filesystem::exists(gates_ / fmt::format("differs-{}", launch_rank_)))
-      return {.copies = 5};
-    if (sample > 0 &&
-        std::filesystem::exists(gates_ / fmt::format("differs-later-{}", launch_rank_)))
-      return {.copies = 5};
-    if (!std::filesystem::exists(gates_ / "named")) return {};
-    return {.name = fmt::format("reads/{}", sample)};
+    relay::CheckpointOptions options;
+    if (std::filesystem::exists(gates_ / fmt::format("differs-{}", launch_rank_)) ||
+        (sample > 0 &&
+         std::filesystem::exists(gates_ / fmt::format("differs-later-{}", launch_rank_))))
+      options.copies = 5;
+    if (!std::filesystem::exists(gates_ / "unnamed"))
+      options.name = fmt::format("reads/{}", sample);
+    return options;
   }
 
   void pass(const char* moment, std::uint64_t number) const {
@@ -126,10 +127,9 @@ class Program {
   }
 
   Status count_in_phases(relay::Collectives& all) {
-    std::optional<relay::Checkpoints>& of_samples = checkpoints_.front();
-    if (!of_samples) of_samples.emplace();
+    if (!of_samples_) of_samples_.emplace(relay::CheckpointOptions{.name = "samples"});
     relay::Updates none{job_};
-    relay::State outer{*of_samples, none};
+    relay::State outer{*of_samples_, none};
     if (mode_ == "side-by-side") {
       if (outer.run(1, [](std::uint64_t /*phase*/) {}) == Status::failed) return Status::failed;
       relay::Checkpoints checkpoints{options_of(sample_)};
@@ -139,8 +139,9 @@ class Program {
     return outer.run(samples / each, [&](std::uint64_t phase) {
       const int first = static_cast<int>(phase) * each;
       for (sample_ = first; sample_ < first + each; ++sample_) {
-        relay::Checkpoints checkpoints{options_of(sample_)};
-        if (count(checkpoints, all) == Status::failed) return;  // So will the outer commit.
+        std::optional<relay::Checkpoints>& checkpoints = checkpoints_.at(sample_);
+        if (!checkpoints) checkpoints.emplace(options_of(sample_));
+        if (count(*checkpoints, all) == Status::failed) return;  // So will the outer commit.
       }
     });
   }
@@ -199,6 +200,7 @@ class Program {
   relay::Job job_ = relay::Job::join();
   relay::Rank launch_rank_ = job_.launch_rank(job_.rank());
   std::array<std::optional<relay::Checkpoints>, samples> checkpoints_;
+  std::optional<relay::Checkpoints> of_samples_;
   int sample_ = 0;
 };
 

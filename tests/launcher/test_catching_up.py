@@ -16,8 +16,6 @@ class CatchingUp(JoiningTest):
 
     def start_samples(self, mode, *flags, hosts=2):
         self.command = [program("launcher-gated-samples"), self.folder, mode]
-        if "--checkpoint-dir" in flags or mode == "skipping":
-            (self.folder / "named").touch()
         self.start_job(hosts, *flags)
 
     def go_on_to(self, moment, number, hosts, held_at=("making", 1)):
@@ -508,7 +506,6 @@ class CatchingUp(JoiningTest):
         self.assertIn("the committed state is gone", self.hosts[0].errors)
 
     def test_a_newcomer_that_never_caught_up_finds_it_in_the_directory(self):
-        (self.folder / "named").touch()
         self.command = [program("launcher-gated-samples"), self.folder, "filled-once"]
         self.hold("making", 0, [0])
         self.follow(0, self.start("-n", 2, "--restart", "--checkpoint-dir", self.folder / "saved",

@@ -14,12 +14,12 @@ class Folders(GatedTest):
 
     is_named = True
 
-    def begin(self, job, mode, gates):
+    def begin(self, job, mode, gates, **variables):
         gates.mkdir(exist_ok=True)
-        if self.is_named:
-            (gates / "named").touch()
+        if not self.is_named:
+            (gates / "unnamed").touch()
         self.follow(job, self.start("-n", 2, "--checkpoint-dir", self.folder / "saved",
-                                    program("launcher-gated-samples"), gates, mode))
+                                    program("launcher-gated-samples"), gates, mode, **variables))
 
     def begin_and_hold(self, mode, moment, number):
         self.hold(moment, number, [0])
@@ -29,7 +29,7 @@ class Folders(GatedTest):
     def go_on_after_a_kill(self, mode, number):
         self.begin_and_hold(mode, "making", number)
         self.crash([0])
-        self.begin(1, mode, self.folder / "no-gates")
+        self.begin(1, mode, self.folder / "no-gates", RELAY_RESUME="1")
         return self.finish()[1]
 
     def assert_counted(self):
@@ -60,8 +60,8 @@ class Folders(GatedTest):
         self.begin(1, "skipping", self.skip_the_first_sample())
         self.assertNotEqual(self.finish()[1], 0, self.log)
         self.assertEqual(self.numbers_after("total"), [(0, 3007)])
-        self.assertIn("second Checkpoints without a name", self.log)
-        self.assertIn("several Checkpoints without a name", self.hosts[1].errors)
+        self.assertIn("each needs a name", self.log)
+        self.assertIn("a commit of another job", self.hosts[1].errors)
         self.assertEqual(len(list(self.folder.glob("saved/commit-[0-9]*"))), 1)
 
     def test_to_remove_every_commit_starts_every_stage_afresh(self):
@@ -83,21 +83,21 @@ class Folders(GatedTest):
         self.assertIn((1, "restored 0 at 2"), self.said)
         self.assertEqual(self.numbers_after("total"), [(0, 3007)])
 
-    def test_and_one_whose_retry_had_made_a_checkpoints_again(self):
+    def test_and_one_that_has_had_a_loss(self):
         self.hold("making", 11, [0])
         self.begin_and_hold("one-phase", "making", 1)
         os.kill(self.hosts[0].children()[0], signal.SIGKILL)
         self.release()
         wait_until(lambda: (0, "held making 11") in self.said, "the survivor is in the next sample")
         self.crash([0])
-        self.begin(1, "one-phase", self.folder / "no-gates")
+        self.begin(1, "one-phase", self.folder / "no-gates", RELAY_RESUME="4")
         self.assertEqual(self.finish()[1], 0, self.log)
         self.assert_counted()
         self.assertIn((1, "restored 1 at 1"), self.said)
 
     def test_a_job_that_was_overtaken_does_not_take_a_later_folder(self):
         self.begin_and_hold("again", "counted", 0)
-        self.begin(1, "again", self.folder / "no-gates")
+        self.begin(1, "again", self.folder / "no-gates", RELAY_RESUME="3")
         self.assertEqual(self.hosts[1].finish(), 0)
         self.release("counted", 0)
         self.assertNotEqual(self.finish()[0], 0, self.log)

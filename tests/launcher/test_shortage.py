@@ -157,7 +157,7 @@ class Settings(GatedTest):
         self.finish()
         self.said.clear()
         self.port = reserve_port(self)
-        self.start_job(3, *flags)
+        self.start_job(3, *flags, "--resume")
         self.release()
         self.assertEqual(set(self.finish().values()), {0})
         self.assertEqual(self.numbers_after("restored"), [(1, 6)])

@@ -136,12 +136,13 @@ TEST_F(Bundling, IsExactThroughLossesInAPlainAndAResumablePhase) {
         static_cast<void>(std::raise(SIGKILL));
       }
     };
-    const relay::Status status = state.run(3, [&](Word phase) {
-      if (phase == 2) return static_cast<void>(state.run_resumable(map, slices, make));
+    relay::Status status = state.run(2, [&](Word /*phase*/) {
       for (Word slice = now.rank(); slice < slices; slice += now.size()) {
         make(slice, [&](Word key, std::uint32_t amount) { map.add(key, amount); });
       }
     });
+    if (status == relay::Status::done && state.phase() == 2)
+      status = state.run_resumable(map, slices, make);
     if (status == relay::Status::failed) return status;
     expect_each(map, now.rank(), 3 * slices);
     return phases.finish();

@@ -414,16 +414,15 @@ struct ThreeLosses {
 
   relay::Status run(relay::Checkpoints& checkpoints) {
     relay::State state{checkpoints, phases};
-    const auto make = [&](Word slice, auto update) {
+    const auto make = [&](Word /*round*/, Word slice, auto update) {
       for (Word key = slice; key < keys; key += slices) {
         if (slice >= slices / 2 && key > keys / 2) die_once_in(2);
         for (Word turn = 0; turn < key % 3; ++turn) update(Kmer{key}, -3);
       }
     };
-    return state.run(3, [&](Word phase) {
-      if (phase < 2) return run_plain_phase(phase);
-      static_cast<void>(state.run_resumable(sums, slices, make));
-    });
+    if (state.run(2, [&](Word phase) { run_plain_phase(phase); }) == relay::Status::failed)
+      return relay::Status::failed;
+    return state.run_resumable(sums, 3, slices, make);
   }
 
   const relay::Job& job;

@@ -151,12 +151,12 @@ TEST_F(Spreading, AResumablePhaseIsExactThroughALoss) {
     Counts map{phases};
     relay::State state{checkpoints, phases};
     if (keys.empty()) keys = keys_of_rank_0(map, 1000);
-    const auto make = [&](Word slice, auto update) {
+    const auto make = [&](Word /*round*/, Word slice, auto update) {
       for (Word step = 0; step < rounds * keys.size(); ++step) update(keys[step % keys.size()], 1);
       if (self == 1 && slice >= slices / 2) static_cast<void>(std::raise(SIGKILL));
     };
-    const auto body = [&](Word) { static_cast<void>(state.run_resumable(map, slices, make)); };
-    if (state.run(1, body) == relay::Status::failed) return relay::Status::failed;
+    if (state.run_resumable(map, 1, slices, make) == relay::Status::failed)
+      return relay::Status::failed;
     expect_each(map, keys, slices * rounds, now.rank());
     return phases.finish();
   });
