@@ -189,7 +189,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [258](258-cut-plain-fasta.md) | Plain FASTA that was cut short passes for whole (open) |
 | [259](259-damaged-file-beside-a-copy.md) | A damaged file lost a commit, though its part was still in memory |
 | [260](260-swapped-across-a-commit.md) | Like containers got each other's contents in a restore, even with labels |
-| [261](261-old-directory.md) | A directory that comes back old or empty is not always caught up (open) |
+| [261](261-old-directory.md) | A directory that comes back old or empty is not always caught up |
 | [262](262-zeros-in-a-header.md) | Zeros that began in a header hid the reads that they covered |
 | [265](265-late-lead-replaces-a-result.md) | A lead that was named lost replaced a newer result |
 | [266](266-stall-after-a-late-handshake.md) | A stall after heavy loss has ended |
@@ -390,7 +390,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [963](963-jam-without-a-grant.md) | On busy cores, the jam's test may get no large grant |
 | [1000](1000-failing-newcomers-hold-up-the-job.md) | Newcomers that keep failing hold a job up, or end it |
 | [1001](1001-evictions-take-healthy-hosts.md) | An early drop or an eviction takes healthy hosts |
-| [1030](1030-one-name-for-other-work.md) | One name for other work gets the old commit (open) |
+| [1030](1030-one-name-for-other-work.md) | One name for other work gets the old commit |
 | [1031](1031-drain-to-an-unfit-heir.md) | A drain left the job to newcomers that could not restore |
 | [1032](1032-newcomers-restore-as-a-minority.md) | Newcomers alone restored as a minority |
 | [1033](1033-frozen-host-is-aborted.md) | A frozen host that woke inside a commit was told `aborted` |
@@ -449,7 +449,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1364](1364-survivors-trade-keys.md) | Survivors lost keys to each other in a second restore |
 | [1365](1365-link-in-the-middle-of-a-path.md) | Another user's link in the middle of a path was followed |
 | [1366](1366-long-name-fails-the-restore.md) | A long name of a `Checkpoints` aborted its first restore |
-| [1367](1367-updates-after-the-bodys-commit.md) | A loss dropped what a body did after its own commit (open) |
+| [1367](1367-updates-after-the-bodys-commit.md) | A loss dropped what a body did after its own commit |
 | [1368](1368-destroyed-updates-give-broken-link.md) | An `Updates` that only some processes destroy gives `broken_link` (open) |
 | [1390](1390-two-launchers-of-one-node-rank.md) | A second launcher of one node rank was told that it would only wait |
 | [1391](1391-old-disk-before-the-digests.md) | relay-kmer counted the old file of a host that came back before the digests |
