@@ -7,49 +7,54 @@
 #include "cases.hpp"
 
 namespace cases {
+namespace {
 
 using relay::Status;
 
+constexpr std::uint64_t keys = 1200;
+
+Status count_resumably(const relay::Job& job, relay::State& state, auto& counts, bool has_loss) {
+  const bool is_doomed = has_loss && job.generation() == 0 && job.rank() == 2;
+  const auto make = [&](std::uint64_t slice, auto update) {
+    if (is_doomed && slice > 5) static_cast<void>(std::raise(SIGKILL));
+    for (std::uint64_t key = 0; key < keys; ++key) update(key, 1);
+  };
+  if (state.run_resumable(counts, 12, make) == Status::failed) return Status::failed;
+  int own = 0;
+  counts.local().for_each([&](auto /*key*/, int count) { own += count; });
+  const std::optional<int> total = relay::Collectives{job}.all_reduce(own);
+  if (total) say(job, fmt::format("total {}", *total));
+  return total ? Status::done : Status::failed;
+}
+
+Status touch_and_count(const relay::Job& job, relay::Checkpoints& checkpoints,
+                       const std::string& what, const std::string& loss) {
+  relay::Updates updates{job};
+  relay::Array<int> array{updates, keys};
+  relay::HashMap<std::uint64_t, int> map{updates};
+  relay::Array<short> other{updates, keys};
+  relay::State state{checkpoints, updates};
+  const auto fill = [&](std::uint64_t /*phase*/) {
+    for (std::uint64_t key = job.rank(); key < keys; key += job.size()) map.add(key, 0);
+  };
+  if (state.run(1, fill) == Status::failed) return Status::failed;
+
+  const std::map<std::string, std::function<void()>> deeds{
+      {"array-write", [&] { array.local().values().back() += 100; }},
+      {"map-write", [&] { map.local().for_each([](auto /*key*/, int& count) { ++count; }); }},
+      {"map-reserve", [&] { map.local().reserve(100 * keys); }},
+      {"array-beside", [&] { ++other.local().values().back(); }}};
+  if (loss != "only-after-a-loss" || job.generation() > 0) deeds.at(what)();
+  return what.starts_with("map") ? count_resumably(job, state, map, loss != "no-loss")
+                                 : count_resumably(job, state, array, loss != "no-loss");
+}
+
+}  // namespace
+
 int touch_before_resuming(const Arguments& arguments) {
-  constexpr std::uint64_t keys = 1200;
-  constexpr std::uint64_t slices = 12;
-  const bool has_loss = arguments.at(1) != "no-loss";
   relay::Checkpoints checkpoints;
   return recover([&](relay::Job& job) {
-    relay::Updates updates{job};
-    relay::Array<int> array{updates, keys};
-    relay::HashMap<std::uint64_t, int> map{updates};
-    relay::Array<short> other{updates, keys};
-    relay::Collectives all{job};
-    relay::State state{checkpoints, updates};
-    const auto fill = [&](std::uint64_t /*phase*/) {
-      for (std::uint64_t key = job.rank(); key < keys; key += job.size()) map.add(key, 0);
-    };
-    if (state.run(1, fill) == Status::failed) return Status::failed;
-
-    const std::string& what = arguments.at(0);
-    const std::map<std::string, std::function<void()>> deeds{
-        {"array-write", [&] { array.local().values().back() += 100; }},
-        {"map-write", [&] { map.local().for_each([](auto /*key*/, int& count) { ++count; }); }},
-        {"map-reserve", [&] { map.local().reserve(100 * keys); }},
-        {"array-beside", [&] { ++other.local().values().back(); }}};
-    if (arguments.at(1) != "only-after-a-loss" || job.generation() > 0) deeds.at(what)();
-
-    const auto resume = [&](auto& counts) {
-      const Status status =
-          state.run_resumable(counts, slices, [&](std::uint64_t slice, auto update) {
-            if (has_loss && job.generation() == 0 && job.rank() == 2 && slice > 5)
-              static_cast<void>(std::raise(SIGKILL));
-            for (std::uint64_t key = 0; key < keys; ++key) update(key, 1);
-          });
-      if (status == Status::failed) return status;
-      int own = 0;
-      counts.local().for_each([&](auto /*key*/, int count) { own += count; });
-      const std::optional<int> total = all.all_reduce(own);
-      if (total) say(job, fmt::format("total {}", *total));
-      return total ? Status::done : Status::failed;
-    };
-    return what.starts_with("map") ? resume(map) : resume(array);
+    return touch_and_count(job, checkpoints, arguments.at(0), arguments.at(1));
   });
 }
 
