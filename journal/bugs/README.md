@@ -154,7 +154,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [188](188-other-compressed-files.md) | Outputs replaced `.zip`, `.lz4` and `.Z` files |
 | [189](189-flush-stops-at-the-first-hop.md) | `flush()` left items with their sender (open) |
 | [190](190-cut-just-under-the-timeout.md) | A cut of just under the timeout has the host named (open) |
-| [192](192-progress-between-phases.md) | `progress()` between phases changes the part (open) |
+| [192](192-progress-between-phases.md) | `progress()` between phases changes the part |
 | [193](193-absorbed-in-a-walk.md) | A combining map took an update inside its own `for_each` |
 | [194](194-a-huge-bound-starts-slowly.md) | A job with `RELAY_MEMORY_BYTES=64G` seemed to hang (no bug) |
 | [196](196-farewell-before-signing.md) | After a very short job, an agent could take a timeout to leave |
@@ -351,7 +351,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [909](909-spare-keeps-a-host-out.md) | A spare keeps a returning host out |
 | [910](910-drain-takes-the-only-input.md) | A drain took away the only copy of an input |
 | [911](911-skipped-sample-lends-its-commit.md) | A sample got the commit of one that the script had skipped |
-| [912](912-rank-behind-env-i-is-alone.md) | A rank behind `env -i` was a job of one (open) |
+| [912](912-rank-behind-env-i-is-alone.md) | A rank behind `env -i` was a job of one |
 | [913](913-restore-makes-up-for-a-crash.md) | A restore alone made up for a crash |
 | [914](914-operation-changes-at-a-restore.md) | A container's operation could change at a restore |
 | [915](915-caught-memory-error-ends-the-job.md) | A MemoryError that a script's own loop caught ended the job |
@@ -428,7 +428,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1121](1121-abort-waits-for-another-thread.md) | Python's abort() waited for another thread |
 | [1122](1122-unused-spare-prints-a-traceback.md) | An unused Python spare printed a traceback |
 | [1123](1123-buckets-miss-a-renumbering.md) | relay-kmer printed wrong counts after two losses close together |
-| [1124](1124-standard-input-of-other-ranks.md) | relay-kmer ignored the standard input of other ranks (open) |
+| [1124](1124-standard-input-of-other-ranks.md) | relay-kmer ignored the standard input of other ranks |
 | [1125](1125-returning-host-ends-the-count.md) | A host that came back with an old disk ended a healthy relay-kmer |
 | [1126](1126-long-window-too-little-memory.md) | A long window of zstd gave "too little memory" in place of more passes |
 | [1127](1127-drain-ends-a-count-under-mpirun.md) | A drain of relay-kmer ended the job under mpirun |
@@ -464,7 +464,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1422](1422-queue-for-a-hall-passes-for-a-circle.md) | A queue for a hall passed for a circle |
 | [1423](1423-ucx-tcp-spins-at-a-cut.md) | Over UCX's TCP transport, a conveyor's destructor could spin at a cut |
 | [1424](1424-lone-processes-have-many-neighbours.md) | A process that was alone on its node could have hundreds of neighbours |
-| [1425](1425-eviction-costs-a-copy.md) | The eviction of a healthy host uses up a spare copy (open) |
+| [1425](1425-eviction-costs-a-copy.md) | The eviction of a healthy host uses up a spare copy |
 | [1500](1500-heirs-use-up-the-tries.md) | Trials of heirs used up SIGTERM's five tries |
 | [1560](1560-old-checkpoint-of-cram.md) | An old checkpoint brought back the graph of a wrong reference |
 | [1561](1561-sam-with-a-long-cigar.md) | SAM of long reads without a header was refused, and not protected |
@@ -483,5 +483,5 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1546](1546-two-precautions.md) | Large calls in two mailboxes at once can overflow without a circle (open) |
 | [1547](1547-many-handlers-overflow-in-a-pause.md) | A pause overflows a later mailbox to which several handlers send (open) |
 | [1600](1600-losses-put-off-the-pause-limit.md) | A little packet loss keeps the pause limit from striking (open) |
-| [1503](1503-drain-behind-a-dead-path.md) | The drain of one end of a dead path costs both ends (open) |
+| [1503](1503-drain-behind-a-dead-path.md) | The drain of one end of a dead path costs both ends |
 | [1562](1562-first-hosts-all-return-at-once.md) | If all of a job's first hosts return at once, they don't find it (open) |
