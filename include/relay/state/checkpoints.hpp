@@ -50,14 +50,14 @@ struct CheckpointOptions {
   /// Commits then outlive the job, and more losses than `copies`. Neither that gain nor its cost
   /// was measured (journal/74-what-a-commit-costs.md). It is off because it needs a shared file
   /// system. Set it if a new job must be able to go on. See journal/68-when-a-commit-counts.md.
-  std::filesystem::path directory;
+  std::filesystem::path directory = {};
   /// For a program that can make everything again: if the last commit is gone, a restore finds
   /// nothing, as in a new job, instead of failing.
   /// The job then goes on; the gain was not measured. It is off so that confirmed commits are never
   /// dropped in silence. See journal/bugs/257-more-losses-than-copies.md.
   bool may_start_afresh = false;
   /// For the conveyor that carries the copies.
-  ConveyorOptions conveyor;
+  ConveyorOptions conveyor = {};
   /// From about this size on, a process's part of a container gets parity instead of copies, if the
   /// job has `copies` + 2 nodes. That takes far less memory, but a loss takes longer to repair.
   /// See journal/133-a-code-for-large-parts.md.
