@@ -120,7 +120,12 @@ class Container {
   Rank owner(const Key& key) const { return part_.place_of(key).owner; }
 
   /// This process's part. It changes only inside this process's own calls during a phase.
-  Part& local() { return part_; }
+  Part& local() {
+    if (is_making_a_slice_) [[unlikely]] {
+      detail::reject_local_in_a_slice();
+    }
+    return part_;
+  }
   const Part& local() const { return part_; }
 
   /// The conveyor's bound, the overflow cap and the combiner. The contents come on top.
@@ -408,6 +413,8 @@ class Container {
   detail::HeldArrivals held_;
   /// Empty, except in a phase that a State can resume.
   std::vector<detail::Tally> applied_by_sender_;
+  /// Of such a phase. A loss would keep a write to the part, and then make it again.
+  bool is_making_a_slice_ = false;
   detail::TypedChute<Update> chute_;
   detail::KeptPart kept_ = detail::describe_part<Operation>(part_, chute_);
   typename detail::CombinerFor<Operation, Key, Value>::Type combiner_;

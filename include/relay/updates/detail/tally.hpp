@@ -68,4 +68,7 @@ struct Tally {
   }
 };
 
+/// Throws MisuseError.
+[[noreturn]] void reject_local_in_a_slice();
+
 }  // namespace relay::detail
