@@ -13,6 +13,9 @@ The survivors had kept their parts with the write in them, and the retry made it
 
 A restore that keeps its commit saves no shards of the new parts. It takes a digest of each instead, which is one more pass after a loss. Neither cost was timed.
 
-A write to another container, or to one that uses `Combining`, stays legal, since a loss takes those back to the commit. A write from inside `make` is still not noticed.
+A write to another container, or to one that uses `Combining`, stays legal, since a loss takes those back to the commit.
+
+**Inside `make`.** An independent check found the same two mistakes there. A commit gave 3,675 for 6,000 after a kill, and a write through `local()` 6,036 for 6,024. Both calls now throw.
+Updates arrive while `make` runs, so no comparison can find a write through a reference that was taken earlier. That is among the limits.
 
 **Test.** `state.cases.Bodies`, with no loss, with a loss, and with a write that comes only after a loss.

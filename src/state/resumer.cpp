@@ -8,6 +8,12 @@
 #include "os/text.hpp"
 #include "state/owners.hpp"
 
+void relay::detail::reject_local_in_a_slice() {
+  throw MisuseError(
+      "run_resumable: make has called local() of the phase's container, and a loss would count a "
+      "write to that twice. Pass all changes to update, and read the part after the call");
+}
+
 namespace relay::state {
 
 using detail::decode;

@@ -106,6 +106,7 @@ Status State::run(std::uint64_t end, const std::function<void(std::uint64_t)>& b
 
 Status State::repeat_until(const char* call, std::uint64_t end,
                            const std::function<Status(std::uint64_t)>& run_phase) {
+  require_no_slice(call);
   if (is_in_body_) return refuse_in_body(call);
   if (!was_restored_ && restore() == Status::failed) return Status::failed;
   while (!has_failed_ && phase() < end) {
@@ -134,6 +135,7 @@ Status State::run_feed(const detail::Feed& feed) {
 
 Status State::commit_by(const char* call, const std::function<void()>& step) {
   require_restore(call);
+  require_no_slice(call);
   return is_in_body_ ? refuse_in_body(call) : finish_phase_and(step);
 }
 
@@ -149,6 +151,15 @@ Status State::refuse_in_body(const char* call) {
 
 const std::atomic<bool>& State::halt_flag() const {
   return state::JobAccess{updates_.job()}.halt_flag();
+}
+
+/// Not all processes need have a slice, so this must not wait for them. The exception ends the
+/// slice, and so aborts the job.
+void State::require_no_slice(const char* call) const {
+  if (!is_in_slice_) return;
+  throw MisuseError(concat(call,
+                           ": make of run_resumable can't make its own commit, since a restore "
+                           "would skip the other slices. That call commits when all are done"));
 }
 
 void State::require_restore(const char* call) const {

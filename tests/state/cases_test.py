@@ -587,6 +587,13 @@ class Bodies(CaseTest):
                     self.assert_all_fail(lines_of(4, "touch", deed, loss), told,
                                          r"misuse: .*a write through local\(\)")
 
+    def test_so_is_a_write_or_a_commit_inside_make(self):
+        for deed, words in [("map-write-in-make", "make has called local"),
+                            ("array-commit-in-make", "make of run_resumable can't make its own")]:
+            for loss in ["no-loss", "loss"]:
+                with self.subTest(deed=deed, loss=loss):
+                    self.assert_all_fail(lines_of(4, "touch", deed, loss), 4, f"misuse: .*{words}")
+
     def test_but_not_more_room_or_a_write_to_another_container(self):
         for deed in ["map-reserve", "array-beside"]:
             for loss in ["no-loss", "loss"]:

@@ -80,6 +80,9 @@ class State {
     detail::description_of<Argument>();
     const auto send_slice = [&](std::uint64_t slice, std::span<const detail::Skips> attempts) {
       detail::SliceBrake brake{updates_, halt_flag()};
+      const detail::ScopedFlag of_state{is_in_slice_, true};
+      const detail::ScopedFlag of_container{container.is_making_a_slice_,
+                                            !detail::is_combining<Operation>};
       try {
         return detail::send_slice<Part, Argument>(container, make, slice, attempts,
                                                   container.chute_.work_flag(), brake);
@@ -117,6 +120,7 @@ class State {
   Status run_feed(const detail::Feed& feed);
   const std::atomic<bool>& halt_flag() const;
   Status refuse_in_body(const char* call);
+  void require_no_slice(const char* call) const;
   void require_restore(const char* call) const;
   Status finish_phase_and(const std::function<void()>& step);
 
@@ -124,6 +128,7 @@ class State {
   Updates& updates_;
   std::unique_ptr<state::Keeper> keeper_;
   bool is_in_body_ = false;
+  bool is_in_slice_ = false;
   bool was_restored_ = false;
   bool has_failed_ = false;
 };

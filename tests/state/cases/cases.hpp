@@ -45,8 +45,8 @@ int commit_in_a_body(const Arguments& arguments);
 int run_stages(const Arguments& arguments);
 /// Arguments: DIRECTORY, and the names of two values that a commit records as one type.
 int keep_named_values(const Arguments& arguments);
-/// Arguments: what is done before a resumable phase, and whether there is "no-loss" or a "loss" in
-/// that, or the deed comes "only-after-a-loss".
+/// Arguments: what is done before or in a resumable phase, and whether there is "no-loss" or a
+/// "loss" in that, or the deed comes "only-after-a-loss".
 int touch_before_resuming(const Arguments& arguments);
 /// Arguments: DIRECTORY ROUNDS. It loses rank 1 in round 1, and prints an entry for each slice.
 int resume_in_rounds(const Arguments& arguments);

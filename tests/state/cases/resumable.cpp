@@ -13,11 +13,14 @@ using relay::Status;
 
 constexpr std::uint64_t keys = 1200;
 
-Status count_resumably(const relay::Job& job, relay::State& state, auto& counts, bool has_loss) {
+Status count_resumably(const relay::Job& job, relay::State& state, auto& counts, bool has_loss,
+                       const std::string& what) {
   const bool is_doomed = has_loss && job.generation() == 0 && job.rank() == 2;
   const auto make = [&](std::uint64_t slice, auto update) {
     if (is_doomed && slice > 5) static_cast<void>(std::raise(SIGKILL));
     for (std::uint64_t key = 0; key < keys; ++key) update(key, 1);
+    if (what == "array-commit-in-make") static_cast<void>(state.commit());
+    if (what == "map-write-in-make") counts.local().for_each([](auto, int& count) { ++count; });
   };
   if (state.run_resumable(counts, 12, make) == Status::failed) return Status::failed;
   int own = 0;
@@ -44,9 +47,10 @@ Status touch_and_count(const relay::Job& job, relay::Checkpoints& checkpoints,
       {"map-write", [&] { map.local().for_each([](auto /*key*/, int& count) { ++count; }); }},
       {"map-reserve", [&] { map.local().reserve(100 * keys); }},
       {"array-beside", [&] { ++other.local().values().back(); }}};
-  if (loss != "only-after-a-loss" || job.generation() > 0) deeds.at(what)();
-  return what.starts_with("map") ? count_resumably(job, state, map, loss != "no-loss")
-                                 : count_resumably(job, state, array, loss != "no-loss");
+  const bool is_due = loss != "only-after-a-loss" || job.generation() > 0;
+  if (is_due && !what.ends_with("-in-make")) deeds.at(what)();
+  return what.starts_with("map") ? count_resumably(job, state, map, loss != "no-loss", what)
+                                 : count_resumably(job, state, array, loss != "no-loss", what);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "relay/state/detail/slice_brake.hpp"
@@ -57,6 +58,18 @@ struct TypedSkips {
   return !is_applied;
 }
 
+/// Gives a flag a value for as long as it exists, and then clears it.
+class ScopedFlag {
+ public:
+  ScopedFlag(bool& flag, bool value) : flag_(flag) { flag_ = value; }
+  ScopedFlag(const ScopedFlag&) = delete;
+  ScopedFlag& operator=(const ScopedFlag&) = delete;
+  ~ScopedFlag() { flag_ = false; }
+
+ private:
+  bool& flag_;
+};
+
 struct Feed {
   const KeptPart* part;
   std::uint64_t slices;
@@ -82,10 +95,10 @@ std::uint64_t send_slice(auto& container, auto& make, std::uint64_t slice,
     return sent;
   }
   using Shards = ShardsOf<Part>;
-  std::vector<TypedSkips<decltype(Shards::owners_under(container.local(), {}))>> typed;
+  const Part& part = std::as_const(container).local();
+  std::vector<TypedSkips<decltype(Shards::owners_under(part, {}))>> typed;
   for (const Skips& skips : attempts) {
-    typed.push_back(
-        {Shards::owners_under(container.local(), skips.owners), skips.left_by_owner, &skips});
+    typed.push_back({Shards::owners_under(part, skips.owners), skips.left_by_owner, &skips});
   }
   // The first attempt is copied, so that a replay can keep it in registers.
   make(slice, [send, flag, &brake, first = typed.front(), all = std::span{typed}](
