@@ -485,3 +485,4 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1600](1600-losses-put-off-the-pause-limit.md) | A little packet loss keeps the pause limit from striking (open) |
 | [1503](1503-drain-behind-a-dead-path.md) | The drain of one end of a dead path costs both ends |
 | [1562](1562-first-hosts-all-return-at-once.md) | If all of a job's first hosts return at once, they don't find it (open) |
+| [1700](1700-leaver-gave-up-after-five-faults.md) | A leaver gave up its hand-over after five faults |

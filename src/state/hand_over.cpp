@@ -252,24 +252,21 @@ bool has_ended(const Job& job) {
   return failure && !is_cured_by_regroup(failure->reason);
 }
 
-/// Returns why not, if the commits could not be handed over.
+/// Returns why not, if the commits could not be handed over. Each try takes a regroup of those that
+/// stay, so their limit on regroups bounds the tries.
 std::optional<std::string> try_until_settled(Custody& custody,
                                              const std::function<Job()>& regroup) {
-  constexpr int most_tries = 5;
-  for (int tries = 0;;) {
+  while (true) {
     std::optional<Job> job;
     try {
       job = regroup();
     } catch (const RegroupRefused& refusal) {
       return refusal.what();
     }
-    // A generation that only names more of the lost has failed from the start.
-    if (!job->failure()) ++tries;
     const auto [outcome, why_not, leavers] =
         take_part_in_hand_over(*job, custody, /*is_leaving=*/true);
     if (outcome == HandOver::Outcome::done) return std::nullopt;
-    if (outcome != HandOver::Outcome::interrupted || has_ended(*job) || tries == most_tries)
-      return why_not;
+    if (outcome != HandOver::Outcome::interrupted || has_ended(*job)) return why_not;
   }
 }
 

@@ -21,6 +21,7 @@ foreach(kind node-crash cut job-killed power-cut disk-error)
 endforeach()
 
 add_state_sim_test(leavers --leavers --seed 1 --runs 1000)
+add_state_sim_test(leaver_outlasts_five_faults --leavers --seed 1726405477 --runs 1)
 add_state_sim_test(leavers_on_fresh_seeds --leavers --runs 300)
 foreach(kind crash node-crash cut notice)
   add_state_sim_test(leavers_and_${kind}_at_every_step --leavers --small --seed 1 --runs 4
