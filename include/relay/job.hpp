@@ -152,6 +152,8 @@ class Job {
   void note_phases_left(bool are_any);
   /// The one in which this process came into the job.
   int first_generation() const;
+  /// See Member::kernel_key.
+  std::uint64_t kernel_of(Rank rank) const;
   /// See Ledger::halt_flag().
   const std::atomic<bool>& halt_flag() const;
   /// See Roster::lacks_quorum.

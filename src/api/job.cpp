@@ -76,6 +76,10 @@ const std::string& Job::host_of(Rank rank) const {
   return generation_->roster.members.host_of(checked(rank, *generation_));
 }
 
+std::uint64_t Job::kernel_of(Rank rank) const {
+  return generation_->roster.members.kernel_key_of(rank);
+}
+
 int Job::generation() const {
   return generation_->roster.generation;
 }

@@ -126,6 +126,10 @@ const std::string& Job::host_of(Rank rank) const {
   return generation_->hosts.at(rank);
 }
 
+std::uint64_t Job::kernel_of(Rank rank) const {
+  return node_of(rank);
+}
+
 int Job::generation() const {
   return generation_->number;
 }
