@@ -144,7 +144,7 @@ Holdings list_holdings(const Job& job, const Custody& custody, const Stores& sto
 HandOverPlan make_plan(const Job& job, std::span<const Bytes> gathered) {
   std::vector<Holdings> by_rank;
   for (const Bytes& bytes : gathered) by_rank.push_back(decode<Holdings>(bytes));
-  HandOverPlan plan = plan_hand_over(by_rank, nodes_of(job), launchers_of(job));
+  HandOverPlan plan = plan_hand_over(by_rank, sites_of(job));
   for (Estate& estate : plan.will.estates) {
     if (estate.claimer != nobody) estate.fresh_claim = draw_claim(JobAccess{job}.run_key());
   }

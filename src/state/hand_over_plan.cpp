@@ -129,7 +129,7 @@ HandOver::Outcome judge(std::span<const Holdings> by_rank, std::span<const int> 
 }
 
 /// Fills in the estate, which has only its lineage, and returns the bequests by rank.
-std::vector<Bequest> plan_for(Estate& estate, std::span<const Holdings> by_rank, Heirs heirs,
+std::vector<Bequest> plan_for(Estate& estate, std::span<const Holdings> by_rank, const Sites& sites,
                               const std::vector<bool>& is_heir) {
   std::vector<Inventory> inventories(by_rank.size());
   std::set<Claim> claims;
@@ -154,6 +154,8 @@ std::vector<Bequest> plan_for(Estate& estate, std::span<const Holdings> by_rank,
   const Censuses censuses = take_census(inventories);
   const Census* const commit = newest_whole(censuses, estate.confirmed_phases);
   std::vector<Bequest> bequests(by_rank.size());
+  const FailureDomains domains = choose_domains(sites, copies);
+  Heirs heirs{domains.wide, domains.narrow, is_heir};
   if (commit == nullptr || heirs.empty()) return bequests;
 
   const Census& latest = latest_on(censuses, *commit);
@@ -174,8 +176,7 @@ std::vector<Bequest> plan_for(Estate& estate, std::span<const Holdings> by_rank,
 
 }  // namespace
 
-HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, std::span<const int> node_of_rank,
-                            std::span<const int> launcher_of_rank) {
+HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, const Sites& sites) {
   std::set<std::uint64_t> lineages;
   std::vector<StoreReport> reports;
   for (const Holdings& holdings : by_rank) {
@@ -186,12 +187,11 @@ HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, std::span<const i
   plan.will.news = merge_reports(reports);
   for (const std::uint64_t lineage : plan.will.news.retired) lineages.erase(lineage);
   plan.by_rank.resize(by_rank.size());
-  const std::vector<bool> could_inherit = find_heirs(by_rank, node_of_rank);
-  const std::vector<bool> is_heir = prefer_tried_heirs(by_rank, node_of_rank, could_inherit);
+  const std::vector<bool> could_inherit = find_heirs(by_rank, sites.nodes);
+  const std::vector<bool> is_heir = prefer_tried_heirs(by_rank, sites.nodes, could_inherit);
   for (const std::uint64_t lineage : lineages) {
     Estate& estate = plan.will.estates.emplace_back(Estate{.lineage = lineage});
-    std::vector<Bequest> bequests =
-        plan_for(estate, by_rank, Heirs{node_of_rank, launcher_of_rank, is_heir}, is_heir);
+    std::vector<Bequest> bequests = plan_for(estate, by_rank, sites, is_heir);
     for (std::size_t rank = 0; rank < by_rank.size(); ++rank) {
       plan.by_rank[rank].push_back(std::move(bequests[rank]));
     }
@@ -199,7 +199,7 @@ HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, std::span<const i
   plan.will.has_any_declined = std::ranges::any_of(by_rank, &Holdings::has_no_room);
   const auto count_labels = [](const Holdings& holdings) { return holdings.labels.size(); };
   plan.will.labels = std::ranges::max_element(by_rank, {}, count_labels)->labels;
-  plan.will.outcome = judge(by_rank, node_of_rank, could_inherit, plan.will);
+  plan.will.outcome = judge(by_rank, sites.nodes, could_inherit, plan.will);
   return plan;
 }
 

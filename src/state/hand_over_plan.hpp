@@ -12,6 +12,7 @@
 
 #include "state/hand_over.hpp"
 #include "state/identity.hpp"
+#include "state/placement.hpp"
 #include "state/repair_plan.hpp"
 #include "state/store.hpp"
 
@@ -130,7 +131,6 @@ struct HandOverPlan {
 };
 
 /// The caller draws the fresh claims.
-HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, std::span<const int> node_of_rank,
-                            std::span<const int> launcher_of_rank);
+HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, const Sites& sites);
 
 }  // namespace relay::state

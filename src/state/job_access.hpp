@@ -9,6 +9,7 @@ namespace relay::state {
 struct JobAccess {
   Custody& custody() { return job.custody(); }
   int first_generation() const { return job.first_generation(); }
+  std::uint64_t kernel_of(Rank rank) const { return job.kernel_of(rank); }
   std::uint64_t run_key() const { return job.run_key(); }
   std::vector<std::uint64_t>& claims_heard() { return job.claims_heard(); }
   void show_life_during(const std::function<void()>& work) { job.show_life_during(work); }

@@ -4,8 +4,11 @@
 #include <bit>
 #include <map>
 #include <numeric>
+#include <set>
 #include <string_view>
+#include <utility>
 
+#include "state/job_access.hpp"
 #include "state/store.hpp"
 
 namespace relay::state {
@@ -83,6 +86,25 @@ void add_other_processes(std::vector<Rank>& holders, std::span<const int> node_o
   }
 }
 
+/// Ranks with equal keys get the same number, in the order in which the keys first come.
+std::vector<int> number_by(std::size_t ranks, const auto& key_of) {
+  std::map<decltype(key_of(Rank{})), int> numbers;
+  std::vector<int> by_rank(ranks);
+  for (Rank rank = 0; rank < std::ssize(by_rank); ++rank)
+    by_rank[rank] = numbers.try_emplace(key_of(rank), numbers.size()).first->second;
+  return by_rank;
+}
+
+int count_of(std::span<const int> number_by_rank) {
+  return std::ranges::max(number_by_rank) + 1;
+}
+
+std::vector<int> launchers_of(const Job& job) {
+  std::vector<int> launcher_of_rank(job.size());
+  for (Rank rank = 0; rank < job.size(); ++rank) launcher_of_rank[rank] = job.node_of(rank);
+  return launcher_of_rank;
+}
+
 }  // namespace
 
 std::vector<std::vector<Rank>> place_copies(std::span<const int> node_of_rank, Rank origin,
@@ -132,18 +154,36 @@ std::vector<Rank> order_makers(std::span<const int> node_of_rank) {
 }
 
 std::vector<int> nodes_of(const Job& job) {
-  std::vector<int> node_of_rank(job.size());
-  std::map<std::string_view, int> machines;
-  for (Rank rank = 0; rank < job.size(); ++rank) {
-    node_of_rank[rank] = machines.try_emplace(job.host_of(rank), machines.size()).first->second;
-  }
-  return machines.size() > 1 ? node_of_rank : launchers_of(job);
+  const JobAccess access{job};
+  const std::vector<int> hosts = number_by(job.size(), [&](Rank rank) {
+    return std::pair{access.kernel_of(rank), std::string_view{job.host_of(rank)}};
+  });
+  return count_of(hosts) > 1 ? hosts : launchers_of(job);
 }
 
-std::vector<int> launchers_of(const Job& job) {
-  std::vector<int> launcher_of_rank(job.size());
-  for (Rank rank = 0; rank < job.size(); ++rank) launcher_of_rank[rank] = job.node_of(rank);
-  return launcher_of_rank;
+Sites sites_of(const Job& job) {
+  const JobAccess access{job};
+  return {number_by(job.size(), [&](Rank rank) { return access.kernel_of(rank); }), nodes_of(job),
+          launchers_of(job)};
+}
+
+FailureDomains choose_domains(const Sites& sites, int copies) {
+  // Every host then holds a copy of everything, and so does every kernel.
+  if (count_of(sites.nodes) <= copies + 1) return {sites.nodes, sites.launchers};
+
+  std::vector<std::set<int>> launchers_by_kernel(count_of(sites.kernels));
+  for (std::size_t rank = 0; rank < sites.kernels.size(); ++rank)
+    launchers_by_kernel[sites.kernels[rank]].insert(sites.launchers[rank]);
+  const int launchers = count_of(sites.launchers);
+  // No quorum outlives a kernel that has most launchers. If those are clones of one snapshot, the
+  // few others would have to hold all their copies.
+  std::vector<int> machines = number_by(sites.kernels.size(), [&](Rank rank) {
+    const int kernel = sites.kernels[rank];
+    const bool has_most = 2 * std::ssize(launchers_by_kernel[kernel]) > launchers;
+    return std::pair{kernel, has_most ? sites.nodes[rank] : 0};
+  });
+  if (count_of(machines) == count_of(sites.nodes)) return {sites.nodes, sites.launchers};
+  return {std::move(machines), sites.nodes};
 }
 
 }  // namespace relay::state

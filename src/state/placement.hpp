@@ -22,9 +22,28 @@ std::vector<std::vector<Rank>> place_copies(std::span<const int> node_of_rank, R
 /// second, and so on. So the last round, which may have only a few, does not fall on one node.
 std::vector<Rank> order_makers(std::span<const int> node_of_rank);
 
-/// Here a node is what fails as one: a machine, however many launchers it has. Only in a job of one
-/// machine is it one of Job::node_of().
+/// Here a node is a host, however many launchers it has: those of one kernel and one host name.
+/// Only in a job of one host is it one of Job::node_of().
 std::vector<int> nodes_of(const Job& job);
-std::vector<int> launchers_of(const Job& job);
+
+/// By rank, and each numbered from 0.
+struct Sites {
+  std::vector<int> kernels;
+  /// As nodes_of().
+  std::vector<int> nodes;
+  std::vector<int> launchers;
+};
+
+Sites sites_of(const Job& job);
+
+/// By rank: what copies and parity take for a node, and what for a launcher.
+struct FailureDomains {
+  std::vector<int> wide;
+  std::vector<int> narrow;
+};
+
+/// Spreads over kernels first and hosts second, so that the containers of one machine never hold
+/// all copies of a part. See journal/1702-kernels-first.md.
+FailureDomains choose_domains(const Sites& sites, int copies);
 
 }  // namespace relay::state

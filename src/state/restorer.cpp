@@ -174,8 +174,9 @@ std::pair<RestorePlan::Choice, RestorePlan::Orders> Keeper::Restorer::agree_on_p
   std::vector<Bytes> orders_by_rank;
   if (job_.rank() == 0) {
     if (directory_) disk_.discard_stale_first_state(inventories);
-    const Circumstances job{nodes_of(job_), store_.options,
-                            encode_owners(*updates_.partition_map()), launchers_of(job_)};
+    const FailureDomains domains = choose_domains(sites_of(job_), copies_in(store_.options));
+    const Circumstances job{domains.wide, store_.options, encode_owners(*updates_.partition_map()),
+                            domains.narrow};
     RestorePlan plan = plan_restore(inventories, directory_, job);
     // Another job may have published it just before the claim was replaced.
     if (plan.choice.source == Source::disk)

@@ -7,12 +7,12 @@
 namespace relay::state {
 
 Saver::Saver(const Job& job, Store& store, Exchange& exchange)
-    : job_(job),
-      store_(store),
-      exchange_(exchange),
-      holders_by_shard_(
-          place_copies(nodes_of(job), job.rank(), copies_in(store.options), launchers_of(job))),
-      seats_(place_stripes(nodes_of(job), job.rank(), copies_in(store.options))) {}
+    : job_(job), store_(store), exchange_(exchange) {
+  const int copies = copies_in(store.options);
+  const FailureDomains domains = choose_domains(sites_of(job), copies);
+  holders_by_shard_ = place_copies(domains.wide, job.rank(), copies, domains.narrow);
+  seats_ = place_stripes(domains.wide, job.rank(), copies);
+}
 
 void Saver::go_on_from(std::uint64_t serial, std::span<const Copy> copies) {
   last_serial_ = serial;

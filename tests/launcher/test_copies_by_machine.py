@@ -1,4 +1,4 @@
-"""A machine counts as one node for a commit's copies, however many launchers it has."""
+"""A machine counts as one node for a commit's copies, however many launchers or names it has."""
 
 import unittest
 
@@ -48,6 +48,36 @@ class SeveralLaunchers(GatedTest):
         self.release()
         self.assertEqual(self.finish()[1], 0, self.log)
         self.assertEqual(self.numbers_after("total"), [(0, 3007), (1, 6007), (2, 9007)])
+
+
+class Pods(GatedTest):
+    """Each launcher has a host name of its own, and the boot id of its machine."""
+
+    def start_on(self, machines):
+        script = 'hostname "$0" && mount --bind "$1" /proc/sys/kernel/random/boot_id && shift && '
+        prefixes = [["unshare", "-rum", "sh", "-c", script + 'exec "$@"', f"pod{host}",
+                     self.folder / machine] for host, machine in enumerate(machines)]
+        for machine in machines:
+            (self.folder / machine).write_text(machine)
+        if run([*prefixes[0], "true"]).returncode != 0:
+            skip_case(self, "it can't give a launcher a boot id of its own")
+        self.count = len(machines)
+        self.hold("making", 1, range(self.count))
+        for host, prefix in enumerate(prefixes):
+            self.launch(host, prefix=prefix)
+        self.wait_for("held making 1", range(self.count))
+
+    def test_the_commit_outlives_a_machine_with_three(self):
+        self.start_on("axbxcxd")
+        self.crash([1, 3, 5])
+        self.release()
+        self.assert_ends(8, failing=[1, 3, 5])
+
+    def test_clones_of_one_snapshot_outlive_any_two(self):
+        self.start_on("aaaab")
+        self.crash([1, 4])
+        self.release()
+        self.assert_ends(6, failing=[1, 4])
 
 
 if __name__ == "__main__":

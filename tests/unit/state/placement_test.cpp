@@ -4,10 +4,12 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <map>
 #include <random>
 #include <set>
 
 #include "state/store.hpp"
+#include "state/stripe_placement.hpp"
 
 namespace relay::state {
 namespace {
@@ -126,6 +128,79 @@ TEST(Placement, TheLastProcessOfANodeDoesNotGetAWholeNodesCopies) {
   std::vector sizes(20, 16);
   sizes[7] = 1;
   EXPECT_LE(std::ranges::max(shards_held(nodes_of_sizes(sizes), 1)), shards_per_part + 2);
+}
+
+/// Each host has one launcher and two processes. Hosts are dealt to the kernels in turn.
+Sites hosts_on_kernels(std::vector<int> hosts_by_kernel) {
+  Sites sites;
+  for (int host = 0; std::ranges::max(hosts_by_kernel) > 0;) {
+    for (int kernel = 0; kernel < std::ssize(hosts_by_kernel); ++kernel) {
+      if (hosts_by_kernel[kernel]-- <= 0) continue;
+      sites.kernels.insert(sites.kernels.end(), 2, kernel);
+      sites.nodes.insert(sites.nodes.end(), 2, host++);
+    }
+  }
+  sites.launchers = sites.nodes;
+  return sites;
+}
+
+std::size_t count_distinct(const std::vector<int>& site_of, const std::vector<Rank>& ranks) {
+  std::set<int> sites;
+  for (const Rank rank : ranks) sites.insert(site_of[rank]);
+  return sites.size();
+}
+
+void for_each_shard(const Sites& sites, int copies, const auto& check) {
+  const FailureDomains domains = choose_domains(sites, copies);
+  for (Rank origin = 0; origin < std::ssize(sites.nodes); ++origin) {
+    for (auto holders : place_copies(domains.wide, origin, copies, domains.narrow)) {
+      holders.push_back(origin);
+      check(holders);
+    }
+  }
+}
+
+TEST(Placement, CopiesGoToOtherKernelsFirstAndOtherHostsSecond) {
+  for (const std::vector<int>& shape : {std::vector{3, 3, 3}, {6, 6}, {4, 3, 1}, {2, 2, 2, 2}}) {
+    const Sites sites = hosts_on_kernels(shape);
+    for (const std::size_t copies : {1, 2, 3}) {
+      for_each_shard(sites, static_cast<int>(copies), [&](const std::vector<Rank>& holders) {
+        ASSERT_EQ(count_distinct(sites.kernels, holders), std::min(copies + 1, shape.size()));
+        ASSERT_EQ(count_distinct(sites.nodes, holders), copies + 1);
+      });
+    }
+  }
+}
+
+TEST(Placement, SoDoesParity) {
+  const Sites sites = hosts_on_kernels({3, 3, 3, 3, 3, 3});
+  const FailureDomains domains = choose_domains(sites, default_copies);
+  std::map<std::pair<Rank, std::size_t>, std::vector<Rank>> stripes;
+  for (Rank origin = 0; origin < std::ssize(sites.nodes); ++origin) {
+    for (const StripeSeat& seat : place_stripes(domains.wide, origin, default_copies)) {
+      stripes.try_emplace({seat.first_origin, seat.first_shard}, seat.holders)
+          .first->second.push_back(origin);
+    }
+  }
+  ASSERT_FALSE(stripes.empty());
+  for (const auto& [name, ranks] : stripes)
+    EXPECT_EQ(count_distinct(sites.kernels, ranks), ranks.size());
+}
+
+TEST(Placement, ClonesThatAreMostOfTheJobGoByTheirNames) {
+  for (const std::vector<int>& shape : {std::vector{40}, {40, 1}, {40, 1, 1}}) {
+    const Sites sites = hosts_on_kernels(shape);
+    EXPECT_EQ(choose_domains(sites, default_copies).wide, sites.nodes);
+  }
+}
+
+TEST(Placement, BesideThemAnotherKernelStillHoldsOnlyOneCopy) {
+  const Sites sites = hosts_on_kernels({9, 4});
+  for_each_shard(sites, default_copies, [&](const std::vector<Rank>& holders) {
+    ASSERT_LE(std::ranges::count_if(holders, [&](Rank rank) { return sites.kernels[rank] == 1; }),
+              1);
+    ASSERT_EQ(count_distinct(sites.nodes, holders), 3);
+  });
 }
 
 }  // namespace
