@@ -31,6 +31,15 @@ constexpr Duration pause_after_failed_spawn = 2s;
 /// A line names no more processes than this.
 constexpr std::size_t most_named = 8;
 
+/// A pod's name may come later. But if it is misspelt, node rank 0 learns only that nobody calls.
+void warn_if_unknown(const bootstrap::RendezvousAddress& rendezvous) {
+  try {
+    rendezvous.resolve();
+  } catch (const Error& error) {
+    os::log(os::LogLevel::warn, error.what(), ". Node rank 0 waits for the others all the same");
+  }
+}
+
 }  // namespace
 
 Launcher::Launcher(RunOptions options)
@@ -45,7 +54,7 @@ int Launcher::run() {
   if (!agent_.failure() && !ending_signal_) start_children();
   if (options_.is_joining && !children_.is_empty()) {
     os::write_log_line(concat(os::host_name(),
-                              " has found the job, and is admitted at its next commit or regroup, "
+                              " has found the job, and applies for its next commit or regroup, "
                               "with those ranks of node rank ",
                               options_.node_rank, " that no other launcher has"));
   }
@@ -97,8 +106,10 @@ Agent::Config Launcher::agent_config() {
   config.rendezvous.node.is_joining = options_.is_joining;
   config.recovery_time = options_.recovery_time;
   config.own_port = options_.join_port;
-  if (options_.node_rank == 0 && !options_.is_joining)
+  if (options_.node_rank == 0 && !options_.is_joining) {
     config.rendezvous_listener = options_.address.listen();
+    warn_if_unknown(options_.address);
+  }
   return config;
 }
 
