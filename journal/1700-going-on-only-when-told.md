@@ -29,6 +29,7 @@ The rule is judged in the restore, since a `Checkpoints` belongs to no job until
 
 A program that must now name its `Checkpoints` has commits in the directory itself, and in `checkpoints-2`. The option `subfolder` says which is whose. To assign them by the order
 of making would be the guess that [bug 808](bugs/808-folders-shift-in-a-new-job.md) was. Without the option, `--resume` finds no phases, and its error names it.
+At first such a folder took any name, and an independent check gave one sample the total of another. So a commit there now records its name.
 
 Formats 1 and 2 have no names of fields, so two like fields could change places unseen. A commit of theirs with a struct needs `trusts_old_structs`. It is off because
 only the program's author knows. Such a program has to be edited anyway, for `RELAY_FIELDS`. Commits without a struct open as they are.

@@ -38,7 +38,8 @@ bool Keeper::DiskWriter::has_heard(Claim claim) const {
   return std::ranges::count(job_.claims_heard(), claim) > 0;
 }
 
-void Keeper::DiskWriter::require_own_or_resumed(const Manifest& written, Claim writer) const {
+void Keeper::DiskWriter::require_own_or_resumed(const WrittenCommit& written) const {
+  const Claim writer = written.writer;
   // Only a regroup can bring a process that has not heard all of the job's claims.
   if (has_heard(writer) || (job_.generation() > 0 && is_of_run(writer, job_.run_key()))) return;
   require_told_to_resume(store_, written);
@@ -149,7 +150,7 @@ Keeper::DiskWriter::TakeOver Keeper::DiskWriter::plan_take_over(
     if (std::ranges::none_of(by_rank, &Inventory::has_used_directory))
       require_demanded_phases(store_);
     const std::optional<WrittenCommit> written = directory_->newest();
-    if (written) require_own_or_resumed(written->manifest, written->writer);
+    if (written) require_own_or_resumed(*written);
     if (written) directory_->require_complete(*written);
     if (written && !written->manifest.is_untouched()) contents_.require_types_of(*written);
     const Claim current = directory_->current_claim();
@@ -203,6 +204,7 @@ WrittenCommit Keeper::DiskWriter::gather_written(const HeldCommit& commit,
     std::ranges::copy(decode<std::vector<Extent>>(bytes), std::back_inserter(written.extents));
   }
   written.descriptions = contents_.types().descriptions();
+  if (!store_.options.subfolder.empty()) written.name = store_.options.name;
   return written;
 }
 

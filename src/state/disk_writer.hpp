@@ -26,7 +26,7 @@ class Keeper::DiskWriter {
   /// Leaves a first state in the directory only if this Store has written it.
   void discard_stale_first_state(std::span<const Inventory> by_rank) const;
   /// Throws MisuseError if the commit is another job's, and this one was not told to go on from it.
-  void require_own_or_resumed(const Manifest& written, Claim writer) const;
+  void require_own_or_resumed(const WrittenCommit& written) const;
   /// Whether the rest of this job has gone on without this process, as the claim shows.
   bool is_left_behind() const;
   /// It does nothing without a directory.

@@ -80,10 +80,18 @@ const char* advice_on_other_folders(const Store& store) {
 
 }  // namespace
 
-void require_told_to_resume(const Store& store, const Manifest& written) {
-  if (store.options.resume.value_or(Resume::never()).goes_on() || written.is_untouched()) return;
+void require_told_to_resume(const Store& store, const WrittenCommit& written) {
+  if (written.manifest.is_untouched()) return;
+  if (store.options.resume.value_or(Resume::never()).goes_on()) {
+    if (written.name.empty() || written.name == store.options.name) return;
+    throw MisuseError(concat(store.options.directory.string(), " has a commit of the name ",
+                             written.name,
+                             ". Give the Checkpoints that name if this is the same work. Otherwise "
+                             "give it another name, and leave out its option subfolder"));
+  }
   throw MisuseError(concat(
-      store.options.directory.string(), " has a commit of another job, with ", written.phases,
+      store.options.directory.string(), " has a commit of another job, with ",
+      written.manifest.phases,
       " phase(s). If that was this same work, go on from it with relay run --resume, "
       "RELAY_RESUME=1 or the option resume of the Checkpoints. Otherwise give another directory or "
       "name, or remove every commit-* there"));

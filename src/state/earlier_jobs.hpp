@@ -2,12 +2,14 @@
 // only read, and throw MisuseError. See journal/1700-going-on-only-when-told.md.
 #pragma once
 
+#include "state/manifest_file.hpp"
 #include "state/store.hpp"
 
 namespace relay::state {
 
-/// For a commit that another job has written to that Store's folder.
-void require_told_to_resume(const Store& store, const Manifest& written);
+/// For a commit that another job has written to that Store's folder. It must not be of another
+/// name.
+void require_told_to_resume(const Store& store, const WrittenCommit& written);
 
 /// The directory as a whole must have the phases that Resume::at_least() demands.
 void require_demanded_phases(const Store& store);

@@ -54,6 +54,7 @@ WrittenCommit take_commit(Reader reader, int format) {
   if (format >= 3) take_all(reader, commit.descriptions, manifest.names);
   if (format >= 4 && !reader.empty()) take_all(reader, manifest.operations);
   if (format >= 4 && !reader.empty()) take_all(reader, manifest.value_names);
+  if (format >= 4 && !reader.empty()) take_all(reader, commit.name);
   return commit;
 }
 
@@ -90,7 +91,7 @@ Bytes encode_manifest_file(const WrittenCommit& commit) {
             attempt.ranks, attempt.lost, attempt.owner_rule, attempt.attempts_kept);
   }
   put_all(body, commit.writer, commit.extents, commit.descriptions, manifest.names,
-          manifest.operations, manifest.value_names);
+          manifest.operations, manifest.value_names, commit.name);
   return first_line(current_format) + detail::encode(checksum_of(body)) + body;
 }
 

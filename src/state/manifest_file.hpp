@@ -6,7 +6,7 @@
 //   Format 3  Has each type's description. Each attempt has room for its owners.
 //   Format 4  An attempt's owners may have moved, and a loss may undo earlier attempts too. An
 //             array's shard may have several runs: see array_shards.hpp. Operations may follow,
-//             and then the names of the values.
+//             then the names of the values, and then that of the Checkpoints.
 //
 // Only format 4 is written. tests/state/formats/ has a directory of each, which must always open.
 #pragma once
@@ -40,6 +40,8 @@ struct WrittenCommit {
   std::vector<Extent> extents;
   /// From format 3 on: of the program's values, and then of each of its containers.
   std::vector<std::string> descriptions{};
+  /// Of its Checkpoints, if that has a `subfolder`. Any other folder shows the name by itself.
+  std::string name{};
   /// Only in format 2: by container.
   std::vector<detail::Outline> outlines{};
 };

@@ -226,6 +226,7 @@ const Census* take_from_disk(RestorePlan& plan, std::span<const Inventory> by_ra
   }
   plan.choice.source = is_held ? Source::both : Source::disk;
   plan.choice.writer = commit.writer;
+  plan.name = commit.name;
   const std::vector<Rank> earlier = find_earlier_dealers(by_rank, commit);
   for (ShardId shard = 0; shard < commit.extents.size(); ++shard) {
     if (is_held && (found->second.has(shard) || is_superseded(*latest, shard))) continue;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string>
 #include <tuple>
 #include <vector>
 
@@ -83,6 +84,8 @@ struct RestorePlan {
   };
 
   Choice choice;
+  /// WrittenCommit::name, if the choice is on disk.
+  std::string name;
   std::vector<Orders> by_rank;
 };
 

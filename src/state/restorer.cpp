@@ -180,7 +180,7 @@ std::pair<RestorePlan::Choice, RestorePlan::Orders> Keeper::Restorer::agree_on_p
     RestorePlan plan = plan_restore(inventories, directory_, job);
     // Another job may have published it just before the claim was replaced.
     if (plan.choice.source == Source::disk)
-      disk_.require_own_or_resumed(plan.choice.manifest, plan.choice.writer);
+      disk_.require_own_or_resumed({plan.choice.manifest, plan.choice.writer, {}, {}, plan.name});
     // After the choice, which may be a commit whose publisher did not live to sync its name.
     if (directory_) directory_->make_durable();
     choice = encode(plan.choice);

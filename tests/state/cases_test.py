@@ -555,6 +555,13 @@ class EarlierJobs(CaseTest):
         self.assertEqual(self.stages(4, "a:.", "b:checkpoints-2", "c", RELAY_RESUME="5"),
                          ["restored 2", "restored 3", "restored 0"])
 
+    def test_such_a_folder_then_belongs_to_the_name_that_has_committed_there(self):
+        self.stages(1)
+        self.assertEqual(self.stages(2, "a:.", RELAY_RESUME="any"), ["restored 1"])
+        self.assert_refused("a commit of the name a", 2, "b:.", RELAY_RESUME="any")
+        self.assert_refused("a commit of the name a", 2, RELAY_RESUME="1")
+        self.assertEqual(self.stages(2, "a:.", RELAY_RESUME="any"), ["restored 2"])
+
     def test_a_commit_that_an_earlier_release_marked_as_incomplete_is_refused(self):
         self.stages(1)
         mark = self.commits()[0] / "incomplete"
