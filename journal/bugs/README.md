@@ -486,4 +486,5 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1503](1503-drain-behind-a-dead-path.md) | The drain of one end of a dead path costs both ends |
 | [1562](1562-first-hosts-all-return-at-once.md) | If all of a job's first hosts return at once, they don't find it |
 | [1700](1700-leaver-gave-up-after-five-faults.md) | A leaver gave up its hand-over after five faults |
+| [1701](1701-one-process-held-a-nodes-copies.md) | On unequal nodes, one process held most of its node's copies |
 | [1721](1721-refused-memory-crashes-recovery.md) | A refusal of memory came out of `run_with_recovery` as an exception |

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <utility>
 
+#include "relay/updates/key.hpp"
 #include "state/job_access.hpp"
 #include "state/store.hpp"
 
@@ -126,16 +127,23 @@ std::vector<std::vector<Rank>> place_copies(std::span<const int> node_of_rank, R
   // A node's processes take the others in turn, so a node gets copies in proportion to its size.
   const std::size_t turn = std::count(node_of.begin(), node_of.begin() + origin, home);
   const std::size_t home_size = std::ranges::count(node_of, home);
+  std::vector<std::size_t> sizes(nodes);
+  for (const int node : node_of) ++sizes[node];
   std::vector<std::vector<Rank>> by_shard(shards_per_part);
   for (std::size_t shard = 0; shard < shards_per_part; ++shard) {
     std::vector<Rank>& holders = by_shard[shard];
-    std::size_t next = turn + shard * home_size;
-    while (std::ssize(holders) < on_other_nodes) {
-      const Rank candidate = others[next % others.size()];
-      const bool is_node_taken = std::ranges::any_of(
-          holders, [&](Rank holder) { return node_of[holder] == node_of[candidate]; });
-      if (!is_node_taken) holders.push_back(candidate);
-      next += is_node_taken ? 1 : home_size;
+    const std::size_t first = turn + shard * home_size;
+    const auto is_on_taken_node = [&](std::size_t place) {
+      const int node = node_of[others[place % others.size()]];
+      return std::ranges::any_of(holders, [&](Rank holder) { return node_of[holder] == node; });
+    };
+    for (std::size_t next = first; std::ssize(holders) < on_other_nodes; next += home_size) {
+      if (is_on_taken_node(next)) {
+        while (is_on_taken_node(next)) ++next;
+        // Or the first process of the next node would get all that the taken ones have passed on.
+        next += detail::hash_key(first + 1) % sizes[node_of[others[next % others.size()]]];
+      }
+      holders.push_back(others[next % others.size()]);
     }
     add_other_launchers(holders, launcher_of_rank, origin, copies);
     add_other_processes(holders, node_of, origin, copies);

@@ -130,6 +130,18 @@ TEST(Placement, TheLastProcessOfANodeDoesNotGetAWholeNodesCopies) {
   EXPECT_LE(std::ranges::max(shards_held(nodes_of_sizes(sizes), 1)), shards_per_part + 2);
 }
 
+TEST(Placement, TheProcessesOfOneOfThreeUnequalNodesShareItsCopies) {
+  for (const std::vector<int>& sizes : {std::vector{4, 8, 8}, {16, 8, 8}, {32, 8, 8}}) {
+    const std::vector<int> node_of = nodes_of_sizes(sizes);
+    const std::vector<std::size_t> held = shards_held(node_of, 2);
+    for (std::size_t rank = 0; rank < held.size(); ++rank) {
+      const std::size_t own = sizes[node_of[rank]];
+      const std::size_t even_share = (node_of.size() - own) * shards_per_part / own;
+      EXPECT_LE(held[rank], even_share + shards_per_part) << "rank " << rank;
+    }
+  }
+}
+
 /// Each host has one launcher and two processes. Hosts are dealt to the kernels in turn.
 Sites hosts_on_kernels(std::vector<int> hosts_by_kernel) {
   Sites sites;
