@@ -103,8 +103,8 @@ class Job {
   /// conveyor leaves in good order too, but any that go on are told that this process was lost.
   /// Exiting without either, by std::exit() for one, counts as a crash.
   /// If a Checkpoints holds commits only in memory, this first regroups with the others to hand
-  /// them over. If nobody can take them, it leaves and throws Error. After a failure or within a
-  /// phase, a process with a Checkpoints regroups first in any case.
+  /// them over. If nobody stays, or most that stay have no room, it leaves and throws Error. After
+  /// a failure or within a phase, a process with a Checkpoints regroups first in any case.
   void leave();
   /// For an exit handler, which can't know how the program ended: leaves as destroying the job
   /// does.
