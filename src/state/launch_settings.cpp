@@ -64,7 +64,7 @@ void require_sense(const CheckpointOptions& options, const Resume& resume) {
   const std::string& subfolder = options.subfolder;
   if (!subfolder.empty() && subfolder != "." && !is_subfolder_of_unnamed(subfolder)) {
     throw MisuseError(concat("the option subfolder is \"", subfolder,
-                             "\", but must be \".\", or \"checkpoints-2\" and so on"));
+                             R"(", but must be ".", or "checkpoints-2" and so on)"));
   }
   if (resume.least_phases() > 0 && options.directory.empty()) {
     throw MisuseError(
