@@ -613,8 +613,8 @@ class Bodies(CaseTest):
 
     def test_rounds_of_resumable_phases_outlive_a_loss_and_go_on_in_a_new_job(self):
         for rounds in [3, 4]:
-            self.assertCountEqual(map(int, lines_of(3, "rounds", self.directory, rounds)),
-                                  [10 * done + piece for done in range(rounds) for piece in range(6)])
+            expected = [10 * done + piece for done in range(rounds) for piece in range(6)]
+            self.assertCountEqual(map(int, lines_of(3, "rounds", self.directory, rounds)), expected)
 
 
 class DifferingCalls(CaseTest):
