@@ -62,8 +62,7 @@ Updates::~Updates() {
 std::vector<const Updates*> Updates::all_of_its_job() const {
   const std::scoped_lock lock{registry().mutex};
   std::vector<const Updates*> found = registry().all;
-  std::erase_if(found,
-                [&](const Updates* other) { return &other->thread_guard_ != &thread_guard_; });
+  std::erase_if(found, [&](const Updates* other) { return other->job_.process_ != job_.process_; });
   return found;
 }
 
