@@ -39,6 +39,11 @@ struct Keeping {
   State state;
 };
 
+/// Inside a body, this fails as any loop of phases does there.
+Status run_no_phases(State& state) {
+  return state.run(0, {});
+}
+
 /// Python's end of a resumable phase that is running.
 class FeedHandle {
  public:
@@ -144,7 +149,7 @@ class StateHandle {
 
   /// Python has run the phases itself, so this run has none left.
   void note_the_end() {
-    session_.call([&] { static_cast<void>(keeping_->state.run(0, {})); });
+    session_.call([&] { static_cast<void>(run_no_phases(keeping_->state)); });
   }
 
   std::uint64_t phase() const {
@@ -160,15 +165,21 @@ class StateHandle {
 }  // namespace
 
 void bind_state(py::module_& module) {
+  py::class_<Resume>(module, "Resume")
+      .def_static("never", &Resume::never)
+      .def_static("at_least", &Resume::at_least)
+      .def_static("any", &Resume::any);
   py::class_<Checkpoints, std::shared_ptr<Checkpoints>>(module, "Checkpoints")
       .def(py::init([](std::optional<int> copies, const std::string& directory,
-                       bool may_start_afresh, const std::string& name,
-                       const ConveyorOptions& options) {
+                       bool may_start_afresh, const std::string& name, std::optional<Resume> resume,
+                       const std::string& subfolder, const ConveyorOptions& options) {
         return std::make_shared<Checkpoints>(CheckpointOptions{.copies = copies,
                                                                .directory = directory,
                                                                .may_start_afresh = may_start_afresh,
                                                                .conveyor = options,
-                                                               .name = name});
+                                                               .name = name,
+                                                               .resume = resume,
+                                                               .subfolder = subfolder});
       }))
       .def("set_weight", &Checkpoints::set_weight);
   const py::class_<ResumablePhase> opaque_phase{module, "ResumablePhase"};
@@ -182,6 +193,7 @@ void bind_state(py::module_& module) {
       .def("restore", &StateHandle::run<&State::restore>)
       .def("commit", &StateHandle::run<&State::commit>)
       .def("end_body", &StateHandle::run<&state::StateAccess::end_body>)
+      .def("refuse_inner_loop", &StateHandle::run<&run_no_phases>)
       .def("start_resumable", &StateHandle::start_resumable)
       .def("stop_making", &StateHandle::stop_making)
       .def("begin_body", &StateHandle::begin_body)

@@ -1,11 +1,13 @@
 """Counters that outlive a loss: commit them after a phase, and restore them after a regroup."""
 
 import contextlib
+import functools
 import hashlib
 import json
+import numbers
 import operator
 import os
-from typing import Any, Callable, Union
+from typing import Any, Callable, Iterator, Optional, Union
 
 import numpy as np
 
@@ -25,17 +27,25 @@ _TEXTS = (str, np.str_)
 class Checkpoints:
     """Holds the commits. Make it outside the function that Job.run_with_recovery() retries.
 
-    `copies` is on how many other nodes a commit is held: by default RELAY_COPIES, or else 2. With a
-    `directory`, which all processes must share, a new job goes on from the last commit. With
-    `may_start_afresh`, a commit that is gone is no error, and the phases start again. A `name`,
-    such as a sample's, says whose commits these are. The other options are those of Conveyor.
+    `copies` is on how many other nodes a commit is held: by default RELAY_COPIES, or else 2.
+    Commits are also written to a `directory`, which all processes must share. A new job goes on
+    from them only with `resume`: True, the least number of phases that must be there, or "any",
+    which may also start afresh and needs a name. By default RELAY_RESUME counts, or else False.
+
+    A `name`, such as a sample's, says whose commits these are. A job with several must name them
+    all. `subfolder` keeps commits from before there was a name: ".", or "checkpoints-2" for the
+    second. With `may_start_afresh`, a commit that is gone is no error, and the phases start again.
+    The other options are those of Conveyor.
     """
 
     # directory and may_start_afresh are off by default: see include/relay/state/checkpoints.hpp,
-    # and journal/68-when-a-commit-counts.md.
-    def __init__(self, *, copies=None, directory=None, may_start_afresh=False, name="", **options):
+    # and journal/68-when-a-commit-counts.md. For resume, see
+    # journal/1700-going-on-only-when-told.md.
+    def __init__(self, *, copies=None, directory=None, may_start_afresh=False, name="",
+                 resume=None, subfolder="", **options):
         path = b"" if directory is None else os.fsencode(directory)
         self._native = _native.Checkpoints(copies, path, may_start_afresh, os.fsencode(name),
+                                           _as_resume(resume), os.fsencode(subfolder),
                                            _arguments.conveyor_options(**options))
 
     def set_weight(self, weight: int) -> None:
@@ -43,6 +53,19 @@ class Checkpoints:
         this. It is 100 until then, and may be 1 to 10,000.
         """
         self._native.set_weight(weight)
+
+
+def _as_resume(resume: Union[None, bool, int, str]) -> Any:
+    if resume is None:
+        return None
+    if resume is False:
+        return _native.Resume.never()
+    if resume == "any":
+        return _native.Resume.any()
+    if isinstance(resume, numbers.Integral) and 1 <= resume < 2**64:
+        return _native.Resume.at_least(int(resume))
+    raise ValueError('resume must be True, False, a number of phases from 1 on, or "any", not '
+                     f"{resume!r}")
 
 
 class State:
@@ -63,6 +86,7 @@ class State:
         self._native = _native.State(checkpoints._native, updates._native)
         self._job = updates.job
         self._was_restored = False
+        self._is_in_body = False
 
     @property
     def phase(self):
@@ -77,19 +101,32 @@ class State:
 
     def commit(self):
         """Finishes the phase, and saves all."""
+        self._report_a_left_body()
         self._native.commit(*self._encoded_values())
 
     def run_resumable(self, counters: Union[Array, HashMap], slices: int,
-                      make: Callable[[int, Callable[..., None]], object]) -> None:
+                      make: Callable[..., object], *, rounds: Optional[int] = None) -> None:
         """Runs a whole phase and commits it. After a loss, it sends only what the survivors lack.
 
         For each slice, one process calls make(slice, add). That must call add(keys, amounts=1) with
         the same updates in the same order every time, and use the job in no other way. An exception
         from it aborts the job, but Ctrl-C, sys.exit() and MemoryError lose only this process. After
         a failure, add raises JobFailed.
+
+        With `rounds`, it restores if need be, and runs such phases until `phase` is that number.
+        It then calls make(round, slice, add).
         """
         if operator.index(slices) < 0:
             raise ValueError(f"a phase can't have {slices} slices")
+        if rounds is None:
+            self._run_slices(counters, slices, make)
+            return
+        for current in self._phases_left(rounds):
+            self._run_slices(counters, slices, functools.partial(make, current))
+
+    def _run_slices(self, counters: Union[Array, HashMap], slices: int,
+                    make: Callable[..., object]) -> None:
+        self._report_a_left_body()
         feed = self._native.start_resumable(counters._native.resumable_phase(), slices,
                                             *self._encoded_values())
         number, own_error = None, None
@@ -115,17 +152,37 @@ class State:
                 job.abort(f"rank {job.rank} (on {job.host_of(job.rank)}): {own_error}")
 
     def phases(self, end):
-        """Restores if need be. Then yields each phase that is left below `end`, and commits it."""
-        if not self._was_restored:
-            self.restore()
-        while (current := self.phase) < end:
-            self._native.begin_body()
+        """Restores if need be. Then yields each phase that is left below `end`, and commits it.
+
+        The loop's body must not call commit(), run_resumable() or phases(). It lasts until the next
+        turn, or until this generator is closed, as by a break out of `for ... in state.phases()`.
+        """
+        for current in self._phases_left(end):
+            self._is_in_body = True
             try:
                 yield current
             finally:
-                self._native.leave_body()
+                self._is_in_body = False
             self._native.end_body(*self._encoded_values())
+
+    def _phases_left(self, end: int) -> Iterator[int]:
+        if self._is_in_body:
+            self._native.refuse_inner_loop(*self._encoded_values())
+        self._report_a_left_body()
+        if not self._was_restored:
+            self.restore()
+        while (current := self.phase) < end:
+            # It also tells the job that phases are left. A resumable round leaves it at once.
+            self._native.begin_body()
+            yield current
         self._native.note_the_end()
+
+    def _report_a_left_body(self) -> None:
+        """Not as it is left: that may be by an exception that ends the script, and any native call
+        would then fail the job for the epochs that were dropped.
+        """
+        if not self._is_in_body:
+            self._native.leave_body()
 
     def _encoded_values(self):
         for name, (value, text) in self._keywords.items():

@@ -32,8 +32,8 @@ def restore_after_a_crash(end, does_the_rest):
 
 def only_restore_after_a_crash(failing_call, then):
     """Rank 2 is killed once one phase is committed. The survivors never tell Relay of an end."""
-    checkpoints = relay.Checkpoints(directory=folder / "saved")
-    other = relay.Checkpoints()
+    checkpoints = relay.Checkpoints(directory=folder / "saved", name="first")
+    other = relay.Checkpoints(name="other")
 
     def die():
         if launch_rank == 2:
@@ -75,6 +75,24 @@ def only_restore_after_a_crash(failing_call, then):
         list(relay.State(other, relay.Updates(job)).phases(0))
 
 
+def finish_rounds_after_a_crash():
+    """Rank 2 is killed in the second round. The survivors run the rest."""
+    checkpoints = relay.Checkpoints()
+
+    def make(number, _slice, add):
+        if (launch_rank, number) == (2, 1):
+            os.kill(os.getpid(), signal.SIGKILL)
+        add(0)
+
+    def attempt(job):
+        updates = relay.Updates(job)
+        total = relay.Array(updates, 1)
+        relay.State(checkpoints, updates).run_resumable(total, 3, make, rounds=3)
+        return total.local.tolist()
+
+    return relay.Job.join().run_with_recovery(attempt)
+
+
 def recover_once(max_regroups):
     def phase(job):
         if launch_rank == 2:
@@ -95,6 +113,10 @@ class AfterACrash(unittest.TestCase):
 
     def test_those_phases_do(self):
         self.assertEqual(self.code_of(3, does_the_rest=True), 0)
+
+    def test_and_so_do_resumable_rounds(self):
+        outcome = run(finish_rounds_after_a_crash, processes=3, nodes=3)
+        self.assertEqual((outcome.status, outcome.results), (0, {0: [9], 1: []}))
 
     def test_a_restore_is_enough_if_none_is_left(self):
         self.assertEqual(self.code_of(1, does_the_rest=False), 0)

@@ -1,17 +1,17 @@
-"""Within a job, no Checkpoints gets another's commit from a directory."""
+"""No Checkpoints gets the commit of another, or unless it is told to, that of an earlier job."""
 
 import shutil
 import unittest
 
-from harness import run
+from harness import run, run_alone
 from programs import temporary_folder
 
 # The functions below run from their source, with the names of harness.PRELUDE.
 # flake8: noqa: F821
 
 
-def count_samples(directories, between="nothing"):
-    """Each sample has a Checkpoints without a name. Returns the totals, and then any error."""
+def count_samples(samples, between="nothing"):
+    """Each is an amount, and the options of its Checkpoints. Returns the totals, then any error."""
     import shutil
     job = relay.Job.join()
     everyone = relay.Collectives(job)
@@ -27,11 +27,11 @@ def count_samples(directories, between="nothing"):
         return int(everyone.all_reduce(int(total.local.sum()), "add"))
 
     try:
-        for amount, directory in directories.items():
-            kept.append(relay.Checkpoints(directory=directory))
+        for amount, options in samples.items():
+            kept.append(relay.Checkpoints(**options))
             totals.append(count(amount, kept[-1] if between == "keeps" else kept.pop()))
             if between == "empties" and job.rank == 1:
-                shutil.rmtree(directory)
+                shutil.rmtree(options["directory"])
     except relay.Error as error:
         totals.append(str(error))
     return totals
@@ -72,75 +72,83 @@ def make_one_in_each_attempt(name, loop):
         return begun
 
     job = relay.Job.join()
-    if loop == "recovery":
-        return job.run_with_recovery(attempt)
-    try:
-        return attempt(job) if loop == "own" else job.run_with_recovery(attempt, max_regroups=0)
-    except relay.JobFailed:
-        job = job.regroup()
-        return attempt(job) if loop == "own" else job.run_with_recovery(attempt)
+    with raises(relay.JobFailed, "make only one, outside"):
+        if loop == "recovery":
+            job.run_with_recovery(attempt)
+        raises(relay.JobFailed, "rank 2", attempt, job)
+        attempt(job.regroup())
+    return "refused"
 
 
 class OneDirectory(unittest.TestCase):
     def setUp(self):
         self.saved = temporary_folder(self) / "saved"
 
-    def count(self, amounts, *how):
-        directories = dict.fromkeys(amounts, str(self.saved))
-        return run(count_samples, directories, *how, processes=2).results[0]
+    def count(self, amounts, *how, flags=(), **options):
+        samples = dict.fromkeys(amounts, {"directory": str(self.saved), **options})
+        return run(count_samples, samples, *how, processes=2, flags=flags).results[0]
 
     def assert_second_is_refused(self, totals):
         self.assertEqual(totals[0], 2)
-        self.assertIn("second Checkpoints without a name", str(totals[1]))
+        self.assertIn("each needs a name", str(totals[1]))
 
-    def test_a_second_sample_is_refused_whether_or_not_the_first_still_exists(self):
-        for between in ("nothing", "keeps"):
+    def test_a_second_sample_needs_a_name_whatever_became_of_the_first(self):
+        for between in ("nothing", "keeps", "empties"):
             with self.subTest(between):
                 self.saved /= between
                 self.assert_second_is_refused(self.count([1, 100], between))
 
-    def test_and_by_whichever_path(self):
-        link = self.saved.with_name("link")
-        link.symlink_to(self.saved)
-        directories = {1: f"{self.saved}/", 100: str(link)}
-        self.assert_second_is_refused(run(count_samples, directories, processes=2).results[0])
-
     def test_and_if_an_earlier_job_has_finished_the_first(self):
         self.assertEqual(self.count([1]), [2])
-        self.assert_second_is_refused(self.count([1, 100]))
+        self.assert_second_is_refused(self.count([1, 100], resume=True))
+        self.assert_second_is_refused(self.count([1, 100], "only reads", resume=True))
 
-    def test_so_is_a_later_job_that_skips_the_first_until_the_commits_are_removed(self):
-        self.count([1, 100])
-        self.assertIn("several Checkpoints without a name", str(self.count([100])))
+    def test_a_name_is_used_once(self):
+        totals = self.count([1, 100], name="reads")
+        self.assertEqual(totals[0], 2)
+        self.assertIn("have the name reads", str(totals[1]))
+
+    def test_two_names_may_not_share_a_folder_by_whichever_path(self):
+        link = self.saved.with_name("link")
+        link.symlink_to(self.saved)
+        samples = {1: {"directory": f"{self.saved}/", "name": "a", "subfolder": "."},
+                   100: {"directory": str(link), "name": "b", "subfolder": "."}}
+        totals = run(count_samples, samples, processes=2).results[0]
+        self.assertEqual(totals[0], 2)
+        self.assertIn("have the folder", str(totals[1]))
+
+    def test_a_later_job_gets_the_commit_only_if_it_is_told_to(self):
+        self.count([1])
+        self.assertIn("commit of another job", str(self.count([100])))
+        self.assertIn("commit of another job", str(self.count([100], resume=False,
+                                                              flags=["--resume"])))
+        self.assertIn("at least 2", str(self.count([100], resume=2)))
+        self.assertIn("needs a name", str(self.count([100], resume="any")))
+        self.assertEqual(self.count([100], flags=["--resume"]), [2])
+        self.assertEqual(self.count([100], resume=1), [2])
+        self.assertEqual(self.count([100], resume="any", name="named since", subfolder="."), [2])
+
+    def test_it_is_as_new_once_every_commit_is_removed(self):
+        self.count([1])
         for commit in self.saved.glob("commit-*"):
             shutil.rmtree(commit)
+        self.assertIn("at least 1", str(self.count([100], resume=True)))
         self.assertEqual(self.count([100]), [200])
 
-    def test_a_program_may_empty_it_between_samples(self):
-        self.assertEqual(self.count([1, 100], "empties"), [2, 200])
+    def test_options_that_make_no_sense_are_refused(self):
+        def program():
+            for resume in (0, -1, 1.0, "yes", "1", 2**64):
+                raises(ValueError, "resume must be", relay.Checkpoints, resume=resume)
+            raises(relay.MisuseError, "no directory", relay.Checkpoints, resume=True)
+            raises(relay.MisuseError, "an address", relay.Checkpoints, directory="s3://bucket")
+            relay.Job.join()
 
-    def test_or_read_it_twice(self):
-        self.count([1])
-        self.assertEqual(self.count([1, 100], "only reads"), [2, 2])
-
-    def test_the_launchers_directory_is_as_new_once_every_commit_is_removed(self):
-        def count(directories):
-            flags = ["--checkpoint-dir", self.saved]
-            return run(count_samples, directories, processes=2, flags=flags).results[0]
-
-        # The second is the folder that earlier releases chose.
-        for second in (None, str(self.saved / "checkpoints-2")):
-            with self.subTest(second):
-                shutil.rmtree(self.saved, ignore_errors=True)
-                count({1: None, 2: second})
-                for commit in list(self.saved.glob("**/commit-*")):
-                    shutil.rmtree(commit)
-                self.assertEqual([count({100: None}) for _ in range(2)], [[200]] * 2)
+        run_alone(program)
 
 
 class AfterALoss(unittest.TestCase):
     def test_a_twin_is_refused_as_it_is_without_one(self):
-        for name, words in ("reads", "two Checkpoints have"), ("", "second Checkpoints without"):
+        for name, words in ("reads", "have the name reads"), ("", "each needs a name"):
             for made in ("both outside", "first outside", "both before the loss"):
                 with self.subTest(name=name, made=made):
                     outcome = run(meet_a_twin_after_a_loss, name, made, processes=3, nodes=3)
@@ -157,7 +165,7 @@ class AfterALoss(unittest.TestCase):
                         job.abort("bad record") if aborts else os.kill(os.getpid(), signal.SIGKILL)
 
             job = relay.Job.join()
-            for words in ("bad record|rank 2", "second Checkpoints without a name"):
+            for words in ("bad record|rank 2", "each needs a name"):
                 outside = None if is_made_inside else make()
                 raises(relay.JobFailed, words, job.run_with_recovery, attempt, max_regroups=0)
                 job = job.regroup()
@@ -167,12 +175,12 @@ class AfterALoss(unittest.TestCase):
             with self.subTest(how):
                 self.assertEqual(run(program, *how, processes=3, nodes=3).results.get(0), "refused")
 
-    def test_one_that_a_retry_makes_again_goes_on(self):
+    def test_so_is_one_that_a_retry_makes_again(self):
         for name in ("reads", ""):
-            for loop in ("recovery", "own", "recovery inside except"):
+            for loop in ("recovery", "own"):
                 with self.subTest(name=name, loop=loop):
                     outcome = run(make_one_in_each_attempt, name, loop, processes=3, nodes=3)
-                    self.assertEqual(outcome.results, {0: [1], 1: [1]})
+                    self.assertEqual(outcome.results, {0: "refused", 1: "refused"})
 
 
 if __name__ == "__main__":

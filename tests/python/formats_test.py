@@ -12,7 +12,7 @@ ENTRIES = 2 * 6 * 40
 
 class EveryFormat(unittest.TestCase):
     def assert_goes_on(self, directory, processes, restored, end):
-        result = launch([SCRIPT, directory, str(end)], processes)
+        result = launch([SCRIPT, directory, str(end)], processes, flags=[f"--resume={restored}"])
         self.assertEqual(result.returncode, 0, result)
         lines = result.stdout.splitlines()
         self.assertIn(f"restored {restored}", lines)

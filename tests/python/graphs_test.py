@@ -44,7 +44,7 @@ def reduce_in_every_way():
 
 
 def build_a_graph(directory, end, victim, dtype):
-    checkpoints = relay.Checkpoints(directory=directory)
+    checkpoints = relay.Checkpoints(directory=directory, name="graph", resume="any")
 
     def attempt(job):
         updates = relay.Updates(job)

@@ -41,7 +41,8 @@ def count(kind, dtype, slices, slice_updates, victims, flaw):
             add(keys[:100], amounts[:100] + (generation if flaw == "changes" else 0))
             add(keys[100:], amounts[100:])
 
-        for _ in state.phases(1):
+        state.restore()
+        while state.phase < 1:
             state.values["done"] += 1
             state.run_resumable(counts, slices, make)
         assert (state.phase, state.values) == (1, {"done": 1})
@@ -57,6 +58,50 @@ def count(kind, dtype, slices, slice_updates, victims, flaw):
         return relay.Job.join().run_with_recovery(attempt)
     except (relay.JobFailed, KeyError) as error:
         return f"{type(error).__name__}: {error}"
+
+
+def count_in_rounds(has_loss):
+    checkpoints = relay.Checkpoints()
+
+    def make(number, part, add):
+        if has_loss and (launch_rank, number) == (2, 1):
+            os.kill(os.getpid(), signal.SIGKILL)
+        add([part], 10**number)
+
+    def attempt(job):
+        updates = relay.Updates(job)
+        counts = relay.Array(updates, 6)
+        state = relay.State(checkpoints, updates)
+        state.run_resumable(counts, 6, make, rounds=3)
+        return counts.local.tolist() if state.phase == 3 else state.phase
+
+    return relay.Job.join().run_with_recovery(attempt)
+
+
+def write_before_resuming(commits, has_loss):
+    checkpoints = relay.Checkpoints()
+
+    def make(part, add):
+        if has_loss and launch_rank == 2:
+            os.kill(os.getpid(), signal.SIGKILL)
+        add([part])
+
+    def attempt(job):
+        updates = relay.Updates(job)
+        counts = relay.Array(updates, 6)
+        state = relay.State(checkpoints, updates)
+        state.restore()
+        if state.phase == 0:
+            counts.local[:] += 100
+            if commits:
+                state.commit()
+        state.run_resumable(counts, 6, make)
+        return counts.local.tolist()
+
+    try:
+        return relay.Job.join().run_with_recovery(attempt)
+    except relay.JobFailed as failure:
+        return f"{failure.reason}: {failure}"
 
 
 def use_the_job_in_a_slice():
@@ -102,6 +147,18 @@ class Resuming(unittest.TestCase):
     def test_so_does_one_that_follows_a_loss(self):
         told = sorted(self.results({3: 0}, flaw="raises late"), key=str)
         self.assertTrue(len(told) == 3 and all("no such slice" in text for text in told), told)
+
+    def test_each_round_counts_once_with_or_without_a_loss(self):
+        for has_loss in (False, True):
+            results = run(count_in_rounds, has_loss, processes=3, nodes=3).results
+            self.assertEqual((len(results), sum(results.values(), [])), (3 - has_loss, [111] * 6))
+
+    def test_a_write_through_local_must_be_committed_first(self):
+        for has_loss in (False, True):
+            refused, right = (run(write_before_resuming, commits, has_loss, processes=3,
+                                  nodes=3).results for commits in (False, True))
+            self.assertRegex(str(refused[0]), "^misuse: .*local")
+            self.assertEqual(sum(right.values(), []), [101] * 6)
 
     def test_misuse(self):
         self.assertEqual(run(use_the_job_in_a_slice, processes=1, nodes=1).results, {0: None})

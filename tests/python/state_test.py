@@ -6,8 +6,8 @@ from harness import run, run_alone, run_cleanly
 from programs import temporary_folder
 
 
-def count(end, victims, directory):
-    checkpoints = relay.Checkpoints(directory=directory)
+def count(end, victims, directory, resume=None):
+    checkpoints = relay.Checkpoints(directory=directory, resume=resume)
     begun = []
 
     def attempt(job):
@@ -102,7 +102,8 @@ class State(unittest.TestCase):
     def test_a_new_job_of_another_size_goes_on(self):
         directory = str(temporary_folder(self))
         run(count, 4, [0, 1, 2, 3], directory)
-        self.assert_right(run(count, 4, [], directory, processes=3), size=3, end=4, begun=[2, 3])
+        self.assert_right(run(count, 4, [], directory, True, processes=3), size=3, end=4,
+                          begun=[2, 3])
 
     def test_large_parts_come_back_from_their_copies(self):
         results = run(count_much, processes=2, nodes=1).results
@@ -118,7 +119,7 @@ class State(unittest.TestCase):
         def program(directory, end):
             seeds = [7]
             updates = relay.Updates(relay.Job.join())
-            state = relay.State(relay.Checkpoints(directory=directory), updates,
+            state = relay.State(relay.Checkpoints(directory=directory, resume=end > 3), updates,
                                 rounds=0, diary={"days": []}, frontier=seeds)
             values, days = state.values, state.values["diary"]["days"]
             for number in state.phases(end):
@@ -226,8 +227,9 @@ class State(unittest.TestCase):
             updates = relay.Updates(relay.Job.join())
             extent = [1] if kind == "Array" else []
             counts = getattr(relay, kind)(updates, *extent, dtype)
+            checkpoints = relay.Checkpoints(directory=directory, name="counts", resume="any")
             try:
-                for _ in relay.State(relay.Checkpoints(directory=directory), updates).phases(1):
+                for _ in relay.State(checkpoints, updates).phases(1):
                     counts.add([0], -1)
             except relay.Error:
                 return "refused"
@@ -243,8 +245,9 @@ class State(unittest.TestCase):
         def program(directory, operation, is_erasable):
             updates = relay.Updates(relay.Job.join())
             values = relay.HashMap(updates, operation=operation, is_erasable=is_erasable)
+            checkpoints = relay.Checkpoints(directory=directory, name="counts", resume="any")
             try:
-                for _ in relay.State(relay.Checkpoints(directory=directory), updates).phases(1):
+                for _ in relay.State(checkpoints, updates).phases(1):
                     values.update([0, 0], [5, 7])
             except relay.Error as error:
                 return "the same operation" in str(error) and "refused"
@@ -256,98 +259,67 @@ class State(unittest.TestCase):
                         for how in ((first, False), (other, False), (first, True))]
             self.assertEqual(outcomes, [result, "refused", result])
 
-    def test_two_checkpoints_of_one_name_are_refused_but_not_a_retrys_leftover(self):
-        def program(directory, regroups):
-            job = relay.Job.join()
-            made = []
-            try:
-                for _ in range(2):
-                    made.append(relay.Checkpoints(directory=directory, name="reads"))
-                    begun = list(relay.State(made[-1], relay.Updates(job)).phases(1))
-                    job = job.regroup() if regroups else job
-            except relay.Error as error:
-                return "two Checkpoints have the name reads" in str(error) and "refused"
-            return begun
-
-        outcomes = [run(program, str(temporary_folder(self)), regroups, processes=1,
-                        nodes=1).results[0] for regroups in (False, True)]
-        self.assertEqual(outcomes, ["refused", []])
-
-    def test_nor_one_that_was_never_restored_though_one_of_a_finished_recovery_is(self):
-        def program(directory, restores):
-            job = relay.Job.join()
-            made = []
+    def test_a_body_may_not_commit_whatever_follows(self):
+        def program(call, then):
+            checkpoints = relay.Checkpoints()
 
             def attempt(job):
-                made.append(relay.Checkpoints(directory=directory, name="reads"))
-                if restores or len(made) == 2:
-                    return list(relay.State(made[-1], relay.Updates(job)).phases(1))
+                updates = relay.Updates(job)
+                counts = relay.Array(updates, 1)
+                state = relay.State(checkpoints, updates)
+                calls = {"commit": state.commit,
+                         "run_resumable": lambda: state.run_resumable(counts, 4, lambda *_: None),
+                         "rounds": lambda: state.run_resumable(counts, 4, print, rounds=0),
+                         "phases": lambda: list(state.phases(1))}
+                try:
+                    for _ in state.phases(1):
+                        calls[call]()
+                        counts.add(0)
+                        if then == "break":
+                            break
+                        if then == "loss" and launch_rank == 2:
+                            os.kill(os.getpid(), signal.SIGKILL)
+                finally:
+                    committed.append(state.phase)
 
-            job.run_with_recovery(attempt)
-            try:
-                return job.regroup().run_with_recovery(attempt)
-            except relay.Error as error:
-                return "two Checkpoints have the name reads" in str(error) and "refused"
+            committed = []
+            with raises(relay.JobFailed, "a body of") as caught:
+                relay.Job.join().run_with_recovery(attempt)
+            return caught.exception.reason, committed
 
-        outcomes = [run(program, str(temporary_folder(self)), restores, processes=1,
-                        nodes=1).results[0] for restores in (False, True)]
-        self.assertEqual(outcomes, [[0], "refused"])
+        for how in [("commit", "nothing"), ("commit", "break"), ("commit", "loss"),
+                    ("run_resumable", "loss"), ("rounds", "nothing"), ("phases", "nothing")]:
+            with self.subTest(how):
+                self.assertEqual(run(program, *how, processes=3).results,
+                                 dict.fromkeys(range(3), ["misuse", [0]]))
 
-    def test_a_phase_may_change_nothing_that_is_kept_after_its_own_commit(self):
-        def program(call, changed):
-            updates = relay.Updates(relay.Job.join())
-            counts = relay.Array(updates, 1)
-            maps = {"kept": relay.HashMap(updates),
-                    "scratch": relay.HashMap(updates, np.float64, is_scratch=True)}
-            state = relay.State(relay.Checkpoints(), updates, rounds=0)
-            try:
-                for _ in state.phases(2):
-                    state.values["rounds"] += 1
-                    if call == "commit":
-                        state.commit()
-                    else:
-                        state.run_resumable(counts, 4, lambda _slice, add: add(0))
-                    if changed == "value":
-                        state.values["rounds"] += 1
-                    elif changed == "again":
-                        state.commit()
-                    elif changed in ("written", "read"):
-                        counts.local[:] += changed == "written"
-                    elif launch_rank == 1:
-                        maps[changed].add(7)
-                updates.finish()
-            except relay.JobFailed as failure:
-                return "after its own commit" in str(failure) and failure.reason
-            return "done"
-
-        for call in ("commit", "run_resumable"):
-            for changed, end in ("kept", "misuse"), ("value", "misuse"), ("scratch", "done"), \
-                                ("written", "misuse"), ("read", "done"), ("again", "misuse"):
-                with self.subTest(call=call, changed=changed):
-                    self.assertEqual(run(program, call, changed, processes=2).results,
-                                     {0: end, 1: end})
-
-    def test_after_a_break_the_program_may_commit_as_it_likes(self):
+    def test_once_a_body_is_left_the_program_may_commit_as_it_likes(self):
         def program():
             updates = relay.Updates(relay.Job.join())
             counts = relay.Array(updates, 1)
             state = relay.State(relay.Checkpoints(), updates)
-            phases = state.phases(9)
-            for _ in phases:
-                state.commit()
+            for _ in state.phases(9):
                 break
             for _ in range(2):
                 counts.local[:] += 1
                 state.commit()
+            with contextlib.suppress(KeyError):
+                for _ in state.phases(9):
+                    raise KeyError
+            state.run_resumable(counts, 1, lambda _slice, add: add(0))
+            for _ in state.phases(9):
+                break
+            assert not list(state.phases(3))
             for _ in state.phases(5):
                 counts.local[:] += 1
             return counts.local.tolist()
 
-        self.assertEqual(run(program, processes=1, nodes=1).results, {0: [4]})
+        self.assertEqual(run(program, processes=1, nodes=1).results, {0: [5]})
 
     def test_each_name_has_its_own_commits_in_a_directory(self):
         def program(directory, name):
-            checkpoints = relay.Checkpoints(directory=directory, name=name)
+            checkpoints = relay.Checkpoints(directory=directory, name=name,
+                                            resume="any" if name else False)
             return list(relay.State(checkpoints, relay.Updates(relay.Job.join())).phases(1))
 
         directory = str(temporary_folder(self))

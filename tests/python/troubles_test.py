@@ -34,21 +34,21 @@ def meet_trouble(call, trouble):
         counts = relay.Array(updates, 1)
         conveyor = relay.Conveyor(job, np.int64)
         state = relay.State(checkpoints, updates)
-        for number in state.phases(3):
-            def make(_slice, add):
-                add(0)
-                if number == launch_rank == 2:
-                    strike()
-                add(0)
 
-            if call == "run_resumable":
-                state.run_resumable(counts, 6, make)
-                continue
+        def make(number, _slice, add):
+            add(0)
+            if number == launch_rank == 2:
+                strike()
+            add(0)
+
+        if call == "run_resumable":
+            state.run_resumable(counts, 6, make, rounds=3)
+        for number in state.phases(3):
             try:
                 with conveyor.stream([(job.rank, range(job.rank, 6, job.size))]) as arrivals:
                     for items, _ in arrivals:
                         for item in items:
-                            make(item, counts.add)
+                            make(number, item, counts.add)
             finally:
                 if call == "stream and another":
                     conveyor.statistics()
@@ -74,10 +74,10 @@ def catch_trouble(call, aborts):
             with conveyor.stream([(job.rank, [1])]) as stream:
                 yield from map(work, stream) if call == "stream" else stream
 
+        if call == "run_resumable":
+            state.run_resumable(counts, 3, work, rounds=1)
         for _ in state.phases(1):
-            if call == "run_resumable":
-                state.run_resumable(counts, 3, work)
-            elif call == "add":
+            if call == "add":
                 work(counts.add(0))
             elif call == "advance":
                 work(conveyor.begin())
@@ -181,7 +181,7 @@ def make_slices(trouble):
         is_first = job.generation == 0
         announce("began" if is_first else "regrouped")
 
-        def make(_slice, add):
+        def make(_round, _slice, add):
             announce(f"making {launch_rank}")
             if launch_rank == 2:
                 wait_for("regrouped" if trouble == "hang" else "making 0")
@@ -191,8 +191,7 @@ def make_slices(trouble):
                 add(0)
                 time.sleep(0.1 if is_first and trouble == "crash" else 0)
 
-        for _ in state.phases(1):
-            state.run_resumable(counts, 3, make)
+        state.run_resumable(counts, 3, make, rounds=1)
         return counts.local.tolist()
 
     return relay.Job.join().run_with_recovery(attempt)
