@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cstdlib>
 #include <cstring>
 #include <span>
 #include <stdexcept>
@@ -82,18 +83,24 @@ void take_unitig(std::span<const char>& rest, bool is_packed, Segments& unitigs)
 
 }  // namespace
 
+relay::CheckpointOptions checkpoint_options(const std::string& directory) {
+  // The subfolder is where every release has kept the graph.
+  relay::CheckpointOptions options{
+      .directory = directory, .may_start_afresh = true, .name = "graph", .subfolder = "."};
+  // load() compares the reads, so any commit will do, unless the user demands that there is one.
+  const char* const demand = std::getenv("RELAY_RESUME");
+  if (directory.empty() || demand == nullptr || *demand == '\0')
+    options.resume = relay::Resume::any();
+  return options;
+}
+
 std::optional<BuiltGraph> GraphCheckpoint::load(Team& team, const Recipe& recipe, bool is_of_cram) {
   Shelves shelves{team, checkpoints_};
   if (shelves.state->phase() == 0) return std::nullopt;
   const bool is_packed = shelves.recipe == hash_of_recipe(recipe, recipe.content, true);
-  if (shelves.recipe == hash_of_recipe(recipe, recipe.ends, false)) {
-    if (team.is_lead()) {
-      print_notice(
-          "the checkpoint is of the first format, which knows each input only by its size and 4 "
-          "KiB "
-          "at each end. If the reads have changed in between, use another directory");
-    }
-  } else if (!is_packed && shelves.recipe != hash_of_recipe(recipe, recipe.content, false)) {
+  const bool is_first_format = shelves.recipe == hash_of_recipe(recipe, recipe.ends, false);
+  if (!is_packed && !is_first_format &&
+      shelves.recipe != hash_of_recipe(recipe, recipe.content, false)) {
     throw std::runtime_error(
         "the checkpoint is of other reads, or another -k or --min-count. Use another directory");
   }
@@ -105,6 +112,12 @@ std::optional<BuiltGraph> GraphCheckpoint::load(Team& team, const Recipe& recipe
           "the reads are counted again");
     }
     return std::nullopt;
+  }
+  if (is_first_format && !trusts_first_format_) {
+    throw std::runtime_error(
+        "the checkpoint is of the first format, which knows each input only by its size and 4 KiB "
+        "at each end. If you know that the reads are the same, give --trust-old-checkpoint. "
+        "Otherwise use another directory");
   }
   BuiltGraph graph{Segments{recipe.k}, {}, {}};
   for (std::span<const char> rest : shelves.for_unitigs()) {

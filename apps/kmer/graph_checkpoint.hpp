@@ -29,19 +29,23 @@ struct Recipe {
   std::uint64_t min_count = 0;
 };
 
-/// It lasts through all attempts. Its calls are collective, and throw JobFailed.
+/// For the graph, or for the counters of --resume. `directory` may be empty.
+relay::CheckpointOptions checkpoint_options(const std::string& directory);
+
+/// Its calls are collective, and throw JobFailed.
 class GraphCheckpoint {
  public:
-  /// `directory` may be empty.
-  explicit GraphCheckpoint(const std::string& directory)
-      : checkpoints_({.directory = directory, .may_start_afresh = true}) {}
+  GraphCheckpoint(relay::Checkpoints& checkpoints, bool trusts_first_format)
+      : checkpoints_(checkpoints), trusts_first_format_(trusts_first_format) {}
 
-  /// Throws if the saved graph has another recipe. Nothing also if it can't be trusted.
+  /// Throws if the saved graph has another recipe, or may have. Nothing if there is none, or if it
+  /// may be wrong even for these reads.
   std::optional<BuiltGraph> load(Team& team, const Recipe& recipe, bool is_of_cram);
   void save(Team& team, const Recipe& recipe, const BuiltGraph& graph);
 
  private:
-  relay::Checkpoints checkpoints_;
+  relay::Checkpoints& checkpoints_;
+  bool trusts_first_format_;
 };
 
 }  // namespace kmer

@@ -84,7 +84,7 @@ class Pipeline {
       take(counts);
     };
     if (settings_.sends_updates) {
-      return count_updates(team_, reads_, settings_.resumes_updates ? &kept_.counters : nullptr,
+      return count_updates(team_, reads_, settings_.resumes_updates ? &kept_.checkpoints : nullptr,
                            handler);
     }
     if constexpr (std::same_as<Word, Narrow>) {
@@ -180,7 +180,8 @@ class Pipeline {
     // A graph that this job has built is of one version of the reads, whatever they hold by now.
     const std::uint64_t content = settings_.checkpoint_directory.empty() ? 0 : reads_.fingerprint();
     const Recipe recipe{content, reads_.fingerprint_of_ends(), settings_.k, settings_.min_count};
-    std::optional<BuiltGraph> graph = kept_.graph.load(team_, recipe, reads_.has_cram());
+    GraphCheckpoint checkpoint{kept_.checkpoints, settings_.trusts_old_checkpoint};
+    std::optional<BuiltGraph> graph = checkpoint.load(team_, recipe, reads_.has_cram());
     if (graph) {
       spectrum_ = graph->spectrum;
       if (!settings_.checkpoint_directory.empty()) check_restored_graph();
@@ -190,7 +191,7 @@ class Pipeline {
       Segments unitigs = build_graph();
       kept_.is_graph_checked = true;
       graph = {std::move(unitigs), spectrum_, summary_.lines()};
-      kept_.graph.save(team_, recipe, *graph);
+      checkpoint.save(team_, recipe, *graph);
     }
     team_.return_freed_memory_if_limited();
     return std::move(graph->unitigs);

@@ -15,15 +15,13 @@ namespace kmer {
 
 /// What one attempt leaves for the next.
 struct Carryover {
-  GraphCheckpoint graph;
+  relay::Checkpoints checkpoints;
   /// This job has built the graph, or has checked it against the reads.
   bool is_graph_checked = false;
   KnownInputs inputs;
   /// One of them is used, as k decides.
   std::tuple<Filing<Narrow>, Filing<Wide>, Filing<Huge>> filings;
   Printing printing = Printing::not_begun;
-  /// For --updates --resume.
-  relay::Checkpoints counters{{.may_start_afresh = true}};
 };
 
 /// Collective. Of earlier attempts it uses only the checkpoint. The summary is complete only at the

@@ -154,8 +154,9 @@ class Recovery {
 
   relay::Job& job_;
   const Settings& settings_;
-  Carryover kept_{.graph = GraphCheckpoint{settings_.checkpoint_directory},
-                  .inputs = KnownInputs{job_}};
+  Carryover kept_{
+      .checkpoints = relay::Checkpoints{checkpoint_options(settings_.checkpoint_directory)},
+      .inputs = KnownInputs{job_}};
   MemoryGuard memory_;
   ErrorGuard errors_{[this](const std::string& message) { drop_out(message); }};
   std::optional<Step> fatal_step_;

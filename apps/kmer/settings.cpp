@@ -239,6 +239,8 @@ void add_unitigs_command(CLI::App& app, Settings& settings) {
       ->envname("RELAY_CHECKPOINT_DIR")
       ->check(refuse_empty)
       ->type_name("DIR");
+  command.add_flag("--trust-old-checkpoint", settings.trusts_old_checkpoint,
+                   "Take one of the first format to be of these reads");
   add_running_flags(command, settings);
   command.callback([&settings, format] {
     settings.command = Command::unitigs;
@@ -265,6 +267,11 @@ void refuse_misused_standard_output(const Settings& settings) {
   }
   if (names_standard_output(settings.checkpoint_directory)) {
     throw CLI::ValidationError("--checkpoint can't go to standard output (-). Give a directory");
+  }
+  // The library refuses it too, but only after the launch, and in every process.
+  if (settings.checkpoint_directory.find("://") != std::string::npos) {
+    throw CLI::ValidationError(
+        "--checkpoint can't go to an address. Give a directory that all hosts share");
   }
 }
 
@@ -328,8 +335,9 @@ std::uint64_t Settings::fingerprint() const {
       may_lack_end_block, clean_ratio, names_gzip(result_path), outputs_to_print(),
       checkpoint_directory.empty(), histogram_path.empty(), plot_path.empty(),
       writes_parts ? fs::path{result_path}.filename().string() : "");
-  return hash_text(fmt::format("{} {} {} {} {} {} {}", text, max_count, static_cast<int>(strands),
-                               sorts, content_named_by(result_path) == Content::kff,
+  return hash_text(fmt::format("{} {} {} {} {} {} {} {}", text, trusts_old_checkpoint, max_count,
+                               static_cast<int>(strands), sorts,
+                               content_named_by(result_path) == Content::kff,
                                tip_kmers.value_or(2 * k), bubble_kmers.value_or(2 * k)));
 }
 

@@ -84,6 +84,9 @@ struct Settings {
   /// removed. Give it if the job may be run again. No journal entry covers the default; see
   /// docs/kmer.md.
   std::string checkpoint_directory;
+  /// --trust-old-checkpoint: opens one of the first format. It is off because that format can't
+  /// show a change in the middle of a file. See journal/1730-checkpoints-of-relay-kmer.md.
+  bool trusts_old_checkpoint = false;
 
   std::optional<int> processes;
   /// --max-memory: holds each process to a limit, by more passes if need be. 2 Gbases fitted 1 GiB

@@ -24,7 +24,13 @@ class EveryFormat(KmerTest):
         for number, kind in [*((number, "format") for number in FORMATS), (4, "packed")]:
             with self.subTest(format=number, kind=kind):
                 folder = unpack(self, number, kind)
-                self.assertIn("without counting", self.kmer(*self.unitigs(folder)).stderr)
+                command = self.unitigs(folder)
+                if number == 1:
+                    self.assert_one_error(self.attempt([*launcher(2), KMER, *command]),
+                                          "first format.*--trust-old-checkpoint")
+                    self.assertFalse((folder / "again.fa").exists())
+                    command.append("--trust-old-checkpoint")
+                self.assertIn("without counting", self.kmer(*command).stderr)
                 self.assertGreater(len(sequences_of(folder / "unitigs.fa")), 1)
                 self.assertEqual(sequences_of(folder / "again.fa"),
                                  sequences_of(folder / "unitigs.fa"))
@@ -38,8 +44,8 @@ class EveryFormat(KmerTest):
                                       "another -k")
                 reads = folder / "reads.fa"
                 reads.write_text(reads.read_text().replace("A", "C", 1))
-                self.assert_one_error(self.attempt([*command, *self.unitigs(folder)]),
-                                      "other reads")
+                self.assert_one_error(self.attempt([*command, *self.unitigs(folder),
+                                                    "--trust-old-checkpoint"]), "other reads")
 
 
 if __name__ == "__main__":

@@ -98,6 +98,15 @@ class Checkpoints(RecoveryTest):
         self.assertIn("without counting the reads again", self.kmer(*saving, shape=(5, 2)).stderr)
         self.assert_same(self.take_output(), self.expected)
 
+    def test_the_launchers_resume_demands_that_there_is_a_graph(self):
+        saving = [*UNITIGS, "--checkpoint", temporary_folder(self)]
+        demanding = [*launcher(2), "--resume", KMER, *saving]
+        self.assert_one_error(self.attempt(demanding), "resume from at least 1")
+        self.assertEqual(self.files(), set())
+        self.kmer(*saving)
+        self.assertIn("without counting the reads again", self.succeed(demanding).stderr)
+        self.assert_same(self.take_output(), self.expected)
+
     def test_reads_that_differ_only_in_the_middle_are_other_reads(self):
         flags = ["-o", "out.gfa", "--min-count", 1, "--checkpoint", temporary_folder(self)]
         for name, middle in (("genome.fa", "A"), ("copy.fa", "A"), ("masked.fa", "N")):
