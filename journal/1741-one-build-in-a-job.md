@@ -11,7 +11,7 @@ That fingerprint now has a second half for the build. No message changes, and th
 | The executable's build id | Chosen. It is in memory, and `strip` keeps it. |
 | A checksum of the executable | Only where the linker left no id. It reads the whole file in every process. |
 | The ids of all loaded libraries | No. A host with a newer C library could never join. |
-| In Python, a digest of the main script | Chosen, in place of the interpreter's id. It is taken at `import relay`. |
+| In Python, a digest of the main script | Chosen, in place of the interpreter's id. It is taken at `import relay`. The main module alone was not enough: an independent check got an edited script in under `python -m cProfile`. So `sys.argv[0]` counts too. |
 
 The first hosts must agree too, or there would be no one build to hold a newcomer to. Other launchers bring no newcomers, so nothing is compared there.
 

@@ -1,9 +1,11 @@
 """A job: the processes that were started together, and this process's place among them."""
 
 import atexit
+import contextlib
 import errno
 import functools
 import hashlib
+import os
 import sys
 
 from relay import _native
@@ -29,15 +31,18 @@ def is_own_trouble(error: object) -> bool:
 
 def _digest_of_the_script() -> str:
     """Empty if there is no such file, as with -c, whose code is part of the command."""
-    try:
-        with open(sys.modules["__main__"].__file__ or "", "rb") as script:
-            return hashlib.sha256(script.read()).hexdigest()
-    except (KeyError, AttributeError, OSError):
-        return ""
+    # Under a profiler or a debugger, the main module is that tool, and the script is in argv.
+    paths = [getattr(sys.modules.get("__main__"), "__file__", None), *sys.argv[:1]]
+    digest = ""
+    for path in filter(os.path.isfile, filter(None, paths)):
+        with contextlib.suppress(OSError), open(path, "rb") as script:
+            digest += hashlib.sha256(script.read()).hexdigest()
+    return digest
 
 
-# As early as can be, since the file may be edited while the script runs.
-_native.set_own_build(_digest_of_the_script())
+# As early as can be, since the file may be edited while the script runs. But under `python -m`, a
+# package can import Relay before its main module is known.
+_DIGEST_AT_IMPORT = _digest_of_the_script()
 
 
 class Job:
@@ -65,6 +70,7 @@ class Job:
         options.interface = interface
         options.port_range = None if port_range is None else _native.PortRange(*port_range)
         options.may_run_alone = may_run_alone
+        _native.set_own_build(_DIGEST_AT_IMPORT or _digest_of_the_script())
         _leave_when_the_script_ends()
         return cls(_native.Job.join(options))
 

@@ -78,10 +78,10 @@ class Starting(AsSlurmUser, SiteTest):
         self.assertIn("has had its job", run.output)
         self.assertNotEqual(run.code, 0)
 
-    def test_a_batch_script_without_srun_is_a_job_of_one(self):
+    def test_a_batch_script_without_srun_is_refused(self):
         run = self.start("sbatch", "--wait", "-n6", "--output=out", "--wrap", BRIEFLY_IN_SHELL)
-        self.succeed(run)
-        self.assertIn('"processes":1,', (self.home / "out").read_text())
+        self.assertNotEqual(run.finish().code, 0)
+        self.assertIn("sees no launcher", (self.home / "out").read_text())
 
     def test_what_is_typed_at_the_prompt_of_a_step_does_not_wait_for_its_other_tasks(self):
         # An input that never ends. At its end `script` would type an end-of-file, which becomes a
@@ -97,7 +97,10 @@ class Starting(AsSlurmUser, SiteTest):
         def typed(line):
             return at_a_terminal("bash", "--norc", "-ic", f"test -t 0 || exit 0; {line}; exit")
 
-        self.check_verified(typed(BRIEFLY_IN_SHELL), (1, 1))
+        # srun drops what is still on its way from the terminal of a task that has failed.
+        self.assertNotEqual(typed(f"{BRIEFLY_IN_SHELL} 2>errors").finish().code, 0)
+        self.assertIn("sees no launcher", (self.home / "errors").read_text())
+        self.check_verified(typed(f"RELAY_LAUNCHER=none {BRIEFLY_IN_SHELL}"), (1, 1))
         self.check_verified(typed(f"relay run -n 2 {BRIEFLY_IN_SHELL}"), (2, 1))
         self.check_verified(typed(f"srun --overlap {BRIEFLY_IN_SHELL}"), (3, 3))
         self.check_verified(at_a_terminal(*BRIEFLY), (3, 3))
