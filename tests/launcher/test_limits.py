@@ -37,7 +37,8 @@ class Limits(unittest.TestCase):
         return [*OWN_MOUNTS, "sh", "-c", script, self.folder, *command]
 
     def test_no_room_for_a_thread(self):
-        self.assertIn("ulimit -u", programs.run(self.with_tasks(1)).stderr)
+        ended = programs.run(self.with_tasks(1), {"RELAY_LAUNCHER": "none"})
+        self.assertIn("ulimit -u", ended.stderr)
 
     def test_no_room_for_an_agent(self):
         for limit in (1, 2):
