@@ -42,14 +42,13 @@ void ControlPlane::step(Time now) {
       deadlock_watch_->step(now);
       presence_check_->step(now);
       wait_tracer_->step(now);
+      switchboard_.wake_by(switchboard_.thirds.step(now));
+      if (auto gauges = link_broker_->take_gauges(); !gauges.empty())
+        parts_.observer.watch_connections(std::move(gauges));
       report_trouble();
       for (const Rank peer : refusal_watch_->step(now))
         tell_agent(DeadLink{peer, /*is_refused=*/true});
       report_pace(now);
-      if (generation_->shape.node_count() > 1) {
-        switchboard_.wake_by(
-            generation_->back_off_keeper.step(switchboard_.timeouts.for_one_connection(), now));
-      }
       if (generation_->ledger.has_news()) parts_.doorbell.ring();
     }
     answer_callers(now);
@@ -138,9 +137,10 @@ void ControlPlane::enter(SharedRoster roster) {
     generation_->ledger.raise_alarm({Reason::regrouping, interim_cause().detail});
   const int ranks_here = generation_->roster.ranks_of(parts_.self.agent).count();
   next_pace_ = ranks_here < generation_->roster.size() ? Clock::now() + Pace::interval / 4 : never;
+  switchboard_.thirds.enter(generation_->roster, rank);
   link_broker_.emplace(switchboard_, *generation_, parts_.doorbell);
   presence_check_.emplace(switchboard_, *generation_, parts_.ledger_memory->header().attendance,
-                          parts_.observer);
+                          parts_.observer, *link_broker_);
   refusal_watch_.emplace(switchboard_, *generation_);
   wait_tracer_.emplace(switchboard_, *generation_, *presence_check_, parts_.doorbell);
   deadlock_watch_.emplace(switchboard_, *generation_, *link_broker_,
@@ -180,14 +180,7 @@ void ControlPlane::report_trouble() {
         concat(name_ranks(generation_->roster, {generation_->self}), ' ', *switchboard_.shortage);
     if (!report_lack(switchboard_.lacking, message)) ledger.raise_alarm({Reason::aborted, message});
   }
-  for (const Rank peer : link_broker_->take_queue_queries()) tell_agent(QueueQuery{peer});
-  for (const Rank peer : link_broker_->take_dead_links()) tell_agent(DeadLink{peer});
-  for (const Rank peer : link_broker_->take_unanswered_calls()) {
-    tell_agent(UnansweredCall{peer});
-    refusal_watch_->suspect(peer, Clock::now());
-  }
-  for (const auto& [peer, has_rare_retries] : ledger.take_stalled_links())
-    tell_agent(StalledLink{peer, has_rare_retries});
+  for (const FromProcess& message : link_broker_->take_messages()) tell_agent(message);
   const std::optional<Cause> cause = ledger.take_cause();
   // Taken after the cause and sent before it, so that the agent knows of the link that it is about.
   for (const Rank peer : ledger.take_silent_links().ranks()) tell_agent(SilentLink{peer});
@@ -300,35 +293,39 @@ void ControlPlane::answer_order(const OrderReply& reply) {
   switchboard_.hang_up(std::move(channel), Clock::now());
 }
 
+std::optional<Message> ControlPlane::reply_to(const Message& question) {
+  const auto is_ours = [&](const auto* ask) {
+    return ask != nullptr && generation_ && ask->roster_id == generation_->roster.id;
+  };
+  if (const auto* const ask = std::get_if<AskWait>(&question))
+    return is_ours(ask) ? deadlock_watch_->answer(*ask, Clock::now()) : WaitReport{};
+  if (const auto* const ask = std::get_if<AskPresence>(&question); is_ours(ask))
+    return presence_check_->answer(*ask, Clock::now());
+  if (const auto* const ask = std::get_if<AskQueue>(&question); is_ours(ask))
+    return wait_tracer_->answer(*ask, Clock::now());
+  if (const auto* const ask = std::get_if<AskDone>(&question); is_ours(ask))
+    return DoneReport{generation_->ledger.progress_of(ask->conveyor).done};
+  return std::nullopt;
+}
+
 void ControlPlane::answer(Caller caller, Time now) {
   if (caller.channel->callee().purpose == Purpose::status) {
     const auto question = wire::decode<insight::Question>(caller.introduction);
     if (const Order* const order = question ? std::get_if<Order>(&*question) : nullptr)
       return take_order(*order, std::move(caller.channel));
+    if (link_broker_) parts_.observer.set_detours(link_broker_->detoured_peers().ranks());
     const auto reply = parts_.observer.answer(caller.introduction, now);
     if (!reply) return;
     caller.channel->send(*reply);
     return switchboard_.hang_up(std::move(caller.channel), now);
   }
   const auto message = wire::decode<Message>(caller.introduction);
-  if (const AskWait* const ask = message ? std::get_if<AskWait>(&*message) : nullptr) {
-    const bool is_ours = generation_ && ask->roster_id == generation_->roster.id;
-    tell(*caller.channel, is_ours ? deadlock_watch_->answer(*ask, Clock::now()) : WaitReport{});
+  if (!message) return;
+  if (const std::optional<Message> reply = reply_to(*message)) {
+    tell(*caller.channel, *reply);
     return switchboard_.hang_up(std::move(caller.channel), now);
   }
-  if (const auto* const ask = message ? std::get_if<AskPresence>(&*message) : nullptr) {
-    if (!presence_check_ || ask->roster_id != generation_->roster.id) return;
-    tell(*caller.channel, presence_check_->answer(*ask, Clock::now()));
-    return switchboard_.hang_up(std::move(caller.channel), now);
-  }
-  if (const auto* const ask = message ? std::get_if<AskQueue>(&*message) : nullptr) {
-    if (!wait_tracer_ || ask->roster_id != generation_->roster.id) return;
-    tell(*caller.channel, wait_tracer_->answer(*ask, Clock::now()));
-    return switchboard_.hang_up(std::move(caller.channel), now);
-  }
-  if (message && std::holds_alternative<TrialHello>(*message))
-    return put_off(std::move(caller), now);
-  const Hello* const hello = message ? std::get_if<Hello>(&*message) : nullptr;
+  const Hello* const hello = std::get_if<Hello>(&*message);
   if (hello == nullptr || hello->to != parts_.self.incarnation) return;
   if (!generation_ || hello->roster_id != generation_->roster.id) {
     if (!is_regrouping_ || refusal_) return put_off(std::move(caller), now);
@@ -338,7 +335,7 @@ void ControlPlane::answer(Caller caller, Time now) {
   }
   const Rank rank = generation_->roster.rank_of(hello->from);
   if (rank == Roster::newcomer || rank == generation_->self) return;
-  link_broker_->welcome(rank, *hello, std::move(caller.channel));
+  link_broker_->welcome(rank, *hello, std::move(caller.channel), now);
   switchboard_.wake_by(now);
 }
 

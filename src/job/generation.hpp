@@ -1,5 +1,5 @@
 // One generation of a job, as the application's thread and the control thread both see it. Only the
-// ledger, the wait board and the keeper ever change for both, and each has a lock of its own.
+// ledger and the wait board ever change for both, and each has a lock of its own.
 #pragma once
 
 #include <algorithm>
@@ -11,7 +11,6 @@
 #include <vector>
 
 #include "job/wait_board.hpp"
-#include "link/back_off_keeper.hpp"
 #include "relay/base/detail/thread_guard.hpp"
 #include "roster/ledger.hpp"
 #include "roster/shared_roster.hpp"
@@ -30,6 +29,7 @@ class Generation {
         self(own_rank),
         ledger(*memory, on_cause),
         wait_board(on_cause, /*calls_the_roll=*/own_rank == 0),
+        wake_control_thread(std::move(on_cause)),
         ledger_memory_(std::move(memory)),
         own_entry_(roster.members[own_rank]) {}
 
@@ -42,7 +42,7 @@ class Generation {
   const Rank self;
   Ledger ledger;
   WaitBoard wait_board;
-  BackOffKeeper back_off_keeper;
+  const std::function<void()> wake_control_thread;
   detail::ThreadGuard thread_guard;
 
   // For the application's thread alone, so that a call that waits can see to the rest.

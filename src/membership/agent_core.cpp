@@ -9,7 +9,7 @@ namespace relay {
 
 AgentCore::AgentCore(Network& network, AgentAddress self, const Timeouts& timeouts,
                      QueueGauge is_queue_full, const TrafficLimits& limits)
-    : mesh_(network, std::move(self), timeouts.timeout),
+    : mesh_(network, std::move(self), timeouts.timeout, limits),
       timeouts_(timeouts),
       most_to_broadcast_(limits.most_to_broadcast),
       queues_(context_, std::move(is_queue_full)) {}
@@ -81,9 +81,6 @@ void AgentCore::hear_of_a_link(Rank rank, const FromProcess& message, Time now) 
     if (is_a_rank(call->peer)) membership_->complaints().note_unanswered_call(call->peer, now);
   } else if (const auto* const silent = std::get_if<SilentLink>(&message)) {
     if (is_a_rank(silent->peer)) evictor_.note_silent_link(agent_of(silent->peer), now);
-  } else if (const auto* const stalled = std::get_if<StalledLink>(&message)) {
-    if (is_a_rank(stalled->peer))
-      path_checks_.note_stall(agent_of(stalled->peer), stalled->has_rare_retries, now);
   }
 }
 
@@ -93,6 +90,7 @@ void AgentCore::report_dead_link(Rank rank, const DeadLink& link) {
     membership_->own_report().refusing.insert(link.peer);
   } else {
     membership_->complaints().note_dead_link(link.peer);
+    evictor_.note_dead_link(roster()->members[link.peer].agent);
   }
   processes_.raise_alarm(
       {Reason::broken_link, concat("rank ", rank, " could not connect to ",
@@ -111,6 +109,7 @@ bool AgentCore::has_any_given_up() const {
 }
 
 std::vector<AgentCore::Notice> AgentCore::step(Time now) {
+  if (processes_.need_direct_paths()) mesh_.stop_detours();
   for (const Mesh::Event& event : mesh_.step(lineage_.encode(Ping{}), now)) {
     if (event.message) {
       hear(event.peer, *event.message, now);
@@ -122,8 +121,6 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
   if (!roster() || leaving_.has_begun()) return processes_.take_notices();
 
   queues_.answer_for_the_gone();
-  processes_.publish_lateness(mesh_, now);
-  path_checks_.step(now);
   drain_.keep_applicants_out();
   while (membership_) {
     if (const auto cause = membership_->look_for_trouble(now)) processes_.raise_alarm(*cause);
@@ -166,7 +163,7 @@ Time AgentCore::deadline() const {
   if (leaving_.has_begun()) return of_mesh;
   if (!membership_) return std::min(of_mesh, admissions_.deadline());
   return std::min({of_mesh, membership_->deadline(), pauses_->deadline(), evictor_.deadline(),
-                   drain_.deadline(), admissions_.deadline(), path_checks_.deadline()});
+                   drain_.deadline(), admissions_.deadline()});
 }
 
 void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
@@ -206,7 +203,6 @@ void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
       drain_.hear(*theirs, now);
     }
     queues_.hear(from, body, now);
-    path_checks_.hear(from, body, now);
     if (const auto* const pace = std::get_if<Pace>(&body)) slow_hosts_.hear_pace(from, *pace, now);
     if (std::holds_alternative<TooSlow>(body)) slow_hosts_.hear_too_slow(now);
     membership_->hear(*agent, body, now);

@@ -8,7 +8,6 @@
 #include "membership/admissions.hpp"
 #include "membership/evictor.hpp"
 #include "membership/leaving.hpp"
-#include "membership/path_checks.hpp"
 #include "membership/pause_monitor.hpp"
 #include "membership/queue_queries.hpp"
 #include "membership/slow_host_watch.hpp"
@@ -25,8 +24,9 @@ class AgentCore {
 
   void set_seater(Lineage::Seater seater) { lineage_.set_seater(std::move(seater)); }
 
-  /// The others' addresses are known before the roster is. Only a whole mesh may form a job, or an
-  /// agent that was paused before it could be called would pass for unreachable.
+  /// The others' addresses are known before the roster is. A job forms only once any two are
+  /// connected, directly or by a third, or an agent that was paused before it could be called would
+  /// pass for unreachable.
   void connect_to(const std::vector<AgentAddress>& agents, Time now);
   bool is_connected() const;
   /// Of an agent that connect_to() was given.
@@ -124,7 +124,6 @@ class AgentCore {
   Evictor evictor_{context_};
   SlowHostWatch slow_hosts_{context_, drain_};
   QueueQueries queues_;
-  PathChecks path_checks_{context_};
 
   /// Agents of this generation that have gone on with another side.
   std::set<AgentId> rivals_;

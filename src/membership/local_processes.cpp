@@ -227,17 +227,10 @@ Presence LocalProcesses::presence(Time now) const {
   return presence;
 }
 
-void LocalProcesses::publish_lateness(const Mesh& mesh, Time now) {
-  for (auto& [incarnation, process] : processes_) {
-    if (process.is_present) process.ledger->header().lateness.looked_at = now;
-  }
-  for (const AgentId peer : mesh.peers()) {
-    const PeerStatus& status = mesh.status_of(peer);
-    if (!status.is_late || status.is_absent()) continue;
-    for (auto& [incarnation, process] : processes_) {
-      if (process.is_member()) process.ledger->header().lateness.of(peer) = now;
-    }
-  }
+bool LocalProcesses::need_direct_paths() const {
+  return std::ranges::any_of(processes_, [](const auto& entry) {
+    return entry.second.is_present && entry.second.ledger->header().needs_direct_paths;
+  });
 }
 
 Wishes LocalProcesses::wishes() const {

@@ -86,7 +86,6 @@ class LocalProcesses {
   /// Halts the ledgers, and gives the report that cause unless it has a graver one.
   void raise_alarm(const Cause& cause);
   void read_ledgers();
-  void publish_lateness(const Mesh& mesh, Time now);
 
   /// Before the membership of a generation ends, and after that of the next has begun.
   void close_generation(const RanksByIncarnation& staying);
@@ -100,6 +99,7 @@ class LocalProcesses {
   Misfit misfit() const;
   /// In this generation.
   bool have_progressed() const;
+  bool need_direct_paths() const;
   Presence presence(Time now) const;
   /// Without the outsiders.
   Wishes wishes() const;

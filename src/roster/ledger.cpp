@@ -118,11 +118,6 @@ void Ledger::note_silent_link(Rank peer) {
   if (!is_halted() && silent_links_.insert(peer)) on_cause_();
 }
 
-void Ledger::note_stalled_link(Rank peer, bool has_rare_retries) {
-  const std::scoped_lock lock{mutex_};
-  if (!is_halted() && stalled_links_.emplace(peer, has_rare_retries).second) on_cause_();
-}
-
 Ledger::Unwinding::Unwinding(Ledger& ledger) : ledger_(ledger) {
   ++ledger_.unwinding_scopes_;
 }
@@ -171,14 +166,27 @@ std::optional<Cause> Ledger::take_cause() {
   return std::exchange(cause_, std::nullopt);
 }
 
+Ledger::Progress Ledger::progress_of(ConveyorId conveyor) const {
+  const std::scoped_lock lock{mutex_};
+  if (conveyor >= awaited_.size()) return {};
+  const Epoch awaited = awaited_[conveyor];
+  return {awaited, done_[conveyor], !is_halted() && memory_.row(conveyor).voted == awaited};
+}
+
+void Ledger::learn_done(ConveyorId conveyor, Epoch epoch) {
+  const std::scoped_lock lock{mutex_};
+  // No epoch is done without this process's vote, so any other is an old one.
+  if (is_halted() || epoch <= epoch_of(done_, conveyor) || epoch != epoch_of(awaited_, conveyor))
+    return;
+  memory_.row(conveyor).done = epoch;
+  if (is_halted()) return;
+  done_[conveyor] = epoch;
+  has_news_ = true;
+}
+
 RankSet Ledger::take_silent_links() {
   const std::scoped_lock lock{mutex_};
   return std::exchange(silent_links_, {});
-}
-
-std::map<Rank, bool> Ledger::take_stalled_links() {
-  const std::scoped_lock lock{mutex_};
-  return std::exchange(stalled_links_, {});
 }
 
 void Ledger::note_leavers(const EpochByConveyor& done, const EpochByConveyor& done_by_all,
