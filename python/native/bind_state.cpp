@@ -39,6 +39,11 @@ struct Keeping {
   State state;
 };
 
+/// Inside a body, this fails as any loop of phases does there.
+Status run_no_phases(State& state) {
+  return state.run(0, {});
+}
+
 /// Python's end of a resumable phase that is running.
 class FeedHandle {
  public:
@@ -138,9 +143,13 @@ class StateHandle {
     session_.call([&] { state::StateAccess::begin_body(keeping_->state); });
   }
 
+  void leave_body() {
+    session_.call([&] { state::StateAccess::leave_body(keeping_->state); });
+  }
+
   /// Python has run the phases itself, so this run has none left.
   void note_the_end() {
-    session_.call([&] { static_cast<void>(keeping_->state.run(0, {})); });
+    session_.call([&] { static_cast<void>(run_no_phases(keeping_->state)); });
   }
 
   std::uint64_t phase() const {
@@ -156,15 +165,21 @@ class StateHandle {
 }  // namespace
 
 void bind_state(py::module_& module) {
+  py::class_<Resume>(module, "Resume")
+      .def_static("never", &Resume::never)
+      .def_static("at_least", &Resume::at_least)
+      .def_static("any", &Resume::any);
   py::class_<Checkpoints, std::shared_ptr<Checkpoints>>(module, "Checkpoints")
       .def(py::init([](std::optional<int> copies, const std::string& directory,
-                       bool may_start_afresh, const std::string& name,
-                       const ConveyorOptions& options) {
+                       bool may_start_afresh, const std::string& name, std::optional<Resume> resume,
+                       const std::string& subfolder, const ConveyorOptions& options) {
         return std::make_shared<Checkpoints>(CheckpointOptions{.copies = copies,
                                                                .directory = directory,
                                                                .may_start_afresh = may_start_afresh,
                                                                .conveyor = options,
-                                                               .name = name});
+                                                               .name = name,
+                                                               .resume = resume,
+                                                               .subfolder = subfolder});
       }))
       .def("set_weight", &Checkpoints::set_weight);
   const py::class_<ResumablePhase> opaque_phase{module, "ResumablePhase"};
@@ -177,10 +192,12 @@ void bind_state(py::module_& module) {
       .def(py::init<const std::shared_ptr<Checkpoints>&, const UpdatesHandle&>())
       .def("restore", &StateHandle::run<&State::restore>)
       .def("commit", &StateHandle::run<&State::commit>)
-      .def("end_body", &StateHandle::run<&state::StateAccess::end_body, std::uint64_t>)
+      .def("end_body", &StateHandle::run<&state::StateAccess::end_body>)
+      .def("refuse_inner_loop", &StateHandle::run<&run_no_phases>)
       .def("start_resumable", &StateHandle::start_resumable)
       .def("stop_making", &StateHandle::stop_making)
       .def("begin_body", &StateHandle::begin_body)
+      .def("leave_body", &StateHandle::leave_body)
       .def("note_the_end", &StateHandle::note_the_end)
       .def("phase", &StateHandle::phase);
 }
