@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "board.hpp"
+#include "hello_filter.hpp"
 #include "updates_fixture.hpp"
 
 namespace cluster {
@@ -21,13 +22,13 @@ namespace {
 using namespace std::chrono_literals;
 using Word = std::uint64_t;
 
-std::vector<int> tcp_connections() {
+std::vector<int> tcp_sockets(int state = TCP_ESTABLISHED) {
   std::vector<int> sockets;
   for (int number = 0; number < 1024; ++number) {
     tcp_info info{};
     socklen_t size = sizeof info;
     if (::getsockopt(number, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
-        info.tcpi_state == TCP_ESTABLISHED) {
+        info.tcpi_state == state) {
       sockets.push_back(number);
     }
   }
@@ -209,20 +210,22 @@ TEST_F(Standstill, NotWhileOneIsAway) {
 
 // Such a mailbox has a second conveyor, whose epoch ends after that of the items.
 TEST_F(Standstill, NotWhileACutKeepsAMailboxOfLargeItemsFromEnding) {
-  const std::vector<int> older = tcp_connections();
+  const std::vector<int> older = tcp_sockets();
   Word handled = 0;
   relay::ByteMailbox post{updates, 20'000, [&](auto, auto) { ++handled; }, {.assembly_bytes = 0}};
   std::vector<int> links;
-  std::ranges::set_difference(tcp_connections(), older, std::back_inserter(links));
+  std::ranges::set_difference(tcp_sockets(), older, std::back_inserter(links));
   links.erase(links.begin(), links.begin() + std::ssize(links) / 2);
   // Only the caller's links are sure to be new, since calls are accepted early.
   if (self != 0) links.clear();
   ASSERT_EQ(links.empty(), self != 0);
 
+  for (const int listener : tcp_sockets(TCP_LISTEN)) drop_hellos(listener);
   for (const int link : links) set_deaf(link, true);
   const std::jthread healer{[&] {
     std::this_thread::sleep_for(long_time);
     for (const int link : links) set_deaf(link, false);
+    for (const int listener : tcp_sockets(TCP_LISTEN)) set_deaf(listener, false);
   }};
   post.send(next_rank(), {});
   finish();
