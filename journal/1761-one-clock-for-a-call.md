@@ -3,7 +3,7 @@
 ## The problem
 
 A call for a link had three clocks: for attempts that never connect, for those that are cut off, and for those that connect and hear
-nothing. Each had its own way to excuse a paused peer, and together they had 15 fields. Detours would have needed each of them for every route.
+nothing. Each had its own way to excuse a paused peer, and together they had 19 fields. Detours would have needed each of them for every route.
 
 ## The options
 

@@ -35,15 +35,17 @@ struct Process {
     return {self, std::move(listeners), {std::move(channel), true}, memory, doorbell, observer};
   }
 
-  void hear(const ToProcess& message) { agent->send(wire::encode(bootstrap::FromAgent{message})); }
+  void hear(const ToProcess& message) const {
+    agent->send(wire::encode(bootstrap::FromAgent{message}));
+  }
   Ledger& ledger() { return plane->generation()->ledger; }
   void cut_off() const { test::hear_only(front_number, test::no_port); }
   /// The packets of a handshake are smaller than a Hello.
   static void drop_hellos(int listener) {
-    sock_filter steps[] = {BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0),
-                           BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, 100, 1, 0),
-                           BPF_STMT(BPF_RET | BPF_K, UINT32_MAX), BPF_STMT(BPF_RET | BPF_K, 0)};
-    const sock_fprog filter{std::size(steps), steps};
+    std::array<sock_filter, 4> steps{
+        {BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0), BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, 100, 1, 0),
+         BPF_STMT(BPF_RET | BPF_K, UINT32_MAX), BPF_STMT(BPF_RET | BPF_K, 0)}};
+    const sock_fprog filter{steps.size(), steps.data()};
     ASSERT_EQ(::setsockopt(listener, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
   }
   void heal() const {
