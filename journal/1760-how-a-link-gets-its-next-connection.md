@@ -30,6 +30,9 @@ The control thread has a `LinkKeeper` for each link, and the two threads share a
   ledger before it acts on it, as it would a `done`, so all still agree on the outcome.
 - **The first race let the winner end all other attempts.** On a path that passes handshakes and drops Hellos, a fresh direct attempt always won,
   and no detour ever stood. Nor was the peer reported, since no third had failed. A bad path's attempts now spare the detours.
+- **A path that loses only large packets took calls, so links kept going back to it.** The outside check saw stalls of 5 to 6 s, again and again.
+  Now a direct Hello fills a packet while a third may help, and a detour is left only once a full packet has come back by the direct path.
+- **Each idle link found a dead path for itself,** at 2 s apiece. Now a process moves all its links to that host, and remembers the host through a regroup.
 - **The check that tells a circle of handlers from a pause** looked only at sockets with unanswered bytes. A link without a
   connection has none, and neither has one behind a paused third. It now asks the keepers too.
 

@@ -38,6 +38,8 @@ class Attempt {
   Stage stage() const { return stage_; }
   bool has_ended() const { return stage_ > Stage::introduced; }
   const AgentAddress* third() const { return third_; }
+  /// Once it is open.
+  std::size_t full_packet_bytes() const { return channel_->socket().full_packet_bytes(); }
   /// When it began, or was introduced.
   Time since() const { return since_; }
   /// Whether all is as it would be with a paused peer, so that another attempt would be no use.

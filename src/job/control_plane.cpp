@@ -297,6 +297,7 @@ std::optional<Message> ControlPlane::reply_to(const Message& question) {
   const auto is_ours = [&](const auto* ask) {
     return ask != nullptr && generation_ && ask->roster_id == generation_->roster.id;
   };
+  if (std::holds_alternative<Echo>(question)) return question;
   if (const auto* const ask = std::get_if<AskWait>(&question))
     return is_ours(ask) ? deadlock_watch_->answer(*ask, Clock::now()) : WaitReport{};
   if (const auto* const ask = std::get_if<AskPresence>(&question); is_ours(ask))

@@ -36,7 +36,7 @@ Dialer::Dialer(Switchboard& switchboard, Request request, Time now)
   const Thirds& thirds = switchboard.thirds;
   if (request_.routes == Routes::direct_only) {
     next_detour_ = never;
-  } else if ((request_.routes == Routes::detour_first || thirds.needs_detour(request_.peer)) &&
+  } else if ((request_.routes == Routes::detour_first || thirds.detoured_since(request_.peer)) &&
              thirds.count_for(request_.peer) > 0) {
     next_detour_ = now;
     next_direct_ = now + head_start_of_detours;
@@ -48,7 +48,7 @@ std::optional<Dialer::Answer> Dialer::step(Time now) {
   for (Attempt& attempt : attempts_) {
     attempt.step(now);
     if (attempt.stage() != Stage::answered) continue;
-    switchboard_.thirds.note_route(request_.peer, attempt.third());
+    switchboard_.thirds.note_route(request_.peer, attempt.third(), now);
     return Answer{attempt.take_answer(), attempt.take_channel(), attempt.third()};
   }
   sweep(attempts_, [&](const Attempt& attempt) { return judge(attempt, now); });
@@ -116,14 +116,17 @@ void Dialer::introduce(Attempt& attempt, Time now) {
     attempts_.remove_if([&](const Attempt& each) { return &each == &attempt; });
     return;
   }
-  if (earlier != attempts_.end()) note_failure(*earlier);
+  if (earlier != attempts_.end()) {
+    note_failure(*earlier);
+    if (earlier->third() == nullptr) direct_failures_ = failures_of_a_bad_path;
+  }
   // Detours take longer, and a path that passes only handshakes must not keep ending them.
   const bool spares_detours = attempt.third() == nullptr && is_path_bad();
   attempts_.remove_if([&](const Attempt& each) {
     const bool is_spared = spares_detours && each.third() != nullptr && each.stage() <= Stage::open;
     return &each != &attempt && !is_spared;
   });
-  attempt.introduce(request_.message(attempt.third() != nullptr), request_.descriptors, now);
+  attempt.introduce(request_.message(attempt), request_.descriptors, now);
 }
 
 bool Dialer::is_path_bad() const {

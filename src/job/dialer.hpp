@@ -24,7 +24,7 @@ class Dialer {
     std::uint64_t incarnation = 0;
     os::Address address;
     /// Called for each attempt that is to carry it.
-    std::function<Message(bool is_detour)> message;
+    std::function<Message(const Attempt&)> message;
     /// They go with the message, and must outlive the call.
     std::vector<int> descriptors{};
     Routes routes = Routes::direct_first;

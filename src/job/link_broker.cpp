@@ -39,8 +39,8 @@ void LinkBroker::order(ConveyorId conveyor, std::uint64_t plan, const std::vecto
   for (const LinkOrder& link : links) {
     if (link.id.peer < generation_.self) continue;
     Dialer::Request request = request_to(generation_, link.id.peer);
-    request.message = [hello = hello_for(link.id)](bool is_detour) mutable {
-      hello.is_detour = is_detour;
+    request.message = [hello = hello_for(link.id)](const Attempt& attempt) mutable {
+      hello.is_detour = attempt.third() != nullptr;
       return hello;
     };
     request.descriptors = descriptors_for(link);
@@ -133,6 +133,7 @@ Time LinkBroker::were_links_free_at(Time now) const {
 void LinkBroker::welcome(Rank rank, const Hello& hello, std::unique_ptr<Channel> channel,
                          Time now) {
   const Key key{hello.conveyor, {hello.hop, rank}};
+  if (hello.is_detour) switchboard_.thirds.note_detour(rank, now);
   const bool is_local = channel->socket().is_local();
   if (!is_local && is_too_slow(key.second, channel->socket()))
     return answer_and_hang_up(std::move(channel), Later{}, now);

@@ -15,6 +15,15 @@ constexpr int short_lives_of_a_bad_path = 2;
 /// It doubles with each short life, since a path may take calls and yet carry no items.
 constexpr Duration wait_before_going_back = 1s;
 constexpr int most_doublings = 6;
+constexpr Duration time_to_follow = 5s;
+constexpr Duration time_to_answer = 2s;
+/// More than a jumbo frame holds.
+constexpr std::size_t most_padding_bytes = 10 << 10;
+
+std::string padding_for(const Attempt& attempt) {
+  std::string padding(std::min(attempt.full_packet_bytes(), most_padding_bytes), ' ');
+  return padding;
+}
 
 }  // namespace
 
@@ -43,7 +52,7 @@ void LinkKeeper::step(Time now) {
     may_give_up_at_ = now + context_.switchboard.timeouts.timeout;
   if (box_->take_giving_up() && now >= may_give_up_at_ && !std::exchange(is_given_up_, true))
     context_.for_agent.emplace_back(DeadLink{peer_});
-  if (!call_ && !box_->is_asked() && route_.third == nullptr) {
+  if (!call_ && !change_ && !box_->is_asked() && route_.third == nullptr && !is_left_behind(now)) {
     call_at_ = never;
     return;
   }
@@ -52,7 +61,7 @@ void LinkKeeper::step(Time now) {
   const Ledger& ledger = context_.generation.ledger;
   const bool is_over = has_peer_let_go_ || ledger.has_leavers() || ledger.verdict();
   if (is_over || ledger.is_halted()) {
-    way_back_.reset();
+    change_.reset();
     if (is_over || (call_ && !call_->is_overdue() && !call_->is_refused())) call_.reset();
   } else if (wants_call(now)) {
     if (!call_) begin_call(now);
@@ -60,21 +69,23 @@ void LinkKeeper::step(Time now) {
     call_at_ = never;
     // The peer may have adopted what was offered.
     if (call_ && !call_->has_spoken()) call_.reset();
-    if (!call_ && route_.third != nullptr) continue_going_back(now);
+    if (!call_) continue_changing_route(now);
   }
   if (call_) continue_call(now);
 }
 
 void LinkKeeper::begin_call(Time now) {
   has_had_trouble_ = true;
-  way_back_.reset();
+  change_.reset();
   call_at_ = std::min(call_at_, now + wait_before_a_call);
   if (now < call_at_) return context_.switchboard.wake_by(call_at_);
   judge_life(now);
   using enum Dialer::Routes;
   const bool is_path_bad = short_lives_ >= short_lives_of_a_bad_path;
-  call_.emplace(context_.switchboard, context_.generation, context_.for_agent,
-                request(is_path_bad ? detour_first : direct_first), now);
+  Dialer::Request call = request(is_path_bad ? detour_first : direct_first);
+  call.is_urgent = call.is_essential = true;
+  call_.emplace(context_.switchboard, context_.generation, context_.for_agent, std::move(call),
+                now);
 }
 
 bool LinkKeeper::wants_call(Time now) {
@@ -100,27 +111,54 @@ void LinkKeeper::continue_call(Time now) {
   if (std::optional<Dialer::Answer> answer = call_->step(now)) take_answer(std::move(*answer), now);
 }
 
-void LinkKeeper::continue_going_back(Time now) {
+bool LinkKeeper::is_left_behind(Time now) const {
+  const std::optional<Time> since = context_.switchboard.thirds.detoured_since(peer_);
+  return since && !route_.is_detour && stood_at_ < *since && now < *since + time_to_follow;
+}
+
+void LinkKeeper::continue_changing_route(Time now) {
+  // The peer has just run for the handshake, so a paused one gets only one more call.
+  if (change_ && now - time_to_answer >= spoke_at_) {
+    change_.reset();
+    has_echo_returned_ = false;
+  }
   const int doublings = std::min(short_lives_, most_doublings);
-  if (now < stood_at_ + wait_before_going_back * (1 << doublings)) return;
-  if (!way_back_)
-    way_back_.emplace(context_.switchboard, request(Dialer::Routes::direct_only), now);
-  if (std::optional<Dialer::Answer> answer = way_back_->step(now))
-    take_answer(std::move(*answer), now);
+  const bool goes_back =
+      route_.third != nullptr && now >= stood_at_ + wait_before_going_back * (1 << doublings);
+  if (!goes_back && !is_left_behind(now) && !(change_ && change_->has_spoken()))
+    return change_.reset();
+  if (!change_) {
+    using enum Dialer::Routes;
+    spoke_at_ = never;
+    change_.emplace(context_.switchboard, request(goes_back ? direct_only : detour_first), now);
+  }
+  context_.switchboard.wake_by(now + look_interval);
+  const bool had_spoken = change_->has_spoken();
+  std::optional<Dialer::Answer> answer = change_->step(now);
+  if (answer) return take_answer(std::move(*answer), now);
+  if (!had_spoken && change_->has_spoken()) spoke_at_ = std::min(spoke_at_, now);
+}
+
+Message LinkKeeper::message_for(const Attempt& attempt) {
+  // A detour that works is given up only for a path that has carried full packets.
+  if (change_ && route_.is_detour && !has_echo_returned_) {
+    offered_ = {};
+    return Echo{padding_for(attempt)};
+  }
+  offered_ = {++highest_count_, context_.generation.self};
+  Hello hello = hello_;
+  hello.count = offered_.count;
+  hello.is_detour = attempt.third() != nullptr;
+  if (!hello.is_detour && !(call_ && call_->has_tried_thirds()))
+    hello.padding = padding_for(attempt);
+  return hello;
 }
 
 Dialer::Request LinkKeeper::request(Dialer::Routes routes) {
   Dialer::Request request = request_to(context_.generation, peer_);
-  request.message = [this](bool is_detour) {
-    offered_ = {++highest_count_, context_.generation.self};
-    Hello hello = hello_;
-    hello.count = offered_.count;
-    hello.is_detour = is_detour;
-    return hello;
-  };
+  request.message = [this](const Attempt& attempt) { return message_for(attempt); };
   request.routes = routes;
   request.failed_third = route_.third;
-  request.is_urgent = request.is_essential = routes != Dialer::Routes::direct_only;
   return request;
 }
 
@@ -130,8 +168,9 @@ void LinkKeeper::hear(const QueueState& state) {
 
 void LinkKeeper::take_answer(Dialer::Answer answer, Time now) {
   call_.reset();
-  way_back_.reset();
+  change_.reset();
   context_.switchboard.wake_by(now);
+  has_echo_returned_ = std::holds_alternative<Echo>(answer.message);
   if (std::holds_alternative<Accepted>(answer.message))
     return adopt(offered_, std::move(answer.channel), {answer.third != nullptr, answer.third}, now);
   const LetGo* const let_go = std::get_if<LetGo>(&answer.message);
@@ -147,7 +186,7 @@ void LinkKeeper::take_answer(Dialer::Answer answer, Time now) {
 void LinkKeeper::welcome(const Hello& hello, std::unique_ptr<Channel> channel, Time now) {
   const Number number{hello.count, peer_};
   highest_count_ = std::max(highest_count_, hello.count);
-  const bool is_offering = (call_ && call_->has_spoken()) || (way_back_ && way_back_->has_spoken());
+  const bool is_offering = (call_ && call_->has_spoken()) || (change_ && change_->has_spoken());
   if (number <= number_ || (is_offering && number < offered_)) {
     tell(*channel, Later{});
     return context_.switchboard.hang_up(std::move(channel), now);
@@ -157,7 +196,7 @@ void LinkKeeper::welcome(const Hello& hello, std::unique_ptr<Channel> channel, T
   if (!channel->is_flushed()) return;
   if (number.count > number_.count) judge_life(now);
   call_.reset();
-  way_back_.reset();
+  change_.reset();
   adopt(number, std::move(channel), {hello.is_detour}, now);
 }
 
@@ -165,7 +204,7 @@ void LinkKeeper::adopt(Number number, std::unique_ptr<Channel> channel, Route ro
   number_ = number;
   route_ = route;
   stood_at_ = now;
-  is_life_judged_ = false;
+  is_life_judged_ = has_echo_returned_ = false;
   call_at_ = never;
   has_had_trouble_ = true;
   channel->leave_poller();

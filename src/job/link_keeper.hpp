@@ -1,5 +1,6 @@
 // Keeps one link to another node supplied with connections, after its first. It calls when the link
-// asks, when the third of its detour is paused, and to get off a detour.
+// asks, when the third of its detour is paused, when another link to that host has needed a detour,
+// and to get off a detour.
 //
 // Either end may call. A link's connections are numbered, and an end adopts only a higher one than
 // it has, or than it is itself offering. So two calls that cross settle on the same connection.
@@ -69,8 +70,11 @@ class LinkKeeper {
   bool is_needed() const;
   void begin_call(Time now);
   void continue_call(Time now);
-  void continue_going_back(Time now);
+  /// Whether a link to the same host has found the path dead since this connection stood.
+  bool is_left_behind(Time now) const;
+  void continue_changing_route(Time now);
   Dialer::Request request(Dialer::Routes routes);
+  Message message_for(const Attempt& attempt);
   void take_answer(Dialer::Answer answer, Time now);
   void adopt(Number number, std::unique_ptr<Channel> channel, Route route, Time now);
   void judge_life(Time now);
@@ -94,7 +98,11 @@ class LinkKeeper {
   Time call_at_ = never;
   /// It has at most one of the two.
   std::optional<LinkCall> call_;
-  std::optional<Dialer> way_back_;
+  /// To or from a detour. The link may still work, so this reports nobody.
+  std::optional<Dialer> change_;
+  /// When that last sent its message.
+  Time spoke_at_ = never;
+  bool has_echo_returned_ = false;
   bool has_had_trouble_ = false;
   bool has_peer_let_go_ = false;
   Time may_give_up_at_{};

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <tuple>
 #include <variant>
 #include <vector>
@@ -28,10 +29,12 @@ struct Hello {
   /// Zero for the link's first connection. See link_keeper.hpp.
   std::uint64_t count = 0;
   bool is_detour = false;
+  /// Fills a packet, so that a path which loses only large ones fails the call and not the link.
+  std::string padding{};
 
   static auto fields(auto& self) {
     return std::tie(self.from, self.to, self.roster_id, self.conveyor, self.hop, self.plan,
-                    self.count, self.is_detour);
+                    self.count, self.is_detour, self.padding);
   }
 };
 
@@ -45,6 +48,13 @@ struct LetGo {
   Epoch done = 0;
 
   static auto fields(auto& self) { return std::tie(self.done); }
+};
+
+/// It is sent back, which shows that full packets get through both ways.
+struct Echo {
+  std::string padding;
+
+  static auto fields(auto& self) { return std::tie(self.padding); }
 };
 
 /// See done_query.hpp.
@@ -132,8 +142,9 @@ struct QueueReport {
   }
 };
 
-using Message = std::variant<Hello, Accepted, Later, AskWait, WaitReport, AskPresence,
-                             PresenceReport, AskQueue, QueueReport, LetGo, AskDone, DoneReport>;
+using Message =
+    std::variant<Hello, Accepted, Later, AskWait, WaitReport, AskPresence, PresenceReport, AskQueue,
+                 QueueReport, LetGo, AskDone, DoneReport, Echo>;
 
 inline void tell(Channel& channel, const Message& message, std::vector<int> descriptors = {}) {
   channel.send(wire::encode(message), std::move(descriptors));

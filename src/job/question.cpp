@@ -7,7 +7,7 @@ namespace {
 
 Dialer::Request request_with(const Generation& generation, Rank rank, Message message) {
   Dialer::Request request = request_to(generation, rank);
-  request.message = [message = std::move(message)](bool) { return message; };
+  request.message = [message = std::move(message)](const Attempt&) { return message; };
   return request;
 }
 

@@ -29,7 +29,9 @@ void Thirds::enter(const SharedRoster& roster, Rank self) {
   agents_ = roster.agents();
   self_ = self;
   last_thirds_.clear();
-  detoured_hosts_.clear();
+  std::erase_if(detoured_hosts_, [&](const auto& host) {
+    return std::ranges::find(agents_, host.first, &AgentAddress::id) == agents_.end();
+  });
   checks_.clear();
 }
 
@@ -67,17 +69,23 @@ std::unique_ptr<DetourCall> Thirds::call(const AgentAddress& third,
                                       request);
 }
 
-void Thirds::note_route(Rank peer, const AgentAddress* third) {
+void Thirds::note_route(Rank peer, const AgentAddress* third, Time now) {
   if (third == nullptr) {
     if (!detoured_hosts_.empty()) detoured_hosts_.erase(roster_->members.agent_of(peer));
     return;
   }
   last_thirds_[peer] = third;
-  detoured_hosts_.insert(roster_->members.agent_of(peer));
+  note_detour(peer, now);
 }
 
-bool Thirds::needs_detour(Rank peer) const {
-  return !detoured_hosts_.empty() && detoured_hosts_.contains(roster_->members.agent_of(peer));
+void Thirds::note_detour(Rank peer, Time now) {
+  detoured_hosts_.try_emplace(roster_->members.agent_of(peer), now);
+}
+
+std::optional<Time> Thirds::detoured_since(Rank peer) const {
+  if (detoured_hosts_.empty()) return std::nullopt;
+  const auto host = detoured_hosts_.find(roster_->members.agent_of(peer));
+  return host != detoured_hosts_.end() ? std::optional{host->second} : std::nullopt;
 }
 
 void Thirds::check(const AgentAddress& third, Time now) {

@@ -5,7 +5,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <span>
 
 #include "channel/detour.hpp"
@@ -20,7 +19,7 @@ class Thirds {
 
   Thirds(os::Poller& poller, const Secret& secret) : poller_(poller), secret_(secret) {}
 
-  /// Forgets all that it knew. The roster must stay until the next call.
+  /// Remembers only which hosts need a detour. The roster must stay until the next call.
   void enter(const SharedRoster& roster, Rank self);
 
   /// How many could lie between this host and that rank's.
@@ -34,9 +33,11 @@ class Thirds {
   std::unique_ptr<DetourCall> call(const AgentAddress& third, const DetourRequest& request) const;
 
   /// A call to that rank has got through, directly if `third` is null.
-  void note_route(Rank peer, const AgentAddress* third);
-  /// Whether the last call to that rank's host took a detour.
-  bool needs_detour(Rank peer) const;
+  void note_route(Rank peer, const AgentAddress* third, Time now);
+  /// That rank has called by a detour.
+  void note_detour(Rank peer, Time now);
+  /// Since when calls have taken detours to or from that rank's host, if the last did.
+  std::optional<Time> detoured_since(Rank peer) const;
 
   /// Finds out whether it runs, unless that was done lately.
   void check(const AgentAddress& third, Time now);
@@ -69,7 +70,7 @@ class Thirds {
   Rank self_ = 0;
   Ticket tickets_ = std::make_shared<int>();
   std::map<Rank, const AgentAddress*> last_thirds_;
-  std::set<AgentId> detoured_hosts_;
+  std::map<AgentId, Time> detoured_hosts_;
   std::map<AgentId, Check> checks_;
 };
 

@@ -38,7 +38,7 @@ std::set<std::uint32_t> unanswered_callers_of(const os::Socket& listener) {
 
 Dialer::Request direct_call_to(const os::Socket& listener) {
   return {.address = listener.own_address(),
-          .message = [](bool) { return Hello{}; },
+          .message = [](const Attempt&) { return Hello{}; },
           .routes = Dialer::Routes::direct_only};
 }
 

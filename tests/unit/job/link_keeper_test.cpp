@@ -41,9 +41,10 @@ struct Process {
   Ledger& ledger() { return plane->generation()->ledger; }
   void cut_off() const { test::hear_only(front_number, test::no_port); }
   /// The packets of a handshake are smaller than a Hello.
-  static void drop_hellos(int listener) {
+  static void drop_hellos(int listener) { drop_packets_over(100, listener); }
+  static void drop_packets_over(std::uint32_t bytes, int listener) {
     std::array<sock_filter, 4> steps{
-        {BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0), BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, 100, 1, 0),
+        {BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0), BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, bytes, 1, 0),
          BPF_STMT(BPF_RET | BPF_K, UINT32_MAX), BPF_STMT(BPF_RET | BPF_K, 0)}};
     const sock_fprog filter{steps.size(), steps.data()};
     ASSERT_EQ(::setsockopt(listener, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
@@ -434,6 +435,29 @@ TEST_F(LinkKeeperTest, APathThatPassesOnlyHandshakesGivesWayToADetour) {
   Process::drop_hellos(parent.front_number);
   child.link->redialer->ask();
   EXPECT_TRUE(comes_true([&] { return are_joined_by(/*is_detour=*/true); }));
+}
+
+TEST_F(LinkKeeperTest, APathThatLosesLargePacketsGetsNoConnectionUntilItHeals) {
+  make_link();
+  Process::drop_packets_over(1000, parent.front_number);
+  child.link->redialer->ask();
+  ASSERT_TRUE(comes_true([&] { return child.taken > 0; }));
+  let_pass(3 * timeout);
+  EXPECT_EQ(child.plane->link_broker().detoured_peers().count(), 1);
+  EXPECT_TRUE(comes_true([&] { return are_joined_by(/*is_detour=*/true); }));
+  parent.heal();
+  EXPECT_TRUE(comes_true([&] { return are_joined_by(/*is_detour=*/false); }));
+}
+
+TEST_F(LinkKeeperTest, AnIdleLinkFollowsWhenAnotherCallToItsHostNeedsADetour) {
+  make_link();
+  parent.cut_off();
+  const Generation& generation = *child.plane->generation();
+  Question question{child.switchboard, generation, 0, Echo{}, Clock::now()};
+  EXPECT_TRUE(comes_true([&] {
+    if (!question.is_over()) question.step(Clock::now());
+    return are_joined_by(/*is_detour=*/true);
+  }));
 }
 
 TEST_F(LinkKeeperTest, APeerThatGetsOnlyHandshakesByEveryRouteIsReported) {
