@@ -238,6 +238,7 @@ void add_unitigs_command(CLI::App& app, Settings& settings) {
                   "Save the graph here before cleaning, or go on from the one that is here")
       ->envname("RELAY_CHECKPOINT_DIR")
       ->check(refuse_empty)
+      ->check(relay::cli::directory_for_commits())
       ->type_name("DIR");
   command.add_flag("--trust-old-checkpoint", settings.trusts_old_checkpoint,
                    "Take one of the first format to be of these reads");
@@ -267,11 +268,6 @@ void refuse_misused_standard_output(const Settings& settings) {
   }
   if (names_standard_output(settings.checkpoint_directory)) {
     throw CLI::ValidationError("--checkpoint can't go to standard output (-). Give a directory");
-  }
-  // The library refuses it too, but only after the launch, and in every process.
-  if (settings.checkpoint_directory.find("://") != std::string::npos) {
-    throw CLI::ValidationError(
-        "--checkpoint can't go to an address. Give a directory that all hosts share");
   }
 }
 

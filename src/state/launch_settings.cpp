@@ -2,8 +2,6 @@
 
 #include <linux/limits.h>
 
-#include <algorithm>
-#include <cctype>
 #include <string>
 #include <string_view>
 #include <system_error>
@@ -12,6 +10,7 @@
 #include "os/environment.hpp"
 #include "os/numbers.hpp"
 #include "os/text.hpp"
+#include "os/url.hpp"
 #include "state/directory.hpp"
 
 namespace relay::state {
@@ -36,15 +35,6 @@ fs::path own_folder(const fs::path& directory, const CheckpointOptions& options)
   return options.name.empty() ? directory : directory / folder_of(options.name);
 }
 
-bool is_url(std::string_view text) {
-  const std::size_t end = text.find("://");
-  const auto is_of_scheme = [](unsigned char letter) {
-    return std::isalnum(letter) != 0 || letter == '+' || letter == '-' || letter == '.';
-  };
-  return end != std::string_view::npos && end > 0 &&
-         std::ranges::all_of(text.substr(0, end), is_of_scheme);
-}
-
 Resume resume_from_environment() {
   const auto text = os::text_from_environment("RELAY_RESUME");
   if (!text) return Resume::never();
@@ -56,11 +46,7 @@ Resume resume_from_environment() {
 }
 
 void require_sense(const CheckpointOptions& options, const Resume& resume) {
-  if (is_url(options.directory.native())) {
-    throw MisuseError(concat(options.directory.string(),
-                             " is an address, and Relay writes commits only to a file system. "
-                             "Give a path on a file system that all hosts share"));
-  }
+  os::refuse_url_for_commits(options.directory.native());
   const std::string& subfolder = options.subfolder;
   if (!subfolder.empty() && subfolder != "." && !is_subfolder_of_unnamed(subfolder)) {
     throw MisuseError(concat("the option subfolder is \"", subfolder,

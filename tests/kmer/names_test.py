@@ -137,8 +137,9 @@ class StandardOutput(NameTest):
         self.refuses("--parts can't", "count", "in.fa", "--dump", "-", "--parts")
         self.refuses("--checkpoint can't", "unitigs", "--min-count", 2, "in.fa", "-o", "u.fa",
                      "--checkpoint", "-")
-        self.refuses("--checkpoint can't go to an address", "unitigs", "--min-count", 2, "in.fa",
-                     "-o", "u.fa", "--checkpoint", "s3://bucket/graph")
+        for url in ("s3://bucket/graph", "s3:/bucket/graph"):
+            self.refuses("--checkpoint: .* is an address", "unitigs", "--min-count", 2, "in.fa",
+                         "-o", "u.fa", "--checkpoint", url)
 
     def test_it_may_be_neither_an_input_nor_another_output(self):
         for name in ("in.fa", "d"):

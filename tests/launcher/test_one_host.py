@@ -139,6 +139,7 @@ class FailingToStart(LauncherTest):
             ("--timeout soon", "RELAY_TIMEOUT_S"),
             ("--memory lots", "RELAY_MEMORY_BYTES"),
             ("--checkpoint-dir s3://bucket/saved", "is an address"),
+            ("--checkpoint-dir s3:/bucket/saved", "is an address"),
             ("--resume=0", "--resume takes"),
             ("--resume=false", "--resume takes"),
             ("--resume=-1", "--resume takes"),

@@ -140,7 +140,10 @@ class OneDirectory(unittest.TestCase):
             for resume in (0, -1, 1.0, "yes", "1", 2**64):
                 raises(ValueError, "resume must be", relay.Checkpoints, resume=resume)
             raises(relay.MisuseError, "no directory", relay.Checkpoints, resume=True)
-            raises(relay.MisuseError, "an address", relay.Checkpoints, directory="s3://bucket")
+            for url in ("s3://bucket", pathlib.Path("s3://bucket"), "simplecache::gs://bucket"):
+                raises(relay.MisuseError, "an address", relay.Checkpoints, directory=url)
+            for path in ("./s3:/bucket", "/s3:/bucket", "run-12:30/saved", "run:"):
+                relay.Checkpoints(directory=path)
             relay.Job.join()
 
         run_alone(program)

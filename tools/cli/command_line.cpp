@@ -7,6 +7,7 @@
 #include "bootstrap/ticket.hpp"
 #include "os/numbers.hpp"
 #include "os/text.hpp"
+#include "os/url.hpp"
 #include "relay/base/error.hpp"
 
 namespace relay::cli {
@@ -79,6 +80,18 @@ CLI::Validator bytes() {
     return {};
   };
   return {expand, ""};
+}
+
+CLI::Validator directory_for_commits() {
+  const auto check = [](const std::string& text) -> std::string {
+    try {
+      os::refuse_url_for_commits(text);
+      return {};
+    } catch (const MisuseError& error) {
+      return error.what();
+    }
+  };
+  return {check, ""};
 }
 
 }  // namespace relay::cli

@@ -22,4 +22,7 @@ CLI::Validator whole_number(std::int64_t least, std::int64_t most);
 /// A transform, which lets K, M or G follow a number of bytes.
 CLI::Validator bytes();
 
+/// A check that refuses an address, as a Checkpoints would once the job has started.
+CLI::Validator directory_for_commits();
+
 }  // namespace relay::cli

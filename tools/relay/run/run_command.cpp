@@ -16,6 +16,7 @@
 #include "os/environment.hpp"
 #include "os/log.hpp"
 #include "os/numbers.hpp"
+#include "os/url.hpp"
 #include "roster/timeouts.hpp"
 #include "run/launcher.hpp"
 #include "stats/stats_writer.hpp"
@@ -245,16 +246,6 @@ void read_timeouts(RunOptions& options) {
       os::seconds_from_environment("RELAY_REPLACEMENT_WAIT_S").value_or(usual_wait);
 }
 
-/// Made absolute, it would pass for a folder on this host.
-void refuse_an_address_for_commits() {
-  const std::string path = os::text_from_environment("RELAY_CHECKPOINT_DIR").value_or("");
-  const std::size_t scheme_end = path.find("://");
-  if (scheme_end == std::string::npos || path.find('/') < scheme_end) return;
-  throw MisuseError(concat("--checkpoint-dir or RELAY_CHECKPOINT_DIR is ", path,
-                           ", which is an address, and Relay writes commits only to a file system. "
-                           "Give a path on a file system that all hosts share"));
-}
-
 /// The program, or its wrapper, may change the working directory before Relay reads these.
 void make_paths_absolute() {
   for (const char* const variable : {"RELAY_CHECKPOINT_DIR", "RELAY_STATS"}) {
@@ -301,7 +292,7 @@ RunOptions settle(const Flags& flags, bool has_node_rank) {
   }
   if (flags.restart) options.max_restarts = flags.max_restarts;
   read_timeouts(options);
-  refuse_an_address_for_commits();
+  os::refuse_url_for_commits(os::text_from_environment("RELAY_CHECKPOINT_DIR").value_or(""));
   make_paths_absolute();
   // Better one error now than one from every process.
   os::seconds_from_environment("RELAY_PAUSE_LIMIT_S");
