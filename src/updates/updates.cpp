@@ -62,7 +62,9 @@ Updates::~Updates() {
 std::vector<const Updates*> Updates::all_of_its_job() const {
   const std::scoped_lock lock{registry().mutex};
   std::vector<const Updates*> found = registry().all;
-  std::erase_if(found, [&](const Updates* other) { return other->job_.process_ != job_.process_; });
+  std::erase_if(found, [&](const Updates* other) {
+    return other->job_.process_ != job_.process_ || other->job_.generation_ != job_.generation_;
+  });
   return found;
 }
 
