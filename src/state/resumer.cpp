@@ -48,8 +48,8 @@ void Keeper::Resumer::run(const detail::Feed& feed) {
     committer_.commit_phase();
   } catch (const EpochFailed&) {
     // An operation that threw may have left a value half changed.
-    if (side_effects && !contents_.updates().has_met_error_ && side_effects->finds_none()) {
-      try_to_salvage(progress, feed.applied_by_sender);
+    if (side_effects && !contents_.updates().has_met_error_) {
+      try_to_salvage(progress, feed.applied_by_sender, &*side_effects);
     }
     throw;
   }
@@ -162,14 +162,18 @@ void Keeper::Resumer::require_same_updates(std::uint64_t skipped_digest) {
 
 /// Without tallies, this attempt has applied nothing.
 void Keeper::Resumer::try_to_salvage(const Progress& progress,
-                                     const std::vector<detail::Tally>* applied_by_sender) noexcept {
+                                     const std::vector<detail::Tally>* applied_by_sender,
+                                     const detail::SideEffectCheck* side_effects) noexcept {
   const auto work = [&] {
     if (applied_by_sender == nullptr && !committer_.is_as_committed(progress.container)) return;
     const std::vector<detail::Tally> none(applied_by_sender == nullptr ? job_.size() : 0);
     salvage(progress, applied_by_sender != nullptr ? *applied_by_sender : none);
   };
   try {
-    job_.show_life_during(std::cref(work));
+    bool is_untied = true;
+    if (side_effects != nullptr)
+      job_.show_life_during([&] { is_untied = side_effects->finds_none(); });
+    if (is_untied) job_.show_life_during(std::cref(work));
   } catch (const std::exception&) {
     // There is no room. This part's share of the phase is done again, as that of the lost is.
     store_.spares.clear();
@@ -212,7 +216,7 @@ void Keeper::Resumer::salvage_unresumed() noexcept {
   if (!committer_.take_unresumed()) return;
   if (committer_.last() == nullptr || !contents_.is_of_last_restore()) return;
   const Progress& earlier = earlier_attempts().back().progress;
-  try_to_salvage({earlier.container, earlier.slices}, nullptr);
+  try_to_salvage({earlier.container, earlier.slices}, nullptr, nullptr);
 }
 
 }  // namespace relay::state

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "state/committer.hpp"
+#include "updates/side_effect_check.hpp"
 
 namespace relay::state {
 
@@ -36,8 +37,8 @@ class Keeper::Resumer {
   std::uint64_t run_rounds(const detail::Feed& feed, Progress& progress);
   void note_round(Progress& progress, std::span<const detail::Tally> applied_by_sender);
   void require_same_updates(std::uint64_t skipped_digest);
-  void try_to_salvage(const Progress& progress,
-                      const std::vector<detail::Tally>* applied_by_sender) noexcept;
+  void try_to_salvage(const Progress& progress, const std::vector<detail::Tally>* applied_by_sender,
+                      const detail::SideEffectCheck* side_effects) noexcept;
   void salvage(Progress progress, std::span<const detail::Tally> applied_by_sender);
 
   Job& job_;
