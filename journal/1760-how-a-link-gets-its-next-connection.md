@@ -48,9 +48,10 @@ The last column is from earlier runs of the same job, before links could resume.
 | A reset every 5 s | 17.4, 17.0 | 0 | The job ended |
 | One silent connection | 17.9 | 1.4 | 62 s idle |
 | One dead path | 19.8, 20.5 | 1.6, 2.2 | 30 s idle, and a host lost |
-| Three dead paths | 22.2 | 2.3 | The commit lost |
+| Three dead paths | 22.2, 21.6 | 2.3, 2.7 | The commit lost |
 | One host with four dead paths, from the start | 23.0 | 0 | Not measured |
-| A cut of one host for 5.1 s | 22.3, 22.1 | 5.3, 5.1 | Up to 5 s more |
+| A path that loses large packets | 19.9 | 2.6 | Not measured |
+| A cut of one host for 5.1 s | 22.3, 22.1, 21.4 | 5.3, 5.1, 4.6 | Up to 5 s more |
 
 A third's link carries the detour both in and out, which is why a dead path costs more than its idle time.
 

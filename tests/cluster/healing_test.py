@@ -51,14 +51,14 @@ class Hosts(unittest.TestCase):
     def on(self, host, command):
         return shell(f"{' '.join(self.entering(host))} sh -c '{command}'")
 
-    def start_load(self, timeout_s=TIMEOUT_S):
+    def start_load(self):
         hosts = len(self.holders)
         meeting = pathlib.Path(programs.temporary_folder(self))
         variables = {"MEETING_DIR": str(meeting), "RELAY_SECRET": os.urandom(16).hex(),
                      "RELAY_HOPS": "1", "RELAY_PACKING": "off"} | programs.new_job()
         self.launchers = [self.enterContext(programs.started(
             [*self.entering(host), programs.program("relay"), "run", "-n", "1", "--nodes", hosts,
-             "--node-rank", host, "--rendezvous", f"{address_of(0)}:7000", "--timeout", timeout_s,
+             "--node-rank", host, "--rendezvous", f"{address_of(0)}:7000", "--timeout", TIMEOUT_S,
              programs.program("cluster-client"), "Memory.HotTargetFallsBehind"], variables))
             for host in range(hosts)]
         self.load = hot_target.Load(self.launchers[0], hosts, meeting)
@@ -172,8 +172,18 @@ class DeadPath(Hosts):
 
     def test_one_that_loses_only_large_packets_costs_nobody(self):
         self.boot(3)
-        self.start_load(timeout_s=20)
+        self.start_load()
         self.cut(0, 1, "meta length gt 1000")
+        self.wait_for_detours(2, [(0, 1)])
+        time.sleep(PAST_THE_TIMEOUT_S)
+        self.assert_finishes()
+
+    def test_such_a_one_waits_for_its_only_third_to_wake(self):
+        self.boot(3)
+        self.start_load()
+        with paused([self.launchers[2].pid]):
+            self.cut(0, 1, "meta length gt 1000")
+            time.sleep(3 * TIMEOUT_S + 2)
         self.wait_for_detours(2, [(0, 1)])
         self.assert_finishes()
 
