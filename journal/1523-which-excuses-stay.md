@@ -15,6 +15,7 @@ The table has how many runs then broke a rule, in CI and among the fresh seeds.
 | A plain connection that was reset stays down while either end is paused | 167, 11 | `--deny reset-beside-a-pause`: [bug 69](bugs/69-paused-host-named.md) |
 | News of an exit may wait for its own paused agent | 25, 19 | `--deny exit-under-a-paused-agent`: [bug 77](bugs/77-crash-under-a-paused-agent.md) |
 | A side that is a quorum only with the paused waits for them | 992, 91 | `--deny paused-majority`: [bug 185](bugs/185-crash-beside-paused-agents.md) |
+| News of a dead path may wait while all that could bridge it are paused | Not tried | Stays. Either answer could be wrong: [detours](1770-agents-go-round-a-dead-path.md) |
 | An agent that was paused in a cut may need a timeout of its own | 0, 4 | `--deny second-timeout`: [bug 142](bugs/142-rare-late-news.md) |
 | A list may lack a death behind a second cut | 76, 0 | `--deny second-cut`: [bug 1521](bugs/1521-death-behind-a-second-cut.md) |
 | An evicted host may name those that left behind its cut | 1, 0 | `--deny missed-farewell`: [bug 1340](bugs/1340-evicted-host-misses-the-farewell.md) |

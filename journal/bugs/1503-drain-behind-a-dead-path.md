@@ -9,4 +9,4 @@
 **Fix.** Among choices that cost as many hosts, `ends_to_drop` takes the one with notice. Either way one host goes without a hand-over, so the copies are no worse off.
 The term comes after the count of hosts: ahead of it, three hosts with notice would go unasked in place of one without.
 
-**Test.** `Removals.ADeadLinkCostsTheEndThatHasNotice`.
+**Tests.** `Removals.ADeadLinkCostsTheEndThatHasNotice`, and `launcher.test_dead_paths`.

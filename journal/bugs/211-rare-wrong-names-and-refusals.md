@@ -98,8 +98,9 @@ A ballot that already had its value could still name the other end, if its leade
 Found by an attempt to break the fix of [bug 1522](1522-decision-stops-at-a-dead-link.md), on real sockets, in 6 of 6 runs. The leader is lost while it tells its decision, and the one agent that got it is paused.
 The other has accepted that value, but does not know that it was decided. It counts four hosts, is refused as a minority, and leaves. The two were a quorum of the three that counted.
 
-**Not tried.** An agent that has accepted a value by which its side would be a quorum could wait for a fresh word from each of that side before it refuses the regroup.
-The story `decision-lies-with-a-paused-agent` shows it in 89 of 4,000 runs.
+**Fix.** An agent that has accepted a value by which its side would be a quorum asks each of that side for the decision, and refuses the regroup only once all have answered or timed out. A refusal thus waits for a paused agent.
+It takes a question of its own: in `tests/model/refusal.pml`, just any fresh word may have been sent before the decision was read.
+`sim.decision-lies-with-a-paused-agent` failed in 149 of 4,000 runs before, and in none since. It runs without detours, which now bridge that story's dead link.
 
 ## The last sweep
 

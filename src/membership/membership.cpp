@@ -38,6 +38,7 @@ Membership::Membership(const Roster& roster, const Electorate& electorate, Mesh&
 void Membership::hear(int from, const PeerMessage::Body& message, Time now) {
   alone_.note_message_from(from);
   known_.heard_at[from] = now;
+  inquiry_.hear(from, message);
   if (const auto* const report = std::get_if<Report>(&message)) {
     if (is_well_formed(*report) && !report->has_left) merge(from, *report, now);
   } else if (const auto* const submission = std::get_if<Submission>(&message)) {
@@ -139,6 +140,7 @@ void Membership::repeat_to(int agent, Time now) {
   };
   sender_.repeat_to(agent, now);
   forwarder_.repeat_to(agent, now);
+  inquiry_.repeat_to(agent, now);
   repeat(judging_);
   repeat(regrouping_);
 }
@@ -182,6 +184,7 @@ void Membership::step(const Wishes& wishes, Time now) {
     send(proposer, std::move(vote), now);
   }
   if (known_.own.cause) seek_ruling(now);
+  inquiry_.answer(decision(), now);
   if (known_.own.cause && known_.told) {
     if (!complaints_.deferred().empty()) update_doubts(now);
     seek_succession(wishes, now);
@@ -395,7 +398,10 @@ void Membership::seek_succession(const Wishes& wishes, Time now) {
   const RankSet present = electorate_.ranks_of(self_) - known_.own.exited;
   known_.own.expelled.merge(present - (present - known_.lost));
   if (has_settled(now)) {
-    if (!known_.is_quorum(known_.staying)) minority_ = electorate_.votes_of(known_.staying);
+    const std::optional<Ruling>& accepted = judging_.vote().value;
+    if (!known_.is_quorum(known_.staying) &&
+        (decision() || !accepted || !inquiry_.awaits_answers(*accepted, now)))
+      minority_ = electorate_.votes_of(known_.staying);
     const bool may_go_on = minority_ ? wishes.allow_minority : judging_.decision().has_value();
     if (minority_ && wishes.is_ready && may_go_on) {
       // Each may have given a ruling of its own, and only those whose rulings agree can go on.

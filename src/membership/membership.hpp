@@ -16,6 +16,7 @@
 // report, lone_ruling.hpp rules without a ballot, and next_generation.hpp draws the succession.
 #pragma once
 
+#include "membership/decision_inquiry.hpp"
 #include "membership/lone_ruling.hpp"
 #include "membership/next_generation.hpp"
 #include "membership/traffic_limits.hpp"
@@ -145,6 +146,7 @@ class Membership {
   ReportSender sender_;
   Complaints complaints_{known_, colleagues_, mesh_, deadline_};
   LoneRuling alone_{known_, complaints_, colleagues_, sender_, deadline_};
+  DecisionInquiry inquiry_{known_, colleagues_};
 
   Time published_at_{};
   Time reminded_at_{};

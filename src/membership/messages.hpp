@@ -293,6 +293,10 @@ struct QueueState {
 /// To an agent whose host has been setting the pace.
 using TooSlow = Signal<20>;
 
+/// See decision_inquiry.hpp. One that knows the ruling answers with that.
+using DecisionQuery = Signal<40>;
+using NoDecision = Signal<41>;
+
 /// Every connection opens with the dialler's AgentAddress. After that it carries these.
 struct PeerMessage {
   /// A bare Ruling or Succession is a decision. A roster is for an agent that is far behind.
@@ -301,7 +305,7 @@ struct PeerMessage {
                    Vote<Succession>, Succession, Farewell, PackedRoster, JoinRequest,
                    OtherApplicants, PresenceQuery, Presence, RollCall, HeldUp, QueueQuery,
                    QueueState, FarewellHeard, Submission, Digest, Receipt, Pace, TooSlow, Parcel,
-                   SightingQuery, Sightings, RelayRequest, RelayReceipt>;
+                   SightingQuery, Sightings, RelayRequest, RelayReceipt, DecisionQuery, NoDecision>;
 
   /// The generation that it is about.
   std::uint64_t roster_id = 0;

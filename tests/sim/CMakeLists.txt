@@ -281,6 +281,8 @@ foreach(story end-of-a-dead-link-stops-in-its-ballot pauses-in-the-ballot-on-a-d
 endforeach()
 add_sim_test(ballot-has-named-the-other-end_unbridged sim
              --seed 1 --runs 200 --story ballot-has-named-the-other-end --most-thirds 0)
+add_sim_test(decision-lies-with-a-paused-agent sim
+             --seed 3700 --runs 1000 --story decision-lies-with-a-paused-agent --most-thirds 0)
 add_sim_test(troubled-ballots_unbridged sim --seed 1 --runs 10000 --story troubled-ballots --most-thirds 0)
 add_sim_test(silence-among-100_unbridged sim
              --seed 1 --story silence-among-100 --timeout 30 --most-thirds 0)
