@@ -1,4 +1,4 @@
-"""Hosts are lost, leave and come beside dead paths. Only one that nobody can bridge costs a host."""
+"""Hosts are lost, leave and come beside dead paths. Only one without a third costs a host."""
 
 import json
 import signal
