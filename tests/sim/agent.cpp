@@ -20,8 +20,10 @@ Timeouts timeouts_of(const Scenario& scenario) {
 Agent::Agent(Population& population, int id, int host, std::uint16_t port)
     : population_(population),
       stage_(population.stage),
-      body_{
-          id, host, {stage_, [this] { step(); }, stage_.scenario.host_count * step_time_per_peer}},
+      body_{id,
+            host,
+            {stage_, [this] { step(); }, stage_.scenario.host_count * step_time_per_peer},
+            stage_.now()},
       wiretap_(population, body_),
       network_(stage_, population.listeners, body_, port,
                [this](std::span<const std::byte> message) {

@@ -65,6 +65,7 @@ struct AgentBody {
   int host;
   Thread thread;
 
+  Time started_at;
   Time ended_at = never;
   /// When it began its farewells.
   Time left_at = never;

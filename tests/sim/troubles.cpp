@@ -19,6 +19,9 @@ Time later_by(Time time, Duration duration) {
   return time == never ? never : time + duration;
 }
 
+/// For a new agent and another to call each other.
+constexpr Duration time_to_meet = 200ms;
+
 /// A third is asked so often, and what it says is as old.
 constexpr Duration age_of_a_sighting = 600ms;
 
@@ -125,7 +128,15 @@ std::vector<Interval> Troubles::direct_outages(int agent, int other) const {
   for (const Cut& cut : stage_.paths.cuts()) {
     if (!cut.separates(one.host, two.host)) continue;
     Interval outage{cut.start, cut.end_between(one.host, two.host)};
-    if (!cut.stops_connections()) continue;
+    // A newcomer can get in by a third, and then has no connection that could carry on.
+    const Time met_at = std::max(one.started_at, two.started_at);
+    if (stage_.scenario.has_detours() && cut.manner == Cut::Manner::refuses_calls &&
+        met_at > dawn && cut.start <= met_at + stage_.scenario.round_trip * 3 + time_to_meet &&
+        met_at < outage.end) {
+      outage.start = std::max(outage.start, met_at);
+    } else if (!cut.stops_connections()) {
+      continue;
+    }
     if (cut.manner == Cut::Manner::resets && !is_signed &&
         stage_.scenario.excuses(Excuse::reset_beside_a_pause))
       outage.end = mended_at(outage.end, one, two);
@@ -164,7 +175,7 @@ std::vector<Interval> Troubles::without_the_bridged(std::vector<Interval> outage
                                                     int other) const {
   const auto may_be_bridged = [&](const Cut& cut) {
     return cut.separates(cohort_.agents[agent].body->host, cohort_.agents[other].body->host) &&
-           (cut.spares_any_host() || !cut.early_ends.empty());
+           (cut.spares_any_host() || !cut.early_ends.empty() || !cut.stops_connections());
   };
   if (outages.empty() || !stage_.scenario.has_detours() ||
       std::ranges::none_of(stage_.paths.cuts(), may_be_bridged))

@@ -42,6 +42,7 @@ void update_callable(PeerState& peer, Time overdue_at, Time now) {
       (now < overdue_at + peer.path.trips.latency() &&
        (peer.calling(now).has_no_room() ||
         (is_stalled && !is_ringing && !peer.data_check.is_in_doubt() && is_still_jammed(peer))));
+  peer.status.may_take_no_data = peer.data_check.is_in_doubt();
   peer.status.is_callable = !is_stalled || peer.status.is_jammed;
   if (peer.status.is_jammed) {
     peer.jammed_at = now;

@@ -36,6 +36,8 @@ struct PeerStatus {
   bool is_callable = true;
   /// An answer is overdue, or there is no connection to write to.
   bool is_late = false;
+  /// Its kernel has taken a call and not the data on it, and nothing since.
+  bool may_take_no_data = false;
   /// It is running, and what it has written has not got through.
   bool is_held_up = false;
   std::optional<Unreachable> unreachable;

@@ -10,8 +10,9 @@ constexpr Duration time_to_call_again = 200ms;
 
 /// A paused peer that has no room is late for a moment, and would have none for a third either.
 bool calls_for_a_third(const PeerStatus& direct) {
-  return !is_sound(direct) && (!direct.is_connected || direct.has_lost_a_write ||
-                               direct.is_held_up || direct.is_unreachable());
+  return !is_sound(direct) &&
+         (!direct.is_connected || direct.has_lost_a_write || direct.may_take_no_data ||
+          direct.is_held_up || direct.is_unreachable());
 }
 
 /// The route works, so the peer is neither late nor unreachable.

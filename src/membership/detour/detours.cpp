@@ -48,6 +48,7 @@ Detours::Events Detours::step(Events from_detector, const wire::Bytes& ping, Tim
       hear(event.peer, std::move(*event.message), ping, now);
     } else {
       third_.note_loss(event.peer);
+      search_.note_loss(event.peer);
       events_.push_back(std::move(event));
     }
   }

@@ -36,7 +36,7 @@ struct DirectPaths {
 /// Messages get through in both directions, or would if the peer were not paused.
 inline bool is_sound(const PeerStatus& status) {
   return !status.is_absent() && !status.has_closed && !status.is_late && !status.is_held_up &&
-         status.is_callable;
+         status.is_callable && !status.may_take_no_data;
 }
 
 /// An answer's own word on when it was asked for.

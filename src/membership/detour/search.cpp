@@ -62,6 +62,10 @@ bool Search::ask(AgentId third, const std::vector<AgentId>& wanted, Time now) {
   return true;
 }
 
+void Search::note_loss(AgentId third) {
+  if (unanswered_.erase(third) > 0) hurry();
+}
+
 void Search::note_word_from(AgentId third, Time now) {
   const auto found = unanswered_.find(third);
   if (found == unanswered_.end() || now < found->second.asked_at + paths_.patience_with(third))

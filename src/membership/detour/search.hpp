@@ -25,6 +25,8 @@ class Search {
   bool step(const std::vector<AgentId>& wanted, bool full, Time now);
 
   void note_answer(AgentId third) { unanswered_.erase(third); }
+  /// The connection to that third is new, or has room again, so the question may have been lost.
+  void note_loss(AgentId third);
   /// That third runs, and its answer or the question may have been lost.
   void note_word_from(AgentId third, Time now);
   /// All that were asked then have answered, or have had their time.
