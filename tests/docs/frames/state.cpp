@@ -29,6 +29,7 @@ void use(const relay::HashMapPart<std::uint64_t, int>& part) {
 }
 
 void count_in_rounds(relay::Job& job) {
+  const char* const sample = "rounds";
 #include "rounds.inc"
   assert(!failure && job.size() == 3);
 }
@@ -48,10 +49,10 @@ relay::Status count_down(const relay::Job& job, relay::Checkpoints& checkpoints)
 }
 
 relay::Status count_slices(const relay::Job& job, relay::Checkpoints& checkpoints) {
-  constexpr std::uint64_t slices = rounds;
-  const auto keys_of = [&](std::uint64_t slice) {
-    if (slice == 3) lose_rank_1(job, 2);
-    return std::vector<std::uint64_t>{1, 2, 3, 4, 5};
+  constexpr std::uint64_t slices = 5;
+  const auto keys_of = [&](std::uint64_t round, std::uint64_t slice) {
+    if (round == 2 && slice == 3) lose_rank_1(job, 2);
+    return std::vector<std::uint64_t>{slice};
   };
   relay::Updates updates{job};
   relay::HashMap<std::uint64_t, int> counts{updates};
@@ -61,8 +62,8 @@ relay::Status count_slices(const relay::Job& job, relay::Checkpoints& checkpoint
   return relay::Status::done;
 }
 
-bool recovers(relay::Job& job, auto attempt) {
-  relay::Checkpoints checkpoints;
+bool recovers(relay::Job& job, const char* name, auto attempt) {
+  relay::Checkpoints checkpoints{{.name = name}};
   return !job.run_with_recovery([&](relay::Job& now) { return attempt(now, checkpoints); });
 }
 
@@ -71,5 +72,5 @@ bool recovers(relay::Job& job, auto attempt) {
 int main() {
   auto job = relay::Job::join();
   count_in_rounds(job);
-  return recovers(job, count_down) && recovers(job, count_slices) ? 0 : 1;
+  return recovers(job, "down", count_down) && recovers(job, "slices", count_slices) ? 0 : 1;
 }
