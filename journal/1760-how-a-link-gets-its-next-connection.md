@@ -13,7 +13,7 @@ The control thread has a `LinkKeeper` for each link, and the two threads share a
   silent. So connections are numbered by a count and the dialler's rank. An end adopts only a higher number than it has, or than it is
   itself offering. Without the second half, two calls that cross each end the other (`tests/model/resumption.pml`).
 - **Attempts race up to the end of the handshake,** and only the winner carries the Hello. So the losers leave no trace at the peer.
-  The direct path gets 0.5 s, and then a third is tried every 0.25 s. The order of the thirds is hashed from the two ranks.
+  The direct path gets 0.5 s, and then a third is tried every 0.2 s. The order of the thirds is hashed from the two ranks.
 - **A link's keys come from its identity,** and not from its first connection. If that is reset while `Accepted` is on its way, the two ends
   have different first connections. The acceptor then says `Accepted` again and hangs up, and both links resume as after any reset.
   That replaced the trial Hello, which kept a stuck attempt for twice the timeout.

@@ -14,8 +14,10 @@ We chose the second (`src/job/link_call.hpp`). The peer's agent is asked every h
 peer's queue of calls is full, or its kernel has held one attempt all that time and the peer has not run. A second of that starts the count again.
 The unit tests of the three clocks pass with their limits unchanged.
 
-A report also waits for the thirds: four must have failed, or all if there are fewer, and none may be left that was passed over as paused.
+A report also waits for the thirds: eight must have failed, or all if there are fewer, and none may be left that was passed over as paused.
 To wait for every third would take a quarter of an hour among 1,000 hosts. At the default timeout about 30 are tried.
+Four were enough at first. But a host of eight that had only one third left was named after a short cut, while calls to the
+other thirds took up all the places. The third that last led to a peer now gets every other turn.
 
 ## What stays
 

@@ -9,6 +9,8 @@ constexpr Duration retry_after_shortage = 2ms;
 constexpr Duration look_interval = 100ms;
 /// Until then a third is taken to run.
 constexpr Duration time_for_a_third = 250ms;
+/// The kernel tries twice in this time, and then only seldom.
+constexpr Duration time_to_reach_a_third = 2s;
 constexpr Duration time_to_bridge = DetourCall::longest_try + 3s;
 constexpr std::chrono::seconds late_handshakes_keepalive = 1s;
 constexpr int most_retries = 2;
@@ -58,9 +60,10 @@ void Attempt::follow_detour(Time now) {
     ticket_.reset();
     return greet(std::move(*std::exchange(detour_, nullptr)).take());
   }
+  const Duration limit = state == connecting ? time_to_reach_a_third : time_to_bridge;
   if (state == refused) {
     stage_ = Stage::refused;
-  } else if (state == declined || state == failed || now >= since_ + time_to_bridge) {
+  } else if (state == declined || state == failed || now >= since_ + limit) {
     stage_ = Stage::unreachable;
   }
 }

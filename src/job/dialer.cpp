@@ -20,9 +20,9 @@ constexpr Duration head_start_of_detours = 1500ms;
 /// After so many, a direct attempt that is held no longer keeps detours from being tried.
 constexpr int failures_of_a_bad_path = 2;
 /// So many thirds are tried in quick succession, and must fail before a peer is reported.
-constexpr int first_thirds = 4;
-constexpr Duration gap_between_first_thirds = 250ms;
-constexpr Duration gap_between_later_thirds = 1s;
+constexpr int first_thirds = 8;
+constexpr Duration gap_between_first_thirds = 200ms;
+constexpr int later_thirds_per_timeout = 30;
 
 }  // namespace
 
@@ -186,7 +186,11 @@ void Dialer::dial_by_third(Time now) {
   Thirds::Ticket ticket = switchboard_.thirds.take_ticket();
   const AgentAddress* const third = ticket ? choose_third() : nullptr;
   if (third == nullptr) return;
-  if (has_tried_thirds()) next_detour_ = now + gap_between_later_thirds;
+  if (has_tried_thirds()) {
+    next_detour_ =
+        now + std::clamp<Duration>(switchboard_.timeouts.timeout / later_thirds_per_timeout,
+                                   gap_between_first_thirds, 1s);
+  }
   try {
     attempts_.emplace_back(switchboard_, request_.address, request_.incarnation, third,
                            std::move(ticket), now);
@@ -207,6 +211,12 @@ const AgentAddress* Dialer::choose_third() {
   }
   const int count = thirds.count_for(request_.peer);
   if (count == 0) next_detour_ = never;
+  // It may be the only one that can bridge, and have failed only for a short cut.
+  const AgentAddress* const proven = thirds.last_third_to(request_.peer);
+  is_turn_of_the_proven_ = !is_turn_of_the_proven_;
+  if (proven != nullptr && turn_ > 0 && is_turn_of_the_proven_ && !thirds.is_paused(*proven) &&
+      !is_in_use(proven))
+    return proven;
   for (int tries = 0; tries < count; ++tries) {
     const AgentAddress* const third = &thirds.candidate(request_.peer, turn_++);
     if (thirds.is_paused(*third)) {

@@ -101,6 +101,7 @@ class Dialer {
 
   Time next_detour_;
   int turn_ = 0;
+  bool is_turn_of_the_proven_ = true;
   std::set<const AgentAddress*> failed_thirds_;
   /// They were paused when their turn came, and have not failed since.
   std::set<const AgentAddress*> owed_thirds_;

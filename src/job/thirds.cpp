@@ -54,9 +54,14 @@ const AgentAddress& Thirds::candidate(Rank peer, int turn) const {
   std::size_t first =
       scatter(static_cast<std::uint64_t>(low) << 32 | static_cast<std::uint64_t>(high)) %
       thirds.size();
-  if (const auto last = last_thirds_.find(peer); last != last_thirds_.end())
-    first = std::ranges::find(thirds, last->second) - thirds.begin();
+  if (const AgentAddress* const last = last_third_to(peer))
+    first = std::ranges::find(thirds, last) - thirds.begin();
   return *thirds[(first + turn) % thirds.size()];
+}
+
+const AgentAddress* Thirds::last_third_to(Rank peer) const {
+  const auto last = last_thirds_.find(peer);
+  return last != last_thirds_.end() ? last->second : nullptr;
 }
 
 Thirds::Ticket Thirds::take_ticket() const {

@@ -27,6 +27,8 @@ class Thirds {
   /// They come round in an order that differs from pair to pair, so that the load spreads. The one
   /// that last led to that rank is first.
   const AgentAddress& candidate(Rank peer, int turn) const;
+  /// Null if none has led to that rank.
+  const AgentAddress* last_third_to(Rank peer) const;
   /// Null if too many calls are under way, as after a split, when no third can help.
   Ticket take_ticket() const;
   /// Throws os::Exhausted without descriptors.

@@ -76,9 +76,13 @@ struct Process {
 };
 
 struct Third {
-  Third(os::Poller& poller, AgentId id)
-      : reception(poller, test::listen_on_loopback(), secret, {{Purpose::detour, id}}) {}
+  Third(os::Poller& poller, AgentId agent, os::Socket listener = test::listen_on_loopback())
+      : id(agent),
+        listener_number(listener.descriptor().number()),
+        reception(poller, std::move(listener), secret, {{Purpose::detour, agent}}) {}
 
+  AgentId id;
+  int listener_number;
   Reception reception;
   std::optional<Bridge> bridge{std::in_place};
   bool is_paused = false;
@@ -86,10 +90,10 @@ struct Third {
 
 class LinkKeeperTest : public testing::Test {
  protected:
-  LinkKeeperTest() {
+  explicit LinkKeeperTest(int third_count = 2) {
     std::vector<Member> members;
     std::vector<AgentAddress> agents;
-    for (Rank rank = 0; rank < 4; ++rank) {
+    for (Rank rank = 0; rank < 2 + third_count; ++rank) {
       const AgentId agent = first_third - 2 + rank;
       if (rank >= 2) thirds.emplace_back(poller, agent);
       members.push_back({.incarnation = random_number(),
@@ -519,6 +523,23 @@ TEST_F(LinkKeeperTest, GivingUpReportsThePeerOnce) {
     let_pass(100ms);
   }
   EXPECT_EQ(child.dead_links.size(), 1U);
+}
+
+class AmongManyThirds : public LinkKeeperTest {
+ protected:
+  AmongManyThirds() : LinkKeeperTest(/*third_count=*/40) {}
+};
+
+TEST_F(AmongManyThirds, TheOnlyOneThatCanBridgeIsTriedAgainBeforeAReport) {
+  make_detour();
+  const AgentId proven = child.switchboard.thirds.last_third_to(0)->id;
+  for (const Third& third : thirds) {
+    if (third.id != proven) test::hear_only(third.listener_number, test::no_port);
+  }
+  const int taken = child.taken;
+  child.link->redialer->ask();
+  ASSERT_TRUE(comes_true([&] { return child.taken > taken || !child.dead_links.empty(); }));
+  EXPECT_TRUE(child.dead_links.empty());
 }
 
 TEST(Thirds, ShareTheLoadOfManyPairs) {
