@@ -15,6 +15,8 @@ its first commit between that look and the new claim. So the commit that the res
 | Half of the first phase is saved. | It will do for 1. | `--resume=0`: `RELAY_RESUME=0` reads as "off", so it is an error. |
 | `--resume` and no directory? | Misuse | To start afresh in silence, which is what the flag is there to prevent |
 
+A process may also keep a `Checkpoints` from one job to the next, with the commit in memory. We took that for being told, and a loop over samples printed 3 for 300. It now needs the option too.
+
 ## Names
 
 A job with several `Checkpoints` names them all, and uses each name and folder once. `FolderUsers`, which guessed whether a `Checkpoints` was a retry's copy of another, is gone,

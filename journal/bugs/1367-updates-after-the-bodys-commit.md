@@ -35,5 +35,6 @@ A body that goes on into the next phase's work and commits that too was right if
 **Second fix.** That limit was a wrong answer, so a body may no longer commit at all. The call is refused before anything is saved, with or without a loss.
 Python can tell a `break` after all, since the generator is closed. The checks at a body's end are gone, with their phase and their two passes, and the mark `incomplete` is only read.
 Rounds of `run_resumable` were the one use for such a body, and that call now takes a number of rounds.
+A body could still commit through a second `State` on the same `Checkpoints`, which gave 2 for 102 after a loss. That one's restore is now refused.
 
 **Tests.** `state.cases.Bodies` and `python.test_state`.

@@ -94,7 +94,15 @@ void require_told_to_resume(const Store& store, const WrittenCommit& written) {
       written.manifest.phases,
       " phase(s). If that was this same work, go on from it with relay run --resume, "
       "RELAY_RESUME=1 or the option resume of the Checkpoints. Otherwise give another directory or "
-      "name, or remove every commit-* there"));
+      "name, or remove that folder"));
+}
+
+void require_told_to_resume(const Store& store) {
+  if (store.options.resume.value_or(Resume::never()).goes_on()) return;
+  throw MisuseError(
+      "this Checkpoints has the state of another job, which this process was in before. Make one "
+      "for each job. If this is the same work, set its option resume to Resume::any(), or to "
+      "\"any\" in Python");
 }
 
 void require_demanded_phases(const Store& store) {
@@ -110,7 +118,8 @@ void require_demanded_phases(const Store& store) {
   throw MisuseError(concat("the job is to resume from at least ", demand, " phase(s), but ",
                            store.whole_directory.string(), " has ", work.phases,
                            ". Check that it is the right directory, and was not emptied or put "
-                           "back. To start afresh, leave out --resume",
+                           "back. To start afresh, leave out --resume. If stages have directories "
+                           "of their own, or may have no commit yet, give --resume=any",
                            advice_on_other_folders(store)));
 }
 

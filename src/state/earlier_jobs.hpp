@@ -11,6 +11,9 @@ namespace relay::state {
 /// name.
 void require_told_to_resume(const Store& store, const WrittenCommit& written);
 
+/// For a Store that an earlier job of this process has restored, and so has its state in memory.
+void require_told_to_resume(const Store& store);
+
 /// The directory as a whole must have the phases that Resume::at_least() demands.
 void require_demanded_phases(const Store& store);
 

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "job/custody.hpp"
+#include "state/earlier_jobs.hpp"
 #include "state/identity.hpp"
 #include "state/known_manifests.hpp"
 #include "state/owners.hpp"
@@ -94,6 +95,8 @@ void Keeper::Restorer::run() {
   contents_.count_restore();
   if (store_.untold_error) std::rethrow_exception(store_.untold_error);
   store_.restored_in = job_.generation();
+  if (store_.lineage != 0 && !job_.custody().names.contains(store_.number))
+    require_told_to_resume(store_);
   take_name(job_.custody(), store_);
   contents_.list_parts();
   agree_on_store();

@@ -71,12 +71,20 @@ State::State(detail::KeptValues values, Checkpoints& checkpoints, Updates& updat
   keeper_ = std::make_unique<state::Keeper>(checkpoints.store_, updates, std::move(values));
 }
 
-State::~State() = default;
+State::~State() {
+  if (store_.state == this) store_.state = nullptr;
+}
 
 Status State::restore() {
   if (std::exchange(was_restored_, true)) {
     throw MisuseError("restore: call this once. To go back, make new containers and a new State");
   }
+  // This one could then commit for it. A body that a loss has cut short is over, though.
+  const State* const older = store_.state;
+  if (older != nullptr && (older->is_in_body_ || older->is_in_slice_) &&
+      store_.restored_in == updates_.job().generation())
+    return refuse_in_body("restore of another State on the same Checkpoints");
+  store_.state = this;
   const Status status = finish_phase_and([this] { keeper_->restore(); });
   // Only run() is told where the phases end.
   state::JobAccess{updates_.job()}.note_phases_left(true);

@@ -19,6 +19,10 @@
 #include "state/spare_buffers.hpp"
 #include "state/stripe.hpp"
 
+namespace relay {
+class State;
+}
+
 namespace relay::state {
 
 using detail::Bytes;
@@ -233,6 +237,8 @@ struct Store {
   std::optional<int> restored_in;
   /// Of the last restore, while its State exists.
   Keeper* keeper = nullptr;
+  /// The last that has begun a restore, while it exists.
+  const State* state = nullptr;
   /// State::run() has committed its last phase, so it is no error if all leave.
   bool has_run_to_the_end = false;
   /// By serial. One whose epoch failed is kept too, since it may have been done for a lost process.

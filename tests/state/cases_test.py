@@ -492,6 +492,14 @@ class EarlierJobs(CaseTest):
         self.assertEqual(alone().stdout, "restored 0\n")
         self.assertRegex(alone().stdout, "^failed, misuse: .*a commit of another job")
 
+    def test_and_a_second_job_of_one_process_with_the_same_checkpoints(self):
+        def lines(**variables):
+            return run([program("state-cases"), "two-jobs"],
+                       {"RELAY_LAUNCHER": "none", **variables}).stdout.splitlines()
+
+        self.assert_all_fail(lines()[1:], 1, "misuse: .*the state of another job")
+        self.assertEqual(lines(RELAY_RESUME="any"), ["restored 0", "restored 1"])
+
     def test_a_directory_that_was_put_back_or_emptied_is_refused(self):
         self.assert_refused("at least 1 phase.*has 0", 3, RELAY_RESUME="1")
         self.stages(1)
@@ -584,7 +592,7 @@ class EarlierJobs(CaseTest):
 
 class Bodies(CaseTest):
     def test_a_body_that_commits_is_refused_before_it_has(self):
-        for call in ["commit", "run", "resumable", "rounds"]:
+        for call in ["commit", "run", "resumable", "rounds", "second-state"]:
             with self.subTest(call):
                 directory = self.folder / call
                 lines = lines_of(2, "commit-in-a-body", call, flags=["--checkpoint-dir", directory])

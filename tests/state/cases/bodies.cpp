@@ -89,6 +89,10 @@ int commit_in_a_body(const Arguments& arguments) {
     relay::State state{checkpoints, updates};
     const std::map<std::string, std::function<Status()>> calls{
         {"commit", [&] { return state.commit(); }},
+        {"second-state",
+         [&] {
+           return relay::State{checkpoints, updates}.run(2, [](std::uint64_t /*phase*/) {});
+         }},
         {"run", [&] { return state.run(2, [](std::uint64_t /*phase*/) {}); }},
         {"resumable", [&] { return state.run_resumable(counts, 4, [](auto, auto) {}); }},
         {"rounds", [&] { return state.run_resumable(counts, 2, 4, [](auto, auto, auto) {}); }}};

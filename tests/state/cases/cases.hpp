@@ -38,11 +38,14 @@ int run_phases(const Arguments& arguments);
 /// After it was caught, the phase may also be "finished-by-a-thread", or its failure "awaited".
 /// The refusal may also come "outside" the body, or be of a "thread".
 int throw_in_a_body(const Arguments& arguments);
-/// Argument: whether the body of phase 1 calls "commit", "run", "resumable" or "rounds".
+/// Argument: whether the body of phase 1 calls "commit", "run", "resumable" or "rounds", or has a
+/// "second-state".
 int commit_in_a_body(const Arguments& arguments);
 /// Arguments: whether all Checkpoints are made "at-once" or "in-turn", the phases of each stage,
 /// and for each its NAME or NAME:SUBFOLDER. Rank 1 dies in the phase LOSE_IN_PHASE, if that is set.
 int run_stages(const Arguments& arguments);
+/// Two jobs in turn commit a phase each to one Checkpoints.
+int share_between_jobs(const Arguments& arguments);
 /// Arguments: DIRECTORY, and the names of two values that a commit records as one type.
 int keep_named_values(const Arguments& arguments);
 /// Arguments: what is done before or in a resumable phase, and whether there is "no-loss" or a

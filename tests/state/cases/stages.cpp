@@ -57,6 +57,14 @@ int run_stages(const Arguments& arguments) try {
   return 1;
 }
 
+int share_between_jobs(const Arguments& /*arguments*/) {
+  relay::Checkpoints checkpoints;
+  for (const std::uint64_t end : {1, 2}) {
+    if (recover([&](relay::Job& job) { return count(job, checkpoints, end); }) != 0) return 1;
+  }
+  return 0;
+}
+
 int keep_named_values(const Arguments& arguments) {
   relay::Checkpoints checkpoints{resuming_any(arguments.at(0))};
   return recover([&](relay::Job& job) {
