@@ -12,6 +12,9 @@ although four of seven hosts were left. The boot id shows a kernel, but clones o
 A kernel that has over half of the launchers is not taken as one machine, and its hosts count singly. The job could not regroup after its loss anyway. That leaves a job
 of clones exactly as it was, also beside a few other machines.
 
+**What failed.** At first each machine was a node by itself. With kernels of 6, 6 and 1 hosts, the single host then held a copy of everything: 13 S, where it had held 1.3 S.
+So small machines are now pooled, until no pool has under two thirds of another. A commit outlives any one machine, and `copies` of them where they are about equal.
+
 Either way, the holders of a part are on `copies` + 1 distinct hosts if the job has that many. So the budget of losses, which counts hosts, stays true.
 
 **Cost.** Parity needs `copies` + 2 machines. A job on two or three kernels of about one size gets full copies, however many pods or clones it has, and so 3 S in place of as little as 1.2 S.

@@ -100,6 +100,36 @@ int count_of(std::span<const int> number_by_rank) {
   return std::ranges::max(number_by_rank) + 1;
 }
 
+/// By machine: one of that many pools. The largest go first, each to the pool that has the least.
+/// Empty if one pool would then have under two thirds of another's processes, unless there are two.
+std::vector<int> fill_pools(std::span<const int> sizes, int count) {
+  std::vector<int> machines(sizes.size());
+  std::iota(machines.begin(), machines.end(), 0);
+  std::ranges::stable_sort(machines, {}, [&](int machine) { return -sizes[machine]; });
+  std::set<std::pair<int, int>> loads_and_pools;
+  for (int pool = 0; pool < count; ++pool) loads_and_pools.emplace(0, pool);
+  std::vector<int> pool_of(sizes.size());
+  for (const int machine : machines) {
+    const auto [load, pool] = loads_and_pools.extract(loads_and_pools.begin()).value();
+    pool_of[machine] = pool;
+    loads_and_pools.emplace(load + sizes[machine], pool);
+  }
+  const bool is_even = 3 * loads_and_pools.begin()->first >= 2 * loads_and_pools.rbegin()->first;
+  return is_even || count <= 2 ? pool_of : std::vector<int>{};
+}
+
+/// By rank. Small machines count together as one, or each would hold the whole of a large one.
+std::vector<int> pool_machines(std::span<const int> machine_of_rank) {
+  std::vector<int> sizes(count_of(machine_of_rank));
+  for (const int machine : machine_of_rank) ++sizes[machine];
+  const auto most = (std::ssize(machine_of_rank) - 1) / std::ranges::max(sizes) + 1;
+  std::vector<int> pool_of;
+  for (auto count = static_cast<int>(most); pool_of.empty(); --count)
+    pool_of = fill_pools(sizes, count);
+  return number_by(machine_of_rank.size(),
+                   [&](Rank rank) { return pool_of[machine_of_rank[rank]]; });
+}
+
 std::vector<int> launchers_of(const Job& job) {
   std::vector<int> launcher_of_rank(job.size());
   for (Rank rank = 0; rank < job.size(); ++rank) launcher_of_rank[rank] = job.node_of(rank);
@@ -185,13 +215,13 @@ FailureDomains choose_domains(const Sites& sites, int copies) {
   const int launchers = count_of(sites.launchers);
   // No quorum outlives a kernel that has most launchers. If those are clones of one snapshot, the
   // few others would have to hold all their copies.
-  std::vector<int> machines = number_by(sites.kernels.size(), [&](Rank rank) {
+  const std::vector<int> machines = number_by(sites.kernels.size(), [&](Rank rank) {
     const int kernel = sites.kernels[rank];
     const bool has_most = 2 * std::ssize(launchers_by_kernel[kernel]) > launchers;
     return std::pair{kernel, has_most ? sites.nodes[rank] : 0};
   });
   if (count_of(machines) == count_of(sites.nodes)) return {sites.nodes, sites.launchers};
-  return {std::move(machines), sites.nodes};
+  return {pool_machines(machines), sites.nodes};
 }
 
 }  // namespace relay::state

@@ -173,7 +173,7 @@ void for_each_shard(const Sites& sites, int copies, const auto& check) {
 }
 
 TEST(Placement, CopiesGoToOtherKernelsFirstAndOtherHostsSecond) {
-  for (const std::vector<int>& shape : {std::vector{3, 3, 3}, {6, 6}, {4, 3, 1}, {2, 2, 2, 2}}) {
+  for (const std::vector<int>& shape : {std::vector{3, 3, 3}, {6, 6}, {4, 3, 3}, {2, 2, 2, 2}}) {
     const Sites sites = hosts_on_kernels(shape);
     for (const std::size_t copies : {1, 2, 3}) {
       for_each_shard(sites, static_cast<int>(copies), [&](const std::vector<Rank>& holders) {
@@ -184,7 +184,26 @@ TEST(Placement, CopiesGoToOtherKernelsFirstAndOtherHostsSecond) {
   }
 }
 
-TEST(Placement, SoDoesParity) {
+TEST(Placement, SmallKernelsDoNotHoldTheWholeOfLargeOnes) {
+  for (const std::vector<int>& shape : {std::vector{6, 6},
+                                        {6, 6, 1},
+                                        {6, 5, 1},
+                                        {4, 3, 1},
+                                        {6, 6, 3},
+                                        {6, 1, 1, 1, 1, 1, 1},
+                                        {50, 50, 50, 2, 1}}) {
+    const Sites sites = hosts_on_kernels(shape);
+    std::vector<std::size_t> held(sites.nodes.size());
+    for_each_shard(sites, default_copies, [&](const std::vector<Rank>& holders) {
+      ASSERT_GE(count_distinct(sites.kernels, holders), 2);
+      ASSERT_EQ(count_distinct(sites.nodes, holders), 3);
+      for (const Rank holder : holders) ++held[holder];
+    });
+    EXPECT_LE(std::ranges::max(held), 4 * shards_per_part) << testing::PrintToString(shape);
+  }
+}
+
+TEST(Placement, NoKernelHasTwoBlocksOfAStripe) {
   const Sites sites = hosts_on_kernels({3, 3, 3, 3, 3, 3});
   const FailureDomains domains = choose_domains(sites, default_copies);
   std::map<std::pair<Rank, std::size_t>, std::vector<Rank>> stripes;
