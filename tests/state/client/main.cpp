@@ -76,7 +76,7 @@ class Client {
           settings_.resumes ? run_resumable(program, state) : run_plain(program, state);
       if (status == Status::failed) return status;
     }
-    // It has no phases left, and tells the job so.
+    // The restore may have left no phase to run, and the job must hear of that.
     if (state.run(settings_.phases, {}) == Status::failed) return Status::failed;
     say(job, "checked", state.phase(), program.find_error(state.phase()));
     say(job, "ended", state.phase(), std::to_string(checkpoints_.held_bytes()));
@@ -89,8 +89,9 @@ class Client {
       program.update(state.phase());
       return program.updates.finish();
     });
-    return drill_.run_step("commit",
-                           [&] { return told(program.job, "committed", state, state.commit()); });
+    return drill_.run_step("commit", [&] {
+      return told(program.job, "committed", state, state.run(state.phase() + 1, [](auto) {}));
+    });
   }
 
   Status run_resumable(Program& program, relay::State& state) {
@@ -134,7 +135,6 @@ class Client {
 
 int main(int argc, char** argv) {
   client::Settings settings;
-  settings.checkpoints = {.name = "client", .subfolder = "."};
   CLI::App app;
   app.add_option("--phases", settings.phases);
   app.add_option("--copies", settings.checkpoints.copies);
@@ -148,6 +148,10 @@ int main(int argc, char** argv) {
       "--plant", settings.plant,
       "forget, repeat, unequal, resized, open-phase, other-phase, unsteady, unsavable or late");
   CLI11_PARSE(app, argc, argv);
+  if (settings.checkpoints.resume || settings.plant == "forget") {
+    settings.checkpoints.name = "client";
+    settings.checkpoints.subfolder = ".";
+  }
 
   try {
     auto job = relay::Job::join();
