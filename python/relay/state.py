@@ -7,6 +7,7 @@ import json
 import numbers
 import operator
 import os
+import weakref
 from typing import Any, Callable, Iterator, Optional, Union
 
 import numpy as np
@@ -44,6 +45,8 @@ class Checkpoints:
     def __init__(self, *, copies=None, directory=None, may_start_afresh=False, name="",
                  resume=None, subfolder="", **options):
         path = b"" if directory is None else os.fsencode(directory)
+        # Its States that are in a body of phases().
+        self._in_body: weakref.WeakSet = weakref.WeakSet()
         self._native = _native.Checkpoints(copies, path, may_start_afresh, os.fsencode(name),
                                            _as_resume(resume), os.fsencode(subfolder),
                                            _arguments.conveyor_options(**options))
@@ -86,7 +89,8 @@ class State:
         self._native = _native.State(checkpoints._native, updates._native)
         self._job = updates.job
         self._was_restored = False
-        self._is_in_body = False
+        self._generation = updates.job.generation
+        self._in_body = checkpoints._in_body
 
     @property
     def phase(self):
@@ -95,6 +99,7 @@ class State:
 
     def restore(self):
         """Brings all back as of the last commit, if there is one. Make the counters first."""
+        self._report_a_left_body()
         saved = _decode(self._native.restore(*self._encoded_values()))
         self.values = _refill(self.values, saved)
         self._was_restored = True
@@ -158,15 +163,15 @@ class State:
         turn, or until this generator is closed, as by a break out of `for ... in state.phases()`.
         """
         for current in self._phases_left(end):
-            self._is_in_body = True
+            self._in_body.add(self)
             try:
                 yield current
             finally:
-                self._is_in_body = False
+                self._in_body.discard(self)
             self._native.end_body(*self._encoded_values())
 
     def _phases_left(self, end: int) -> Iterator[int]:
-        if self._is_in_body:
+        if self in self._in_body:
             self._native.refuse_inner_loop(*self._encoded_values())
         self._report_a_left_body()
         if not self._was_restored:
@@ -181,7 +186,8 @@ class State:
         """Not as it is left: that may be by an exception that ends the script, and any native call
         would then fail the job for the epochs that were dropped.
         """
-        if not self._is_in_body:
+        # A generator of an attempt that has failed may still be open.
+        if not any(state._generation == self._generation for state in self._in_body):
             self._native.leave_body()
 
     def _encoded_values(self):

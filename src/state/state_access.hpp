@@ -2,6 +2,7 @@
 #pragma once
 
 #include "relay/state/state.hpp"
+#include "state/store.hpp"
 
 namespace relay::state {
 
@@ -9,8 +10,11 @@ struct StateAccess {
   static void begin_body(State& state) { state.begin_body(); }
   /// It commits.
   static Status end_body(State& state) { return state.end_body(); }
-  /// For a body that has not come to its end. The program may commit by itself after this.
-  static void leave_body(State& state) { state.is_in_body_ = false; }
+  /// For a body that has not come to its end, of the last State to restore from those Checkpoints.
+  /// The program may commit by itself after this.
+  static void leave_body(State& state) {
+    if (State* const last = state.store_.state) last->is_in_body_ = false;
+  }
 };
 
 }  // namespace relay::state

@@ -238,7 +238,7 @@ struct Store {
   /// Of the last restore, while its State exists.
   Keeper* keeper = nullptr;
   /// The last that has begun a restore, while it exists.
-  const State* state = nullptr;
+  State* state = nullptr;
   /// State::run() has committed its last phase, so it is no error if all leave.
   bool has_run_to_the_end = false;
   /// By serial. One whose epoch failed is kept too, since it may have been done for a lost process.

@@ -316,6 +316,20 @@ class State(unittest.TestCase):
 
         self.assertEqual(run(program, processes=1, nodes=1).results, {0: [5]})
 
+    def test_a_second_state_may_restore_after_a_body_but_not_in_it(self):
+        def program():
+            checkpoints = relay.Checkpoints()
+            updates = relay.Updates(relay.Job.join())
+            first = relay.State(checkpoints, updates)
+            for _ in first.phases(1):
+                break
+            for _ in relay.State(checkpoints, updates).phases(1):
+                with raises(relay.JobFailed, "another State on the same"):
+                    relay.State(checkpoints, updates).restore()
+                return "refused"
+
+        self.assertEqual(run(program, processes=1, nodes=1).results, {0: "refused"})
+
     def test_each_name_has_its_own_commits_in_a_directory(self):
         def program(directory, name):
             checkpoints = relay.Checkpoints(directory=directory, name=name,
