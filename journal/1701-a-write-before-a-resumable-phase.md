@@ -16,6 +16,6 @@ A restore that keeps its commit saves no shards of the new parts. It takes a dig
 A write to another container, or to one that uses `Combining`, stays legal, since a loss takes those back to the commit.
 
 **Inside `make`.** An independent check found the same two mistakes there. A commit gave 3,675 for 6,000 after a kill, and a write through `local()` 6,036 for 6,024. Both calls now throw.
-Updates arrive while `make` runs, so no comparison can find a write through a reference that was taken earlier. That is among the limits.
+Updates arrive while `make` runs, so no comparison can find a write through a reference that was taken earlier. That is [bug 1702](bugs/1702-a-slice-writes-through-a-reference.md).
 
 **Test.** `state.cases.Bodies`, with no loss, with a loss, and with a write that comes only after a loss.

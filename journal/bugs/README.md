@@ -487,4 +487,5 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1562](1562-first-hosts-all-return-at-once.md) | If all of a job's first hosts return at once, they don't find it |
 | [1700](1700-leaver-gave-up-after-five-faults.md) | A leaver gave up its hand-over after five faults |
 | [1701](1701-one-process-held-a-nodes-copies.md) | On unequal nodes, one process held most of its node's copies |
+| [1702](1702-a-slice-writes-through-a-reference.md) | A loss doubles what a slice writes through an older reference (open) |
 | [1721](1721-refused-memory-crashes-recovery.md) | A refusal of memory came out of `run_with_recovery` as an exception |
