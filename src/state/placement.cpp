@@ -62,16 +62,20 @@ std::vector<bool> find_group(std::span<const int> node_of_rank, int home, std::s
 
 /// For a job with too few machines, so that it still outlives as many launchers as it has copies.
 void add_other_launchers(std::vector<Rank>& holders, std::span<const int> launcher_of, Rank origin,
-                         std::size_t copies) {
+                         std::size_t shard, std::size_t copies) {
   const auto size = static_cast<Rank>(launcher_of.size());
   if (size == 0) return;
-  // So the processes of one launcher choose different ones of the next.
-  const auto first_step = static_cast<Rank>(std::ranges::count(launcher_of, launcher_of[origin]));
-  for (Rank step = 0; step < size && holders.size() < copies; ++step) {
-    const Rank rank = (origin + first_step + step) % size;
+  const auto try_to_add = [&](std::uint64_t place) {
+    const auto rank = static_cast<Rank>(place % size);
     const auto is_beside = [&](Rank other) { return launcher_of[other] == launcher_of[rank]; };
-    if (!is_beside(origin) && std::ranges::none_of(holders, is_beside)) holders.push_back(rank);
-  }
+    if (holders.size() < copies && !is_beside(origin) && std::ranges::none_of(holders, is_beside))
+      holders.push_back(rank);
+  };
+  // Each step is the same for all origins, so it gives every process at most one shard. Steps of
+  // one would give all that have passed a launcher over to the first process of the next.
+  for (std::size_t turn = 0; turn < shards_per_part + copies; ++turn)
+    try_to_add(origin + detail::hash_key(turn * shards_per_part + shard + 1) % size);
+  for (Rank step = 1; step < size && holders.size() < copies; ++step) try_to_add(origin + step);
 }
 
 /// For a job with too few nodes. The origin's own come first, since they cost no traffic.
@@ -175,7 +179,7 @@ std::vector<std::vector<Rank>> place_copies(std::span<const int> node_of_rank, R
       }
       holders.push_back(others[next % others.size()]);
     }
-    add_other_launchers(holders, launcher_of_rank, origin, copies);
+    add_other_launchers(holders, launcher_of_rank, origin, shard, copies);
     add_other_processes(holders, node_of, origin, copies);
   }
   return by_shard;

@@ -184,6 +184,16 @@ TEST(Placement, CopiesGoToOtherKernelsFirstAndOtherHostsSecond) {
   }
 }
 
+void expect_even_copies(const Sites& sites) {
+  std::vector<std::size_t> held(sites.nodes.size());
+  for_each_shard(sites, default_copies, [&](const std::vector<Rank>& holders) {
+    ASSERT_GE(count_distinct(sites.kernels, holders), 2);
+    ASSERT_EQ(count_distinct(sites.nodes, holders), 3);
+    for (const Rank holder : holders) ++held[holder];
+  });
+  EXPECT_LE(std::ranges::max(held), 4 * shards_per_part);
+}
+
 TEST(Placement, SmallKernelsDoNotHoldTheWholeOfLargeOnes) {
   for (const std::vector<int>& shape : {std::vector{6, 6},
                                         {6, 6, 1},
@@ -192,14 +202,12 @@ TEST(Placement, SmallKernelsDoNotHoldTheWholeOfLargeOnes) {
                                         {6, 6, 3},
                                         {6, 1, 1, 1, 1, 1, 1},
                                         {50, 50, 50, 2, 1}}) {
-    const Sites sites = hosts_on_kernels(shape);
-    std::vector<std::size_t> held(sites.nodes.size());
-    for_each_shard(sites, default_copies, [&](const std::vector<Rank>& holders) {
-      ASSERT_GE(count_distinct(sites.kernels, holders), 2);
-      ASSERT_EQ(count_distinct(sites.nodes, holders), 3);
-      for (const Rank holder : holders) ++held[holder];
-    });
-    EXPECT_LE(std::ranges::max(held), 4 * shards_per_part) << testing::PrintToString(shape);
+    SCOPED_TRACE(testing::PrintToString(shape));
+    expect_even_copies(hosts_on_kernels(shape));
+    // With one process each, and those of a kernel in a row.
+    Sites in_rows{nodes_of_sizes(shape), {}, {}};
+    in_rows.nodes = in_rows.launchers = nodes_of_sizes(std::vector(in_rows.kernels.size(), 1));
+    expect_even_copies(in_rows);
   }
 }
 
