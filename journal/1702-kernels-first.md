@@ -13,7 +13,7 @@ A kernel that has over half of the launchers is not taken as one machine, and it
 of clones exactly as it was, also beside a few other machines.
 
 **What failed.** At first each machine was a node by itself. With kernels of 6, 6 and 1 hosts, the single host then held a copy of everything: 13 S, where it had held 1.3 S.
-So small machines are now pooled, until no pool has under two thirds of another. A commit outlives any one machine, and `copies` of them where they are about equal.
+So small machines are now pooled, until no pool has under two thirds of another, and that shape holds 2.8 to 3.3 S. A commit outlives any one machine, and `copies` of them where they are about equal.
 
 Either way, the holders of a part are on `copies` + 1 distinct hosts if the job has that many. So the budget of losses, which counts hosts, stays true.
 
