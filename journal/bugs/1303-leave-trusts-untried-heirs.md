@@ -1,4 +1,4 @@
-# Bug 1303: leavers hand the state to newcomers that may not fit
+# Bug 1303: leavers hand the state to newcomers that may not fit (open)
 
 **Found by** a review of [bug 1031](1031-drain-to-an-unfit-heir.md)'s fix, and an attempt to break that of [bug 1301](1301-sigterm-trusts-untried-heirs.md).
 
@@ -23,5 +23,7 @@ That takes `leave()` by all, or SIGTERM and a program that works for 10 s withou
 
 **Tests.** In `launcher.test_catching_up`, those from `test_also_if_an_unfit_one_comes_after_it` to `test_leave_leaves_no_part_to_unfit_heirs_alone`.
 
-**Ending.** A process of another build [is refused before it applies](../1741-one-build-in-a-job.md). `launcher.test_other_builds` and `python.test_builds` take the place of the case,
-which made its other build with a variable. One build that makes other calls on one host is the program's own misuse.
+**Narrowed.** A process with another executable or main script [is refused before it applies](../1741-one-build-in-a-job.md), as `launcher.test_other_builds` and `python.test_builds` show.
+All of the above remains for shared libraries, imported modules and `--commands-differ`, so `known_bugs.1303-leave_trusts_unfit_heirs` is still expected to fail.
+An independent check also got a total of 4,666 for 4,000, by editing a module before `--restart` replaced a rank.
+A digest of the loaded modules was not tried. Ranks may rightly have imported different ones when they join.

@@ -458,7 +458,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1300](1300-starved-majority-aborts.md) | A job was aborted if most of its processes lacked memory or descriptors |
 | [1301](1301-sigterm-trusts-untried-heirs.md) | Hosts with notice left the job to heirs that could not restore |
 | [1302](1302-newcomers-end-a-job-without-checkpoints.md) | New hosts could outvote a job that has no `Checkpoints` (a limit) |
-| [1303](1303-leave-trusts-untried-heirs.md) | Leavers hand the state to newcomers that may not fit |
+| [1303](1303-leave-trusts-untried-heirs.md) | Leavers hand the state to newcomers that may not fit (open) |
 | [1420](1420-dropped-process-gets-no-advice.md) | A process that was dropped for a shortage did not say what to do |
 | [1421](1421-pipeline-passes-for-a-circle.md) | A pipeline of three mailboxes overflowed |
 | [1422](1422-queue-for-a-hall-passes-for-a-circle.md) | A queue for a hall passed for a circle |

@@ -68,6 +68,7 @@ if(TARGET relay_python)
     add_known_bug(${number} ${name} ${CMAKE_CURRENT_SOURCE_DIR}/launcher/${name}.sh
       ${Python_EXECUTABLE})
   endfunction()
+  add_known_bug_with_python(1303 leave_trusts_unfit_heirs)
   add_known_bug_with_python(1106 late_kill_fails_the_job)
   add_known_bug_with_python(1107 inner_recovery_resets_the_limit)
 endif()
