@@ -184,7 +184,11 @@ void add_count_command(CLI::App& app, Settings& settings) {
                 "Keep the counters through a loss, at twice the memory")
       ->needs(updates);
   add_running_flags(command, settings);
-  command.callback([&settings] { refuse_impossible_dump(settings); });
+  command.callback([&settings] {
+    // The option of `unitigs` reads its variable for either command, and only a graph goes there.
+    settings.checkpoint_directory.clear();
+    refuse_impossible_dump(settings);
+  });
 }
 
 /// `given` is the word of --format, or empty.

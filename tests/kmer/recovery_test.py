@@ -107,6 +107,13 @@ class Checkpoints(RecoveryTest):
         self.assertIn("without counting the reads again", self.succeed(demanding).stderr)
         self.assert_same(self.take_output(), self.expected)
 
+    def test_a_resumable_count_leaves_the_launchers_directory_alone(self):
+        self.write("in.fa", fasta(["AAAAA"]))
+        self.succeed([*launcher(2), "--checkpoint-dir", "saved", KMER, "count", "--updates",
+                      "--resume", "-k", 3, "in.fa", "--dump", "dump"])
+        self.assertEqual(self.read("dump").split(), ["AAA", "3"])
+        self.assertEqual(self.files(), {"in.fa", "dump"})
+
     def test_reads_that_differ_only_in_the_middle_are_other_reads(self):
         flags = ["-o", "out.gfa", "--min-count", 1, "--checkpoint", temporary_folder(self)]
         for name, middle in (("genome.fa", "A"), ("copy.fa", "A"), ("masked.fa", "N")):
