@@ -41,6 +41,9 @@ With 8, and slow rounds after the verdict, it takes 4,165. A sample is enough, s
 | A pause limit of 8 s struck after 12 to 13 s, with no cut at all | A paused peer with a full socket is late for a moment. The search made the thirds ping it, which filled their sockets too, and each new route restarted the pause's clock | No third is sought while the direct path only lacks room |
 | An end woke from a pause, its only third died 2 ms later, and it gave the other end up at once | It had never asked that third | A message that a third has passed on counts as its word, until it says otherwise |
 
+Real processes then showed a third case. On a path that garbles every packet's data, calls are taken and probes answered, so the peer looked paused and no third was asked. When the only third died, the ends gave each other up within a second.
+A call whose data is not taken now counts as trouble. That fault cost the job in 2 runs of 2 before, and in none of 2 since.
+
 ## Farewells
 
 A host may leave before it has noticed that a path is dead. So a third keeps each farewell, and hands it to whoever asks about the leaver. It also goes on serving one that has said farewell.

@@ -107,3 +107,6 @@ a cut in both directions which began at 28 s, and that one has to be outlasted. 
 
 Of 90,000 seeds of `faults-beside-a-paused-majority` at 30 s, unsigned, 12 were late, and three of those were traced. In 129689 and 128478 a launcher is killed while it is paused, and is named only a timeout later.
 Probably its full sockets end in resets, which show no death. In 100686 a paused agent's connections are reset. No fix was tried.
+
+**An agent whose connections are reset without end** has doubts for as long as that lasts, and a ruling waits for it. With resets every 150 ms on one of eight hosts, another's cut was told after 11.6 s at a timeout of 4 s, in one run of two.
+That was so before detours as well. No fix was tried.

@@ -116,6 +116,23 @@ TEST_F(Detours, APeerIsNotLateWhileAThirdReachesItAndIsToldOnlyOnThatThirdsWord)
   EXPECT_TRUE(status().is_told);
 }
 
+TEST_F(Detours, APathThatTakesCallsAndNoDataGetsARouteBeforeItsTimeout) {
+  sightings = {{third, {peer}}, {fourth, {peer}}};
+  is_path_dead = true;
+  mesh.send(peer, report(1), now);
+  // Its probes are answered, and its calls taken, as a paused peer's would be.
+  for (const Time end = now + timeout * 3 / 4; now < end; now += 10ms) {
+    if (now >= end - timeout / 4) sightings[third] = reached();
+    in[peer]->answered_at = now;
+    for (Line& call : network.calls_to(peer)) {
+      if (call.state == Connection::State::connecting) call.state = Connection::State::greeting;
+      call.carries_data = false;
+    }
+    step();
+  }
+  EXPECT_FALSE(out[third]->all<RelayRequest>().empty());
+}
+
 TEST_F(Detours, EverythingIsRepeatedOnEachNewRoute) {
   sightings = {{third, reached()}, {fourth, {peer}}};
   is_path_dead = true;
