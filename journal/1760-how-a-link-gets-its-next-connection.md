@@ -30,6 +30,9 @@ The control thread has a `LinkKeeper` for each link, and the two threads share a
   ledger before it acts on it, as it would a `done`, so all still agree on the outcome.
 - **The first race let the winner end all other attempts.** On a path that passes handshakes and drops Hellos, a fresh direct attempt always won,
   and no detour ever stood. Nor was the peer reported, since no third had failed. A bad path's attempts now spare the detours.
+- **A path that loses only large packets took calls, so links kept going back to it.** The outside check saw stalls of 5 to 6 s, again and again.
+  Now a direct Hello fills a packet while a third may help, and a detour is left only once a full packet has come back by the direct path.
+- **Each idle link found a dead path for itself,** at 2 s apiece. Now a process moves all its links to that host, and remembers the host through a regroup.
 - **The check that tells a circle of handlers from a pause** looked only at sockets with unanswered bytes. A link without a
   connection has none, and neither has one behind a paused third. It now asks the keepers too.
 
@@ -45,9 +48,10 @@ The last column is from earlier runs of the same job, before links could resume.
 | A reset every 5 s | 17.4, 17.0 | 0 | The job ended |
 | One silent connection | 17.9 | 1.4 | 62 s idle |
 | One dead path | 19.8, 20.5 | 1.6, 2.2 | 30 s idle, and a host lost |
-| Three dead paths | 22.2 | 2.3 | The commit lost |
+| Three dead paths | 22.2, 21.6 | 2.3, 2.7 | The commit lost |
 | One host with four dead paths, from the start | 23.0 | 0 | Not measured |
-| A cut of one host for 5.1 s | 22.3, 22.1 | 5.3, 5.1 | Up to 5 s more |
+| A path that loses large packets | 19.9 | 2.6 | Not measured |
+| A cut of one host for 5.1 s | 22.3, 22.1, 21.4 | 5.3, 5.1, 4.6 | Up to 5 s more |
 
 A third's link carries the detour both in and out, which is why a dead path costs more than its idle time.
 
