@@ -28,7 +28,7 @@ It takes the detector's own verdict, a timeout in which no third has reached the
 
 A third tells the age of the peer's last answer, and not a verdict, and only its own kernel's word moves that clock. If hearsay did, two thirds would keep a dead host alive for each other (`tests/model/naming.pml`).
 
-**Paused thirds.** An agent can't tell a dead peer beside a paused third from a live one that only that third reaches. If any running third denies it, the peer is given up as soon as before, unless it is known to live. If all that could be asked are paused, the agent waits.
+**Paused thirds.** An agent can't tell a dead peer beside a paused third from a live one that only that third reaches. If any running third denies it, the peer is given up as soon as before, unless it is known to live. If all that could be asked are paused, the agent waits, and so it does if those that run are no quorum ([bug 1771](bugs/1771-only-a-paused-host-reaches-it.md)).
 That has a price: a minority of one running host and some paused ones now gets its news when one of them wakes, or passes the pause limit. The other choice names a healthy host whenever a path dies beside a pause in a job of three.
 
 **How many are asked.** With 16 in a round, and rounds that went on quickly after the verdict, one silent host among 100 cost 6,756 messages from the alarm to the regroup. The simulator allows 5,000, and without detours it took 2,508.
@@ -40,6 +40,7 @@ With 8, and slow rounds after the verdict, it takes 4,165. A sample is enough, s
 |---|---|---|
 | A pause limit of 8 s struck after 12 to 13 s, with no cut at all | A paused peer with a full socket is late for a moment. The search made the thirds ping it, which filled their sockets too, and each new route restarted the pause's clock | No third is sought while the direct path only lacks room |
 | An end woke from a pause, its only third died 2 ms later, and it gave the other end up at once | It had never asked that third | A message that a third has passed on counts as its word, until it says otherwise |
+| A newcomer behind a one-way firewall was never admitted | Its own calls got through, so it sought no third, and it counted that peer as not connected | A peer that sends by a third, and has no connection here, gets a route too |
 
 Real processes then showed a third case. On a path that garbles every packet's data, calls are taken and probes answered, so the peer looked paused and no third was asked. When the only third died, the ends gave each other up within a second.
 A call whose data is not taken now counts as trouble. That fault cost the job in 2 runs of 2 before, and in none of 2 since.

@@ -488,3 +488,4 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1700](1700-leaver-gave-up-after-five-faults.md) | A leaver gave up its hand-over after five faults |
 | [1701](1701-one-process-held-a-nodes-copies.md) | On unequal nodes, one process held most of its node's copies |
 | [1721](1721-refused-memory-crashes-recovery.md) | A refusal of memory came out of `run_with_recovery` as an exception |
+| [1771](1771-only-a-paused-host-reaches-it.md) | A host that only paused hosts reach is named (open) |

@@ -12,7 +12,19 @@ AgentCore::AgentCore(Network& network, AgentAddress self, const Timeouts& timeou
     : mesh_(network, std::move(self), timeouts.timeout, limits),
       timeouts_(timeouts),
       most_to_broadcast_(limits.most_to_broadcast),
-      queues_(context_, std::move(is_queue_full)) {}
+      queues_(context_, std::move(is_queue_full)) {
+  mesh_.set_quorum_rule([this](const std::vector<AgentId>& out) { return is_quorum_without(out); });
+}
+
+bool AgentCore::is_quorum_without(const std::vector<AgentId>& out) const {
+  if (!membership_) return false;
+  const Findings& known = membership_->known();
+  AgentSet rest = electorate().everyone() - known.written_off();
+  for (const AgentId id : out) {
+    if (const std::optional<int> agent = electorate().number_of(id)) rest.erase(*agent);
+  }
+  return known.is_quorum(rest);
+}
 
 void AgentCore::connect_to(const std::vector<AgentAddress>& agents, Time now) {
   for (const AgentAddress& agent : agents) {

@@ -88,6 +88,7 @@ class AgentCore {
  private:
   const Electorate& electorate() const { return context_.electorate(); }
 
+  bool is_quorum_without(const std::vector<AgentId>& out) const;
   void take_order(const LocalProcess& process, const Order& order, Time now);
   void hear_of_a_link(Rank rank, const FromProcess& message, Time now);
   void report_dead_link(Rank rank, const DeadLink& link);

@@ -76,6 +76,10 @@ class Mesh {
   /// Whether its kernel has taken questions from that time on, and the peer has let them lie. To
   /// ask this is to have it found out.
   bool is_paused(AgentId peer, Time since, Time now);
+  /// No peer is given up ahead of paused members without whom nothing could be decided.
+  void set_quorum_rule(detour::Search::IsQuorumWithout rule) {
+    detours_.set_quorum_rule(std::move(rule));
+  }
   /// From now on a dead path counts, whoever could bridge it. This agent still serves as a third.
   void stop_detours() { detours_.stop(); }
   /// In this generation, no verdict waits for that member to wake and bridge a path.

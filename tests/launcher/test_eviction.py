@@ -46,14 +46,14 @@ class Evict(GatedTest):
         self.release()
         self.assert_ends(2, failing=[1])
 
-    def assert_refused(self, hosts, why):
-        result = self.give_order("evict", hosts)
+    def assert_refused(self, hosts, why, force=True):
+        result = self.give_order("evict", hosts, force=force)
         self.assertEqual(result.returncode, 1, result)
         self.assertIn(why, result.stderr)
 
     def test_a_host_that_answers_stays_and_the_job_does_not_regroup(self):
         self.start_job(4)
-        self.assert_refused([2], "Use `relay drain`")
+        self.assert_refused([2], "Use `relay drain`", force=False)
         self.release()
         self.assert_ends(8)
         self.assertEqual(self.numbers_after("restored"), [(0, 8)])

@@ -121,7 +121,7 @@ class DelayChecker {
     for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
       due = std::max(due, troubles_.end_of_wait_for_a_third(agent, time));
       for (int other = 0; other < agent; ++other) {
-        for (const Interval& outage : troubles_.outages_between(agent, other)) {
+        for (const Interval& outage : troubles_.gaps_between(agent, other)) {
           if (outage.start <= time && outage.start > stage_.paths.cuts().front().start)
             due = std::max(due, outage.start + timeout + time_to_tell_a_cut - news_of_a_crash);
         }

@@ -245,7 +245,7 @@ Time Troubles::end_of_wait_for_a_third(int agent, Time time) const {
 }
 
 std::vector<Interval> Troubles::outages_between(int agent, int other) const {
-  std::vector<Interval> outages = without_the_bridged(direct_outages(agent, other), agent, other);
+  std::vector<Interval> outages = gaps_between(agent, other);
   std::erase_if(outages, [&](const Interval& outage) {
     return outage.end <=
                outage.start + std::min(stage_.scenario.longest_harmless_cut, shortened_cut()) ||

@@ -41,6 +41,10 @@ class Troubles {
   /// The times in which two agents' connections were down, and no third that ran could bridge them,
   /// unless that was well within the timeout.
   std::vector<Interval> outages_between(int agent, int other) const;
+  /// The same, however short.
+  std::vector<Interval> gaps_between(int agent, int other) const {
+    return without_the_bridged(direct_outages(agent, other), agent, other);
+  }
   /// If by then that agent had a dead path, and all whom it could ask about it were paused: when
   /// the first of them woke or died. Otherwise dawn.
   Time end_of_wait_for_a_third(int agent, Time time) const;

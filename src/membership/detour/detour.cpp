@@ -8,13 +8,6 @@ namespace {
 /// A first call, or the one after a reset, has opened by then.
 constexpr Duration time_to_call_again = 200ms;
 
-/// A paused peer that has no room is late for a moment, and would have none for a third either.
-bool calls_for_a_third(const PeerStatus& direct) {
-  return !is_sound(direct) &&
-         (!direct.is_connected || direct.has_lost_a_write || direct.may_take_no_data ||
-          direct.is_held_up || direct.is_unreachable());
-}
-
 /// The route works, so the peer is neither late nor unreachable.
 PeerStatus better_of(const PeerStatus& direct, PeerStatus routed) {
   routed.answered_at = std::max(routed.answered_at, direct.answered_at);
@@ -26,6 +19,18 @@ PeerStatus better_of(const PeerStatus& direct, PeerStatus routed) {
 
 }  // namespace
 
+/// A paused peer that has no room is late for a moment, and would have none for a third either.
+bool Detour::calls_for_a_third(const PeerStatus& direct) const {
+  return is_troubled(direct) &&
+         (!direct.is_connected || direct.has_lost_a_write || direct.may_take_no_data ||
+          direct.is_held_up || direct.is_unreachable());
+}
+
+void Detour::note_parcel(AgentId third, Time now) {
+  worked_at_[third] = troubled_at_ = now;
+  has_had_parcel_ = true;
+}
+
 void Detour::send(const wire::Bytes& message, Time now) {
   if (route_) route_->send(message, now);
   status_.is_told = false;
@@ -33,17 +38,12 @@ void Detour::send(const wire::Bytes& message, Time now) {
 
 bool Detour::hear(AgentId third, const Sighting& sighting, Time asked_at, DirectPaths& paths,
                   Search& search, Time now) {
-  const Time in_time_until =
-      asked_at + std::max(paths.patience_with(third), paths.context.timing.timeout / 4);
+  const Time in_time_until = paths.in_time_until(third, asked_at);
   const Time seen_at = std::min(now, in_time_until);
   if (sighting.worked_ms_ago) worked_at_[third] = seen_at - *sighting.worked_ms_ago * 1ms;
   if (sighting.detoured_ms_ago)
     alive_at_ = std::max(alive_at_, std::optional{seen_at - *sighting.detoured_ms_ago * 1ms});
-  if (sighting.is_unsure || now > in_time_until) {
-    search.suggest(third);
-    search.hurry();
-    return false;
-  }
+  if (sighting.is_unsure || now > in_time_until) return false;
   answered_for_ = std::max(answered_for_, asked_at);
   if (route_ || !is_wanted_ || !sighting.is_sound) return false;
   // The third may not have noticed yet that the peer has died.
@@ -66,8 +66,8 @@ bool Detour::review(const PeerStatus& direct, DirectPaths& paths, Search& search
     is_wanted_ = true;
     search.hurry();
   }
-  if (!is_sound(direct)) troubled_at_ = now;
-  if (is_sound(direct)) lost_at_ = now;
+  if (is_troubled(direct)) troubled_at_ = now;
+  if (!is_troubled(direct)) lost_at_ = now;
 
   const Time due = timeout_ends_at(paths.context.timing.timeout, search, now);
   const bool was_due = is_due_;
@@ -95,7 +95,8 @@ void Detour::weigh_last_round(const DirectPaths& paths, Search& search, Time now
     is_ruled_out_ = true;
   } else if (last_round_ != never && search.is_round_over(last_round_, now)) {
     // No pause limit runs for a leaver, and it names nobody.
-    is_ruled_out_ = answered_for_ >= last_round_ || paths.context.is_leaving;
+    is_ruled_out_ =
+        (answered_for_ >= last_round_ && !search.needs_the_mute(now)) || paths.context.is_leaving;
     last_round_ = never;
   }
 }
@@ -107,20 +108,20 @@ void Detour::judge(const PeerStatus& direct, DirectPaths& paths, Search& search,
   if (route_) {
     const PeerStatus routed = route_->status(paths.peers.at(route_->third()).status());
     answered_at_ = std::max(answered_at_, std::optional{routed.answered_at});
-    if (!is_sound(direct) || !direct.is_told) status_ = better_of(direct, routed);
+    if (is_troubled(direct) || !direct.is_told) status_ = better_of(direct, routed);
   }
   status_.answered_at = std::max(status_.answered_at, answered_at_.value_or(Time{}));
   if (!is_ruled_out_) status_.unreachable.reset();
   // The job is ending, and the hosts that bridged this path have left. They had its farewell, or
   // nothing could bring it now.
-  if (paths.context.is_leaving && answered_at_ && !route_ && !is_sound(direct) &&
+  if (paths.context.is_leaving && answered_at_ && !route_ && is_troubled(direct) &&
       !search.has_possible_third(peer_))
     status_.is_told = true;
 }
 
 bool Detour::is_needless(const PeerStatus& direct, const detector::Timing& timing, Time now) const {
   if (direct.is_gone) return true;
-  if (!is_sound(direct) || direct.answered_at < answered_at_) return false;
+  if (is_troubled(direct) || direct.answered_at < answered_at_) return false;
   // A bad path may seem sound for a moment, such as after each new call or a pause of this agent.
   return worked_at_.empty() ||
          (now >= troubled_at_ + timing.keepalive && (!route_ || direct.is_told));

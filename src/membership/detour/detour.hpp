@@ -4,7 +4,8 @@
 // That takes the detector's own verdict, a timeout in which no third has reached the peer, and then
 // one more round of questions. It is put off while only paused hosts could tell otherwise:
 //
-// - no possible third has answered that round, or
+// - no possible third has answered that round,
+// - nothing could be decided without the mute ones anyway, or
 // - some third is mute, and another has reached the peer within the timeout, by a detour of its
 // own.
 #pragma once
@@ -30,7 +31,7 @@ class Detour {
   bool hear(AgentId third, const Sighting& sighting, Time asked_at, DirectPaths& paths,
             Search& search, Time now);
   /// That third has passed a message of the peer's on. It may be gone before it can be asked.
-  void note_parcel(AgentId third, Time now) { worked_at_[third] = troubled_at_ = now; }
+  void note_parcel(AgentId third, Time now);
   void open(Route route) { route_ = std::move(route); }
 
   /// Drops a route that has failed. Returns whether the search is to look for another.
@@ -44,6 +45,11 @@ class Detour {
   bool is_needless(const PeerStatus& direct, const detector::Timing& timing, Time now) const;
 
  private:
+  /// A peer that sends by a third and has no connection of its own here can't make one.
+  bool is_troubled(const PeerStatus& direct) const {
+    return !is_sound(direct) || (has_had_parcel_ && !direct.is_connected);
+  }
+  bool calls_for_a_third(const PeerStatus& direct) const;
   /// When the timeout is over, as far as thirds are concerned.
   Time timeout_ends_at(Duration timeout, const Search& search, Time now) const;
   void weigh_last_round(const DirectPaths& paths, Search& search, Time now);
@@ -55,6 +61,7 @@ class Detour {
   Time troubled_at_;
   Time lost_at_;
   bool is_wanted_ = false;
+  bool has_had_parcel_ = false;
   std::optional<Time> answered_at_;
 
   /// When each third's path to the peer last worked, by its latest word.

@@ -109,8 +109,9 @@ void Detours::deliver(AgentId from, PeerMessage message, Time now) {
 }
 
 void Detours::hear(AgentId third, const Sightings& answer, Time now) {
-  search_.note_answer(third);
   const Time asked = asked_at(answer.asked_ticks, now);
+  search_.note_answer(third, now <= paths_.in_time_until(third, asked) &&
+                                 std::ranges::none_of(answer.sightings, &Sighting::is_unsure));
   for (const Sighting& sighting : answer.sightings) {
     const auto found = detours_.find(sighting.peer);
     if (found == detours_.end() || sighting.peer == third) continue;

@@ -34,6 +34,7 @@ class Detours {
   void note_own_pause(Time now) { third_.note_own_pause(now); }
   void note_new_members() { search_.note_new_members(); }
   void write_off(AgentId third) { search_.write_off(third); }
+  void set_quorum_rule(Search::IsQuorumWithout rule) { search_.set_quorum_rule(std::move(rule)); }
   void stop() { is_stopped_ = true; }
   void forget(AgentId peer);
 

@@ -31,6 +31,10 @@ struct DirectPaths {
     const detector::Peer* const peer = find(third);
     return on_a_fast_network + 3 * (peer != nullptr ? peer->status().latency : 0s);
   }
+  /// A later answer may have lain somewhere, and tells little of the present.
+  Time in_time_until(AgentId third, Time asked_at) {
+    return asked_at + std::max(patience_with(third), context.timing.timeout / 4);
+  }
 };
 
 /// Messages get through in both directions, or would if the peer were not paused.

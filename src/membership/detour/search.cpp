@@ -23,7 +23,9 @@ void Search::slow_down() {
 }
 
 bool Search::step(const std::vector<AgentId>& wanted, bool full, Time now) {
+  wanted_ = wanted;
   if (wanted.empty()) {
+    woken_.clear();
     suggested_.clear();
     return false;
   }
@@ -62,15 +64,26 @@ bool Search::ask(AgentId third, const std::vector<AgentId>& wanted, Time now) {
   return true;
 }
 
+void Search::note_answer(AgentId third, bool is_of_use) {
+  if (!is_of_use) return ask_again(third);
+  unanswered_.erase(third);
+  woken_.erase(third);
+}
+
 void Search::note_loss(AgentId third) {
-  if (unanswered_.erase(third) > 0) hurry();
+  if (unanswered_.contains(third)) ask_again(third);
 }
 
 void Search::note_word_from(AgentId third, Time now) {
   const auto found = unanswered_.find(third);
-  if (found == unanswered_.end() || now < found->second.asked_at + paths_.patience_with(third))
-    return;
-  unanswered_.erase(found);
+  if (found != unanswered_.end() && now >= found->second.asked_at + paths_.patience_with(third))
+    ask_again(third);
+}
+
+void Search::ask_again(AgentId third) {
+  unanswered_.erase(third);
+  woken_.insert(third);
+  suggest(third);
   hurry();
 }
 
@@ -97,15 +110,29 @@ bool Search::has_possible_third(AgentId peer) const {
   return false;
 }
 
+std::vector<AgentId> Search::mute_thirds(Time now) const {
+  std::vector<AgentId> mute{woken_.begin(), woken_.end()};
+  for (const auto& [third, question] : unanswered_) {
+    if (now >= question.first_asked_at + paths_.patience_with(third)) mute.push_back(third);
+  }
+  return mute;
+}
+
 bool Search::has_mute_third(AgentId peer, Time now) const {
-  return std::ranges::any_of(unanswered_, [&](const auto& entry) {
-    return is_possible_third(entry.first, peer) &&
-           now >= entry.second.first_asked_at + paths_.patience_with(entry.first);
-  });
+  return std::ranges::any_of(mute_thirds(now),
+                             [&](AgentId third) { return is_possible_third(third, peer); });
+}
+
+bool Search::needs_the_mute(Time now) const {
+  std::vector<AgentId> out = mute_thirds(now);
+  if (out.empty() || !is_quorum_without_ || !is_quorum_without_(wanted_)) return false;
+  out.insert(out.end(), wanted_.begin(), wanted_.end());
+  return !is_quorum_without_(out);
 }
 
 void Search::note_new_members() {
   written_off_.clear();
+  std::erase_if(woken_, [&](AgentId third) { return !paths_.members->number_of(third); });
   std::erase_if(unanswered_,
                 [&](const auto& entry) { return !paths_.members->number_of(entry.first); });
   hurry();

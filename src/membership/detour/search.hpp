@@ -5,6 +5,7 @@
 // message shows the other end the way.
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "membership/detour/direct_paths.hpp"
@@ -13,9 +14,13 @@ namespace relay::detour {
 
 class Search {
  public:
+  /// Whether the members could decide anything without those.
+  using IsQuorumWithout = std::function<bool(const std::vector<AgentId>&)>;
+
   /// `paths` must outlive this. A round asks up to `most_thirds`.
   Search(DirectPaths& paths, int most_thirds) : paths_(paths), most_thirds_(most_thirds) {}
 
+  void set_quorum_rule(IsQuorumWithout rule) { is_quorum_without_ = std::move(rule); }
   /// The next round is soon, and those after it ever further apart.
   void hurry();
   void slow_down();
@@ -24,7 +29,8 @@ class Search {
   /// Returns whether a round has begun. A `full` one asks as many as it may.
   bool step(const std::vector<AgentId>& wanted, bool full, Time now);
 
-  void note_answer(AgentId third) { unanswered_.erase(third); }
+  /// One that is late or unsure leaves the third mute, and it is asked again.
+  void note_answer(AgentId third, bool is_of_use);
   /// The connection to that third is new, or has room again, so the question may have been lost.
   void note_loss(AgentId third);
   /// That third runs, and its answer or the question may have been lost.
@@ -36,7 +42,9 @@ class Search {
   bool has_possible_third(AgentId peer) const;
   /// And has let a question lie.
   bool has_mute_third(AgentId peer, Time now) const;
-  /// It is no longer a reason for either of those.
+  /// This side is a quorum only with such thirds, so to wait for them costs next to nothing.
+  bool needs_the_mute(Time now) const;
+  /// It is no longer a reason for any of those.
   void write_off(AgentId third) { written_off_.insert(third); }
   void note_new_members();
 
@@ -47,11 +55,17 @@ class Search {
   };
 
   bool is_possible_third(AgentId third, AgentId peer) const;
+  std::vector<AgentId> mute_thirds(Time now) const;
+  void ask_again(AgentId third);
   bool ask(AgentId third, const std::vector<AgentId>& wanted, Time now);
 
   DirectPaths& paths_;
   int most_thirds_;
   std::map<AgentId, Question> unanswered_;
+  /// They have spoken since they let a question lie, and have yet to answer a new one.
+  std::set<AgentId> woken_;
+  std::vector<AgentId> wanted_;
+  IsQuorumWithout is_quorum_without_;
   std::set<AgentId> suggested_;
   std::set<AgentId> written_off_;
   /// Since hurry().

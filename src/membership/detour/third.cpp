@@ -59,7 +59,7 @@ Sighting Third::sight(AgentId id, const wire::Bytes& ping, Time now) {
   const PeerStatus& status = peer->status();
   return {.peer = id,
           .is_sound = is_sound(status) && status.worked_at,
-          .is_unsure = status.answered_at < woken_at_ &&
+          .is_unsure = !status.is_unreachable() && status.answered_at < woken_at_ &&
                        now < woken_at_ + detector::time_to_call + 3 * status.latency,
           .detoured_ms_ago = age_of(detoured_at_(id), now),
           .is_connected = status.is_connected,

@@ -133,7 +133,9 @@ TEST_F(AgentThatCanRecover, TakesBackAnEvictionThatTheRulingLeavesNoRoomFor) {
 TEST_F(AgentThatCanRecover, DoesNotActOnAnOrderThatHasExpiredDuringItsPause) {
   const Time received_at = now - Order::life_of_an_eviction;
   core.hear(process,
-            Order{.to_evict = {id_of(4)}, .received_ticks = received_at.time_since_epoch().count()},
+            Order{.to_evict = {id_of(4)},
+                  .is_forced = true,
+                  .received_ticks = received_at.time_since_epoch().count()},
             now);
   run_for(100ms);
   EXPECT_THAT(reply().objection, testing::HasSubstr("expired"));

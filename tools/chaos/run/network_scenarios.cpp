@@ -130,6 +130,17 @@ void kill_a_link_beside_a_paused_third(Trial& trial) {
   trial.expect_no_failure();
 }
 
+/// The two that run are no quorum, so they must hear the third before they name node 0.
+void kill_two_links_beside_a_paused_third(Trial& trial) {
+  start_under_load(trial);
+  trial.stop_agents({1});
+  trial.cut({0}, {2, 3});
+  sleep_for(3 * trial.timeout());
+  trial.resume_agents({1});
+  sleep_for(2 * trial.timeout());
+  trial.expect_no_failure();
+}
+
 void cut_briefly(Trial& trial, Seconds duration) {
   trial.cut({3}, {0, 1, 2});
   sleep_for(duration);
@@ -262,6 +273,7 @@ std::vector<Scenario> network_scenarios() {
       {"dead-link-one-way", loaded, kill_one_link(/*both_ways=*/false)},
       {"dead-link-without-a-third", loaded, kill_a_link_without_a_third},
       {"dead-link-beside-paused-third", with_nodes({3, 3, 3}), kill_a_link_beside_a_paused_third},
+      {"dead-links-beside-paused-third", loaded, kill_two_links_beside_a_paused_third},
       {"cut-heals-in-time", patient, heal_well_within_timeout},
       {"cut-heals-just-too-late", loaded, heal_as_it_is_settled},
       {"cut-heals-after-verdict", loaded, heal_after_timeout},
