@@ -458,7 +458,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1300](1300-starved-majority-aborts.md) | A job was aborted if most of its processes lacked memory or descriptors |
 | [1301](1301-sigterm-trusts-untried-heirs.md) | Hosts with notice left the job to heirs that could not restore |
 | [1302](1302-newcomers-end-a-job-without-checkpoints.md) | New hosts could outvote a job that has no `Checkpoints` (a limit) |
-| [1303](1303-leave-trusts-untried-heirs.md) | Leavers hand the state to newcomers that may not fit |
+| [1303](1303-leave-trusts-untried-heirs.md) | Leavers hand the state to newcomers that may not fit (open) |
 | [1420](1420-dropped-process-gets-no-advice.md) | A process that was dropped for a shortage did not say what to do |
 | [1421](1421-pipeline-passes-for-a-circle.md) | A pipeline of three mailboxes overflowed |
 | [1422](1422-queue-for-a-hall-passes-for-a-circle.md) | A queue for a hall passed for a circle |
@@ -489,3 +489,4 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1701](1701-one-process-held-a-nodes-copies.md) | On unequal nodes, one process held most of its node's copies |
 | [1702](1702-a-slice-writes-through-a-reference.md) | A loss doubles what a slice writes through an older reference (open) |
 | [1721](1721-refused-memory-crashes-recovery.md) | A refusal of memory came out of `run_with_recovery` as an exception |
+| [1771](1771-only-a-paused-host-reaches-it.md) | A host that only paused hosts reach is named (open) |
