@@ -14,7 +14,7 @@ constexpr double least_busy = 0.5;
 constexpr double busier_by = 2;
 /// It gives its processes at most this much of the usual time.
 constexpr double most_served = 1.0 / 3;
-/// The same for a slow link. Of three hosts, the others have half their paths through it.
+/// The same for a slow link.
 constexpr double least_in_transit = 0.75;
 constexpr double longer_in_transit_by = 1.5;
 /// With more than so many times the usual deliveries or pushes, a host is hot and not slow.
@@ -83,18 +83,35 @@ Figures usual_among(const std::map<AgentId, Figures>& hosts) {
           .pushes_ever = median(&Figures::pushes_ever, true)};
 }
 
+/// Of three hosts, the others have half their paths through a slow one. On the rest, the last word
+/// of each burst waits for a delayed acknowledgement, which counts as time in transit too.
+double usual_transit_without(AgentId suspect, std::map<AgentId, Pace> paces) {
+  paces.erase(suspect);
+  for (auto& [agent, pace] : paces)
+    std::erase_if(pace.paths, [&](const Pace::Path& path) { return path.to == suspect; });
+  return usual_among(figures_of(paces)).in_transit;
+}
+
 }  // namespace
 
 std::vector<SlowHost> find_slow_hosts(const std::map<AgentId, Pace>& paces) {
   if (paces.size() < 2) return {};
   const std::map<AgentId, Figures> hosts = figures_of(paces);
-  const Figures usual = usual_among(hosts);
+  Figures usual = usual_among(hosts);
+  const auto& [slowest, figures] = *std::ranges::max_element(
+      hosts, {}, [](const auto& entry) { return entry.second.in_transit; });
+  const double usual_transit = usual.in_transit;
+  const double transit_beside_the_slowest =
+      hosts.size() > 2 && figures.in_transit >= least_in_transit
+          ? usual_transit_without(slowest, paces)
+          : usual_transit;
   std::vector<SlowHost> slow;
   for (const auto& [agent, host] : hosts) {
     // One that is behind still has deliveries when the others have had theirs.
     if (host.deliveries == 0 ||
         host.deliveries > most_work * std::max(usual.deliveries, usual.deliveries_ever))
       continue;
+    usual.in_transit = agent == slowest ? transit_beside_the_slowest : usual_transit;
     if (host.busy >= std::max(least_busy, busier_by * usual.busy) &&
         host.served <= most_served * usual.served) {
       slow.push_back(

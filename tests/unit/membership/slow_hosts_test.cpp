@@ -27,6 +27,19 @@ TEST(SlowHosts, TheOnlySenderIsNotNamedForItsBusyLink) {
   EXPECT_EQ(find_slow_hosts(paces).size(), 1U);
 }
 
+TEST(SlowHosts, ASlowLinkIsComparedWithThePathsThatDoNotCrossIt) {
+  std::map<AgentId, Pace> paces{{1, easy_pace()}, {2, easy_pace()}, {3, easy_pace()}};
+  paces[1].paths = {{3, 700}, {2, 400}};
+  paces[2].paths = {{3, 700}, {1, 400}};
+  paces[3].paths = {busy_path_to(1), busy_path_to(2)};
+  const std::vector<SlowHost> slow = find_slow_hosts(paces);
+  ASSERT_EQ(slow.size(), 1U);
+  EXPECT_EQ(slow.front().agent, 3U);
+  paces[1].paths = {{3, 700}, {2, 700}};
+  paces[2].paths = {{3, 700}, {1, 700}};
+  EXPECT_TRUE(find_slow_hosts(paces).empty());
+}
+
 TEST_F(AgentAmongPeers, SlowHostsAndThoseWithNoticeTogetherLeaveHalfOfTheProcesses) {
   Pace slow = easy_pace();
   slow.busy_us = slow.elapsed_us;
