@@ -28,6 +28,7 @@ The control thread has a `LinkKeeper` for each link, and the two threads share a
   the old connection, and never call Relay again. So once the link to its parent has had any trouble, a child whose vote has waited
   0.25 s asks for the parent's ledger: from its control thread, or from its agent if the process is paused. It enters the answer in its own
   ledger before it acts on it, as it would a `done`, so all still agree on the outcome.
+  Without any trouble it asks the agent after 2 s, since a path that drops only packets with data still answers its keepalives.
 - **The first race let the winner end all other attempts.** On a path that passes handshakes and drops Hellos, a fresh direct attempt always won,
   and no detour ever stood. Nor was the peer reported, since no third had failed. A bad path's attempts now spare the detours.
 - **A path that loses only large packets took calls, so links kept going back to it.** The outside check saw stalls of 5 to 6 s, again and again.

@@ -220,14 +220,16 @@ void LinkBroker::continue_keeping(Time now) {
     const auto& [conveyor, id] = entry.first;
     LinkKeeper& keeper = entry.second;
     if (keeper.is_abandoned()) {
-      done_queries_.erase(conveyor);
+      if (keeper.leads_to_parent()) done_queries_.erase(conveyor);
       return true;
     }
     keeper.step(now);
-    if (keeper.may_miss_done()) {
-      done_queries_.try_emplace(conveyor, switchboard_, generation_, context_.for_agent, conveyor,
-                                id.peer);
-    }
+    if (!keeper.leads_to_parent()) return false;
+    const auto query =
+        done_queries_
+            .try_emplace(conveyor, switchboard_, generation_, context_.for_agent, conveyor, id.peer)
+            .first;
+    if (keeper.has_had_trouble()) query->second.note_trouble();
     return false;
   });
   for (auto& [conveyor, query] : done_queries_) query.step(now);

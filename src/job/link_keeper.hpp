@@ -47,8 +47,8 @@ class LinkKeeper {
   std::unique_ptr<Redialer> make_redialer() { return RedialBox::redialer_of(box_); }
   bool is_abandoned() const { return box_->is_abandoned(); }
   bool is_on_detour() const { return route_.is_detour; }
-  /// Whether it leads to the parent in the tree, and a `done` on it may have gone astray.
-  bool may_miss_done() const { return leads_to_parent() && has_had_trouble_; }
+  bool leads_to_parent() const;
+  bool has_had_trouble() const { return has_had_trouble_; }
   /// The last time at which nothing that is known here held the link up.
   Time was_free_at(Time now) const;
 
@@ -65,7 +65,6 @@ class LinkKeeper {
     auto operator<=>(const Number&) const = default;
   };
 
-  bool leads_to_parent() const;
   bool wants_call(Time now);
   bool is_needed() const;
   void begin_call(Time now);

@@ -339,6 +339,14 @@ TEST_F(LinkKeeperTest, DoneArrivesFromAPausedParent) {
   EXPECT_TRUE(comes_true([&] { return is_child_done(); }));
 }
 
+TEST_F(LinkKeeperTest, DoneArrivesThoughTheLinkHasSeenNoTrouble) {
+  make_link();
+  finish_at_parent();
+  let_pass(3 * timeout);
+  EXPECT_TRUE(comes_true([&] { return is_child_done(); }));
+  EXPECT_EQ(child.taken, 0);
+}
+
 TEST_F(LinkKeeperTest, AnEpochThatTheParentHasNotFinishedIsNotDone) {
   make_link();
   ASSERT_TRUE(child.ledger().vote(0, 1));
