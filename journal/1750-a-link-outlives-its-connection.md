@@ -36,7 +36,22 @@ A child can learn `done` from its parent's ledger before the parent's own endgam
 
 A link takes about 1 KB more, and one in the tree 3 KB. At 256 x 16, rank 0 has 440 KiB of room for what is granted, where it had 458.
 
-CALM
+These are the times of a calm phase of `relay-bench`, over those of 08f545a7, run in turn on four cores. Other jobs used the same cores, so single runs varied by a fifth or more.
+
+| Processes and nodes | Pairs | Time (median) | Processor time |
+|---|---|---|---|
+| 16 on 8 hosts at 50 Mbit/s; 32 on 16 at 20 Mbit/s | 3; 2 | 1.00; 1.01 | |
+| 4 on 4 emulated nodes; 4 on 2 | 9 | 0.99; 0.97 | |
+| 16 on 4; 32 on 8; 64 on 16 | 9 | 1.02; 1.03; 0.90 | |
+| 16 on 16 | 21 | 0.98 | 1.02 |
+| 64 on 16, in three hops | 21 | 1.02 | 1.03 |
+| 128 on 32 | 21 | 1.06 | 1.04 |
+| 16 on 8, with a hot target | 9 | 0.99 | |
+| 4 on 4: empty epochs; epochs of 100 items; requests and replies | 9 | 1.03; 1.06; 0.91 | |
+| 16 on 8, epochs of 100 items | 21 | 1.09 | 1.08 |
+
+So long phases stay within about 5%, with 128 on 32 at the edge, and tiny epochs may not. Three early pairs gave 0.85 for both kinds of tiny epoch, which shows the noise.
+The cause was not traced. A guess is that each turn asks every link for news, in memory that has left the cache. It should be measured again on an idle machine.
 
 ## What failed
 
