@@ -40,3 +40,5 @@ and the second must be told. If the agents' packets are lost too, the other run 
 **Tests.** The first two of `cluster.stalls.Congestion` fail without the fix, and the third shows that a deaf link is still told. `known_bugs.163-congestion_breaks_a_link` now has others' traffic, and is expected to fail.
 
 **Since.** [A link now outlives its connection](../1750-a-link-outlives-its-connection.md), and the watches above are gone. A connection that starves is replaced, which `cluster.stalls.Congestion` shows. The case still fails, and now has a host named at once: no connection gets a block through for the timeout, just as on a path that drops large packets.
+
+**The wrong end.** The outside check saw a healthy host named twice: once when all of another's paths dropped large packets, and once when a sixth of its packets were damaged. By reading, the first link to be reported halts the job before that host's other links have had their timeout.
