@@ -125,6 +125,8 @@ bool Search::has_mute_third(AgentId peer, Time now) const {
 
 bool Search::needs_the_mute(Time now) const {
   std::vector<AgentId> out = mute_thirds(now);
+  // One that is itself behind a dead path will never answer.
+  std::erase_if(out, [&](AgentId third) { return !is_possible_third(third, /*peer=*/0); });
   if (out.empty() || !is_quorum_without_ || !is_quorum_without_(wanted_)) return false;
   out.insert(out.end(), wanted_.begin(), wanted_.end());
   return !is_quorum_without_(out);
