@@ -110,3 +110,6 @@ Probably its full sockets end in resets, which show no death. In 100686 a paused
 
 **An agent whose connections are reset without end** has doubts for as long as that lasts, and a ruling waits for it. With resets every 150 ms on one of eight hosts, another's cut was told after 11.6 s at a timeout of 4 s, in one run of two.
 That was so before detours as well. No fix was tried.
+
+**Waits for a paused third.** Of 33,000 fresh runs with detours, two were told up to 3.3 s later than the checker allows: seed 2569617572 of `--scale mixed`, and 2569617725 of `thirds-come-and-go`.
+By their traces, an agent waited for paused hosts that might have bridged a path. In the first the cut then healed, and in the second another third ran. The checker allows for neither, and was not changed.
