@@ -62,16 +62,20 @@ std::vector<bool> find_group(std::span<const int> node_of_rank, int home, std::s
 
 /// For a job with too few machines, so that it still outlives as many launchers as it has copies.
 void add_other_launchers(std::vector<Rank>& holders, std::span<const int> launcher_of, Rank origin,
-                         std::size_t copies) {
+                         std::size_t shard, std::size_t copies) {
   const auto size = static_cast<Rank>(launcher_of.size());
   if (size == 0) return;
-  // So the processes of one launcher choose different ones of the next.
-  const auto first_step = static_cast<Rank>(std::ranges::count(launcher_of, launcher_of[origin]));
-  for (Rank step = 0; step < size && holders.size() < copies; ++step) {
-    const Rank rank = (origin + first_step + step) % size;
+  const auto try_to_add = [&](std::uint64_t place) {
+    const auto rank = static_cast<Rank>(place % size);
     const auto is_beside = [&](Rank other) { return launcher_of[other] == launcher_of[rank]; };
-    if (!is_beside(origin) && std::ranges::none_of(holders, is_beside)) holders.push_back(rank);
-  }
+    if (holders.size() < copies && !is_beside(origin) && std::ranges::none_of(holders, is_beside))
+      holders.push_back(rank);
+  };
+  // Each step is the same for all origins, so it gives every process at most one shard. Steps of
+  // one would give all that have passed a launcher over to the first process of the next.
+  for (std::size_t turn = 0; turn < shards_per_part + copies; ++turn)
+    try_to_add(origin + detail::hash_key(turn * shards_per_part + shard + 1) % size);
+  for (Rank step = 1; step < size && holders.size() < copies; ++step) try_to_add(origin + step);
 }
 
 /// For a job with too few nodes. The origin's own come first, since they cost no traffic.
@@ -98,6 +102,36 @@ std::vector<int> number_by(std::size_t ranks, const auto& key_of) {
 
 int count_of(std::span<const int> number_by_rank) {
   return std::ranges::max(number_by_rank) + 1;
+}
+
+/// By machine: one of that many pools. The largest go first, each to the pool that has the least.
+/// Empty if one pool would then have under two thirds of another's processes, unless there are two.
+std::vector<int> fill_pools(std::span<const int> sizes, int count) {
+  std::vector<int> machines(sizes.size());
+  std::iota(machines.begin(), machines.end(), 0);
+  std::ranges::stable_sort(machines, {}, [&](int machine) { return -sizes[machine]; });
+  std::set<std::pair<int, int>> loads_and_pools;
+  for (int pool = 0; pool < count; ++pool) loads_and_pools.emplace(0, pool);
+  std::vector<int> pool_of(sizes.size());
+  for (const int machine : machines) {
+    const auto [load, pool] = loads_and_pools.extract(loads_and_pools.begin()).value();
+    pool_of[machine] = pool;
+    loads_and_pools.emplace(load + sizes[machine], pool);
+  }
+  const bool is_even = 3 * loads_and_pools.begin()->first >= 2 * loads_and_pools.rbegin()->first;
+  return is_even || count <= 2 ? pool_of : std::vector<int>{};
+}
+
+/// By rank. Small machines count together as one, or each would hold the whole of a large one.
+std::vector<int> pool_machines(std::span<const int> machine_of_rank) {
+  std::vector<int> sizes(count_of(machine_of_rank));
+  for (const int machine : machine_of_rank) ++sizes[machine];
+  const auto most = (std::ssize(machine_of_rank) - 1) / std::ranges::max(sizes) + 1;
+  std::vector<int> pool_of;
+  for (auto count = static_cast<int>(most); pool_of.empty(); --count)
+    pool_of = fill_pools(sizes, count);
+  return number_by(machine_of_rank.size(),
+                   [&](Rank rank) { return pool_of[machine_of_rank[rank]]; });
 }
 
 std::vector<int> launchers_of(const Job& job) {
@@ -145,7 +179,7 @@ std::vector<std::vector<Rank>> place_copies(std::span<const int> node_of_rank, R
       }
       holders.push_back(others[next % others.size()]);
     }
-    add_other_launchers(holders, launcher_of_rank, origin, copies);
+    add_other_launchers(holders, launcher_of_rank, origin, shard, copies);
     add_other_processes(holders, node_of, origin, copies);
   }
   return by_shard;
@@ -185,13 +219,13 @@ FailureDomains choose_domains(const Sites& sites, int copies) {
   const int launchers = count_of(sites.launchers);
   // No quorum outlives a kernel that has most launchers. If those are clones of one snapshot, the
   // few others would have to hold all their copies.
-  std::vector<int> machines = number_by(sites.kernels.size(), [&](Rank rank) {
+  const std::vector<int> machines = number_by(sites.kernels.size(), [&](Rank rank) {
     const int kernel = sites.kernels[rank];
     const bool has_most = 2 * std::ssize(launchers_by_kernel[kernel]) > launchers;
     return std::pair{kernel, has_most ? sites.nodes[rank] : 0};
   });
   if (count_of(machines) == count_of(sites.nodes)) return {sites.nodes, sites.launchers};
-  return {std::move(machines), sites.nodes};
+  return {pool_machines(machines), sites.nodes};
 }
 
 }  // namespace relay::state
