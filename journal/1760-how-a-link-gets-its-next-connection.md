@@ -58,3 +58,9 @@ A third's link carries the detour both in and out, which is why a dead path cost
 
 Among 100 hosts of one process at 5 Mbit/s, three had a fifth of their paths dead, and other ones every 20 s. The phase took 67.1 s, against
 57.2 s without faults, and no host was lost. Those are single runs.
+
+## A hang that an independent reading found
+
+The tree's links were served only when a message was sent, since answers always carried the credit back. A child that learns `done` from the ledger
+breaks that: it answers epoch after epoch and hears nothing. Among 20 nodes its fifth answer waited for credit, the credit came when the path healed,
+and nothing sent the answer. The tree's links are now also served after anything has been read.

@@ -47,8 +47,12 @@ void WaveLinks::send(const Endgame::Output& output) {
       send_on(*child.link, *output.to_witnesses);
     }
   }
-  // Answers carry the credit back, so no message waits for any, and this needs no timer.
-  if (gateway_ && messages_ != messages_before) gateway_->serve();
+  if (gateway_ && messages_ != messages_before) serve();
+}
+
+void WaveLinks::serve() {
+  gateway_->serve();
+  served_at_ = moves();
 }
 
 void WaveLinks::set_needed(bool is_parent_needed, bool are_children_needed) {
@@ -59,7 +63,9 @@ void WaveLinks::set_needed(bool is_parent_needed, bool are_children_needed) {
 void WaveLinks::mend(Time now) {
   if (!gateway_) return;
   const std::uint64_t activity_before = gateway_->activity();
-  if (gateway_->mend(now)) gateway_->serve();
+  // Answers carry the credit back, unless an end has learnt `done` from a ledger. So whatever was
+  // read may have brought credit for a message that waits, or have left some owed.
+  if (gateway_->mend(now) || served_at_ != moves()) serve();
   mending_activity_ += gateway_->activity() - activity_before;
 }
 
@@ -80,6 +86,7 @@ std::vector<WaveMessage> WaveLinks::peek(Epoch ended) {
       }
       // The ledger learnt of this `done` before the link brought it.
       link->release(sizeof message);
+      ++messages_;
     }
   }
   return messages;

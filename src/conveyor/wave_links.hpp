@@ -47,6 +47,9 @@ class WaveLinks {
 
   std::optional<WaveMessage> receive_from(Link& link, Epoch epoch);
   void send_on(Link& link, const WaveMessage& message);
+  /// These two need a gateway.
+  void serve();
+  std::uint64_t moves() const { return messages_ + gateway_->activity(); }
 
   std::unique_ptr<Gateway> gateway_;
   std::optional<TreeLink> parent_;
@@ -54,6 +57,8 @@ class WaveLinks {
   std::size_t witness_children_;
   std::uint64_t messages_ = 0;
   std::uint64_t mending_activity_ = 0;
+  /// What moves() was at the last serve().
+  std::uint64_t served_at_ = 0;
 };
 
 }  // namespace relay

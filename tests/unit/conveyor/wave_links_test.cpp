@@ -1,7 +1,10 @@
-// Which ends of the tree's links are faults.
+// Which ends of the tree's links are faults, and how their credit comes back.
 #include "conveyor/wave_links.hpp"
 
 #include <gtest/gtest.h>
+
+#include "../gateway/gateway_rig.hpp"
+#include "link/footprint.hpp"
 
 namespace relay {
 namespace {
@@ -29,6 +32,41 @@ TEST(WaveLinks, AChildMayCloseOrResetOnlyAfterTheVote) {
     EXPECT_FALSE(is_fault(end, /*may_children_close=*/true));
   }
   EXPECT_TRUE(is_fault(LinkFault::damaged, /*may_children_close=*/true));
+}
+
+WaveLinks end_of_a_link(const TreePosition& tree, test::Path& out, test::Path& in) {
+  LinkSet set;
+  set.gateway = std::make_unique<Gateway>(
+      Gateway::Settings{.sizes = GatewaySizes::for_notes(1, tree_link_buffers.frame_bytes),
+                        .counts_acknowledgements = false});
+  set.links.push_back(set.gateway->add_link(std::make_unique<test::MemoryStream>(out, in), {}));
+  return {tree, std::move(set)};
+}
+
+/// A child that learns each `done` from the ledger answers again and again, and hears nothing.
+TEST(WaveLinks, AMessageThatWaitsForCreditLeavesThoughNeitherEndSendsAnother) {
+  Time now{};
+  test::Path up{now};
+  test::Path down{now};
+  WaveLinks parent = end_of_a_link({.children = {1}}, down, up);
+  WaveLinks child = end_of_a_link({.parent = 0}, up, down);
+  constexpr Epoch last = 5;
+  for (Epoch epoch = 1; epoch <= last; ++epoch) {
+    WaveMessage answer;
+    answer.epoch = epoch;
+    child.send({.to_parent = answer});
+  }
+  now += 1s;
+  ASSERT_TRUE(parent.peek(last - 1).empty()) << "the last had credit";
+
+  parent.mend(now);
+  now += 1s;
+  child.peek(last - 1);
+  child.mend(now);
+  now += 1s;
+  const std::vector<WaveMessage> arrived = parent.peek(last - 1);
+  ASSERT_EQ(arrived.size(), 1U);
+  EXPECT_EQ(arrived.front().epoch, last);
 }
 
 }  // namespace
