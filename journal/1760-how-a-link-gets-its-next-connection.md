@@ -64,3 +64,6 @@ Among 100 hosts of one process at 5 Mbit/s, three had a fifth of their paths dea
 The tree's links were served only when a message was sent, since answers always carried the credit back. A child that learns `done` from the ledger
 breaks that: it answers epoch after epoch and hears nothing. Among 20 nodes its fifth answer waited for credit, the credit came when the path healed,
 and nothing sent the answer. The tree's links are now also served after anything has been read.
+
+The same reading found a second one. The keeper takes a vote to mean that only the link to the parent is needed, but an early vote stayed in the ledger
+after its process had passed an item on. Two such forwarders with no route between them were never reported. Such a vote is now withdrawn.

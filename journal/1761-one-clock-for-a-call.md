@@ -25,3 +25,9 @@ other thirds took up all the places. The third that last led to a peer now gets 
   a crash behind a paused agent is not held back by another paused host.
 - **`RefusalWatch`** still calls the peer of a link that has broken for good. A link over UCX has no call that could notice the refusals.
 - **The clock stands while no epoch needs the link.** After its vote a process waits only for its parent, and other peers may finish and exit.
+
+## What failed
+
+An independent check had a stopped process named, in a job without a third host, by resetting its calls every 0.7 s. We tried to excuse every span in which
+any attempt was held and the peer did not run. That passed, but five tests of `TurnedAway` then failed: a path that cuts off every call beside a paused peer must
+be reported, and looks the same. So a call must stand for about a second to count as held, as before.

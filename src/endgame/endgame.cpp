@@ -163,9 +163,14 @@ void Endgame::hear_notice(const WaveMessage& notice) {
     ledger_.raise_alarm({Reason::misuse, revisions_differ});
 }
 
-Endgame::Output Endgame::start_wave(Kind kind) {
+void Endgame::withdraw_vote() {
   if (has_voted_ || has_voted_early_) ledger_.withdraw_vote(conveyor_);
-  has_voted_ = has_voted_early_ = may_be_empty_ = false;
+  has_voted_ = has_voted_early_ = false;
+}
+
+Endgame::Output Endgame::start_wave(Kind kind) {
+  withdraw_vote();
+  may_be_empty_ = false;
   wave_ = kind;
   sums_ = {};
   invitation_ = Invitation::none;

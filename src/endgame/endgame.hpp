@@ -110,7 +110,10 @@ class Endgame {
   void hear_child(const WaveMessage& message);
 
   /// This process has pushed or passed on an item in this epoch. Say so before the next answer().
-  void note_items() { may_be_empty_ = false; }
+  void note_items() {
+    may_be_empty_ = false;
+    if (has_voted_early_) withdraw_vote();
+  }
 
   /// Whether the wave now waits for this process alone.
   bool wants_tally(Time now) const;
@@ -131,6 +134,8 @@ class Endgame {
 
  private:
   void hear_notice(const WaveMessage& notice);
+  /// The control thread takes a vote to mean that no link but the parent's is needed any more.
+  void withdraw_vote();
   Output invite();
   /// Whether this process answers a closing wave without voting.
   bool awaits_proof() const;

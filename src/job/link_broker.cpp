@@ -242,6 +242,8 @@ void LinkBroker::hear(const QueueState& state) {
 }
 
 bool LinkBroker::continue_visit(ConveyorId conveyor, LinkId id, Visit& visit, Time now) {
+  // It came in the very step in which the link was made of an earlier connection.
+  if (is_made(conveyor)) return true;
   if (!visit.is_answered && conveyor == conveyor_ && visit.plan == plan_) {
     const auto order = std::ranges::find(ordered_, id, &LinkOrder::id);
     if (order == ordered_.end()) return false;

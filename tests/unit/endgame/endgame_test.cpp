@@ -102,6 +102,13 @@ TEST_F(EndgameLeaf, NeitherVotesNorAcceptsDoneOnceHalted) {
   EXPECT_FALSE(endgame.is_done());
 }
 
+TEST_F(EndgameLeaf, PassingAnItemOnWithdrawsAnEarlyVote) {
+  endgame.answer({}, now);
+  EXPECT_EQ(memory.read().possible, EpochByConveyor{epoch});
+  endgame.note_items();
+  EXPECT_EQ(memory.read().possible, EpochByConveyor{});
+}
+
 TEST_F(EndgameLeaf, ANewWaveWithdrawsTheVote) {
   endgame.hear_parent(message(Kind::count_and_vote));
   endgame.answer({}, now);
