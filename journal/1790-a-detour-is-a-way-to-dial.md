@@ -44,3 +44,8 @@ for each other.
 **One case can't have both promises.** If a paused host alone reaches a peer, and the running hosts do not, that looks exactly like the peer's
 death beside a pause. To wait would let any paused launcher hold back the news of every dead host, which the model shows as `any_pause_waited_for`.
 So that peer is named. The job waits where the peer is known to live, or where no running third could be asked.
+
+## On separate machines
+
+The question: namespaces share one kernel and one clock. Does a job on separate machines get through the partition of one pair, with no regroup and the right answer?
+Four machines are the fewest that leave a choice of thirds.
