@@ -182,7 +182,8 @@ add_drivers(light stalls Congestion.test_at_the_senders_host Congestion.test_at_
 add_drivers(waiting broken_links OnlySmallPackets.test_arrive OnlySmallPackets.test_leave
   OnlySmallPackets.test_leave_for_one_host_at_a_time PausedThird ResettingHost LostDone FullQueues)
 add_drivers(waiting stalls ShortCutsOnAnOldKernel DroppedHello PacketsThatCannotLeave
-  ShrunkWindow.test_lost_retries_only_delay ShrunkWindow.test_so_they_do_while_the_sender_is_paused)
+  ShrunkWindow.test_lost_retries_only_delay ShrunkWindow.test_so_they_do_while_the_sender_is_paused
+  ShrunkWindow.test_so_they_do_while_the_sender_computes)
 add_scenarios(light SHAPES 2:2:1 SCENARIOS
   DeafLinks.TheTwoEndsOfAnIdleLinkDoNotProbeInStep DeafLinks.AnIdleLinkAsksSixTimesWithinThePatience
   DeafLinks.FewProbesOfAnIdleLinkFitIntoACut)

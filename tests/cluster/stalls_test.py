@@ -19,10 +19,11 @@ FIRST_PORT = 9100
 
 
 @contextlib.contextmanager
-def dropping(table, *matches, hook="input"):
+def dropping(table, *matches, hook="input", verdict="drop"):
     shell(f"nft 'add table inet {table}; "
           f"add chain inet {table} arrivals {{ type filter hook {hook} priority 0; }}; "
-          + "".join(f"add rule inet {table} arrivals {match} drop; " for match in matches) + "'")
+          + "".join(f"add rule inet {table} arrivals {match} {verdict}; " for match in matches)
+          + "'")
     try:
         yield
     finally:
@@ -80,12 +81,15 @@ class Hosts(unittest.TestCase):
 class Congestion(Hosts):
     """The link from rank 1 to rank 2 starves, while one of rank 3's loses much and gets on."""
 
+    TIMEOUT_S = 4
+
     def assert_only_delays_at(self, rank):
-        self.start_job(4, timeout_s=4)
+        self.start_job(4, self.TIMEOUT_S)
         self.start_load()
         with (dropping("lossy", f"{self.packets(3, rank)} meta length gt 1000 numgen inc mod 5 0"),
               dropping("starved", f"{self.packets(1, 2)} meta length gt 1000 counter")):
             wait_for_a_match("starved")
+            time.sleep(5 * self.TIMEOUT_S)
             self.assert_finishes()
 
     def test_at_the_senders_host(self):
@@ -98,11 +102,14 @@ class Congestion(Hosts):
 class BadPort(Hosts):
     """No connection to the last process's port carries items, but those that it makes do."""
 
-    def assert_only_delays(self, match):
-        self.start_job(3, timeout_s=10)
-        with dropping("small", f"{match} counter"):
+    TIMEOUT_S = 2
+
+    def assert_only_delays(self, match, verdict="drop"):
+        self.start_job(3, self.TIMEOUT_S)
+        with dropping("small", f"{match} counter", verdict=verdict):
             self.start_load()
             wait_for_a_match("small")
+            time.sleep(3 * self.TIMEOUT_S)
             self.assert_finishes()
 
     def test_that_takes_only_small_packets(self):
@@ -113,6 +120,14 @@ class BadPort(Hosts):
 
     def test_that_passes_only_the_handshake(self):
         self.assert_only_delays(f"tcp sport {FIRST_PORT + 2} meta length gt 100")
+
+    def test_that_is_reset_when_it_takes_a_large_packet(self):
+        self.assert_only_delays(f"tcp dport {FIRST_PORT + 2} meta length gt 1000",
+                                "reject with tcp reset")
+
+    def test_that_is_reset_when_it_sends_a_large_packet(self):
+        self.assert_only_delays(f"tcp sport {FIRST_PORT + 2} meta length gt 1000",
+                                "reject with tcp reset")
 
 
 class ShortCutsOnAnOldKernel(Hosts):
@@ -126,7 +141,7 @@ class ShortCutsOnAnOldKernel(Hosts):
             end = time.monotonic() + 36
             while time.monotonic() < end:
                 shell(f"{CUT} && sleep 0.8 && {HEAL} && sleep 1.1")
-        self.assert_finishes()
+            self.assert_finishes()
 
 
 class PacketsThatCannotLeave(Hosts):
@@ -275,6 +290,16 @@ class ShrunkWindow(Hosts):
 
     def test_so_they_do_while_the_sender_is_paused(self):
         self.lose_retries(paused([self.pids[1]]))
+
+    def test_so_they_do_while_the_sender_computes(self):
+        self.lose_retries(self.computing())
+
+    @contextlib.contextmanager
+    def computing(self):
+        """Unlike in a pause, the sender's control thread runs, and could report its peer."""
+        self.load.order("compute")
+        yield
+        self.load.withdraw("compute")
 
     def setUp(self):
         if not can_limit_back_off():

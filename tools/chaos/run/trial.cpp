@@ -125,7 +125,7 @@ void Trial::mute(const Nodes& senders, const Nodes& receivers) {
 }
 
 void Trial::reject(const Nodes& some, const Nodes& others, bool with_resets) {
-  inflict({.kind = Kind::breakage}, [&] {
+  spoil_a_connection([&] {
     inflict(
         {.kind = Kind::cut, .who = cluster_.ranks_on(some), .others = cluster_.ranks_on(others)},
         [&] { cluster_.network().reject(some, others, with_resets); });
