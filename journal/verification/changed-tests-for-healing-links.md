@@ -50,3 +50,18 @@ Row 211 still lists the decision that lies with a paused host, although that see
 | The client of the state's random faults used neither `State::run` nor rounds, and always had a name. | Mostly mended. Its body in `State::run` is empty, so only the commit meets faults there. The state simulator's later jobs still resume from any commit, and meet no refusal. |
 | `hold_nothing` meets a second folder with only a copied claim, and no longer its own with a first state. | Unchanged. |
 | The cases of bugs 1303 and 1503 had no equal. | The first is back, and the second is in `test_dead_paths.py`. |
+
+## What was mended afterwards
+
+This part is by the model that made the edits. Each changed test ran at least three times, on a busy machine.
+
+| Finding | Now |
+|---|---|
+| 2 | The faults of `Congestion` last five timeouts, and the job must then finish under them. |
+| 3 | The faults of `BadPort` last three timeouts of 2 s. The port that takes only small packets then had its process named in 5 runs of 35, which is [bug 1752](../bugs/1752-a-port-that-takes-only-small-packets.md) and has a case. That one test keeps its timeout of 10 s, and now outlasts it three times. |
+| 5 | `ShrunkWindow` has a sender that computes again. |
+| 6 | `ShortCutsOnAnOldKernel` must finish while the old connections stay deaf. |
+| 7 | `Trial::reject` logs a breakage only over UCX. Its six scenarios pass, and so did 40 random jobs whose faults were all rejections wherever they could be. |
+| 9 | `BadPort` has lasting resets of the large packets to a port, and of those from it. Bug 1524's case also reset the calls that the process made itself, which these two leave alone. |
+
+These edits leave findings 1, 4 and 8 as they were.
