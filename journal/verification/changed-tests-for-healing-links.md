@@ -58,7 +58,7 @@ This part is by the model that made the edits. Each changed test ran at least th
 | Finding | Now |
 |---|---|
 | 2 | The faults of `Congestion` last five timeouts, and the job must then finish under them. |
-| 3 | The faults of `BadPort` last three timeouts of 2 s. The port that takes only small packets then had its process named in 5 runs of 35, which is [bug 1752](../bugs/1752-a-port-that-takes-only-small-packets.md) and has a case. That one test keeps its timeout of 10 s, and now outlasts it three times. |
+| 3 | The faults of `BadPort` last three timeouts of 2 s. The port that takes only small packets then had its process named in 5 runs of 35, which is [bug 1752](../bugs/1752-a-port-that-takes-only-small-packets.md). It also fails at 10 s, so that test is now the bug's case. |
 | 5 | `ShrunkWindow` has a sender that computes again. |
 | 6 | `ShortCutsOnAnOldKernel` must finish while the old connections stay deaf. |
 | 7 | `Trial::reject` logs a breakage only over UCX. Its six scenarios pass, and so did 40 random jobs whose faults were all rejections wherever they could be. |

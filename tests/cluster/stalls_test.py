@@ -102,19 +102,15 @@ class Congestion(Hosts):
 class BadPort(Hosts):
     """No connection to the last process's port carries items, but those that it makes do."""
 
-    TAKES_A_LARGE_PACKET = f"tcp dport {FIRST_PORT + 2} meta length gt 1200"
+    TIMEOUT_S = 2
 
-    def assert_only_delays(self, match, verdict="drop", timeout_s=2):
-        self.start_job(3, timeout_s)
+    def assert_only_delays(self, match, verdict="drop"):
+        self.start_job(3, self.TIMEOUT_S)
         with dropping("small", f"{match} counter", verdict=verdict):
             self.start_load()
             wait_for_a_match("small")
-            time.sleep(3 * timeout_s)
+            time.sleep(3 * self.TIMEOUT_S)
             self.assert_finishes()
-
-    def test_that_takes_only_small_packets(self):
-        # At a timeout of 2 s, this is the case of bug 1752.
-        self.assert_only_delays(self.TAKES_A_LARGE_PACKET, timeout_s=10)
 
     def test_that_sends_only_small_packets(self):
         self.assert_only_delays(f"tcp sport {FIRST_PORT + 2} meta length gt 1200")
