@@ -23,6 +23,7 @@ The second is for a peer that computes while resets come now and then. It report
 | The first link to reach the timeout reported at once. | That halted the job before the bad host's second link had, and a healthy host went. | A link waits one connection's life longer. At a halt, all that have had their timeout report. |
 | Of two ends, the one that had not complained went. | A host that could send nothing large cost two others in turn. | An end that has had a host named on its word alone goes first the next time, as over UCX. |
 | A report was only held back while a third was paused. | The pause counted, and a host was named 2 s after the third woke. | It is held back for the timeout after that too. |
+| Only a connection that lived for 2 s excused a peer that computes. | Resets every 1.5 s had that peer named, and on a detour resets every 5 s would. The simulator met it behind a bridged path. | The peer's control thread answers a call with `AcceptedWhileAway` if its program never took up the last connection, and that one does not count. Excusing every connection on which the peer sent nothing would wait for ever on a path that loses both greetings. |
 
 ## What is left
 

@@ -23,7 +23,9 @@ class TcpSource final : public StreamSource {
   std::optional<Connection> take() override {
     auto connection = redialer_->has_news() ? redialer_->take() : std::nullopt;
     if (!connection) return std::nullopt;
-    Connection taken{.sequences = connection->sequences, .is_detour = connection->is_detour};
+    Connection taken{.sequences = connection->sequences,
+                     .is_detour = connection->is_detour,
+                     .is_peer_away = connection->is_peer_away};
     taken.stream = sockets_.make_stream(std::move(connection->socket));
     return taken;
   }

@@ -27,7 +27,9 @@ void Reconnector::note_health(Stream::Health health, Time now) {
 
 bool Reconnector::step(bool is_needed, Time now) {
   if (auto connection = source_->take()) {
-    count_failure(now);
+    // No connection gains anything while the peer computes, so its failure says nothing of the
+    // path.
+    if (!connection->is_peer_away) count_failure(now);
     transport_.switch_to(std::move(connection->stream), connection->sequences);
     connected_at_ = now;
     proven_at_ =

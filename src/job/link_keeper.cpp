@@ -171,8 +171,11 @@ void LinkKeeper::take_answer(Dialer::Answer answer, Time now) {
   change_.reset();
   context_.switchboard.wake_by(now);
   has_echo_returned_ = std::holds_alternative<Echo>(answer.message);
-  if (std::holds_alternative<Accepted>(answer.message))
-    return adopt(offered_, std::move(answer.channel), {answer.third != nullptr, answer.third}, now);
+  const bool is_peer_away = std::holds_alternative<AcceptedWhileAway>(answer.message);
+  if (is_peer_away || std::holds_alternative<Accepted>(answer.message)) {
+    return adopt(offered_, std::move(answer.channel), {answer.third != nullptr, answer.third},
+                 is_peer_away, now);
+  }
   const LetGo* const let_go = std::get_if<LetGo>(&answer.message);
   if (let_go == nullptr) return;
   // First, so that the link's end is no fault.
@@ -191,16 +194,17 @@ void LinkKeeper::welcome(const Hello& hello, std::unique_ptr<Channel> channel, T
     tell(*channel, Later{});
     return context_.switchboard.hang_up(std::move(channel), now);
   }
-  tell(*channel, Accepted{});
+  tell(*channel, box_->has_untaken_news() ? Message{AcceptedWhileAway{}} : Message{Accepted{}});
   // A new connection has room for it, so this one has broken, and the peer will call again.
   if (!channel->is_flushed()) return;
   if (number.count > number_.count) judge_life(now);
   call_.reset();
   change_.reset();
-  adopt(number, std::move(channel), {hello.is_detour}, now);
+  adopt(number, std::move(channel), {hello.is_detour}, /*is_peer_away=*/false, now);
 }
 
-void LinkKeeper::adopt(Number number, std::unique_ptr<Channel> channel, Route route, Time now) {
+void LinkKeeper::adopt(Number number, std::unique_ptr<Channel> channel, Route route,
+                       bool is_peer_away, Time now) {
   number_ = number;
   route_ = route;
   stood_at_ = now;
@@ -210,7 +214,7 @@ void LinkKeeper::adopt(Number number, std::unique_ptr<Channel> channel, Route ro
   channel->leave_poller();
   context_.gauges.emplace_back(peer_, channel->socket().descriptor());
   const FrameSequences sequences = channel->frame_sequences();
-  box_->put({std::move(*channel).dismantle(), sequences, route.is_detour});
+  box_->put({std::move(*channel).dismantle(), sequences, route.is_detour, is_peer_away});
   context_.doorbell.ring();
 }
 

@@ -75,7 +75,8 @@ class LinkKeeper {
   Dialer::Request request(Dialer::Routes routes);
   Message message_for(const Attempt& attempt);
   void take_answer(Dialer::Answer answer, Time now);
-  void adopt(Number number, std::unique_ptr<Channel> channel, Route route, Time now);
+  void adopt(Number number, std::unique_ptr<Channel> channel, Route route, bool is_peer_away,
+             Time now);
   void judge_life(Time now);
 
   Context& context_;

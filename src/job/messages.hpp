@@ -39,6 +39,8 @@ struct Hello {
 };
 
 using Accepted = Signal<20>;
+/// The same for a link's next connection, if the program has yet to take up the one before.
+using AcceptedWhileAway = Signal<22>;
 /// This process is not in the dialler's generation or not ready for it, or has a later connection.
 using Later = Signal<21>;
 
@@ -144,7 +146,7 @@ struct QueueReport {
 
 using Message =
     std::variant<Hello, Accepted, Later, AskWait, WaitReport, AskPresence, PresenceReport, AskQueue,
-                 QueueReport, LetGo, AskDone, DoneReport, Echo>;
+                 QueueReport, LetGo, AskDone, DoneReport, Echo, AcceptedWhileAway>;
 
 inline void tell(Channel& channel, const Message& message, std::vector<int> descriptors = {}) {
   channel.send(wire::encode(message), std::move(descriptors));

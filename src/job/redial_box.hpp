@@ -23,6 +23,7 @@ class RedialBox {
 
   bool is_asked() const { return is_asked_; }
   bool is_abandoned() const { return is_abandoned_; }
+  bool has_untaken_news() const { return has_news_; }
   bool take_giving_up() { return has_given_up_ && has_given_up_.exchange(false); }
   /// Both answer what was asked, and must be followed by a ring of the doorbell.
   void put(NewConnection connection);

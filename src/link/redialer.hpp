@@ -17,6 +17,8 @@ struct NewConnection {
   FrameSequences sequences;
   /// It leads through a third host, so its acknowledgements prove only that host alive.
   bool is_detour = false;
+  /// The peer's program never took up the connection before this one, which so could carry nothing.
+  bool is_peer_away = false;
 };
 
 /// One for each link. Either end may ask, and both come to hold the same connection. Once this is

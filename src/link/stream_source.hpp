@@ -16,6 +16,7 @@ class StreamSource {
     std::unique_ptr<Stream> stream;
     FrameSequences sequences;
     bool is_detour = false;
+    bool is_peer_away = false;
   };
 
   StreamSource() = default;

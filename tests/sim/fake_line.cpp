@@ -45,6 +45,7 @@ class FakeLine::Source final : public StreamSource {
                        line_.sides_[1 - end_].body->id);
     Connection taken{.sequences = {.sending = FrameSequence(side_.taken, end_),
                                    .receiving = FrameSequence(side_.taken, 1 - end_)}};
+    taken.is_peer_away = line_.connections_[side_.taken].absent_end == 1 - end_;
     taken.stream = line_.make_stream(end_);
     return taken;
   }
@@ -110,6 +111,7 @@ void FakeLine::answer(int caller) {
   }
   const std::size_t connection = connections_.size();
   connections_.emplace_back();
+  if (callee.offered > callee.taken) connections_.back().absent_end = 1 - caller;
   offer(1 - caller, connection);
   send_to(caller, [this, &side, caller, connection] {
     side.is_calling = false;

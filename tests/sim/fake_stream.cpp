@@ -149,6 +149,7 @@ void FakeStream::strike(std::vector<std::byte>& bytes, Time departure) {
 Stream::Health FakeStream::examine(Duration /*patience*/) {
   // A probe would be answered with a reset.
   if (connection_.is_half_open) fault_ = LinkFault::reset;
+  // Also where a third bridges the cut, so such a link must bear a new connection every second.
   const bool is_cut = !stage_.paths.is_open(self_.host, peer_.host, stage_.now());
   return out_.is_silent || is_cut ? Health::stalled : Health::sound;
 }

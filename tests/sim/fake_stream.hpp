@@ -6,6 +6,7 @@
 #include <array>
 #include <functional>
 #include <list>
+#include <optional>
 #include <vector>
 
 #include "body.hpp"
@@ -38,6 +39,8 @@ struct FakeConnection {
   std::array<Wire, 2> from;
   /// One end has been reset, and has told the other nothing.
   bool is_half_open = false;
+  /// The end that took the call for it, if that had not taken up the connection before.
+  std::optional<int> absent_end;
 };
 
 class FakeStream final : public Stream {

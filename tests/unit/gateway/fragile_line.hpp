@@ -39,6 +39,8 @@ class FragileLine {
     std::array<Direction, 2> from;
     bool is_half_open = false;
     Time stands_at{};
+    /// By end: it had not taken up the connection before.
+    std::array<bool, 2> was_away{};
   };
 
   FragileLine(Rig& rig, Node& near, Node& far)
@@ -119,7 +121,8 @@ class FragileLine {
     Health examine(Duration) override {
       // A probe would be answered with a reset.
       if (connection_.is_half_open) in_.ends_at = {};
-      return out_.path.is_cut ? Health::stalled : Health::sound;
+      // On a detour the third acknowledges.
+      return out_.path.is_cut && !line_.are_detours ? Health::stalled : Health::sound;
     }
 
    private:
@@ -178,11 +181,14 @@ class FragileLine {
     return {std::make_unique<FragileStream>(*this, connections_[side.taken], end),
             {.sending = FrameSequence(side.taken, end),
              .receiving = FrameSequence(side.taken, 1 - end)},
-            are_detours};
+            are_detours,
+            connections_[side.taken].was_away[1 - end]};
   }
 
   void dial() {
+    const std::array was_away{has_news(0), has_news(1)};
     connections_.emplace_back(now_).stands_at = now_ + time_to_dial;
+    latest().was_away = was_away;
     on_connection(latest());
   }
 

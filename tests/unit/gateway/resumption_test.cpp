@@ -197,7 +197,8 @@ TEST(Resumption, AHaltBringsOutALinkThatHasHadItsTimeoutAndNoOther) {
 TEST(Resumption, TheAcknowledgementsOfADetourHideNoDeadLink) {
   Pair pair;
   pair.line.are_detours = true;
-  pair.far_node.is_paused = true;
+  pair.line.on_connection = [](auto& connection) { connection.silence(true); };
+  pair.line.on_connection(pair.line.latest());
   pair.near.to_push = 100;
   for (int reset = 0; reset < 6; ++reset) {
     pair.run_for(4s);
@@ -227,6 +228,23 @@ TEST(Resumption, NorDoResetsNowAndThenWhileThePeerIsBusy) {
     pair.line.latest().reset();
   }
   EXPECT_EQ(pair.line.reports, 0);
+}
+
+TEST(Resumption, NorDoResetsInQuickSuccessionWhileThePeerIsBusy) {
+  for (const bool are_detours : {false, true}) {
+    Pair pair;
+    pair.line.are_detours = are_detours;
+    pair.far_node.is_paused = true;
+    pair.near.to_push = 100;
+    for (int reset = 0; reset < 30; ++reset) {
+      pair.run_for(are_detours ? 4s : 1s);
+      pair.line.latest().reset();
+    }
+    pair.near.link->report_if_dead(pair.now());
+    pair.far_node.is_paused = false;
+    EXPECT_TRUE(pair.delivers_all(1s));
+    EXPECT_EQ(pair.line.reports, 0);
+  }
 }
 
 TEST(Resumption, TheTotalsWrapRound) {

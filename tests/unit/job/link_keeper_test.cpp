@@ -65,6 +65,7 @@ struct Process {
   std::unique_ptr<Channel> agent;
   std::optional<ControlPlane> plane;
   bool is_paused = false;
+  bool is_computing = false;
   bool is_agent_paused = false;
   std::uint64_t times_emptied = 0;
   std::vector<DeadLink> dead_links;
@@ -133,6 +134,7 @@ class LinkKeeperTest : public testing::Test {
         if (auto parts = end.plane->link_broker().collect(now))
           end.link = std::move(parts->begin()->second);
       }
+      if (end.is_computing) continue;
       if (!end.link || !end.link->redialer || !end.link->redialer->has_news()) continue;
       if (std::optional<NewConnection> next = end.link->redialer->take()) {
         end.connection = std::move(next);
@@ -231,6 +233,22 @@ TEST_F(LinkKeeperTest, EitherEndGetsBothANewConnection) {
     let_pass(5s);
   }
   EXPECT_EQ(child.taken, 2);
+}
+
+TEST_F(LinkKeeperTest, ACallerLearnsThatThePeerNeverTookUpTheLastConnection) {
+  make_link();
+  const auto finds_peer_away = [&] {
+    let_pass(5s);
+    const int taken = child.taken;
+    child.link->redialer->ask();
+    EXPECT_TRUE(comes_true([&] { return child.taken > taken; }));
+    return child.connection.value().is_peer_away;
+  };
+  parent.is_computing = true;
+  EXPECT_FALSE(finds_peer_away());
+  EXPECT_TRUE(finds_peer_away());
+  parent.is_computing = false;
+  EXPECT_FALSE(finds_peer_away());
 }
 
 TEST_F(LinkKeeperTest, CallsThatCrossSettleOnOneConnection) {
