@@ -267,6 +267,7 @@ foreach(story thirds-come-and-go every-third-is-paused no-third-reaches-both cra
   add_sim_test(${story}_30 sim --seed 1 --runs 150 --story ${story} --timeout 30 --signing all)
 endforeach()
 add_sim_test(bad-paths-keep-moving sim --seed 1 --runs 10 --story bad-paths-keep-moving)
+add_sim_test(stalled_peer_behind_a_detour sim --seed 2569620658 --scale mixed --timeout 30 --signing all)
 add_sim_test(few_detours "sim;sanitize" --seed 1 --runs 20 --story thirds-come-and-go)
 
 # A third would bridge most of these dead links, and then no end would have to be chosen.
@@ -286,6 +287,22 @@ add_sim_test(decision-lies-with-a-paused-agent sim
 add_sim_test(troubled-ballots_unbridged sim --seed 1 --runs 10000 --story troubled-ballots --most-thirds 0)
 add_sim_test(silence-among-100_unbridged sim
              --seed 1 --story silence-among-100 --timeout 30 --most-thirds 0)
+add_sim_test(applicant_with_a_dead_link_unbridged sim
+             --seed 1058366728 --scale mixed --departures --most-thirds 0)
+add_sim_test(woken_end_of_a_dead_link_unbridged sim
+             --seed 1736212837 --scale mixed --timeout 10 --signing all --most-thirds 0)
+add_sim_test(flaky-hosts-among-120_unbridged sim
+             --seed 1 --runs 10 --story flaky-hosts-among-120 --most-thirds 0)
+add_sim_test(faults-among-40_unbridged sim --seed 1 --runs 200 --story faults-among-40 --most-thirds 0)
+# The seed between these two is a case of bug 142, in tests/known_bugs.
+add_sim_test(faults-beside-a-paused-majority_unbridged sim
+             --seed 1 --runs 1873 --story faults-beside-a-paused-majority --most-thirds 0)
+add_sim_test(more-faults-beside-a-paused-majority_unbridged sim
+             --seed 1875 --runs 1126 --story faults-beside-a-paused-majority --most-thirds 0)
+add_sim_test(faults-in-empty-epochs_unbridged sim
+             --seed 1 --runs 200 --story faults-in-empty-epochs --most-thirds 0)
+add_sim_test(only-replacements-are-left_unbridged sim
+             --seed 1 --runs 1500 --story only-replacements-are-left --state --most-thirds 0)
 add_sim_test(unbridged sim --seed 1 --runs 4000 --scale mixed --most-thirds 0)
 
 # Dozens of hosts, which take far longer to simulate.

@@ -104,7 +104,7 @@ class DelayChecker {
         due = std::max(due, restart + news_of_a_cut + allowed);
       }
       if (time > due && !stage_.scenario.has_a_third_for_each_path)
-        due = std::max(due, due_without_a_third(time) + allowed);
+        due = std::max(due, due_without_a_third(record.agent, time) + allowed);
       if (stage_.paths.was_lossy_by(time)) due += news_under_loss;
       due += round_trips_for_news * stage_.scenario.round_trip;
       if (time <= due) continue;
@@ -114,12 +114,13 @@ class DelayChecker {
   }
 
   /// A dead path's timeout runs from when its last third failed, and it waits while only the paused
-  /// could bridge it.
-  Time due_without_a_third(Time time) const {
+  /// could bridge it. Such a wait holds up only those who are on the side of the agent that waits.
+  Time due_without_a_third(int teller, Time time) const {
     Time due = dawn;
     if (!stage_.scenario.has_detours() || stage_.paths.cuts().empty()) return due;
     for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
-      due = std::max(due, troubles_.end_of_wait_for_a_third(agent, time));
+      const Time end = troubles_.end_of_wait_for_a_third(agent, time);
+      if (end > due && !are_apart(agent, teller, end)) due = end;
       for (int other = 0; other < agent; ++other) {
         for (const Interval& outage : troubles_.gaps_between(agent, other)) {
           if (outage.start <= time && outage.start > stage_.paths.cuts().front().start)
@@ -128,6 +129,12 @@ class DelayChecker {
       }
     }
     return due;
+  }
+
+  bool are_apart(int agent, int other, Time time) const {
+    return std::ranges::any_of(
+        troubles_.outages_between(agent, other),
+        [&](const Interval& outage) { return outage.start <= time && time <= outage.end; });
   }
 
   /// The close of an agent that ends before its connections are mended is lost, which makes that a
