@@ -113,3 +113,7 @@ That was so before detours as well. No fix was tried.
 
 **Waits for a paused third.** Of 33,000 fresh runs with detours, two were told up to 3.3 s later than the checker allows: seed 2569617572 of `--scale mixed`, and 2569617725 of `thirds-come-and-go`.
 By their traces, an agent waited for paused hosts that might have bridged a path. In the first the cut then healed, and in the second another third ran. The checker allows for neither, and was not changed.
+Both are cases in `tests/known_bugs`.
+
+**A crash beside pauses that follow each other.** Seed 1874 of `faults-beside-a-paused-majority` with `--most-thirds 0` is told 0.7 s later than the checker allows. It has no cut.
+One agent is paused twice, and four ballots are begun before one is accepted, 6.2 s after the first pauses. The cause was not traced further. It is a case too.

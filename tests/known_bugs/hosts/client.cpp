@@ -3,6 +3,7 @@
 //   FIRST_ITEMS  how many instead in the first 40 epochs of each generation
 //   REGROUPS  if set, it regroups after a failure and goes on
 //   RECOVERS  if set, it does that in run_with_recovery(), and so can be drained
+//   COMMITS   if set with RECOVERS, it first commits a state, so that a short timeout applies
 //   ENDS_WELL  if set, it regroups after a failure and then ends in good order
 //   WORKERS   if set, a new thread computes for 20 ms before each epoch
 //   NEW_CONVEYORS  if set, each epoch has its own
@@ -15,6 +16,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <ctime>
+#include <optional>
 #include <relay/relay.hpp>
 #include <thread>
 
@@ -26,6 +28,14 @@ double now() {
 
 void compute() {
   for (const std::clock_t end = std::clock() + CLOCKS_PER_SEC / 50; std::clock() < end;) continue;
+}
+
+bool commit_once(relay::Job& job, relay::Checkpoints& checkpoints) {
+  relay::Updates updates{job};
+  relay::HashMap<long, long> counts{updates};
+  relay::State state{checkpoints, updates};
+  return state.run(1, [&](std::uint64_t) { counts.add(job.rank(), 1); }) != relay::Status::failed &&
+         updates.finish() != relay::Status::failed;
 }
 
 void run_until_failure(relay::Job& job) {
@@ -60,8 +70,10 @@ int main() try {
     while (::access(file, F_OK) != 0) ::usleep(50'000);
   }
   if (std::getenv("RECOVERS")) {
-    static_cast<void>(job.run_with_recovery([](relay::Job& current) {
-      run_until_failure(current);
+    std::optional<relay::Checkpoints> checkpoints;
+    if (std::getenv("COMMITS")) checkpoints.emplace();
+    static_cast<void>(job.run_with_recovery([&](relay::Job& current) {
+      if (!checkpoints || commit_once(current, *checkpoints)) run_until_failure(current);
       return relay::Status::failed;
     }));
     return 1;
