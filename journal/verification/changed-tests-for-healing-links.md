@@ -25,6 +25,15 @@ It built and ran nothing, so the edits below are untried. Of the tests of state 
 The simulator demands a wait for a paused third only while every third is paused. That leaves room for [bug 1771](../bugs/1771-only-a-paused-host-reaches-it.md), which has a row and a case.
 Row 211 still lists the decision that lies with a paused host, although that seed is now a test that must pass.
 
+## Mended in the simulator
+
+| | What was done | What it showed |
+|---|---|---|
+| 1 | A wait for a paused third excuses only the ranks that no outage separates from the waiting agent when the wait ends. | No fixed seed needed the wider excuse. |
+| 4 | The two seeds and the five stories have twins with `--most-thirds 0`. Those of `troubled-ballots` and `silence-among-100` are still smaller. | Seed 1874 of `faults-beside-a-paused-majority` is told 0.7 s late, with either checker. It is a case of [bug 142](../bugs/142-rare-late-news.md), and the twin runs the other 2,999. |
+
+Row 211 no longer lists the decision that lies with a paused host.
+
 ## As strict, or following the new promise
 
 | Where | Why |
@@ -50,3 +59,18 @@ Row 211 still lists the decision that lies with a paused host, although that see
 | The client of the state's random faults used neither `State::run` nor rounds, and always had a name. | Mostly mended. Its body in `State::run` is empty, so only the commit meets faults there. The state simulator's later jobs still resume from any commit, and meet no refusal. |
 | `hold_nothing` meets a second folder with only a copied claim, and no longer its own with a first state. | Unchanged. |
 | The cases of bugs 1303 and 1503 had no equal. | The first is back, and the second is in `test_dead_paths.py`. |
+
+## What was mended afterwards
+
+This part is by the model that made the edits. Each changed test ran at least three times, on a busy machine.
+
+| Finding | Now |
+|---|---|
+| 2 | The faults of `Congestion` last five timeouts, and the job must then finish under them. |
+| 3 | The faults of `BadPort` last three timeouts of 2 s. The port that takes only small packets then had its process named in 5 runs of 35, which is [bug 1752](../bugs/1752-a-port-that-takes-only-small-packets.md). It also fails at 10 s, so that test is now the bug's case. |
+| 5 | `ShrunkWindow` has a sender that computes again. |
+| 6 | `ShortCutsOnAnOldKernel` must finish while the old connections stay deaf. |
+| 7 | `Trial::reject` logs a breakage only over UCX. Its six scenarios pass, and so did 40 random jobs whose faults were all rejections wherever they could be. |
+| 9 | `BadPort` has lasting resets of the large packets to a port, and of those from it. Bug 1524's case also reset the calls that the process made itself, which these two leave alone. |
+
+These edits leave findings 1, 4 and 8 as they were.

@@ -32,6 +32,7 @@ add_known_bug_script(136 launcher/late_monitor_fails_the_job.sh)
 add_known_bug_script(142 hosts/only_empty_packets.sh)
 add_known_bug_script(163 hosts/congestion_breaks_a_link.sh)
 add_known_bug_script(1771 hosts/only_a_paused_host_reaches_it.sh)
+add_known_bug_script(1780 hosts/short_timeout_as_thirds_wake.sh)
 add_known_bug_script(185 hosts/crash_beside_paused_launcher.sh)
 add_known_bug_script(189 routes/flush_beyond_the_credit.sh)
 add_known_bug_script(190 hosts/cut_just_under_the_timeout.sh)
@@ -45,6 +46,8 @@ set_tests_properties(known_bugs.65-many_agents_told_late
 
 add_known_bug(233 falling_mtu_passes_the_bound env RELAY_BIN=${bin}
               ${CMAKE_CURRENT_SOURCE_DIR}/hosts/falling_mtu_passes_the_bound.sh)
+add_known_bug(1752 port_takes_only_small_packets env RELAY_BIN=${bin}
+              ${CMAKE_CURRENT_SOURCE_DIR}/hosts/port_takes_only_small_packets.sh)
 
 if(TARGET relay_python)
   find_package(Python REQUIRED COMPONENTS Interpreter)
@@ -90,6 +93,9 @@ add_known_seed(185 P4 8300082571 --scale mixed --timeout 30 --signing all)
 add_known_seed(69 Accuracy 186063 --story faults-beside-a-paused-majority --timeout 30)
 add_known_seed(142 P4 129689 --story faults-beside-a-paused-majority --timeout 30)
 add_known_seed(211 Accuracy 1 --runs 20 --story cut-beside-refused-calls --timeout 10)
+add_known_seed(142 P4 2569617572 --scale mixed)
+add_known_seed(142 P4 2569617725 --story thirds-come-and-go)
+add_known_seed(142 P4 1874 --story faults-beside-a-paused-majority --most-thirds 0)
 add_known_seed(1521 P4 1 --story death-behind-a-second-cut --timeout 30)
 add_known_seed(211 Accuracy 9400041398 --scale mixed --timeout 30 --signing all)
 add_known_seed(211 "Chosen losses" 9503029834 --story troubled-ballots --most-to-broadcast 0)
