@@ -62,3 +62,20 @@ The cause was not traced. A guess is that each turn asks every link for news, in
 
 `unit/gateway/resumption_test.cpp` resets and damages a connection at each byte of the headers and at many others, and runs random meshes.
 The simulator strikes connections in half of its drawn runs, and its checkers know nothing of that. On real processes there are `cluster.healing` and `cluster.broken_links`.
+
+## On a quiet machine
+
+`relay-bench` on emulated nodes of one 32-core AMD EPYC machine, five runs in turn, at commit 7b579cea. Seconds, as median (least to most).
+
+| Processes on nodes | Updates a process | 08f545a7 | Now | Ratio |
+|---|---|---|---|---|
+| 32 on 8 | 60 million | 2.01 (1.95 to 2.12) | 2.19 (2.04 to 2.88) | 1.09 |
+| 32 on 8, hot | 20 million | 1.54 (1.31 to 1.64) | 1.62 (1.31 to 1.70) | 1.05 |
+| 16 on 16 | 60 million | 1.58 (1.50 to 1.89) | 1.70 (1.58 to 1.77) | 1.08 |
+| 128 on 32 | 10 million | 1.94 (1.91 to 2.01) | 1.92 (1.91 to 1.96) | 0.99 |
+| 256 on 16 | 5 million | 1.67 (1.64 to 1.69) | 1.66 (1.65 to 1.69) | 0.99 |
+| 32 on 8 | 100 in each of 3,000 epochs | 1.35 (1.30 to 1.40) | 1.31 (1.05 to 1.39) | 0.97 |
+| 32 on 8 | None in 10,000 epochs | 2.02 (1.81 to 2.09) | 2.05 (1.42 to 2.17) | 1.01 |
+
+So where each process has a core and loopback is the link, the aim of 5% is missed. The cause was not traced. A guess is that a block which waits for its
+confirmation has left the cache when it is filled again.

@@ -49,3 +49,12 @@ So that peer is named. The job waits where the peer is known to live, or where n
 
 The question: namespaces share one kernel and one clock. Does a job on separate machines get through the partition of one pair, with no regroup and the right answer?
 Four machines are the fewest that leave a choice of thirds.
+
+It does. These are single runs of `relay-bench --items 2000000 --check-order` at default settings, with two processes on each of four virtual machines of two cores.
+Their traffic passes through tunnels that use those cores. Every run was verified, and none regrouped.
+
+| Fault | Epochs | An epoch, ms |
+|---|---|---|
+| None | 40 | 351 |
+| Rank 0's machine and another are partitioned from 8 s on, for the remaining 45 s | 120 | 438 |
+| The same two are partitioned before the job starts, with the rendezvous on a third | 10 | 410 |

@@ -21,7 +21,7 @@ PAST_THE_TIMEOUT_S = TIMEOUT_S + 3
 
 
 def address_of(host):
-    return f"10.77.0.{host + 1}"
+    return f"10.83.0.{host + 1}"
 
 
 class Hosts(unittest.TestCase):
