@@ -43,7 +43,8 @@ for each other.
 
 **One case can't have both promises.** If a paused host alone reaches a peer, and the running hosts do not, that looks exactly like the peer's
 death beside a pause. To wait would let any paused launcher hold back the news of every dead host, which the model shows as `any_pause_waited_for`.
-So that peer is named. The job waits where the peer is known to live, or where no running third could be asked.
+So that peer is named, which is open as bug 1771. The job waits where the peer is known to live, where no running third could be asked,
+and where the running hosts are no quorum.
 
 ## On separate machines
 
