@@ -35,3 +35,8 @@
 - At the start, one host of another build ends a job even with `--min-nodes`, and `--restart` tries a refused build ten times.
 - A second `relay-kmer` takes over a checkpoint directory, and so aborts the first, before it has compared the reads.
 - A `Checkpoints` that is made inside the retried function is refused only at the first retry.
+
+## Tests
+
+- The simulator draws more faults than it did, so 17 of the seeds in `tests/known_bugs` no longer show their bugs (69, 142, 185, 211, 1340 and 1521). They need new ones.
+- The agent's fuzzer found that a process could make the agent load a `bool` that is neither 0 nor 1. A table of 1 KB had kept it from reaching those flags. They are now bytes.

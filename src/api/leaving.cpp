@@ -24,7 +24,7 @@ class Regrouping {
   ~Regrouping() { flag_ = false; }
 
  private:
-  std::atomic<bool>& flag_;
+  SharedFlag& flag_;
 };
 
 /// Fails the generation of a hand-over as soon as a leaver has gone, so that the program sets up no
@@ -66,7 +66,7 @@ Job Job::regroup(const RegroupOptions& options) {
 
 std::optional<Failure> Job::regroup_or_leave(const RegroupOptions& options) {
   const Regrouping regrouping{*process_};
-  const std::atomic<bool>& has_notice = process_->recovery().flags().has_notice;
+  const SharedFlag& has_notice = process_->recovery().flags().has_notice;
   const bool is_leaving = has_notice;
   const RegroupNews news{.asks_for_hand_over = is_leaving,
                          .is_unaware = !generation_->has_told_failure,

@@ -20,6 +20,7 @@
 #include <vector>
 
 #include "os/clock.hpp"
+#include "roster/shared_flag.hpp"
 #include "roster/verdict.hpp"
 
 namespace relay {
@@ -50,19 +51,19 @@ struct Conduct {
   /// All that it began in that generation.
   std::atomic<Epoch> epochs_begun = 0;
   /// It has left the job, or called exit().
-  std::atomic<bool> has_chosen_to_end = false;
+  SharedFlag has_chosen_to_end;
   /// What it has given to exit() or returned from main(), or else zero.
   std::atomic<int> exit_code = 0;
   /// In any generation. See RegroupNews::has_progressed.
-  std::atomic<bool> has_seen_progress = false;
+  SharedFlag has_seen_progress;
   /// The same in this generation.
-  std::atomic<bool> has_progressed = false;
+  SharedFlag has_progressed;
   /// It has handed over and left, because its host had notice.
-  std::atomic<bool> is_drained = false;
+  SharedFlag is_drained;
   /// It has lacked memory, descriptors or threads in its last generation, and the job may go on.
-  std::atomic<bool> has_starved = false;
+  SharedFlag has_starved;
   /// It did not finish a generation, and only leavers came to the next.
-  std::atomic<bool> has_left_work_undone = false;
+  SharedFlag has_left_work_undone;
   /// The last generation that it regrouped into after a loss.
   std::atomic<int> generation_after_loss = 0;
   /// The last in which its program got work done, or handed over to others that go on.
@@ -88,34 +89,34 @@ struct RecoveryFlags {
   }
 
   // The process writes these.
-  std::atomic<bool> has_checkpoints = false;
+  SharedFlag has_checkpoints;
   /// It is in run_with_recovery(), which has regroups left.
-  std::atomic<bool> will_recover = false;
+  SharedFlag will_recover;
   /// It is in there, and has none left.
-  std::atomic<bool> would_give_up = false;
+  SharedFlag would_give_up;
   /// It is in a regroup, or in the hand-over with which a generation begins.
-  std::atomic<bool> is_regrouping = false;
+  SharedFlag is_regrouping;
   /// It would leave only newcomers behind, and stays until they have been through a restore.
-  std::atomic<bool> tries_its_heirs = false;
+  SharedFlag tries_its_heirs;
   /// How many of this generation's nodes its commits are sure to outlive.
   std::atomic<int> spare_nodes = 0;
   /// It is a newcomer that has been through no restore or hand-over, and has finished no phase.
-  std::atomic<bool> holds_nothing = false;
+  SharedFlag holds_nothing;
   std::atomic<Misfit> misfit = Misfit::nothing;
   /// What a silent host gets while the job can do without it. Zero for the whole timeout.
   std::atomic<Duration> short_timeout{};
 
   // The agent writes these.
   /// The host is leaving, so the process is to hand over and leave instead of regrouping.
-  std::atomic<bool> has_notice = false;
+  SharedFlag has_notice;
   /// The host has time to stay until its heirs have been through a restore.
-  std::atomic<bool> may_stay = false;
+  SharedFlag may_stay;
   /// Its notice is for a program that may not fit the job, so its leaving is no success.
-  std::atomic<bool> is_sent_away = false;
+  SharedFlag is_sent_away;
   /// A regroup would admit somebody.
-  std::atomic<bool> has_applicant = false;
+  SharedFlag has_applicant;
   /// The agent has been in the job from its start, so its host has not been away.
-  std::atomic<bool> is_on_a_first_host = false;
+  SharedFlag is_on_a_first_host;
 };
 
 /// What a process shares with its agent, through all generations. There is no lock, which a stopped
@@ -124,9 +125,9 @@ struct RecoveryFlags {
 class LedgerMemory {
  public:
   struct Header {
-    std::atomic<bool> is_halted = false;
+    SharedFlag is_halted;
     /// It has made a link that no third could bridge, as one over UCX is.
-    std::atomic<bool> needs_direct_paths = false;
+    SharedFlag needs_direct_paths;
     Attendance attendance;
     Conduct conduct;
     RecoveryFlags recovery;
@@ -137,7 +138,7 @@ class LedgerMemory {
     /// The process knows that all have closed this epoch, and that every item is delivered.
     std::atomic<Epoch> complete = 0;
     /// The process has all its links for this conveyor.
-    std::atomic<bool> is_made = false;
+    SharedFlag is_made;
   };
   struct Reading {
     EpochByConveyor done;
@@ -254,7 +255,7 @@ class Ledger {
   void check_against_leavers(ConveyorId conveyor);
 
   LedgerMemory& memory_;
-  const std::atomic<bool>& shared_halt_;
+  const SharedFlag& shared_halt_;
   std::function<void()> on_cause_;
   // Sequentially consistent, as the doorbell that follows a change of either requires.
   /// Unlike the shared flag, this stays set when the memory goes on to the next generation.

@@ -184,7 +184,7 @@ TEST_F(AgentWithoutReplacement, DoesNotWaitForEverForOneThatIsExpected) {
 }
 
 TEST_F(AgentAmongPeers, ANoticeInARegroupHoldsInTheNextGenerationWhileAnotherHostStays) {
-  const std::atomic<bool>& has_notice = ledger.header().recovery.has_notice;
+  const SharedFlag& has_notice = ledger.header().recovery.has_notice;
   say(1, Report{.version = 1, .cause = Cause{Reason::regrouping}});
   core.give_notice(now);
   run_for(100ms);
