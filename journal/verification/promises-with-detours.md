@@ -33,7 +33,7 @@ Of the 315, 240 had a timeout of 4 s and 75 the default, 9 of those with the 8 s
 
 No host can bridge the path between hosts 1 and 2, and processes die on other hosts before it times out. One ruling names the dead and one end,
 and takes host 2 although that holds the last copy of their parts. The program is told that the commit is gone. Control runs that lose host 1 instead keep it.
-More hosts were lost than the copies cover, so P11 holds, but Relay had a choice that would have kept the commit. The deaths are told only with that ruling, up to 20 s late in these runs.
+More hosts were lost than the copies cover, so P11 holds, but Relay had a choice that would have kept the commit. The deaths are told only with that ruling, up to 20 s late in these runs. It is [bug 1792](../bugs/1792-the-chosen-end-holds-the-last-copy.md).
 
 | Hosts | Copies | Dead paths | Deaths | Lost |
 |---|---|---|---|---|
