@@ -12,6 +12,7 @@
 | Any name can take an old unnamed commit through `subfolder`, until one has committed there | The option is the user's word that the commit is that name's. |
 | `--resume=N` counts the phases of every name in the directory | Later stages may not have been made yet. A mistyped name then starts at phase 0, with right totals. |
 | Behind a wrapper that hides the launcher, each copy of `relay-kmer` or `relay run` runs a whole job | Both are typed without a launcher. An empty standard input is refused, so no copy publishes an empty count. |
+| A ruling names the end of a dead path that holds the last copy of dead processes' parts (1792) | The ruling does not know whose copies an end holds. 08f545a7 has it too. Not tried. |
 | Bug 211's other causes | Only the decision that lay with a paused agent was mended. |
 
 ## Costs
@@ -27,6 +28,7 @@
 - `deaf_links` and `RefusalWatch` stay for UCX, whose links neither dial again nor take detours.
 - Connections that fall silent together are each found out when next used. That stalled a job for up to 7 s. A host whose paths all drop large
   packets was named after 12 s at a timeout of 4 s.
+- Paths that drop large packets stalled a job for 9 to 12 s before it went round them.
 - By reading, a forwarder that has opened its links early reports no dead link until it begins the epoch.
 - The checker of `relay-chaos` still lets either end of a bridgeable cut be named in its random runs. The fixed scenarios and the simulator don't.
 
@@ -39,4 +41,5 @@
 ## Tests
 
 - The simulator draws more faults than it did, so 17 of the seeds in `tests/known_bugs` no longer show their bugs (69, 142, 185, 211, 1340 and 1521). They need new ones.
+- The simulator has run 33,000 fresh seeds with detours, and not on the last commit. The goal is 100,000.
 - The agent's fuzzer found that a process could make the agent load a `bool` that is neither 0 nor 1. A table of 1 KB had kept it from reaching those flags. They are now bytes.
