@@ -41,5 +41,6 @@
 ## Tests
 
 - The simulator draws more faults than it did, so 17 of the seeds in `tests/known_bugs` no longer show their bugs (69, 142, 185, 211, 1340 and 1521). They need new ones.
-- The simulator has run 33,000 fresh seeds with detours, and not on the last commit. The goal is 100,000.
+- The simulator has run 73,000 fresh seeds with detours, of the 100,000 that are the goal. The last 40,000 were on eaaabef5, and two broke a promise:
+  [bug 1793](bugs/1793-a-reset-seen-just-before-a-nap.md), and a minority's list that names a process which has just left (211).
 - The agent's fuzzer found that a process could make the agent load a `bool` that is neither 0 nor 1. A table of 1 KB had kept it from reaching those flags. They are now bytes.
