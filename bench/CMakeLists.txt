@@ -6,6 +6,7 @@ function(add_bench_program name folder)
   target_link_libraries(${name} PRIVATE relay_program)
 endfunction()
 
+add_bench_program(relay-phase phase)
 add_bench_program(relay-bench relay_bench)
 add_bench_program(relay-updates-cost updates_cost)
 add_bench_program(relay-containers containers)

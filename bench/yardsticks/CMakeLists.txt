@@ -15,4 +15,13 @@ if(RELAY_BUILD_MPI_YARDSTICKS)
     # relay_program also gives them the compiler options that relay-bench gets.
     target_link_libraries(yardstick-${method} PRIVATE relay_program MPI::MPI_CXX)
   endforeach()
+
+  find_package(absl QUIET)
+  if(absl_FOUND)
+    add_executable(yardstick-phase mpi/phase.cpp ../phase/report.cpp)
+    target_include_directories(yardstick-phase PRIVATE ..)
+    target_link_libraries(yardstick-phase PRIVATE relay_program MPI::MPI_CXX absl::flat_hash_map)
+  else()
+    message(STATUS "yardstick-phase is not built, since it needs abseil (libabsl-dev)")
+  endif()
 endif()

@@ -41,6 +41,8 @@ class World {
     return static_cast<int>(sum(rank_on_host == 0 ? 1 : 0));
   }
 
+  int first_rank_on_host() const { return static_cast<int>(reduce(rank_, MPI_MIN, host_)); }
+
   /// Hosts share no clock, so each takes its first start and last end, and the longest counts.
   std::uint64_t longest_span(std::uint64_t start, std::uint64_t end) const {
     const std::uint64_t first_start = reduce(start, MPI_MIN, host_);
