@@ -5,6 +5,7 @@
 // It uses only what Relay installs, so the same source builds against other versions.
 #include <unistd.h>
 
+#include <chrono>
 #include <csignal>
 #include <cstdlib>
 #include <iostream>
@@ -179,8 +180,11 @@ class Attempt {
       records.push_back(
           {job_.node_of(rank), job_.host_of(rank), (*outcomes)[rank], (*steps)[rank]});
     }
+    const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
     run_.is_right = print_report(settings_, run_.launched, records,
-                                 {{"keep", settings_.keep}, {"generation", job_.generation()}});
+                                 {{"keep", settings_.keep},
+                                  {"generation", job_.generation()},
+                                  {"first_push_unix_time", now.count() - run_.timeline.seconds()}});
     return true;
   }
 

@@ -10,6 +10,8 @@ import sockets
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 TCP_COUNTERS = {"OutSegs": "tcp_segments", "RetransSegs": "tcp_retransmissions",
                 "TCPTimeouts": "tcp_timeouts", "ListenDrops": "tcp_listen_drops"}
+# What a machine sends after this share is mostly acknowledgements, for the slower ones' items.
+NEARLY_ALL = 0.98
 # Connections for control, watching and the endgame stay far below this in a phase.
 LEAST_DATA_BYTES = 32 << 10
 MEMORY_SLICES = 8
@@ -47,6 +49,12 @@ def tcp_counters():
             for name, value in zip(names.split(), values.split()) if name in TCP_COUNTERS}
 
 
+def bytes_sent() -> int:
+    names, values = [line.split() for line in read("net/netstat").splitlines()
+                     if line.startswith("IpExt")]
+    return int(values[names.index("OutOctets")])
+
+
 def footprint(pid, connections):
     """Its share of private and shared pages, and what its sockets hold. Code is left out."""
     pages = re.findall(r"^(?:Pss_Anon|Pss_Shmem|SwapPss): +(\d+) kB", read(f"{pid}/smaps_rollup"),
@@ -67,6 +75,7 @@ class Gauges:
         self.memory_interval_s = memory_interval_s
         self.job_ticks = {}
         self.counters = []
+        self.sent: list[tuple[float, int]] = []
         self.footprints = []
         self.next_footprint_at = 0
 
@@ -79,6 +88,7 @@ class Gauges:
         ticks["job_user"] = sum(user for user, _ in self.job_ticks.values())
         ticks["job_system"] = sum(system for _, system in self.job_ticks.values())
         self.counters.append((now, ticks, tcp_counters()))
+        self.sent.append((now, bytes_sent()))
         if self.memory_interval_s and now >= self.next_footprint_at:
             self.next_footprint_at = now + self.memory_interval_s
             self.sample_footprints(now, pids, max(map(len, nodes)))
@@ -94,7 +104,15 @@ class Gauges:
 
     def figures(self, start, end):
         """For that stretch of this machine's clock."""
-        return self.cpu_and_tcp(start, end) | self.memory(start, end)
+        return self.cpu_and_tcp(start, end) | self.sending(start, end) | self.memory(start, end)
+
+    def sending(self, start: float, end: float) -> dict[str, float]:
+        """All machines end an epoch together, so only this shows which were waited for."""
+        sent = [sample for sample in self.sent if start <= sample[0] <= end]
+        if not sent:
+            return {}
+        nearly_all = sent[0][1] + NEARLY_ALL * (sent[-1][1] - sent[0][1])
+        return {"sent_after_s": next(moment for moment, so_far in sent if so_far >= nearly_all) - start}
 
     def cpu_and_tcp(self, start, end):
         def nearest(moment):
@@ -104,6 +122,8 @@ class Gauges:
         spent = {state: ticks[state] - ticks_before[state] for state in ticks}
         total = sum(spent[state] for state in CPU_STATES)
         shares = {f"cpu_{state}": count / total for state, count in spent.items()} if total else {}
+        if shares:
+            shares["cpu_busy"] = 1 - shares["cpu_idle"] - shares["cpu_iowait"]
         return shares | {name: tcp[name] - tcp_before[name] for name in tcp}
 
     def memory(self, start, end):

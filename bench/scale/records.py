@@ -1,11 +1,14 @@
 """Boils all the machines' figures of one step down to a small record, and to one line."""
 
 import collections
+import math
 import statistics
 
 import steps
 
 MOST_COMPLAINTS = 3
+MOST = 0.9
+LAST_MACHINES = 3
 
 
 def rounded(number):
@@ -19,6 +22,7 @@ def spread_of(values):
     """`values` are by machine."""
     highest = max(values, key=values.get)
     spread = {"min": min(values.values()), "median": statistics.median(values.values()),
+              "most": sorted(values.values())[math.ceil(MOST * len(values)) - 1],
               "max": values[highest], "max_on": highest}
     return {name: rounded(number) for name, number in spread.items()}
 
@@ -34,7 +38,11 @@ def summarize(reports):
     for name, value in next(iter(reports.values())).items():
         if name in spreads:
             spreads[name]["first"] = rounded(value)
-    return {"machines": spreads, "failed_machines": len(words),
+    sent_after = by_figure["sent_after_s"]
+    last = sorted(sent_after, key=sent_after.get, reverse=True)[:LAST_MACHINES]
+    last_senders = {machine: {name: rounded(value) for name, value in reports[machine].items()
+                              if name.startswith(("cpu_", "sent_"))} for machine in last}
+    return {"machines": spreads, "last_senders": last_senders, "failed_machines": len(words),
             "last_words": dict(list(words.items())[:MOST_COMPLAINTS])}
 
 
@@ -63,6 +71,8 @@ def headline(record):
     if record["kind"] == "empty":
         trip_s = record["machines"]["round_trip_s"]["median"]
         return f"{1000 * result['seconds_per_epoch']:.1f} ms an epoch, trip {1000 * trip_s:.2f} ms"
+    if record["kind"] == "phase":
+        return f"{result['wire_bytes_per_update']:.2f} bytes an update"
     if record["kind"] in ("hot", "tcp-into-one"):
         return f"{hot_intake_bytes_per_s(record) / 1e6:.1f} MB/s into the hot node"
     return f"{node_bytes_per_s(record) / 1e6:.1f} MB/s a node"

@@ -14,6 +14,7 @@ COMMANDS = {
     "empty": [*BENCH, "--items", "0"],
     "start": [*BENCH, "--items", "1000", "--recover"],
     "resume": [*BENCH, "--resume"],
+    "phase": ["relay-phase", "--json"],
     "tcp": RAW_TCP,
     "tcp-into-one": [*RAW_TCP, "--pattern", "hot", "--into-one"],
     "kmer": ["relay-kmer", "count"],
@@ -60,8 +61,8 @@ def parse_step(text):
             step.environment[name] = value
         elif name == "bin":
             step.other_bin = pathlib.Path(value)
-        elif name == "items":
-            step.flags += ["--items", str(parse_count(value))]
+        elif name in ("items", "updates"):
+            step.flags += [f"--{name}", str(parse_count(value))]
         else:
             step.flags += [f"--{name}", value] if value else [f"--{name}"]
     return step

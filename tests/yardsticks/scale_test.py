@@ -73,6 +73,12 @@ class Scale(unittest.TestCase):
         self.assertTrue(run["result"]["verified"], run["result"])
         self.assertIn("8 processes, 1 regroups", run["result"]["checker"][0])
 
+    def test_a_phase_is_recorded_with_its_steps(self):
+        [run] = self.collect(self.start("phase:per=2,updates=100k,keep=commit"))
+        self.assertEqual((run["result"]["verified"], run["result"]["updates"]), (True, 800_000))
+        self.assertIn("commit", [step["step"] for step in run["result"]["steps"]])
+        self.assertIn("startup_s", run)
+
     def test_nodes_that_share_a_machine_stay_out_of_the_tables(self):
         runs = self.collect(self.start(f"uniform:{SMALL},launchers=2", f"uniform:{SMALL}"))
         self.assertEqual([(run["result"]["verified"], run["result"]["processes"], run["nodes"])
