@@ -12,7 +12,7 @@
 | Any name can take an old unnamed commit through `subfolder`, until one has committed there | The option is the user's word that the commit is that name's. |
 | `--resume=N` counts the phases of every name in the directory | Later stages may not have been made yet. A mistyped name then starts at phase 0, with right totals. |
 | Behind a wrapper that hides the launcher, each copy of `relay-kmer` or `relay run` runs a whole job | Both are typed without a launcher. An empty standard input is refused, so no copy publishes an empty count. |
-| A ruling names the end of a dead path that holds the last copy of dead processes' parts (1792) | The ruling does not know whose copies an end holds. 08f545a7 has it too. Not tried. |
+| A ruling names the end of a dead path that holds the last copy of dead processes' parts (1792) | [Mended since](bugs/1792-the-chosen-end-holds-the-last-copy.md). |
 | Bug 211's other causes | Only the decision that lay with a paused agent was mended. |
 
 ## Costs

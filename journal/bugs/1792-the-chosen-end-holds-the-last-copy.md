@@ -1,4 +1,4 @@
-# Bug 1792: the chosen end of a dead path holds the last copy of a commit (open)
+# Bug 1792: the chosen end of a dead path holds the last copy of a commit
 
 **Found by** [the promise check with detours](../verification/promises-with-detours.md), in 1 job of 315.
 
@@ -14,4 +14,20 @@ It does not know whose copies an end holds, so deaths on other hosts don't count
 **It is old.** Commit 08f545a7 has it too. That has no detours, so one dead path between hosts 1 and 2 is enough: it named host 2 and lost the commit in 2 runs of 2, and kept it when host 1 was cut off instead.
 With all five dead paths of the case, it names both hosts and loses the commit, which the case reports as another end.
 
-**Test.** `known_bugs.1792-chosen_end_holds_the_last_copy` is expected to fail. With `CONTROL=1` it cuts off host 1, and the commit is kept.
+**Fix.** After a commit, each process tells its agent its partners: the ranks with which it shares copies or parity. An end of a dead path adds their agents to its report.
+An end costs more than any number of others if, with it, more of its partners would be lost than there are copies. That counts deaths, hosts that are named anyway, and the ends chosen for other paths.
+
+| Option | Why not |
+|---|---|
+| Rule on the deaths first, and on the path once their copies have been made again | A restore needs the dead path. |
+| Have the agent work out the placement | It does not know whether parts were large enough for parity, and membership would depend on `src/state`. |
+| Have every agent report its partners | Reports that are alike travel as one. Among 1,000 hosts there would be 333 kinds after every crash. |
+| Report only how many partners are lost | It misses three dead paths whose chosen ends are all of one group. |
+
+**What stays.** A restore that keeps its commit spreads new copies over all hosts, so until the next commit any host counts as a partner. So it does for an end whose agent is paused.
+The ends of several paths are chosen one after another, with no search. The deaths are still told only with the ruling.
+
+The first case of this bug could keep the commit with neither end: once host 1 was named, only the hosts without processes could have bridged host 2 and the rest.
+In the test, a host that stays does.
+
+**Tests.** `test_the_end_that_holds_the_last_copy_stays` in `launcher.test_dead_paths`, and the cases of `unit/membership/blame_test.cpp` that have copies.

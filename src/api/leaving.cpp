@@ -41,6 +41,18 @@ int spare_nodes(const state::Store& store, int copies) {
   return store.options.directory.empty() ? copies : RecoveryFlags::any_number;
 }
 
+/// Over all the job's Checkpoints. See Partners.
+RankSet partners_in(const state::Custody& custody, int generation) {
+  RankSet partners;
+  for (const std::weak_ptr<state::Store>& known : custody.stores) {
+    const std::shared_ptr<const state::Store> store = known.lock();
+    if (!store) continue;
+    if (store->restored_in != generation || store->partners.empty()) return {};
+    partners.merge(store->partners);
+  }
+  return partners;
+}
+
 }  // namespace
 
 Job Job::enter(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation) {
@@ -144,6 +156,7 @@ void Job::note_secured(const state::Store& store) {
     if (known.lock().get() == &store)
       process_->recovery().note_secured(known, spare_nodes(store, state::copies_in(store.options)));
   }
+  process_->report_partners(*generation_, partners_in(custody(), generation()));
 }
 
 void Job::note_hand_over(const std::vector<Rank>& leavers, bool has_any_declined) {

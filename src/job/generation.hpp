@@ -49,6 +49,8 @@ class Generation {
   std::vector<Station*> stations;
   /// Made with the first conveyor.
   std::shared_ptr<Lookout> lookout;
+  /// As the agent was last told.
+  RankSet partners;
   /// See RegroupNews::has_progressed.
   bool has_progressed = false;
   /// This process has reported a shortage, and its later errors only follow from that.

@@ -261,6 +261,15 @@ void Process::report_failed_hand_over(const std::string& why) {
   });
 }
 
+void Process::report_partners(Generation& generation, RankSet partners) {
+  if (!control_ || is_inherited() || partners == generation.partners) return;
+  generation.partners = std::move(partners);
+  control_->run([&](ControlPlane& plane, Time) {
+    if (plane.generation().get() == &generation) plane.tell_agent(Partners{generation.partners});
+    return true;
+  });
+}
+
 bool Process::report_through(Generation& generation,
                              const std::function<bool(ControlPlane&)>& report) {
   if (!control_ || is_inherited()) return generation.is_starved;

@@ -61,6 +61,8 @@ class Process {
   void note_drained() { conduct().is_drained = true; }
   void note_starved() { conduct().has_starved = true; }
   void report_failed_hand_over(const std::string& why);
+  /// See Partners.
+  void report_partners(Generation& generation, RankSet partners);
   /// See ControlPlane::report_lack().
   bool report_lack(Generation& generation, const char* resource, const std::string& message);
   /// Again in each generation, in case the ruling was made without it.

@@ -144,6 +144,7 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
     if (Report& report = membership_->own_report(); report.cause) {
       report.spare_nodes = processes_.spare_nodes();
       report.holds_nothing = processes_.hold_nothing();
+      if (membership_->known().is_end_of_a_dead_link()) report.partners = processes_.partners();
       report.misfit = std::max(report.misfit, processes_.misfit());
       report.applicants = processes_.applicants();
       report.expects_applicant = expects_applicant_ && !drain_.has_notice();

@@ -8,14 +8,36 @@
 namespace relay {
 namespace {
 
-/// The less, the better the job can spare them. The last heirs of hosts with notice cost most. One
-/// that has no process left costs nothing, and any number that hold nothing cost less than one that
-/// holds state. Among as many, one with notice goes first, since it would go anyway. Then a
-/// suspect, then one that already counts against the copies, and then one that has not complained,
-/// since it is paused or on its way out. The lowest agent breaks a tie.
+/// Which further losses the commits may not outlive.
+struct Copies {
+  /// Whether one of the `holders` has more partners among the lost than there are copies.
+  bool could_run_out(const AgentSet& holders, const Electorate& electorate) const {
+    const AgentSet lost = stricken | holders;
+    return std::ranges::any_of(holders.ranks(), [&](int holder) {
+      const auto known = partners.find(holder);
+      const AgentSet near = known == partners.end() ? lost : lost - (lost - known->second);
+      return electorate.votes_of(near) > spare_nodes;
+    });
+  }
+
+  int spare_nodes = RecoveryFlags::any_number;
+  /// The holders that have lost a process, or are to be named.
+  AgentSet stricken;
+  /// Of the agents that have told theirs.
+  std::map<int, AgentSet> partners;
+};
+
+/// The less, the better the job can spare them. The last heirs of hosts with notice cost most, and
+/// then those that could take a commit along. One that has no process left costs nothing, and any
+/// number that hold nothing cost less than one that holds state. Among as many, one with notice
+/// goes first, since it would go anyway. Then a suspect, then one that already counts against the
+/// copies, and then one that has not complained, since it is paused or on its way out. The lowest
+/// agent breaks a tie.
 struct Cost {
-  std::tuple<bool, int, int, int, int, int, int, int> operator()(const AgentSet& agents) const {
+  std::tuple<bool, bool, int, int, int, int, int, int, int> operator()(
+      const AgentSet& agents) const {
     return {!heirs.empty() && agents.includes(heirs),
+            copies.could_run_out(agents - vacant - holding_nothing, electorate),
             electorate.votes_of(agents - vacant - holding_nothing),
             electorate.votes_of(agents - vacant),
             electorate.votes_of(agents - vacant - with_notice),
@@ -34,10 +56,11 @@ struct Cost {
   AgentSet with_notice;
   /// Empty unless a host has notice.
   AgentSet heirs;
+  Copies copies;
 };
 
 /// The smaller side of each group of linked agents. Nothing, if a group does not fall into two.
-std::optional<AgentSet> smaller_sides(const DeadLinks& links, const Cost& cost_of) {
+std::optional<AgentSet> smaller_sides(const DeadLinks& links, Cost cost_of) {
   AgentSet blamed;
   AgentSet seen;
   for (const auto& [first, its_ends] : links) {
@@ -55,6 +78,7 @@ std::optional<AgentSet> smaller_sides(const DeadLinks& links, const Cost& cost_o
       }
     }
     blamed.merge(sides[cost_of(sides[1]) < cost_of(sides[0])]);
+    cost_of.copies.stricken.merge(blamed - cost_of.holding_nothing);
   }
   return blamed;
 }
@@ -92,8 +116,13 @@ void add_links(DeadLinks& links, int agent, const AgentSet& ends) {
 AgentSet ends_to_drop(const DeadLinks& links, const ReportTable& reports,
                       const Electorate& electorate, const AgentSet& named) {
   if (links.empty()) return {};
-  Cost cost{electorate};
+  Cost cost{.electorate = electorate, .copies = {.spare_nodes = 0, .stricken = named}};
   for (const int agent : (electorate.everyone() - named).ranks()) {
+    // Each is a floor.
+    cost.copies.spare_nodes = std::max(cost.copies.spare_nodes, reports[agent].spare_nodes);
+    if (!reports[agent].partners.empty()) cost.copies.partners[agent] = reports[agent].partners;
+    if (!reports[agent].holds_nothing && !reports[agent].left.includes(reports[agent].exited))
+      cost.copies.stricken.insert(agent);
     if (reports[agent].unreachable.empty()) cost.uncomplaining.insert(agent);
     if (reports[agent].holds_nothing) cost.holding_nothing.insert(agent);
     if (reports[agent].is_suspect) cost.suspect.insert(agent);

@@ -21,6 +21,10 @@ struct Findings {
   bool is_quorum(const AgentSet& agents) const { return electorate.is_quorum(agents, left); }
   /// Those that a report has named or accused, or that this agent has complained of.
   AgentSet written_off() const { return gone | accused | timed_out | given_up | own.given_up; }
+  /// Another accuses this agent, or answers for one that this agent has complained of.
+  bool is_end_of_a_dead_link() const {
+    return accused.contains(self) || timed_out - vouched != timed_out;
+  }
   /// Once some have left, while all else is well.
   std::optional<Leavers> leavers() const;
   /// Whether any agent has a cause after which programs don't regroup.

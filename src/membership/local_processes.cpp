@@ -30,6 +30,8 @@ void LocalProcesses::hear(LocalProcess& process, const FromProcess& message, Tim
     if (report.starved.empty()) report.shortage = *shortage;
     report.starved.insert(*process.rank);
     raise_alarm(shortage->cause);
+  } else if (const auto* const partners = std::get_if<Partners>(&message)) {
+    if (process.rank) process.partners = agents_of(partners->ranks);
   } else if (std::holds_alternative<FailureSeen>(message)) {
     process.standing.has_failed = true;
     process.standing.is_carrying_on = false;
@@ -46,6 +48,14 @@ void LocalProcesses::hear_abort(Rank rank, const Cause& cause) {
   keep_least(abort_, cause);
   if (cause.reason == Reason::misuse) membership_->own_report().erring.insert(rank);
   if (!has_told_ruling_) raise_alarm(cause);
+}
+
+AgentSet LocalProcesses::agents_of(const RankSet& ranks) const {
+  AgentSet agents;
+  if (!ranks.fits(roster().size())) return agents;
+  for (const Rank rank : ranks.ranks())
+    agents.insert(membership_->electorate().number_of(roster().members[rank].agent).value());
+  return agents;
 }
 
 void LocalProcesses::note_exit(std::uint64_t incarnation, bool is_orderly) {
@@ -101,6 +111,7 @@ void LocalProcesses::close_generation(const RanksByIncarnation& staying) {
     if (process.is_member() && !has_told_ruling_) notices_.push_back({{incarnation}, ruling});
     if (process.request && !staying.contains(incarnation)) refuse(process, refusal_of_the_excluded);
     process.rank.reset();
+    process.partners = {};
   }
   leavers_.reset();
   has_told_ruling_ = false;
@@ -179,6 +190,15 @@ Misfit LocalProcesses::misfit() const {
     if (process.rank) most = std::max<Misfit>(most, process.flags().misfit);
   }
   return most;
+}
+
+AgentSet LocalProcesses::partners() const {
+  AgentSet agents;
+  for (const auto& [incarnation, process] : processes_) {
+    if (process.rank && process.partners.empty()) return {};
+    agents.merge(process.partners);
+  }
+  return agents;
 }
 
 bool LocalProcesses::have_progressed() const {

@@ -41,6 +41,8 @@ struct LocalProcess {
   bool has_exited_in_order = false;
   /// It has yet to be given a generation.
   bool is_new = true;
+  /// As in its last Partners of this generation.
+  AgentSet partners;
   /// While it waits in regroup().
   std::optional<RegroupRequest> request;
   Time asked_at;
@@ -97,6 +99,8 @@ class LocalProcesses {
   int spare_nodes() const;
   bool hold_nothing() const;
   Misfit misfit() const;
+  /// As in a Report.
+  AgentSet partners() const;
   /// In this generation.
   bool have_progressed() const;
   bool need_direct_paths() const;
@@ -123,6 +127,7 @@ class LocalProcesses {
   bool is_stateless() const;
   const Roster& roster() const { return membership_->known().roster; }
   void hear_abort(Rank rank, const Cause& cause);
+  AgentSet agents_of(const RankSet& ranks) const;
   void report_exit(const LocalProcess& process);
   void tell_members(ToProcess message);
 

@@ -113,6 +113,9 @@ struct Report {
   /// As in RecoveryFlags: by the member that knows best, and of all its members.
   int spare_nodes = 0;
   bool holds_nothing = false;
+  /// The agents of its members' Partners. Only an end of a dead link tells, since reports that are
+  /// alike travel as one. Empty if any agent may be among them.
+  AgentSet partners;
   /// The most of any of its members.
   Misfit misfit = Misfit::nothing;
   /// Its processes whose misuse was their own deed, and no disagreement with another.
@@ -163,7 +166,7 @@ struct Report {
                     self.is_suspect, self.left, self.withdrawn, self.expects_applicant,
                     self.has_notice, self.may_stay, self.starved, self.shortage, self.requests,
                     self.spare_nodes, self.holds_nothing, self.silent_later, self.voted,
-                    self.complete, self.refusing, self.misfit, self.erring);
+                    self.complete, self.refusing, self.misfit, self.erring, self.partners);
   }
 };
 
@@ -369,6 +372,15 @@ struct FailedHandOver {
   static auto fields(auto& self) { return std::tie(self.why); }
 };
 
+/// The ranks that hold copies or parity of this process's commits, or whose it holds, and itself.
+/// Losses elsewhere can't combine with its own to take any of those along. Empty if that is
+/// unknown.
+struct Partners {
+  RankSet ranks;
+
+  static auto fields(auto& self) { return std::tie(self.ranks); }
+};
+
 /// Job::abort(). Unlike any other cause, it counts even after the ruling.
 struct Abort {
   Cause cause;
@@ -382,9 +394,9 @@ using FailureSeen = Signal<4>;
 using QueueEmptied = Signal<9>;
 
 /// A Cause raises the alarm.
-using FromProcess =
-    std::variant<Cause, DeadLink, RegroupRequest, Leave, FailureSeen, QueueQuery, SilentLink,
-                 QueueEmptied, UnansweredCall, Shortage, Order, Pace, FailedHandOver, Abort>;
+using FromProcess = std::variant<Cause, DeadLink, RegroupRequest, Leave, FailureSeen, QueueQuery,
+                                 SilentLink, QueueEmptied, UnansweredCall, Shortage, Order, Pace,
+                                 FailedHandOver, Abort, Partners>;
 
 // From an agent to one of its processes.
 

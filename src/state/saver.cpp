@@ -12,6 +12,7 @@ Saver::Saver(const Job& job, Store& store, Exchange& exchange)
   const FailureDomains domains = choose_domains(sites_of(job), copies);
   holders_by_shard_ = place_copies(domains.wide, job.rank(), copies, domains.narrow);
   seats_ = place_stripes(domains.wide, job.rank(), copies);
+  store.partners = {};
 }
 
 void Saver::go_on_from(std::uint64_t serial, std::span<const Copy> copies) {
@@ -65,6 +66,21 @@ std::set<Copy> Saver::copies_of(const HeldCommit& commit) const {
     for (const Rank holder : holders_by_shard_[id % shards_per_part]) copies.insert({id, holder});
   }
   return copies;
+}
+
+RankSet Saver::partners_in(const HeldCommit& commit, bool has_members) const {
+  RankSet partners;
+  for (std::size_t shard = 0; shard < shards_per_part; ++shard) {
+    for (const Rank holder : holders_by_shard_[shard]) partners.insert(holder);
+    if (!has_members) continue;
+    for (const Rank holder : seats_[shard].holders) partners.insert(holder);
+  }
+  for (const auto& [id, shard] : commit.shards) partners.insert(commit.manifest.origin_of(id));
+  for (const auto& [id, parity] : commit.parities) {
+    for (const Stripe::Member& member : parity.stripe.members)
+      partners.insert(commit.manifest.origin_of(member.shard));
+  }
+  return partners;
 }
 
 void Saver::send_members(ParityExchange& parity, const HeldCommit& commit, Parts parts,
@@ -127,6 +143,7 @@ HeldCommit& Saver::save(HeldCommit commit, Parts parts, const std::function<void
     held.sizes[held.manifest.container_of(id)].bytes += shard.size();
   }
   go_on_from(held.manifest.serial, std::vector<Copy>{copies.begin(), copies.end()});
+  store_.partners = partners_in(held, !members.empty());
   last_members_ = std::move(members);
   return held;
 }

@@ -40,6 +40,7 @@ class Saver {
   std::set<ShardId> add_small_shards(HeldCommit& commit, Parts parts);
   HeldCommit& enter(HeldCommit commit);
   std::set<Copy> copies_of(const HeldCommit& commit) const;
+  RankSet partners_in(const HeldCommit& commit, bool has_members) const;
   void send_members(ParityExchange& parity, const HeldCommit& commit, Parts parts,
                     const std::set<ShardId>& members, const HeldCommit* earlier);
 

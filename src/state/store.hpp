@@ -15,6 +15,7 @@
 #include "relay/base/rank.hpp"
 #include "relay/state/checkpoints.hpp"
 #include "relay/updates/detail/encoding.hpp"
+#include "roster/rank_set.hpp"
 #include "state/claim.hpp"
 #include "state/spare_buffers.hpp"
 #include "state/stripe.hpp"
@@ -243,6 +244,9 @@ struct Store {
   bool has_run_to_the_end = false;
   /// By serial. One whose epoch failed is kept too, since it may have been done for a lost process.
   std::map<std::uint64_t, HeldCommit> commits;
+  /// Of the last commit: see Partners. Empty if a restore has kept that, since a repair puts copies
+  /// anywhere.
+  RankSet partners;
   /// Kept until the directory has a newer commit.
   DealtShards dealt;
   /// No restore may go back to fewer phases. Empty in a newcomer that has not been told.

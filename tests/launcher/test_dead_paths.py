@@ -1,6 +1,7 @@
 """Hosts are lost, leave and come beside dead paths. Only one without a third costs a host."""
 
 import json
+import os
 import signal
 import time
 import unittest
@@ -38,6 +39,17 @@ class DeadPaths(GatedTest):
         self.send(signal.SIGTERM, [1])
         self.release()
         self.assert_ends(6, failing=[1])
+
+    def test_the_end_that_holds_the_last_copy_stays(self):
+        """Hosts 0, 2 and 4 hold each other's copies, and nobody can bridge 1 and 2."""
+        self.make_machines(6)
+        self.start_job(6, "--timeout", 4)
+        self.cut((1, 2), (1, 0), (1, 4), (1, 5), (2, 3))
+        for host in (0, 4):
+            for process in self.hosts[host].children():
+                os.kill(process, signal.SIGKILL)
+        self.release()
+        self.assert_ends(6, failing=[0, 1, 4])
 
     def test_a_newcomer_gets_in_though_it_cannot_reach_the_leader(self):
         self.make_machines(4)

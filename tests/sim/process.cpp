@@ -70,6 +70,7 @@ void Process::step_application() {
   if (stage_.scenario.keeps_state && generation_->post.record().has_committed()) {
     budget_.emplace(stage_.scenario.spare_nodes);
     publish_budget();
+    if (!std::exchange(has_told_partners_, true)) agent_.hear(*this, partners());
   }
   if (status != Status::working && body_.is_alive()) end_program(status);
 }
@@ -81,6 +82,16 @@ bool Process::stops_for_an_applicant() {
                          generation_->post.cohort.roster.size() < scenario.size();
   return scenario.admits_early && can_admit && !is_handing_over_ && flags().has_applicant &&
          !generation_->ledger.is_halted() && !generation_->post.record().outcomes.empty();
+}
+
+/// Even hosts make one group, and odd hosts another. That only sways which end of a dead link goes.
+Partners Process::partners() const {
+  const Cohort& cohort = generation_->post.cohort;
+  Partners partners;
+  for (Rank rank = 0; rank < cohort.roster.size(); ++rank) {
+    if (cohort.body_of(rank).host % 2 == body_.host % 2) partners.ranks.insert(rank);
+  }
+  return partners;
 }
 
 void Process::publish_budget() {
@@ -198,6 +209,7 @@ void Process::enter(Cohort& cohort) {
     return take_refusal("planted");
   }
   count_losses(cohort);
+  has_told_partners_ = false;
   generation_ = std::make_unique<Generation>(*this, cohort);
   generation_->post.record().entered_at = stage_.now();
   flags().is_regrouping = is_handing_over_;

@@ -54,6 +54,7 @@ class Process {
   RecoveryFlags& flags() { return ledger_memory_.header().recovery; }
   void step_application();
   bool stops_for_an_applicant();
+  Partners partners() const;
   bool connect();
   void end_program(Status outcome);
 
@@ -82,6 +83,7 @@ class Process {
   std::vector<Letter> inbox_;
   std::vector<FromProcess> outbox_;
   bool has_lost_agent_ = false;
+  bool has_told_partners_ = false;
   /// Its next epoch stands for the hand-over, and it leaves once that is done.
   bool is_handing_over_ = false;
 };

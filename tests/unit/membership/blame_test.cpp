@@ -63,6 +63,62 @@ TEST(Blame, ASuspectGoesOnlyWhereEitherEndWouldDo) {
   EXPECT_THAT(reports.named_by(1), ElementsAre(3));
 }
 
+/// Commits have two copies. Even agents hold each other's, and so do odd ones.
+struct ReportsWithCopies : Reports {
+  explicit ReportsWithCopies(int size) : Reports(size) {
+    for (Report& report : by_agent) {
+      report.vouched = electorate.everyone();
+      report.spare_nodes = 2;
+    }
+  }
+
+  void kill_link(int one, int other) {
+    by_agent[one].unreachable.insert(other);
+    for (const int end : {one, other}) {
+      for (int partner = end % 2; partner < electorate.size(); partner += 2)
+        by_agent[end].partners.insert(partner);
+    }
+  }
+  void crash(int agent) { by_agent[agent].exited = electorate.ranks_of(agent); }
+};
+
+TEST(Blame, SparesTheEndThatHoldsTheLastCopy) {
+  ReportsWithCopies reports{6};
+  reports.kill_link(1, 2);
+  reports.crash(0);
+  EXPECT_THAT(reports.named_by(3), ElementsAre(2));
+  reports.crash(4);
+  EXPECT_THAT(reports.named_by(3), ElementsAre(1));
+  reports.by_agent[4] = {};
+  reports.by_agent[3].gone = set_of({4});
+  EXPECT_THAT(reports.named_by(3), ElementsAre(1, 4));
+}
+
+TEST(Blame, TakesAnEndThatHasNotToldItsPartnersToHoldAnything) {
+  ReportsWithCopies reports{6};
+  reports.kill_link(1, 2);
+  reports.by_agent[2].partners = {};
+  reports.crash(0);
+  reports.crash(4);
+  EXPECT_THAT(reports.named_by(3), ElementsAre(1));
+}
+
+TEST(Blame, TheEndsOfSeveralDeadLinksAreNotAllOfOneGroup) {
+  ReportsWithCopies reports{8};
+  for (const int even : {2, 4, 6}) reports.kill_link(even - 1, even);
+  EXPECT_THAT(reports.named_by(0), ElementsAre(2, 4, 5));
+}
+
+TEST(Blame, NamesMoreNodesIfTheFewestWouldTakeTheCommitAlong) {
+  ReportsWithCopies reports{8};
+  reports.kill_link(1, 2);
+  reports.kill_link(3, 2);
+  EXPECT_THAT(reports.named_by(5), ElementsAre(2));
+  reports.crash(0);
+  reports.crash(4);
+  EXPECT_THAT(reports.named_by(5), ElementsAre(1, 3));
+}
+
 TEST(Blame, AComplaintFromOneThatHasGoneCountsForNothing) {
   Reports reports{4};
   reports.by_agent[1].unreachable = set_of({2});
