@@ -18,4 +18,4 @@ The first hosts must agree too, or there would be no one build to hold a newcome
 **Cost.** Builds made for each host, and a change of build by drain and join, need `--commands-differ`.
 A replacement is refused if the program has been rebuilt in its place.
 
-**What stays.** The program's own shared libraries and imported modules are not compared.
+**What stays.** Shared libraries and imported modules [are compared since](1900-files-of-one-name-are-alike.md), by name.

@@ -7,7 +7,7 @@
 | What | Why it stays |
 |---|---|
 | A slice of `run_resumable` writes through a reference that it took earlier (1702) | Nothing traces such a write. A phase that keeps no tallies would make it harmless. |
-| A newcomer differs in a shared library or an imported module (1303) | Ranks may rightly have loaded different ones when they join, so a digest of those would refuse right programs. Not tried. |
+| A newcomer differs in a shared library or an imported module (1303) | [Narrowed since](1900-files-of-one-name-are-alike.md) to those that are loaded after the join. |
 | An operation writes to the program's own memory in a resumable phase | Relay can't see it. The manual says so. |
 | Any name can take an old unnamed commit through `subfolder`, until one has committed there | The option is the user's word that the commit is that name's. |
 | `--resume=N` counts the phases of every name in the directory | Later stages may not have been made yet. A mistyped name then starts at phase 0, with right totals. |

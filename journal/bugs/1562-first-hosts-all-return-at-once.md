@@ -11,7 +11,10 @@ That is 3.3 s up to 25 hosts, and 60 ms more for each further one, but at most h
 
 **Cost.** The refusal of a name whose job is really over comes that much later.
 
-**What is left,** by reading. If every first host returns at once with an empty `~/.relay`, nothing says that the name is spent, and they start a second job of that name.
-To wait there too would delay every first start that has `--rejoin`.
+**With empty disks.** If every first host returned at once with an empty `~/.relay`, nothing said that the name was spent, and they started a second job of that name.
+Now the rendezvous also waits for that round if node rank 0 has `--rejoin`. So a first start under a supervisor takes that much longer, unless its hosts are as slow to come.
+A first start without the flag says that no job is running, and does not wait.
 
-**Test.** `test_all_the_first_hosts_return_at_once` in `launcher.test_rendezvous_after_joins`.
+To start at once, and end the younger job when the older one calls, would cost no time. But the younger could have taken over the directory by then, which aborts the older.
+
+**Tests.** `OnlyLaterHostsAreLeft` in `launcher.test_rendezvous_after_joins`.

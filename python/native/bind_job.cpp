@@ -1,5 +1,7 @@
 // Joining, regrouping and leaving, for relay/job.py.
+#include <map>
 #include <string>
+#include <utility>
 
 #include "bindings.hpp"
 #include "bootstrap/program_build.hpp"
@@ -78,7 +80,9 @@ auto from_roster(Result (Job::*query)(Arguments...) const) {
 }
 
 void bind_options(py::module_& module) {
-  module.def("set_own_build", &bootstrap::set_own_build);
+  module.def("set_own_script", [](std::string digest, std::map<std::string, std::string> modules) {
+    bootstrap::set_own_script({std::move(digest), std::move(modules)});
+  });
   py::class_<PortRange>(module, "PortRange").def(py::init<std::uint16_t, std::uint16_t>());
   py::class_<JobOptions>(module, "JobOptions")
       .def(py::init())

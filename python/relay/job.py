@@ -7,6 +7,7 @@ import functools
 import hashlib
 import os
 import sys
+import types
 
 from relay import _native
 from relay._arguments import duration
@@ -40,6 +41,26 @@ def _digest_of_the_script() -> str:
     return digest
 
 
+def _is_pythons_own(path: str) -> bool:
+    """Installed packages may lie in a folder of the standard library."""
+    library = os.path.dirname(contextlib.__file__)
+    return path.startswith(library + "/") and "-packages/" not in path.removeprefix(library)
+
+
+def _names_of_modules() -> dict[bytes, bytes]:
+    """By path, as in src/bootstrap/program_build.hpp."""
+    names = {}
+    for name, module in sys.modules.copy().items():
+        if not issubclass(type(module), types.ModuleType):
+            continue
+        # A plain look at any attribute would have a lazy module load itself.
+        path = object.__getattribute__(module, "__dict__").get("__file__")
+        if isinstance(name, str) and isinstance(path, str):
+            is_exempt = name.split(".")[0] in ("relay", "__main__") or _is_pythons_own(path)
+            names.setdefault(os.fsencode(path), b"" if is_exempt else os.fsencode(name))
+    return names
+
+
 # As early as can be, since the file may be edited while the script runs. But under `python -m`, a
 # package can import Relay before its main module is known.
 _DIGEST_AT_IMPORT = _digest_of_the_script()
@@ -70,7 +91,7 @@ class Job:
         options.interface = interface
         options.port_range = None if port_range is None else _native.PortRange(*port_range)
         options.may_run_alone = may_run_alone
-        _native.set_own_build(_DIGEST_AT_IMPORT or _digest_of_the_script())
+        _native.set_own_script(_DIGEST_AT_IMPORT or _digest_of_the_script(), _names_of_modules())
         _leave_when_the_script_ends()
         return cls(_native.Job.join(options))
 

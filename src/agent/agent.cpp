@@ -33,12 +33,12 @@ std::optional<RendezvousServer> open_server(os::Poller& poller, Agent::Config& c
   return std::optional<RendezvousServer>{
       std::in_place, poller, std::move(*config.rendezvous_listener),
       Secret{config.rendezvous.secret},
-      RendezvousServer::Expecting{
-          .node_count = config.job_size ? 0 : node.node_count,
-          .job_size = config.job_size.value_or(0),
-          .identity = node.identity,
-          .min_nodes = node.min_nodes,
-          .startup_timeout = config.rendezvous.startup_timeout(likely_size)}};
+      RendezvousServer::Expecting{.node_count = config.job_size ? 0 : node.node_count,
+                                  .job_size = config.job_size.value_or(0),
+                                  .identity = node.identity,
+                                  .min_nodes = node.min_nodes,
+                                  .startup_timeout = config.rendezvous.startup_timeout(likely_size),
+                                  .may_rejoin = node.may_rejoin}};
 }
 
 void tell(Channel& channel, const FromAgent& message) {
@@ -145,12 +145,12 @@ void Agent::follow_start_up(Time now) {
   auto outcome = client_.take_outcome();
   if (!outcome) return;
   // A launcher that rejoins may have a wrapper that has moved on to the next sample.
-  if (command_ && *command_ != outcome->layout.command) {
-    return fail(concat("the processes on ", client_.config().node.host, " have ",
-                       what_differs(*command_, outcome->layout.command),
+  if (const auto difference = how_it_differs(outcome->layout.command, outcome->layout.files)) {
+    return fail(concat("the processes on ", client_.config().node.host, " have ", *difference,
                        " than those of the running job. ", advice_on_commands));
   }
   command_ = outcome->layout.command;
+  files_.add(outcome->layout.files);
   if (std::exchange(calls_, std::nullopt)) {
     std::set<AgentId> members;
     for (const AgentAddress& agent : outcome->roster.agents) members.insert(agent.id);
@@ -451,6 +451,12 @@ void Agent::greet(Caller caller) {
   if (objection) tell(*caller.channel, StartFailure{*objection});
 }
 
+std::optional<std::string> Agent::how_it_differs(const std::string& command,
+                                                 const LoadedFiles& files) const {
+  if (command_ && command != *command_) return what_differs(command, *command_);
+  return files_.what_differs(files);
+}
+
 std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment,
                                         Channel& channel) {
   Member& member = guest.member;
@@ -464,9 +470,9 @@ std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment
       !os::Address::parse(enrolment.ip, enrolment.port)) {
     return who + " sent an enrolment that makes no sense";
   }
-  if (command_ && enrolment.command != *command_) {
-    return concat(who, " has ", what_differs(enrolment.command, *command_),
-                  " than the first to join the job. ", advice_on_commands);
+  if (const auto difference = how_it_differs(enrolment.command, enrolment.files)) {
+    return concat(who, " has ", *difference, " than the first to join the job. ",
+                  advice_on_commands);
   }
   try {
     guest.ledger.emplace(std::move(descriptors.front()));
@@ -490,6 +496,7 @@ std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment
   core_->enrol(member, guest.is_applicant, timeouts, *guest.ledger);
   command_ = enrolment.command;
   if (!enrolments_) enrolments_ = {.members = {}, .command = enrolment.command};
+  std::ranges::copy(files_.add(enrolment.files), std::back_inserter(enrolments_->files));
   enrolments_->pause_limit_ms =
       shorter_limit(enrolments_->pause_limit_ms, enrolment.pause_limit_ms);
   if (!guest.is_applicant) enrolments_->members.push_back(member);

@@ -154,6 +154,9 @@ class Agent {
   bool has_lost_its_start() const;
   void greet(Caller caller);
   /// Returns why not, if it can't be.
+  /// How that program differs from the one that this agent knows, if it does.
+  std::optional<std::string> how_it_differs(const std::string& command,
+                                            const bootstrap::LoadedFiles& files) const;
   std::optional<std::string> enrol(Guest& guest, const bootstrap::Enrolment& enrolment,
                                    Channel& channel);
   bootstrap::Ticket ticket_for(int serial) const;
@@ -186,6 +189,8 @@ class Agent {
   std::optional<bootstrap::Enrolments> enrolments_;
   /// That of the first process to enrol. It binds replacements and spares too.
   std::optional<std::string> command_;
+  /// So do these, which its own processes or the job's first ones have loaded.
+  bootstrap::KnownFiles files_;
   /// The roster may come after that, and is then owed a farewell.
   bool is_leaving_ = false;
   Time next_retry_ = never;

@@ -65,14 +65,14 @@ bool Formation::hear(Seat& seat, ToServer message) {
   if (seat.trouble == Trouble::late_to_join) return true;
   if (auto* const enrolments = std::get_if<Enrolments>(&message)) {
     pause_limit_ms_ = shorter_limit(pause_limit_ms_, enrolments->pause_limit_ms);
+    if (const auto objection = objection_to_program(seat, *enrolments)) {
+      abandon({*objection});
+      return true;
+    }
     if (!enrolled_command_) enrolled_command_ = {enrolments->command, seat.node.host};
     layout_.command = enrolled_command_->first;
-    if (enrolments->command == enrolled_command_->first)
-      return enrol(seat, std::move(enrolments->members));
-    abandon({concat("the processes on ", seat.node.host, " have ",
-                    what_differs(enrolments->command, enrolled_command_->first), " than those on ",
-                    enrolled_command_->second, ". ", advice_on_commands)});
-    return true;
+    std::ranges::copy(files_.add(enrolments->files), std::back_inserter(layout_.files));
+    return enrol(seat, std::move(enrolments->members));
   }
   if (const auto* const address = std::get_if<AgentAddress>(&message))
     return note_address(seat, *address);
@@ -122,6 +122,18 @@ bool Formation::note_unreached(Seat& seat, const std::vector<AgentId>& agents) {
   }
   seat.unreached = std::move(unreached);
   return !seat_of_agent_.empty();
+}
+
+std::optional<std::string> Formation::objection_to_program(const Seat& seat,
+                                                           const Enrolments& enrolments) const {
+  const std::string who = concat("the processes on ", seat.node.host, " have ");
+  if (enrolled_command_ && enrolments.command != enrolled_command_->first) {
+    return concat(who, what_differs(enrolments.command, enrolled_command_->first),
+                  " than those on ", enrolled_command_->second, ". ", advice_on_commands);
+  }
+  if (const auto file = files_.what_differs(enrolments.files))
+    return concat(who, *file, " than those on another host. ", advice_on_commands);
+  return std::nullopt;
 }
 
 bool Formation::enrol(Seat& seat, std::vector<Member> members) {

@@ -60,6 +60,8 @@ class Formation {
   void note_arrival(Seat& seat, const Arrival& arrival);
   bool note_address(Seat& seat, const AgentAddress& address);
   bool note_unreached(Seat& seat, const std::vector<AgentId>& agents);
+  std::optional<std::string> objection_to_program(const Seat& seat,
+                                                  const Enrolments& enrolments) const;
   bool enrol(Seat& seat, std::vector<Member> members);
   void note_absence(Seat& seat, Trouble trouble, const std::vector<Rank>& ranks,
                     const std::string& explanation);
@@ -108,6 +110,7 @@ class Formation {
   std::vector<std::string> commands_;
   /// The first that an agent has enrolled, and its host.
   std::optional<std::pair<std::string, std::string>> enrolled_command_;
+  KnownFiles files_;
   std::optional<std::uint32_t> pause_limit_ms_;
   int arrived_count_ = 0;
   /// A program that never joins may end when it likes, so an absence counts only once some process

@@ -34,6 +34,10 @@ std::string fingerprint_of_own_program() {
   return command + Secret{own_build()}.fingerprint();
 }
 
+LoadedFiles files_of_own_program() {
+  return is_switched_on("RELAY_COMMANDS_DIFFER") ? LoadedFiles{} : own_loaded_files();
+}
+
 const char* what_differs(const std::string& program, const std::string& other_program) {
   const bool has_same_command = other_program.starts_with(program.substr(0, program.size() / 2));
   return has_same_command ? "another build of the program" : "another command or RELAY_JOB_NAME";

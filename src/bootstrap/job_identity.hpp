@@ -5,6 +5,8 @@
 #include <tuple>
 #include <vector>
 
+#include "bootstrap/loaded_files.hpp"
+
 namespace relay::bootstrap {
 
 /// Of a launcher of `relay run`. Both are fingerprints, so that they have a fixed length.
@@ -22,7 +24,9 @@ std::string fingerprint_of_own_command();
 /// The same and that of its build, for `relay run`, whose jobs take newcomers. One of another build
 /// may make other calls, and that may show only once it alone holds the state.
 std::string fingerprint_of_own_program();
-/// For two of those that differ: "another command or RELAY_JOB_NAME", or "another build ...".
+/// Those to compare beside it. With RELAY_COMMANDS_DIFFER, none.
+LoadedFiles files_of_own_program();
+/// For two fingerprints that differ: "another command or RELAY_JOB_NAME", or "another build ...".
 const char* what_differs(const std::string& program, const std::string& other_program);
 
 inline constexpr const char* advice_on_commands =

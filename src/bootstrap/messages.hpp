@@ -113,9 +113,11 @@ struct Enrolments {
   std::string command{};
   /// The shortest of them.
   std::optional<std::uint32_t> pause_limit_ms{};
+  /// Those that no earlier process of this agent had.
+  LoadedFiles files{};
 
   static auto fields(auto& self) {
-    return std::tie(self.members, self.command, self.pause_limit_ms);
+    return std::tie(self.members, self.command, self.pause_limit_ms, self.files);
   }
 };
 
@@ -190,10 +192,12 @@ struct Enrolment {
   std::optional<std::uint32_t> pause_limit_ms;
   /// A fingerprint, under `relay run`, whose own command may be a wrapper's. Others have arrived.
   std::string command{};
+  /// Also only under `relay run`.
+  LoadedFiles files{};
 
   static auto fields(auto& self) {
     return std::tie(self.serial, self.incarnation, self.ip, self.port, self.timeout_ms,
-                    self.pause_limit_ms, self.command);
+                    self.pause_limit_ms, self.command, self.files);
   }
 };
 

@@ -2,7 +2,9 @@
 
 #include <link.h>
 
+#include <algorithm>
 #include <cstring>
+#include <filesystem>
 #include <fstream>
 #include <mutex>
 #include <optional>
@@ -15,14 +17,21 @@
 namespace relay::bootstrap {
 namespace {
 
-struct Script {
+namespace fs = std::filesystem;
+
+struct SharedScript {
   std::mutex lock;
-  std::optional<std::string> digest;
+  std::optional<Script> script;
 };
 
-Script& script() {
-  static Script only;
+SharedScript& shared_script() {
+  static SharedScript only;
   return only;
+}
+
+std::optional<Script> own_script() {
+  const std::lock_guard held{shared_script().lock};
+  return shared_script().script;
 }
 
 /// Each note has a header, a name and a value. The last two begin at multiples of `alignment`.
@@ -55,18 +64,25 @@ std::string_view build_id_of(const dl_phdr_info& object) {
   return {};
 }
 
-std::string_view build_id_of_the_executable() {
-  std::string_view id;
-  const auto take_the_first = [](dl_phdr_info* object, std::size_t /*size*/, void* result) {
-    *static_cast<std::string_view*>(result) = build_id_of(*object);
-    return 1;
+struct LoadedObject {
+  std::string path;
+  std::string build_id;
+};
+
+/// The executable comes first.
+std::vector<LoadedObject> loaded_objects() {
+  std::vector<LoadedObject> objects;
+  const auto take = [](dl_phdr_info* object, std::size_t /*size*/, void* result) {
+    static_cast<std::vector<LoadedObject>*>(result)->push_back(
+        {object->dlpi_name, std::string{build_id_of(*object)}});
+    return 0;
   };
-  ::dl_iterate_phdr(take_the_first, &id);
-  return id;
+  ::dl_iterate_phdr(take, &objects);
+  return objects;
 }
 
-std::uint64_t checksum_of_the_executable() {
-  std::ifstream file{"/proc/self/exe", std::ios::binary};
+std::uint64_t checksum_of_file(const std::string& path) {
+  std::ifstream file{path, std::ios::binary};
   std::vector<char> part(std::size_t{1} << 16);
   std::uint64_t sum = 0;
   while (file.read(part.data(), std::ssize(part)).gcount() > 0)
@@ -74,17 +90,56 @@ std::uint64_t checksum_of_the_executable() {
   return sum;
 }
 
+bool starts_with_any(std::string_view text, std::initializer_list<std::string_view> starts) {
+  return std::ranges::any_of(starts, [&](auto start) { return text.starts_with(start); });
+}
+
+bool is_the_systems(const fs::path& path) {
+  // The executable and the kernel's own object have no folder.
+  return !path.has_parent_path() ||
+         starts_with_any(path.lexically_normal().native(),
+                         {"/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/"});
+}
+
+/// Empty if it is Relay's or an interpreter's.
+std::string name_of_library(const fs::path& path) {
+  const std::string name = path.filename();
+  const bool is_exempt =
+      starts_with_any(name, {"librelay.", "librelay++.", "librelay-convey.", "libpython3"});
+  return is_exempt ? "" : name;
+}
+
 }  // namespace
 
 std::string own_build() {
-  if (const std::lock_guard held{script().lock}; script().digest) return *script().digest;
-  const std::string_view id = build_id_of_the_executable();
-  return id.empty() ? std::to_string(checksum_of_the_executable()) : std::string{id};
+  if (const std::optional<Script> script = own_script()) return script->digest;
+  const std::string id = loaded_objects().front().build_id;
+  return id.empty() ? std::to_string(checksum_of_file("/proc/self/exe")) : id;
 }
 
-void set_own_build(std::string digest_of_the_script) {
-  const std::lock_guard held{script().lock};
-  script().digest = std::move(digest_of_the_script);
+LoadedFiles own_loaded_files() {
+  std::map<std::string, std::string> names = own_script().value_or(Script{}).modules;
+  std::map<std::string, std::string> build_ids;
+  for (const auto& [path, build_id] : loaded_objects()) {
+    names.try_emplace(path, name_of_library(path));
+    build_ids[path] = build_id;
+  }
+  // Libraries from two folders can have one name.
+  std::map<std::string, std::uint64_t> digests;
+  for (const auto& [path, name] : names) {
+    if (name.empty() || is_the_systems(path)) continue;
+    const std::string& id = build_ids[path];
+    digests[name] +=
+        id.empty() ? checksum_of_file(path) : checksum(std::as_bytes(std::span{id}), 0);
+  }
+  LoadedFiles files;
+  for (const auto& [name, digest] : digests) files.push_back({name, digest});
+  return files;
+}
+
+void set_own_script(Script script) {
+  const std::lock_guard held{shared_script().lock};
+  shared_script().script = std::move(script);
 }
 
 }  // namespace relay::bootstrap

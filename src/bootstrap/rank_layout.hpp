@@ -7,6 +7,7 @@
 #include <tuple>
 #include <vector>
 
+#include "bootstrap/loaded_files.hpp"
 #include "relay/base/rank.hpp"
 
 namespace relay::bootstrap {
@@ -75,6 +76,8 @@ struct RankLayout {
   std::vector<std::string> settings{};
   /// HOST:PORT, as the last of the first launchers was given it. Node rank 0 may have a wildcard.
   std::string rendezvous{};
+  /// Those of all the job's enrolments, once it has formed.
+  LoadedFiles files{};
 
   /// Check this before asking for the placements.
   bool is_well_formed() const;
@@ -85,7 +88,7 @@ struct RankLayout {
 
   static auto fields(auto& self) {
     return std::tie(self.run_id, self.server_ip, self.shares, self.command, self.settings,
-                    self.rendezvous);
+                    self.rendezvous, self.files);
   }
 };
 

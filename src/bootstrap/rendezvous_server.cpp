@@ -29,6 +29,7 @@ RendezvousServer::RendezvousServer(os::Poller& poller, os::Socket listener, cons
       identity_(std::move(expecting.identity)),
       seats_(expecting.node_count),
       min_nodes_(expecting.min_nodes),
+      may_be_returning_(expecting.may_rejoin),
       formation_(seats_, expecting.job_size, expecting.min_nodes, expecting.startup_timeout),
       patience_for_witnesses_(
           std::min(round_of_calls(expecting.node_count), expecting.startup_timeout / 2)) {}
@@ -266,10 +267,12 @@ void RendezvousServer::vacate(Seat& seat) {
   if (!has_formed_) formation_.note_gone(seat);
 }
 
-/// Hosts that have joined hold no seat, so all seats can be taken while their job still runs.
+/// Hosts that have joined hold no seat, so all seats can be taken while their job still runs. And
+/// launchers that return with empty disks can't tell that from a first start.
 bool RendezvousServer::awaits_witnesses(Time now) const {
   return phase() == Phase::announcing && now < witnesses_due_ &&
-         std::ranges::any_of(seats_, [](const Seat& seat) { return seat.node.is_name_spent; });
+         (may_be_returning_ ||
+          std::ranges::any_of(seats_, [](const Seat& seat) { return seat.node.is_name_spent; }));
 }
 
 /// Those who were waiting for a new job claim their seats again, this time in the running one.

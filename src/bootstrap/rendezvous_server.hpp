@@ -29,6 +29,8 @@ class RendezvousServer {
     /// Zero if the job needs them all. With so many, it waits only a part of the timeout for more.
     int min_nodes = 0;
     Duration startup_timeout{};
+    /// As in node rank 0's announcement.
+    bool may_rejoin = false;
   };
 
   RendezvousServer(os::Poller& poller, os::Socket listener, const Secret& secret,
@@ -82,7 +84,7 @@ class RendezvousServer {
   void vacate(Seat& seat);
 
   Phase phase() const { return has_formed_ ? Phase::formed : formation_.phase(); }
-  /// Whether it is too early to say that a name's job is over.
+  /// Whether it is too early to say that no job of this name is running.
   bool awaits_witnesses(Time now) const;
   void resume_job(Time now);
   void enter_formed_phase();
@@ -95,6 +97,7 @@ class RendezvousServer {
   /// Launchers that came in by --join. They tell of the job as survivors do, but hold no node rank.
   std::list<Seat> witnesses_;
   int min_nodes_;
+  bool may_be_returning_;
   Formation formation_;
   Duration patience_for_witnesses_;
   /// That long after the first step.

@@ -97,6 +97,7 @@ class Launcher:
 
 class LauncherTest(unittest.TestCase):
     has_a_session_for_each_launcher = True
+    has_started_node_rank_0 = False
 
     def setUp(self):
         self.folder = temporary_folder(self)
@@ -110,9 +111,12 @@ class LauncherTest(unittest.TestCase):
 
     def start_node(self, node_rank, nodes, *arguments, host="127.0.0.1", prefix=(), **environment):
         place = ["--nodes", nodes, "--node-rank", node_rank, "--rendezvous", f"{host}:{self.port}"]
-        # By default as under a supervisor, on a host with an empty disk.
+        # By default as under a supervisor, on a host with an empty disk. But node rank 0 knows its
+        # first start, which would otherwise wait for word of a running job.
+        is_first_start = node_rank == 0 and not self.has_started_node_rank_0
+        self.has_started_node_rank_0 |= node_rank == 0
         environment = new_job() | {"RELAY_SECRET": SECRET, "RELAY_JOB_NAME": "job",
-                                   "RELAY_REJOIN": "1"} | environment
+                                   "RELAY_REJOIN": "0" if is_first_start else "1"} | environment
         return self.start(*place, *arguments, prefix=prefix, **environment)
 
     def send_order(self, puppets, line):

@@ -83,5 +83,48 @@ class OtherBuilds(JoiningTest):
         self.assert_ends(6)
 
 
+class OtherLibraries(JoiningTest):
+    """A host loads the libraries in a folder of its own."""
+
+    def setUp(self):
+        super().setUp()
+        # Any library will do that has a build id, and runs no code of its own.
+        maps = Path("/proc/self/maps").read_text().split()
+        self.library = Path(next(word for word in maps if "/libm.so" in word)).read_bytes()
+        folder = f"{self.folder}/host$RELAY_NODE_RANK"
+        self.command = ["sh", "-c", f'LD_PRELOAD="$(echo {folder}/*)" exec "$@"', "-", *self.command]
+
+    def install(self, host, name, edited=False):
+        library = bytearray(self.library)
+        library[library.index(BUILD_ID + OWNER) + len(BUILD_ID + OWNER)] ^= edited
+        path = self.folder / f"host{host}" / name
+        path.parent.mkdir(exist_ok=True)
+        path.write_bytes(library)
+
+    def test_hosts_may_load_different_ones_but_not_two_builds_of_one(self):
+        self.install(0, "libone.so")
+        self.install(1, "libtwo.so", edited=True)
+        self.install(2, "libone.so", edited=True)
+        self.install(3, "libone.so")
+        self.install(3, "libthree.so")
+        self.start_job(2)
+        stranger = self.knock(2, self.address_by(1))
+        self.join(3, self.address_by(1))
+        self.release()
+        self.assert_ends(6)
+        self.assertNotEqual(stranger.finish(), 0)
+        self.assertRegex(stranger.lines(1)[0], "another build of libone.so.*COMMANDS_DIFFER=1")
+
+    def test_a_job_starts_with_two_builds_of_one_only_if_it_allows_that(self):
+        self.install(0, "libone.so")
+        self.install(1, "libone.so", edited=True)
+        for launcher in [self.start_node(host, 2, "-n", 1, *self.command) for host in range(2)]:
+            self.assertNotEqual(launcher.finish(), 0)
+            self.assertIn("another build of libone.so", launcher.lines(1)[0])
+        self.start_job(2, "--commands-differ", RELAY_REJOIN="0")
+        self.release()
+        self.assert_ends(4)
+
+
 if __name__ == "__main__":
     unittest.main()

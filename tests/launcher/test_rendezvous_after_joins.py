@@ -50,7 +50,12 @@ class AfterJoins(LauncherTest):
 
 class OnlyLaterHostsAreLeft(JoiningTest):
     def test_all_the_first_hosts_return_at_once(self):
-        remembering = new_job() | {"RELAY_JOB_NAME": "job"}
+        self.assert_they_find_the_job(new_job() | {"RELAY_JOB_NAME": "job"})
+
+    def test_also_with_empty_disks(self):
+        self.assert_they_find_the_job({})
+
+    def assert_they_find_the_job(self, remembering):
         self.start_job(2, **remembering)
         self.join(2, self.address_by(1))
         self.hold("making", 2, range(3))
@@ -64,8 +69,9 @@ class OnlyLaterHostsAreLeft(JoiningTest):
         wait_until(lambda: callers_of(self.port) >= 2 or self.hosts[0].errors, "both have called")
         self.send(signal.SIGCONT, [2])
         for host in 0, 1:
-            wait_until(lambda: re.search("waits for a regroup|no job", self.hosts[host].errors),
-                       "it has had its answer")
+            wait_until(lambda: re.search("waits for a regroup|no job", self.hosts[host].errors) or
+                       self.said.count((0, "restored 0 with 4")) > 1, "it has had its answer")
+            self.assertEqual(self.said.count((0, "restored 0 with 4")), 1, "a second job began")
             self.assertNotIn("no job to rejoin", self.hosts[host].errors)
 
 

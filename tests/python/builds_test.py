@@ -1,4 +1,4 @@
-"""The build of a Python program is its main script."""
+"""The build of a Python program is its main script, and the modules that it has imported."""
 
 import sys
 import unittest
@@ -8,9 +8,23 @@ import programs
 # One write, so that the ranks' lines do not mix.
 SCRIPT = "import os, relay\nos.write(1, b'%d\\n' % relay.Job.join().size)\n"
 
+# Rank 0 prints the sum of the steps of those that are left.
+EDITS_ITS_MODULE = """
+import os, helper, relay
+def attempt(job):
+    if job.generation == 0 and job.rank == 1:
+        with open("helper.py", "w") as module:
+            module.write("step = 20")
+        os.kill(os.getpid(), 9)
+    total = relay.Collectives(job).all_reduce(helper.step)
+    if job.rank == 0:
+        print(total)
+relay.Job.join().run_with_recovery(attempt)
+"""
+
 
 class Builds(unittest.TestCase):
-    def launch(self, scripts, *flags, words=("script.py",)):
+    def launch(self, scripts, *flags, words=("script.py",), modules=("", "")):
         folder = programs.temporary_folder(self)
         for rank, script in enumerate(scripts):
             package = folder / str(rank) / "package"
@@ -18,6 +32,7 @@ class Builds(unittest.TestCase):
             (package / "__init__.py").write_text("import relay\n")
             (package / "__main__.py").write_text(script)
             (folder / str(rank) / "script.py").write_text(script)
+            (package / "helper.py").write_text(modules[rank])
         in_own_folder = ["sh", "-c", 'cd $RELAY_RANK && exec "$@"', "-"]
         return programs.run([*programs.launcher(2, 1), *flags, *in_own_folder, sys.executable, "-B",
                              *words], cwd=folder)
@@ -38,6 +53,38 @@ class Builds(unittest.TestCase):
                 self.assertEqual(self.launch([SCRIPT] * 2, words=words).stdout.split(), ["2", "2"])
                 refused = self.launch([SCRIPT, SCRIPT + "edited = True\n"], words=words)
                 self.assertIn("another build of the program", refused.stderr)
+
+    def test_an_edited_module_is_refused_unless_the_job_allows_it(self):
+        scripts, modules = ["import package.helper\n" + SCRIPT] * 2, ["step = 1\n", "step = 2\n"]
+        refused = self.launch(scripts, modules=modules)
+        self.assertEqual((refused.stdout, refused.returncode != 0), ("", True))
+        self.assertIn("another build of package.helper", refused.stderr)
+        allowed = self.launch(scripts, "--commands-differ", modules=modules)
+        self.assertEqual(allowed.stdout.split(), ["2", "2"])
+
+    def test_ranks_may_import_different_modules(self):
+        script = "import os\nif os.environ['RELAY_RANK'] == '1': import package.helper\n" + SCRIPT
+        ran = self.launch([script] * 2, modules=["step = 1\n", "step = 2\n"])
+        self.assertEqual(ran.stdout.split(), ["2", "2"])
+
+    def test_a_lazy_module_stays_unloaded(self):
+        script = (
+            "import importlib.util as util, sys\n"
+            "spec = util.find_spec('package.helper')\n"
+            "spec.loader = util.LazyLoader(spec.loader)\n"
+            "sys.modules[spec.name] = util.module_from_spec(spec)\n"
+            "spec.loader.exec_module(sys.modules[spec.name])\n") + SCRIPT
+        ran = self.launch([script] * 2, modules=["print('loaded')\n"] * 2)
+        self.assertEqual(ran.stdout.split(), ["2", "2"])
+
+    def test_a_replacement_is_refused_once_a_module_has_been_edited(self):
+        folder = programs.temporary_folder(self)
+        (folder / "helper.py").write_text("step = 1\n")
+        (folder / "script.py").write_text(EDITS_ITS_MODULE)
+        ran = programs.run([*programs.launcher(2, 1), "--restart", "--max-restarts", 1,
+                            sys.executable, "-B", "script.py"], cwd=folder)
+        self.assertEqual(ran.stdout.split(), ["1"], ran.stderr)
+        self.assertIn("another build of helper", ran.stderr)
 
 
 if __name__ == "__main__":

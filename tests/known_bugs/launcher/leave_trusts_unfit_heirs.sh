@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # P11: committed state is back "after any number leave in good order". Both hosts call leave() just after
-# two have joined. One of those has another collective, as an edited module could give it, and the other could go on.
+# two have joined. One of those has another collective, as a module that is imported late could give it, and the other could go on.
 # The scripts are the same, so both are admitted.
 # shellcheck disable=SC1091,SC2154,SC2016
 source "$(dirname "$0")/common.bash"

@@ -62,7 +62,8 @@ std::vector<std::string> Cluster::command_for(int node) const {
   add("--node-rank", node);
   add("--rendezvous", rendezvous_);
   add("--name", "chaos");
-  command.emplace_back("--rejoin");
+  // A first start would otherwise wait for word of a running job.
+  if (node != 0 || launchers_[node]) command.emplace_back("--rejoin");
   add("--timeout", setup_.timeout);
   add("--startup-timeout", startup_timeout);
   if (setup_.pause_limit) add("--pause-limit", *setup_.pause_limit);
