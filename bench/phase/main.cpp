@@ -71,8 +71,7 @@ class Attempt {
     };
     Outcome outcome;
     relay::Mailbox<Update> mailbox{updates_, [&](const Update& update, relay::Rank /*from*/) {
-                                     outcome.observed.updates += update.amount;
-                                     outcome.observed.by_key += update.key;
+                                     outcome.observed.by_key += update.key + update.amount;
                                    }};
     const auto owner_of = [ranks = static_cast<std::uint64_t>(job_.size())](std::uint64_t key) {
       return static_cast<relay::Rank>((key >> 30) * ranks >> 32);
@@ -88,10 +87,11 @@ class Attempt {
     }
     // Each key is weighted by its owner, so that a wrong target shows.
     outcome.observed.by_key *= job_.rank() + 1;
+    outcome.observed.updates = mailbox.statistics().pulled;
     outcome.peak_bytes = run_.memory.peak_bytes();
     replay([&](std::uint64_t key, std::uint64_t /*index*/) {
       ++outcome.expected.updates;
-      outcome.expected.by_key += key * (owner_of(key) + 1);
+      outcome.expected.by_key += (key + 1) * (owner_of(key) + 1);
     });
     return report(outcome);
   }

@@ -22,6 +22,7 @@ RELAY_SAME_FIELD(PushState, relay_push_state, turns);
 RELAY_SAME_FIELD(PushState, relay_push_state, windows);
 RELAY_SAME_FIELD(PushState, relay_push_state, record_bytes);
 RELAY_SAME_FIELD(PushState, relay_push_state, targets);
+RELAY_SAME_FIELD(PushState, relay_push_state, direct_targets);
 RELAY_SAME_FIELD(PullState, relay_pull_state, next);
 RELAY_SAME_FIELD(PullState, relay_pull_state, end);
 RELAY_SAME_FIELD(PullState, relay_pull_state, senders);

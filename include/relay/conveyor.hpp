@@ -66,14 +66,13 @@ class Conveyor : public ConveyorBase {
 
   /// Pushes items to one target until one is refused, and returns how many were accepted.
   [[nodiscard]] std::size_t push(Rank target, std::span<const T> items) {
-    return push_each(items.data(), items.size(), sizeof(T), [=](std::size_t) { return target; });
+    return push_each(items.data(), sizeof(T), items.size(), target);
   }
 
   /// The same, with items[i] going to targets[i].
   [[nodiscard]] std::size_t push(std::span<const Rank> targets, std::span<const T> items) {
     if (targets.size() != items.size()) throw MisuseError("push: give one target for each item");
-    return push_each(items.data(), items.size(), sizeof(T),
-                     [=](std::size_t index) { return targets[index]; });
+    return push_each(items.data(), sizeof(T), targets);
   }
 
   /// The next item that has arrived, or nothing for now.
@@ -118,7 +117,35 @@ class Conveyor : public ConveyorBase {
     return arrival;
   }
 
+  /// As pull_item() again and again, with a call of use(arrival) for each, until that returns
+  /// false.
+  [[gnu::always_inline]] void pull_items(auto use) {
+    while (has_arrivals() && pull_together(pull_state().next, use)) {
+    }
+  }
+
  private:
+  /// Pulls the items that lie together from `record` on. Nothing writes to them meanwhile. Once the
+  /// compiler knows that, it can keep what a handler adds up in registers. It forgets that if
+  /// `record` is stored anywhere, so `next` moves along beside it.
+  [[gnu::noinline, gnu::flatten]] bool pull_together(const std::byte* __restrict record, auto use) {
+    detail::PullState& pull = pull_state();
+    const std::size_t record_bytes = pull.record_bytes;
+    const std::byte* next = pull.next;
+    do {
+      Arrival<T> arrival;
+      read_into(arrival, record);
+      record += record_bytes;
+      pull.next = next += record_bytes;
+      if (!use(arrival)) [[unlikely]] {
+        return false;
+      }
+      // Last, since GCC keeps nothing in a register that is first used after it.
+      __builtin_prefetch(next + detail::read_ahead_bytes);
+    } while (next != pull.end && next == pull.next);
+    return true;
+  }
+
   /// A small item goes by value, so that it need not be in memory on the fast path.
   using Argument =
       std::conditional_t<sizeof(T) <= 64 && std::is_copy_constructible_v<T>, T, const T&>;

@@ -94,16 +94,31 @@ class ConveyorBase {
   }
 
   /// Pushes items that lie end to end until one is refused, and returns how many were accepted.
-  [[gnu::always_inline]] std::size_t push_each(const void* items, std::size_t count,
-                                               std::size_t item_bytes, auto target_of) {
+  [[gnu::always_inline]] std::size_t push_each(const void* items, std::size_t item_bytes,
+                                               std::span<const Rank> targets) {
     const Entry entry = enter();
     if (!entry) return 0;
     const auto* item = static_cast<const std::byte*>(items);
-    std::size_t accepted = 0;
-    for (; accepted < count && push_item(target_of(accepted), item, item_bytes); ++accepted) {
+    const Rank* target = targets.data();
+    for (const Rank* const end = target + targets.size(); target != end;) {
+      // A copy stays in registers, whereas every byte written might change the original.
+      const detail::PushState push = push_;
+      while (detail::try_push(push, static_cast<unsigned>(*target), item, item_bytes)) [[likely]] {
+          if (++target == end) return targets.size();
+          item += item_bytes;
+        }
+      if (!push_item(*target, item, item_bytes)) break;
+      ++target;
       item += item_bytes;
     }
-    return accepted;
+    return static_cast<std::size_t>(target - targets.data());
+  }
+
+  /// The same for items that all have one target.
+  [[gnu::always_inline]] std::size_t push_each(const void* items, std::size_t item_bytes,
+                                               std::size_t count, Rank target) {
+    const Entry entry = enter();
+    return entry ? push_series(items, item_bytes, count, target) : 0;
   }
 
   /// Copies up to `room` items, and their senders unless `senders` is empty, and returns how many.
@@ -111,12 +126,20 @@ class ConveyorBase {
                                                std::size_t item_bytes, std::span<Rank> senders) {
     const Entry entry = enter();
     if (!entry) return 0;
+    auto* item = static_cast<std::byte*>(items);
     std::size_t count = 0;
-    for (; count < room; ++count) {
-      const std::byte* const record = pull_record();
-      if (record == nullptr) break;
-      std::memcpy(static_cast<std::byte*>(items) + count * item_bytes, record, item_bytes);
-      if (!senders.empty()) senders[count] = sender_of(record, item_bytes);
+    while (count < room && has_arrivals()) {
+      // As in push_each().
+      detail::PullState pull = pull_;
+      for (; count < room && pull.next != pull.end; ++count, item += item_bytes) {
+        __builtin_prefetch(pull.next + detail::read_ahead_bytes);
+        std::memcpy(item, pull.next, item_bytes);
+        if (!senders.empty()) {
+          senders[count] = pull.senders[detail::read_tag(pull.next, item_bytes, pull.tag_mask)];
+        }
+        pull.next += pull.record_bytes;
+      }
+      pull_.next = pull.next;
     }
     forbid_unpull();
     return count;
@@ -125,7 +148,7 @@ class ConveyorBase {
   /// Until the next pull. A caller might believe that it had put a whole batch back.
   void forbid_unpull() { batch_end_ = pull_.next; }
 
-  // Those of one item below are for a caller that has come in by one of those ways.
+  // Those below are for a caller that has come in by one of those ways.
 
   // Compilers stop inlining in a large source file, and a call an item halves the speed.
   [[gnu::always_inline]] bool push_item(Rank target, const void* item, std::size_t item_bytes) {
@@ -151,6 +174,23 @@ class ConveyorBase {
     detail::write_record(push_.windows[turn.link], item, item_bytes, turn.tag, push_.record_bytes);
     return true;
   }
+
+  /// As push_item() for each of `count` items, until one is refused. Returns how many it took.
+  [[gnu::always_inline]] std::size_t push_series(const void* items, std::size_t item_bytes,
+                                                 std::size_t count, Rank target) {
+    const auto* const first = static_cast<const std::byte*>(items);
+    std::size_t accepted = 0;
+    while (accepted < count && push_item(target, first + accepted * item_bytes, item_bytes)) {
+      ++accepted;
+      const detail::Turn turn = push_.turns[static_cast<unsigned>(target)];
+      accepted += detail::write_series(push_.windows[turn.link], first + accepted * item_bytes,
+                                       count - accepted, item_bytes, turn.tag, push_.record_bytes);
+    }
+    return accepted;
+  }
+
+  /// Whether the pull state has a record, after a look for more if need be.
+  [[gnu::always_inline]] bool has_arrivals() { return pull_.next != pull_.end || next_arrivals(); }
 
   /// The next record that has arrived, or null.
   [[gnu::always_inline]] const std::byte* pull_record() {
@@ -197,12 +237,7 @@ class ConveyorBase {
   template <bool IsAdmitted = false>
   [[gnu::always_inline]] bool push_without_call(Rank target, const void* item,
                                                 std::size_t item_bytes) {
-    if (!IsAdmitted && static_cast<unsigned>(target) >= push_.targets) [[unlikely]] {
-      return false;
-    }
-    const detail::Turn turn = push_.turns[static_cast<unsigned>(target)];
-    return detail::try_write(push_.windows[turn.link], item, item_bytes, turn.tag,
-                             push_.record_bytes);
+    return detail::try_push<IsAdmitted>(push_, static_cast<unsigned>(target), item, item_bytes);
   }
 
   /// Valid for the record pulled last.

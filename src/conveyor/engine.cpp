@@ -19,6 +19,14 @@ std::vector<Porter> make_porters(std::vector<HopRoutes> hops, const Engine::Make
   return porters;
 }
 
+/// See PushState::direct_targets.
+bool are_direct(const Routes& routes) {
+  for (std::size_t target = 0; target < routes.first_turns.size(); ++target) {
+    if (routes.first_turns[target].link != target) return false;
+  }
+  return routes.hops.front().tag_bytes == 0;
+}
+
 Cause cause_of(const FaultyLink& link, Rank self) {
   const std::string ends = concat("rank ", self, " and rank ", link.peer);
   switch (link.fault) {
@@ -46,6 +54,7 @@ Engine::Engine(Ledger& ledger, ConveyorId conveyor, Rank self, Routes routes,
       conveyor_(conveyor),
       self_(self),
       policy_(policy),
+      are_routes_direct_(are_direct(routes)),
       first_turns_(std::move(routes.first_turns)),
       porters_(make_porters(std::move(routes.hops), make_links, policy)),
       shut_windows_(porters_.front().links().size()),
@@ -82,8 +91,13 @@ void Engine::open_links(std::size_t item_bytes) {
   for (Porter& porter : porters_) porter.begin(epoch_ + 1, item_bytes);
   *push_ = {.turns = first_turns_.data(),
             .windows = shut_windows_.data(),
-            .record_bytes = porters_.front().record_bytes(),
-            .targets = static_cast<unsigned>(first_turns_.size())};
+            .record_bytes = porters_.front().record_bytes()};
+  allow_pushes(true);
+}
+
+void Engine::allow_pushes(bool are_allowed) {
+  push_->targets = are_allowed ? static_cast<unsigned>(first_turns_.size()) : 0;
+  push_->direct_targets = are_routes_direct_ ? push_->targets : 0;
 }
 
 void Engine::shut_windows() {
@@ -301,7 +315,7 @@ std::uint64_t Engine::carried() const {
 
 void Engine::set_phase(Phase phase) {
   phase_ = phase;
-  push_->targets = phase == Phase::open ? static_cast<unsigned>(first_turns_.size()) : 0;
+  allow_pushes(phase == Phase::open);
 }
 
 void Engine::note_closing(bool no_more_pushes) {

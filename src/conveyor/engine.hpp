@@ -99,6 +99,7 @@ class Engine {
   /// Whether the caller has just put an item back.
   bool has_unpulled() const { return pulled() == pulled_after_unpull_; }
   void open_links(std::size_t item_bytes);
+  void allow_pushes(bool are_allowed);
   void shut_windows();
   void set_phase(Phase phase);
   void note_closing(bool no_more_pushes);
@@ -115,6 +116,7 @@ class Engine {
   ConveyorId conveyor_;
   Rank self_;
   FlushPolicy policy_;
+  bool are_routes_direct_;
   std::vector<detail::Turn> first_turns_;
   std::vector<Porter> porters_;
   /// These have no room. They stand in for the first porter's from each advance() until a push is

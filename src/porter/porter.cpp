@@ -314,10 +314,11 @@ std::span<const std::byte> Porter::find_arrivals() {
   if (!is_time_to_read()) return {};
   if (pulled_in_turn_bytes_ < turn_pulling_bytes * links_.size()) {
     for (std::size_t visited = 0; visited < links_.size(); ++visited) {
-      if (!std::exchange(keeps_its_turn_, false)) reading_link_ = link_after(reading_link_);
+      const bool goes_on = std::exchange(keeps_its_turn_, false);
+      if (!goes_on) reading_link_ = link_after(reading_link_);
       const std::span<const std::byte> records = peek(reading_link_);
       if (records.empty()) continue;
-      read_ahead(records);
+      if (!goes_on) read_ahead(records);
       return links_[reading_link_]->peeked_form().is_narrow ? take_widened(records) : records;
     }
     is_reading_ = false;

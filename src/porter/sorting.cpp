@@ -12,6 +12,17 @@ namespace {
 using detail::Turn;
 using detail::WordPair;
 
+/// A stretch's end costs a wrong guess of the processor's, which so many records make up for.
+constexpr std::size_t shortest_stretch = 8;
+
+/// Not masked.
+template <std::size_t ItemBytes, std::size_t TagBytes>
+[[gnu::always_inline]] inline auto tag_of(const std::byte* record) {
+  std::conditional_t<TagBytes == 1, std::uint8_t, detail::Tag> tag = 0;
+  std::memcpy(&tag, record + ItemBytes, sizeof tag);
+  return tag;
+}
+
 /// For an item that detail::try_write() has turned down. Returns false if there is no room.
 [[gnu::noinline]] bool forward_pair(Porter& next, Turn turn, WordPair item) {
   if (!next.has_room(turn.link) && !next.renew_window(turn.link)) return false;
@@ -137,8 +148,7 @@ Moved sort_batches(Porter& next, std::span<const std::byte> records, std::uint64
     }
 #pragma GCC unroll 4
     for (std::size_t index = 0; index < batch; ++index) {
-      std::conditional_t<TagBytes == 1, std::uint8_t, detail::Tag> tag = 0;
-      std::memcpy(&tag, first + index * in_bytes + ItemBytes, sizeof tag);
+      const auto tag = tag_of<ItemBytes, TagBytes>(first + index * in_bytes);
       batch_turns[index] = std::bit_cast<std::uint32_t>(turns[tag & tag_mask]);
     }
     if (!find_places()) break;
@@ -148,14 +158,71 @@ Moved sort_batches(Porter& next, std::span<const std::byte> records, std::uint64
   return {bytes, bytes / in_bytes};
 }
 
-using BatchSorter = decltype(&sort_batches<8, 1, false>);
+/// Sorts records for as long as they come in *stretches* with one tag, as a series that was pushed
+/// to one target does. It stops as sort_batches() does, or after a few short stretches in a row.
+template <std::size_t ItemBytes, std::size_t TagBytes, bool IsNarrow>
+Moved sort_stretches(Porter& next, std::span<const std::byte> records, std::uint64_t constant,
+                     std::span<const Turn> turns) {
+  constexpr int most_short_stretches = 4;
+  constexpr std::size_t in_bytes = ItemBytes + TagBytes;
+  const std::size_t out_bytes = next.record_bytes() - (IsNarrow ? detail::word_bytes : 0);
+  detail::WriteWindow* const windows = next.windows_to_sort_onto();
+
+  const std::byte* record = records.data();
+  const std::byte* const end = record + records.size();
+  for (int short_stretches = 0; record != end && short_stretches < most_short_stretches;) {
+    const std::byte* const first = record;
+    const auto tag = tag_of<ItemBytes, TagBytes>(first);
+    const Turn turn = turns[tag & (turns.size() - 1)];
+    detail::WriteWindow& window = windows[turn.link];
+    if (IsNarrow && window.constant != constant) break;
+    detail::WriteWindow own{window.next, IsNarrow ? window.narrow_end : window.end};
+    bool is_turned_down = false;
+    do {
+      is_turned_down =
+          own.next >= own.end || (IsNarrow && detail::read_word(record) == detail::escape_word);
+      if (is_turned_down) break;
+      __builtin_prefetch(record + detail::read_ahead_bytes);
+      detail::write_record(own, record, ItemBytes, turn.tag, out_bytes);
+      record += in_bytes;
+    } while (record != end && tag_of<ItemBytes, TagBytes>(record) == tag);
+    window.next = own.next;
+    if (is_turned_down) break;
+    short_stretches = record < first + shortest_stretch * in_bytes ? short_stretches + 1 : 0;
+  }
+  const auto bytes = static_cast<std::size_t>(record - records.data());
+  return {bytes, bytes / in_bytes};
+}
+
+/// Goes by the first few records.
+template <std::size_t ItemBytes, std::size_t TagBytes, bool IsNarrow>
+Moved sort_quickly(Porter& next, std::span<const std::byte> records, std::uint64_t constant,
+                   std::span<const Turn> turns) {
+  constexpr std::size_t in_bytes = ItemBytes + TagBytes;
+  // One change of tag is allowed, since this may be near the end of a stretch.
+  constexpr std::size_t sample = 2 * shortest_stretch;
+  std::size_t changes = sample;
+  if (records.size() > sample * in_bytes) {
+    changes = 0;
+    for (std::size_t index = 0; index < sample; ++index) {
+      const std::byte* const record = &records[index * in_bytes];
+      changes += static_cast<std::size_t>(tag_of<ItemBytes, TagBytes>(record) !=
+                                          tag_of<ItemBytes, TagBytes>(record + in_bytes));
+    }
+  }
+  const auto sort = changes <= 1 ? sort_stretches<ItemBytes, TagBytes, IsNarrow>
+                                 : sort_batches<ItemBytes, TagBytes, IsNarrow>;
+  return sort(next, records, constant, turns);
+}
+
+using QuickSorter = decltype(&sort_quickly<8, 1, false>);
 
 /// Null for the less usual sizes.
 template <std::size_t TagBytes>
-BatchSorter batch_sorter_for(std::size_t item_bytes, const Form& form) {
-  if (form.is_narrow) return sort_batches<8, TagBytes, true>;
-  if (item_bytes == 8) return sort_batches<8, TagBytes, false>;
-  if (item_bytes == 16) return sort_batches<16, TagBytes, false>;
+QuickSorter quick_sorter_for(std::size_t item_bytes, const Form& form) {
+  if (form.is_narrow) return sort_quickly<8, TagBytes, true>;
+  if (item_bytes == 8) return sort_quickly<8, TagBytes, false>;
+  if (item_bytes == 16) return sort_quickly<16, TagBytes, false>;
   return nullptr;
 }
 
@@ -164,8 +231,8 @@ BatchSorter batch_sorter_for(std::size_t item_bytes, const Form& form) {
 Moved sort_onto(Porter& next, std::span<const std::byte> records, const Cargo& cargo,
                 const Form& form, std::span<const Turn> turns) {
   const std::size_t tag_bytes = cargo.record_bytes - cargo.item_bytes;
-  const BatchSorter sort_some = tag_bytes == 1   ? batch_sorter_for<1>(cargo.item_bytes, form)
-                                : tag_bytes == 2 ? batch_sorter_for<2>(cargo.item_bytes, form)
+  const QuickSorter sort_some = tag_bytes == 1   ? quick_sorter_for<1>(cargo.item_bytes, form)
+                                : tag_bytes == 2 ? quick_sorter_for<2>(cargo.item_bytes, form)
                                                  : nullptr;
   if (sort_some == nullptr) return sort_singly(next, records, cargo, form, turns);
 

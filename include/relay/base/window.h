@@ -25,6 +25,7 @@ typedef struct relay_push_state {
   relay_write_window* windows;
   size_t record_bytes;
   unsigned targets;
+  unsigned direct_targets;
 } relay_push_state;
 
 typedef struct relay_pull_state {

@@ -11,6 +11,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
+#include <type_traits>
 
 #include "relay/base/rank.hpp"
 
@@ -62,6 +63,8 @@ struct PushState {
   WriteWindow* windows = nullptr;  ///< By Turn::link. Any call of the library may change it.
   std::size_t record_bytes = 0;    ///< Of a wide record.
   unsigned targets = 0;            ///< The job's size while pushes are allowed, and zero otherwise.
+  /// The same if each target has the link of its own number, without tags, and zero otherwise.
+  unsigned direct_targets = 0;
 };
 
 /// What pull() needs: records that arrived on one link of the last hop.
@@ -93,19 +96,26 @@ struct Records {
   return {read_word(item), read_word(static_cast<const std::byte*>(item) + word_bytes)};
 }
 
+/// In place of a Tag, where it is known at compile time that records have none.
+struct NoTag {};
+
 /// The window must have room.
+template <typename TagOrNone = Tag>
 [[gnu::always_inline]] inline void write_record(WriteWindow& window, const void* item,
-                                                std::size_t item_bytes, Tag tag,
+                                                std::size_t item_bytes, TagOrNone tag,
                                                 std::size_t record_bytes) {
   std::byte* const record = window.next;
   __builtin_prefetch(record + write_ahead_bytes, /*for writing*/ 1);
   std::memcpy(record, item, item_bytes);
-  std::memcpy(record + item_bytes, &tag, sizeof tag);
+  if constexpr (!std::is_same_v<TagOrNone, NoTag>) {
+    const Tag wide_tag = tag;
+    std::memcpy(record + item_bytes, &wide_tag, sizeof wide_tag);
+  }
   window.next = record + record_bytes;
 }
 
 /// Returns false unless the window is narrow, has room, and suits the item.
-[[gnu::always_inline]] inline bool try_write_narrow(WriteWindow& window, WordPair item, Tag tag,
+[[gnu::always_inline]] inline bool try_write_narrow(WriteWindow& window, WordPair item, auto tag,
                                                     std::size_t wide_bytes) {
   if (window.next >= window.narrow_end || item.second != window.constant ||
       item.first == escape_word) [[unlikely]] {
@@ -117,14 +127,54 @@ struct Records {
 
 /// Writes an item in the window's form. False means that its porter has to see to it.
 [[gnu::always_inline]] inline bool try_write(WriteWindow& window, const void* item,
-                                             std::size_t item_bytes, Tag tag,
+                                             std::size_t item_bytes, auto tag,
                                              std::size_t wide_bytes) {
+  // The usual form comes first, where it takes no jump. An item whose second word is a constant of
+  // the program usually meets a narrow window.
+  const std::uint64_t second = item_bytes == sizeof(WordPair) ? read_pair(item).second : 0;
+  if (item_bytes == sizeof(WordPair) && __builtin_constant_p(second)) {
+    if (try_write_narrow(window, read_pair(item), tag, wide_bytes)) [[likely]] {
+      return true;
+    }
+    if (window.next >= window.end) return false;
+    write_record(window, item, item_bytes, tag, wide_bytes);
+    return true;
+  }
   if (window.next < window.end) [[likely]] {
     write_record(window, item, item_bytes, tag, wide_bytes);
     return true;
   }
   return item_bytes == sizeof(WordPair) &&
          try_write_narrow(window, read_pair(item), tag, wide_bytes);
+}
+
+/// Writes an item to a target's window. False means that the conveyor has to see to it.
+/// `IsAdmitted` says that pushes are allowed and the target exists.
+template <bool IsAdmitted = false>
+[[gnu::always_inline]] inline bool try_push(const PushState& push, unsigned target,
+                                            const void* item, std::size_t item_bytes) {
+  if (target < push.direct_targets) {
+    return try_write(push.windows[target], item, item_bytes, NoTag{}, item_bytes);
+  }
+  if (!IsAdmitted && target >= push.targets) [[unlikely]] {
+    return false;
+  }
+  const Turn turn = push.turns[target];
+  return try_write(push.windows[turn.link], item, item_bytes, turn.tag, push.record_bytes);
+}
+
+/// Writes items that lie end to end, all with one tag, as far as a wide window has room. Returns
+/// how many.
+[[gnu::always_inline]] inline std::size_t write_series(WriteWindow& window, const std::byte* items,
+                                                       std::size_t count, std::size_t item_bytes,
+                                                       Tag tag, std::size_t record_bytes) {
+  WriteWindow own{window.next, window.end};
+  std::size_t written = 0;
+  for (; written < count && own.next < own.end; ++written, items += item_bytes) {
+    write_record(own, items, item_bytes, tag, record_bytes);
+  }
+  window.next = own.next;
+  return written;
 }
 
 inline Tag read_tag(const std::byte* record, std::size_t item_bytes, Tag mask) {

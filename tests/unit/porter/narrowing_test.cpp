@@ -47,6 +47,8 @@ struct Build {
   std::size_t tag_bytes = 1;
   bool is_staged = false;
   bool sorts_and_packs = false;
+  /// How many items in a row go to one target, on average.
+  std::uint64_t stretch = 1;
 };
 
 /// The nth item.
@@ -160,7 +162,8 @@ class Route {
 
   bool push(WordPair item) {
     Porter& porter = porters_.front();
-    const auto tag = static_cast<detail::Tag>(random_() % tags);
+    if (build_.stretch == 1 || random_() % build_.stretch == 0) tag_ = random_() % tags;
+    const detail::Tag tag = tag_;
     const detail::Turn turn{static_cast<std::uint16_t>(tag % 2), tag};
     if (!detail::try_write(porter.windows()[turn.link], &item, sizeof item, tag,
                            porter.record_bytes())) {
@@ -209,6 +212,7 @@ class Route {
 
   Build build_;
   std::mt19937_64 random_{1};
+  detail::Tag tag_ = 0;
   Echo* first_stream_ = nullptr;
   std::vector<Porter> porters_;
   std::uint64_t epoch_ = 0;
@@ -231,6 +235,52 @@ TEST(Narrowing, EveryMixArrivesUnalteredAndInOrder) {
       // Whatever form that has left the porters with meets other items.
       route.carry(wholly_random, 1000);
       route.carry(alike, 1000);
+    }
+  }
+}
+
+TEST(Narrowing, StretchesForOneTargetArriveUnalteredAndInOrder) {
+  for (const Build& build : {Build{.block_bytes = 700, .stretch = 12},
+                             Build{.block_bytes = 8192, .is_staged = true, .stretch = 100},
+                             Build{.block_bytes = 5000, .tag_bytes = 2, .stretch = 40}}) {
+    SCOPED_TRACE(build.block_bytes);
+    for (const Mix& mix :
+         {with_exceptions(100), changing_after(7000), small_and_like_escapes, wholly_random}) {
+      Route{build}.carry(mix, 40'000);
+    }
+  }
+}
+
+TEST(Narrowing, WideningFindsAnEscapeAtAnyPlaceWithAnyTag) {
+  constexpr std::uint64_t items = 27;
+  constexpr std::uint64_t constant = 5;
+  for (const std::size_t tag_bytes : {0, 1, 2}) {
+    for (std::uint64_t odd_one = 0; odd_one < items; ++odd_one) {
+      const Cargo cargo{1, sizeof(WordPair), sizeof(WordPair) + tag_bytes};
+      Bytes narrow(1000);
+      Bytes expected(1000);
+      detail::WriteWindow narrow_window{.next = narrow.data(),
+                                        .end = narrow.data(),
+                                        .narrow_end = &narrow.back(),
+                                        .constant = constant};
+      detail::WriteWindow wide_window{.next = expected.data()};
+      for (std::uint64_t number = 0; number < items; ++number) {
+        // The second item is like an escape in its low half only.
+        const WordPair item{number << 32 | (number == 1 ? detail::escape_word : 3),
+                            number == odd_one ? 99 : constant};
+        const auto tag = static_cast<detail::Tag>(0x0101 * number);
+        if (!detail::try_write_narrow(narrow_window, item, tag, cargo.record_bytes)) {
+          write_escape(narrow_window, item, tag, cargo.record_bytes - detail::word_bytes);
+        }
+        detail::write_record(wide_window, &item, sizeof item, tag, cargo.record_bytes);
+      }
+      Bytes wide(1000);
+      const Moved moved = widen({narrow.data(), narrow_window.next}, cargo, {true, constant}, wide);
+      ASSERT_EQ(moved.items, items);
+      EXPECT_EQ(narrow.data() + moved.bytes, narrow_window.next);
+      wide.resize(items * cargo.record_bytes);
+      expected.resize(wide.size());
+      EXPECT_EQ(wide, expected) << tag_bytes << ", " << odd_one;
     }
   }
 }

@@ -18,10 +18,12 @@ class AttachedConveyor : public Conveyor<T> {
   }
   [[nodiscard, gnu::always_inline]] std::optional<Arrival<T>> pull() { return this->pull_item(); }
 
+  using Conveyor<T>::pull_items;
   using ConveyorBase::enter;
   using ConveyorBase::pull_record;
   using ConveyorBase::pull_state;
   using ConveyorBase::push_admitted;
+  using ConveyorBase::push_series;
   using ConveyorBase::push_state;
   using ConveyorBase::push_without_call;
   using ConveyorBase::replay;

@@ -112,14 +112,12 @@ class TypedChute final : public Chute {
     deliver_each(handle, [flag = work_flag()] { flag.raise(); });
   }
 
-  [[gnu::noinline, gnu::flatten]] void deliver_each(auto& handle, auto after_each) {
-    while (const auto arrival = conveyor_.pull()) {
-      handle(arrival->item, arrival->from);
+  void deliver_each(auto& handle, auto after_each) {
+    conveyor_.pull_items([this, &handle, after_each](const Arrival<T>& arrival) {
+      handle(arrival.item, arrival.from);
       after_each();
-      if (should_yield()) [[unlikely]] {
-        break;
-      }
-    }
+      return !should_yield();
+    });
   }
 
   template <typename Function>
