@@ -241,6 +241,30 @@ TEST_F(PlantedInFailure, TwoBriefCutsTakenForALoss) {
   EXPECT_THAT(job.check_after_leaving(everyone), Finds("P4", "3 was not lost"));
 }
 
+TEST_F(PlantedInFailure, EndOfADeadLinkThatAThirdCouldBridge) {
+  job.log_fault("mute 2 3", PretendJob::timeout);
+  job.tell_failed({0, 1, 2}, {3});
+  EXPECT_THAT(job.check_after_leaving({0, 1, 2}), Finds("P4", "3 was not lost"));
+}
+
+TEST_F(PlantedInFailure, EndOfADeadLinkThatAPausedThirdCouldBridge) {
+  job.log_fault("stop-agent 0", 2 * PretendJob::timeout);
+  job.log_fault("cut 1-2 3", PretendJob::timeout);
+  job.tell_failed({1, 2}, {3});
+  EXPECT_THAT(job.check_after_leaving({}), Finds("P4", "3 was not lost"));
+}
+
+TEST_F(PlantedInFailure, ADeadLinkCountsOnlyFromTheLossOfItsLastThird) {
+  for (const Seconds age : {PretendJob::timeout / 2, PretendJob::timeout}) {
+    PretendJob four;
+    four.log_fault("cut 1-2 3", 2 * PretendJob::timeout);
+    four.log_fault("cut 0 3", age);
+    four.tell_failed({0, 1, 2}, {3});
+    EXPECT_EQ(testing::Value(four.check_after_leaving({0, 1, 2}), Finds("P4", "3 was not lost")),
+              age < PretendJob::timeout);
+  }
+}
+
 TEST_F(PlantedInFailure, TwoListsOnOneSide) {
   job.log_fault("cut 2 3", PretendJob::timeout);
   job.tell_failed({0}, {2});

@@ -89,6 +89,7 @@ class History {
 
   Seconds timeout() const { return processes_.front().timeout; }
   Seconds pause_limit() const { return processes_.front().pause_limit; }
+  bool takes_detours() const { return processes_.front().takes_detours; }
   Seconds clock_skew() const { return clock_skew_; }
 
  private:

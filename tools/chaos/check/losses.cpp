@@ -1,6 +1,7 @@
 #include "check/losses.hpp"
 
 #include <algorithm>
+#include <map>
 
 namespace chaos {
 namespace {
@@ -28,15 +29,55 @@ Losses::Losses(const History& history, const Generation& generation)
   for (Rank rank = 0; rank < generation.size(); ++rank) add_blows_of(rank);
   const Seconds formed_at = generation.formed_at - history.clock_skew();
   for (const Cut& cut : history.cuts()) {
-    const Seconds alarm = alarm_of(cut);
-    if (cut.end.latest < formed_at || cut.end.latest < alarm) continue;
-    blows_.push_back({Blow::Kind::silence, cut.start, alarm, ranks_touched_by(cut), &cut, true});
+    if (cut.end.latest >= formed_at) add_blow_of(cut);
   }
   for (const Spell& breakage : history.breakages()) {
     if (breakage.end.latest < formed_at) continue;
     blows_.push_back({Blow::Kind::other, breakage.start, breakage.start.earliest});
   }
   for (const Blow& blow : blows_) first_alarm_ = std::min(first_alarm_, blow.alarm);
+}
+
+/// A cut that a third node bridges is no blow until the last third is gone.
+void Losses::add_blow_of(const Cut& cut) {
+  const Seconds bridged = bridged_until(cut);
+  const Window when{std::max(cut.start.earliest, bridged), std::max(cut.start.latest, bridged)};
+  const Seconds silent_since = std::max(cut.silent_since, bridged);
+  const Seconds alarm =
+      std::max(when.earliest, silent_since + longest_harmless_cut(history_.timeout()));
+  if (alarm == never || cut.end.latest < alarm) return;
+  blows_.push_back({Blow::Kind::silence, when, alarm, ranks_touched_by(cut), &cut, true});
+}
+
+Seconds Losses::bridged_until(const Cut& cut) const {
+  if (!history_.takes_detours()) return cut.silent_since;
+  std::map<int, Seconds> by_node;
+  for (Rank rank = 0; rank < generation_.size(); ++rank) {
+    Seconds& until = by_node.try_emplace(generation_.lineup.nodes[rank], never).first->second;
+    until = std::min(until, untroubled_until(rank, cut.silent_since));
+  }
+  return std::ranges::max_element(by_node, {}, &decltype(by_node)::value_type::second)->second;
+}
+
+Seconds Losses::untroubled_until(Rank rank, Seconds since) const {
+  const Member& member = generation_.members[rank];
+  if (member.process == nullptr) return since;
+  Seconds until = std::min({member.destroyed.earliest, member.agent_killed.earliest,
+                            member.process->killed.earliest, member.process->left_at});
+  for (const Cut& cut : history_.cuts()) {
+    if (cut.end.latest >= since && cut.touches(member.launch_rank))
+      until = std::min(until, cut.start.earliest);
+  }
+  // A paused third is awaited, unless the pause limit takes it.
+  for (const Spell& pause : member.agent_pauses) {
+    if (pause.end.latest >= since && pause.longest_by(never) > longest_harmless_pause())
+      until = std::min(until, pause.start.earliest);
+  }
+  return until;
+}
+
+Seconds Losses::longest_harmless_pause() const {
+  return history_.pause_limit() * harmless_share_of_pause_limit;
 }
 
 void Losses::add_blows_of(Rank rank) {
@@ -62,7 +103,7 @@ void Losses::add_blows_of(Rank rank) {
 }
 
 void Losses::add_long_pauses(Rank rank, const std::vector<Spell>& pauses, bool strikes_agent) {
-  const Seconds harmless = history_.pause_limit() * harmless_share_of_pause_limit;
+  const Seconds harmless = longest_harmless_pause();
   for (const Spell& pause : pauses) {
     if (pause.longest_by(never) <= harmless || pause.end.latest < generation_.formed_at) continue;
     const Seconds alarm = pause.start.earliest + harmless;
@@ -244,10 +285,6 @@ Ranks Losses::ranks_touched_by(const Cut& cut) const {
     if (cut.touches(launch_rank(rank))) ranks.insert(rank);
   }
   return ranks;
-}
-
-Seconds Losses::alarm_of(const Cut& cut) const {
-  return std::max(cut.start.earliest, cut.silent_since + longest_harmless_cut(history_.timeout()));
 }
 
 bool Losses::is_partition(const Cut& cut, Seconds time) const {

@@ -66,13 +66,18 @@ class Losses {
     bool strikes_agent = false;
   };
 
+  void add_blow_of(const Cut& cut);
+  /// Until then some node surely reached both sides, and those of the cuts that led up to it.
+  Seconds bridged_until(const Cut& cut) const;
+  /// When it first died, left, was touched by a cut or began a pause that may have cost it.
+  Seconds untroubled_until(Rank rank, Seconds since) const;
+  Seconds longest_harmless_pause() const;
   void add_blows_of(Rank rank);
   void add_long_pauses(Rank rank, const std::vector<Spell>& pauses, bool strikes_agent);
   /// Those of its victims whom `observer` may name at that time.
   Ranks victims_for(Rank observer, const Blow& blow, Seconds time) const;
   bool is_news_held_back(const Blow& crash, Seconds time) const;
   Ranks ranks_touched_by(const Cut& cut) const;
-  Seconds alarm_of(const Cut& cut) const;
   /// Whether it splits the whole generation in two, and still does at that time.
   bool is_partition(const Cut& cut, Seconds time) const;
   std::vector<const Blow*> blows_by(Seconds time) const;

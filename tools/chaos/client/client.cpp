@@ -6,6 +6,7 @@
 
 #include "client/orders.hpp"
 #include "client/phases.hpp"
+#include "fabric.hpp"
 #include "relay/relay.hpp"
 #include "system_error.hpp"
 
@@ -28,7 +29,8 @@ Identity own_identity() {
           .pid = ::getpid(),
           .launcher_pid = ::getppid(),
           .timeout = number_from_environment("RELAY_TIMEOUT_S", 30),
-          .pause_limit = number_from_environment("RELAY_PAUSE_LIMIT_S", never)};
+          .pause_limit = number_from_environment("RELAY_PAUSE_LIMIT_S", never),
+          .takes_detours = !is_over_ucx()};
 }
 
 Lineup lineup_of(const relay::Job& job) {

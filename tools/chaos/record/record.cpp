@@ -43,6 +43,7 @@ void add_event(const Json& event, Record& record, LineupsByText& lineups) {
     record.launcher_pid = event.value("launcher_pid", 0);
     record.timeout = event.at("timeout");
     if (!event.at("pause_limit").is_null()) record.pause_limit = event.at("pause_limit");
+    record.takes_detours = event.at("takes_detours");
     record.started_at = event.at("at");
   } else if (kind == "not_started") {
     record.failure_to_start = notice_in(event);

@@ -93,6 +93,7 @@ struct Identity {
   int launcher_pid = 0;
   Seconds timeout = 0;
   Seconds pause_limit = never;
+  bool takes_detours = true;
 };
 
 struct Record : Identity {

@@ -51,7 +51,8 @@ Recorder::Recorder(const std::filesystem::path& directory, const Identity& ident
                           {"pid", identity.pid},
                           {"launcher_pid", identity.launcher_pid},
                           {"timeout", identity.timeout},
-                          {"pause_limit", identity.pause_limit}});
+                          {"pause_limit", identity.pause_limit},
+                          {"takes_detours", identity.takes_detours}});
 }
 
 Recorder::~Recorder() {

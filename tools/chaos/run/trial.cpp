@@ -4,8 +4,8 @@
 
 #include <algorithm>
 #include <csignal>
-#include <cstdlib>
-#include <string_view>
+
+#include "fabric.hpp"
 
 namespace chaos {
 namespace {
@@ -133,8 +133,7 @@ void Trial::reject(const Nodes& some, const Nodes& others, bool with_resets) {
 }
 
 bool Trial::can_links_resume() {
-  const char* const fabric = std::getenv("RELAY_FABRIC");
-  return fabric == nullptr || !std::string_view{fabric}.starts_with("ucx");
+  return !is_over_ucx();
 }
 
 void Trial::spoil_a_connection(const std::function<void()>& action) {
