@@ -33,7 +33,7 @@
 namespace relay {
 
 /// The digits are the version of everything on the wire.
-inline constexpr std::string_view protocol_name = "RELAY024";
+inline constexpr std::string_view protocol_name = "RELAY025";
 
 class Handshake {
  public:
