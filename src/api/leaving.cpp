@@ -8,6 +8,7 @@
 #include "os/text.hpp"
 #include "relay/job.hpp"
 #include "state/hand_over.hpp"
+#include "state/job_access.hpp"
 #include "state/store.hpp"
 
 namespace relay {
@@ -163,6 +164,14 @@ void Job::note_hand_over(const std::vector<Rank>& leavers, bool has_any_declined
 void Job::note_commit() {
   process_->note_phase_done();
   process_->recovery().note_commit();
+}
+
+bool state::JobAccess::is_any_host_leaving() const {
+  return job.process_->recovery().flags().is_any_host_leaving;
+}
+
+void state::JobAccess::set_commits_on_notice(bool commits) {
+  job.process_->recovery().flags().commits_on_notice = commits;
 }
 
 state::Custody& Job::custody() {

@@ -17,6 +17,9 @@ constexpr Duration longest_trial = 10s;
 /// Or for so long after a slow one has come, since no hand-over could have begun without it.
 constexpr Duration trial_of_a_slow_heir = 4s;
 constexpr Duration time_between_queries = 1s;
+/// For a resumable phase to end its slices and commit them. The hand-over needs time too.
+constexpr Duration longest_wait_for_a_commit = 15s;
+constexpr Duration time_between_looks_for_a_commit = 10ms;
 constexpr const char* lack_of_an_heir = "no other host stays in the job that could take over";
 
 }  // namespace
@@ -62,6 +65,17 @@ void Drain::hear(const Presence& presence, Time now) {
   };
   if (trial_due_ != never && std::ranges::any_of(presence.absences, is_still_starting))
     trial_due_ = std::max(trial_due_, now + trial_of_a_slow_heir);
+}
+
+bool Drain::awaits_commit(Time now) {
+  const auto will_commit = [](const auto& entry) {
+    return entry.second.is_member() && entry.second.flags().commits_on_notice;
+  };
+  const bool awaits = !context_.membership->own_report().cause &&
+                      now < notice_at_ + longest_wait_for_a_commit &&
+                      std::ranges::any_of(context_.processes, will_commit);
+  if (awaits) commit_due_ = now + time_between_looks_for_a_commit;
+  return awaits;
 }
 
 void Drain::time_the_trial(Time now) {
@@ -136,13 +150,19 @@ void Drain::step(Time now) {
     give_notice(now);
   }
   if (is_misfit_ && failure_) report.has_notice = true;
+  const bool is_any_leaving =
+      std::ranges::any_of(context_.membership->known().reports.all(), &Report::has_notice);
+  for (auto& [incarnation, process] : context_.processes) {
+    if (process.is_member()) process.flags().is_any_host_leaving = is_any_leaving;
+  }
+  commit_due_ = never;
   if (!has_notice() || failure_) return;
   report.may_stay = !must_go_ && !is_over();
   // Each generation must hear afresh who else has notice.
   if (!std::exchange(report.has_notice, true)) notice_due_ = now + time_to_gather_notices;
   if (now >= notice_due_) notice_due_ = never;
   time_the_trial(now);
-  if (is_over()) return;
+  if (is_over() || awaits_commit(now)) return;
   // One that must go waits for the others to call off their orders.
   if (!has_heir(companions_, now, /*counts_those_that_may_stay=*/must_go_))
     return give_up(lack_of_an_heir);

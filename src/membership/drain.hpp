@@ -36,9 +36,9 @@ class Drain {
   void keep_applicants_out();
   /// While the agent has members.
   void step(Time now);
-  Time deadline() const { return std::min({notice_due_, trial_due_, query_due_}); }
+  Time deadline() const { return std::min({notice_due_, trial_due_, query_due_, commit_due_}); }
   void close_generation() {
-    notice_due_ = trial_due_ = query_due_ = never;
+    notice_due_ = trial_due_ = query_due_ = commit_due_ = never;
     has_failed_in_generation_ = was_on_trial_ = false;
   }
 
@@ -47,6 +47,8 @@ class Drain {
   bool has_heir(const std::set<AgentId>& companions, Time now,
                 bool counts_those_that_may_stay = false) const;
   bool may_try_heirs() const { return !is_misfit_ && (!must_go_ || !has_overlong_trial_); }
+  /// Whether the processes are about to commit the slices that they have finished.
+  bool awaits_commit(Time now);
   void time_the_trial(Time now);
   void give_up(const std::string& why);
   void tell_processes(bool is_leaving);
@@ -61,6 +63,8 @@ class Drain {
   Time trial_began_;
   /// When the new hosts are next asked whether their programs have come to Relay.
   Time query_due_ = never;
+  /// When to look again whether the processes have committed.
+  Time commit_due_ = never;
   bool was_on_trial_ = false;
   bool has_overlong_trial_ = false;
   bool must_go_ = false;

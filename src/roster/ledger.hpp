@@ -105,8 +105,12 @@ struct RecoveryFlags {
   std::atomic<Misfit> misfit = Misfit::nothing;
   /// What a silent host gets while the job can do without it. Zero for the whole timeout.
   std::atomic<Duration> short_timeout{};
+  /// It is in a resumable phase, and commits the finished slices once `is_any_host_leaving` is set.
+  SharedFlag commits_on_notice;
 
   // The agent writes these.
+  /// Some host of the job has notice.
+  SharedFlag is_any_host_leaving;
   /// The host is leaving, so the process is to hand over and leave instead of regrouping.
   SharedFlag has_notice;
   /// The host has time to stay until its heirs have been through a restore.

@@ -25,11 +25,6 @@ void count_in(Census& census, Rank rank, const Inventory::Commit& held) {
   for (const auto& [stripe, row] : held.parities) {
     census.parity_holders[stripe.parity(row)].push_back(rank);
   }
-  for (const Salvage& salvage : held.salvaged) {
-    Census::Salvaged& salvaged = census.salvaged[static_cast<Rank>(salvage.origin)];
-    salvaged.salvage = salvage;
-    salvaged.holders.push_back(rank);
-  }
 }
 
 void consider(Census& census, const Stripe& stripe) {
@@ -57,11 +52,10 @@ Inventory take_inventory(const Store& store, const Setup& setup) {
   for (const auto& [shard, bytes] : store.dealt.shards) inventory.dealt_shards.push_back(shard);
   for (const auto& [serial, held] : store.commits) {
     Inventory::Commit& commit = inventory.commits.emplace_back(Inventory::Commit{
-        held.manifest, held.origin, {}, {}, held.is_confirmed, held.writer, {}, held.sizes});
+        held.manifest, held.origin, {}, held.is_confirmed, held.writer, {}, held.sizes});
     for (const auto& [shard, bytes] : held.shards) commit.shards.push_back(shard);
     for (const auto& [id, parity] : held.parities)
       commit.parities.push_back({parity.stripe, static_cast<std::uint32_t>(id.row)});
-    for (const auto& [origin, part] : held.salvaged) commit.salvaged.push_back(part.salvage);
   }
   return inventory;
 }
@@ -106,7 +100,7 @@ std::span<const Rank> Census::holders_of(const BlockId& block) const {
 
 bool Census::is_whole() const {
   for (ShardId shard = 0; shard < manifest.shard_count(); ++shard) {
-    if (manifest.includes(shard) && !has(shard)) return false;
+    if (!has(shard)) return false;
   }
   return true;
 }
@@ -133,18 +127,6 @@ const Census* newest_whole(const Censuses& censuses, std::optional<std::uint64_t
     if (!manifest.is_sequel() && manifest.phases >= confirmed && census.is_whole()) return &census;
   }
   return nullptr;
-}
-
-const Census& latest_on(const Censuses& censuses, const Census& commit) {
-  const Census* newest = nullptr;
-  for (const auto& [serial, census] : censuses) {
-    const bool follows =
-        census.manifest.is_sequel() && census.manifest.sequel_of == commit.manifest.serial;
-    if (&census != &commit && !(follows && census.is_whole())) continue;
-    if (!census.salvaged.empty()) return census;
-    if (newest == nullptr) newest = &census;
-  }
-  return newest != nullptr ? *newest : commit;
 }
 
 }  // namespace relay::state

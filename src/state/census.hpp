@@ -38,15 +38,14 @@ struct Inventory {
     Manifest manifest;
     Rank origin = 0;
     std::vector<ShardId> shards;
-    std::vector<Salvage> salvaged;
     bool is_confirmed = false;
     Claim writer = no_claim;
     std::vector<Row> parities = {};
     std::vector<PartSize> sizes = {};
 
     static auto fields(auto& self) {
-      return std::tie(self.manifest, self.origin, self.shards, self.salvaged, self.is_confirmed,
-                      self.writer, self.parities, self.sizes);
+      return std::tie(self.manifest, self.origin, self.shards, self.is_confirmed, self.writer,
+                      self.parities, self.sizes);
     }
   };
 
@@ -96,11 +95,6 @@ Manifest latest_first_state(std::span<const Inventory> by_rank);
 constexpr Rank nobody = -1;
 
 struct Census {
-  struct Salvaged {
-    Salvage salvage;
-    std::vector<Rank> holders;
-  };
-
   Manifest manifest;
   bool is_confirmed = false;
   Claim writer = no_claim;
@@ -115,8 +109,6 @@ struct Census {
   std::map<ShardId, Stripe> stripes;
   /// By shard: whether it is a member of one of those.
   std::vector<bool> is_in_stripe;
-  /// By origin.
-  std::map<Rank, Salvaged> salvaged;
 
   std::span<const Rank> holders_of(const BlockId& block) const;
   bool has(ShardId shard) const { return !shard_holders[shard].empty() || is_in_stripe[shard]; }
@@ -130,8 +122,5 @@ Censuses take_census(std::span<const Inventory> by_rank);
 
 /// The commit that a restore without a directory would bring back, if any. It is no sequel.
 const Census* newest_whole(const Censuses& censuses, std::optional<std::uint64_t> confirmed);
-
-/// Of a commit and its whole sequels: the newest that has a salvaged part, or else the newest.
-const Census& latest_on(const Censuses& censuses, const Census& commit);
 
 }  // namespace relay::state

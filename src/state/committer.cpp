@@ -26,27 +26,38 @@ void Keeper::Committer::go_on_with(std::uint64_t next_serial, bool goes_back,
 void Keeper::Committer::commit_phase() {
   job_.show_life_during([this] {
     contents_.align_values(exchange_);
-    HeldCommit& commit = save(phases_ + 1, {});
-    disk_.write(commit);
-    confirm(commit);
+    complete(start(phases_ + 1, {}));
   });
-  note_progress();
   job_.note_commit();
 }
 
-/// A job that has started afresh only does again what it had done, and might for ever.
-void Keeper::Committer::note_progress() {
+void Keeper::Committer::commit_slices(HalfDone half_done) {
+  job_.show_life_during([&] {
+    HeldCommit started = start(phases_, std::move(half_done));
+    started.manifest.values = last_commit_->manifest.values;
+    complete(std::move(started));
+  });
+  job_.note_commit();
+}
+
+void Keeper::Committer::complete(HeldCommit started) {
+  const std::uint64_t serial = started.manifest.serial;
+  HeldCommit& commit =
+      saver_.save(std::move(started), contents_.parts(), [&] { free_all_but(serial); });
+  disk_.write(commit);
+  confirm(commit);
+  // A job that has started afresh only does again what it had done, and might for ever.
   if (!has_gone_back_) job_.note_progress();
 }
 
-HeldCommit Keeper::Committer::start(std::uint64_t phases, std::vector<Attempt> attempts) {
+HeldCommit Keeper::Committer::start(std::uint64_t phases, HalfDone half_done) {
   HeldCommit commit{{next_serial_++,
                      phases,
                      job_.size(),
                      contents_.parts().size(),
                      contents_.types().label(),
                      {},
-                     std::move(attempts),
+                     std::move(half_done),
                      encode_owners(*contents_.updates().partition_map())},
                     job_.rank()};
   commit.manifest.first_digest = first_.digest;
@@ -64,15 +75,8 @@ HeldCommit Keeper::Committer::start(std::uint64_t phases, std::vector<Attempt> a
   return commit;
 }
 
-HeldCommit& Keeper::Committer::save(std::uint64_t phases, std::vector<Attempt> attempts) {
-  const std::uint64_t serial = next_serial_;
-  return saver_.save(start(phases, std::move(attempts)), contents_.parts(),
-                     [&] { free_all_but(serial); });
-}
-
 void Keeper::Committer::confirm(HeldCommit& commit) {
   last_commit_ = &commit;
-  unresumed_life_.reset();
   commit.is_confirmed = true;
   sent_at_last_commit_.clear();
   for (const auto* part : contents_.parts()) sent_at_last_commit_.push_back(part->updates_sent());
@@ -87,7 +91,6 @@ void Keeper::Committer::free_all_but(std::uint64_t serial) {
   bool has_freed = false;
   for (auto next = store_.commits.begin(); next != store_.commits.end();) {
     const auto held = next++;
-    if (held->first == base) held->second.salvaged.clear();
     if (held->first == serial || held->first == base) continue;
     if (!std::exchange(has_freed, true)) store_.spares.clear();
     if (&held->second == last_commit_) last_commit_ = nullptr;
@@ -130,18 +133,6 @@ bool Keeper::Committer::is_as_committed(std::size_t container) {
     store_.spares.give(std::move(now));
   }
   return difference == 0;
-}
-
-void Keeper::Committer::note_unresumed(const detail::KeptPart& part) {
-  unresumed_ = &part;
-  unresumed_life_ = part.life;
-  seen_at_restore_ = part.updates_seen();
-}
-
-bool Keeper::Committer::take_unresumed() {
-  if (std::exchange(unresumed_life_, {}).expired()) return false;
-  // Updates of another kind may have come, which a resumable phase would have refused.
-  return unresumed_->updates_seen() == seen_at_restore_;
 }
 
 }  // namespace relay::state

@@ -20,13 +20,13 @@ class Keeper::Committer {
   void go_on_with(std::uint64_t next_serial, bool goes_back, const FirstContents& first);
 
   void commit_phase();
-  void note_progress();
+  /// A commit in the middle of a resumable phase. The values stay as the last commit has them,
+  /// since a program that resumes does again what it did to them before the call.
+  void commit_slices(HalfDone half_done);
 
   // The single steps, for a restore.
-  HeldCommit start(std::uint64_t phases, std::vector<Attempt> attempts);
+  HeldCommit start(std::uint64_t phases, HalfDone half_done);
   Saver& saver() { return saver_; }
-  /// Starts and saves a commit, and may free the last one.
-  HeldCommit& save(std::uint64_t phases, std::vector<Attempt> attempts);
   void confirm(HeldCommit& commit);
 
   /// Call it at the end of a restore. A sequel has no shards to compare the containers with.
@@ -34,11 +34,6 @@ class Keeper::Committer {
   /// Whether this process's part holds what the last commit or restore left in it. A write through
   /// a reference leaves no other trace.
   bool is_as_committed(std::size_t container);
-
-  /// Until the next commit, that container alone has the work of the last one's attempts.
-  void note_unresumed(const detail::KeptPart& part);
-  /// Forgets that. Returns whether the container still has just that work.
-  bool take_unresumed();
 
   /// Null once it has been freed for the next.
   HeldCommit* last() const { return last_commit_; }
@@ -48,6 +43,8 @@ class Keeper::Committer {
   }
 
  private:
+  /// Saves, writes and confirms it.
+  void complete(HeldCommit started);
   /// Frees every commit but that one, and the one of which it is a sequel.
   void free_all_but(std::uint64_t serial);
 
@@ -58,10 +55,6 @@ class Keeper::Committer {
   DiskWriter& disk_;
   Saver saver_;
   HeldCommit* last_commit_ = nullptr;
-  const detail::KeptPart* unresumed_ = nullptr;
-  /// Its KeptPart::life.
-  std::weak_ptr<const void> unresumed_life_;
-  std::uint64_t seen_at_restore_ = 0;
   /// By container.
   std::vector<std::uint64_t> sent_at_last_commit_;
   /// By container, if the restore ended with a sequel.

@@ -90,8 +90,4 @@ FirstContents Keeper::Contents::sum_up() const {
   return own;
 }
 
-std::uint64_t Keeper::Contents::place_in_round() const {
-  return std::ranges::find(makers_, updates_.job().rank()) - makers_.begin();
-}
-
 }  // namespace relay::state

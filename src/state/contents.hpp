@@ -49,8 +49,8 @@ class Keeper::Contents {
   const detail::KeptValues& values() const { return values_; }
   const KeptTypes& types() const { return types_; }
   Receipts& receipts() { return receipts_; }
-  /// Which of each round's slices this process makes.
-  std::uint64_t place_in_round() const;
+  /// The ranks in the order in which slices are dealt out to them.
+  std::span<const Rank> makers() const { return makers_; }
 
  private:
   Store& store_;

@@ -3,12 +3,10 @@
 #include <utility>
 
 #include "os/mapping.hpp"
-#include "state/owners.hpp"
 #include "state/receipts.hpp"
 
 namespace relay::state {
 
-using detail::Dealing;
 using detail::Reader;
 using From = RestorePlan::Task::From;
 
@@ -21,31 +19,17 @@ Dealer::Dealer(const Job& job, Store& store, std::span<const detail::KeptPart* c
       tasks_(tasks),
       by_owner_(job.size()) {}
 
-const Manifest& Dealer::latest() const {
-  return choice_.sequel.is_sequel() ? choice_.sequel : choice_.manifest;
-}
-
 std::size_t Dealer::container_of(const Task& task) const {
   return choice_.manifest.container_of(task.shard);
 }
 
 bool Dealer::has_receipts_of_attempts(const Task& task) const {
-  return !choice_.attempts.empty() && container_of(task) + 1 == parts_.size();
-}
-
-bool Dealer::is_put_off(const Task& task) const {
-  return choice_.keeps_commit && task.from == From::salvage &&
-         container_of(task) + 1 < parts_.size();
+  return !choice_.half_done.attempts.empty() && container_of(task) + 1 == parts_.size();
 }
 
 const Bytes& Dealer::bytes_of(const Task& task, const std::optional<Directory>& directory) {
   const Manifest& manifest = choice_.manifest;
   if (task.from == From::commit) return store_.commits.at(manifest.serial).shards.at(task.shard);
-  if (task.from != From::disk) {
-    const HeldCommit& held = store_.commits.at(latest().serial);
-    if (task.from == From::sequel) return held.shards.at(task.shard);
-    return held.salvaged.at(latest().origin_of(task.shard)).shards.at(task.shard);
-  }
   std::map<ShardId, Bytes>& read = store_.dealt.shards;
   if (!read.contains(task.shard)) {
     read.emplace(task.shard,
@@ -53,21 +37,6 @@ const Bytes& Dealer::bytes_of(const Task& task, const std::optional<Directory>& 
                                               manifest.origin_of(task.shard), task.extent));
   }
   return read.at(task.shard);
-}
-
-Dealing Dealer::dealing_for(const Task& task) {
-  Dealing dealing{rank_, by_owner_,
-                  is_put_off(task) ? Dealing::Share::others : Dealing::Share::all};
-  // A sequel's salvaged parts are cut otherwise than the commit's shards, and stand in for some of
-  // the entries of each.
-  const bool is_of_commit = task.from == From::commit || task.from == From::disk;
-  if (is_of_commit && choice_.sequel.is_sequel()) {
-    const Attempt& last = choice_.attempts.back();
-    if (container_of(task) != last.progress.container) return dealing;
-    dealing.earlier = decode_owners(last.owner_rule, last.ranks);
-    dealing.was_lost = last.was_lost();
-  }
-  return dealing;
 }
 
 void Dealer::deal_out(Exchange& exchange, const std::optional<Directory>& directory) {
@@ -88,7 +57,7 @@ void Dealer::deal_out(Exchange& exchange, const std::optional<Directory>& direct
     if (has_receipts_of_attempts(task)) continue;
     const Bytes& shard = bytes_of(task, directory);
     const std::size_t container = container_of(task);
-    if (!shard.empty()) parts_[container]->deal(Reader{shard}, dealing_for(task));
+    if (!shard.empty()) parts_[container]->deal(Reader{shard}, {rank_, by_owner_});
     batched_bytes += shard.size();
     all_bytes += shard.size();
 
@@ -98,7 +67,7 @@ void Dealer::deal_out(Exchange& exchange, const std::optional<Directory>& direct
     batched_bytes = 0;
   }
   exchange.finish();
-  if (!choice_.attempts.empty()) deal_receipts(exchange, directory);
+  if (!choice_.half_done.attempts.empty()) deal_receipts(exchange, directory);
   // The batches grew on the heap, and what that kept of them would come on top of every commit.
   if (all_bytes >= batch_bytes) os::trim_heap();
 }
@@ -122,18 +91,6 @@ void Dealer::deal_receipts(Exchange& exchange, const std::optional<Directory>& d
   exchange.all_to_all(by_owner_, Receipts::receipt_bytes,
                       [&](std::string_view receipt) { receipts.load(Reader{receipt}); });
   for (Bytes& entries : by_owner_) Bytes{}.swap(entries);
-}
-
-void Dealer::take_back_salvage() {
-  const auto held = store_.commits.find(latest().serial);
-  if (held == store_.commits.end()) return;
-  // A part of which a shard is gone must not be found by another restore.
-  std::map<Rank, SalvagedPart> salvaged = std::exchange(held->second.salvaged, {});
-  for (const Task& task : tasks_) {
-    if (!is_put_off(task)) continue;
-    const auto shard = salvaged.at(latest().origin_of(task.shard)).shards.extract(task.shard);
-    parts_[container_of(task)]->deal(Reader{shard.mapped()}, {rank_, {}, Dealing::Share::own});
-  }
 }
 
 void Dealer::keep_dealt() {

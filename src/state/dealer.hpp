@@ -20,23 +20,15 @@ class Dealer {
   Dealer(const Job& job, Store& store, std::span<const detail::KeptPart* const> parts,
          const RestorePlan::Choice& choice, std::span<const Task> tasks);
 
-  /// The epochs in which entries go to their owners. If the commit is kept, they leave out those of
-  /// salvaged parts that stay in this process.
+  /// The epochs in which entries go to their owners.
   void deal_out(Exchange& exchange, const std::optional<Directory>& directory);
-  /// Loads those, and frees each shard as it goes, so that the part is never there twice. Call it
-  /// after the last epoch, since a failure would find the work of the phase only in the container.
-  void take_back_salvage();
   /// Moves the shards that were dealt out of memory to the Store's DealtShards.
   void keep_dealt();
 
  private:
-  /// The one that has the salvaged parts.
-  const Manifest& latest() const;
   std::size_t container_of(const Task& task) const;
   bool has_receipts_of_attempts(const Task& task) const;
-  bool is_put_off(const Task& task) const;
   const Bytes& bytes_of(const Task& task, const std::optional<Directory>& directory);
-  detail::Dealing dealing_for(const Task& task);
   void send_dealt(Exchange& exchange, std::size_t container);
   void deal_receipts(Exchange& exchange, const std::optional<Directory>& directory);
 

@@ -13,7 +13,6 @@
 #include "state/failing.hpp"
 #include "state/hand_over_plan.hpp"
 #include "state/job_access.hpp"
-#include "state/keeper.hpp"
 #include "state/known_manifests.hpp"
 #include "state/placement.hpp"
 #include "state/repair.hpp"
@@ -57,34 +56,11 @@ bool is_needed(const Store& store) {
          !store.has_run_to_the_end && std::ranges::any_of(store.commits, has_phases);
 }
 
-/// A part is entered only with all its shards.
-void pass_on_salvage(Exchange& exchange, const Manifest& manifest, const Bequest& bequest,
-                     Store& store) {
-  std::vector<Message> messages;
-  for (const auto& [shard, heir] : bequest.to_send) {
-    const SalvagedPart& part =
-        store.commits.at(manifest.serial).salvaged.at(manifest.origin_of(shard));
-    messages.push_back({static_cast<Rank>(heir), shard, part.shards.at(shard)});
-  }
-  std::map<Rank, SalvagedPart> arrived;
-  for (const Salvage& salvage : bequest.salvaged)
-    arrived[static_cast<Rank>(salvage.origin)] = {salvage};
-  exchange.begin(Exchange::large_cell_bytes, [&](Rank /*from*/, std::uint64_t shard, Bytes bytes) {
-    arrived.at(manifest.origin_of(shard)).shards[shard] = std::move(bytes);
-  });
-  exchange.send_sparse(messages);
-  exchange.finish();
-  if (!arrived.empty()) store.hold(manifest).salvaged.merge(arrived);
-}
-
 void carry_out(Exchange& exchange, const Estate& estate, const Bequest& bequest, Store& store) {
   repair(exchange, store, estate.manifest, bequest.repair);
   // A leaver may yet have to stay.
   if (bequest.is_heir) drop_surplus(store, estate.manifest, bequest.repair);
   if (estate.is_confirmed) store.hold(estate.manifest).is_confirmed = true;
-  if (estate.sequel.is_sequel()) repair(exchange, store, estate.sequel, bequest.repair_of_sequel);
-  pass_on_salvage(exchange, estate.sequel.is_sequel() ? estate.sequel : estate.manifest, bequest,
-                  store);
 }
 
 void learn_from(const Estate& estate, Store& store) {
@@ -170,9 +146,6 @@ void renew_claim(Exchange& exchange, const Estate& estate, Store& store) {
 
 HandOver run_epochs(const Job& job, Exchange& exchange, Custody& custody, bool is_leaving) {
   Stores stores = list_stores(custody);
-  for (const auto& [lineage, store] : stores) {
-    if (is_leaving && store->keeper != nullptr) store->keeper->salvage_unresumed();
-  }
   Holdings own = list_holdings(job, custody, stores);
   own.report.is_leaving = is_leaving;
   leave_out_known_manifests(exchange, own.inventories);

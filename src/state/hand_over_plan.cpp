@@ -7,23 +7,6 @@
 namespace relay::state {
 namespace {
 
-/// A salvaged part goes whole, to one heir. If that is lost, the phase makes it again.
-void bequeath_salvage(const Census& latest, Heirs& heirs, std::span<Bequest> by_rank) {
-  const Manifest& manifest = latest.manifest;
-  for (const auto& [origin, part] : latest.salvaged) {
-    for (const Rank heir : heirs.top_up(part.holders, 1)) {
-      by_rank[heir].salvaged.push_back(part.salvage);
-      for (const std::size_t container :
-           {part.salvage.progress.container, manifest.containers - 1}) {
-        const ShardId first = manifest.first_shard(origin, container);
-        for (ShardId shard = first; shard < first + shards_per_part; ++shard) {
-          by_rank[part.holders.front()].to_send.push_back({shard, heir});
-        }
-      }
-    }
-  }
-}
-
 /// By rank. Processes share their machine's memory, so all decline with one, if that leaves any.
 std::vector<bool> find_heirs(std::span<const Holdings> by_rank, std::span<const int> node_of_rank) {
   std::set<int> staying_nodes;
@@ -158,19 +141,14 @@ std::vector<Bequest> plan_for(Estate& estate, std::span<const Holdings> by_rank,
   Heirs heirs{domains.wide, domains.narrow, is_heir};
   if (commit == nullptr || heirs.empty()) return bequests;
 
-  const Census& latest = latest_on(censuses, *commit);
   estate.manifest = commit->manifest;
   estate.is_confirmed = commit->is_confirmed;
-  if (&latest != commit) estate.sequel = latest.manifest;
   RepairPlan repair = plan_repair(*commit, heirs, copies);
-  RepairPlan of_sequel = &latest != commit ? plan_repair(latest, heirs, copies) : RepairPlan{};
   for (std::size_t rank = 0; rank < bequests.size(); ++rank) {
     Bequest& bequest = bequests[rank];
     bequest.is_heir = is_heir[rank];
     bequest.repair = std::move(repair.by_rank[rank]);
-    if (&latest != commit) bequest.repair_of_sequel = std::move(of_sequel.by_rank[rank]);
   }
-  bequeath_salvage(latest, heirs, bequests);
   return bequests;
 }
 

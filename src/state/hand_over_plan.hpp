@@ -77,34 +77,19 @@ struct Estate {
   /// Of the commit that is handed over, if any is whole.
   Manifest manifest = {};
   bool is_confirmed = false;
-  /// Its serial is 0 unless a sequel is handed over too. That one then has the salvaged parts.
-  Manifest sequel = {};
 
   static auto fields(auto& self) {
     return std::tie(self.lineage, self.terms, self.claimer, self.fresh_claim, self.claims,
-                    self.confirmed_phases, self.first_state, self.manifest, self.is_confirmed,
-                    self.sequel);
+                    self.confirmed_phases, self.first_state, self.manifest, self.is_confirmed);
   }
 };
 
 /// What one process is told about one Store.
 struct Bequest {
-  struct Transfer {
-    ShardId shard = 0;
-    std::int64_t heir = 0;
-  };
-
   bool is_heir = false;
   RepairOrders repair = {};
-  RepairOrders repair_of_sequel = {};
-  /// The shards of salvaged parts.
-  std::vector<Transfer> to_send = {};
-  /// The salvaged parts that this process will get.
-  std::vector<Salvage> salvaged = {};
 
-  static auto fields(auto& self) {
-    return std::tie(self.is_heir, self.repair, self.repair_of_sequel, self.to_send, self.salvaged);
-  }
+  static auto fields(auto& self) { return std::tie(self.is_heir, self.repair); }
 };
 
 struct HandOverPlan {

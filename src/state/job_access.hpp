@@ -27,6 +27,9 @@ struct JobAccess {
   }
   void interrupt(const std::string& message) { job.interrupt(message); }
   void report_mismatch(const std::string& message) { job.report_mismatch(message); }
+  /// See RecoveryFlags for these two.
+  bool is_any_host_leaving() const;
+  void set_commits_on_notice(bool commits);
 
   Job job;
 };

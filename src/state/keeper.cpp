@@ -27,36 +27,44 @@ Keeper::Keeper(const std::shared_ptr<Store>& store, Updates& updates, detail::Ke
       committer_(std::make_unique<Committer>(job_, *store, exchange_, *contents_, *disk_)) {
   times_.note("connecting");
   enter_into(job_.custody(), store);
-  updates.has_had_state_ = true;
 }
 
-Keeper::~Keeper() {
-  salvage_unresumed();
-  if (store_->keeper == this) store_->keeper = nullptr;
-}
+Keeper::~Keeper() = default;
 
 void Keeper::restore() {
-  store_->keeper = this;
+  const Time began = Clock::now();
   Restorer restorer{job_, store_, exchange_, *contents_, *disk_, *committer_, times_};
   job_.show_life_during([&] {
     restorer.run();
     committer_->note_restored_contents();
   });
+  // It has moved about what a commit does, and planned for as long.
+  last_cost_ = (Clock::now() - began) / 2;
 }
 
 void Keeper::commit() {
   contents_->require_unchanged();
-  if (!committer_->last()->manifest.attempts.empty()) throw MisuseError(Resumer::must_resume_alike);
-  committer_->commit_phase();
+  if (!committer_->last()->manifest.half_done.empty())
+    throw MisuseError(Resumer::must_resume_alike);
+  commit_phase();
 }
 
 void Keeper::run_feed(const detail::Feed& feed) {
   contents_->require_unchanged();
-  Resumer{job_, *store_, exchange_, *contents_, *committer_}.run(feed);
+  Resumer resumer{job_, *store_, exchange_, *contents_, *committer_, feed};
+  try {
+    resumer.run_slices(last_cost_);
+    commit_phase();
+  } catch (const EpochFailed&) {
+    resumer.note_failure();
+    throw;
+  }
 }
 
-void Keeper::salvage_unresumed() noexcept {
-  Resumer{job_, *store_, exchange_, *contents_, *committer_}.salvage_unresumed();
+void Keeper::commit_phase() {
+  const Time began = Clock::now();
+  committer_->commit_phase();
+  last_cost_ = Clock::now() - began;
 }
 
 bool Keeper::finds_itself_left_behind() {

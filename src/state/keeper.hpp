@@ -23,10 +23,8 @@ class Keeper {
 
   void restore();
   void commit();
-  /// Runs a resumable phase and commits it. If that fails, it salvages what has been applied here.
+  /// Runs a resumable phase and commits it.
   void run_feed(const detail::Feed& feed);
-  /// Salvages half a phase that has been restored and not resumed, which only its container has.
-  void salvage_unresumed() noexcept;
 
   std::uint64_t phases() const;
   /// See DiskWriter::is_left_behind(). It is true only once, so that no job regroups for ever.
@@ -40,6 +38,8 @@ class Keeper {
   class Resumer;
   class Restorer;
 
+  void commit_phase();
+
   std::shared_ptr<Store> store_;
   Job job_;
   StepTimes times_;
@@ -47,6 +47,8 @@ class Keeper {
   std::unique_ptr<Contents> contents_;
   std::unique_ptr<DiskWriter> disk_;
   std::unique_ptr<Committer> committer_;
+  /// The best guess at what a commit costs, before any trial.
+  Duration last_cost_{};
 };
 
 }  // namespace relay::state

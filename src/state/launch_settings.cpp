@@ -78,6 +78,9 @@ bool is_subfolder_of_unnamed(std::string_view name) {
 void settle_options(const std::shared_ptr<Store>& store, CheckpointOptions options) {
   if (!options.copies) options.copies = os::count_from_environment("RELAY_COPIES");
   if (copies_in(options) < 0) throw MisuseError("the number of copies can't be negative");
+  const auto interval = os::seconds_from_environment("RELAY_COMMIT_INTERVAL_S");
+  if (interval && !options.commit_interval)
+    options.commit_interval = std::chrono::ceil<std::chrono::milliseconds>(*interval);
 
   const auto of_launcher = os::text_from_environment("RELAY_CHECKPOINT_DIR");
   store->has_launch_directory = of_launcher && options.directory.empty();

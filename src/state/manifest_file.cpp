@@ -26,12 +26,11 @@ void take_all(Reader& reader, Values&... values) {
   ((values = reader.take<Values>()), ...);
 }
 
-Attempt take_attempt(Reader& reader, int format, std::size_t number) {
+Attempt take_attempt(Reader& reader, int format, HalfDone& half_done) {
   Attempt attempt;
-  attempt.attempts_kept = number;
-  Progress& progress = attempt.progress;
-  take_all(reader, progress.container, progress.slices, progress.rounds_done);
-  if (format >= 2) take_all(reader, progress.digest);
+  attempt.attempts_kept = half_done.attempts.size();
+  take_all(reader, half_done.container, half_done.slices, attempt.rounds_done);
+  if (format >= 2) take_all(reader, attempt.digest);
   take_all(reader, attempt.ranks, attempt.lost);
   if (format >= 3) take_all(reader, attempt.owner_rule);
   if (format >= 4) take_all(reader, attempt.attempts_kept);
@@ -45,9 +44,11 @@ WrittenCommit take_commit(Reader reader, int format) {
   Manifest& manifest = commit.manifest;
   take_all(reader, manifest.serial, manifest.phases, manifest.ranks, manifest.containers,
            manifest.label, manifest.values);
+  HalfDone& half_done = manifest.half_done;
   for (auto left = reader.take<std::uint64_t>(); left > 0; --left) {
-    manifest.attempts.push_back(take_attempt(reader, format, manifest.attempts.size()));
+    half_done.attempts.push_back(take_attempt(reader, format, half_done));
   }
+  if (format >= 5) take_all(reader, half_done.container, half_done.slices, half_done.finished);
   take_all(reader, commit.writer, commit.extents);
   if (format == 2 && !reader.empty()) take_all(reader, commit.outlines);
   if (format == 2 && !reader.empty()) take_all(reader, manifest.names);
@@ -60,7 +61,7 @@ WrittenCommit take_commit(Reader reader, int format) {
 
 bool is_sound(const Attempt& attempt, const Manifest& manifest) {
   const auto is_rank = [&](Rank rank) { return rank >= 0 && rank < attempt.ranks; };
-  return attempt.progress.container < manifest.containers &&
+  return manifest.half_done.container < manifest.containers &&
          std::ranges::all_of(attempt.lost, is_rank);
 }
 
@@ -70,8 +71,8 @@ bool is_sound(const WrittenCommit& commit) {
   const auto fits = [&](const Attempt& attempt) { return is_sound(attempt, manifest); };
   return manifest.ranks > 0 && manifest.containers > 0 &&
          manifest.containers <= commit.extents.size() / manifest.ranks &&
-         manifest.shard_count() == commit.extents.size() &&
-         std::ranges::all_of(manifest.attempts, fits);
+         manifest.shard_count() == commit.extents.size() && manifest.half_done.is_sound() &&
+         std::ranges::all_of(manifest.half_done.attempts, fits);
 }
 
 }  // namespace
@@ -82,14 +83,15 @@ std::uint64_t checksum_of(std::string_view bytes) {
 
 Bytes encode_manifest_file(const WrittenCommit& commit) {
   const Manifest& manifest = commit.manifest;
+  const HalfDone& half_done = manifest.half_done;
   Bytes body;
   put_all(body, manifest.serial, manifest.phases, manifest.ranks, manifest.containers,
-          manifest.label, manifest.values, std::uint64_t{manifest.attempts.size()});
-  for (const Attempt& attempt : manifest.attempts) {
-    const Progress& progress = attempt.progress;
-    put_all(body, progress.container, progress.slices, progress.rounds_done, progress.digest,
+          manifest.label, manifest.values, std::uint64_t{half_done.attempts.size()});
+  for (const Attempt& attempt : half_done.attempts) {
+    put_all(body, half_done.container, half_done.slices, attempt.rounds_done, attempt.digest,
             attempt.ranks, attempt.lost, attempt.owner_rule, attempt.attempts_kept);
   }
+  put_all(body, half_done.container, half_done.slices, half_done.finished);
   put_all(body, commit.writer, commit.extents, commit.descriptions, manifest.names,
           manifest.operations, manifest.value_names, commit.name);
   return first_line(current_format) + detail::encode(checksum_of(body)) + body;

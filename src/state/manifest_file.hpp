@@ -7,8 +7,9 @@
 //   Format 4  An attempt's owners may have moved, and a loss may undo earlier attempts too. An
 //             array's shard may have several runs: see array_shards.hpp. Operations may follow,
 //             then the names of the values, and then that of the Checkpoints.
+//   Format 5  A half-done phase has its finished slices, and attempts only if it had them before.
 //
-// Only format 4 is written. tests/state/formats/ has a directory of each, which must always open.
+// Only format 5 is written. tests/state/formats/ has a directory of each, which must always open.
 #pragma once
 
 #include <cstdint>
@@ -23,7 +24,7 @@
 
 namespace relay::state {
 
-inline constexpr int current_format = 4;
+inline constexpr int current_format = 5;
 
 /// Where a shard is in its origin's file.
 struct Extent {

@@ -18,7 +18,7 @@ namespace relay::state {
 std::vector<std::vector<Rank>> place_copies(std::span<const int> node_of_rank, Rank origin,
                                             int copies, std::span<const int> launcher_of_rank = {});
 
-/// The ranks in the order in which they take a round's slices: the first of each node, then the
+/// The ranks in the order in which they take slices: the first of each node, then the
 /// second, and so on. So the last round, which may have only a few, does not fall on one node.
 std::vector<Rank> order_makers(std::span<const int> node_of_rank);
 

@@ -52,31 +52,10 @@ Receipts::Receipts(std::span<const Rank> makers) : makers_(makers) {
   };
 }
 
-void Receipts::write(const Manifest& last_commit, Rank owner, std::uint64_t round,
-                     std::span<const detail::Tally> applied_by_sender) {
-  const auto attempt = static_cast<std::uint32_t>(last_commit.attempts.size());
-  first_saved_phase_ = last_commit.phases;
-  receipts_.push_back({last_commit.phases, no_slice, attempt, owner, digest_method});
-  std::uint64_t slice = round * applied_by_sender.size();
-  for (const Rank maker : makers_) {
-    const std::uint64_t applied = applied_by_sender[maker].count;
-    if (applied > 0) receipts_.push_back({last_commit.phases, slice, attempt, owner, applied});
-    ++slice;
-  }
-}
-
-std::uint64_t Receipts::digest_of_applied(std::uint64_t round,
-                                          std::span<const detail::Tally> applied_by_sender) const {
-  std::uint64_t digest = 0;
-  std::uint64_t slice = round * applied_by_sender.size();
-  for (const Rank maker : makers_) digest += term_of(slice++, applied_by_sender[maker]);
-  return digest;
-}
-
 SkipCounts Receipts::skips_for(std::uint64_t slice, std::span<const Attempt> attempts) const {
   SkipCounts by_attempt;
   for (const Attempt& attempt : attempts) {
-    const bool was_done = slice / attempt.ranks < attempt.progress.rounds_done;
+    const bool was_done = slice / attempt.ranks < attempt.rounds_done;
     auto& by_owner =
         by_attempt.emplace_back(attempt.ranks, detail::Tally{was_done ? everything : 0});
     for (const Rank lost : attempt.lost) by_owner[lost] = {};

@@ -1,13 +1,13 @@
-// What the failed attempts at a resumable phase have applied, so that the next can skip it.
+// Reads what formats 1 to 4 have of a half-done resumable phase, so that the rest can be sent.
 //
-// An attempt runs in rounds, each an epoch in which every rank sends one slice. Rounds that were
-// done are whole at every owner that survived. Of the round that failed, each has a prefix of what
-// each slice had for it (P1), and writes a receipt for its length. Receipts are committed and dealt
-// out as a container is, and go to whoever makes their slice next.
+// Those releases ran an attempt in rounds, each an epoch in which every rank sent one slice. Rounds
+// that were done are whole at every owner that survived. Of the round that failed, each has a
+// prefix of what each slice had for it (P1), and a receipt for its length. Receipts are committed
+// and dealt out as a container is, until that phase has ended, and go to whoever makes their slice.
 //
-// Owners also sum up a digest of what they apply from each slice, and makers one of what they skip
-// for each owner. The job's two totals are equal only if the slices were made alike.
-// Older formats digested less or otherwise, so each owner also leaves a note of its method.
+// Owners also summed up a digest of what they applied from each slice, and makers sum up one of
+// what they skip for each owner. The job's two totals are equal only if the slices are made alike.
+// Formats 1 and 2 digested less or otherwise, so each owner also left a note of its method.
 #pragma once
 
 #include <cstdint>
@@ -35,16 +35,12 @@ class Receipts {
 
   const detail::KeptPart& part() const { return part_; }
 
-  void write(const Manifest& last_commit, Rank owner, std::uint64_t round,
-             std::span<const detail::Tally> applied_by_sender);
-  std::uint64_t digest_of_applied(std::uint64_t round,
-                                  std::span<const detail::Tally> applied_by_sender) const;
   /// Only for a slice that this process makes.
   SkipCounts skips_for(std::uint64_t slice, std::span<const Attempt> attempts) const;
   /// The bits in which the two totals must agree, given who wrote the attempts. All notes are dealt
   /// to one process, and only that one gets other bits than none.
   std::uint64_t comparable_bits(std::size_t attempts) const;
-  /// A phase's commit needs none of its receipts. It holds until the next write().
+  /// A phase's commit needs none of its receipts.
   void save_only_from(std::uint64_t phase) { first_saved_phase_ = phase; }
   /// Only once that commit is done, since the phase may fail until then.
   void drop_those_before(std::uint64_t phase);

@@ -247,7 +247,7 @@ RepairPlan plan_repair(const Census& census, Heirs& heirs, int copies) {
   for (const auto& [name, stripe] : census.stripes) planner.repair_stripe(stripe, heirs, copies);
   planner.drop_other_parity();
   for (ShardId shard = 0; shard < census.manifest.shard_count(); ++shard) {
-    if (census.is_in_stripe[shard] || !census.manifest.includes(shard)) continue;
+    if (census.is_in_stripe[shard]) continue;
     for (const Rank heir : heirs.top_up(census.shard_holders[shard], copies + 1)) {
       planner.copy({{shard}, heir}, {});
     }

@@ -11,91 +11,18 @@ namespace {
 
 using From = RestorePlan::Task::From;
 
-/// A replay looks at each attempt since the commit, and a loss undoes its keys' share of them all.
-constexpr std::size_t most_uncommitted_attempts = 3;
-/// The attempts' work is committed if it took one update for this many bytes of the state. At
-/// 16 bytes an update, that adds at most a quarter to their traffic, with two copies.
-constexpr std::uint64_t bytes_worth_an_update = 2;
-
-Attempt attempt_of(const Census& commit, const Census& latest) {
-  Attempt attempt{{}, latest.manifest.ranks, {}, {}, commit.manifest.attempts.size()};
-  std::uint64_t digest = 0;
-  for (Rank origin = 0; origin < attempt.ranks; ++origin) {
-    const auto found = latest.salvaged.find(origin);
-    if (found == latest.salvaged.end()) {
-      attempt.lost.push_back(origin);
-      continue;
-    }
-    const Salvage& salvage = found->second.salvage;
-    digest += salvage.progress.digest;
-    attempt.updates += salvage.updates;
-    // A round that was done for anyone has been applied by all (P3).
-    if (salvage.progress.rounds_done >= attempt.progress.rounds_done) {
-      attempt.progress = salvage.progress;
-    }
-  }
-  attempt.progress.digest = digest;
-  const bool follows_map = latest.salvaged.begin()->second.salvage.follows_map != 0;
-  if (follows_map) attempt.owner_rule = latest.manifest.owners;
-  return attempt;
-}
-
 /// Each deals its own, and those of the lost are shared.
 Rank choose_dealer(std::span<const Rank> holders, Rank survivor, ShardId shard) {
   if (std::ranges::count(holders, survivor) > 0) return survivor;
   return holders[detail::hash_key(shard + 1) % holders.size()];
 }
 
-/// Whether the shard is of the phase's container, or of the receipts.
-bool is_of_attempt(const Census& latest, ShardId shard) {
-  if (latest.salvaged.empty()) return false;
-  const std::size_t container = latest.manifest.container_of(shard);
-  return container + 1 == latest.manifest.containers ||
-         container == latest.salvaged.begin()->second.salvage.progress.container;
-}
-
-/// Whether something newer stands in for all of a shard of the commit.
-bool is_superseded(const Census& latest, ShardId shard) {
-  if (!is_of_attempt(latest, shard)) return false;
-  return latest.manifest.is_sequel() ? latest.manifest.includes(shard)
-                                     : latest.salvaged.contains(latest.manifest.origin_of(shard));
-}
-
-/// A process saves all its receipts in the first of their shards.
-bool is_always_empty(const Manifest& manifest, ShardId shard) {
-  return manifest.container_of(shard) + 1 == manifest.containers && shard % shards_per_part != 0;
-}
-
-void deal_attempt(RestorePlan& plan, const Census& latest) {
-  const Manifest& manifest = latest.manifest;
-  for (ShardId shard = 0; shard < manifest.shard_count(); ++shard) {
-    if (!is_of_attempt(latest, shard) || is_always_empty(manifest, shard)) continue;
-    const Rank origin = manifest.origin_of(shard);
-    const auto add_task = [&](std::span<const Rank> holders, From from) {
-      const Rank dealer = choose_dealer(holders, latest.survivors[origin], shard);
-      plan.by_rank[dealer].tasks.push_back({shard, from});
-    };
-    if (const auto found = latest.salvaged.find(origin); found != latest.salvaged.end()) {
-      add_task(found->second.holders, From::salvage);
-    } else if (manifest.is_sequel() && manifest.includes(shard)) {
-      add_task(latest.shard_holders[shard], From::sequel);
-    }
-  }
-}
-
-void take_from_memory(RestorePlan& plan, const Census& commit, const Census& latest,
-                      RepairPlan repair) {
+void take_from_memory(RestorePlan& plan, const Census& commit, RepairPlan repair) {
   plan.choice.source = Source::memory;
   plan.choice.manifest = commit.manifest;
-  plan.choice.attempts = commit.manifest.attempts;
-  if (!latest.salvaged.empty()) {
-    if (latest.manifest.is_sequel()) plan.choice.sequel = latest.manifest;
-    plan.choice.attempts = latest.manifest.attempts;
-    plan.choice.attempts.push_back(attempt_of(commit, latest));
-    deal_attempt(plan, latest);
-  }
+  plan.choice.half_done = commit.manifest.half_done;
   for (ShardId shard = 0; shard < commit.manifest.shard_count(); ++shard) {
-    if (!commit.has(shard) || is_superseded(latest, shard)) continue;
+    if (!commit.has(shard)) continue;
     const std::vector<Rank>& holders = commit.shard_holders[shard];
     const Rank survivor = commit.survivors[commit.manifest.origin_of(shard)];
     const Rank dealer =
@@ -118,36 +45,14 @@ void list_copies(RestorePlan& plan, const Census& commit) {
   }
 }
 
-/// By container, of a process that saved or salvaged it.
-std::vector<PartSize> mean_sizes(const Census& commit, const Census& latest) {
-  const auto mean_of = [](const PartSize& sum, std::size_t count) {
-    return count == 0 ? sum : PartSize{sum.entries / count, sum.bytes / count};
-  };
+/// By container, going by the parts of those that are left.
+std::vector<std::uint64_t> estimate_entries(const Census& commit) {
   const std::size_t origins =
       commit.survivors.size() - std::ranges::count(commit.survivors, nobody);
-  std::vector<PartSize> means = commit.survivors_sizes;
-  for (PartSize& size : means) size = mean_of(size, origins);
-  if (latest.salvaged.empty()) return means;
-  PartSize salvaged;
-  for (const auto& [origin, part] : latest.salvaged) salvaged += part.salvage.size;
-  means.at(latest.salvaged.begin()->second.salvage.progress.container) =
-      mean_of(salvaged, latest.salvaged.size());
-  return means;
-}
-
-bool does_commit_of_attempts_pay(const Census& commit, const Census& latest,
-                                 std::uint64_t part_bytes, const CheckpointOptions& options) {
-  if (latest.salvaged.empty()) return false;
-  const auto earlier = std::span{latest.manifest.attempts}.subspan(commit.manifest.attempts.size());
-  std::uint64_t updates = attempt_of(commit, latest).updates;
-  for (const Attempt& attempt : earlier) updates += attempt.updates;
-  // Only a commit lets a new job go on from half a phase.
-  const bool is_cheap_to_write =
-      !options.directory.empty() && part_bytes < options.large_part_bytes;
-  if (is_cheap_to_write || earlier.size() >= most_uncommitted_attempts) return true;
-  // After a hand-over the commit needs no repair, so to keep it costs nothing.
-  if (std::ssize(latest.salvaged) == latest.manifest.ranks) return false;
-  return part_bytes * latest.salvaged.size() <= updates * bytes_worth_an_update;
+  std::vector<std::uint64_t> entries;
+  for (const PartSize& sum : commit.survivors_sizes)
+    entries.push_back(origins == 0 ? 0 : sum.entries / origins * commit.manifest.ranks);
+  return entries;
 }
 
 /// The one with the owners that the program saw last. For that, it need not be whole.
@@ -218,18 +123,16 @@ const Census* take_from_disk(RestorePlan& plan, std::span<const Inventory> by_ra
                              const WrittenCommit& commit, const Censuses& censuses) {
   const auto found = censuses.find(commit.manifest.serial);
   const bool is_held = found != censuses.end() && found->second.writer == commit.writer;
-  const Census* const latest = is_held ? &latest_on(censuses, found->second) : nullptr;
   plan.choice.manifest = commit.manifest;
-  plan.choice.attempts = commit.manifest.attempts;
-  if (is_held) {
-    take_from_memory(plan, found->second, *latest, plan_rebuilding(found->second, by_rank.size()));
-  }
+  plan.choice.half_done = commit.manifest.half_done;
+  if (is_held)
+    take_from_memory(plan, found->second, plan_rebuilding(found->second, by_rank.size()));
   plan.choice.source = is_held ? Source::both : Source::disk;
   plan.choice.writer = commit.writer;
   plan.name = commit.name;
   const std::vector<Rank> earlier = find_earlier_dealers(by_rank, commit);
   for (ShardId shard = 0; shard < commit.extents.size(); ++shard) {
-    if (is_held && (found->second.has(shard) || is_superseded(*latest, shard))) continue;
+    if (is_held && found->second.has(shard)) continue;
     const std::size_t rank = earlier[shard] != nobody
                                  ? earlier[shard]
                                  : choose_reader(commit.manifest, shard, by_rank.size());
@@ -252,26 +155,18 @@ bool has_phases_of(const Directory& directory, const Manifest& manifest) {
               ". Start the job again, with more copies or a directory for its checkpoints");
 }
 
-void keep_or_replace(RestorePlan& plan, const Census& commit, const Census& latest,
+void keep_or_replace(RestorePlan& plan, const Census& commit,
                      const std::optional<Directory>& directory, const Circumstances& job) {
   RestorePlan::Choice& choice = plan.choice;
   const std::size_t size = plan.by_rank.size();
   choice.is_written = directory && has_phases_of(*directory, commit.manifest);
-  std::uint64_t part_bytes = 0;
-  for (const PartSize& mean : mean_sizes(commit, latest)) {
-    choice.entries.push_back(mean.entries * latest.manifest.ranks);
-    part_bytes += mean.bytes;
-  }
-  choice.commits_attempts = does_commit_of_attempts_pay(commit, latest, part_bytes, job.options);
-  // A repair before that commit would only save memory.
-  const bool is_replaced_at_once =
-      choice.commits_attempts && part_bytes < job.options.large_part_bytes;
+  choice.entries = estimate_entries(commit);
   const bool must_be_written =
       directory && !choice.is_written && commit.manifest.is_worth_writing();
   // Without copies, a sequel would not outlive the next loss.
-  choice.keeps_commit = copies_in(job.options) > 0 && !is_replaced_at_once && !must_be_written;
+  choice.keeps_commit = copies_in(job.options) > 0 && !must_be_written;
   Heirs heirs{job.node_of_rank, job.launcher_of_rank, std::vector<bool>(size, true)};
-  take_from_memory(plan, commit, latest,
+  take_from_memory(plan, commit,
                    choice.keeps_commit ? plan_repair(commit, heirs, copies_in(job.options))
                                        : plan_rebuilding(commit, size));
   list_copies(plan, commit);
@@ -292,8 +187,7 @@ RestorePlan plan_restore(std::span<const Inventory> by_rank,
 
   const Census* const newest = newest_whole(censuses, confirmed);
   if (newest != nullptr && newest->manifest.serial >= serial_on_disk) {
-    const Census& latest = latest_on(censuses, *newest);
-    keep_or_replace(plan, *newest, latest, directory, job);
+    keep_or_replace(plan, *newest, directory, job);
     choose_owners(plan.choice, by_rank, last_seen(censuses, newest), job);
     return plan;
   }

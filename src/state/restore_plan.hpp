@@ -30,7 +30,7 @@ enum class Source : std::uint8_t {
 struct RestorePlan {
   struct Task {
     /// What is on `disk` may be among the DealtShards.
-    enum class From : std::uint64_t { commit, sequel, salvage, disk };
+    enum class From : std::uint64_t { commit, disk };
 
     ShardId shard = 0;
     From from = From::commit;
@@ -41,10 +41,8 @@ struct RestorePlan {
   struct Choice {
     Source source = Source::nothing;
     Manifest manifest;
-    /// The sequel whose receipts and salvaged parts are used. Its serial is 0 if there is none.
-    Manifest sequel = {};
-    /// At the next phase: those whose work the containers will have.
-    std::vector<Attempt> attempts = {};
+    /// That of the manifest, unless only its values are used.
+    HalfDone half_done = {};
     /// Who owns the keys from now on, as Manifest::owners.
     Bytes owners = {};
     /// By container: about how many entries the whole job has, if that is known.
@@ -60,16 +58,13 @@ struct RestorePlan {
     bool is_written = false;
     /// The commit is repaired and gets a sequel. Otherwise all is committed anew.
     bool keeps_commit = false;
-    /// The attempts have done so much that a commit of their work pays.
-    bool commits_attempts = false;
     /// The containers stay as they were made, so only another restore can heed the weights.
     bool must_weigh_again = false;
 
     static auto fields(auto& self) {
-      return std::tie(self.source, self.manifest, self.sequel, self.attempts, self.owners,
-                      self.entries, self.writer, self.next_serial, self.first_state, self.goes_back,
-                      self.is_written, self.keeps_commit, self.commits_attempts,
-                      self.must_weigh_again);
+      return std::tie(self.source, self.manifest, self.half_done, self.owners, self.entries,
+                      self.writer, self.next_serial, self.first_state, self.goes_back,
+                      self.is_written, self.keeps_commit, self.must_weigh_again);
     }
   };
 

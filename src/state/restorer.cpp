@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <exception>
-#include <map>
 
 #include "job/custody.hpp"
 #include "state/earlier_jobs.hpp"
@@ -20,16 +19,6 @@ using detail::encode;
 using detail::Reader;
 
 namespace {
-
-/// Whether the attempts after the first few have applied a fiftieth of all. Losses may come more
-/// often than a round ends, but work that is only done again and again soon falls below that.
-bool have_added_much(std::span<const Attempt> attempts, std::size_t first_few) {
-  std::uint64_t all = 0;
-  std::uint64_t added = 0;
-  for (const Attempt& attempt : attempts) all += attempt.updates;
-  for (const Attempt& attempt : attempts.subspan(first_few)) added += attempt.updates;
-  return added > all / 50;
-}
 
 /// What each process says first in a restore.
 struct Testimony {
@@ -230,7 +219,7 @@ void Keeper::Restorer::adopt(const RestorePlan::Choice& choice) {
 
   // Those that are newer are not whole, and never will be. A sequel may still say who had which
   // keys.
-  const std::uint64_t newest = std::max(choice.manifest.serial, choice.sequel.serial);
+  const std::uint64_t newest = choice.manifest.serial;
   std::erase_if(store_.commits, [&](const auto& numbered) {
     return numbered.first > newest &&
            !(choice.keeps_commit && numbered.second.manifest.is_sequel());
@@ -262,15 +251,11 @@ bool Keeper::Restorer::restore_once() {
   committer_.saver().go_on_from(choice.manifest.serial, orders.copies);
   if (choice.keeps_commit) {
     drop_surplus(store_, choice.manifest, orders.repair);
-    add_sequel(choice, dealer);
+    add_sequel(choice);
   } else {
     commit_anew(choice, dealer);
   }
   times_.note("saving");
-  if (choice.commits_attempts &&
-      have_added_much(choice.attempts, choice.manifest.attempts.size())) {
-    committer_.note_progress();
-  }
   return choice.must_weigh_again;
 }
 
@@ -295,28 +280,20 @@ void Keeper::Restorer::empty_containers(const RestorePlan::Choice& choice) {
   }
 }
 
-void Keeper::Restorer::add_sequel(const RestorePlan::Choice& choice, Dealer& dealer) {
-  const std::map<std::size_t, SavedTable> tables = store_.tables;
-  HeldCommit started = committer_.start(choice.manifest.phases, choice.attempts);
-  // The containers still lack what was salvaged.
-  store_.tables = tables;
+void Keeper::Restorer::add_sequel(const RestorePlan::Choice& choice) {
+  HeldCommit started = committer_.start(choice.manifest.phases, choice.half_done);
   started.manifest.sequel_of = choice.manifest.serial;
-  HeldCommit& sequel = committer_.saver().save_sequel(std::move(started), contents_.parts());
-  dealer.take_back_salvage();
+  const std::uint64_t serial = started.manifest.serial;
+  HeldCommit& sequel = store_.commits.insert_or_assign(serial, std::move(started)).first->second;
+  // Whoever passes this may go on by the new owners, so all must know those by then.
+  exchange_.barrier();
   committer_.confirm(sequel);
-  if (choice.attempts.size() == choice.manifest.attempts.size()) return;
-
-  committer_.note_unresumed(*contents_.parts()[choice.attempts.back().progress.container]);
-  if (!choice.commits_attempts) return;
-  HeldCommit& commit = committer_.save(committer_.phases(), choice.attempts);
-  if (directory_) disk_.try_to_replace(commit);
-  committer_.confirm(commit);
 }
 
 void Keeper::Restorer::commit_anew(const RestorePlan::Choice& choice, Dealer& dealer) {
   // What has been dealt out is not freed before the disk has had its turn.
   HeldCommit& commit = committer_.saver().save(
-      committer_.start(choice.manifest.phases, choice.attempts), contents_.parts(), [] {});
+      committer_.start(choice.manifest.phases, choice.half_done), contents_.parts(), [] {});
   const bool was_read = choice.source == Source::disk || choice.source == Source::both;
   if (directory_ && !was_read && commit.manifest.is_worth_writing()) {
     if (choice.is_written || commit.manifest.is_untouched()) {

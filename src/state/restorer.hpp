@@ -30,7 +30,7 @@ class Keeper::Restorer {
   void adopt(const RestorePlan::Choice& choice);
   FirstContents agree_on_first_contents(const RestorePlan::Choice& choice);
   void empty_containers(const RestorePlan::Choice& choice);
-  void add_sequel(const RestorePlan::Choice& choice, Dealer& dealer);
+  void add_sequel(const RestorePlan::Choice& choice);
   void commit_anew(const RestorePlan::Choice& choice, Dealer& dealer);
 
   Job& job_;

@@ -1,222 +1,331 @@
 #include "state/resumer.hpp"
 
 #include <algorithm>
-#include <array>
-#include <exception>
-#include <optional>
+#include <chrono>
+#include <thread>
+#include <tuple>
 #include <utility>
 
+#include "os/log.hpp"
 #include "os/text.hpp"
 #include "state/owners.hpp"
-#include "updates/side_effect_check.hpp"
-
-void relay::detail::reject_local_in_a_slice() {
-  throw MisuseError(
-      "run_resumable: make has called local() of the phase's container, and a loss would count a "
-      "write to that twice. Pass all changes to update, and read the part after the call");
-}
 
 namespace relay::state {
 
 using detail::decode;
 using detail::encode;
 
-namespace {
+/// What each process tells rank 0, at the start and at each stop.
+struct Keeper::Resumer::Report {
+  std::uint64_t container = 0;
+  std::uint64_t slices = 0;
+  std::uint64_t made = 0;
+  Duration making{};
+  Duration finishing{};
+  Duration likely_cost{};
+  Duration between_losses{};
+  bool has_changed_earlier = false;
+  bool has_changed_scratch = false;
+  bool has_seen_notice = false;
 
-/// Of the slices that some attempt has applied in full.
-std::uint64_t most_slices_done(std::span<const Attempt> attempts) {
-  std::uint64_t most = 0;
-  for (const Attempt& attempt : attempts) {
-    most = std::max(most, attempt.progress.rounds_done * attempt.ranks);
+  static auto fields(auto& self) {
+    return std::tie(self.container, self.slices, self.made, self.making, self.finishing,
+                    self.likely_cost, self.between_losses, self.has_changed_earlier,
+                    self.has_changed_scratch, self.has_seen_notice);
   }
-  return most;
+};
+
+/// What all are told.
+struct Keeper::Resumer::Standing {
+  std::vector<SliceRange> finished;
+  /// Since the last stop, and what this one has cost in waiting. Both are means.
+  Duration work{};
+  Duration waiting{};
+  Duration likely_cost = Duration::max();
+  Duration between_losses = Duration::max();
+  bool may_commit = false;
+  bool has_notice = false;
+
+  static auto fields(auto& self) {
+    return std::tie(self.finished, self.work, self.waiting, self.likely_cost, self.between_losses,
+                    self.may_commit, self.has_notice);
+  }
+};
+
+Keeper::Resumer::Resumer(Job& job, Store& store, Exchange& exchange, Contents& contents,
+                         Committer& committer, const detail::Feed& feed)
+    : job_access_{job},
+      job_(job),
+      store_(store),
+      exchange_(exchange),
+      contents_(contents),
+      committer_(committer),
+      feed_(feed),
+      place_(std::ranges::find(contents.makers(), job.rank()) - contents.makers().begin()) {}
+
+Keeper::Resumer::~Resumer() {
+  job_access_.set_commits_on_notice(false);
+  store_.losses.add_work(Clock::now() - counted_until_);
 }
 
-}  // namespace
-
-void Keeper::Resumer::run(const detail::Feed& feed) {
-  Progress progress = start_feed(feed);
-  if (feed.applied_by_sender != nullptr) require_as_committed(progress.container);
-  // Without tallies nothing is salvaged, and all containers go back together.
-  std::optional<detail::SideEffectCheck> side_effects;
-  if (feed.applied_by_sender != nullptr) side_effects.emplace(contents_.updates(), *feed.part);
-  require_same_feed(progress);
-  committer_.take_unresumed();
-  try {
-    require_same_updates(run_rounds(feed, progress));
-    if (side_effects) side_effects->require_none();
-    committer_.commit_phase();
-  } catch (const EpochFailed&) {
-    // An operation that threw may have left a value half changed.
-    if (side_effects && !contents_.updates().has_met_error_) {
-      try_to_salvage(progress, feed.applied_by_sender, &*side_effects);
-    }
-    throw;
-  }
-  if (feed.applied_by_sender != nullptr) feed.applied_by_sender->clear();
+void Keeper::Resumer::note_failure() {
+  const std::optional<Failure> failure = job_.failure();
+  if (failure && failure->reason == Reason::regrouping) return;
+  const Time now = Clock::now();
+  store_.losses.add_work(now - std::exchange(counted_until_, now));
+  store_.losses.note_loss();
 }
 
-Progress Keeper::Resumer::start_feed(const detail::Feed& feed) const {
-  const std::uint64_t container = contents_.index_of(*feed.part);
-  if (container == contents_.parts().size()) {
+void Keeper::Resumer::run_slices(Duration likely_cost_of_a_commit) {
+  take_up_phase();
+  Report first{.likely_cost = likely_cost_of_a_commit};
+  job_.show_life_during([&] {
+    first.has_changed_earlier = find_earlier_changes();
+    scratch_at_start_ = digest_of_scratch();
+  });
+  Standing standing = compare_notes(first);
+  if (!half_done_.attempts.empty()) return make_what_attempts_lack();
+
+  Duration interval = interval_for(standing.likely_cost, standing);
+  while (half_done_.slices_left() > 0) {
+    // A notice is heeded once. One that outlasts that may never be followed by a hand-over.
+    heeds_notice_ = may_commit_ && !standing.has_notice;
+    job_access_.set_commits_on_notice(heeds_notice_);
+    standing = compare_notes(make_slices(may_commit_ ? interval : Duration::max()));
+    if (!may_commit_ || half_done_.slices_left() == 0) continue;
+    job_.show_life_during([&] {
+      interval = commit_if_due(standing);
+      if (heeds_notice_ && standing.has_notice) await_hand_over();
+    });
+  }
+}
+
+void Keeper::Resumer::take_up_phase() {
+  half_done_.slices = feed_.slices;
+  if (feed_.part != nullptr) half_done_.container = contents_.index_of(*feed_.part);
+  if (half_done_.container == contents_.parts().size()) {
     throw MisuseError("run_resumable: the container is scratch, or belongs to another Updates");
   }
-  for (const Attempt& attempt : earlier_attempts()) {
-    if (attempt.progress.container != container || attempt.progress.slices != feed.slices) {
-      throw MisuseError(must_resume_alike);
-    }
+  const HalfDone& committed = committer_.last()->manifest.half_done;
+  if (committed.empty()) return;
+  if (committed.container != half_done_.container || committed.slices != half_done_.slices)
+    throw MisuseError(must_resume_alike);
+  half_done_ = committed;
+}
+
+/// A commit of slices would keep such a change, and a program that resumes would make it again.
+bool Keeper::Resumer::find_earlier_changes() {
+  bool has_any = false;
+  // The receipts come last.
+  for (std::size_t container = 0; container + 1 < contents_.parts().size(); ++container) {
+    const detail::KeptPart& part = *contents_.parts()[container];
+    const bool is_same = part.updates_sent() == committer_.sent_at_last_commit(container) &&
+                         committer_.is_as_committed(container);
+    if (is_same) continue;
+    has_any = true;
+    const bool is_named = &part == feed_.part;
+    const bool is_fed = is_named || feed_.part == nullptr;
+    if (!(is_fed && feed_.refuses_changes) && half_done_.finished.empty()) continue;
+    throw MisuseError(
+        concat("run_resumable: ", is_named ? "its" : "a",
+               " container got other updates since the last commit, or a write through local(), "
+               "which a loss would count twice. Make that change before the first restore, or "
+               "commit it in a phase of its own"));
   }
-  return {container, feed.slices, 0};
+  return has_any;
 }
 
-/// A survivor would keep the change with its part, and the program would then make it again.
-void Keeper::Resumer::require_as_committed(std::size_t container) {
-  bool is_same = false;
-  job_.show_life_during([&] { is_same = committer_.is_as_committed(container); });
-  if (is_same) return;
-  throw MisuseError(
-      "run_resumable: its container got other updates since the last commit, or a write through "
-      "local(), which a loss would count twice. Make that change before the first restore, or "
-      "commit it in a phase of its own");
+/// No commit has those, so slices that change one must all be made again after a loss.
+std::uint64_t Keeper::Resumer::digest_of_scratch() const {
+  std::uint64_t digest = 0;
+  for (const auto& [number, part] : contents_.updates().kept_parts(/*is_scratch=*/true)) {
+    detail::digest_word(digest, part->updates_sent());
+    detail::digest_word(digest, part->digest ? part->digest() : part->entries());
+  }
+  return digest;
 }
 
-/// Its cells and its tag are those of send_copies(), so a process that commits instead is found.
-void Keeper::Resumer::require_same_feed(const Progress& progress) {
-  const Bytes own = encode(progress);
-  exchange_.begin(Exchange::large_cell_bytes, [&](Rank from, std::uint64_t, const Bytes& bytes) {
-    if (bytes == own) return;
-    throw MisuseError(concat("run_resumable: rank ", from,
-                             " made another call. All processes must give the same container, and "
-                             "the same number of slices"));
-  });
-  exchange_.send(std::array{Message{(job_.rank() + 1) % job_.size(), comparison_tag, own}});
+Keeper::Resumer::Report Keeper::Resumer::make_slices(Duration interval) {
+  Report report;
+  const Time began = Clock::now();
+  const std::uint64_t left = half_done_.slices_left();
+  for (std::uint64_t index = place_; index < left && !job_.failure(); index += job_.size()) {
+    feed_.make_slice(half_done_.slice_left_at(index), {});
+    ++report.made;
+    report.making = Clock::now() - began;
+    if (report.making >= interval || (heeds_notice_ && job_access_.is_any_host_leaving())) break;
+  }
+  if (contents_.updates().finish() == Status::failed) throw EpochFailed{};
+  report.finishing = Clock::now() - began - report.making;
+  if (may_commit_) {
+    job_.show_life_during(
+        [&] { report.has_changed_scratch = digest_of_scratch() != scratch_at_start_; });
+  }
+  return report;
+}
+
+Keeper::Resumer::Standing Keeper::Resumer::compare_notes(Report own) {
+  const Time now = Clock::now();
+  store_.losses.add_work(now - std::exchange(counted_until_, now));
+  own.container = half_done_.container;
+  own.slices = half_done_.slices;
+  own.between_losses = store_.losses.time_between();
+  own.has_seen_notice = job_access_.is_any_host_leaving();
+  std::vector<Report> by_rank;
+  for (const Bytes& bytes : exchange_.gather(encode(own))) by_rank.push_back(decode<Report>(bytes));
+  const Bytes summed = job_.rank() == 0 ? encode(sum_up(by_rank)) : Bytes{};
+  const Time sent_at = Clock::now();
+  const auto standing = decode<Standing>(exchange_.broadcast(summed));
+  latency_ = Clock::now() - sent_at;
+  half_done_.finished = standing.finished;
+  may_commit_ = standing.may_commit;
+  return standing;
+}
+
+Keeper::Resumer::Standing Keeper::Resumer::sum_up(const std::vector<Report>& by_rank) {
+  Standing all;
+  Report sum;
+  std::vector<std::uint64_t> made_by_place;
+  for (const Rank rank : contents_.makers()) {
+    const Report& report = by_rank[rank];
+    if (report.container != half_done_.container || report.slices != half_done_.slices) {
+      throw MisuseError(concat("run_resumable: rank ", rank,
+                               " made another call. All processes must give the same container, "
+                               "and the same number of slices"));
+    }
+    made_by_place.push_back(report.made);
+    sum.made += report.made;
+    sum.making += report.making;
+    sum.finishing += report.finishing;
+    sum.has_changed_earlier |= report.has_changed_earlier;
+    sum.has_changed_scratch |= report.has_changed_scratch;
+    // The last to come to that commit has waited for nobody.
+    all.likely_cost = std::min(all.likely_cost, report.likely_cost);
+    all.between_losses = std::min(all.between_losses, report.between_losses);
+    all.has_notice |= report.has_seen_notice;
+  }
+  HalfDone now = half_done_;
+  now.add_finished(made_by_place);
+  all.finished = std::move(now.finished);
+  all.work = (sum.making + sum.finishing) / job_.size();
+  // What is more than a slice is uneven work, for which the phase's end would have waited.
+  const Duration slice = sum.making / std::max<Duration::rep>(Duration::rep(sum.made), 1);
+  all.waiting = std::min(sum.finishing / job_.size(), slice);
+  all.may_commit = may_commit_ && !sum.has_changed_earlier && !sum.has_changed_scratch;
+  if (may_commit_ && !all.may_commit) {
+    os::log(os::LogLevel::info,
+            concat("run_resumable commits only at the end of this phase, since ",
+                   sum.has_changed_earlier ? "a container has changed since the last commit"
+                                           : "its slices change a scratch container"));
+  }
+  return all;
+}
+
+Duration Keeper::Resumer::interval_for(Duration cost, const Standing& standing) const {
+  if (store_.options.commit_interval) return *store_.options.commit_interval;
+  return work_between_commits(cost, standing.between_losses);
+}
+
+Duration Keeper::Resumer::commit_if_due(const Standing& standing) {
+  uncommitted_work_ += standing.work;
+  if (!store_.options.commit_interval) try_cost_of_a_commit();
+  const Duration cost = cost_.expected();
+  // A little early, or a trial that is slower than the last would cost another stop.
+  const Duration enough =
+      heeds_notice_ && standing.has_notice ? cost : interval_for(cost, standing) * 3 / 4;
+  struct Plan {
+    std::uint64_t commits;
+    Duration interval;
+  };
+  const bool is_due = store_.options.commit_interval || uncommitted_work_ >= enough;
+  const Duration interval = interval_for(cost + standing.waiting, standing);
+  const auto plan = decode<Plan>(exchange_.broadcast(
+      encode(is_due ? Plan{1, interval} : Plan{0, interval - uncommitted_work_})));
+  if (plan.commits != 0) {
+    const Time began = Clock::now();
+    committer_.commit_slices(half_done_);
+    cost_.note_commit(Clock::now() - began);
+    uncommitted_work_ = {};
+  }
+  if (job_.rank() == 0) {
+    const auto ms = [](Duration time) { return time / std::chrono::milliseconds{1}; };
+    os::log(
+        os::LogLevel::info,
+        concat("run_resumable has ", plan.commits != 0 ? "committed " : "finished ",
+               half_done_.slices - half_done_.slices_left(), " of ", half_done_.slices,
+               " slices. A commit takes about ", ms(cost_.expected()), " ms, and the stop took ",
+               ms(standing.waiting), " ms. The next is in ", ms(plan.interval), " ms"));
+  }
+  return plan.interval;
+}
+
+/// A table that grows costs more each time, so the last commit says little.
+void Keeper::Resumer::try_cost_of_a_commit() {
+  const Time began = Clock::now();
+  const int copies = copies_in(store_.options);
+  exchange_.begin(Exchange::large_cell_bytes, [](Rank, std::uint64_t, const Bytes&) {});
+  for (const detail::KeptPart* const part : contents_.parts()) {
+    const Bytes sample = part->save(place_ % CommitCost::parts, CommitCost::parts,
+                                    [](std::size_t /*bytes*/) { return Bytes{}; });
+    std::vector<Message> messages;
+    for (std::int64_t copy = 1; copy <= std::min(copies, job_.size() - 1); ++copy) {
+      const std::int64_t distance = std::max(copy, job_.size() * copy / (copies + 1));
+      messages.push_back({static_cast<Rank>((job_.rank() + distance) % job_.size()), 0, sample});
+    }
+    exchange_.send_sparse(messages);
+  }
   exchange_.finish();
+  cost_.note_trial(Clock::now() - began, latency_);
 }
 
-std::uint64_t Keeper::Resumer::run_rounds(const detail::Feed& feed, Progress& progress) {
-  std::uint64_t sent = committer_.sent_at_last_commit(progress.container);
-  std::uint64_t skipped_digest = 0;
-  const std::uint64_t place = contents_.place_in_round();
+/// The hand-over would wait for any slice that was begun now.
+void Keeper::Resumer::await_hand_over() {
+  using namespace std::chrono_literals;
+  job_access_.set_commits_on_notice(false);
+  const Time given_up_at = Clock::now() + 1s;
+  while (!job_.failure() && job_access_.is_any_host_leaving() && Clock::now() < given_up_at)
+    std::this_thread::sleep_for(1ms);
+}
+
+/// Receipts go to a slice's maker by its number alone, so this has no stop.
+void Keeper::Resumer::make_what_attempts_lack() {
+  const std::vector<Attempt>& attempts = half_done_.attempts;
+  const Receipts& receipts = contents_.receipts();
   std::vector<detail::Skips> skips;
-  for (const Attempt& attempt : earlier_attempts()) {
+  for (const Attempt& attempt : attempts) {
     skips.push_back({decode_owners(attempt.owner_rule, attempt.ranks), attempt.was_lost(),
                      attempt.attempts_kept});
   }
-  for (;; ++progress.rounds_done) {
-    if (feed.applied_by_sender != nullptr) {
-      feed.applied_by_sender->assign(job_.size(), {});
-      if (feed.part->updates_sent() != sent) {
-        throw MisuseError("run_resumable: its container got other updates since the last commit");
-      }
+  struct Skipped {
+    std::uint64_t digest = 0;
+    std::uint64_t comparable_bits = 0;
+  } own{0, receipts.comparable_bits(attempts.size())};
+  for (std::uint64_t slice = place_; slice < feed_.slices; slice += job_.size()) {
+    SkipCounts counts = receipts.skips_for(slice, attempts);
+    for (std::size_t attempt = 0; attempt < skips.size(); ++attempt)
+      skips[attempt].left_by_owner = counts[attempt].data();
+    feed_.make_slice(slice, skips);
+    if (job_.failure()) break;
+    if (is_any_left(counts)) {
+      throw MisuseError(
+          concat("run_resumable: slice ", slice, " gave other updates than before the loss"));
     }
-    const std::uint64_t first_slice = progress.rounds_done * job_.size();
-    if (first_slice >= feed.slices) return skipped_digest;
-
-    if (const std::uint64_t slice = first_slice + place; slice < feed.slices) {
-      SkipCounts counts = receipts_.skips_for(slice, earlier_attempts());
-      for (std::size_t attempt = 0; attempt < skips.size(); ++attempt) {
-        skips[attempt].left_by_owner = counts[attempt].data();
-      }
-      sent += feed.send_slice(slice, skips);
-      if (!job_.failure() && is_any_left(counts)) {
-        throw MisuseError(
-            concat("run_resumable: slice ", slice, " gave other updates than before the loss"));
-      }
-      skipped_digest += digest_of_skipped(slice, counts);
-    }
-    if (contents_.updates().finish() == Status::failed) throw EpochFailed{};
-    if (feed.applied_by_sender != nullptr) note_round(progress, *feed.applied_by_sender);
+    own.digest += digest_of_skipped(slice, counts);
   }
-}
+  if (contents_.updates().finish() == Status::failed) throw EpochFailed{};
 
-void Keeper::Resumer::note_round(Progress& progress,
-                                 std::span<const detail::Tally> applied_by_sender) {
-  progress.digest += receipts_.digest_of_applied(progress.rounds_done, applied_by_sender);
-  for (const detail::Tally& tally : applied_by_sender) updates_applied_ += tally.count;
-  const std::uint64_t slices_done = (progress.rounds_done + 1) * job_.size();
-  if (slices_done > most_slices_done(earlier_attempts())) committer_.note_progress();
-}
-
-void Keeper::Resumer::require_same_updates(std::uint64_t skipped_digest) {
-  const std::vector<Attempt>& attempts = earlier_attempts();
-  if (attempts.empty()) return;
-  struct Report {
-    std::uint64_t skipped_digest;
-    std::uint64_t comparable_bits;
-  };
-  const Report own{skipped_digest, receipts_.comparable_bits(attempts.size())};
-  std::uint64_t difference = 0;
-  std::uint64_t comparable_bits = 0;
+  Skipped all;
   for (const Bytes& bytes : exchange_.gather(encode(own))) {
-    const auto report = decode<Report>(bytes);
-    difference += report.skipped_digest;
-    comparable_bits |= report.comparable_bits;
+    const auto skipped = decode<Skipped>(bytes);
+    all.digest += skipped.digest;
+    all.comparable_bits |= skipped.comparable_bits;
   }
-  for (const Attempt& attempt : attempts) difference -= attempt.progress.digest;
-  if ((difference & comparable_bits) != 0) {
+  for (const Attempt& attempt : attempts) all.digest -= attempt.digest;
+  if ((all.digest & all.comparable_bits) != 0) {
     throw MisuseError(
         "run_resumable: a slice gave other updates than before the loss. Their fields must be the "
         "same, even the elements of an array that are not in use");
   }
-}
-
-/// Without tallies, this attempt has applied nothing.
-void Keeper::Resumer::try_to_salvage(const Progress& progress,
-                                     const std::vector<detail::Tally>* applied_by_sender,
-                                     const detail::SideEffectCheck* side_effects) noexcept {
-  const auto work = [&] {
-    if (applied_by_sender == nullptr && !committer_.is_as_committed(progress.container)) return;
-    const std::vector<detail::Tally> none(applied_by_sender == nullptr ? job_.size() : 0);
-    salvage(progress, applied_by_sender != nullptr ? *applied_by_sender : none);
-  };
-  try {
-    bool is_untied = true;
-    if (side_effects != nullptr)
-      job_.show_life_during([&] { is_untied = side_effects->finds_none(); });
-    if (is_untied) job_.show_life_during(std::cref(work));
-  } catch (const std::exception&) {
-    // There is no room. This part's share of the phase is done again, as that of the lost is.
-    store_.spares.clear();
-  }
-}
-
-/// The commit stays as it is. So a restore gets this part either as it is now, with its receipts,
-/// or as it was, without them.
-void Keeper::Resumer::salvage(Progress progress, std::span<const detail::Tally> applied_by_sender) {
-  // The next commit is whole then.
-  if (committer_.last() == nullptr) return;
-  const Manifest& manifest = committer_.last()->manifest;
-  const detail::KeptPart& part = *contents_.parts()[progress.container];
-  receipts_.write(manifest, job_.rank(), progress.rounds_done, applied_by_sender);
-  progress.digest += receipts_.digest_of_applied(progress.rounds_done, applied_by_sender);
-  SalvagedPart salvaged{{.origin = job_.rank(),
-                         .progress = progress,
-                         .updates = updates_applied_,
-                         .size = {part.entries()},
-                         .follows_map = part.follows_map ? 1U : 0U}};
-  for (const detail::Tally& tally : applied_by_sender) salvaged.salvage.updates += tally.count;
-
-  store_.tables[progress.container] = {part.entries(), part.slot_order()};
-  const ShardId first = manifest.first_shard(job_.rank(), progress.container);
-  const ShardId first_receipts = manifest.first_shard(job_.rank(), contents_.parts().size() - 1);
-  const bool may_release = part.release && job_.failure();
-  for (std::size_t shard = 0; shard < shards_per_part; ++shard) {
-    const Bytes& bytes = salvaged.shards[first + shard] =
-        committer_.saver().make_shard(part, shard);
-    salvaged.salvage.size.bytes += bytes.size();
-    if (may_release) part.release(shard, shards_per_part);
-    salvaged.shards[first_receipts + shard] =
-        committer_.saver().make_shard(receipts_.part(), shard);
-  }
-  committer_.last()->salvaged.emplace(job_.rank(), std::move(salvaged));
-}
-
-/// It counts as an attempt that has applied nothing.
-void Keeper::Resumer::salvage_unresumed() noexcept {
-  if (!committer_.take_unresumed()) return;
-  if (committer_.last() == nullptr || !contents_.is_of_last_restore()) return;
-  const Progress& earlier = earlier_attempts().back().progress;
-  try_to_salvage({earlier.container, earlier.slices}, nullptr, nullptr);
 }
 
 }  // namespace relay::state

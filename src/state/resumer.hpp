@@ -1,11 +1,16 @@
-// One attempt at a resumable phase: its rounds of slices, and what is salvaged if it fails.
+// One attempt at the slices of a resumable phase.
+//
+// Each process makes its own slices one after the other and waits for nobody, until an agreed time
+// has passed or a host has notice. Then all stop: they finish the epoch, so that the containers
+// have all of each slice that was begun, and tell rank 0 how far they have got. Rank 0 says whether
+// that is worth a commit, and when to stop next. The slices that are left are dealt out anew.
 #pragma once
 
 #include <cstdint>
-#include <span>
+#include <vector>
 
 #include "state/committer.hpp"
-#include "updates/side_effect_check.hpp"
+#include "state/job_access.hpp"
 
 namespace relay::state {
 
@@ -15,40 +20,54 @@ class Keeper::Resumer {
       "this phase was begun by run_resumable(). Call that again, with the same container and "
       "slices";
 
-  Resumer(Job& job, Store& store, Exchange& exchange, Contents& contents, Committer& committer)
-      : job_(job),
-        store_(store),
-        exchange_(exchange),
-        contents_(contents),
-        receipts_(contents.receipts()),
-        committer_(committer) {}
+  Resumer(Job& job, Store& store, Exchange& exchange, Contents& contents, Committer& committer,
+          const detail::Feed& feed);
+  Resumer(const Resumer&) = delete;
+  Resumer& operator=(const Resumer&) = delete;
+  /// A host with notice waits until then, so it should outlast the phase's commit.
+  ~Resumer();
 
-  void run(const detail::Feed& feed);
-  void salvage_unresumed() noexcept;
+  /// Returns once all are finished, and leaves the phase's commit to the caller.
+  void run_slices(Duration likely_cost_of_a_commit);
+  void note_failure();
 
  private:
-  const std::vector<Attempt>& earlier_attempts() const {
-    return committer_.last()->manifest.attempts;
-  }
-  Progress start_feed(const detail::Feed& feed) const;
-  void require_as_committed(std::size_t container);
-  void require_same_feed(const Progress& progress);
-  /// Returns the digest of the updates that this process has skipped.
-  std::uint64_t run_rounds(const detail::Feed& feed, Progress& progress);
-  void note_round(Progress& progress, std::span<const detail::Tally> applied_by_sender);
-  void require_same_updates(std::uint64_t skipped_digest);
-  void try_to_salvage(const Progress& progress, const std::vector<detail::Tally>* applied_by_sender,
-                      const detail::SideEffectCheck* side_effects) noexcept;
-  void salvage(Progress progress, std::span<const detail::Tally> applied_by_sender);
+  struct Report;
+  struct Standing;
 
+  void take_up_phase();
+  /// Whether a kept container has changed in this process. Throws MisuseError if it must not have.
+  bool find_earlier_changes();
+  std::uint64_t digest_of_scratch() const;
+  Report make_slices(Duration interval);
+  Standing compare_notes(Report own);
+  Standing sum_up(const std::vector<Report>& by_rank);
+  Duration interval_for(Duration cost, const Standing& standing) const;
+  /// Returns how long to work until the next stop.
+  Duration commit_if_due(const Standing& standing);
+  void try_cost_of_a_commit();
+  void await_hand_over();
+  void make_what_attempts_lack();
+
+  JobAccess job_access_;
   Job& job_;
   Store& store_;
   Exchange& exchange_;
   Contents& contents_;
-  Receipts& receipts_;
   Committer& committer_;
-  /// In the finished rounds.
-  std::uint64_t updates_applied_ = 0;
+  const detail::Feed& feed_;
+  /// In the order in which slices are dealt out.
+  const std::uint64_t place_;
+  /// What the containers had at the last stop.
+  HalfDone half_done_;
+  bool may_commit_ = true;
+  bool heeds_notice_ = false;
+  std::uint64_t scratch_at_start_ = 0;
+  Time counted_until_ = Clock::now();
+  // Rank 0 goes by its own values of these.
+  Duration uncommitted_work_{};
+  Duration latency_{};
+  CommitCost cost_;
 };
 
 }  // namespace relay::state

@@ -38,7 +38,6 @@ std::set<ShardId> Saver::add_small_shards(HeldCommit& commit, Parts parts) {
   std::set<ShardId> members;
   for (std::size_t container = 0; container < parts.size(); ++container) {
     const ShardId first = commit.manifest.first_shard(commit.origin, container);
-    if (!commit.manifest.includes(first)) continue;
     const bool may_be_coded = !seats_.empty() && container + 1 < parts.size();
     bool is_large = false;
     for (ShardId id = first; id < first + shards_per_part; ++id) {
@@ -128,16 +127,6 @@ HeldCommit& Saver::save(HeldCommit commit, Parts parts, const std::function<void
   }
   go_on_from(held.manifest.serial, std::vector<Copy>{copies.begin(), copies.end()});
   last_members_ = std::move(members);
-  return held;
-}
-
-HeldCommit& Saver::save_sequel(HeldCommit sequel, Parts parts) {
-  add_small_shards(sequel, parts);
-  const std::set<Copy> copies = copies_of(sequel);
-  HeldCommit& held = enter(std::move(sequel));
-  const Base none;
-  send_copies(exchange_, store_.spares, held, copies, none, nullptr);
-  exchange_.finish();
   return held;
 }
 

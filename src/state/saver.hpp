@@ -30,8 +30,6 @@ class Saver {
   /// Fills the commit, puts it into the Store, and returns once it outlives `copies` losses.
   /// It may call `free_older` at a time when every process has all that it needs of this one.
   HeldCommit& save(HeldCommit commit, Parts parts, const std::function<void()>& free_older);
-  /// The same for a sequel.
-  HeldCommit& save_sequel(HeldCommit sequel, Parts parts);
 
   Bytes make_shard(const detail::KeptPart& part, ShardId id);
 

@@ -48,9 +48,6 @@ std::size_t Checkpoints::held_bytes() const {
   for (const auto& [serial, commit] : store_->commits) {
     for (const auto& [id, shard] : commit.shards) bytes += shard.size();
     for (const auto& [id, parity] : commit.parities) bytes += parity.bytes.size();
-    for (const auto& [origin, part] : commit.salvaged) {
-      for (const auto& [id, shard] : part.shards) bytes += shard.size();
-    }
   }
   for (const auto& [id, shard] : store_->dealt.shards) bytes += shard.size();
   return bytes;
@@ -137,8 +134,35 @@ Status State::end_body() {
   return commit();
 }
 
+Status State::run_resumable(std::uint64_t slices, const std::function<void(std::uint64_t)>& make) {
+  const auto make_slice = [&](std::uint64_t slice, std::span<const detail::Skips> /*none*/) {
+    make(slice);
+  };
+  return run_feed({.slices = slices, .make_slice = make_slice});
+}
+
+Status State::run_resumable(std::uint64_t end, std::uint64_t slices,
+                            const std::function<void(std::uint64_t, std::uint64_t)>& make) {
+  return repeat_until("run_resumable", end, [&](std::uint64_t round) {
+    return run_resumable(slices, [&](std::uint64_t slice) { make(round, slice); });
+  });
+}
+
 Status State::run_feed(const detail::Feed& feed) {
-  return commit_by("run_resumable", [&] { keeper_->run_feed(feed); });
+  detail::Feed guarded = feed;
+  guarded.make_slice = [&](std::uint64_t slice, std::span<const detail::Skips> attempts) {
+    is_in_slice_ = true;
+    try {
+      feed.make_slice(slice, attempts);
+    } catch (const detail::SliceBrake::Stop&) {
+      // The phase has failed, as finish() will say.
+    } catch (...) {
+      is_in_slice_ = false;
+      throw;
+    }
+    is_in_slice_ = false;
+  };
+  return commit_by("run_resumable", [&] { keeper_->run_feed(guarded); });
 }
 
 Status State::commit_by(const char* call, const std::function<void()>& step) {
@@ -167,7 +191,7 @@ void State::require_no_slice(const char* call) const {
   if (!is_in_slice_) return;
   throw MisuseError(concat(call,
                            ": make of run_resumable can't make its own commit, since a restore "
-                           "would skip the other slices. That call commits when all are done"));
+                           "would skip the other slices. That call commits by itself"));
 }
 
 void State::require_restore(const char* call) const {
@@ -183,7 +207,6 @@ Status State::finish_phase_and(const std::function<void()>& step) {
     return Status::done;
   } catch (const state::EpochFailed&) {
     has_failed_ = true;  // The job knows why.
-    keeper_->salvage_unresumed();
   } catch (...) {
     has_failed_ = true;
     // A thread that is cancelled must go on unwinding.

@@ -16,6 +16,8 @@
 #include "relay/state/checkpoints.hpp"
 #include "relay/updates/detail/encoding.hpp"
 #include "state/claim.hpp"
+#include "state/commit_pace.hpp"
+#include "state/half_done.hpp"
 #include "state/spare_buffers.hpp"
 #include "state/stripe.hpp"
 
@@ -27,8 +29,6 @@ namespace relay::state {
 
 using detail::Bytes;
 
-class Keeper;
-
 /// A process saves each container as this many shards, whose copies go to as many processes. So a
 /// commit uses all of a node's gateways, and many serve a loss.
 constexpr std::size_t shards_per_part = 16;
@@ -38,42 +38,6 @@ struct Copy {
   std::int64_t holder = 0;
 
   auto operator<=>(const Copy&) const = default;
-};
-
-/// How far a resumable phase has got.
-struct Progress {
-  std::uint64_t container = 0;
-  std::uint64_t slices = 0;
-  std::uint64_t rounds_done = 0;
-  /// Of the updates that were applied: see receipts.hpp.
-  std::uint64_t digest = 0;
-};
-
-/// A try at a resumable phase that failed, and whose work is in a commit.
-struct Attempt {
-  Progress progress;
-  Rank ranks = 0;
-  /// Their keys went back to the last commit that was no sequel.
-  std::vector<Rank> lost;
-  /// Receipts count updates by owner, so only the map by which the attempt's ranks owned the
-  /// container's keys can resume it. See owners.hpp.
-  Bytes owner_rule{};
-  /// How many earlier attempts were in that commit. The lost took the work of the others along.
-  std::uint64_t attempts_kept = 0;
-  /// How many the survivors had applied. It is not written to disk.
-  std::uint64_t updates = 0;
-
-  static auto fields(auto& self) {
-    return std::tie(self.progress, self.ranks, self.lost, self.owner_rule, self.attempts_kept,
-                    self.updates);
-  }
-
-  /// By rank.
-  std::vector<bool> was_lost() const {
-    std::vector<bool> by_rank(ranks);
-    for (const Rank rank : lost) by_rank[rank] = true;
-    return by_rank;
-  }
 };
 
 /// The same in every process.
@@ -87,12 +51,12 @@ struct Manifest {
   std::uint64_t containers = 0;
   std::uint64_t label = 0;
   Bytes values;
-  /// At the phase that comes next, the oldest first.
-  std::vector<Attempt> attempts;
+  /// What it has of the phase that comes next.
+  HalfDone half_done;
   /// The PartitionMap of the job that made it: see owners.hpp. It is not written to disk.
   Bytes owners = {};
   /// A restore that keeps a commit adds a sequel, which has that one's serial here. A sequel has
-  /// the ranks, the owners, the attempts and the receipts of the new job, and no other shards.
+  /// the ranks and the owners of the new job, and no shards.
   std::uint64_t sequel_of = 0;
   /// Of what the containers held in the first state. It is not written to disk.
   std::uint64_t first_digest = 0;
@@ -107,17 +71,14 @@ struct Manifest {
 
   static auto fields(auto& self) {
     return std::tie(self.serial, self.phases, self.ranks, self.containers, self.label, self.values,
-                    self.attempts, self.owners, self.sequel_of, self.first_digest, self.was_filled,
+                    self.half_done, self.owners, self.sequel_of, self.first_digest, self.was_filled,
                     self.names, self.operations, self.value_names);
   }
 
   bool is_sequel() const { return sequel_of != 0; }
-  bool includes(ShardId shard) const {
-    return !is_sequel() || container_of(shard) + 1 == containers;
-  }
 
   /// The state as the program made it. A new job makes its own, and discards any on disk.
-  bool is_untouched() const { return phases == 0 && attempts.empty(); }
+  bool is_untouched() const { return phases == 0 && half_done.empty(); }
   bool is_worth_writing() const { return !is_untouched() || was_filled; }
 
   std::uint64_t shards_per_rank() const { return containers * shards_per_part; }
@@ -139,24 +100,6 @@ struct PartSize {
   }
 };
 
-/// A part as it was when a resumable phase failed.
-struct Salvage {
-  std::int64_t origin = 0;
-  Progress progress = {};
-  /// How many it has applied in this attempt.
-  std::uint64_t updates = 0;
-  PartSize size = {};
-  /// Whether the container's keys were placed by the manifest's owners.
-  std::uint64_t follows_map = 0;
-};
-
-struct SalvagedPart {
-  Salvage salvage;
-  /// All those of the phase's container and of the receipts. They don't mix with the committed
-  /// ones.
-  std::map<ShardId, Bytes> shards = {};
-};
-
 struct Parity {
   Stripe stripe;
   Bytes bytes;
@@ -171,8 +114,6 @@ struct HeldCommit {
   /// Its own and others'. Each that is here is whole.
   std::map<ShardId, Bytes> shards = {};
   std::map<BlockId, Parity> parities = {};
-  /// By origin: its own, and those of leavers.
-  std::map<Rank, SalvagedPart> salvaged = {};
   /// It was done for this process, so the program may have gone on from it.
   bool is_confirmed = false;
   /// With the serial, it names the commit's folder, if there is one.
@@ -235,8 +176,6 @@ struct Store {
   bool has_launch_directory = false;
   /// The generation in which its last restore began.
   std::optional<int> restored_in;
-  /// Of the last restore, while its State exists.
-  Keeper* keeper = nullptr;
   /// The last that has begun a restore, while it exists.
   State* state = nullptr;
   /// State::run() has committed its last phase, so it is no error if all leave.
@@ -254,6 +193,7 @@ struct Store {
   /// By container.
   std::map<std::size_t, SavedTable> tables;
   SpareBuffers spares;
+  LossRate losses;
   /// The directory's claim is one of these, unless another job or side has taken it.
   std::vector<Claim> claims;
   /// How many have begun. Only the State of the last may go on, since each frees what is older.

@@ -82,21 +82,16 @@ void Chute::merge(std::span<const std::byte> item) {
   merged_->add(item);
 }
 
-/// A resumable phase counts each sender's updates, and they may come before it has begun here.
-bool Chute::may_merge() const {
-  return merge_ && !updates_.has_had_state_;
-}
-
 bool Chute::may_set_aside() const {
   const std::size_t limit = backlog_.may_grow() ? allowance_bytes_ : backlog_.capacity_bytes();
-  return !updates_.has_given_up_ && (set_aside_.used_bytes() < limit || may_merge());
+  return !updates_.has_given_up_ && (set_aside_.used_bytes() < limit || merge_);
 }
 
 void Chute::set_aside(Rank from, std::span<const std::byte> item) {
   for (Detour* const detour : detours_) {
     if (detour->intercept(from, item)) return;
   }
-  if (merged_ || (may_merge() && set_aside_.used_bytes() >= allowance_bytes_)) return merge_(item);
+  if (merged_ || (merge_ && set_aside_.used_bytes() >= allowance_bytes_)) return merge_(item);
   if (set_aside_.push(from, item)) return;
   const std::size_t used_bytes = set_aside_.used_bytes();
   // First, since the message takes memory too.

@@ -39,9 +39,7 @@ DisjointSets::DisjointSets(Updates& updates, std::uint64_t size, const UpdateOpt
           updates, [this](Link link, Rank /*from*/) { handle(link); }, options),
       all_(updates.job(), options.conveyor),
       most_asks_(most_open_asks(updates.job(), options)),
-      lap_steps_(std::min(64 + 4 * (size / updates.job().size() / most_asks_), longest_lap)) {
-  links_.chute_.set_runs_programs_code(false);
-}
+      lap_steps_(std::min(64 + 4 * (size / updates.job().size() / most_asks_), longest_lap)) {}
 
 void DisjointSets::handle(Link link) {
   switch (link.kind) {

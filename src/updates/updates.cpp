@@ -34,38 +34,13 @@ bool is_held_up_by_open_phase(const Updates& asker) {
   return owner != nullptr && (owner == &asker || !owner->job().failure());
 }
 
-struct Registry {
-  std::mutex mutex;
-  std::vector<const Updates*> all;
-};
-
-/// It is never destroyed, since a static Updates may be older.
-Registry& registry() {
-  static auto* const only = new Registry;
-  return *only;
-}
-
 }  // namespace
 
 Updates::Updates(const Job& job)
-    : job_(job), thread_guard_(ConveyorBase::thread_guard_of(job)), work_flag_(job.work_flag()) {
-  const std::scoped_lock lock{registry().mutex};
-  registry().all.push_back(this);
-}
+    : job_(job), thread_guard_(ConveyorBase::thread_guard_of(job)), work_flag_(job.work_flag()) {}
 
 Updates::~Updates() {
   end_phase();
-  const std::scoped_lock lock{registry().mutex};
-  std::erase(registry().all, this);
-}
-
-std::vector<const Updates*> Updates::all_of_its_job() const {
-  const std::scoped_lock lock{registry().mutex};
-  std::vector<const Updates*> found = registry().all;
-  std::erase_if(found, [&](const Updates* other) {
-    return other->job_.process_ != job_.process_ || other->job_.generation_ != job_.generation_;
-  });
-  return found;
 }
 
 Status Updates::finish() {
@@ -372,17 +347,17 @@ bool Updates::may_send_on(const Chute& chute) const {
 }
 
 void Updates::give_up(Reason reason, const std::string& what) {
-  has_given_up_ = has_met_error_ = should_handler_yield_ = true;
+  has_given_up_ = should_handler_yield_ = true;
   job_.abort(concat("rank ", job_.rank(), " (on ", job_.host_of(job_.rank()), ") ", what), reason);
 }
 
 void Updates::give_up_for_memory(const std::string& cause) {
-  has_given_up_ = has_met_error_ = should_handler_yield_ = true;
+  has_given_up_ = should_handler_yield_ = true;
   abort_for_refused_overflow(job_, cause);
 }
 
 void Updates::give_up_for_exception(const char* what) {
-  has_given_up_ = has_met_error_ = should_handler_yield_ = true;
+  has_given_up_ = should_handler_yield_ = true;
   abort_for_exception(job_, what);
 }
 

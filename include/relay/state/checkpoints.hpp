@@ -1,6 +1,7 @@
 // Where a program's commits are held: in the memory of its processes, and perhaps in a directory.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
@@ -75,6 +76,10 @@ struct CheckpointOptions {
   /// with a struct opens only with this. It vouches that no stored struct has been edited since.
   /// See journal/1700-going-on-only-when-told.md.
   bool trusts_old_structs = false;
+  /// How long a resumable phase works between two commits of its finished slices. Without it,
+  /// RELAY_COMMIT_INTERVAL_S counts, or else Relay goes by what a commit costs and how often losses
+  /// come. See journal/1870-a-long-phase-commits-its-slices.md.
+  std::optional<std::chrono::milliseconds> commit_interval = {};
 };
 
 /// It must outlive the regroups, so make it outside Job::run_with_recovery(). A State fills it.

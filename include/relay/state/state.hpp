@@ -67,31 +67,30 @@ class State {
   /// restore would skip the rest of it.
   [[nodiscard]] Status run(std::uint64_t end, const std::function<void(std::uint64_t)>& body);
 
-  /// Runs a whole phase and commits it. After a loss, the same call sends only what the survivors
-  /// lack. For each slice, one process calls make(slice, update), which must call
-  /// update(key, argument) with the same updates in the same order every time, in any process.
-  /// The container must not change in any other way between the last commit and the end of this.
+  /// Runs a whole phase and commits it. For each slice, one process calls make(slice), which may
+  /// update any containers and send to any mailboxes. The finished slices are committed now and
+  /// then, and after a loss the same call makes only the others. No container may change between
+  /// the last commit and this call.
+  [[nodiscard]] Status run_resumable(std::uint64_t slices,
+                                     const std::function<void(std::uint64_t)>& make);
+
+  /// Restores, unless that has been done. Then, until phase() is `end`, it runs a resumable phase
+  /// whose slices come from make(phase(), slice).
+  [[nodiscard]] Status run_resumable(std::uint64_t end, std::uint64_t slices,
+                                     const std::function<void(std::uint64_t, std::uint64_t)>& make);
+
+  /// The same with make(slice, update), where update(key, argument) updates that container, and
+  /// ends the slice by an exception some time after a failure. Other containers may have changed
+  /// since the last commit, but the phase then commits only at its end.
   template <typename Part, typename Operation, typename Argument>
   [[nodiscard]] Status run_resumable(Container<Part, Operation, Argument>& container,
                                      std::uint64_t slices, auto make) {
-    detail::require_known_fields<typename Part::Key>();
-    detail::require_known_fields<Argument>();
-    // It throws if a list has a name that is no field, which compiles.
-    detail::description_of<Argument>();
-    const auto send_slice = [&](std::uint64_t slice, std::span<const detail::Skips> attempts) {
+    const auto make_slice = [&](std::uint64_t slice, std::span<const detail::Skips> attempts) {
       detail::SliceBrake brake{updates_, halt_flag()};
-      const detail::ScopedFlag of_state{is_in_slice_, true};
-      const detail::ScopedFlag of_container{container.is_making_a_slice_,
-                                            !detail::is_combining<Operation>};
-      try {
-        return detail::send_slice<Part, Argument>(container, make, slice, attempts,
-                                                  container.chute_.work_flag(), brake);
-      } catch (const detail::SliceBrake::Stop&) {
-        return std::uint64_t{0};
-      }
+      detail::send_slice<Part, Argument>(container, make, slice, attempts,
+                                         container.chute_.work_flag(), brake);
     };
-    auto* const counts = detail::is_combining<Operation> ? nullptr : &container.applied_by_sender_;
-    return run_feed({&container.kept_, slices, counts, send_slice});
+    return run_feed({&container.kept_, !detail::is_combining<Operation>, slices, make_slice});
   }
 
   /// Restores, unless that has been done. Then, until phase() is `end`, it runs a resumable phase

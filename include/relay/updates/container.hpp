@@ -22,7 +22,6 @@
 #include "relay/updates/detail/registration.hpp"
 #include "relay/updates/detail/replicas.hpp"
 #include "relay/updates/detail/stripes.hpp"
-#include "relay/updates/detail/tally_arrivals.hpp"
 #include "relay/updates/detail/typed_chute.hpp"
 #include "relay/updates/detail/update_record.hpp"
 #include "relay/updates/operations.hpp"
@@ -120,12 +119,7 @@ class Container {
   Rank owner(const Key& key) const { return part_.place_of(key).owner; }
 
   /// This process's part. It changes only inside this process's own calls during a phase.
-  Part& local() {
-    if (is_making_a_slice_) [[unlikely]] {
-      detail::reject_local_in_a_slice();
-    }
-    return part_;
-  }
+  Part& local() { return part_; }
   const Part& local() const { return part_; }
 
   /// The conveyor's bound, the overflow cap and the combiner. The contents come on top.
@@ -178,7 +172,6 @@ class Container {
     }
     kept_.enter(options, updates.partition_map());
     chute_.set_kept_part(&kept_);
-    chute_.set_runs_programs_code(!detail::is_built_in<detail::Plain<Operation>>);
     if constexpr (detail::is_combining<Operation>) {
       const auto send_merged = [this](const Key& key, const Value& merged) {
         send(part_.place_of(key), merged);
@@ -250,24 +243,16 @@ class Container {
       chute_.add_detour(bundles_.emplace(
           options, chute_, held_,
           [this, operation](Arrivals<Update> batch) mutable { receive(batch, operation); },
-          [this] { return !is_in_resumable_phase(); }));
-      kept_.updates_pulled = [this] { return statistics().pulled; };
+          [] { return true; }));
     }
   }
-
-  /// That counts each sender's updates at their owner, so it takes no detour.
-  bool is_in_resumable_phase() const { return !applied_by_sender_.empty(); }
 
   /// Sends an addition by the best way. Unless it `MayWait`, false means that it was not taken.
   template <bool MayWait>
   [[gnu::always_inline]] bool count(const Key& key, const Argument& amount, Rank owner) {
     Rank target = owner;
     if (!replicas_->goes_to_owner()) [[unlikely]] {
-      if (is_in_resumable_phase()) {
-        replicas_->skip_sample();
-      } else {
-        target = replicas_->target_of(key, amount, owner);
-      }
+      target = replicas_->target_of(key, amount, owner);
     }
     if constexpr (can_bundle) {
       using Verdict = typename detail::Bundles<Key, Value>::Verdict;
@@ -331,9 +316,6 @@ class Container {
     if (commutes && divert_ && divert_(batch)) return;
     const detail::WalkGuard::Applying applying{part_.walk_guard()};
     chute_.work_flag().raise();
-    if (!applied_by_sender_.empty()) {
-      detail::tally_arrivals(part_, batch, applied_by_sender_.data());
-    }
     if (!defer_or_apply(batch, operation)) apply_at_once(batch, operation);
   }
 
@@ -412,10 +394,6 @@ class Container {
   detail::Registration registration_;
   Part part_;
   detail::HeldArrivals held_;
-  /// Empty, except in a phase that a State can resume.
-  std::vector<detail::Tally> applied_by_sender_;
-  /// Of such a phase. A loss would keep a write to the part, and then make it again.
-  bool is_making_a_slice_ = false;
   detail::TypedChute<Update> chute_;
   detail::KeptPart kept_ = detail::describe_part<Operation>(part_, chute_);
   typename detail::CombinerFor<Operation, Key, Value>::Type combiner_;

@@ -39,7 +39,6 @@ class Chute;
 class HandleAnchor;
 class Holder;
 class Registration;
-class SideEffectCheck;
 class ThreadBatch;
 struct KeptPart;
 }  // namespace detail
@@ -105,7 +104,6 @@ class Updates {
   friend class detail::HandleAnchor;
   friend class detail::Holder;
   friend class detail::Registration;
-  friend class detail::SideEffectCheck;
   friend class detail::ThreadBatch;
   friend class state::Keeper;
 
@@ -113,9 +111,6 @@ class Updates {
 
   /// Of the containers that are scratch, or are not, by the numbers of their chutes.
   std::map<std::size_t, const detail::KeptPart*> kept_parts(bool is_scratch = false) const;
-  /// This one, and the others that this process has made with the same generation of the job.
-  std::vector<const Updates*> all_of_its_job() const;
-  void show_life_during(const std::function<void()>& work) { job_.show_life_during(work); }
 
   void add(detail::Chute& chute);
   void remove(detail::Chute& chute);
@@ -159,7 +154,6 @@ class Updates {
   detail::SharedPartitionMap partition_map_ = detail::fresh_map(job_.size());
   /// A State has restored, and relies on the map.
   bool are_owners_settled_ = false;
-  bool has_had_state_ = false;
   detail::ThreadGuard& thread_guard_;
   detail::WorkFlag work_flag_;
   /// In the order in which they were made.
@@ -197,8 +191,6 @@ class Updates {
   } conditions_;
   /// Nothing more is sent or delivered. The verdict in failure_ may take a little longer.
   bool has_given_up_ = false;
-  /// It gave up for a reason of this process's own, whatever the verdict says.
-  bool has_met_error_ = false;
   std::optional<Failure> failure_;
   bool has_returned_failure_ = false;
 

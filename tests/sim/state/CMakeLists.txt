@@ -5,7 +5,8 @@ add_executable(relay-state-sim ${state_sim_sources} ${PROJECT_SOURCE_DIR}/tools/
 target_link_libraries(relay-state-sim PRIVATE chaos_checker relay_internals)
 target_link_options(relay-state-sim PRIVATE
                     LINKER:--wrap=write,--wrap=fsync,--wrap=rename,--wrap=mkdir,--wrap=opendir
-                    LINKER:--wrap=_ZNSt13random_device9_M_getvalEv)
+                    LINKER:--wrap=_ZNSt13random_device9_M_getvalEv
+                    LINKER:--wrap=_ZNSt6chrono3_V212steady_clock3nowEv)
 
 function(add_state_sim_test name)
   add_test(NAME sim.state.${name} COMMAND relay-state-sim ${ARGN})
@@ -33,7 +34,7 @@ add_state_sim_test(parity_and_leavers --parity --leavers --seed 1001 --runs 150)
 add_state_sim_test(parity_and_node-crash_at_every_step --parity --small --seed 1 --runs 1
                    --at-every-step node-crash)
 
-# Seed 38 has a loss in a resumable phase, and so a salvage.
+# Seed 38 has a loss in a resumable phase.
 set(refusals --small --refuse-each-allocation)
 add_state_sim_test(no_memory ${refusals} --seed 38)
 add_state_sim_test(no_memory_and_a_loss ${refusals} --seed 38 --outrun)

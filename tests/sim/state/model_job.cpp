@@ -77,6 +77,13 @@ void Job::note_secured(const state::Store& /*store*/) {}
 void Job::note_hand_over(const std::vector<Rank>& /*leavers*/, bool /*has_any_declined*/) {}
 void Job::note_commit() {}
 void Job::drop_out(const std::string& /*message*/) {}
+void state::JobAccess::set_commits_on_notice(bool /*commits*/) {}
+
+/// Rumours come and go, so that processes stop after different numbers of slices.
+bool state::JobAccess::is_any_host_leaving() const {
+  Process& process = *job.process_;
+  return sim::scramble(process.id << 32 | ++process.looks_for_notice) % 8 == 0;
+}
 
 void Job::report_mismatch(const std::string& message) {
   abort(message, Reason::misuse);
@@ -156,14 +163,8 @@ std::vector<std::uint64_t>& Job::claims_heard() {
   return process_->claims_heard;
 }
 
-/// The model has no pause limit. A salvage is the only such work that follows a failed phase.
+/// The model has no pause limit.
 void Job::show_life_during(const std::function<void()>& work) {
-  struct Scope {
-    bool& flag;
-    ~Scope() { flag = false; }
-  };
-  const Scope scope{process_->is_salvaging};
-  scope.flag = generation_->failure && World::current->now() >= generation_->told_at[rank()];
   work();
 }
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <chrono>
 #include <cstdlib>
 #include <new>
 
@@ -88,6 +89,14 @@ int __wrap_fsync(int descriptor) {
   }
   world.step();
   return 0;
+}
+
+std::chrono::steady_clock::time_point __real__ZNSt6chrono3_V212steady_clock3nowEv();
+
+/// A resumable phase commits by the clock, and a seed must replay.
+std::chrono::steady_clock::time_point __wrap__ZNSt6chrono3_V212steady_clock3nowEv() {
+  if (World::current == nullptr) return __real__ZNSt6chrono3_V212steady_clock3nowEv();
+  return std::chrono::steady_clock::time_point{std::chrono::milliseconds{World::current->now()}};
 }
 
 /// A number from std::random_device, so that a seed replays.

@@ -104,10 +104,16 @@ TEST_F(CommitDirectory, AManifestWithImpossibleNumbersIsRefused) {
       [](WrittenCommit& commit) { commit.manifest.ranks = 0; },
       [](WrittenCommit& commit) { commit.manifest.ranks = 1; },
       [](WrittenCommit& commit) {
-        commit.manifest.attempts = {{{}, 0, {}}};
+        commit.manifest.half_done = {.container = 0, .attempts = {{.ranks = 0}}};
       },
       [](WrittenCommit& commit) {
-        commit.manifest.attempts = {{{}, 2, {2}}};
+        commit.manifest.half_done = {.container = 0, .attempts = {{.ranks = 2, .lost = {2}}}};
+      },
+      [](WrittenCommit& commit) {
+        commit.manifest.half_done = {.slices = 4, .finished = {{0, 5}}};
+      },
+      [](WrittenCommit& commit) {
+        commit.manifest.half_done = {.slices = 4, .finished = {{0, 2}, {1, 3}}};
       }};
   std::uint64_t serial = 0;
   for (const auto& harm : harms) {

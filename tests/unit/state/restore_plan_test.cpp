@@ -9,8 +9,7 @@ namespace {
 
 /// Of a job of two, in which a commit's serial is also its number of phases.
 Inventory::Commit held_by(Rank origin, std::uint64_t serial, std::size_t shards) {
-  Inventory::Commit commit{
-      {serial, serial, 2, 1, 0, {}, {}}, origin, std::vector<ShardId>(shards), {}};
+  Inventory::Commit commit{{serial, serial, 2, 1, 0, {}, {}}, origin, std::vector<ShardId>(shards)};
   std::iota(commit.shards.begin(), commit.shards.end(), 0);
   return commit;
 }
@@ -59,10 +58,6 @@ TEST(RestorePlan, ListsTheCopiesThatAreUnchangedIfTheJobHasItsOldSize) {
             shards_per_part);
   EXPECT_TRUE(plan_for({{{held_by(0, 4, all)}, 4}, {}}).by_rank[0].copies.empty());
   EXPECT_TRUE(plan_for({{{held_by(0, 4, all)}, 4}, {{heir}, 4}, {}}).by_rank[0].copies.empty());
-  // A salvaged part lies beside the copies, which stay as they were.
-  heir.salvaged.push_back({.origin = 0});
-  EXPECT_EQ(plan_for({{{held_by(0, 4, all)}, 4}, {{heir}, 4}}).by_rank[0].copies.size(),
-            shards_per_part);
 }
 
 TEST(RestorePlan, EachSurvivorDealsOutItsOwnShards) {
@@ -75,13 +70,15 @@ TEST(RestorePlan, EachSurvivorDealsOutItsOwnShards) {
   }
 }
 
-TEST(RestorePlan, AnOriginThatSalvagedNothingCountsAsLostInTheAttempt) {
-  std::vector<Inventory> by_rank{{{held_by(0, 4, all)}, 4}, {{held_by(1, 4, all)}, 4}};
-  EXPECT_TRUE(plan_for(by_rank).choice.attempts.empty());
-  by_rank[1].commits[0].salvaged = {{.origin = 1, .progress = {.rounds_done = 3}}};
-  const Attempt attempt = plan_for(by_rank).choice.attempts.at(0);
-  EXPECT_EQ(attempt.lost, std::vector{0});
-  EXPECT_EQ(attempt.progress.rounds_done, 3U);
+TEST(RestorePlan, KeepsTheFinishedSlicesOnlyWithTheCommitThatHasThem) {
+  Inventory::Commit half = held_by(0, 0, all);
+  half.manifest.half_done = {.slices = 9, .finished = {{0, 4}}};
+  half.is_confirmed = true;
+  EXPECT_EQ(plan_for({{{half}, 0}}).choice.half_done.slices_left(), 5U);
+  half.shards.pop_back();
+  const RestorePlan::Choice choice = plan_for({{{half}, 0}}).choice;
+  EXPECT_EQ(choice.source, Source::first_values);
+  EXPECT_TRUE(choice.half_done.empty());
 }
 
 }  // namespace

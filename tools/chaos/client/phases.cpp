@@ -13,8 +13,7 @@ using relay::Status;
 
 constexpr std::uint64_t list_count = 23;
 
-/// A plain phase updates all three containers, and a resumable one just one. The map combines, so
-/// its phase goes back to the last commit instead.
+/// A plain phase updates all three containers, and a resumable one just one.
 enum class Kind { plain, of_array, of_lists, of_map };
 
 Kind kind_of(std::uint64_t phase) {
@@ -163,7 +162,7 @@ CommitSeen Phases::look(bool is_restore) const {
   };
   note(tally_.phases == seen.phase, "the kept value", false);
   note(is_array_right(), "the array", kind_of(seen.phase) == Kind::of_array);
-  note(is_map_right(), "the map", false);
+  note(is_map_right(), "the map", kind_of(seen.phase) == Kind::of_map);
   note(are_lists_right(), "the lists", kind_of(seen.phase) == Kind::of_lists);
   return seen;
 }

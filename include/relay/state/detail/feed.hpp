@@ -1,4 +1,4 @@
-// A resumable phase's updates of one container, with the types erased around each slice.
+// A resumable phase's slices, with the types erased around each.
 #pragma once
 
 #include <cstdint>
@@ -14,8 +14,8 @@
 
 namespace relay::detail {
 
-/// For one slice and one attempt that failed: how many of the slice's next updates for each owner
-/// of that attempt are in the state already.
+/// For one slice and one failed attempt in a commit of formats 1 to 4: how many of the slice's next
+/// updates for each owner of that attempt are in the state already.
 struct Skips {
   SharedPartitionMap owners;
   /// By owner. Of its keys, only the work of the first `attempts_kept` attempts outlived it.
@@ -58,41 +58,28 @@ struct TypedSkips {
   return !is_applied;
 }
 
-/// Gives a flag a value for as long as it exists, and then clears it.
-class ScopedFlag {
- public:
-  ScopedFlag(bool& flag, bool value) : flag_(flag) { flag_ = value; }
-  ScopedFlag(const ScopedFlag&) = delete;
-  ScopedFlag& operator=(const ScopedFlag&) = delete;
-  ~ScopedFlag() { flag_ = false; }
-
- private:
-  bool& flag_;
-};
-
 struct Feed {
-  const KeptPart* part;
-  std::uint64_t slices;
-  /// Null if updates are merged on the way, so that counting them would say nothing.
-  std::vector<Tally>* applied_by_sender;
-  /// Returns how many updates it sent.
-  std::function<std::uint64_t(std::uint64_t slice, std::span<const Skips> attempts)> send_slice;
+  /// Null if the call names no container.
+  const KeptPart* part = nullptr;
+  /// Whether a change to that container before the call is misuse.
+  bool refuses_changes = true;
+  std::uint64_t slices = 0;
+  /// It may throw SliceBrake::Stop.
+  std::function<void(std::uint64_t slice, std::span<const Skips> attempts)> make_slice;
 };
 
-/// Sends those of a slice's updates that the container lacks, and returns how many.
+/// Sends those of a slice's updates that the container lacks.
 template <typename Part, typename Argument>
-std::uint64_t send_slice(auto& container, auto& make, std::uint64_t slice,
-                         std::span<const Skips> attempts, WorkFlag flag, SliceBrake& brake) {
+void send_slice(auto& container, auto& make, std::uint64_t slice, std::span<const Skips> attempts,
+                WorkFlag flag, SliceBrake& brake) {
   using Key = typename Part::Key;
-  std::uint64_t sent = 0;
-  const auto send = [&container, &sent, &brake](const Key& key, const Argument& argument) {
+  const auto send = [&container, &brake](const Key& key, const Argument& argument) {
     container.update(key, argument);
-    ++sent;
     brake.note_update();
   };
   if (attempts.empty()) {
     make(slice, send);
-    return sent;
+    return;
   }
   using Shards = ShardsOf<Part>;
   const Part& part = std::as_const(container).local();
@@ -111,7 +98,6 @@ std::uint64_t send_slice(auto& container, auto& make, std::uint64_t slice,
       brake.note_update();
     }
   });
-  return sent;
 }
 
 }  // namespace relay::detail

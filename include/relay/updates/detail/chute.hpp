@@ -62,8 +62,6 @@ class Chute : public ConveyorClient {
 
   /// What a State saves of the container that this chute serves.
   void set_kept_part(const KeptPart* part) { kept_part_ = part; }
-  /// Whether its handler is the program's, or calls an operation that is. A mailbox's is at first.
-  void set_runs_programs_code(bool runs) { runs_programs_code_ = runs; }
 
   void set_deferred_work(DeferredWork* work) { deferred_work_ = work; }
   /// Where its arrivals wait while their part is walked.
@@ -118,7 +116,6 @@ class Chute : public ConveyorClient {
 
  private:
   friend class relay::Updates;
-  friend class SideEffectCheck;
 
   /// The item for which the program waits. It has a place in the backlog, but takes no room there.
   struct Waiting {
@@ -184,7 +181,6 @@ class Chute : public ConveyorClient {
   bool add_to_backlog(Rank target, std::span<const std::byte> item);
   /// Whether a handler's item may leave before the one for which the program waits.
   bool may_pass_program(Rank target) const;
-  bool may_merge() const;
   /// Nothing, and the phase fails, if the scratch file does not give it back.
   std::optional<Backlog::Entry> oldest_set_aside();
   void drain_backlog();
@@ -217,7 +213,6 @@ class Chute : public ConveyorClient {
   DeferredWork* deferred_work_ = nullptr;
   HeldArrivals* held_ = nullptr;
   Chute* part_owner_ = this;
-  bool runs_programs_code_ = is_mailbox();
   std::vector<Detour*> detours_;
   Status status_ = Status::done;
   /// What the last advance() was told.

@@ -31,8 +31,6 @@ struct KeptPart {
     if (follows_map) follow(map);
   }
 
-  std::uint64_t updates_seen() const { return updates_sent() + updates_pulled(); }
-
   /// Returns one of that many about equal shards, with the same bytes as long as the part is not
   /// changed. It is empty if the values can't be saved.
   std::function<Bytes(std::size_t shard, std::size_t shards, const Allocate& allocate)> save;
@@ -70,10 +68,6 @@ struct KeptPart {
   bool follows_map = false;
   /// Of all time, from this process.
   std::function<std::uint64_t()> updates_sent = [] { return 0; };
-  /// Of all time, to this process.
-  std::function<std::uint64_t()> updates_pulled = [] { return 0; };
-  /// A weak pointer to this shows whether the container still exists.
-  std::shared_ptr<const void> life = std::make_shared<char>();
 };
 
 template <typename Part>
@@ -129,7 +123,6 @@ KeptPart describe_part(Part& part, const auto& chute) {
   KeptPart kept;
   kept.follows_map = !IsArrayPart<Part>;
   kept.follow = [&part](const SharedPartitionMap& map) { part.follow(map); };
-  kept.updates_pulled = [&chute] { return chute.statistics().pulled; };
   kept.entries = [&part] { return part.size(); };
   kept.is_as_made = [&part] { return is_as_made(part); };
   if constexpr (is_savable<typename Part::Value>()) {

@@ -1,4 +1,4 @@
-// A count of one slice's updates for one owner, and a digest of them in their order.
+// Digests of values, and the tally by which formats 1 to 4 know a slice's updates for one owner.
 #pragma once
 
 #include <concepts>
@@ -67,8 +67,5 @@ struct Tally {
     digest_value(PlainNumber<Argument> ? digest : argument_digest, argument);
   }
 };
-
-/// Throws MisuseError.
-[[noreturn]] void reject_local_in_a_slice();
 
 }  // namespace relay::detail

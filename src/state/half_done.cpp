@@ -1,0 +1,89 @@
+#include "state/half_done.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace relay::state {
+namespace {
+
+/// Ranges must be added in the order of their first slices.
+void append(std::vector<SliceRange>& ranges, SliceRange next) {
+  if (!ranges.empty() && next.first <= ranges.back().end) {
+    ranges.back().end = std::max(ranges.back().end, next.end);
+  } else if (next.first < next.end) {
+    ranges.push_back(next);
+  }
+}
+
+/// As indices among the slices that were left.
+std::vector<SliceRange> ranges_of(std::span<const std::uint64_t> made_by_place) {
+  const std::uint64_t places = made_by_place.size();
+  const auto [fewest, most] = std::ranges::minmax(made_by_place);
+  std::vector<SliceRange> made;
+  append(made, {0, fewest * places});
+  for (std::uint64_t index = fewest * places; index < most * places; ++index) {
+    if (index / places < made_by_place[index % places]) append(made, {index, index + 1});
+  }
+  return made;
+}
+
+}  // namespace
+
+std::vector<bool> Attempt::was_lost() const {
+  std::vector<bool> by_rank(ranks);
+  for (const Rank rank : lost) by_rank[rank] = true;
+  return by_rank;
+}
+
+std::uint64_t HalfDone::slices_left() const {
+  std::uint64_t left = slices;
+  for (const SliceRange& range : finished) left -= range.end - range.first;
+  return left;
+}
+
+std::uint64_t HalfDone::slice_left_at(std::uint64_t index) const {
+  std::uint64_t slice = index;
+  for (const SliceRange& range : finished) {
+    if (range.first > slice) break;
+    slice += range.end - range.first;
+  }
+  return slice;
+}
+
+void HalfDone::add_finished(std::span<const std::uint64_t> made_by_place) {
+  std::vector<SliceRange> merged;
+  auto older = finished.begin();
+  std::uint64_t skipped = 0;
+  const auto slice_at = [&](std::uint64_t index) {
+    for (; older != finished.end() && older->first <= index + skipped; ++older) {
+      append(merged, *older);
+      skipped += older->end - older->first;
+    }
+    return index + skipped;
+  };
+  for (const SliceRange& made : ranges_of(made_by_place)) {
+    const std::uint64_t first = slice_at(made.first);
+    append(merged, {first, first + 1});
+    // What lies between two that were next to each other among those left was finished before.
+    const std::size_t place = merged.size() - 1;
+    const std::uint64_t last = slice_at(made.end - 1);
+    merged.resize(place + 1);
+    merged.back().end = last + 1;
+  }
+  for (; older != finished.end(); ++older) append(merged, *older);
+  finished = std::move(merged);
+}
+
+bool HalfDone::is_sound() const {
+  const auto is_wrong = [&](const SliceRange& range) {
+    return range.first >= range.end || range.end > slices;
+  };
+  const auto touch = [](const SliceRange& one, const SliceRange& next) {
+    return one.end >= next.first;
+  };
+  return std::ranges::none_of(finished, is_wrong) &&
+         std::ranges::adjacent_find(finished, touch) == finished.end() &&
+         (finished.empty() || attempts.empty());
+}
+
+}  // namespace relay::state

@@ -1,0 +1,71 @@
+// What a commit in the middle of a resumable phase records of that phase.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <tuple>
+#include <vector>
+
+#include "relay/base/rank.hpp"
+#include "relay/updates/detail/encoding.hpp"
+
+namespace relay::state {
+
+struct SliceRange {
+  std::uint64_t first = 0;
+  std::uint64_t end = 0;
+
+  bool operator==(const SliceRange&) const = default;
+};
+
+/// A try at a resumable phase that failed, as formats 1 to 4 have it: see receipts.hpp.
+struct Attempt {
+  std::uint64_t rounds_done = 0;
+  /// Of the updates that were applied.
+  std::uint64_t digest = 0;
+  Rank ranks = 0;
+  /// Their keys went back to the last commit.
+  std::vector<Rank> lost = {};
+  /// Receipts count updates by owner, so only the map by which the attempt's ranks owned the
+  /// container's keys can resume it. See owners.hpp.
+  detail::Bytes owner_rule = {};
+  /// How many earlier attempts were in that commit. The lost took the work of the others along.
+  std::uint64_t attempts_kept = 0;
+
+  static auto fields(auto& self) {
+    return std::tie(self.rounds_done, self.digest, self.ranks, self.lost, self.owner_rule,
+                    self.attempts_kept);
+  }
+
+  /// By rank.
+  std::vector<bool> was_lost() const;
+};
+
+struct HalfDone {
+  static constexpr std::uint64_t no_container = ~std::uint64_t{0};
+
+  /// The one that run_resumable() was given.
+  std::uint64_t container = no_container;
+  std::uint64_t slices = 0;
+  /// The commit has all that these have done, and nothing of any other slice. They ascend, and no
+  /// two touch.
+  std::vector<SliceRange> finished = {};
+  /// Only an earlier release makes these, and none has both. The oldest comes first.
+  std::vector<Attempt> attempts = {};
+
+  static auto fields(auto& self) {
+    return std::tie(self.container, self.slices, self.finished, self.attempts);
+  }
+
+  bool empty() const { return finished.empty() && attempts.empty(); }
+  std::uint64_t slices_left() const;
+  /// Of the slices that are left, the one that has that many before it.
+  std::uint64_t slice_left_at(std::uint64_t index) const;
+  /// Those that are left are dealt out in turn, so the process at place p of n makes those at p,
+  /// p + n and so on. This notes that each has made so many of its own.
+  void add_finished(std::span<const std::uint64_t> made_by_place);
+  /// Whether the ranges are as described above.
+  bool is_sound() const;
+};
+
+}  // namespace relay::state

@@ -1,0 +1,40 @@
+#include "state/half_done.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+
+namespace relay::state {
+namespace {
+
+TEST(HalfDone, EachSliceIsMadeOnceThroughUnevenStopsOfJobsOfAnySize) {
+  std::mt19937_64 random{1};
+  for (int phase = 0; phase < 2000; ++phase) {
+    HalfDone half_done{.slices = random() % 60};
+    std::vector<int> times_made(half_done.slices);
+    for (int stop = 0; stop < 1000 && half_done.slices_left() > 0; ++stop) {
+      std::vector<std::uint64_t> made_by_place(1 + random() % 7);
+      for (std::size_t place = 0; place < made_by_place.size(); ++place) {
+        std::uint64_t index = place;
+        for (; index < half_done.slices_left() && random() % 3 != 0; ++made_by_place[place]) {
+          ++times_made.at(half_done.slice_left_at(index));
+          index += made_by_place.size();
+        }
+      }
+      half_done.add_finished(made_by_place);
+      ASSERT_TRUE(half_done.is_sound());
+      ASSERT_EQ(half_done.slices_left(), std::uint64_t(std::ranges::count(times_made, 0)));
+    }
+    ASSERT_EQ(times_made, std::vector<int>(half_done.slices, 1));
+  }
+}
+
+TEST(HalfDone, AnEvenStopIsOneRangeHoweverManySlicesItHas) {
+  HalfDone half_done{.slices = std::uint64_t{1} << 50};
+  half_done.add_finished(std::vector<std::uint64_t>(4, std::uint64_t{1} << 40));
+  EXPECT_EQ(half_done.finished, (std::vector<SliceRange>{{0, std::uint64_t{1} << 42}}));
+}
+
+}  // namespace
+}  // namespace relay::state
