@@ -172,14 +172,17 @@ void bind_state(py::module_& module) {
   py::class_<Checkpoints, std::shared_ptr<Checkpoints>>(module, "Checkpoints")
       .def(py::init([](std::optional<int> copies, const std::string& directory,
                        bool may_start_afresh, const std::string& name, std::optional<Resume> resume,
-                       const std::string& subfolder, const ConveyorOptions& options) {
+                       const std::string& subfolder,
+                       std::optional<std::chrono::milliseconds> commit_interval,
+                       const ConveyorOptions& options) {
         return std::make_shared<Checkpoints>(CheckpointOptions{.copies = copies,
                                                                .directory = directory,
                                                                .may_start_afresh = may_start_afresh,
                                                                .conveyor = options,
                                                                .name = name,
                                                                .resume = resume,
-                                                               .subfolder = subfolder});
+                                                               .subfolder = subfolder,
+                                                               .commit_interval = commit_interval});
       }))
       .def("set_weight", &Checkpoints::set_weight);
   const py::class_<ResumablePhase> opaque_phase{module, "ResumablePhase"};

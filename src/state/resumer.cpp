@@ -140,7 +140,7 @@ std::uint64_t Keeper::Resumer::digest_of_scratch() const {
   std::uint64_t digest = 0;
   for (const auto& [number, part] : contents_.updates().kept_parts(/*is_scratch=*/true)) {
     detail::digest_word(digest, part->updates_sent());
-    detail::digest_word(digest, part->digest ? part->digest() : part->entries());
+    detail::digest_word(digest, part->digest());
   }
   return digest;
 }

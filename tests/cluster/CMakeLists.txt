@@ -287,17 +287,14 @@ add_scenarios(light SHAPES 1:1:1 2:2:1 SCENARIOS
   Maps.AppendsThatWaitKeepTheirOrderThroughReadsAndCaps)
 add_scenarios(light SHAPES 6:3:2 SCENARIOS Maps.AllOfItOutlivesLosses)
 add_scenarios(light SHAPES 3:3:1 SCENARIOS
-  SideEffects.AnOperationThatWritesAKeptPartIsRefused
-  SideEffects.AnOperationThatWritesAScratchPartIsRefused
-  SideEffects.AnOperationThatWritesAPartOfAnotherUpdatesIsRefused
-  SideEffects.AnOperationBesideValuesThatCannotBeComparedIsRefused
-  SideEffects.AnOperationThatWritesTheResumedPartIsRefused
-  SideEffects.AHandlerIsRefused
-  SideEffects.AHandlerOfBytesIsRefused
-  SideEffects.AnOperationThatWroteBeforeALossIsRefused
-  SideEffects.AHandlerThatRanBeforeALossIsRefused
-  SideEffects.AnOperationMayReadAnotherPartThroughALoss
-  SideEffects.BuiltInOperationsMayShareThePhaseThroughALoss)
+  Resuming.SlicesMayFeedAnyContainersAndHandlers
+  Resuming.AWriteThroughAReferenceCountsOnce
+  Resuming.ACommitOfSlicesLeavesThePhaseAndTheValues
+  Resuming.AnEarlierChangeToAnotherContainerCostsTheProgress
+  Resuming.SoDoesAnUpdateOfAScratchContainer
+  Resuming.AndAWriteToOneWhoseValuesCannotBeSaved
+  Resuming.WithoutANamedContainerAnyEarlierChangeIsRefused
+  Resuming.SoIsOneThatWouldUndoFinishedSlices)
 add_scenarios(light SHAPES 1:1:1 5:2:2 SCENARIOS
   DisjointSets.MergeFromPhaseToPhaseAndFromHandlers DisjointSets.ShowOnlyWhatAFinishHasFound
   DisjointSets.LongWalksAmongOtherJoinsAgreeWithASerialAnswer)

@@ -4,7 +4,7 @@ import pathlib
 import unittest
 
 from harness import launch
-from stored_formats import FORMATS, format_of, unpack
+from stored_formats import FORMATS, LATEST, format_of, unpack
 
 SCRIPT = pathlib.Path(__file__).parents[1] / "state" / "formats" / "counters.py"
 ENTRIES = 2 * 6 * 40
@@ -24,7 +24,7 @@ class EveryFormat(unittest.TestCase):
                 directory = unpack(self, number, "python") / "counters"
                 self.assertEqual(format_of(directory), number)
                 self.assert_goes_on(directory, 4, restored=2, end=3)
-                self.assertEqual(format_of(directory), FORMATS[-1])
+                self.assertEqual(format_of(directory), LATEST)
                 self.assert_goes_on(directory, 1, restored=3, end=3)
 
 

@@ -1,4 +1,4 @@
-"""A resumable phase counts each update once through losses, and sends only what is missing."""
+"""A resumable phase counts each update once through losses, and makes only the slices that are left."""
 
 import unittest
 
@@ -13,7 +13,7 @@ SLICE_UPDATES = 3000
 
 def count(kind, dtype, slices, slice_updates, victims, flaw):
     """Each victim dies at the first slice that it makes from the given one on."""
-    checkpoints = relay.Checkpoints()
+    checkpoints = relay.Checkpoints(commit_interval=0)
     size = 1009
 
     def updates_of(number):
@@ -38,7 +38,7 @@ def count(kind, dtype, slices, slice_updates, victims, flaw):
                         add(0)
                 raise KeyError("no such slice")
             keys, amounts = updates_of(number)
-            add(keys[:100], amounts[:100] + (generation if flaw == "changes" else 0))
+            add(keys[:100], amounts[:100])
             add(keys[100:], amounts[100:])
 
         state.restore()
@@ -104,6 +104,28 @@ def write_before_resuming(commits, has_loss):
         return f"{failure.reason}: {failure}"
 
 
+def write_through_a_view():
+    checkpoints = relay.Checkpoints(commit_interval=0)
+
+    def attempt(job):
+        updates = relay.Updates(job)
+        counts = relay.Array(updates, 12)
+        state = relay.State(checkpoints, updates)
+        state.restore()
+        view = counts.local
+
+        def make(number, add):
+            view[0] += 100
+            add(range(12))
+            if launch_rank == 2 and number > 5:
+                os.kill(os.getpid(), signal.SIGKILL)
+
+        state.run_resumable(counts, 12, make)
+        return relay.Collectives(job).all_reduce(int(counts.local.sum()))
+
+    return relay.Job.join().run_with_recovery(attempt)
+
+
 def use_the_job_in_a_slice():
     job = relay.Job.join()
     updates = relay.Updates(job)
@@ -126,18 +148,18 @@ class Resuming(unittest.TestCase):
         self.assertEqual(len(outcome.results), 4 - len(victims), outcome)
         return list(outcome.results.values())
 
-    def test_after_a_late_loss_little_more_than_its_share_is_sent(self):
+    def test_after_a_late_loss_only_the_last_slices_are_sent(self):
         for kind, dtype in [("map", "int32"), ("array", "float64")]:
             entries, sent = map(sum, zip(*self.results({2: 36}, kind, dtype)))
             self.assertEqual(entries, 1009)
-            self.assertLess(sent, 0.4 * SLICES * SLICE_UPDATES)
+            self.assertLessEqual(sent, (SLICES - 36) * SLICE_UPDATES)
 
     def test_two_losses_in_one_phase(self):
         self.assertEqual(sum(entries for entries, _ in self.results({0: 8, 3: 24})), 1009)
 
-    def test_a_slice_that_changes_is_found(self):
-        for told in self.results({1: 20}, flaw="changes"):
-            self.assertIn("other updates than before", told)
+    def test_a_write_through_a_view_counts_once(self):
+        self.assertEqual(set(run(write_through_a_view, processes=4, nodes=4).results.values()),
+                         {12 * (12 + 100)})
 
     def test_an_exception_reaches_its_caller_and_aborts_the_others(self):
         told = sorted(self.results({}, flaw="raises"))

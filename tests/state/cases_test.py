@@ -454,7 +454,7 @@ class Restores(CaseTest):
                 self.assertCountEqual(lines_of(3, "prefill", phase),
                                       [f"key {key}" for key in range(12)])
 
-    def test_a_part_is_not_salvaged_after_its_operation_threw(self):
+    def test_a_part_goes_back_after_its_operation_threw(self):
         self.assertEqual(lines_of(2, "half-apply", self.folder / "kill"),
                          ["waiting", "aborted", "count 1"])
 
@@ -606,12 +606,11 @@ class Bodies(CaseTest):
                     self.assert_all_fail(lines_of(4, "touch", deed, loss), told,
                                          r"misuse: .*a write through local\(\)")
 
-    def test_so_is_a_write_or_a_commit_inside_make(self):
-        for deed, words in [("map-write-in-make", "make has called local"),
-                            ("array-commit-in-make", "make of run_resumable can't make its own")]:
-            for loss in ["no-loss", "loss"]:
-                with self.subTest(deed=deed, loss=loss):
-                    self.assert_all_fail(lines_of(4, "touch", deed, loss), 4, f"misuse: .*{words}")
+    def test_so_is_a_commit_inside_make(self):
+        for loss in ["no-loss", "loss"]:
+            with self.subTest(loss):
+                self.assert_all_fail(lines_of(4, "touch", "array-commit-in-make", loss), 4,
+                                     "misuse: .*make of run_resumable can't make its own")
 
     def test_but_not_more_room_or_a_write_to_another_container(self):
         for deed in ["map-reserve", "array-beside"]:

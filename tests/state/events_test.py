@@ -245,7 +245,7 @@ class NoRoom(EventTest):
         self.assertRegex(result.stdout, "restored 1\n(.|\n)*ended with", result)
         self.assertNotIn("wrong", result.stdout)
 
-    def test_a_phase_that_there_is_no_room_to_salvage_is_done_again(self):
+    def test_a_phase_that_fails_while_the_survivors_have_no_room_is_done_again(self):
         result = self.run_job(4, 4, 2, "kill making 0 3", "starve restored 0 0 1 2",
                               "relieve failed 0 0 1 2", ENTRIES=str(32 << 20))
         self.assert_ends(result, 3, restored=[0])

@@ -1,4 +1,4 @@
-"""A struct that is kept as a value, or resumed, does not compile unless it lists every field."""
+"""A struct that is kept as a value does not compile unless it lists every field."""
 
 import os
 import pathlib
@@ -22,8 +22,8 @@ class Compiling(unittest.TestCase):
         self.assertEqual(self.errors_of(0), "")
 
     def test_a_missing_list_is_asked_for(self):
-        for case, what in [(1, "argument"), (2, "inner struct"), (3, "derived struct"),
-                           (4, "pointer"), (8, "value"), (9, "key")]:
+        for case, what in [(1, "value"), (2, "inner struct"), (3, "derived struct"),
+                           (4, "pointer")]:
             with self.subTest(what):
                 self.assertRegex(self.errors_of(case), ADVICE)
 

@@ -3,7 +3,7 @@
 import unittest
 
 from programs import launcher, program, run
-from stored_formats import FORMATS, format_of, unpack
+from stored_formats import FORMATS, LATEST, format_of, unpack
 
 ENTRIES = 5 * 60
 
@@ -41,7 +41,7 @@ class EveryFormat(unittest.TestCase):
             with self.subTest(format=number):
                 directory = unpack(self, number) / "whole"
                 self.assert_goes_on(directory, 2, restored=3, end=5)
-                self.assertEqual(format_of(directory), FORMATS[-1])
+                self.assertEqual(format_of(directory), LATEST)
                 self.assert_goes_on(directory, 3, restored=5, end=5)
 
     def test_the_folders_of_several_unnamed_checkpoints_open(self):
@@ -72,9 +72,18 @@ class EveryFormat(unittest.TestCase):
         for number in FORMATS:
             with self.subTest(format=number):
                 directory = unpack(self, number) / "half"
-                go_on(3, directory, 4, "doomed")
-                self.assertEqual(format_of(directory), FORMATS[-1])
+                # Without copies, the restore reads the directory again and then replaces it.
+                go_on(3, directory, 4, "doomed", RELAY_COPIES="0")
+                self.assertEqual(format_of(directory), LATEST)
                 self.assert_goes_on(directory, 2, restored=3, end=4)
+
+    def test_and_through_a_loss_that_the_job_outlives(self):
+        for number in FORMATS:
+            with self.subTest(format=number):
+                result = go_on(3, unpack(self, number) / "half", 4, "struck")
+                right = [int(line[6:]) for line in result.stdout.splitlines()
+                         if not line.startswith("restored")]
+                self.assertEqual((len(right), sum(right)), (2, ENTRIES), result)
 
     def test_keys_are_compared_even_if_arguments_were_digested_in_another_way(self):
         for number in FORMATS[1:]:

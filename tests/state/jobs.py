@@ -57,13 +57,15 @@ class StateTest(unittest.TestCase):
         first = self.random.randrange(1000)
         return f"{step} {when:.3f} {unit} " + " ".join(map(str, range(first, first + count)))
 
+    variables: dict[str, str] = {}
+
     def run_job(self, processes, nodes, phases, faults=(), flags=(), launcher_flags=(), before=()):
         notes = temporary_folder(self)
         command = [*before, *launcher(processes, nodes), *launcher_flags, program("state-client"),
                    "--phases", phases, "--notes", notes, *flags]
         for fault in faults:
             command += ["--fault", fault]
-        return Record(run(command), notes)
+        return Record(run(command, self.variables), notes)
 
     def assert_right(self, record, phases, size, confirmed_before=0):
         self.assertEqual(record.breaches(confirmed_before), set(), record.result)

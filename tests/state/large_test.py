@@ -18,6 +18,7 @@ class LargeTest(unittest.TestCase):
     def run_job(self, processes, nodes, kind, phases, *events, flags=(), prefix=(), **variables):
         command = [*prefix, *launcher(processes, nodes), *flags, program("state-large"), kind,
                    phases, *events]
+        variables = {"RELAY_COMMIT_INTERVAL_S": 0, **variables}
         self.result = run(command, {name: str(value) for name, value in variables.items()})
         self.lines = [json.loads(line) for line in self.result.stdout.splitlines()]
 
@@ -137,21 +138,19 @@ class Parity(LargeTest):
 
 
 class Attempts(LargeTest):
-    """The table is large for the phase, so a restore does not commit what has been applied."""
-
-    def test_two_hosts_lost_together_cost_only_their_share(self):
+    def test_two_hosts_lost_together_cost_only_the_unfinished_slices(self):
         self.run_job(8, 8, "array", 1, "kill making 8 0 2 3", STRIKING_SLICE=40)
         self.assert_ends(6)
-        self.assertLess(sum(self.said("ended", "sent")), (1 - 5 / 6 * 3 / 4 + 0.02) * UPDATES)
+        self.assertLess(sum(self.said("ended", "sent")), (1 - 5 / 6 + 0.02) * UPDATES)
 
-    def test_a_later_loss_undoes_only_its_own_keys_share_of_earlier_attempts(self):
+    def test_a_later_loss_undoes_no_finished_slice(self):
         for kind in KINDS:
             for moment in ["dealt", "restored", "making"]:
                 with self.subTest(kind=kind, moment=moment):
                     self.run_job(6, 6, kind, 1, "kill making 6 0 2", f"kill {moment} 5 0 4",
                                  STRIKING_SLICE=42)
                     self.assert_ends(4)
-                    self.assertLess(sum(self.said("ended", "sent")), 0.45 * UPDATES)
+                    self.assertLess(sum(self.said("ended", "sent")), (1 - 42 / 48 + 0.02) * UPDATES)
 
     def test_losses_down_to_the_last_process(self):
         events = [f"kill making {7 - victim} 0 {victim}" for victim in range(6)]
@@ -230,7 +229,7 @@ class Costs(LargeTest):
     def test_commits_take_less_than_three_times_the_table(self):
         self.assertLess(self.peak_in_tables(), 3)
 
-    def test_and_so_do_a_salvage_and_its_restore(self):
+    def test_and_so_does_the_restore_of_half_a_phase(self):
         self.assertLess(self.peak_in_tables("kill making 8 2 3", flags=["--restart"]), 3)
 
     def test_and_the_commits_after_a_node_is_lost_for_good(self):

@@ -17,50 +17,46 @@ struct Unlisted {
 };
 
 #if CASE == 0
-using Argument = Listed;
+using Value = Listed;
 #elif CASE == 1
-using Argument = Unlisted;
+using Value = Unlisted;
 #elif CASE == 2
-struct Argument {
+struct Value {
   std::optional<Unlisted> inner;
   RELAY_FIELDS(inner)
 };
 #elif CASE == 3
-struct Argument : Listed {
+struct Value : Listed {
   int third;
 };
 #elif CASE == 4
-struct Argument {
+struct Value {
   int* pointer;
   RELAY_FIELDS(pointer)
 };
 #elif CASE == 5
-struct Argument {
+struct Value {
   int first;
   int second;
   RELAY_FIELDS(first)
 };
 #elif CASE == 6
-struct Argument {
+struct Value {
   int first;
   int second;
   RELAY_FIELDS(first, first)
 };
 #elif CASE == 7
-struct Argument : Listed {
+struct Value : Listed {
   int third;
   RELAY_FIELDS(third)
 };
 #else
-using Argument = Listed;
+using Value = Listed;
 #endif
 
-using Value = std::conditional_t<CASE == 8, Unlisted, Listed>;
-using Key = std::conditional_t<CASE == 9, Unlisted, Listed>;
-
 relay::Status run(relay::Checkpoints& checkpoints, relay::Updates& updates) {
-  relay::KeyedLists<Key, Argument> lists{updates};
-  const relay::Lists<Unlisted> not_resumed{updates, 1};
+  relay::KeyedLists<Unlisted, Unlisted> lists{updates};
   Value value{};
 #if CASE == 10
   Value like{};

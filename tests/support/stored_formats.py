@@ -6,6 +6,7 @@ import subprocess
 from programs import temporary_folder
 
 FORMATS = [1, 2, 3, 4]
+LATEST = 5
 
 
 def unpack(test, number, kind="format"):

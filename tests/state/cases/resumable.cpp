@@ -20,7 +20,6 @@ Status count_resumably(const relay::Job& job, relay::State& state, auto& counts,
     if (is_doomed && slice > 5) static_cast<void>(std::raise(SIGKILL));
     for (std::uint64_t key = 0; key < keys; ++key) update(key, 1);
     if (what == "array-commit-in-make") static_cast<void>(state.commit());
-    if (what == "map-write-in-make") counts.local().for_each([](auto, int& count) { ++count; });
   };
   if (state.run_resumable(counts, 12, make) == Status::failed) return Status::failed;
   int own = 0;

@@ -1,9 +1,10 @@
 // Wrote the directories beside it, and checks every entry that it restores. It must go on building
 // with the release of each format, as README.md says.
 //
-// Arguments: DIRECTORY END [doomed|reordered]. It runs phases up to END. With `doomed`, the last of
-// them loses a process, and all are killed once half of it has been saved. With `reordered`, slices
-// give their keys backwards. Variables: TRUST_OLD_STRUCTS, and SUBFOLDER, which also gives a name.
+// Arguments: DIRECTORY END [doomed|struck|reordered]. It runs phases up to END. With `doomed`, the
+// last of them loses a process, and all are killed once half of it has been saved. With `struck`,
+// the rest go on. With `reordered`, slices give their keys backwards. Variables: TRUST_OLD_STRUCTS,
+// and SUBFOLDER, which also gives a name.
 #include <algorithm>
 #include <array>
 #include <csignal>
@@ -95,6 +96,7 @@ class Program {
 
   Status run(Word end, std::string_view mode) {
     const bool is_doomed = mode == "doomed";
+    const bool has_loss = is_doomed || (mode == "struck" && job_.generation() == 0);
     if (state_.restore() == Status::failed) return Status::failed;
     if (is_doomed && job_.generation() > 0) die();
     if (job_.rank() == 0) std::printf("restored %d\n", static_cast<int>(state_.phase()));
@@ -102,7 +104,7 @@ class Program {
       const Word phase = state_.phase();
       const Status status = phase % 2 == 0
                                 ? add_to_all()
-                                : add_edges(is_doomed && phase + 1 == end, mode == "reordered");
+                                : add_edges(has_loss && phase + 1 == end, mode == "reordered");
       if (status == Status::failed) return status;
     }
     check(/*even=*/(state_.phase() + 1) / 2, /*odd=*/state_.phase() / 2);

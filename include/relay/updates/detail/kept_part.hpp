@@ -125,6 +125,15 @@ KeptPart describe_part(Part& part, const auto& chute) {
   kept.follow = [&part](const SharedPartitionMap& map) { part.follow(map); };
   kept.entries = [&part] { return part.size(); };
   kept.is_as_made = [&part] { return is_as_made(part); };
+  kept.digest = [&part] {
+    std::uint64_t sum = 0;
+    std::as_const(part).for_each([&](const auto& key, const auto&... value) {
+      std::uint64_t digest = hash_key(key);
+      (digest_saved(digest, value), ...);  // A set has none.
+      sum += hash_key(digest);
+    });
+    return sum;
+  };
   if constexpr (is_savable<typename Part::Value>()) {
     kept.save = [&part](std::size_t shard, std::size_t shards, const Allocate& allocate) {
       return Shards::save(part, shard, shards, allocate);
@@ -137,15 +146,6 @@ KeptPart describe_part(Part& part, const auto& chute) {
         Shards::release(part, shard, shards);
       };
     }
-    kept.digest = [&part] {
-      std::uint64_t sum = 0;
-      std::as_const(part).for_each([&](const auto& key, const auto&... value) {
-        std::uint64_t digest = hash_key(key);
-        (digest_saved(digest, value), ...);  // A set has none.
-        sum += hash_key(digest);
-      });
-      return sum;
-    };
     kept.deal = [&part](Reader shard, const Dealing& how) { Shards::deal(part, shard, how); };
     kept.load = [&part](Reader entries) { Shards::load(part, entries); };
     if constexpr (!IsArrayPart<Part>) {

@@ -1,0 +1,201 @@
+// A resumable phase may feed any containers and handlers, and a loss costs only unfinished slices.
+#include <gmock/gmock.h>
+
+#include <chrono>
+#include <csignal>
+#include <functional>
+#include <optional>
+#include <set>
+
+#include "updates_fixture.hpp"
+
+namespace cluster {
+namespace {
+
+using relay::Status;
+using testing::Each;
+using Word = std::uint64_t;
+
+constexpr Word size = 12;
+constexpr Word slices = 9;
+
+struct AddAndCall {
+  void operator()(Word index, Word& value, Word amount) const {
+    value += amount;
+    call(index);
+  }
+
+  std::function<void(Word index)> call;
+};
+using Calling = relay::Array<Word, AddAndCall>;
+
+/// For three processes. Rank 1 dies at the end of its third slice.
+class Resuming : public UpdatesScenario {
+ protected:
+  void end_slice(Word slice) {
+    ++made;
+    if (self == 1 && slice >= slices - ranks) static_cast<void>(std::raise(SIGKILL));
+  }
+
+  /// Each slice adds 1 to each element.
+  Status resume(
+      relay::State& state, auto& array, const std::function<void(Word)>& also = [](Word) {}) {
+    return state.run_resumable(array, slices, [&](Word slice, auto update) {
+      also(slice);
+      for (Word index = 0; index < size; ++index) update(index, 1);
+      end_slice(slice);
+    });
+  }
+
+  std::optional<relay::Failure> run(const std::function<Status(relay::Updates&)>& attempt) {
+    return job.run_with_recovery([&](relay::Job& now) {
+      made = 0;
+      relay::Updates phases{now};
+      return attempt(phases) == Status::done ? phases.finish() : Status::failed;
+    });
+  }
+
+  void expect_made_again(Word count) {
+    EXPECT_EQ(job.size(), ranks - 1);
+    EXPECT_EQ(relay::Collectives{job}.all_reduce(made), count);
+  }
+
+  void expect_refusal(const std::function<Status(relay::Updates&)>& attempt) {
+    const relay::Failure failure = run(attempt).value();
+    EXPECT_EQ(failure.reason, relay::Reason::misuse);
+    EXPECT_THAT(failure.message, testing::HasSubstr("since the last commit"));
+    expect_recovery(job.size());
+  }
+
+  relay::Checkpoints checkpoints{{.commit_interval = std::chrono::seconds{0}}};
+  /// In the last attempt.
+  Word made = 0;
+};
+
+TEST_F(Resuming, SlicesMayFeedAnyContainersAndHandlers) {
+  EXPECT_FALSE(run([&](relay::Updates& phases) {
+    relay::Array<Word> seen{phases, size, with_label(1)};
+    Calling counts{phases, size, {}, {[&](Word index) { ++*seen.local().find(index); }}};
+    relay::HashMap<Word, Word, relay::Combining<relay::Add>> merged{phases};
+    relay::DisjointSets sets{phases, slices + 1};
+    relay::Mailbox<Word> post{phases, [&](Word index, relay::Rank) { counts.update(index, 1); }};
+    relay::State state{checkpoints, phases};
+    const auto make = [&](Word /*round*/, Word slice) {
+      for (Word index = 0; index < size; ++index) {
+        post.send(0, index);
+        merged.add(index, 1);
+      }
+      sets.join(slice, slice + 1);
+      end_slice(slice);
+    };
+    if (state.run_resumable(1, slices, make) == Status::failed) return Status::failed;
+    EXPECT_THAT(counts.local().values(), Each(slices));
+    EXPECT_THAT(seen.local().values(), Each(slices));
+    merged.local().for_each([](Word /*key*/, Word sum) { EXPECT_EQ(sum, slices); });
+    if (sets.finish() == Status::failed) return Status::failed;
+    EXPECT_THAT(sets.local().values(), Each(0));
+    return Status::done;
+  }));
+  expect_made_again(3);
+}
+
+TEST_F(Resuming, AWriteThroughAReferenceCountsOnce) {
+  EXPECT_FALSE(run([&](relay::Updates& phases) {
+    relay::Array<Word> counts{phases, size};
+    relay::State state{checkpoints, phases};
+    if (state.restore() == Status::failed) return Status::failed;
+    Word& first = counts.local().values()[0];
+    if (resume(state, counts, [&](Word) { first += 100; }) == Status::failed) return Status::failed;
+    Word own = 0;
+    for (const Word count : counts.local().values()) own += count;
+    EXPECT_EQ(relay::Collectives{phases.job()}.all_reduce(own), slices * (size + 100));
+    return Status::done;
+  }));
+  expect_made_again(3);
+}
+
+TEST_F(Resuming, ACommitOfSlicesLeavesThePhaseAndTheValues) {
+  EXPECT_FALSE(run([&](relay::Updates& phases) {
+    relay::Array<Word> counts{phases, size};
+    int calls = 0;
+    relay::State state{checkpoints, phases, calls};
+    if (state.restore() == Status::failed) return Status::failed;
+    EXPECT_EQ(state.phase(), 0U);
+    EXPECT_EQ(++calls, 1);
+    return resume(state, counts, [&](Word) { EXPECT_EQ(state.phase(), 0U); });
+  }));
+  expect_made_again(3);
+}
+
+TEST_F(Resuming, AnEarlierChangeToAnotherContainerCostsTheProgress) {
+  EXPECT_FALSE(run([&](relay::Updates& phases) {
+    relay::Array<Word> counts{phases, size};
+    relay::Array<int> calls{phases, 1};
+    relay::State state{checkpoints, phases};
+    if (state.restore() == Status::failed) return Status::failed;
+    for (int& count : calls.local().values()) ++count;
+    if (resume(state, counts) == Status::failed) return Status::failed;
+    EXPECT_THAT(counts.local().values(), Each(slices));
+    EXPECT_THAT(calls.local().values(), Each(1));
+    return Status::done;
+  }));
+  expect_made_again(slices);
+}
+
+TEST_F(Resuming, SoDoesAnUpdateOfAScratchContainer) {
+  EXPECT_FALSE(run([&](relay::Updates& phases) {
+    relay::Array<Word> counts{phases, size};
+    relay::Array<int> seen{phases, slices, {.is_scratch = true}};
+    relay::State state{checkpoints, phases};
+    if (state.restore() == Status::failed) return Status::failed;
+    if (resume(state, counts, [&](Word slice) { seen.add(slice, 1); }) == Status::failed)
+      return Status::failed;
+    EXPECT_THAT(seen.local().values(), Each(1));
+    return Status::done;
+  }));
+  expect_made_again(slices);
+}
+
+TEST_F(Resuming, AndAWriteToOneWhoseValuesCannotBeSaved) {
+  EXPECT_FALSE(run([&](relay::Updates& phases) {
+    const auto insert = [](std::set<Word>& set, Word member) { set.insert(member); };
+    relay::Array<std::set<Word>, decltype(insert), Word> seen{phases, size, {.is_scratch = true}};
+    const auto note = [&](Word index) {
+      std::set<Word>& set = *seen.local().find(index);
+      set.insert(set.size());
+    };
+    Calling counts{phases, size, {}, {note}};
+    relay::State state{checkpoints, phases};
+    if (state.restore() == Status::failed || resume(state, counts) == Status::failed)
+      return Status::failed;
+    EXPECT_THAT(seen.local().values(), Each(testing::SizeIs(slices)));
+    return Status::done;
+  }));
+  expect_made_again(slices);
+}
+
+TEST_F(Resuming, WithoutANamedContainerAnyEarlierChangeIsRefused) {
+  expect_refusal([&](relay::Updates& phases) {
+    relay::Array<Word> counts{phases, size};
+    relay::State state{checkpoints, phases};
+    if (state.restore() == Status::failed) return Status::failed;
+    if (self == 2) counts.add(0, 1);
+    return state.run_resumable(slices, [](Word /*slice*/) {});
+  });
+}
+
+/// The first attempt can't see it, since it changes nothing then.
+TEST_F(Resuming, SoIsOneThatWouldUndoFinishedSlices) {
+  expect_refusal([&](relay::Updates& phases) {
+    relay::Array<Word> counts{phases, size};
+    relay::Array<int> seen{phases, slices};
+    relay::State state{checkpoints, phases};
+    if (state.restore() == Status::failed) return Status::failed;
+    for (int& count : seen.local().values()) count = 0;
+    return resume(state, counts, [&](Word slice) { seen.add(slice, 1); });
+  });
+  EXPECT_EQ(job.size(), ranks - 1);
+}
+
+}  // namespace
+}  // namespace cluster
