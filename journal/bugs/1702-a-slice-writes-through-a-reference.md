@@ -1,4 +1,4 @@
-# Bug 1702: a loss doubles what a slice writes through an older reference (open)
+# Bug 1702: a loss doubles what a slice writes through an older reference
 
 **Found by** an independent check of [the refusals around a resumable phase](../1701-a-write-before-a-resumable-phase.md).
 
@@ -6,5 +6,7 @@
 
 **Cause.** Survivors keep their parts with the writes in them, and every slice is made again.
 
-**Why it is open.** A call of `local()` in `make` is refused, but a write through a reference makes no call. Nor can a comparison find it, since updates arrive while `make` runs.
-The manual forbids it. `known_bugs.1702-slice_writes_through_a_view` shows it.
+**Fix.** No refusal could find such a write, since it makes no call and updates arrive while `make` runs. But a phase now [commits its finished slices](../1870-a-long-phase-commits-its-slices.md),
+and after a loss all go back to one commit together. The write is then either in that commit, with its slice, or made again.
+
+**Tests.** `Resuming.AWriteThroughAReferenceCountsOnce`, and `test_a_write_through_a_view_counts_once` in `tests/python/resume_test.py`.

@@ -487,7 +487,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1562](1562-first-hosts-all-return-at-once.md) | If all of a job's first hosts return at once, they don't find it |
 | [1700](1700-leaver-gave-up-after-five-faults.md) | A leaver gave up its hand-over after five faults |
 | [1701](1701-one-process-held-a-nodes-copies.md) | On unequal nodes, one process held most of its node's copies |
-| [1702](1702-a-slice-writes-through-a-reference.md) | A loss doubles what a slice writes through an older reference (open) |
+| [1702](1702-a-slice-writes-through-a-reference.md) | A loss doubles what a slice writes through an older reference |
 | [1721](1721-refused-memory-crashes-recovery.md) | A refusal of memory came out of `run_with_recovery` as an exception |
 | [1752](1752-a-port-that-takes-only-small-packets.md) | A process whose port takes only small packets can be named (open) |
 | [1771](1771-only-a-paused-host-reaches-it.md) | A host that only paused hosts reach is named (open) |

@@ -1,4 +1,5 @@
 // Commits and restores, for relay/state.py.
+#include <array>
 #include <cstring>
 #include <functional>
 #include <memory>
@@ -54,15 +55,20 @@ class FeedHandle {
     return feed_->next_slice();
   }
 
-  void add(const py::buffer& key_array, const py::buffer& amount_array) {
+  void add(const ResumablePhase& target, const py::buffer& key_array,
+           const py::buffer& amount_array) {
     const Buffer keys{key_array};
     const Buffer amounts{amount_array};
     if (keys.size() != amounts.size()) throw py::value_error("give one amount for each key");
-    if (amounts.item_bytes() == sizeof(std::uint32_t)) {
-      give(keys.column<std::uint64_t>(), amounts.column<std::uint32_t>(), keys.size());
-    } else {
-      give(keys.column<std::uint64_t>(), amounts.column<std::uint64_t>(), keys.size());
-    }
+    const auto give_with = [&](auto column) {
+      if (amounts.item_bytes() == sizeof(std::uint32_t)) {
+        give(target, column, amounts.column<std::uint32_t>(), keys.size());
+      } else {
+        give(target, column, amounts.column<std::uint64_t>(), keys.size());
+      }
+    };
+    if (keys.item_bytes() == sizeof(std::uint64_t)) return give_with(keys.column<std::uint64_t>());
+    give_with(keys.column<std::array<std::uint64_t, 2>>());
   }
 
   void end_slice() {
@@ -75,15 +81,19 @@ class FeedHandle {
   }
 
  private:
-  template <typename Bits>
-  void give(Column<std::uint64_t> keys, Column<Bits> amounts, std::size_t count) {
+  template <typename Key, typename Bits>
+  void give(const ResumablePhase& target, Column<Key> keys, Column<Bits> amounts,
+            std::size_t count) {
     constexpr std::size_t batch_updates = 1 << 16;
+    constexpr std::size_t key_words = sizeof(Key) / sizeof(std::uint64_t);
     const WithoutGil released;
     for (std::size_t first = 0; first < count; first += batch_updates) {
       const std::size_t size = std::min(batch_updates, count - first);
-      SliceFeed::Batch batch{std::vector<std::uint64_t>(size), std::vector<std::uint64_t>(size)};
+      SliceFeed::Batch batch{std::vector<std::uint64_t>(size * key_words),
+                             std::vector<std::uint64_t>(size), target.send};
       for (std::size_t index = 0; index < size; ++index) {
-        batch.keys[index] = keys[first + index];
+        const Key key = keys[first + index];
+        std::memcpy(&batch.keys[index * key_words], &key, sizeof key);
         const Bits amount = amounts[first + index];
         std::memcpy(&batch.amounts[index], &amount, sizeof amount);
       }
@@ -121,8 +131,9 @@ class StateHandle {
 
   /// The phase runs on a thread of its own, which owns all that it uses. Call stop_making() after
   /// it.
-  FeedHandle start_resumable(const ResumablePhase& phase, std::uint64_t slices,
+  FeedHandle start_resumable(const std::optional<ResumablePhase>& only, std::uint64_t slices,
                              const std::string& values, const std::string& digest) {
+    const ResumablePhase phase = only.value_or(ResumablePhase{});
     const auto feed = std::make_shared<SliceFeed>(session_);
     session_.set_making_slices(true);
     session_.start(

@@ -6,6 +6,12 @@
 
 namespace relay::python {
 
+void SliceFeed::make(std::uint64_t slice, Updates& updates,
+                     const std::function<void(const Batch&)>& send) {
+  ask_for(slice);
+  for (Batch batch = take(updates); !batch.ends_slice; batch = take(updates)) send(batch);
+}
+
 void SliceFeed::ask_for(std::uint64_t slice) {
   const Lock lock{mutex_};
   wanted_slice_ = slice;

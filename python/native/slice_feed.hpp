@@ -21,9 +21,12 @@ class SliceFeed {
  public:
   /// A copy, since the phase may outlast the call that was given the arrays.
   struct Batch {
+    /// One or two words each.
     std::vector<std::uint64_t> keys;
     /// Each starts with the bytes of an amount.
     std::vector<std::uint64_t> amounts;
+    /// Updates the container that it is for.
+    std::function<void(const Batch&)> send = {};
     bool ends_slice = false;
   };
 
@@ -36,10 +39,8 @@ class SliceFeed {
   explicit SliceFeed(Session& session) : session_(session) {}
 
   // For the phase's thread.
-  void ask_for(std::uint64_t slice);
-  /// Serves the other processes for a while as it waits. Ends the slice if the phase has failed,
-  /// and throws Error if Python has given up.
-  Batch take(Updates& updates);
+  /// Has Python make that slice, and passes on each batch of it.
+  void make(std::uint64_t slice, Updates& updates, const std::function<void(const Batch&)>& send);
   /// With the exception that ended the phase, if any.
   void end(std::exception_ptr error);
 
@@ -54,6 +55,10 @@ class SliceFeed {
  private:
   using Lock = std::unique_lock<std::mutex>;
 
+  void ask_for(std::uint64_t slice);
+  /// Serves the other processes for a while as it waits. Ends the slice if the phase has failed,
+  /// and throws Error if Python has given up.
+  Batch take(Updates& updates);
   Lock wait_until(const std::function<bool()>& is_ready);
 
   Session& session_;
@@ -66,25 +71,51 @@ class SliceFeed {
   std::exception_ptr error_;
 };
 
-/// Some counters' resumable phase, with their type erased.
+/// A container's part in a resumable phase, with its type erased.
 struct ResumablePhase {
-  template <typename Counters>
-  static ResumablePhase of(Counters& counters) {
-    return {[&counters](State& state, Updates& updates, std::uint64_t slices, SliceFeed& feed) {
-      return state.run_resumable(counters, slices, [&](std::uint64_t slice, auto update) {
-        feed.ask_for(slice);
-        for (auto batch = feed.take(updates); !batch.ends_slice; batch = feed.take(updates)) {
-          for (std::size_t index = 0; index < batch.keys.size(); ++index) {
-            typename Counters::Value amount{};
-            std::memcpy(&amount, &batch.amounts[index], sizeof amount);
-            update(batch.keys[index], amount);
-          }
-        }
-      });
+  using Batch = SliceFeed::Batch;
+
+  template <typename Argument, typename Container>
+  static ResumablePhase of(Container& container) {
+    using Key = typename Container::Key;
+    ResumablePhase phase{.send = [&container](const Batch& batch) {
+      for_each<Key, Argument>(
+          batch, [&](const Key& key, Argument argument) { container.update(key, argument); });
     }};
+    if constexpr (Item<typename Container::Value> && std::integral<Key>) {
+      phase.run = [&container](State& state, Updates& updates, std::uint64_t slices,
+                               SliceFeed& feed) {
+        return state.run_resumable(container, slices, [&](std::uint64_t slice, auto update) {
+          feed.make(slice, updates,
+                    [&](const Batch& batch) { for_each<Key, Argument>(batch, update); });
+        });
+      };
+    }
+    return phase;
   }
 
-  std::function<Status(State&, Updates&, std::uint64_t slices, SliceFeed&)> run;
+  template <typename Key, typename Argument>
+  static void for_each(const Batch& batch, auto update) {
+    constexpr std::size_t key_words = sizeof(Key) / sizeof(std::uint64_t);
+    for (std::size_t index = 0; index < batch.amounts.size(); ++index) {
+      Key key{};
+      Argument amount{};
+      std::memcpy(&key, &batch.keys[index * key_words], sizeof key);
+      std::memcpy(&amount, &batch.amounts[index], sizeof amount);
+      update(key, amount);
+    }
+  }
+
+  /// A phase that names no container.
+  static Status run_any(State& state, Updates& updates, std::uint64_t slices, SliceFeed& feed) {
+    return state.run_resumable(slices, [&](std::uint64_t slice) {
+      feed.make(slice, updates, [](const Batch& batch) { batch.send(batch); });
+    });
+  }
+
+  std::function<void(const Batch&)> send;
+  /// A phase of this container alone. Only counters are named, as in the commits of format 4.
+  std::function<Status(State&, Updates&, std::uint64_t slices, SliceFeed&)> run = run_any;
 };
 
 }  // namespace relay::python

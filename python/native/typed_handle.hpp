@@ -191,9 +191,7 @@ class TypedHandle final : public ContainerHandle {
   }
 
   ResumablePhase resumable_phase() const override {
-    if constexpr (Item<Value> && std::integral<Key>) return ResumablePhase::of(container_);
-    throw pybind11::type_error(
-        "run_resumable takes neither lists nor 128-bit keys. Cut the work into phases instead");
+    return ResumablePhase::of<typename detail::PayloadOf<Value>::Type>(container_);
   }
 
   Statistics statistics() const override {

@@ -72,6 +72,9 @@ class Container:
         values = _arguments.one_for_each(_arguments.steady(values), len(column), what)
         self._native.update(column, values)
 
+    def _as_values(self, values: ArrayLike) -> np.ndarray:
+        return exact_values(values, self.dtype)
+
     def _as_keys(self, keys: ArrayLike) -> np.ndarray:
         words = _arguments.integers(keys, "keys", widths=(8,))
         if self.key_bits == 64:

@@ -8,12 +8,12 @@ import numbers
 import operator
 import os
 import weakref
-from typing import Any, Callable, Iterator, Optional, Union
+from typing import Any, Callable, Iterator, Optional, Sequence, Union
 
 import numpy as np
 
 from relay import _arguments, _native
-from relay.counters import Array, HashMap
+from relay._containers import Container
 from relay.errors import JobFailed, MisuseError
 from relay.job import is_lack, is_own_trouble
 
@@ -90,6 +90,7 @@ class State:
         self.values = {name: _decode(text) for name, (_, text) in sorted(self._keywords.items())}
         self._native = _native.State(checkpoints._native, updates._native)
         self._job = updates.job
+        self._updates = updates._native
         self._was_restored = False
         self._generation = updates.job.generation
         self._in_body = checkpoints._in_body
@@ -111,35 +112,38 @@ class State:
         self._report_a_left_body()
         self._native.commit(*self._encoded_values())
 
-    def run_resumable(self, counters: Union[Array, HashMap], slices: int,
+    def run_resumable(self, containers: Union[Container, Sequence[Container]], slices: int,
                       make: Callable[..., object], *, rounds: Optional[int] = None) -> None:
-        """Runs a whole phase and commits it. After a loss, it sends only what the survivors lack.
+        """Runs a whole phase and commits it. After a loss, it makes only the unfinished slices.
 
-        For each slice, one process calls make(slice, add). That must call add(keys, amounts=1) with
-        the same updates in the same order every time, and use the job in no other way. An exception
-        from it aborts the job, but Ctrl-C, sys.exit() and MemoryError lose only this process. After
-        a failure, add raises JobFailed.
+        For each slice, one process calls make(slice, add). That calls add(keys, amounts=1), which
+        updates the container or appends to its lists, and uses the job in no other way. For a list
+        of containers, make gets one such function for each. An exception from it aborts the job,
+        but Ctrl-C, sys.exit() and MemoryError lose only this process. After a failure, add raises
+        JobFailed.
 
         With `rounds`, it restores if need be, and runs such phases until `phase` is that number.
         It then calls make(round, slice, add).
         """
         if operator.index(slices) < 0:
             raise ValueError(f"a phase can't have {slices} slices")
+        fed = [containers] if isinstance(containers, Container) else list(containers)
+        if any(container.updates._native is not self._updates for container in fed):
+            raise MisuseError("run_resumable: a container belongs to another Updates")
         if rounds is None:
-            self._run_slices(counters, slices, make)
+            self._run_slices(fed, slices, make)
             return
         for current in self._phases_left(rounds):
-            self._run_slices(counters, slices, functools.partial(make, current))
+            self._run_slices(fed, slices, functools.partial(make, current))
 
-    def _run_slices(self, counters: Union[Array, HashMap], slices: int,
-                    make: Callable[..., object]) -> None:
+    def _run_slices(self, fed: list[Container], slices: int, make: Callable[..., object]) -> None:
         self._report_a_left_body()
-        feed = self._native.start_resumable(counters._native.resumable_phase(), slices,
-                                            *self._encoded_values())
+        only = fed[0]._native.resumable_phase() if len(fed) == 1 else None
+        feed = self._native.start_resumable(only, slices, *self._encoded_values())
         number, own_error = None, None
         try:
             while (number := feed.next_slice()) is not None:
-                _make_slice(feed, counters, make, number)
+                _make_slice(feed, fed, make, number)
                 number = None
         except BaseException as error:
             if number is not None and _should_abort(error):
@@ -215,18 +219,19 @@ def _should_abort(error: BaseException) -> bool:
     return error.__context__ is None or _should_abort(error.__context__)
 
 
-def _make_slice(feed: Any, counters: Any, make: Callable[..., object], number: int) -> None:
+def _make_slice(feed: Any, fed: list[Container], make: Callable[..., object], number: int) -> None:
     is_open = True
 
-    def add(keys: Any, amounts: Any = 1) -> None:
+    def add(container: Container, target: Any, keys: Any, amounts: Any = 1) -> None:
         if not is_open:
             raise MisuseError("run_resumable: this add belongs to a call of make that has returned")
-        keys = counters._as_keys(keys)
-        amounts = counters._as_values(amounts)
-        feed.add(keys, _arguments.one_for_each(amounts, len(keys), "amounts"))
+        keys = container._as_keys(keys)
+        amounts = container._as_values(amounts)
+        feed.add(target, keys, _arguments.one_for_each(amounts, len(keys), "amounts"))
 
     try:
-        made = make(number, add)
+        made = make(number, *(functools.partial(add, container, container._native.resumable_phase())
+                              for container in fed))
     finally:
         is_open = False
     if made is not None:

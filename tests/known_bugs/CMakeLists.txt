@@ -61,7 +61,6 @@ if(TARGET relay_python)
   add_known_bug_of_python(169 closed_loop_sets_updates_aside)
   add_known_bug_of_python(169 bystander_slows_the_loop)
   add_known_bug_of_python(171 deadlocks_that_are_not_certain)
-  add_known_bug_of_python(1702 slice_writes_through_a_view)
   add_known_bug_of_python(1368 one_process_drops_its_updates)
 
   function(add_known_bug_with_python number name)

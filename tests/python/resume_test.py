@@ -126,6 +126,32 @@ def write_through_a_view():
     return relay.Job.join().run_with_recovery(attempt)
 
 
+def feed_three_containers():
+    checkpoints = relay.Checkpoints(commit_interval=0)
+
+    def attempt(job):
+        updates = relay.Updates(job)
+        counts = relay.Array(updates, 1, "float32")
+        wide = relay.HashMap(updates, key_bits=128)
+        lists = relay.Lists(updates, 1, "int32")
+        made = []
+
+        def make(_, number, add, add_wide, append):
+            made.append(number)
+            add([0], 0.5)
+            add_wide([[7, 1], [7, 2]], [1, 10])
+            append([0, 0], [number, -number])
+            if launch_rank == 2 and number > 8:
+                os.kill(os.getpid(), signal.SIGKILL)
+
+        relay.State(checkpoints, updates).run_resumable([counts, wide, lists], 12, make, rounds=1)
+        keys, values = wide.local_entries()
+        return [made, counts.local.tolist(), list(zip(keys.tolist(), values.tolist())),
+                lists.local_entries()[2].tolist()]
+
+    return relay.Job.join().run_with_recovery(attempt)
+
+
 def use_the_job_in_a_slice():
     job = relay.Job.join()
     updates = relay.Updates(job)
@@ -160,6 +186,13 @@ class Resuming(unittest.TestCase):
     def test_a_write_through_a_view_counts_once(self):
         self.assertEqual(set(run(write_through_a_view, processes=4, nodes=4).results.values()),
                          {12 * (12 + 100)})
+
+    def test_a_phase_may_feed_several_containers_of_any_kind(self):
+        results = run(feed_three_containers, processes=3, nodes=3).results.values()
+        made, counts, wide, elements = (sorted(sum(parts, [])) for parts in zip(*results))
+        self.assertEqual((made, counts), ([9, 10, 11], [6]))
+        self.assertEqual([tuple(entry) for entry in wide], [([7, 1], 12), ([7, 2], 120)])
+        self.assertEqual(elements, sorted([*range(12), *range(-11, 1)]))
 
     def test_an_exception_reaches_its_caller_and_aborts_the_others(self):
         told = sorted(self.results({}, flaw="raises"))

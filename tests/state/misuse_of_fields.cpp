@@ -22,7 +22,7 @@ using Value = Listed;
 using Value = Unlisted;
 #elif CASE == 2
 struct Value {
-  std::optional<Unlisted> inner;
+  std::array<Unlisted, 2> inner;
   RELAY_FIELDS(inner)
 };
 #elif CASE == 3

@@ -41,18 +41,17 @@ add_state_sim_test(no_memory_and_a_loss ${refusals} --seed 38 --outrun)
 add_state_sim_test(no_memory_with_directory ${refusals} --seed 2 --directory)
 add_state_sim_test(no_memory_with_directory_and_a_loss ${refusals} --seed 2 --directory --outrun)
 
+# These spoil only epochs that fail, and no commit may have anything of those.
+foreach(plant gap repeat)
+  add_state_sim_test(outlives_${plant} --seed 1 --runs 600 --plant ${plant})
+endforeach()
+
 # Each planted bug must be caught, and by the rule whose business it is.
 function(add_planted_state_bug plant finding)
   add_state_sim_test(catches_${plant} --seed 1 --runs 150 --plant ${plant} ${ARGN})
   set_tests_properties(sim.state.catches_${plant} PROPERTIES PASS_REGULAR_EXPRESSION "${finding}")
 endfunction()
 
-# These two show in one run of 55, so 150 seeds may have none. At least one in 150 must catch them.
-foreach(plant gap repeat)
-  add_state_sim_test(catches_${plant} --seed 1 --runs 600 --plant ${plant})
-  set_tests_properties(sim.state.catches_${plant} PROPERTIES PASS_REGULAR_EXPRESSION
-    "other updates than before the loss[^\n]*the faults do not explain.*600 runs, ([4-9]|[1-9][0-9]+) broke")
-endforeach()
 add_planted_state_bug(early-done "wrong contents")
 add_planted_state_bug(forgotten-copies "undid a commit")
 add_planted_state_bug(false-nodes "is gone[^\n]*the faults do not explain")
