@@ -185,6 +185,7 @@ void bind_state(py::module_& module) {
                        bool may_start_afresh, const std::string& name, std::optional<Resume> resume,
                        const std::string& subfolder,
                        std::optional<std::chrono::milliseconds> commit_interval,
+                       std::optional<std::chrono::milliseconds> notice_wait,
                        const ConveyorOptions& options) {
         return std::make_shared<Checkpoints>(CheckpointOptions{.copies = copies,
                                                                .directory = directory,
@@ -193,7 +194,8 @@ void bind_state(py::module_& module) {
                                                                .name = name,
                                                                .resume = resume,
                                                                .subfolder = subfolder,
-                                                               .commit_interval = commit_interval});
+                                                               .commit_interval = commit_interval,
+                                                               .notice_wait = notice_wait});
       }))
       .def("set_weight", &Checkpoints::set_weight);
   const py::class_<ResumablePhase> opaque_phase{module, "ResumablePhase"};

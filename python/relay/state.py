@@ -37,20 +37,23 @@ class Checkpoints:
     all. `subfolder` keeps commits from before there was a name: ".", or "checkpoints-2" for the
     second. With `may_start_afresh`, a commit that is gone is no error, and the phases start again.
     A resumable phase commits its finished slices every `commit_interval` seconds: by default
-    RELAY_COMMIT_INTERVAL_S, or else as often as pays. The other options are those of Conveyor.
+    RELAY_COMMIT_INTERVAL_S, or else as often as pays. A host with notice waits `notice_wait`
+    seconds for that: by default RELAY_NOTICE_WAIT_S, or else 15. The other options are those of
+    Conveyor.
     """
 
     # directory and may_start_afresh are off by default: see include/relay/state/checkpoints.hpp,
     # and journal/68-when-a-commit-counts.md. For resume, see
     # journal/1700-going-on-only-when-told.md.
     def __init__(self, *, copies=None, directory=None, may_start_afresh=False, name="",
-                 resume=None, subfolder="", commit_interval=None, **options):
+                 resume=None, subfolder="", commit_interval=None, notice_wait=None, **options):
         path = b"" if directory is None else os.fsencode(directory)
         # Its States that are in a body of phases().
         self._in_body: weakref.WeakSet = weakref.WeakSet()
         self._native = _native.Checkpoints(copies, path, may_start_afresh, os.fsencode(name),
                                            _as_resume(resume), os.fsencode(subfolder),
                                            _arguments.duration(commit_interval),
+                                           _arguments.duration(notice_wait),
                                            _arguments.conveyor_options(**options))
 
     def set_weight(self, weight: int) -> None:

@@ -170,8 +170,8 @@ bool state::JobAccess::is_any_host_leaving() const {
   return job.process_->recovery().flags().is_any_host_leaving;
 }
 
-void state::JobAccess::set_commits_on_notice(bool commits) {
-  job.process_->recovery().flags().commits_on_notice = commits;
+void state::JobAccess::set_notice_wait(Duration wait) {
+  job.process_->recovery().flags().notice_wait = wait;
 }
 
 state::Custody& Job::custody() {

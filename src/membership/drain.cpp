@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "os/log.hpp"
 #include "os/text.hpp"
 
 namespace relay {
@@ -17,8 +18,6 @@ constexpr Duration longest_trial = 10s;
 /// Or for so long after a slow one has come, since no hand-over could have begun without it.
 constexpr Duration trial_of_a_slow_heir = 4s;
 constexpr Duration time_between_queries = 1s;
-/// For a resumable phase to end its slices and commit them. The hand-over needs time too.
-constexpr Duration longest_wait_for_a_commit = 15s;
 constexpr Duration time_between_looks_for_a_commit = 10ms;
 constexpr const char* lack_of_an_heir = "no other host stays in the job that could take over";
 
@@ -67,12 +66,24 @@ void Drain::hear(const Presence& presence, Time now) {
     trial_due_ = std::max(trial_due_, now + trial_of_a_slow_heir);
 }
 
+void Drain::tell_of_any_notice() {
+  const bool is_any_leaving =
+      std::ranges::any_of(context_.membership->known().reports.all(), &Report::has_notice);
+  bool has_asked = false;
+  for (auto& [incarnation, process] : context_.processes) {
+    if (!process.is_member()) continue;
+    const bool was_told = process.flags().is_any_host_leaving.exchange(is_any_leaving);
+    has_asked |= is_any_leaving && !was_told && process.flags().notice_wait.load() > Duration{};
+  }
+  if (has_asked)
+    os::log(os::LogLevel::info, "a host has notice, so the slices are to be committed");
+}
+
 bool Drain::awaits_commit(Time now) {
-  const auto will_commit = [](const auto& entry) {
-    return entry.second.is_member() && entry.second.flags().commits_on_notice;
+  const auto will_commit = [&](const auto& entry) {
+    return entry.second.is_member() && now < notice_at_ + entry.second.flags().notice_wait.load();
   };
   const bool awaits = !context_.membership->own_report().cause &&
-                      now < notice_at_ + longest_wait_for_a_commit &&
                       std::ranges::any_of(context_.processes, will_commit);
   if (awaits) commit_due_ = now + time_between_looks_for_a_commit;
   return awaits;
@@ -150,11 +161,7 @@ void Drain::step(Time now) {
     give_notice(now);
   }
   if (is_misfit_ && failure_) report.has_notice = true;
-  const bool is_any_leaving =
-      std::ranges::any_of(context_.membership->known().reports.all(), &Report::has_notice);
-  for (auto& [incarnation, process] : context_.processes) {
-    if (process.is_member()) process.flags().is_any_host_leaving = is_any_leaving;
-  }
+  tell_of_any_notice();
   commit_due_ = never;
   if (!has_notice() || failure_) return;
   report.may_stay = !must_go_ && !is_over();

@@ -47,6 +47,7 @@ class Drain {
   bool has_heir(const std::set<AgentId>& companions, Time now,
                 bool counts_those_that_may_stay = false) const;
   bool may_try_heirs() const { return !is_misfit_ && (!must_go_ || !has_overlong_trial_); }
+  void tell_of_any_notice();
   /// Whether the processes are about to commit the slices that they have finished.
   bool awaits_commit(Time now);
   void time_the_trial(Time now);

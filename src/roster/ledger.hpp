@@ -106,7 +106,8 @@ struct RecoveryFlags {
   /// What a silent host gets while the job can do without it. Zero for the whole timeout.
   std::atomic<Duration> short_timeout{};
   /// It is in a resumable phase, and commits the finished slices once `is_any_host_leaving` is set.
-  SharedFlag commits_on_notice;
+  /// A host with notice waits so long for that. Otherwise this is zero.
+  std::atomic<Duration> notice_wait{};
 
   // The agent writes these.
   /// Some host of the job has notice.

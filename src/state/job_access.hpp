@@ -2,6 +2,7 @@
 #pragma once
 
 #include "job/custody.hpp"
+#include "os/clock.hpp"
 #include "relay/job.hpp"
 
 namespace relay::state {
@@ -29,7 +30,7 @@ struct JobAccess {
   void report_mismatch(const std::string& message) { job.report_mismatch(message); }
   /// See RecoveryFlags for these two.
   bool is_any_host_leaving() const;
-  void set_commits_on_notice(bool commits);
+  void set_notice_wait(Duration wait);
 
   Job job;
 };

@@ -35,6 +35,12 @@ fs::path own_folder(const fs::path& directory, const CheckpointOptions& options)
   return options.name.empty() ? directory : directory / folder_of(options.name);
 }
 
+std::optional<std::chrono::milliseconds> time_from_environment(const char* name) {
+  const auto time = os::seconds_from_environment(name);
+  if (!time) return std::nullopt;
+  return std::chrono::ceil<std::chrono::milliseconds>(*time);
+}
+
 Resume resume_from_environment() {
   const auto text = os::text_from_environment("RELAY_RESUME");
   if (!text) return Resume::never();
@@ -47,6 +53,10 @@ Resume resume_from_environment() {
 
 void require_sense(const CheckpointOptions& options, const Resume& resume) {
   os::refuse_url_for_commits(options.directory.native());
+  for (const auto& time : {options.commit_interval, options.notice_wait}) {
+    if (time && time->count() < 0)
+      throw MisuseError("the options commit_interval and notice_wait can't be negative");
+  }
   const std::string& subfolder = options.subfolder;
   if (!subfolder.empty() && subfolder != "." && !is_subfolder_of_unnamed(subfolder)) {
     throw MisuseError(concat("the option subfolder is \"", subfolder,
@@ -78,9 +88,9 @@ bool is_subfolder_of_unnamed(std::string_view name) {
 void settle_options(const std::shared_ptr<Store>& store, CheckpointOptions options) {
   if (!options.copies) options.copies = os::count_from_environment("RELAY_COPIES");
   if (copies_in(options) < 0) throw MisuseError("the number of copies can't be negative");
-  const auto interval = os::seconds_from_environment("RELAY_COMMIT_INTERVAL_S");
-  if (interval && !options.commit_interval)
-    options.commit_interval = std::chrono::ceil<std::chrono::milliseconds>(*interval);
+  if (!options.commit_interval)
+    options.commit_interval = time_from_environment("RELAY_COMMIT_INTERVAL_S");
+  if (!options.notice_wait) options.notice_wait = time_from_environment("RELAY_NOTICE_WAIT_S");
 
   const auto of_launcher = os::text_from_environment("RELAY_CHECKPOINT_DIR");
   store->has_launch_directory = of_launcher && options.directory.empty();

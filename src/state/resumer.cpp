@@ -15,6 +15,14 @@ namespace relay::state {
 using detail::decode;
 using detail::encode;
 
+namespace {
+
+constexpr std::chrono::seconds default_notice_wait{15};
+/// An agent gathers notices for half a second, and may be slow on a busy host.
+constexpr std::chrono::seconds longest_wait_for_a_hand_over{3};
+
+}  // namespace
+
 /// What each process tells rank 0, at the start and at each stop.
 struct Keeper::Resumer::Report {
   std::uint64_t container = 0;
@@ -64,7 +72,7 @@ Keeper::Resumer::Resumer(Job& job, Store& store, Exchange& exchange, Contents& c
       place_(std::ranges::find(contents.makers(), job.rank()) - contents.makers().begin()) {}
 
 Keeper::Resumer::~Resumer() {
-  job_access_.set_commits_on_notice(false);
+  job_access_.set_notice_wait({});
   store_.losses.add_work(Clock::now() - counted_until_);
 }
 
@@ -86,11 +94,12 @@ void Keeper::Resumer::run_slices(Duration likely_cost_of_a_commit) {
   Standing standing = compare_notes(first);
   if (!half_done_.attempts.empty()) return make_what_attempts_lack();
 
+  const Duration notice_wait = store_.options.notice_wait.value_or(default_notice_wait);
   Duration interval = interval_for(standing.likely_cost, standing);
   while (half_done_.slices_left() > 0) {
     // A notice is heeded once. One that outlasts that may never be followed by a hand-over.
-    heeds_notice_ = may_commit_ && !standing.has_notice;
-    job_access_.set_commits_on_notice(heeds_notice_);
+    heeds_notice_ = may_commit_ && !standing.has_notice && notice_wait > Duration{};
+    job_access_.set_notice_wait(heeds_notice_ ? notice_wait : Duration{});
     standing = compare_notes(make_slices(may_commit_ ? interval : Duration::max()));
     if (!may_commit_ || half_done_.slices_left() == 0) continue;
     job_.show_life_during([&] {
@@ -280,11 +289,10 @@ void Keeper::Resumer::try_cost_of_a_commit() {
 
 /// The hand-over would wait for any slice that was begun now.
 void Keeper::Resumer::await_hand_over() {
-  using namespace std::chrono_literals;
-  job_access_.set_commits_on_notice(false);
-  const Time given_up_at = Clock::now() + 1s;
+  job_access_.set_notice_wait({});
+  const Time given_up_at = Clock::now() + longest_wait_for_a_hand_over;
   while (!job_.failure() && job_access_.is_any_host_leaving() && Clock::now() < given_up_at)
-    std::this_thread::sleep_for(1ms);
+    std::this_thread::sleep_for(std::chrono::milliseconds{1});
 }
 
 /// Receipts go to a slice's maker by its number alone, so this has no stop.

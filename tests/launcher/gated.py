@@ -21,6 +21,8 @@ EACH = 2
 PHASES = 3
 UPDATES = PHASES * 48 * 500
 
+WAITS_FOR_A_COMMIT = {"RELAY_NOTICE_WAIT_S": "3600"}
+
 needs_namespaces = unittest.skipUnless(can_make_namespaces(),
                                        "CUTS ARE NOT TESTED: that needs root, ip and nft")
 
@@ -52,6 +54,8 @@ class GatedTest(LauncherTest):
         self.readers[-1].start()
 
     def launch(self, host, *flags, **environment):
+        # A process that is held commits no slices, so only some tests have a leaver wait for that.
+        environment = {"RELAY_NOTICE_WAIT_S": "0", "RELAY_COMMIT_INTERVAL_S": "3600"} | environment
         if self.machines:
             environment |= {"host": address(0), "prefix": self.machines.on(host)}
         self.follow(host, self.start_node(host, self.count, "-n", EACH, *flags, *self.command,
@@ -109,6 +113,11 @@ class GatedTest(LauncherTest):
         command = [*prefix, RELAY, "status", "--pid", self.hosts[through].pid, "--json",
                    "--interval", 0.1, "--wait", 1]
         wait_until(lambda: '"state":"failed"' in run(command).stdout, "the epoch has failed")
+
+    def await_wish_to_commit(self):
+        """Every process will stop after the slice in which it is held."""
+        for host in range(self.count):
+            self.hosts[host].wait_for_error("the slices are to be committed")
 
     def finish(self):
         """Returns the exit codes, by host."""

@@ -7,7 +7,7 @@ import signal
 import time
 import unittest
 
-from gated import EACH, GatedTest
+from gated import EACH, WAITS_FOR_A_COMMIT, GatedTest
 from harness import RELAY, SECRET, TIME_TO_APPLY_S
 from programs import new_job, reserve_port, run, wait_until
 
@@ -141,10 +141,10 @@ class Joining(JoiningTest):
         self.assert_ends(4, failing=[0])
 
     def test_a_waiting_host_takes_over_from_all_the_others(self):
-        self.start_job(2)
+        self.start_job(2, **WAITS_FOR_A_COMMIT)
         self.join(2, self.address_by(1))
         self.send(signal.SIGTERM, [0, 1])
-        self.await_failure()
+        self.await_wish_to_commit()
         self.release()
         self.assert_ends(2)
         self.assert_nothing_was_redone()
@@ -251,11 +251,11 @@ class Joining(JoiningTest):
         self.leave_all_to_the_newcomer("--checkpoint-dir", self.folder / "shared")
 
     def test_one_that_leaves_just_after_the_restore_hands_over_its_half_of_the_phase(self):
-        self.start_job(4)
+        self.start_job(4, **WAITS_FOR_A_COMMIT)
         for rank in [2, 3]:
             (self.folder / f"leave-{rank}").touch()
         self.send(signal.SIGTERM, [3])
-        self.await_failure()
+        self.await_wish_to_commit()
         self.release()
         self.assert_ends(4)
         self.assert_nothing_was_redone()

@@ -5,7 +5,8 @@ import signal
 import unittest
 from pathlib import Path
 
-from gated import GatedTest
+from gated import UPDATES, WAITS_FOR_A_COMMIT, GatedTest
+from harness import RELAY
 from programs import finish, run, started, state_of, wait_until
 
 
@@ -25,16 +26,18 @@ class NoticeTest(GatedTest):
 
 class Sigterm(NoticeTest):
     def test_one_host_leaves_and_the_phase_keeps_all_its_progress(self):
-        self.start_job(4)
-        self.give_notice([2])
+        self.start_job(4, **WAITS_FOR_A_COMMIT)
+        self.send(signal.SIGTERM, [2])
+        self.await_wish_to_commit()
         self.release()
         self.assert_ends(6)
         self.assert_nothing_was_redone()
         self.assertIn((1, 6), self.numbers_after("restored"))
 
     def test_all_hosts_but_one_leave_at_once(self):
-        self.start_job(6)
-        self.give_notice([0, 1, 2, 3, 5])
+        self.start_job(6, **WAITS_FOR_A_COMMIT)
+        self.send(signal.SIGTERM, [0, 1, 2, 3, 5])
+        self.await_wish_to_commit()
         self.release()
         self.assert_ends(2)
         self.assert_nothing_was_redone()
@@ -44,6 +47,26 @@ class Sigterm(NoticeTest):
         self.send(signal.SIGTERM, range(3))
         self.assertEqual(set(self.finish().values()), {128 + signal.SIGTERM})
         self.assertIn("no host stays that could take the state", self.log)
+
+    def test_but_a_directory_gets_the_finished_slices_first(self):
+        saved = ["--checkpoint-dir", self.folder / "saved"]
+        self.start_job(2, *saved, **WAITS_FOR_A_COMMIT)
+        self.send(signal.SIGTERM, range(2))
+        for launcher in self.hosts.values():
+            launcher.wait_for_error("has notice")
+        self.await_wish_to_commit()
+        self.release()
+        self.assertEqual(set(self.finish().values()), {128 + signal.SIGTERM})
+        resumed = run([RELAY, "run", "-n", 1, *saved, "--resume", *self.command])
+        # A phase, and two slices of each process.
+        self.assertEqual(resumed.stdout.splitlines(),
+                         ["restored 1 with 1", "ended with 1", f"applied {UPDATES - 56 * 500}"])
+
+    def test_a_leaver_waits_only_so_long_for_that_commit(self):
+        self.start_job(3, RELAY_NOTICE_WAIT_S="1")
+        self.give_notice([2])
+        self.release()
+        self.assert_ends(4)
 
     def test_a_second_signal_ends_the_host_as_a_loss(self):
         self.start_job(3)
@@ -159,9 +182,9 @@ class Crashes(NoticeTest):
 
 class Drain(NoticeTest):
     def test_it_returns_once_the_hosts_have_left(self):
-        self.start_job(4)
+        self.start_job(4, **WAITS_FOR_A_COMMIT)
         with started(self.order_command("drain", [0, 3], through=1)) as drain:
-            self.await_failure()
+            self.await_wish_to_commit()
             self.assertIsNone(drain.poll())
             self.release()
             result = finish(drain)

@@ -7,7 +7,7 @@ import resource
 import signal
 import unittest
 
-from gated import GatedTest
+from gated import WAITS_FOR_A_COMMIT, GatedTest
 from harness import RELAY
 from programs import reserve_port, run, wait_until
 
@@ -143,9 +143,9 @@ class Settings(GatedTest):
         self.assert_ends(8, failing=[1, 3, 5])
 
     def test_leavers_hand_over_their_progress_with_a_directory_too(self):
-        self.start_job(4, "--checkpoint-dir", self.folder / "saved")
+        self.start_job(4, "--checkpoint-dir", self.folder / "saved", **WAITS_FOR_A_COMMIT)
         self.send(signal.SIGTERM, [1, 2, 3])
-        self.await_failure()
+        self.await_wish_to_commit()
         self.release()
         self.assert_ends(2)
         self.assert_nothing_was_redone()

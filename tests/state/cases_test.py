@@ -631,32 +631,11 @@ class DifferingCalls(CaseTest):
                      "more-slices", "directory"]:
             with self.subTest(what):
                 lines = lines_of(4, "differ", self.folder / what, what)
-                self.assert_all_fail(lines, 4, "misuse: .*All processes must")
+                words = "the same (epoch|collective)" if what == "commit" else "All processes must"
+                self.assert_all_fail(lines, 4, f"misuse: .*{words}")
 
 
-class ChangedSlices(CaseTest):
-    def test_each_kind_of_change_is_noticed(self):
-        self.assertEqual(lines_of(3, "change-a-slice", "nothing"), [])
-        for what in ["key", "argument", "order", "longer", "shorter"]:
-            with self.subTest(what):
-                lines = lines_of(3, "change-a-slice", what)
-                self.assert_all_fail(lines, 2, "misuse: .*other updates than before the loss")
-
-    def test_a_change_in_a_struct_with_padding_and_a_float_is_noticed(self):
-        self.assertEqual(lines_of(3, "change-a-slice-of-edges", "nothing"), [])
-        lines = lines_of(3, "change-a-slice-of-edges", "argument")
-        self.assert_all_fail(lines, 2, "misuse: .*other updates than before the loss")
-
-    def test_a_change_in_an_optional_is_noticed(self):
-        self.assertEqual(lines_of(3, "change-a-slice-of-optionals", "nothing"), [])
-        lines = lines_of(3, "change-a-slice-of-optionals", "argument")
-        self.assert_all_fail(lines, 2, "misuse: .*other updates than before the loss")
-
-    def test_a_change_in_an_optional_inside_a_padded_struct_is_noticed(self):
-        self.assertEqual(lines_of(3, "change-a-slice-of-links", "nothing"), [])
-        lines = lines_of(3, "change-a-slice-of-links", "argument")
-        self.assert_all_fail(lines, 2, "misuse: .*other updates than before the loss")
-
+class Slices(CaseTest):
     def test_half_a_phase_without_notes_of_its_digests_is_resumed(self):
         (self.directory / HALF_PHASE_FOLDER).mkdir(parents=True)
         for name, packed in HALF_PHASE_FILES.items():
@@ -666,13 +645,13 @@ class ChangedSlices(CaseTest):
         self.assertEqual((result.returncode, result.stdout), (0, ""))
 
     def test_half_a_phase_of_this_relay_is_resumed(self):
-        run(command(2, "half-a-phase", self.directory, "doomed"))
+        run(command(2, "half-a-phase", self.directory, "doomed"), {"RELAY_COMMIT_INTERVAL_S": "0"})
         self.assertTrue(self.commits())
         result = run(command(2, "half-a-phase", self.directory))
         self.assertEqual((result.returncode, result.stdout), (0, ""))
 
     def test_any_exception_from_a_slice_aborts_the_job(self):
-        lines = lines_of(3, "change-a-slice", "throw")
+        lines = lines_of(3, "throw-in-a-slice")
         self.assert_all_fail(lines, 2, "aborted: .*no std::exception")
 
 

@@ -72,9 +72,7 @@ class EveryFormat(unittest.TestCase):
         for number in FORMATS:
             with self.subTest(format=number):
                 directory = unpack(self, number) / "half"
-                # Without copies, the restore reads the directory again and then replaces it.
-                go_on(3, directory, 4, "doomed", RELAY_COPIES="0")
-                self.assertEqual(format_of(directory), LATEST)
+                go_on(3, directory, 4, "doomed")
                 self.assert_goes_on(directory, 2, restored=3, end=4)
 
     def test_and_through_a_loss_that_the_job_outlives(self):

@@ -77,7 +77,7 @@ void Job::note_secured(const state::Store& /*store*/) {}
 void Job::note_hand_over(const std::vector<Rank>& /*leavers*/, bool /*has_any_declined*/) {}
 void Job::note_commit() {}
 void Job::drop_out(const std::string& /*message*/) {}
-void state::JobAccess::set_commits_on_notice(bool /*commits*/) {}
+void state::JobAccess::set_notice_wait(Duration /*wait*/) {}
 
 /// Rumours come and go, so that processes stop after different numbers of slices.
 bool state::JobAccess::is_any_host_leaving() const {

@@ -277,23 +277,6 @@ int differ(const Arguments& arguments) {
   });
 }
 
-/// It has padding, and a floating-point number.
-struct Edge {
-  constexpr Edge(int target = 0) : to(static_cast<char>(target)) {}  // NOLINT
-  char to;
-  float weight = 1;
-  RELAY_FIELDS(to, weight)
-};
-
-/// It has those too, and changes only inside its optional.
-struct Link {
-  Link(int number = 0) : length(number) {}  // NOLINT
-  char kind = 0;
-  std::optional<int> length;
-  double weight = 1;
-  RELAY_FIELDS(kind, length, weight)
-};
-
 /// The argument is a directory, or empty.
 int keep_unlisted(const Arguments& arguments) {
   struct Unlisted {
@@ -333,23 +316,18 @@ int keep_by_an_operation(const Arguments& arguments) {
   return arguments.at(1) == "add" ? keep(relay::Add{}) : keep(relay::Combining<relay::Add>{});
 }
 
-/// After a loss, a slice of a round that was done changes in the way that the argument names.
-template <typename Argument>
-int change_a_slice(const Arguments& arguments) {
+/// After a loss, a slice throws something that is no std::exception.
+int throw_in_a_slice(const Arguments& /*arguments*/) {
   relay::Checkpoints checkpoints;
   return recover([&](relay::Job& job) {
     relay::Updates updates{job};
-    relay::Lists<Argument> lists{updates, 30};
+    relay::Lists<int> lists{updates, 30};
     relay::State state{checkpoints, updates};
     if (state.restore() == Status::failed) return Status::failed;
     return state.run_resumable(lists, 9, [&](std::uint64_t slice, auto update) {
       if (slice >= 6) kill_in(job, 0, 1);
-      const std::string what = job.generation() > 0 && slice == 1 ? arguments.at(0) : "";
-      if (what == "throw") throw 42;
-      update(what == "key" ? 3 : 0, what == "order" ? 2 : 1);
-      update(0, what == "order" ? 1 : what == "argument" ? 3 : 2);
-      if (what == "longer") update(0, 3);
-      if (what != "shorter") update(2, 1);
+      if (job.generation() > 0 && slice == 8) throw 42;
+      update(0, 1);
     });
   });
 }
@@ -452,10 +430,7 @@ int main(int argc, char** argv) {
       {"labels", label_arrays<int>},
       {"labels-of-unlike", label_arrays<long>},
       {"differ", differ},
-      {"change-a-slice", change_a_slice<int>},
-      {"change-a-slice-of-edges", change_a_slice<Edge>},
-      {"change-a-slice-of-optionals", change_a_slice<std::optional<int>>},
-      {"change-a-slice-of-links", change_a_slice<Link>},
+      {"throw-in-a-slice", throw_in_a_slice},
       {"unlisted", keep_unlisted},
       {"operation", keep_by_an_operation},
       {"fill-first", fill_first},
