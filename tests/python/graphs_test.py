@@ -132,18 +132,18 @@ class Graphs(unittest.TestCase):
             self.assertEqual(sum((part[1] for part in parts), []), list(range(end)) * 6)
         self.assertEqual(run(build_a_graph, directory, 4, None, "float64").results[0], "misuse")
 
-    def test_a_resumable_phase_takes_minima_and_refuses_wide_keys(self):
+    def test_a_resumable_phase_takes_minima_and_wide_keys(self):
         def program():
             updates = relay.Updates(relay.Job.join())
             least = relay.HashMap(updates, np.float32, operation="min")
             wide = relay.HashMap(updates, key_bits=128)
             state = relay.State(relay.Checkpoints(), updates)
             state.restore()
-            raises(TypeError, "128-bit", state.run_resumable, wide, 3, print)
+            state.run_resumable(wide, 3, lambda number, add: add([[1, 2]], number))
             state.run_resumable(least, 3, lambda number, update: update([7], 0.5 - number))
-            return least.local_entries().values.tolist()
+            return [one.local_entries().values.tolist() for one in (least, wide)]
 
-        self.assertEqual(run_alone(program), [-1.5])
+        self.assertEqual(run_alone(program), [[-1.5], [3]])
 
     def test_a_gather_is_freed_once_every_process_has_dropped_it(self):
         def program():

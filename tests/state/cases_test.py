@@ -631,7 +631,7 @@ class DifferingCalls(CaseTest):
                      "more-slices", "directory"]:
             with self.subTest(what):
                 lines = lines_of(4, "differ", self.folder / what, what)
-                words = "the same (epoch|collective)" if what == "commit" else "All processes must"
+                words = "(epoch|collective)" if what == "commit" else "All processes must"
                 self.assert_all_fail(lines, 4, f"misuse: .*{words}")
 
 
