@@ -5,7 +5,8 @@ add_executable(relay-state-sim ${state_sim_sources} ${PROJECT_SOURCE_DIR}/tools/
 target_link_libraries(relay-state-sim PRIVATE chaos_checker relay_internals)
 target_link_options(relay-state-sim PRIVATE
                     LINKER:--wrap=write,--wrap=fsync,--wrap=rename,--wrap=mkdir,--wrap=opendir
-                    LINKER:--wrap=_ZNSt13random_device9_M_getvalEv)
+                    LINKER:--wrap=_ZNSt13random_device9_M_getvalEv
+                    LINKER:--wrap=_ZNSt6chrono3_V212steady_clock3nowEv)
 
 function(add_state_sim_test name)
   add_test(NAME sim.state.${name} COMMAND relay-state-sim ${ARGN})
@@ -33,12 +34,17 @@ add_state_sim_test(parity_and_leavers --parity --leavers --seed 1001 --runs 150)
 add_state_sim_test(parity_and_node-crash_at_every_step --parity --small --seed 1 --runs 1
                    --at-every-step node-crash)
 
-# Seed 38 has a loss in a resumable phase, and so a salvage.
+# Seed 38 has a loss in a resumable phase.
 set(refusals --small --refuse-each-allocation)
 add_state_sim_test(no_memory ${refusals} --seed 38)
 add_state_sim_test(no_memory_and_a_loss ${refusals} --seed 38 --outrun)
 add_state_sim_test(no_memory_with_directory ${refusals} --seed 2 --directory)
 add_state_sim_test(no_memory_with_directory_and_a_loss ${refusals} --seed 2 --directory --outrun)
+
+# These spoil only epochs that fail, and no commit may have anything of those.
+foreach(plant gap repeat)
+  add_state_sim_test(outlives_${plant} --seed 1 --runs 600 --plant ${plant})
+endforeach()
 
 # Each planted bug must be caught, and by the rule whose business it is.
 function(add_planted_state_bug plant finding)
@@ -46,12 +52,6 @@ function(add_planted_state_bug plant finding)
   set_tests_properties(sim.state.catches_${plant} PROPERTIES PASS_REGULAR_EXPRESSION "${finding}")
 endfunction()
 
-# These two show in one run of 55, so 150 seeds may have none. At least one in 150 must catch them.
-foreach(plant gap repeat)
-  add_state_sim_test(catches_${plant} --seed 1 --runs 600 --plant ${plant})
-  set_tests_properties(sim.state.catches_${plant} PROPERTIES PASS_REGULAR_EXPRESSION
-    "other updates than before the loss[^\n]*the faults do not explain.*600 runs, ([4-9]|[1-9][0-9]+) broke")
-endforeach()
 add_planted_state_bug(early-done "wrong contents")
 add_planted_state_bug(forgotten-copies "undid a commit")
 add_planted_state_bug(false-nodes "is gone[^\n]*the faults do not explain")

@@ -63,8 +63,7 @@ class ApplyingBatch final : public ThreadBatch {
 
   /// In a turn. A table that has users was ready when they began, and can't be read.
   bool may_apply_beside_others() {
-    if (!is_programs_turn() || container_.is_in_resumable_phase() ||
-        container_.local().walk_guard().is_walked()) {
+    if (!is_programs_turn() || container_.local().walk_guard().is_walked()) {
       return false;
     }
     return locks().users > 0 || Striping<Table>::is_ready(table());
