@@ -35,7 +35,6 @@ Porter::Porter(HopRoutes routes, LinkSet links, const FlushPolicy& policy)
       intake_(std::move(links.intake)),
       links_(std::move(links.links)),
       policy_(policy),
-      may_narrow_(links.may_narrow),
       windows_(links_.size()),
       origins_(links_.size()),
       outgoing_(links_.size()),
@@ -142,7 +141,7 @@ void Porter::note_opened(std::size_t link) {
 }
 
 void Porter::write_pair(detail::Turn turn, detail::WordPair item) {
-  if (may_narrow_ && is_packing_ && filled_bytes(turn.link) == 0) chooser_.note_sample(item.second);
+  if (is_packing_ && filled_bytes(turn.link) == 0) chooser_.note_sample(item.second);
   detail::WriteWindow& window = windows_[turn.link];
   if (detail::try_write(window, &item, sizeof item, turn.tag, cargo_.record_bytes)) return;
   write_escape(window, item, turn.tag, cargo_.record_bytes - detail::word_bytes);

@@ -186,7 +186,6 @@ class Porter {
   FlushPolicy policy_;
   Time now_{};
   Cargo cargo_{.record_bytes = 1};
-  bool may_narrow_;
   bool is_packing_ = true;
   FormChooser chooser_;
 

@@ -146,8 +146,7 @@ class Receiver {
       const Cargo cargo = is_tree ? Cargo{1, sizeof(WaveMessage), sizeof(WaveMessage)}
                                   : Cargo{1, item_bytes, item_bytes + routes.hops[hop].tag_bytes};
       const auto others = static_cast<int>(peers.size() - std::ranges::count(peers, self));
-      LinkSet set{.gateway = others > 0 ? make_gateway(others, is_tree) : nullptr,
-                  .may_narrow = true};
+      LinkSet set{.gateway = others > 0 ? make_gateway(others, is_tree) : nullptr};
       for (const Rank peer : peers) {
         set.links.push_back(peer == self ? test::make_loop({self, test::make_pool({self}, buffers)},
                                                            {.block_bytes = buffers.block_bytes})

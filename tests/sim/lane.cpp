@@ -81,7 +81,7 @@ LinkSet Lane::make_links(int hop, std::span<const Rank> peers) {
     return !post_.cohort.shape.share_node(peer, post_.rank);
   };
   if (has_lanes() && hop == 0) return make_lanes(peers);
-  LinkSet set{.intake = hop == 1 ? intake_ : nullptr, .may_narrow = true};
+  LinkSet set{.intake = hop == 1 ? intake_ : nullptr};
   if (const auto links = static_cast<int>(std::ranges::count_if(peers, is_remote)); links > 0) {
     set.gateway = std::make_unique<Gateway>(draw_gateway(hop, links), set.intake);
   }
@@ -130,7 +130,7 @@ LinkSet Lane::make_lanes(std::span<const Rank> peers) {
                                                         .patience = policy.longest_wait,
                                                         .promise_lasts = policy.promise_lasts()});
   const auto lane_writer = intake_->serve_outlets(outlets);
-  LinkSet set{.intake = intake_, .may_narrow = true};
+  LinkSet set{.intake = intake_};
   const Routes routes = draw_routes();
   for (const auto [gateway, exit] : routes.hops.front().by_lanes.lanes) {
     set.links.push_back(std::make_unique<LaneLink>(outlets[gateway], exit, lane_writer));

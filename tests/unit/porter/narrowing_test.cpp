@@ -132,7 +132,7 @@ class Route {
   LinkSet shared_links() const {
     const BufferSizes sizes{.ring_bytes = 2 * build_.block_bytes,
                             .block_bytes = build_.block_bytes};
-    LinkSet set{.pool = test::make_pool({0, 1}, sizes), .may_narrow = true};
+    LinkSet set{.pool = test::make_pool({0, 1}, sizes)};
     for (const Rank rank : {0, 1}) {
       set.links.push_back(test::make_loop(
           {rank, set.pool},
@@ -146,7 +146,7 @@ class Route {
         .sizes = {.links = 2, .block_bytes = build_.block_bytes, .pool = 6, .floating = 2},
         .may_pack = build_.sorts_and_packs,
         .always_sorts = build_.sorts_and_packs};
-    LinkSet set{.gateway = std::make_unique<Gateway>(settings), .may_narrow = true};
+    LinkSet set{.gateway = std::make_unique<Gateway>(settings)};
     for (const int link : {0, 1}) {
       auto stream = std::make_unique<Echo>();
       if (link == 0) first_stream_ = stream.get();
