@@ -29,3 +29,4 @@ The rule is still lax in one way: a node that any cut touches is no third, altho
 All named scenarios with cuts in jobs of ordinary size pass with it, five of them over UCX too, and so do the 24 random runs.
 Seed 5 failed with `--agents` and with `--state`, on three cores that a dozen other jobs shared. It has 55 processes and a pause limit of 1.5 s, and
 named processes that no fault had struck. With `--state` the message blamed the limit.
+Run once each on the same cores when they were idle, both passed, so starved processes are the likely cause.
