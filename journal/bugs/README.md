@@ -489,7 +489,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1701](1701-one-process-held-a-nodes-copies.md) | On unequal nodes, one process held most of its node's copies |
 | [1702](1702-a-slice-writes-through-a-reference.md) | A loss doubles what a slice writes through an older reference (open) |
 | [1721](1721-refused-memory-crashes-recovery.md) | A refusal of memory came out of `run_with_recovery` as an exception |
-| [1752](1752-a-port-that-takes-only-small-packets.md) | A process whose port takes only small packets can be named (open) |
+| [1752](1752-a-port-that-takes-only-small-packets.md) | A process whose port takes only small packets can be named |
 | [1771](1771-only-a-paused-host-reaches-it.md) | A host that only paused hosts reach is named (open) |
 | [1780](1780-short-timeout-as-thirds-wake.md) | With a short timeout, a phase fails when paused thirds wake (open) |
 | [1792](1792-the-chosen-end-holds-the-last-copy.md) | The chosen end of a dead path holds the last copy of a commit |

@@ -108,10 +108,14 @@ void Reception::admit(Time now) {
     auto channel = Channel::accept(poller_, std::move(*socket), secret_, answers_to_);
     if (rendezvous_secret_) channel->take_rendezvous_calls(*rendezvous_secret_);
     if (allows_padding_) channel->allow_padding();
-    const auto source = sources_.try_emplace(channel->socket().peer_source()).first;
-    strangers_.push_back({std::move(channel), now, source});
-    ++source->second;
+    add_stranger(std::move(channel), now);
   }
+}
+
+void Reception::add_stranger(std::unique_ptr<Channel> channel, Time now) {
+  const auto source = sources_.try_emplace(channel->socket().peer_source()).first;
+  strangers_.push_back({std::move(channel), now, source});
+  ++source->second;
 }
 
 bool Reception::make_way(Time now) {

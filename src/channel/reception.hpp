@@ -29,6 +29,10 @@ class Reception {
   /// Call after every wait on the poller. A genuine caller may be dropped before it is introduced,
   /// if it is slow or among many strangers, and should call again.
   std::vector<Caller> step(Time now);
+  /// For a caller that has more to say first. Its next message makes it a caller again.
+  void take_back(std::unique_ptr<Channel> channel, Time now) {
+    add_stranger(std::move(channel), now);
+  }
   /// When step() is due even if the poller stays quiet.
   Time deadline() const;
   /// From now on, a caller that there is no descriptor for just waits. Until then, step() throws
@@ -64,6 +68,7 @@ class Reception {
   bool hear(Stranger& stranger, std::vector<Caller>& callers, Time now);
   std::size_t room_for_strangers() const;
   void admit(Time now);
+  void add_stranger(std::unique_ptr<Channel> channel, Time now);
   /// Returns false if the next caller must wait until next_admission_.
   bool make_way(Time now);
   /// One that has not proved itself, if possible at or after `from`. The end if there is none.

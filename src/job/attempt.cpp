@@ -1,5 +1,6 @@
 #include "job/attempt.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace relay {
@@ -14,16 +15,21 @@ constexpr Duration time_to_reach_a_third = 2s;
 constexpr Duration time_to_bridge = DetourCall::longest_try + 3s;
 constexpr std::chrono::seconds late_handshakes_keepalive = 1s;
 constexpr int most_retries = 2;
+/// TCP tries four times in this.
+constexpr Duration time_for_a_test = 2s;
+/// More than a jumbo frame holds.
+constexpr std::size_t most_padding_bytes = 10 << 10;
 
 }  // namespace
 
 Attempt::Attempt(Switchboard& switchboard, const os::Address& address, std::uint64_t incarnation,
-                 const AgentAddress* third, Thirds::Ticket ticket, Time now)
+                 const AgentAddress* third, Thirds::Ticket ticket, bool tests_route, Time now)
     : switchboard_(switchboard),
       address_(address),
       incarnation_(incarnation),
       third_(third),
       ticket_(std::move(ticket)),
+      must_test_(tests_route),
       since_(now),
       next_examination_(address.is_local() ? never : now + switchboard.timeouts.timeout) {
   if (third != nullptr) {
@@ -70,6 +76,10 @@ void Attempt::follow_detour(Time now) {
 
 void Attempt::follow_channel(Time now) {
   if (std::optional<Message> answer = channel_->receive_as<Message>()) {
+    if (stage_ == Stage::testing) {
+      stage_ = std::holds_alternative<Echo>(*answer) ? Stage::open : Stage::cut_off;
+      return;
+    }
     const bool is_put_off = std::holds_alternative<Later>(*answer);
     stage_ = is_put_off ? Stage::put_off : Stage::answered;
     answer_ = std::move(*answer);
@@ -82,14 +92,24 @@ void Attempt::follow_channel(Time now) {
     stage_ = state == refused ? Stage::refused : Stage::unreachable;
   } else if (channel_->is_closed() || has_died(now)) {
     stage_ = channel_->was_put_off() ? Stage::put_off : Stage::cut_off;
+  } else if (stage_ == Stage::testing) {
+    if (now >= since_ + time_for_a_test) stage_ = Stage::cut_off;
   } else if (stage_ != Stage::introduced) {
     stage_ = state == open ? Stage::open : Stage::greeting;
+    if (state == open && std::exchange(must_test_, false)) begin_test(now);
   }
   if (has_ended()) return;
   switchboard_.wake_by(channel_->needs_retry() ? now + retry_after_shortage : next_examination_);
   const bool is_waiting = !address_.is_local() && !channel_->socket().is_acknowledged();
   is_stuck_ = is_waiting && channel_->socket().peer_signs().unanswered >= most_retries;
-  if (is_waiting) switchboard_.wake_by(now + look_interval);
+  if (is_waiting || stage_ == Stage::testing) switchboard_.wake_by(now + look_interval);
+}
+
+void Attempt::begin_test(Time now) {
+  const std::size_t bytes = std::min(channel_->socket().full_packet_bytes(), most_padding_bytes);
+  tell(*channel_, Echo{std::string(bytes, ' ')});
+  stage_ = Stage::testing;
+  since_ = now;
 }
 
 /// Only keepalive can tell a paused peer from one whose reset was lost, or from a dead route.
@@ -110,7 +130,9 @@ void Attempt::introduce(const Message& message, std::vector<int> descriptors, Ti
 }
 
 bool Attempt::is_held() const {
-  return stage_ != Stage::connecting && !has_ended() && !is_distrusted_ && !is_stuck_;
+  // A peer that is tested has just run. If it has stopped since, it holds the next attempt.
+  return stage_ != Stage::connecting && stage_ != Stage::testing && !has_ended() &&
+         !is_distrusted_ && !is_stuck_;
 }
 
 std::uint64_t Attempt::progress() const {

@@ -14,6 +14,7 @@ class Attempt {
   enum class Stage {
     connecting,  ///< To the peer, or through the third.
     greeting,    ///< The peer's kernel has taken it. A paused peer leaves it here.
+    testing,     ///< The peer has shaken hands, and has yet to send a full packet back.
     open,
     introduced,  ///< The first message has been sent.
     // The rest are final.
@@ -24,9 +25,10 @@ class Attempt {
     cut_off,  ///< Without a word from the peer.
   };
 
-  /// Directly if `third` is null. Throws os::Exhausted without descriptors.
+  /// Directly if `third` is null. Throws os::Exhausted without descriptors. With `tests_route`, a
+  /// route that loses only large packets fails the attempt, and not the link that it is for.
   Attempt(Switchboard& switchboard, const os::Address& address, std::uint64_t incarnation,
-          const AgentAddress* third, Thirds::Ticket ticket, Time now);
+          const AgentAddress* third, Thirds::Ticket ticket, bool tests_route, Time now);
   Attempt(const Attempt&) = delete;
   Attempt& operator=(const Attempt&) = delete;
   ~Attempt();
@@ -38,9 +40,7 @@ class Attempt {
   Stage stage() const { return stage_; }
   bool has_ended() const { return stage_ > Stage::introduced; }
   const AgentAddress* third() const { return third_; }
-  /// Once it is open.
-  std::size_t full_packet_bytes() const { return channel_->socket().full_packet_bytes(); }
-  /// When it began, or was introduced.
+  /// When it began, began its test, or was introduced.
   Time since() const { return since_; }
   /// Whether all is as it would be with a paused peer, so that another attempt would be no use.
   bool is_held() const;
@@ -56,6 +56,7 @@ class Attempt {
  private:
   void follow_detour(Time now);
   void follow_channel(Time now);
+  void begin_test(Time now);
   bool has_died(Time now);
   void greet(os::Socket socket);
 
@@ -69,6 +70,7 @@ class Attempt {
   std::unique_ptr<Channel> channel_;
   Message answer_;
   Stage stage_ = Stage::connecting;
+  bool must_test_;
   Time since_;
   Time next_examination_;
   bool is_distrusted_ = false;

@@ -11,6 +11,12 @@ constexpr Duration retry_after_shortage = 100ms;
 /// To a caller that waits for this process's roster it looks paused, so that must not last.
 constexpr int early_calls_per_timeout = 8;
 
+bool is_an_echo(const Caller& caller) {
+  if (caller.channel->callee().purpose != Purpose::link) return false;
+  const auto message = wire::decode<Message>(caller.introduction);
+  return message && std::holds_alternative<Echo>(*message);
+}
+
 }  // namespace
 
 ControlPlane::ControlPlane(Switchboard& switchboard, Parts parts, std::function<void()> on_cause)
@@ -246,7 +252,14 @@ void ControlPlane::answer_callers(Time now) {
   for (Reception& reception : receptions_) {
     try {
       answer_early_callers(now);
-      for (Caller& caller : reception.step(now)) answer(std::move(caller), now);
+      for (Caller& caller : reception.step(now)) {
+        if (!is_an_echo(caller)) {
+          answer(std::move(caller), now);
+          continue;
+        }
+        caller.channel->send(caller.introduction);
+        reception.take_back(std::move(caller.channel), now);
+      }
       switchboard_.wake_by(reception.deadline());
     } catch (const os::Exhausted& error) {
       // Whoever is left waiting may be a stranger, which is no reason to fail a running epoch. It
@@ -297,7 +310,6 @@ std::optional<Message> ControlPlane::reply_to(const Message& question) {
   const auto is_ours = [&](const auto* ask) {
     return ask != nullptr && generation_ && ask->roster_id == generation_->roster.id;
   };
-  if (std::holds_alternative<Echo>(question)) return question;
   if (const auto* const ask = std::get_if<AskWait>(&question))
     return is_ours(ask) ? deadlock_watch_->answer(*ask, Clock::now()) : WaitReport{};
   if (const auto* const ask = std::get_if<AskPresence>(&question); is_ours(ask))

@@ -23,6 +23,7 @@ constexpr int failures_of_a_bad_path = 2;
 constexpr int first_thirds = 8;
 constexpr Duration gap_between_first_thirds = 200ms;
 constexpr int later_thirds_per_timeout = 30;
+constexpr Duration overdue_test = 1s;
 
 }  // namespace
 
@@ -80,6 +81,7 @@ bool Dialer::judge(const Attempt& attempt, Time now) {
   }
   // Nothing is said before the peer has spoken, so the attempt that loses leaves no trace there.
   if (stage == Stage::connecting) return is_held_by(third != nullptr);
+  loses_full_packets_ |= stage == Stage::testing && now >= attempt.since() + overdue_test;
   if (!attempt.has_ended()) return false;
 
   if (stage == Stage::put_off || stage == Stage::cut_off) ending_ = stage;
@@ -138,7 +140,7 @@ void Dialer::dial_directly(Time now) {
   make_room_for_direct(now);
   try {
     Attempt& attempt = attempts_.emplace_back(switchboard_, request_.address, request_.incarnation,
-                                              nullptr, nullptr, now);
+                                              nullptr, nullptr, request_.tests_routes, now);
     // It may have connected or failed at once.
     attempt.step(now);
     if (judge(attempt, now)) attempts_.pop_back();
@@ -193,7 +195,7 @@ void Dialer::dial_by_third(Time now) {
   }
   try {
     attempts_.emplace_back(switchboard_, request_.address, request_.incarnation, third,
-                           std::move(ticket), now);
+                           std::move(ticket), request_.tests_routes, now);
   } catch (const os::Exhausted&) {
     // The direct attempts tell of a shortage that lasts.
   }
@@ -203,7 +205,8 @@ const AgentAddress* Dialer::choose_third() {
   Thirds& thirds = switchboard_.thirds;
   const auto is_in_use = [&](const AgentAddress* third) {
     return std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
-      return attempt.third() == third && attempt.stage() == Stage::connecting;
+      return attempt.third() == third &&
+             (attempt.stage() == Stage::connecting || attempt.stage() == Stage::testing);
     });
   };
   for (const AgentAddress* const third : owed_thirds_) {

@@ -34,6 +34,8 @@ class Dialer {
     bool is_urgent = false;
     /// A lack of descriptors fails the job.
     bool is_essential = false;
+    /// See Attempt.
+    bool tests_routes = false;
     /// Whether the peer can make up for having acted on a message that is then sent again.
     bool may_repeat = true;
   };
@@ -61,6 +63,8 @@ class Dialer {
   void distrust();
   /// Whether a message is on its way, on which the peer may have acted.
   bool has_spoken() const;
+  /// Whether some attempt's test has gone unanswered for long.
+  bool loses_full_packets() const { return loses_full_packets_; }
   /// Whether the last direct attempt was refused, and none has been held since.
   bool is_refused() const { return is_refused_; }
   /// The same, and no third may still find a way.
@@ -92,6 +96,7 @@ class Dialer {
   /// Oldest first.
   std::list<Attempt> attempts_;
   std::optional<Attempt::Stage> ending_;
+  bool loses_full_packets_ = false;
 
   Time next_direct_;
   Duration back_off_{};

@@ -115,8 +115,8 @@ void LinkCall::report(Time now) {
 }
 
 bool LinkCall::is_overdue() const {
-  return unheld_ >= time_to_answer && !is_reported_ && !has_met_a_full_queue_ &&
-         !dialer_.awaits_a_paused_third();
+  return (unheld_ >= time_to_answer || dialer_.loses_full_packets()) && !is_reported_ &&
+         !has_met_a_full_queue_ && !dialer_.awaits_a_paused_third();
 }
 
 }  // namespace relay

@@ -36,7 +36,7 @@ class LinkCall {
   bool is_overdue() const;
   /// Whether it may yet show that the peer is dead.
   bool is_refused() const { return dialer_.is_refused(); }
-  bool has_tried_thirds() const { return dialer_.has_tried_thirds(); }
+  bool loses_full_packets() const { return dialer_.loses_full_packets(); }
   bool has_spoken() const { return dialer_.has_spoken(); }
 
  private:

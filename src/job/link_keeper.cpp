@@ -17,13 +17,6 @@ constexpr Duration wait_before_going_back = 1s;
 constexpr int most_doublings = 6;
 constexpr Duration time_to_follow = 5s;
 constexpr Duration time_to_answer = 2s;
-/// More than a jumbo frame holds.
-constexpr std::size_t most_padding_bytes = 10 << 10;
-
-std::string padding_for(const Attempt& attempt) {
-  std::string padding(std::min(attempt.full_packet_bytes(), most_padding_bytes), ' ');
-  return padding;
-}
 
 }  // namespace
 
@@ -52,7 +45,9 @@ void LinkKeeper::step(Time now) {
     may_give_up_at_ = now + context_.switchboard.timeouts.timeout;
   if (box_->take_giving_up() && now >= may_give_up_at_ && !std::exchange(is_given_up_, true))
     context_.for_agent.emplace_back(DeadLink{peer_});
-  if (!call_ && !change_ && !box_->is_asked() && route_.third == nullptr && !is_left_behind(now)) {
+  if (!call_) plea_.reset();
+  if (!call_ && !change_ && !box_->is_asked() && route_.third == nullptr && !is_left_behind(now) &&
+      now >= calls_back_until_) {
     call_at_ = never;
     return;
   }
@@ -108,7 +103,21 @@ void LinkKeeper::continue_call(Time now) {
     call_->restart_clock(now);
     context_.switchboard.wake_by(now + look_interval);
   }
-  if (std::optional<Dialer::Answer> answer = call_->step(now)) take_answer(std::move(*answer), now);
+  if (std::optional<Dialer::Answer> answer = call_->step(now))
+    return take_answer(std::move(*answer), now);
+  if (call_->loses_full_packets()) ask_for_a_call(now);
+}
+
+void LinkKeeper::ask_for_a_call(Time now) {
+  if (!plea_ && now >= next_plea_) {
+    next_plea_ = now + time_to_answer;
+    Hello hello = hello_;
+    hello.count = highest_count_ + 1;
+    hello.asks_for_a_call = true;
+    plea_.emplace(context_.switchboard, context_.generation, peer_, hello, now);
+  }
+  if (plea_) plea_->step(now);
+  if (plea_ && plea_->is_over()) plea_.reset();
 }
 
 bool LinkKeeper::is_left_behind(Time now) const {
@@ -118,19 +127,20 @@ bool LinkKeeper::is_left_behind(Time now) const {
 
 void LinkKeeper::continue_changing_route(Time now) {
   // The peer has just run for the handshake, so a paused one gets only one more call.
-  if (change_ && now - time_to_answer >= spoke_at_) {
-    change_.reset();
-    has_echo_returned_ = false;
-  }
+  if (change_ && now - time_to_answer >= spoke_at_) change_.reset();
   const int doublings = std::min(short_lives_, most_doublings);
   const bool goes_back =
       route_.third != nullptr && now >= stood_at_ + wait_before_going_back * (1 << doublings);
-  if (!goes_back && !is_left_behind(now) && !(change_ && change_->has_spoken()))
+  const bool calls_back = now < calls_back_until_;
+  if (!goes_back && !calls_back && !is_left_behind(now) && !(change_ && change_->has_spoken()))
     return change_.reset();
   if (!change_) {
     using enum Dialer::Routes;
     spoke_at_ = never;
-    change_.emplace(context_.switchboard, request(goes_back ? direct_only : detour_first), now);
+    const Dialer::Routes routes = calls_back  ? direct_first
+                                  : goes_back ? direct_only
+                                              : detour_first;
+    change_.emplace(context_.switchboard, request(routes), now);
   }
   context_.switchboard.wake_by(now + look_interval);
   const bool had_spoken = change_->has_spoken();
@@ -140,17 +150,10 @@ void LinkKeeper::continue_changing_route(Time now) {
 }
 
 Message LinkKeeper::message_for(const Attempt& attempt) {
-  // A detour that works is given up only for a path that has carried full packets.
-  if (change_ && route_.is_detour && !has_echo_returned_) {
-    offered_ = {};
-    return Echo{padding_for(attempt)};
-  }
   offered_ = {++highest_count_, context_.generation.self};
   Hello hello = hello_;
   hello.count = offered_.count;
   hello.is_detour = attempt.third() != nullptr;
-  if (!hello.is_detour && !(call_ && call_->has_tried_thirds()))
-    hello.padding = padding_for(attempt);
   return hello;
 }
 
@@ -159,6 +162,7 @@ Dialer::Request LinkKeeper::request(Dialer::Routes routes) {
   request.message = [this](const Attempt& attempt) { return message_for(attempt); };
   request.routes = routes;
   request.failed_third = route_.third;
+  request.tests_routes = true;
   return request;
 }
 
@@ -170,7 +174,6 @@ void LinkKeeper::take_answer(Dialer::Answer answer, Time now) {
   call_.reset();
   change_.reset();
   context_.switchboard.wake_by(now);
-  has_echo_returned_ = std::holds_alternative<Echo>(answer.message);
   const bool is_peer_away = std::holds_alternative<AcceptedWhileAway>(answer.message);
   if (is_peer_away || std::holds_alternative<Accepted>(answer.message)) {
     return adopt(offered_, std::move(answer.channel), {answer.third != nullptr, answer.third},
@@ -188,9 +191,10 @@ void LinkKeeper::take_answer(Dialer::Answer answer, Time now) {
 
 void LinkKeeper::welcome(const Hello& hello, std::unique_ptr<Channel> channel, Time now) {
   const Number number{hello.count, peer_};
+  if (hello.asks_for_a_call) calls_back_until_ = now + time_to_follow;
   highest_count_ = std::max(highest_count_, hello.count);
   const bool is_offering = (call_ && call_->has_spoken()) || (change_ && change_->has_spoken());
-  if (number <= number_ || (is_offering && number < offered_)) {
+  if (hello.asks_for_a_call || number <= number_ || (is_offering && number < offered_)) {
     tell(*channel, Later{});
     return context_.switchboard.hang_up(std::move(channel), now);
   }
@@ -208,7 +212,8 @@ void LinkKeeper::adopt(Number number, std::unique_ptr<Channel> channel, Route ro
   number_ = number;
   route_ = route;
   stood_at_ = now;
-  is_life_judged_ = has_echo_returned_ = false;
+  is_life_judged_ = false;
+  calls_back_until_ = {};
   call_at_ = never;
   has_had_trouble_ = true;
   channel->leave_poller();

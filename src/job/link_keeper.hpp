@@ -1,6 +1,6 @@
 // Keeps one link to another node supplied with connections, after its first. It calls when the link
 // asks, when the third of its detour is paused, when another link to that host has needed a detour,
-// and to get off a detour.
+// to get off a detour, and when the peer asks for a call.
 //
 // Either end may call. A link's connections are numbered, and an end adopts only a higher one than
 // it has, or than it is itself offering. So two calls that cross settle on the same connection.
@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "job/link_call.hpp"
+#include "job/question.hpp"
 #include "job/redial_box.hpp"
 #include "link/doorbell.hpp"
 #include "link/link.hpp"
@@ -69,6 +70,7 @@ class LinkKeeper {
   bool is_needed() const;
   void begin_call(Time now);
   void continue_call(Time now);
+  void ask_for_a_call(Time now);
   /// Whether a link to the same host has found the path dead since this connection stood.
   bool is_left_behind(Time now) const;
   void continue_changing_route(Time now);
@@ -98,11 +100,15 @@ class LinkKeeper {
   Time call_at_ = never;
   /// It has at most one of the two.
   std::optional<LinkCall> call_;
-  /// To or from a detour. The link may still work, so this reports nobody.
+  /// To or from a detour, or for the peer. The link may still work, so this reports nobody.
   std::optional<Dialer> change_;
   /// When that last sent its message.
   Time spoke_at_ = never;
-  bool has_echo_returned_ = false;
+  /// Beside `call_`, since the fault may lie only with the peer's port.
+  std::optional<Question> plea_;
+  Time next_plea_{};
+  /// The peer has made one.
+  Time calls_back_until_{};
   bool has_had_trouble_ = false;
   bool has_peer_let_go_ = false;
   Time may_give_up_at_{};

@@ -29,12 +29,12 @@ struct Hello {
   /// Zero for the link's first connection. See link_keeper.hpp.
   std::uint64_t count = 0;
   bool is_detour = false;
-  /// Fills a packet, so that a path which loses only large ones fails the call and not the link.
-  std::string padding{};
+  /// This is no connection for the link. The dialler's own calls lose full packets.
+  bool asks_for_a_call = false;
 
   static auto fields(auto& self) {
     return std::tie(self.from, self.to, self.roster_id, self.conveyor, self.hop, self.plan,
-                    self.count, self.is_detour, self.padding);
+                    self.count, self.is_detour, self.asks_for_a_call);
   }
 };
 
@@ -52,7 +52,8 @@ struct LetGo {
   static auto fields(auto& self) { return std::tie(self.done); }
 };
 
-/// It is sent back, which shows that full packets get through both ways.
+/// It is sent back, which shows that full packets get through both ways. The call then goes on as
+/// if it had just opened.
 struct Echo {
   std::string padding;
 

@@ -178,6 +178,15 @@ class DeadPath(Hosts):
         time.sleep(PAST_THE_TIMEOUT_S)
         self.assert_finishes()
 
+    def test_nor_do_most_of_one_hosts_paths_if_they_are_such(self):
+        self.boot(7)
+        self.start_load()
+        for other in range(1, 6):
+            self.cut(0, other, "meta length gt 1000")
+        self.wait_for_detours(6, [(0, other) for other in range(1, 6)])
+        time.sleep(PAST_THE_TIMEOUT_S)
+        self.assert_finishes()
+
     def test_such_a_one_waits_for_its_only_third_to_wake(self):
         self.boot(3)
         self.start_load()

@@ -115,6 +115,9 @@ class BadPort(Hosts):
     def test_that_sends_only_small_packets(self):
         self.assert_only_delays(f"tcp sport {FIRST_PORT + 2} meta length gt 1200")
 
+    def test_that_takes_only_small_packets(self):
+        self.assert_only_delays(f"tcp dport {FIRST_PORT + 2} meta length gt 1200")
+
     def test_that_passes_only_the_handshake(self):
         self.assert_only_delays(f"tcp sport {FIRST_PORT + 2} meta length gt 100")
 

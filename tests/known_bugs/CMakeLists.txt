@@ -46,8 +46,6 @@ set_tests_properties(known_bugs.65-many_agents_told_late
 
 add_known_bug(233 falling_mtu_passes_the_bound env RELAY_BIN=${bin}
               ${CMAKE_CURRENT_SOURCE_DIR}/hosts/falling_mtu_passes_the_bound.sh)
-add_known_bug(1752 port_takes_only_small_packets env RELAY_BIN=${bin}
-              ${CMAKE_CURRENT_SOURCE_DIR}/hosts/port_takes_only_small_packets.sh)
 
 if(TARGET relay_python)
   find_package(Python REQUIRED COMPONENTS Interpreter)

@@ -499,6 +499,28 @@ TEST_F(LinkKeeperTest, APeerThatGetsOnlyHandshakesByEveryRouteIsReported) {
   EXPECT_EQ(child.taken, 0);
 }
 
+TEST_F(LinkKeeperTest, ADetourThatLosesFullPacketsGivesNoConnection) {
+  make_link();
+  parent.cut_off();
+  child.cut_off();
+  Process::drop_packets_over(1000, parent.back_number);
+  Process::drop_packets_over(1000, child.back_number);
+  child.link->redialer->ask();
+  EXPECT_TRUE(comes_true([&] { return !child.dead_links.empty(); }));
+  EXPECT_EQ(child.taken, 0);
+}
+
+TEST_F(LinkKeeperTest, APeerWhosePortLosesFullPacketsIsAskedToCall) {
+  make_link();
+  Process::drop_packets_over(1000, parent.front_number);
+  Process::drop_packets_over(1000, parent.back_number);
+  child.link->redialer->ask();
+  ASSERT_TRUE(comes_true([&] { return are_joined(); }));
+  EXPECT_EQ(child.connection->socket.own_address().port(),
+            child.plane->generation()->own_entry().port);
+  EXPECT_TRUE(child.dead_links.empty());
+}
+
 // Or a wait behind it could pass for a circle of handlers. See presence_check.hpp.
 TEST_F(LinkKeeperTest, ALinkIsNotFreeWhileItLacksAConnectionOrItsThirdIsPaused) {
   const auto free_at = [&] { return child.plane->link_broker().were_links_free_at(Clock::now()); };
