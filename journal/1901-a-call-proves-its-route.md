@@ -30,6 +30,23 @@ Eight hosts of two processes as network namespaces, on two cores of a busy machi
 | The same both ways, at a timeout of 4 s | That host was named in 3 runs of 3 | 4.0 to 4.4 s, and nobody was named in 3. One run stalled again, for 3.7 s |
 | All seven, at a timeout of 4 s | It was named after 15 s in 2 runs, and nobody within 20 s in 1 | After 8.1 to 8.4 s in 15 runs. In one of them a healthy end was named |
 
+## On a slow network
+
+At a round trip of 0.4 s, a dead path that a third could bridge stalled the job until it healed, with no failure. A third counted as paused if its answer took a second, and that answer takes three round trips.
+Every other wait in a call was a constant too, and the new test's 2 s would have kept any link from dialling again at a round trip of 2.5 s.
+
+Each wait now allows for the round trips that it takes. It goes by the slowest that the kernel has measured on any new connection of this generation, up to the promised quarter of the timeout.
+A figure for each peer would be tighter, but a dead path gives none, and a detour's first leg says nothing of its second.
+
+| Round trip | A calm epoch | The epoch in which one path of four hosts dies, before | After |
+|---|---|---|---|
+| 0.2 s | 0.6 s | 6.7 s | 6.7 s |
+| 0.4 s | 1.2 s | Over 40 s | 9.7 s |
+| 1 s, also at a timeout of 4 s | 3.0 s | Over 40 s | 21 s |
+| 2 s | 6.1 s | Not run | 38 s |
+
+The simulator could not have found it, since it has a stand-in for the processes' calls. `cluster.healing.SlowNetwork` has the real ones.
+
 ## What stays
 
 - **The wrong end.** By reading, if only one link still has items when all of a host's paths go bad, only that one is reported. Nothing then says which end is at fault.

@@ -25,7 +25,7 @@ DetourPipe::DetourPipe(os::Poller& poller, std::unique_ptr<Channel> caller,
       target_address_(target),
       caller_(std::move(caller)),
       to_target_{.socket = os::Socket::open(target)},
-      next_look_(now + DetourCall::longest_try),
+      next_look_(now + DetourCall::longest_try + caller_->socket().peer_signs().round_trip),
       next_step_(now) {
   caller_->move_to(poller);
   to_caller_.buffer.resize(buffer_bytes);

@@ -46,7 +46,7 @@ class DetourCall {
     failed,    ///< The third is out of reach or gone, or the connection broke.
   };
 
-  /// A third that runs answers within this time, and a round trip.
+  /// A third that runs answers within this time, and two round trips.
   static constexpr Duration longest_try = 2s;
 
   /// `third` is the plain port of the agent `third_id`. Throws os::Exhausted without descriptors.

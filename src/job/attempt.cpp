@@ -66,7 +66,9 @@ void Attempt::follow_detour(Time now) {
     ticket_.reset();
     return greet(std::move(*std::exchange(detour_, nullptr)).take());
   }
-  const Duration limit = state == connecting ? time_to_reach_a_third : time_to_bridge;
+  if (state != connecting) switchboard_.note_round_trip(detour_->socket());
+  const Duration limit = state == connecting ? time_to_reach_a_third + switchboard_.round_trip()
+                                             : time_to_bridge + 5 * switchboard_.round_trip();
   if (state == refused) {
     stage_ = Stage::refused;
   } else if (state == declined || state == failed || now >= since_ + limit) {
@@ -93,8 +95,9 @@ void Attempt::follow_channel(Time now) {
   } else if (channel_->is_closed() || has_died(now)) {
     stage_ = channel_->was_put_off() ? Stage::put_off : Stage::cut_off;
   } else if (stage_ == Stage::testing) {
-    if (now >= since_ + time_for_a_test) stage_ = Stage::cut_off;
+    if (test_delay(now) >= time_for_a_test) stage_ = Stage::cut_off;
   } else if (stage_ != Stage::introduced) {
+    if (stage_ == Stage::connecting) switchboard_.note_round_trip(channel_->socket());
     stage_ = state == open ? Stage::open : Stage::greeting;
     if (state == open && std::exchange(must_test_, false)) begin_test(now);
   }
@@ -110,6 +113,11 @@ void Attempt::begin_test(Time now) {
   tell(*channel_, Echo{std::string(bytes, ' ')});
   stage_ = Stage::testing;
   since_ = now;
+}
+
+Duration Attempt::test_delay(Time now) const {
+  // A detour has two legs.
+  return stage_ == Stage::testing ? now - since_ - 2 * switchboard_.round_trip() : 0s;
 }
 
 /// Only keepalive can tell a paused peer from one whose reset was lost, or from a dead route.

@@ -39,9 +39,13 @@ class Attempt {
 
   Stage stage() const { return stage_; }
   bool has_ended() const { return stage_ > Stage::introduced; }
+  /// Of a detour: whether it will get further or end by itself.
+  bool has_time_limit() const { return stage_ == Stage::connecting || stage_ == Stage::testing; }
   const AgentAddress* third() const { return third_; }
   /// When it began, began its test, or was introduced.
   Time since() const { return since_; }
+  /// How much longer its test has taken than it should.
+  Duration test_delay(Time now) const;
   /// Whether all is as it would be with a paused peer, so that another attempt would be no use.
   bool is_held() const;
   /// The peer has run and has not taken this further. It may still come through.

@@ -48,7 +48,7 @@ void ControlPlane::step(Time now) {
       deadlock_watch_->step(now);
       presence_check_->step(now);
       wait_tracer_->step(now);
-      switchboard_.wake_by(switchboard_.thirds.step(now));
+      switchboard_.wake_by(switchboard_.thirds.step(now, switchboard_.round_trip()));
       if (auto gauges = link_broker_->take_gauges(); !gauges.empty())
         parts_.observer.watch_connections(std::move(gauges));
       report_trouble();
@@ -134,6 +134,7 @@ void ControlPlane::enter(SharedRoster roster) {
   deadlock_watch_.reset();
   refusal_watch_.reset();
   link_broker_.reset();
+  switchboard_.forget_round_trips();
   is_regrouping_ = false;
   conduct().has_starved = false;
   generation_ =
@@ -348,6 +349,7 @@ void ControlPlane::answer(Caller caller, Time now) {
   }
   const Rank rank = generation_->roster.rank_of(hello->from);
   if (rank == Roster::newcomer || rank == generation_->self) return;
+  switchboard_.note_round_trip(caller.channel->socket());
   link_broker_->welcome(rank, *hello, std::move(caller.channel), now);
   switchboard_.wake_by(now);
 }

@@ -81,7 +81,7 @@ bool Dialer::judge(const Attempt& attempt, Time now) {
   }
   // Nothing is said before the peer has spoken, so the attempt that loses leaves no trace there.
   if (stage == Stage::connecting) return is_held_by(third != nullptr);
-  loses_full_packets_ |= stage == Stage::testing && now >= attempt.since() + overdue_test;
+  loses_full_packets_ |= attempt.test_delay(now) >= overdue_test;
   if (!attempt.has_ended()) return false;
 
   if (stage == Stage::put_off || stage == Stage::cut_off) ending_ = stage;
@@ -179,7 +179,7 @@ void Dialer::dial_by_third(Time now) {
   next_detour_ = now + gap_between_first_thirds;
   if (attempts_by(/*is_detour=*/true) >= first_thirds) {
     const auto stale = std::ranges::find_if(attempts_, [](const Attempt& attempt) {
-      return attempt.third() != nullptr && attempt.stage() != Stage::connecting;
+      return attempt.third() != nullptr && !attempt.has_time_limit();
     });
     if (stale == attempts_.end()) return;
     note_failure(*stale);
@@ -205,8 +205,7 @@ const AgentAddress* Dialer::choose_third() {
   Thirds& thirds = switchboard_.thirds;
   const auto is_in_use = [&](const AgentAddress* third) {
     return std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
-      return attempt.third() == third &&
-             (attempt.stage() == Stage::connecting || attempt.stage() == Stage::testing);
+      return attempt.third() == third && attempt.has_time_limit();
     });
   };
   for (const AgentAddress* const third : owed_thirds_) {

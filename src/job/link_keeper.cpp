@@ -15,7 +15,9 @@ constexpr int short_lives_of_a_bad_path = 2;
 /// It doubles with each short life, since a path may take calls and yet carry no items.
 constexpr Duration wait_before_going_back = 1s;
 constexpr int most_doublings = 6;
-constexpr Duration time_to_follow = 5s;
+constexpr Duration shortest_time_to_follow = 5s;
+/// Five to be bridged, and two each for the challenge, the verdict, the test and the Hello.
+constexpr int round_trips_of_a_detour = 13;
 constexpr Duration time_to_answer = 2s;
 
 }  // namespace
@@ -120,14 +122,19 @@ void LinkKeeper::ask_for_a_call(Time now) {
   if (plea_ && plea_->is_over()) plea_.reset();
 }
 
+Duration LinkKeeper::time_to_follow() const {
+  return shortest_time_to_follow + round_trips_of_a_detour * context_.switchboard.round_trip();
+}
+
 bool LinkKeeper::is_left_behind(Time now) const {
   const std::optional<Time> since = context_.switchboard.thirds.detoured_since(peer_);
-  return since && !route_.is_detour && stood_at_ < *since && now < *since + time_to_follow;
+  return since && !route_.is_detour && stood_at_ < *since && now < *since + time_to_follow();
 }
 
 void LinkKeeper::continue_changing_route(Time now) {
   // The peer has just run for the handshake, so a paused one gets only one more call.
-  if (change_ && now - time_to_answer >= spoke_at_) change_.reset();
+  if (change_ && now - time_to_answer - 2 * context_.switchboard.round_trip() >= spoke_at_)
+    change_.reset();
   const int doublings = std::min(short_lives_, most_doublings);
   const bool goes_back =
       route_.third != nullptr && now >= stood_at_ + wait_before_going_back * (1 << doublings);
@@ -191,7 +198,7 @@ void LinkKeeper::take_answer(Dialer::Answer answer, Time now) {
 
 void LinkKeeper::welcome(const Hello& hello, std::unique_ptr<Channel> channel, Time now) {
   const Number number{hello.count, peer_};
-  if (hello.asks_for_a_call) calls_back_until_ = now + time_to_follow;
+  if (hello.asks_for_a_call) calls_back_until_ = now + time_to_follow();
   highest_count_ = std::max(highest_count_, hello.count);
   const bool is_offering = (call_ && call_->has_spoken()) || (change_ && change_->has_spoken());
   if (hello.asks_for_a_call || number <= number_ || (is_offering && number < offered_)) {

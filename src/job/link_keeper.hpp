@@ -71,6 +71,7 @@ class LinkKeeper {
   void begin_call(Time now);
   void continue_call(Time now);
   void ask_for_a_call(Time now);
+  Duration time_to_follow() const;
   /// Whether a link to the same host has found the path dead since this connection stood.
   bool is_left_behind(Time now) const;
   void continue_changing_route(Time now);

@@ -21,6 +21,13 @@ void Switchboard::wait() {
   poller.wait_until(std::exchange(deadline_, never));
 }
 
+void Switchboard::note_round_trip(const os::Socket& socket) {
+  if (socket.is_local()) return;
+  // No more is promised, and one bad sample must not hold up every later call for long.
+  const Duration longest = timeouts.timeout / 4;
+  round_trip_ = std::max(round_trip_, std::min(socket.peer_signs().round_trip, longest));
+}
+
 void Switchboard::hang_up(std::unique_ptr<Channel> channel, Time now) {
   if (!channel || channel->state() != Channel::State::open) return;
   closing_.push_back({std::move(channel), now, now});

@@ -29,6 +29,12 @@ class Switchboard {
   bool is_hanging_up() const { return !closing_.empty(); }
   void continue_hanging_up(Time now);
 
+  /// Call with each new connection to another host.
+  void note_round_trip(const os::Socket& socket);
+  void forget_round_trips() { round_trip_ = {}; }
+  /// The slowest since then. Every wait in a call allows for the round trips that it takes.
+  Duration round_trip() const { return round_trip_; }
+
   /// For whoever runs out of descriptors or memory, and tries again later.
   void note_shortage(const os::Exhausted& error) {
     shortage = error.what();
@@ -51,6 +57,7 @@ class Switchboard {
   };
 
   Time deadline_{};
+  Duration round_trip_{};
   std::list<Closing> closing_;
 };
 

@@ -118,27 +118,28 @@ Time Thirds::ran_at(const AgentAddress& third) const {
   return check != checks_.end() ? check->second.ran_at : Time{};
 }
 
-Time Thirds::step(Time now) {
+Time Thirds::step(Time now, Duration round_trip) {
   Time next_step = never;
   for (auto& [third, check] : checks_) {
     if (!check.call) continue;
-    if (follow(check, now)) check = {.since = now, .ran_at = check.ran_at};
+    if (follow(check, now, round_trip)) check = {.since = now, .ran_at = check.ran_at};
     next_step = now + look_interval;
   }
   return next_step;
 }
 
-bool Thirds::follow(Check& check, Time now) {
+bool Thirds::follow(Check& check, Time now, Duration round_trip) {
   using enum DetourCall::State;
   const DetourCall::State state = check.call->step();
-  if (state == connecting) return now >= check.since + time_to_connect;
+  if (state == connecting) return now >= check.since + time_to_connect + round_trip;
   if (state == declined) check.ran_at = check.since;
   if (state != ringing && state != asking) return true;
   if (!std::exchange(check.is_taken, true)) check.since = now;
-  if (now < check.since + shortest_pause) return false;
+  // One each for its challenge, its verdict and its answer.
+  if (now < check.since + shortest_pause + 3 * round_trip) return false;
   // A host that has fallen out of reach since is no longer one to wait for.
   if (!std::exchange(check.is_paused, true)) check.call->socket().keep_alive(keepalive);
-  return check.call->socket().peer_signs().is_deaf(shortest_pause);
+  return check.call->socket().peer_signs().is_deaf(shortest_pause + round_trip);
 }
 
 }  // namespace relay

@@ -49,7 +49,7 @@ class Thirds {
   /// A time after which it is known to have run.
   Time ran_at(const AgentAddress& third) const;
   /// Returns when the next step is due.
-  Time step(Time now);
+  Time step(Time now, Duration round_trip);
 
  private:
   struct Check {
@@ -62,7 +62,7 @@ class Thirds {
   };
 
   /// Returns whether it has ended.
-  static bool follow(Check& check, Time now);
+  static bool follow(Check& check, Time now, Duration round_trip);
   bool is_third_for(Rank peer, const AgentAddress& agent) const;
 
   os::Poller& poller_;

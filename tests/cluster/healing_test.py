@@ -15,6 +15,7 @@ import unittest
 import hot_target
 import programs
 from jam_test import enter_own_network, paused, shell
+from slow_switch import SlowSwitch
 
 TIMEOUT_S = 4
 PAST_THE_TIMEOUT_S = TIMEOUT_S + 3
@@ -27,7 +28,7 @@ def address_of(host):
 class Hosts(unittest.TestCase):
     """Host N is named hN, and has rank N."""
 
-    def boot(self, hosts):
+    def boot(self, hosts, slow_switch=None):
         shell("ip link add switch type bridge && ip link set switch up")
         self.addCleanup(shell, "ip link del switch")
         self.holders = []
@@ -39,8 +40,12 @@ class Hosts(unittest.TestCase):
                 "the host has a network")
             self.holders.append(holder.pid)
             port = f"port{holder.pid}"
-            shell(f"ip link add {port} type veth peer eth0 netns {holder.pid} && "
-                  f"ip link set {port} master switch up")
+            if slow_switch:
+                slow_switch.add_port("eth0", address_of(host))
+                shell(f"ip link set eth0 netns {holder.pid}")
+            else:
+                shell(f"ip link add {port} type veth peer eth0 netns {holder.pid} && "
+                      f"ip link set {port} master switch up")
             self.on(host, f"ip link set lo up && ip address add {address_of(host)}/24 dev eth0 && "
                           "ip link set eth0 up && nft add table ip faults && nft add chain ip "
                           'faults arrivals "{ type filter hook input priority 0; }"')
@@ -194,6 +199,19 @@ class DeadPath(Hosts):
             self.cut(0, 1, "meta length gt 1000")
             time.sleep(3 * TIMEOUT_S + 2)
         self.wait_for_detours(2, [(0, 1)])
+        self.assert_finishes()
+
+
+class SlowNetwork(Hosts):
+    def test_a_dead_path_is_bridged(self):
+        if not os.access("/dev/net/tun", os.W_OK):
+            programs.skip_case(self, "this needs /dev/net/tun")
+        switch = SlowSwitch(round_trip_s=0.4)
+        self.boot(3, switch)
+        self.addCleanup(switch.close)
+        switch.start()
+        self.start_load()
+        self.cut(0, 1)
         self.assert_finishes()
 
 
