@@ -77,16 +77,8 @@ void Attempt::follow_detour(Time now) {
 }
 
 void Attempt::follow_channel(Time now) {
-  if (std::optional<Message> answer = channel_->receive_as<Message>()) {
-    if (stage_ == Stage::testing) {
-      stage_ = std::holds_alternative<Echo>(*answer) ? Stage::open : Stage::cut_off;
-      return;
-    }
-    const bool is_put_off = std::holds_alternative<Later>(*answer);
-    stage_ = is_put_off ? Stage::put_off : Stage::answered;
-    answer_ = std::move(*answer);
-    return;
-  }
+  if (std::optional<Message> answer = channel_->receive_as<Message>())
+    return hear(std::move(*answer));
   using enum Channel::State;
   const Channel::State state = channel_->state();
   if (state == connecting) return;
@@ -97,9 +89,7 @@ void Attempt::follow_channel(Time now) {
   } else if (stage_ == Stage::testing) {
     if (test_delay(now) >= time_for_a_test) stage_ = Stage::cut_off;
   } else if (stage_ != Stage::introduced) {
-    if (stage_ == Stage::connecting) switchboard_.note_round_trip(channel_->socket());
-    stage_ = state == open ? Stage::open : Stage::greeting;
-    if (state == open && std::exchange(must_test_, false)) begin_test(now);
+    follow_handshake(now);
   }
   if (has_ended()) return;
   switchboard_.wake_by(channel_->needs_retry() ? now + retry_after_shortage : next_examination_);
@@ -108,7 +98,19 @@ void Attempt::follow_channel(Time now) {
   if (is_waiting || stage_ == Stage::testing) switchboard_.wake_by(now + look_interval);
 }
 
-void Attempt::begin_test(Time now) {
+void Attempt::hear(Message answer) {
+  if (stage_ == Stage::testing) {
+    stage_ = std::holds_alternative<Echo>(answer) ? Stage::open : Stage::cut_off;
+    return;
+  }
+  stage_ = std::holds_alternative<Later>(answer) ? Stage::put_off : Stage::answered;
+  answer_ = std::move(answer);
+}
+
+void Attempt::follow_handshake(Time now) {
+  if (stage_ == Stage::connecting) switchboard_.note_round_trip(channel_->socket());
+  stage_ = channel_->state() == Channel::State::open ? Stage::open : Stage::greeting;
+  if (stage_ != Stage::open || !std::exchange(must_test_, false)) return;
   const std::size_t bytes = std::min(channel_->socket().full_packet_bytes(), most_padding_bytes);
   tell(*channel_, Echo{std::string(bytes, ' ')});
   stage_ = Stage::testing;

@@ -60,7 +60,9 @@ class Attempt {
  private:
   void follow_detour(Time now);
   void follow_channel(Time now);
-  void begin_test(Time now);
+  void hear(Message answer);
+  /// It goes on to the test, if there is one.
+  void follow_handshake(Time now);
   bool has_died(Time now);
   void greet(os::Socket socket);
 
