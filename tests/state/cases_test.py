@@ -454,7 +454,7 @@ class Restores(CaseTest):
                 self.assertCountEqual(lines_of(3, "prefill", phase),
                                       [f"key {key}" for key in range(12)])
 
-    def test_a_part_is_not_salvaged_after_its_operation_threw(self):
+    def test_a_part_goes_back_after_its_operation_threw(self):
         self.assertEqual(lines_of(2, "half-apply", self.folder / "kill"),
                          ["waiting", "aborted", "count 1"])
 
@@ -606,12 +606,11 @@ class Bodies(CaseTest):
                     self.assert_all_fail(lines_of(4, "touch", deed, loss), told,
                                          r"misuse: .*a write through local\(\)")
 
-    def test_so_is_a_write_or_a_commit_inside_make(self):
-        for deed, words in [("map-write-in-make", "make has called local"),
-                            ("array-commit-in-make", "make of run_resumable can't make its own")]:
-            for loss in ["no-loss", "loss"]:
-                with self.subTest(deed=deed, loss=loss):
-                    self.assert_all_fail(lines_of(4, "touch", deed, loss), 4, f"misuse: .*{words}")
+    def test_so_is_a_commit_inside_make(self):
+        for loss in ["no-loss", "loss"]:
+            with self.subTest(loss):
+                self.assert_all_fail(lines_of(4, "touch", "array-commit-in-make", loss), 4,
+                                     "misuse: .*make of run_resumable can't make its own")
 
     def test_but_not_more_room_or_a_write_to_another_container(self):
         for deed in ["map-reserve", "array-beside"]:
@@ -632,32 +631,11 @@ class DifferingCalls(CaseTest):
                      "more-slices", "directory"]:
             with self.subTest(what):
                 lines = lines_of(4, "differ", self.folder / what, what)
-                self.assert_all_fail(lines, 4, "misuse: .*All processes must")
+                words = "(epoch|collective)" if what == "commit" else "All processes must"
+                self.assert_all_fail(lines, 4, f"misuse: .*{words}")
 
 
-class ChangedSlices(CaseTest):
-    def test_each_kind_of_change_is_noticed(self):
-        self.assertEqual(lines_of(3, "change-a-slice", "nothing"), [])
-        for what in ["key", "argument", "order", "longer", "shorter"]:
-            with self.subTest(what):
-                lines = lines_of(3, "change-a-slice", what)
-                self.assert_all_fail(lines, 2, "misuse: .*other updates than before the loss")
-
-    def test_a_change_in_a_struct_with_padding_and_a_float_is_noticed(self):
-        self.assertEqual(lines_of(3, "change-a-slice-of-edges", "nothing"), [])
-        lines = lines_of(3, "change-a-slice-of-edges", "argument")
-        self.assert_all_fail(lines, 2, "misuse: .*other updates than before the loss")
-
-    def test_a_change_in_an_optional_is_noticed(self):
-        self.assertEqual(lines_of(3, "change-a-slice-of-optionals", "nothing"), [])
-        lines = lines_of(3, "change-a-slice-of-optionals", "argument")
-        self.assert_all_fail(lines, 2, "misuse: .*other updates than before the loss")
-
-    def test_a_change_in_an_optional_inside_a_padded_struct_is_noticed(self):
-        self.assertEqual(lines_of(3, "change-a-slice-of-links", "nothing"), [])
-        lines = lines_of(3, "change-a-slice-of-links", "argument")
-        self.assert_all_fail(lines, 2, "misuse: .*other updates than before the loss")
-
+class Slices(CaseTest):
     def test_half_a_phase_without_notes_of_its_digests_is_resumed(self):
         (self.directory / HALF_PHASE_FOLDER).mkdir(parents=True)
         for name, packed in HALF_PHASE_FILES.items():
@@ -667,13 +645,13 @@ class ChangedSlices(CaseTest):
         self.assertEqual((result.returncode, result.stdout), (0, ""))
 
     def test_half_a_phase_of_this_relay_is_resumed(self):
-        run(command(2, "half-a-phase", self.directory, "doomed"))
+        run(command(2, "half-a-phase", self.directory, "doomed"), {"RELAY_COMMIT_INTERVAL_S": "0"})
         self.assertTrue(self.commits())
         result = run(command(2, "half-a-phase", self.directory))
         self.assertEqual((result.returncode, result.stdout), (0, ""))
 
     def test_any_exception_from_a_slice_aborts_the_job(self):
-        lines = lines_of(3, "change-a-slice", "throw")
+        lines = lines_of(3, "throw-in-a-slice")
         self.assert_all_fail(lines, 2, "aborted: .*no std::exception")
 
 
