@@ -11,6 +11,12 @@ constexpr Duration retry_after_shortage = 100ms;
 /// To a caller that waits for this process's roster it looks paused, so that must not last.
 constexpr int early_calls_per_timeout = 8;
 
+bool is_an_echo(const Caller& caller) {
+  if (caller.channel->callee().purpose != Purpose::link) return false;
+  const auto message = wire::decode<Message>(caller.introduction);
+  return message && std::holds_alternative<Echo>(*message);
+}
+
 }  // namespace
 
 ControlPlane::ControlPlane(Switchboard& switchboard, Parts parts, std::function<void()> on_cause)
@@ -42,7 +48,7 @@ void ControlPlane::step(Time now) {
       deadlock_watch_->step(now);
       presence_check_->step(now);
       wait_tracer_->step(now);
-      switchboard_.wake_by(switchboard_.thirds.step(now));
+      switchboard_.wake_by(switchboard_.thirds.step(now, switchboard_.round_trip()));
       if (auto gauges = link_broker_->take_gauges(); !gauges.empty())
         parts_.observer.watch_connections(std::move(gauges));
       report_trouble();
@@ -128,6 +134,7 @@ void ControlPlane::enter(SharedRoster roster) {
   deadlock_watch_.reset();
   refusal_watch_.reset();
   link_broker_.reset();
+  switchboard_.forget_round_trips();
   is_regrouping_ = false;
   conduct().has_starved = false;
   generation_ =
@@ -246,7 +253,14 @@ void ControlPlane::answer_callers(Time now) {
   for (Reception& reception : receptions_) {
     try {
       answer_early_callers(now);
-      for (Caller& caller : reception.step(now)) answer(std::move(caller), now);
+      for (Caller& caller : reception.step(now)) {
+        if (!is_an_echo(caller)) {
+          answer(std::move(caller), now);
+          continue;
+        }
+        caller.channel->send(caller.introduction);
+        reception.take_back(std::move(caller.channel), now);
+      }
       switchboard_.wake_by(reception.deadline());
     } catch (const os::Exhausted& error) {
       // Whoever is left waiting may be a stranger, which is no reason to fail a running epoch. It
@@ -297,7 +311,6 @@ std::optional<Message> ControlPlane::reply_to(const Message& question) {
   const auto is_ours = [&](const auto* ask) {
     return ask != nullptr && generation_ && ask->roster_id == generation_->roster.id;
   };
-  if (std::holds_alternative<Echo>(question)) return question;
   if (const auto* const ask = std::get_if<AskWait>(&question))
     return is_ours(ask) ? deadlock_watch_->answer(*ask, Clock::now()) : WaitReport{};
   if (const auto* const ask = std::get_if<AskPresence>(&question); is_ours(ask))
@@ -336,6 +349,7 @@ void ControlPlane::answer(Caller caller, Time now) {
   }
   const Rank rank = generation_->roster.rank_of(hello->from);
   if (rank == Roster::newcomer || rank == generation_->self) return;
+  switchboard_.note_round_trip(caller.channel->socket());
   link_broker_->welcome(rank, *hello, std::move(caller.channel), now);
   switchboard_.wake_by(now);
 }
