@@ -2,29 +2,27 @@
 // journal/1870-a-long-phase-commits-its-slices.md.
 #pragma once
 
-#include <optional>
+#include <cstdint>
 
 #include "os/clock.hpp"
 
 namespace relay::state {
 
-/// How often losses have cut this process's resumable phases short.
+/// How often losses have cut a process's resumable phases short.
 class LossRate {
  public:
   void add_work(Duration time) { since_last_ += time; }
   void note_loss();
-  /// The work that can be expected between two. One loss says nothing about the next, so it is
-  /// Duration::max() until there have been two.
-  Duration time_between() const;
+  /// Takes that one's experience, if it has more. A newcomer has none.
+  void learn_from(const LossRate& other);
+  /// How long to work between two commits that cost so much.
+  Duration work_between_commits(Duration cost) const;
 
  private:
   Duration since_last_{};
-  std::optional<Duration> between_last_two_;
-  bool has_had_loss_ = false;
+  Duration before_last_{};
+  std::uint64_t losses_ = 0;
 };
-
-/// How long to work between two commits that cost so much.
-Duration work_between_commits(Duration cost, Duration time_between_losses);
 
 /// What the next commit of slices will cost. A trial with a small part of the state says what the
 /// network and the packing take, and the last commit what the rest does, such as a disk.

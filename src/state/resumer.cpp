@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <optional>
 #include <thread>
 #include <tuple>
 #include <utility>
@@ -9,6 +10,7 @@
 #include "os/log.hpp"
 #include "os/text.hpp"
 #include "state/owners.hpp"
+#include "state/straggler_watch.hpp"
 
 namespace relay::state {
 
@@ -31,32 +33,36 @@ struct Keeper::Resumer::Report {
   Duration making{};
   Duration finishing{};
   Duration likely_cost{};
-  Duration between_losses{};
+  LossRate losses{};
   bool has_changed_earlier = false;
   bool has_changed_scratch = false;
   bool has_seen_notice = false;
+  bool is_far_behind = false;
 
   static auto fields(auto& self) {
     return std::tie(self.container, self.slices, self.made, self.making, self.finishing,
-                    self.likely_cost, self.between_losses, self.has_changed_earlier,
-                    self.has_changed_scratch, self.has_seen_notice);
+                    self.likely_cost, self.losses, self.has_changed_earlier,
+                    self.has_changed_scratch, self.has_seen_notice, self.is_far_behind);
   }
 };
 
 /// What all are told.
 struct Keeper::Resumer::Standing {
   std::vector<SliceRange> finished;
+  /// Ascending.
+  std::vector<Rank> stragglers;
   /// Since the last stop, and what this one has cost in waiting. Both are means.
   Duration work{};
   Duration waiting{};
+  Duration longest_making{};
   Duration likely_cost = Duration::max();
-  Duration between_losses = Duration::max();
+  LossRate losses{};
   bool may_commit = false;
   bool has_notice = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.finished, self.work, self.waiting, self.likely_cost, self.between_losses,
-                    self.may_commit, self.has_notice);
+    return std::tie(self.finished, self.stragglers, self.work, self.waiting, self.longest_making,
+                    self.likely_cost, self.losses, self.may_commit, self.has_notice);
   }
 };
 
@@ -69,7 +75,7 @@ Keeper::Resumer::Resumer(Job& job, Store& store, Exchange& exchange, Contents& c
       contents_(contents),
       committer_(committer),
       feed_(feed),
-      place_(std::ranges::find(contents.makers(), job.rank()) - contents.makers().begin()) {}
+      makers_(contents.makers().begin(), contents.makers().end()) {}
 
 Keeper::Resumer::~Resumer() {
   job_access_.set_notice_wait({});
@@ -102,6 +108,11 @@ void Keeper::Resumer::run_slices(Duration likely_cost_of_a_commit) {
     job_access_.set_notice_wait(heeds_notice_ ? notice_wait : Duration{});
     standing = compare_notes(make_slices(may_commit_ ? interval : Duration::max()));
     if (!may_commit_ || half_done_.slices_left() == 0) continue;
+    uncommitted_work_ += standing.work;
+    if (standing.longest_making < interval && !(heeds_notice_ && standing.has_notice)) {
+      interval -= standing.longest_making;
+      continue;
+    }
     job_.show_life_during([&] {
       interval = commit_if_due(standing);
       if (heeds_notice_ && standing.has_notice) await_hand_over();
@@ -154,17 +165,30 @@ std::uint64_t Keeper::Resumer::digest_of_scratch() const {
   return digest;
 }
 
+std::uint64_t Keeper::Resumer::place() const {
+  return std::ranges::find(makers_, job_.rank()) - makers_.begin();
+}
+
 Keeper::Resumer::Report Keeper::Resumer::make_slices(Duration interval) {
   Report report;
   const Time began = Clock::now();
   const std::uint64_t left = half_done_.slices_left();
-  for (std::uint64_t index = place_; index < left && !job_.failure(); index += job_.size()) {
-    feed_.make_slice(half_done_.slice_left_at(index), {});
-    ++report.made;
+  const std::uint64_t places = job_.size();
+  const std::uint64_t first = place();
+  const std::uint64_t share = left / places + (first < left % places ? 1 : 0);
+  std::optional<StragglerWatch> watch;
+  if (left > places && places > 1) watch.emplace(exchange_, contents_.updates().each_turn_);
+  while (report.made < share && !job_.failure()) {
+    feed_.make_slice(half_done_.slice_left_at(first + report.made * places), {});
     report.making = Clock::now() - began;
-    if (report.making >= interval || (heeds_notice_ && job_access_.is_any_host_leaving())) break;
+    if (++report.made == share) break;
+    report.is_far_behind = watch && watch->should_give_up(report.made, share);
+    if (report.is_far_behind || report.making >= interval) break;
+    if (heeds_notice_ && job_access_.is_any_host_leaving()) break;
   }
+  if (watch && report.made == share) watch->note_share_made();
   if (contents_.updates().finish() == Status::failed) throw EpochFailed{};
+  if (watch) watch->finish();
   report.finishing = Clock::now() - began - report.making;
   if (may_commit_) {
     job_.show_life_during(
@@ -178,7 +202,7 @@ Keeper::Resumer::Standing Keeper::Resumer::compare_notes(Report own) {
   store_.losses.add_work(now - std::exchange(counted_until_, now));
   own.container = half_done_.container;
   own.slices = half_done_.slices;
-  own.between_losses = store_.losses.time_between();
+  own.losses = store_.losses;
   own.has_seen_notice = job_access_.is_any_host_leaving();
   std::vector<Report> by_rank;
   for (const Bytes& bytes : exchange_.gather(encode(own))) by_rank.push_back(decode<Report>(bytes));
@@ -188,6 +212,10 @@ Keeper::Resumer::Standing Keeper::Resumer::compare_notes(Report own) {
   latency_ = Clock::now() - sent_at;
   half_done_.finished = standing.finished;
   may_commit_ = standing.may_commit;
+  store_.losses.learn_from(standing.losses);
+  // So they get none of the last few.
+  std::ranges::stable_partition(
+      makers_, [&](Rank rank) { return !std::ranges::binary_search(standing.stragglers, rank); });
   return standing;
 }
 
@@ -195,7 +223,7 @@ Keeper::Resumer::Standing Keeper::Resumer::sum_up(const std::vector<Report>& by_
   Standing all;
   Report sum;
   std::vector<std::uint64_t> made_by_place;
-  for (const Rank rank : contents_.makers()) {
+  for (const Rank rank : makers_) {
     const Report& report = by_rank[rank];
     if (report.container != half_done_.container || report.slices != half_done_.slices) {
       throw MisuseError(concat("run_resumable: rank ", rank,
@@ -210,9 +238,12 @@ Keeper::Resumer::Standing Keeper::Resumer::sum_up(const std::vector<Report>& by_
     sum.has_changed_scratch |= report.has_changed_scratch;
     // The last to come to that commit has waited for nobody.
     all.likely_cost = std::min(all.likely_cost, report.likely_cost);
-    all.between_losses = std::min(all.between_losses, report.between_losses);
+    all.losses.learn_from(report.losses);
+    all.longest_making = std::max(all.longest_making, report.making);
+    if (report.is_far_behind) all.stragglers.push_back(rank);
     all.has_notice |= report.has_seen_notice;
   }
+  std::ranges::sort(all.stragglers);
   HalfDone now = half_done_;
   now.add_finished(made_by_place);
   all.finished = std::move(now.finished);
@@ -221,6 +252,11 @@ Keeper::Resumer::Standing Keeper::Resumer::sum_up(const std::vector<Report>& by_
   const Duration slice = sum.making / std::max<Duration::rep>(Duration::rep(sum.made), 1);
   all.waiting = std::min(sum.finishing / job_.size(), slice);
   all.may_commit = may_commit_ && !sum.has_changed_earlier && !sum.has_changed_scratch;
+  if (!all.stragglers.empty()) {
+    os::log(os::LogLevel::info,
+            concat("run_resumable deals the slices again, since ", all.stragglers.size(),
+                   " process(es) are far behind, such as on ", job_.host_of(all.stragglers[0])));
+  }
   if (may_commit_ && !all.may_commit) {
     os::log(os::LogLevel::info,
             concat("run_resumable commits only at the end of this phase, since ",
@@ -232,11 +268,10 @@ Keeper::Resumer::Standing Keeper::Resumer::sum_up(const std::vector<Report>& by_
 
 Duration Keeper::Resumer::interval_for(Duration cost, const Standing& standing) const {
   if (store_.options.commit_interval) return *store_.options.commit_interval;
-  return work_between_commits(cost, standing.between_losses);
+  return standing.losses.work_between_commits(cost);
 }
 
 Duration Keeper::Resumer::commit_if_due(const Standing& standing) {
-  uncommitted_work_ += standing.work;
   if (!store_.options.commit_interval) try_cost_of_a_commit();
   const Duration cost = cost_.expected();
   // A little early, or a trial that is slower than the last would cost another stop.
@@ -274,7 +309,7 @@ void Keeper::Resumer::try_cost_of_a_commit() {
   const int copies = copies_in(store_.options);
   exchange_.begin(Exchange::large_cell_bytes, [](Rank, std::uint64_t, const Bytes&) {});
   for (const detail::KeptPart* const part : contents_.parts()) {
-    const Bytes sample = part->save(place_ % CommitCost::parts, CommitCost::parts,
+    const Bytes sample = part->save(job_.rank() % CommitCost::parts, CommitCost::parts,
                                     [](std::size_t /*bytes*/) { return Bytes{}; });
     std::vector<Message> messages;
     for (std::int64_t copy = 1; copy <= std::min(copies, job_.size() - 1); ++copy) {
@@ -308,7 +343,7 @@ void Keeper::Resumer::make_what_attempts_lack() {
     std::uint64_t digest = 0;
     std::uint64_t comparable_bits = 0;
   } own{0, receipts.comparable_bits(attempts.size())};
-  for (std::uint64_t slice = place_; slice < feed_.slices; slice += job_.size()) {
+  for (std::uint64_t slice = place(); slice < feed_.slices; slice += job_.size()) {
     SkipCounts counts = receipts.skips_for(slice, attempts);
     for (std::size_t attempt = 0; attempt < skips.size(); ++attempt)
       skips[attempt].left_by_owner = counts[attempt].data();

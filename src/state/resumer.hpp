@@ -1,9 +1,10 @@
 // One attempt at the slices of a resumable phase.
 //
 // Each process makes its own slices one after the other and waits for nobody, until an agreed time
-// has passed or a host has notice. Then all stop: they finish the epoch, so that the containers
-// have all of each slice that was begun, and tell rank 0 how far they have got. Rank 0 says whether
-// that is worth a commit, and when to stop next. The slices that are left are dealt out anew.
+// has passed, a host has notice, or it is far behind. Then all stop: they finish the epoch, so that
+// the containers have all of each slice that was begun, and tell rank 0 how far they have got. Rank
+// 0 says whether that is worth a commit, and when to stop next. The slices that are left are dealt
+// out anew.
 #pragma once
 
 #include <cstdint>
@@ -39,6 +40,7 @@ class Keeper::Resumer {
   /// Whether a kept container has changed in this process. Throws MisuseError if it must not have.
   bool find_earlier_changes();
   std::uint64_t digest_of_scratch() const;
+  std::uint64_t place() const;
   Report make_slices(Duration interval);
   Standing compare_notes(Report own);
   Standing sum_up(const std::vector<Report>& by_rank);
@@ -56,8 +58,8 @@ class Keeper::Resumer {
   Contents& contents_;
   Committer& committer_;
   const detail::Feed& feed_;
-  /// In the order in which slices are dealt out.
-  const std::uint64_t place_;
+  /// The ranks in the order in which slices are dealt out.
+  std::vector<Rank> makers_;
   /// What the containers had at the last stop.
   HalfDone half_done_;
   bool may_commit_ = true;

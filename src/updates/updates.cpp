@@ -205,6 +205,7 @@ bool Updates::take_turn(Turn turn) {
     return false;
   }
   try {
+    if (each_turn_ && handling_ == nullptr) each_turn_();
     return serve_chutes(turn);
   } catch (...) {
     // A conveyor that was left in the middle of a step may have lost items.

@@ -154,6 +154,8 @@ class Updates {
   detail::SharedPartitionMap partition_map_ = detail::fresh_map(job_.size());
   /// A State has restored, and relies on the map.
   bool are_owners_settled_ = false;
+  /// Set by a State that has an epoch of its own open beside the phase.
+  std::function<void()> each_turn_;
   detail::ThreadGuard& thread_guard_;
   detail::WorkFlag work_flag_;
   /// In the order in which they were made.

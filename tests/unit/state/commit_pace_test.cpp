@@ -9,11 +9,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(CommitPace, OneLossDoesNotMakeCommitsMoreFrequent) {
+TEST(CommitPace, OneLossMakesOnlyCheapCommitsFrequent) {
   LossRate losses;
   losses.add_work(6s);
+  EXPECT_EQ(losses.work_between_commits(300ms), 4800ms);
   losses.note_loss();
-  EXPECT_EQ(work_between_commits(2s, losses.time_between()), 32s);
+  EXPECT_LT(losses.work_between_commits(300ms), 2s);
+  EXPECT_EQ(losses.work_between_commits(5s), 20s);
 }
 
 TEST(CommitPace, ACommitFitsBetweenLossesThatKeepComing) {
@@ -23,9 +25,9 @@ TEST(CommitPace, ACommitFitsBetweenLossesThatKeepComing) {
     losses.note_loss();
   }
   for (const Duration cost : {1ms, 200ms, 3000ms})
-    EXPECT_LT(work_between_commits(cost, losses.time_between()) + cost, 6s);
+    EXPECT_LT(losses.work_between_commits(cost) + cost, 6s);
   losses.add_work(1h);
-  EXPECT_EQ(work_between_commits(2s, losses.time_between()), 32s);
+  EXPECT_EQ(losses.work_between_commits(2s), 32s);
 }
 
 TEST(CommitPace, TheCostFollowsAGrowingStateAndKeepsWhatNoTrialSees) {
