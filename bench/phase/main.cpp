@@ -26,7 +26,7 @@ struct RelaySettings : Settings {
   std::string keep = "none";
   std::string directory;
   std::optional<std::uint64_t> kill_in_phase;
-  std::uint64_t slices_per_process = 4;
+  std::uint64_t slices_per_process = 16;
 };
 
 /// What outlives a regroup.

@@ -13,8 +13,8 @@ namespace bench {
 namespace {
 
 constexpr std::uint64_t entries_per_process = 65536;
-/// Each costs a wait for the slowest. With fewer, those left over after a loss would take long.
-constexpr std::uint64_t slices_per_process = 4;
+/// With fewer, a stop would wait long for those that have begun.
+constexpr std::uint64_t slices_per_process = 16;
 
 /// The low bits of an entry count the updates that were added to it.
 constexpr std::uint64_t count_mask = (1 << 24) - 1;

@@ -295,6 +295,8 @@ add_scenarios(light SHAPES 3:3:1 SCENARIOS
   Resuming.AndAWriteToOneWhoseValuesCannotBeSaved
   Resuming.WithoutANamedContainerAnyEarlierChangeIsRefused
   Resuming.SoIsOneThatWouldUndoFinishedSlices)
+add_scenarios(light SHAPES 6:3:3 SCENARIOS
+  Stragglers.OthersMakeTheSlicesOfASlowProcess Stragglers.AlsoIfThatIsRank0)
 add_scenarios(light SHAPES 1:1:1 5:2:2 SCENARIOS
   DisjointSets.MergeFromPhaseToPhaseAndFromHandlers DisjointSets.ShowOnlyWhatAFinishHasFound
   DisjointSets.LongWalksAmongOtherJoinsAgreeWithASerialAnswer)

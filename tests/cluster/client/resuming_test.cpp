@@ -6,6 +6,7 @@
 #include <functional>
 #include <optional>
 #include <set>
+#include <thread>
 
 #include "updates_fixture.hpp"
 
@@ -195,6 +196,34 @@ TEST_F(Resuming, SoIsOneThatWouldUndoFinishedSlices) {
     return resume(state, counts, [&](Word slice) { seen.add(slice, 1); });
   });
   EXPECT_EQ(job.size(), ranks - 1);
+}
+
+class Stragglers : public UpdatesScenario {
+ protected:
+  /// Each slice of that rank takes a second, and a thread makes the updates.
+  void expect_to_be_relieved(relay::Rank slow) {
+    constexpr Word share = 30;
+    relay::Checkpoints checkpoints{{.commit_interval = std::chrono::hours{1}}};
+    relay::Array<Word> times_made{updates, share * ranks};
+    relay::State state{checkpoints, updates};
+    Word made = 0;
+    const auto make = [&](Word /*round*/, Word slice) {
+      if (job.rank() == slow) std::this_thread::sleep_for(std::chrono::seconds{1});
+      std::thread{[&] { relay::ThreadHandle{times_made}.add(slice, 1); }}.join();
+      ++made;
+    };
+    ASSERT_EQ(state.run_resumable(1, share * ranks, make), Status::done);
+    EXPECT_THAT(times_made.local().values(), Each(1));
+    EXPECT_EQ(made < share, job.rank() == slow) << made;
+  }
+};
+
+TEST_F(Stragglers, OthersMakeTheSlicesOfASlowProcess) {
+  expect_to_be_relieved(2);
+}
+
+TEST_F(Stragglers, AlsoIfThatIsRank0) {
+  expect_to_be_relieved(0);
 }
 
 }  // namespace
