@@ -35,14 +35,14 @@ struct Keeper::Resumer::Report {
   Duration likely_cost{};
   LossRate losses{};
   bool has_changed_earlier = false;
-  bool has_changed_scratch = false;
+  bool has_changed_unkept = false;
   bool has_seen_notice = false;
   bool is_far_behind = false;
 
   static auto fields(auto& self) {
     return std::tie(self.container, self.slices, self.made, self.making, self.finishing,
                     self.likely_cost, self.losses, self.has_changed_earlier,
-                    self.has_changed_scratch, self.has_seen_notice, self.is_far_behind);
+                    self.has_changed_unkept, self.has_seen_notice, self.is_far_behind);
   }
 };
 
@@ -95,7 +95,7 @@ void Keeper::Resumer::run_slices(Duration likely_cost_of_a_commit) {
   Report first{.likely_cost = likely_cost_of_a_commit};
   job_.show_life_during([&] {
     first.has_changed_earlier = find_earlier_changes();
-    scratch_at_start_ = digest_of_scratch();
+    unkept_at_start_ = digest_of_unkept();
   });
   Standing standing = compare_notes(first);
   if (!half_done_.attempts.empty()) return make_what_attempts_lack();
@@ -155,9 +155,12 @@ bool Keeper::Resumer::find_earlier_changes() {
   return has_any;
 }
 
-/// No commit has those, so slices that change one must all be made again after a loss.
-std::uint64_t Keeper::Resumer::digest_of_scratch() const {
-  std::uint64_t digest = 0;
+/// A commit of slices has neither the scratch containers nor what the phase does to the values. So
+/// a slice that changes one must be made again after a loss.
+std::uint64_t Keeper::Resumer::digest_of_unkept() const {
+  Bytes values;
+  contents_.values().save(values);
+  std::uint64_t digest = checksum_of(values);
   for (const auto& [number, part] : contents_.updates().kept_parts(/*is_scratch=*/true)) {
     detail::digest_word(digest, part->updates_sent());
     detail::digest_word(digest, part->digest());
@@ -192,7 +195,7 @@ Keeper::Resumer::Report Keeper::Resumer::make_slices(Duration interval) {
   report.finishing = Clock::now() - began - report.making;
   if (may_commit_) {
     job_.show_life_during(
-        [&] { report.has_changed_scratch = digest_of_scratch() != scratch_at_start_; });
+        [&] { report.has_changed_unkept = digest_of_unkept() != unkept_at_start_; });
   }
   return report;
 }
@@ -235,7 +238,7 @@ Keeper::Resumer::Standing Keeper::Resumer::sum_up(const std::vector<Report>& by_
     sum.making += report.making;
     sum.finishing += report.finishing;
     sum.has_changed_earlier |= report.has_changed_earlier;
-    sum.has_changed_scratch |= report.has_changed_scratch;
+    sum.has_changed_unkept |= report.has_changed_unkept;
     // The last to come to that commit has waited for nobody.
     all.likely_cost = std::min(all.likely_cost, report.likely_cost);
     all.losses.learn_from(report.losses);
@@ -251,7 +254,7 @@ Keeper::Resumer::Standing Keeper::Resumer::sum_up(const std::vector<Report>& by_
   // What is more than a slice is uneven work, for which the phase's end would have waited.
   const Duration slice = sum.making / std::max<Duration::rep>(Duration::rep(sum.made), 1);
   all.waiting = std::min(sum.finishing / job_.size(), slice);
-  all.may_commit = may_commit_ && !sum.has_changed_earlier && !sum.has_changed_scratch;
+  all.may_commit = may_commit_ && !sum.has_changed_earlier && !sum.has_changed_unkept;
   if (!all.stragglers.empty()) {
     os::log(os::LogLevel::info,
             concat("run_resumable deals the slices again, since ", all.stragglers.size(),
@@ -261,7 +264,7 @@ Keeper::Resumer::Standing Keeper::Resumer::sum_up(const std::vector<Report>& by_
     os::log(os::LogLevel::info,
             concat("run_resumable commits only at the end of this phase, since ",
                    sum.has_changed_earlier ? "a container has changed since the last commit"
-                                           : "its slices change a scratch container"));
+                                           : "its slices change a value or a scratch container"));
   }
   return all;
 }

@@ -39,7 +39,7 @@ class Keeper::Resumer {
   void take_up_phase();
   /// Whether a kept container has changed in this process. Throws MisuseError if it must not have.
   bool find_earlier_changes();
-  std::uint64_t digest_of_scratch() const;
+  std::uint64_t digest_of_unkept() const;
   std::uint64_t place() const;
   Report make_slices(Duration interval);
   Standing compare_notes(Report own);
@@ -64,7 +64,7 @@ class Keeper::Resumer {
   HalfDone half_done_;
   bool may_commit_ = true;
   bool heeds_notice_ = false;
-  std::uint64_t scratch_at_start_ = 0;
+  std::uint64_t unkept_at_start_ = 0;
   Time counted_until_ = Clock::now();
   // Rank 0 goes by its own values of these.
   Duration uncommitted_work_{};

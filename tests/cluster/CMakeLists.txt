@@ -292,7 +292,8 @@ add_scenarios(light SHAPES 3:3:1 SCENARIOS
   Resuming.ACommitOfSlicesLeavesThePhaseAndTheValues
   Resuming.AnEarlierChangeToAnotherContainerCostsTheProgress
   Resuming.SoDoesAnUpdateOfAScratchContainer
-  Resuming.AndAWriteToOneWhoseValuesCannotBeSaved
+  Resuming.OrAChangeToAValue
+  Resuming.OrAWriteToScratchValuesThatCannotBeSaved
   Resuming.WithoutANamedContainerAnyEarlierChangeIsRefused
   Resuming.SoIsOneThatWouldUndoFinishedSlices)
 add_scenarios(light SHAPES 6:3:3 SCENARIOS

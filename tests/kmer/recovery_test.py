@@ -146,8 +146,9 @@ class Resuming(KmerTest):
         """Checks every count, and returns how many items the last attempt went on from."""
         drills = [word for kill in kills for word in ("--kill", kill)]
         files = files or [self.write("reads.fa", self.text)]
-        result = self.succeed([*launcher(processes, 2), *launcher_flags, KMER, "count", "-k", self.K,
-                               *files, "--dump", "dump", *flags, *drills])
+        result = self.succeed(["env", "RELAY_COMMIT_INTERVAL_S=0", *launcher(processes, 2),
+                               *launcher_flags, KMER, "count", "-k", self.K, *files, "--dump",
+                               "dump", *flags, *drills])
         self.assertIn(f"after {len(kills)} regroup", result.stderr)
         self.assertIn(f"input    {self.text.count(b'>'):,} records", result.stderr)
         self.assert_same(sorted(tuple(line.split()) for line in self.read("dump").splitlines()),

@@ -105,7 +105,7 @@ std::optional<Intake> count_resumably(Team& team, Reads& reads, relay::Checkpoin
         }
       });
     } catch (const JobFailed&) {
-      // The State notices too, and must get its turn to save what has arrived.
+      // The State notices too, and would take an exception for an error of this process.
     }
   };
   if (state->phase() == 0) {

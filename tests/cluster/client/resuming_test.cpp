@@ -157,7 +157,21 @@ TEST_F(Resuming, SoDoesAnUpdateOfAScratchContainer) {
   expect_made_again(slices);
 }
 
-TEST_F(Resuming, AndAWriteToOneWhoseValuesCannotBeSaved) {
+TEST_F(Resuming, OrAChangeToAValue) {
+  EXPECT_FALSE(run([&](relay::Updates& phases) {
+    relay::Array<Word> counts{phases, size};
+    bool has_seen_a_first_slice = false;
+    relay::State state{checkpoints, phases, has_seen_a_first_slice};
+    if (state.restore() == Status::failed) return Status::failed;
+    const auto note = [&](Word slice) { has_seen_a_first_slice |= slice < ranks; };
+    if (resume(state, counts, note) == Status::failed) return Status::failed;
+    EXPECT_TRUE(has_seen_a_first_slice);
+    return Status::done;
+  }));
+  expect_made_again(slices);
+}
+
+TEST_F(Resuming, OrAWriteToScratchValuesThatCannotBeSaved) {
   EXPECT_FALSE(run([&](relay::Updates& phases) {
     const auto insert = [](std::set<Word>& set, Word member) { set.insert(member); };
     relay::Array<std::set<Word>, decltype(insert), Word> seen{phases, size, {.is_scratch = true}};
