@@ -69,22 +69,12 @@ Room Chute::keep_up(std::size_t allowance_bytes) {
 }
 
 void Chute::allow_merging(const MergeRule& rule) {
-  merge_rule_ = rule;
-  allow_merging([this](std::span<const std::byte> item) { merge(item); });
-}
-
-void Chute::allow_merging(std::function<void(std::span<const std::byte>)> merge) {
-  if (backlog_.may_grow()) merge_ = std::move(merge);
-}
-
-void Chute::merge(std::span<const std::byte> item) {
-  if (!merged_) merged_ = std::make_unique<MergedUpdates>(merge_rule_.value());
-  merged_->add(item);
+  if (backlog_.may_grow()) merge_rule_ = rule;
 }
 
 /// A resumable phase counts each sender's updates, and they may come before it has begun here.
 bool Chute::may_merge() const {
-  return merge_ && !updates_.has_had_state_;
+  return merge_rule_ && !updates_.has_had_state_;
 }
 
 bool Chute::may_set_aside() const {
@@ -96,7 +86,14 @@ void Chute::set_aside(Rank from, std::span<const std::byte> item) {
   for (Detour* const detour : detours_) {
     if (detour->intercept(from, item)) return;
   }
-  if (merged_ || (may_merge() && set_aside_.used_bytes() >= allowance_bytes_)) return merge_(item);
+  keep_aside(from, item);
+}
+
+void Chute::keep_aside(Rank from, std::span<const std::byte> item) {
+  if (!merged_ && may_merge() && set_aside_.used_bytes() >= allowance_bytes_) {
+    merged_ = std::make_unique<MergedUpdates>(merge_rule_.value());
+  }
+  if (merged_) return merged_->add(item);
   if (set_aside_.push(from, item)) return;
   const std::size_t used_bytes = set_aside_.used_bytes();
   // First, since the message takes memory too.
@@ -141,11 +138,15 @@ bool Chute::deliver_set_aside(const std::function<void(Backlog::Entry)>& handle)
 
 bool Chute::replay_set_aside(const std::function<void(const std::byte*, Rank)>& replay) {
   std::vector<std::byte> record;
-  return deliver_set_aside([&](Backlog::Entry entry) {
+  // An exception ends the phase, and all deliveries with it.
+  is_replaying_ = true;
+  const bool may_go_on = deliver_set_aside([&](Backlog::Entry entry) {
     record.resize(entry.item.size() + window_slack_bytes);
     std::ranges::copy(entry.item, record.begin());
     replay(record.data(), entry.target);
   });
+  is_replaying_ = false;
+  return may_go_on;
 }
 
 void Chute::send_bytes(Rank target, std::span<const std::byte> item) {
@@ -248,7 +249,9 @@ void Chute::lift_precaution() {
 Chute::Obstacles Chute::obstacles() const {
   Obstacles found{.of_handler = obstacle_to_handler(), .needs_consent = needs_consent()};
   found.is_precaution = found.of_handler != nullptr && found.of_handler == precaution();
-  if (waiting_ && waiting_->entries_ahead == 0) {
+  if (is_in_a_series()) {
+    found.target = series_.target;
+  } else if (waiting_ && waiting_->entries_ahead == 0) {
     found.target = waiting_->entry.target;
   } else if (!backlog_.empty()) {
     found.target = backlog_.front().target;
@@ -256,15 +259,14 @@ Chute::Obstacles Chute::obstacles() const {
   return found;
 }
 
-Chute* Chute::obstacle_to_walk() const {
-  const HeldArrivals* const held = part_owner_->held_;
-  if (held == nullptr || !held->is_full()) return nullptr;
-  return updates_.sending_ == nullptr && held->is_at_cap() ? part_owner_ : updates_.sending_;
+const Chute* Chute::obstacle_to_walk() const {
+  if (held_ == nullptr || !held_->is_full()) return nullptr;
+  return updates_.sending_ == nullptr && held_->is_at_cap() ? this : updates_.sending_;
 }
 
 void Chute::review_stops() {
-  if (Chute* const full = obstacle_to_walk()) {
-    full->break_circle();
+  if (const Chute* const full = obstacle_to_walk()) {
+    (full == this ? this : updates_.sending_)->break_circle();
   } else if (!waiting_ && backlog_.empty()) {
     end_standstill();
   }
@@ -284,7 +286,7 @@ void Chute::break_circle() {
   end_standstill();
   stop_.rise(backlog_.used_bytes());
   for (const Chute* const other : updates_.chutes_) {
-    if (other->obstacle_to_walk() == this) other->part_owner_->held_->raise_stop();
+    if (other->obstacle_to_walk() == this) other->held_->raise_stop();
   }
 }
 
@@ -319,10 +321,25 @@ bool Chute::add_to_backlog(Rank target, std::span<const std::byte> item) {
 }
 
 bool Chute::may_pass_program(Rank target) const {
-  return waiting_ && waiting_->entry.target != target && !waiting_->is_started && backlog_.empty();
+  return waiting_ && waiting_->entry.target != target && !waiting_->is_started &&
+         backlog_.empty() && !is_in_a_series();
+}
+
+void Chute::start_series(Backlog::Entry items) {
+  series_ = items;
+  if (!continue_series()) set_clearance(Clearance::none);
+}
+
+bool Chute::continue_series() {
+  if (!is_in_a_series()) return true;
+  const std::size_t taken_bytes = offer_series(series_);
+  if (taken_bytes > 0) end_standstill();
+  series_.item = series_.item.subspan(taken_bytes);
+  return !is_in_a_series();
 }
 
 void Chute::drain_backlog() {
+  if (!continue_series()) return;
   while (waiting_ || !backlog_.empty()) {
     const bool is_programs_turn = waiting_ && waiting_->entries_ahead == 0;
     const Backlog::Entry entry = is_programs_turn ? waiting_->entry : backlog_.front();
@@ -349,7 +366,7 @@ std::size_t Chute::memory_bound_bytes() const {
 }
 
 bool Chute::has_deferred_work() const {
-  return (deferred_work_ != nullptr && deferred_work_->is_pending()) ||
+  return is_in_a_series() || (deferred_work_ != nullptr && deferred_work_->is_pending()) ||
          std::ranges::any_of(detours_, &Detour::is_pending);
 }
 
@@ -368,7 +385,7 @@ void Chute::deliver_and_catch_up() {
 
 void Chute::update_clearance() {
   const bool is_clear = status_ == Status::working && !updates_.has_given_up_ && backlog_.empty() &&
-                        !waiting_ && updates_.may_send_on(*this);
+                        !waiting_ && !is_in_a_series() && updates_.may_send_on(*this);
   const bool needs_flag = work_flag_.is_watched() && updates_.handling_ == nullptr;
   set_clearance(!is_clear    ? Clearance::none
                 : needs_flag ? Clearance::clear_with_flag

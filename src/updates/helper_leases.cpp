@@ -32,6 +32,8 @@ void HelperLeases::hear(Rank from, Signal signal, bool has_closed) {
     case Signal::release:
       clients_ -= std::exchange(is_client_[from], 0);
       return;
+    case Signal::run:
+      return;
   }
 }
 

@@ -1,99 +1,173 @@
-#include "relay/updates/detail/key_bins.hpp"
+#include "updates/key_bins.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "relay/updates/key.hpp"
 
 namespace relay::detail {
+namespace {
 
-void KeyBins::begin_phase(SharedPartitionMap map) {
-  singles_ = 0;
-  if (map == map_) return;
-  map_ = std::move(map);
-  owners_.clear();
-  count_ = map_->homes();
-  while (count_ < KeyBundle::fewest_bins) count_ *= 2;
+using Word = std::uint64_t;
+
+/// A shorter run would save little beside its header and its last record's padding.
+constexpr std::size_t least_capacity = 16;
+constexpr std::size_t words_in_a_line = 8;
+
+/// Of the few largest, the one whose run leaves the least of its last record unused.
+std::size_t best_capacity(std::size_t most, Bin bin, std::size_t record_bytes) {
+  const auto records_a_key = [&](std::size_t keys) {
+    const std::size_t records = (KeyRun::size_for(keys, bin) + record_bytes - 1) / record_bytes;
+    return static_cast<double>(records) / static_cast<double>(keys);
+  };
+  return std::min({most, most - 1, most - 2}, [&](std::size_t one, std::size_t other) {
+    return records_a_key(one) < records_a_key(other);
+  });
+}
+
+}  // namespace
+
+KeyBins::KeyBins(KeyIntake& intake, SharedPartitionMap map, Rank self, std::size_t record_bytes,
+                 std::size_t memory_bytes)
+    : intake_(intake),
+      map_(std::move(map)),
+      self_(self),
+      record_bytes_(record_bytes),
+      count_(map_->homes()),
+      first_owner_(map_->owner_of(0)) {
+  // Twice as many keys in all save a bit on each, however they are split into bins.
+  const std::size_t keys = memory_bytes / sizeof(Word);
+  const auto has_room_for_more = [&] {
+    return 2 * count_ <= Bin::most && keys / (2 * count_) >= KeyRun::most_keys * 2 / 3;
+  };
+  while (count_ < Bin::fewest || has_room_for_more()) count_ *= 2;
+  Word other = 0;
+  while (other < map_->partitions() && map_->owner_of_partition(other) == first_owner_) ++other;
+  if (other == map_->partitions() || count_ > Bin::most || keys / count_ < least_capacity) return;
+  other_hash_ = first_hash_of(other, map_->partitions());
+  capacity_ = best_capacity(std::min(keys / count_, KeyRun::most_keys), {0, count_}, record_bytes);
 }
 
 std::size_t KeyBins::memory_bound_bytes() const {
-  return count_ * (sizeof(Hashes) + sizeof(Rank) + 2);
+  return is_usable() ? count_ * (capacity_ * sizeof(Word) + 3) : 0;
 }
 
-void KeyBins::add_last(std::uint64_t hash) {
-  if (const auto emptied = std::exchange(full_bin_, std::nullopt)) {
-    sizes_[*emptied] = 0;
-    was_sent_[*emptied] = true;
-    ++bundles_since_sweep_;
-  }
-  if (try_add(hash)) return;
-  full_bin_ = range_of(hash, count_);
-  KeyBundle::Words& words = hashes_[*full_bin_].words;
-  words.back() = hash;
-  ++keys_taken_;
-  sizes_[*full_bin_] = KeyBundle::keys;
-  for (std::size_t index = 0; index < words.size(); index += 8) __builtin_prefetch(&words[index]);
-  __builtin_prefetch(&owners_[*full_bin_]);
+void KeyBins::allocate() {
+  hashes_.resize(count_ * capacity_);
+  has_filled_.resize(count_);
+  limits_.resize(count_);
+  for (std::size_t bin = 0; bin < count_; ++bin) limits_[bin] = first_limit_of(bin);
+  room_ = limits_;
 }
 
-void KeyBins::take_turn(Stream stream, Clock::time_point now,
-                        const std::function<bool(Rank owner, std::uint64_t key)>& send) {
-  if (!may_hold_keys()) {
-    if (needs_turn() && stream != Stream::has_ended && count_ <= KeyBundle::most_bins) start(now);
-    return;
+std::uint8_t KeyBins::first_limit_of(std::size_t bin) const {
+  const std::size_t least = capacity_ / 8;
+  const Word random = hash_key(self_ << 32 | bin);
+  return static_cast<std::uint8_t>(least + range_of(random, capacity_ - least + 1));
+}
+
+void KeyBins::sweep() {
+  unswept_ = count_;
+  sweeps_only_stale_ = false;
+}
+
+std::optional<KeyBins::Run> KeyBins::next_run() {
+  if (room_.empty()) {
+    if (intake_.size == 0) unswept_ = 0;
+    if (intake_.size == 0) return std::nullopt;
+    allocate();
   }
-  if (is_collecting_ && has_slowed(stream, now)) {
-    is_collecting_ = false;
-    unswept_ = count_;
-  } else if (unswept_ == 0 && bundles_since_sweep_ >= 2 * count_) {
-    // By now, even keys have filled nearly every bin.
-    bundles_since_sweep_ = 0;
-    unswept_ = count_;
-  }
-  for (; unswept_ > 0; --unswept_) {
-    // Each process starts at its own bins, or all would send to one owner at a time.
-    const std::size_t bin = (count_ * self_ / map_->ranks() + unswept_) % count_;
-    const bool is_fresh = is_collecting_ && was_sent_[bin];
-    was_sent_[bin] = false;
-    if (is_fresh || sizes_[bin] == unused) continue;
-    for (std::uint8_t& size = sizes_[bin]; size > 0; --size) {
-      if (!send(owners_[bin], word_with_hash(hashes_[bin].words[size - 1]))) return;
-      // Only now, since a bin whose first key is refused is still full.
-      if (bin == full_bin_) full_bin_.reset();
+  if (!leaving_) leaving_ = bin_intake();
+  if (!leaving_) leaving_ = next_to_sweep();
+  if (!leaving_) return std::nullopt;
+  return take_run();
+}
+
+void KeyBins::hash_intake() {
+  // In locals, since the compiler must assume that each store could change a member.
+  const Word count = count_;
+  const std::size_t capacity = capacity_;
+  const std::uint8_t* const room = room_.data();
+  const Word* const hashes = hashes_.data();
+  for (Word& key : std::span{intake_.keys}.first(intake_.size).subspan(next_hashed_)) {
+    key = hash_key(key);
+    const std::size_t bin = range_of(key, count);
+    const Word* const first = hashes + bin * capacity;
+    __builtin_prefetch(first + room[bin] - 1, /*for writing*/ 1);
+    if (room[bin] != 1) [[likely]] {
+      continue;
+    }
+    for (std::size_t index = 0; index < capacity; index += words_in_a_line) {
+      __builtin_prefetch(first + index, /*for reading*/ 0, /*into the second level*/ 2);
     }
   }
+  next_hashed_ = intake_.size;
 }
 
-void KeyBins::start(Clock::time_point now) {
-  if (owners_.empty()) find_owners();
-  is_collecting_ = true;
-  singles_ = 0;
-  bundles_since_sweep_ = 0;
-  keys_by_last_check_ = keys_taken_;
-  next_check_ = now + check_interval;
-}
-
-bool KeyBins::has_slowed(Stream stream, Clock::time_point now) {
-  if (stream == Stream::has_ended) return true;
-  has_waited_ = has_waited_ || stream == Stream::waits_for_room;
-  if (now < next_check_) return false;
-  next_check_ = now + check_interval;
-  const std::uint64_t new_keys = keys_taken_ - std::exchange(keys_by_last_check_, keys_taken_);
-  return !std::exchange(has_waited_, false) && new_keys < 4 * count_;
-}
-
-void KeyBins::find_owners() {
-  hashes_.resize(count_);
-  sizes_.assign(count_, 0);
-  was_sent_.assign(count_, false);
-  owners_.resize(count_);
-  const std::uint64_t partitions = std::uint64_t{map_->homes()} << map_->partition_bits();
-  for (std::uint64_t bin = 0; bin < count_; ++bin) {
-    const std::uint64_t first = bin * partitions / count_;
-    owners_[bin] = map_->owner_of_partition(first);
-    for (std::uint64_t next = first + 1; next < (bin + 1) * partitions / count_; ++next) {
-      if (map_->owner_of_partition(next) != owners_[bin]) sizes_[bin] = unused;
+std::optional<std::size_t> KeyBins::bin_intake() {
+  hash_intake();
+  const Word count = count_;
+  const std::size_t capacity = capacity_;
+  std::uint8_t* const room = room_.data();
+  Word* const hashes = hashes_.data();
+  const Word* const keys = intake_.keys.data();
+  std::optional<std::size_t> full;
+  std::uint32_t next = next_binned_;
+  for (const std::uint32_t end = intake_.size; next < end;) {
+    const Word hash = keys[next++];
+    const std::size_t bin = range_of(hash, count);
+    const std::size_t place = --room[bin];
+    hashes[bin * capacity + place] = hash;
+    if (place == 0) [[unlikely]] {
+      full = bin;
+      has_filled_[bin] = true;
+      break;
     }
   }
+  keys_binned_ += next - std::exchange(next_binned_, next);
+  if (next == intake_.size) intake_.size = next_hashed_ = next_binned_ = 0;
+  return full;
+}
+
+std::optional<std::size_t> KeyBins::next_to_sweep() {
+  if (unswept_ == 0) {
+    // By then, even keys have filled every bin.
+    if (keys_binned_ - keys_by_last_sweep_ < 2 * count_ * capacity_) return std::nullopt;
+    unswept_ = count_;
+    sweeps_only_stale_ = true;
+  }
+  keys_by_last_sweep_ = keys_binned_;
+  while (unswept_ > 0) {
+    // Each process starts at a bin of its own, and jumps, or all would send to one node at a time.
+    constexpr Word prime = 2'654'435'761;
+    const std::size_t bin = (hash_key(self_) % count_ + --unswept_ * prime) % count_;
+    const bool is_spared = sweeps_only_stale_ && has_filled_[bin];
+    has_filled_[bin] = false;
+    if (!is_spared && room_[bin] < limits_[bin]) return bin;
+  }
+  return std::nullopt;
+}
+
+KeyBins::Run KeyBins::take_run() {
+  const std::size_t bin = leaving_.value();
+  const bool was_full = has_filled_[bin];
+  std::span<Word> hashes{&hashes_[bin * capacity_] + room_[bin],
+                         std::size_t{limits_[bin]} - room_[bin]};
+  const Rank owner = map_->owner_of(hashes.front());
+  if (!map_->is_fresh() && map_->is_shared(range_of(hashes.front(), map_->homes()))) {
+    const auto is_its_own = [&](Word hash) { return map_->owner_of(hash) == owner; };
+    hashes = {hashes.begin(), std::partition(hashes.begin(), hashes.end(), is_its_own)};
+  }
+  const std::size_t bytes = KeyRun::encode(
+      hashes, {bin, count_}, owner == first_owner_ ? other_hash_ : 0, record_bytes_, records_);
+  keys_out_ += hashes.size();
+  room_[bin] += static_cast<std::uint8_t>(hashes.size());
+  if (room_[bin] == limits_[bin]) {
+    leaving_.reset();
+    room_[bin] = limits_[bin] =
+        was_full ? static_cast<std::uint8_t>(capacity_) : first_limit_of(bin);
+  }
+  return {owner, std::span{records_}.first(bytes)};
 }
 
 }  // namespace relay::detail

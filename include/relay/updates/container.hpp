@@ -2,6 +2,7 @@
 // are applied to its part there.
 #pragma once
 
+#include <bit>
 #include <concepts>
 #include <cstddef>
 #include <functional>
@@ -13,7 +14,7 @@
 #include <vector>
 
 #include "relay/updates/combiner.hpp"
-#include "relay/updates/detail/bundles.hpp"
+#include "relay/updates/detail/counts_in_runs.hpp"
 #include "relay/updates/detail/handle_anchor.hpp"
 #include "relay/updates/detail/held_arrivals.hpp"
 #include "relay/updates/detail/kept_part.hpp"
@@ -132,20 +133,14 @@ class Container {
   std::size_t memory_bound_bytes() const {
     std::size_t bytes = chute_.memory_bound_bytes();
     if constexpr (detail::is_combining<Operation>) bytes += combiner_->memory_bound_bytes();
-    if constexpr (can_bundle) {
-      if (bundles_) bytes += bundles_->chute().memory_bound_bytes();
-    }
     return bytes;
   }
 
-  /// Of the conveyor underneath. Its counts of items and bytes include what went in bundles.
+  /// Of the conveyor underneath. Its counts of items are of updates, also where those went in runs.
   Statistics statistics() const {
     Statistics statistics = chute_.statistics();
-    if constexpr (can_bundle) {
-      const Statistics bundled = bundles_ ? bundles_->chute().statistics() : Statistics{};
-      statistics.pushed += bundled.pushed * detail::KeyBundle::keys;
-      statistics.pulled += bundled.pulled * detail::KeyBundle::keys;
-      statistics.wire_bytes += bundled.wire_bytes;
+    if constexpr (may_send_runs) {
+      if (runs_) runs_->correct(statistics);
     }
     return statistics;
   }
@@ -158,14 +153,15 @@ class Container {
         part_(updates.job(), extent..., initial),
         held_(updates.job(), part_.walk_guard(), options.overflow_bytes,
               may_defer ? &part_.buffered_table() : nullptr),
-        chute_(updates, detail::Reach::nowhere,
-               detail::labelled<Container>(options, {extent..., digest_of(initial)}),
-               detail::Puller{[this, operation](Conveyor<Update>& conveyor) mutable {
-                 const Arrivals<Update> batch =
-                     conveyor.pull_batch(held_.most_to_pull(sizeof(Update)));
-                 sort_out(batch, operation);
-                 return !batch.empty();
-               }}) {
+        chute_(
+            updates, detail::Reach::nowhere,
+            detail::labelled<Container>(options, {extent..., digest_of(initial)}),
+            detail::Puller{[this, operation](detail::AttachedConveyor<Update>& conveyor) mutable {
+              const detail::Records batch =
+                  conveyor.pull_records(sizeof(Update), held_.most_to_pull(sizeof(Update)));
+              sort_out(batch, operation);
+              return batch.count > 0;
+            }}) {
     if (const auto rule = detail::merge_rule_of<Update, Value>(operation)) {
       chute_.allow_merging(*rule);
     }
@@ -214,8 +210,9 @@ class Container {
   static constexpr bool is_counting = detail::CanErase<Part> && detail::is_addition<Operation> &&
                                       !detail::is_wrapped<Operation> && std::integral<Value> &&
                                       !std::same_as<Value, bool> && std::same_as<Value, Argument>;
-  static constexpr bool can_bundle =
-      is_counting && sizeof(Key) == sizeof(std::uint64_t) && !detail::ChoosesPlace<Key>;
+  static constexpr bool may_send_runs = is_counting && sizeof(Key) == detail::word_bytes &&
+                                        sizeof(Value) <= detail::word_bytes &&
+                                        !detail::ChoosesPlace<Key>;
 
   template <bool IsPossible, typename Member>
   using OnlyIf = std::conditional_t<IsPossible, std::optional<Member>, std::monostate>;
@@ -244,15 +241,21 @@ class Container {
   void open_detours(const UpdateOptions& options, [[maybe_unused]] Operation operation) {
     const bool has_no_cap = options.buffer_bytes == UpdateOptions{}.buffer_bytes;
     const Job& job = chute_.updates().job();
-    chute_.add_detour(replicas_.emplace(job, part_, chute_, has_no_cap));
-    if constexpr (can_bundle) {
-      if (!has_no_cap || !detail::is_worth_bundling(job)) return;
-      chute_.add_detour(bundles_.emplace(
-          options, chute_, held_,
-          [this, operation](Arrivals<Update> batch) mutable { receive(batch, operation); },
-          [this] { return !is_in_resumable_phase(); }));
-      kept_.updates_pulled = [this] { return statistics().pulled; };
+    replicas_.emplace(job, part_, chute_, has_no_cap);
+    if constexpr (may_send_runs) {
+      // One record of a run may stand for more updates than a cap on overflow memory has room for.
+      if (has_no_cap && !options.overflow_bytes && job.node_count() > 1) {
+        const auto receive_run = [this, operation](const detail::Records& updates) mutable {
+          receive(Arrivals<Update>{updates}, operation);
+        };
+        const auto pass_on = [this, operation](const detail::Records& others) mutable {
+          sort_out_helped(Arrivals<Update>{others}, operation);
+        };
+        // It comes first, since the records of a run may look like anything.
+        chute_.add_detour(runs_.emplace(chute_, sizeof(Update), receive_run, pass_on));
+      }
     }
+    chute_.add_detour(*replicas_);
   }
 
   /// That counts each sender's updates at their owner, so it takes no detour.
@@ -269,11 +272,15 @@ class Container {
         target = replicas_->target_of(key, amount, owner);
       }
     }
-    if constexpr (can_bundle) {
-      using Verdict = typename detail::Bundles<Key, Value>::Verdict;
-      if (bundles_ && amount == 1 && target == owner) {
-        const Verdict verdict = bundles_->template offer<MayWait>(key);
-        if (verdict != Verdict::send_it_alone) return verdict == Verdict::taken;
+    if constexpr (may_send_runs) {
+      using Verdict = detail::CountsInRuns::Verdict;
+      if (runs_ && amount == 1 && target == owner && !is_in_resumable_phase()) {
+        const Verdict verdict = runs_->offer(chute_, std::bit_cast<std::uint64_t>(key));
+        if (verdict == Verdict::taken) return true;
+        if (verdict == Verdict::serve_first) [[unlikely]] {
+          if (!MayWait) return false;
+          chute_.updates().serve();
+        }
       }
     }
     if constexpr (MayWait) {
@@ -306,12 +313,24 @@ class Container {
     send(place, argument);
   }
 
-  void sort_out(const Arrivals<Update> batch, Operation& operation) {
+  void sort_out(const detail::Records& records, Operation& operation) {
+    const Arrivals<Update> batch{records};
+    if constexpr (may_send_runs) {
+      if (runs_ && !chute_.is_replaying() && !batch.empty()) {
+        if (runs_->has_open_runs() || !replicas_->is_plain(batch)) return runs_->sort_out(records);
+        return receive(batch, operation);
+      }
+    }
     if constexpr (is_counting) {
-      replicas_->sort_out(batch, [&](const Arrivals<Update> own) { receive(own, operation); });
+      sort_out_helped(batch, operation);
     } else {
       receive(batch, operation);
     }
+  }
+
+  void sort_out_helped(const Arrivals<Update> batch, Operation& operation) {
+    if (replicas_->is_plain(batch)) return receive(batch, operation);
+    replicas_->sort_out(batch, [&](const Arrivals<Update> own) { receive(own, operation); });
   }
 
   void receive(const Arrivals<Update> batch, Operation& operation) {
@@ -420,7 +439,7 @@ class Container {
   detail::KeptPart kept_ = detail::describe_part<Operation>(part_, chute_);
   typename detail::CombinerFor<Operation, Key, Value>::Type combiner_;
   OnlyIf<is_counting, detail::Replicas<Part>> replicas_;
-  OnlyIf<can_bundle, detail::Bundles<Key, Value>> bundles_;
+  OnlyIf<may_send_runs, detail::CountsInRuns> runs_;
   std::shared_ptr<detail::StripeLocks> stripe_locks_ =
       commutes ? std::make_shared<detail::StripeLocks>() : nullptr;
   /// Set in the turn of a thread that applies arrivals afterwards. Returns whether it took them.

@@ -20,6 +20,7 @@ class AttachedConveyor : public Conveyor<T> {
 
   using ConveyorBase::enter;
   using ConveyorBase::pull_record;
+  using ConveyorBase::pull_records;
   using ConveyorBase::pull_state;
   using ConveyorBase::push_admitted;
   using ConveyorBase::push_state;

@@ -50,15 +50,13 @@ class Chute : public ConveyorClient {
   ThreadGuard& thread_guard() const { return updates_.thread_guard_; }
   /// For a Pass.
   const ThreadGuard::Gate& gate() const { return clear_gate_; }
+  /// As clearance(), for the favoured thread, which needs a Pass and no Entry.
+  [[gnu::always_inline]] bool is_clear() const { return clear_gate_.is_open(); }
+  [[gnu::always_inline]] bool is_clear_with_flag() const { return flag_gate_.is_open(); }
   void await_appliers() const { updates_.await_appliers(); }
 
   /// Declares that its items may be merged while they are set aside.
   void allow_merging(const MergeRule& rule);
-  /// The same for items that stand for another chute's, and which `merge` hands to that one.
-  void allow_merging(std::function<void(std::span<const std::byte> item)> merge);
-  bool has_merge_rule() const { return merge_rule_.has_value(); }
-  /// Sets an arrival aside by the MergeRule.
-  void merge(std::span<const std::byte> item);
 
   /// What a State saves of the container that this chute serves.
   void set_kept_part(const KeptPart* part) { kept_part_ = part; }
@@ -68,7 +66,6 @@ class Chute : public ConveyorClient {
   void set_deferred_work(DeferredWork* work) { deferred_work_ = work; }
   /// Where its arrivals wait while their part is walked.
   void set_held_arrivals(HeldArrivals* held) { held_ = held; }
-  void share_part_with(Chute& other) { part_owner_ = &other; }
   /// Ends this turn's deliveries.
   void yield() { updates_.should_handler_yield_ = true; }
   void add_detour(Detour& detour) { detours_.push_back(&detour); }
@@ -78,6 +75,25 @@ class Chute : public ConveyorClient {
   void note_work() { notes().has_worked = true; }
   void show_life() const { updates_.show_life(); }
   bool is_in_handler() const final;
+  virtual std::size_t transport_bytes() const = 0;
+
+  // For its detours, which have an Entry.
+
+  /// Whether nothing waits to leave.
+  bool may_start_series() const {
+    return !is_in_a_series() && !waiting_ && backlog_.empty() && !updates_.has_given_up_;
+  }
+  /// Sends items that lie end to end, with no other in between. It never waits: what finds no room
+  /// leaves before all else, from where it lies.
+  void start_series(Backlog::Entry items);
+  bool is_in_a_series() const { return !series_.item.empty(); }
+  /// In this chute or another.
+  bool is_program_waiting_for_room() const { return updates_.sending_ != nullptr; }
+  /// As set_aside(), for an update that no detour needs to see.
+  void keep_aside(Rank from, std::span<const std::byte> item);
+  /// Whether what is pulled now had been set aside.
+  bool is_replaying() const { return is_replaying_; }
+  void give_up_for_miscount(const char* holder) { updates_.give_up_for_miscount(holder); }
 
  protected:
   Chute(Updates& updates, Reach reach, const UpdateOptions& options);
@@ -86,9 +102,6 @@ class Chute : public ConveyorClient {
   /// Whether a send may go straight to the conveyor, and if so whether it must raise the work flag.
   enum class Clearance : unsigned char { clear, clear_with_flag, none };
   Clearance clearance() const { return clearance_; }
-  /// The same for the favoured thread, which needs a Pass and no Entry.
-  [[gnu::always_inline]] bool is_clear() const { return clear_gate_.is_open(); }
-  [[gnu::always_inline]] bool is_clear_with_flag() const { return flag_gate_.is_open(); }
   [[gnu::always_inline]] bool may_pass_gate() const {
     if (is_clear()) [[likely]] {
       return true;
@@ -135,6 +148,8 @@ class Chute : public ConveyorClient {
 
   virtual void begin(Ending ending) = 0;
   virtual Offer offer(Rank target, std::span<const std::byte> item) = 0;
+  /// Offers items that lie end to end until one is refused, and returns the bytes that were taken.
+  virtual std::size_t offer_series(Backlog::Entry /*items*/) { return 0; }
   /// Whether the item last offered waits for its target to make room for it.
   virtual bool needs_consent() const { return false; }
   virtual Status advance(bool no_more_pushes) = 0;
@@ -143,7 +158,6 @@ class Chute : public ConveyorClient {
   virtual bool may_have_arrivals() { return true; }
   /// Pulls what has arrived for set_aside(), and runs no code of the program's.
   virtual void set_arrivals_aside() = 0;
-  virtual std::size_t transport_bytes() const = 0;
   virtual std::uint64_t items_pulled() const = 0;
 
   void send_from_program(Rank target, std::span<const std::byte> item);
@@ -173,12 +187,13 @@ class Chute : public ConveyorClient {
   /// The chute on which a walk of this one's part is sending, if that holds enough arrivals. A
   /// walk that only polls may wait for anybody, and at its cap the part's own chute stands for
   /// that.
-  Chute* obstacle_to_walk() const;
+  const Chute* obstacle_to_walk() const;
   /// Raises the stops that wait for this one's items to leave, if they form a circle.
   void break_circle();
   /// Whether only an arrival would give it something to do.
   bool is_idle() const {
-    return !waiting_ && backlog_.empty() && !has_set_aside() && !has_deferred_work();
+    return !is_in_a_series() && !waiting_ && backlog_.empty() && !has_set_aside() &&
+           !has_deferred_work();
   }
   /// Fails the phase if there is no room.
   bool add_to_backlog(Rank target, std::span<const std::byte> item);
@@ -187,6 +202,8 @@ class Chute : public ConveyorClient {
   bool may_merge() const;
   /// Nothing, and the phase fails, if the scratch file does not give it back.
   std::optional<Backlog::Entry> oldest_set_aside();
+  /// Returns whether none is left.
+  bool continue_series();
   void drain_backlog();
   bool has_deferred_work() const;
   void serve_detours();
@@ -201,12 +218,13 @@ class Chute : public ConveyorClient {
   WorkFlag work_flag_;
   Reach reach_;
   std::uint64_t label_;
+  /// What is left of the series that was started last.
+  Backlog::Entry series_{};
   Backlog backlog_;
   /// Its entries name senders. They come before all that the conveyor still has.
   Spool set_aside_;
-  std::optional<MergeRule> merge_rule_;
   /// Empty unless its items may be merged.
-  std::function<void(std::span<const std::byte>)> merge_;
+  std::optional<MergeRule> merge_rule_;
   /// What came after those. Null if nothing did.
   std::unique_ptr<MergedUpdates> merged_;
   /// Limits set_aside_ if overflow memory has no cap.
@@ -216,7 +234,6 @@ class Chute : public ConveyorClient {
   const KeptPart* kept_part_ = nullptr;
   DeferredWork* deferred_work_ = nullptr;
   HeldArrivals* held_ = nullptr;
-  Chute* part_owner_ = this;
   bool runs_programs_code_ = is_mailbox();
   std::vector<Detour*> detours_;
   Status status_ = Status::done;
@@ -224,6 +241,7 @@ class Chute : public ConveyorClient {
   bool is_closed_ = true;
   /// It is closed, or only deferred work keeps it open.
   bool wants_to_close_ = false;
+  bool is_replaying_ = false;
   std::optional<Waiting> waiting_;
   /// Past this much overflow memory without a cap, a handler that can't wait for it slows down.
   std::size_t brake_bytes_ = 0;

@@ -17,12 +17,13 @@
 #include <vector>
 
 #include "relay/base/rank.hpp"
+#include "relay/updates/detail/record_kind.hpp"
 
 namespace relay::detail {
 
 class HelperLeases {
  public:
-  enum class Signal : std::uint8_t { ask, accept, release };
+  using Signal = RecordKind;
 
   HelperLeases(Rank ranks, Rank self) : self_(self), is_helper_(ranks), is_client_(ranks) {}
 

@@ -3,7 +3,7 @@
 //
 // Each sender decides alone which owners are hot, since either way is right for any update. All of
 // it travels in the map's own conveyor: a record is for a helper if the receiver does not own its
-// key, and is a signal if its amount is 0, -1 or -2 as well.
+// key, unless it is a message: see record_kind.hpp.
 // See journal/290-helpers-without-a-switch.md.
 #pragma once
 
@@ -70,13 +70,17 @@ class Replicas final : public Detour {
     // Without branches, since none of this can be predicted.
     const Rank helper = pick(hot_owners_.is_overloaded(usual), self_, usual);
     const Rank is_helped = mask(hot_owners_.is_hot(owner)) & mask(leases_.is_helper(helper)) &
-                           mask(!is_signal(amount));
+                           mask(!may_be_message(amount));
     return pick(is_helped != 0, helper, owner);
   }
 
-  /// Takes what is for a helper out of a batch, and gives receive() the rest, at least once.
+  /// Whether a batch has nothing but updates of this process's own keys, as far as runs allow.
+  bool is_plain(const Arrivals<Update> batch) const {
+    return batch.empty() || (!is_involved_ && !has_message(batch));
+  }
+
+  /// Takes what is for a helper out of a batch without runs, and gives receive() the rest.
   void sort_out(const Arrivals<Update> batch, auto receive) {
-    if (batch.empty() || (!is_involved_ && !has_signal(batch))) return receive(batch);
     for (std::size_t first = 0; first < batch.size(); first += Run::capacity) {
       std::array<Run, 2> runs;
       split(batch, first, runs);
@@ -102,6 +106,7 @@ class Replicas final : public Detour {
 
   void take_turn(bool is_ending) override {
     if (is_ending) leases_.release_all();
+    if (chute_.is_in_a_series()) return;
     if (leases_.has_signals()) send_signals();
     if (merging_ && !leaving_ &&
         (!leases_.has_clients() || timer_.is_due(HoldTimer::Clock::now()))) {
@@ -114,9 +119,9 @@ class Replicas final : public Detour {
   bool intercept(Rank from, std::span<const std::byte> item) override {
     Update update;
     std::memcpy(&update, item.data(), sizeof update);
-    if ((!is_involved_ && !is_signal(update.argument)) || !is_foreign(update.local_key))
+    if ((!is_involved_ && !may_be_message(update.argument)) || !is_foreign(update.local_key))
       return false;
-    if (is_signal(update.argument)) {
+    if (may_be_message(update.argument)) {
       hear(from, update);
     } else {
       Run run;
@@ -134,12 +139,6 @@ class Replicas final : public Detour {
 
   /// A prime, so that a loop over the ranks is seldom met at the same one each time.
   static constexpr int sample_interval = 251;
-
-  static Value amount_for(Signal signal) { return static_cast<Value>(-static_cast<int>(signal)); }
-  static Bits signal_in(Value amount) { return static_cast<Bits>(0U - static_cast<Bits>(amount)); }
-  static bool is_signal(Value amount) {
-    return signal_in(amount) <= static_cast<Bits>(Signal::release);
-  }
 
   static Rank mask(bool condition) { return -static_cast<Rank>(condition); }
   static Rank pick(bool condition, Rank if_so, Rank if_not) {
@@ -166,14 +165,14 @@ class Replicas final : public Detour {
     leases_.ask_all_but(sample.owner);
   }
 
-  /// No update for a helper comes before it has accepted, so until then only what may be a signal
+  /// No update for a helper comes before it has accepted, so until then only what may be a message
   /// needs to be hashed. A release also follows an ask that came before the phase began here.
-  [[gnu::noinline]] bool has_signal(const Arrivals<Update> batch) const {
+  [[gnu::noinline]] bool has_message(const Arrivals<Update> batch) const {
     const std::size_t count = batch.size();
 #pragma GCC unroll 4
     for (std::size_t index = 0; index < count; ++index) {
       const Update update = batch[index].item;
-      if (is_signal(update.argument) && is_foreign(update.local_key)) return true;
+      if (may_be_message(update.argument) && is_foreign(update.local_key)) return true;
     }
     return false;
   }
@@ -187,7 +186,7 @@ class Replicas final : public Detour {
          ++index) {
       const Update update = batch[index].item;
       const std::size_t is_for_helper = is_foreign(update.local_key) ? 1 : 0;
-      if (is_signal(update.argument) && is_for_helper != 0) [[unlikely]] {
+      if (may_be_message(update.argument) && is_for_helper != 0) [[unlikely]] {
         hear(batch[index].from, update);
         continue;
       }
@@ -200,7 +199,7 @@ class Replicas final : public Detour {
   }
 
   [[gnu::noinline]] void hear(Rank from, const Update update) {
-    const auto signal = static_cast<Signal>(signal_in(update.argument));
+    const auto signal = kind_in(update.argument);
     if (signal == Signal::ask) {
       signal_keys_.resize(ranks_);
       signal_keys_[from] = update.local_key;
@@ -230,7 +229,7 @@ class Replicas final : public Detour {
   void send_signals() {
     leases_.send([this](Rank target, Signal signal) {
       const Key& key = signal_keys_[signal == Signal::accept ? target : self_];
-      return chute_.template push<Target::any>(target, {key, amount_for(signal)});
+      return chute_.template push<Target::any>(target, {key, static_cast<Value>(signal)});
     });
   }
 

@@ -156,6 +156,16 @@ class TypedChute final : public Chute {
     return conveyor_.push(target, item) ? Offer::taken : Offer::refused;
   }
 
+  [[gnu::flatten]] std::size_t offer_series(Backlog::Entry items) override {
+    const auto target = static_cast<unsigned>(items.target);
+    std::size_t taken = 0;
+    while (taken < items.item.size() &&
+           conveyor_.push_admitted(target, &items.item[taken], sizeof(T))) {
+      taken += sizeof(T);
+    }
+    return taken;
+  }
+
   Status advance(bool no_more_pushes) override { return conveyor_.advance(no_more_pushes); }
 
   void deliver() override {
@@ -174,9 +184,10 @@ class TypedChute final : public Chute {
   void set_arrivals_aside() override {
     // Merged updates never run out of room, and the program's call has to return.
     for (int left = 1 << 19; left > 0 && may_set_aside(); --left) {
-      const auto arrival = conveyor_.pull();
-      if (!arrival) return;
-      set_aside(arrival->from, std::as_bytes(std::span{&arrival->item, 1}));
+      // As bytes, since a copy of an item need not keep what a detour has put into its padding.
+      const std::byte* const record = conveyor_.pull_record();
+      if (record == nullptr) return;
+      set_aside(conveyor_.sender_of(record, sizeof(T)), {record, sizeof(T)});
     }
   }
 

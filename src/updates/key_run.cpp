@@ -1,0 +1,265 @@
+#include "updates/key_run.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+#include "relay/base/window.hpp"
+#include "relay/updates/detail/partition_map.hpp"
+#include "relay/updates/detail/record_kind.hpp"
+#include "relay/updates/key.hpp"
+
+namespace relay::detail {
+namespace {
+
+using Word = std::uint64_t;
+
+constexpr std::size_t header_bytes = word_bytes + sizeof(RecordKind);
+constexpr std::size_t most_buckets = 512;
+constexpr Word one_in_each_byte = 0x0101010101010101;
+
+void write_word(void* bytes, Word word) {
+  std::memcpy(bytes, &word, sizeof word);
+}
+
+/// All that both ends work out from a header.
+struct Layout {
+  /// A bit more in each key's low part pays while it saves more buckets than there are keys.
+  Layout(Bin its_bin, std::size_t its_keys, std::size_t its_repeats)
+      : bin(its_bin),
+        keys(its_keys),
+        repeats(its_repeats),
+        first_hash(first_hash_of(bin.index, bin.count)) {
+    const Word last_offset = first_hash_of(bin.index + 1, bin.count) - first_hash - 1;
+    low_bits = std::countl_zero(Word{2 * keys}) - std::countl_zero(last_offset);
+    if (last_offset >> low_bits >= 2 * keys) ++low_bits;
+    buckets = (last_offset >> low_bits) + 1;
+  }
+
+  /// The bins' count and a bin's index add up to a number that no other count gives.
+  Word header() const { return (bin.count + bin.index) << 15 | keys << 7 | repeats; }
+
+  static std::optional<Layout> of(Word first_word, Word homes) {
+    const Word header = static_cast<std::uint32_t>(hash_key(first_word));
+    const Word number = header >> 15;
+    const std::size_t keys = header >> 7 & 0xff;
+    const std::size_t repeats = header & 0x7f;
+    Word count = homes;
+    while (2 * count <= number) count *= 2;
+    if (number < count || count < Bin::fewest || keys == 0 || keys + repeats > KeyRun::most_keys) {
+      return std::nullopt;
+    }
+    return Layout{{number - count, count}, keys, repeats};
+  }
+
+  std::size_t mark_bytes() const { return (keys + buckets - 1 + 7) / 8; }
+  std::size_t marks_at() const { return header_bytes + repeats * sizeof(KeyRun::Repeat); }
+  std::size_t lows_at() const { return marks_at() + mark_bytes(); }
+  std::size_t bytes() const { return lows_at() + (keys * low_bits + 7) / 8; }
+
+  Bin bin;
+  std::size_t keys;
+  std::size_t repeats;
+  Word first_hash;
+  int low_bits = 0;
+  std::size_t buckets = 0;
+};
+
+/// The different hashes of a run, less the bin's first, in the order in which they came.
+struct Census {
+  /// A key is found again if it is the newest of its bucket. Else it is just sent twice.
+  [[gnu::always_inline]] Census(std::span<const Word> hashes, const Layout& layout) {
+    constexpr std::uint8_t nobody = KeyRun::most_keys;
+    std::array<std::uint8_t, most_buckets> newest;
+    newest.fill(nobody);
+    offsets[nobody] = ~Word{0};
+    const Word first_hash = layout.first_hash;
+    const int low_bits = layout.low_bits;
+    std::size_t found = 0;
+    for (const Word hash : hashes) {
+      const Word offset = hash - first_hash;
+      const std::size_t bucket = offset >> low_bits;
+      if (const std::size_t known = newest[bucket]; offsets[known] == offset) [[unlikely]] {
+        if (more_times[known]++ == 0) repeated[repeats++] = static_cast<std::uint8_t>(known);
+        continue;
+      }
+      offsets[found] = offset;
+      ranks[found] = in_bucket[bucket]++;
+      newest[bucket] = static_cast<std::uint8_t>(found++);
+    }
+    keys = found;
+  }
+
+  /// Fewer keys than were expected may want fewer buckets.
+  void recount(int low_bits) {
+    in_bucket.fill(0);
+    for (std::size_t key = 0; key < keys; ++key) ranks[key] = in_bucket[offsets[key] >> low_bits]++;
+  }
+
+  /// Turns each bucket's count into the sum of those before it. A multiplication adds up eight at
+  /// once, since no sum exceeds a byte.
+  void sum_up(std::size_t buckets) {
+    Word before = 0;
+    for (std::size_t bucket = 0; bucket < buckets; bucket += word_bytes) {
+      const Word counts = read_word(&in_bucket[bucket]);
+      const Word ends = (counts + before) * one_in_each_byte;
+      before = ends >> 56;
+      write_word(&in_bucket[bucket], ends - counts);
+    }
+  }
+
+  std::size_t keys = 0;
+  std::size_t repeats = 0;
+  std::array<Word, KeyRun::most_keys + 1> offsets;
+  /// Among the keys of its bucket.
+  std::array<std::uint8_t, KeyRun::most_keys + 1> ranks;
+  std::array<std::uint8_t, KeyRun::most_keys + 1> more_times{};
+  std::array<std::uint8_t, KeyRun::most_keys / 2> repeated;
+  std::array<std::uint8_t, most_buckets> in_bucket{};
+};
+
+std::size_t write_plain(const Census& census, Word first_hash, std::size_t record_bytes,
+                        std::byte* record) {
+  for (std::size_t key = 0; key < census.keys; ++key, record += record_bytes) {
+    write_word(record, word_with_hash(first_hash + census.offsets[key]));
+    write_word(record + word_bytes, census.more_times[key] + 1);
+  }
+  return census.keys * record_bytes;
+}
+
+/// A counting sort. The marks are bytes at first, so that no store waits for another.
+[[gnu::always_inline]] inline void write_sorted(Census& census, const Layout& layout,
+                                                std::byte* bytes) {
+  const int low_bits = layout.low_bits;
+  const Word low_mask = (Word{1} << low_bits) - 1;
+  const std::size_t keys = census.keys;
+  census.sum_up(layout.buckets);
+
+  std::array<Word, KeyRun::most_keys> lows;
+  std::array<std::uint8_t, most_buckets + KeyRun::most_keys + 1> marks{};
+#pragma GCC unroll 4
+  for (std::size_t key = 0; key < keys; ++key) {
+    const Word offset = census.offsets[key];
+    const std::size_t bucket = offset >> low_bits;
+    const std::size_t place = std::size_t{census.in_bucket[bucket]} + census.ranks[key];
+    lows[place] = offset & low_mask;
+    marks[bucket + place] = 1;
+  }
+
+  std::byte* next = bytes + header_bytes;
+  for (const std::size_t key : std::span{census.repeated}.first(census.repeats)) {
+    *next++ = std::byte(census.in_bucket[census.offsets[key] >> low_bits] + census.ranks[key]);
+    *next++ = std::byte{census.more_times[key]};
+  }
+  constexpr Word gathers_lowest_bits = 0x0102040810204080;
+  for (std::size_t index = 0, end = layout.mark_bytes(); index < end; ++index) {
+    *next++ = std::byte(read_word(&marks[index * 8]) * gathers_lowest_bits >> 56);
+  }
+
+  Word pending = 0;
+  std::size_t pending_bits = 0;
+#pragma GCC unroll 4
+  for (std::size_t place = 0; place < keys; ++place) {
+    pending |= lows[place] << pending_bits;
+    write_word(next, pending);
+    pending_bits += low_bits;
+    next += pending_bits / 8;
+    pending >>= pending_bits & 56;
+    pending_bits %= 8;
+  }
+}
+
+[[gnu::always_inline]] inline std::size_t encode_run(std::span<const Word> hashes, Bin bin,
+                                                     Word foreign_hash, std::size_t record_bytes,
+                                                     std::byte* bytes) {
+  const Layout expected{bin, hashes.size(), 0};
+  Census census{hashes, expected};
+  const Layout layout{bin, census.keys, census.repeats};
+  const std::size_t records = (layout.bytes() + record_bytes - 1) / record_bytes;
+  if (census.keys <= records) return write_plain(census, layout.first_hash, record_bytes, bytes);
+  if (layout.low_bits != expected.low_bits) census.recount(layout.low_bits);
+
+  write_word(bytes, word_with_hash(foreign_hash >> 32 << 32 | layout.header()));
+  bytes[word_bytes] = static_cast<std::byte>(RecordKind::run);
+  write_sorted(census, layout, bytes);
+  std::memset(bytes + layout.bytes(), 0, KeyRun::most_record_bytes);
+  return records * record_bytes;
+}
+
+/// Leaves each key's bucket in its place.
+[[gnu::always_inline]] inline bool read_marks(const std::byte* marks, const Layout& layout,
+                                              Word* buckets) {
+  const std::size_t bits = layout.mark_bytes() * 8;
+  std::size_t place = 0;
+  for (std::size_t first = 0; first < bits; first += 64) {
+    Word word = read_word(marks + first / 8);
+    if (bits - first < 64) word &= (Word{1} << (bits - first)) - 1;
+    if (place + std::popcount(word) > layout.keys) return false;
+    for (; word != 0; word &= word - 1, ++place) {
+      buckets[place] = first + std::countr_zero(word) - place;
+    }
+  }
+  return place == layout.keys;
+}
+
+[[gnu::always_inline]] inline bool decode_keys(const std::byte* bytes, const Layout layout,
+                                               Word* keys) {
+  if (!read_marks(bytes + layout.marks_at(), layout, keys)) return false;
+  const std::byte* const lows = bytes + layout.lows_at();
+  const Word low_mask = (Word{1} << layout.low_bits) - 1;
+#pragma GCC unroll 4
+  for (std::size_t place = 0, bit = 0; place < layout.keys; ++place, bit += layout.low_bits) {
+    const Word low = read_word(lows + bit / 8) >> bit % 8 & low_mask;
+    keys[place] = word_with_hash(layout.first_hash + (keys[place] << layout.low_bits | low));
+  }
+  return true;
+}
+
+#if defined(__x86_64__)
+// A shift by a variable takes three times as long without BMI2.
+bool has_bmi2() {
+  return __builtin_cpu_supports("bmi2") != 0;
+}
+[[gnu::target("bmi,bmi2,popcnt")]] auto with_bmi2(auto work) {
+  return work();
+}
+#endif
+
+auto as_fast_as_possible(auto work) {
+#if defined(__x86_64__)
+  if (has_bmi2()) return with_bmi2(work);
+#endif
+  return work();
+}
+
+}  // namespace
+
+std::size_t KeyRun::encode(std::span<const Word> hashes, Bin bin, Word foreign_hash,
+                           std::size_t record_bytes, Bytes& bytes) {
+  return as_fast_as_possible([&]() __attribute__((always_inline)) {
+    return encode_run(hashes, bin, foreign_hash, record_bytes, bytes.data());
+  });
+}
+
+std::size_t KeyRun::size_for(std::size_t keys, Bin bin) {
+  return Layout{bin, keys, 0}.bytes();
+}
+
+std::optional<std::size_t> KeyRun::size_of(Word first_word, Word homes) {
+  const std::optional<Layout> layout = Layout::of(first_word, homes);
+  return layout ? std::optional{layout->bytes()} : std::nullopt;
+}
+
+bool KeyRun::decode(const Bytes& bytes, Word homes) {
+  const Layout layout = Layout::of(read_word(bytes.data()), homes).value();
+  key_count = layout.keys;
+  repeat_count = layout.repeats;
+  std::memcpy(repeats.data(), &bytes[header_bytes], repeat_count * sizeof(Repeat));
+  const auto is_placed = [&](Repeat repeat) { return repeat.place < key_count; };
+  return std::all_of(repeats.begin(), repeats.begin() + repeat_count, is_placed) &&
+         as_fast_as_possible([&]() __attribute__((always_inline)) {
+           return decode_keys(bytes.data(), layout, keys.data());
+         });
+}
+
+}  // namespace relay::detail
