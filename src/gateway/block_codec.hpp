@@ -1,4 +1,4 @@
-// Turns a block of records into what crosses the network, and back: sorted into runs, packed, and
+// Turns a block of records into what crosses the network, and back: without tags, packed, and
 // with a narrow block's constant at its end. Both work in the block's own memory.
 #pragma once
 

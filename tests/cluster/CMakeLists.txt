@@ -314,14 +314,18 @@ add_scenarios(light SHAPES 6:2:2 SCENARIOS
   Spreading.IsExactWhereHelpersHaveFinishedAndHandlersSend
   Spreading.AResumablePhaseIsExactThroughALoss)
 add_scenarios(heavy SHAPES 64:64:1 80:64:3 SCENARIOS
-  Bundling.IsExactAmongOtherAmountsHandlersAndWalks
-  Bundling.IsExactThroughLossesInAPlainAndAResumablePhase
+  CountsInRuns.IsExactAmongOtherAmountsHandlersAndWalks
+  CountsInRuns.IsExactThroughLossesInAPlainAndAResumablePhase
   SlowRanks.ACountOfSkewedKeysIsExactBesideAPausedRank)
 add_scenarios(heavy SHAPES 64:64:1 SCENARIOS
-  Bundling.ALoopWhoseKeysGoIntoBinsIsNotTakenForIdle
-  Bundling.ATargetThatPollsAddsUpWhatComesInBundles
-  Bundling.AWalkUnderASmallCapWaitsForAPausedTarget
-  SlowRanks.AHandlersCountsNeedNoRoomForABundleUnderACap)
+  CountsInRuns.ALoopWhoseKeysGoIntoBinsIsNotTakenForIdle
+  CountsInRuns.ATargetThatPollsAddsUpWhatComesInBundles
+  CountsInRuns.AWalkUnderASmallCapWaitsForAPausedTarget
+  SlowRanks.AHandlersCountsNeedNoRoomForARunUnderACap)
+add_scenarios(heavy SHAPES 2:2:1 7:3:3 SCENARIOS
+  CountsInRuns.RandomProgramsWithSlowRanksAgreeWithASerialModel
+  CountsInRuns.TheEndOfAStreamArrivesWhileTheProcessesOnlyServe
+  CountsInRuns.ARandomKeyTakesUnderSevenBytesAndAFrequentOneNone)
 add_scenarios(heavy SHAPES 6:2:2 SCENARIOS SlowRanks.SumsForAHotOwnerAgreeWithTheModel)
 add_scenarios(light SHAPES 3:2:2 SCENARIOS
   SlowRanks.CombinersAndOverflowMemoryAgreeWithTheModel

@@ -182,11 +182,11 @@ class KmerCount(BenchCase):
         self.assertAlmostEqual(figures["max_intake_per_s"] / figures["updates_per_s"],
                                0.3 + 0.7 / 5, delta=0.01)
 
-    def test_a_count_that_is_both_spread_and_bundled_is_verified(self):
-        bundled, unbundled = (
+    def test_a_count_that_is_both_spread_and_in_runs_is_verified(self):
+        in_runs, alone = (
             self.run_bench(64, nodes, "--kmers", 50000, "--pattern", "hot", "--seed", 1)
             for nodes in (64, 1))
-        self.assertEqual(bundled["table_keys"], unbundled["table_keys"])
+        self.assertEqual(in_runs["table_keys"], alone["table_keys"])
 
     def test_flags_that_would_be_ignored_are_refused(self):
         for flags in ("--pattern zipf", "--work count", "--resume", "--combine", "--batch 1"):

@@ -82,8 +82,8 @@ Status run_phase(relay::Job& job, const std::string& way) {
   return updates.finish();
 }
 
-/// On 64 nodes, a burst has the later keys wait in bins.
-Status count_in_bundles(relay::Job& job) {
+/// Between nodes, a burst has the later keys wait in bins.
+Status count_in_runs(relay::Job& job) {
   relay::Updates updates{job};
   relay::HashMap<std::uint64_t, long> counts{updates};
   const auto add = [&counts, key = std::uint64_t{1} << 60]() mutable { counts.add(++key, 1); };
@@ -161,6 +161,6 @@ int main(int /*argc*/, char** argv) {
     if (job.rank() == 0) std::printf("%s with %d\n", failure ? "failed" : "done", job.size());
     return 0;
   }
-  const Status status = way == "bundles" ? count_in_bundles(job) : run_phase(job, way);
+  const Status status = way == "runs" ? count_in_runs(job) : run_phase(job, way);
   if (job.rank() == 0) std::puts(status == Status::done ? "done" : job.failure()->message.c_str());
 }

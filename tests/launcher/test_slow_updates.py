@@ -26,9 +26,9 @@ class PauseLimit(LauncherTest):
     def test_updates_through_a_thread_handle_are_no_pause(self):
         self.expect("^done$", "handle", "byte-handle")
 
-    def test_keys_that_wait_for_a_bundle_are_no_pause(self):
+    def test_keys_that_wait_for_a_run_are_no_pause(self):
         launcher = self.start("-n", 64, "--emulate-nodes", 64, "--no-pin", "--pause-limit", 10,
-                              SLOW_UPDATES, "bundles")
+                              SLOW_UPDATES, "runs")
         self.assertEqual(launcher.lines(1)[0], "done")
         launcher.wait_for_error("rank 1 has worked for 10 s without serving the others")
 

@@ -22,7 +22,7 @@ using relay::Rank;
 using Word = std::uint64_t;
 using Counts = relay::HashMap<Word, Word>;
 
-/// Small keys would be packed, and not bundled.
+/// Small keys would be packed, and travel alone.
 Word key_of(Word number) {
   return relay::detail::hash_key(number);
 }
@@ -242,7 +242,7 @@ TEST_F(SlowRanks, ATablesBufferAndThreadHandlesAgreeWithTheModel) {
   model.expect_in(map);
 }
 
-TEST_F(SlowRanks, AHandlersCountsNeedNoRoomForABundleUnderACap) {
+TEST_F(SlowRanks, AHandlersCountsNeedNoRoomForARunUnderACap) {
   const Board handled{job, 1};
   Counter& count = handled.counters()[0];
   Model model{job};

@@ -68,14 +68,14 @@ TEST_F(Spreading, AMapWithACapSendsStraightToTheOwner) {
   EXPECT_EQ(map.statistics().pulled, self == 0 ? 300'000 * ranks : 0);
 }
 
-/// Helpers' signals have the amounts 0, -1 and -2.
+/// Helpers' signals have some of these amounts.
 TEST_F(Spreading, AnyAmountCountsAndSumsWrap) {
   constexpr int rounds = 1501;
   relay::HashMap<Word, std::int8_t> map{updates};
   const std::vector<Word> keys = keys_of_rank_0(map, 500);
   std::uint8_t sum = 0;
   for (int round = 0; round < rounds; ++round) {
-    const auto amount = static_cast<std::int8_t>(round % 8 - 3);
+    const auto amount = static_cast<std::int8_t>(round);
     for (const Word key : keys) map.add(key, amount);
     sum += amount * ranks;
   }

@@ -1,9 +1,10 @@
 // Blocks that travel without their tags: the form itself, and a gateway's use of it.
 #include "link/runs.hpp"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <algorithm>
+#include <cstring>
 #include <random>
 
 #include "../gateway/gateway_rig.hpp"
@@ -199,6 +200,42 @@ TEST_F(SortedLink, KeepsTagsOfOtherWidths) {
     const Bytes records = make_records(random_, 400, 15 + tag_bytes, 4);
     put(records);
     EXPECT_EQ(take(), records);
+  }
+}
+
+TEST_F(SortedLink, DropsTheTagsOfLongStretchesWithoutBeingToldToSort) {
+  connect(/*may_pack=*/true, /*always_sorts=*/false);
+  for (const std::size_t tag_bytes : {1, 2}) {
+    for (const std::size_t item_bytes : {16, 1, 8, 21}) {
+      begin(item_bytes, tag_bytes);
+      const std::size_t record_bytes = item_bytes + tag_bytes;
+      for (int block = 0; block < 100; ++block) {
+        const std::size_t count = block_bytes / record_bytes - (block % 2) * (random_() % 100);
+        const std::size_t varying_bytes = block % 3 == 0 ? random_() % item_bytes : item_bytes;
+        Bytes records = make_records(random_, count, record_bytes - 1, 256, varying_bytes);
+        const std::size_t length = count / (1 + random_() % 12);
+        for (std::size_t at = 0; at < count; ++at) {
+          const std::size_t tag = at / length * 0x0301;
+          std::memcpy(&records[at * record_bytes + item_bytes], &tag, tag_bytes);
+        }
+        const std::uint64_t before = near_->traffic().wire_bytes;
+        put(records);
+        ASSERT_EQ(take(), records);
+        ASSERT_LT(near_->traffic().wire_bytes - before, count * item_bytes + 200);
+      }
+    }
+  }
+}
+
+TEST_F(SortedLink, TakesAMalformedTableOfStretchesForDamage) {
+  // One stretch of two records with the tag 7.
+  EXPECT_EQ(receive(bytes_of({1, 0x80, 2, 0, 7}, 32), false).size(), 34U);
+  for (const Bytes& payload :
+       {bytes_of({1, 0x80, 2, 0, 7}, 31), bytes_of({1, 0x80, 2, 0, 7}, 48), bytes_of({0, 0x80}),
+        bytes_of({1, 0x80, 0, 0, 7}), bytes_of({2, 0x80, 2, 0, 7}), bytes_of({200, 0x80, 1}, 615),
+        bytes_of({1, 0x80, 500 % 256, 500 / 256, 7}, 500 * 16)}) {
+    EXPECT_THAT(receive(payload, false), testing::IsEmpty());
+    EXPECT_EQ(receiver_->fault(), LinkFault::damaged);
   }
 }
 

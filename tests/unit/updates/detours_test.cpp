@@ -1,17 +1,15 @@
-// The rules by which additions wait for a bundle or go to a helper, on a clock of the test's own.
+// The rules by which additions wait for company or go to a helper, on a clock of the test's own.
 #include <gmock/gmock.h>
 
 #include <chrono>
 #include <cstdint>
-#include <memory>
 #include <utility>
 #include <vector>
 
 #include "relay/updates/detail/helper_leases.hpp"
 #include "relay/updates/detail/hold_timer.hpp"
 #include "relay/updates/detail/hot_owners.hpp"
-#include "relay/updates/detail/key_bins.hpp"
-#include "relay/updates/key.hpp"
+#include "updates/stream_watch.hpp"
 
 namespace relay::detail {
 namespace {
@@ -83,63 +81,29 @@ TEST(HotOwners, AnOwnerCoolsOffWithTheNextSurvey) {
   }
 }
 
-class KeyBinsTest : public testing::Test {
- protected:
-  void start() {
-    while (!bins.needs_turn()) bins.note_single();
-    EXPECT_THAT(take_turn_after_an_interval(), IsEmpty());
-    ASSERT_TRUE(bins.is_collecting());
-  }
-
-  /// Returns the keys that leave alone.
-  std::vector<std::uint64_t> take_turn_after_an_interval(
-      KeyBins::Stream stream = KeyBins::Stream::free) {
-    std::vector<std::uint64_t> keys;
-    now += KeyBins::check_interval;
-    bins.take_turn(stream, now, [&](Rank /*owner*/, std::uint64_t key) {
-      keys.push_back(key);
-      return true;
-    });
-    return keys;
-  }
-
-  KeyBins bins{fresh_map(64), 5};
-  KeyBins::Clock::time_point now;
-};
-
-TEST_F(KeyBinsTest, ALoneKeyLeavesBesideAStreamAndTheRestAfterIt) {
-  start();
-  ASSERT_TRUE(bins.try_add(hash_key(std::uint64_t{1})));
-  const std::uint64_t streamed = hash_key(std::uint64_t{2});
-  for (std::uint64_t step = 0; step <= 2 * bins.count() * KeyBundle::keys; ++step) {
-    if (!bins.try_add(streamed)) bins.add_last(streamed);
-  }
-  EXPECT_THAT(take_turn_after_an_interval(), ElementsAre(1));
-  EXPECT_THAT(take_turn_after_an_interval(KeyBins::Stream::waits_for_room), IsEmpty());
-  EXPECT_THAT(take_turn_after_an_interval(), ElementsAre(2));
-  EXPECT_FALSE(bins.may_hold_keys());
+TEST(StreamWatch, ALullNeedsTwoTurnsWithoutKeysOrAWait) {
+  StreamWatch::Clock::time_point now;
+  StreamWatch watch{now, 0, 1};
+  const auto has_ended_later = [&](std::uint64_t keys) {
+    return watch.has_ended(now += StreamWatch::longest_lull, keys);
+  };
+  EXPECT_FALSE(has_ended_later(1));
+  EXPECT_FALSE(has_ended_later(1));
+  EXPECT_FALSE(has_ended_later(2));
+  EXPECT_FALSE(has_ended_later(2));
+  watch.note_wait_for_room();
+  EXPECT_FALSE(has_ended_later(2));
+  EXPECT_FALSE(has_ended_later(2));
+  EXPECT_TRUE(has_ended_later(2));
 }
 
-TEST_F(KeyBinsTest, ABinWithSeveralOwnersTakesNoKey) {
-  std::vector<PartitionMap::Member> survivors;
-  for (Rank rank = 100; rank < 1000; ++rank) survivors.push_back({.previous_rank = rank});
-  const auto map = std::make_shared<const PartitionMap>(fresh_map(1000)->rebalanced(survivors));
-  bins.begin_phase(map);
-  start();
-  int refused = 0;
-  for (std::uint64_t key = 0; key < 10'000; ++key) {
-    const std::uint64_t hash = hash_key(key);
-    const bool is_taken = bins.try_add(hash);
-    ASSERT_EQ(bins.has_one_owner(hash), is_taken);
-    refused += is_taken ? 0 : 1;
-  }
-  EXPECT_NEAR(refused, 1000, 200);
-  int sent = 0;
-  bins.take_turn(KeyBins::Stream::has_ended, now, [&](Rank owner, std::uint64_t key) {
-    sent += owner == map->owner_of(hash_key(key)) ? 1 : 0;
-    return true;
-  });
-  EXPECT_EQ(sent + refused, 10'000);
+TEST(StreamWatch, ATrickleIsAStreamOnlyIfItWaitsForRoom) {
+  StreamWatch::Clock::time_point now;
+  StreamWatch watch{now, 0, 100};
+  EXPECT_FALSE(watch.has_ended(now += StreamWatch::interval, 100));
+  watch.note_wait_for_room();
+  EXPECT_FALSE(watch.has_ended(now += StreamWatch::interval, 101));
+  EXPECT_TRUE(watch.has_ended(now += StreamWatch::interval, 200));
 }
 
 }  // namespace

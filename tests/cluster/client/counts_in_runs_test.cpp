@@ -1,8 +1,13 @@
-// Counts that travel in bundles are exact, whatever else the phase does.
+// Counts that travel in runs are exact, whatever else the phase does.
 #include <gmock/gmock.h>
 
+#include <array>
+#include <bit>
 #include <chrono>
 #include <csignal>
+#include <functional>
+#include <optional>
+#include <random>
 #include <thread>
 
 #include "board.hpp"
@@ -11,13 +16,13 @@
 namespace cluster {
 namespace {
 
-using Bundling = UpdatesScenario;
+using CountsInRuns = UpdatesScenario;
 using Word = std::uint64_t;
 using Counts = relay::HashMap<Word, std::uint32_t>;
 
 constexpr Word keys = 30'011;
 
-/// Small keys would be packed, and not bundled.
+/// Small keys would be packed, and travel alone.
 Word wide(Word number) {
   return relay::detail::hash_key(number % keys);
 }
@@ -34,7 +39,7 @@ void expect_each(const Counts& map, relay::Rank self, Word count) {
   EXPECT_EQ(map.local().size(), own);
 }
 
-TEST_F(Bundling, IsExactAmongOtherAmountsHandlersAndWalks) {
+TEST_F(CountsInRuns, IsExactAmongOtherAmountsHandlersAndWalks) {
   relay::Collectives all{job};
   Counts map{updates};
   relay::Mailbox<Word> add_for_me{updates, [&](Word key, relay::Rank) { map.add(key, 1); }, tight};
@@ -49,7 +54,7 @@ TEST_F(Bundling, IsExactAmongOtherAmountsHandlersAndWalks) {
   }
   finish();
   expect_each(map, job.rank(), (rounds + 1) * ranks);
-  // Without bundles, an update takes nearly 8 bytes.
+  // Without runs, an update takes nearly 8 bytes.
   const Word wire_bytes = all.all_reduce(map.statistics().wire_bytes).value();
   EXPECT_LT(wire_bytes, (rounds + 1) * keys * ranks * 15 / 2);
 
@@ -63,7 +68,7 @@ TEST_F(Bundling, IsExactAmongOtherAmountsHandlersAndWalks) {
   expect_each(map, job.rank(), 605);
 }
 
-TEST_F(Bundling, ALoopWhoseKeysGoIntoBinsIsNotTakenForIdle) {
+TEST_F(CountsInRuns, ALoopWhoseKeysGoIntoBinsIsNotTakenForIdle) {
   Counts map{updates};
   // Enough for the bins to be used, and too few to fill one.
   for (Word step = 0; self == 0 && step < 3 * keys; ++step) {
@@ -75,7 +80,7 @@ TEST_F(Bundling, ALoopWhoseKeysGoIntoBinsIsNotTakenForIdle) {
   expect_each(map, job.rank(), 3);
 }
 
-TEST_F(Bundling, ATargetThatPollsAddsUpWhatComesInBundles) {
+TEST_F(CountsInRuns, ATargetThatPollsAddsUpWhatComesInRuns) {
   constexpr Word rounds = 3000;
   relay::Conveyor<Word> plain{job};
   Milestone sent{job};
@@ -91,7 +96,7 @@ TEST_F(Bundling, ATargetThatPollsAddsUpWhatComesInBundles) {
   expect_each(map, job.rank(), rounds / 2 * (ranks / 16));
 }
 
-TEST_F(Bundling, AWalkUnderASmallCapWaitsForAPausedTarget) {
+TEST_F(CountsInRuns, AWalkUnderASmallCapWaitsForAPausedTarget) {
   constexpr Word rounds = 200;
   const Board board{job, 2};
   Counter& added = board.counters()[0];
@@ -104,7 +109,6 @@ TEST_F(Bundling, AWalkUnderASmallCapWaitsForAPausedTarget) {
   relay::Mailbox<Word> post{updates, [](Word /*item*/, relay::Rank /*from*/) {}, tight};
   for (Word step = 0; self == 1 && step < rounds * keys; ++step, ++added) {
     map.add(wide(step), 1);
-    // By now its keys go in bundles.
     while (step == 10 * keys && is_walking == 0 && !job.failure()) updates.begin_and_serve();
   }
   while (self == 2 && is_walking == 0 && !job.failure()) updates.begin_and_serve();
@@ -123,8 +127,100 @@ TEST_F(Bundling, AWalkUnderASmallCapWaitsForAPausedTarget) {
   expect_each(map, job.rank(), rounds);
 }
 
+/// Each process makes random calls, with counters of one byte beside a key of two halves.
+TEST_F(CountsInRuns, RandomProgramsWithSlowRanksAgreeWithASerialModel) {
+  using Key = std::array<std::uint32_t, 2>;
+  const auto key_of = [](Word number) { return std::bit_cast<Key>(wide(number)); };
+  relay::Collectives all{job};
+  const Board model{job, keys};
+  relay::HashMap<Key, std::uint8_t> small{updates, {.conveyor = {.memory_bytes = 3 << 20}}};
+  Counts map{updates};
+  std::vector<Word> made(keys);
+  const auto add = [&](Word number, std::uint32_t amount) {
+    made[number] += amount;
+    map.add(wide(number), amount);
+    small.add(key_of(number), static_cast<std::uint8_t>(amount));
+  };
+  relay::Mailbox<Word> add_for_me{updates, [&](Word number, relay::Rank) { add(number, 1); }};
+  std::mt19937_64 random{self};
+  const auto skewed = [&] { return random() % keys >> (random() % 2 == 0 ? 0 : random() % 16); };
+  const auto try_to_add = [&](Word number) {
+    while (!map.try_update(wide(number), 1)) updates.serve();
+    while (!small.try_update(key_of(number), 1)) updates.serve();
+    ++made[number];
+  };
+  const std::array<std::function<void()>, 6> calls = {
+      [&] { add(skewed(), 1); }, [&] { add(random() % keys, 1); }, [&] { try_to_add(skewed()); },
+      [&] { add(skewed(), random() % 2 == 0 ? 1 : random() % 512); },
+      [&] { add_for_me.send(static_cast<relay::Rank>(random() % ranks), skewed()); },
+      // One key is so hot that its owner gets helpers.
+      [&] { add(random() % 2 == 0 ? 7 : skewed(), 1); }};
+
+  for (int phase = 0; phase < 2; ++phase) {
+    for (int stretch = 1; stretch <= 12; ++stretch) {
+      std::optional<decltype(map.local().begin())> walk;
+      if (random() % 4 == 0) walk.emplace(map.local().begin());
+      const auto& call = calls[random() % calls.size()];
+      for (Word left = random() % 50'000; left > 0; --left) call();
+      walk.reset();
+      if (random() % 8 == 0) std::this_thread::sleep_for(std::chrono::milliseconds{60});
+      if (random() % 2 == 0) updates.begin_and_serve();
+      // What arrives meanwhile is set aside.
+      if (stretch % 5 == 0) {
+        ASSERT_EQ(all.barrier(), relay::Status::done);
+      }
+    }
+    finish();
+    for (Word number = 0; number < keys; ++number) {
+      model.counters()[number] += std::exchange(made[number], 0);
+    }
+    ASSERT_EQ(all.barrier(), relay::Status::done);
+    std::size_t entries = 0;
+    for (Word number = 0; number < keys; ++number) {
+      const Word count = model.counters()[number];
+      if (map.owner(wide(number)) != job.rank() || count == 0) continue;
+      ++entries;
+      ASSERT_THAT(map.local().find(wide(number)), testing::Pointee(std::uint32_t(count)));
+      ASSERT_THAT(small.local().find(key_of(number)), testing::Pointee(std::uint8_t(count)));
+    }
+    EXPECT_EQ(map.local().size(), entries);
+    EXPECT_EQ(small.local().size(), entries);
+    ASSERT_EQ(all.barrier(), relay::Status::done);
+  }
+}
+
+TEST_F(CountsInRuns, TheEndOfAStreamArrivesWhileTheProcessesOnlyServe) {
+  const Board board{job, 1};
+  Counts map{updates};
+  for (Word step = 0; step < 3 * keys; ++step) map.add(wide(step), 1);
+  for (Word seen = 0; board.counters()[0] < 3 * keys * ranks && !job.failure();) {
+    updates.begin_and_serve();
+    Word sum = 0;
+    for (const auto& entry : map.local()) sum += entry.value;
+    board.counters()[0] += sum - std::exchange(seen, sum);
+  }
+  finish();
+  expect_each(map, job.rank(), 3 * ranks);
+}
+
+TEST_F(CountsInRuns, ARandomKeyTakesUnderSevenBytesAndAFrequentOneNone) {
+  constexpr Word steps = 400'000;
+  relay::Collectives all{job};
+  Counts map{updates};
+  std::mt19937_64 random{self};
+  for (Word step = 0; step < steps; ++step) {
+    map.add(random() >> 2, 1);
+    if (step % 2 == 0) map.add(wide(1 + random() % 50), 1);
+  }
+  finish();
+  const relay::Statistics statistics = map.statistics();
+  const Word crossing = steps * ranks * (job.node_count() - 1) / job.node_count();
+  EXPECT_LT(all.all_reduce(statistics.wire_bytes).value(), 7 * crossing);
+  EXPECT_EQ(all.all_reduce(statistics.pushed), all.all_reduce(statistics.pulled));
+}
+
 /// After the first loss, one home has several owners.
-TEST_F(Bundling, IsExactThroughLossesInAPlainAndAResumablePhase) {
+TEST_F(CountsInRuns, IsExactThroughLossesInAPlainAndAResumablePhase) {
   const Word slices = 10 * ranks;
   relay::Checkpoints checkpoints;
   const auto failure = job.run_with_recovery([&](relay::Job& now) {
