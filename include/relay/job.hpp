@@ -154,6 +154,8 @@ class Job {
   int first_generation() const;
   /// See Member::kernel_key.
   std::uint64_t kernel_of(Rank rank) const;
+  /// Not on one node, nor on emulated nodes.
+  bool has_several_addresses() const;
   /// See Ledger::halt_flag().
   const std::atomic<bool>& halt_flag() const;
   /// See Roster::lacks_quorum.

@@ -80,6 +80,10 @@ std::uint64_t Job::kernel_of(Rank rank) const {
   return generation_->roster.members.kernel_key_of(rank);
 }
 
+bool Job::has_several_addresses() const {
+  return generation_->roster.members.has_several_addresses();
+}
+
 int Job::generation() const {
   return generation_->roster.generation;
 }

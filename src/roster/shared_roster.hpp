@@ -3,6 +3,7 @@
 // each node. See journal/301-one-roster-a-node.md.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -24,6 +25,9 @@ class MemberTable {
   AgentId agent_of(Rank rank) const { return site_of(rank).agent; }
   std::uint64_t kernel_key_of(Rank rank) const { return site_of(rank).kernel_key; }
   Rank launch_rank_of(Rank rank) const { return rows_[rank].launch_rank; }
+  bool has_several_addresses() const {
+    return std::ranges::any_of(sites_, [&](const Site& site) { return site.ip != sites_[0].ip; });
+  }
 
  private:
   friend class SharedRoster;

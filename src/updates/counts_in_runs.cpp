@@ -35,9 +35,11 @@ struct CountsInRuns::Receiver {
   std::array<std::byte, (KeyRun::most_keys + 2) * KeyRun::most_record_bytes> updates{};
 };
 
-CountsInRuns::CountsInRuns(Chute& chute, std::size_t record_bytes, Receive receive, Receive pass_on)
+CountsInRuns::CountsInRuns(Chute& chute, std::size_t record_bytes, bool sends, Receive receive,
+                           Receive pass_on)
     : chute_(chute),
       record_bytes_(record_bytes),
+      bins_bytes_(sends ? chute.transport_bytes() : 0),
       receive_(std::move(receive)),
       pass_on_(std::move(pass_on)) {
   begin_phase();
@@ -45,13 +47,13 @@ CountsInRuns::CountsInRuns(Chute& chute, std::size_t record_bytes, Receive recei
 
 CountsInRuns::~CountsInRuns() = default;
 
-/// A restore may have changed the map. The bins take as much memory as the conveyor.
+/// A restore may have changed the map.
 void CountsInRuns::begin_phase() {
   const SharedPartitionMap& map = chute_.updates().partition_map();
   if (!sender_ || sender_->bins.map() != map) {
     const Rank self = chute_.updates().job().rank();
-    sender_ = std::make_unique<Sender>(
-        Sender{.bins = {intake_, map, self, record_bytes_, chute_.transport_bytes()}});
+    sender_ =
+        std::make_unique<Sender>(Sender{.bins = {intake_, map, self, record_bytes_, bins_bytes_}});
     receiver_ = std::make_unique<Receiver>(Receiver{.reader = {map, self}});
   }
   const KeyBins& bins = sender_->bins;
@@ -60,8 +62,9 @@ void CountsInRuns::begin_phase() {
 }
 
 std::size_t CountsInRuns::memory_bound_bytes() const {
-  return sizeof(Sender) + sender_->bins.memory_bound_bytes() + sizeof(Receiver) +
-         receiver_->reader.memory_bound_bytes();
+  const std::size_t bytes = sizeof(Sender) + sizeof(Receiver);
+  if (!sender_->bins.is_usable()) return bytes;
+  return bytes + sender_->bins.memory_bound_bytes() + receiver_->reader.memory_bound_bytes();
 }
 
 bool CountsInRuns::is_pending() const {

@@ -31,6 +31,7 @@ std::size_t copy_stretch(const Records batch, std::size_t most, auto item_bytes,
 }  // namespace
 
 RunReader::Step RunReader::read(const Records& batch) {
+  open_by_sender_.resize(map_->ranks());
   std::size_t others = 0;
   while (others < batch.count && open_by_sender_[sender_of(batch, others)] == nullptr &&
          !begins_a_run(batch.first + others * batch.record_bytes)) {

@@ -23,14 +23,13 @@ class RunReader {
     std::size_t records;
   };
 
-  RunReader(SharedPartitionMap map, Rank self)
-      : map_(std::move(map)), self_(self), open_by_sender_(map_->ranks()) {}
+  RunReader(SharedPartitionMap map, Rank self) : map_(std::move(map)), self_(self) {}
 
   /// Whether any record might belong to a run, whatever it looks like.
   bool has_open_runs() const { return spare_.size() < all_.size(); }
   /// If each sender had a run open at once. A few are usual.
   std::size_t memory_bound_bytes() const {
-    return open_by_sender_.size() * (sizeof(OpenRun) + 3 * sizeof(void*));
+    return map_->ranks() * (sizeof(OpenRun) + 3 * sizeof(void*));
   }
 
   /// The batch is not empty.
@@ -53,6 +52,7 @@ class RunReader {
 
   SharedPartitionMap map_;
   Rank self_;
+  /// Empty until the first read().
   std::vector<OpenRun*> open_by_sender_;
   std::vector<std::unique_ptr<OpenRun>> all_;
   std::vector<OpenRun*> spare_;

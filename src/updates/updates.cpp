@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "api/abort_for_exception.hpp"
+#include "os/environment.hpp"
 #include "os/text.hpp"
 #include "relay/collectives/collectives.hpp"
 #include "relay/conveyor_base.hpp"
@@ -51,6 +52,15 @@ Updates::Updates(const Job& job)
     : job_(job), thread_guard_(ConveyorBase::thread_guard_of(job)), work_flag_(job.work_flag()) {
   const std::scoped_lock lock{registry().mutex};
   registry().all.push_back(this);
+}
+
+/// Over loopback a byte costs less than its coding. But so many emulated nodes stand for a real
+/// job, and should take its path. See journal/1830-counts-in-runs.md.
+bool Updates::are_bytes_dear_in(const Job& job) {
+  constexpr int many_nodes = 64;
+  const std::optional<bool> wish = os::switch_from_environment("RELAY_RUNS");
+  return job.node_count() > 1 &&
+         wish.value_or(job.has_several_addresses() || job.node_count() >= many_nodes);
 }
 
 Updates::~Updates() {

@@ -26,12 +26,12 @@ endfunction()
 # Runs each of cluster-client's SCENARIOS on each of the SHAPES, given as PROCESSES:NODES:HOPS. A
 # fourth part, `lanes`, turns those on.
 function(add_scenarios weight)
-  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "SHAPES;SCENARIOS")
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "SHAPES;SCENARIOS;ENVIRONMENT")
   foreach(shape IN LISTS arg_SHAPES)
     string(REPLACE ":" ";" numbers ${shape})
     list(POP_FRONT numbers processes nodes hops lanes)
     set(route ${hops}_hops)
-    set(variables RELAY_HOPS=${hops})
+    set(variables RELAY_HOPS=${hops} ${arg_ENVIRONMENT})
     if(lanes)
       string(APPEND route _by_lanes)
       list(APPEND variables RELAY_LANES=on)
@@ -322,7 +322,7 @@ add_scenarios(heavy SHAPES 64:64:1 SCENARIOS
   CountsInRuns.ATargetThatPollsAddsUpWhatComesInBundles
   CountsInRuns.AWalkUnderASmallCapWaitsForAPausedTarget
   SlowRanks.AHandlersCountsNeedNoRoomForARunUnderACap)
-add_scenarios(heavy SHAPES 2:2:1 7:3:3 SCENARIOS
+add_scenarios(heavy SHAPES 2:2:1 7:3:3 ENVIRONMENT RELAY_RUNS=on SCENARIOS
   CountsInRuns.RandomProgramsWithSlowRanksAgreeWithASerialModel
   CountsInRuns.TheEndOfAStreamArrivesWhileTheProcessesOnlyServe
   CountsInRuns.ARandomKeyTakesUnderSevenBytesAndAFrequentOneNone)

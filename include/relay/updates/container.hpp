@@ -140,7 +140,7 @@ class Container {
   Statistics statistics() const {
     Statistics statistics = chute_.statistics();
     if constexpr (may_send_runs) {
-      if (runs_) runs_->correct(statistics);
+      runs_->correct(statistics);
     }
     return statistics;
   }
@@ -243,17 +243,16 @@ class Container {
     const Job& job = chute_.updates().job();
     replicas_.emplace(job, part_, chute_, has_no_cap);
     if constexpr (may_send_runs) {
+      const auto receive_run = [this, operation](const detail::Records& updates) mutable {
+        receive(Arrivals<Update>{updates}, operation);
+      };
+      const auto pass_on = [this, operation](const detail::Records& others) mutable {
+        sort_out_helped(Arrivals<Update>{others}, operation);
+      };
       // One record of a run may stand for more updates than a cap on overflow memory has room for.
-      if (has_no_cap && !options.overflow_bytes && job.node_count() > 1) {
-        const auto receive_run = [this, operation](const detail::Records& updates) mutable {
-          receive(Arrivals<Update>{updates}, operation);
-        };
-        const auto pass_on = [this, operation](const detail::Records& others) mutable {
-          sort_out_helped(Arrivals<Update>{others}, operation);
-        };
-        // It comes first, since the records of a run may look like anything.
-        chute_.add_detour(runs_.emplace(chute_, sizeof(Update), receive_run, pass_on));
-      }
+      sends_runs_ = has_no_cap && !options.overflow_bytes && chute_.updates().are_bytes_dear();
+      // It comes first, since the records of a run may look like anything.
+      chute_.add_detour(runs_.emplace(chute_, sizeof(Update), sends_runs_, receive_run, pass_on));
     }
     chute_.add_detour(*replicas_);
   }
@@ -274,7 +273,7 @@ class Container {
     }
     if constexpr (may_send_runs) {
       using Verdict = detail::CountsInRuns::Verdict;
-      if (runs_ && amount == 1 && target == owner && !is_in_resumable_phase()) {
+      if (sends_runs_ && amount == 1 && target == owner && !is_in_resumable_phase()) {
         const Verdict verdict = runs_->offer(chute_, std::bit_cast<std::uint64_t>(key));
         if (verdict == Verdict::taken) return true;
         if (verdict == Verdict::serve_first) [[unlikely]] {
@@ -316,7 +315,7 @@ class Container {
   void sort_out(const detail::Records& records, Operation& operation) {
     const Arrivals<Update> batch{records};
     if constexpr (may_send_runs) {
-      if (runs_ && !chute_.is_replaying() && !batch.empty()) {
+      if (!chute_.is_replaying() && !batch.empty()) {
         if (runs_->has_open_runs() || !replicas_->is_plain(batch)) return runs_->sort_out(records);
         return receive(batch, operation);
       }
@@ -439,6 +438,8 @@ class Container {
   detail::KeptPart kept_ = detail::describe_part<Operation>(part_, chute_);
   typename detail::CombinerFor<Operation, Key, Value>::Type combiner_;
   OnlyIf<is_counting, detail::Replicas<Part>> replicas_;
+  /// Any process reads them, whatever it sends itself.
+  bool sends_runs_ = false;
   OnlyIf<may_send_runs, detail::CountsInRuns> runs_;
   std::shared_ptr<detail::StripeLocks> stripe_locks_ =
       commutes ? std::make_shared<detail::StripeLocks>() : nullptr;

@@ -99,6 +99,8 @@ class Updates {
 
   /// For containers: who owns which keys. Only a State's restore changes it.
   const detail::SharedPartitionMap& partition_map() const { return partition_map_; }
+  /// For containers: whether to spend the cores' time on sending fewer bytes.
+  bool are_bytes_dear() const { return are_bytes_dear_; }
 
  private:
   friend class detail::Chute;
@@ -155,7 +157,10 @@ class Updates {
   /// Inside a catch block.
   void give_up_for_exception(const char* what);
 
+  static bool are_bytes_dear_in(const Job& job);
+
   Job job_;
+  bool are_bytes_dear_ = are_bytes_dear_in(job_);
   detail::SharedPartitionMap partition_map_ = detail::fresh_map(job_.size());
   /// A State has restored, and relies on the map.
   bool are_owners_settled_ = false;

@@ -24,7 +24,9 @@ class CountsInRuns final : public Detour {
   using Receive = std::function<void(const Records&)>;
 
   /// `receive` gets the updates of runs, and `pass_on` the records that belong to none.
-  CountsInRuns(Chute& chute, std::size_t record_bytes, Receive receive, Receive pass_on);
+  /// Unless it `sends`, it only reads runs, and offer() must not be called.
+  CountsInRuns(Chute& chute, std::size_t record_bytes, bool sends, Receive receive,
+               Receive pass_on);
   CountsInRuns(const CountsInRuns&) = delete;
   CountsInRuns& operator=(const CountsInRuns&) = delete;
   ~CountsInRuns();
@@ -83,6 +85,8 @@ class CountsInRuns final : public Detour {
   bool has_open_runs_ = false;
   Chute& chute_;
   std::size_t record_bytes_;
+  /// The bins take as much as the conveyor.
+  std::size_t bins_bytes_;
   Receive receive_;
   Receive pass_on_;
   std::unique_ptr<Sender> sender_;
