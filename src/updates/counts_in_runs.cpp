@@ -112,10 +112,9 @@ void CountsInRuns::stop() {
 void CountsInRuns::send_runs() {
   KeyBins& bins = sender_->bins;
   while (chute_.may_start_series()) {
-    const std::uint64_t keys_before = bins.keys_out();
     const std::optional<KeyBins::Run> run = bins.next_run();
     if (!run) return;
-    more_sent_ += bins.keys_out() - keys_before - run->records.size() / record_bytes_;
+    more_sent_ += run->updates - run->records.size() / record_bytes_;
     chute_.start_series({run->owner, run->records});
   }
   if (sender_->watch) sender_->watch->note_wait_for_room();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "relay/base/window.hpp"
 #include "relay/updates/key.hpp"
 
 namespace relay::detail {
@@ -167,7 +168,9 @@ KeyBins::Run KeyBins::take_run() {
     room_[bin] = limits_[bin] =
         was_full ? static_cast<std::uint8_t>(capacity_) : first_limit_of(bin);
   }
-  return {owner, std::span{records_}.first(bytes)};
+  const bool is_plain = map_->owner_of(hash_key(read_word(records_.data()))) == owner;
+  return {owner, std::span{records_}.first(bytes),
+          is_plain ? bytes / record_bytes_ : hashes.size()};
 }
 
 }  // namespace relay::detail

@@ -21,6 +21,8 @@ class KeyBins {
   struct Run {
     Rank owner;
     std::span<const std::byte> records;
+    /// Those that it stands for, as its receiver will count them. A plain sum is one.
+    std::size_t updates = 0;
   };
 
   /// The bins take about `memory_bytes` at most, and only once a key has come.

@@ -133,7 +133,7 @@ TEST_F(CountsInRuns, RandomProgramsWithSlowRanksAgreeWithASerialModel) {
   const auto key_of = [](Word number) { return std::bit_cast<Key>(wide(number)); };
   relay::Collectives all{job};
   const Board model{job, keys};
-  relay::HashMap<Key, std::uint8_t> small{updates, {.conveyor = {.memory_bytes = 3 << 20}}};
+  relay::HashMap<Key, std::uint8_t> small{updates, {.conveyor = {.memory_bytes = 5 << 20}}};
   Counts map{updates};
   std::vector<Word> made(keys);
   const auto add = [&](Word number, std::uint32_t amount) {
