@@ -22,34 +22,53 @@ void write_word(void* bytes, Word word) {
   std::memcpy(bytes, &word, sizeof word);
 }
 
+/// The numbers that a run sorts: the hashes of a bin, or keys below a power of two.
+struct Range {
+  static constexpr int least_key_bits = 16;
+  static constexpr int most_key_bits = 56;
+
+  /// The bins' count and a bin's index add up to a name that no other count gives.
+  static Range of_hashes(Bin bin) {
+    const Word first = first_hash_of(bin.index, bin.count);
+    return {bin.count + bin.index, first, first_hash_of(bin.index + 1, bin.count) - first - 1};
+  }
+  static Range of_keys(Word bits) { return {bits, 0, (Word{1} << bits) - 1}; }
+  static std::optional<Range> named(Word name, Word homes) {
+    if (name >= least_key_bits && name <= most_key_bits) return of_keys(name);
+    Word count = homes;
+    while (2 * count <= name) count *= 2;
+    if (name < count || count < Bin::fewest) return std::nullopt;
+    return of_hashes({name - count, count});
+  }
+
+  bool has_hashes() const { return name >= Bin::fewest; }
+
+  Word name;
+  Word first;
+  Word last_offset;
+};
+
 /// All that both ends work out from a header.
 struct Layout {
   /// A bit more in each key's low part pays while it saves more buckets than there are keys.
-  Layout(Bin its_bin, std::size_t its_keys, std::size_t its_repeats)
-      : bin(its_bin),
+  Layout(Range its_range, std::size_t its_keys, std::size_t its_repeats)
+      : range(its_range),
         keys(its_keys),
         repeats(its_repeats),
-        first_hash(first_hash_of(bin.index, bin.count)) {
-    const Word last_offset = first_hash_of(bin.index + 1, bin.count) - first_hash - 1;
-    low_bits = std::countl_zero(Word{2 * keys}) - std::countl_zero(last_offset);
-    if (last_offset >> low_bits >= 2 * keys) ++low_bits;
-    buckets = (last_offset >> low_bits) + 1;
+        low_bits(std::countl_zero(Word{2 * keys}) - std::countl_zero(range.last_offset)) {
+    if (range.last_offset >> low_bits >= 2 * keys) ++low_bits;
+    buckets = (range.last_offset >> low_bits) + 1;
   }
 
-  /// The bins' count and a bin's index add up to a number that no other count gives.
-  Word header() const { return (bin.count + bin.index) << 15 | keys << 7 | repeats; }
+  Word header() const { return range.name << 15 | keys << 7 | repeats; }
 
   static std::optional<Layout> of(Word first_word, Word homes) {
     const Word header = static_cast<std::uint32_t>(hash_key(first_word));
-    const Word number = header >> 15;
+    const std::optional<Range> range = Range::named(header >> 15, homes);
     const std::size_t keys = header >> 7 & 0xff;
     const std::size_t repeats = header & 0x7f;
-    Word count = homes;
-    while (2 * count <= number) count *= 2;
-    if (number < count || count < Bin::fewest || keys == 0 || keys + repeats > KeyRun::most_keys) {
-      return std::nullopt;
-    }
-    return Layout{{number - count, count}, keys, repeats};
+    if (!range || keys == 0 || keys + repeats > KeyRun::most_keys) return std::nullopt;
+    return Layout{*range, keys, repeats};
   }
 
   std::size_t mark_bytes() const { return (keys + buckets - 1 + 7) / 8; }
@@ -57,27 +76,26 @@ struct Layout {
   std::size_t lows_at() const { return marks_at() + mark_bytes(); }
   std::size_t bytes() const { return lows_at() + (keys * low_bits + 7) / 8; }
 
-  Bin bin;
+  Range range;
   std::size_t keys;
   std::size_t repeats;
-  Word first_hash;
-  int low_bits = 0;
+  int low_bits;
   std::size_t buckets = 0;
 };
 
-/// The different hashes of a run, less the bin's first, in the order in which they came.
+/// The different numbers of a run, less their range's first, in the order in which they came.
 struct Census {
   /// A key is found again if it is the newest of its bucket. Else it is just sent twice.
-  [[gnu::always_inline]] Census(std::span<const Word> hashes, const Layout& layout) {
+  [[gnu::always_inline]] Census(std::span<const Word> numbers, const Layout& layout) {
     constexpr std::uint8_t nobody = KeyRun::most_keys;
     std::array<std::uint8_t, most_buckets> newest;
     newest.fill(nobody);
     offsets[nobody] = ~Word{0};
-    const Word first_hash = layout.first_hash;
+    const Word first = layout.range.first;
     const int low_bits = layout.low_bits;
     std::size_t found = 0;
-    for (const Word hash : hashes) {
-      const Word offset = hash - first_hash;
+    for (const Word number : numbers) {
+      const Word offset = number - first;
       const std::size_t bucket = offset >> low_bits;
       if (const std::size_t known = newest[bucket]; offsets[known] == offset) [[unlikely]] {
         if (more_times[known]++ == 0) repeated[repeats++] = static_cast<std::uint8_t>(known);
@@ -118,10 +136,11 @@ struct Census {
   std::array<std::uint8_t, most_buckets> in_bucket{};
 };
 
-std::size_t write_plain(const Census& census, Word first_hash, std::size_t record_bytes,
+std::size_t write_plain(const Census& census, const Range& range, std::size_t record_bytes,
                         std::byte* record) {
   for (std::size_t key = 0; key < census.keys; ++key, record += record_bytes) {
-    write_word(record, word_with_hash(first_hash + census.offsets[key]));
+    const Word number = range.first + census.offsets[key];
+    write_word(record, range.has_hashes() ? word_with_hash(number) : number);
     write_word(record + word_bytes, census.more_times[key] + 1);
   }
   return census.keys * record_bytes;
@@ -169,14 +188,27 @@ std::size_t write_plain(const Census& census, Word first_hash, std::size_t recor
   }
 }
 
+/// A hash has 64 bits however small its key is. If that is the keys' range, they are in `keys`.
+[[gnu::always_inline]] inline Range narrowest_range(std::span<const Word> hashes, Bin bin,
+                                                    Word* keys) {
+  const Range of_hashes = Range::of_hashes(bin);
+  if (word_with_hash(hashes.front()) > of_hashes.last_offset) return of_hashes;
+  Word all = 0;
+  for (const Word hash : hashes) all |= * keys++ = word_with_hash(hash);
+  if (all > of_hashes.last_offset / 2) return of_hashes;
+  return Range::of_keys(std::max<int>(std::bit_width(all), Range::least_key_bits));
+}
+
 [[gnu::always_inline]] inline std::size_t encode_run(std::span<const Word> hashes, Bin bin,
                                                      Word foreign_hash, std::size_t record_bytes,
                                                      std::byte* bytes) {
-  const Layout expected{bin, hashes.size(), 0};
-  Census census{hashes, expected};
-  const Layout layout{bin, census.keys, census.repeats};
+  std::array<Word, KeyRun::most_keys> keys;
+  const Range range = narrowest_range(hashes, bin, keys.data());
+  const Layout expected{range, hashes.size(), 0};
+  Census census{range.has_hashes() ? hashes : std::span{keys}.first(hashes.size()), expected};
+  const Layout layout{range, census.keys, census.repeats};
   const std::size_t records = (layout.bytes() + record_bytes - 1) / record_bytes;
-  if (census.keys <= records) return write_plain(census, layout.first_hash, record_bytes, bytes);
+  if (census.keys <= records) return write_plain(census, range, record_bytes, bytes);
   if (layout.low_bits != expected.low_bits) census.recount(layout.low_bits);
 
   write_word(bytes, word_with_hash(foreign_hash >> 32 << 32 | layout.header()));
@@ -210,8 +242,10 @@ std::size_t write_plain(const Census& census, Word first_hash, std::size_t recor
 #pragma GCC unroll 4
   for (std::size_t place = 0, bit = 0; place < layout.keys; ++place, bit += layout.low_bits) {
     const Word low = read_word(lows + bit / 8) >> bit % 8 & low_mask;
-    keys[place] = word_with_hash(layout.first_hash + (keys[place] << layout.low_bits | low));
+    keys[place] = layout.range.first + (keys[place] << layout.low_bits | low);
   }
+  if (!layout.range.has_hashes()) return true;
+  for (Word& key : std::span{keys, layout.keys}) key = word_with_hash(key);
   return true;
 }
 
@@ -242,7 +276,7 @@ std::size_t KeyRun::encode(std::span<const Word> hashes, Bin bin, Word foreign_h
 }
 
 std::size_t KeyRun::size_for(std::size_t keys, Bin bin) {
-  return Layout{bin, keys, 0}.bytes();
+  return Layout{Range::of_hashes(bin), keys, 0}.bytes();
 }
 
 std::optional<std::size_t> KeyRun::size_of(Word first_word, Word homes) {

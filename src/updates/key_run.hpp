@@ -8,7 +8,8 @@
 //   marks     key i of bucket b sets bit i + b
 //   lows      what is left of each hash, without gaps
 //
-// It travels cut into the map's own records. See journal/1830-counts-in-runs.md.
+// Keys that have fewer bits than their hashes would keep are sorted and sent as they are.
+// A run travels cut into the map's own records. See journal/1830-counts-in-runs.md.
 #pragma once
 
 #include <array>

@@ -22,7 +22,7 @@ using Counts = relay::HashMap<Word, std::uint32_t>;
 
 constexpr Word keys = 30'011;
 
-/// Small keys would be packed, and travel alone.
+/// A run sends small keys in another way.
 Word wide(Word number) {
   return relay::detail::hash_key(number % keys);
 }

@@ -22,7 +22,6 @@ using relay::Rank;
 using Word = std::uint64_t;
 using Counts = relay::HashMap<Word, Word>;
 
-/// Small keys would be packed, and travel alone.
 Word key_of(Word number) {
   return relay::detail::hash_key(number);
 }

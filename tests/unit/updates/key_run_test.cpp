@@ -81,6 +81,21 @@ TEST(KeyRun, KeepsAnyNumberOfRandomRepeatedOrExtremeKeys) {
   }
 }
 
+TEST(KeyRun, SendsSmallKeysInFewerBitsThanTheyHave) {
+  std::mt19937_64 random{1};
+  const Bin bin{3, 256};
+  for (int bits = 12; bits <= 64; ++bits) {
+    const auto in_the_bin = [&] {
+      while (true) {
+        const Word hash = hash_key(random() >> (64 - bits));
+        if (range_of(hash, bin.count) == bin.index) return hash;
+      }
+    };
+    expect_round_trip(bin, 2, 1 + random() % 30, in_the_bin);
+    EXPECT_LE(expect_round_trip(bin, 2, 255, in_the_bin), 32 * (std::min(bits, 56) - 5)) << bits;
+  }
+}
+
 TEST(KeyRun, TakesUnderSixBytesForAKeyAndOneRecordForAHotOne) {
   std::mt19937_64 random{1};
   const auto in_first_bin = [&] { return random() >> 12; };

@@ -45,10 +45,7 @@ class CountsInRuns final : public Detour {
         chute.work_flag().raise();
         return Verdict::taken;
       }
-      // Smaller keys are packed into fewer bytes than their hashes would take in a run.
-      if (intake_.limit == 0 && (key >> 40 == 0 || --singles_left_ > 0)) {
-        return Verdict::send_it_alone;
-      }
+      if (intake_.limit == 0 && --singles_left_ > 0) return Verdict::send_it_alone;
     }
     return offer_slowly(key);
   }
