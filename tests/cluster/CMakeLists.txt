@@ -319,7 +319,7 @@ add_scenarios(heavy SHAPES 64:64:1 80:64:3 SCENARIOS
   SlowRanks.ACountOfSkewedKeysIsExactBesideAPausedRank)
 add_scenarios(heavy SHAPES 64:64:1 SCENARIOS
   CountsInRuns.ALoopWhoseKeysGoIntoBinsIsNotTakenForIdle
-  CountsInRuns.ATargetThatPollsAddsUpWhatComesInBundles
+  CountsInRuns.ATargetThatPollsAddsUpWhatComesInRuns
   CountsInRuns.AWalkUnderASmallCapWaitsForAPausedTarget
   SlowRanks.AHandlersCountsNeedNoRoomForARunUnderACap)
 add_scenarios(heavy SHAPES 2:2:1 7:3:3 ENVIRONMENT RELAY_RUNS=on SCENARIOS
