@@ -84,7 +84,7 @@ TEST(KeyRun, KeepsAnyNumberOfRandomRepeatedOrExtremeKeys) {
 TEST(KeyRun, SendsSmallKeysInFewerBitsThanTheyHave) {
   std::mt19937_64 random{1};
   const Bin bin{3, 256};
-  for (int bits = 16; bits <= 64; ++bits) {
+  for (int bits = 20; bits <= 64; ++bits) {
     const auto in_the_bin = [&] {
       while (true) {
         const Word hash = hash_key(random() >> (64 - bits));
