@@ -19,13 +19,13 @@ The first whole version is commit d4a1f91, tagged `baseline`. Later versions are
 | Seeing a job | [status and statistics](56-status-and-statistics.md), [each process writes its own](92-each-process-writes-its-own-statistics.md) |
 | K-mers | [counting](30-counting.md), [sharing gzip](31-sharing-gzip.md), [compaction](32-compaction.md), [recovery and output](33-recovery-and-output.md), [what is refused](99-what-relay-kmer-refuses.md), [more passes](210-more-passes.md), [counts to reuse](211-counts-to-reuse.md), [input as it comes](212-input-as-it-comes.md), [against kmc and fastk](213-against-kmc-and-fastk.md), [the lead writes behind](292-the-lead-writes-behind.md), [sharing BAM](293-sharing-bam.md), [the lead only writes](370-the-lead-only-writes.md), [squeezing buckets](371-squeezing-buckets.md), [its checkpoints](1730-checkpoints-of-relay-kmer.md), [behind a hidden launcher](1731-relay-kmer-behind-a-hidden-launcher.md) |
 | Python | [batches, turns and leaving](54-python.md), [rules, not guesses](97-python-takes-rules-not-guesses.md) |
-| Real machines | [toward a thousand](320-a-thousand-real-machines.md), [the whole phase](380-the-whole-phase.md) |
+| Real machines | [toward a thousand](320-a-thousand-real-machines.md), [the whole phase](380-the-whole-phase.md), [why they are half idle](1940-why-real-machines-are-half-idle.md), [where the time goes](1941-where-the-time-goes.md) |
 | Documents | [a manual, not a record](310-a-manual-not-a-record.md), [limits and contradictions](1201-limits-and-contradictions.md) |
 | Scale | [what broke](40-scale.md), [what a start costs](300-what-a-start-costs.md), [one roster a node](301-one-roster-a-node.md), [domains and interfaces](302-domains-and-interfaces.md), [half the empty job](360-half-the-empty-job.md), [what a regroup costs](361-what-a-regroup-costs.md), [launchers by the hundred](1200-launchers-by-the-hundred.md) |
 
 ## Independent checks
 
-Each record is by a model that had written none of the code: [the changed fault tests](verification/changed-fault-tests.md), [the checks around bugs 1000 to 1133](verification/fixes-of-lost-commits.md), [the checks around bugs 800 to 963](verification/fixes-of-wrong-answers.md), [the promises, traced](verification/promises-traced.md), [the promises with counts](verification/promises-with-counts.md), [the promises with joins](verification/promises-with-joins.md), [the promises with notices](verification/promises-with-notices.md), [the promises with parity](verification/promises-with-parity.md), [commits](verification/commits.md), [exit codes](verification/exit-codes.md), [job names](verification/job-names.md), [kmer refusals](verification/kmer-refusals.md), [lists](verification/lists.md), [the promises](verification/promises.md), [python and threads](verification/python-and-threads.md), [statistics](verification/statistics.md), [stored types and formats](verification/stored-types-and-formats.md), [the ten rules again](verification/the-ten-rules-again.md), [a third attack](verification/third-attack.md), [threads and refusals again](verification/threads-and-refusals-again.md), [the last features](verification/last-features.md), [the tests that changed for links that heal](verification/changed-tests-for-healing-links.md), [the promises with detours](verification/promises-with-detours.md).
+Each record is by a model that had written none of the code: [the changed fault tests](verification/changed-fault-tests.md), [the checks around bugs 1000 to 1133](verification/fixes-of-lost-commits.md), [the checks around bugs 800 to 963](verification/fixes-of-wrong-answers.md), [the promises, traced](verification/promises-traced.md), [the promises with counts](verification/promises-with-counts.md), [the promises with joins](verification/promises-with-joins.md), [the promises with notices](verification/promises-with-notices.md), [the promises with parity](verification/promises-with-parity.md), [commits](verification/commits.md), [exit codes](verification/exit-codes.md), [job names](verification/job-names.md), [kmer refusals](verification/kmer-refusals.md), [lists](verification/lists.md), [the promises](verification/promises.md), [python and threads](verification/python-and-threads.md), [statistics](verification/statistics.md), [stored types and formats](verification/stored-types-and-formats.md), [the ten rules again](verification/the-ten-rules-again.md), [a third attack](verification/third-attack.md), [threads and refusals again](verification/threads-and-refusals-again.md), [the last features](verification/last-features.md), [the tests that changed for links that heal](verification/changed-tests-for-healing-links.md), [the promises with detours](verification/promises-with-detours.md), [the changed tests of state and launchers](verification/changed-tests-of-state-and-launchers.md).
 
 Three longer records are also by models: [how each promise is checked](verification/each-promise.md), [the numbered list of promises](verification/list-of-promises.md), and [the fault tests that changed with the agents](verification/fault-tests-for-agents.md).
 
