@@ -72,14 +72,9 @@ void Chute::allow_merging(const MergeRule& rule) {
   if (backlog_.may_grow()) merge_rule_ = rule;
 }
 
-/// A resumable phase counts each sender's updates, and they may come before it has begun here.
-bool Chute::may_merge() const {
-  return merge_rule_ && !updates_.has_had_state_;
-}
-
 bool Chute::may_set_aside() const {
   const std::size_t limit = backlog_.may_grow() ? allowance_bytes_ : backlog_.capacity_bytes();
-  return !updates_.has_given_up_ && (set_aside_.used_bytes() < limit || may_merge());
+  return !updates_.has_given_up_ && (set_aside_.used_bytes() < limit || merge_rule_);
 }
 
 void Chute::set_aside(Rank from, std::span<const std::byte> item) {
@@ -90,7 +85,7 @@ void Chute::set_aside(Rank from, std::span<const std::byte> item) {
 }
 
 void Chute::keep_aside(Rank from, std::span<const std::byte> item) {
-  if (!merged_ && may_merge() && set_aside_.used_bytes() >= allowance_bytes_) {
+  if (!merged_ && merge_rule_ && set_aside_.used_bytes() >= allowance_bytes_) {
     merged_ = std::make_unique<MergedUpdates>(merge_rule_.value());
   }
   if (merged_) return merged_->add(item);
