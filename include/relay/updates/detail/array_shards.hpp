@@ -1,8 +1,8 @@
 // How an array's part is saved, dealt out and loaded.
 //
-// A shard has its first index, the step to the next, and then only values. From format 4 on, one
-// whose indices form several runs has the number of those and a step of 0 instead. Each run is then
-// its first index, its step, its length and its values.
+// A section of entries has its first index, the step to the next, and then only values. In format 4,
+// a shard whose indices form several runs has the number of those and a step of 0 instead. Each run
+// is then its first index, its step, its length and its values. Other sections have whole indices.
 #pragma once
 
 #include <algorithm>
@@ -19,6 +19,7 @@
 #include "relay/updates/detail/array_layout.hpp"
 #include "relay/updates/detail/dealing.hpp"
 #include "relay/updates/detail/encoding.hpp"
+#include "relay/updates/detail/likeness.hpp"
 
 namespace relay::detail {
 
@@ -28,48 +29,43 @@ class ArrayShards {
   using Value = typename Part::Value;
   using Word = std::uint64_t;
 
-  static IndexOwners owners_under(const Part& part, const SharedPartitionMap& map) {
-    return {map, part.array_size()};
+  static std::uint64_t plain_bytes(const Part& part) { return encoded_size_of_each(part.values()); }
+
+  static void save(const Part& part, std::size_t shard, std::size_t shards, ShardWriter& writer) {
+    const auto [first, end] = share_of(part, shard, shards);
+    for (const ArrayLayout::Run& run : part.layout().runs()) {
+      const Word to = std::min(end, run.first_local + run.count);
+      for (Word next = std::max(first, run.first_local); next < to;) {
+        next += save_section(part, next, part.values().subspan(next, to - next), writer);
+      }
+    }
   }
 
-  static Bytes save(const Part& part, std::size_t shard, std::size_t shards,
-                    const Allocate& allocate) {
-    const std::vector<ArrayLayout::Run> runs = runs_of(part, shard, shards);
-    std::size_t size = most_header_bytes(runs.size());
-    for (const ArrayLayout::Run& run : runs) {
-      size += encoded_size_of_each(part.values().subspan(run.first_local, run.count));
+  static std::optional<std::uint64_t> save_changes(const Part& part, const Chain& chain,
+                                                   const RecordShape& shape,
+                                                   std::span<Bytes> shards) {
+    const std::span<const Value> values = part.values();
+    const Likeness<Value> likeness = compare(part, chain);
+    std::uint64_t bytes = 0;
+    for (std::size_t shard = 0; shard < shards.size(); ++shard) {
+      ShardWriter writer{shards[shard], shape};
+      const auto put_change = [&](std::size_t local) {
+        if (local >= values.size() || bytes > chain.most_bytes) return;
+        bytes += likeness.put_change(local, part.key_of(local), values[local], writer);
+      };
+      const std::size_t words = (values.size() + places_in_word - 1) / places_in_word;
+      const std::size_t end = words * (shard + 1) / shards.size();
+      for (std::size_t word = words * shard / shards.size(); word < end; ++word) {
+        for_each_bit(likeness.suspects(word), word * places_in_word, put_change);
+        if (bytes > chain.most_bytes) return std::nullopt;
+      }
+      writer.finish();
     }
-    Bytes bytes = allocate(size);
-    put_runs(part, runs, bytes, [&](std::span<const Value> values) { put_each(bytes, values); });
     return bytes;
   }
 
-  /// What save() would return, as stretches of `headers` and of the part itself.
-  static std::vector<std::string_view> view(const Part& part, std::size_t shard, std::size_t shards,
-                                            Bytes& headers) {
-    const std::vector<ArrayLayout::Run> runs = runs_of(part, shard, shards);
-    headers.clear();
-    headers.reserve(most_header_bytes(runs.size()));
-    std::vector<std::string_view> segments;
-    std::size_t listed = 0;
-    const auto list_headers = [&] {
-      segments.push_back(std::string_view{headers}.substr(std::exchange(listed, headers.size())));
-    };
-    put_runs(part, runs, headers, [&](std::span<const Value> values) {
-      list_headers();
-      segments.emplace_back(reinterpret_cast<const char*>(values.data()), values.size_bytes());
-    });
-    list_headers();
-    return segments;
-  }
-
-  /// And of the shards before it, so that whole huge pages go.
-  static void release(Part& part, std::size_t shard, std::size_t shards) {
-    const std::span<Value> saved = part.values().first(part.size() * (shard + 1) / shards);
-    discard_huge_pages(saved.data(), saved.size_bytes());
-  }
-
   static void deal(Part& part, Reader shard, const Dealing& dealing) {
+    if (dealing.kind != Section::entries) return deal_records(part, shard, dealing);
     const auto first = shard.take<Word>();
     if (const auto step = shard.take<Word>(); step != 0) {
       return deal_run(part, shard, first, step, unlimited, dealing);
@@ -81,12 +77,12 @@ class ArrayShards {
     }
   }
 
-  static void load(Part& part, Reader dealt) {
+  static void load(Part& part, Section kind, Reader dealt) {
     const std::span<Value> values = part.values();
     while (!dealt.empty()) {
       const auto local = dealt.take<Word>();
       if ((local & many_follow) == 0) {
-        dealt.take_into(values[local]);
+        take_saved(dealt, kind, values[local]);
         continue;
       }
       const std::span<Value> rest = values.subspan(local & ~many_follow);
@@ -105,28 +101,58 @@ class ArrayShards {
   /// count, the step between the places, and the values.
   static constexpr Word many_follow = Word{1} << 63;
 
-  static std::vector<ArrayLayout::Run> runs_of(const Part& part, std::size_t shard,
-                                               std::size_t shards) {
-    const Word first = part.size() * shard / shards;
-    const Word end = part.size() * (shard + 1) / shards;
-    std::vector<ArrayLayout::Run> runs;
-    for (const ArrayLayout::Run& run : part.layout().runs()) {
-      const Word from = std::max(first, run.first_local);
-      const Word to = std::min(end, run.first_local + run.count);
-      if (from < to) runs.push_back({part.key_of(from), from, to - from});
-    }
-    return runs;
+  static std::pair<Word, Word> share_of(const Part& part, std::size_t shard, std::size_t shards) {
+    return {part.size() * shard / shards, part.size() * (shard + 1) / shards};
   }
 
-  static std::size_t most_header_bytes(std::size_t runs) { return (2 + 3 * runs) * sizeof(Word); }
+  /// Takes the first few values of a run, and returns how many.
+  static std::size_t save_section(const Part& part, Word local, std::span<const Value> values,
+                                  ShardWriter& writer) {
+    Bytes bytes;
+    put_all(bytes, part.key_of(local), part.layout().step());
+    std::size_t count = 0;
+    if constexpr (Item<Value>) {
+      count = std::min(values.size(), (ShardWriter::section_bytes - 1) / sizeof(Value) + 1);
+      writer.add_values(bytes,
+                        {reinterpret_cast<const char*>(values.data()), count * sizeof(Value)});
+    } else {
+      for (; count < values.size() && bytes.size() < ShardWriter::section_bytes; ++count) {
+        put(bytes, values[count]);
+      }
+      writer.add_plain(Section::entries, bytes);
+    }
+    return count;
+  }
 
-  static void put_runs(const Part& part, std::span<const ArrayLayout::Run> runs, Bytes& headers,
-                       const auto& put_values) {
-    if (runs.size() != 1) put_all(headers, Word{runs.size()}, Word{0});
-    for (const ArrayLayout::Run& run : runs) {
-      put_all(headers, run.first_index, part.layout().step());
-      if (runs.size() != 1) put(headers, run.count);
-      put_values(part.values().subspan(run.first_local, run.count));
+  static Likeness<Value> compare(const Part& part, const Chain& chain) {
+    const std::span<const Value> values = part.values();
+    Likeness<Value> likeness{values.size()};
+    const auto compare_section = [&](Section kind, std::string_view plain) {
+      for (Reader saved{plain}; !saved.empty();) {
+        const Word local = part.place_of(saved.take<Word>()).local_key;
+        if (kind == Section::entries) {
+          saved.skip<Word>();
+          likeness.compare_each(local, values.subspan(local), saved);
+        } else {
+          likeness.compare(local, kind, values[local], saved);
+        }
+      }
+      return true;
+    };
+    for (const std::string_view shard : chain.shards) for_each_section(shard, compare_section);
+    return likeness;
+  }
+
+  static void deal_records(Part& part, Reader records, const Dealing& dealing) {
+    while (!records.empty()) {
+      const auto [owner, local] = part.place_of(records.take<Word>());
+      if (owner == dealing.self) {
+        take_saved(records, dealing.kind, part.values()[local]);
+        continue;
+      }
+      Reader value = records;
+      put(dealing.by_owner[owner], local);
+      dealing.by_owner[owner].append(value.take_bytes(records.skip<Value>()));
     }
   }
 
@@ -150,7 +176,6 @@ class ArrayShards {
     const Word stride = step / common;
     for (Word first = 0; first < std::min(period, count); ++first) {
       const auto [owner, local] = part.place_of(index + first * step);
-      if (!dealing.takes(owner)) continue;
       const Word share = (count - 1 - first) / period + 1;
       char* target = nullptr;
       if (owner == dealing.self) {
@@ -173,28 +198,23 @@ class ArrayShards {
                        const Dealing& dealing) {
     if constexpr (Item<Value>) {
       const ArrayLayout& layout = part.layout();
-      if (layout.owners().map()->is_fresh() && step != layout.step() && !dealing.earlier) {
+      if (layout.owners().map()->is_fresh() && step != layout.step()) {
         return deal_cyclically(part, shard, index, step, left, dealing);
       }
     }
     const std::span<Value> values = part.values();
-    std::optional<IndexOwners> earlier;
-    if (dealing.earlier) earlier = owners_under(part, dealing.earlier);
     while (left > 0 && !shard.empty()) {
       const auto [owner, local] = part.place_of(index);
       Word count = std::min(left, neighbours_from(part.layout().owners(), index, step));
-      if (earlier) count = std::min(count, neighbours_from(*earlier, index, step));
       if (count > 1) count = std::min(count, (part.array_size() - 1 - index) / step + 1);
       const std::string_view encoded = shard.take_encoded<Value>(count);
 
-      if (dealing.takes(owner) && (!earlier || dealing.was_lost[earlier->owner_of(index)])) {
-        if (owner == dealing.self) {
-          Reader{encoded}.take_each(values.subspan(local, count));
-        } else {
-          Bytes& bytes = dealing.by_owner[owner];
-          count == 1 ? put(bytes, local) : put_all(bytes, local | many_follow, count, Word{1});
-          bytes.append(encoded);
-        }
+      if (owner == dealing.self) {
+        Reader{encoded}.take_each(values.subspan(local, count));
+      } else {
+        Bytes& bytes = dealing.by_owner[owner];
+        count == 1 ? put(bytes, local) : put_all(bytes, local | many_follow, count, Word{1});
+        bytes.append(encoded);
       }
       index += count * step;
       left -= count;

@@ -1,27 +1,33 @@
-// Which entries of a shard a restore wants, and where it puts those of other processes.
+// Where a restore puts the entries of a shard that belong to other processes.
 #pragma once
 
 #include <span>
-#include <vector>
 
-#include "relay/updates/detail/encoding.hpp"
-#include "relay/updates/detail/key_owners.hpp"
+#include "relay/base/rank.hpp"
+#include "relay/updates/detail/sections.hpp"
 
 namespace relay::detail {
 
 struct Dealing {
-  enum class Share { all, own, others };
-
-  bool takes(Rank owner) const {
-    return share == Share::all || (owner == self) == (share == Share::own);
-  }
-
+  /// Of what is dealt. Its owners are told the same.
+  Section kind = Section::entries;
   Rank self = 0;
   std::span<Bytes> by_owner;
-  Share share = Share::all;
-  /// If set, an entry is left out unless its owner under this map `was_lost`.
-  SharedPartitionMap earlier = {};
-  std::vector<bool> was_lost = {};
 };
+
+/// Takes the value of a record of that kind.
+template <typename Value>
+[[gnu::always_inline]] inline void take_saved(Reader& saved, Section kind, Value& value) {
+  if constexpr (Sequence<Value>) {
+    if (kind == Section::appended) {
+      Reader whole = saved;
+      saved.skip<Value>();
+      const auto count = whole.take<std::uint64_t>();
+      value.resize(value.size() + count);
+      return whole.take_each(std::span{value}.last(count));
+    }
+  }
+  saved.take_into(value);
+}
 
 }  // namespace relay::detail

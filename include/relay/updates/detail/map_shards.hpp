@@ -1,5 +1,5 @@
-// How a hash map's part is saved, dealt out and loaded. A shard has keys and values in turn, and so
-// has what is dealt.
+// How a hash map's part is saved, dealt out and loaded. What is dealt is of the same form as the
+// plain bytes of its section.
 #pragma once
 
 #include <array>
@@ -11,6 +11,7 @@
 #include "relay/updates/detail/dealing.hpp"
 #include "relay/updates/detail/encoding.hpp"
 #include "relay/updates/detail/lookahead.hpp"
+#include "relay/updates/detail/table_packer.hpp"
 
 namespace relay::detail {
 
@@ -20,37 +21,35 @@ class MapShards {
   using Key = typename Part::Key;
   using Value = typename Part::Value;
 
-  static HashOwners owners_under(const Part& /*part*/, const SharedPartitionMap& map) {
-    return HashOwners{map};
+  static std::uint64_t plain_bytes(Part& part) { return Packer::plain_bytes(table_of(part)); }
+
+  static void save(Part& part, std::size_t shard, std::size_t shards, ShardWriter& writer) {
+    Packer::pack(table_of(part), shard, shards, writer);
   }
 
-  static Bytes save(const Part& part, std::size_t shard, std::size_t shards,
-                    const Allocate& allocate) {
-    return part.save(shard, shards, allocate);
+  static std::optional<std::uint64_t> save_changes(Part& part, const Chain& chain,
+                                                   const RecordShape& shape,
+                                                   std::span<Bytes> shards) {
+    return Packer::pack_changes(table_of(part), chain, shape, shards);
   }
 
-  [[gnu::flatten]] static void deal(Part& part, Reader shard, const Dealing& dealing) {
-    std::optional<HashOwners> earlier;
-    if (dealing.earlier) earlier.emplace(dealing.earlier);
-    Loader loader{part};
-    while (!shard.empty()) {
-      const std::string_view entry = take_entry(shard);
-      const auto key = decode<Key>(entry);
-      if (earlier && !dealing.was_lost[earlier->owner_of(key)]) continue;
-      const Rank owner = part.place_of(key).owner;
-      if (!dealing.takes(owner)) continue;
+  [[gnu::flatten]] static void deal(Part& part, Reader plain, const Dealing& dealing) {
+    Loader loader{part, dealing.kind};
+    while (!plain.empty()) {
+      const std::string_view record = take_record(plain, dealing.kind);
+      const Rank owner = part.place_of(decode<Key>(record)).owner;
       if (owner == dealing.self) {
-        loader.add(entry);
+        loader.add(record);
       } else {
-        dealing.by_owner[owner].append(entry);
+        dealing.by_owner[owner].append(record);
       }
     }
     loader.finish();
   }
 
-  [[gnu::flatten]] static void load(Part& part, Reader dealt) {
-    Loader loader{part};
-    while (!dealt.empty()) loader.add(take_entry(dealt));
+  [[gnu::flatten]] static void load(Part& part, Section kind, Reader dealt) {
+    Loader loader{part, kind};
+    while (!dealt.empty()) loader.add(take_record(dealt, kind));
     loader.finish();
   }
 
@@ -61,18 +60,25 @@ class MapShards {
   }
 
  private:
+  using Packer = TablePacker<Key, Value>;
+
+  static const auto& table_of(Part& part) { return part.buffered_table().settled(); }
+
   /// Inserts each entry a little later, when its slot has reached the cache.
   class Loader {
    public:
-    explicit Loader(Part& part) : part_(part) {}
+    Loader(Part& part, Section kind) : part_(part), kind_(kind) {}
 
     void add(std::string_view entry) {
+      if (kind_ == Section::erased) return part_.erase_at(decode<Key>(entry));
       const Whereabouts whereabouts = part_.whereabouts_of(decode<Key>(entry));
       Part::prefetch(whereabouts.address);
       insert(std::exchange(waiting_[added_++ % waiting_.size()], {entry, whereabouts.hash}));
     }
     void finish() {
-      for (const Waiting& waiting : waiting_) insert(waiting);
+      for (std::size_t left = waiting_.size(); left > 0; --left) {
+        insert(waiting_[added_++ % waiting_.size()]);
+      }
     }
 
    private:
@@ -85,17 +91,19 @@ class MapShards {
       if (waiting.entry.empty()) return;
       Reader reader{waiting.entry};
       auto& table = part_.buffered_table().unsettled();
-      reader.take_into(table.insert_or_find(reader.take<Key>(), waiting.hash));
+      Value& value = table.insert_or_find(reader.take<Key>(), waiting.hash);
+      take_saved(reader, kind_, value);
     }
 
     Part& part_;
+    Section kind_;
     std::array<Waiting, 32> waiting_{};
     std::size_t added_ = 0;
   };
 
-  static std::string_view take_entry(Reader& reader) {
+  static std::string_view take_record(Reader& reader, Section kind) {
     const std::string_view key = reader.take_bytes(sizeof(Key));
-    return {key.data(), key.size() + reader.skip<Value>()};
+    return {key.data(), key.size() + (kind == Section::erased ? 0 : reader.skip<Value>())};
   }
 };
 

@@ -1,0 +1,80 @@
+// The bytes of a shard, from format 5 on: sections, each of which expands to plain bytes.
+//
+// A container writes and reads only plain bytes. Those that are records of one size are stored
+// with the bits that they need: see src/updates/column_code.hpp.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <string_view>
+
+#include "relay/updates/detail/encoding.hpp"
+
+namespace relay::detail {
+
+enum class Section : std::uint8_t {
+  /// What a whole shard of formats 1 to 4 has.
+  entries,
+  /// Keys and values in turn.
+  changed,
+  /// Keys.
+  erased,
+  /// Keys and sequences in turn, each of which goes on the end of its key's value.
+  appended
+};
+
+inline constexpr std::array all_sections{Section::entries, Section::changed, Section::erased,
+                                         Section::appended};
+
+struct RecordShape {
+  template <typename Key, typename Value>
+  static RecordShape of(std::uint64_t ranks) {
+    return {sizeof(Key), Item<Value> ? sizeof(Value) : 0, ranks};
+  }
+
+  std::size_t key_bytes = 0;
+  /// 0 if values differ in size.
+  std::size_t value_bytes = 0;
+  /// Over which the keys are spread. It only helps to choose the code.
+  std::uint64_t ranks = 1;
+};
+
+/// The same calls give the same bytes. A section's records may come back in another order.
+class ShardWriter {
+ public:
+  /// What the core's own cache holds while a section is sorted.
+  static constexpr std::size_t section_bytes = std::size_t{256} << 10;
+
+  ShardWriter(Bytes& shard, const RecordShape& shape) : shard_(shard), shape_(shape) {}
+
+  /// The caller appends whole records to it.
+  Bytes& records(Section kind) {
+    Bytes& waiting = waiting_[static_cast<std::size_t>(kind)];
+    if (waiting.size() >= section_bytes) flush(kind);
+    return waiting;
+  }
+  /// A section of `head` and then values without keys, which keep their order.
+  void add_values(std::string_view head, std::string_view values);
+  /// A section that is stored as it is.
+  void add_plain(Section kind, std::string_view plain);
+  /// Returns what all its sections expand to.
+  std::uint64_t finish();
+
+ private:
+  void flush(Section kind);
+  void add(Section kind, std::string_view head, std::string_view records, const RecordShape& shape);
+
+  Bytes& shard_;
+  RecordShape shape_;
+  std::array<Bytes, all_sections.size()> waiting_;
+  std::uint64_t plain_bytes_ = 0;
+};
+
+/// It stops once visit() returns false, and returns whether it got to the end. Throws Error if the
+/// bytes are not a ShardWriter's.
+bool for_each_section(std::string_view shard,
+                      const std::function<bool(Section kind, std::string_view plain)>& visit);
+
+}  // namespace relay::detail

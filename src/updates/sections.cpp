@@ -1,0 +1,106 @@
+// A section is a Heading, the bytes of its head, and the rest of its plain bytes or their code.
+#include "relay/updates/detail/sections.hpp"
+
+#include <cstring>
+
+#include "updates/column_code.hpp"
+
+namespace relay::detail {
+namespace {
+
+struct Heading {
+  Section kind = Section::entries;
+  std::uint8_t head_bytes = 0;
+  /// Both are 0 unless the records are coded.
+  std::uint16_t key_bytes = 0;
+  std::uint32_t value_bytes = 0;
+  /// These two are without the head.
+  std::uint64_t plain_bytes = 0;
+  std::uint64_t stored_bytes = 0;
+};
+
+/// With larger ones, a section would have too few for a group of the code.
+constexpr std::size_t most_record_bytes = ShardWriter::section_bytes / 32;
+/// So that a damaged heading asks for little memory.
+constexpr std::size_t most_coded_bytes = 4 * ShardWriter::section_bytes;
+
+[[noreturn]] void report_damage() {
+  throw Error("a section of a commit is not as Relay writes it");
+}
+
+}  // namespace
+
+void ShardWriter::add_values(std::string_view head, std::string_view values) {
+  add(Section::entries, head, values, {0, shape_.value_bytes});
+}
+
+void ShardWriter::add_plain(Section kind, std::string_view plain) {
+  if (!plain.empty()) add(kind, {}, plain, {});
+}
+
+std::uint64_t ShardWriter::finish() {
+  for (const Section kind : all_sections) flush(kind);
+  return plain_bytes_;
+}
+
+void ShardWriter::flush(Section kind) {
+  Bytes& waiting = waiting_[static_cast<std::size_t>(kind)];
+  if (waiting.empty()) return;
+  RecordShape shape = shape_.value_bytes > 0 ? shape_ : RecordShape{};
+  if (kind == Section::erased) shape = {shape_.key_bytes, 0, shape_.ranks};
+  add(kind, {}, waiting, shape);
+  waiting.clear();
+}
+
+void ShardWriter::add(Section kind, std::string_view head, std::string_view records,
+                      const RecordShape& shape) {
+  const std::size_t start = shard_.size();
+  Heading heading{.kind = kind,
+                  .head_bytes = static_cast<std::uint8_t>(head.size()),
+                  .plain_bytes = records.size()};
+  put(shard_, heading);
+  shard_.append(head);
+  const std::size_t body = shard_.size();
+  const std::size_t record_bytes = shape.key_bytes + shape.value_bytes;
+  if (record_bytes > 0 && record_bytes <= most_record_bytes && !records.empty() &&
+      records.size() <= most_coded_bytes) {
+    append_columns(shard_, records, shape);
+  }
+  if (shard_.size() > body && shard_.size() < body + records.size()) {
+    heading.key_bytes = static_cast<std::uint16_t>(shape.key_bytes);
+    heading.value_bytes = static_cast<std::uint32_t>(shape.value_bytes);
+  } else {
+    shard_.resize(body);
+    shard_.append(records);
+  }
+  heading.stored_bytes = shard_.size() - body;
+  std::memcpy(&shard_[start], &heading, sizeof heading);
+  plain_bytes_ += head.size() + records.size();
+}
+
+bool for_each_section(std::string_view shard,
+                      const std::function<bool(Section kind, std::string_view plain)>& visit) {
+  Bytes expanded;
+  for (Reader reader{shard}; !reader.empty();) {
+    const auto heading = reader.take<Heading>();
+    if (heading.kind > all_sections.back()) report_damage();
+    const std::string_view head = reader.take_bytes(heading.head_bytes);
+    const std::string_view stored = reader.take_bytes(heading.stored_bytes);
+    std::string_view plain{head.data(), head.size() + stored.size()};
+    if (heading.key_bytes > 0 || heading.value_bytes > 0) {
+      const RecordShape shape{heading.key_bytes, heading.value_bytes};
+      if (heading.plain_bytes > most_coded_bytes ||
+          shape.key_bytes + shape.value_bytes > most_record_bytes) {
+        report_damage();
+      }
+      expanded.resize(head.size() + heading.plain_bytes);
+      head.copy(expanded.data(), head.size());
+      if (!expand_columns(stored, shape, std::span{expanded}.subspan(head.size()))) report_damage();
+      plain = expanded;
+    }
+    if (!visit(heading.kind, plain)) return false;
+  }
+  return true;
+}
+
+}  // namespace relay::detail
