@@ -38,9 +38,8 @@ void ShardWriter::add_plain(Section kind, std::string_view plain) {
   if (!plain.empty()) add(kind, {}, plain, {});
 }
 
-std::uint64_t ShardWriter::finish() {
+void ShardWriter::finish() {
   for (const Section kind : all_sections) flush(kind);
-  return plain_bytes_;
 }
 
 void ShardWriter::flush(Section kind) {
@@ -75,7 +74,6 @@ void ShardWriter::add(Section kind, std::string_view head, std::string_view reco
   }
   heading.stored_bytes = shard_.size() - body;
   std::memcpy(&shard_[start], &heading, sizeof heading);
-  plain_bytes_ += head.size() + records.size();
 }
 
 bool for_each_section(std::string_view shard,

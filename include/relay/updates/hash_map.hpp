@@ -15,7 +15,6 @@
 #include "relay/updates/detail/entry_iterator.hpp"
 #include "relay/updates/detail/hash_table.hpp"
 #include "relay/updates/detail/key_owners.hpp"
-#include "relay/updates/detail/table_packer.hpp"
 #include "relay/updates/detail/walk_guard.hpp"
 #include "relay/updates/key.hpp"
 
@@ -152,10 +151,6 @@ class HashMapPart {
   void follow(const detail::SharedPartitionMap& map) {
     owners_guard_.attach(map);
     owners_ = detail::HashOwners{map};
-  }
-  detail::Bytes save(std::size_t shard, std::size_t shards,
-                     const detail::Allocate& allocate) const {
-    return detail::TablePacker<Key, Value>::pack(table_.settled(), shard, shards, allocate);
   }
 
  protected:

@@ -51,7 +51,10 @@ class ArrayShards {
       ShardWriter writer{shards[shard], shape};
       const auto put_change = [&](std::size_t local) {
         if (local >= values.size() || bytes > chain.most_bytes) return;
-        bytes += likeness.put_change(local, part.key_of(local), values[local], writer);
+        const std::size_t written =
+            likeness.put_change(local, part.key_of(local), values[local], writer);
+        // Of a coded record's index, only a small gap is stored.
+        bytes += Item<Value> ? sizeof(Value) + 2 : written;
       };
       const std::size_t words = (values.size() + places_in_word - 1) / places_in_word;
       const std::size_t end = words * (shard + 1) / shards.size();

@@ -19,9 +19,6 @@ namespace relay::detail {
 
 using Bytes = std::basic_string<char, std::char_traits<char>, HugePageAllocator<char>>;
 
-/// Returns an empty buffer with room for that many bytes.
-using Allocate = std::function<Bytes(std::size_t bytes)>;
-
 template <typename T>
 concept Sequence = std::same_as<T, std::string> || std::same_as<T, Bytes> ||
     std::same_as<T, std::vector<typename T::value_type>>;

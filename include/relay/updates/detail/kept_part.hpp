@@ -8,7 +8,8 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <string_view>
+#include <optional>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -31,19 +32,19 @@ struct KeptPart {
     if (follows_map) follow(map);
   }
 
-  /// Returns one of that many about equal shards, with the same bytes as long as the part is not
+  /// About what the sections of all its shards expand to. It is 0 only if it has no entry.
+  std::function<std::uint64_t()> plain_bytes;
+  /// Appends one of that many about equal shards, with the same bytes as long as the part is not
   /// changed. It is empty if the values can't be saved.
-  std::function<Bytes(std::size_t shard, std::size_t shards, const Allocate& allocate)> save;
-  /// The same bytes where they lie, if the part can show them so. Any others go into `headers`.
-  std::function<std::vector<std::string_view>(std::size_t shard, std::size_t shards,
-                                              Bytes& headers)>
-      view;
-  /// Lets the part give back the memory of what is in that shard, and lose it.
-  std::function<void(std::size_t shard, std::size_t shards)> release;
-  /// Takes in this process's entries of a shard, and appends the others to their owners' bytes.
-  std::function<void(Reader shard, const Dealing& dealing)> deal;
+  std::function<void(std::size_t shard, std::size_t shards, Bytes& bytes)> save;
+  /// Fills the shards with what must be added to the chain for it to hold just what the part does.
+  /// Returns their plain bytes, which are 0 only if nothing has changed, or nothing if it gives up.
+  std::function<std::optional<std::uint64_t>(const Chain& chain, std::span<Bytes> shards)>
+      save_changes;
+  /// Takes in this process's records of a section, and appends the others to their owners' bytes.
+  std::function<void(Reader plain, const Dealing& dealing)> deal;
   /// Takes in what was dealt to this process.
-  std::function<void(Reader entries)> load;
+  std::function<void(Section kind, Reader dealt)> load;
   /// Drops the entries that load() might not replace, and makes room for about that many.
   /// Unless `slot_order` is 0, they will come from a table that had it.
   std::function<void(std::uint64_t entries, std::uint64_t slot_order)> clear =
@@ -54,8 +55,6 @@ struct KeptPart {
   std::function<std::uint64_t()> entries = [] { return 0; };
   /// The sum of a hash of each of those, with its key.
   std::function<std::uint64_t()> digest;
-  /// Such a sum over a shard. Only for a part whose entries can move between and within its shards.
-  std::function<std::uint64_t(Reader shard)> digest_of_shard;
   /// If so, follow() loses nothing.
   std::function<bool()> is_as_made;
   /// Places keys by that map from now on. If that changes an owner, what the part holds is void.
@@ -90,18 +89,6 @@ void digest_saved(std::uint64_t& digest, const Value& value) {
   }
 }
 
-template <typename Key, typename Value>
-std::uint64_t digest_of_map_shard(Reader shard) {
-  std::uint64_t sum = 0;
-  while (!shard.empty()) {
-    std::uint64_t digest = hash_key(shard.take<Key>());
-    [[maybe_unused]] const auto value = shard.take<Value>();
-    if constexpr (!std::is_empty_v<Value>) digest_saved(digest, value);
-    sum += hash_key(digest);
-  }
-  return sum;
-}
-
 template <typename Part>
 bool is_as_made(Part& part) {
   if constexpr (IsArrayPart<Part> && is_savable<typename Part::Value>()) {
@@ -126,17 +113,16 @@ KeptPart describe_part(Part& part, const auto& chute) {
   kept.entries = [&part] { return part.size(); };
   kept.is_as_made = [&part] { return is_as_made(part); };
   if constexpr (is_savable<typename Part::Value>()) {
-    kept.save = [&part](std::size_t shard, std::size_t shards, const Allocate& allocate) {
-      return Shards::save(part, shard, shards, allocate);
+    const auto shape = RecordShape::of<typename Part::Key, typename Part::Value>;
+    kept.plain_bytes = [&part] { return Shards::plain_bytes(part); };
+    kept.save = [&part, &chute, shape](std::size_t shard, std::size_t shards, Bytes& bytes) {
+      ShardWriter writer{bytes, shape(chute.job().size())};
+      Shards::save(part, shard, shards, writer);
+      writer.finish();
     };
-    if constexpr (IsArrayPart<Part> && Item<typename Part::Value>) {
-      kept.view = [&part](std::size_t shard, std::size_t shards, Bytes& headers) {
-        return Shards::view(part, shard, shards, headers);
-      };
-      kept.release = [&part](std::size_t shard, std::size_t shards) {
-        Shards::release(part, shard, shards);
-      };
-    }
+    kept.save_changes = [&part, &chute, shape](const Chain& chain, std::span<Bytes> shards) {
+      return Shards::save_changes(part, chain, shape(chute.job().size()), shards);
+    };
     kept.digest = [&part] {
       std::uint64_t sum = 0;
       std::as_const(part).for_each([&](const auto& key, const auto&... value) {
@@ -147,12 +133,11 @@ KeptPart describe_part(Part& part, const auto& chute) {
       return sum;
     };
     kept.deal = [&part](Reader shard, const Dealing& how) { Shards::deal(part, shard, how); };
-    kept.load = [&part](Reader entries) { Shards::load(part, entries); };
+    kept.load = [&part](Section kind, Reader dealt) { Shards::load(part, kind, dealt); };
     if constexpr (!IsArrayPart<Part>) {
       kept.clear = [&part](std::uint64_t entries, std::uint64_t slot_order) {
         Shards::clear(part, entries, slot_order);
       };
-      kept.digest_of_shard = digest_of_map_shard<typename Part::Key, typename Part::Value>;
       kept.slot_order = [&part] { return part.buffered_table().unsettled().slot_order(); };
     }
     kept.stored_type = [&part] { return stored_type_of<Operation>(part); };

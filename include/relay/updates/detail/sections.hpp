@@ -59,8 +59,7 @@ class ShardWriter {
   void add_values(std::string_view head, std::string_view values);
   /// A section that is stored as it is.
   void add_plain(Section kind, std::string_view plain);
-  /// Returns what all its sections expand to.
-  std::uint64_t finish();
+  void finish();
 
  private:
   void flush(Section kind);
@@ -69,7 +68,6 @@ class ShardWriter {
   Bytes& shard_;
   RecordShape shape_;
   std::array<Bytes, all_sections.size()> waiting_;
-  std::uint64_t plain_bytes_ = 0;
 };
 
 /// It stops once visit() returns false, and returns whether it got to the end. Throws Error if the
