@@ -112,6 +112,15 @@ KeptPart describe_part(Part& part, const auto& chute) {
   kept.follow = [&part](const SharedPartitionMap& map) { part.follow(map); };
   kept.entries = [&part] { return part.size(); };
   kept.is_as_made = [&part] { return is_as_made(part); };
+  kept.digest = [&part] {
+    std::uint64_t sum = 0;
+    std::as_const(part).for_each([&](const auto& key, const auto&... value) {
+      std::uint64_t digest = hash_key(key);
+      (digest_saved(digest, value), ...);  // A set has none.
+      sum += hash_key(digest);
+    });
+    return sum;
+  };
   if constexpr (is_savable<typename Part::Value>()) {
     const auto shape = RecordShape::of<typename Part::Key, typename Part::Value>;
     kept.plain_bytes = [&part] { return Shards::plain_bytes(part); };
@@ -122,15 +131,6 @@ KeptPart describe_part(Part& part, const auto& chute) {
     };
     kept.save_changes = [&part, &chute, shape](const Chain& chain, std::span<Bytes> shards) {
       return Shards::save_changes(part, chain, shape(chute.job().size()), shards);
-    };
-    kept.digest = [&part] {
-      std::uint64_t sum = 0;
-      std::as_const(part).for_each([&](const auto& key, const auto&... value) {
-        std::uint64_t digest = hash_key(key);
-        (digest_saved(digest, value), ...);  // A set has none.
-        sum += hash_key(digest);
-      });
-      return sum;
     };
     kept.deal = [&part](Reader shard, const Dealing& how) { Shards::deal(part, shard, how); };
     kept.load = [&part](Section kind, Reader dealt) { Shards::load(part, kind, dealt); };
