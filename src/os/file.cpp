@@ -154,6 +154,10 @@ bool try_rename(const fs::path& from, const fs::path& to) {
   return false;
 }
 
+bool try_link(const fs::path& from, const fs::path& to) {
+  return uninterrupted([&] { return ::link(from.c_str(), to.c_str()); }) == 0;
+}
+
 void require_own(const fs::path& path) {
   struct stat status {};
   if (uninterrupted([&] { return ::lstat(path.c_str(), &status); }) == 0) {

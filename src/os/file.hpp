@@ -28,6 +28,8 @@ std::vector<std::string> list_folder(const std::filesystem::path& path);
 
 /// Returns false if `from` is not there, or if `to` is a folder that is not empty.
 bool try_rename(const std::filesystem::path& from, const std::filesystem::path& to);
+/// Gives a file a second name. Returns false if the system refuses, for whatever reason.
+bool try_link(const std::filesystem::path& from, const std::filesystem::path& to);
 
 /// Throws if it is there and is another user's. A link is not followed.
 void require_own(const std::filesystem::path& path);

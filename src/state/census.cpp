@@ -13,10 +13,10 @@ void count_in(Census& census, Rank rank, const Inventory::Commit& held) {
     census.survivors.resize(held.manifest.ranks, nobody);
     census.shard_holders.resize(held.manifest.shard_count());
     census.is_in_stripe.resize(held.manifest.shard_count());
-    census.survivors_sizes.resize(held.manifest.containers);
+    census.survivors_entries.resize(held.manifest.containers);
   }
-  for (std::size_t part = 0; part < held.sizes.size(); ++part) {
-    census.survivors_sizes.at(part) += held.sizes[part];
+  for (std::size_t part = 0; part < held.entries.size(); ++part) {
+    census.survivors_entries.at(part) += held.entries[part];
   }
   if (held.writer != no_claim) census.writer = held.writer;
   census.is_confirmed |= held.is_confirmed;
@@ -52,7 +52,7 @@ Inventory take_inventory(const Store& store, const Setup& setup) {
   for (const auto& [shard, bytes] : store.dealt.shards) inventory.dealt_shards.push_back(shard);
   for (const auto& [serial, held] : store.commits) {
     Inventory::Commit& commit = inventory.commits.emplace_back(Inventory::Commit{
-        held.manifest, held.origin, {}, held.is_confirmed, held.writer, {}, held.sizes});
+        held.manifest, held.origin, {}, held.is_confirmed, held.writer, {}, held.entries});
     for (const auto& [shard, bytes] : held.shards) commit.shards.push_back(shard);
     for (const auto& [id, parity] : held.parities)
       commit.parities.push_back({parity.stripe, static_cast<std::uint32_t>(id.row)});

@@ -41,11 +41,11 @@ struct Inventory {
     bool is_confirmed = false;
     Claim writer = no_claim;
     std::vector<Row> parities = {};
-    std::vector<PartSize> sizes = {};
+    std::vector<std::uint64_t> entries = {};
 
     static auto fields(auto& self) {
       return std::tie(self.manifest, self.origin, self.shards, self.is_confirmed, self.writer,
-                      self.parities, self.sizes);
+                      self.parities, self.entries);
     }
   };
 
@@ -100,8 +100,8 @@ struct Census {
   Claim writer = no_claim;
   /// By origin: the rank that it has now, or nobody.
   std::vector<Rank> survivors;
-  /// By container: the sum of what those saved.
-  std::vector<PartSize> survivors_sizes;
+  /// By container: the sum of what those had.
+  std::vector<std::uint64_t> survivors_entries;
   /// By shard.
   std::vector<std::vector<Rank>> shard_holders;
   std::map<BlockId, std::vector<Rank>> parity_holders;

@@ -42,8 +42,10 @@ void Keeper::Committer::commit_slices(HalfDone half_done) {
 
 void Keeper::Committer::complete(HeldCommit started) {
   const std::uint64_t serial = started.manifest.serial;
+  // What a sequel follows was cut for other owners.
+  const HeldCommit* const last = last_commit_->manifest.is_sequel() ? nullptr : last_commit_;
   HeldCommit& commit =
-      saver_.save(std::move(started), contents_.parts(), [&] { free_all_but(serial); });
+      saver_.save(std::move(started), contents_.parts(), last, [&] { free_all_but(serial); });
   disk_.write(commit);
   confirm(commit);
   // A job that has started afresh only does again what it had done, and might for ever.
@@ -69,7 +71,7 @@ HeldCommit Keeper::Committer::start(std::uint64_t phases, HalfDone half_done) {
   for (const detail::KeptPart* const part : contents_.parts()) {
     store_.tables[commit.manifest.names.size()] = {part->entries(), part->slot_order()};
     commit.manifest.names.push_back(part->name);
-    commit.sizes.push_back({part->entries()});
+    commit.entries.push_back(part->entries());
   }
   contents_.values().save(commit.manifest.values);
   return commit;
@@ -95,8 +97,8 @@ void Keeper::Committer::free_all_but(std::uint64_t serial) {
     if (!std::exchange(has_freed, true)) store_.spares.clear();
     if (&held->second == last_commit_) last_commit_ = nullptr;
     auto older = store_.commits.extract(held);
-    for (auto& [id, shard] : older.mapped().shards) store_.spares.give(std::move(shard));
-    for (auto& [id, parity] : older.mapped().parities) store_.spares.give(std::move(parity.bytes));
+    for (auto& [id, shard] : older.mapped().shards) shard.give_if_last(store_.spares);
+    for (auto& [id, parity] : older.mapped().parities) parity.bytes.give_if_last(store_.spares);
   }
   job_.custody().is_new = store_.is_new = false;
   job_.note_secured(store_);
@@ -111,28 +113,11 @@ void Keeper::Committer::note_restored_contents() {
   digests_at_restore_ = std::move(digests);
 }
 
-/// A commit has this process's own shards, so it costs nothing until somebody asks.
 bool Keeper::Committer::is_as_committed(std::size_t container) {
   const detail::KeptPart& part = *contents_.parts()[container];
-  const Manifest& manifest = last_commit_->manifest;
-  if (manifest.is_sequel()) {
-    // Until the restore has ended, the program has had no turn.
-    return digests_at_restore_.empty() || part.digest() == digests_at_restore_[container];
-  }
-  // A map's entries may only have moved, as by reserve(), and then the digests cancel out.
-  std::uint64_t difference = 0;
-  const ShardId first = manifest.first_shard(job_.rank(), container);
-  for (ShardId id = first; id < first + shards_per_part; ++id) {
-    const Bytes& committed = last_commit_->shards.at(id);
-    Bytes now = saver_.make_shard(part, id);
-    if (now != committed) {
-      if (!part.digest_of_shard) return false;
-      difference += part.digest_of_shard(detail::Reader{now}) -
-                    part.digest_of_shard(detail::Reader{committed});
-    }
-    store_.spares.give(std::move(now));
-  }
-  return difference == 0;
+  if (!last_commit_->manifest.is_sequel()) return is_as_in(*last_commit_, container, part);
+  // Until the restore has ended, the program has had no turn.
+  return digests_at_restore_.empty() || part.digest() == digests_at_restore_[container];
 }
 
 }  // namespace relay::state

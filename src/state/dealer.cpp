@@ -1,5 +1,6 @@
 #include "state/dealer.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "os/mapping.hpp"
@@ -8,16 +9,21 @@
 namespace relay::state {
 
 using detail::Reader;
+using detail::Section;
 using From = RestorePlan::Task::From;
+
+namespace {
+
+/// Small sections go together, or a large job would send little but headers and padding.
+constexpr std::size_t batch_bytes = 1 << 20;
+
+}  // namespace
 
 Dealer::Dealer(const Job& job, Store& store, std::span<const detail::KeptPart* const> parts,
                const RestorePlan::Choice& choice, std::span<const Task> tasks)
-    : rank_(job.rank()),
-      store_(store),
-      parts_(parts),
-      choice_(choice),
-      tasks_(tasks),
-      by_owner_(job.size()) {}
+    : rank_(job.rank()), store_(store), parts_(parts), choice_(choice), tasks_(tasks) {
+  dealt_.fill(std::vector<Bytes>(job.size()));
+}
 
 std::size_t Dealer::container_of(const Task& task) const {
   return choice_.manifest.container_of(task.shard);
@@ -27,16 +33,30 @@ bool Dealer::has_receipts_of_attempts(const Task& task) const {
   return !choice_.half_done.attempts.empty() && container_of(task) + 1 == parts_.size();
 }
 
-const Bytes& Dealer::bytes_of(const Task& task, const std::optional<Directory>& directory) {
+std::string_view Dealer::bytes_of(const Task& task, const std::optional<Directory>& directory) {
   const Manifest& manifest = choice_.manifest;
-  if (task.from == From::commit) return store_.commits.at(manifest.serial).shards.at(task.shard);
-  std::map<ShardId, Bytes>& read = store_.dealt.shards;
+  if (task.from == From::commit)
+    return store_.commits.at(manifest.serial).shards.at(task.shard).view();
+  std::map<ShardId, FrozenBytes>& read = store_.dealt.shards;
   if (!read.contains(task.shard)) {
     read.emplace(task.shard,
                  directory.value().read_shard(manifest.serial, choice_.writer,
                                               manifest.origin_of(task.shard), task.extent));
   }
-  return read.at(task.shard);
+  return read.at(task.shard).view();
+}
+
+void Dealer::deal(const Task& task, const std::optional<Directory>& directory,
+                  const std::function<void(std::size_t plain_bytes)>& dealt) {
+  const auto deal_section = [&](Section kind, std::string_view plain) {
+    std::vector<Bytes>& by_owner = dealt_[static_cast<std::size_t>(kind)];
+    if (!plain.empty()) parts_[container_of(task)]->deal(Reader{plain}, {kind, rank_, by_owner});
+    dealt(plain.size());
+    return true;
+  };
+  const std::string_view shard = bytes_of(task, directory);
+  choice_.manifest.is_plain ? deal_section(Section::entries, shard)
+                            : detail::for_each_section(shard, deal_section);
 }
 
 void Dealer::deal_out(Exchange& exchange, const std::optional<Directory>& directory) {
@@ -44,53 +64,68 @@ void Dealer::deal_out(Exchange& exchange, const std::optional<Directory>& direct
   const bool is_known = store_.dealt.serial == serial && store_.dealt.writer == choice_.writer;
   if (choice_.source != Source::memory && !is_known) store_.dealt = {serial, choice_.writer};
 
-  exchange.begin(Exchange::small_cell_bytes,
-                 [this](Rank /*from*/, std::uint64_t container, const Bytes& entries) {
-                   parts_[container]->load(Reader{entries});
-                 });
-  // Small shards go together, or a large job would send little but headers and padding.
-  constexpr std::size_t batch_bytes = 1 << 20;
-  std::size_t batched_bytes = 0;
+  // A later piece overrides an earlier one, which another process may deal.
+  std::size_t depths = 1;
+  for (const Piece& piece : choice_.manifest.pieces) depths = std::max(depths, piece.depth + 1);
   std::size_t all_bytes = 0;
-  for (std::size_t index = 0; index < tasks_.size(); ++index) {
-    const Task& task = tasks_[index];
-    if (has_receipts_of_attempts(task)) continue;
-    const Bytes& shard = bytes_of(task, directory);
-    const std::size_t container = container_of(task);
-    if (!shard.empty()) parts_[container]->deal(Reader{shard}, {rank_, by_owner_});
-    batched_bytes += shard.size();
-    all_bytes += shard.size();
-
-    const bool has_more = index + 1 < tasks_.size() && container_of(tasks_[index + 1]) == container;
-    if (has_more && batched_bytes < batch_bytes) continue;
-    send_dealt(exchange, container);
-    batched_bytes = 0;
-  }
-  exchange.finish();
+  for (std::size_t depth = 0; depth < depths; ++depth)
+    all_bytes += deal_pieces_at(depth, exchange, directory);
   if (!choice_.half_done.attempts.empty()) deal_receipts(exchange, directory);
   // The batches grew on the heap, and what that kept of them would come on top of every commit.
   if (all_bytes >= batch_bytes) os::trim_heap();
 }
 
-void Dealer::send_dealt(Exchange& exchange, std::size_t container) {
-  std::vector<Message> messages;
-  for (Rank owner = 0; owner < std::ssize(by_owner_); ++owner) {
-    if (!by_owner_[owner].empty()) messages.push_back({owner, container, by_owner_[owner]});
+std::size_t Dealer::deal_pieces_at(std::size_t depth, Exchange& exchange,
+                                   const std::optional<Directory>& directory) {
+  exchange.begin(Exchange::small_cell_bytes,
+                 [this](Rank /*from*/, std::uint64_t tag, const Bytes& records) {
+                   const Section kind = detail::all_sections[tag % dealt_.size()];
+                   parts_[tag / dealt_.size()]->load(kind, Reader{records});
+                 });
+  const Manifest& manifest = choice_.manifest;
+  std::size_t all_bytes = 0;
+  for (std::size_t piece = 0; piece < manifest.pieces.size(); ++piece) {
+    if (manifest.pieces[piece].depth != depth) continue;
+    std::size_t sent_at = all_bytes;
+    const auto send_if_due = [&](std::size_t plain_bytes) {
+      all_bytes += plain_bytes;
+      if (all_bytes - sent_at < batch_bytes) return;
+      send_dealt(exchange, manifest.pieces[piece].container);
+      sent_at = all_bytes;
+    };
+    for (const Task& task : tasks_) {
+      if (manifest.piece_of(task.shard) == piece && !has_receipts_of_attempts(task))
+        deal(task, directory, send_if_due);
+    }
+    send_dealt(exchange, manifest.pieces[piece].container);
   }
-  exchange.send_sparse(messages);
-  for (Bytes& entries : by_owner_) Bytes{}.swap(entries);
+  exchange.finish();
+  return all_bytes;
+}
+
+void Dealer::send_dealt(Exchange& exchange, std::size_t container) {
+  for (std::size_t kind = 0; kind < dealt_.size(); ++kind) {
+    std::vector<Bytes>& by_owner = dealt_[kind];
+    std::vector<Message> messages;
+    for (Rank owner = 0; owner < std::ssize(by_owner); ++owner) {
+      if (!by_owner[owner].empty())
+        messages.push_back({owner, container * dealt_.size() + kind, by_owner[owner]});
+    }
+    exchange.send_sparse(messages);
+    for (const Message& message : messages) Bytes{}.swap(by_owner[message.target]);
+  }
 }
 
 /// Each process has about one for every other, so in a large job they are most of what is dealt.
 void Dealer::deal_receipts(Exchange& exchange, const std::optional<Directory>& directory) {
-  const detail::KeptPart& receipts = *parts_.back();
   for (const Task& task : tasks_) {
-    if (!has_receipts_of_attempts(task)) continue;
-    receipts.deal(Reader{bytes_of(task, directory)}, {rank_, by_owner_});
+    if (has_receipts_of_attempts(task)) deal(task, directory, [](std::size_t /*plain_bytes*/) {});
   }
-  exchange.all_to_all(by_owner_, Receipts::receipt_bytes,
-                      [&](std::string_view receipt) { receipts.load(Reader{receipt}); });
-  for (Bytes& entries : by_owner_) Bytes{}.swap(entries);
+  std::vector<Bytes>& by_owner = dealt_[static_cast<std::size_t>(Section::entries)];
+  exchange.all_to_all(by_owner, Receipts::receipt_bytes, [&](std::string_view receipt) {
+    parts_.back()->load(Section::entries, Reader{receipt});
+  });
+  for (Bytes& entries : by_owner) Bytes{}.swap(entries);
 }
 
 void Dealer::keep_dealt() {

@@ -1,6 +1,8 @@
 // One process's share in filling the containers from a commit's shards.
 #pragma once
 
+#include <array>
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -28,7 +30,13 @@ class Dealer {
  private:
   std::size_t container_of(const Task& task) const;
   bool has_receipts_of_attempts(const Task& task) const;
-  const Bytes& bytes_of(const Task& task, const std::optional<Directory>& directory);
+  std::string_view bytes_of(const Task& task, const std::optional<Directory>& directory);
+  /// Calls dealt() after each section.
+  void deal(const Task& task, const std::optional<Directory>& directory,
+            const std::function<void(std::size_t plain_bytes)>& dealt);
+  /// An epoch. Returns how many plain bytes this process has dealt.
+  std::size_t deal_pieces_at(std::size_t depth, Exchange& exchange,
+                             const std::optional<Directory>& directory);
   void send_dealt(Exchange& exchange, std::size_t container);
   void deal_receipts(Exchange& exchange, const std::optional<Directory>& directory);
 
@@ -37,7 +45,8 @@ class Dealer {
   std::span<const detail::KeptPart* const> parts_;
   const RestorePlan::Choice& choice_;
   std::span<const Task> tasks_;
-  std::vector<Bytes> by_owner_;
+  /// By kind of section, and then by owner.
+  std::array<std::vector<Bytes>, detail::all_sections.size()> dealt_;
 };
 
 }  // namespace relay::state

@@ -31,8 +31,15 @@ std::string folder_name(std::uint64_t serial, Claim writer) {
   return concat("commit-", serial, "-", writer);
 }
 
-std::string file_name(Rank origin) {
-  return concat("rank-", origin);
+/// In the folder of the commit with that serial.
+std::string file_name(Rank origin, std::uint64_t file, std::uint64_t serial) {
+  return file == serial ? concat("rank-", origin) : concat("rank-", origin, "-of-", file);
+}
+
+/// One that can't be looked at gets a stamp that no file has.
+FileStamp stamp_of(const fs::path& file) {
+  std::error_code unknown;
+  return {fs::file_size(file, unknown), fs::last_write_time(file, unknown)};
 }
 
 struct Folder {
@@ -198,13 +205,32 @@ void Directory::discard_first_state(Claim claim) const {
   for (const Folder& folder : folders) discard(folder.path);
 }
 
+bool Directory::share_file(std::uint64_t last, std::uint64_t serial, Claim claim, Rank origin,
+                           std::uint64_t file, const FileStamp& stamp) const {
+  require_claim(claim);
+  const fs::path source = path_ / folder_name(last, claim) / file_name(origin, file, last);
+  const fs::path folder = path_ / (folder_name(serial, claim) + unfinished_suffix);
+  try {
+    if (os::size_of_file(source) != stamp.size || stamp_of(source) != stamp) return false;
+    os::make_folder(folder);
+  } catch (const Error&) {
+    return false;  // If the trouble lasts, write_shards() reports it.
+  }
+  return os::try_link(source, folder / file_name(origin, file, serial));
+}
+
+FileStamp Directory::stamp_of_file(std::uint64_t serial, Claim claim, Rank origin) const {
+  return stamp_of(path_ / (folder_name(serial, claim) + unfinished_suffix) /
+                  file_name(origin, serial, serial));
+}
+
 std::vector<Extent> Directory::write_shards(std::uint64_t serial, Claim claim, Rank origin,
                                             std::span<const std::string_view> shards) const {
   require_claim(claim);
   const fs::path folder = path_ / (folder_name(serial, claim) + unfinished_suffix);
   try {
     os::make_folder(folder);
-    os::write_synced_file(folder / file_name(origin), shards);
+    os::write_synced_file(folder / file_name(origin, serial, serial), shards);
   } catch (const Error&) {
     require_claim(claim);  // A successor discards the folder, which is the better reason.
     throw;
@@ -213,7 +239,7 @@ std::vector<Extent> Directory::write_shards(std::uint64_t serial, Claim claim, R
   std::vector<Extent> extents;
   std::uint64_t offset = 0;
   for (const std::string_view shard : shards) {
-    extents.push_back({offset, shard.size(), checksum_of(shard)});
+    extents.push_back({offset, shard.size(), checksum_of(shard), serial});
     offset += shard.size();
   }
   return extents;
@@ -225,9 +251,13 @@ void Directory::publish(const WrittenCommit& commit) const {
   const fs::path unfinished = path_ / (name + unfinished_suffix);
   try {
     for (Rank origin = 0; origin < manifest.ranks; ++origin) {
-      const Extent& last = commit.extents.at(manifest.first_shard(origin + 1, 0) - 1);
-      const fs::path file = unfinished / file_name(origin);
-      if (os::size_of_file(file) == last.offset + last.size) continue;
+      std::uint64_t size = 0;
+      for (ShardId id = manifest.first_shard(origin, 0); id < manifest.first_shard(origin + 1, 0);
+           ++id) {
+        if (commit.extents.at(id).file == manifest.serial) size += commit.extents[id].size;
+      }
+      const fs::path file = unfinished / file_name(origin, manifest.serial, manifest.serial);
+      if (os::size_of_file(file) == size) continue;
       throw Error(concat(file.string(), " is not there as rank ", origin,
                          " wrote it. Every process must see the same directory"));
     }
@@ -281,7 +311,8 @@ std::optional<WrittenCommit> Directory::newest() const {
 
 Bytes Directory::read_shard(std::uint64_t serial, Claim writer, Rank origin,
                             const Extent& extent) const {
-  const fs::path path = path_ / folder_name(serial, writer) / file_name(origin);
+  const fs::path path =
+      path_ / folder_name(serial, writer) / file_name(origin, extent.file, serial);
   try {
     Bytes shard = read_bytes(path, extent.offset, extent.size);
     if (checksum_of(shard) != extent.checksum) reject(path);

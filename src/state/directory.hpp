@@ -1,5 +1,7 @@
 // Commits on disk. Each is a folder, with a file for each rank and a manifest that has the checksum
-// of every shard. The folder gets its final name last, once all in it has been synced.
+// of every shard. The folder gets its final name last, once all in it has been synced. Files with
+// pieces of earlier commits are hard links, so a folder is whole by itself, and a piece goes with
+// the last folder that has it.
 //
 // A process may be paused anywhere, and wake when others have the directory. So each side acts
 // first and looks second. A publisher looks at the claim when its folder is complete, and a
@@ -21,6 +23,14 @@
 #include "state/store.hpp"
 
 namespace relay::state {
+
+/// By this, a process knows that a file is still as it wrote it.
+struct FileStamp {
+  std::uintmax_t size = 0;
+  std::filesystem::file_time_type written_at = {};
+
+  bool operator==(const FileStamp&) const = default;
+};
 
 /// All calls throw Error, with the path, if the system refuses or a file is not as it was written.
 /// So do those that are given a claim, if it has been replaced.
@@ -50,7 +60,14 @@ class Directory {
   /// Removes the newest commit if it is only a first state, which is for the job that wrote it.
   void discard_first_state(Claim claim) const;
 
-  /// Writes and syncs one rank's shards.
+  /// Gives a commit that is not published yet a file that the `last` has, of the same claim.
+  /// Returns false if that can't be done, as on a file system without links, or if the file has
+  /// changed.
+  bool share_file(std::uint64_t last, std::uint64_t serial, Claim claim, Rank origin,
+                  std::uint64_t file, const FileStamp& stamp) const;
+  /// Of what write_shards() has just written.
+  FileStamp stamp_of_file(std::uint64_t serial, Claim claim, Rank origin) const;
+  /// Writes and syncs one rank's shards, and the names of the files that it shares.
   std::vector<Extent> write_shards(std::uint64_t serial, Claim claim, Rank origin,
                                    std::span<const std::string_view> shards) const;
   /// Call it once every rank has written. From then on, the commit is the one that newest() finds.

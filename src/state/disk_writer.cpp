@@ -82,6 +82,7 @@ void Keeper::DiskWriter::claim_directory(std::span<const Inventory> by_rank) {
   const auto order =
       decode<TakeOver>(exchange_.broadcast(encode(is_lead ? plan_take_over(by_rank) : TakeOver{})));
   claim_ = order.claim;
+  files_ = {};
   job_.custody().directories.insert(store_.whole_directory);
   // A job that can only read can undo nothing.
   if (claim_ == no_claim) {
@@ -189,14 +190,6 @@ void Keeper::DiskWriter::report_other_directory(Rank claimer) const {
              "the same directory, so on a cluster it must be on a shared file system"));
 }
 
-std::vector<Extent> Keeper::DiskWriter::write_own_shards(const HeldCommit& commit) const {
-  std::vector<std::string_view> own;
-  for (const auto& [id, shard] : commit.shards) {
-    if (commit.manifest.origin_of(id) == job_.rank()) own.push_back(shard);
-  }
-  return directory_->write_shards(commit.manifest.serial, claim_, job_.rank(), own);
-}
-
 WrittenCommit Keeper::DiskWriter::gather_written(const HeldCommit& commit,
                                                  const std::vector<Extent>& extents) {
   WrittenCommit written{commit.manifest, claim_, {}};
@@ -210,7 +203,8 @@ WrittenCommit Keeper::DiskWriter::gather_written(const HeldCommit& commit,
 
 void Keeper::DiskWriter::write(const HeldCommit& commit) {
   if (!directory_) return;
-  const WrittenCommit written = gather_written(commit, write_own_shards(commit));
+  files_ = files_.write_next(*directory_, commit, claim_);
+  const WrittenCommit written = gather_written(commit, files_.extents());
   if (job_.rank() == 0) directory_->publish(written);
   exchange_.barrier();
   store_.dealt = {};
@@ -222,13 +216,13 @@ void Keeper::DiskWriter::write(const HeldCommit& commit) {
 /// memory. But this job has written it before, so it must not fail for want of room. A commit of
 /// another job is never replaced so: a program with wrong types would spoil it just by reading.
 bool Keeper::DiskWriter::try_to_replace(const HeldCommit& commit) {
-  std::vector<Extent> extents;
+  OwnFiles files;
   try {
-    extents = write_own_shards(commit);
+    files = files_.write_next(*directory_, commit, claim_);
   } catch (const Error&) {
     // Rank 0 will find them missing.
   }
-  const WrittenCommit written = gather_written(commit, extents);
+  const WrittenCommit written = gather_written(commit, files.extents());
   bool is_published = false;
   if (job_.rank() == 0) {
     try {
@@ -246,6 +240,7 @@ bool Keeper::DiskWriter::try_to_replace(const HeldCommit& commit) {
     }
   }
   if (!decode<bool>(exchange_.broadcast(encode(is_published)))) return false;
+  files_ = std::move(files);
   store_.dealt = {};
   if (job_.rank() == 0) directory_->remove_older(claim_);
   return true;

@@ -8,6 +8,7 @@
 #include "state/census.hpp"
 #include "state/contents.hpp"
 #include "state/directory.hpp"
+#include "state/own_files.hpp"
 
 namespace relay::state {
 
@@ -41,7 +42,6 @@ class Keeper::DiskWriter {
   void require_no_successor() const;
   bool has_heard(Claim claim) const;
   [[noreturn]] void report_other_directory(Rank claimer) const;
-  std::vector<Extent> write_own_shards(const HeldCommit& commit) const;
   /// Only rank 0 gets the extents.
   WrittenCommit gather_written(const HeldCommit& commit, const std::vector<Extent>& extents);
 
@@ -51,6 +51,8 @@ class Keeper::DiskWriter {
   const Contents& contents_;
   std::optional<Directory> directory_;
   Claim claim_ = no_claim;
+  /// Of the last commit that was published under that claim.
+  OwnFiles files_;
 };
 
 }  // namespace relay::state

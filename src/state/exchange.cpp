@@ -8,8 +8,8 @@
 
 #include "os/streaming_copy.hpp"
 #include "relay/updates/key.hpp"
-#include "state/delta.hpp"
 #include "state/zero_bytes.hpp"
+#include "state/zero_words.hpp"
 
 namespace relay::state {
 namespace {
@@ -121,6 +121,17 @@ Bytes Exchange::broadcast(std::string_view bytes) {
 
 void Exchange::barrier() {
   run(detail::CollectiveKind::barrier, {});
+}
+
+void Exchange::add_up_words(std::span<std::byte> words) {
+  const auto add = [](collectives::Bytes& sum, std::span<const std::byte> next) {
+    Add operation;
+    detail::combine_elements<std::uint64_t>(operation, sum, next);
+  };
+  const detail::CollectiveCall call{
+      .kind = detail::CollectiveKind::all_reduce, .own = words, .combine = add};
+  collectives_.begin(call);
+  std::ranges::copy(collectives::complete(collectives_, call), words.begin());
 }
 
 Bytes Exchange::scatter(std::span<const Bytes> by_rank) {

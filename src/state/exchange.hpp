@@ -58,6 +58,8 @@ class Exchange {
   /// Returns rank 0's bytes.
   detail::Bytes broadcast(std::string_view bytes);
   void barrier();
+  /// Each word of 64 bits becomes its sum over the job.
+  void add_up_words(std::span<std::byte> words);
   /// Rank 0 gives the bytes for every rank, and the others none.
   detail::Bytes scatter(std::span<const detail::Bytes> by_rank);
   /// For a few small records from each process to each. They travel with no header or padding, and

@@ -2,6 +2,7 @@
 #include "state/manifest_file.hpp"
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <span>
 
@@ -39,6 +40,27 @@ Attempt take_attempt(Reader& reader, int format, HalfDone& half_done) {
   return attempt;
 }
 
+/// Before format 5, a container is one piece, and a rank has one file.
+void take_plain_extents(Reader& reader, WrittenCommit& commit) {
+  Manifest& manifest = commit.manifest;
+  for (const auto& [offset, size, checksum] :
+       reader.take<std::vector<std::array<std::uint64_t, 3>>>())
+    commit.extents.push_back({offset, size, checksum, manifest.serial});
+  manifest.is_plain = true;
+  // The number of containers has not been checked yet.
+  const std::uint64_t pieces = std::min(manifest.containers, commit.extents.size() + 1);
+  for (std::uint64_t container = 0; container < pieces; ++container)
+    manifest.pieces.push_back({container, 0, manifest.serial});
+}
+
+void take_pieces(Reader& reader, WrittenCommit& commit) {
+  for (auto left = reader.take<std::uint64_t>(); left > 0; --left) {
+    Piece& piece = commit.manifest.pieces.emplace_back();
+    take_all(reader, piece.container, piece.depth, piece.serial, piece.plain_bytes);
+  }
+  take_all(reader, commit.extents);
+}
+
 WrittenCommit take_commit(Reader reader, int format) {
   WrittenCommit commit;
   Manifest& manifest = commit.manifest;
@@ -49,7 +71,8 @@ WrittenCommit take_commit(Reader reader, int format) {
     half_done.attempts.push_back(take_attempt(reader, format, half_done));
   }
   if (format >= 5) take_all(reader, half_done.container, half_done.slices, half_done.finished);
-  take_all(reader, commit.writer, commit.extents);
+  take_all(reader, commit.writer);
+  format >= 5 ? take_pieces(reader, commit) : take_plain_extents(reader, commit);
   if (format == 2 && !reader.empty()) take_all(reader, commit.outlines);
   if (format == 2 && !reader.empty()) take_all(reader, manifest.names);
   if (format >= 3) take_all(reader, commit.descriptions, manifest.names);
@@ -65,12 +88,25 @@ bool is_sound(const Attempt& attempt, const Manifest& manifest) {
          std::ranges::all_of(attempt.lost, is_rank);
 }
 
+bool has_sound_chains(const Manifest& manifest) {
+  const Piece* before = nullptr;
+  for (const Piece& piece : manifest.pieces) {
+    const bool goes_on = before != nullptr && piece.container == before->container;
+    if (before != nullptr && piece.container < before->container) return false;
+    if (piece.container >= manifest.containers) return false;
+    if (piece.depth != (goes_on ? before->depth + 1 : 0)) return false;
+    before = &piece;
+  }
+  return true;
+}
+
 /// A checksum does not show that Relay wrote the numbers.
 bool is_sound(const WrittenCommit& commit) {
   const Manifest& manifest = commit.manifest;
   const auto fits = [&](const Attempt& attempt) { return is_sound(attempt, manifest); };
-  return manifest.ranks > 0 && manifest.containers > 0 &&
-         manifest.containers <= commit.extents.size() / manifest.ranks &&
+  return manifest.ranks > 0 && manifest.containers > 0 && has_sound_chains(manifest) &&
+         (manifest.is_plain || manifest.containers == manifest.names.size()) &&
+         manifest.pieces.size() <= commit.extents.size() / manifest.ranks &&
          manifest.shard_count() == commit.extents.size() && manifest.half_done.is_sound() &&
          std::ranges::all_of(manifest.half_done.attempts, fits);
 }
@@ -92,8 +128,11 @@ Bytes encode_manifest_file(const WrittenCommit& commit) {
             attempt.ranks, attempt.lost, attempt.owner_rule, attempt.attempts_kept);
   }
   put_all(body, half_done.container, half_done.slices, half_done.finished);
-  put_all(body, commit.writer, commit.extents, commit.descriptions, manifest.names,
-          manifest.operations, manifest.value_names, commit.name);
+  put_all(body, commit.writer, std::uint64_t{manifest.pieces.size()});
+  for (const Piece& piece : manifest.pieces)
+    put_all(body, piece.container, piece.depth, piece.serial, piece.plain_bytes);
+  put_all(body, commit.extents, commit.descriptions, manifest.names, manifest.operations,
+          manifest.value_names, commit.name);
   return first_line(current_format) + detail::encode(checksum_of(body)) + body;
 }
 

@@ -26,11 +26,13 @@ namespace relay::state {
 
 inline constexpr int current_format = 5;
 
-/// Where a shard is in its origin's file.
+/// Where a shard is in one of its origin's files.
 struct Extent {
   std::uint64_t offset = 0;
   std::uint64_t size = 0;
   std::uint64_t checksum = 0;
+  /// The serial of the commit that wrote the file. A later one may share it.
+  std::uint64_t file = 0;
 };
 
 struct WrittenCommit {

@@ -2,181 +2,183 @@
 
 #include <algorithm>
 #include <array>
-#include <optional>
 #include <utility>
 
-#include "state/delta.hpp"
+#include "state/manifest_file.hpp"
 
 namespace relay::state {
 namespace {
 
-// A piece's tag has its number in the lower half.
-constexpr std::uint64_t heading_tag = ParityExchange::flag | std::uint64_t{1} << 60;
-constexpr std::uint64_t member_tag = heading_tag + 1;
+struct Tag {
+  /// A member is announced to every holder before its first chunk.
+  enum class Kind : std::uint8_t { member, chunk, sum };
+  static constexpr int chunk_bits = 22;
 
-std::size_t piece_in(std::uint64_t tag) {
-  return static_cast<std::uint32_t>(tag);
-}
+  Kind kind = Kind::member;
+  ShardId stripe = 0;
+  std::uint64_t chunk = 0;
 
-std::string_view zeros(std::size_t count) {
-  static const std::array<char, piece_bytes> all{};
-  return {all.data(), count};
-}
-
-void add_to(char* target, std::string_view source) {
-  for (std::size_t piece = 0; piece < pieces_in(source.size()); ++piece) {
-    char* place = target + piece * piece_bytes;
-    add_multiples(piece_of(source, piece), {1}, {&place, 1});
+  std::uint64_t packed() const {
+    return ParityExchange::flag | (stripe << chunk_bits | chunk) << 2 |
+           static_cast<std::uint8_t>(kind);
   }
-}
+  static Tag from(std::uint64_t packed) {
+    const std::uint64_t numbers = (packed & ~ParityExchange::flag) >> 2;
+    return {static_cast<Kind>(packed & 3), numbers >> chunk_bits, numbers % (1U << chunk_bits)};
+  }
+};
 
-/// The row whose holder collects that piece.
-std::size_t collector_of(ShardId stripe, std::size_t piece, std::size_t rows) {
-  return (stripe + piece) % rows;
-}
-
-/// The piece of the same round that this row's holder collects.
-std::size_t piece_for(std::size_t row, ShardId stripe, std::size_t piece, std::size_t rows) {
-  return piece / rows * rows + (row + rows - stripe % rows) % rows;
-}
-
-std::size_t in_whole_rounds(std::size_t bytes, std::size_t rows) {
-  return (pieces_in(bytes) + rows - 1) / rows * rows * piece_bytes;
+/// The row whose holder collects that chunk.
+std::size_t collector_of(ShardId stripe, std::size_t chunk, std::size_t rows) {
+  return (stripe + chunk) % rows;
 }
 
 }  // namespace
 
+std::size_t ParityExchange::Row::chunk_of(std::size_t row, std::size_t round) const {
+  return round * stripe.rows + (row + stripe.rows - stripe.name % stripe.rows) % stripe.rows;
+}
+
+bool ParityExchange::Row::is_whole() const {
+  return has_all_members() && rounds_swapped == missing.size() &&
+         sums_come == chunks_in(stripe.parity_bytes());
+}
+
 ParityExchange::ParityExchange(Exchange& exchange, SpareBuffers& spares, HeldCommit& commit,
-                               const HeldCommit* earlier)
-    : exchange_(exchange), spares_(spares), commit_(commit), earlier_(earlier) {}
+                               const StripePlaces& places,
+                               std::span<const std::size_t> coded_pieces)
+    : exchange_(exchange), spares_(spares), commit_(commit), places_(places) {
+  for (const std::size_t piece : coded_pieces) {
+    for (const RowPlace& place : places.rows) {
+      const ShardId name =
+          commit.manifest.first_shard(place.first_origin, piece) + place.first_shard;
+      rows_.emplace(name, Row{&place, {name, static_cast<std::uint32_t>(place.holders.size())}});
+    }
+  }
+}
 
-void ParityExchange::send_shard(ShardId id, const StripeSeat& seat, ShardView* shard,
-                                std::string_view before) {
+ShardId ParityExchange::stripe_of(ShardId member) const {
+  const StripeSeat& seat = places_.seats[member % shards_per_part];
   const Manifest& manifest = commit_.manifest;
-  const std::size_t size = shard != nullptr ? shard->size() : 0;
-  const Heading heading{
-      .stripe =
-          manifest.first_shard(seat.first_origin, manifest.container_of(id)) + seat.first_shard,
-      .holders = seat.holders,
-      .column = seat.column,
-      .sent_bytes = std::max(size, before.size())};
-  const Bytes encoded = detail::encode(heading);
-  for (const Rank holder : seat.holders) exchange_.send({holder, heading_tag, encoded});
+  return manifest.first_shard(seat.first_origin, manifest.piece_of(member)) + seat.first_shard;
+}
 
-  Bytes difference;
-  for (std::size_t piece = 0; piece < pieces_in(heading.sent_bytes); ++piece) {
-    std::string_view bytes = shard != nullptr ? shard->next_piece() : std::string_view{};
-    if (const std::string_view old = piece_of(before, piece); !old.empty()) {
-      difference.assign(bytes);
-      difference.resize(std::max(bytes.size(), old.size()));
-      add_to(difference.data(), old);
-      bytes = difference;
+void ParityExchange::send(std::span<const Member> members) {
+  std::vector<Bytes> announced;
+  announced.reserve(members.size());
+  std::vector<Message> messages;
+  for (const auto& [id, bytes] : members) {
+    const StripeSeat& seat = places_.seats[id % shards_per_part];
+    announced.push_back(
+        detail::encode(Stripe::Member{id, seat.column, bytes.size(), checksum_of(bytes)}));
+    const Tag tag{Tag::Kind::member, stripe_of(id)};
+    for (const Rank holder : seat.holders)
+      messages.push_back({holder, tag.packed(), announced.back()});
+  }
+  for (std::size_t round = 0; !messages.empty(); ++round) {
+    exchange_.send_sparse(std::exchange(messages, {}));
+    swap_finished_rounds();
+    for (const auto& [id, bytes] : members) {
+      const std::vector<Rank>& holders = places_.seats[id % shards_per_part].holders;
+      const std::size_t end = std::min((round + 1) * holders.size(), chunks_in(bytes.size()));
+      for (std::size_t chunk = round * holders.size(); chunk < end; ++chunk) {
+        const Tag tag{Tag::Kind::chunk, stripe_of(id), chunk};
+        messages.push_back({holders[collector_of(tag.stripe, chunk, holders.size())], tag.packed(),
+                            chunk_of(bytes, chunk)});
+      }
     }
-    send_piece(seat.holders[collector_of(heading.stripe, piece, seat.holders.size())], piece,
-               bytes);
-  }
-  if (shard == nullptr) return;
-  const Bytes member = detail::encode(Stripe::Member{id, seat.column, size, shard->checksum()});
-  for (const Rank holder : seat.holders) exchange_.send({holder, member_tag, member});
-}
-
-void ParityExchange::send_piece(Rank target, std::size_t piece, std::string_view bytes) {
-  if (bytes != zeros(bytes.size())) exchange_.send_sparse({target, flag | piece, bytes});
-}
-
-void ParityExchange::receive(Rank from, std::uint64_t tag, std::string_view bytes) {
-  if (tag == heading_tag) return take_heading(from, detail::decode<Heading>(bytes));
-  const auto [sums, column] = senders_.at(from);
-  if (tag == member_tag)
-    return sums->stripe.members.push_back(detail::decode<Stripe::Member>(bytes));
-  const std::size_t rows = sums->holders.size();
-  std::vector<char*> targets;
-  for (std::size_t row = 0; row < rows; ++row) {
-    const std::size_t place = piece_for(row, sums->stripe.name, piece_in(tag), rows);
-    targets.push_back(&sums->bytes[place * piece_bytes]);
-  }
-  add_multiples(bytes, factors_of_column(column, rows), targets);
-}
-
-void ParityExchange::take_heading(Rank from, const Heading& heading) {
-  Sums& sums = sums_[heading.stripe];
-  if (sums.holders.empty()) start_sums(sums, heading);
-  senders_[from] = {&sums, heading.column};
-  sums.sent_bytes = std::max(sums.sent_bytes, heading.sent_bytes);
-  const std::size_t bytes = in_whole_rounds(sums.sent_bytes, sums.holders.size());
-  if (sums.bytes.size() < bytes) sums.bytes.resize(bytes);
-  sums.is_vacated.resize(pieces_in(bytes));
-}
-
-void ParityExchange::start_sums(Sums& sums, const Heading& heading) {
-  sums.stripe = {heading.stripe, static_cast<std::uint32_t>(heading.holders.size())};
-  sums.holders = heading.holders;
-  sums.own_row = std::ranges::find(sums.holders, commit_.origin) - sums.holders.begin();
-  sums.bytes = spares_.take(in_whole_rounds(heading.sent_bytes, sums.holders.size()));
-  sums.bytes.clear();
-}
-
-std::string_view ParityExchange::earlier_row_of(ShardId stripe) const {
-  if (earlier_ == nullptr) return {};
-  const auto held = earlier_->parities.lower_bound({stripe});
-  if (held == earlier_->parities.end() || held->first.shard != stripe) return {};
-  return held->second.bytes;
-}
-
-void ParityExchange::vacate(Sums& sums, std::size_t place) {
-  if (sums.is_vacated.at(place)) return;
-  sums.is_vacated[place] = true;
-  const std::size_t piece = piece_for(sums.own_row, sums.stripe.name, place, sums.holders.size());
-  if (piece == place) return;
-  const std::size_t length = piece_of({sums.bytes.data(), sums.sent_bytes}, piece).size();
-  const std::string_view sum{&sums.bytes[place * piece_bytes], length};
-  if (sum == zeros(length)) return;
-  std::optional<Bytes> packed = leave_out_zeros(sum);
-  outgoing_.push_back(packed ? Outgoing{&sums, place, std::move(*packed), length}
-                             : Outgoing{&sums, place, Bytes{sum}});
-  std::fill_n(&sums.bytes[place * piece_bytes], length, 0);
-}
-
-void ParityExchange::send_outgoing() {
-  for (; !outgoing_.empty(); outgoing_.pop_front()) {
-    const auto& [sums, place, bytes, unpacked_size] = outgoing_.front();
-    const ShardId name = sums->stripe.name;
-    const std::size_t rows = sums->holders.size();
-    const Rank holder = sums->holders[collector_of(name, place, rows)];
-    exchange_.send({holder, heading_tag, detail::encode(name)});
-    exchange_.send(
-        {holder, flag | piece_for(sums->own_row, name, place, rows), bytes, unpacked_size});
   }
 }
 
-void ParityExchange::finish() {
-  const auto receive = [this](Rank from, std::uint64_t tag, const Bytes& bytes) {
-    Sums*& sums = senders_[from].sums;
-    if (tag == heading_tag) return void(sums = &sums_.at(detail::decode<ShardId>(bytes)));
-    vacate(*sums, piece_in(tag));
-    add_to(&sums->bytes[piece_in(tag) * piece_bytes], bytes);
-  };
-  exchange_.begin(Exchange::large_cell_bytes, receive);
-  // All stripes go in step, so that few sums come before their place is free.
-  std::size_t places = 0;
-  for (const auto& [name, sums] : sums_) places = std::max(places, sums.is_vacated.size());
-  for (std::size_t place = 0; place < places; ++place) {
-    for (auto& [name, sums] : sums_) {
-      if (place < sums.is_vacated.size()) vacate(sums, place);
+void ParityExchange::receive(Rank from, std::uint64_t packed_tag, Bytes bytes) {
+  const Tag tag = Tag::from(packed_tag);
+  Row& row = rows_.at(tag.stripe);
+  const std::size_t rows = row.stripe.rows;
+  const std::size_t round = tag.chunk / rows;
+  switch (tag.kind) {
+    case Tag::Kind::member:
+      return take_member(row, from, detail::decode<Stripe::Member>(bytes));
+    case Tag::Kind::chunk: {
+      --row.missing.at(round);
+      std::vector<char*> targets;
+      for (std::size_t other = 0; other < rows; ++other) {
+        targets.push_back(&row.bytes[row.chunk_of(other, round) * chunk_bytes]);
+      }
+      return add_multiples(bytes, factors_of_column(row.column_of_rank.at(from), rows), targets);
     }
-    send_outgoing();
+    case Tag::Kind::sum:
+      ++row.sums_come;
+      if (round >= row.rounds_swapped) return void(row.early.emplace(tag.chunk, std::move(bytes)));
+      bytes.copy(&row.bytes[tag.chunk * chunk_bytes], bytes.size());
   }
-  exchange_.finish();
+}
 
-  for (auto& [name, sums] : sums_) {
-    if (sums.stripe.members.empty()) continue;
-    std::ranges::sort(sums.stripe.members, {}, &Stripe::Member::column);
-    // Every earlier member has been sent at its full length, so the row fits.
-    add_to(sums.bytes.data(), earlier_row_of(name));
-    sums.bytes.resize(sums.stripe.parity_bytes());
-    commit_.parities.emplace(sums.stripe.parity(sums.own_row),
-                             Parity{sums.stripe, std::move(sums.bytes)});
+void ParityExchange::take_member(Row& row, Rank from, const Stripe::Member& member) {
+  row.stripe.members.push_back(member);
+  row.column_of_rank[from] = member.column;
+  const std::size_t chunks = chunks_in(member.bytes);
+  const std::size_t rounds = (chunks + row.stripe.rows - 1) / row.stripe.rows;
+  if (rounds > row.missing.size()) {
+    const std::size_t bytes = rounds * row.stripe.rows * chunk_bytes;
+    if (row.missing.empty()) {
+      row.bytes = spares_.take(bytes);
+      row.bytes.clear();
+    }
+    row.bytes.resize(bytes);
+    row.missing.resize(rounds);
   }
+  for (std::size_t round = 0; row.chunk_of(row.place->row, round) < chunks; ++round) {
+    ++row.missing[round];
+  }
+}
+
+void ParityExchange::swap_finished_rounds() {
+  for (auto& [name, row] : rows_) {
+    while (row.has_all_members() && row.rounds_swapped < row.missing.size() &&
+           row.missing[row.rounds_swapped] == 0) {
+      swap_round(row);
+    }
+  }
+}
+
+/// All members have been announced, so nothing that comes meanwhile moves the row's bytes.
+void ParityExchange::swap_round(Row& row) {
+  const std::size_t round = row.rounds_swapped;
+  const std::size_t own = row.chunk_of(row.place->row, round);
+  const std::size_t length = chunk_of({row.bytes.data(), row.stripe.parity_bytes()}, own).size();
+  if (length > 0) {
+    const Tag tag{Tag::Kind::sum, row.stripe.name, own};
+    std::vector<Message> messages;
+    for (std::size_t other = 0; other < row.stripe.rows; ++other) {
+      if (other == row.place->row) continue;
+      const char* const sum = &row.bytes[row.chunk_of(other, round) * chunk_bytes];
+      messages.push_back({row.place->holders[other], tag.packed(), {sum, length}});
+    }
+    exchange_.send_sparse(messages);
+    ++row.sums_come;
+  }
+  ++row.rounds_swapped;
+  while (!row.early.empty() && row.early.begin()->first / row.stripe.rows == round) {
+    const auto sum = row.early.extract(row.early.begin());
+    sum.mapped().copy(&row.bytes[sum.key() * chunk_bytes], sum.mapped().size());
+  }
+}
+
+void ParityExchange::finish_rows() {
+  const auto is_whole = [](const auto& named) { return named.second.is_whole(); };
+  for (swap_finished_rounds(); !std::ranges::all_of(rows_, is_whole); swap_finished_rounds()) {
+    exchange_.poll();
+  }
+  for (auto& [name, row] : rows_) {
+    std::ranges::sort(row.stripe.members, {}, &Stripe::Member::column);
+    const std::size_t size = row.stripe.parity_bytes();
+    // A small row would keep mostly the padding of its last round.
+    if (size < row.bytes.size() / 8 * 7) row.bytes = row.bytes.substr(0, size);
+    row.bytes.resize(size);
+    commit_.parities.emplace(row.stripe.parity(row.place->row),
+                             Parity{row.stripe, FrozenBytes{std::move(row.bytes)}});
+  }
+  rows_.clear();
 }
 
 }  // namespace relay::state

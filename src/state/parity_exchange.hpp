@@ -1,23 +1,21 @@
-// The two epochs in which a commit's large shards become parity.
+// How a commit's large shards become parity, within the epoch that also has its copies.
 //
-// In the first, each piece of a shard goes to one of its stripe's holders, who take turns. That one
-// adds it to every row. In the second, the holders give each other their sums. So a shard travels
-// once, however many rows there are. The code is linear, so where the holders have the parity of
-// the last commit, a shard can travel as its difference from that.
+// Each chunk of a shard goes to one of its stripe's holders, who take turns. That one adds it to
+// every row, and gives the others their sums once it has that chunk of all members. So a shard
+// travels once, however many rows there are.
 //
-// A holder keeps its sums for the other rows in its own row's buffer, in the places of the pieces
-// that their holders collect. The second epoch swaps those, and so needs next to no more memory.
+// A round is one chunk for each row. A holder keeps a round's sums for the other rows in its own
+// row's buffer, in the places of the chunks that their holders collect. Those are then swapped,
+// which needs next to no more memory.
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <map>
+#include <span>
 #include <string_view>
-#include <tuple>
 #include <vector>
 
 #include "state/exchange.hpp"
-#include "state/shard_view.hpp"
 #include "state/store.hpp"
 #include "state/stripe_placement.hpp"
 
@@ -26,74 +24,54 @@ namespace relay::state {
 class ParityExchange {
  public:
   /// It marks the messages that are for receive().
-  static constexpr std::uint64_t flag = std::uint64_t{1} << 61;
+  static constexpr std::uint64_t flag = std::uint64_t{1} << 62;
 
-  /// `earlier` is null in all processes, or in all the last commit, whose stripes had these seats.
+  struct Member {
+    ShardId id = 0;
+    std::string_view bytes;
+  };
+
+  /// Every process must send all its shards of the `coded_pieces`, which are the manifest's.
   ParityExchange(Exchange& exchange, SpareBuffers& spares, HeldCommit& commit,
-                 const HeldCommit* earlier);
+                 const StripePlaces& places, std::span<const std::size_t> coded_pieces);
 
-  /// In the first epoch. `shard` is null if it is no member any more, and `before` is empty if
-  /// it was none in the earlier commit.
-  void send_shard(ShardId id, const StripeSeat& seat, ShardView* shard, std::string_view before);
-  void receive(Rank from, std::uint64_t tag, std::string_view bytes);
-  /// The second epoch. Once that is done, it adds this process's rows to the commit.
-  void finish();
+  /// They go side by side, so that many routes are busy.
+  void send(std::span<const Member> members);
+  void receive(Rank from, std::uint64_t tag, Bytes bytes);
+  /// Returns once this process's rows are in the commit, and it has nothing left to send.
+  void finish_rows();
 
  private:
-  /// It comes before a sender's pieces of one stripe. A member's Stripe::Member follows them.
-  struct Heading {
-    ShardId stripe = 0;
-    std::vector<Rank> holders = {};
-    std::uint64_t column = 0;
-    std::uint64_t sent_bytes = 0;
-
-    static auto fields(auto& self) {
-      return std::tie(self.stripe, self.holders, self.column, self.sent_bytes);
-    }
-  };
-
-  struct Sums {
+  struct Row {
+    const RowPlace* place = nullptr;
     Stripe stripe;
-    std::vector<Rank> holders;
-    std::uint32_t own_row = 0;
-    /// The most that any sender has.
-    std::size_t sent_bytes = 0;
-    /// Whole rounds of one piece for each row.
-    Bytes bytes;
-    /// By piece: whether it has been swapped out.
-    std::vector<bool> is_vacated;
+    std::map<Rank, std::uint64_t> column_of_rank = {};
+    /// Whole rounds.
+    Bytes bytes = {};
+    /// By round: how many members' chunks have been announced and have not come.
+    std::vector<std::uint32_t> missing = {};
+    std::size_t rounds_swapped = 0;
+    /// By chunk: sums that have come before their place was free.
+    std::map<std::size_t, Bytes> early = {};
+    std::size_t sums_come = 0;
+
+    /// In each round, the chunk that this row's holder collects.
+    std::size_t chunk_of(std::size_t row, std::size_t round) const;
+    bool has_all_members() const { return stripe.members.size() == place->seats; }
+    bool is_whole() const;
   };
 
-  /// Sums that had to make room before their turn to be sent. They wait without their zeros, since
-  /// no full link holds back a holder whose sums are mostly those.
-  struct Outgoing {
-    const Sums* sums = nullptr;
-    std::size_t place = 0;
-    Bytes bytes;
-    /// As in a Message.
-    std::size_t unpacked_size = 0;
-  };
-
-  struct Sender {
-    Sums* sums = nullptr;
-    std::uint64_t column = 0;
-  };
-
-  void send_piece(Rank target, std::size_t piece, std::string_view bytes);
-  void take_heading(Rank from, const Heading& heading);
-  void start_sums(Sums& sums, const Heading& heading);
-  std::string_view earlier_row_of(ShardId stripe) const;
-  void vacate(Sums& sums, std::size_t place);
-  void send_outgoing();
+  ShardId stripe_of(ShardId member) const;
+  void take_member(Row& row, Rank from, const Stripe::Member& member);
+  void swap_finished_rounds();
+  void swap_round(Row& row);
 
   Exchange& exchange_;
   SpareBuffers& spares_;
   HeldCommit& commit_;
-  const HeldCommit* earlier_;
+  const StripePlaces& places_;
   /// By stripe.
-  std::map<ShardId, Sums> sums_;
-  std::map<Rank, Sender> senders_;
-  std::deque<Outgoing> outgoing_;
+  std::map<ShardId, Row> rows_;
 };
 
 }  // namespace relay::state

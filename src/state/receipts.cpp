@@ -31,14 +31,19 @@ std::uint64_t term_of(std::uint64_t slice, const detail::Tally& tally) {
 }  // namespace
 
 Receipts::Receipts(std::span<const Rank> makers) : makers_(makers) {
-  part_.save = [this](std::size_t shard, std::size_t /*shards*/,
-                      const detail::Allocate& /*unused*/) {
-    Bytes bytes;
-    if (shard != 0) return bytes;
+  const auto is_saved = [this](const Receipt& receipt) {
+    return receipt.phase >= first_saved_phase_;
+  };
+  part_.plain_bytes = [this, is_saved] {
+    return std::ranges::count_if(receipts_, is_saved) * sizeof(Receipt);
+  };
+  part_.save = [this, is_saved](std::size_t shard, std::size_t /*shards*/, Bytes& bytes) {
+    if (shard != 0) return;
+    Bytes plain;
     for (const Receipt& receipt : receipts_) {
-      if (receipt.phase >= first_saved_phase_) detail::put(bytes, receipt);
+      if (is_saved(receipt)) detail::put(plain, receipt);
     }
-    return bytes;
+    detail::ShardWriter{bytes, {}}.add_plain(detail::Section::entries, plain);
   };
   part_.deal = [this](Reader shard, const detail::Dealing& dealing) {
     while (!shard.empty()) {
@@ -47,7 +52,7 @@ Receipts::Receipts(std::span<const Rank> makers) : makers_(makers) {
     }
   };
   part_.clear = [this](std::uint64_t /*entries*/, std::uint64_t /*order*/) { receipts_.clear(); };
-  part_.load = [this](Reader dealt) {
+  part_.load = [this](detail::Section /*kind*/, Reader dealt) {
     while (!dealt.empty()) receipts_.push_back(dealt.take<Receipt>());
   };
 }

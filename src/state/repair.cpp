@@ -1,17 +1,17 @@
-// Rebuilding goes piece by piece, so that outputs travel while inputs still arrive.
+// Rebuilding goes chunk by chunk, so that outputs travel while inputs still arrive.
 #include "state/repair.hpp"
 
 #include <algorithm>
 #include <map>
 #include <utility>
 
-#include "state/shard_view.hpp"
+#include "state/manifest_file.hpp"
 
 namespace relay::state {
 namespace {
 
 struct Tag {
-  enum class Kind : std::uint8_t { whole_block, input_piece, output_piece };
+  enum class Kind : std::uint8_t { whole_block, input_chunk, output_chunk };
 
   Kind kind = Kind::whole_block;
   /// Among the target's arrivals or rebuilds.
@@ -26,12 +26,12 @@ struct Tag {
   }
 };
 
-/// The sums for one stripe's outputs. Each input's pieces come in their order, but one input may be
+/// The sums for one stripe's outputs. Each input's chunks come in their order, but one input may be
 /// far ahead of another. So each block is summed only once, in the buffer that will keep it.
 class Rebuilder {
  public:
   explicit Rebuilder(const RepairOrders::Rebuild& orders)
-      : orders_(&orders), pieces_by_input_(orders.inputs.size()) {
+      : orders_(&orders), chunks_by_input_(orders.inputs.size()) {
     for (const RepairOrders::Delivery& output : orders.outputs) {
       sums_[output.block].reserve(orders.stripe.parity_bytes());
     }
@@ -40,27 +40,27 @@ class Rebuilder {
     factors_ = solve(orders.stripe, orders.inputs, blocks);
   }
 
-  void add(std::size_t input, std::string_view piece) {
-    const std::size_t start = pieces_by_input_.at(input)++ * piece_bytes;
-    const std::size_t end = std::min(start + piece_bytes, orders_->stripe.parity_bytes());
+  void add(std::size_t input, std::string_view chunk) {
+    const std::size_t start = chunks_by_input_.at(input)++ * chunk_bytes;
+    const std::size_t end = std::min(start + chunk_bytes, orders_->stripe.parity_bytes());
     std::vector<char*> targets;
     for (auto& [block, sum] : sums_) {
       if (sum.size() < end) sum.resize(end);
       targets.push_back(&sum[start]);
     }
-    add_multiples(piece, factors_[input], targets);
+    add_multiples(chunk, factors_[input], targets);
   }
 
   /// What is for this process does not travel. It goes to keep(arrival, bytes) once it is whole.
   void send_finished(Exchange& exchange, const auto& keep) {
     if (is_done()) return;
     const Rank self = exchange.job().rank();
-    for (; pieces_sent_ < std::ranges::min(pieces_by_input_); ++pieces_sent_) {
+    for (; chunks_sent_ < std::ranges::min(chunks_by_input_); ++chunks_sent_) {
       for (const auto& [block, holder, arrival] : orders_->outputs) {
         if (holder == self) continue;
-        const Tag tag{Tag::Kind::output_piece, arrival};
+        const Tag tag{Tag::Kind::output_chunk, arrival};
         exchange.send_sparse(
-            {static_cast<Rank>(holder), tag.packed(), piece_of(sums_.at(block), pieces_sent_)});
+            {static_cast<Rank>(holder), tag.packed(), chunk_of(sums_.at(block), chunks_sent_)});
       }
     }
     if (!is_done()) return;
@@ -70,13 +70,13 @@ class Rebuilder {
     sums_.clear();
   }
 
-  bool is_done() const { return pieces_sent_ == orders_->stripe.pieces(); }
+  bool is_done() const { return chunks_sent_ == orders_->stripe.chunks(); }
 
  private:
   const RepairOrders::Rebuild* orders_;
   std::vector<Factors> factors_;
-  std::vector<std::size_t> pieces_by_input_;
-  std::size_t pieces_sent_ = 0;
+  std::vector<std::size_t> chunks_by_input_;
+  std::size_t chunks_sent_ = 0;
   std::map<BlockId, Bytes> sums_;
 };
 
@@ -95,7 +95,7 @@ class Repair {
                     [this](Rank /*from*/, std::uint64_t tag, Bytes bytes) {
                       receive(Tag::from(tag), std::move(bytes));
                     });
-    for (std::size_t piece = 0; contribute(piece); ++piece) send_finished();
+    for (std::size_t chunk = 0; contribute(chunk); ++chunk) send_finished();
     std::vector<Message> messages;
     for (const auto& [block, holder, arrival] : orders_.deliveries) {
       const Tag tag{Tag::Kind::whole_block, arrival};
@@ -117,17 +117,18 @@ class Repair {
 
   std::string_view bytes_of(const BlockId& block) const {
     const HeldCommit& commit = store_.commits.at(manifest_.serial);
-    return block.is_parity() ? commit.parities.at(block).bytes : commit.shards.at(block.shard);
+    return (block.is_parity() ? commit.parities.at(block).bytes : commit.shards.at(block.shard))
+        .view();
   }
 
-  /// Returns whether any input has that piece.
-  bool contribute(std::size_t piece) {
+  /// Returns whether any input has that chunk.
+  bool contribute(std::size_t chunk) {
     std::vector<Message> messages;
-    for (const auto& [block, rebuilder, rebuild, input, pieces] : orders_.contributions) {
-      if (piece >= pieces) continue;
-      const Tag tag{Tag::Kind::input_piece, rebuild, input};
+    for (const auto& [block, rebuilder, rebuild, input, chunks] : orders_.contributions) {
+      if (chunk >= chunks) continue;
+      const Tag tag{Tag::Kind::input_chunk, rebuild, input};
       messages.push_back(
-          {static_cast<Rank>(rebuilder), tag.packed(), piece_of(bytes_of(block), piece)});
+          {static_cast<Rank>(rebuilder), tag.packed(), chunk_of(bytes_of(block), chunk)});
     }
     exchange_.send_sparse(messages);
     return !messages.empty();
@@ -144,10 +145,10 @@ class Repair {
     switch (tag.kind) {
       case Tag::Kind::whole_block:
         return enter(orders_.arrivals.at(tag.number), std::move(bytes));
-      case Tag::Kind::input_piece:
+      case Tag::Kind::input_chunk:
         return rebuilders_.at(tag.number).add(tag.input, bytes);
-      case Tag::Kind::output_piece:
-        return add_piece(orders_.arrivals.at(tag.number), arriving_[tag.number], bytes);
+      case Tag::Kind::output_chunk:
+        return add_chunk(orders_.arrivals.at(tag.number), arriving_[tag.number], bytes);
     }
   }
 
@@ -160,11 +161,11 @@ class Repair {
     return arrival.block.is_parity() ? arrival.stripe.parity_bytes() : member_of(arrival).bytes;
   }
 
-  void add_piece(const RepairOrders::Arrival& arrival, Arriving& arriving, std::string_view piece) {
+  void add_chunk(const RepairOrders::Arrival& arrival, Arriving& arriving, std::string_view chunk) {
     if (arriving.is_whole) return;
     const std::size_t size = size_of(arrival);
     arriving.bytes.reserve(size);
-    arriving.bytes.append(piece.substr(0, size - arriving.bytes.size()));
+    arriving.bytes.append(chunk.substr(0, size - arriving.bytes.size()));
     if (arriving.bytes.size() < size) return;
     arriving.is_whole = true;
     enter_rebuilt(arrival, std::move(arriving.bytes));
@@ -172,7 +173,7 @@ class Repair {
 
   void enter_rebuilt(const RepairOrders::Arrival& arrival, Bytes bytes) {
     if (bytes.size() > size_of(arrival)) bytes = bytes.substr(0, size_of(arrival));
-    if (!arrival.block.is_parity() && checksum_by_pieces(bytes) != member_of(arrival).checksum) {
+    if (!arrival.block.is_parity() && checksum_of(bytes) != member_of(arrival).checksum) {
       throw Error("a part of a commit that was rebuilt from its parity is not what was saved");
     }
     enter(arrival, std::move(bytes));
@@ -181,7 +182,7 @@ class Repair {
   void enter(const RepairOrders::Arrival& arrival, Bytes bytes) {
     HeldCommit& commit = store_.hold(manifest_);
     if (arrival.block.is_parity()) {
-      commit.parities.emplace(arrival.block, Parity{arrival.stripe, std::move(bytes)});
+      commit.parities.emplace(arrival.block, Parity{arrival.stripe, FrozenBytes{std::move(bytes)}});
     } else {
       commit.shards.emplace(arrival.block.shard, std::move(bytes));
     }
@@ -206,6 +207,8 @@ void drop(Store& store, const Manifest& manifest, const BlockId& block) {
 void repair(Exchange& exchange, Store& store, const Manifest& manifest,
             const RepairOrders& orders) {
   store.spares.clear();
+  // With no shard to come along with, its manifest is all there is to it.
+  if (manifest.pieces.empty()) store.hold(manifest);
   try {
     Repair{exchange, store, manifest, orders}.run();
   } catch (const std::bad_alloc&) {

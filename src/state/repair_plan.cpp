@@ -138,7 +138,7 @@ class Planner {
     for (std::uint32_t input = 0; input < inputs.size(); ++input) {
       plan_.by_rank[sources[input]].contributions.push_back(
           {inputs[input], rebuilder, static_cast<std::uint32_t>(load_of(rebuilder)), input,
-           stripe.pieces()});
+           stripe.chunks()});
     }
     plan_.by_rank[rebuilder].rebuilds.push_back({stripe, inputs});
     return rebuilder;

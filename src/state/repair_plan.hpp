@@ -85,7 +85,7 @@ struct RepairOrders {
     std::int64_t rebuilder = 0;
     std::uint32_t rebuild = 0;
     std::uint32_t input = 0;
-    std::uint64_t pieces = 0;
+    std::uint64_t chunks = 0;
   };
 
   /// Of blocks that it holds.

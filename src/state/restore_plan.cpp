@@ -34,24 +34,13 @@ void take_from_memory(RestorePlan& plan, const Census& commit, RepairPlan repair
   }
 }
 
-/// The next commit's shards have the same numbers then, and most are much like the old.
-void list_copies(RestorePlan& plan, const Census& commit) {
-  if (commit.manifest.ranks != std::ssize(plan.by_rank)) return;
-  for (ShardId shard = 0; shard < commit.manifest.shard_count(); ++shard) {
-    const Rank origin = commit.manifest.origin_of(shard);
-    for (const Rank holder : commit.shard_holders[shard]) {
-      if (holder != origin) plan.by_rank[origin].copies.push_back({shard, holder});
-    }
-  }
-}
-
 /// By container, going by the parts of those that are left.
 std::vector<std::uint64_t> estimate_entries(const Census& commit) {
   const std::size_t origins =
       commit.survivors.size() - std::ranges::count(commit.survivors, nobody);
   std::vector<std::uint64_t> entries;
-  for (const PartSize& sum : commit.survivors_sizes)
-    entries.push_back(origins == 0 ? 0 : sum.entries / origins * commit.manifest.ranks);
+  for (const std::uint64_t sum : commit.survivors_entries)
+    entries.push_back(origins == 0 ? 0 : sum / origins * commit.manifest.ranks);
   return entries;
 }
 
@@ -169,7 +158,6 @@ void keep_or_replace(RestorePlan& plan, const Census& commit,
   take_from_memory(plan, commit,
                    choice.keeps_commit ? plan_repair(commit, heirs, copies_in(job.options))
                                        : plan_rebuilding(commit, size));
-  list_copies(plan, commit);
 }
 
 }  // namespace

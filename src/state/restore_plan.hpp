@@ -71,11 +71,9 @@ struct RestorePlan {
   /// What one process is told.
   struct Orders {
     std::vector<Task> tasks;
-    /// The copies of the shards that had its rank, where the job has its old size.
-    std::vector<Copy> copies;
     RepairOrders repair;
 
-    static auto fields(auto& self) { return std::tie(self.tasks, self.copies, self.repair); }
+    static auto fields(auto& self) { return std::tie(self.tasks, self.repair); }
   };
 
   Choice choice;

@@ -248,7 +248,6 @@ bool Keeper::Restorer::restore_once() {
   // A job that was killed may have left two commits, and there may be no room for a third.
   if (directory_ && job_.rank() == 0) directory_->remove_older(disk_.claim());
 
-  committer_.saver().go_on_from(choice.manifest.serial, orders.copies);
   if (choice.keeps_commit) {
     drop_surplus(store_, choice.manifest, orders.repair);
     add_sequel(choice);
@@ -292,8 +291,9 @@ void Keeper::Restorer::add_sequel(const RestorePlan::Choice& choice) {
 
 void Keeper::Restorer::commit_anew(const RestorePlan::Choice& choice, Dealer& dealer) {
   // What has been dealt out is not freed before the disk has had its turn.
-  HeldCommit& commit = committer_.saver().save(
-      committer_.start(choice.manifest.phases, choice.half_done), contents_.parts(), [] {});
+  HeldCommit& commit =
+      committer_.saver().save(committer_.start(choice.manifest.phases, choice.half_done),
+                              contents_.parts(), nullptr, [] {});
   const bool was_read = choice.source == Source::disk || choice.source == Source::both;
   if (directory_ && !was_read && commit.manifest.is_worth_writing()) {
     if (choice.is_written || commit.manifest.is_untouched()) {

@@ -265,8 +265,8 @@ void Keeper::Resumer::try_cost_of_a_commit() {
   const int copies = copies_in(store_.options);
   exchange_.begin(Exchange::large_cell_bytes, [](Rank, std::uint64_t, const Bytes&) {});
   for (const detail::KeptPart* const part : contents_.parts()) {
-    const Bytes sample = part->save(place_ % CommitCost::parts, CommitCost::parts,
-                                    [](std::size_t /*bytes*/) { return Bytes{}; });
+    Bytes sample;
+    part->save(place_ % CommitCost::parts, CommitCost::parts, sample);
     std::vector<Message> messages;
     for (std::int64_t copy = 1; copy <= std::min(copies, job_.size() - 1); ++copy) {
       const std::int64_t distance = std::max(copy, job_.size() * copy / (copies + 1));

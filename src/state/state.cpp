@@ -44,11 +44,7 @@ Checkpoints::~Checkpoints() {
 }
 
 std::size_t Checkpoints::held_bytes() const {
-  std::size_t bytes = 0;
-  for (const auto& [serial, commit] : store_->commits) {
-    for (const auto& [id, shard] : commit.shards) bytes += shard.size();
-    for (const auto& [id, parity] : commit.parities) bytes += parity.bytes.size();
-  }
+  std::size_t bytes = store_->bytes_of_commits();
   for (const auto& [id, shard] : store_->dealt.shards) bytes += shard.size();
   return bytes;
 }

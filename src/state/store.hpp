@@ -16,8 +16,10 @@
 #include "relay/state/checkpoints.hpp"
 #include "relay/updates/detail/encoding.hpp"
 #include "roster/rank_set.hpp"
+#include "state/chain.hpp"
 #include "state/claim.hpp"
 #include "state/commit_pace.hpp"
+#include "state/frozen_bytes.hpp"
 #include "state/half_done.hpp"
 #include "state/spare_buffers.hpp"
 #include "state/stripe.hpp"
@@ -30,16 +32,9 @@ namespace relay::state {
 
 using detail::Bytes;
 
-/// A process saves each container as this many shards, whose copies go to as many processes. So a
-/// commit uses all of a node's gateways, and many serve a loss.
+/// A process saves its share of each piece as this many shards, whose copies go to as many
+/// processes. So a commit uses all of a node's gateways, and many serve a loss.
 constexpr std::size_t shards_per_part = 16;
-
-struct Copy {
-  ShardId shard = 0;
-  std::int64_t holder = 0;
-
-  auto operator<=>(const Copy&) const = default;
-};
 
 /// The same in every process.
 struct Manifest {
@@ -69,11 +64,15 @@ struct Manifest {
   std::vector<std::string> operations = {};
   /// By value of the program's own. A file may lack these too.
   std::vector<std::string> value_names = {};
+  /// The chains of the containers, in turn. One that is empty in the whole job has none.
+  std::vector<Piece> pieces = {};
+  /// It is of formats 1 to 4, whose shards are plain bytes and not sections.
+  bool is_plain = false;
 
   static auto fields(auto& self) {
     return std::tie(self.serial, self.phases, self.ranks, self.containers, self.label, self.values,
                     self.half_done, self.owners, self.sequel_of, self.first_digest, self.was_filled,
-                    self.names, self.operations, self.value_names);
+                    self.names, self.operations, self.value_names, self.pieces, self.is_plain);
   }
 
   bool is_sequel() const { return sequel_of != 0; }
@@ -82,28 +81,19 @@ struct Manifest {
   bool is_untouched() const { return phases == 0 && half_done.empty(); }
   bool is_worth_writing() const { return !is_untouched() || was_filled; }
 
-  std::uint64_t shards_per_rank() const { return containers * shards_per_part; }
+  std::uint64_t shards_per_rank() const { return pieces.size() * shards_per_part; }
   std::uint64_t shard_count() const { return ranks * shards_per_rank(); }
   Rank origin_of(ShardId shard) const { return static_cast<Rank>(shard / shards_per_rank()); }
-  std::size_t container_of(ShardId shard) const { return shard / shards_per_part % containers; }
-  ShardId first_shard(Rank origin, std::size_t container) const {
-    return origin * shards_per_rank() + container * shards_per_part;
-  }
-};
-
-struct PartSize {
-  std::uint64_t entries = 0;
-  std::uint64_t bytes = 0;
-
-  void operator+=(const PartSize& other) {
-    entries += other.entries;
-    bytes += other.bytes;
+  std::size_t piece_of(ShardId shard) const { return shard / shards_per_part % pieces.size(); }
+  std::size_t container_of(ShardId shard) const { return pieces[piece_of(shard)].container; }
+  ShardId first_shard(Rank origin, std::size_t piece) const {
+    return origin * shards_per_rank() + piece * shards_per_part;
   }
 };
 
 struct Parity {
   Stripe stripe;
-  Bytes bytes;
+  FrozenBytes bytes;
 };
 
 constexpr Rank no_origin = -1;
@@ -113,14 +103,16 @@ struct HeldCommit {
   /// This process's rank in the job that made the commit, or no_origin if it has only inherited.
   Rank origin = 0;
   /// Its own and others'. Each that is here is whole.
-  std::map<ShardId, Bytes> shards = {};
+  std::map<ShardId, FrozenBytes> shards = {};
   std::map<BlockId, Parity> parities = {};
   /// It was done for this process, so the program may have gone on from it.
   bool is_confirmed = false;
   /// With the serial, it names the commit's folder, if there is one.
   Claim writer = no_claim;
-  /// By container: what this process saved.
-  std::vector<PartSize> sizes = {};
+  /// By container: how many this process had.
+  std::vector<std::uint64_t> entries = {};
+  /// By piece: this process's share of Piece::plain_bytes.
+  std::vector<std::uint64_t> plain_bytes = {};
 };
 
 /// Shards of the directory's commit, which a restore has dealt out and cut anew. What it made of
@@ -129,7 +121,7 @@ struct DealtShards {
   /// They name the commit's folder.
   std::uint64_t serial = 0;
   Claim writer = no_claim;
-  std::map<ShardId, Bytes> shards = {};
+  std::map<ShardId, FrozenBytes> shards = {};
 };
 
 /// A hash table as this process last saved it.
@@ -160,6 +152,15 @@ struct Store {
   HeldCommit& hold(const Manifest& manifest) {
     if (const auto held = commits.find(manifest.serial); held != commits.end()) return held->second;
     return commits.emplace(manifest.serial, HeldCommit{manifest, no_origin}).first->second;
+  }
+
+  std::size_t bytes_of_commits() const {
+    std::size_t bytes = 0;
+    for (const auto& [serial, commit] : commits) {
+      for (const auto& [id, shard] : commit.shards) bytes += shard.share_of_size();
+      for (const auto& [id, parity] : commit.parities) bytes += parity.bytes.share_of_size();
+    }
+    return bytes;
   }
 
   /// The directory is its own folder: see launch_settings.hpp.

@@ -33,8 +33,8 @@ Factors makeup_of(const Stripe& stripe, const BlockId& block) {
 
 }  // namespace
 
-std::string_view piece_of(std::string_view bytes, std::size_t piece) {
-  return bytes.substr(std::min(piece * piece_bytes, bytes.size()), piece_bytes);
+std::string_view chunk_of(std::string_view bytes, std::size_t chunk) {
+  return bytes.substr(std::min(chunk * chunk_bytes, bytes.size()), chunk_bytes);
 }
 
 std::size_t Stripe::parity_bytes() const {

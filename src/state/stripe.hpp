@@ -13,18 +13,18 @@
 
 namespace relay::state {
 
-/// Shards are numbered by the rank that saved them, which is their origin, and then by container.
+/// Shards are numbered by the rank that saved them, which is their origin, and then by piece.
 using ShardId = std::uint64_t;
 
-/// Shards and parity are sent and worked on in pieces of this size, which stay in the cache.
-constexpr std::size_t piece_bytes = std::size_t{64} << 10;
+/// Shards and parity are sent and worked on in chunks of this size, which stay in the cache.
+constexpr std::size_t chunk_bytes = std::size_t{64} << 10;
 
-constexpr std::size_t pieces_in(std::size_t bytes) {
-  return (bytes + piece_bytes - 1) / piece_bytes;
+constexpr std::size_t chunks_in(std::size_t bytes) {
+  return (bytes + chunk_bytes - 1) / chunk_bytes;
 }
 
 /// It is empty past the end.
-std::string_view piece_of(std::string_view bytes, std::size_t piece);
+std::string_view chunk_of(std::string_view bytes, std::size_t chunk);
 
 /// Names a shard, or a row of a stripe's parity.
 struct BlockId {
@@ -40,7 +40,7 @@ struct BlockId {
 struct Stripe {
   struct Member {
     ShardId shard = 0;
-    /// Of the code's matrix. It stays the same from one commit to the next.
+    /// Of the code's matrix.
     std::uint64_t column = 0;
     std::uint64_t bytes = 0;
     std::uint64_t checksum = 0;
@@ -56,7 +56,7 @@ struct Stripe {
 
   std::size_t parity_bytes() const;
   /// In how many each block is sent to be rebuilt. Even an empty one takes one.
-  std::size_t pieces() const { return parity_bytes() == 0 ? 1 : pieces_in(parity_bytes()); }
+  std::size_t chunks() const { return parity_bytes() == 0 ? 1 : chunks_in(parity_bytes()); }
   BlockId parity(std::uint32_t row) const { return {name, row}; }
 };
 

@@ -110,7 +110,7 @@ class Seating {
 };
 
 struct GroupPlacement {
-  std::vector<StripeSeat> seats;
+  StripePlaces places;
   /// Of parity, in any process.
   double most_rows = 0;
 };
@@ -122,7 +122,7 @@ GroupPlacement place_in(const Group& group, Rank origin, std::size_t rows,
   const std::size_t stripes =
       std::max((shards_left - 1) / members_per_stripe + 1, group.front().size() * shards_per_part);
   Seating seating{group};
-  std::vector<StripeSeat> seats(shards_per_part);
+  StripePlaces places{std::vector<StripeSeat>(shards_per_part), {}};
   for (std::size_t stripes_left = stripes; stripes_left > 0; --stripes_left) {
     seating.start_stripe(stripes_left);
     std::vector<Seating::Member> members((shards_left - 1) / stripes_left + 1);
@@ -132,15 +132,19 @@ GroupPlacement place_in(const Group& group, Rank origin, std::size_t rows,
     std::ranges::generate(holders, [&] { return seating.add_holder(); });
     for (std::size_t column = 0; column < members.size(); ++column) {
       if (members[column].origin != origin) continue;
-      seats[members[column].shard] = {members[0].origin, members[0].shard, column, holders};
+      places.seats[members[column].shard] = {members[0].origin, members[0].shard, column, holders};
+    }
+    for (std::size_t row = 0; row < rows; ++row) {
+      if (holders[row] != origin) continue;
+      places.rows.push_back({members[0].origin, members[0].shard, holders, members.size(), row});
     }
   }
-  return {std::move(seats), seating.most_rows()};
+  return {std::move(places), seating.most_rows()};
 }
 
 }  // namespace
 
-std::vector<StripeSeat> place_stripes(std::span<const int> node_of_rank, Rank origin, int copies) {
+StripePlaces place_stripes(std::span<const int> node_of_rank, Rank origin, int copies) {
   if (copies == 0 || copies > most_copies) return {};
   const std::vector<Node> nodes = list_nodes(node_of_rank);
   // Nodes are dealt to the groups in turn, since neighbours share racks.
@@ -165,7 +169,7 @@ std::vector<StripeSeat> place_stripes(std::span<const int> node_of_rank, Rank or
            place(group).most_rows >= static_cast<double>(copies * shards_per_part);
   };
   if (std::ranges::any_of(groups, is_no_better_than_copies)) return {};
-  return place(groups[own]).seats;
+  return place(groups[own]).places;
 }
 
 }  // namespace relay::state

@@ -20,8 +20,24 @@ struct StripeSeat {
   std::vector<Rank> holders;
 };
 
-/// The seat of each of a part's shards. All members and holders of a stripe are on different nodes,
-/// and it has at least `copies` rows. Empty, for every origin, if the job has too few nodes.
-std::vector<StripeSeat> place_stripes(std::span<const int> node_of_rank, Rank origin, int copies);
+/// A row of parity that a process holds.
+struct RowPlace {
+  /// As in the seats of its stripe.
+  Rank first_origin = 0;
+  std::size_t first_shard = 0;
+  std::vector<Rank> holders;
+  std::size_t seats = 0;
+  std::size_t row = 0;
+};
+
+/// Those of one process. They are the same for every piece.
+struct StripePlaces {
+  /// By shard of a part. Empty, for every process, if the job has too few nodes.
+  std::vector<StripeSeat> seats;
+  std::vector<RowPlace> rows;
+};
+
+/// All members and holders of a stripe are on different nodes, and it has at least `copies` rows.
+StripePlaces place_stripes(std::span<const int> node_of_rank, Rank origin, int copies);
 
 }  // namespace relay::state

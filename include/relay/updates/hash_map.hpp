@@ -144,6 +144,7 @@ class HashMapPart {
 
   // For a State.
   static const Key& key_of(const Key& local) { return local; }
+  Rank ranks() const { return owners_.map()->ranks(); }
   /// An empty table keeps the room that was reserved.
   void drop_entries() {
     if (size() > 0) table_.settled() = {};

@@ -4,7 +4,7 @@ file(GLOB state_sim_sources CONFIGURE_DEPENDS *.cpp)
 add_executable(relay-state-sim ${state_sim_sources} ${PROJECT_SOURCE_DIR}/tools/chaos/client/phases.cpp)
 target_link_libraries(relay-state-sim PRIVATE chaos_checker relay_internals)
 target_link_options(relay-state-sim PRIVATE
-                    LINKER:--wrap=write,--wrap=fsync,--wrap=rename,--wrap=mkdir,--wrap=opendir
+                    LINKER:--wrap=write,--wrap=fsync,--wrap=rename,--wrap=link,--wrap=mkdir,--wrap=opendir
                     LINKER:--wrap=_ZNSt13random_device9_M_getvalEv
                     LINKER:--wrap=_ZNSt6chrono3_V212steady_clock3nowEv)
 
@@ -33,6 +33,9 @@ add_state_sim_test(parity --parity --seed 1 --runs 300)
 add_state_sim_test(parity_and_leavers --parity --leavers --seed 1001 --runs 150)
 add_state_sim_test(parity_and_node-crash_at_every_step --parity --small --seed 1 --runs 1
                    --at-every-step node-crash)
+
+add_state_sim_test(chains --chains --seed 1 --runs 100)
+add_state_sim_test(chains_with_parity_and_leavers --chains --parity --leavers --seed 1 --runs 20)
 
 # Seed 38 has a loss in a resumable phase.
 set(refusals --small --refuse-each-allocation)

@@ -35,6 +35,8 @@ struct Settings {
   /// --parity: parts count as large, and the job may grow or have weights. Use it after a change
   /// to stripes, repairs or owners.
   bool has_parity = false;
+  /// --chains: many phases, in which some containers change little. Use it after a change to pieces.
+  bool has_chains = false;
   /// --at-every-step: one more fault at each step. Use it after a change to a commit or a restore.
   std::vector<Fault::Kind> at_every_step;
   /// Zero for all.
@@ -67,6 +69,7 @@ class Sweep {
     Scenario scenario = draw_scenario(seed, settings_.is_small);
     if (settings_.has_parity) add_parity(scenario);
     if (settings_.has_leavers) add_leavers(scenario);
+    if (settings_.has_chains) add_chains(scenario);
     scenario.plant = settings_.plant;
     scenario.state.has_directory |=
         settings_.has_directory || std::ranges::any_of(settings_.at_every_step, needs_directory);
@@ -122,6 +125,7 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_flag("--leavers", settings.has_leavers, "Have several nodes leave in good order");
   app.add_flag("--parity", settings.has_parity,
                "Code the parts, and let jobs grow and have weights");
+  app.add_flag("--chains", settings.has_chains, "Add containers that change little");
   app.add_flag("--trace", settings.is_traced, "Print what happens. Best with one run");
 
   std::map<std::string, Fault::Kind> kinds;

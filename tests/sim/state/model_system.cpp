@@ -47,11 +47,19 @@ bool step_before_naming() {
 extern "C" {
 
 int __real_rename(const char* from, const char* to);
+int __real_link(const char* from, const char* to);
 int __real_mkdir(const char* path, mode_t mode);
 DIR* __real_opendir(const char* path);
 
 int __wrap_rename(const char* from, const char* to) {
   return step_before_naming() ? __real_rename(from, to) : -1;
+}
+
+/// Some file systems have no links.
+int __wrap_link(const char* from, const char* to) {
+  if (!step_before_naming()) return -1;
+  errno = EPERM;
+  return World::current->random().one_in(8) ? -1 : __real_link(from, to);
 }
 
 int __wrap_mkdir(const char* path, mode_t mode) {

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <numeric>
+#include <utility>
 
 #include "../random.hpp"
 
@@ -80,6 +81,21 @@ void add_parity(Scenario& scenario) {
   // The faults keep their places in a run that has more steps.
   const int processes = std::reduce(scenario.nodes.begin(), scenario.nodes.end());
   for (Fault& fault : scenario.faults) fault.step = 3 * fault.step * processes / (2 * before) + 1;
+}
+
+void add_chains(Scenario& scenario) {
+  scenario.has_slow_changes = true;
+  // With more than six, pieces are merged.
+  const int factor = scenario.is_small ? 3 : 4;
+  scenario.phases *= factor;
+  // Faults that came close together still do.
+  int last = 0;
+  int shift = 0;
+  for (Fault& fault : scenario.faults) {
+    const int gap = fault.step - std::exchange(last, fault.step);
+    if (gap > 50) shift += gap * (2 * factor - 1);
+    fault.step += shift;
+  }
 }
 
 std::string name_of(Fault::Kind kind) {

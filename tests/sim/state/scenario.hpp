@@ -65,6 +65,7 @@ struct Scenario {
   bool keeps_p6 = true;
   std::optional<std::size_t> large_part_bytes = {};
   bool keeps_owners = false;
+  bool has_slow_changes = false;
   /// Each process draws one before each restore.
   bool has_weights = false;
   /// A regroup may add a node.
@@ -85,6 +86,8 @@ Scenario draw_scenario(std::uint64_t seed, bool is_small);
 void add_leavers(Scenario& scenario);
 /// Gives the job enough nodes for stripes, and has its parts count as large.
 void add_parity(Scenario& scenario);
+/// Call it last.
+void add_chains(Scenario& scenario);
 std::vector<int> draw_nodes(Random& random, bool is_small);
 std::string name_of(Fault::Kind kind);
 std::string describe(const Scenario& scenario);

@@ -22,6 +22,7 @@ World::World(const Scenario& scenario, bool is_traced)
       plan_(scenario.slices, scenario.slice_updates) {
   if (scenario.state.has_directory) disk_.emplace();
   plan_.keeps_owners = scenario.keeps_owners;
+  plan_.has_slow_changes = scenario.has_slow_changes;
   current = this;
 }
 

@@ -40,6 +40,8 @@ class CommitDirectory : public testing::Test {
   /// Of a job of two, with one container.
   WrittenCommit write(std::uint64_t serial, Claim claim) {
     WrittenCommit commit{{serial, serial, 2, 1, 0, {}, {}}, claim, {}};
+    commit.manifest.names = {0};
+    commit.manifest.pieces = {{.serial = serial}};
     const std::vector<std::string_view> shards(shards_per_part, "shard");
     for (const Rank origin : {0, 1}) {
       for (const Extent& extent : directory_.write_shards(serial, claim, origin, shards)) {
@@ -103,6 +105,9 @@ TEST_F(CommitDirectory, AManifestWithImpossibleNumbersIsRefused) {
   const std::vector<std::function<void(WrittenCommit&)>> harms{
       [](WrittenCommit& commit) { commit.manifest.ranks = 0; },
       [](WrittenCommit& commit) { commit.manifest.ranks = 1; },
+      [](WrittenCommit& commit) { commit.manifest.containers = 2; },
+      [](WrittenCommit& commit) { commit.manifest.pieces[0].container = 1; },
+      [](WrittenCommit& commit) { commit.manifest.pieces[0].depth = 1; },
       [](WrittenCommit& commit) {
         commit.manifest.half_done = {.container = 0, .attempts = {{.ranks = 0}}};
       },
@@ -122,7 +127,7 @@ TEST_F(CommitDirectory, AManifestWithImpossibleNumbersIsRefused) {
     directory_.publish(commit);
     EXPECT_THROW(directory_.newest(), Error) << serial;
   }
-  EXPECT_THROW(directory_.read_shard(1, first, 0, {0, std::uint64_t{1} << 60, 0}), Error);
+  EXPECT_THROW(directory_.read_shard(1, first, 0, {0, std::uint64_t{1} << 60, 0, 1}), Error);
 }
 
 TEST_F(CommitDirectory, AManifestThatCannotBeLookedAtGivesWayToACopyOfThisUsers) {

@@ -10,6 +10,7 @@ namespace {
 /// Of a job of two, in which a commit's serial is also its number of phases.
 Inventory::Commit held_by(Rank origin, std::uint64_t serial, std::size_t shards) {
   Inventory::Commit commit{{serial, serial, 2, 1, 0, {}, {}}, origin, std::vector<ShardId>(shards)};
+  commit.manifest.pieces = {{.serial = serial}};
   std::iota(commit.shards.begin(), commit.shards.end(), 0);
   return commit;
 }
@@ -50,14 +51,6 @@ TEST(RestorePlan, TakesTheValuesOfAFirstStateThatIsNotWholeOnlyIfAPhaseMayHaveBe
 TEST(RestorePlan, NewcomersAloneDoNotStartAfresh) {
   EXPECT_THROW(plan_for({{}, {}}), Error);
   EXPECT_EQ(plan_for({{}, {{}, 0}}).choice.source, Source::nothing);
-}
-
-TEST(RestorePlan, ListsTheCopiesThatAreUnchangedIfTheJobHasItsOldSize) {
-  Inventory::Commit heir = held_by(1, 4, all);
-  EXPECT_EQ(plan_for({{{held_by(0, 4, all)}, 4}, {{heir}, 4}}).by_rank[0].copies.size(),
-            shards_per_part);
-  EXPECT_TRUE(plan_for({{{held_by(0, 4, all)}, 4}, {}}).by_rank[0].copies.empty());
-  EXPECT_TRUE(plan_for({{{held_by(0, 4, all)}, 4}, {{heir}, 4}, {}}).by_rank[0].copies.empty());
 }
 
 TEST(RestorePlan, EachSurvivorDealsOutItsOwnShards) {

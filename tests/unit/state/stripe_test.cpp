@@ -76,7 +76,7 @@ struct Placed {
 std::vector<Placed> stripes_of(const std::vector<int>& node_of) {
   std::map<std::pair<Rank, std::size_t>, Placed> by_name;
   for (Rank origin = 0; origin < std::ssize(node_of); ++origin) {
-    for (const StripeSeat& seat : place_stripes(node_of, origin, 2)) {
+    for (const StripeSeat& seat : place_stripes(node_of, origin, 2).seats) {
       Placed& stripe =
           by_name.try_emplace({seat.first_origin, seat.first_shard}, Placed{{}, seat.holders})
               .first->second;

@@ -26,18 +26,17 @@ class Chained {
   /// The changes are told against that many pieces, and replace the rest. Returns their bytes.
   std::uint64_t commit(Part& part, std::size_t kept) {
     held_.resize(std::min(held_.size(), kept * shards));
-    const auto shape = RecordShape::of<Key, typename Part::Value>(/*ranks=*/4);
     std::vector<Bytes> piece(shards);
     std::uint64_t bytes = Shards::plain_bytes(part);
     if (held_.empty()) {
       for (std::size_t shard = 0; shard < shards; ++shard) {
-        ShardWriter writer{piece[shard], shape};
+        ShardWriter writer{piece[shard], Shards::shape_of(part)};
         Shards::save(part, shard, shards, writer);
         writer.finish();
       }
     } else {
       const std::vector<std::string_view> views(held_.begin(), held_.end());
-      bytes = Shards::save_changes(part, {views, ~std::uint64_t{0}}, shape, piece).value();
+      bytes = Shards::save_changes(part, {views, ~std::uint64_t{0}}, piece).value();
     }
     held_.insert(held_.end(), piece.begin(), piece.end());
     return bytes;

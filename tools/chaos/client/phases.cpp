@@ -16,10 +16,18 @@ constexpr std::uint64_t list_count = 23;
 /// A plain phase updates all three containers, and a resumable one just one.
 enum class Kind { plain, of_array, of_lists, of_map };
 
-Kind kind_of(std::uint64_t phase) {
+Kind kind_of(std::uint64_t phase, const PhasePlan& plan) {
   using enum Kind;
+  if (plan.has_slow_changes) return phase % 5 == 4 ? of_array : plain;
   constexpr std::array cycle{plain, of_array, of_lists, plain, of_lists, of_map, of_array};
   return cycle[phase % cycle.size()];
+}
+
+std::uint64_t plain_phases_among(std::uint64_t phases, const PhasePlan& plan) {
+  std::uint64_t count = 0;
+  for (std::uint64_t phase = 0; phase < phases; ++phase)
+    count += kind_of(phase, plan) == Kind::plain ? 1 : 0;
+  return count;
 }
 
 /// Three in ten go to one key.
@@ -80,6 +88,7 @@ Phases::Phases(const relay::Job& job, relay::Checkpoints& checkpoints, const Pha
       lists_(updates_),
       state_(checkpoints, updates_, tally_) {
   array_.local().fill(first_value);
+  if (plan.has_slow_changes) slow_.emplace(updates_, plan.keeps_owners);
 }
 
 std::optional<CommitSeen> Phases::restore() {
@@ -105,7 +114,7 @@ Status Phases::run_resumable(auto& container, auto update_of) {
 }
 
 std::optional<CommitSeen> Phases::run_next() {
-  const Kind kind = kind_of(tally_.phases);
+  const Kind kind = kind_of(tally_.phases, plan_);
   // A resumable phase must make the same updates in every attempt.
   const std::uint64_t stamp = mix(tally_.stamp + 1 + (kind == Kind::plain ? mix(attempt_) : 0)) | 1;
   ++tally_.phases;
@@ -130,6 +139,7 @@ std::optional<CommitSeen> Phases::run_next() {
 
 Status Phases::run_plain() {
   enter(Moment::updating);
+  if (slow_) slow_->take_step(plain_phases_among(tally_.phases - 1, plan_));
   const relay::Job& job = updates_.job();
   for (std::uint64_t slice = job.rank(); slice < plan_.slices; slice += job.size()) {
     for (std::uint64_t place = 0; place < plan_.slice_updates; ++place) {
@@ -161,9 +171,10 @@ CommitSeen Phases::look(bool is_restore) const {
     }
   };
   note(tally_.phases == seen.phase, "the kept value", false);
-  note(is_array_right(), "the array", kind_of(seen.phase) == Kind::of_array);
-  note(is_map_right(), "the map", kind_of(seen.phase) == Kind::of_map);
-  note(are_lists_right(), "the lists", kind_of(seen.phase) == Kind::of_lists);
+  note(is_array_right(), "the array", kind_of(seen.phase, plan_) == Kind::of_array);
+  note(is_map_right(), "the map", kind_of(seen.phase, plan_) == Kind::of_map);
+  note(are_lists_right(), "the lists", kind_of(seen.phase, plan_) == Kind::of_lists);
+  if (slow_) note(slow_->is_as_after(plain_phases_among(seen.phase, plan_)), "the chains", false);
   return seen;
 }
 

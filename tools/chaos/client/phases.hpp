@@ -10,6 +10,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/slow_changes.hpp"
 #include "record/commit.hpp"
 #include "record/moment.hpp"
 #include "relay/relay.hpp"
@@ -27,6 +28,8 @@ struct PhasePlan {
   std::vector<std::uint64_t> list_lengths;
   /// For the array.
   bool keeps_owners = false;
+  /// Most phases are plain then, and each of those also takes a step of SlowChanges.
+  bool has_slow_changes = false;
 };
 
 /// One process's share of the program, in one generation. Its calls return nothing if they fail.
@@ -85,6 +88,7 @@ class Phases {
   relay::Array<std::uint64_t> array_;
   relay::HashMap<std::uint64_t, std::uint64_t, relay::Combining<relay::Add>> map_;
   relay::HashMap<std::uint64_t, std::vector<ListEntry>, AppendOrRenew, ListEntry> lists_;
+  std::optional<SlowChanges> slow_;
   Tally tally_;
   relay::State state_;
 };

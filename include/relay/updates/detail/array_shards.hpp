@@ -29,6 +29,11 @@ class ArrayShards {
   using Value = typename Part::Value;
   using Word = std::uint64_t;
 
+  static IndexOwners owners_under(const Part& part, const SharedPartitionMap& map) {
+    return {map, part.array_size()};
+  }
+
+  static RecordShape shape_of(const Part& /*part*/) { return RecordShape::of<Word, Value>(1); }
   static std::uint64_t plain_bytes(const Part& part) { return encoded_size_of_each(part.values()); }
 
   static void save(const Part& part, std::size_t shard, std::size_t shards, ShardWriter& writer) {
@@ -42,13 +47,12 @@ class ArrayShards {
   }
 
   static std::optional<std::uint64_t> save_changes(const Part& part, const Chain& chain,
-                                                   const RecordShape& shape,
                                                    std::span<Bytes> shards) {
     const std::span<const Value> values = part.values();
     const Likeness<Value> likeness = compare(part, chain);
     std::uint64_t bytes = 0;
     for (std::size_t shard = 0; shard < shards.size(); ++shard) {
-      ShardWriter writer{shards[shard], shape};
+      ShardWriter writer{shards[shard], shape_of(part)};
       const auto put_change = [&](std::size_t local) {
         if (local >= values.size() || bytes > chain.most_bytes) return;
         const std::size_t written =

@@ -122,15 +122,14 @@ KeptPart describe_part(Part& part, const auto& chute) {
     return sum;
   };
   if constexpr (is_savable<typename Part::Value>()) {
-    const auto shape = RecordShape::of<typename Part::Key, typename Part::Value>;
     kept.plain_bytes = [&part] { return Shards::plain_bytes(part); };
-    kept.save = [&part, &chute, shape](std::size_t shard, std::size_t shards, Bytes& bytes) {
-      ShardWriter writer{bytes, shape(chute.job().size())};
+    kept.save = [&part](std::size_t shard, std::size_t shards, Bytes& bytes) {
+      ShardWriter writer{bytes, Shards::shape_of(part)};
       Shards::save(part, shard, shards, writer);
       writer.finish();
     };
-    kept.save_changes = [&part, &chute, shape](const Chain& chain, std::span<Bytes> shards) {
-      return Shards::save_changes(part, chain, shape(chute.job().size()), shards);
+    kept.save_changes = [&part](const Chain& chain, std::span<Bytes> shards) {
+      return Shards::save_changes(part, chain, shards);
     };
     kept.deal = [&part](Reader shard, const Dealing& how) { Shards::deal(part, shard, how); };
     kept.load = [&part](Section kind, Reader dealt) { Shards::load(part, kind, dealt); };

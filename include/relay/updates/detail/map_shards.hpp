@@ -21,6 +21,11 @@ class MapShards {
   using Key = typename Part::Key;
   using Value = typename Part::Value;
 
+  static HashOwners owners_under(const Part& /*part*/, const SharedPartitionMap& map) {
+    return HashOwners{map};
+  }
+
+  static RecordShape shape_of(const Part& part) { return RecordShape::of<Key, Value>(part.ranks()); }
   static std::uint64_t plain_bytes(Part& part) { return Packer::plain_bytes(table_of(part)); }
 
   static void save(Part& part, std::size_t shard, std::size_t shards, ShardWriter& writer) {
@@ -28,9 +33,8 @@ class MapShards {
   }
 
   static std::optional<std::uint64_t> save_changes(Part& part, const Chain& chain,
-                                                   const RecordShape& shape,
                                                    std::span<Bytes> shards) {
-    return Packer::pack_changes(table_of(part), chain, shape, shards);
+    return Packer::pack_changes(table_of(part), chain, shape_of(part), shards);
   }
 
   [[gnu::flatten]] static void deal(Part& part, Reader plain, const Dealing& dealing) {

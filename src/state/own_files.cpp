@@ -1,0 +1,55 @@
+#include "state/own_files.hpp"
+
+#include <algorithm>
+
+namespace relay::state {
+
+std::span<const Extent> OwnFiles::extents_of(const Piece& piece) const {
+  const auto found = std::ranges::find_if(pieces_, [&](const Piece& written) {
+    return written.serial == piece.serial && written.container == piece.container;
+  });
+  if (found == pieces_.end()) return {};
+  return std::span{extents_}.subspan((found - pieces_.begin()) * shards_per_part, shards_per_part);
+}
+
+OwnFiles OwnFiles::write_next(const Directory& directory, const HeldCommit& commit,
+                              Claim claim) const {
+  const Manifest& manifest = commit.manifest;
+  OwnFiles next;
+  next.serial_ = manifest.serial;
+  next.pieces_ = manifest.pieces;
+  next.extents_.resize(manifest.shards_per_rank());
+
+  std::map<std::uint64_t, std::uint64_t> needed_by_file;
+  for (const Piece& piece : manifest.pieces) {
+    for (const Extent& extent : extents_of(piece)) needed_by_file[extent.file] += extent.size;
+  }
+  for (const auto& [file, needed] : needed_by_file) {
+    const FileStamp& stamp = stamps_.at(file);
+    // A file has pieces of several containers, and the one that stays must not hold on to all.
+    if (needed > 0 && needed >= stamp.size / 2 &&
+        directory.share_file(serial_, manifest.serial, claim, commit.origin, file, stamp)) {
+      next.stamps_[file] = stamp;
+    }
+  }
+
+  std::vector<std::size_t> places;
+  std::vector<std::string_view> shards;
+  for (std::size_t place = 0; place < next.extents_.size(); ++place) {
+    const std::span<const Extent> written = extents_of(manifest.pieces[place / shards_per_part]);
+    if (!written.empty() && next.stamps_.contains(written.front().file)) {
+      next.extents_[place] = written[place % shards_per_part];
+    } else {
+      places.push_back(place);
+      shards.push_back(commit.shards.at(manifest.first_shard(commit.origin, 0) + place).view());
+    }
+  }
+  const std::vector<Extent> fresh =
+      directory.write_shards(manifest.serial, claim, commit.origin, shards);
+  for (std::size_t index = 0; index < places.size(); ++index)
+    next.extents_[places[index]] = fresh[index];
+  next.stamps_[manifest.serial] = directory.stamp_of_file(manifest.serial, claim, commit.origin);
+  return next;
+}
+
+}  // namespace relay::state
