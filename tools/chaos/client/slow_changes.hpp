@@ -15,7 +15,7 @@ class SlowChanges {
  public:
   SlowChanges(relay::Updates& updates, bool keeps_owners)
       : rank_(updates.job().rank()),
-        map_(updates),
+        map_(updates, {.conveyor = {.label = 2}}),
         lists_(updates),
         array_(updates, keys, {.conveyor = {.label = 1}, .keeps_owners = keeps_owners}) {}
 
