@@ -2,6 +2,9 @@
 // Then come the groups of each column in turn, and a word of zeros, so that a reader may overshoot.
 // A group is a byte for its width and its words in that many bits each. If the byte is `masked`, a
 // word follows that names the bits which are kept.
+//
+// The code of lists is their number, the size of the code of their keys and counts, that code, and
+// that of their elements.
 #include "updates/column_code.hpp"
 
 #include <algorithm>
@@ -241,9 +244,7 @@ std::size_t record_bytes_of(const RecordShape& shape, std::size_t all_bytes) {
   return shape.key_bytes + shape.value_bytes;
 }
 
-}  // namespace
-
-void append_columns(Bytes& coded, std::string_view records, const RecordShape& shape) {
+void append_records(Bytes& coded, std::string_view records, const RecordShape& shape) {
   const std::size_t record_bytes = record_bytes_of(shape, records.size());
   const std::size_t count = records.size() / record_bytes;
   const std::size_t groups = (record_bytes / sizeof(Word) + 2) * (count / group_words + 1);
@@ -268,7 +269,7 @@ void append_columns(Bytes& coded, std::string_view records, const RecordShape& s
   coded.append(buffer.get(), out + sizeof(Word) - buffer.get());
 }
 
-bool expand_columns(std::string_view coded, const RecordShape& shape, std::span<char> records) {
+bool expand_records(std::string_view coded, const RecordShape& shape, std::span<char> records) {
   const std::size_t record_bytes = record_bytes_of(shape, records.size());
   const std::size_t count = records.size() / record_bytes;
   if (count * record_bytes != records.size()) return false;
@@ -304,6 +305,56 @@ bool expand_columns(std::string_view coded, const RecordShape& shape, std::span<
     if (!fill(offset, record_bytes - offset, [](Word word) { return word; })) return false;
   }
   return coded.size() == sizeof(Word);
+}
+
+void append_lists(Bytes& coded, std::string_view lists, const RecordShape& shape) {
+  const std::size_t head_bytes = shape.key_bytes + sizeof(Word);
+  Bytes heads;
+  Bytes elements;
+  elements.reserve(lists.size());
+  for (Reader reader{lists}; !reader.empty();) {
+    const std::string_view head = reader.take_bytes(head_bytes);
+    heads.append(head);
+    elements.append(reader.take_bytes(load(&head[shape.key_bytes]) * shape.value_bytes));
+  }
+  put_all(coded, Word{heads.size() / head_bytes}, Word{0});
+  const std::size_t start = coded.size();
+  append_records(coded, heads, {0, head_bytes});
+  store(&coded[start - sizeof(Word)], coded.size() - start);
+  append_records(coded, elements, {0, shape.value_bytes});
+}
+
+bool expand_lists(Reader coded, const RecordShape& shape, std::span<char> lists) {
+  const std::size_t head_bytes = shape.key_bytes + sizeof(Word);
+  const auto count = coded.take<Word>();
+  if (shape.value_bytes == 0 || count > lists.size() / head_bytes) return false;
+  const auto buffer = std::make_unique_for_overwrite<char[]>(lists.size());
+  const std::span<char> heads{buffer.get(), count * head_bytes};
+  std::span<char> elements{buffer.get() + heads.size(), lists.size() - heads.size()};
+  if (!expand_records(coded.take_bytes(coded.take<Word>()), {0, head_bytes}, heads) ||
+      !expand_records(coded.rest(), {0, shape.value_bytes}, elements)) {
+    return false;
+  }
+  char* out = lists.data();
+  for (std::size_t start = 0; start < heads.size(); start += head_bytes) {
+    const Word length = load(&heads[start + shape.key_bytes]);
+    if (length > elements.size() || length * shape.value_bytes > elements.size()) return false;
+    out = std::copy_n(&heads[start], head_bytes, out);
+    out = std::copy_n(elements.data(), length * shape.value_bytes, out);
+    elements = elements.subspan(length * shape.value_bytes);
+  }
+  return elements.empty();
+}
+
+}  // namespace
+
+void append_columns(Bytes& coded, std::string_view records, const RecordShape& shape) {
+  shape.has_lists ? append_lists(coded, records, shape) : append_records(coded, records, shape);
+}
+
+bool expand_columns(std::string_view coded, const RecordShape& shape, std::span<char> records) {
+  return shape.has_lists ? expand_lists(Reader{coded}, shape, records)
+                         : expand_records(coded, shape, records);
 }
 
 }  // namespace relay::detail

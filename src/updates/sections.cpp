@@ -13,7 +13,8 @@ struct Heading {
   std::uint8_t head_bytes = 0;
   /// Both are 0 unless the records are coded.
   std::uint16_t key_bytes = 0;
-  std::uint32_t value_bytes = 0;
+  std::uint16_t value_bytes = 0;
+  std::uint16_t has_lists = 0;
   /// These two are without the head.
   std::uint64_t plain_bytes = 0;
   std::uint64_t stored_bytes = 0;
@@ -31,7 +32,7 @@ constexpr std::size_t most_coded_bytes = 4 * ShardWriter::section_bytes;
 }  // namespace
 
 void ShardWriter::add_values(std::string_view head, std::string_view values) {
-  add(Section::entries, head, values, {0, shape_.value_bytes});
+  add(Section::entries, head, values, {0, shape_.value_bytes, 1, shape_.has_lists});
 }
 
 void ShardWriter::add_plain(Section kind, std::string_view plain) {
@@ -67,7 +68,8 @@ void ShardWriter::add(Section kind, std::string_view head, std::string_view reco
   }
   if (shard_.size() > body && shard_.size() < body + records.size()) {
     heading.key_bytes = static_cast<std::uint16_t>(shape.key_bytes);
-    heading.value_bytes = static_cast<std::uint32_t>(shape.value_bytes);
+    heading.value_bytes = static_cast<std::uint16_t>(shape.value_bytes);
+    heading.has_lists = shape.has_lists ? 1 : 0;
   } else {
     shard_.resize(body);
     shard_.append(records);
@@ -86,7 +88,7 @@ bool for_each_section(std::string_view shard,
     const std::string_view stored = reader.take_bytes(heading.stored_bytes);
     std::string_view plain{head.data(), head.size() + stored.size()};
     if (heading.key_bytes > 0 || heading.value_bytes > 0) {
-      const RecordShape shape{heading.key_bytes, heading.value_bytes};
+      const RecordShape shape{heading.key_bytes, heading.value_bytes, 1, heading.has_lists != 0};
       if (heading.plain_bytes > most_coded_bytes ||
           shape.key_bytes + shape.value_bytes > most_record_bytes) {
         report_damage();

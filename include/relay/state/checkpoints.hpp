@@ -59,10 +59,10 @@ struct CheckpointOptions {
   bool may_start_afresh = false;
   /// For the conveyor that carries the copies.
   ConveyorOptions conveyor = {};
-  /// From about this size on, a process's part of a container gets parity instead of copies, if the
-  /// job has `copies` + 2 nodes. That takes far less memory, but a loss takes longer to repair.
-  /// See journal/133-a-code-for-large-parts.md.
-  std::size_t large_part_bytes = std::size_t{4} << 20;
+  /// A container whose parts have this size on average gets parity instead of copies, if the job
+  /// has `copies` + 2 nodes. That takes far less memory and traffic, but a loss takes more to
+  /// repair. See journal/133-a-code-for-large-parts.md.
+  std::size_t large_part_bytes = std::size_t{2} << 20;
   /// Says whose commits these are, such as a sample's. No restore brings a commit of another name,
   /// and each name has its own subfolder in a directory. A job with more than one Checkpoints
   /// must name them all, and use each name once.

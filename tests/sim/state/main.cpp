@@ -35,7 +35,8 @@ struct Settings {
   /// --parity: parts count as large, and the job may grow or have weights. Use it after a change
   /// to stripes, repairs or owners.
   bool has_parity = false;
-  /// --chains: many phases, in which some containers change little. Use it after a change to pieces.
+  /// --chains: many phases, in which some containers change little. Use it after a change to
+  /// pieces.
   bool has_chains = false;
   /// --at-every-step: one more fault at each step. Use it after a change to a commit or a restore.
   std::vector<Fault::Kind> at_every_step;

@@ -75,6 +75,22 @@ TEST(Sections, ValuesKeepTheirOrderAndTheirHead) {
   }
 }
 
+TEST(Sections, ListsKeepTheirOrderAndDropTheBitsThatNoElementHas) {
+  std::mt19937_64 random{5};
+  for (const std::uint64_t most_elements : {1, 2, 40}) {
+    Bytes lists;
+    for (std::uint32_t key = 0; key < 500; ++key) {
+      std::vector<std::uint32_t> list(random() % most_elements);
+      std::ranges::generate(list, [&] { return random() % 1000; });
+      put_all(lists, key, list);
+    }
+    const Records records{std::string{lists}};
+    const Bytes shard = write(records, RecordShape::of<std::uint32_t, std::vector<int>>(1));
+    EXPECT_EQ(read(shard, lists.size()), records);
+    EXPECT_LT(shard.size(), lists.size() / 2);
+  }
+}
+
 /// Counts below 32, of keys whose hashes are in so many separate parts of one of 4,096 ranges.
 double bytes_for_a_count(std::uint64_t parts) {
   std::mt19937_64 random{3};
@@ -93,9 +109,8 @@ TEST(Sections, ACountTakesUnderSixBytesAlsoOnceItsOwnerHasInheritedKeys) {
   EXPECT_LT(bytes_for_a_count(8), 6);
 }
 
-TEST(Sections, DamageIsRefusedOrGivesRecordsAndNeverACrash) {
+void expect_damage_to_be_refused_or_to_give_records(const Bytes& sound) {
   std::mt19937_64 random{4};
-  const Bytes sound = write(draw_records(random, 100, 19), {8, 11});
   int refused = 0;
   for (std::size_t place = 0; place < sound.size(); ++place) {
     Bytes flipped = sound;
@@ -110,6 +125,15 @@ TEST(Sections, DamageIsRefusedOrGivesRecordsAndNeverACrash) {
     }
   }
   EXPECT_GT(refused, 10);
+}
+
+TEST(Sections, DamageNeverGivesACrash) {
+  std::mt19937_64 random{4};
+  expect_damage_to_be_refused_or_to_give_records(write(draw_records(random, 100, 19), {8, 11}));
+  Bytes lists;
+  for (int key = 0; key < 100; ++key) put_all(lists, key, std::vector<int>(random() % 4, key));
+  expect_damage_to_be_refused_or_to_give_records(
+      write({std::string{lists}}, RecordShape::of<int, std::vector<int>>(1)));
 }
 
 }  // namespace

@@ -1,8 +1,9 @@
 // How an array's part is saved, dealt out and loaded.
 //
-// A section of entries has its first index, the step to the next, and then only values. In format 4,
-// a shard whose indices form several runs has the number of those and a step of 0 instead. Each run
-// is then its first index, its step, its length and its values. Other sections have whole indices.
+// A section of entries has its first index, the step to the next, and then only values. In format
+// 4, a shard whose indices form several runs has the number of those and a step of 0 instead. Each
+// run is then its first index, its step, its length and its values. Other sections have whole
+// indices.
 #pragma once
 
 #include <algorithm>
@@ -115,18 +116,19 @@ class ArrayShards {
   /// Takes the first few values of a run, and returns how many.
   static std::size_t save_section(const Part& part, Word local, std::span<const Value> values,
                                   ShardWriter& writer) {
-    Bytes bytes;
-    put_all(bytes, part.key_of(local), part.layout().step());
+    Bytes head;
+    put_all(head, part.key_of(local), part.layout().step());
     std::size_t count = 0;
     if constexpr (Item<Value>) {
       count = std::min(values.size(), (ShardWriter::section_bytes - 1) / sizeof(Value) + 1);
-      writer.add_values(bytes,
+      writer.add_values(head,
                         {reinterpret_cast<const char*>(values.data()), count * sizeof(Value)});
     } else {
+      Bytes bytes;
       for (; count < values.size() && bytes.size() < ShardWriter::section_bytes; ++count) {
         put(bytes, values[count]);
       }
-      writer.add_plain(Section::entries, bytes);
+      writer.add_values(head, bytes);
     }
     return count;
   }

@@ -69,12 +69,12 @@ inline constexpr std::size_t places_in_word = 64;
 template <typename Value>
 class Likeness {
  public:
-  explicit Likeness(std::size_t places) : held_(places, unlike) {}
+  explicit Likeness(std::size_t places) : held_(places, none) {}
 
   /// Takes the value of a record. Returns false if the chain so far holds something else.
   bool compare(std::size_t place, Section kind, const Value& now, Reader& saved) {
     Count& held = held_[place];
-    const std::size_t start = kind == Section::appended ? held : 0;
+    const std::size_t start = kind == Section::appended && held != none ? held : 0;
     const auto count = saved.take<std::uint64_t>();
     const auto rest = std::span{now}.subspan(std::min(start, now.size()));
     const bool is_like = take_same_elements(saved, count, rest) && start + count < unlike;
@@ -86,7 +86,7 @@ class Likeness {
       compare(first + index, Section::entries, now[index], saved);
     }
   }
-  void note_erased(std::size_t place) { held_[place] = unlike; }
+  void note_erased(std::size_t place) { held_[place] = none; }
 
   /// The places of that word which may have a change, if they are in use.
   static std::uint64_t suspects(std::size_t /*word*/) { return ~std::uint64_t{0}; }
@@ -95,9 +95,10 @@ class Likeness {
   std::size_t put_change(std::size_t place, const auto& key, const Value& now,
                          ShardWriter& writer) const {
     const Count held = held_[place];
-    if (held != unlike && held == now.size()) return 0;
-    const auto added = std::span{now}.subspan(held == unlike ? 0 : held);
-    Bytes& records = writer.records(held == unlike ? Section::changed : Section::appended);
+    const bool has_start = held < unlike;
+    if (has_start && held == now.size()) return 0;
+    const auto added = std::span{now}.subspan(has_start ? held : 0);
+    Bytes& records = writer.records(has_start ? Section::appended : Section::changed);
     const std::size_t before = records.size();
     put_all(records, key, std::uint64_t{added.size()});
     put_each(records, added);
@@ -106,7 +107,9 @@ class Likeness {
 
  private:
   using Count = std::uint32_t;
-  static constexpr Count unlike = std::numeric_limits<Count>::max();
+  /// The chain has no such key.
+  static constexpr Count none = std::numeric_limits<Count>::max();
+  static constexpr Count unlike = none - 1;
 
   LargeVector<Count> held_;
 };

@@ -25,7 +25,9 @@ class MapShards {
     return HashOwners{map};
   }
 
-  static RecordShape shape_of(const Part& part) { return RecordShape::of<Key, Value>(part.ranks()); }
+  static RecordShape shape_of(const Part& part) {
+    return RecordShape::of<Key, Value>(part.ranks());
+  }
   static std::uint64_t plain_bytes(Part& part) { return Packer::plain_bytes(table_of(part)); }
 
   static void save(Part& part, std::size_t shard, std::size_t shards, ShardWriter& writer) {

@@ -1,7 +1,7 @@
 // The bytes of a shard, from format 5 on: sections, each of which expands to plain bytes.
 //
-// A container writes and reads only plain bytes. Those that are records of one size are stored
-// with the bits that they need: see src/updates/column_code.hpp.
+// A container writes and reads only plain bytes. Plain values and lists of them are stored with
+// the bits that they need: see src/updates/column_code.hpp.
 #pragma once
 
 #include <array>
@@ -31,14 +31,21 @@ inline constexpr std::array all_sections{Section::entries, Section::changed, Sec
 struct RecordShape {
   template <typename Key, typename Value>
   static RecordShape of(std::uint64_t ranks) {
-    return {sizeof(Key), Item<Value> ? sizeof(Value) : 0, ranks};
+    if constexpr (Item<Value>) {
+      return {sizeof(Key), sizeof(Value), ranks};
+    } else {
+      using Element = typename Value::value_type;
+      return {sizeof(Key), Item<Element> ? sizeof(Element) : 0, ranks, /*has_lists=*/true};
+    }
   }
 
   std::size_t key_bytes = 0;
-  /// 0 if values differ in size.
+  /// Or those of a list's element. 0 if that differs in size too.
   std::size_t value_bytes = 0;
   /// Over which the keys are spread. It only helps to choose the code.
   std::uint64_t ranks = 1;
+  /// Each value is a count of 64 bits, and that many elements.
+  bool has_lists = false;
 };
 
 /// The same calls give the same bytes. A section's records may come back in another order.

@@ -175,7 +175,8 @@ class TablePacker {
       now = Table::is_free(slot.key) ? nullptr : &slot.value;
       place = segment * segment_words_ * places_in_word + (&slot - table_.segments_[segment].slots);
     }
-    if (now != nullptr && kind != Section::erased) return likeness_.compare(place, kind, *now, saved);
+    if (now != nullptr && kind != Section::erased)
+      return likeness_.compare(place, kind, *now, saved);
     now != nullptr ? likeness_.note_erased(place) : note_absent(kind, key, saved);
     return false;
   }
@@ -226,7 +227,8 @@ class TablePacker {
   std::size_t put_changes_in(std::size_t word, ShardWriter& writer) {
     const std::size_t segment = word / segment_words_;
     if (!is_scanned_[segment]) scan(segment);
-    const Slot* const slots = table_.segments_[segment].slots + word % segment_words_ * places_in_word;
+    const Slot* const slots =
+        table_.segments_[segment].slots + word % segment_words_ * places_in_word;
     std::size_t bytes = 0;
     for_each_bit(is_used_[word] & likeness_.suspects(word), 0, [&](std::size_t index) {
       const Slot& slot = slots[index];
