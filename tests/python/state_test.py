@@ -64,6 +64,26 @@ def count_much():
     return relay.Job.join().run_with_recovery(attempt)
 
 
+def write_through_a_view():
+    """One view outlives all commits, and each of those has only a few changes."""
+    checkpoints = relay.Checkpoints()
+
+    def attempt(job):
+        updates = relay.Updates(job)
+        marks = relay.Array(updates, 100_000)
+        state = relay.State(checkpoints, updates)
+        view = None
+        for number in state.phases(10):
+            if number == 9 and launch_rank == 0:
+                os.kill(os.getpid(), signal.SIGKILL)
+            view = marks.local if view is None else view
+            view[marks.local_indices % 1000 == number] = number + 1
+        wanted = marks.local_indices % 1000 + 1
+        return bool((marks.local == np.where(wanted <= 10, wanted, 0)).all())
+
+    return relay.Job.join().run_with_recovery(attempt)
+
+
 class State(unittest.TestCase):
     def assert_right(self, outcome, size, end, begun):
         self.assertEqual([result[1] for result in outcome.results.values()], [begun] * size)
@@ -108,6 +128,10 @@ class State(unittest.TestCase):
     def test_large_parts_come_back_from_their_copies(self):
         results = run(count_much, processes=2, nodes=1).results
         self.assertEqual([tuple(result) for result in results.values()], [(True, 4_800_000)])
+
+    def test_writes_through_a_view_are_in_every_commit(self):
+        results = run(write_through_a_view, processes=3, nodes=3).results
+        self.assertEqual(list(results.values()), [True, True])
 
     def test_all_are_told_when_it_is_gone(self):
         results = run(count, 4, [0, 1, 2], None, processes=5, nodes=5).results

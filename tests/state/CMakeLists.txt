@@ -15,6 +15,9 @@ add_executable(state-large large/main.cpp)
 target_link_libraries(state-large PRIVATE relay_program)
 target_link_options(state-large PRIVATE LINKER:--wrap=ec_init_tables)
 
+add_executable(state-chain chain/main.cpp)
+target_link_libraries(state-chain PRIVATE chaos_checker)
+
 add_executable(state-formats formats/program.cpp)
 target_link_libraries(state-formats PRIVATE relay_program)
 
@@ -31,6 +34,7 @@ add_state_tests(events TwoLosses DamagedFile Leaving LeaversExitCode CopiesOfCha
 add_state_tests(resume Resuming OnlyWhatIsMissing Misuse)
 add_state_tests(directory NewJobs BadFiles FullDisk)
 add_state_tests(cases Fence Strangers Restores EarlierJobs Bodies DifferingCalls Slices)
+add_state_tests(chain Chains)
 add_state_tests(formats EveryFormat)
 if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
   add_executable(state-lambda formats/struct_in_a_lambda.cpp)

@@ -108,7 +108,7 @@ class BadFiles(DirectoryTest):
 class FullDisk(DirectoryTest):
     def test_the_job_stops_and_the_last_commit_stays(self):
         small = temporary_folder(self)
-        mount = f"mount -t tmpfs -o size=5m none {small}"
+        mount = f"mount -t tmpfs -o size=2m none {small}"
         if run(["unshare", "-rm", "sh", "-c", mount]).returncode != 0:
             skip_case(self, "it can't mount a file system of its own")
         self.directory.parent.mkdir()

@@ -36,7 +36,9 @@ class OneLossAtATime(StateTest):
         alone = held(0)
         # 100,003 sums, 87,300 elements of lists, and at most 50,000 counts with their keys.
         self.assertLess(alone, 8 * 100_003 + 8 * 87_300 + 16 * 50_000 + 10_000)
-        self.assertEqual([held(1), held(2), held(3)], [2 * alone, 3 * alone, 4 * alone])
+        # Which keys share a section, and so its size, depends on each table's own hash.
+        for copies in [1, 2, 3]:
+            self.assertAlmostEqual(held(copies) / alone, copies + 1, delta=0.01)
 
 
 class LossesInARestore(StateTest):
