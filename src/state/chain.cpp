@@ -7,14 +7,17 @@ namespace {
 
 /// One process that gives up makes all save everything, so none does so over less than this.
 constexpr std::uint64_t trifle_bytes = std::uint64_t{64} << 10;
+constexpr std::uint64_t small_part_bytes = std::uint64_t{1} << 20;
 
 /// What is overwritten stays in the chain. It may take the room that the code has saved, but at
-/// least an eighth and at most half of the container.
+/// least an eighth and at most half of the container. A small one may double.
 std::uint64_t most_chain_bytes(const Survey& survey) {
   const double saving = static_cast<double>(survey.first_plain_bytes) /
                         static_cast<double>(std::max<std::uint64_t>(survey.first_stored_bytes, 1));
-  return static_cast<std::uint64_t>(static_cast<double>(survey.plain_bytes) *
-                                    std::clamp(saving, 1.125, 1.5));
+  const auto share = static_cast<std::uint64_t>(static_cast<double>(survey.plain_bytes) *
+                                                std::clamp(saving - 1, 0.125, 0.5));
+  return survey.plain_bytes +
+         std::max(share, std::min(survey.plain_bytes, survey.processes * small_part_bytes));
 }
 
 }  // namespace

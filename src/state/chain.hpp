@@ -38,6 +38,7 @@ struct Survey {
   std::uint64_t changed_plain_bytes = 0;
   /// How many processes have not listed their changes.
   std::uint64_t given_up = 0;
+  std::uint64_t processes = 1;
 };
 
 /// For one process, before it has looked. Nothing if it should not even look.

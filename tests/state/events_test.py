@@ -230,7 +230,7 @@ class ParityOfChanges(CopiesOfChanges):
 class NoRoom(EventTest):
     def test_a_leaver_whose_state_has_no_room_elsewhere_says_so_and_fails(self):
         result = self.run_job(6, 6, 2, "starve committed 1 5", "leave committed 1 0 1 2 3 4",
-                              ENTRIES=str(16 << 20))
+                              ENTRIES=str(16 << 20), NOISE="1")
         self.assertEqual(result.stdout.count("without handing over"), 5, result)
         self.assertEqual(result.stdout.count("too little memory"), 5, result)
         self.assertRegex(result.stderr, r"rank 5 .* declines its share.*: too little memory")
@@ -239,7 +239,7 @@ class NoRoom(EventTest):
 
     def test_an_heir_without_room_declines_and_the_others_take_over(self):
         result = self.run_job(6, 6, 2, "starve committed 1 5", "leave committed 1 0 1 2 3",
-                              ENTRIES=str(16 << 20))
+                              ENTRIES=str(16 << 20), NOISE="1")
         self.assertIn("declines its share", result.stderr)
         self.assertEqual(result.stdout.splitlines().count("left"), 4, result)
         self.assertRegex(result.stdout, "restored 1\n(.|\n)*ended with", result)

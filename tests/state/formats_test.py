@@ -84,7 +84,7 @@ class EveryFormat(unittest.TestCase):
                 self.assertEqual((len(right), sum(right)), (2, ENTRIES), result)
 
     def test_keys_are_compared_even_if_arguments_were_digested_in_another_way(self):
-        for number in FORMATS[1:]:
+        for number in [2, 3, 4]:
             with self.subTest(format=number):
                 directory = unpack(self, number) / "half"
                 result = go_on(2, directory, 4, "reordered")

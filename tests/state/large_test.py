@@ -5,7 +5,7 @@ import shutil
 import unittest
 
 from programs import launcher, program, run, skip_case, temporary_folder
-from stored_formats import FORMATS, unpack
+from stored_formats import unpack
 
 KEYS = 100_003
 UPDATES = 48 * 2000
@@ -83,13 +83,12 @@ class Owners(LargeTest):
         """The events were "kill committed 7 1 0", "kill making 6 1 1" and so on to
         "kill making 3 1 4", and "kill restored 2 1 5 6".
         """
-        for number in FORMATS[3:]:
-            for kind in ["array", "lists"]:
-                directory = unpack(self, number, "moved") / kind
-                self.run_job(3, 1, kind, 2, DIRECTORY=directory, KEYS=1009, SLICE_UPDATES=10,
-                             RELAY_RESUME=1)
-                self.assert_ends(3)
-                self.assertLess(sum(self.said("ended", "sent")), 0.9 * 48 * 10)
+        for kind in ["array", "lists"]:
+            directory = unpack(self, 4, "moved") / kind
+            self.run_job(3, 1, kind, 2, DIRECTORY=directory, KEYS=1009, SLICE_UPDATES=10,
+                         RELAY_RESUME=1)
+            self.assert_ends(3)
+            self.assertLess(sum(self.said("ended", "sent")), 0.9 * 48 * 10)
 
 
 class Parity(LargeTest):

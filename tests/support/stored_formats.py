@@ -5,8 +5,8 @@ import subprocess
 
 from programs import temporary_folder
 
-FORMATS = [1, 2, 3, 4]
-LATEST = 5
+FORMATS = [1, 2, 3, 4, 5]
+LATEST = FORMATS[-1]
 
 
 def unpack(test, number, kind="format"):

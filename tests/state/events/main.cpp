@@ -15,7 +15,8 @@
 //         dealing    In the restore of that many phases, before any entry is dealt out.
 //         copying    In the same, when all are dealt out and the new copies are yet to be made.
 // Variables: DIRECTORY, ENTRIES, MAX_REGROUPS, AFRESH (no copies, and may start afresh),
-// NO_COPIES and LEAVE_AT_END (how many do, while the rest return).
+// NO_COPIES, LEAVE_AT_END (how many do, while the rest return) and NOISE (the table starts with
+// random bits, so that its commits are as large as it is).
 #include <fmt/format.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -166,6 +167,7 @@ class Program {
     pass("attempt", job_.generation());
     relay::Updates updates{job_};
     relay::Array<std::uint64_t> table{updates, entries_};
+    if (has_noise_) table.local().fill([this](std::uint64_t index) { return first_value(index); });
     is_restoring_ = true;
     relay::State state{watch_restore(), checkpoints_, updates};
     if (state.restore() == Status::failed) return Status::failed;
@@ -204,12 +206,16 @@ class Program {
     return status;
   }
 
+  std::uint64_t first_value(std::uint64_t index) const {
+    return has_noise_ ? relay::detail::hash_key(index + 1) : 0;
+  }
+
   bool is_right(const relay::Array<std::uint64_t>& table) const {
     const std::uint64_t updates = slices * slice_updates;
     bool is_all_right = true;
     table.local().for_each([&](std::uint64_t index, std::uint64_t value) {
       const std::uint64_t hits = updates / entries_ + (index < updates % entries_ ? 1 : 0);
-      is_all_right &= value == hits * phases_ * (phases_ + 1) / 2;
+      is_all_right &= value == first_value(index) + hits * phases_ * (phases_ + 1) / 2;
     });
     return is_all_right;
   }
@@ -217,6 +223,7 @@ class Program {
   std::uint64_t phases_;
   std::vector<Event> events_;
   std::uint64_t entries_ = std::stoul(variable("ENTRIES", "1009"));
+  bool has_noise_ = variable("NOISE") != nullptr;
   relay::Job job_ = relay::Job::join();
   bool is_replacement_ = job_.generation() > 0;
   relay::Checkpoints checkpoints_{checkpoint_options()};

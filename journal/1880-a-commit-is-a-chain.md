@@ -1,0 +1,1 @@
+# 1880-a-commit-is-a-chain

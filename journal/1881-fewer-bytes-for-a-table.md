@@ -1,0 +1,1 @@
+# 1881-fewer-bytes-for-a-table
