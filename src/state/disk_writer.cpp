@@ -22,10 +22,12 @@ struct Keeper::DiskWriter::TakeOver {
   std::vector<Claim> predecessors = {};
   /// The job holds nothing and goes on from the directory, so it can undo nothing.
   bool holds_nothing = false;
+  /// If so, the claim that rank 0 saw.
+  Claim seen = no_claim;
 
   static auto fields(auto& self) {
     return std::tie(self.claimer, self.read_only_serial, self.claim, self.predecessors,
-                    self.holds_nothing);
+                    self.holds_nothing, self.seen);
   }
 };
 
@@ -91,7 +93,7 @@ void Keeper::DiskWriter::claim_directory(std::span<const Inventory> by_rank) {
     store_.directory_proof = DirectoryProof::proven;
     return;
   }
-  take_over(order);
+  if (!take_over(order)) return claim_directory(by_rank);
   if (!directory_->has_claim(claim_)) report_other_directory(order.claimer);
   if (store_.is_new && os::is_read_only(directory_->path())) {
     throw Error(concat(directory_->path().string(),
@@ -154,7 +156,7 @@ Keeper::DiskWriter::TakeOver Keeper::DiskWriter::plan_take_over(
     if (written) require_own_or_resumed(*written);
     if (written) directory_->require_complete(*written);
     if (written && !written->manifest.is_untouched()) contents_.require_types_of(*written);
-    const Claim current = directory_->current_claim();
+    const Claim current = order.seen = directory_->current_claim();
     const auto has_missed_it = [&](const Inventory& held) {
       return held.knows_all_claims && std::ranges::count(held.all_claims, current) == 0;
     };
@@ -166,7 +168,7 @@ Keeper::DiskWriter::TakeOver Keeper::DiskWriter::plan_take_over(
   return order;
 }
 
-void Keeper::DiskWriter::take_over(TakeOver order) {
+bool Keeper::DiskWriter::take_over(TakeOver order) {
   const bool is_claimer = job_.rank() == order.claimer;
   // Rank 0 may have looked at another directory.
   if (is_claimer && job_.rank() != 0 && order.holds_nothing) {
@@ -179,8 +181,18 @@ void Keeper::DiskWriter::take_over(TakeOver order) {
   // Now any survivor will know the claim for its own job's. And whoever has looked was still in the
   // job after that, so none of the predecessors is the claim of those who went on without it.
   exchange_.barrier();
-  if (is_claimer) directory_->take_over(claim_, order.predecessors);
-  exchange_.barrier();
+  std::uint64_t was_overtaken = 0;
+  try {
+    if (is_claimer) directory_->take_over(claim_, order.predecessors);
+  } catch (const Error&) {
+    // A process that was left behind may have made a claim since, of which no newcomer has heard.
+    if (!order.holds_nothing || job_.generation() == 0 || job_.rank() != 0) throw;
+    const Claim current = directory_->current_claim();
+    if (current == order.seen || has_heard(current) || !is_of_run(current, job_.run_key())) throw;
+    was_overtaken = 1;
+  }
+  exchange_.add_up_words(std::as_writable_bytes(std::span{&was_overtaken, 1}));
+  return was_overtaken == 0;
 }
 
 void Keeper::DiskWriter::report_other_directory(Rank claimer) const {

@@ -38,7 +38,8 @@ class Keeper::DiskWriter {
   struct TakeOver;
 
   TakeOver plan_take_over(std::span<const Inventory> by_rank) const;
-  void take_over(TakeOver order);
+  /// Returns false, in all processes, if the directory must be looked at again.
+  bool take_over(TakeOver order);
   void require_no_successor() const;
   bool has_heard(Claim claim) const;
   [[noreturn]] void report_other_directory(Rank claimer) const;

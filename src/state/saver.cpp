@@ -110,8 +110,9 @@ void Saver::add_own_shards(HeldCommit& commit, Parts parts, NewPiece& added) {
       pack(commit, parts, first + shard);
       keep_packed(commit, first + shard);
     } else {
-      added.changes[shard].shrink_to_fit();
-      commit.shards.emplace(first + shard, FrozenBytes{std::move(added.changes[shard])});
+      // A copy has no room to spare.
+      commit.shards.emplace(first + shard, FrozenBytes{added.changes[shard]});
+      Bytes{}.swap(added.changes[shard]);
     }
   }
 }

@@ -36,7 +36,8 @@ class Chains(unittest.TestCase):
             self.assert_restored(self.run_job(size, 0, DIRECTORY=copy, RELAY_RESUME=1), number, size)
 
     def test_so_does_a_chain_that_format_5_first_wrote(self) -> None:
-        lines = self.run_job(2, 0, DIRECTORY=unpack(self, 5, "chain") / "saved", RELAY_RESUME=1)
+        lines = self.run_job(2, 0, DIRECTORY=unpack(self, 5, "chain") / "saved", RELAY_RESUME=1,
+                             SMALL=1)
         self.assert_restored(lines, 12, 2)
 
     def test_a_chain_comes_back_from_copies_and_from_parity(self) -> None:

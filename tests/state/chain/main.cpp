@@ -1,7 +1,8 @@
 // state-chain COMMITS [VICTIM...] changes a little of three containers in each phase, and nothing
 // of a fourth. The victims are launch ranks, which die after the last commit.
 //
-// With COPIES, which names a folder, each commit's own folder is copied there. Each line is JSON.
+// With COPIES, which names a folder, each commit's own folder is copied there. Other variables:
+// DIRECTORY, CODED (every piece gets parity) and SMALL (the fourth is). Each line is JSON.
 #include <fmt/format.h>
 
 #include <csignal>
@@ -18,8 +19,6 @@ namespace {
 namespace fs = std::filesystem;
 
 using relay::Status;
-
-constexpr std::uint64_t constants = 100'000;
 
 std::string text_of(const char* variable) {
   const char* const value = std::getenv(variable);
@@ -40,7 +39,7 @@ Status attempt(relay::Job& job, relay::Checkpoints& checkpoints, std::uint64_t c
                const std::set<relay::Rank>& victims) {
   relay::Updates updates{job};
   chaos::SlowChanges slow{updates, /*keeps_owners=*/true};
-  relay::Array<std::uint32_t> constant{updates, constants};
+  relay::Array<std::uint32_t> constant{updates, text_of("SMALL").empty() ? 100'000U : 100U};
   const auto constant_at = [](std::uint64_t index) {
     return static_cast<std::uint32_t>(chaos::mix(index));
   };

@@ -216,7 +216,7 @@ TEST(Placement, NoKernelHasTwoBlocksOfAStripe) {
   const FailureDomains domains = choose_domains(sites, default_copies);
   std::map<std::pair<Rank, std::size_t>, std::vector<Rank>> stripes;
   for (Rank origin = 0; origin < std::ssize(sites.nodes); ++origin) {
-    for (const StripeSeat& seat : place_stripes(domains.wide, origin, default_copies)) {
+    for (const StripeSeat& seat : place_stripes(domains.wide, origin, default_copies).seats) {
       stripes.try_emplace({seat.first_origin, seat.first_shard}, seat.holders)
           .first->second.push_back(origin);
     }
