@@ -148,6 +148,8 @@ void discard(const fs::path& folder) {
     if (!os::try_rename(folder, discarded) && fs::exists(folder)) {
       throw Error(concat("could not remove ", discarded.string(), ". Remove it by hand"));
     }
+    // Or a power cut could leave a published commit without its files.
+    if (!folder.has_extension()) os::sync_folder(folder.parent_path());
   }
   remove_if_possible(discarded);
 }
