@@ -155,13 +155,8 @@ class TypedChute final : public Chute {
   }
 
   [[gnu::flatten]] std::size_t offer_series(Backlog::Entry items) override {
-    const auto target = static_cast<unsigned>(items.target);
-    std::size_t taken = 0;
-    while (taken < items.item.size() &&
-           conveyor_.push_admitted(target, &items.item[taken], sizeof(T))) {
-      taken += sizeof(T);
-    }
-    return taken;
+    const std::size_t count = items.item.size() / sizeof(T);
+    return conveyor_.push_series(items.item.data(), sizeof(T), count, items.target) * sizeof(T);
   }
 
   Status advance(bool no_more_pushes) override { return conveyor_.advance(no_more_pushes); }
