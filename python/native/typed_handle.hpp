@@ -67,7 +67,7 @@ class ValueColumns {
  public:
   explicit ValueColumns(std::size_t count) { detail::make_room_for(count, values_); }
 
-  void add(const Value& value) {
+  void add(const auto& value) {
     if constexpr (Item<Value>) {
       values_.push_back(value);
     } else {
@@ -218,7 +218,7 @@ class TypedHandle final : public ContainerHandle {
       std::vector<Key> keys;
       keys.reserve(part.size());
       ValueColumns<Value> values{part.size()};
-      part.for_each([&](const Key& key, const Value& value) {
+      detail::for_each_saved(part, [&](const Key& key, const auto& value) {
         keys.push_back(key);
         values.add(value);
       });

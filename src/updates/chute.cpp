@@ -366,6 +366,23 @@ void Chute::deliver_and_catch_up() {
   notes().has_worked = true;
 }
 
+void Chute::run_as_operation(const std::function<void()>& apply) {
+  const auto leave = [this, outer = updates_.handling_, state = updates_.state_] {
+    updates_.handling_ = outer;
+    updates_.enter(state);
+  };
+  updates_.set_handling(this);
+  try {
+    apply();
+  } catch (...) {
+    // The update that it threw on is lost, so the phase must not be done.
+    if (!updates_.has_given_up_) updates_.give_up_for_exception("has an operation that threw");
+    leave();
+    throw;
+  }
+  leave();
+}
+
 void Chute::update_clearance() {
   const bool is_clear = status_ == Status::working && !updates_.has_given_up_ && backlog_.empty() &&
                         !waiting_ && updates_.may_send_on(*this);

@@ -12,7 +12,6 @@
 #include "relay/updates/detail/array_layout.hpp"
 #include "relay/updates/detail/array_table.hpp"
 #include "relay/updates/detail/buffered_table.hpp"
-#include "relay/updates/detail/bulk_append.hpp"
 #include "relay/updates/detail/huge_pages.hpp"
 #include "relay/updates/detail/walk_guard.hpp"
 
@@ -85,8 +84,7 @@ class ArrayPart {
   }
   detail::WalkGuard& walk_guard() { return walk_guard_; }
   using Buffered =
-      detail::BufferedTable<detail::ArrayTable<Value>,
-                            detail::BulkAppendFor<detail::ArrayTable<Value>, Key, Value>>;
+detail::BufferedTable<detail::ArrayTable<Value>>;
   Buffered& buffered_table() { return table_; }
 
   // For a State.

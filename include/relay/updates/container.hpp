@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "relay/updates/combiner.hpp"
+#include "relay/updates/detail/apply_arrivals.hpp"
 #include "relay/updates/detail/bundles.hpp"
 #include "relay/updates/detail/handle_anchor.hpp"
 #include "relay/updates/detail/held_arrivals.hpp"
@@ -36,11 +37,6 @@ namespace detail {
 
 template <typename Container, typename Operation>
 class ApplyingBatch;
-
-template <typename Part>
-concept CanErase = requires(Part part, typename Part::Key key) {
-  part.erase_at(key);
-};
 
 template <typename Part>
 concept Gatherable = Item<typename Part::Value> || ListOfItems<typename Part::Value>;
@@ -157,7 +153,7 @@ class Container {
       : registration_(updates, typeid(Container), options),
         part_(updates.job(), extent..., initial),
         held_(updates.job(), part_.walk_guard(), options.overflow_bytes,
-              may_defer ? &part_.buffered_table() : nullptr),
+              Applier::can_defer ? &part_.buffered_table() : nullptr),
         chute_(updates, detail::Reach::nowhere,
                detail::labelled<Container>(options, {extent..., digest_of(initial)}),
                detail::Puller{[this, operation](Conveyor<Update>& conveyor) mutable {
@@ -172,10 +168,9 @@ class Container {
     part_.walk_guard().attach();
     chute_.set_deferred_work(&held_);
     chute_.set_held_arrivals(&held_);
-    // A count that has waited starts at 0.
-    if (may_defer && !initial.is_given()) {
-      part_.buffered_table().allow_log(options.buffer_bytes, chute_.work_flag(), &chute_);
-    }
+    part_.buffered_table().allow_log(options.buffer_bytes, chute_.work_flag(), &chute_,
+                                     &part_.walk_guard());
+    may_reorder_keys_ = options.may_reorder_keys || detail::is_built_in<detail::Plain<Operation>>;
     kept_.enter(options, updates.partition_map());
     chute_.set_kept_part(&kept_);
     chute_.set_runs_programs_code(!detail::is_built_in<detail::Plain<Operation>>);
@@ -205,11 +200,6 @@ class Container {
        std::same_as<detail::Plain<Operation>, Max>)&&!detail::is_erasable<Operation> &&
       std::integral<Value> && std::same_as<Value, Argument>;
 
-  static constexpr bool may_defer =
-      Part::Buffered::has_log &&
-      (detail::is_appending<Operation> ||
-       (detail::is_addition<Operation> && std::integral<Value> && std::same_as<Value, Argument>));
-
   /// Whether it is a hash map that only adds integers, so that its updates may take detours.
   static constexpr bool is_counting = detail::CanErase<Part> && detail::is_addition<Operation> &&
                                       !detail::is_wrapped<Operation> && std::integral<Value> &&
@@ -221,6 +211,7 @@ class Container {
   using OnlyIf = std::conditional_t<IsPossible, std::optional<Member>, std::monostate>;
 
   using Update = detail::UpdateRecord<Key, Argument, detail::is_erasable<Operation>>;
+  using Applier = detail::ArrivalApplier<Part, Operation, Update>;
 
   static Update erasure_of(const detail::Place<Key>& place) {
     static_assert(detail::is_erasable<Operation>,
@@ -334,79 +325,9 @@ class Container {
     if (!applied_by_sender_.empty()) {
       detail::tally_arrivals(part_, batch, applied_by_sender_.data());
     }
-    if (!defer_or_apply(batch, operation)) apply_at_once(batch, operation);
-  }
-
-  /// `whereabouts` are those from look_ahead(), or none.
-  [[gnu::always_inline]] void apply_one(const Update& update, Operation& operation,
-                                        const auto&... whereabouts) {
-    if constexpr (detail::is_erasable<Operation>) {
-      if (update.erases != 0) return part_.erase_at(update.local_key);
-    }
-    Value& value = part_.value_at(update.local_key, whereabouts...);
-    const Key& key = part_.key_of(update.local_key);
-    if constexpr (detail::OperationReturns<Operation, void, Key, Value, Argument>) {
-      detail::operate(operation, key, value, update.argument);
-    } else if (detail::operate(operation, key, value, update.argument) == Fate::drop) {
-      part_.erase_at(update.local_key);
-    }
-  }
-
-  /// Call it before an update is applied at once. Only an addition may overtake those that wait.
-  void keep_order() {
-    if constexpr (may_defer && !detail::is_addition<Operation>) part_.buffered_table().settled();
-  }
-
-  /// Has the part apply the first updates later. False if it takes none, and none has been applied.
-  bool defer_or_apply([[maybe_unused]] const Arrivals<Update> batch,
-                      [[maybe_unused]] Operation& operation) {
-    if constexpr (may_defer) {
-      if (!part_.is_large() || chute_.is_closed()) return false;
-      const std::size_t deferred = part_.buffered_table().defer(batch);
-      if (deferred > 0 && deferred < batch.size()) apply_rest(batch, deferred, operation);
-      return deferred > 0;
-    } else {
-      return false;
-    }
-  }
-
-  void apply_at_once(const Arrivals<Update> batch, Operation& operation) {
-    if (chute_.work_flag().is_watched()) return apply_and_show_life(batch, operation);
-    apply(batch, operation, [](const Update& /*update*/, Rank /*from*/) {});
-  }
-
-  [[gnu::noinline, gnu::flatten]] void apply_rest(const Arrivals<Update> batch, std::size_t first,
-                                                  Operation& operation) {
-    const auto use = [&](const Arrival<Update>& arrival, const auto& whereabouts) {
-      apply_one(arrival.item, operation, whereabouts);
-      return true;
-    };
-    keep_order();
-    detail::look_ahead(part_, batch, use, first);
-  }
-
-  void apply(const Arrivals<Update> batch, Operation& operation, auto note_sender) {
-    keep_order();
-    // A small part stays in the cache, where looking ahead only costs.
-    if (!part_.is_large()) {
-      for (const auto& [update, from] : batch) {
-        apply_one(update, operation);
-        note_sender(update, from);
-      }
-      return;
-    }
-    detail::look_ahead(part_, batch, [&](const Arrival<Update>& arrival, const auto& whereabouts) {
-      apply_one(arrival.item, operation, whereabouts);
-      note_sender(arrival.item, arrival.from);
-      return true;
-    });
-  }
-
-  /// A batch of slow operations may take longer than the pause limit.
-  [[gnu::noinline, gnu::flatten]] void apply_and_show_life(const Arrivals<Update> batch,
-                                                           Operation& operation) {
-    apply(batch, operation,
-          [flag = chute_.work_flag()](const Update& /*update*/, Rank /*from*/) { flag.raise(); });
+    // An operation of a resumable phase changes nothing but its value.
+    const bool may_wait = (may_reorder_keys_ || is_in_resumable_phase()) && !chute_.is_closed();
+    Applier{part_, operation, chute_.work_flag()}.apply(batch, may_wait);
   }
 
   detail::Registration registration_;
@@ -416,6 +337,8 @@ class Container {
   std::vector<detail::Tally> applied_by_sender_;
   /// Of such a phase. A loss would keep a write to the part, and then make it again.
   bool is_making_a_slice_ = false;
+  /// Whether the program allows that, or can't tell.
+  bool may_reorder_keys_ = false;
   detail::TypedChute<Update> chute_;
   detail::KeptPart kept_ = detail::describe_part<Operation>(part_, chute_);
   typename detail::CombinerFor<Operation, Key, Value>::Type combiner_;

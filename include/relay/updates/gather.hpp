@@ -169,6 +169,7 @@ class Gather {
     const auto reply = [&](const Arrival<Question>& arrival, const auto&... whereabouts) {
       return reply_with(arrival, part_.answer_at(arrival.item.local_key, whereabouts...));
     };
+    if (answer_from_runs(asked, batch)) return true;
     if (!part_.is_large()) {
       for (std::size_t index = 0; index < batch.size() && reply(batch[index]);) ++index;
     } else if constexpr (Item<Value>) {
@@ -177,6 +178,28 @@ class Gather {
       answer_some_lists(batch, reply_with);
     }
     return true;
+  }
+
+  /// False unless the part has its lists packed.
+  bool answer_from_runs([[maybe_unused]] Conveyor<Question>& asked,
+                        [[maybe_unused]] const Arrivals<Question> batch) {
+    if constexpr (requires { part_.readable_runs(); }) {
+      const auto* const runs = part_.readable_runs();
+      if (runs == nullptr) return false;
+      const std::size_t count = std::min<std::size_t>(batch.size(), 64);
+      runs->prefetch(count, [&](std::size_t index) { return batch[index].item.local_key; });
+      for (std::size_t index = 0; index < count; ++index) {
+        const Arrival<Question> arrival = batch[index];
+        const auto list = runs->find(arrival.item.local_key);
+        static_cast<void>(asked.pull());
+        Sheet::reply(arrival.item.number, list, !list.is_found(), [&](const Reply& reply) {
+          replies_.template send<detail::Target::owner>(arrival.from, reply);
+        });
+        if (questions_.should_yield()) break;
+      }
+      return true;
+    }
+    return false;
   }
 
   /// A list's elements miss the cache once more, and only the list says where they are.

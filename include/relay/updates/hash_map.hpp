@@ -10,21 +10,35 @@
 
 #include "relay/updates/container.hpp"
 #include "relay/updates/detail/buffered_table.hpp"
-#include "relay/updates/detail/bulk_append.hpp"
-#include "relay/updates/detail/bulk_count.hpp"
 #include "relay/updates/detail/entry_iterator.hpp"
 #include "relay/updates/detail/hash_table.hpp"
 #include "relay/updates/detail/key_owners.hpp"
+#include "relay/updates/detail/list_table.hpp"
 #include "relay/updates/detail/table_packer.hpp"
 #include "relay/updates/detail/walk_guard.hpp"
 #include "relay/updates/key.hpp"
+#include "relay/updates/list_view.hpp"
 
 namespace relay {
+namespace detail {
+
+template <typename Key, typename Value>
+struct TableFor {
+  using Type = HashTable<Key, Value>;
+};
+template <typename Key, ListOfItems List>
+struct TableFor<Key, List> {
+  using Type = ListTable<Key, typename List::value_type>;
+};
+
+}  // namespace detail
 
 /// One process's entries. A key's owner is that of its home: see partition_map.hpp. Its slot
 /// follows from a hash that is the table's own.
 template <KeyType K, typename T>
 class HashMapPart {
+  static constexpr bool has_lists = detail::ListOfItems<T>;
+
  public:
   using Key = K;
   using Value = T;
@@ -34,10 +48,15 @@ class HashMapPart {
   explicit HashMapPart(const Job& job, const detail::InitialValue<Value>& initial = {})
       : walk_guard_(job), owners_(detail::fresh_map(job.size())), initial_(initial) {}
 
-  std::size_t size() const { return table_.settled().size(); }
+  std::size_t size() const {
+    return read([](auto& runs) { return runs.count_keys(); }, [](auto& table) { return table.size(); });
+  }
 
-  /// Of the table, without its buffer and what the values themselves allocate.
-  std::size_t memory_bytes() const { return table_.settled().memory_bytes(); }
+  /// Of the table, without its buffer and what the values themselves allocate. Packed lists count.
+  std::size_t memory_bytes() const {
+    const auto bytes_of = [](const auto& form) { return form.memory_bytes(); };
+    return read(bytes_of, bytes_of);
+  }
 
   /// The most that updates have taken so far while they waited: see UpdateOptions::buffer_bytes.
   std::size_t peak_buffer_bytes() const { return table_.peak_log_bytes(); }
@@ -46,13 +65,37 @@ class HashMapPart {
   /// It moves the entries, as an update may.
   void reserve(std::size_t entries) {
     walk_guard_.reject_if_in_use("reserve");
-    table_.settled().reserve(entries);
+    if (!is_packed()) table_.settled().reserve(entries);
   }
 
   /// Null unless this process owns the key and it has been updated. Valid until the next update.
   const Value* find(const Key& key) const { return table_.settled().find(key); }
   Value* find(const Key& key) { return const_cast<Value*>(std::as_const(*this).find(key)); }
-  bool contains(const Key& key) const { return find(key) != nullptr; }
+  bool contains(const Key& key) const {
+    if constexpr (has_lists) {
+      if (const auto* const runs = readable_runs()) return runs->contains(key);
+    }
+    return find(key) != nullptr;
+  }
+
+  // A large part packs its lists, and these two read them as they lie. Whatever gives a std::vector
+  // or erases has them all unpacked, and they stay so until clear().
+
+  /// A ListView, which is empty unless this process owns the key and it has been appended to.
+  auto list(const Key& key) const requires has_lists {
+    using View = ListView<typename Value::value_type>;
+    if (const auto* const runs = readable_runs()) return runs->find(key);
+    const Value* const found = find(key);
+    return found != nullptr ? View{*found} : View{};
+  }
+  /// As for_each(), but visit(key, elements) gets a std::span that is valid during the call.
+  void for_each_list(auto visit) const requires has_lists {
+    const auto walk = walk_guard_.walk();
+    if (const auto* const runs = readable_runs()) return runs->for_each(visit);
+    table_.settled().for_each([&](const Key& key, const Value& elements) {
+      visit(key, std::span<const typename Value::value_type>{elements});
+    });
+  }
 
   /// Calls visit(key, value) for each entry, in no particular order. It may change the value, and
   /// update any container. Updates that arrive for this part meanwhile wait for the walk's end.
@@ -94,14 +137,11 @@ class HashMapPart {
   void clear() {
     walk_guard_.reject_if_in_use("clear");
     if (size() > 0) walk_guard_.note_erasure();
-    table_.settled() = {};
+    table_.caught_up() = {};
   }
 
   // For Container and Gather.
-  using Buffered = detail::BufferedTable<
-      detail::HashTable<Key, Value>,
-      std::conditional_t<detail::is_countable<Key, Value>, detail::BulkCount<Key, Value>,
-                         detail::BulkAppendFor<detail::HashTable<Key, Value>, Key, Value>>>;
+  using Buffered = detail::BufferedTable<typename detail::TableFor<Key, Value>::Type>;
 
   detail::WalkGuard& walk_guard() { return walk_guard_; }
   Buffered& buffered_table() { return table_; }
@@ -136,7 +176,9 @@ class HashMapPart {
   [[gnu::noinline]] void erase_at(const Key key) { table_.settled().erase(key); }
 
   /// Applies the updates that wait, so that whereabouts hold until the next update.
-  void settle() const { table_.settled(); }
+  void settle() const { table_.caught_up(); }
+  /// Null unless the lists are packed.
+  auto* readable_runs() const requires has_lists { return table_.caught_up().readable_runs(); }
   const Value* answer_at(const Key& key) const { return find(key); }
   [[gnu::always_inline]] const Value* answer_at(const Key& key,
                                                 const detail::Whereabouts& whereabouts) const {
@@ -147,7 +189,7 @@ class HashMapPart {
   static const Key& key_of(const Key& local) { return local; }
   /// An empty table keeps the room that was reserved.
   void drop_entries() {
-    if (size() > 0) table_.settled() = {};
+    if (size() > 0) table_.caught_up() = {};
   }
   void follow(const detail::SharedPartitionMap& map) {
     owners_guard_.attach(map);
@@ -155,7 +197,34 @@ class HashMapPart {
   }
   detail::Bytes save(std::size_t shard, std::size_t shards,
                      const detail::Allocate& allocate) const {
-    return detail::TablePacker<Key, Value>::pack(table_.settled(), shard, shards, allocate);
+    return read(
+        [&](auto& runs) { return detail::joined(runs.whole_runs(shard, shards), allocate); },
+        [&](const auto& table) {
+          return detail::TablePacker<Key, Value>::pack(table, shard, shards, allocate);
+        });
+  }
+  bool is_packed() const {
+    if constexpr (has_lists) return table_.caught_up().is_packed();
+    return false;
+  }
+  // If is_packed(), these give what save() would, in pieces and without a copy: see PackedLists.
+  std::size_t packed_bytes() const {
+    return with_runs([](auto& runs) { return runs.row_bytes(); });
+  }
+  std::vector<detail::SharedBytes> runs(std::size_t shard, std::size_t shards) const {
+    return with_runs([=](auto& runs) { return runs.whole_runs(shard, shards); });
+  }
+  /// Call it when a commit has taken the lists.
+  void seal_runs() const {
+    with_runs([](auto& runs) { return runs.seal(), true; });
+  }
+  /// Whether there has been nothing but appends since then, which runs_since_seal() has.
+  bool has_only_grown() const {
+    return with_runs([](auto& runs) { return runs.is_sealed(); });
+  }
+  /// A key may come in several of them, and its later elements follow.
+  std::vector<detail::SharedBytes> runs_since_seal(std::size_t shard, std::size_t shards) const {
+    return with_runs([=](auto& runs) { return runs.runs_since_seal(shard, shards); });
   }
 
  protected:
@@ -165,6 +234,21 @@ class HashMapPart {
   }
 
  private:
+  /// Calls the one for the form that the entries have, which it does not change.
+  auto read([[maybe_unused]] auto use_runs, auto use_table) const {
+    const auto& table = table_.caught_up();
+    if constexpr (has_lists) {
+      return table.with_runs(use_runs, [&] { return use_table(table); });
+    } else {
+      return use_table(table);
+    }
+  }
+  /// Returns an empty result if the lists are not packed.
+  auto with_runs(auto use) const {
+    using Result = decltype(use(std::declval<typename Buffered::Table::Packed&>()));
+    return read(use, [](const auto& /*table*/) { return Result{}; });
+  }
+
   auto starter() const {
     return [this](Value& fresh) { initial_.start(fresh); };
   }

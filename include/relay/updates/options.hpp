@@ -28,10 +28,15 @@ struct UpdateOptions {
   /// that is left out by mistake gives a wrong answer in silence. Turn it on for one whose contents
   /// need not outlive a loss. See journal/67-what-a-commit-is.md.
   bool is_scratch = false;
-  /// For lists, and a hash map that adds integers: the cap on the memory in which updates wait
-  /// during a phase. That is otherwise half of local().memory_bytes(), or twice it for lists. Below
-  /// 4 MiB they don't wait. Under any cap, a hash map sends each update straight to its owner.
+  /// For lists and hash maps: the cap on the memory in which updates wait during a phase. That is
+  /// otherwise half of local().memory_bytes(), or up to twice it for lists. Below 4 MiB they don't
+  /// wait. Under any cap, a hash map sends each update straight to its owner.
   std::size_t buffer_bytes = std::numeric_limits<std::size_t>::max();
+  /// For a hash map with an operation of the program's: only the updates of each key keep their
+  /// order, and the operation may run as late as the part's next read. A table of 256 MiB then
+  /// applies updates in 0.6 of the time. It is off because an operation that touches more than its
+  /// value could tell. Turn it on if yours does not. See journal/1851-one-path-for-updates.md.
+  bool may_reorder_keys = false;
   /// For an array: after a regroup, a State leaves the survivors their elements, as it leaves them
   /// the keys of a hash map. A restore then moves only the share of those that went or came, and
   /// not the whole array. It is off because rank r of n then no longer has r, r + n, r + 2n... Turn

@@ -83,7 +83,7 @@ class AnswerSheet {
   };
 
   /// At the owner: calls send(reply) once, or once for each element of a list.
-  [[gnu::always_inline]] static void reply(std::uint64_t number, const Value& value, bool is_absent,
+  [[gnu::always_inline]] static void reply(std::uint64_t number, const auto& value, bool is_absent,
                                            auto send) {
     const std::uint64_t heading = number | (is_absent ? absent_mark : 0);
     if constexpr (Item<Value>) {

@@ -10,6 +10,10 @@
 #include <span>
 #include <type_traits>
 
+#if defined(__SSE2__)
+#include <emmintrin.h>
+#endif
+
 #include "relay/conveyor.hpp"
 #include "relay/updates/detail/lookahead.hpp"
 #include "relay/updates/key.hpp"
@@ -70,6 +74,33 @@ struct BucketLayout {
     }
     whereabouts.address = bucket + std::countr_zero(stops);
     __builtin_prefetch(whereabouts.address, /*for writing*/ 1);
+  }
+
+  /// A bit for each slot of the bucket that has the key or is free.
+  [[gnu::always_inline]] static unsigned places_for(const Key& key, const Slot* bucket) {
+#if defined(__SSE2__)
+    if constexpr (sizeof(Key) == 8 && sizeof(Slot) == 16) {
+      const auto slot = [bucket](int index) {
+        return _mm_loadu_ps(reinterpret_cast<const float*>(bucket + index));
+      };
+      const __m128 front = _mm_movelh_ps(slot(0), slot(1));
+      const __m128 back = _mm_movelh_ps(slot(2), slot(3));
+      const __m128i lows = _mm_castps_si128(_mm_shuffle_ps(front, back, 0x88));
+      const __m128i highs = _mm_castps_si128(_mm_shuffle_ps(front, back, 0xdd));
+      const __m128i wanted = _mm_cvtsi64_si128(std::bit_cast<long long>(key));
+      const __m128i same = _mm_cmpeq_epi32(lows, _mm_shuffle_epi32(wanted, 0x00)) &
+                           _mm_cmpeq_epi32(highs, _mm_shuffle_epi32(wanted, 0x55));
+      const __m128i free = _mm_cmpeq_epi32(lows | highs, _mm_setzero_si128());
+      return _mm_movemask_ps(_mm_castsi128_ps(same | free));
+    }
+#endif
+    unsigned places = 0;
+#pragma GCC unroll 4
+    for (std::size_t index = 0; index < bucket_slots; ++index) {
+      const Key& held = bucket[index].key;
+      places |= (unsigned{is_same_key(held, key)} | unsigned{is_free(held)}) << index;
+    }
+    return places;
   }
 
   /// For deal_out().

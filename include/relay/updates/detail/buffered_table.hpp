@@ -3,55 +3,64 @@
 // An update of a table far larger than the cache costs a line read and a line written, for a few
 // bytes of use. So updates wait in a log, sorted by their place in the table, and a piece of that
 // then gets many at once. Every read sees them applied. See
-// journal/142-counts-wait-for-their-segment.md and journal/145-lists-grow-once.md.
+// journal/142-counts-wait-for-their-segment.md and journal/1851-one-path-for-updates.md.
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <cstddef>
+#include <functional>
 #include <mutex>
 #include <optional>
-#include <type_traits>
 #include <utility>
 
 #include "relay/updates/detail/chute.hpp"
 #include "relay/updates/detail/deferred_work.hpp"
 #include "relay/updates/detail/key_log.hpp"
+#include "relay/updates/detail/walk_guard.hpp"
 #include "relay/updates/detail/work_flag.hpp"
 
 namespace relay::detail {
 
-/// `Bulk` says which updates can wait and applies them: BulkCount, BulkAppend, or void for none.
-template <typename Table, typename Bulk>
+template <typename T>
 class BufferedTable final : public DeferredWork {
  public:
-  static constexpr bool has_log = !std::is_void_v<Bulk>;
+  using Table = T;
 
   // Only the entries are copied or moved. A table that is moved from is left as it was made, which
   // takes memory. NOLINTBEGIN(performance-noexcept-move-constructor)
   BufferedTable() = default;
   explicit BufferedTable(std::in_place_t /*tag*/, const auto&... arguments)
       : table_(arguments...) {}
-  BufferedTable(const BufferedTable& other) : table_(other.settled()) {}
+  BufferedTable(const BufferedTable& other) : table_(other.caught_up()) {}
   BufferedTable(BufferedTable&& other) : table_(other.take()) {}
   BufferedTable& operator=(const BufferedTable& other) {
-    if (this != &other) settled() = other.settled();
+    if (this != &other) caught_up() = other.caught_up();
     return *this;
   }
   BufferedTable& operator=(BufferedTable&& other) {
-    settled() = other.take();
+    caught_up() = other.take();
     return *this;
   }
   // NOLINTEND(performance-noexcept-move-constructor)
   ~BufferedTable() = default;
 
-  /// With all counts applied. Several threads may call this at once.
-  const Table& settled() const {
-    if constexpr (has_log) {
-      if (is_pending()) [[unlikely]]
-        settle();
+  /// With all updates applied. Several threads may call this at once.
+  const Table& caught_up() const {
+    if (is_pending()) [[unlikely]] {
+      settle();
     }
     return table_;
+  }
+  Table& caught_up() {
+    std::as_const(*this).caught_up();
+    return table_;
+  }
+  /// The same, with each value as the program knows it: lists are unpacked into vectors.
+  const Table& settled() const {
+    if constexpr (requires { table_.unpack(); }) caught_up().unpack();
+    return caught_up();
   }
   Table& settled() {
     std::as_const(*this).settled();
@@ -61,9 +70,11 @@ class BufferedTable final : public DeferredWork {
   Table& unsettled() { return table_; }
   const Table& unsettled() const { return table_; }
 
-  /// `chute` is that of the container, if the table has one.
-  void allow_log(std::size_t cap_bytes, WorkFlag flag, const Chute* chute = nullptr) {
+  /// `chute` is that of the container, and `guard` that of the part, if the table has those.
+  void allow_log(std::size_t cap_bytes, WorkFlag flag, Chute* chute = nullptr,
+                 WalkGuard* guard = nullptr) {
     chute_ = chute;
+    guard_ = guard;
     cap_bytes_ = cap_bytes;
     flag_ = flag;
   }
@@ -71,42 +82,50 @@ class BufferedTable final : public DeferredWork {
   /// Of sums that this process holds for other owners.
   void note_held_bytes(std::size_t bytes) { peak_held_bytes_ = std::max(peak_held_bytes_, bytes); }
 
+  template <typename Bulk>
+  bool has_log_of() const {
+    return log_ && record_bytes_ == Bulk::record_bytes;
+  }
+
   /// Takes as many of the first updates as can wait and are worth the wait, and returns how many.
-  /// The batch is not empty.
-  [[gnu::noinline]] std::size_t defer(const auto& batch) {
-    if (!can_wait(batch[0].item)) return 0;
-    arrivals_ += batch.size();
-    if (!log_ && !start_log()) return 0;
+  /// `bulk` is a BulkApply or a BulkAppend. It says which can wait, and a copy of it applies them.
+  /// The batch is not empty, and there is no log of another kind.
+  template <typename Bulk>
+  [[gnu::noinline]] std::size_t defer(const auto& batch, const Bulk& bulk) {
+    if (!can_wait<Bulk>(batch[0].item)) return 0;
+    std::size_t& arrivals = arrivals_[Bulk::record_bytes == sizeof batch[0].item.local_key ? 0 : 1];
+    arrivals += batch.size();
+    if (!log_ && !start_log(bulk, arrivals)) return 0;
     const auto lane_of = Bulk::lanes_in(table_);
     for (std::size_t taken = 0;;) {
-      const std::size_t first = std::exchange(taken, append(batch, taken));
+      const std::size_t first = std::exchange(taken, append<Bulk>(batch, taken));
       owed_bytes_ += (taken - first) * Bulk::record_bytes;
-      if (taken == batch.size() || !can_wait(batch[taken].item)) return taken;
-      if (!make_room_in(lane_of(batch[taken].item.local_key))) return taken;
+      if (taken == batch.size() || !can_wait<Bulk>(batch[taken].item)) return taken;
+      if (!make_room_in<Bulk>(lane_of(batch[taken].item.local_key))) return taken;
     }
   }
 
-  void begin_phase() override { arrivals_ = 0; }
+  void begin_phase() override { arrivals_ = {}; }
   bool is_pending() const override { return is_pending_.load(std::memory_order_acquire); }
   bool is_balanced() const override { return owed_bytes_ == 0; }
 
   void catch_up() override {
-    if constexpr (has_log) {
-      // While others still send, it pays to go on waiting.
-      if (std::exchange(arrivals_at_last_turn_, arrivals_) != arrivals_) return;
-      if (!log_->empty()) apply_next_lane();
-      if (log_->empty()) end_log();
-    }
+    // While others still send, it pays to go on waiting.
+    if (std::exchange(arrivals_at_last_turn_, arrivals_) != arrivals_) return;
+    if (!log_->empty()) apply_next_lane();
+    if (log_->empty()) end_log();
   }
 
  private:
   /// The lanes' part-filled blocks take this much.
   static constexpr std::size_t least_log_bytes = KeyLog::lanes * KeyLog::block_bytes;
 
+  template <typename Bulk>
   std::size_t most_log_bytes() const { return std::min(cap_bytes_, Bulk::most_log_bytes(table_)); }
 
-  Table take() { return std::exchange(settled(), table_.as_made()); }
+  Table take() { return std::exchange(caught_up(), table_.as_made()); }
 
+  template <typename Bulk>
   [[gnu::always_inline]] static bool can_wait(const auto& update) {
     if constexpr (requires { update.erases; }) {
       if (update.erases != 0) return false;
@@ -116,9 +135,15 @@ class BufferedTable final : public DeferredWork {
 
   /// Waiting pays only if many more come. So first there must have been some, since the phase began
   /// or the table was last read.
-  bool start_log() {
-    if (most_log_bytes() < least_log_bytes || arrivals_ < Bulk::least_arrivals(table_))
+  template <typename Bulk>
+  bool start_log(const Bulk& bulk, std::size_t arrivals) {
+    if (most_log_bytes<Bulk>() < least_log_bytes || arrivals < Bulk::least_arrivals(table_))
       return false;
+    apply_lane_ = [this, bulk = bulk](std::size_t lane) mutable {
+      bulk.apply_lane(table_, *log_, lane, flag_);
+    };
+    record_bytes_ = Bulk::record_bytes;
+    runs_programs_code_ = Bulk::runs_programs_code;
     log_.emplace(Bulk::record_bytes);
     is_pending_.store(true, std::memory_order_relaxed);
     return true;
@@ -127,12 +152,13 @@ class BufferedTable final : public DeferredWork {
   void end_log() const {
     owed_bytes_ -= log_->popped_bytes();
     log_.reset();
-    arrivals_ = 0;
+    arrivals_ = {};
     // Its partner is the load in is_pending().
     is_pending_.store(false, std::memory_order_release);
   }
 
   /// Stops at an update that can't wait or whose lane has no room, and returns its index.
+  template <typename Bulk>
   [[gnu::noinline]] std::size_t append(const auto& arrivals, std::size_t index) {
     // A copy, which the stores below can't alias.
     const auto batch = arrivals;
@@ -142,7 +168,7 @@ class BufferedTable final : public DeferredWork {
       const auto update = batch[index].item;
       std::byte*& end = ends[lane_of(update.local_key)];
       std::byte* const place = end;
-      if (!can_wait(update) || !KeyLog::has_room(place)) [[unlikely]]
+      if (!can_wait<Bulk>(update) || !KeyLog::has_room(place)) [[unlikely]]
         break;
       end = place + Bulk::record_bytes;
       Bulk::write(place, update.local_key, update.argument);
@@ -151,8 +177,9 @@ class BufferedTable final : public DeferredWork {
     return index;
   }
 
+  template <typename Bulk>
   bool make_room_in(std::size_t lane) {
-    while (!log_->extend(lane, most_log_bytes())) {
+    while (!log_->extend(lane, most_log_bytes<Bulk>())) {
       if (log_->empty()) return false;
       apply_next_lane();
     }
@@ -161,7 +188,16 @@ class BufferedTable final : public DeferredWork {
   }
 
   [[gnu::noinline]] void apply_next_lane() const {
-    Bulk::apply_lane(table_, *log_, log_->next_turn(), flag_);
+    std::optional<WalkGuard::Applying> applying;
+    if (guard_ != nullptr) applying.emplace(*guard_);
+    is_applying_ = true;
+    try {
+      apply_lane_(log_->next_turn());
+    } catch (...) {
+      is_applying_ = false;
+      throw;
+    }
+    is_applying_ = false;
   }
 
   /// This makes a read a write, so it fails the phase if another thread is in a call.
@@ -169,10 +205,11 @@ class BufferedTable final : public DeferredWork {
     const std::scoped_lock lock{readers_};
     if (!is_pending()) return;
     if (chute_ == nullptr) return apply_log();
-    if (const ThreadGuard::Entry entry{chute_->thread_guard()}) {
-      chute_->await_appliers();
-      apply_log();
-    }
+    const ThreadGuard::Entry entry{chute_->thread_guard()};
+    if (!entry || is_applying_) return;
+    chute_->await_appliers();
+    if (!runs_programs_code_) return apply_log();
+    chute_->run_as_operation([this] { apply_log(); });
   }
 
   void apply_log() const {
@@ -184,16 +221,24 @@ class BufferedTable final : public DeferredWork {
   mutable std::optional<KeyLog> log_;
   /// Whether there is a log, for readers without the lock.
   mutable std::atomic<bool> is_pending_ = false;
-  mutable std::mutex readers_;
-  mutable std::size_t arrivals_ = 0;
+  /// An operation may read its own part.
+  mutable std::recursive_mutex readers_;
+  mutable bool is_applying_ = false;
+  // Of the log's kind.
+  std::function<void(std::size_t lane)> apply_lane_;
+  std::size_t record_bytes_ = 0;
+  bool runs_programs_code_ = false;
+  /// Of updates that a log would hold as bare keys, and of the others.
+  mutable std::array<std::size_t, 2> arrivals_{};
   /// What went into logs, less what came out of those that have ended.
   mutable std::size_t owed_bytes_ = 0;
-  std::size_t arrivals_at_last_turn_ = 0;
+  std::array<std::size_t, 2> arrivals_at_last_turn_{};
   std::size_t cap_bytes_ = 0;
   std::size_t peak_log_bytes_ = 0;
   std::size_t peak_held_bytes_ = 0;
   WorkFlag flag_{nullptr};
-  const Chute* chute_ = nullptr;
+  Chute* chute_ = nullptr;
+  WalkGuard* guard_ = nullptr;
 };
 
 }  // namespace relay::detail

@@ -14,16 +14,20 @@
 #include <vector>
 
 #include "relay/updates/detail/key_log.hpp"
+#include "relay/updates/detail/list_table.hpp"
 #include "relay/updates/detail/update_record.hpp"
 #include "relay/updates/detail/work_flag.hpp"
 
+#ifndef POOL
+#define POOL 1
+#endif
 namespace relay::detail {
 
-/// `Table` is an ArrayTable or a HashTable.
+/// `Table` is an ArrayTable or a ListTable.
 template <typename Table, typename Key, typename List>
 class BulkAppend {
   using Element = typename List::value_type;
-  using Blocks = std::vector<std::span<const std::byte>>;
+  using Blocks = KeyLog::Blocks;
 
   static constexpr bool is_array = requires(Table table) { table.values(); };
   /// The lane has the upper bits of an index.
@@ -32,9 +36,13 @@ class BulkAppend {
  public:
   // What a BufferedTable asks for.
   static constexpr std::size_t record_bytes = sizeof(LoggedKey) + sizeof(Element);
+  static constexpr bool runs_programs_code = false;
   static std::size_t most_log_bytes(const Table& table) {
     std::size_t bytes = 2 * table.memory_bytes();
-    if constexpr (!is_array) bytes = std::max(bytes, table.levelled_bytes());
+    if constexpr (!is_array) {
+      bytes = std::max(bytes, table.levelled_bytes());
+      if (table.is_packed()) bytes = std::max({bytes, table.packed_bytes() * POOL, 4 * huge_page_bytes});
+    }
     return bytes;
   }
   /// These cost more than starting a log does.
@@ -58,6 +66,9 @@ class BulkAppend {
 
   /// If there is no memory, the log keeps just the elements that were not appended.
   static void apply_lane(Table& table, KeyLog& log, std::size_t lane, WorkFlag flag) {
+    if constexpr (!is_array) {
+      if (table.may_pack()) return table.pack_lane(log, lane, flag);
+    }
     while (log.has_keys_in(lane)) {
       const Blocks blocks = log.blocks_of(lane, most_blocks);
       std::size_t appended = 0;
@@ -80,30 +91,15 @@ class BulkAppend {
     return std::bit_width((table.values().size() - 1) / KeyLog::lanes);
   }
 
-  template <typename T>
-  [[gnu::always_inline]] static T read(const std::byte* bytes) {
-    T value;
-    std::memcpy(&value, bytes, sizeof value);
-    return value;
-  }
-
-  [[gnu::always_inline]] static void for_each_record(const Blocks& blocks, auto visit) {
-    for (const std::span<const std::byte> block : blocks) {
-      for (std::size_t offset = 0; offset < block.size(); offset += record_bytes) {
-        visit(&block[offset]);
-      }
-    }
-  }
-
   /// A lane is a fair sample of the distinct keys, so it tells how far the table must grow. Its
   /// segment then splits before it has the new lists, and the log may grow in step.
   static void make_room(Table& table, const Blocks& blocks) {
     // Keys that share a bit count once, so the estimate errs on the low side.
     std::bitset<1 << 16> seen;
-    for_each_record(blocks, [&, prefix_of = table.prefixes()](const std::byte* record) {
-      seen[prefix_of(read<Key>(record)) / KeyLog::lanes % seen.size()] = true;
+    for_each_record<record_bytes>(blocks, [&, prefix_of = table.prefixes()](const std::byte* record) {
+      seen[prefix_of(read_unaligned<Key>(record)) / KeyLog::lanes % seen.size()] = true;
     });
-    table.reserve_around(read<Key>(blocks.front().data()), seen.count() * KeyLog::lanes);
+    table.reserve_around(read_unaligned<Key>(blocks.front().data()), seen.count() * KeyLog::lanes);
   }
 
   /// That of each record.
@@ -112,8 +108,8 @@ class BulkAppend {
     List** next = lists.data();
     if constexpr (is_array) {
       const std::uint64_t upper_half = lane << bits_within_a_lane(table) >> 32 << 32;
-      for_each_record(blocks, [&, first = &table.values()[upper_half]](const std::byte* record) {
-        *next = first + read<LoggedKey>(record);
+      for_each_record<record_bytes>(blocks, [&, first = &table.values()[upper_half]](const std::byte* record) {
+        *next = first + read_unaligned<LoggedKey>(record);
         __builtin_prefetch(*next++, /*for writing*/ 1, 2);
       });
     } else {
@@ -122,8 +118,8 @@ class BulkAppend {
       for (std::size_t segments = 0; segments != table.segment_count();) {
         segments = table.segment_count();
         next = lists.data();
-        for_each_record(blocks, [&](const std::byte* record) {
-          *next++ = &table.find_or_insert(read<Key>(record));
+        for_each_record<record_bytes>(blocks, [&](const std::byte* record) {
+          *next++ = &table.find_or_insert(read_unaligned<Key>(record));
         });
       }
     }
@@ -140,11 +136,11 @@ class BulkAppend {
       return counts[reinterpret_cast<std::uintptr_t>(list) / step & mask];
     };
     for (const List* const list : lists) ++count_of(list);
-    for_each_record(blocks, [&](const std::byte* record) {
+    for_each_record<record_bytes>(blocks, [&](const std::byte* record) {
       List& list = *lists[appended];
       const std::size_t needed = list.size() + std::exchange(count_of(&list), 0);
       if (needed > list.capacity()) list.reserve(std::max(needed, 2 * list.capacity()));
-      list.push_back(read<Element>(record + sizeof(LoggedKey)));
+      list.push_back(read_unaligned<Element>(record + sizeof(LoggedKey)));
       ++appended;
     });
   }
@@ -159,11 +155,8 @@ class BulkAppend {
 };
 
 /// Copying a longer element twice costs more than waiting saves.
-template <typename Value>
-concept ListOfShortItems = ListOfItems<Value> && sizeof(typename Value::value_type) <= 64;
-
-template <typename Table, typename Key, typename Value>
-using BulkAppendFor = std::conditional_t<ListOfShortItems<Value> && sizeof(Key) <= 32,
-                                         BulkAppend<Table, Key, Value>, void>;
+template <typename Key, typename Value>
+concept ShortListItems =
+    ListOfItems<Value> && sizeof(typename Value::value_type) <= 64 && sizeof(Key) <= 32;
 
 }  // namespace relay::detail

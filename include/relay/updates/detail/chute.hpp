@@ -51,6 +51,8 @@ class Chute : public ConveyorClient {
   /// For a Pass.
   const ThreadGuard::Gate& gate() const { return clear_gate_; }
   void await_appliers() const { updates_.await_appliers(); }
+  /// For a read that applies updates: `apply` is held to the rules of the container's operation.
+  void run_as_operation(const std::function<void()>& apply);
 
   /// Declares that its items may be merged while they are set aside.
   void allow_merging(const MergeRule& rule);

@@ -245,8 +245,8 @@ class HashTable : private BucketLayout<Key, Value> {
   }
 
  private:
-  template <KeyType, typename>
-  friend class BulkCount;
+  template <KeyType, typename, typename, typename, bool>
+  friend class BulkApply;
   template <typename>
   friend struct Striping;
   template <KeyType, typename>
@@ -261,6 +261,7 @@ class HashTable : private BucketLayout<Key, Value> {
   using Layout::is_free;
   using Layout::lasting_free_key;
   using Layout::line_bytes;
+  using Layout::places_for;
 
   struct Segment {
     Slot* slots;

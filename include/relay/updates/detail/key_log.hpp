@@ -4,8 +4,11 @@
 // lane has twice its share of the pool when its turn comes.
 #pragma once
 
+#include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <memory>
 #include <span>
 #include <vector>
@@ -19,7 +22,12 @@ class KeyLog {
   static constexpr std::size_t lanes = 1024;
   static constexpr std::size_t block_bytes = 4096;
 
+  using Blocks = std::vector<std::span<const std::byte>>;
+
   explicit KeyLog(std::size_t key_bytes);
+
+  /// In the order of their turns, among the first `count`, which is a power of two.
+  static std::size_t lane_after(std::size_t lane, std::size_t count = lanes);
 
   bool empty() const { return used_blocks_ == 0; }
   std::size_t pool_bytes() const { return pages_.size() * huge_page_bytes; }
@@ -41,8 +49,8 @@ class KeyLog {
   std::span<const std::byte> front(std::size_t lane) const;
   const std::byte* second_block(std::size_t lane) const;
   /// The keys of each of a lane's blocks, oldest first, but of no more than that many.
-  std::vector<std::span<const std::byte>> blocks_of(std::size_t lane, std::size_t most) const;
-  /// Removes that many bytes of front().
+  Blocks blocks_of(std::size_t lane, std::size_t most) const;
+  /// Removes that many bytes of front(). They can be read until the next extend().
   void pop(std::size_t lane, std::size_t bytes);
   std::size_t popped_bytes() const { return popped_bytes_; }
 
@@ -68,5 +76,25 @@ class KeyLog {
   std::size_t popped_bytes_ = 0;
   std::size_t upcoming_lane_ = 0;
 };
+
+template <typename T>
+[[gnu::always_inline]] inline T read_unaligned(const std::byte* start) {
+  std::array<std::byte, sizeof(T)> bytes;
+  std::memcpy(bytes.data(), start, sizeof(T));
+  return std::bit_cast<T>(bytes);
+}
+
+/// Blocks lie anywhere, so each is fetched while the one before is read.
+template <std::size_t RecordBytes>
+[[gnu::always_inline]] inline void for_each_record(const KeyLog::Blocks& blocks, auto visit) {
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    const std::span<const std::byte> block = blocks[index];
+    const std::byte* const next = (index + 1 < blocks.size() ? blocks[index + 1] : block).data();
+    for (std::size_t offset = 0; offset < block.size(); offset += RecordBytes) {
+      __builtin_prefetch(next + offset, /*for writing*/ 0, 2);
+      visit(&block[offset]);
+    }
+  }
+}
 
 }  // namespace relay::detail

@@ -64,7 +64,7 @@ class MapShards {
   /// Inserts each entry a little later, when its slot has reached the cache.
   class Loader {
    public:
-    explicit Loader(Part& part) : part_(part) {}
+    explicit Loader(Part& part) : part_(part) { part.buffered_table().settled(); }
 
     void add(std::string_view entry) {
       const Whereabouts whereabouts = part_.whereabouts_of(decode<Key>(entry));

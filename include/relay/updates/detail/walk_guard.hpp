@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <utility>
 
 #include "relay/job.hpp"
 
@@ -18,13 +19,14 @@ class WalkGuard {
   /// Lasts while the container's operation may run.
   class Applying {
    public:
-    explicit Applying(WalkGuard& guard) : guard_(guard) { guard_.is_applying_ = true; }
+    explicit Applying(WalkGuard& guard) : guard_(guard), was_applying_(std::exchange(guard.is_applying_, true)) {}
     Applying(const Applying&) = delete;
     Applying& operator=(const Applying&) = delete;
-    ~Applying() { guard_.is_applying_ = false; }
+    ~Applying() { guard_.is_applying_ = was_applying_; }
 
    private:
     WalkGuard& guard_;
+    bool was_applying_;
   };
 
   explicit WalkGuard(const Job& job) : rank_(job.rank()), ranks_(job.size()) {}

@@ -21,20 +21,20 @@ void link(std::byte* block, const std::byte* next) {
   std::memcpy(block, &next, sizeof next);
 }
 
+}  // namespace
+
+KeyLog::KeyLog(std::size_t key_bytes)
+    : header_bytes_(block_bytes - (block_bytes - sizeof(std::byte*)) / key_bytes * key_bytes) {}
+
 /// Counts with the bits reversed. A segment of a small table has all lanes with the same low bits,
 /// and this gives them their turns together.
-std::size_t lane_after(std::size_t lane) {
-  for (std::size_t bit = KeyLog::lanes / 2; bit > 0; bit /= 2) {
+std::size_t KeyLog::lane_after(std::size_t lane, std::size_t count) {
+  for (std::size_t bit = count / 2; bit > 0; bit /= 2) {
     lane ^= bit;
     if ((lane & bit) != 0) break;
   }
   return lane;
 }
-
-}  // namespace
-
-KeyLog::KeyLog(std::size_t key_bytes)
-    : header_bytes_(block_bytes - (block_bytes - sizeof(std::byte*)) / key_bytes * key_bytes) {}
 
 bool KeyLog::extend(std::size_t lane, std::size_t most_bytes) {
   if (free_block_ == nullptr && (pool_bytes() + huge_page_bytes > most_bytes || !add_page())) {
@@ -83,10 +83,10 @@ const std::byte* KeyLog::second_block(std::size_t lane) const {
   return next_of(block_of(chains_[lane].first_key));
 }
 
-std::vector<std::span<const std::byte>> KeyLog::blocks_of(std::size_t lane,
+KeyLog::Blocks KeyLog::blocks_of(std::size_t lane,
                                                           std::size_t most) const {
   const Chain& chain = chains_[lane];
-  std::vector<std::span<const std::byte>> blocks{front(lane)};
+  Blocks blocks{front(lane)};
   for (std::byte* block = next_of(block_of(chain.first_key));
        block != nullptr && blocks.size() < most; block = next_of(block)) {
     const bool is_last = blocks.size() + 1 == chain.blocks;

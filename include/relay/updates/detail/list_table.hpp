@@ -1,0 +1,196 @@
+// The table behind keyed lists, which lie in one of two forms.
+//
+// A small table has a std::vector for each list. Once appends wait in a log, the lists are packed
+// into runs, which take no allocation for each and are a commit's pieces as they lie. The vectors
+// then hold only what has been appended since, without the log. Whoever asks for a std::vector, or
+// erases, has all lists unpacked for good. See journal/1850-lists-in-runs.md.
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "relay/updates/detail/hash_table.hpp"
+#include "relay/updates/detail/key_log.hpp"
+#include "relay/updates/detail/packed_lists.hpp"
+#include "relay/updates/detail/work_flag.hpp"
+
+namespace relay::detail {
+
+/// Several threads may call its const functions at once, although those change its form.
+template <KeyType Key, typename Element>
+class ListTable : public HashTable<Key, std::vector<Element>> {
+ public:
+  using List = std::vector<Element>;
+  using Vectors = HashTable<Key, List>;
+  using Packed = PackedLists<Key, Element>;
+
+  ListTable() = default;
+  ListTable(const ListTable& other) : ListTable(other, std::unique_lock{other.mutex_}) {}
+  ListTable(ListTable&& other) noexcept
+      : Vectors(std::move(other.vectors())), is_unpacked_(other.is_unpacked_) {
+    set_runs(std::move(other.runs_));
+  }
+  ListTable& operator=(const ListTable& other) { return *this = ListTable{other}; }
+  ListTable& operator=(ListTable&& other) noexcept {
+    vectors() = std::move(other.vectors());
+    is_unpacked_ = other.is_unpacked_;
+    end_reading();
+    set_runs(std::move(other.runs_));
+    return *this;
+  }
+  ~ListTable() = default;
+
+  static ListTable as_made() { return {}; }
+
+  bool is_packed() const { return is_packed_.load(std::memory_order_acquire); }
+  bool may_pack() const { return !is_unpacked_; }
+  /// Only for the thread that updates.
+  std::size_t packed_bytes() const { return runs_ ? runs_->row_bytes() : 0; }
+
+  /// Call it before any update.
+  void end_reading() {
+    readable_.store(nullptr, std::memory_order_relaxed);
+    retired_.reset();
+  }
+
+  /// All the lists, which stay as they are until end_reading(). Null if the vectors have them.
+  const Packed* readable_runs() const {
+    if (const Packed* const runs = readable_.load(std::memory_order_acquire)) return runs;
+    return with_runs(
+        [this](const Packed& runs) {
+          readable_.store(&runs, std::memory_order_release);
+          return &runs;
+        },
+        []() -> const Packed* { return nullptr; });
+  }
+
+  /// Returns use_runs(all the lists) under a lock, or use_vectors() if those have them.
+  auto with_runs(auto use_runs, auto use_vectors) const {
+    if (is_packed()) {
+      const std::scoped_lock lock{mutex_};
+      if (runs_) {
+        const_cast<ListTable&>(*this).pack_vectors();
+        return use_runs(*runs_);
+      }
+    }
+    return use_vectors();
+  }
+
+  /// From then on the vectors have all the lists. It only adds to those, so no slot is freed.
+  void unpack() const {
+    if (is_packed()) [[unlikely]] {
+      const std::scoped_lock lock{mutex_};
+      if (runs_) const_cast<ListTable&>(*this).unpack_runs();
+    }
+  }
+
+  /// Appends a lane's records, each a key and an element. If there is no memory, the log keeps just
+  /// those that were not appended.
+  void pack_lane(KeyLog& log, std::size_t lane, WorkFlag flag) {
+    constexpr std::size_t record_bytes = sizeof(Key) + sizeof(Element);
+    // This bounds the builder's scratch memory, and the time between two signs of life.
+    constexpr std::size_t most_blocks = 4096;
+    if (!runs_) set_runs(std::make_unique<Packed>(this->slot_order()));
+    pack_vectors(flag);
+    while (log.has_keys_in(lane)) {
+      const KeyLog::Blocks blocks = log.blocks_of(lane, most_blocks);
+      std::size_t records = 0;
+      for (const auto block : blocks) records += block.size() / record_bytes;
+      runs_->append(lane, records, records * sizeof(Element), [&](auto visit) {
+        for_each_record<record_bytes>(blocks, [&](const std::byte* record) {
+          visit(read_unaligned<Key>(record), std::span{record + sizeof(Key), sizeof(Element)});
+        });
+      });
+      for (const auto block : blocks) log.pop(lane, block.size());
+      flag.raise();
+    }
+  }
+
+ private:
+  ListTable(const ListTable& other, std::unique_lock<std::mutex> /*of the other*/)
+      : Vectors(other), is_unpacked_(other.is_unpacked_) {
+    if (other.runs_) set_runs(std::make_unique<Packed>(*other.runs_));
+  }
+
+  Vectors& vectors() { return *this; }
+
+  /// No commit has seen them in this table.
+  void set_runs(std::unique_ptr<Packed> runs) {
+    runs_ = std::move(runs);
+    if (runs_) runs_->break_seal();
+    // Its partner is the load in is_packed().
+    is_packed_.store(runs_ != nullptr, std::memory_order_release);
+  }
+
+  void pack_vectors(WorkFlag flag = WorkFlag{nullptr}) {
+    if (vectors().size() == 0 && !vectors().is_large()) return;
+    std::vector<std::vector<std::pair<const Key*, List*>>> by_lane(KeyLog::lanes);
+    vectors().for_each([&, prefix_of = this->prefixes()](const Key& key, List& list) {
+      by_lane[prefix_of(key) % KeyLog::lanes].emplace_back(&key, &list);
+    });
+    for (std::size_t lane = 0; lane < by_lane.size(); ++lane) {
+      const auto lists = std::move(by_lane[lane]);
+      if (lists.empty()) continue;
+      std::size_t elements = 0;
+      for (const auto& [key, list] : lists) elements += list->size();
+      runs_->append(lane, lists.size(), elements * sizeof(Element), [&](auto visit) {
+        for (const auto& [key, list] : lists) visit(*key, std::as_bytes(std::span{*list}));
+      });
+      // If a later lane gets no memory, these add nothing the next time.
+      for (const auto& [key, list] : lists) *list = List{};
+      flag.raise();
+    }
+    Vectors empty;
+    empty.adopt_slot_order(this->slot_order());
+    vectors() = std::move(empty);
+  }
+
+  void unpack_runs() {
+    if (readable_.load(std::memory_order_relaxed) != nullptr) {
+      retired_ = std::exchange(runs_, std::make_unique<Packed>(*runs_));
+      readable_.store(nullptr, std::memory_order_relaxed);
+    }
+    runs_->break_seal();
+    vectors().reserve(runs_->count_keys() * 7 / 8);
+    for (std::size_t lane = 0, left = KeyLog::lanes; left > 0; --left) {
+      runs_->take_runs(lane, [this](const auto& run) { put_in_front(run); });
+      lane = KeyLog::lane_after(lane);
+    }
+    is_unpacked_ = true;
+    set_runs(nullptr);
+  }
+
+  /// All memory comes first, so that no element has been copied if there is none.
+  void put_in_front(const typename Packed::Run& run) {
+    using Row = typename Packed::Row;
+    run.for_each_row([&](const Row& row) {
+      List& list = vectors().find_or_insert(row.key);
+      list.reserve(list.size() + row.elements.size() / sizeof(Element));
+    });
+    run.for_each_row([&](const Row& row) {
+      Packed::Run::insert(vectors().find_or_insert(row.key), 0, row.elements);
+    });
+  }
+
+  std::unique_ptr<Packed> runs_;
+  /// Whether there are runs, for readers without the lock.
+  std::atomic<bool> is_packed_ = false;
+  bool is_unpacked_ = false;
+  /// The runs, once they have all the lists and a reader has been given them.
+  mutable std::atomic<const Packed*> readable_ = nullptr;
+  /// Runs that were unpacked while a reader may have had them.
+  std::unique_ptr<Packed> retired_;
+  mutable std::mutex mutex_;
+};
+
+template <typename Table>
+concept HasRuns = requires(const Table& table) {
+  table.unpack();
+};
+
+}  // namespace relay::detail

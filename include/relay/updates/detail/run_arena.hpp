@@ -1,0 +1,27 @@
+// Memory for runs of lists. Runs that are made one after the other are also replaced in that order,
+// so they share huge pages, which are freed with the last of them.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+namespace relay::detail {
+
+class RunArena {
+ public:
+  RunArena() = default;
+  /// A copy starts pages of its own.
+  RunArena(const RunArena& /*other*/) {}
+  RunArena& operator=(const RunArena&) = delete;
+  ~RunArena() = default;
+
+  /// Unset, and aligned as by malloc(). Throws std::bad_alloc.
+  std::shared_ptr<std::byte> allocate(std::size_t bytes);
+
+ private:
+  std::weak_ptr<std::byte> pages_;
+  std::size_t used_bytes_ = 0;
+  std::size_t page_bytes_ = 0;
+};
+
+}  // namespace relay::detail
