@@ -49,7 +49,7 @@ class Attempt {
 
   template <typename Work>
   bool fill_table() {
-    typename Work::Map map{updates_};
+    typename Work::Map map{updates_, map_options<relay::UpdateOptions>()};
     std::optional<relay::State> state;
     if (settings_.keep != "none") state.emplace(run_.checkpoints, updates_);
     end_step(StepKind::connect);
@@ -141,13 +141,14 @@ class Attempt {
     const auto& part = map.local();
     Outcome outcome{.keys = part.size(), .held_bytes = run_.checkpoints.held_bytes()};
     // The walk is timed, since a table could put work off until it is first read.
-    part.for_each(
-        [&](std::uint64_t key, const auto& value) { Work::observe(outcome.observed, key, value); });
+    walk(part, [&](std::uint64_t key, const auto& value) {
+      Work::observe(outcome.observed, key, value);
+    });
     end_step(StepKind::walk);
     outcome.peak_bytes = run_.memory.peak_bytes();
     // Sums alone would not show a key that has two entries.
-    part.for_each([&](std::uint64_t key, const auto& value) {
-      const auto found = part.find(key);
+    walk(part, [&](std::uint64_t key, const auto& value) {
+      const auto found = look_up(part, key);
       const bool is_in_place =
           found && Work::is_same_entry(*found, value) && map.owner(key) == job_.rank();
       outcome.observed.misplaced += is_in_place ? 0 : 1;

@@ -5,12 +5,38 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <relay/relay.hpp>
 #include <vector>
 
 #include "phase/checksum.hpp"
 
 namespace bench::phase {
+
+// These three use what a version of Relay has, so that the benchmark can time earlier ones too.
+
+template <typename Options>
+Options map_options() {
+  Options options;
+  if constexpr (requires { options.may_reorder_keys; }) options.may_reorder_keys = true;
+  return options;
+}
+
+void walk(const auto& part, auto visit) {
+  if constexpr (requires { part.for_each_list(visit); }) {
+    part.for_each_list(visit);
+  } else {
+    part.for_each(visit);
+  }
+}
+
+auto look_up(const auto& part, std::uint64_t key) {
+  if constexpr (requires { part.list(key); }) {
+    return std::optional{part.list(key)};
+  } else {
+    return part.find(key);
+  }
+}
 
 struct CountWork {
   using Value = std::uint64_t;

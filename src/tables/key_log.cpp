@@ -83,8 +83,7 @@ const std::byte* KeyLog::second_block(std::size_t lane) const {
   return next_of(block_of(chains_[lane].first_key));
 }
 
-KeyLog::Blocks KeyLog::blocks_of(std::size_t lane,
-                                                          std::size_t most) const {
+KeyLog::Blocks KeyLog::blocks_of(std::size_t lane, std::size_t most) const {
   const Chain& chain = chains_[lane];
   Blocks blocks{front(lane)};
   for (std::byte* block = next_of(block_of(chain.first_key));

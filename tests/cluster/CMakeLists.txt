@@ -286,6 +286,10 @@ add_scenarios(light SHAPES 1:1:1 2:2:1 SCENARIOS
   Maps.CountsThatWaitNeitherOvertakeAnEraseNorForgetTheInitialValue
   Maps.AppendsThatWaitKeepTheirOrderThroughReadsAndCaps)
 add_scenarios(light SHAPES 6:3:2 SCENARIOS Maps.AllOfItOutlivesLosses)
+add_scenarios(light SHAPES 1:1:1 SCENARIOS
+  LargeTables.AnOperationKeepsItsOrderAcrossKeysUnlessTheProgramAsks
+  LargeTables.AnOperationThatRunsInAReadIsHeldToItsRules)
+add_scenarios(light SHAPES 3:3:1 SCENARIOS LargeTables.PackedListsAreGatheredAndOutliveALoss)
 add_scenarios(light SHAPES 3:3:1 SCENARIOS
   SideEffects.AnOperationThatWritesAKeptPartIsRefused
   SideEffects.AnOperationThatWritesAScratchPartIsRefused

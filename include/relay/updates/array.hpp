@@ -83,8 +83,7 @@ class ArrayPart {
     return static_cast<const Value*>(whereabouts.address);
   }
   detail::WalkGuard& walk_guard() { return walk_guard_; }
-  using Buffered =
-detail::BufferedTable<detail::ArrayTable<Value>>;
+  using Buffered = detail::BufferedTable<detail::ArrayTable<Value>>;
   Buffered& buffered_table() { return table_; }
 
   // For a State.

@@ -49,7 +49,8 @@ class HashMapPart {
       : walk_guard_(job), owners_(detail::fresh_map(job.size())), initial_(initial) {}
 
   std::size_t size() const {
-    return read([](auto& runs) { return runs.count_keys(); }, [](auto& table) { return table.size(); });
+    return read([](auto& runs) { return runs.count_keys(); },
+                [](auto& table) { return table.size(); });
   }
 
   /// Of the table, without its buffer and what the values themselves allocate. Packed lists count.

@@ -121,7 +121,9 @@ class BufferedTable final : public DeferredWork {
   static constexpr std::size_t least_log_bytes = KeyLog::lanes * KeyLog::block_bytes;
 
   template <typename Bulk>
-  std::size_t most_log_bytes() const { return std::min(cap_bytes_, Bulk::most_log_bytes(table_)); }
+  std::size_t most_log_bytes() const {
+    return std::min(cap_bytes_, Bulk::most_log_bytes(table_));
+  }
 
   Table take() { return std::exchange(caught_up(), table_.as_made()); }
 

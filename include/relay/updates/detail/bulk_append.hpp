@@ -18,9 +18,6 @@
 #include "relay/updates/detail/update_record.hpp"
 #include "relay/updates/detail/work_flag.hpp"
 
-#ifndef POOL
-#define POOL 1
-#endif
 namespace relay::detail {
 
 /// `Table` is an ArrayTable or a ListTable.
@@ -41,7 +38,8 @@ class BulkAppend {
     std::size_t bytes = 2 * table.memory_bytes();
     if constexpr (!is_array) {
       bytes = std::max(bytes, table.levelled_bytes());
-      if (table.is_packed()) bytes = std::max({bytes, table.packed_bytes() * POOL, 4 * huge_page_bytes});
+      if (table.is_packed())
+        bytes = std::max({bytes, 2 * table.packed_bytes(), 4 * huge_page_bytes});
     }
     return bytes;
   }
@@ -96,9 +94,10 @@ class BulkAppend {
   static void make_room(Table& table, const Blocks& blocks) {
     // Keys that share a bit count once, so the estimate errs on the low side.
     std::bitset<1 << 16> seen;
-    for_each_record<record_bytes>(blocks, [&, prefix_of = table.prefixes()](const std::byte* record) {
-      seen[prefix_of(read_unaligned<Key>(record)) / KeyLog::lanes % seen.size()] = true;
-    });
+    for_each_record<record_bytes>(
+        blocks, [&, prefix_of = table.prefixes()](const std::byte* record) {
+          seen[prefix_of(read_unaligned<Key>(record)) / KeyLog::lanes % seen.size()] = true;
+        });
     table.reserve_around(read_unaligned<Key>(blocks.front().data()), seen.count() * KeyLog::lanes);
   }
 
@@ -108,10 +107,11 @@ class BulkAppend {
     List** next = lists.data();
     if constexpr (is_array) {
       const std::uint64_t upper_half = lane << bits_within_a_lane(table) >> 32 << 32;
-      for_each_record<record_bytes>(blocks, [&, first = &table.values()[upper_half]](const std::byte* record) {
-        *next = first + read_unaligned<LoggedKey>(record);
-        __builtin_prefetch(*next++, /*for writing*/ 1, 2);
-      });
+      for_each_record<record_bytes>(
+          blocks, [&, first = &table.values()[upper_half]](const std::byte* record) {
+            *next = first + read_unaligned<LoggedKey>(record);
+            __builtin_prefetch(*next++, /*for writing*/ 1, 2);
+          });
     } else {
       make_room(table, blocks);
       // A split moves lists. The second time round, none is new.
@@ -156,7 +156,7 @@ class BulkAppend {
 
 /// Copying a longer element twice costs more than waiting saves.
 template <typename Key, typename Value>
-concept ShortListItems =
-    ListOfItems<Value> && sizeof(typename Value::value_type) <= 64 && sizeof(Key) <= 32;
+concept ShortListItems = ListOfItems<Value> && sizeof(typename Value::value_type) <= 64 &&
+                         sizeof(Key) <= 32;
 
 }  // namespace relay::detail

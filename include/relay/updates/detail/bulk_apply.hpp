@@ -99,9 +99,12 @@ class BulkApply {
   /// Its arrays are left unset. NOLINTNEXTLINE(*-member-init)
   struct Batch : WordBatch {
     Batch(std::span<const std::byte> bytes, const std::byte* upcoming, WorkFlag work_flag)
-        : WordBatch{bytes.data(), BulkApply::record_bytes,
-                    std::min(most_records, bytes.size() / BulkApply::record_bytes), nullptr,
-                    upcoming, nullptr},
+        : WordBatch{bytes.data(),
+                    BulkApply::record_bytes,
+                    std::min(most_records, bytes.size() / BulkApply::record_bytes),
+                    nullptr,
+                    upcoming,
+                    nullptr},
           flag(work_flag) {
       places = room.data();
       nowhere.fill(UINT64_MAX);
@@ -222,9 +225,9 @@ class BulkApply {
       const WorkFlag flag = batch.flag;
       for (std::size_t index = 0; index < words.count; ++index) {
         const bool is_aside = words.places[index] == batch.nowhere.data();
-        operate_on(is_aside ? *table.value_of_free_key_
-                            : static_cast<Slot*>(words.places[index])->value,
-                   words.records + index * record_bytes, flag);
+        operate_on(
+            is_aside ? *table.value_of_free_key_ : static_cast<Slot*>(words.places[index])->value,
+            words.records + index * record_bytes, flag);
       }
     }
     return inserted;

@@ -23,7 +23,8 @@ class RunBuilder {
  public:
   explicit RunBuilder(std::uint64_t multiplier) : multiplier_(multiplier) {}
 
-  /// for_each_piece(visit) calls visit(key, bytes of elements) for that many pieces, alike each time.
+  /// for_each_piece(visit) calls visit(key, bytes of elements) for that many pieces, alike each
+  /// time.
   [[gnu::flatten]] Run build(std::size_t pieces, auto for_each_piece, RunArena& arena) {
     start(pieces);
     std::uint32_t* number = numbers_.data();
@@ -77,7 +78,8 @@ class RunBuilder {
   [[gnu::always_inline]] static std::size_t slot_of(const Lookup& lookup, const Key& key) {
     std::size_t slot = hash_key_secretly(key, lookup.multiplier) & lookup.mask;
     while (lookup.slots[slot] != no_group &&
-           !is_same_key(lookup.groups[lookup.slots[slot]].key, key)) [[unlikely]] {
+           !is_same_key(lookup.groups[lookup.slots[slot]].key, key))
+      [[unlikely]] {
         slot = (slot + 1) & lookup.mask;
       }
     return slot;

@@ -19,7 +19,8 @@ class WalkGuard {
   /// Lasts while the container's operation may run.
   class Applying {
    public:
-    explicit Applying(WalkGuard& guard) : guard_(guard), was_applying_(std::exchange(guard.is_applying_, true)) {}
+    explicit Applying(WalkGuard& guard)
+        : guard_(guard), was_applying_(std::exchange(guard.is_applying_, true)) {}
     Applying(const Applying&) = delete;
     Applying& operator=(const Applying&) = delete;
     ~Applying() { guard_.is_applying_ = was_applying_; }

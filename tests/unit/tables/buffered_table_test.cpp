@@ -11,38 +11,25 @@
 #include <utility>
 #include <vector>
 
-#include "relay/updates/detail/bulk_count.hpp"
+#include "batches.hpp"
 
 namespace relay::detail {
 namespace {
 
 using Word = std::uint64_t;
-/// It waits in a small table too, which keeps these tests short.
 template <typename Key, typename Value>
-struct EagerCount : BulkCount<Key, Value> {
-  static std::size_t least_arrivals(const auto& table) { return table.memory_bytes() / 128; }
-};
-
-template <typename Key, typename Value>
-using CountingTable = BufferedTable<HashTable<Key, Value>, EagerCount<Key, Value>>;
+using CountingTable = BufferedTable<HashTable<Key, Value>>;
 using Table = CountingTable<Word, Word>;
 
 /// A table of 8 MiB, which is the least that has room for a log.
 constexpr Word keys = 300'000;
 
-/// Stands for Arrivals.
-template <typename Key, typename Value>
-struct Batch {
-  struct Update {
-    Key local_key;
-    Value argument;
-  };
-
-  std::size_t size() const { return updates.size(); }
-  Arrival<Update> operator[](std::size_t index) const { return {updates[index], 0}; }
-
-  std::span<const Update> updates;
-};
+template <typename Key>
+auto bulk_count() {
+  static Add add;
+  static const InitialValue<Word> zero;
+  return Eager<BulkApply<Key, Word, Add, Word, /*AddsOne=*/true>>{add, zero};
+}
 
 /// Adds 1 to key_at(0), key_at(1) and so on, and all must wait.
 template <typename Key, typename Value>
@@ -51,7 +38,7 @@ void defer_ones(CountingTable<Key, Value>& table, Word count, auto key_at) {
   table.unsettled().reserve(keys);
   std::vector<typename Batch<Key, Value>::Update> updates;
   for (Word index = 0; index < count; ++index) updates.push_back({key_at(index), 1});
-  ASSERT_EQ(table.defer(Batch<Key, Value>{updates}), count);
+  ASSERT_EQ(table.defer(Batch<Key, Value>{updates}, bulk_count<Key>()), count);
   ASSERT_TRUE(table.is_pending());
 }
 
@@ -91,22 +78,17 @@ TEST(CountingTable, GrowsWhileItAppliesKeysThatAreAllNew) {
 
 TEST(CountingTable, ALaneMayHaveKeysOfSeveralSegmentsThatSplit) {
   // Only the keys of one lane come, so that its segment splits further than there are lanes.
-  HashTable<Word, Word> table;
-  table.reserve(keys);
-  const auto prefix_of = table.prefixes();
-  constexpr int lane_bits = 5;
+  Table table;
+  const auto prefix_of = table.unsettled().prefixes();
   std::vector<Word> lane;
-  for (Word key = 0; lane.size() < 100'000; ++key) {
-    if (prefix_of(key) % (1 << lane_bits) == prefix_of(0) % (1 << lane_bits)) lane.push_back(key);
+  for (Word key = 0; lane.size() < 40'000; ++key) {
+    if (prefix_of(key) % KeyLog::lanes == prefix_of(0) % KeyLog::lanes) lane.push_back(key);
   }
-  BulkCount<Word, Word> count{table, lane_bits};
-  for (int round = 0; round < 2; ++round) {
-    for (auto left = std::as_bytes(std::span{lane}); !left.empty();) {
-      left = left.subspan(count.add(left, nullptr));
-    }
+  for (Word round = 1; round <= 2; ++round) {
+    defer_ones(table, 2 * lane.size(), [&](Word index) { return lane[index % lane.size()]; });
+    EXPECT_EQ(table.settled().size(), lane.size());
+    for (const Word key : lane) ASSERT_EQ(*table.settled().find(key), 2 * round) << key;
   }
-  EXPECT_EQ(table.size(), lane.size());
-  for (const Word key : lane) ASSERT_EQ(*table.find(key), 2) << key;
 }
 
 TEST(CountingTable, OneKeyMayFillTheWholeLog) {
@@ -122,7 +104,7 @@ TEST(CountingTable, TakesNothingFromAnotherAmountOn) {
   Table table;
   defer_each_twice(table);
   const std::vector<Batch<Word, Word>::Update> updates{{keys, 1}, {keys, 2}, {keys, 1}};
-  EXPECT_EQ(table.defer(Batch<Word, Word>{updates}), 1);
+  EXPECT_EQ(table.defer(Batch<Word, Word>{updates}, bulk_count<Word>()), 1);
   EXPECT_EQ(*table.settled().find(keys), 1);
 }
 

@@ -1,0 +1,100 @@
+// Updates that wait in a log give what a serial model gives, with each kind of vector instructions.
+#include "relay/updates/detail/bulk_apply.hpp"
+
+#include <gtest/gtest.h>
+
+#include <array>
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <random>
+#include <vector>
+
+#include "batches.hpp"
+#include "relay/updates/detail/buffered_table.hpp"
+
+namespace relay::detail {
+namespace {
+
+using Word = std::uint64_t;
+
+/// The order of a key's updates shows in its value.
+template <std::size_t Words>
+struct Digest {
+  void operator()(std::array<Word, Words>& value, const std::uint32_t& argument) const {
+    value.front() = value.back() * 3 + argument;
+    value.back() = value.front();
+  }
+};
+
+struct AddOrDrop {
+  Fate operator()(const Word& key, Word& sum, const Word& amount) const {
+    sum = sum * 3 + amount + key;
+    return sum % 5 == 0 ? Fate::drop : Fate::keep;
+  }
+};
+
+/// Most keys are new at first, and later few are. Some are hot, and the hottest is 0.
+template <typename Key, typename Value, typename Operation, typename Argument, bool AddsOne = false>
+void expect_serial_result(Vectors widest, const InitialValue<Value>& initial = {}) {
+  constexpr std::uint32_t keys = 120'000;
+  Operation operation;
+  const Eager<BulkApply<Key, Value, Operation, Argument, AddsOne>> bulk{operation, initial, widest};
+  BufferedTable<HashTable<Key, Value>> table;
+  table.allow_log(std::numeric_limits<std::size_t>::max(), WorkFlag{nullptr});
+  table.unsettled().reserve((std::size_t{4} << 20) /
+                            sizeof(typename BucketLayout<Key, Value>::Slot));
+  std::vector<std::optional<Value>> model(keys);
+  std::mt19937_64 random{sizeof(Value)};  // NOLINT(cert-msc51-cpp)
+
+  for (int round = 0; round < 3; ++round) {
+    std::vector<typename Batch<Key, Argument>::Update> updates(250'000 + random() % 512);
+    for (auto& [key, argument] : updates) {
+      const std::uint32_t number = random() % keys >> (random() % 8 == 0 ? random() % 20 : 0);
+      key = Key{number};
+      argument = static_cast<Argument>(AddsOne ? 1 : random());
+      std::optional<Value>& value = model[number];
+      if (!value) initial.start(value.emplace());
+      if constexpr (OperationReturns<Operation, Fate, Key, Value, Argument>) {
+        if (operation(key, *value, argument) == Fate::drop) value.reset();
+      } else {
+        operation(*value, argument);
+      }
+    }
+    ASSERT_EQ(table.defer(Batch<Key, Argument>{updates}, bulk), updates.size());
+    std::size_t entries = 0;
+    for (std::uint32_t number = 0; number < keys; ++number) {
+      const Value* const found = table.settled().find(Key{number});
+      ASSERT_TRUE(found != nullptr ? model[number] == *found : !model[number]) << number;
+      entries += found != nullptr ? 1 : 0;
+    }
+    ASSERT_EQ(table.settled().size(), entries);
+    ASSERT_TRUE(table.is_balanced());
+  }
+}
+
+TEST(BulkApply, CountsWrapAndStartAsTheProgramSays) {
+  for (const Vectors widest : {Vectors::avx2, Vectors::avx512}) {
+    expect_serial_result<Word, Word, Add, Word, /*AddsOne=*/true>(widest);
+    expect_serial_result<Word, std::int8_t, Add, std::int8_t, /*AddsOne=*/true>(
+        widest, InitialValue<std::int8_t>{Initial{std::int8_t{-3}}});
+  }
+}
+
+TEST(BulkApply, EachKeysUpdatesKeepTheirOrderInSlotsOfAnySize) {
+  for (const Vectors widest : {Vectors::avx2, Vectors::avx512}) {
+    expect_serial_result<Word, Word, Assign, Word>(widest);
+    expect_serial_result<Word, std::array<Word, 2>, Digest<2>, std::uint32_t>(widest);
+    expect_serial_result<Word, std::array<Word, 6>, Digest<6>, std::uint32_t>(widest);
+  }
+  expect_serial_result<std::array<std::uint32_t, 3>, std::array<Word, 1>, Digest<1>, std::uint32_t>(
+      Vectors::avx512);
+}
+
+TEST(BulkApply, AnOperationMayDropItsEntry) {
+  expect_serial_result<Word, Word, AddOrDrop, Word>(Vectors::avx512,
+                                                    InitialValue<Word>{Initial{Word{7}}});
+}
+
+}  // namespace
+}  // namespace relay::detail

@@ -1,0 +1,185 @@
+// Random programs on keyed lists agree with a serial model, in whichever form the lists lie, and so
+// do the pieces that they give a commit.
+#include "relay/updates/detail/list_table.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <limits>
+#include <random>
+#include <thread>
+#include <unordered_map>
+#include <vector>
+
+#include "batches.hpp"
+#include "relay/updates/detail/buffered_table.hpp"
+#include "relay/updates/detail/bulk_append.hpp"
+
+namespace relay::detail {
+namespace {
+
+using Word = std::uint64_t;
+constexpr std::size_t shards = 16;
+
+template <typename Key, typename Element>
+class Program {
+ public:
+  using List = std::vector<Element>;
+  using Table = ListTable<Key, Element>;
+  using Model = std::unordered_map<Key, List>;
+
+  explicit Program(Word seed) : random_(seed) {
+    table_.allow_log(std::numeric_limits<std::size_t>::max(), WorkFlag{nullptr});
+  }
+
+  void append_later(std::size_t count) {
+    if (!table_.unsettled().is_packed()) table_.unsettled().reserve(40'000);
+    const auto updates = draw_updates(count);
+    ASSERT_EQ(table_.defer(Batch<Key, Element>{updates}, Eager<BulkAppend<Table, Key, List>>{}),
+              count);
+  }
+
+  void append_at_once(std::size_t count) {
+    for (const auto& [key, element] : draw_updates(count)) {
+      table_.caught_up().find_or_insert(key).push_back(element);
+    }
+  }
+
+  void take_a_random_step() {
+    const std::size_t count = std::size_t{1} << random_() % 15;
+    const Word choice = random_() % 16;
+    if (choice < 6) return append_later(count);
+    if (choice < 9) return append_at_once(count);
+    if (choice < 14) return commit();
+    if (choice < 15) return expect_spans();
+    const BufferedTable<Table> copy{table_};
+    expect_vectors(copy);
+    table_ = BufferedTable<Table>{table_};
+    EXPECT_FALSE(runs().is_sealed());
+  }
+
+  /// It adds the new runs to those that it holds, and now and then starts afresh.
+  void commit() {
+    auto& lists = runs();
+    const bool is_whole = !lists.is_sealed() || random_() % 12 == 0;
+    if (is_whole) chain_.clear();
+    for (std::size_t shard = 0; shard < shards; ++shard) {
+      const auto pieces =
+          is_whole ? lists.whole_runs(shard, shards) : lists.runs_since_seal(shard, shards);
+      chain_.insert(chain_.end(), pieces.begin(), pieces.end());
+    }
+    lists.seal();
+    Model restored;
+    for (const SharedBytes& piece : chain_) {
+      for (Reader rows{piece.bytes}; !rows.empty();) {
+        List& list = restored[rows.take<Key>()];
+        ASSERT_TRUE(!is_whole || list.empty());
+        std::ranges::copy(rows.take<List>(), std::back_inserter(list));
+      }
+    }
+    ASSERT_TRUE(restored == model_);
+    ASSERT_EQ(lists.count_keys(), model_.size());
+  }
+
+  /// The table may be unpacked meanwhile.
+  void expect_spans() const {
+    const auto* const lists = table_.caught_up().readable_runs();
+    if (lists == nullptr) return expect_vectors();
+    std::size_t keys = 0;
+    lists->for_each([&](const Key& key, std::span<const Element> list) {
+      ASSERT_TRUE(std::ranges::equal(list, model_.at(key)));
+      ASSERT_TRUE(std::ranges::equal(list, lists->find(key)));
+      ++keys;
+    });
+    EXPECT_EQ(keys, model_.size());
+    EXPECT_FALSE(lists->find(absent_key).is_found() || lists->contains(absent_key));
+  }
+
+  void expect_vectors() const { expect_vectors(table_); }
+  bool is_packed() const { return table_.caught_up().is_packed(); }
+
+ private:
+  static constexpr Key absent_key = 30'000;
+
+  auto draw_updates(std::size_t count) {
+    table_.unsettled().end_reading();
+    std::vector<typename Batch<Key, Element>::Update> updates(count);
+    for (auto& [key, element] : updates) {
+      key = static_cast<Key>(random_() % absent_key >> random_() % 16);
+      element = static_cast<Element>(random_());
+      model_[key].push_back(element);
+    }
+    return updates;
+  }
+
+  typename Table::Packed& runs() {
+    using Packed = typename Table::Packed;
+    return *table_.caught_up().with_runs([](Packed& lists) { return &lists; },
+                                         []() -> Packed* { throw Error("not packed"); });
+  }
+
+  void expect_vectors(const BufferedTable<Table>& table) const {
+    ASSERT_EQ(table.settled().size(), model_.size());
+    for (const auto& [key, list] : model_) ASSERT_TRUE(*table.settled().find(key) == list);
+  }
+
+  std::mt19937_64 random_;
+  BufferedTable<Table> table_;
+  Model model_;
+  std::vector<SharedBytes> chain_;
+};
+
+template <typename Key, typename Element>
+void run_random_program(Word seed) {
+  Program<Key, Element> program{seed};
+  program.append_at_once(1000);
+  program.append_later(1000);
+  for (int step = 0; step < 80 && !testing::Test::HasFailure(); ++step) {
+    program.take_a_random_step();
+  }
+  program.append_at_once(1000);
+  EXPECT_TRUE(program.is_packed());
+  program.expect_vectors();
+  program.append_later(50'000);
+  EXPECT_FALSE(program.is_packed());
+  program.expect_vectors();
+}
+
+TEST(ListTable, RandomProgramsAgreeWithAModel) {
+  run_random_program<Word, Word>(1);
+  run_random_program<Word, std::uint8_t>(2);
+}
+
+TEST(ListTable, SoDoThoseWhoseElementsLieUnaligned) {
+  run_random_program<std::uint16_t, Word>(3);
+}
+
+TEST(ListTable, ManyCommitsOfAFewAppendsEachRestoreTheWhole) {
+  Program<Word, Word> program{4};
+  for (int phase = 0; phase < 40; ++phase) {
+    program.append_later(2000);
+    program.commit();
+  }
+  program.expect_spans();
+}
+
+TEST(ListTable, AHotListMayOutgrowTheLog) {
+  Program<Word, Word> program{5};
+  program.append_later(1'500'000);
+  program.expect_spans();
+  program.commit();
+}
+
+TEST(ListTable, ThreadsMayReadSpansWhileAnotherAsksForVectors) {
+  Program<Word, Word> program{6};
+  program.append_later(100'000);
+  program.append_at_once(1000);
+  const std::jthread first{[&] { program.expect_spans(); }};
+  const std::jthread second{[&] { program.expect_vectors(); }};
+  program.expect_spans();
+}
+
+}  // namespace
+}  // namespace relay::detail
