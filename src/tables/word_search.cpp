@@ -20,6 +20,8 @@ namespace {
 
 constexpr std::size_t word_bytes = sizeof(std::uint64_t);
 constexpr std::size_t line_bytes = 64;
+/// That of hash_key().
+constexpr std::uint64_t second_multiplier = 0xd6e8feb86659fd93;
 /// Records between two rounds of prefetches. That many bare keys fill a line.
 constexpr std::size_t group = line_bytes / word_bytes;
 
@@ -29,36 +31,92 @@ constexpr std::size_t group = line_bytes / word_bytes;
   return word;
 }
 
-/// The compiler turns this into vector code, as wide as the caller's.
-[[gnu::always_inline]] inline void find_homes_of(const std::byte* __restrict records,
-                                                 std::size_t record_bytes, std::size_t count,
-                                                 const WordSegment segment,
-                                                 void** __restrict places) {
-  for (std::size_t index = 0; index < count; ++index) {
-    const std::uint64_t key = word_at(records + index * record_bytes);
+std::uint64_t number_of(const void* address) {
+  return reinterpret_cast<std::uintptr_t>(address);
+}
+
+[[RELAY_AVX2]] inline __m256i load(const void* address) {
+  return _mm256_loadu_si256(static_cast<const __m256i*>(address));
+}
+
+[[RELAY_AVX2]] inline __m256i four_of(std::uint64_t word) {
+  return _mm256_set1_epi64x(static_cast<long long>(word));
+}
+
+[[RELAY_AVX512]] inline __m512i eight_of(std::uint64_t word) {
+  return _mm512_set1_epi64(static_cast<long long>(word));
+}
+
+// The vectors below repeat what this does, for records of one or two words.
+void find_homes_from(std::size_t index, const WordBatch batch, const WordSegment segment) {
+  for (; index < batch.count; ++index) {
+    const std::uint64_t key = word_at(batch.records + index * batch.record_bytes);
     const auto hash = static_cast<std::uint32_t>(hash_key_secretly(key, segment.multiplier));
     const std::uint64_t bucket = std::uint64_t{hash} * segment.home_buckets >> 32;
     void* const home = segment.slots + bucket * segment.bucket_bytes;
-    places[index] = key == 0 ? segment.nowhere : home;
+    batch.places[index] = key == 0 ? segment.nowhere : home;
   }
 }
 
-[[gnu::always_inline]] inline void find_homes(const WordBatch& batch, const WordSegment& segment) {
-  if (batch.record_bytes == word_bytes) {
-    find_homes_of(batch.records, word_bytes, batch.count, segment, batch.places);
-  } else if (batch.record_bytes == 2 * word_bytes) {
-    find_homes_of(batch.records, 2 * word_bytes, batch.count, segment, batch.places);
-  } else {
-    find_homes_of(batch.records, batch.record_bytes, batch.count, segment, batch.places);
+std::size_t count_in_vectors(const WordBatch& batch, std::size_t width) {
+  const bool is_even = batch.record_bytes == word_bytes || batch.record_bytes == 2 * word_bytes;
+  return is_even ? batch.count / width * width : 0;
+}
+
+[[RELAY_AVX2]] inline __m256i multiply(__m256i words, std::uint64_t factor) {
+  const __m256i middle =
+      _mm256_add_epi64(_mm256_mul_epu32(_mm256_srli_epi64(words, 32), four_of(factor)),
+                       _mm256_mul_epu32(words, four_of(factor >> 32)));
+  return _mm256_add_epi64(_mm256_mul_epu32(words, four_of(factor)), _mm256_slli_epi64(middle, 32));
+}
+
+[[RELAY_AVX2]] void find_homes_with_avx2(const WordBatch& given, const WordSegment& where) {
+  const WordBatch batch = given;
+  const WordSegment segment = where;
+  const std::size_t count = count_in_vectors(batch, 4);
+  for (std::size_t index = 0; index < count; index += 4) {
+    const std::byte* const first = batch.records + index * batch.record_bytes;
+    __m256i keys = load(first);
+    if (batch.record_bytes > word_bytes) {
+      keys = _mm256_permute4x64_epi64(_mm256_unpacklo_epi64(keys, load(first + sizeof keys)), 0xd8);
+    }
+    __m256i words = multiply(keys, segment.multiplier);
+    words = multiply(words ^ _mm256_srli_epi64(words, 32), second_multiplier);
+    words = _mm256_mul_epu32(words ^ _mm256_srli_epi64(words, 32), four_of(segment.home_buckets));
+    words = _mm256_mul_epu32(_mm256_srli_epi64(words, 32), four_of(segment.bucket_bytes));
+    words = _mm256_add_epi64(words, four_of(number_of(segment.slots)));
+    words = _mm256_blendv_epi8(words, four_of(number_of(segment.nowhere)),
+                               _mm256_cmpeq_epi64(keys, _mm256_setzero_si256()));
+    std::memcpy(batch.places + index, &words, sizeof words);
   }
+  find_homes_from(count, batch, segment);
 }
 
-[[RELAY_AVX2]] void find_homes_with_avx2(const WordBatch& batch, const WordSegment& segment) {
-  find_homes(batch, segment);
-}
-
-[[RELAY_AVX512]] void find_homes_with_avx512(const WordBatch& batch, const WordSegment& segment) {
-  find_homes(batch, segment);
+[[RELAY_AVX512]] void find_homes_with_avx512(const WordBatch& given, const WordSegment& where) {
+  const WordBatch batch = given;
+  const WordSegment segment = where;
+  const std::size_t count = count_in_vectors(batch, 8);
+  for (std::size_t index = 0; index < count; index += 8) {
+    const std::byte* const first = batch.records + index * batch.record_bytes;
+    __m512i keys = _mm512_loadu_si512(first);
+    if (batch.record_bytes > word_bytes) {
+      keys = _mm512_permutex2var_epi64(keys, _mm512_set_epi64(14, 12, 10, 8, 6, 4, 2, 0),
+                                       _mm512_loadu_si512(first + sizeof keys));
+    }
+    // Without a mask, some processors make a product wait for its register's last value.
+    const __mmask8 used = _mm512_test_epi64_mask(keys, keys);
+    __m512i words = _mm512_maskz_mullo_epi64(used, keys, eight_of(segment.multiplier));
+    words ^= _mm512_maskz_srli_epi64(used, words, 32);
+    words = _mm512_maskz_mullo_epi64(used, words, eight_of(second_multiplier));
+    words ^= _mm512_maskz_srli_epi64(used, words, 32);
+    words = _mm512_maskz_mul_epu32(used, words, eight_of(segment.home_buckets));
+    words = _mm512_maskz_srli_epi64(used, words, 32);
+    words = _mm512_maskz_mul_epu32(used, words, eight_of(segment.bucket_bytes));
+    _mm512_storeu_si512(batch.places + index,
+                        _mm512_mask_add_epi64(eight_of(number_of(segment.nowhere)), used, words,
+                                              eight_of(number_of(segment.slots))));
+  }
+  find_homes_from(count, batch, segment);
 }
 
 /// Calls probe(index, record) for each record, with the prefetches in between.
@@ -80,21 +138,21 @@ template <typename Probe>
   for (; first < batch.count; ++first) probe(first, batch.records + first * record_bytes);
 }
 
-[[RELAY_AVX2]] inline __m256i load(const void* address) {
-  return _mm256_loadu_si256(static_cast<const __m256i*>(address));
-}
-
 [[RELAY_AVX2]] inline __m256i broadcast(const std::byte* record) {
-  return _mm256_set1_epi64x(static_cast<long long>(word_at(record)));
+  return four_of(word_at(record));
 }
 
+/// Among that many slots from the home on.
+template <std::size_t Slots>
 struct FindSlot {
   [[RELAY_AVX2]] void operator()(std::size_t index, const std::byte* record) {
     auto* const home = static_cast<std::byte*>(places[index]);
-    const __m256i front = _mm256_blend_epi32(load(home), load(home + offsets[1]), 0x0c);
-    const __m256i back = _mm256_blend_epi32(load(home + offsets[2]), load(home + offsets[3]), 0xc0);
-    const __m256i same =
-        _mm256_cmpeq_epi64(_mm256_blend_epi32(front, back, 0xf0), broadcast(record));
+    __m256i keys = _mm256_blend_epi32(broadcast(home), broadcast(home + slot_bytes), 0xfc);
+    if constexpr (Slots == 4) {
+      keys = _mm256_blend_epi32(keys, broadcast(home + 2 * slot_bytes), 0x30);
+      keys = _mm256_blend_epi32(keys, broadcast(home + 3 * slot_bytes), 0xc0);
+    }
+    const __m256i same = _mm256_cmpeq_epi64(keys, broadcast(record));
     const auto found = static_cast<unsigned>(_mm256_movemask_pd(_mm256_castsi256_pd(same)));
     // No bit counts as 32, so a miss stays at home.
     places[index] = home + _tzcnt_u32(found) % 4 * slot_bytes;
@@ -105,18 +163,18 @@ struct FindSlot {
   void** places;
   std::uint32_t* next_miss;
   std::size_t slot_bytes;
-  /// From where each of four loads finds one slot's key in a word of its own.
-  std::array<std::size_t, 4> offsets{};
 };
 
 [[RELAY_AVX2, gnu::flatten]] std::size_t find_slots_with_avx2(const WordBatch& batch,
                                                               std::size_t slot_bytes,
                                                               std::size_t slots,
                                                               std::uint32_t* misses) {
-  FindSlot probe{batch.places, misses, slot_bytes};
-  for (std::size_t word = 0; word < probe.offsets.size(); ++word) {
-    probe.offsets[word] = std::min(word, slots - 1) * slot_bytes - word * word_bytes;
+  if (slots == 2) {
+    FindSlot<2> probe{batch.places, misses, slot_bytes};
+    for_each_record(batch, batch.record_bytes, probe);
+    return probe.next_miss - misses;
   }
+  FindSlot<4> probe{batch.places, misses, slot_bytes};
   for_each_record(batch, batch.record_bytes, probe);
   return probe.next_miss - misses;
 }
@@ -153,7 +211,7 @@ struct AddOneWithAvx512 {
     constexpr __mmask8 keys = 0x55;
     void* const bucket = places[index];
     const __m512i words = _mm512_loadu_si512(bucket);
-    const __m512i key = _mm512_set1_epi64(static_cast<long long>(word_at(record)));
+    const __m512i key = eight_of(word_at(record));
     const __mmask8 same = _mm512_mask_cmpeq_epi64_mask(keys, words, key);
     _mm512_storeu_si512(bucket, _mm512_mask_add_epi64(words, _kshiftli_mask8(same, 1), words,
                                                       _mm512_set1_epi64(1)));

@@ -49,8 +49,8 @@ class HashMapPart {
       : walk_guard_(job), owners_(detail::fresh_map(job.size())), initial_(initial) {}
 
   std::size_t size() const {
-    return read([](auto& runs) { return runs.count_keys(); },
-                [](auto& table) { return table.size(); });
+    const auto size_of = [](const auto& form) { return form.size(); };
+    return read(size_of, size_of);
   }
 
   /// Of the table, without its buffer and what the values themselves allocate. Packed lists count.

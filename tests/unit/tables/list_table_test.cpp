@@ -80,7 +80,7 @@ class Program {
       }
     }
     ASSERT_TRUE(restored == model_);
-    ASSERT_EQ(lists.count_keys(), model_.size());
+    ASSERT_EQ(lists.size(), model_.size());
   }
 
   /// The table may be unpacked meanwhile.

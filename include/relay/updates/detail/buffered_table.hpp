@@ -174,7 +174,7 @@ class BufferedTable final : public DeferredWork {
         break;
       end = place + Bulk::record_bytes;
       Bulk::write(place, update.local_key, update.argument);
-      __builtin_prefetch(place + 64, /*for writing*/ 1, 2);
+      __builtin_prefetch(place + 64, /*for writing*/ 0, 2);
     }
     return index;
   }

@@ -156,9 +156,9 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
       readable_.store(nullptr, std::memory_order_relaxed);
     }
     runs_->break_seal();
-    vectors().reserve(runs_->count_keys() * 7 / 8);
+    vectors().reserve(runs_->size());
     for (std::size_t lane = 0, left = KeyLog::lanes; left > 0; --left) {
-      runs_->take_runs(lane, [this](const auto& run) { put_in_front(run); });
+      runs_->take_lane(lane, [this](const auto& run) { put_in_front(run); });
       lane = KeyLog::lane_after(lane);
     }
     is_unpacked_ = true;
@@ -168,13 +168,24 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
   /// All memory comes first, so that no element has been copied if there is none.
   void put_in_front(const typename Packed::Run& run) {
     using Row = typename Packed::Row;
+    std::vector<List*> lists;
+    lists.reserve(run.keys());
     run.for_each_row([&](const Row& row) {
-      List& list = vectors().find_or_insert(row.key);
-      list.reserve(list.size() + row.elements.size() / sizeof(Element));
+      __builtin_prefetch(vectors().whereabouts_of(row.key).address, /*for writing*/ 0, 2);
     });
-    run.for_each_row([&](const Row& row) {
-      Packed::Run::insert(vectors().find_or_insert(row.key), 0, row.elements);
-    });
+    // Growth moves lists. The second time round, none is new.
+    for (std::size_t bytes = 0, segments = 0;
+         bytes != vectors().memory_bytes() || segments != vectors().segment_count();) {
+      bytes = vectors().memory_bytes();
+      segments = vectors().segment_count();
+      lists.clear();
+      run.for_each_row([&](const Row& row) {
+        List& list = *lists.emplace_back(&vectors().find_or_insert(row.key));
+        list.reserve(list.size() + row.elements.size() / sizeof(Element));
+      });
+    }
+    auto list = lists.begin();
+    run.for_each_row([&](const Row& row) { Packed::Run::insert(**list++, 0, row.elements); });
   }
 
   std::unique_ptr<Packed> runs_;

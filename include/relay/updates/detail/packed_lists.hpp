@@ -30,22 +30,9 @@ class PackedLists {
   /// A key's lane is as in a HashTable with that slot order.
   explicit PackedLists(std::uint64_t multiplier) : multiplier_(multiplier), builder_(multiplier) {}
 
+  std::size_t size() const { return keys_; }
   std::size_t row_bytes() const { return row_bytes_; }
   std::size_t memory_bytes() const { return memory_bytes_; }
-
-  /// Of distinct keys. It counts those of the runs that are new since the last call.
-  std::size_t count_keys() {
-    for (; lanes_counted_ < lanes_.size(); ++lanes_counted_) {
-      Lane& lane = lanes_[lanes_counted_];
-      while (lane.keys_up_to.size() < lane.runs.size()) {
-        const std::size_t before = lane.keys_up_to.empty() ? 0 : lane.keys_up_to.back();
-        lane.keys_up_to.push_back(before + count_new_keys(lane, lane.keys_up_to.size()));
-      }
-      if (lanes_counted_ == 0) keys_ = 0;
-      if (!lane.runs.empty()) keys_ += lane.keys_up_to.back();
-    }
-    return keys_;
-  }
 
   /// Appends pieces, as RunBuilder::build() takes them, whose elements have that many bytes.
   void append(std::size_t lane_number, std::size_t pieces, std::size_t bytes, auto for_each_piece) {
@@ -56,15 +43,18 @@ class PackedLists {
       merge(lane, std::min(first, newest - 1), lane.sealed);
     }
     const std::size_t end = lane.runs.size();
-    replace(lane, first_to_merge(lane, lane.sealed, end, bytes), end, pieces, for_each_piece);
+    const std::size_t most_bytes = bytes + pieces * Run::header_bytes;
+    replace(lane, first_to_merge(lane, lane.sealed, end, most_bytes), end, pieces, for_each_piece);
   }
 
-  /// Calls take(run) for the lane's runs, the newest first, and drops each when that returns.
-  void take_runs(std::size_t lane_number, auto take) {
-    for (Lane& lane = lanes_[lane_number]; !lane.runs.empty();) {
-      take(lane.runs.back());
-      remove(lane, lane.runs.size() - 1, lane.runs.size());
-    }
+  /// Calls take(run) with all the lane's lists, if it has any, and drops them when that returns.
+  void take_lane(std::size_t lane_number, auto take) {
+    Lane& lane = lanes_[lane_number];
+    if (lane.runs.empty()) return;
+    if (lane.runs.size() > 1) merge(lane, 0, lane.runs.size());
+    take(lane.runs.front());
+    keys_ -= lane.runs.front().keys();
+    remove(lane, 0, 1);
   }
 
   bool contains(const Key& key) const {
@@ -147,12 +137,10 @@ class PackedLists {
     std::vector<Run> runs;
     /// So many of them are from before the last seal.
     std::size_t sealed = 0;
-    /// For the oldest runs: the distinct keys of that run and those before it.
-    std::vector<std::size_t> keys_up_to;
   };
 
   /// A run is merged with those after it until it is this many times as large as they are.
-  static constexpr std::size_t merge_ratio = 4;
+  static constexpr std::size_t merge_ratio = 2;
   /// A commit may still hold sealed runs, so merging them can take memory twice. But each run slows
   /// a lookup.
   static constexpr std::size_t most_sealed_runs = 6;
@@ -183,18 +171,18 @@ class PackedLists {
     return is_copied ? joined : Run::elements_in(first.elements);
   }
 
-  std::size_t count_new_keys(const Lane& lane, std::size_t index) const {
-    const std::span<const Run> older = std::span{lane.runs}.first(index);
-    if (older.empty()) return lane.runs[index].keys();
-    std::vector<Key> keys;
-    keys.reserve(lane.runs[index].keys());
-    lane.runs[index].for_each_row([&](const Row& row) { keys.push_back(row.key); });
+  /// Of the builder's keys from that one on, how many those runs lack.
+  std::size_t count_new_keys(std::span<const Run> older, std::size_t first) const {
+    if (older.empty()) return builder_.keys() - first;
     constexpr std::size_t step = 32;
     std::size_t count = 0;
-    for (std::size_t first = 0; first < keys.size(); first += step) {
-      const std::span some = std::span{keys}.subspan(first, std::min(step, keys.size() - first));
-      prefetch(some.size(), [&](std::size_t next) { return some[next]; });
-      for (const Key& key : some) count += any_has(older, key, hash_of(key)) ? 0 : 1;
+    while (first < builder_.keys()) {
+      const std::size_t end = std::min(first + step, builder_.keys());
+      prefetch(end - first, [&](std::size_t index) { return builder_.key_at(first + index); });
+      for (; first < end; ++first) {
+        const Key& key = builder_.key_at(first);
+        count += any_has(older, key, hash_of(key)) ? 0 : 1;
+      }
     }
     return count;
   }
@@ -218,13 +206,16 @@ class PackedLists {
     lane.runs.reserve(lane.runs.size() + 1);
     const std::span<const Run> old = std::span{lane.runs}.subspan(first, end - first);
     for (const Run& run : old) pieces += run.keys();
+    std::optional<std::size_t> old_keys;
     const auto for_each_piece = [&](auto visit) {
       for (const Run& run : old) {
         run.for_each_row([&](const Row& row) { visit(row.key, row.elements); });
       }
+      if (!old_keys) old_keys = builder_.keys();
       for_each_new_piece(visit);
     };
     Run merged = builder_.build(pieces, for_each_piece, arena_);
+    keys_ += count_new_keys(std::span{lane.runs}.first(first), *old_keys);
 
     const bool has_sealed_rows = first < lane.sealed;
     if (has_sealed_rows && end > lane.sealed) is_sealed_ = false;
@@ -242,8 +233,6 @@ class PackedLists {
     }
     lane.runs.erase(lane.runs.begin() + first, lane.runs.begin() + end);
     lane.sealed -= std::clamp(lane.sealed, first, end) - first;
-    lane.keys_up_to.resize(std::min(lane.keys_up_to.size(), first));
-    lanes_counted_ = 0;
   }
 
   std::uint64_t multiplier_;
@@ -252,9 +241,7 @@ class PackedLists {
   RunArena arena_;
   std::size_t row_bytes_ = 0;
   std::size_t memory_bytes_ = 0;
-  /// The distinct keys of the first few lanes.
   std::size_t keys_ = 0;
-  std::size_t lanes_counted_ = 0;
   bool is_sealed_ = false;
 };
 

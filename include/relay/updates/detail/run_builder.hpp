@@ -39,12 +39,18 @@ class RunBuilder {
     std::byte* const rows = run.memory_.get();
     number = numbers_.data();
     for_each_piece([&](const Key& /*key*/, std::span<const std::byte> elements) {
+      __builtin_prefetch(&lookup.groups[number[2 * lead]]);
+      __builtin_prefetch(rows + lookup.groups[number[lead]].bytes, /*for writing*/ 1);
       std::size_t& end = lookup.groups[*number++].bytes;
       const std::size_t place = std::exchange(end, end + elements.size());
       if (!elements.empty()) std::memcpy(rows + place, elements.data(), elements.size());
     });
     return run;
   }
+
+  /// The distinct keys of the last run so far, in the order in which they first came.
+  std::size_t keys() const { return groups_.size(); }
+  const Key& key_at(std::size_t index) const { return groups_[index].key; }
 
  private:
   struct Group {
@@ -61,6 +67,8 @@ class RunBuilder {
     Group* groups;
   };
 
+  /// In pieces: how long before a copy its place is fetched.
+  static constexpr std::size_t lead = 16;
   static constexpr std::uint32_t no_group = UINT32_MAX;
   /// At least. With so many free, a lookup seldom goes past its first.
   static constexpr std::size_t slots_a_group = 6;
@@ -69,7 +77,8 @@ class RunBuilder {
 
   /// Lanes are alike, so it expects as many keys as the last run had.
   void start(std::size_t pieces) {
-    if (numbers_.size() < pieces) numbers_.resize(pieces);
+    if (numbers_.size() < pieces + 2 * lead) numbers_.resize(pieces + 2 * lead);
+    std::fill_n(&numbers_[pieces], 2 * lead, 0);
     const std::size_t expected = std::min(pieces, groups_.size() + groups_.size() / 8) + 1;
     slots_.assign(std::bit_ceil(slots_a_group * expected), no_group);
     groups_.clear();
