@@ -191,9 +191,7 @@ class TypedHandle final : public ContainerHandle {
   }
 
   ResumablePhase resumable_phase() const override {
-    if constexpr (Item<Value> && std::integral<Key>) return ResumablePhase::of(container_);
-    throw pybind11::type_error(
-        "run_resumable takes neither lists nor 128-bit keys. Cut the work into phases instead");
+    return ResumablePhase::of<typename detail::PayloadOf<Value>::Type>(container_);
   }
 
   Statistics statistics() const override {
@@ -218,10 +216,15 @@ class TypedHandle final : public ContainerHandle {
       std::vector<Key> keys;
       keys.reserve(part.size());
       ValueColumns<Value> values{part.size()};
-      detail::for_each_saved(part, [&](const Key& key, const auto& value) {
+      const auto add = [&](const Key& key, const auto& value) {
         keys.push_back(key);
         values.add(value);
-      });
+      };
+      if constexpr (is_map && !Item<Value>) {
+        part.for_each_list(add);
+      } else {
+        part.for_each(add);
+      }
       Table table = values.take();
       table.keys = elements_of(std::move(keys));
       return table;

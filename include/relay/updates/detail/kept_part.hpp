@@ -8,7 +8,6 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <span>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -19,7 +18,6 @@
 #include "relay/updates/detail/map_shards.hpp"
 #include "relay/updates/detail/stored_type.hpp"
 #include "relay/updates/detail/tally.hpp"
-#include "relay/updates/detail/update_record.hpp"
 #include "relay/updates/options.hpp"
 
 namespace relay::detail {
@@ -32,8 +30,6 @@ struct KeptPart {
     follows_map = follows_map || options.keeps_owners;
     if (follows_map) follow(map);
   }
-
-  std::uint64_t updates_seen() const { return updates_sent() + updates_pulled(); }
 
   /// Returns one of that many about equal shards, with the same bytes as long as the part is not
   /// changed. It is empty if the values can't be saved.
@@ -72,10 +68,6 @@ struct KeptPart {
   bool follows_map = false;
   /// Of all time, from this process.
   std::function<std::uint64_t()> updates_sent = [] { return 0; };
-  /// Of all time, to this process.
-  std::function<std::uint64_t()> updates_pulled = [] { return 0; };
-  /// A weak pointer to this shows whether the container still exists.
-  std::shared_ptr<const void> life = std::make_shared<char>();
 };
 
 template <typename Part>
@@ -86,24 +78,9 @@ concept IsArrayPart = requires(const Part& part) {
 template <typename Part>
 using ShardsOf = std::conditional_t<IsArrayPart<Part>, ArrayShards<Part>, MapShards<Part>>;
 
-template <typename T>
-inline constexpr bool is_span = false;
-template <typename T>
-inline constexpr bool is_span<std::span<T>> = true;
-
-/// Lists that are packed stay so.
-template <typename Part>
-void for_each_saved(const Part& part, auto visit) {
-  if constexpr (!IsArrayPart<Part> && ListOfItems<typename Part::Value>) {
-    part.for_each_list(visit);
-  } else {
-    part.for_each(visit);
-  }
-}
-
 template <typename Value>
 void digest_saved(std::uint64_t& digest, const Value& value) {
-  if constexpr (Sequence<Value> || is_span<Value>) {
+  if constexpr (Sequence<Value>) {
     digest_word(digest, value.size());
     for (const auto& element : value) digest_saved(digest, element);
   } else if constexpr (has_known_fields<Value>()) {
@@ -146,9 +123,17 @@ KeptPart describe_part(Part& part, const auto& chute) {
   KeptPart kept;
   kept.follows_map = !IsArrayPart<Part>;
   kept.follow = [&part](const SharedPartitionMap& map) { part.follow(map); };
-  kept.updates_pulled = [&chute] { return chute.statistics().pulled; };
   kept.entries = [&part] { return part.size(); };
   kept.is_as_made = [&part] { return is_as_made(part); };
+  kept.digest = [&part] {
+    std::uint64_t sum = 0;
+    std::as_const(part).for_each([&](const auto& key, const auto&... value) {
+      std::uint64_t digest = hash_key(key);
+      (digest_saved(digest, value), ...);  // A set has none.
+      sum += hash_key(digest);
+    });
+    return sum;
+  };
   if constexpr (is_savable<typename Part::Value>()) {
     kept.save = [&part](std::size_t shard, std::size_t shards, const Allocate& allocate) {
       return Shards::save(part, shard, shards, allocate);
@@ -161,15 +146,6 @@ KeptPart describe_part(Part& part, const auto& chute) {
         Shards::release(part, shard, shards);
       };
     }
-    kept.digest = [&part] {
-      std::uint64_t sum = 0;
-      for_each_saved(part, [&](const auto& key, const auto&... value) {
-        std::uint64_t digest = hash_key(key);
-        (digest_saved(digest, value), ...);  // A set has none.
-        sum += hash_key(digest);
-      });
-      return sum;
-    };
     kept.deal = [&part](Reader shard, const Dealing& how) { Shards::deal(part, shard, how); };
     kept.load = [&part](Reader entries) { Shards::load(part, entries); };
     if constexpr (!IsArrayPart<Part>) {
