@@ -78,6 +78,13 @@ class Reduce {
   bool may_erase_;
 };
 
+}  // namespace relay::python
+
+template <typename Bits>
+inline constexpr bool relay::detail::is_built_in<relay::python::Reduce<Bits>> = true;
+
+namespace relay::python {
+
 namespace {
 
 template <typename Container, bool IsErasable = false>

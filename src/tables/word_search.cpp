@@ -14,7 +14,6 @@
 #define RELAY_AVX2 gnu::target("avx2,bmi,bmi2,popcnt")
 #define RELAY_AVX512 gnu::target("avx512f,avx512dq,avx512vl,avx512bw,bmi,bmi2,popcnt")
 
-// NOLINTBEGIN(portability-simd-intrinsics)
 namespace relay::detail {
 namespace {
 
@@ -256,7 +255,6 @@ const WordSearch* word_search(Vectors widest) {
 }
 
 }  // namespace relay::detail
-// NOLINTEND(portability-simd-intrinsics)
 
 #else
 

@@ -151,6 +151,12 @@ inline constexpr bool is_addition = std::same_as<Plain<Operation>, Add>;
 template <typename Operation>
 inline constexpr bool is_appending = std::same_as<Plain<Operation>, Append>;
 
+/// Whether a plain operation is known to touch nothing but its value. A binding adds its own.
+template <typename Operation>
+inline constexpr bool is_built_in =
+    is_addition<Operation> || is_appending<Operation> || std::same_as<Operation, Min> ||
+    std::same_as<Operation, Max> || std::same_as<Operation, Assign>;
+
 template <typename Operation, typename Result, typename... Parameters>
 concept Returns = std::same_as<std::invoke_result_t<Operation&, Parameters...>, Result>;
 

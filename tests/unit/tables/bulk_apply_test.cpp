@@ -45,7 +45,7 @@ void expect_serial_result(Vectors widest, const InitialValue<Value>& initial = {
   table.unsettled().reserve((std::size_t{4} << 20) /
                             sizeof(typename BucketLayout<Key, Value>::Slot));
   std::vector<std::optional<Value>> model(keys);
-  std::mt19937_64 random{sizeof(Value)};  // NOLINT(cert-msc51-cpp)
+  std::mt19937_64 random{sizeof(Value)};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
 
   for (int round = 0; round < 3; ++round) {
     std::vector<typename Batch<Key, Argument>::Update> updates(250'000 + random() % 512);

@@ -35,7 +35,10 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
       : Vectors(std::move(other.vectors())), is_unpacked_(other.is_unpacked_) {
     set_runs(std::move(other.runs_));
   }
-  ListTable& operator=(const ListTable& other) { return *this = ListTable{other}; }
+  ListTable& operator=(const ListTable& other) {
+    if (this != &other) *this = ListTable{other};
+    return *this;
+  }
   ListTable& operator=(ListTable&& other) noexcept {
     vectors() = std::move(other.vectors());
     is_unpacked_ = other.is_unpacked_;
