@@ -73,7 +73,7 @@ class MapShards {
   /// Inserts each entry a little later, when its slot has reached the cache.
   class Loader {
    public:
-    Loader(Part& part, Section kind) : part_(part), kind_(kind) {}
+    Loader(Part& part, Section kind) : part_(part), kind_(kind) { part.buffered_table().settled(); }
 
     void add(std::string_view entry) {
       if (kind_ == Section::erased) return part_.erase_at(decode<Key>(entry));
