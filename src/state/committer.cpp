@@ -115,7 +115,8 @@ void Keeper::Committer::note_restored_contents() {
 
 bool Keeper::Committer::is_as_committed(std::size_t container) {
   const detail::KeptPart& part = *contents_.parts()[container];
-  if (!last_commit_->manifest.is_sequel()) return is_as_in(*last_commit_, container, part);
+  if (!last_commit_->manifest.is_sequel())
+    return saver_.pieces().is_as_in(*last_commit_, container, part);
   // Until the restore has ended, the program has had no turn.
   return digests_at_restore_.empty() || part.digest() == digests_at_restore_[container];
 }

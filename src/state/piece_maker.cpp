@@ -1,7 +1,8 @@
 #include "state/piece_maker.hpp"
 
-#include <cstring>
+#include <algorithm>
 #include <map>
+#include <numeric>
 #include <utility>
 
 namespace relay::state {
@@ -27,45 +28,16 @@ std::vector<std::string_view> own_shards(const HeldCommit& commit, const PieceRa
   return shards;
 }
 
-/// What this process has found in one container.
-struct Findings {
-  PieceRange kept;
-  Survey own;
-  std::vector<Bytes> changes;
-};
-
-Findings look_at(const detail::KeptPart& part, std::size_t container, const HeldCommit* last) {
-  Findings found{.own = {.plain_bytes = part.plain_bytes()}};
-  if (last == nullptr) return found;
-  PieceRange& kept = found.kept = chain_of(last->manifest, container);
-  kept.count = pieces_to_keep(std::span{last->manifest.pieces}.subspan(kept.first, kept.count));
-  if (kept.count == 0) return found;
-
-  Survey& own = found.own;
-  const std::vector<std::string_view> shards = own_shards(*last, kept);
-  own.first_plain_bytes = last->plain_bytes[kept.first];
-  for (std::size_t shard = 0; shard < shards_per_part; ++shard)
-    own.first_stored_bytes += shards[shard].size();
-  for (std::size_t piece = kept.first; piece < kept.first + kept.count; ++piece)
-    own.kept_plain_bytes += last->plain_bytes[piece];
-
-  std::optional<std::uint64_t> changed;
-  if (const auto most = most_changed_bytes(own); most && part.save_changes) {
-    found.changes.resize(shards_per_part);
-    changed = part.save_changes({shards, *most, hopeless_share(own, *most)}, found.changes);
-  }
-  if (!changed) found.changes.clear();
-  own.changed_plain_bytes = changed.value_or(0);
-  own.given_up = changed ? 0 : 1;
-  return found;
+std::uint64_t own_plain_bytes(const HeldCommit& commit, const PieceRange& pieces) {
+  const auto sizes = std::span{commit.plain_bytes}.subspan(pieces.first, pieces.count);
+  return std::reduce(sizes.begin(), sizes.end());
 }
 
-std::vector<Survey> sum_over_job(Exchange& exchange, std::span<const Findings> by_container) {
-  std::vector<Survey> surveys;
-  for (const Findings& found : by_container) surveys.push_back(found.own);
-  static_assert(std::has_unique_object_representations_v<Survey>);
-  exchange.add_up_words(std::as_writable_bytes(std::span{surveys}));
-  return surveys;
+/// They must fit into what the code has saved, beside the longest chain, or be next to nothing.
+bool is_there_room_for_hints(const Survey& own, std::uint64_t entries) {
+  const std::uint64_t bytes = entries * sizeof(std::uint16_t);
+  return own.first_stored_bytes * 3 / 2 + bytes <= own.first_plain_bytes ||
+         bytes <= own.first_plain_bytes / 32;
 }
 
 /// `new_by_old` says which of the last commit's pieces this one has, and where.
@@ -92,12 +64,66 @@ void share_pieces(HeldCommit& commit, const HeldCommit& last,
 
 }  // namespace
 
-std::vector<NewPiece> agree_on_pieces(Exchange& exchange, HeldCommit& commit, Parts parts,
-                                      const HeldCommit* last) {
+/// In one container of this process.
+struct PieceMaker::Findings {
+  PieceRange kept;
+  Survey own;
+  std::vector<Bytes> changes;
+};
+
+detail::Chain PieceMaker::chain_for(const detail::KeptPart& part, std::size_t container,
+                                    std::span<const std::string_view> shards) {
+  Notes& notes = notes_[container];
+  return {.shards = shards,
+          .hints = notes.may_have_hints ? &notes.hints : nullptr,
+          .has_last_seal = notes.seal == part.seals};
+}
+
+PieceMaker::Findings PieceMaker::look_at(const detail::KeptPart& part, std::size_t container,
+                                         const HeldCommit* last) {
+  Findings found{.own = {.plain_bytes = part.plain_bytes()}};
+  if (last == nullptr) return found;
+  const PieceRange all = chain_of(last->manifest, container);
+  found.kept = {all.first,
+                pieces_to_keep(std::span{last->manifest.pieces}.subspan(all.first, all.count))};
+  if (found.kept.count == 0) return found;
+
+  Survey& own = found.own;
+  const std::vector<std::string_view> shards = own_shards(*last, all);
+  own.kept_plain_bytes = own_plain_bytes(*last, found.kept);
+  own.first_plain_bytes = last->plain_bytes[all.first];
+  for (std::size_t shard = 0; shard < shards_per_part; ++shard)
+    own.first_stored_bytes += shards[shard].size();
+
+  std::optional<std::uint64_t> changed;
+  if (const auto most = most_changed_bytes(own); most && part.save_changes) {
+    notes_[container].may_have_hints = is_there_room_for_hints(own, last->entries[container]);
+    const std::size_t kept_shards = found.kept.count * shards_per_part;
+    detail::Chain chain = chain_for(part, container, std::span{shards}.first(kept_shards));
+    chain.most_bytes = *most;
+    chain.hopeless_share = hopeless_share(own, *most);
+    chain.replaced = std::span{shards}.subspan(kept_shards);
+    chain.replaced_plain_bytes = own_plain_bytes(*last, all) - own.kept_plain_bytes;
+    found.changes.resize(shards_per_part);
+    changed = part.save_changes(chain, found.changes);
+  }
+  if (!changed) found.changes.clear();
+  own.changed_plain_bytes = changed.value_or(0);
+  own.given_up = changed ? 0 : 1;
+  return found;
+}
+
+std::vector<NewPiece> PieceMaker::agree(Exchange& exchange, HeldCommit& commit, Parts parts,
+                                        const HeldCommit* last) {
+  notes_.resize(parts.size());
   std::vector<Findings> by_container;
-  for (const detail::KeptPart* const part : parts)
+  std::vector<Survey> surveys;
+  for (const detail::KeptPart* const part : parts) {
     by_container.push_back(look_at(*part, by_container.size(), last));
-  const std::vector<Survey> surveys = sum_over_job(exchange, by_container);
+    surveys.push_back(by_container.back().own);
+  }
+  static_assert(std::has_unique_object_representations_v<Survey>);
+  exchange.add_up_words(std::as_writable_bytes(std::span{surveys}));
 
   std::vector<Piece>& pieces = commit.manifest.pieces;
   std::vector<NewPiece> added;
@@ -106,7 +132,10 @@ std::vector<NewPiece> agree_on_pieces(Exchange& exchange, HeldCommit& commit, Pa
     auto& [kept, own, changes] = by_container[container];
     const Survey& job = surveys[container];
     const Addition addition = choose_addition(job, kept.count);
-    if (addition == Addition::whole || addition == Addition::emptiness) kept.count = 0;
+    if (addition == Addition::whole || addition == Addition::emptiness) {
+      kept.count = 0;
+      notes_[container] = {};
+    }
     for (std::size_t old = kept.first; old < kept.first + kept.count; ++old) {
       new_by_old[old] = pieces.size();
       pieces.push_back(last->manifest.pieces[old]);
@@ -125,11 +154,20 @@ std::vector<NewPiece> agree_on_pieces(Exchange& exchange, HeldCommit& commit, Pa
   return added;
 }
 
-bool is_as_in(const HeldCommit& commit, std::size_t container, const detail::KeptPart& part) {
-  const PieceRange chain = chain_of(commit.manifest, container);
-  if (chain.count == 0) return part.plain_bytes() == 0;
+void PieceMaker::seal(Parts parts) {
+  for (std::size_t container = 0; container < parts.size(); ++container) {
+    parts[container]->seal();
+    notes_[container].seal = ++parts[container]->seals;
+  }
+}
+
+bool PieceMaker::is_as_in(const HeldCommit& last, std::size_t container,
+                          const detail::KeptPart& part) {
+  const PieceRange all = chain_of(last.manifest, container);
+  if (all.count == 0) return part.plain_bytes() == 0;
+  const std::vector<std::string_view> shards = own_shards(last, all);
   std::vector<Bytes> changes(1);
-  return part.save_changes({.shards = own_shards(commit, chain)}, changes).has_value();
+  return part.save_changes(chain_for(part, container, shards), changes).has_value();
 }
 
 }  // namespace relay::state

@@ -24,13 +24,35 @@ struct NewPiece {
   std::vector<Bytes> changes;
 };
 
-/// An epoch. It lists the commit's pieces in its manifest, and gives it all that this process holds
-/// of those that it shares with `last`. That is null in all processes, or in all a commit that was
-/// made from these very parts.
-std::vector<NewPiece> agree_on_pieces(Exchange& exchange, HeldCommit& commit, Parts parts,
-                                      const HeldCommit* last);
+class PieceMaker {
+ public:
+  /// An epoch. It lists the commit's pieces in its manifest, and gives it all that this process
+  /// holds of those that it shares with `last`. That is null in all processes, or in all the commit
+  /// that this has made last.
+  std::vector<NewPiece> agree(Exchange& exchange, HeldCommit& commit, Parts parts,
+                              const HeldCommit* last);
+  /// Call it when all of that commit has been packed.
+  void seal(Parts parts);
 
-/// Whether the part holds just what the commit has of it. It involves no other process.
-bool is_as_in(const HeldCommit& commit, std::size_t container, const detail::KeptPart& part);
+  /// Whether the part holds just what the last commit has of it. It involves no other process.
+  bool is_as_in(const HeldCommit& last, std::size_t container, const detail::KeptPart& part);
+
+ private:
+  struct Findings;
+
+  /// What is known of a part beside its chain.
+  struct Notes {
+    std::uint64_t seal = 0;
+    bool may_have_hints = false;
+    std::vector<detail::SectionHints> hints;
+  };
+
+  Findings look_at(const detail::KeptPart& part, std::size_t container, const HeldCommit* last);
+  detail::Chain chain_for(const detail::KeptPart& part, std::size_t container,
+                          std::span<const std::string_view> shards);
+
+  /// By container.
+  std::vector<Notes> notes_;
+};
 
 }  // namespace relay::state

@@ -40,7 +40,7 @@ HeldCommit& Saver::save(HeldCommit started, Parts parts, const HeldCommit* last,
                         const std::function<void()>& free_older) {
   std::vector<std::size_t> copied;
   std::vector<std::size_t> coded;
-  for (NewPiece& added : agree_on_pieces(exchange_, started, parts, last)) {
+  for (NewPiece& added : pieces_.agree(exchange_, started, parts, last)) {
     const bool has_parity = is_coded(started.manifest, added);
     (has_parity ? coded : copied).push_back(added.piece);
     if (!has_parity || !added.changes.empty()) add_own_shards(started, parts, added);
@@ -71,6 +71,7 @@ HeldCommit& Saver::save(HeldCommit started, Parts parts, const HeldCommit* last,
   }
   if (!dropped.empty()) free_older();
   pack_again();
+  pieces_.seal(parts);
   store_.partners = partners_in(commit);
   return commit;
 }

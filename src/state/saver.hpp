@@ -22,10 +22,12 @@ class Saver {
   Saver(const Job& job, Store& store, Exchange& exchange);
 
   /// Fills the commit, puts it into the Store, and returns once it outlives `copies` losses. For
-  /// `last`, see agree_on_pieces(). It may call `free_older` at a time when every process has all
+  /// `last`, see PieceMaker::agree(). It may call `free_older` at a time when every process has all
   /// that it needs of this one.
   HeldCommit& save(HeldCommit commit, Parts parts, const HeldCommit* last,
                    const std::function<void()>& free_older);
+
+  PieceMaker& pieces() { return pieces_; }
 
  private:
   bool is_coded(const Manifest& manifest, const NewPiece& added) const;
@@ -47,6 +49,7 @@ class Saver {
   Exchange& exchange_;
   std::vector<std::vector<Rank>> holders_by_shard_;
   StripePlaces places_;
+  PieceMaker pieces_;
   bool has_made_parity_ = false;
   Bytes packed_;
 };

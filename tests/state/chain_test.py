@@ -45,6 +45,18 @@ class Chains(unittest.TestCase):
             for commits in [2, 7, 12]:
                 self.assert_restored(self.run_job(6, commits, 1, 4, CODED=coded), commits, 4)
 
+    def test_packed_lists_add_only_their_new_elements_also_once_they_are_unpacked(self) -> None:
+        for unpacked_at in [99, 9]:
+            folder = temporary_folder(self)
+            lines = self.run_job(2, 14, 1, LISTS=unpacked_at, DIRECTORY=folder / "saved",
+                                 COPIES=folder)
+            self.assert_restored(lines, 14, 1)
+            self.assertEqual([line["is_packed"] for line in lines if "committed" in line],
+                             [phase < unpacked_at for phase in range(14)])
+            first, *later = (sum(path.stat().st_size for path in folder.glob(f"{number}/*/rank-?"))
+                             for number in range(1, 15))
+            self.assertLess(sum(later), first / 2)
+
     def test_what_has_not_changed_is_not_written_again(self) -> None:
         sizes = {path.stat().st_ino: path.stat().st_size
                  for copy in self.copies_of_commits(30) for path in files_in(copy)}

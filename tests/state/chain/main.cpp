@@ -2,17 +2,20 @@
 // of a fourth. The victims are launch ranks, which die after the last commit.
 //
 // With COPIES, which names a folder, each commit's own folder is copied there. Other variables:
-// DIRECTORY, CODED (every piece gets parity) and SMALL (the fourth is). Each line is JSON.
+// DIRECTORY, CODED (every piece gets parity) and SMALL (the fourth is). LISTS adds GrowingLists,
+// which are unpacked in the phase of that number. Each line is JSON.
 #include <fmt/format.h>
 
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
+#include <optional>
 #include <set>
 #include <string>
 
 #include "client/slow_changes.hpp"
+#include "growing_lists.hpp"
 
 namespace {
 
@@ -43,10 +46,12 @@ Status attempt(relay::Job& job, relay::Checkpoints& checkpoints, std::uint64_t c
   const auto constant_at = [](std::uint64_t index) {
     return static_cast<std::uint32_t>(chaos::mix(index));
   };
+  std::optional<GrowingLists> lists;
+  if (!text_of("LISTS").empty()) lists.emplace(updates);
   relay::State state{checkpoints, updates};
   if (state.restore() == Status::failed) return Status::failed;
 
-  bool is_right = slow.is_as_after(state.phase());
+  bool is_right = slow.is_as_after(state.phase()) && (!lists || lists->is_as_after(state.phase()));
   constant.local().for_each([&](std::uint64_t index, std::uint32_t value) {
     is_right &= value == (state.phase() > 0 ? constant_at(index) : 0);
   });
@@ -55,10 +60,12 @@ Status attempt(relay::Job& job, relay::Checkpoints& checkpoints, std::uint64_t c
   while (state.phase() < commits) {
     if (state.phase() == 0) constant.local().fill(constant_at);
     slow.take_step(state.phase());
+    if (text_of("LISTS") == std::to_string(state.phase())) lists->unpack();
+    if (lists) lists->take_step(state.phase());
     if (state.commit() == Status::failed) return Status::failed;
     if (job.rank() > 0) continue;
-    fmt::print("{{\"committed\": {}, \"held_bytes\": {}}}\n", state.phase(),
-               checkpoints.held_bytes());
+    fmt::print("{{\"committed\": {}, \"held_bytes\": {}, \"is_packed\": {}}}\n", state.phase(),
+               checkpoints.held_bytes(), lists && lists->is_packed());
     if (const fs::path copies = text_of("COPIES"); !copies.empty())
       copy_last_commit(text_of("DIRECTORY"), copies / std::to_string(state.phase()));
   }

@@ -36,7 +36,8 @@ class Chained {
       }
     } else {
       const std::vector<std::string_view> views(held_.begin(), held_.end());
-      bytes = Shards::save_changes(part, {views, ~std::uint64_t{0}}, piece).value();
+      const Chain chain{views, ~std::uint64_t{0}, 1, ++commits_ % 5 == 0 ? nullptr : &hints_};
+      bytes = Shards::save_changes(part, chain, piece).value();
     }
     held_.insert(held_.end(), piece.begin(), piece.end());
     return bytes;
@@ -57,6 +58,9 @@ class Chained {
 
  private:
   std::vector<Bytes> held_;
+  /// They outlive their piece here, so many are wrong.
+  std::vector<SectionHints> hints_;
+  int commits_ = 0;
 };
 
 /// Few values, so that some changes are undone by later ones.

@@ -251,6 +251,8 @@ class HashTable : private BucketLayout<Key, Value> {
   friend struct Striping;
   template <KeyType, typename>
   friend class TablePacker;
+  template <KeyType, typename>
+  friend class TableChanges;
 
   using typename Layout::Hash;
   using typename Layout::Slot;

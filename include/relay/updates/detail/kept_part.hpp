@@ -16,6 +16,7 @@
 #include "relay/updates/detail/array_shards.hpp"
 #include "relay/updates/detail/dealing.hpp"
 #include "relay/updates/detail/encoding.hpp"
+#include "relay/updates/detail/list_shards.hpp"
 #include "relay/updates/detail/map_shards.hpp"
 #include "relay/updates/detail/stored_type.hpp"
 #include "relay/updates/detail/tally.hpp"
@@ -41,6 +42,10 @@ struct KeptPart {
   /// Returns their plain bytes, which are 0 only if nothing has changed, or nothing if it gives up.
   std::function<std::optional<std::uint64_t>(const Chain& chain, std::span<Bytes> shards)>
       save_changes;
+  /// Call it when a commit has taken the part, and count that in `seals`. Packed lists keep apart
+  /// what comes later.
+  std::function<void()> seal = [] {};
+  mutable std::uint64_t seals = 0;
   /// Takes in this process's records of a section, and appends the others to their owners' bytes.
   std::function<void(Reader plain, const Dealing& dealing)> deal;
   /// Takes in what was dealt to this process.
@@ -75,7 +80,9 @@ concept IsArrayPart = requires(const Part& part) {
 };
 
 template <typename Part>
-using ShardsOf = std::conditional_t<IsArrayPart<Part>, ArrayShards<Part>, MapShards<Part>>;
+using ShardsOf = std::conditional_t<
+    IsArrayPart<Part>, ArrayShards<Part>,
+    std::conditional_t<ListOfItems<typename Part::Value>, ListShards<Part>, MapShards<Part>>>;
 
 template <typename Value>
 void digest_saved(std::uint64_t& digest, const Value& value) {
@@ -137,6 +144,7 @@ KeptPart describe_part(Part& part, const auto& chute) {
       kept.clear = [&part](std::uint64_t entries, std::uint64_t slot_order) {
         Shards::clear(part, entries, slot_order);
       };
+      if constexpr (ListOfItems<typename Part::Value>) kept.seal = [&part] { part.seal_runs(); };
       kept.slot_order = [&part] { return part.buffered_table().unsettled().slot_order(); };
     }
     kept.stored_type = [&part] { return stored_type_of<Operation>(part); };

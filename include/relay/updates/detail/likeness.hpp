@@ -19,6 +19,16 @@
 
 namespace relay::detail {
 
+/// Where a table last had the entries of one section. That is only ever a guess.
+struct SectionHints {
+  /// The table's, at the time.
+  std::size_t segment_slots = 0;
+  std::size_t first_place = 0;
+  std::size_t last_place = 0;
+  /// By entry, from the first place.
+  std::vector<std::uint16_t> offsets = {};
+};
+
 /// What a part's changes are told against, and when to give up.
 struct Chain {
   /// This process's shards of the pieces, the oldest first. The first piece is whole.
@@ -27,6 +37,13 @@ struct Chain {
   std::uint64_t most_bytes = 0;
   /// If more of a large sample of the first piece differs, the rest need not be compared.
   double hopeless_share = 1;
+  /// By section of the first piece, if there is room for two bytes an entry. They save searches.
+  std::vector<SectionHints>* hints = nullptr;
+  /// The shards of the last commit's later pieces, which the changes must include.
+  std::span<const std::string_view> replaced = {};
+  std::uint64_t replaced_plain_bytes = 0;
+  /// No other commit has taken the part since that one: see KeptPart::seal.
+  bool has_last_seal = false;
 };
 
 /// Takes a value, and returns whether it has the bytes of `now`.

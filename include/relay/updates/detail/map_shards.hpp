@@ -11,6 +11,7 @@
 #include "relay/updates/detail/dealing.hpp"
 #include "relay/updates/detail/encoding.hpp"
 #include "relay/updates/detail/lookahead.hpp"
+#include "relay/updates/detail/table_changes.hpp"
 #include "relay/updates/detail/table_packer.hpp"
 
 namespace relay::detail {
@@ -36,7 +37,7 @@ class MapShards {
 
   static std::optional<std::uint64_t> save_changes(Part& part, const Chain& chain,
                                                    std::span<Bytes> shards) {
-    return Packer::pack_changes(table_of(part), chain, shape_of(part), shards);
+    return TableChanges<Key, Value>::pack(table_of(part), chain, shape_of(part), shards);
   }
 
   [[gnu::flatten]] static void deal(Part& part, Reader plain, const Dealing& dealing) {
@@ -63,6 +64,12 @@ class MapShards {
     part.drop_entries();
     part.reserve(entries);
     if (slot_order != 0) part.buffered_table().settled().adopt_slot_order(slot_order);
+  }
+
+ protected:
+  static std::string_view take_record(Reader& reader, Section kind) {
+    const std::string_view key = reader.take_bytes(sizeof(Key));
+    return {key.data(), key.size() + (kind == Section::erased ? 0 : reader.skip<Value>())};
   }
 
  private:
@@ -106,11 +113,6 @@ class MapShards {
     std::array<Waiting, 32> waiting_{};
     std::size_t added_ = 0;
   };
-
-  static std::string_view take_record(Reader& reader, Section kind) {
-    const std::string_view key = reader.take_bytes(sizeof(Key));
-    return {key.data(), key.size() + (kind == Section::erased ? 0 : reader.skip<Value>())};
-  }
 };
 
 }  // namespace relay::detail

@@ -1,0 +1,62 @@
+// How keyed lists are saved while they are packed. Runs never change, so nothing need be compared:
+// what is new since the last commit is in runs of its own.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "relay/updates/detail/map_shards.hpp"
+#include "relay/updates/detail/shared_bytes.hpp"
+
+namespace relay::detail {
+
+template <typename Part>
+class ListShards : public MapShards<Part> {
+  using Unpacked = MapShards<Part>;
+
+ public:
+  static std::uint64_t plain_bytes(Part& part) {
+    return part.is_packed() ? part.packed_bytes() : Unpacked::plain_bytes(part);
+  }
+
+  static void save(Part& part, std::size_t shard, std::size_t shards, ShardWriter& writer) {
+    if (!part.is_packed()) return Unpacked::save(part, shard, shards, writer);
+    for (const SharedBytes& run : part.runs(shard, shards))
+      put_rows(run.bytes, Section::entries, writer);
+  }
+
+  /// While the seal holds, every piece after the first has come from here. A key has the same shard
+  /// in each, so those that are replaced need only be put in front.
+  static std::optional<std::uint64_t> save_changes(Part& part, const Chain& chain,
+                                                   std::span<Bytes> shards) {
+    if (!part.is_packed()) return Unpacked::save_changes(part, chain, shards);
+    if (!chain.has_last_seal || !part.has_only_grown()) {
+      // A comparison unpacks the lists for good, so it is only for the question whether any
+      // differs.
+      return chain.most_bytes == 0 ? Unpacked::save_changes(part, chain, shards) : std::nullopt;
+    }
+    std::uint64_t bytes = chain.replaced_plain_bytes;
+    for (const SharedBytes& run : part.runs_since_seal(0, 1)) bytes += run.bytes.size();
+    if (bytes > chain.most_bytes) return std::nullopt;
+    for (std::size_t shard = 0; shard < shards.size(); ++shard) {
+      for (std::size_t next = shard; next < chain.replaced.size(); next += shards.size())
+        shards[shard].append(chain.replaced[next]);
+      ShardWriter writer{shards[shard], Unpacked::shape_of(part)};
+      for (const SharedBytes& run : part.runs_since_seal(shard, shards.size()))
+        put_rows(run.bytes, Section::appended, writer);
+      writer.finish();
+    }
+    return bytes;
+  }
+
+ private:
+  static void put_rows(std::string_view rows, Section kind, ShardWriter& writer) {
+    for (Reader reader{rows}; !reader.empty();)
+      writer.records(kind).append(Unpacked::take_record(reader, kind));
+  }
+};
+
+}  // namespace relay::detail
