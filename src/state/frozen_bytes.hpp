@@ -17,7 +17,10 @@ class FrozenBytes {
   std::string_view view() const { return *bytes_; }
   std::size_t size() const { return bytes_->size(); }
   /// Over all that share the bytes, these add up to about size().
-  std::size_t share_of_size() const { return size() / bytes_.use_count(); }
+  std::size_t share_of_size() const {
+    const auto sharers = bytes_.use_count();
+    return sharers > 1 ? size() / sharers : size();
+  }
 
   /// Nothing may be read afterwards.
   void give_if_last(SpareBuffers& spares) {

@@ -15,8 +15,10 @@ struct PieceRange {
 };
 
 PieceRange chain_of(const Manifest& manifest, std::size_t container) {
-  const auto chain = std::ranges::equal_range(manifest.pieces, container, {}, &Piece::container);
-  return {static_cast<std::size_t>(chain.begin() - manifest.pieces.begin()), chain.size()};
+  const std::vector<Piece>& pieces = manifest.pieces;
+  const auto first = std::ranges::lower_bound(pieces, container, {}, &Piece::container);
+  const auto end = std::ranges::upper_bound(pieces, container, {}, &Piece::container);
+  return {static_cast<std::size_t>(first - pieces.begin()), static_cast<std::size_t>(end - first)};
 }
 
 std::vector<std::string_view> own_shards(const HeldCommit& commit, const PieceRange& pieces) {

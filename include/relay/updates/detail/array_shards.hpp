@@ -20,6 +20,7 @@
 #include "relay/updates/detail/array_layout.hpp"
 #include "relay/updates/detail/dealing.hpp"
 #include "relay/updates/detail/encoding.hpp"
+#include "relay/updates/detail/key_owners.hpp"
 #include "relay/updates/detail/likeness.hpp"
 
 namespace relay::detail {

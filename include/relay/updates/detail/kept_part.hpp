@@ -20,6 +20,7 @@
 #include "relay/updates/detail/map_shards.hpp"
 #include "relay/updates/detail/stored_type.hpp"
 #include "relay/updates/detail/tally.hpp"
+#include "relay/updates/detail/update_record.hpp"
 #include "relay/updates/options.hpp"
 
 namespace relay::detail {
@@ -84,9 +85,24 @@ using ShardsOf = std::conditional_t<
     IsArrayPart<Part>, ArrayShards<Part>,
     std::conditional_t<ListOfItems<typename Part::Value>, ListShards<Part>, MapShards<Part>>>;
 
+template <typename T>
+inline constexpr bool is_span = false;
+template <typename T>
+inline constexpr bool is_span<std::span<T>> = true;
+
+/// Lists that are packed stay so.
+template <typename Part>
+void for_each_saved(const Part& part, auto visit) {
+  if constexpr (!IsArrayPart<Part> && ListOfItems<typename Part::Value>) {
+    part.for_each_list(visit);
+  } else {
+    part.for_each(visit);
+  }
+}
+
 template <typename Value>
 void digest_saved(std::uint64_t& digest, const Value& value) {
-  if constexpr (Sequence<Value>) {
+  if constexpr (Sequence<Value> || is_span<Value>) {
     digest_word(digest, value.size());
     for (const auto& element : value) digest_saved(digest, element);
   } else if constexpr (has_known_fields<Value>()) {
@@ -121,7 +137,7 @@ KeptPart describe_part(Part& part, const auto& chute) {
   kept.is_as_made = [&part] { return is_as_made(part); };
   kept.digest = [&part] {
     std::uint64_t sum = 0;
-    std::as_const(part).for_each([&](const auto& key, const auto&... value) {
+    for_each_saved(part, [&](const auto& key, const auto&... value) {
       std::uint64_t digest = hash_key(key);
       (digest_saved(digest, value), ...);  // A set has none.
       sum += hash_key(digest);

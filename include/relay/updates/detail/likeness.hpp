@@ -174,7 +174,7 @@ class Likeness<Value> {
   [[gnu::always_inline]] void note(std::size_t place, bool is_like) {
     std::uint64_t& word = is_like_[place / places_in_word];
     const std::size_t bit = place % places_in_word;
-    word = (word & ~(std::uint64_t{1} << bit)) | std::uint64_t{is_like} << bit;
+    word = (word & ~(std::uint64_t{1} << bit)) | static_cast<std::uint64_t>(is_like) << bit;
   }
 
   std::vector<std::uint64_t> is_like_;

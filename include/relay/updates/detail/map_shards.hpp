@@ -10,6 +10,7 @@
 
 #include "relay/updates/detail/dealing.hpp"
 #include "relay/updates/detail/encoding.hpp"
+#include "relay/updates/detail/key_owners.hpp"
 #include "relay/updates/detail/lookahead.hpp"
 #include "relay/updates/detail/table_changes.hpp"
 #include "relay/updates/detail/table_packer.hpp"
