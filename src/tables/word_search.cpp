@@ -47,13 +47,14 @@ std::uint64_t number_of(const void* address) {
 }
 
 // The vectors below repeat what this does, for records of one or two words.
-void find_homes_from(std::size_t index, const WordBatch batch, const WordSegment segment) {
+void find_homes_from(std::size_t index, const WordBatch batch, const WordLane lane) {
   for (; index < batch.count; ++index) {
     const std::uint64_t key = word_at(batch.records + index * batch.record_bytes);
-    const auto hash = static_cast<std::uint32_t>(hash_key_secretly(key, segment.multiplier));
-    const std::uint64_t bucket = std::uint64_t{hash} * segment.home_buckets >> 32;
-    void* const home = segment.slots + bucket * segment.bucket_bytes;
-    batch.places[index] = key == 0 ? segment.nowhere : home;
+    const std::uint64_t hash = hash_key_secretly(key, lane.multiplier);
+    const std::uint64_t bucket = (hash & 0xffffffff) * lane.home_buckets >> 32;
+    void* const slots = lane.segments[hash >> WordLane::first_bit & (lane.segments.size() - 1)];
+    void* const home = static_cast<std::byte*>(slots) + bucket * lane.bucket_bytes;
+    batch.places[index] = key == 0 ? lane.nowhere : home;
   }
 }
 
@@ -69,9 +70,9 @@ std::size_t count_in_vectors(const WordBatch& batch, std::size_t width) {
   return _mm256_add_epi64(_mm256_mul_epu32(words, four_of(factor)), _mm256_slli_epi64(middle, 32));
 }
 
-[[RELAY_AVX2]] void find_homes_with_avx2(const WordBatch& given, const WordSegment& where) {
+[[RELAY_AVX2]] void find_homes_with_avx2(const WordBatch& given, const WordLane& where) {
   const WordBatch batch = given;
-  const WordSegment segment = where;
+  const WordLane lane = where;
   const std::size_t count = count_in_vectors(batch, 4);
   for (std::size_t index = 0; index < count; index += 4) {
     const std::byte* const first = batch.records + index * batch.record_bytes;
@@ -79,21 +80,27 @@ std::size_t count_in_vectors(const WordBatch& batch, std::size_t width) {
     if (batch.record_bytes > word_bytes) {
       keys = _mm256_permute4x64_epi64(_mm256_unpacklo_epi64(keys, load(first + sizeof keys)), 0xd8);
     }
-    __m256i words = multiply(keys, segment.multiplier);
+    __m256i words = multiply(keys, lane.multiplier);
     words = multiply(words ^ _mm256_srli_epi64(words, 32), second_multiplier);
-    words = _mm256_mul_epu32(words ^ _mm256_srli_epi64(words, 32), four_of(segment.home_buckets));
-    words = _mm256_mul_epu32(_mm256_srli_epi64(words, 32), four_of(segment.bucket_bytes));
-    words = _mm256_add_epi64(words, four_of(number_of(segment.slots)));
-    words = _mm256_blendv_epi8(words, four_of(number_of(segment.nowhere)),
+    __m256i slots = four_of(number_of(lane.segments[0]));
+    if (lane.segments.size() > 1) {
+      const __m256i which = _mm256_srli_epi64(words, WordLane::first_bit);
+      slots = _mm256_i64gather_epi64(reinterpret_cast<const long long*>(lane.segments.data()),
+                                     which & four_of(lane.segments.size() - 1), sizeof(void*));
+    }
+    words = _mm256_mul_epu32(words ^ _mm256_srli_epi64(words, 32), four_of(lane.home_buckets));
+    words = _mm256_mul_epu32(_mm256_srli_epi64(words, 32), four_of(lane.bucket_bytes));
+    words = _mm256_add_epi64(words, slots);
+    words = _mm256_blendv_epi8(words, four_of(number_of(lane.nowhere)),
                                _mm256_cmpeq_epi64(keys, _mm256_setzero_si256()));
     std::memcpy(batch.places + index, &words, sizeof words);
   }
-  find_homes_from(count, batch, segment);
+  find_homes_from(count, batch, lane);
 }
 
-[[RELAY_AVX512]] void find_homes_with_avx512(const WordBatch& given, const WordSegment& where) {
+[[RELAY_AVX512]] void find_homes_with_avx512(const WordBatch& given, const WordLane& where) {
   const WordBatch batch = given;
-  const WordSegment segment = where;
+  const WordLane lane = where;
   const std::size_t count = count_in_vectors(batch, 8);
   for (std::size_t index = 0; index < count; index += 8) {
     const std::byte* const first = batch.records + index * batch.record_bytes;
@@ -104,18 +111,24 @@ std::size_t count_in_vectors(const WordBatch& batch, std::size_t width) {
     }
     // Without a mask, some processors make a product wait for its register's last value.
     const __mmask8 used = _mm512_test_epi64_mask(keys, keys);
-    __m512i words = _mm512_maskz_mullo_epi64(used, keys, eight_of(segment.multiplier));
+    __m512i words = _mm512_maskz_mullo_epi64(used, keys, eight_of(lane.multiplier));
     words ^= _mm512_maskz_srli_epi64(used, words, 32);
     words = _mm512_maskz_mullo_epi64(used, words, eight_of(second_multiplier));
+    __m512i slots = eight_of(number_of(lane.segments[0]));
+    if (lane.segments.size() > 1) {
+      const __m512i which = _mm512_maskz_srli_epi64(used, words, WordLane::first_bit);
+      slots = _mm512_mask_i64gather_epi64(slots, used, which & eight_of(lane.segments.size() - 1),
+                                          lane.segments.data(), sizeof(void*));
+    }
     words ^= _mm512_maskz_srli_epi64(used, words, 32);
-    words = _mm512_maskz_mul_epu32(used, words, eight_of(segment.home_buckets));
+    words = _mm512_maskz_mul_epu32(used, words, eight_of(lane.home_buckets));
     words = _mm512_maskz_srli_epi64(used, words, 32);
-    words = _mm512_maskz_mul_epu32(used, words, eight_of(segment.bucket_bytes));
-    _mm512_storeu_si512(batch.places + index,
-                        _mm512_mask_add_epi64(eight_of(number_of(segment.nowhere)), used, words,
-                                              eight_of(number_of(segment.slots))));
+    words = _mm512_maskz_mul_epu32(used, words, eight_of(lane.bucket_bytes));
+    _mm512_storeu_si512(
+        batch.places + index,
+        _mm512_mask_add_epi64(eight_of(number_of(lane.nowhere)), used, words, slots));
   }
-  find_homes_from(count, batch, segment);
+  find_homes_from(count, batch, lane);
 }
 
 /// Calls probe(index, record) for each record, with the prefetches in between.

@@ -76,21 +76,6 @@ TEST(CountingTable, GrowsWhileItAppliesKeysThatAreAllNew) {
   expect_exact_growth<std::array<std::uint32_t, 3>>();
 }
 
-TEST(CountingTable, ALaneMayHaveKeysOfSeveralSegmentsThatSplit) {
-  // Only the keys of one lane come, so that its segment splits further than there are lanes.
-  Table table;
-  const auto prefix_of = table.unsettled().prefixes();
-  std::vector<Word> lane;
-  for (Word key = 0; lane.size() < 40'000; ++key) {
-    if (prefix_of(key) % KeyLog::lanes == prefix_of(0) % KeyLog::lanes) lane.push_back(key);
-  }
-  for (Word round = 1; round <= 2; ++round) {
-    defer_ones(table, 2 * lane.size(), [&](Word index) { return lane[index % lane.size()]; });
-    EXPECT_EQ(table.settled().size(), lane.size());
-    for (const Word key : lane) ASSERT_EQ(*table.settled().find(key), 2 * round) << key;
-  }
-}
-
 TEST(CountingTable, OneKeyMayFillTheWholeLog) {
   for (const Word key : {0, 7}) {
     Table table;

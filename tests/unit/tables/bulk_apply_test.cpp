@@ -27,6 +27,14 @@ struct Digest {
   }
 };
 
+/// Its first word is one of three, of which one is that of a free slot.
+struct LongKey {
+  LongKey() = default;
+  explicit LongKey(std::uint32_t number) : parts{number % 3, 0, number} {}
+
+  std::array<std::uint32_t, 3> parts{};
+};
+
 struct AddOrDrop {
   Fate operator()(const Word& key, Word& sum, const Word& amount) const {
     sum = sum * 3 + amount + key;
@@ -87,8 +95,39 @@ TEST(BulkApply, EachKeysUpdatesKeepTheirOrderInSlotsOfAnySize) {
     expect_serial_result<Word, std::array<Word, 2>, Digest<2>, std::uint32_t>(widest);
     expect_serial_result<Word, std::array<Word, 6>, Digest<6>, std::uint32_t>(widest);
   }
-  expect_serial_result<std::array<std::uint32_t, 3>, std::array<Word, 1>, Digest<1>, std::uint32_t>(
+  expect_serial_result<std::uint32_t, std::array<Word, 1>, Digest<1>, std::uint32_t>(
       Vectors::avx512);
+}
+
+TEST(BulkApply, LongKeysMayStartAlike) {
+  expect_serial_result<LongKey, std::array<Word, 1>, Digest<1>, std::uint32_t>(Vectors::avx512);
+  expect_serial_result<LongKey, std::uint32_t, Add, std::uint32_t, /*AddsOne=*/true>(
+      Vectors::avx512);
+}
+
+TEST(BulkApply, ALaneMayHaveSeveralSegmentsThatSplit) {
+  // Only the keys of one lane come, so that its segment splits further than there are lanes.
+  Add add;
+  const InitialValue<Word> zero;
+  BufferedTable<HashTable<Word, Word>> table;
+  table.allow_log(std::numeric_limits<std::size_t>::max(), WorkFlag{nullptr});
+  table.unsettled().reserve(300'000);
+  const auto prefix_of = table.unsettled().prefixes();
+  std::vector<Batch<Word, Word>::Update> updates;
+  for (Word key = 0; updates.size() < 40'000; ++key) {
+    if (prefix_of(key) % KeyLog::lanes == prefix_of(0) % KeyLog::lanes) updates.push_back({key, 1});
+  }
+  Word rounds = 0;
+  const auto expect_one_more = [&](const auto& bulk) {
+    ASSERT_EQ(table.defer(Batch<Word, Word>{updates}, bulk), updates.size());
+    ASSERT_EQ(table.settled().size(), updates.size());
+    ++rounds;
+    for (const auto& [key, one] : updates) ASSERT_EQ(*table.settled().find(key), rounds) << key;
+  };
+  for (const Vectors widest : {Vectors::avx2, Vectors::avx512}) {
+    expect_one_more(Eager<BulkApply<Word, Word, Add, Word>>{add, zero, widest});
+    expect_one_more(Eager<BulkApply<Word, Word, Add, Word, /*AddsOne=*/true>>{add, zero, widest});
+  }
 }
 
 TEST(BulkApply, AnOperationMayDropItsEntry) {

@@ -11,6 +11,7 @@
 #include <cstring>
 #include <span>
 #include <type_traits>
+#include <vector>
 
 #include "relay/updates/detail/hash_table.hpp"
 #include "relay/updates/detail/key_log.hpp"
@@ -64,23 +65,18 @@ class BulkApply {
 
   /// If the table gets no memory, the log keeps just the updates that were not applied.
   void apply_lane(Table& table, KeyLog& log, std::size_t lane, WorkFlag flag) {
+    list_segments(table, lane);
     look_past(table, lane);
     while (log.has_keys_in(lane)) {
-      Segment& segment = table.segments_[table.directory_[lane & table.directory_mask_]];
+      split_full_segments(table, lane);
       const std::span<const std::byte> records = log.front(lane);
       const std::byte* const upcoming = log.second_block(lane);
       Batch batch{records, upcoming != nullptr ? upcoming : records.data(), flag};
-      batch.upcoming_slots = take_upcoming_slots(records);
-      const bool is_one_segment = std::size_t{1} << segment.depth <= KeyLog::lanes;
-      is_one_segment ? find_homes(table, segment, batch) : find_homes(table, batch);
-      if (batch.count == 0) continue;
+      batch.upcoming_slots = take_upcoming_slots(table, records);
       // First, so that none is applied twice if the operation throws. They stay where they are.
       log.pop(lane, batch.count * record_bytes);
-      if (is_one_segment) {
-        apply(table, batch, [&](std::size_t /*index*/) -> Segment& { return segment; });
-      } else {
-        apply(table, batch, [&](std::size_t index) -> Segment& { return *batch.segments[index]; });
-      }
+      find_homes(table, batch);
+      apply(table, batch);
       flag.raise();
     }
   }
@@ -94,7 +90,11 @@ class BulkApply {
   static constexpr std::size_t lead = WordBatch::lead;
   static constexpr bool may_drop = OperationReturns<Operation, Fate, Key, Value, Argument>;
   /// An erasure would move the entries that a search has found.
-  static constexpr bool can_search = sizeof(Key) == sizeof(std::uint64_t) && !may_drop;
+  static constexpr bool can_search = sizeof(Key) >= sizeof(std::uint64_t) && !may_drop;
+  static constexpr bool has_word_keys = sizeof(Key) == sizeof(std::uint64_t);
+  /// More than that many segments, and as many after them, don't fit a core's cache.
+  static constexpr std::size_t most_segments_ahead = 4;
+  static_assert(std::size_t{1} << (WordLane::first_bit - 32) == KeyLog::lanes);
 
   /// Its arrays are left unset. NOLINTNEXTLINE(*-member-init)
   struct Batch : WordBatch {
@@ -116,76 +116,85 @@ class BulkApply {
 
     WorkFlag flag;
     std::array<void*, most_records + lead> room;
-    /// Only if they differ.
-    std::array<Segment*, most_records> segments;
     /// Slots that are not free.
     std::array<std::uint64_t, 4 * sizeof(Slot) / sizeof(std::uint64_t) + 1> nowhere;
   };
 
-  /// While one segment is worked on, that of the lanes which follow it is fetched in order.
-  void look_past(const Table& table, std::size_t lane) {
-    const std::size_t current = table.directory_[lane & table.directory_mask_];
-    if (std::exchange(current_segment_, current) == current) return;
-    const std::size_t prefixes = std::size_t{1} << table.segments_[current].depth;
-    upcoming_slots_ = {};
-    if (prefixes > KeyLog::lanes) return;
-    const std::size_t next = KeyLog::lane_after(lane % prefixes, prefixes) & table.directory_mask_;
-    upcoming_slots_ = std::as_bytes(table.slots_of(table.segments_[table.directory_[next]]));
+  void list_segments(Table& table, std::size_t lane) {
+    segments_.clear();
+    first_slots_.clear();
+    for (std::size_t entry = lane & table.directory_mask_; entry < table.directory_.size();
+         entry += KeyLog::lanes) {
+      segments_.push_back(&table.segments_[table.directory_[entry]]);
+      first_slots_.push_back(segments_.back()->slots);
+    }
   }
 
-  const std::byte* take_upcoming_slots(std::span<const std::byte> records) {
-    if (upcoming_slots_.size() < records.size()) return records.data();
+  [[gnu::always_inline]] std::size_t index_of(std::uint64_t hash) const {
+    return hash >> WordLane::first_bit & (segments_.size() - 1);
+  }
+
+  void split_full_segments(Table& table, std::size_t lane) {
+    const auto is_full = [](const Segment* segment) { return segment->used > segment->limit; };
+    for (auto full = std::ranges::find_if(segments_, is_full); full != segments_.end();
+         full = std::ranges::find_if(segments_, is_full)) {
+      table.split(*full - table.segments_.data());
+      list_segments(table, lane);
+    }
+  }
+
+  /// While one lane's segments are worked on, the next ones are fetched in order.
+  void look_past(const Table& table, std::size_t lane) {
+    const std::size_t current = segments_.front() - table.segments_.data();
+    if (std::exchange(current_segment_, current) == current) return;
+    const std::size_t lanes = std::min(std::size_t{1} << segments_.front()->depth, KeyLog::lanes);
+    upcoming_slots_ = {};
+    upcoming_entry_ = segments_.size() > most_segments_ahead
+                          ? SIZE_MAX
+                          : KeyLog::lane_after(lane % lanes, lanes) & table.directory_mask_;
+  }
+
+  /// As many bytes as the records have.
+  const std::byte* take_upcoming_slots(const Table& table, std::span<const std::byte> records) {
+    for (; upcoming_slots_.size() < records.size(); upcoming_entry_ += KeyLog::lanes) {
+      if (upcoming_entry_ >= table.directory_.size()) return records.data();
+      const Segment& segment = table.segments_[table.directory_[upcoming_entry_]];
+      const bool is_repeated =
+          upcoming_entry_ >= KeyLog::lanes && segment.prefix != upcoming_entry_;
+      if (!is_repeated) upcoming_slots_ = std::as_bytes(table.slots_of(segment));
+    }
     return std::exchange(upcoming_slots_, upcoming_slots_.subspan(records.size())).data();
   }
 
-  /// For keys of one segment. If that is full, it is split instead, and the batch is empty.
-  void find_homes(Table& table, Segment& segment, Batch& batch) const {
-    if (segment.used > segment.limit) {
-      batch.count = 0;
-      return table.split(&segment - table.segments_.data());
-    }
-    if (const WordSearch* const search = can_search ? word_search(widest_) : nullptr) {
+  [[gnu::always_inline]] void* home_of(const Table& table, const Key& key) const {
+    const std::uint64_t hash = table.hash_of(key);
+    return static_cast<Slot*>(first_slots_[index_of(hash)]) +
+           Table::first_slot_among(Table::most_slots, hash);
+  }
+
+  void find_homes(const Table& table, Batch& batch) const {
+    if (const WordSearch* const search = has_word_keys ? word_search(widest_) : nullptr) {
       return search->find_homes(
-          batch, {table.multiplier_, reinterpret_cast<std::byte*>(segment.slots),
-                  Table::most_slots / Table::bucket_slots - 1, Table::bucket_slots * sizeof(Slot),
-                  batch.nowhere.data()});
+          batch, {table.multiplier_, first_slots_, Table::most_slots / Table::bucket_slots - 1,
+                  Table::bucket_slots * sizeof(Slot), batch.nowhere.data()});
     }
-    Slot* const slots = segment.slots;
     for (std::size_t index = 0, count = batch.count; index < count; ++index) {
-      const auto hash = table.hash_of(read_unaligned<Key>(batch.record(index)));
-      batch.room[index] = slots + Table::first_slot_among(Table::most_slots, hash);
-    }
-  }
-
-  /// The batch ends before the first key whose segment is full. If it is then empty, that is split.
-  static void find_homes(Table& table, Batch& batch) {
-    for (std::size_t index = 0; index < batch.count; ++index) {
       const auto key = read_unaligned<Key>(batch.record(index));
-      const auto hash = table.hash_of(key);
-      Segment& segment = table.segments_[table.segment_of(hash)];
-      if (segment.used > segment.limit) [[unlikely]] {
-        batch.count = index;
-        if (index == 0) table.split(table.segment_of(hash));
-        return;
-      }
-      batch.segments[index] = &segment;
-      void* const home = segment.slots + Table::first_slot_among(Table::most_slots, hash);
-      batch.room[index] = Table::is_free(key) ? batch.nowhere.data() : home;
+      batch.room[index] = Table::is_free(key) ? batch.nowhere.data() : home_of(table, key);
     }
   }
 
-  [[gnu::noinline]] void apply(Table& table, Batch& batch, auto segment_of) {
+  [[gnu::noinline]] void apply(Table& table, Batch& batch) {
     std::fill_n(&batch.room[batch.count], lead, batch.room.front());
     for (std::size_t index = 0; index < lead; ++index) Table::prefetch(batch.room[index]);
     const WordSearch* const search = can_search && !is_mostly_new_ ? word_search(widest_) : nullptr;
-    const std::size_t inserted = search != nullptr
-                                     ? apply_in_passes(*search, table, batch, segment_of)
-                                     : apply_one_by_one(table, batch, segment_of);
+    const std::size_t inserted =
+        search != nullptr ? apply_in_passes(*search, table, batch) : apply_one_by_one(table, batch);
     is_mostly_new_ = 3 * inserted > batch.count;
   }
 
   /// A key takes the same path whether it is new or not. Returns how many were.
-  std::size_t apply_one_by_one(Table& table, const Batch& batch, auto segment_of) {
+  std::size_t apply_one_by_one(Table& table, const Batch& batch) {
     const WordBatch words = batch;
     std::size_t inserted = 0;
     for (std::size_t index = 0; index < words.count; ++index) {
@@ -194,7 +203,7 @@ class BulkApply {
       __builtin_prefetch(words.upcoming_slots + index * record_bytes, /*for writing*/ 0, 2);
       const std::byte* const record = words.records + index * record_bytes;
       const auto key = read_unaligned<Key>(record);
-      Value& value = claim(table, segment_of(index), words.places[index], key, inserted);
+      Value& value = claim(table, words.places[index], key, inserted);
       if constexpr (may_drop) {
         if (operate_on(value, record, batch.flag) == Fate::drop) table.erase(key);
       } else {
@@ -205,9 +214,9 @@ class BulkApply {
   }
 
   /// The search leaves over only the keys that are new, or far from home.
-  std::size_t apply_in_passes(const WordSearch& search, Table& table, Batch& batch,
-                              auto segment_of) {
-    constexpr bool search_adds = AddsOne && sizeof(Slot) == 2 * sizeof(std::uint64_t);
+  std::size_t apply_in_passes(const WordSearch& search, Table& table, Batch& batch) {
+    constexpr bool search_adds =
+        AddsOne && has_word_keys && sizeof(Slot) == 2 * sizeof(std::uint64_t);
     // A home is never in a segment's last bucket.
     constexpr std::size_t slots_in_reach = std::min<std::size_t>(2 * Table::bucket_slots, 4);
     std::array<std::uint32_t, most_records + lead> misses;
@@ -217,29 +226,42 @@ class BulkApply {
     std::size_t inserted = 0;
     for (const std::uint32_t index : std::span{misses}.first(missed)) {
       const auto key = read_unaligned<Key>(batch.record(index));
-      Value& value = claim(table, segment_of(index), batch.room[index], key, inserted);
+      Value& value = claim(table, batch.room[index], key, inserted);
       if constexpr (search_adds) operate_on(value, batch.record(index), batch.flag);
     }
-    if constexpr (!search_adds) {
-      const WordBatch words = batch;
-      const WorkFlag flag = batch.flag;
-      for (std::size_t index = 0; index < words.count; ++index) {
-        const bool is_aside = words.places[index] == batch.nowhere.data();
-        operate_on(
-            is_aside ? *table.value_of_free_key_ : static_cast<Slot*>(words.places[index])->value,
-            words.records + index * record_bytes, flag);
-      }
-    }
+    if constexpr (!search_adds) operate_on_all(table, batch, inserted);
     return inserted;
   }
 
+  void operate_on_all(Table& table, const Batch& batch, std::size_t& inserted) {
+    const WordBatch words = batch;
+    const WorkFlag flag = batch.flag;
+    for (std::size_t index = 0; index < words.count; ++index) {
+      const std::byte* const record = words.records + index * record_bytes;
+      const auto key = read_unaligned<Key>(record);
+      // The search compares only one word, and the free key has no slot.
+      const auto* const place = static_cast<const std::byte*>(words.places[index]);
+      const bool is_found = is_same_key(read_unaligned<Key>(place), key);
+      operate_on(is_found ? static_cast<Slot*>(words.places[index])->value
+                          : claim_afresh(table, key, inserted),
+                 record, flag);
+    }
+  }
+
+  [[gnu::noinline, gnu::cold]] Value& claim_afresh(Table& table, const Key key,
+                                                   std::size_t& inserted) const {
+    void* place = home_of(table, key);
+    return claim(table, place, key, inserted);
+  }
+
   /// Finds or inserts the key, and moves its place on from its home to its slot.
-  [[gnu::always_inline]] Value& claim(Table& table, Segment& segment, void*& place, const Key& key,
+  [[gnu::always_inline]] Value& claim(Table& table, void*& place, const Key& key,
                                       std::size_t& inserted) const {
     if (Table::is_free(key)) [[unlikely]] {
       if (!table.value_of_free_key_) initial_.start(table.value_of_free_key_.emplace());
       return *table.value_of_free_key_;
     }
+    Segment& segment = *segments_[segments_.size() == 1 ? 0 : index_of(table.hash_of(key))];
     auto* bucket = static_cast<Slot*>(place);
     unsigned places = Table::places_for(key, bucket);
     while (places == 0) [[unlikely]] {
@@ -272,8 +294,12 @@ class BulkApply {
   Vectors widest_;
   /// Then a search would find too few to pay.
   bool is_mostly_new_ = false;
+  /// The directory's entries for the lane, and the same as a WordLane has them.
+  std::vector<Segment*> segments_;
+  std::vector<void*> first_slots_;
   std::size_t current_segment_ = SIZE_MAX;
-  /// What is left to fetch.
+  /// What is left to fetch: the rest of one segment, and those from an entry of the directory on.
+  std::size_t upcoming_entry_ = SIZE_MAX;
   std::span<const std::byte> upcoming_slots_;
 };
 

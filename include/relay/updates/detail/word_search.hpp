@@ -1,9 +1,11 @@
-// Finds many keys of eight bytes in a hash table with vector instructions, and without a branch on
-// what it finds. The instructions are chosen at run time. See journal/1851-one-path-for-updates.md.
+// Finds many keys of eight bytes or more in a hash table with vector instructions, and without a
+// branch on what it finds. The instructions are chosen at run time. See
+// journal/1851-one-path-for-updates.md.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 namespace relay::detail {
 
@@ -23,10 +25,14 @@ struct WordBatch {
   const std::byte* upcoming_slots;
 };
 
-/// A segment, as far as it decides the homes of keys.
-struct WordSegment {
+/// A lane's segments, as far as they decide the homes of keys.
+struct WordLane {
+  /// A key's segment goes by the bits of its hash from this one on.
+  static constexpr int first_bit = 42;
+
   std::uint64_t multiplier;
-  std::byte* slots;
+  /// The first slot of each. Their number is a power of two, and one may come several times.
+  std::span<void* const> segments;
   std::uint32_t home_buckets;
   std::uint32_t bucket_bytes;
   /// The home of the key 0, which must not be found in a free slot.
@@ -36,9 +42,10 @@ struct WordSegment {
 /// `misses` gets the indices of the keys that were not found, in order, and they return how many.
 /// It needs room for `lead` more.
 struct WordSearch {
-  /// Sets `places` for keys that all belong to one segment.
-  void (*find_homes)(const WordBatch& batch, const WordSegment& segment);
-  /// Moves each place on to its key's slot, if that is among the first `slots`, which is 2 or 4.
+  /// Sets `places` for keys of one word.
+  void (*find_homes)(const WordBatch& batch, const WordLane& lane);
+  /// Moves each place on to the first slot that starts with the same word as its record, if that is
+  /// among the first `slots`, which is 2 or 4.
   std::size_t (*find_slots)(const WordBatch& batch, std::size_t slot_bytes, std::size_t slots,
                             std::uint32_t* misses);
   /// For bare keys and slots of two words: adds 1 to the second word of those in their home bucket.
