@@ -30,6 +30,10 @@ constexpr std::size_t group = line_bytes / word_bytes;
   return word;
 }
 
+[[gnu::always_inline]] inline void put_word(std::byte* bytes, std::uint64_t word) {
+  std::memcpy(bytes, &word, sizeof word);
+}
+
 std::uint64_t number_of(const void* address) {
   return reinterpret_cast<std::uintptr_t>(address);
 }
@@ -134,7 +138,7 @@ std::size_t count_in_vectors(const WordBatch& batch, std::size_t width) {
 /// Calls probe(index, record) for each record, with the prefetches in between.
 template <typename Probe>
 [[gnu::always_inline]] inline void for_each_record(const WordBatch batch, std::size_t record_bytes,
-                                                   Probe& probe) {
+                                                   const Probe probe) {
   std::size_t first = 0;
   for (std::size_t fetched = 0; first + group <= batch.count; first += group) {
     for (; fetched < (first + group) * record_bytes; fetched += line_bytes) {
@@ -154,108 +158,115 @@ template <typename Probe>
   return four_of(word_at(record));
 }
 
-/// Among that many slots from the home on.
-template <std::size_t Slots>
-struct FindSlot {
-  [[RELAY_AVX2]] void operator()(std::size_t index, const std::byte* record) {
-    auto* const home = static_cast<std::byte*>(places[index]);
-    __m256i keys = _mm256_blend_epi32(broadcast(home), broadcast(home + slot_bytes), 0xfc);
-    if constexpr (Slots == 4) {
-      keys = _mm256_blend_epi32(keys, broadcast(home + 2 * slot_bytes), 0x30);
-      keys = _mm256_blend_epi32(keys, broadcast(home + 3 * slot_bytes), 0xc0);
+/// For each record, as bits: the slots that had its key, and those that had it or were free.
+struct Findings {
+  static constexpr std::size_t width = sizeof(__m256i);
+
+  [[RELAY_AVX2]] Claims claims(std::size_t count) {
+    std::fill_n(&same[count], width, 1);
+    std::fill_n(&usable[count], width, 1);
+    Claims claims;
+    for (std::size_t first = 0; first < count; first += width) {
+      const std::uint64_t missed = zeros_in(&usable[first]);
+      claims.missed.words[first / 64] |= missed << first % 64;
+      claims.inserted.words[first / 64] |= (zeros_in(&same[first]) & ~missed) << first % 64;
     }
-    const __m256i same = _mm256_cmpeq_epi64(keys, broadcast(record));
-    const auto found = static_cast<unsigned>(_mm256_movemask_pd(_mm256_castsi256_pd(same)));
-    // No bit counts as 32, so a miss stays at home.
-    places[index] = home + _tzcnt_u32(found) % 4 * slot_bytes;
-    *next_miss = static_cast<std::uint32_t>(index);
-    next_miss += found == 0 ? 1 : 0;
+    return claims;
+  }
+
+  [[RELAY_AVX2]] static std::uint64_t zeros_in(const std::uint8_t* bytes) {
+    const __m256i zeros = _mm256_cmpeq_epi8(load(bytes), _mm256_setzero_si256());
+    return static_cast<std::uint32_t>(_mm256_movemask_epi8(zeros));
+  }
+
+  std::array<std::uint8_t, WordBatch::most_records + width> same;
+  std::array<std::uint8_t, WordBatch::most_records + width> usable;
+};
+
+/// Among that many slots from the home on.
+template <std::size_t Slots, bool AddsOne>
+struct ClaimWithAvx2 {
+  [[RELAY_AVX2]] void operator()(std::size_t index, const std::byte* record) const {
+    const std::size_t step = AddsOne ? 2 * word_bytes : slot_bytes;
+    auto* const home = static_cast<std::byte*>(places[index]);
+    __m256i keys = _mm256_blend_epi32(broadcast(home), broadcast(home + step), 0xfc);
+    if constexpr (Slots == 4) {
+      keys = _mm256_blend_epi32(keys, broadcast(home + 2 * step), 0x30);
+      keys = _mm256_blend_epi32(keys, broadcast(home + 3 * step), 0xc0);
+    }
+    const unsigned same = equal_words(keys, broadcast(record));
+    const unsigned usable = same | equal_words(keys, _mm256_setzero_si256());
+    findings->same[index] = static_cast<std::uint8_t>(same);
+    findings->usable[index] = static_cast<std::uint8_t>(usable);
+
+    // No bit counts as 32, so a miss stays at home. It writes back what is there.
+    std::byte* const slot = home + _tzcnt_u32(usable) % 4 * step;
+    const std::uint64_t is_claimed = usable != 0 ? 1 : 0;
+    put_word(slot, word_at(slot) | (word_at(record) & -is_claimed));
+    if constexpr (AddsOne) {
+      put_word(slot + word_bytes, word_at(slot + word_bytes) + is_claimed);
+    } else {
+      places[index] = slot;
+    }
+  }
+
+  [[RELAY_AVX2]] static unsigned equal_words(__m256i one, __m256i other) {
+    return _mm256_movemask_pd(_mm256_castsi256_pd(_mm256_cmpeq_epi64(one, other)));
   }
 
   void** places;
-  std::uint32_t* next_miss;
+  Findings* findings;
   std::size_t slot_bytes;
 };
-
-[[RELAY_AVX2, gnu::flatten]] std::size_t find_slots_with_avx2(const WordBatch& batch,
-                                                              std::size_t slot_bytes,
-                                                              std::size_t slots,
-                                                              std::uint32_t* misses) {
-  if (slots == 2) {
-    FindSlot<2> probe{batch.places, misses, slot_bytes};
-    for_each_record(batch, batch.record_bytes, probe);
-    return probe.next_miss - misses;
-  }
-  FindSlot<4> probe{batch.places, misses, slot_bytes};
-  for_each_record(batch, batch.record_bytes, probe);
-  return probe.next_miss - misses;
-}
-
-// Both store the whole bucket, so that no store's address has to wait for the comparison.
-
-struct AddOneWithAvx2 {
-  [[RELAY_AVX2]] void operator()(std::size_t index, const std::byte* record) {
-    auto* const halves = static_cast<__m256i*>(places[index]);
-    const __m256i front = load(halves);
-    const __m256i back = load(halves + 1);
-    // The count behind an equal key gets -1 subtracted.
-    const __m256i in_front = _mm256_slli_si256(_mm256_cmpeq_epi64(front, broadcast(record)), 8);
-    const __m256i in_back = _mm256_slli_si256(_mm256_cmpeq_epi64(back, broadcast(record)), 8);
-    _mm256_storeu_si256(halves, _mm256_sub_epi64(front, in_front));
-    _mm256_storeu_si256(halves + 1, _mm256_sub_epi64(back, in_back));
-    *next_miss = static_cast<std::uint32_t>(index);
-    next_miss += _mm256_movemask_epi8(_mm256_or_si256(in_front, in_back)) == 0 ? 1 : 0;
-  }
-
-  void** places;
-  std::uint32_t* next_miss;
-};
-
-[[RELAY_AVX2, gnu::flatten]] std::size_t add_ones_with_avx2(const WordBatch& batch,
-                                                            std::uint32_t* misses) {
-  AddOneWithAvx2 probe{batch.places, misses};
-  for_each_record(batch, word_bytes, probe);
-  return probe.next_miss - misses;
-}
 
 struct AddOneWithAvx512 {
   [[RELAY_AVX512]] void operator()(std::size_t index, const std::byte* record) const {
     constexpr __mmask8 keys = 0x55;
     void* const bucket = places[index];
-    const __m512i words = _mm512_loadu_si512(bucket);
     const __m512i key = eight_of(word_at(record));
+    __m512i words = _mm512_loadu_si512(bucket);
     const __mmask8 same = _mm512_mask_cmpeq_epi64_mask(keys, words, key);
-    _mm512_storeu_si512(bucket, _mm512_mask_add_epi64(words, _kshiftli_mask8(same, 1), words,
-                                                      _mm512_set1_epi64(1)));
-    _store_mask8(found + index, same);
+    const __mmask8 free = _mm512_mask_testn_epi64_mask(keys, words, words);
+    const auto slot = static_cast<__mmask8>(_blsi_u32(_kor_mask8(same, free)));
+    words = _mm512_mask_mov_epi64(words, slot, key);
+    words = _mm512_mask_add_epi64(words, _kshiftli_mask8(slot, 1), words, eight_of(1));
+    _mm512_storeu_si512(bucket, words);
+    findings->same[index] = same;
+    findings->usable[index] = slot;
   }
 
   void** places;
-  __mmask8* found;
+  Findings* findings;
 };
 
-[[RELAY_AVX512, gnu::flatten]] std::size_t add_ones_with_avx512(const WordBatch& batch,
-                                                                std::uint32_t* misses) {
-  constexpr std::size_t width = 16;
-  std::array<__mmask8, WordBatch::most_records + width> found;
-  AddOneWithAvx512 probe{batch.places, found.data()};
-  for_each_record(batch, word_bytes, probe);
-  std::fill_n(&found[batch.count], width, 1);
-
-  std::size_t count = 0;
-  __m512i indices = _mm512_set_epi32(15, 14, 13, 12, 11, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1, 0);
-  for (std::size_t first = 0; first < batch.count; first += width) {
-    const __m128i masks = _mm_loadu_si128(reinterpret_cast<const __m128i*>(&found[first]));
-    const __mmask16 missed = _mm_testn_epi8_mask(masks, masks);
-    _mm512_storeu_si512(misses + count, _mm512_maskz_compress_epi32(missed, indices));
-    count += _mm_popcnt_u32(missed);
-    indices = _mm512_add_epi32(indices, _mm512_set1_epi32(width));
+[[RELAY_AVX2, gnu::flatten]] Claims claim_slots_with_avx2(const WordBatch& batch,
+                                                          std::size_t slot_bytes,
+                                                          std::size_t slots) {
+  Findings findings;
+  if (slots == 2) {
+    for_each_record(batch, batch.record_bytes,
+                    ClaimWithAvx2<2, false>{batch.places, &findings, slot_bytes});
+  } else {
+    for_each_record(batch, batch.record_bytes,
+                    ClaimWithAvx2<4, false>{batch.places, &findings, slot_bytes});
   }
-  return count;
+  return findings.claims(batch.count);
 }
 
-constexpr WordSearch with_avx2{find_homes_with_avx2, find_slots_with_avx2, add_ones_with_avx2};
-constexpr WordSearch with_avx512{find_homes_with_avx512, find_slots_with_avx2,
+[[RELAY_AVX2, gnu::flatten]] Claims add_ones_with_avx2(const WordBatch& batch) {
+  Findings findings;
+  for_each_record(batch, word_bytes, ClaimWithAvx2<4, true>{batch.places, &findings, 0});
+  return findings.claims(batch.count);
+}
+
+[[RELAY_AVX512, gnu::flatten]] Claims add_ones_with_avx512(const WordBatch& batch) {
+  Findings findings;
+  for_each_record(batch, word_bytes, AddOneWithAvx512{batch.places, &findings});
+  return findings.claims(batch.count);
+}
+
+constexpr WordSearch with_avx2{find_homes_with_avx2, claim_slots_with_avx2, add_ones_with_avx2};
+constexpr WordSearch with_avx512{find_homes_with_avx512, claim_slots_with_avx2,
                                  add_ones_with_avx512};
 
 }  // namespace

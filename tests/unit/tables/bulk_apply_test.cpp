@@ -91,7 +91,7 @@ TEST(BulkApply, CountsWrapAndStartAsTheProgramSays) {
 
 TEST(BulkApply, EachKeysUpdatesKeepTheirOrderInSlotsOfAnySize) {
   for (const Vectors widest : {Vectors::avx2, Vectors::avx512}) {
-    expect_serial_result<Word, Word, Assign, Word>(widest);
+    expect_serial_result<Word, Word, Min, Word>(widest, InitialValue<Word>::default_for<Min>());
     expect_serial_result<Word, std::array<Word, 2>, Digest<2>, std::uint32_t>(widest);
     expect_serial_result<Word, std::array<Word, 6>, Digest<6>, std::uint32_t>(widest);
   }
@@ -99,7 +99,7 @@ TEST(BulkApply, EachKeysUpdatesKeepTheirOrderInSlotsOfAnySize) {
       Vectors::avx512);
 }
 
-TEST(BulkApply, LongKeysMayStartAlike) {
+TEST(BulkApply, KeysMayBeLongerThanAWord) {
   expect_serial_result<LongKey, std::array<Word, 1>, Digest<1>, std::uint32_t>(Vectors::avx512);
   expect_serial_result<LongKey, std::uint32_t, Add, std::uint32_t, /*AddsOne=*/true>(
       Vectors::avx512);

@@ -38,7 +38,9 @@ class BulkApply {
   /// The first two must outlive this.
   BulkApply(Operation& operation, const InitialValue<Value>& initial,
             Vectors widest = Vectors::avx512)
-      : operation_(operation), initial_(initial), widest_(widest) {}
+      : operation_(operation),
+        initial_(initial),
+        search_(has_word_keys ? word_search(widest) : nullptr) {}
 
   // What a BufferedTable asks for.
   static constexpr std::size_t record_bytes = sizeof(Key) + (logs_argument ? sizeof(Argument) : 0);
@@ -89,8 +91,6 @@ class BulkApply {
   static constexpr std::size_t most_records = WordBatch::most_records;
   static constexpr std::size_t lead = WordBatch::lead;
   static constexpr bool may_drop = OperationReturns<Operation, Fate, Key, Value, Argument>;
-  /// An erasure would move the entries that a search has found.
-  static constexpr bool can_search = sizeof(Key) >= sizeof(std::uint64_t) && !may_drop;
   static constexpr bool has_word_keys = sizeof(Key) == sizeof(std::uint64_t);
   /// More than that many segments, and as many after them, don't fit a core's cache.
   static constexpr std::size_t most_segments_ahead = 4;
@@ -134,6 +134,10 @@ class BulkApply {
     return hash >> WordLane::first_bit & (segments_.size() - 1);
   }
 
+  [[gnu::always_inline]] Segment& segment_of(const Table& table, const Key& key) const {
+    return *segments_[index_of(table.hash_of(key))];
+  }
+
   void split_full_segments(Table& table, std::size_t lane) {
     const auto is_full = [](const Segment* segment) { return segment->used > segment->limit; };
     for (auto full = std::ranges::find_if(segments_, is_full); full != segments_.end();
@@ -166,113 +170,106 @@ class BulkApply {
     return std::exchange(upcoming_slots_, upcoming_slots_.subspan(records.size())).data();
   }
 
-  [[gnu::always_inline]] void* home_of(const Table& table, const Key& key) const {
-    const std::uint64_t hash = table.hash_of(key);
-    return static_cast<Slot*>(first_slots_[index_of(hash)]) +
-           Table::first_slot_among(Table::most_slots, hash);
-  }
-
   void find_homes(const Table& table, Batch& batch) const {
-    if (const WordSearch* const search = has_word_keys ? word_search(widest_) : nullptr) {
-      return search->find_homes(
+    if (search_ != nullptr) {
+      return search_->find_homes(
           batch, {table.multiplier_, first_slots_, Table::most_slots / Table::bucket_slots - 1,
                   Table::bucket_slots * sizeof(Slot), batch.nowhere.data()});
     }
     for (std::size_t index = 0, count = batch.count; index < count; ++index) {
-      const auto key = read_unaligned<Key>(batch.record(index));
-      batch.room[index] = Table::is_free(key) ? batch.nowhere.data() : home_of(table, key);
+      const std::uint64_t hash = table.hash_of(read_unaligned<Key>(batch.record(index)));
+      batch.room[index] = static_cast<Slot*>(first_slots_[index_of(hash)]) +
+                          Table::first_slot_among(Table::most_slots, hash);
     }
   }
 
-  [[gnu::noinline]] void apply(Table& table, Batch& batch) {
+  [[gnu::noinline]] void apply(Table& table, Batch& batch) const {
     std::fill_n(&batch.room[batch.count], lead, batch.room.front());
     for (std::size_t index = 0; index < lead; ++index) Table::prefetch(batch.room[index]);
-    const WordSearch* const search = can_search && !is_mostly_new_ ? word_search(widest_) : nullptr;
-    const std::size_t inserted =
-        search != nullptr ? apply_in_passes(*search, table, batch) : apply_one_by_one(table, batch);
-    is_mostly_new_ = 3 * inserted > batch.count;
+    // An erasure would move the entries that a search has found.
+    if constexpr (has_word_keys && !may_drop) {
+      if (search_ != nullptr) return apply_in_passes(table, batch);
+    }
+    apply_one_by_one(table, batch);
   }
 
-  /// A key takes the same path whether it is new or not. Returns how many were.
-  std::size_t apply_one_by_one(Table& table, const Batch& batch) {
+  void apply_one_by_one(Table& table, const Batch& batch) const {
     const WordBatch words = batch;
-    std::size_t inserted = 0;
     for (std::size_t index = 0; index < words.count; ++index) {
       Table::prefetch(words.places[index + lead]);
       __builtin_prefetch(words.upcoming_records + index * record_bytes, /*for writing*/ 0, 2);
       __builtin_prefetch(words.upcoming_slots + index * record_bytes, /*for writing*/ 0, 2);
       const std::byte* const record = words.records + index * record_bytes;
       const auto key = read_unaligned<Key>(record);
-      Value& value = claim(table, words.places[index], key, inserted);
+      Value& value = claim(table, words.places[index], key);
       if constexpr (may_drop) {
         if (operate_on(value, record, batch.flag) == Fate::drop) table.erase(key);
       } else {
         operate_on(value, record, batch.flag);
       }
     }
-    return inserted;
   }
 
-  /// The search leaves over only the keys that are new, or far from home.
-  std::size_t apply_in_passes(const WordSearch& search, Table& table, Batch& batch) {
-    constexpr bool search_adds =
-        AddsOne && has_word_keys && sizeof(Slot) == 2 * sizeof(std::uint64_t);
+  /// The search leaves over only the keys that lie far from home.
+  void apply_in_passes(Table& table, Batch& batch) const {
+    constexpr bool search_adds = AddsOne && sizeof(Slot) == 2 * sizeof(std::uint64_t);
     // A home is never in a segment's last bucket.
     constexpr std::size_t slots_in_reach = std::min<std::size_t>(2 * Table::bucket_slots, 4);
-    std::array<std::uint32_t, most_records + lead> misses;
-    const std::size_t missed =
-        search_adds ? search.add_ones(batch, misses.data())
-                    : search.find_slots(batch, sizeof(Slot), slots_in_reach, misses.data());
-    std::size_t inserted = 0;
-    for (const std::uint32_t index : std::span{misses}.first(missed)) {
-      const auto key = read_unaligned<Key>(batch.record(index));
-      Value& value = claim(table, batch.room[index], key, inserted);
+    const Claims claims = search_adds ? search_->add_ones(batch)
+                                      : search_->claim_slots(batch, sizeof(Slot), slots_in_reach);
+    note_insertions<search_adds>(table, batch, claims.inserted);
+    claims.missed.for_each([&](std::size_t index) {
+      Value& value = claim(table, batch.room[index], read_unaligned<Key>(batch.record(index)));
       if constexpr (search_adds) operate_on(value, batch.record(index), batch.flag);
-    }
-    if constexpr (!search_adds) operate_on_all(table, batch, inserted);
-    return inserted;
-  }
-
-  void operate_on_all(Table& table, const Batch& batch, std::size_t& inserted) {
-    const WordBatch words = batch;
-    const WorkFlag flag = batch.flag;
-    for (std::size_t index = 0; index < words.count; ++index) {
-      const std::byte* const record = words.records + index * record_bytes;
-      const auto key = read_unaligned<Key>(record);
-      // The search compares only one word, and the free key has no slot.
-      const auto* const place = static_cast<const std::byte*>(words.places[index]);
-      const bool is_found = is_same_key(read_unaligned<Key>(place), key);
-      operate_on(is_found ? static_cast<Slot*>(words.places[index])->value
-                          : claim_afresh(table, key, inserted),
-                 record, flag);
+    });
+    if constexpr (!search_adds) {
+      const WordBatch words = batch;
+      const WorkFlag flag = batch.flag;
+      for (std::size_t index = 0; index < words.count; ++index) {
+        const bool is_aside = words.places[index] == batch.nowhere.data();
+        operate_on(
+            is_aside ? *table.value_of_free_key_ : static_cast<Slot*>(words.places[index])->value,
+            words.records + index * record_bytes, flag);
+      }
     }
   }
 
-  [[gnu::noinline, gnu::cold]] Value& claim_afresh(Table& table, const Key key,
-                                                   std::size_t& inserted) const {
-    void* place = home_of(table, key);
-    return claim(table, place, key, inserted);
+  template <bool HaveBeenAddedTo>
+  void note_insertions(Table& table, const Batch& batch, const RecordSet& inserted) const {
+    if (segments_.size() == 1) {
+      segments_.front()->used += inserted.size();
+    } else {
+      inserted.for_each([&](std::size_t index) {
+        ++segment_of(table, read_unaligned<Key>(batch.record(index))).used;
+      });
+    }
+    if (!initial_.is_given()) return;
+    inserted.for_each([&](std::size_t index) {
+      if constexpr (HaveBeenAddedTo) {
+        Add{}(table.find_or_insert(read_unaligned<Key>(batch.record(index))), initial_.given());
+      } else {
+        initial_.start(static_cast<Slot*>(batch.room[index])->value);
+      }
+    });
   }
 
-  /// Finds or inserts the key, and moves its place on from its home to its slot.
-  [[gnu::always_inline]] Value& claim(Table& table, void*& place, const Key& key,
-                                      std::size_t& inserted) const {
+  /// Finds or inserts the key, on the same path, and moves its place on from its home to its slot.
+  [[gnu::always_inline]] Value& claim(Table& table, void*& place, const Key& key) const {
     if (Table::is_free(key)) [[unlikely]] {
       if (!table.value_of_free_key_) initial_.start(table.value_of_free_key_.emplace());
       return *table.value_of_free_key_;
     }
-    Segment& segment = *segments_[segments_.size() == 1 ? 0 : index_of(table.hash_of(key))];
+    Segment& segment = segments_.size() == 1 ? *segments_.front() : segment_of(table, key);
     auto* bucket = static_cast<Slot*>(place);
     unsigned places = Table::places_for(key, bucket);
-    while (places == 0) [[unlikely]] {
-        bucket += Table::bucket_slots;
-        if (bucket == segment.slots + Table::most_slots) bucket = segment.slots;
-        places = Table::places_for(key, bucket);
-      }
+    while (places == 0) {
+      bucket += Table::bucket_slots;
+      if (bucket == segment.slots + Table::most_slots) bucket = segment.slots;
+      places = Table::places_for(key, bucket);
+    }
     Slot& slot = bucket[static_cast<unsigned>(std::countr_zero(places))];
     const bool is_new = Table::is_free(slot.key);
     segment.used += is_new ? 1 : 0;
-    inserted += is_new ? 1 : 0;
     slot.key = key;
     if (initial_.is_given() && is_new) initial_.start(slot.value);
     place = &slot;
@@ -291,9 +288,8 @@ class BulkApply {
 
   Operation& operation_;
   const InitialValue<Value>& initial_;
-  Vectors widest_;
-  /// Then a search would find too few to pay.
-  bool is_mostly_new_ = false;
+  /// Null unless the keys are words, and the processor has vectors.
+  const WordSearch* search_;
   /// The directory's entries for the lane, and the same as a WordLane has them.
   std::vector<Segment*> segments_;
   std::vector<void*> first_slots_;

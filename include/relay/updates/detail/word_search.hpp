@@ -1,8 +1,10 @@
-// Finds many keys of eight bytes or more in a hash table with vector instructions, and without a
+// Finds or inserts many keys of eight bytes in a hash table with vector instructions, and without a
 // branch on what it finds. The instructions are chosen at run time. See
 // journal/1851-one-path-for-updates.md.
 #pragma once
 
+#include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -39,17 +41,39 @@ struct WordLane {
   void* nowhere;
 };
 
-/// `misses` gets the indices of the keys that were not found, in order, and they return how many.
-/// It needs room for `lead` more.
+/// A bit for each record of a batch.
+struct RecordSet {
+  std::size_t size() const {
+    std::size_t count = 0;
+    for (const std::uint64_t word : words) count += std::popcount(word);
+    return count;
+  }
+  /// Calls visit(index), in order.
+  [[gnu::always_inline]] void for_each(auto visit) const {
+    for (std::size_t index = 0; index < words.size(); ++index) {
+      for (std::uint64_t left = words[index]; left != 0; left &= left - 1) {
+        visit(64 * index + std::countr_zero(left));
+      }
+    }
+  }
+
+  std::array<std::uint64_t, WordBatch::most_records / 64> words{};
+};
+
+struct Claims {
+  /// Their keys were given a free slot.
+  RecordSet inserted;
+  /// The slots near their home are full of other keys, and their place is still that home.
+  RecordSet missed;
+};
+
 struct WordSearch {
-  /// Sets `places` for keys of one word.
+  /// Sets `places`.
   void (*find_homes)(const WordBatch& batch, const WordLane& lane);
-  /// Moves each place on to the first slot that starts with the same word as its record, if that is
-  /// among the first `slots`, which is 2 or 4.
-  std::size_t (*find_slots)(const WordBatch& batch, std::size_t slot_bytes, std::size_t slots,
-                            std::uint32_t* misses);
-  /// For bare keys and slots of two words: adds 1 to the second word of those in their home bucket.
-  std::size_t (*add_ones)(const WordBatch& batch, std::uint32_t* misses);
+  /// Moves each place on to its key's slot, or to a free one, among the first 2 or 4.
+  Claims (*claim_slots)(const WordBatch& batch, std::size_t slot_bytes, std::size_t slots);
+  /// For bare keys and slots of two words: claims those, and adds 1 to their second word.
+  Claims (*add_ones)(const WordBatch& batch);
 };
 
 enum class Vectors { avx2, avx512 };
