@@ -158,56 +158,76 @@ template <typename Probe>
   return four_of(word_at(record));
 }
 
-/// For each record, as bits: the slots that had its key, and those that had it or were free.
-struct Findings {
+/// A byte for each record, which is quicker to write than a bit.
+struct Marks {
   static constexpr std::size_t width = sizeof(__m256i);
 
-  [[RELAY_AVX2]] Claims claims(std::size_t count) {
-    std::fill_n(&same[count], width, 1);
-    std::fill_n(&usable[count], width, 1);
-    Claims claims;
+  /// Those of the first few whose mark is 0.
+  [[RELAY_AVX2]] RecordSet unmarked(std::size_t count) {
+    std::fill_n(&bytes[count], width, 1);
+    RecordSet records;
     for (std::size_t first = 0; first < count; first += width) {
-      const std::uint64_t missed = zeros_in(&usable[first]);
-      claims.missed.words[first / 64] |= missed << first % 64;
-      claims.inserted.words[first / 64] |= (zeros_in(&same[first]) & ~missed) << first % 64;
+      const __m256i zeros = _mm256_cmpeq_epi8(load(&bytes[first]), _mm256_setzero_si256());
+      const std::uint64_t bits = static_cast<std::uint32_t>(_mm256_movemask_epi8(zeros));
+      records.words[first / 64] |= bits << first % 64;
+    }
+    return records;
+  }
+
+  std::array<std::uint8_t, WordBatch::most_records + width> bytes;
+};
+
+struct Findings {
+  [[RELAY_AVX2]] Claims claims(std::size_t count) {
+    Claims claims{.inserted = was_there.unmarked(count), .missed = has_slot.unmarked(count)};
+    for (std::size_t index = 0; index < claims.missed.words.size(); ++index) {
+      claims.inserted.words[index] &= ~claims.missed.words[index];
     }
     return claims;
   }
 
-  [[RELAY_AVX2]] static std::uint64_t zeros_in(const std::uint8_t* bytes) {
-    const __m256i zeros = _mm256_cmpeq_epi8(load(bytes), _mm256_setzero_si256());
-    return static_cast<std::uint32_t>(_mm256_movemask_epi8(zeros));
-  }
-
-  std::array<std::uint8_t, WordBatch::most_records + width> same;
-  std::array<std::uint8_t, WordBatch::most_records + width> usable;
+  Marks was_there;
+  Marks has_slot;
 };
 
-/// Among that many slots from the home on.
-template <std::size_t Slots, bool AddsOne>
-struct ClaimWithAvx2 {
+/// Looks at that many slots from the home on. Unless it `Inserts`, it only finds, which is quicker.
+template <std::size_t Slots, bool AddsOne, bool Inserts>
+struct ProbeWithAvx2 {
   [[RELAY_AVX2]] void operator()(std::size_t index, const std::byte* record) const {
-    const std::size_t step = AddsOne ? 2 * word_bytes : slot_bytes;
+    if constexpr (AddsOne && !Inserts) return add_to_bucket(index, record);
     auto* const home = static_cast<std::byte*>(places[index]);
-    __m256i keys = _mm256_blend_epi32(broadcast(home), broadcast(home + step), 0xfc);
+    __m256i keys = _mm256_blend_epi32(broadcast(home), broadcast(home + slot_bytes), 0xfc);
     if constexpr (Slots == 4) {
-      keys = _mm256_blend_epi32(keys, broadcast(home + 2 * step), 0x30);
-      keys = _mm256_blend_epi32(keys, broadcast(home + 3 * step), 0xc0);
+      keys = _mm256_blend_epi32(keys, broadcast(home + 2 * slot_bytes), 0x30);
+      keys = _mm256_blend_epi32(keys, broadcast(home + 3 * slot_bytes), 0xc0);
     }
     const unsigned same = equal_words(keys, broadcast(record));
-    const unsigned usable = same | equal_words(keys, _mm256_setzero_si256());
-    findings->same[index] = static_cast<std::uint8_t>(same);
-    findings->usable[index] = static_cast<std::uint8_t>(usable);
-
+    const unsigned usable = Inserts ? same | equal_words(keys, _mm256_setzero_si256()) : same;
+    findings->was_there.bytes[index] = static_cast<std::uint8_t>(same);
     // No bit counts as 32, so a miss stays at home. It writes back what is there.
-    std::byte* const slot = home + _tzcnt_u32(usable) % 4 * step;
-    const std::uint64_t is_claimed = usable != 0 ? 1 : 0;
-    put_word(slot, word_at(slot) | (word_at(record) & -is_claimed));
-    if constexpr (AddsOne) {
-      put_word(slot + word_bytes, word_at(slot + word_bytes) + is_claimed);
-    } else {
-      places[index] = slot;
+    std::byte* const slot = home + _tzcnt_u32(usable) % 4 * slot_bytes;
+    if constexpr (!AddsOne) places[index] = slot;
+    if constexpr (Inserts) {
+      findings->has_slot.bytes[index] = static_cast<std::uint8_t>(usable);
+      const std::uint64_t is_claimed = usable != 0 ? 1 : 0;
+      put_word(slot, word_at(slot) | (word_at(record) & -is_claimed));
+      if constexpr (AddsOne) put_word(slot + word_bytes, word_at(slot + word_bytes) + is_claimed);
     }
+  }
+
+  /// It stores the whole bucket, so that no store's address has to wait for the comparison.
+  [[RELAY_AVX2]] void add_to_bucket(std::size_t index, const std::byte* record) const {
+    auto* const halves = static_cast<__m256i*>(places[index]);
+    const __m256i key = broadcast(record);
+    const __m256i front = load(halves);
+    const __m256i back = load(halves + 1);
+    // The count behind an equal key gets -1 subtracted.
+    const __m256i in_front = _mm256_slli_si256(_mm256_cmpeq_epi64(front, key), word_bytes);
+    const __m256i in_back = _mm256_slli_si256(_mm256_cmpeq_epi64(back, key), word_bytes);
+    _mm256_storeu_si256(halves, _mm256_sub_epi64(front, in_front));
+    _mm256_storeu_si256(halves + 1, _mm256_sub_epi64(back, in_back));
+    findings->was_there.bytes[index] =
+        static_cast<std::uint8_t>(_mm256_movemask_pd(_mm256_castsi256_pd(in_front | in_back)));
   }
 
   [[RELAY_AVX2]] static unsigned equal_words(__m256i one, __m256i other) {
@@ -218,6 +238,29 @@ struct ClaimWithAvx2 {
   Findings* findings;
   std::size_t slot_bytes;
 };
+
+template <std::size_t Slots, bool AddsOne>
+[[RELAY_AVX2, gnu::flatten]] Claims claim_with_avx2(const WordBatch& batch,
+                                                    std::size_t slot_bytes) {
+  const std::size_t record_bytes = AddsOne ? word_bytes : batch.record_bytes;
+  Findings findings;
+  const ProbeWithAvx2<Slots, AddsOne, true> insert{batch.places, &findings, slot_bytes};
+  if (batch.has_many_new_keys) {
+    for_each_record(batch, record_bytes, insert);
+    return findings.claims(batch.count);
+  }
+  for_each_record(batch, record_bytes,
+                  ProbeWithAvx2<Slots, AddsOne, false>{batch.places, &findings, slot_bytes});
+  findings.has_slot.bytes.fill(1);
+  const RecordSet left = findings.was_there.unmarked(batch.count);
+  for (std::size_t word = 0; word < left.words.size(); ++word) {
+    for (std::uint64_t bits = left.words[word]; bits != 0; bits &= bits - 1) {
+      const std::size_t index = 64 * word + _tzcnt_u64(bits);
+      insert(index, batch.records + index * record_bytes);
+    }
+  }
+  return findings.claims(batch.count);
+}
 
 struct AddOneWithAvx512 {
   [[RELAY_AVX512]] void operator()(std::size_t index, const std::byte* record) const {
@@ -231,32 +274,21 @@ struct AddOneWithAvx512 {
     words = _mm512_mask_mov_epi64(words, slot, key);
     words = _mm512_mask_add_epi64(words, _kshiftli_mask8(slot, 1), words, eight_of(1));
     _mm512_storeu_si512(bucket, words);
-    findings->same[index] = same;
-    findings->usable[index] = slot;
+    findings->was_there.bytes[index] = same;
+    findings->has_slot.bytes[index] = slot;
   }
 
   void** places;
   Findings* findings;
 };
 
-[[RELAY_AVX2, gnu::flatten]] Claims claim_slots_with_avx2(const WordBatch& batch,
-                                                          std::size_t slot_bytes,
-                                                          std::size_t slots) {
-  Findings findings;
-  if (slots == 2) {
-    for_each_record(batch, batch.record_bytes,
-                    ClaimWithAvx2<2, false>{batch.places, &findings, slot_bytes});
-  } else {
-    for_each_record(batch, batch.record_bytes,
-                    ClaimWithAvx2<4, false>{batch.places, &findings, slot_bytes});
-  }
-  return findings.claims(batch.count);
+Claims claim_slots_with_avx2(const WordBatch& batch, std::size_t slot_bytes, std::size_t slots) {
+  return slots == 2 ? claim_with_avx2<2, /*AddsOne=*/false>(batch, slot_bytes)
+                    : claim_with_avx2<4, /*AddsOne=*/false>(batch, slot_bytes);
 }
 
-[[RELAY_AVX2, gnu::flatten]] Claims add_ones_with_avx2(const WordBatch& batch) {
-  Findings findings;
-  for_each_record(batch, word_bytes, ClaimWithAvx2<4, true>{batch.places, &findings, 0});
-  return findings.claims(batch.count);
+Claims add_ones_with_avx2(const WordBatch& batch) {
+  return claim_with_avx2<4, /*AddsOne=*/true>(batch, 2 * word_bytes);
 }
 
 [[RELAY_AVX512, gnu::flatten]] Claims add_ones_with_avx512(const WordBatch& batch) {

@@ -183,7 +183,7 @@ class BulkApply {
     }
   }
 
-  [[gnu::noinline]] void apply(Table& table, Batch& batch) const {
+  [[gnu::noinline]] void apply(Table& table, Batch& batch) {
     std::fill_n(&batch.room[batch.count], lead, batch.room.front());
     for (std::size_t index = 0; index < lead; ++index) Table::prefetch(batch.room[index]);
     // An erasure would move the entries that a search has found.
@@ -211,12 +211,14 @@ class BulkApply {
   }
 
   /// The search leaves over only the keys that lie far from home.
-  void apply_in_passes(Table& table, Batch& batch) const {
+  void apply_in_passes(Table& table, Batch& batch) {
     constexpr bool search_adds = AddsOne && sizeof(Slot) == 2 * sizeof(std::uint64_t);
     // A home is never in a segment's last bucket.
     constexpr std::size_t slots_in_reach = std::min<std::size_t>(2 * Table::bucket_slots, 4);
+    batch.has_many_new_keys = had_many_new_keys_;
     const Claims claims = search_adds ? search_->add_ones(batch)
                                       : search_->claim_slots(batch, sizeof(Slot), slots_in_reach);
+    had_many_new_keys_ = 4 * claims.inserted.size() > batch.count;
     note_insertions<search_adds>(table, batch, claims.inserted);
     claims.missed.for_each([&](std::size_t index) {
       Value& value = claim(table, batch.room[index], read_unaligned<Key>(batch.record(index)));
@@ -290,6 +292,7 @@ class BulkApply {
   const InitialValue<Value>& initial_;
   /// Null unless the keys are words, and the processor has vectors.
   const WordSearch* search_;
+  bool had_many_new_keys_ = false;
   /// The directory's entries for the lane, and the same as a WordLane has them.
   std::vector<Segment*> segments_;
   std::vector<void*> first_slots_;

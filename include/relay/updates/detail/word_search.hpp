@@ -25,6 +25,8 @@ struct WordBatch {
   /// Two ranges of the records' size, which are fetched meanwhile for later batches.
   const std::byte* upcoming_records;
   const std::byte* upcoming_slots;
+  /// A guess that only decides the speed.
+  bool has_many_new_keys = false;
 };
 
 /// A lane's segments, as far as they decide the homes of keys.
