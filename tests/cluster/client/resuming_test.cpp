@@ -6,6 +6,7 @@
 #include <functional>
 #include <optional>
 #include <set>
+#include <thread>
 
 #include "updates_fixture.hpp"
 
@@ -156,7 +157,21 @@ TEST_F(Resuming, SoDoesAnUpdateOfAScratchContainer) {
   expect_made_again(slices);
 }
 
-TEST_F(Resuming, AndAWriteToOneWhoseValuesCannotBeSaved) {
+TEST_F(Resuming, OrAChangeToAValue) {
+  EXPECT_FALSE(run([&](relay::Updates& phases) {
+    relay::Array<Word> counts{phases, size};
+    bool has_seen_a_first_slice = false;
+    relay::State state{checkpoints, phases, has_seen_a_first_slice};
+    if (state.restore() == Status::failed) return Status::failed;
+    const auto note = [&](Word slice) { has_seen_a_first_slice |= slice < ranks; };
+    if (resume(state, counts, note) == Status::failed) return Status::failed;
+    EXPECT_TRUE(has_seen_a_first_slice);
+    return Status::done;
+  }));
+  expect_made_again(slices);
+}
+
+TEST_F(Resuming, OrAWriteToScratchValuesThatCannotBeSaved) {
   EXPECT_FALSE(run([&](relay::Updates& phases) {
     const auto insert = [](std::set<Word>& set, Word member) { set.insert(member); };
     relay::Array<std::set<Word>, decltype(insert), Word> seen{phases, size, {.is_scratch = true}};
@@ -195,6 +210,34 @@ TEST_F(Resuming, SoIsOneThatWouldUndoFinishedSlices) {
     return resume(state, counts, [&](Word slice) { seen.add(slice, 1); });
   });
   EXPECT_EQ(job.size(), ranks - 1);
+}
+
+class Stragglers : public UpdatesScenario {
+ protected:
+  /// Each slice of that rank takes a second, and a thread makes the updates.
+  void expect_to_be_relieved(relay::Rank slow) {
+    constexpr Word share = 30;
+    relay::Checkpoints checkpoints{{.commit_interval = std::chrono::hours{1}}};
+    relay::Array<Word> times_made{updates, share * ranks};
+    relay::State state{checkpoints, updates};
+    Word made = 0;
+    const auto make = [&](Word /*round*/, Word slice) {
+      if (job.rank() == slow) std::this_thread::sleep_for(std::chrono::seconds{1});
+      std::thread{[&] { relay::ThreadHandle{times_made}.add(slice, 1); }}.join();
+      ++made;
+    };
+    ASSERT_EQ(state.run_resumable(1, share * ranks, make), Status::done);
+    EXPECT_THAT(times_made.local().values(), Each(1));
+    EXPECT_EQ(made < share, job.rank() == slow) << made;
+  }
+};
+
+TEST_F(Stragglers, OthersMakeTheSlicesOfASlowProcess) {
+  expect_to_be_relieved(2);
+}
+
+TEST_F(Stragglers, AlsoIfThatIsRank0) {
+  expect_to_be_relieved(0);
 }
 
 }  // namespace
