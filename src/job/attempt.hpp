@@ -14,6 +14,7 @@ class Attempt {
   enum class Stage {
     connecting,  ///< To the peer, or through the third.
     greeting,    ///< The peer's kernel has taken it. A paused peer leaves it here.
+    testing,     ///< The peer has shaken hands, and has yet to send a full packet back.
     open,
     introduced,  ///< The first message has been sent.
     // The rest are final.
@@ -24,9 +25,10 @@ class Attempt {
     cut_off,  ///< Without a word from the peer.
   };
 
-  /// Directly if `third` is null. Throws os::Exhausted without descriptors.
+  /// Directly if `third` is null. Throws os::Exhausted without descriptors. With `tests_route`, a
+  /// route that loses only large packets fails the attempt, and not the link that it is for.
   Attempt(Switchboard& switchboard, const os::Address& address, std::uint64_t incarnation,
-          const AgentAddress* third, Thirds::Ticket ticket, Time now);
+          const AgentAddress* third, Thirds::Ticket ticket, bool tests_route, Time now);
   Attempt(const Attempt&) = delete;
   Attempt& operator=(const Attempt&) = delete;
   ~Attempt();
@@ -37,11 +39,13 @@ class Attempt {
 
   Stage stage() const { return stage_; }
   bool has_ended() const { return stage_ > Stage::introduced; }
+  /// Of a detour: whether it will get further or end by itself.
+  bool has_time_limit() const { return stage_ == Stage::connecting || stage_ == Stage::testing; }
   const AgentAddress* third() const { return third_; }
-  /// Once it is open.
-  std::size_t full_packet_bytes() const { return channel_->socket().full_packet_bytes(); }
-  /// When it began, or was introduced.
+  /// When it began, began its test, or was introduced.
   Time since() const { return since_; }
+  /// How much longer its test has taken than it should.
+  Duration test_delay(Time now) const;
   /// Whether all is as it would be with a paused peer, so that another attempt would be no use.
   bool is_held() const;
   /// The peer has run and has not taken this further. It may still come through.
@@ -56,6 +60,9 @@ class Attempt {
  private:
   void follow_detour(Time now);
   void follow_channel(Time now);
+  void hear(Message answer);
+  /// It goes on to the test, if there is one.
+  void follow_handshake(Time now);
   bool has_died(Time now);
   void greet(os::Socket socket);
 
@@ -69,6 +76,7 @@ class Attempt {
   std::unique_ptr<Channel> channel_;
   Message answer_;
   Stage stage_ = Stage::connecting;
+  bool must_test_;
   Time since_;
   Time next_examination_;
   bool is_distrusted_ = false;

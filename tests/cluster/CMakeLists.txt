@@ -26,12 +26,12 @@ endfunction()
 # Runs each of cluster-client's SCENARIOS on each of the SHAPES, given as PROCESSES:NODES:HOPS. A
 # fourth part, `lanes`, turns those on.
 function(add_scenarios weight)
-  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "SHAPES;SCENARIOS")
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "SHAPES;SCENARIOS;ENVIRONMENT")
   foreach(shape IN LISTS arg_SHAPES)
     string(REPLACE ":" ";" numbers ${shape})
     list(POP_FRONT numbers processes nodes hops lanes)
     set(route ${hops}_hops)
-    set(variables RELAY_HOPS=${hops})
+    set(variables RELAY_HOPS=${hops} ${arg_ENVIRONMENT})
     if(lanes)
       string(APPEND route _by_lanes)
       list(APPEND variables RELAY_LANES=on)
@@ -175,7 +175,7 @@ add_drivers(waiting cuts AwaitedVerdict HandlerUnderACap LateHandshake
   FaultFromTheStart.test_calls_that_connect_and_hear_nothing
   FaultFromTheStart.test_a_limit_that_no_full_packet_meets
   FaultFromTheStart.test_a_limit_just_under_the_full_size)
-add_drivers(waiting healing Connection DeadPath Start Third)
+add_drivers(waiting healing Connection DeadPath SlowNetwork Start Third)
 add_drivers(waiting stalls KeptCall)
 add_drivers(light stalls Congestion.test_at_the_senders_host Congestion.test_at_the_receivers_host
   BadPort)
@@ -296,9 +296,12 @@ add_scenarios(light SHAPES 3:3:1 SCENARIOS
   Resuming.ACommitOfSlicesLeavesThePhaseAndTheValues
   Resuming.AnEarlierChangeToAnotherContainerCostsTheProgress
   Resuming.SoDoesAnUpdateOfAScratchContainer
-  Resuming.AndAWriteToOneWhoseValuesCannotBeSaved
+  Resuming.OrAChangeToAValue
+  Resuming.OrAWriteToScratchValuesThatCannotBeSaved
   Resuming.WithoutANamedContainerAnyEarlierChangeIsRefused
   Resuming.SoIsOneThatWouldUndoFinishedSlices)
+add_scenarios(light SHAPES 6:3:3 SCENARIOS
+  Stragglers.OthersMakeTheSlicesOfASlowProcess Stragglers.AlsoIfThatIsRank0)
 add_scenarios(light SHAPES 1:1:1 5:2:2 SCENARIOS
   DisjointSets.MergeFromPhaseToPhaseAndFromHandlers DisjointSets.ShowOnlyWhatAFinishHasFound
   DisjointSets.LongWalksAmongOtherJoinsAgreeWithASerialAnswer)
@@ -315,14 +318,18 @@ add_scenarios(light SHAPES 6:2:2 SCENARIOS
   Spreading.IsExactWhereHelpersHaveFinishedAndHandlersSend
   Spreading.AResumablePhaseIsExactThroughALoss)
 add_scenarios(heavy SHAPES 64:64:1 80:64:3 SCENARIOS
-  Bundling.IsExactAmongOtherAmountsHandlersAndWalks
-  Bundling.IsExactThroughLossesInAPlainAndAResumablePhase
+  CountsInRuns.IsExactAmongOtherAmountsHandlersAndWalks
+  CountsInRuns.IsExactThroughLossesInAPlainAndAResumablePhase
   SlowRanks.ACountOfSkewedKeysIsExactBesideAPausedRank)
 add_scenarios(heavy SHAPES 64:64:1 SCENARIOS
-  Bundling.ALoopWhoseKeysGoIntoBinsIsNotTakenForIdle
-  Bundling.ATargetThatPollsAddsUpWhatComesInBundles
-  Bundling.AWalkUnderASmallCapWaitsForAPausedTarget
-  SlowRanks.AHandlersCountsNeedNoRoomForABundleUnderACap)
+  CountsInRuns.ALoopWhoseKeysGoIntoBinsIsNotTakenForIdle
+  CountsInRuns.ATargetThatPollsAddsUpWhatComesInRuns
+  CountsInRuns.AWalkUnderASmallCapWaitsForAPausedTarget
+  SlowRanks.AHandlersCountsNeedNoRoomForARunUnderACap)
+add_scenarios(heavy SHAPES 2:2:1 7:3:3 ENVIRONMENT RELAY_RUNS=on SCENARIOS
+  CountsInRuns.RandomProgramsWithSlowRanksAgreeWithASerialModel
+  CountsInRuns.TheEndOfAStreamArrivesWhileTheProcessesOnlyServe
+  CountsInRuns.ARandomKeyTakesUnderSevenBytesAndAFrequentOneNone)
 add_scenarios(heavy SHAPES 6:2:2 SCENARIOS SlowRanks.SumsForAHotOwnerAgreeWithTheModel)
 add_scenarios(light SHAPES 3:2:2 SCENARIOS
   SlowRanks.CombinersAndOverflowMemoryAgreeWithTheModel

@@ -11,6 +11,7 @@
 #include <cstring>
 #include <span>
 #include <type_traits>
+#include <vector>
 
 #include "relay/updates/detail/hash_table.hpp"
 #include "relay/updates/detail/key_log.hpp"
@@ -37,7 +38,9 @@ class BulkApply {
   /// The first two must outlive this.
   BulkApply(Operation& operation, const InitialValue<Value>& initial,
             Vectors widest = Vectors::avx512)
-      : operation_(operation), initial_(initial), widest_(widest) {}
+      : operation_(operation),
+        initial_(initial),
+        search_(has_word_keys ? word_search(widest) : nullptr) {}
 
   // What a BufferedTable asks for.
   static constexpr std::size_t record_bytes = sizeof(Key) + (logs_argument ? sizeof(Argument) : 0);
@@ -64,23 +67,18 @@ class BulkApply {
 
   /// If the table gets no memory, the log keeps just the updates that were not applied.
   void apply_lane(Table& table, KeyLog& log, std::size_t lane, WorkFlag flag) {
+    list_segments(table, lane);
     look_past(table, lane);
     while (log.has_keys_in(lane)) {
-      Segment& segment = table.segments_[table.directory_[lane & table.directory_mask_]];
+      split_full_segments(table, lane);
       const std::span<const std::byte> records = log.front(lane);
       const std::byte* const upcoming = log.second_block(lane);
       Batch batch{records, upcoming != nullptr ? upcoming : records.data(), flag};
-      batch.upcoming_slots = take_upcoming_slots(records);
-      const bool is_one_segment = std::size_t{1} << segment.depth <= KeyLog::lanes;
-      is_one_segment ? find_homes(table, segment, batch) : find_homes(table, batch);
-      if (batch.count == 0) continue;
+      batch.upcoming_slots = take_upcoming_slots(table, records);
       // First, so that none is applied twice if the operation throws. They stay where they are.
       log.pop(lane, batch.count * record_bytes);
-      if (is_one_segment) {
-        apply(table, batch, [&](std::size_t /*index*/) -> Segment& { return segment; });
-      } else {
-        apply(table, batch, [&](std::size_t index) -> Segment& { return *batch.segments[index]; });
-      }
+      find_homes(table, batch);
+      apply(table, batch);
       flag.raise();
     }
   }
@@ -93,8 +91,10 @@ class BulkApply {
   static constexpr std::size_t most_records = WordBatch::most_records;
   static constexpr std::size_t lead = WordBatch::lead;
   static constexpr bool may_drop = OperationReturns<Operation, Fate, Key, Value, Argument>;
-  /// An erasure would move the entries that a search has found.
-  static constexpr bool can_search = sizeof(Key) == sizeof(std::uint64_t) && !may_drop;
+  static constexpr bool has_word_keys = sizeof(Key) == sizeof(std::uint64_t);
+  /// More than that many segments, and as many after them, don't fit a core's cache.
+  static constexpr std::size_t most_segments_ahead = 4;
+  static_assert(std::size_t{1} << (WordLane::first_bit - 32) == KeyLog::lanes);
 
   /// Its arrays are left unset. NOLINTNEXTLINE(*-member-init)
   struct Batch : WordBatch {
@@ -116,110 +116,114 @@ class BulkApply {
 
     WorkFlag flag;
     std::array<void*, most_records + lead> room;
-    /// Only if they differ.
-    std::array<Segment*, most_records> segments;
     /// Slots that are not free.
     std::array<std::uint64_t, 4 * sizeof(Slot) / sizeof(std::uint64_t) + 1> nowhere;
   };
 
-  /// While one segment is worked on, that of the lanes which follow it is fetched in order.
-  void look_past(const Table& table, std::size_t lane) {
-    const std::size_t current = table.directory_[lane & table.directory_mask_];
-    if (std::exchange(current_segment_, current) == current) return;
-    const std::size_t prefixes = std::size_t{1} << table.segments_[current].depth;
-    upcoming_slots_ = {};
-    if (prefixes > KeyLog::lanes) return;
-    const std::size_t next = KeyLog::lane_after(lane % prefixes, prefixes) & table.directory_mask_;
-    upcoming_slots_ = std::as_bytes(table.slots_of(table.segments_[table.directory_[next]]));
+  void list_segments(Table& table, std::size_t lane) {
+    segments_.clear();
+    first_slots_.clear();
+    for (std::size_t entry = lane & table.directory_mask_; entry < table.directory_.size();
+         entry += KeyLog::lanes) {
+      segments_.push_back(&table.segments_[table.directory_[entry]]);
+      first_slots_.push_back(segments_.back()->slots);
+    }
   }
 
-  const std::byte* take_upcoming_slots(std::span<const std::byte> records) {
-    if (upcoming_slots_.size() < records.size()) return records.data();
+  [[gnu::always_inline]] std::size_t index_of(std::uint64_t hash) const {
+    return hash >> WordLane::first_bit & (segments_.size() - 1);
+  }
+
+  [[gnu::always_inline]] Segment& segment_of(const Table& table, const Key& key) const {
+    return *segments_[index_of(table.hash_of(key))];
+  }
+
+  void split_full_segments(Table& table, std::size_t lane) {
+    const auto is_full = [](const Segment* segment) { return segment->used > segment->limit; };
+    for (auto full = std::ranges::find_if(segments_, is_full); full != segments_.end();
+         full = std::ranges::find_if(segments_, is_full)) {
+      table.split(*full - table.segments_.data());
+      list_segments(table, lane);
+    }
+  }
+
+  /// While one lane's segments are worked on, the next ones are fetched in order.
+  void look_past(const Table& table, std::size_t lane) {
+    const std::size_t current = segments_.front() - table.segments_.data();
+    if (std::exchange(current_segment_, current) == current) return;
+    const std::size_t lanes = std::min(std::size_t{1} << segments_.front()->depth, KeyLog::lanes);
+    upcoming_slots_ = {};
+    upcoming_entry_ = segments_.size() > most_segments_ahead
+                          ? SIZE_MAX
+                          : KeyLog::lane_after(lane % lanes, lanes) & table.directory_mask_;
+  }
+
+  /// As many bytes as the records have.
+  const std::byte* take_upcoming_slots(const Table& table, std::span<const std::byte> records) {
+    for (; upcoming_slots_.size() < records.size(); upcoming_entry_ += KeyLog::lanes) {
+      if (upcoming_entry_ >= table.directory_.size()) return records.data();
+      const Segment& segment = table.segments_[table.directory_[upcoming_entry_]];
+      const bool is_repeated =
+          upcoming_entry_ >= KeyLog::lanes && segment.prefix != upcoming_entry_;
+      if (!is_repeated) upcoming_slots_ = std::as_bytes(table.slots_of(segment));
+    }
     return std::exchange(upcoming_slots_, upcoming_slots_.subspan(records.size())).data();
   }
 
-  /// For keys of one segment. If that is full, it is split instead, and the batch is empty.
-  void find_homes(Table& table, Segment& segment, Batch& batch) const {
-    if (segment.used > segment.limit) {
-      batch.count = 0;
-      return table.split(&segment - table.segments_.data());
+  void find_homes(const Table& table, Batch& batch) const {
+    if (search_ != nullptr) {
+      return search_->find_homes(
+          batch, {table.multiplier_, first_slots_, Table::most_slots / Table::bucket_slots - 1,
+                  Table::bucket_slots * sizeof(Slot), batch.nowhere.data()});
     }
-    if (const WordSearch* const search = can_search ? word_search(widest_) : nullptr) {
-      return search->find_homes(
-          batch, {table.multiplier_, reinterpret_cast<std::byte*>(segment.slots),
-                  Table::most_slots / Table::bucket_slots - 1, Table::bucket_slots * sizeof(Slot),
-                  batch.nowhere.data()});
-    }
-    Slot* const slots = segment.slots;
     for (std::size_t index = 0, count = batch.count; index < count; ++index) {
-      const auto hash = table.hash_of(read_unaligned<Key>(batch.record(index)));
-      batch.room[index] = slots + Table::first_slot_among(Table::most_slots, hash);
+      const std::uint64_t hash = table.hash_of(read_unaligned<Key>(batch.record(index)));
+      batch.room[index] = static_cast<Slot*>(first_slots_[index_of(hash)]) +
+                          Table::first_slot_among(Table::most_slots, hash);
     }
   }
 
-  /// The batch ends before the first key whose segment is full. If it is then empty, that is split.
-  static void find_homes(Table& table, Batch& batch) {
-    for (std::size_t index = 0; index < batch.count; ++index) {
-      const auto key = read_unaligned<Key>(batch.record(index));
-      const auto hash = table.hash_of(key);
-      Segment& segment = table.segments_[table.segment_of(hash)];
-      if (segment.used > segment.limit) [[unlikely]] {
-        batch.count = index;
-        if (index == 0) table.split(table.segment_of(hash));
-        return;
-      }
-      batch.segments[index] = &segment;
-      void* const home = segment.slots + Table::first_slot_among(Table::most_slots, hash);
-      batch.room[index] = Table::is_free(key) ? batch.nowhere.data() : home;
-    }
-  }
-
-  [[gnu::noinline]] void apply(Table& table, Batch& batch, auto segment_of) {
+  [[gnu::noinline]] void apply(Table& table, Batch& batch) {
     std::fill_n(&batch.room[batch.count], lead, batch.room.front());
     for (std::size_t index = 0; index < lead; ++index) Table::prefetch(batch.room[index]);
-    const WordSearch* const search = can_search && !is_mostly_new_ ? word_search(widest_) : nullptr;
-    const std::size_t inserted = search != nullptr
-                                     ? apply_in_passes(*search, table, batch, segment_of)
-                                     : apply_one_by_one(table, batch, segment_of);
-    is_mostly_new_ = 3 * inserted > batch.count;
+    // An erasure would move the entries that a search has found.
+    if constexpr (has_word_keys && !may_drop) {
+      if (search_ != nullptr) return apply_in_passes(table, batch);
+    }
+    apply_one_by_one(table, batch);
   }
 
-  /// A key takes the same path whether it is new or not. Returns how many were.
-  std::size_t apply_one_by_one(Table& table, const Batch& batch, auto segment_of) {
+  void apply_one_by_one(Table& table, const Batch& batch) const {
     const WordBatch words = batch;
-    std::size_t inserted = 0;
     for (std::size_t index = 0; index < words.count; ++index) {
       Table::prefetch(words.places[index + lead]);
       __builtin_prefetch(words.upcoming_records + index * record_bytes, /*for writing*/ 0, 2);
       __builtin_prefetch(words.upcoming_slots + index * record_bytes, /*for writing*/ 0, 2);
       const std::byte* const record = words.records + index * record_bytes;
       const auto key = read_unaligned<Key>(record);
-      Value& value = claim(table, segment_of(index), words.places[index], key, inserted);
+      Value& value = claim(table, words.places[index], key);
       if constexpr (may_drop) {
         if (operate_on(value, record, batch.flag) == Fate::drop) table.erase(key);
       } else {
         operate_on(value, record, batch.flag);
       }
     }
-    return inserted;
   }
 
-  /// The search leaves over only the keys that are new, or far from home.
-  std::size_t apply_in_passes(const WordSearch& search, Table& table, Batch& batch,
-                              auto segment_of) {
+  /// The search leaves over only the keys that lie far from home.
+  void apply_in_passes(Table& table, Batch& batch) {
     constexpr bool search_adds = AddsOne && sizeof(Slot) == 2 * sizeof(std::uint64_t);
     // A home is never in a segment's last bucket.
     constexpr std::size_t slots_in_reach = std::min<std::size_t>(2 * Table::bucket_slots, 4);
-    std::array<std::uint32_t, most_records + lead> misses;
-    const std::size_t missed =
-        search_adds ? search.add_ones(batch, misses.data())
-                    : search.find_slots(batch, sizeof(Slot), slots_in_reach, misses.data());
-    std::size_t inserted = 0;
-    for (const std::uint32_t index : std::span{misses}.first(missed)) {
-      const auto key = read_unaligned<Key>(batch.record(index));
-      Value& value = claim(table, segment_of(index), batch.room[index], key, inserted);
+    batch.has_many_new_keys = had_many_new_keys_;
+    const Claims claims = search_adds ? search_->add_ones(batch)
+                                      : search_->claim_slots(batch, sizeof(Slot), slots_in_reach);
+    had_many_new_keys_ = 4 * claims.inserted.size() > batch.count;
+    note_insertions<search_adds>(table, batch, claims.inserted);
+    claims.missed.for_each([&](std::size_t index) {
+      Value& value = claim(table, batch.room[index], read_unaligned<Key>(batch.record(index)));
       if constexpr (search_adds) operate_on(value, batch.record(index), batch.flag);
-    }
+    });
     if constexpr (!search_adds) {
       const WordBatch words = batch;
       const WorkFlag flag = batch.flag;
@@ -230,27 +234,44 @@ class BulkApply {
             words.records + index * record_bytes, flag);
       }
     }
-    return inserted;
   }
 
-  /// Finds or inserts the key, and moves its place on from its home to its slot.
-  [[gnu::always_inline]] Value& claim(Table& table, Segment& segment, void*& place, const Key& key,
-                                      std::size_t& inserted) const {
+  template <bool HaveBeenAddedTo>
+  void note_insertions(Table& table, const Batch& batch, const RecordSet& inserted) const {
+    if (segments_.size() == 1) {
+      segments_.front()->used += inserted.size();
+    } else {
+      inserted.for_each([&](std::size_t index) {
+        ++segment_of(table, read_unaligned<Key>(batch.record(index))).used;
+      });
+    }
+    if (!initial_.is_given()) return;
+    inserted.for_each([&](std::size_t index) {
+      if constexpr (HaveBeenAddedTo) {
+        Add{}(table.find_or_insert(read_unaligned<Key>(batch.record(index))), initial_.given());
+      } else {
+        initial_.start(static_cast<Slot*>(batch.room[index])->value);
+      }
+    });
+  }
+
+  /// Finds or inserts the key, on the same path, and moves its place on from its home to its slot.
+  [[gnu::always_inline]] Value& claim(Table& table, void*& place, const Key& key) const {
     if (Table::is_free(key)) [[unlikely]] {
       if (!table.value_of_free_key_) initial_.start(table.value_of_free_key_.emplace());
       return *table.value_of_free_key_;
     }
+    Segment& segment = segments_.size() == 1 ? *segments_.front() : segment_of(table, key);
     auto* bucket = static_cast<Slot*>(place);
     unsigned places = Table::places_for(key, bucket);
-    while (places == 0) [[unlikely]] {
-        bucket += Table::bucket_slots;
-        if (bucket == segment.slots + Table::most_slots) bucket = segment.slots;
-        places = Table::places_for(key, bucket);
-      }
+    while (places == 0) {
+      bucket += Table::bucket_slots;
+      if (bucket == segment.slots + Table::most_slots) bucket = segment.slots;
+      places = Table::places_for(key, bucket);
+    }
     Slot& slot = bucket[static_cast<unsigned>(std::countr_zero(places))];
     const bool is_new = Table::is_free(slot.key);
     segment.used += is_new ? 1 : 0;
-    inserted += is_new ? 1 : 0;
     slot.key = key;
     if (initial_.is_given() && is_new) initial_.start(slot.value);
     place = &slot;
@@ -269,11 +290,15 @@ class BulkApply {
 
   Operation& operation_;
   const InitialValue<Value>& initial_;
-  Vectors widest_;
-  /// Then a search would find too few to pay.
-  bool is_mostly_new_ = false;
+  /// Null unless the keys are words, and the processor has vectors.
+  const WordSearch* search_;
+  bool had_many_new_keys_ = false;
+  /// The directory's entries for the lane, and the same as a WordLane has them.
+  std::vector<Segment*> segments_;
+  std::vector<void*> first_slots_;
   std::size_t current_segment_ = SIZE_MAX;
-  /// What is left to fetch.
+  /// What is left to fetch: the rest of one segment, and those from an entry of the directory on.
+  std::size_t upcoming_entry_ = SIZE_MAX;
   std::span<const std::byte> upcoming_slots_;
 };
 
