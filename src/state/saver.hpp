@@ -24,7 +24,7 @@ class Saver {
   /// Fills the commit, puts it into the Store, and returns once it outlives `copies` losses. For
   /// `last`, see PieceMaker::agree(). It may call `free_older` at a time when every process has all
   /// that it needs of this one.
-  HeldCommit& save(HeldCommit commit, Parts parts, const HeldCommit* last,
+  HeldCommit& save(HeldCommit started, Parts parts, const HeldCommit* last,
                    const std::function<void()>& free_older);
 
   PieceMaker& pieces() { return pieces_; }

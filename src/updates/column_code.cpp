@@ -32,6 +32,11 @@ constexpr std::size_t most_group_bytes = 1 + (1 + group_words) * sizeof(Word);
 
 using Group = std::array<Word, group_words>;
 
+template <typename T>
+auto unset(std::size_t count) {
+  return std::make_unique_for_overwrite<T[]>(count);  // NOLINT(modernize-avoid-c-arrays)
+}
+
 Word load(const char* place) {
   Word word = 0;
   std::memcpy(&word, place, sizeof word);
@@ -248,11 +253,11 @@ void append_records(Bytes& coded, std::string_view records, const RecordShape& s
   const std::size_t record_bytes = record_bytes_of(shape, records.size());
   const std::size_t count = records.size() / record_bytes;
   const std::size_t groups = (record_bytes / sizeof(Word) + 2) * (count / group_words + 1);
-  const auto buffer = std::make_unique_for_overwrite<char[]>((groups + 1) * most_group_bytes);
+  const auto buffer = unset<char>((groups + 1) * most_group_bytes);
   char* out = buffer.get();
 
   const std::size_t lead_bytes = std::min(shape.key_bytes, sizeof(Word));
-  const auto sorted = std::make_unique_for_overwrite<Sorted[]>(lead_bytes > 0 ? 2 * count : 0);
+  const auto sorted = unset<Sorted>(lead_bytes > 0 ? 2 * count : 0);
   if (lead_bytes > 0) {
     out = put_keys(out, {records, record_bytes, 0, lead_bytes}, shape, {sorted.get(), count},
                    {sorted.get() + count, count});
@@ -328,7 +333,7 @@ bool expand_lists(Reader coded, const RecordShape& shape, std::span<char> lists)
   const std::size_t head_bytes = shape.key_bytes + sizeof(Word);
   const auto count = coded.take<Word>();
   if (shape.value_bytes == 0 || count > lists.size() / head_bytes) return false;
-  const auto buffer = std::make_unique_for_overwrite<char[]>(lists.size());
+  const auto buffer = unset<char>(lists.size());
   const std::span<char> heads{buffer.get(), count * head_bytes};
   std::span<char> elements{buffer.get() + heads.size(), lists.size() - heads.size()};
   if (!expand_records(coded.take_bytes(coded.take<Word>()), {0, head_bytes}, heads) ||

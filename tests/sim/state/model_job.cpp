@@ -145,6 +145,10 @@ int Job::first_generation() const {
   return process_->first_generation;
 }
 
+bool Job::has_several_addresses() const {
+  return false;
+}
+
 /// A claim shows only its upper bits.
 std::uint64_t Job::run_key() const {
   return (generation_->serial - generation_->number + 1) << 40;

@@ -110,7 +110,7 @@ struct Changes : testing::Test {
 
   const ScopedVariable no_launcher{"RELAY_LAUNCHER", "none"};
   Job job = Job::join();
-  Random random{1};
+  Random random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   Model model;
   Key kept_key = 0;
   Value* kept = nullptr;

@@ -49,7 +49,7 @@ Records draw_records(std::mt19937_64& random, std::size_t count, std::size_t rec
 }
 
 TEST(Sections, RecordsOfAnyShapeComeBack) {
-  std::mt19937_64 random{1};
+  std::mt19937_64 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   for (int round = 0; round < 600; ++round) {
     const RecordShape shape{1 + random() % 20, 1 + random() % 27, round % 2 == 0 ? 1U : 4096U};
     const std::size_t record_bytes = shape.key_bytes + shape.value_bytes;
@@ -63,7 +63,7 @@ TEST(Sections, RecordsOfAnyShapeComeBack) {
 }
 
 TEST(Sections, ValuesKeepTheirOrderAndTheirHead) {
-  std::mt19937_64 random{2};
+  std::mt19937_64 random{2};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   for (int round = 0; round < 600; ++round) {
     const RecordShape shape{8, 1 + random() % 18};
     std::string values;
@@ -76,7 +76,7 @@ TEST(Sections, ValuesKeepTheirOrderAndTheirHead) {
 }
 
 TEST(Sections, ListsKeepTheirOrderAndDropTheBitsThatNoElementHas) {
-  std::mt19937_64 random{5};
+  std::mt19937_64 random{5};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   for (const std::uint64_t most_elements : {1, 2, 40}) {
     Bytes lists;
     for (std::uint32_t key = 0; key < 500; ++key) {
@@ -93,7 +93,7 @@ TEST(Sections, ListsKeepTheirOrderAndDropTheBitsThatNoElementHas) {
 
 /// Counts below 32, of keys whose hashes are in so many separate parts of one of 4,096 ranges.
 double bytes_for_a_count(std::uint64_t parts) {
-  std::mt19937_64 random{3};
+  std::mt19937_64 random{3};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   Records records(50'000);
   for (std::string& record : records) {
     const std::uint64_t hash = (random() % parts * 5 << 58) + random() / 4096 / parts;
@@ -110,7 +110,7 @@ TEST(Sections, ACountTakesUnderSixBytesAlsoOnceItsOwnerHasInheritedKeys) {
 }
 
 void expect_damage_to_be_refused_or_to_give_records(const Bytes& sound) {
-  std::mt19937_64 random{4};
+  std::mt19937_64 random{4};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   int refused = 0;
   for (std::size_t place = 0; place < sound.size(); ++place) {
     Bytes flipped = sound;
@@ -128,7 +128,7 @@ void expect_damage_to_be_refused_or_to_give_records(const Bytes& sound) {
 }
 
 TEST(Sections, DamageNeverGivesACrash) {
-  std::mt19937_64 random{4};
+  std::mt19937_64 random{4};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   expect_damage_to_be_refused_or_to_give_records(write(draw_records(random, 100, 19), {8, 11}));
   Bytes lists;
   for (int key = 0; key < 100; ++key) put_all(lists, key, std::vector<int>(random() % 4, key));
