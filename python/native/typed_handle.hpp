@@ -67,7 +67,7 @@ class ValueColumns {
  public:
   explicit ValueColumns(std::size_t count) { detail::make_room_for(count, values_); }
 
-  void add(const Value& value) {
+  void add(const auto& value) {
     if constexpr (Item<Value>) {
       values_.push_back(value);
     } else {
@@ -216,10 +216,15 @@ class TypedHandle final : public ContainerHandle {
       std::vector<Key> keys;
       keys.reserve(part.size());
       ValueColumns<Value> values{part.size()};
-      part.for_each([&](const Key& key, const Value& value) {
+      const auto add = [&](const Key& key, const auto& value) {
         keys.push_back(key);
         values.add(value);
-      });
+      };
+      if constexpr (is_map && !Item<Value>) {
+        part.for_each_list(add);
+      } else {
+        part.for_each(add);
+      }
       Table table = values.take();
       table.keys = elements_of(std::move(keys));
       return table;

@@ -54,6 +54,8 @@ class Chute : public ConveyorClient {
   [[gnu::always_inline]] bool is_clear() const { return clear_gate_.is_open(); }
   [[gnu::always_inline]] bool is_clear_with_flag() const { return flag_gate_.is_open(); }
   void await_appliers() const { updates_.await_appliers(); }
+  /// For a read that applies updates: `apply` is held to the rules of the container's operation.
+  void run_as_operation(const std::function<void()>& apply);
 
   /// Declares that its items may be merged while they are set aside.
   void allow_merging(const MergeRule& rule);

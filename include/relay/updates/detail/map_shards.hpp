@@ -10,7 +10,9 @@
 
 #include "relay/updates/detail/dealing.hpp"
 #include "relay/updates/detail/encoding.hpp"
+#include "relay/updates/detail/key_owners.hpp"
 #include "relay/updates/detail/lookahead.hpp"
+#include "relay/updates/detail/table_changes.hpp"
 #include "relay/updates/detail/table_packer.hpp"
 
 namespace relay::detail {
@@ -36,7 +38,7 @@ class MapShards {
 
   static std::optional<std::uint64_t> save_changes(Part& part, const Chain& chain,
                                                    std::span<Bytes> shards) {
-    return Packer::pack_changes(table_of(part), chain, shape_of(part), shards);
+    return TableChanges<Key, Value>::pack(table_of(part), chain, shape_of(part), shards);
   }
 
   [[gnu::flatten]] static void deal(Part& part, Reader plain, const Dealing& dealing) {
@@ -65,6 +67,12 @@ class MapShards {
     if (slot_order != 0) part.buffered_table().settled().adopt_slot_order(slot_order);
   }
 
+ protected:
+  static std::string_view take_record(Reader& reader, Section kind) {
+    const std::string_view key = reader.take_bytes(sizeof(Key));
+    return {key.data(), key.size() + (kind == Section::erased ? 0 : reader.skip<Value>())};
+  }
+
  private:
   using Packer = TablePacker<Key, Value>;
 
@@ -73,7 +81,7 @@ class MapShards {
   /// Inserts each entry a little later, when its slot has reached the cache.
   class Loader {
    public:
-    Loader(Part& part, Section kind) : part_(part), kind_(kind) {}
+    Loader(Part& part, Section kind) : part_(part), kind_(kind) { part.buffered_table().settled(); }
 
     void add(std::string_view entry) {
       if (kind_ == Section::erased) return part_.erase_at(decode<Key>(entry));
@@ -106,11 +114,6 @@ class MapShards {
     std::array<Waiting, 32> waiting_{};
     std::size_t added_ = 0;
   };
-
-  static std::string_view take_record(Reader& reader, Section kind) {
-    const std::string_view key = reader.take_bytes(sizeof(Key));
-    return {key.data(), key.size() + (kind == Section::erased ? 0 : reader.skip<Value>())};
-  }
 };
 
 }  // namespace relay::detail
