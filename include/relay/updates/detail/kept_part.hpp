@@ -16,9 +16,11 @@
 #include "relay/updates/detail/array_shards.hpp"
 #include "relay/updates/detail/dealing.hpp"
 #include "relay/updates/detail/encoding.hpp"
+#include "relay/updates/detail/list_shards.hpp"
 #include "relay/updates/detail/map_shards.hpp"
 #include "relay/updates/detail/stored_type.hpp"
 #include "relay/updates/detail/tally.hpp"
+#include "relay/updates/detail/update_record.hpp"
 #include "relay/updates/options.hpp"
 
 namespace relay::detail {
@@ -41,6 +43,10 @@ struct KeptPart {
   /// Returns their plain bytes, which are 0 only if nothing has changed, or nothing if it gives up.
   std::function<std::optional<std::uint64_t>(const Chain& chain, std::span<Bytes> shards)>
       save_changes;
+  /// Call it when a commit has taken the part, and count that in `seals`. Packed lists keep apart
+  /// what comes later.
+  std::function<void()> seal = [] {};
+  mutable std::uint64_t seals = 0;
   /// Takes in this process's records of a section, and appends the others to their owners' bytes.
   std::function<void(Reader plain, const Dealing& dealing)> deal;
   /// Takes in what was dealt to this process.
@@ -75,11 +81,28 @@ concept IsArrayPart = requires(const Part& part) {
 };
 
 template <typename Part>
-using ShardsOf = std::conditional_t<IsArrayPart<Part>, ArrayShards<Part>, MapShards<Part>>;
+using ShardsOf = std::conditional_t<
+    IsArrayPart<Part>, ArrayShards<Part>,
+    std::conditional_t<ListOfItems<typename Part::Value>, ListShards<Part>, MapShards<Part>>>;
+
+template <typename T>
+inline constexpr bool is_span = false;
+template <typename T>
+inline constexpr bool is_span<std::span<T>> = true;
+
+/// Lists that are packed stay so.
+template <typename Part>
+void for_each_saved(const Part& part, auto visit) {
+  if constexpr (!IsArrayPart<Part> && ListOfItems<typename Part::Value>) {
+    part.for_each_list(visit);
+  } else {
+    part.for_each(visit);
+  }
+}
 
 template <typename Value>
 void digest_saved(std::uint64_t& digest, const Value& value) {
-  if constexpr (Sequence<Value>) {
+  if constexpr (Sequence<Value> || is_span<Value>) {
     digest_word(digest, value.size());
     for (const auto& element : value) digest_saved(digest, element);
   } else if constexpr (has_known_fields<Value>()) {
@@ -114,7 +137,7 @@ KeptPart describe_part(Part& part, const auto& chute) {
   kept.is_as_made = [&part] { return is_as_made(part); };
   kept.digest = [&part] {
     std::uint64_t sum = 0;
-    std::as_const(part).for_each([&](const auto& key, const auto&... value) {
+    for_each_saved(part, [&](const auto& key, const auto&... value) {
       std::uint64_t digest = hash_key(key);
       (digest_saved(digest, value), ...);  // A set has none.
       sum += hash_key(digest);
@@ -137,6 +160,7 @@ KeptPart describe_part(Part& part, const auto& chute) {
       kept.clear = [&part](std::uint64_t entries, std::uint64_t slot_order) {
         Shards::clear(part, entries, slot_order);
       };
+      if constexpr (ListOfItems<typename Part::Value>) kept.seal = [&part] { part.seal_runs(); };
       kept.slot_order = [&part] { return part.buffered_table().unsettled().slot_order(); };
     }
     kept.stored_type = [&part] { return stored_type_of<Operation>(part); };
