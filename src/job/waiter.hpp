@@ -78,6 +78,7 @@ class Waiter {
   bool nap(const Call& call);
   /// How much of a wait on a shared core is spent in offering the core to others, and not asleep.
   Duration time_to_yield(const Call& call) const;
+  Duration wave_time() const;
   void await_news(Time now, Time sleep_at, Time until);
 
   Doorbell& doorbell_;
@@ -94,6 +95,8 @@ class Waiter {
   bool has_napped_ = false;
   /// Goes up with each short nap, and down with each long one.
   int short_naps_ = 0;
+  /// The same for waits at the end of an epoch that yielding would have outlasted, and the others.
+  int quick_waves_;
   bool is_armed_ = false;
   std::uint64_t arming_ = 0;
   Time armed_at_{};
