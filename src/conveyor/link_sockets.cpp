@@ -39,6 +39,13 @@ std::chrono::seconds in_seconds(Duration time) {
   return std::chrono::ceil<std::chrono::seconds>(time);
 }
 
+Keepalive keepalive_of(const LinkSockets& sockets) {
+  // The two ends must not probe in step: Linux drops a probe that an acknowledgement has overtaken.
+  const std::chrono::seconds offset{sockets.is_higher ? 1 : 0};
+  // Unanswered probes count towards tcp_retries2 once data can't leave, so a cut must hold few.
+  return {.idle = 2s + offset, .retry = in_seconds(sockets.timeout / 4) + offset};
+}
+
 }  // namespace
 
 void LinkSockets::prepare(os::Socket& socket) const {
@@ -49,10 +56,8 @@ void LinkSockets::prepare(os::Socket& socket) const {
   constexpr Duration longest_back_off = 5s;
   socket.limit_back_off(longest_back_off);
   // An end that only waits would never find out that the other end has been reset.
-  // The two ends must not probe in step: Linux drops a probe that an acknowledgement has overtaken.
-  const std::chrono::seconds offset{is_higher ? 1 : 0};
-  // Unanswered probes count towards tcp_retries2 once data can't leave, so a cut must hold few.
-  socket.keep_alive(2s + offset, in_seconds(timeout / 4) + offset);
+  const Keepalive keepalive = keepalive_of(*this);
+  socket.keep_alive(keepalive.idle, keepalive.retry);
   // A parent in the tree may close with `done` still on its way. No other end has anything left to
   // say, and its reset frees the ports at once, which an orderly close would hold for a minute.
   if (!carries_done) socket.reset_on_close();
@@ -71,7 +76,7 @@ std::unique_ptr<Stream> LinkSockets::make_stream(os::Socket socket) const {
   // packets that it had invited.
   constexpr std::size_t overhead_of_small_packets = 4;
   socket.widen_receive_buffer(credit_bytes * overhead_of_small_packets);
-  return std::make_unique<TcpStream>(std::move(socket), poller, splicer);
+  return std::make_unique<TcpStream>(std::move(socket), poller, splicer, keepalive_of(*this));
 }
 
 std::unique_ptr<StreamSource> LinkSockets::make_source(std::unique_ptr<Redialer> redialer) const {
