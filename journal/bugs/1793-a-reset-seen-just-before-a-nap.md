@@ -1,14 +1,12 @@
-# Bug 1793: a reset that is seen just before a nap waits for its end (open)
+# Bug 1793: a reset that is seen just before a nap waits for its end
 
 **Found by** the simulator, in 1 of 40,000 fresh seeds at `--scale mixed`.
 
-**How it shows.** An epoch hangs with no fault but broken connections. One end of a link needs it, has an unconfirmed block and knows of the reset,
-but has neither hung up nor asked for a new connection. The other end does not need the link, so it does not call.
+**How it showed.** An epoch hung with no fault but broken connections. One end of a link needed it, had an unconfirmed block and knew of the reset,
+but had neither hung up nor asked for a new connection. A real process naps for a second at most, so there it was only a delay.
 
-**Cause.** By reading, the reset is seen after its link was mended in the last turn before a sleep. That counts as no activity and sets no deadline.
-A real process with sockets naps for a second at most, and then mends the link. With such naps the same seed calls again at 1.03 s, and ends well.
-It has not been seen outside the simulator.
+**Cause.** The reset was seen after its link had been mended, in the last turn before a sleep, and counted as no activity. In this seed a new connection was reset under its greeting.
 
-**A fix** would make a new breakage end the turn with a deadline of now. Naps in the simulator would only hide it, and every other lost wake-up too.
+**Fix.** Each connection's breakage counts as activity once, so another turn follows. A first try noted only the change from sound to broken, and missed this very case: the link was never seen sound in between.
 
-**Test.** `known_bugs.1793-seed_3001628170` is expected to fail.
+**Test.** `sim.reset_in_a_greeting`, which is that seed.

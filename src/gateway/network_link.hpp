@@ -100,7 +100,8 @@ class NetworkLink final : public LaneExit {
   void accept_header(const FrameHeader& header);
   void accept_frame(const FrameHeader& header);
   void open_next_block();
-  /// Tells the gateway and the statistics of the bytes that the transport has moved.
+  /// Tells the gateway and the statistics of the bytes that the transport has moved, and of a
+  /// breakage.
   void count_bytes();
 
   // Connections.
@@ -156,6 +157,8 @@ class NetworkLink final : public LaneExit {
   /// That has changed since is_pressing() was last asked.
   bool has_news_of_stream_ = false;
   bool has_peer_let_go_ = false;
+  // As of the last count_bytes().
+  bool was_broken_ = false;
   std::uint64_t counted_bytes_ = 0;
 
   BlockChain arrived_;

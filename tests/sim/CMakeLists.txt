@@ -268,6 +268,7 @@ foreach(story thirds-come-and-go every-third-is-paused no-third-reaches-both cra
 endforeach()
 add_sim_test(bad-paths-keep-moving sim --seed 1 --runs 10 --story bad-paths-keep-moving)
 add_sim_test(stalled_peer_behind_a_detour sim --seed 2569620658 --scale mixed --timeout 30 --signing all)
+add_sim_test(reset_in_a_greeting sim --seed 3001628170 --scale mixed)
 add_sim_test(few_detours "sim;sanitize" --seed 1 --runs 20 --story thirds-come-and-go)
 
 # A third would bridge most of these dead links, and then no end would have to be chosen.
