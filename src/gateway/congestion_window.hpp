@@ -37,13 +37,19 @@ class CongestionWindow {
   /// The most that one link should get at a time, so that a slow peer leaves the wire to others.
   int part() const;
 
-  // Both count for either direction.
-  void note_moved(int blocks);
+  /// Whether it is congested, and far more comes in than goes out.
+  bool is_receiver_hot() const { return is_congested_ && inward_share_ > hot_inward_share; }
+
+  void note_sent(int blocks) { note_moved(blocks, /*is_inward=*/false); }
+  void note_received(int blocks) { note_moved(blocks, /*is_inward=*/true); }
+  /// In either direction.
   void note_lost(int blocks);
 
  private:
   static constexpr int small_parts = 3;
+  static constexpr double hot_inward_share = 2.0 / 3;
 
+  void note_moved(int blocks, bool is_inward);
   double limit_bytes() const { return is_left_to_tcp_ ? small_parts * most_bytes_ : bytes_; }
   int in_blocks(double bytes) const;
 
@@ -55,6 +61,8 @@ class CongestionWindow {
   double most_bytes_;
   bool is_left_to_tcp_;
   double bytes_;
+  /// Of what has moved lately.
+  double inward_share_ = 0.5;
   bool is_congested_ = false;
   /// While clear: what was lost beyond the share that is tolerated.
   double excess_loss_bytes_ = 0;

@@ -4,6 +4,7 @@
 
 #include "gateway/block_pool.hpp"
 #include "link/footprint.hpp"
+#include "os/x.hpp"
 
 namespace relay {
 namespace {
@@ -89,7 +90,7 @@ GatewaySizes GatewaySizes::for_lanes(std::size_t bytes, int links, int pool,
     sizes.burst = longest_burst(sizes, sizes.standing / 2 * block_bytes);
     return sizes;
   }
-  buy_credit(sizes, spare_bytes() * two_way_percent / 100, standing_percent_with_lanes);
+  buy_credit(sizes, spare_bytes() * X(TWOWAY, two_way_percent) / 100, standing_percent_with_lanes);
   const GatewaySizes one_block{
       .block_bytes = block_bytes, .floating = 1, .packet_bytes = packet_bytes, .only_granted = 1};
   sizes.only_granted = credit_for(spare_bytes(), one_block);

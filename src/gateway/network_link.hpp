@@ -55,8 +55,6 @@ class NetworkLink final : public LaneExit {
   int blocks_on_their_way() const {
     return due_blocks_ + (awaits_receipt_ ? transport_.blocks_held() : 0);
   }
-  /// Spends the credit that the peer has offered on what is being held back, if that is worth it.
-  void take_up_offer();
   /// When the receipt that it owes needs a frame of its own.
   Time receipt_due() const;
   /// Whether the peer needs to hear something even if no block can carry it.
@@ -83,6 +81,8 @@ class NetworkLink final : public LaneExit {
   /// Brings unacknowledged_ up to date.
   void look_at_acknowledgements();
   void note_unacknowledged(int blocks, int in_flight);
+  /// What it has in the queue of this host's interface, unless that has been there for long.
+  std::size_t look_at_queue();
   void look_for_losses();
   void look_at_packet_size();
   /// In either direction.
@@ -93,8 +93,6 @@ class NetworkLink final : public LaneExit {
   int blocks_asked_for() const { return account_.blocks_asked_for(); }
   bool is_asked() const { return blocks_asked_for() > 0; }
   int standing_owed() const;
-  /// If this end is about to ask for a burst: how long a one the peer is likely to have for it.
-  int blocks_worth_offering() const;
   /// Returns whether it read a whole frame.
   bool read_frame();
   void accept_header(const FrameHeader& header);
@@ -141,6 +139,10 @@ class NetworkLink final : public LaneExit {
 
   // Of the connection.
   Claim unacknowledged_;
+  /// As of the last look, and what has been written since.
+  std::size_t queued_bytes_ = 0;
+  /// The first turn or look since the last write.
+  Time queued_since_ = never;
   int looks_for_losses_left_ = 0;
   /// As the last look had it, and as far as is certain.
   std::uint64_t lost_blocks_seen_ = 0;

@@ -1,5 +1,6 @@
 #include "os/socket.hpp"
 
+#include <linux/sock_diag.h>
 #include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
@@ -438,6 +439,13 @@ std::size_t Socket::unacknowledged_bytes() const {
   int waiting = 0;
   ::ioctl(descriptor_.number(), SIOCOUTQ, &waiting);
   return static_cast<std::size_t>(waiting);
+}
+
+std::size_t Socket::queued_bytes() const {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t length = sizeof memory;
+  ::getsockopt(descriptor_.number(), SOL_SOCKET, SO_MEMINFO, memory.data(), &length);
+  return memory[SK_MEMINFO_WMEM_ALLOC];
 }
 
 std::size_t Socket::unread_bytes() const {

@@ -161,6 +161,8 @@ class Socket {
   /// The same, unless the peer or the path is known to allow less.
   std::size_t full_packet_bytes() const;
   std::size_t unacknowledged_bytes() const;
+  /// What TCP has sent and this host's interface has not, with the kernel's bookkeeping.
+  std::size_t queued_bytes() const;
   std::size_t unread_bytes() const;
   /// Packets with data that have come, repeated ones too. Zero before Linux 4.6.
   std::uint32_t data_packets_received() const;
