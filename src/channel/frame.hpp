@@ -28,6 +28,8 @@ struct LinkNews {
 
   /// The blocks that may be sent the other way, beyond the first credit.
   RunningTotal credit = 0;
+  /// Credit that its sender had left over when a stream ended.
+  RunningTotal returned_credit = 0;
   /// How many blocks are ready to follow this frame. Beyond its credit, this is how a sender asks.
   std::uint32_t backlog : 20 = 0;
   /// See Link::has_more().

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "os/x.hpp"
+
 namespace relay {
 namespace {
 
@@ -23,12 +25,16 @@ bool CreditAccount::is_peer_running_out(int turn) const {
   constexpr int last_part_divisor = 3;
   const int told = peers_credit_ - arriving_ - untold_;
   if (untold_ >= turn) return told < std::max(turn, untold_ / last_part_divisor);
-  return untold_ > 0 && told == 0 && unreleased_ + arriving_ == 0;
+  return untold_ > 0 && told <= 0 && unreleased_ + arriving_ == 0;
 }
 
-LinkNews CreditAccount::tell(int backlog, bool has_more) {
+LinkNews CreditAccount::tell(int backlog, bool has_more, int standing) {
   is_grant_urgent_ = false;
   untold_ = 0;
+  if (told_.has_more && !has_more && backlog == 0 && credit_ > standing && X(RETURN, 1)) {
+    told_.returned_credit = static_cast<RunningTotal>(told_.returned_credit + credit_ - standing);
+    credit_ = standing;
+  }
   told_.backlog = std::min(backlog, LinkNews::most_backlog);
   told_.has_more = has_more || backlog > 0;
   return told_;
@@ -36,10 +42,13 @@ LinkNews CreditAccount::tell(int backlog, bool has_more) {
 
 bool CreditAccount::hear(const LinkNews& news, int blocks) {
   const int credit = growth(heard_.credit, news.credit);
-  if (blocks > peers_credit_ || credit_ + credit > LinkNews::most_credit) return false;
+  const int returned = growth(heard_.returned_credit, news.returned_credit);
+  if (blocks + returned > peers_credit_ || credit_ + credit > LinkNews::most_credit) return false;
   heard_ = news;
 
   credit_ += credit;
+  peers_credit_ -= returned;
+  granted_.blocks -= returned;
   arriving_ = blocks;
   peers_backlog_ = static_cast<int>(news.backlog);
   granted_.in_flight = std::min(peers_credit_, peers_backlog_ + blocks);

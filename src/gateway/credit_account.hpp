@@ -38,12 +38,15 @@ class CreditAccount {
   void hurry_grant() { is_grant_urgent_ = true; }
   /// Whether the peer is about to run out of what it has been told, and the rest is worth a frame.
   bool is_peer_running_out(int turn) const;
+  /// Whether it has more to send than it has been told that it may.
+  bool is_peer_waiting() const { return blocks_asked_for() + untold_ > 0; }
   bool is_grant_urgent() const { return is_grant_urgent_; }
 
   // Frames.
 
-  /// The news for one that is leaving, which it takes as told.
-  LinkNews tell(int backlog, bool has_more);
+  /// The news for one that is leaving, which it takes as told. At the end of a stream, it returns
+  /// all credit but the standing.
+  LinkNews tell(int backlog, bool has_more, int standing);
   /// With the header of one that brings so many blocks. If they never come whole, the next header
   /// sets that right. False if no sound peer would have sent it.
   [[nodiscard]] bool hear(const LinkNews& news, int blocks);

@@ -156,6 +156,8 @@ class NetworkLink final : public LaneExit {
   Time unconfirmed_since_ = never;
   Time receipt_wanted_since_ = never;
   bool peer_has_more_ = false;
+  /// Its stream is more than a trickle, and so gets a share of the credit.
+  bool is_peer_busy_ = false;
   /// That has changed since is_pressing() was last asked.
   bool has_news_of_stream_ = false;
   bool has_peer_let_go_ = false;

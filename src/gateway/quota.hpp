@@ -4,9 +4,6 @@
 // Both are limited by memory: a link has its standing blocks whatever the others do, so nothing can
 // deadlock, and may borrow most of the floating ones, but never all.
 //
-// Most of the floating blocks may be dealt out as equal *shares*. A link then borrows beyond its
-// share only from the rest.
-//
 // They may be limited by the network too: the blocks in flight on all links stay within a window.
 //
 // Blocks are handed out in large parts, and a link waits its turn for one. It does not wait for a
@@ -51,7 +48,7 @@ class Quota {
   // To be asked anything, it must first be shown all claims as they now stand.
   /// No link gets more than `part` blocks at a time. Both are taken to be at least one block, and
   /// the part at most the window: only blocks that move can open a window again.
-  void start_count(Time now, int window, int part, int share = 0);
+  void start_count(Time now, int window, int part);
   void count(Claim& claim);
   /// When the next of them will have stalled.
   Time next_stall() const { return next_stall_; }
@@ -81,8 +78,6 @@ class Quota {
   Time next_stall_ = never;
   int borrowed_ = 0;
   int borrowed_by_stalled_ = 0;
-  int share_ = 0;
-  int beyond_shares_ = 0;
   /// Of the claims that have not stalled.
   int in_flight_ = 0;
 };

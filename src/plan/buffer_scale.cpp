@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "link/footprint.hpp"
+#include "os/x.hpp"
 #include "plan/tuning.hpp"
 #include "relay/base/window.hpp"
 
@@ -42,7 +43,7 @@ BufferSizes BufferScale::at(std::size_t unit_bytes) const {
                         overrides_.socket_bytes);
   // A gateway keeps a block open for each link, so a link's share should be some dozens of them.
   const std::size_t frame =
-      unless_overridden(std::clamp(std::bit_floor(socket / 6), min_frame_bytes, max_frame_bytes),
+      unless_overridden(std::clamp(std::bit_floor(socket / 6), min_frame_bytes, std::size_t(X(BLOCK, 16)) << 10),
                         overrides_.frame_bytes);
   const std::size_t ring = unless_overridden(
       std::clamp(unit_bytes, min_ring_bytes, max_ring_bytes_), overrides_.ring_bytes);
