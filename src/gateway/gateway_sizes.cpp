@@ -69,7 +69,7 @@ GatewaySizes GatewaySizes::within(std::size_t bytes, int links, std::size_t bloc
   const auto spare_bytes = [&] { return bytes - std::min(bytes, sizes.footprint()); };
   const Split split =
       links <= few_links && bytes / links >= ample_link_bytes ? with_few_links : with_many_links;
-  if (X(CREDIT, 0)) {
+  if (X(CREDIT, 0) && split.credit_percent == with_many_links.credit_percent) {
     const std::size_t credit_bytes = spare_bytes() * X(CREDIT, 0) / 100;
     const std::size_t two_way = credit_bytes * X(TWOWAY, 60) / 100;
     buy_credit(sizes, two_way, split.standing_percent);
@@ -79,7 +79,8 @@ GatewaySizes GatewaySizes::within(std::size_t bytes, int links, std::size_t bloc
   } else
   buy_credit(sizes, spare_bytes() * split.credit_percent / 100, split.standing_percent);
   sizes.pool += static_cast<int>(spare_bytes() / BlockPool::footprint(block_bytes));
-  sizes.burst = longest_burst(sizes, split.longest_burst_bytes);
+  sizes.burst = std::min(longest_burst(sizes, split.longest_burst_bytes),
+                         X(CAP, 1) ? std::max(2 * sizes.pool / links, 1) : 9999);
   return sizes;
 }
 
