@@ -3,6 +3,8 @@
 A host's side has a deep queue, as a network card has, and the router's port a short one that drops.
 The middle routes and does not bridge: a bridged packet would still count against its sender's
 socket while it waits at the port, so TCP would know of a queue that no real sender can see.
+
+A *hidden* uplink has a short queue too, in a namespace of its own, as a cloud's shaper does.
 """
 import ctypes
 import os
@@ -13,7 +15,9 @@ import time
 from dataclasses import dataclass
 from typing import NamedTuple
 
+HOST_MAC = "02:00:00:00:01:00"
 ROUTER_MAC = "02:00:00:00:02:00"
+DEEP_QUEUE_KIB = 64 << 10
 
 
 @dataclass(frozen=True)
@@ -23,6 +27,7 @@ class Links:
     mtu: int
     queue_kib: int
     offload_bytes: int
+    is_uplink_hidden: bool
 
 
 class Queue(NamedTuple):
@@ -87,6 +92,7 @@ class Network:
         self.links = links
         burst_bytes = max(links.offload_bytes, links.mtu) * 8 // 5
         self.cap = f"root tbf rate {links.mbit}mbit burst {burst_bytes} limit"
+        self.sizes = f"mtu {links.mtu} gso_max_size {max(links.offload_bytes, links.mtu)}"
         self.make_router()
         self.router = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW)
         self.cards: list[socket.socket] = []
@@ -97,29 +103,44 @@ class Network:
             enter(f"/proc/self/fd/{home.fileno()}")
 
     def make_router(self) -> None:
-        sizes = f"mtu {self.links.mtu} gso_max_size {max(self.links.offload_bytes, self.links.mtu)}"
         shell("mount -t tmpfs none /run; sysctl -qe net.ipv6.conf.default.disable_ipv6=1 "
               "net.ipv4.tcp_child_ehash_entries=4096 net.ipv4.ip_forward=1")
         interfaces, queues = "link set lo up\n", ""
         for host in range(self.links.hosts):
-            mac = f"02:00:00:00:01:{host:02x}"
-            interfaces += (f"netns add h{host}\n"
-                           f"link add v{host} address {ROUTER_MAC} {sizes} up type veth "
-                           f"peer eth0 address {mac} {sizes} netns h{host}\n"
-                           f"route add {address(host)} dev v{host}\n"
-                           f"neigh add {address(host)} lladdr {mac} dev v{host}\n")
+            near_end = f"s{host}" if self.links.is_uplink_hidden else f"h{host}"
+            interfaces += f"netns add h{host}\n"
+            interfaces += f"netns add {near_end}\n" if self.links.is_uplink_hidden else ""
+            interfaces += self.cable(f"v{host}", host, near_end)
             queues += f"qdisc add dev v{host} {self.cap} {self.links.queue_kib}k\n"
         shell("ip -batch -", interfaces)
         shell("tc -batch -", queues)
 
-    def make_host(self, host: int) -> None:
-        enter(f"/run/netns/h{host}")
-        shell(f"ip -batch -; tc qdisc add dev eth0 {self.cap} 64m; "
-              "sysctl -q net.ipv4.tcp_no_metrics_save=1 net.ipv4.tcp_congestion_control=reno",
-              f"link set lo up\naddr add {address(host)}/24 dev eth0\nlink set eth0 up\n"
-              "route add 10.88.0.0/25 via 10.88.0.254\nroute add 10.88.0.128/25 via 10.88.0.254 "
-              f"dev eth0 onlink\nneigh add 10.88.0.254 lladdr {ROUTER_MAC} dev eth0\n")
+    def cable(self, name: str, host: int, namespace: str) -> str:
+        """Commands for one that leads towards that host, and is eth0 at its other end."""
+        return (f"link add {name} address {ROUTER_MAC} {self.sizes} up type veth "
+                f"peer eth0 address {HOST_MAC} {self.sizes} netns {namespace}\n"
+                f"route add {address(host)} dev {name}\n"
+                f"neigh add {address(host)} lladdr {HOST_MAC} dev {name}\n")
+
+    def cap_uplink(self, queue_kib: int) -> None:
+        shell(f"tc qdisc add dev eth0 {self.cap} {queue_kib}k")
         self.cards.append(socket.socket(socket.AF_NETLINK, socket.SOCK_RAW))
+
+    def make_host(self, host: int) -> None:
+        way_out = ("link set lo up\nlink set eth0 up\n"
+                   "route add 10.88.0.0/24 via 10.88.1.1 dev eth0 onlink\n"
+                   f"neigh add 10.88.1.1 lladdr {ROUTER_MAC} dev eth0\n")
+        if self.links.is_uplink_hidden:
+            enter(f"/run/netns/s{host}")
+            shell("ip -batch -; sysctl -q net.ipv4.ip_forward=1",
+                  way_out + self.cable("inward", host, f"h{host}"))
+            self.cap_uplink(self.links.queue_kib)
+        enter(f"/run/netns/h{host}")
+        shell("ip -batch -; sysctl -q net.ipv4.tcp_no_metrics_save=1 "
+              "net.ipv4.tcp_congestion_control=reno",
+              f"addr add {address(host)}/32 dev eth0\n" + way_out)
+        if not self.links.is_uplink_hidden:
+            self.cap_uplink(DEEP_QUEUE_KIB)
         if host >= self.links.hosts - 2:
             self.counters += [os.open(f"/proc/self/net/{name}", os.O_RDONLY)
                               for name in ("snmp", "netstat")]

@@ -19,7 +19,7 @@ from typing import Union
 
 from accounts import SHARES, Traffic, account
 from network import Links, Network, address
-from stalls import Stalls
+from stalls import Stalls, Troubles
 
 TICK_S = 0.02
 OPTIONS: list[tuple[str, Union[int, float], str]] = [
@@ -31,6 +31,9 @@ OPTIONS: list[tuple[str, Union[int, float], str]] = [
     ("offload-bytes", 20000, "the most that travels, is dropped and is acknowledged as one"),
     ("stall-share", 0.0, "of the time for which each host's processes stand still"),
     ("stall-ms", 50.0, "the mean length of a stall"),
+    ("slow-hosts", 0, "so many stand still for the time that their traffic costs"),
+    ("packet-us", 80.0, "what a packet costs a slow host, sent or received"),
+    ("byte-ns", 14.0, "what a byte does"),
     ("phase-s", 6.0, "sets --items: so long for 16-byte items on the busiest link"),
     ("rounds", 3, "runs of each case"),
     ("limit-s", 60.0, "for one run"),
@@ -45,6 +48,8 @@ def parse_options() -> argparse.Namespace:
                             help=f"{text} ({default})")
     parser.add_argument("--all-cores", action="store_true",
                         help="let each host use all cores, and not one, so that Relay spins")
+    parser.add_argument("--hidden-uplink", action="store_true",
+                        help="cap each uplink outside its host, with a queue like a port's")
     parser.add_argument("--verbose", action="store_true", help="show what the programs print")
     return parser.parse_args()
 
@@ -95,7 +100,9 @@ def run(case: str, network: Network, options: argparse.Namespace) -> Union[dict[
         jobs = [subprocess.Popen(command, env=environment, stdin=subprocess.DEVNULL, stdout=log,
                                  stderr=log, start_new_session=True)
                 for command in launchers(words + ["--json"], options, folder)]
-        stalls = Stalls(options.hosts, options.stall_share, options.stall_ms / 1000)
+        stalls = Stalls(options.hosts, Troubles(options.stall_share, options.stall_ms / 1e3,
+                                                options.slow_hosts, options.packet_us / 1e6,
+                                                options.byte_ns / 1e9))
         stalls.start()
         samples, deadline = [network.sample()], time.time() + options.limit_s
         while any(job.poll() is None for job in jobs) and time.time() < deadline:
@@ -128,7 +135,7 @@ def main() -> int:
         isolated = "unshare --net --mount --pid --fork --kill-child --mount-proc".split()
         os.execvp("unshare", isolated + [sys.executable] + sys.argv)
     network = Network(Links(options.hosts, options.mbit, options.mtu, options.queue_kib,
-                            options.offload_bytes))
+                            options.offload_bytes, options.hidden_uplink))
     print(f"{options.hosts} x {options.each}, {options.mbit} Mbit/s, MTU {options.mtu}, "
           f"queue {options.queue_kib} KiB\n{'% of the link':16}"
           + "".join(f"{name:>8}" for name in SHARES) + " | steady B/item  drops cpu seconds",

@@ -1,19 +1,13 @@
-// How many blocks a gateway may have in flight over all its links, and in what parts.
+// How many blocks a gateway may have in flight in one direction, over all its links.
 //
-// TCP's own window is for one connection, and starts afresh with each burst. So it can't keep the
+// TCP's own window is for one connection, and can't fall below two packets. So it can't keep the
 // hundreds of connections of a node from overflowing the one queue that they share. This window is
-// for all of them, and has two states.
-//
-// While the network is clear, the window soon outgrows memory, and bursts are as large as can be.
-// A stray loss changes nothing.
-//
-// Steady losses show that it is congested. The window then falls to little more than its share of
-// a switch's queue, and is handed out in small parts. It shrinks in proportion to what is lost, as
-// in Mathis's Relentless TCP, and grows slowly, but ever faster while nothing is lost, until the
-// network counts as clear again.
+// for all of them. It starts as large as memory allows, shrinks by what is lost, as in Mathis's
+// Relentless TCP, and grows by a hundredth of what moves. So it settles where that queue is just
+// full, which lets the wire ride out the moments in which the host stands still.
 //
 // TCP does better alone where the node has so few connections that a queue holds the two packets of
-// each below which it can't go. The window then keeps its states, but limits nothing.
+// each. The window then still tells of congestion, but limits nothing.
 #pragma once
 
 #include "gateway/gateway_sizes.hpp"
@@ -31,35 +25,23 @@ class CongestionWindow {
 
   CongestionWindow(const GatewaySizes& sizes, const Path& path);
 
+  /// Whether losses are steady. A stray one changes nothing.
   bool is_congested() const { return is_congested_; }
-  bool is_left_to_tcp() const { return is_left_to_tcp_; }
-  int blocks() const { return in_blocks(limit_bytes()); }
-  /// The most that one link should get at a time, so that a slow peer leaves the wire to others.
-  int part() const;
+  /// Quota::no_window unless it is congested.
+  int blocks() const;
 
-  // Both count for either direction.
   void note_moved(int blocks);
   void note_lost(int blocks);
 
  private:
-  static constexpr int small_parts = 3;
-
-  double limit_bytes() const { return is_left_to_tcp_ ? small_parts * most_bytes_ : bytes_; }
-  int in_blocks(double bytes) const;
-
   double block_bytes_;
-  int blocks_in_a_packet_;
-  /// While congested.
   double least_bytes_;
-  double clear_again_bytes_;
   double most_bytes_;
   bool is_left_to_tcp_;
-  double bytes_;
+  double bytes_ = most_bytes_;
   bool is_congested_ = false;
-  /// While clear: what was lost beyond the share that is tolerated.
+  /// What was lost beyond the share that is tolerated.
   double excess_loss_bytes_ = 0;
-  /// While congested: by how much it grows for each window's worth that moves.
-  double step_bytes_ = 0;
 };
 
 }  // namespace relay

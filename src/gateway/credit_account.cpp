@@ -13,23 +13,25 @@ int growth(RunningTotal before, RunningTotal now) {
 
 void CreditAccount::grant(int blocks) {
   peers_credit_ += blocks;
+  untold_ += blocks;
   told_.credit = static_cast<RunningTotal>(told_.credit + blocks);
   granted_.blocks = peers_credit_ + unreleased_;
 }
 
-void CreditAccount::offer(int blocks) {
-  grant(blocks);
-  is_grant_urgent_ = is_grant_an_offer_ = true;
+bool CreditAccount::is_peer_running_out(int turn) const {
+  // A peer that has much more than a turn is on a long path, and must hear in good time.
+  constexpr int last_part_divisor = 3;
+  const int told = peers_credit_ - arriving_ - untold_;
+  if (untold_ >= turn) return told < std::max(turn, untold_ / last_part_divisor);
+  return untold_ > 0 && told <= 0 && unreleased_ + arriving_ == 0;
 }
 
 LinkNews CreditAccount::tell(int backlog, bool has_more, int standing) {
   is_grant_urgent_ = false;
-  told_.is_offer = std::exchange(is_grant_an_offer_, false);
-  if (backlog == 0) {
-    const int returned = unwanted_credit(standing);
-    credit_ -= returned;
-    told_.returned_credit = static_cast<RunningTotal>(told_.returned_credit + returned);
-    offered_credit_ = 0;
+  untold_ = 0;
+  if (told_.has_more && !has_more && backlog == 0 && credit_ > standing) {
+    told_.returned_credit = static_cast<RunningTotal>(told_.returned_credit + credit_ - standing);
+    credit_ = standing;
   }
   told_.backlog = std::min(backlog, LinkNews::most_backlog);
   told_.has_more = has_more || backlog > 0;
@@ -43,7 +45,6 @@ bool CreditAccount::hear(const LinkNews& news, int blocks) {
   heard_ = news;
 
   credit_ += credit;
-  if (news.is_offer) offered_credit_ = credit;
   peers_credit_ -= returned;
   granted_.blocks -= returned;
   arriving_ = blocks;

@@ -20,11 +20,6 @@ class CreditAccount {
   void spend(int blocks) { credit_ -= blocks; }
   /// For blocks that were sent, and never arrived.
   void refund(int blocks) { credit_ += blocks; }
-  bool has_offer() const { return offered_credit_ > 0; }
-  /// Offered credit that is due back if nothing is waiting to leave.
-  int unwanted_credit(int standing) const {
-    return std::clamp(credit_ - standing, 0, offered_credit_);
-  }
   /// As the last frame had it.
   int told_backlog() const { return static_cast<int>(told_.backlog); }
   bool told_has_more() const { return told_.has_more != 0; }
@@ -34,20 +29,23 @@ class CreditAccount {
   /// The peer's credit, and the blocks that have arrived and are not yet released.
   Claim& granted() { return granted_; }
   const Claim& granted() const { return granted_; }
-  int peers_backlog() const { return peers_backlog_; }
   /// How many blocks the peer is waiting to be granted.
   int blocks_asked_for() const { return peers_backlog_ + arriving_ - peers_credit_; }
-  /// Standing credit that the peer has used, and could have again.
-  int standing_owed(int standing) const { return std::max(standing - granted_.blocks, 0); }
+  /// What the peer lacks of so many blocks, counting those that have yet to be released.
+  int owed(int blocks) const { return std::max(blocks - granted_.blocks, 0); }
   void grant(int blocks);
   /// The last grant should not wait for a frame that leaves anyway.
   void hurry_grant() { is_grant_urgent_ = true; }
-  void offer(int blocks);
+  /// Whether the peer is about to run out of what it has been told, and the rest is worth a frame.
+  bool is_peer_running_out(int turn) const;
+  /// Whether it has more to send than it has been told that it may.
+  bool is_peer_waiting() const { return blocks_asked_for() + untold_ > 0; }
   bool is_grant_urgent() const { return is_grant_urgent_; }
 
   // Frames.
 
-  /// The news for one that is leaving, which it takes as told.
+  /// The news for one that is leaving, which it takes as told. At the end of a stream, it returns
+  /// all credit but the standing.
   LinkNews tell(int backlog, bool has_more, int standing);
   /// With the header of one that brings so many blocks. If they never come whole, the next header
   /// sets that right. False if no sound peer would have sent it.
@@ -61,17 +59,16 @@ class CreditAccount {
   LinkNews heard_;
 
   int credit_;
-  /// Of that, until it has been used or returned.
-  int offered_credit_ = 0;
 
   Claim granted_;
   /// With that of the blocks that are arriving.
   int peers_credit_;
+  /// Of that, what no frame has carried yet.
+  int untold_ = 0;
   int arriving_ = 0;
   int unreleased_ = 0;
   int peers_backlog_ = 0;
   bool is_grant_urgent_ = false;
-  bool is_grant_an_offer_ = false;
 };
 
 }  // namespace relay

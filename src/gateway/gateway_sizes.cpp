@@ -14,25 +14,28 @@ constexpr std::size_t link_object_bytes = 3200;
 constexpr std::size_t link_kernel_bytes = page_bytes;
 
 struct Split {
-  /// Of the memory, and of that credit. The rest of the memory is the pool.
+  /// Of the memory. The rest is the pool.
   int credit_percent;
+  /// Of the memory for credit. The rest is only for receiving.
+  int two_way_percent;
+  /// Of the credit that is for both ways.
   int standing_percent;
   std::size_t longest_burst_bytes;
 };
 
+/// Each link has a share of the credit, and the pool holds two or three shares for it.
+constexpr Split with_shares{60, 55, 25, 4 << 20};
 /// Each request costs packets and wake-ups, so bursts are as long as they can be.
-constexpr Split with_many_links{36, 25, 4 << 20};
+constexpr Split with_many_links{42, 55, 25, 4 << 20};
 /// No link needs to ask, so a burst is one large packet, and leaves while it is still in the cache.
-constexpr Split with_few_links{75, 75, 48 << 10};
+constexpr Split with_few_links{75, 100, 75, 48 << 10};
 constexpr int few_links = 12;
 constexpr std::size_t ample_link_bytes = 600 << 10;
 constexpr std::size_t ample_credit_bytes = ample_link_bytes * with_few_links.credit_percent / 100;
 
 // With lanes.
 constexpr int few_links_with_lanes = 2;
-constexpr int standing_percent_with_lanes = 15;
-/// Of the memory for credit. The rest is only for receiving.
-constexpr int two_way_percent = 70;
+constexpr Split with_lanes{100, 55, 15, 4 << 20};
 
 constexpr std::size_t short_burst_bytes = 96 << 10;
 constexpr std::size_t short_write_bytes = 48 << 10;
@@ -43,13 +46,17 @@ int credit_for(std::size_t bytes, const GatewaySizes& one_block) {
       std::min<std::size_t>(bytes / one_block.footprint(), LinkNews::most_credit / 2));
 }
 
-/// Spends so many bytes on credit, beyond the block that each link has already.
-void buy_credit(GatewaySizes& sizes, std::size_t bytes, int standing_percent) {
-  const GatewaySizes one_block{
+/// Spends part of so many bytes on credit, beyond the block that each link has already.
+void buy_credit(GatewaySizes& sizes, std::size_t spare_bytes, const Split& split) {
+  GatewaySizes one_block{
       .block_bytes = sizes.block_bytes, .floating = 1, .packet_bytes = sizes.packet_bytes};
-  const int credit = credit_for(bytes, one_block);
-  sizes.standing += credit * standing_percent / 100 / sizes.links;
-  sizes.floating = credit - (sizes.standing - 1) * sizes.links;
+  const std::size_t bytes = spare_bytes * split.credit_percent / 100;
+  const int two_way = credit_for(bytes * split.two_way_percent / 100, one_block);
+  const std::size_t left_bytes = bytes - two_way * one_block.footprint();
+  one_block.only_granted = 1;
+  sizes.only_granted = split.two_way_percent < 100 ? credit_for(left_bytes, one_block) : 0;
+  sizes.standing += two_way * split.standing_percent / 100 / sizes.links;
+  sizes.floating = two_way + sizes.only_granted - (sizes.standing - 1) * sizes.links;
 }
 
 /// One grant should cover a burst and the standing credit for afterwards.
@@ -59,19 +66,29 @@ int longest_burst(const GatewaySizes& sizes, std::size_t most_bytes) {
   return std::max(std::min({one_grant, sizes.pool / 2, most}), 1);
 }
 
+/// Where chains stagger.
+int longest_chain(const GatewaySizes& sizes) {
+  return std::max(2 * sizes.pool / sizes.links, 1);
+}
+
 }  // namespace
 
 GatewaySizes GatewaySizes::within(std::size_t bytes, int links, std::size_t block_bytes,
                                   std::size_t packet_bytes) {
-  GatewaySizes sizes{
+  const GatewaySizes sizes{
       .links = links, .block_bytes = block_bytes, .pool = links, .packet_bytes = packet_bytes};
-  const auto spare_bytes = [&] { return bytes - std::min(bytes, sizes.footprint()); };
-  const Split split =
-      links <= few_links && bytes / links >= ample_link_bytes ? with_few_links : with_many_links;
-  buy_credit(sizes, spare_bytes() * split.credit_percent / 100, split.standing_percent);
-  sizes.pool += static_cast<int>(spare_bytes() / BlockPool::footprint(block_bytes));
-  sizes.burst = longest_burst(sizes, split.longest_burst_bytes);
-  return sizes;
+  const auto split_by = [=](const Split& split) {
+    GatewaySizes chosen = sizes;
+    const auto spare_bytes = [&] { return bytes - std::min(bytes, chosen.footprint()); };
+    buy_credit(chosen, spare_bytes(), split);
+    chosen.pool += static_cast<int>(spare_bytes() / BlockPool::footprint(block_bytes));
+    chosen.burst = std::min(longest_burst(chosen, split.longest_burst_bytes), longest_chain(chosen));
+    return chosen;
+  };
+  if (links <= few_links && bytes / links >= ample_link_bytes) return split_by(with_few_links);
+  const GatewaySizes shared = split_by(with_shares);
+  const bool are_shares_enough = shared.total_credit() / links * block_bytes >= least_share_bytes;
+  return are_shares_enough ? shared : split_by(with_many_links);
 }
 
 /// The blocks of lanes have left the cache anyway, so short bursts would gain nothing.
@@ -84,18 +101,15 @@ GatewaySizes GatewaySizes::for_lanes(std::size_t bytes, int links, int pool,
                      .has_lanes = true};
   const auto spare_bytes = [&] { return bytes - std::min(bytes, sizes.footprint()); };
   if (links <= few_links_with_lanes && bytes / links >= ample_credit_bytes) {
-    buy_credit(sizes, spare_bytes(), with_few_links.standing_percent);
+    Split split = with_few_links;
+    split.credit_percent = with_lanes.credit_percent;
+    buy_credit(sizes, spare_bytes(), split);
     // Two bursts on standing credit, so that one is under way while the other's credit returns.
     sizes.burst = longest_burst(sizes, sizes.standing / 2 * block_bytes);
     return sizes;
   }
-  buy_credit(sizes, spare_bytes() * two_way_percent / 100, standing_percent_with_lanes);
-  const GatewaySizes one_block{
-      .block_bytes = block_bytes, .floating = 1, .packet_bytes = packet_bytes, .only_granted = 1};
-  sizes.only_granted = credit_for(spare_bytes(), one_block);
-  sizes.floating += sizes.only_granted;
-  sizes.burst = std::min(longest_burst(sizes, with_many_links.longest_burst_bytes),
-                         std::max(2 * pool / links, 1));
+  buy_credit(sizes, spare_bytes(), with_lanes);
+  sizes.burst = std::min(longest_burst(sizes, with_lanes.longest_burst_bytes), longest_chain(sizes));
   return sizes;
 }
 

@@ -9,6 +9,8 @@ namespace relay {
 struct GatewaySizes {
   /// What an Ethernet packet of 1,500 bytes carries. Larger ones are not counted on to cost less.
   static constexpr std::size_t usual_packet_bytes = 1448;
+  /// A smaller share of the credit would cost more packets than requests for long bursts do.
+  static constexpr std::size_t least_share_bytes = 30 << 10;
 
   int links = 0;
   /// The most that a block holds. Both ends of a link must agree on it.

@@ -38,6 +38,8 @@ class NetworkLink final : public LaneExit {
 
  private:
   friend class Gateway;
+  friend class Granter;
+  friend class Scheduler;
 
   // Sending.
 
@@ -55,8 +57,6 @@ class NetworkLink final : public LaneExit {
   int blocks_on_their_way() const {
     return due_blocks_ + (awaits_receipt_ ? transport_.blocks_held() : 0);
   }
-  /// Spends the credit that the peer has offered on what is being held back, if that is worth it.
-  void take_up_offer();
   /// When the receipt that it owes needs a frame of its own.
   Time receipt_due() const;
   /// Whether the peer needs to hear something even if no block can carry it.
@@ -83,18 +83,16 @@ class NetworkLink final : public LaneExit {
   /// Brings unacknowledged_ up to date.
   void look_at_acknowledgements();
   void note_unacknowledged(int blocks, int in_flight);
+  /// What it has in the queue of this host's interface, unless that has been there for so long.
+  std::size_t look_at_queue(Duration patience);
   void look_for_losses();
   void look_at_packet_size();
-  /// In either direction.
-  void note_lost(int blocks);
+  void note_loss();
 
   // Receiving.
 
   int blocks_asked_for() const { return account_.blocks_asked_for(); }
   bool is_asked() const { return blocks_asked_for() > 0; }
-  int standing_owed() const;
-  /// If this end is about to ask for a burst: how long a one the peer is likely to have for it.
-  int blocks_worth_offering() const;
   /// Returns whether it read a whole frame.
   bool read_frame();
   void accept_header(const FrameHeader& header);
@@ -141,6 +139,10 @@ class NetworkLink final : public LaneExit {
 
   // Of the connection.
   Claim unacknowledged_;
+  /// It has written blocks, and has not seen them leave the interface's queue.
+  bool may_be_queued_ = false;
+  /// When the clock was first read after that.
+  Time queued_since_ = never;
   int looks_for_losses_left_ = 0;
   /// As the last look had it, and as far as is certain.
   std::uint64_t lost_blocks_seen_ = 0;
@@ -154,6 +156,8 @@ class NetworkLink final : public LaneExit {
   Time unconfirmed_since_ = never;
   Time receipt_wanted_since_ = never;
   bool peer_has_more_ = false;
+  /// Its stream is more than a trickle, and so gets a share of the credit.
+  bool is_peer_busy_ = false;
   /// That has changed since is_pressing() was last asked.
   bool has_news_of_stream_ = false;
   bool has_peer_let_go_ = false;

@@ -57,8 +57,6 @@ class Quota {
   Answer admit(Claim& claim, int wanted);
   /// Adds up to `wanted` blocks that will not travel yet, and returns how many.
   int admit_idle(Claim& claim, int wanted);
-  /// The same with all of them or none, for a peer that is to answer at once.
-  bool admit_offer(Claim& claim, int blocks);
 
  private:
   Duration patience_in_flight() const;

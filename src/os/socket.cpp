@@ -1,5 +1,6 @@
 #include "os/socket.hpp"
 
+#include <linux/sock_diag.h>
 #include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
@@ -302,12 +303,6 @@ void Socket::retry_sooner() {
   }
 }
 
-bool Socket::can_retry_sooner() const {
-  int wait_us = 0;
-  socklen_t length = sizeof wait_us;
-  return ::getsockopt(descriptor_.number(), IPPROTO_TCP, shortest_retry_us, &wait_us, &length) == 0;
-}
-
 void Socket::limit_unsent(std::size_t bytes) {
   set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(bytes));
 }
@@ -321,13 +316,6 @@ void Socket::avoid_pacing() {
   // Reno is the one that every user is allowed.
   constexpr std::string_view reno = "reno";
   ::setsockopt(number, IPPROTO_TCP, TCP_CONGESTION, reno.data(), reno.size());
-}
-
-/// Any limit on the rate turns pacing on, and this one is never reached.
-void Socket::start_pacing() {
-  const std::uint64_t bytes_per_s = std::numeric_limits<std::uint64_t>::max() - 1;
-  ::setsockopt(descriptor_.number(), SOL_SOCKET, SO_MAX_PACING_RATE, &bytes_per_s,
-               sizeof bytes_per_s);
 }
 
 void Socket::keep_alive(std::chrono::seconds interval, std::chrono::seconds retry_interval) {
@@ -438,6 +426,13 @@ std::size_t Socket::unacknowledged_bytes() const {
   int waiting = 0;
   ::ioctl(descriptor_.number(), SIOCOUTQ, &waiting);
   return static_cast<std::size_t>(waiting);
+}
+
+std::size_t Socket::queued_bytes() const {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t length = sizeof memory;
+  ::getsockopt(descriptor_.number(), SOL_SOCKET, SO_MEMINFO, memory.data(), &length);
+  return memory[SK_MEMINFO_WMEM_ALLOC];
 }
 
 std::size_t Socket::unread_bytes() const {

@@ -125,15 +125,12 @@ class Socket {
   /// Lowers the least wait before a retry from 200 ms to a few, from Linux 6.15. Acknowledgements
   /// are then held back for less than that, so both ends should call it.
   void retry_sooner();
-  bool can_retry_sooner() const;
   /// Has it take no more while about this much has yet to be sent for the first time.
   void limit_unsent(std::size_t bytes);
   /// Changes from BBR, if that is the host's default, to a plain loss-based congestion control.
   /// Call it before connecting, or on a listener: a connection that began with BBR is paced for
   /// good.
   void avoid_pacing();
-  /// Spreads each window's packets over a round trip, from now on.
-  void start_pacing();
   /// Has the kernel probe the peer whenever the connection is idle for this long.
   void keep_alive(std::chrono::seconds interval) { keep_alive(interval, interval); }
   /// The same, but a probe that has no answer is repeated after `retry_interval`.
@@ -161,6 +158,8 @@ class Socket {
   /// The same, unless the peer or the path is known to allow less.
   std::size_t full_packet_bytes() const;
   std::size_t unacknowledged_bytes() const;
+  /// What TCP has sent and this host's interface has not, with the kernel's bookkeeping.
+  std::size_t queued_bytes() const;
   std::size_t unread_bytes() const;
   /// Packets with data that have come, repeated ones too. Zero before Linux 4.6.
   std::uint32_t data_packets_received() const;

@@ -102,7 +102,9 @@ class Search {
   }
 
   bool may_have_more_neighbours() const {
-    return !options_.hops && lineup_->size() > tuning::largest_job_with_firm_limit;
+    const bool are_all_alone = lineup_->size() == node_count_;
+    return !options_.hops &&
+           (are_all_alone || lineup_->size() > tuning::largest_job_with_firm_limit);
   }
 
   Choice cheapest_beside(Choice best, int usual_limit) {

@@ -22,7 +22,8 @@ inline std::size_t job_allowance_bytes(int job_size) {
   return std::min<std::size_t>(job_size, 4096) * 128;
 }
 
-/// Up to this size the limit below is firm, unless the hops are forced.
+/// Up to this size the limit below is firm, unless the hops are forced or each process is alone on
+/// its node.
 inline constexpr int largest_job_with_firm_limit = 4096;
 /// The most distinct data peers that a process may have, unless more would save it a crossing.
 inline int neighbour_limit(int job_size) {
@@ -42,7 +43,7 @@ inline std::size_t default_bound_bytes(int job_size) {
 
 /// A burst's request, grant and acknowledgements are taken to cost as much as so many of its bytes.
 /// See journal/240-crossings-or-neighbours.md.
-inline constexpr std::size_t burst_overhead_bytes = 12 * kib;
+inline constexpr std::size_t burst_overhead_bytes = 10 * kib;
 
 /// Without lanes, a gateway with more links asks for each burst, and gains nothing by lending it.
 inline constexpr int most_lending_links = 12;
@@ -69,8 +70,9 @@ inline constexpr std::size_t tightest_squeeze = 4;
 // With lanes, these are shares of the links' memory, and the rest buys credit. A pool must outlast
 // one connection's timeout. A target's tables are cold at each turn, so its turns should be long.
 // See journal/160-what-a-wake-up-costs.md.
-inline constexpr std::size_t lane_pool_percent = 46;
-inline constexpr std::size_t last_hop_percent = 24;
+inline constexpr std::size_t least_lane_pool_percent = 37;
+inline constexpr std::size_t most_lane_pool_percent = 46;
+inline constexpr std::size_t last_hop_percent = 19;
 inline constexpr std::size_t last_hop_percent_with_one_link = 32;
 /// Otherwise it is blocks_per_ring. See journal/350-what-is-left-at-256-by-16.md.
 inline constexpr std::size_t blocks_per_ring_with_one_link = 8;

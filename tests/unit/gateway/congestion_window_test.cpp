@@ -11,7 +11,7 @@ constexpr int blocks_in_a_packet = 7;
 constexpr CongestionWindow::Path large_packets{.gateways = 16, .packet_bytes = 60'000};
 
 void move(CongestionWindow& window, int blocks) {
-  for (; blocks > 0; --blocks) window.note_moved(1);
+  for (; blocks > 0; --blocks) window.note_sent(1);
 }
 
 /// Loses a large packet so many times, after so many blocks each.
@@ -57,7 +57,7 @@ TEST(CongestionWindow, OpensNoFurtherThanMemoryWhenAHugeBlockEndsACongestion) {
     const GatewaySizes huge{.links = 16, .block_bytes = mebibytes << 20};
     CongestionWindow window{huge, {.gateways = 32, .packet_bytes = 1448}};
     window.note_lost(1);
-    window.note_moved(1);
+    window.note_sent(1);
     ASSERT_LE(window.blocks(), 2 * huge.total_credit()) << mebibytes;
     ASSERT_LE(window.part(), window.blocks()) << mebibytes;
   }

@@ -110,7 +110,6 @@ TEST(Socket, CanBeMadeToRetrySooner) {
   socklen_t size = sizeof wait_us;
   const bool is_known = ::getsockopt(sender.descriptor().number(), IPPROTO_TCP, shortest_retry_us,
                                      &wait_us, &size) == 0;
-  EXPECT_EQ(sender.can_retry_sooner(), is_known);
   if (!is_known) GTEST_SKIP() << "this needs Linux 6.15";
   EXPECT_LE(std::chrono::microseconds{wait_us}, 20ms);
 }
