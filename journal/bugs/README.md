@@ -487,10 +487,15 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1562](1562-first-hosts-all-return-at-once.md) | If all of a job's first hosts return at once, they don't find it |
 | [1700](1700-leaver-gave-up-after-five-faults.md) | A leaver gave up its hand-over after five faults |
 | [1701](1701-one-process-held-a-nodes-copies.md) | On unequal nodes, one process held most of its node's copies |
-| [1702](1702-a-slice-writes-through-a-reference.md) | A loss doubles what a slice writes through an older reference (open) |
+| [1702](1702-a-slice-writes-through-a-reference.md) | A loss doubles what a slice writes through an older reference |
 | [1721](1721-refused-memory-crashes-recovery.md) | A refusal of memory came out of `run_with_recovery` as an exception |
 | [1752](1752-a-port-that-takes-only-small-packets.md) | A process whose port takes only small packets can be named (open) |
 | [1771](1771-only-a-paused-host-reaches-it.md) | A host that only paused hosts reach is named (open) |
 | [1780](1780-short-timeout-as-thirds-wake.md) | With a short timeout, a phase fails when paused thirds wake (open) |
+<<<<<<< HEAD
 | [1792](1792-the-chosen-end-holds-the-last-copy.md) | The chosen end of a dead path holds the last copy of a commit (open) |
 | [1793](1793-a-reset-seen-just-before-a-nap.md) | A reset that is seen just before a nap waits for its end |
+=======
+| [1792](1792-the-chosen-end-holds-the-last-copy.md) | The chosen end of a dead path holds the last copy of a commit |
+| [1793](1793-a-reset-seen-just-before-a-nap.md) | A reset that is seen just before a nap waits for its end (open) |
+>>>>>>> main

@@ -8,6 +8,7 @@
 #include "os/text.hpp"
 #include "relay/job.hpp"
 #include "state/hand_over.hpp"
+#include "state/job_access.hpp"
 #include "state/store.hpp"
 
 namespace relay {
@@ -39,6 +40,18 @@ void fail_once_left(Ledger& ledger) {
 
 int spare_nodes(const state::Store& store, int copies) {
   return store.options.directory.empty() ? copies : RecoveryFlags::any_number;
+}
+
+/// Over all the job's Checkpoints. See Partners.
+RankSet partners_in(const state::Custody& custody, int generation) {
+  RankSet partners;
+  for (const std::weak_ptr<state::Store>& known : custody.stores) {
+    const std::shared_ptr<const state::Store> store = known.lock();
+    if (!store) continue;
+    if (store->restored_in != generation || store->partners.empty()) return {};
+    partners.merge(store->partners);
+  }
+  return partners;
 }
 
 }  // namespace
@@ -144,6 +157,7 @@ void Job::note_secured(const state::Store& store) {
     if (known.lock().get() == &store)
       process_->recovery().note_secured(known, spare_nodes(store, state::copies_in(store.options)));
   }
+  process_->report_partners(*generation_, partners_in(custody(), generation()));
 }
 
 void Job::note_hand_over(const std::vector<Rank>& leavers, bool has_any_declined) {
@@ -163,6 +177,14 @@ void Job::note_hand_over(const std::vector<Rank>& leavers, bool has_any_declined
 void Job::note_commit() {
   process_->note_phase_done();
   process_->recovery().note_commit();
+}
+
+bool state::JobAccess::is_any_host_leaving() const {
+  return job.process_->recovery().flags().is_any_host_leaving;
+}
+
+void state::JobAccess::set_notice_wait(Duration wait) {
+  job.process_->recovery().flags().notice_wait = wait;
 }
 
 state::Custody& Job::custody() {

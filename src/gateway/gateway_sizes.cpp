@@ -82,12 +82,14 @@ GatewaySizes GatewaySizes::within(std::size_t bytes, int links, std::size_t bloc
     const auto spare_bytes = [&] { return bytes - std::min(bytes, chosen.footprint()); };
     buy_credit(chosen, spare_bytes(), split);
     chosen.pool += static_cast<int>(spare_bytes() / BlockPool::footprint(block_bytes));
-    chosen.burst = std::min(longest_burst(chosen, split.longest_burst_bytes), longest_chain(chosen));
+    chosen.burst =
+        std::min(longest_burst(chosen, split.longest_burst_bytes), longest_chain(chosen));
     return chosen;
   };
   if (links <= few_links && bytes / links >= ample_link_bytes) return split_by(with_few_links);
   const GatewaySizes shared = split_by(with_shares);
-  const bool are_shares_enough = shared.total_credit() / links * block_bytes >= least_share_bytes;
+  const bool are_shares_enough =
+      shared.total_credit() / links * block_bytes >= shared.least_share_bytes;
   return are_shares_enough ? shared : split_by(with_many_links);
 }
 
@@ -109,7 +111,8 @@ GatewaySizes GatewaySizes::for_lanes(std::size_t bytes, int links, int pool,
     return sizes;
   }
   buy_credit(sizes, spare_bytes(), with_lanes);
-  sizes.burst = std::min(longest_burst(sizes, with_lanes.longest_burst_bytes), longest_chain(sizes));
+  sizes.burst =
+      std::min(longest_burst(sizes, with_lanes.longest_burst_bytes), longest_chain(sizes));
   return sizes;
 }
 

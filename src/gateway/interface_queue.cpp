@@ -49,8 +49,9 @@ bool InterfaceQueue::admits(std::size_t queued_bytes, std::size_t turn_bytes) {
   const double depth = std::max(1.25 * static_cast<double>(turn_bytes), bytes_per_s_ * horizon_s_);
   if (queued < depth) {
     if (std::exchange(is_refusing_, false)) {
-      horizon_s_ = std::clamp(horizon_s_ * (queued_bytes == 0 ? growth_when_dry : decay_when_in_time),
-                              shortest_horizon_s, longest_horizon_s);
+      horizon_s_ =
+          std::clamp(horizon_s_ * (queued_bytes == 0 ? growth_when_dry : decay_when_in_time),
+                     shortest_horizon_s, longest_horizon_s);
     }
     return true;
   }

@@ -1,8 +1,9 @@
-// What a gateway has waiting in the queue of its host's network interface, and what follows from it.
+// What a gateway has waiting in the queue of its host's network interface, and what follows from
+// it.
 //
-// That queue is first in, first out. Whatever waits there can no longer be reordered, and the credit
-// for other nodes waits behind it. So while the interface is the limit, a gateway keeps only enough
-// there to last until its next look, and its backlog stays in the pool.
+// That queue is first in, first out. Whatever waits there can no longer be reordered, and the
+// credit for other nodes waits behind it. So while the interface is the limit, a gateway keeps only
+// enough there to last until its next look, and its backlog stays in the pool.
 //
 // It has no I/O: it is told what was written, and what each look has found.
 #pragma once

@@ -36,9 +36,9 @@ Turns Turns::choose(const GatewaySizes& sizes, const Conditions& conditions) {
   const bool is_limited = conditions.is_network_the_limit;
   const int share = sizes.total_credit() / sizes.links;
   // Where only the wire counts, a share need hardly fill a packet.
-  const std::size_t least_bytes =
-      is_limited ? std::min(conditions.packet_bytes, GatewaySizes::least_share_bytes)
-                 : GatewaySizes::least_share_bytes;
+  const std::size_t least_bytes = is_limited
+                                      ? std::min(conditions.packet_bytes, sizes.least_share_bytes)
+                                      : sizes.least_share_bytes;
   if (share * sizes.block_bytes < least_bytes || conditions.is_receiver_hot) {
     return {.length = whole(is_limited ? in_blocks(requested_turn_bytes) : sizes.burst)};
   }

@@ -12,6 +12,7 @@ Saver::Saver(const Job& job, Store& store, Exchange& exchange)
   const FailureDomains domains = choose_domains(sites_of(job), copies);
   holders_by_shard_ = place_copies(domains.wide, job.rank(), copies, domains.narrow);
   seats_ = place_stripes(domains.wide, job.rank(), copies);
+  store.partners = {};
 }
 
 void Saver::go_on_from(std::uint64_t serial, std::span<const Copy> copies) {
@@ -38,7 +39,6 @@ std::set<ShardId> Saver::add_small_shards(HeldCommit& commit, Parts parts) {
   std::set<ShardId> members;
   for (std::size_t container = 0; container < parts.size(); ++container) {
     const ShardId first = commit.manifest.first_shard(commit.origin, container);
-    if (!commit.manifest.includes(first)) continue;
     const bool may_be_coded = !seats_.empty() && container + 1 < parts.size();
     bool is_large = false;
     for (ShardId id = first; id < first + shards_per_part; ++id) {
@@ -65,6 +65,21 @@ std::set<Copy> Saver::copies_of(const HeldCommit& commit) const {
     for (const Rank holder : holders_by_shard_[id % shards_per_part]) copies.insert({id, holder});
   }
   return copies;
+}
+
+RankSet Saver::partners_in(const HeldCommit& commit, bool has_members) const {
+  RankSet partners;
+  for (std::size_t shard = 0; shard < shards_per_part; ++shard) {
+    for (const Rank holder : holders_by_shard_[shard]) partners.insert(holder);
+    if (!has_members) continue;
+    for (const Rank holder : seats_[shard].holders) partners.insert(holder);
+  }
+  for (const auto& [id, shard] : commit.shards) partners.insert(commit.manifest.origin_of(id));
+  for (const auto& [id, parity] : commit.parities) {
+    for (const Stripe::Member& member : parity.stripe.members)
+      partners.insert(commit.manifest.origin_of(member.shard));
+  }
+  return partners;
 }
 
 void Saver::send_members(ParityExchange& parity, const HeldCommit& commit, Parts parts,
@@ -127,17 +142,8 @@ HeldCommit& Saver::save(HeldCommit commit, Parts parts, const std::function<void
     held.sizes[held.manifest.container_of(id)].bytes += shard.size();
   }
   go_on_from(held.manifest.serial, std::vector<Copy>{copies.begin(), copies.end()});
+  store_.partners = partners_in(held, !members.empty());
   last_members_ = std::move(members);
-  return held;
-}
-
-HeldCommit& Saver::save_sequel(HeldCommit sequel, Parts parts) {
-  add_small_shards(sequel, parts);
-  const std::set<Copy> copies = copies_of(sequel);
-  HeldCommit& held = enter(std::move(sequel));
-  const Base none;
-  send_copies(exchange_, store_.spares, held, copies, none, nullptr);
-  exchange_.finish();
   return held;
 }
 
