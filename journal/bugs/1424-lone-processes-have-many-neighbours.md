@@ -15,3 +15,6 @@ On [256 real machines](../380-the-whole-phase.md), two crossings in 8 MiB were 8
 **Left as it is.** A job of over 4,096 processes still takes more neighbours to cross once: 78 at 1,000 x 16, 132 at 1,000 x 8 and 204 at 1,000 x 5. Within the limit of 96, the last two would cross three times.
 
 **Tests.** `Plan.LoneProcessesKeepTheNeighbourLimitHoweverMuchMemoryTheyHave` and `cluster.bench.Shapes.test_many_processes`, which has its limit of 64 again. Both fail without the fix.
+
+**Since [turns and shares](../1800-turns-and-shares.md), lone processes are exempt again, on purpose,** and the manual says so. Two crossings can't fill more than half of a link with payload,
+and one now fills 83% at 128 x 1. The limit holds for every other job of up to 4,096 processes.

@@ -492,10 +492,5 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1752](1752-a-port-that-takes-only-small-packets.md) | A process whose port takes only small packets can be named (open) |
 | [1771](1771-only-a-paused-host-reaches-it.md) | A host that only paused hosts reach is named (open) |
 | [1780](1780-short-timeout-as-thirds-wake.md) | With a short timeout, a phase fails when paused thirds wake (open) |
-<<<<<<< HEAD
-| [1792](1792-the-chosen-end-holds-the-last-copy.md) | The chosen end of a dead path holds the last copy of a commit (open) |
-| [1793](1793-a-reset-seen-just-before-a-nap.md) | A reset that is seen just before a nap waits for its end |
-=======
 | [1792](1792-the-chosen-end-holds-the-last-copy.md) | The chosen end of a dead path holds the last copy of a commit |
-| [1793](1793-a-reset-seen-just-before-a-nap.md) | A reset that is seen just before a nap waits for its end (open) |
->>>>>>> main
+| [1793](1793-a-reset-seen-just-before-a-nap.md) | A reset that is seen just before a nap waits for its end |
