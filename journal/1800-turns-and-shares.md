@@ -8,7 +8,7 @@ Those waited behind items in the host's own queue, so links stood idle while oth
 ## The design
 
 - **Shares.** Every busy link gets an equal part of the credit unasked. It returns with the peer's next turn. A frame of its own goes only if the peer is about to run out, and then takes along what has gathered.
-  A sender gives its share back in the last frame of a stream, so a lone stream can have most of the credit.
+  A share outlasts its stream, and is recalled only when another link is short. Giving it back in a stream's last frame did not work: the next grant was always on its way by then.
 - **Turns** fill whole packets. They are 64 KiB or half a share while the cores are the limit, and 16 KiB or one packet while the network is.
 - **A short queue.** `SO_MEMINFO` tells what a socket has below TCP. The network is the limit if bytes stand there for long enough, or if losses are steady. The queue is then kept to what lasts until the next look.
   That time grows when a look finds it dry, so a program that computes between its calls gets a deeper one.

@@ -28,13 +28,15 @@ struct LinkNews {
 
   /// The blocks that may be sent the other way, beyond the first credit.
   RunningTotal credit = 0;
-  /// Credit that its sender had left over when a stream ended.
+  /// Credit that its sender has given back.
   RunningTotal returned_credit = 0;
   /// How many blocks are ready to follow this frame. Beyond its credit, this is how a sender asks.
   std::uint32_t backlog : 20 = 0;
+  /// Its sender wants back the credit that lies unused, since other links are short of it.
+  std::uint32_t recalls_credit : 1 = 0;
   /// See Link::has_more().
   std::uint32_t has_more : 1 = 0;
-  std::uint32_t unused : 3 = 0;
+  std::uint32_t unused : 2 = 0;
   /// A running total: how many blocks' worth of packets to this receiver had to be sent again.
   std::uint32_t lost_blocks : 8 = 0;
 };

@@ -18,6 +18,11 @@ void CreditAccount::grant(int blocks) {
   granted_.blocks = peers_credit_ + unreleased_;
 }
 
+void CreditAccount::recall() {
+  is_grant_urgent_ |= !told_.recalls_credit;
+  told_.recalls_credit = true;
+}
+
 bool CreditAccount::is_peer_running_out(int turn) const {
   // A peer that has much more than a turn is on a long path, and must hear in good time.
   constexpr int last_part_divisor = 3;
@@ -29,10 +34,9 @@ bool CreditAccount::is_peer_running_out(int turn) const {
 LinkNews CreditAccount::tell(int backlog, bool has_more, int standing) {
   is_grant_urgent_ = false;
   untold_ = 0;
-  if (told_.has_more && !has_more && backlog == 0 && credit_ > standing) {
-    told_.returned_credit = static_cast<RunningTotal>(told_.returned_credit + credit_ - standing);
-    credit_ = standing;
-  }
+  const int returned = backlog == 0 ? recalled_credit(standing) : 0;
+  credit_ -= returned;
+  told_.returned_credit = static_cast<RunningTotal>(told_.returned_credit + returned);
   told_.backlog = std::min(backlog, LinkNews::most_backlog);
   told_.has_more = has_more || backlog > 0;
   return told_;
@@ -45,6 +49,7 @@ bool CreditAccount::hear(const LinkNews& news, int blocks) {
   heard_ = news;
 
   credit_ += credit;
+  if (blocks + returned > 0) told_.recalls_credit = false;
   peers_credit_ -= returned;
   granted_.blocks -= returned;
   arriving_ = blocks;

@@ -20,6 +20,10 @@ class CreditAccount {
   void spend(int blocks) { credit_ -= blocks; }
   /// For blocks that were sent, and never arrived.
   void refund(int blocks) { credit_ += blocks; }
+  /// What the peer wants back, if nothing is waiting to leave.
+  int recalled_credit(int standing) const {
+    return heard_.recalls_credit ? std::max(credit_ - standing, 0) : 0;
+  }
   /// As the last frame had it.
   int told_backlog() const { return static_cast<int>(told_.backlog); }
   bool told_has_more() const { return told_.has_more != 0; }
@@ -29,6 +33,7 @@ class CreditAccount {
   /// The peer's credit, and the blocks that have arrived and are not yet released.
   Claim& granted() { return granted_; }
   const Claim& granted() const { return granted_; }
+  int peers_credit() const { return peers_credit_; }
   /// How many blocks the peer is waiting to be granted.
   int blocks_asked_for() const { return peers_backlog_ + arriving_ - peers_credit_; }
   /// What the peer lacks of so many blocks, counting those that have yet to be released.
@@ -40,12 +45,13 @@ class CreditAccount {
   bool is_peer_running_out(int turn) const;
   /// Whether it has more to send than it has been told that it may.
   bool is_peer_waiting() const { return blocks_asked_for() + untold_ > 0; }
+  /// Until the peer has given some back, or used some.
+  void recall();
   bool is_grant_urgent() const { return is_grant_urgent_; }
 
   // Frames.
 
-  /// The news for one that is leaving, which it takes as told. At the end of a stream, it returns
-  /// all credit but the standing.
+  /// The news for one that is leaving, which it takes as told.
   LinkNews tell(int backlog, bool has_more, int standing);
   /// With the header of one that brings so many blocks. If they never come whole, the next header
   /// sets that right. False if no sound peer would have sent it.

@@ -26,7 +26,7 @@ struct Split {
 /// Each link has a share of the credit, and the pool holds two or three shares for it.
 constexpr Split with_shares{60, 55, 25, 4 << 20};
 /// Each request costs packets and wake-ups, so bursts are as long as they can be.
-constexpr Split with_many_links{42, 55, 25, 4 << 20};
+constexpr Split with_many_links{39, 55, 25, 4 << 20};
 /// No link needs to ask, so a burst is one large packet, and leaves while it is still in the cache.
 constexpr Split with_few_links{75, 100, 75, 48 << 10};
 constexpr int few_links = 12;

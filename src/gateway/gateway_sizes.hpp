@@ -34,7 +34,7 @@ struct GatewaySizes {
   /// a turn, but the sender's kernel holds a block for no more than a round trip.
   int only_granted = 0;
   /// A smaller share of the credit would cost more packets than requests for long bursts do.
-  std::size_t least_share_bytes = 30 << 10;
+  std::size_t least_share_bytes = 40 << 10;
 
   /// The largest that fit, or the smallest if none do.
   static GatewaySizes within(std::size_t bytes, int links, std::size_t block_bytes,

@@ -15,6 +15,7 @@ constexpr int parts_of_a_window = 3;
 
 Granter::Granter(const GatewaySizes& sizes, const CongestionWindow::Path& path, Duration patience)
     : sizes_(sizes),
+      patience_(patience),
       blocks_in_a_packet_(static_cast<int>(path.packet_bytes / sizes.block_bytes)),
       quota_(sizes, patience),
       window_(sizes, path) {}
@@ -44,9 +45,22 @@ bool Granter::is_hot() const {
 }
 
 Time Granter::grant(Links links, const Turns& turns, Time now) {
+  if (now >= next_recall_) recall_idle_credit(links, now);
   if (turns.share == 0) return answer_requests(links, turns, now);
   deal_shares(links, turns, now);
   return never;
+}
+
+void Granter::recall_idle_credit(Links links, Time now) {
+  if (std::ranges::none_of(links, &NetworkLink::is_asked)) return;
+  next_recall_ = now + patience_ / 4;
+  for (NetworkLink* const link : links) {
+    CreditAccount& account = link->account_;
+    if (!link->peer_has_more_ && account.peers_credit() > 2 * sizes_.standing &&
+        now >= account.granted().moved_at + patience_) {
+      account.recall();
+    }
+  }
 }
 
 void Granter::deal_shares(Links links, const Turns& turns, Time now) {

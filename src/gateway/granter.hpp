@@ -4,6 +4,8 @@
 // peer would run out. Without, a sender asks by telling its backlog, and is granted that in its
 // turn. Then neither the receiver nor either kernel needs room for a burst on every link at once,
 // and a hot node can keep what is on its way within a window.
+//
+// A share outlasts its stream, ready for the next, until another link is short of credit.
 #pragma once
 
 #include <span>
@@ -38,15 +40,18 @@ class Granter {
  private:
   void deal_shares(Links links, const Turns& turns, Time now);
   Time answer_requests(Links links, const Turns& turns, Time now);
+  void recall_idle_credit(Links links, Time now);
   void note_moved(int blocks, double inward);
 
   GatewaySizes sizes_;
+  Duration patience_;
   int blocks_in_a_packet_;
   Quota quota_;
   CongestionWindow window_;
   /// Of what has moved lately.
   double inward_share_ = 0.5;
   std::size_t next_ = 0;
+  Time next_recall_{};
 };
 
 }  // namespace relay

@@ -14,7 +14,7 @@ constexpr std::size_t small_packet_bytes = 1448;
 Gateway::Settings settings(int link_count) {
   return {.sizes = {.links = link_count,
                     .block_bytes = rig_block_bytes,
-                    .pool = 100 * link_count,
+                    .pool = 200 * link_count,
                     .burst = 32,
                     .floating = 40 * link_count},
           .path = {.gateways = 16, .packet_bytes = link_count > 1 ? 9000 : small_packet_bytes}};
@@ -47,7 +47,7 @@ struct Spokes : testing::Test, Rig {
       link.near.out.uplink = &uplink;
       link.near.to_push = endless;
     }
-    run_for(500ms);
+    run_for(1500ms);
   }
 
   Node& hub = add_node(settings(links));
@@ -73,12 +73,16 @@ TEST_F(Spokes, CreditAndReceiptsRideOnStreamsThatCross) {
   EXPECT_EQ(sum(empty_frames), before);
 }
 
-TEST_F(Spokes, SharesComeBackWhenStreamsEndAndALoneStreamThenHasMostOfTheCredit) {
+TEST_F(Spokes, SharesOutlastTheirStreamsUntilALoneStreamNeedsThem) {
   const auto granted = [](const Connection& link) { return link.near.granted_blocks(); };
   for (const Connection& link : to) link.far.to_push = 1000 * items_per_block + 1;
-  EXPECT_GT(most_during(500ms, granted), hub.sizes.total_credit() * 3 / 4);
-  EXPECT_LE(sum(granted), links);
+  run_for(1s);
+  EXPECT_GT(sum(granted), hub.sizes.total_credit() / 2);
+  EXPECT_LT(granted(to[0]), hub.sizes.total_credit() / 3);
+
   to[0].far.to_push = endless;
+  run_for(10 * round_trip);
+  EXPECT_EQ(sum(granted), granted(to[0]));
   EXPECT_GT(most_during(100ms, granted), hub.sizes.total_credit() / 3);
 }
 
