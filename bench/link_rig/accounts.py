@@ -42,9 +42,9 @@ def account(result: dict[str, Any], samples: list[Sample], traffic: Traffic,
     """`result` is the program's line of JSON."""
     times = [sample.time for sample in samples]
     sent = [statistics.fmean(link.bytes for link in traffic.links_in(s)) for s in samples]
-    seconds, begin = result["seconds"], result.get("first_push_unix_time")
-    if begin is None:  # The phase ends where the traffic does.
-        begin = interpolate(sent[-1] - 0.002 * (sent[-1] - sent[0]), sent, times) - seconds
+    seconds: float = result["seconds"]
+    end_of_traffic = interpolate(sent[-1] - 0.002 * (sent[-1] - sent[0]), sent, times)
+    begin: float = result.get("first_push_unix_time") or end_of_traffic - seconds
 
     def growth(of: Callable[[Sample], float]) -> float:
         values = [of(sample) for sample in samples]

@@ -40,8 +40,15 @@ void Granter::note_moved(int blocks, double inward) {
   inward_share_ += weight * (inward - inward_share_);
 }
 
-bool Granter::is_hot() const {
-  return window_.blocks() != Quota::no_window && inward_share_ > hot_inward_share;
+bool Granter::is_mostly_receiving() const {
+  return inward_share_ > hot_inward_share;
+}
+
+bool Granter::is_hot(Links links) const {
+  if (!is_mostly_receiving()) return false;
+  if (window_.blocks() != Quota::no_window) return true;
+  const auto asking = std::ranges::count_if(links, &NetworkLink::is_asked);
+  return asking > 1 && 2 * asking >= std::ssize(links);
 }
 
 Time Granter::grant(Links links, const Turns& turns, Time now) {
@@ -92,22 +99,23 @@ void Granter::deal_shares(Links links, const Turns& turns, Time now) {
   }
 }
 
-Time Granter::answer_requests(Links links, const Turns& turns, Time now) {
-  bool is_anyone_asking = false;
+void Granter::return_standing_credit(Links links) const {
   for (NetworkLink* const link : links) {
     CreditAccount& account = link->account_;
-    if (link->is_asked()) {
-      is_anyone_asking = true;
-    } else if (account.owed(sizes_.standing) > sizes_.standing / 2) {
+    if (!link->is_asked() && account.owed(sizes_.standing) > sizes_.standing / 2) {
       account.grant(account.owed(sizes_.standing));
       account.hurry_grant();
     }
     // It may not have been told of its last share.
     if (account.is_peer_running_out(/*turn=*/1)) account.hurry_grant();
   }
-  if (!is_anyone_asking) return never;
+}
 
-  const int window = is_hot() ? window_.blocks() : Quota::no_window;
+Time Granter::answer_requests(Links links, const Turns& turns, Time now) {
+  return_standing_credit(links);
+  if (std::ranges::none_of(links, &NetworkLink::is_asked)) return never;
+
+  const int window = is_mostly_receiving() ? window_.blocks() : Quota::no_window;
   // Each part costs a grant and an acknowledgement, so it should at least fill a packet.
   quota_.start_count(now, window, std::max(window / parts_of_a_window, blocks_in_a_packet_));
   for (NetworkLink* const link : links) quota_.count(link->account_.granted());

@@ -34,12 +34,14 @@ class Granter {
   /// On their way here.
   void note_lost(int blocks) { window_.note_lost(blocks); }
   bool is_congested() const { return window_.is_congested(); }
-  /// Whether it is congested, and far more comes in than goes out.
-  bool is_hot() const;
+  /// Whether far more comes in than goes out, and either packets are dropped or most peers wait.
+  bool is_hot(Links links) const;
 
  private:
   void deal_shares(Links links, const Turns& turns, Time now);
   Time answer_requests(Links links, const Turns& turns, Time now);
+  bool is_mostly_receiving() const;
+  void return_standing_credit(Links links) const;
   void recall_idle_credit(Links links, Time now);
   void note_moved(int blocks, double inward);
 

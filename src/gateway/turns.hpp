@@ -21,7 +21,8 @@ struct Turns {
     /// What the gateway has been sending.
     double bytes_per_s = 0;
     bool is_network_the_limit = false;
-    /// Its node's own link drops what all the others send to it, so they must take turns.
+    /// All the others wait for its node's link or core. Long bursts from one after another spare
+    /// both.
     bool is_receiver_hot = false;
   };
 

@@ -75,7 +75,9 @@ TEST_F(Spokes, CreditAndReceiptsRideOnStreamsThatCross) {
 
 TEST_F(Spokes, SharesOutlastTheirStreamsUntilALoneStreamNeedsThem) {
   const auto granted = [](const Connection& link) { return link.near.granted_blocks(); };
-  for (const Connection& link : to) link.far.to_push = 1000 * items_per_block + 1;
+  for (const Connection& link : to) {
+    link.near.to_push = link.far.to_push = 1000 * items_per_block + 1;
+  }
   run_for(1s);
   EXPECT_GT(sum(granted), hub.sizes.total_credit() / 2);
   EXPECT_LT(granted(to[0]), hub.sizes.total_credit() / 3);
