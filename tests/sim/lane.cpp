@@ -171,6 +171,7 @@ Gateway::Settings Lane::draw_gateway(int hop, int links) const {
     sizes.burst = random.between(1, std::min(sizes.link_credit(), std::max(sizes.pool / 2, 1)));
     if (sizes.standing == 1) sizes.write = sizes.burst;
   }
+  if (post_.rank % 3 != 0) sizes.least_share_bytes = 0;
   return {.sizes = sizes,
           .may_pack = !random.one_in(4),
           .always_sorts = scenario.always_sorts,
