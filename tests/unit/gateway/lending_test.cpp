@@ -1,4 +1,4 @@
-// Blocks that are lent to a stream, and when a stream is paced.
+// Blocks that are lent to a stream.
 #include <gtest/gtest.h>
 
 #include "gateway_rig.hpp"
@@ -74,16 +74,15 @@ TEST_F(Lending, AReceiptForNothingIsDamage) {
   EXPECT_EQ(link.far.link->fault(), LinkFault::damaged);
 }
 
-TEST_F(Lending, GivesWayToPacingOnceLossesAreSteady) {
+TEST_F(Lending, EndsOnceLossesAreSteady) {
   Path& path = link.near.out;
   link.near.to_push = endless;
   run_for(300ms);
-  EXPECT_FALSE(path.is_paced);
+  EXPECT_GT(path.lent_bytes, 0U);
   const auto lose_for = [&](Duration time) {
     for (const Time end = now() + time; now() < end; run_for(10ms)) path.lost_bytes += 50'000;
   };
   lose_for(400ms);
-  EXPECT_TRUE(path.is_paced);
   const std::size_t lent_bytes = path.lent_bytes;
   lose_for(100ms);
   EXPECT_EQ(path.lent_bytes, lent_bytes);
