@@ -2,6 +2,7 @@
 #include "link/tcp_stream.hpp"
 
 #include <gtest/gtest.h>
+#include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
