@@ -31,7 +31,7 @@ Single runs of `relay-bench --items 0`, of 200 epochs, or 100 in the last three 
 ## What was changed
 
 - **A process stops yielding once most of its recent waves outlasted the yielding,** and starts again when they are quick. Never to yield is wrong where the waves are quick: at 4 x 16 on four cores the median went from 0.58 to 1.29 ms.
-- **A link that nobody waits for is probed once a minute.** Its next examination in an epoch probes it at once, so a silent link is noticed as soon as before. COUNTED
+- **A link that nobody waits for is probed once a minute.** Its next examination in an epoch probes it at once, so a silent link is noticed as soon as before.
 
 Neither touches the endgame, its messages or its model. **They have not been timed together on real machines.** The table suggests a mean of about 80 ms on that day's machines, so **the floor of 50 is missed** there.
 
