@@ -93,16 +93,18 @@ add_known_seed(211 Accuracy 1 --runs 20 --story cut-beside-refused-calls --timeo
 add_known_seed(142 P4 2569617572 --scale mixed)
 add_known_seed(142 P4 2569617725 --story thirds-come-and-go)
 add_known_seed(142 P4 1874 --story faults-beside-a-paused-majority --most-thirds 0)
-add_known_seed(1521 P4 1 --story death-behind-a-second-cut --timeout 30)
+add_known_seed(1521 P4 1 --story death-behind-a-second-cut --timeout 30 --most-thirds 0)
 add_known_seed(211 Accuracy 3001623220 --scale mixed)
 add_known_seed(1793 P8 3001628170 --scale mixed)
 add_known_seed(211 Accuracy 9400041398 --scale mixed --timeout 30 --signing all)
 add_known_seed(211 "Chosen losses" 9503029834 --story troubled-ballots --most-to-broadcast 0)
 add_known_seed(1340 Accuracy 9400127350 --scale mixed --departures --state)
 # The checkers' excuses.
-add_known_seed(69 Accuracy 1 --runs 1500 --story troubled-ballots --deny reset-beside-a-pause)
+add_known_seed(69 Accuracy 1 --runs 1500 --story troubled-ballots --deny reset-beside-a-pause
+               --most-thirds 0)
 add_known_seed(77 P4 40 --scale small --exhaustive --deny exit-under-a-paused-agent)
-add_known_seed(185 P4 1 --runs 20 --story dead-link-beside-sleepers --deny paused-majority)
+add_known_seed(185 P4 1 --runs 20 --story dead-link-beside-sleepers --deny paused-majority
+               --most-thirds 0)
 add_known_seed(142 P4 9100000822 --scale mixed --timeout 30 --deny second-timeout)
 add_known_seed(1521 P4 2 --runs 10 --story second-silent-host --timeout 30 --deny second-cut)
 add_known_seed(1340 Accuracy 754634810 --scale mixed --departures --deny missed-farewell)
