@@ -245,12 +245,14 @@ class HashTable : private BucketLayout<Key, Value> {
   }
 
  private:
-  template <KeyType, typename>
-  friend class BulkCount;
+  template <KeyType, typename, typename, typename, bool>
+  friend class BulkApply;
   template <typename>
   friend struct Striping;
   template <KeyType, typename>
   friend class TablePacker;
+  template <KeyType, typename>
+  friend class TableChanges;
 
   using typename Layout::Hash;
   using typename Layout::Slot;
@@ -261,6 +263,7 @@ class HashTable : private BucketLayout<Key, Value> {
   using Layout::is_free;
   using Layout::lasting_free_key;
   using Layout::line_bytes;
+  using Layout::places_for;
 
   struct Segment {
     Slot* slots;

@@ -8,16 +8,19 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <string_view>
+#include <optional>
+#include <span>
 #include <utility>
 #include <vector>
 
 #include "relay/updates/detail/array_shards.hpp"
 #include "relay/updates/detail/dealing.hpp"
 #include "relay/updates/detail/encoding.hpp"
+#include "relay/updates/detail/list_shards.hpp"
 #include "relay/updates/detail/map_shards.hpp"
 #include "relay/updates/detail/stored_type.hpp"
 #include "relay/updates/detail/tally.hpp"
+#include "relay/updates/detail/update_record.hpp"
 #include "relay/updates/options.hpp"
 
 namespace relay::detail {
@@ -31,19 +34,23 @@ struct KeptPart {
     if (follows_map) follow(map);
   }
 
-  /// Returns one of that many about equal shards, with the same bytes as long as the part is not
+  /// About what the sections of all its shards expand to. It is 0 only if it has no entry.
+  std::function<std::uint64_t()> plain_bytes;
+  /// Appends one of that many about equal shards, with the same bytes as long as the part is not
   /// changed. It is empty if the values can't be saved.
-  std::function<Bytes(std::size_t shard, std::size_t shards, const Allocate& allocate)> save;
-  /// The same bytes where they lie, if the part can show them so. Any others go into `headers`.
-  std::function<std::vector<std::string_view>(std::size_t shard, std::size_t shards,
-                                              Bytes& headers)>
-      view;
-  /// Lets the part give back the memory of what is in that shard, and lose it.
-  std::function<void(std::size_t shard, std::size_t shards)> release;
-  /// Takes in this process's entries of a shard, and appends the others to their owners' bytes.
-  std::function<void(Reader shard, const Dealing& dealing)> deal;
+  std::function<void(std::size_t shard, std::size_t shards, Bytes& bytes)> save;
+  /// Fills the shards with what must be added to the chain for it to hold just what the part does.
+  /// Returns their plain bytes, which are 0 only if nothing has changed, or nothing if it gives up.
+  std::function<std::optional<std::uint64_t>(const Chain& chain, std::span<Bytes> shards)>
+      save_changes;
+  /// Call it when a commit has taken the part, and count that in `seals`. Packed lists keep apart
+  /// what comes later.
+  std::function<void()> seal = [] {};
+  mutable std::uint64_t seals = 0;
+  /// Takes in this process's records of a section, and appends the others to their owners' bytes.
+  std::function<void(Reader plain, const Dealing& dealing)> deal;
   /// Takes in what was dealt to this process.
-  std::function<void(Reader entries)> load;
+  std::function<void(Section kind, Reader dealt)> load;
   /// Drops the entries that load() might not replace, and makes room for about that many.
   /// Unless `slot_order` is 0, they will come from a table that had it.
   std::function<void(std::uint64_t entries, std::uint64_t slot_order)> clear =
@@ -54,8 +61,6 @@ struct KeptPart {
   std::function<std::uint64_t()> entries = [] { return 0; };
   /// The sum of a hash of each of those, with its key.
   std::function<std::uint64_t()> digest;
-  /// Such a sum over a shard. Only for a part whose entries can move between and within its shards.
-  std::function<std::uint64_t(Reader shard)> digest_of_shard;
   /// If so, follow() loses nothing.
   std::function<bool()> is_as_made;
   /// Places keys by that map from now on. If that changes an owner, what the part holds is void.
@@ -76,11 +81,28 @@ concept IsArrayPart = requires(const Part& part) {
 };
 
 template <typename Part>
-using ShardsOf = std::conditional_t<IsArrayPart<Part>, ArrayShards<Part>, MapShards<Part>>;
+using ShardsOf = std::conditional_t<
+    IsArrayPart<Part>, ArrayShards<Part>,
+    std::conditional_t<ListOfItems<typename Part::Value>, ListShards<Part>, MapShards<Part>>>;
+
+template <typename T>
+inline constexpr bool is_span = false;
+template <typename T>
+inline constexpr bool is_span<std::span<T>> = true;
+
+/// Lists that are packed stay so.
+template <typename Part>
+void for_each_saved(const Part& part, auto visit) {
+  if constexpr (!IsArrayPart<Part> && ListOfItems<typename Part::Value>) {
+    part.for_each_list(visit);
+  } else {
+    part.for_each(visit);
+  }
+}
 
 template <typename Value>
 void digest_saved(std::uint64_t& digest, const Value& value) {
-  if constexpr (Sequence<Value>) {
+  if constexpr (Sequence<Value> || is_span<Value>) {
     digest_word(digest, value.size());
     for (const auto& element : value) digest_saved(digest, element);
   } else if constexpr (has_known_fields<Value>()) {
@@ -88,18 +110,6 @@ void digest_saved(std::uint64_t& digest, const Value& value) {
   } else {
     digest_bytes(digest, value);
   }
-}
-
-template <typename Key, typename Value>
-std::uint64_t digest_of_map_shard(Reader shard) {
-  std::uint64_t sum = 0;
-  while (!shard.empty()) {
-    std::uint64_t digest = hash_key(shard.take<Key>());
-    [[maybe_unused]] const auto value = shard.take<Value>();
-    if constexpr (!std::is_empty_v<Value>) digest_saved(digest, value);
-    sum += hash_key(digest);
-  }
-  return sum;
 }
 
 template <typename Part>
@@ -127,7 +137,7 @@ KeptPart describe_part(Part& part, const auto& chute) {
   kept.is_as_made = [&part] { return is_as_made(part); };
   kept.digest = [&part] {
     std::uint64_t sum = 0;
-    std::as_const(part).for_each([&](const auto& key, const auto&... value) {
+    for_each_saved(part, [&](const auto& key, const auto&... value) {
       std::uint64_t digest = hash_key(key);
       (digest_saved(digest, value), ...);  // A set has none.
       sum += hash_key(digest);
@@ -135,24 +145,22 @@ KeptPart describe_part(Part& part, const auto& chute) {
     return sum;
   };
   if constexpr (is_savable<typename Part::Value>()) {
-    kept.save = [&part](std::size_t shard, std::size_t shards, const Allocate& allocate) {
-      return Shards::save(part, shard, shards, allocate);
+    kept.plain_bytes = [&part] { return Shards::plain_bytes(part); };
+    kept.save = [&part](std::size_t shard, std::size_t shards, Bytes& bytes) {
+      ShardWriter writer{bytes, Shards::shape_of(part)};
+      Shards::save(part, shard, shards, writer);
+      writer.finish();
     };
-    if constexpr (IsArrayPart<Part> && Item<typename Part::Value>) {
-      kept.view = [&part](std::size_t shard, std::size_t shards, Bytes& headers) {
-        return Shards::view(part, shard, shards, headers);
-      };
-      kept.release = [&part](std::size_t shard, std::size_t shards) {
-        Shards::release(part, shard, shards);
-      };
-    }
+    kept.save_changes = [&part](const Chain& chain, std::span<Bytes> shards) {
+      return Shards::save_changes(part, chain, shards);
+    };
     kept.deal = [&part](Reader shard, const Dealing& how) { Shards::deal(part, shard, how); };
-    kept.load = [&part](Reader entries) { Shards::load(part, entries); };
+    kept.load = [&part](Section kind, Reader dealt) { Shards::load(part, kind, dealt); };
     if constexpr (!IsArrayPart<Part>) {
       kept.clear = [&part](std::uint64_t entries, std::uint64_t slot_order) {
         Shards::clear(part, entries, slot_order);
       };
-      kept.digest_of_shard = digest_of_map_shard<typename Part::Key, typename Part::Value>;
+      if constexpr (ListOfItems<typename Part::Value>) kept.seal = [&part] { part.seal_runs(); };
       kept.slot_order = [&part] { return part.buffered_table().unsettled().slot_order(); };
     }
     kept.stored_type = [&part] { return stored_type_of<Operation>(part); };

@@ -1,0 +1,58 @@
+// Finds what has changed in this process's parts, and agrees with all others on the pieces that a
+// commit keeps and adds.
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <vector>
+
+#include "relay/updates/detail/kept_part.hpp"
+#include "state/exchange.hpp"
+#include "state/store.hpp"
+
+namespace relay::state {
+
+using Parts = std::span<const detail::KeptPart* const>;
+
+/// One that the commit adds.
+struct NewPiece {
+  /// Among the manifest's.
+  std::size_t piece = 0;
+  /// In the whole job: what all of its container would take.
+  std::uint64_t plain_bytes_of_container = 0;
+  /// This process's shards, unless the piece is whole.
+  std::vector<Bytes> changes;
+};
+
+class PieceMaker {
+ public:
+  /// An epoch. It lists the commit's pieces in its manifest, and gives it all that this process
+  /// holds of those that it shares with `last`. That is null in all processes, or in all the commit
+  /// that this has made last.
+  std::vector<NewPiece> agree(Exchange& exchange, HeldCommit& commit, Parts parts,
+                              const HeldCommit* last);
+  /// Call it when all of that commit has been packed.
+  void seal(Parts parts);
+
+  /// Whether the part holds just what the last commit has of it. It involves no other process.
+  bool is_as_in(const HeldCommit& last, std::size_t container, const detail::KeptPart& part);
+
+ private:
+  struct Findings;
+
+  /// What is known of a part beside its chain.
+  struct Notes {
+    std::uint64_t seal = 0;
+    bool may_have_hints = false;
+    std::vector<detail::SectionHints> hints;
+  };
+
+  Findings look_at(const detail::KeptPart& part, std::size_t container, const HeldCommit* last);
+  detail::Chain chain_for(const detail::KeptPart& part, std::size_t container,
+                          std::span<const std::string_view> shards);
+
+  /// By container.
+  std::vector<Notes> notes_;
+};
+
+}  // namespace relay::state
