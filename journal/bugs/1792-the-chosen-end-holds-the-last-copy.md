@@ -24,10 +24,13 @@ An end costs more than any number of others if, with it, more of its partners wo
 | Have every agent report its partners | Reports that are alike travel as one. Among 1,000 hosts there would be 333 kinds after every crash. |
 | Report only how many partners are lost | It misses three dead paths whose chosen ends are all of one group. |
 
+**An end that would be stranded.** The outside check then found that the end which stayed could depend on a third whose processes had all died. That third leaves at the regroup, so the job lost both ends: in 6 runs of 8 of one case.
+An end now also reports to whom it has needed a third. If that is every host that stays, it costs nothing, like a host without processes. A host that awaits a replacement counts as staying.
+
 **What stays.** A restore that keeps its commit spreads new copies over all hosts, so until the next commit any host counts as a partner. So it does for an end whose agent is paused.
 The ends of several paths are chosen one after another, with no search. The deaths are still told only with the ruling.
 
 The first case of this bug could keep the commit with neither end: once host 1 was named, only the hosts without processes could have bridged host 2 and the rest.
 In the test, a host that stays does.
 
-**Tests.** `test_the_end_that_holds_the_last_copy_stays` in `launcher.test_dead_paths`, and the cases of `unit/membership/blame_test.cpp` that have copies.
+**Tests.** `test_the_end_that_holds_the_last_copy_stays` and the next in `launcher.test_dead_paths`, and the cases of `unit/membership/blame_test.cpp` that have copies.

@@ -144,7 +144,7 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
     if (Report& report = membership_->own_report(); report.cause) {
       report.spare_nodes = processes_.spare_nodes();
       report.holds_nothing = processes_.hold_nothing();
-      if (membership_->known().is_end_of_a_dead_link()) report.partners = processes_.partners();
+      if (membership_->known().is_end_of_a_dead_link()) describe_this_end(report);
       report.misfit = std::max(report.misfit, processes_.misfit());
       report.applicants = processes_.applicants();
       report.expects_applicant = expects_applicant_ && !drain_.has_notice();
@@ -169,6 +169,13 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
   for (const AgentId peer : admissions_.drop_absent_outsiders()) forget_early_words_of(peer);
   admissions_.apply(now);
   return processes_.take_notices();
+}
+
+void AgentCore::describe_this_end(Report& report) const {
+  report.partners = processes_.partners();
+  for (int agent = 0; agent < electorate().size(); ++agent) {
+    if (mesh_.is_detoured(electorate().id_of(agent))) report.detoured.insert(agent);
+  }
 }
 
 Time AgentCore::deadline() const {

@@ -92,6 +92,8 @@ class AgentCore {
   void take_order(const LocalProcess& process, const Order& order, Time now);
   void hear_of_a_link(Rank rank, const FromProcess& message, Time now);
   void report_dead_link(Rank rank, const DeadLink& link);
+  /// For the choice between the ends of a dead link.
+  void describe_this_end(Report& report) const;
   void watch_for_pauses(Time now);
 
   void hear(AgentId from, const PeerMessage& message, Time now);

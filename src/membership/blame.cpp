@@ -28,11 +28,11 @@ struct Copies {
 };
 
 /// The less, the better the job can spare them. The last heirs of hosts with notice cost most, and
-/// then those that could take a commit along. One that has no process left costs nothing, and any
-/// number that hold nothing cost less than one that holds state. Among as many, one with notice
-/// goes first, since it would go anyway. Then a suspect, then one that already counts against the
-/// copies, and then one that has not complained, since it is paused or on its way out. The lowest
-/// agent breaks a tie.
+/// then those that could take a commit along. One that has no process left, or is stranded, costs
+/// nothing, and any number that hold nothing cost less than one that holds state. Among as many,
+/// one with notice goes first, since it would go anyway. Then a suspect, then one that already
+/// counts against the copies, and then one that has not complained, since it is paused or on its
+/// way out. The lowest agent breaks a tie.
 struct Cost {
   std::tuple<bool, bool, int, int, int, int, int, int, int> operator()(
       const AgentSet& agents) const {
@@ -98,6 +98,26 @@ AgentSet worst_agents(const DeadLinks& links, const AgentSet& holding_nothing) {
   }
 }
 
+/// The ends that reach every host that stays only through thirds, which so are all about to leave.
+/// The next generation would lose them anyway.
+AgentSet stranded_ends(const DeadLinks& links, const ReportTable& reports,
+                       const Electorate& electorate, const AgentSet& named) {
+  AgentSet staying;
+  for (const int agent : (electorate.everyone() - named).ranks()) {
+    const Report& report = reports[agent];
+    if (!report.exited.includes(electorate.ranks_of(agent)) || !report.applicants.empty() ||
+        report.expects_applicant)
+      staying.insert(agent);
+  }
+  AgentSet stranded;
+  for (const auto& [end, other_ends] : links) {
+    AgentSet rest = staying - other_ends;
+    rest.erase(end);
+    if (!rest.empty() && reports[end].detoured.includes(rest)) stranded.insert(end);
+  }
+  return stranded;
+}
+
 AgentSet cover(const DeadLinks& links, const Cost& cost_of) {
   const AgentSet worst = worst_agents(links, cost_of.holding_nothing);
   const std::optional<AgentSet> smaller = smaller_sides(links, cost_of);
@@ -116,7 +136,10 @@ void add_links(DeadLinks& links, int agent, const AgentSet& ends) {
 AgentSet ends_to_drop(const DeadLinks& links, const ReportTable& reports,
                       const Electorate& electorate, const AgentSet& named) {
   if (links.empty()) return {};
-  Cost cost{.electorate = electorate, .copies = {.spare_nodes = 0, .stricken = named}};
+  const AgentSet stranded = stranded_ends(links, reports, electorate, named);
+  Cost cost{.electorate = electorate,
+            .vacant = stranded,
+            .copies = {.spare_nodes = 0, .stricken = named | stranded}};
   for (const int agent : (electorate.everyone() - named).ranks()) {
     // Each is a floor.
     cost.copies.spare_nodes = std::max(cost.copies.spare_nodes, reports[agent].spare_nodes);

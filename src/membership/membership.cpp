@@ -122,7 +122,7 @@ bool Membership::is_well_formed(const Report& report) const {
          (!report.told || is_well_formed(*report.told)) &&
          (!report.voted || is_well_formed(*report.voted)) &&
          are_agents(report.gone, report.dead, report.given_up, report.unreachable, report.vouched,
-                    report.silent_later, report.partners) &&
+                    report.silent_later, report.partners, report.detoured) &&
          std::ranges::all_of(report.requests, are_agents, &RemovalRequest::agents);
 }
 

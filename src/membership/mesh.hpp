@@ -60,6 +60,8 @@ class Mesh {
   /// These two last until the next step.
   const PeerStatus& status_of(AgentId peer) const;
   const PeerStatus& status_at(int member) const { return *statuses_[member]; }
+  /// Messages to it go through a third.
+  bool is_detoured(AgentId peer) const { return detours_.has_route(peer); }
   /// They are connected, or it has gone.
   bool has_met(AgentId peer) const;
   const AgentAddress& address_of(AgentId peer) const { return direct_.peers.at(peer).address(); }

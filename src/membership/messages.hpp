@@ -116,6 +116,8 @@ struct Report {
   /// The agents of its members' Partners. Only an end of a dead link tells, since reports that are
   /// alike travel as one. Empty if any agent may be among them.
   AgentSet partners;
+  /// Those to which such an end has needed a third.
+  AgentSet detoured;
   /// The most of any of its members.
   Misfit misfit = Misfit::nothing;
   /// Its processes whose misuse was their own deed, and no disagreement with another.
@@ -158,15 +160,15 @@ struct Report {
   bool is_final() const { return cause || has_left; }
   bool operator==(const Report&) const = default;
   static auto fields(auto& self) {
-    return std::tie(self.version, self.cause, self.done, self.possible, self.done_by_leavers,
-                    self.exited, self.dismissed, self.expelled, self.gone, self.dead, self.given_up,
-                    self.unreachable, self.vouched, self.has_doubts, self.doubts_only_the_accused,
-                    self.told, self.is_ready, self.news, self.awaits_replacements, self.applicants,
-                    self.has_left, self.made_by_leavers, self.has_quitter, self.epochs_begun,
-                    self.is_suspect, self.left, self.withdrawn, self.expects_applicant,
-                    self.has_notice, self.may_stay, self.starved, self.shortage, self.requests,
-                    self.spare_nodes, self.holds_nothing, self.silent_later, self.voted,
-                    self.complete, self.refusing, self.misfit, self.erring, self.partners);
+    return std::tie(
+        self.version, self.cause, self.done, self.possible, self.done_by_leavers, self.exited,
+        self.dismissed, self.expelled, self.gone, self.dead, self.given_up, self.unreachable,
+        self.vouched, self.has_doubts, self.doubts_only_the_accused, self.told, self.is_ready,
+        self.news, self.awaits_replacements, self.applicants, self.has_left, self.made_by_leavers,
+        self.has_quitter, self.epochs_begun, self.is_suspect, self.left, self.withdrawn,
+        self.expects_applicant, self.has_notice, self.may_stay, self.starved, self.shortage,
+        self.requests, self.spare_nodes, self.holds_nothing, self.silent_later, self.voted,
+        self.complete, self.refusing, self.misfit, self.erring, self.partners, self.detoured);
   }
 };
 

@@ -51,6 +51,16 @@ class DeadPaths(GatedTest):
         self.release()
         self.assert_ends(6, failing=[0, 1, 4])
 
+    def test_the_end_that_would_be_left_without_a_third_goes(self):
+        """Nobody can bridge 1 and 2, and only host 3 bridges 1 and the rest."""
+        self.make_machines(5)
+        self.start_job(5, "--timeout", 4)
+        self.cut((1, 2), (1, 0), (1, 4), (2, 3))
+        for process in self.hosts[3].children():
+            os.kill(process, signal.SIGKILL)
+        self.release()
+        self.assert_ends(6, failing=[1, 3])
+
     def test_a_newcomer_gets_in_though_it_cannot_reach_the_leader(self):
         self.make_machines(4)
         self.cut((3, 0))

@@ -21,6 +21,11 @@ const PeerStatus& Detours::status_of(const detector::Peer& peer) const {
   return found == detours_.end() ? peer.status() : found->second.status();
 }
 
+bool Detours::has_route(AgentId peer) const {
+  const auto found = detours_.find(peer);
+  return found != detours_.end() && found->second.has_route();
+}
+
 void Detours::send(detector::Peer& peer, const wire::Bytes& message, Time now) {
   const AgentId id = peer.address().id;
   if (peer.status().is_gone) return;

@@ -24,6 +24,7 @@ class Detours {
   /// It lasts until the next step.
   const PeerStatus& status_of(const detector::Peer& peer) const;
   void send(detector::Peer& peer, const wire::Bytes& message, Time now);
+  bool has_route(AgentId peer) const;
   /// As Mesh::is_paused(), by the route.
   bool is_paused(AgentId peer, Time since, Time now);
   /// Takes the detector's events, and returns those for the rest of the agent.

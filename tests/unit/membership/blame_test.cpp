@@ -119,6 +119,18 @@ TEST(Blame, NamesMoreNodesIfTheFewestWouldTakeTheCommitAlong) {
   EXPECT_THAT(reports.named_by(5), ElementsAre(1, 3));
 }
 
+TEST(Blame, FallsOnTheEndThatOnlyHostsWithoutProcessesBridgeToTheRest) {
+  ReportsWithCopies reports{6};
+  reports.kill_link(1, 2);
+  reports.by_agent[1].detoured = set_of({0, 3, 4});
+  reports.by_agent[2].detoured = set_of({5});
+  EXPECT_THAT(reports.named_by(3), ElementsAre(2));
+  reports.crash(5);
+  EXPECT_THAT(reports.named_by(3), ElementsAre(1));
+  reports.by_agent[5].expects_applicant = true;
+  EXPECT_THAT(reports.named_by(3), ElementsAre(2));
+}
+
 TEST(Blame, AComplaintFromOneThatHasGoneCountsForNothing) {
   Reports reports{4};
   reports.by_agent[1].unreachable = set_of({2});
