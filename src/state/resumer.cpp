@@ -155,17 +155,12 @@ bool Keeper::Resumer::find_earlier_changes() {
   return has_any;
 }
 
-/// A commit of slices has neither the scratch containers nor what the phase does to the values. So
-/// a slice that changes one must be made again after a loss.
+/// A commit of slices has none of this, nor what the phase does to the values. So a slice that
+/// changes any must be made again after a loss.
 std::uint64_t Keeper::Resumer::digest_of_unkept() const {
   Bytes values;
   contents_.values().save(values);
-  std::uint64_t digest = checksum_of(values);
-  for (const auto& [number, part] : contents_.updates().kept_parts(/*is_scratch=*/true)) {
-    detail::digest_word(digest, part->updates_sent());
-    detail::digest_word(digest, part->digest());
-  }
-  return digest;
+  return checksum_of(values) + contents_.updates().digest_of_unkept();
 }
 
 std::uint64_t Keeper::Resumer::place() const {
@@ -263,8 +258,9 @@ Keeper::Resumer::Standing Keeper::Resumer::sum_up(const std::vector<Report>& by_
   if (may_commit_ && !all.may_commit) {
     os::log(os::LogLevel::info,
             concat("run_resumable commits only at the end of this phase, since ",
-                   sum.has_changed_earlier ? "a container has changed since the last commit"
-                                           : "its slices change a value or a scratch container"));
+                   sum.has_changed_earlier
+                       ? "a container has changed since the last commit"
+                       : "its slices change something that the State does not keep"));
   }
   return all;
 }

@@ -35,10 +35,24 @@ bool is_held_up_by_open_phase(const Updates& asker) {
   return owner != nullptr && (owner == &asker || !owner->job().failure());
 }
 
+struct Registry {
+  std::mutex mutex;
+  std::vector<const Updates*> all;
+};
+
+/// It is never destroyed, since a static Updates may be older.
+Registry& registry() {
+  static auto* const only = new Registry;
+  return *only;
+}
+
 }  // namespace
 
 Updates::Updates(const Job& job)
-    : job_(job), thread_guard_(ConveyorBase::thread_guard_of(job)), work_flag_(job.work_flag()) {}
+    : job_(job), thread_guard_(ConveyorBase::thread_guard_of(job)), work_flag_(job.work_flag()) {
+  const std::scoped_lock lock{registry().mutex};
+  registry().all.push_back(this);
+}
 
 /// Over loopback a byte costs less than its coding. But so many emulated nodes stand for a real
 /// job, and should take its path. See journal/1830-counts-in-runs.md.
@@ -51,6 +65,8 @@ bool Updates::are_bytes_dear_in(const Job& job) {
 
 Updates::~Updates() {
   end_phase();
+  const std::scoped_lock lock{registry().mutex};
+  std::erase(registry().all, this);
 }
 
 Status Updates::finish() {
@@ -130,6 +146,24 @@ std::map<std::size_t, const detail::KeptPart*> Updates::kept_parts(bool is_scrat
     if (part != nullptr && part->is_scratch == is_scratch) parts[chute->number_] = part;
   }
   return parts;
+}
+
+std::uint64_t Updates::digest_of_unkept() const {
+  std::uint64_t digest = 0;
+  const std::scoped_lock lock{registry().mutex};
+  for (const Updates* const each : registry().all) {
+    if (each->job_.process_ != job_.process_ || each->job_.generation_ != job_.generation_)
+      continue;
+    for (const Chute* const chute : each->chutes_) {
+      // Only a gather's questions have that reach.
+      if (chute->reach_ == Reach::earlier) detail::digest_word(digest, chute->items_pulled());
+      const detail::KeptPart* const part = chute->kept_part_;
+      if (part == nullptr || (each == this && !part->is_scratch)) continue;
+      detail::digest_word(digest, part->updates_sent());
+      detail::digest_word(digest, part->digest());
+    }
+  }
+  return digest;
 }
 
 void Updates::add(Chute& chute) {

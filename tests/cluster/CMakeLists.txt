@@ -296,6 +296,8 @@ add_scenarios(light SHAPES 3:3:1 SCENARIOS
   Resuming.ACommitOfSlicesLeavesThePhaseAndTheValues
   Resuming.AnEarlierChangeToAnotherContainerCostsTheProgress
   Resuming.SoDoesAnUpdateOfAScratchContainer
+  Resuming.OrAQuestionToAGather
+  Resuming.OrAWriteToAPartOfAnotherUpdates
   Resuming.OrAChangeToAValue
   Resuming.OrAWriteToScratchValuesThatCannotBeSaved
   Resuming.WithoutANamedContainerAnyEarlierChangeIsRefused

@@ -116,6 +116,20 @@ class Heirs(NoticeTest):
 
 
 class Crashes(NoticeTest):
+    def crash_while_a_leaver_waits_for_the_commit(self, victim, left):
+        self.start_job(4, **WAITS_FOR_A_COMMIT)
+        self.send(signal.SIGTERM, [2])
+        self.await_wish_to_commit()
+        self.crash([victim])
+        self.release()
+        self.assert_ends(left, failing=[victim])
+
+    def test_a_loss_ends_the_wait_for_a_commit_of_slices(self):
+        self.crash_while_a_leaver_waits_for_the_commit(victim=0, left=4)
+
+    def test_so_does_that_of_the_leaver(self):
+        self.crash_while_a_leaver_waits_for_the_commit(victim=2, left=6)
+
     def test_a_leaver_keeps_its_vote_until_it_has_gone(self):
         self.start_job(3)
         self.give_notice([2])

@@ -113,6 +113,9 @@ class Updates {
 
   /// Of the containers that are scratch, or are not, by the numbers of their chutes.
   std::map<std::size_t, const detail::KeptPart*> kept_parts(bool is_scratch = false) const;
+  /// Stands for what a phase can change here that its State does not keep: scratch containers, the
+  /// questions of gathers, and the containers of the job's other Updates.
+  std::uint64_t digest_of_unkept() const;
 
   void add(detail::Chute& chute);
   void remove(detail::Chute& chute);

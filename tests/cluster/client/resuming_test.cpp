@@ -157,6 +157,36 @@ TEST_F(Resuming, SoDoesAnUpdateOfAScratchContainer) {
   expect_made_again(slices);
 }
 
+TEST_F(Resuming, OrAQuestionToAGather) {
+  EXPECT_FALSE(run([&](relay::Updates& phases) {
+    relay::Array<Word> counts{phases, size};
+    relay::Array<int> weights{phases, slices};
+    relay::Gather lookup{phases, weights};
+    relay::State state{checkpoints, phases};
+    if (state.restore() == Status::failed) return Status::failed;
+    if (resume(state, counts, [&](Word slice) { lookup.ask(slice); }) == Status::failed)
+      return Status::failed;
+    EXPECT_EQ(relay::Collectives{phases.job()}.all_reduce(lookup.take_answers().size()), slices);
+    return Status::done;
+  }));
+  expect_made_again(slices);
+}
+
+TEST_F(Resuming, OrAWriteToAPartOfAnotherUpdates) {
+  EXPECT_FALSE(run([&](relay::Updates& phases) {
+    relay::Updates others{phases.job()};
+    relay::Array<Word> seen{others, size};
+    relay::Array<Word> counts{phases, size};
+    relay::State state{checkpoints, phases};
+    if (state.restore() == Status::failed) return Status::failed;
+    Word& own = seen.local().values()[0];
+    if (resume(state, counts, [&](Word) { ++own; }) == Status::failed) return Status::failed;
+    EXPECT_EQ(relay::Collectives{phases.job()}.all_reduce(own), slices);
+    return Status::done;
+  }));
+  expect_made_again(slices);
+}
+
 TEST_F(Resuming, OrAChangeToAValue) {
   EXPECT_FALSE(run([&](relay::Updates& phases) {
     relay::Array<Word> counts{phases, size};

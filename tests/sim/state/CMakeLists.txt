@@ -56,6 +56,8 @@ function(add_planted_state_bug plant finding)
 endfunction()
 
 add_planted_state_bug(early-done "wrong contents")
+add_planted_state_bug(slice-twice "wrong contents")
+add_planted_state_bug(slice-never "wrong contents")
 add_planted_state_bug(forgotten-copies "undid a commit")
 add_planted_state_bug(false-nodes "is gone[^\n]*the faults do not explain")
 add_planted_state_bug(no-hand-over "is gone[^\n]*the faults do not explain" --leavers)

@@ -155,7 +155,9 @@ void add_options(CLI::App& app, Settings& settings) {
                                             {"no-hand-over", Plant::no_hand_over},
                                             {"no-catch-up", Plant::no_catch_up},
                                             {"unsynced-files", Plant::unsynced_files},
-                                            {"unsynced-folders", Plant::unsynced_folders}};
+                                            {"unsynced-folders", Plant::unsynced_folders},
+                                            {"slice-twice", Plant::slice_twice},
+                                            {"slice-never", Plant::slice_never}};
   app.add_option("--plant", settings.plant, "Put a bug into the models, which must be caught")
       ->transform(CLI::CheckedTransformer(plants));
 }

@@ -21,7 +21,9 @@ enum class Plant {
   no_hand_over,
   no_catch_up,
   unsynced_files,
-  unsynced_folders
+  unsynced_folders,
+  slice_twice,
+  slice_never
 };
 
 struct Fault {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "state/hand_over.hpp"
+#include "state/store.hpp"
 
 namespace relay::sim {
 namespace {
@@ -130,6 +131,24 @@ void World::form_generation(const std::vector<Process*>& members, const Generati
   trace("generation {} is {}", generation->serial, fmt::join(names, " "));
 }
 
+namespace {
+
+/// Has each commit of slices claim that many more than it has.
+void shift_finished_slices(const state::Custody& custody, int more) {
+  for (const std::weak_ptr<state::Store>& known : custody.stores) {
+    const std::shared_ptr<state::Store> store = known.lock();
+    if (!store) continue;
+    for (auto& [serial, commit] : store->commits) {
+      state::HalfDone shifted = commit.manifest.half_done;
+      if (shifted.finished.empty()) continue;
+      shifted.finished.back().end += more;
+      if (shifted.is_sound()) commit.manifest.half_done = shifted;
+    }
+  }
+}
+
+}  // namespace
+
 /// The program of every process.
 void World::live() {
   Process& self = *running_;
@@ -153,6 +172,8 @@ void World::live() {
       self.custody.folders.clear();
       checkpoints.emplace(options);
     }
+    if (has_plant(Plant::slice_twice)) shift_finished_slices(self.custody, -1);
+    if (has_plant(Plant::slice_never)) shift_finished_slices(self.custody, +1);
     if (scenario_.has_weights) checkpoints->set_weight(random_.pick({1, 30, 100, 100, 250}));
     Generation& generation = *self.generation;
     auto& record = generation.records[job.rank()];

@@ -21,7 +21,8 @@ struct ClientSettings {
   /// That also checks commits and restores; the gain was not measured. Off, only conveyors are
   /// tried. Set it to test committed state. See docs/chaos.md and journal/76-testing-a-commit.md.
   std::uint64_t phase_updates = 0;
-  relay::CheckpointOptions checkpoints{.copies = 2};
+  /// Its phases are too short for Relay to commit their slices by itself.
+  relay::CheckpointOptions checkpoints{.copies = 2, .commit_interval = std::chrono::seconds{0}};
 };
 
 /// Returns the exit status: 0 unless the job did not start or this process was left out of it.
