@@ -74,7 +74,7 @@ class SizedChute final : public detail::Chute {
     while (may_set_aside()) {
       const auto arrival = items_.pull();
       if (!arrival) return;
-      set_aside(arrival->from, arrival->item);
+      set_aside({arrival->from, arrival->item});
     }
   }
 

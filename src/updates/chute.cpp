@@ -5,9 +5,6 @@
 #include <utility>
 #include <vector>
 
-#include "relay/updates/detail/held_arrivals.hpp"
-#include "updates/merged_updates.hpp"
-
 namespace relay::detail {
 namespace {
 
@@ -16,9 +13,6 @@ namespace {
 std::size_t default_overflow_bytes(Reach reach) {
   return reach == Reach::anywhere ? std::size_t{4} << 20 : std::size_t{64} << 10;
 }
-
-/// With the block that is being filled, this is less than the first allowance.
-constexpr std::size_t spool_memory_bytes = std::size_t{6} << 20;
 
 }  // namespace
 
@@ -29,7 +23,7 @@ Chute::Chute(Updates& updates, Reach reach, const UpdateOptions& options)
       label_(options.conveyor.label),
       backlog_(options.overflow_bytes.value_or(default_overflow_bytes(reach)),
                /*may_grow=*/!options.overflow_bytes),
-      set_aside_(std::min(options.overflow_bytes.value_or(spool_memory_bytes), spool_memory_bytes)),
+      walk_stop_(options.overflow_bytes),
       stop_(options.overflow_bytes) {
   updates_.add(*this);
 }
@@ -50,98 +44,6 @@ Chute::Terms Chute::terms() const {
     if (other != this && other->is_mailbox()) terms.followers.push_back(other);
   }
   return terms;
-}
-
-Room Chute::keep_up(std::size_t allowance_bytes) {
-  if (updates_.has_given_up_) return Room::none;
-  allowance_bytes_ = allowance_bytes;
-  try {
-    set_arrivals_aside();
-    // An item that is half sent holds room at its target, for which others may wait.
-    drain_backlog();
-    serve_detours();
-  } catch (...) {
-    updates_.give_up_for_exception("met an error while it moved updates");
-    throw;
-  }
-  if (may_set_aside()) return Room::left;
-  return backlog_.may_grow() ? Room::not_within_the_allowance : Room::none;
-}
-
-void Chute::allow_merging(const MergeRule& rule) {
-  if (backlog_.may_grow()) merge_rule_ = rule;
-}
-
-bool Chute::may_set_aside() const {
-  const std::size_t limit = backlog_.may_grow() ? allowance_bytes_ : backlog_.capacity_bytes();
-  return !updates_.has_given_up_ && (set_aside_.used_bytes() < limit || merge_rule_);
-}
-
-void Chute::set_aside(Rank from, std::span<const std::byte> item) {
-  for (Detour* const detour : detours_) {
-    if (detour->intercept(from, item)) return;
-  }
-  keep_aside(from, item);
-}
-
-void Chute::keep_aside(Rank from, std::span<const std::byte> item) {
-  if (!merged_ && merge_rule_ && set_aside_.used_bytes() >= allowance_bytes_) {
-    merged_ = std::make_unique<MergedUpdates>(merge_rule_.value());
-  }
-  if (merged_) return merged_->add(item);
-  if (set_aside_.push(from, item)) return;
-  const std::size_t used_bytes = set_aside_.used_bytes();
-  // First, since the message takes memory too.
-  set_aside_.clear();
-  updates_.give_up_for_memory(
-      "the system refused more than " + std::to_string(used_bytes) +
-      " bytes for updates that came while it waited for a plain conveyor. Call "
-      "serve() meanwhile, or finish() first");
-}
-
-std::optional<Backlog::Entry> Chute::oldest_set_aside() {
-  try {
-    return set_aside_.front();
-  } catch (const Error& error) {
-    set_aside_.clear();
-    updates_.give_up(Reason::aborted,
-                     std::string{"lost updates that it had set aside: "} + error.what());
-    return std::nullopt;
-  }
-}
-
-bool Chute::deliver_set_aside(const std::function<void(Backlog::Entry)>& handle) {
-  constexpr int most_in_a_turn = 16384;
-  notes().has_worked = true;
-  for (int count = 0; count < most_in_a_turn && !set_aside_.empty() && !should_yield(); ++count) {
-    const std::optional<Backlog::Entry> entry = oldest_set_aside();
-    if (!entry) return false;
-    handle(*entry);
-    work_flag_.raise();
-    set_aside_.pop();
-  }
-  // All in one turn, so that the program never sees an update without those that came before it.
-  if (merged_ && set_aside_.empty()) {
-    std::exchange(merged_, nullptr)
-        ->for_each([&, self = updates_.job().rank()](std::span<const std::byte> item) {
-          handle({self, item});
-          work_flag_.raise();
-        });
-  }
-  return !has_set_aside() && !should_yield();
-}
-
-bool Chute::replay_set_aside(const std::function<void(const std::byte*, Rank)>& replay) {
-  std::vector<std::byte> record;
-  // An exception ends the phase, and all deliveries with it.
-  is_replaying_ = true;
-  const bool may_go_on = deliver_set_aside([&](Backlog::Entry entry) {
-    record.resize(entry.item.size() + window_slack_bytes);
-    std::ranges::copy(entry.item, record.begin());
-    replay(record.data(), entry.target);
-  });
-  is_replaying_ = false;
-  return may_go_on;
 }
 
 void Chute::send_bytes(Rank target, std::span<const std::byte> item) {
@@ -254,11 +156,6 @@ Chute::Obstacles Chute::obstacles() const {
   return found;
 }
 
-const Chute* Chute::obstacle_to_walk() const {
-  if (held_ == nullptr || !held_->is_full()) return nullptr;
-  return updates_.sending_ == nullptr && held_->is_at_cap() ? this : updates_.sending_;
-}
-
 void Chute::review_stops() {
   if (const Chute* const full = obstacle_to_walk()) {
     (full == this ? this : updates_.sending_)->break_circle();
@@ -280,8 +177,8 @@ void Chute::break_circle() {
   if (!is_standstill_a_circle(free_share)) return;
   end_standstill();
   stop_.rise(backlog_.used_bytes());
-  for (const Chute* const other : updates_.chutes_) {
-    if (other->obstacle_to_walk() == this) other->held_->raise_stop();
+  for (Chute* const other : updates_.chutes_) {
+    if (other->obstacle_to_walk() == this) other->walk_stop_.rise(other->arrivals_.queued_bytes());
   }
 }
 
@@ -356,26 +253,19 @@ void Chute::drain_backlog() {
 
 std::size_t Chute::memory_bound_bytes() const {
   std::size_t bytes = transport_bytes() + backlog_.capacity_bytes();
-  for (const Detour* const detour : detours_) bytes += detour->memory_bound_bytes();
+  for (const Holder* const holder : holders_) bytes += holder->memory_bound_bytes();
   return bytes;
 }
 
-bool Chute::has_deferred_work() const {
-  return is_in_a_series() || (deferred_work_ != nullptr && deferred_work_->is_pending()) ||
-         std::ranges::any_of(detours_, &Detour::is_pending);
+bool Chute::holds_updates() const {
+  return is_in_a_series() || std::ranges::any_of(holders_, &Holder::is_pending);
 }
 
-void Chute::serve_detours() {
+void Chute::serve_holders(bool is_ending) {
   if (status_ != Status::working || is_closed_) return;
-  for (Detour* const detour : detours_) detour->take_turn(wants_to_close_);
-}
-
-void Chute::deliver_and_catch_up() {
-  deliver();
-  serve_detours();
-  if (!wants_to_close_ || deferred_work_ == nullptr || !deferred_work_->is_pending()) return;
-  deferred_work_->catch_up();
-  notes().has_worked = true;
+  for (Holder* const holder : holders_) {
+    if (holder->take_turn(is_ending)) note_work();
+  }
 }
 
 void Chute::update_clearance() {

@@ -71,8 +71,8 @@ bool CountsInRuns::is_pending() const {
   return sender_->watch || sender_->bins.is_sweeping();
 }
 
-bool CountsInRuns::is_balanced() const {
-  return sender_->bins.keys_in() == sender_->bins.keys_out();
+Holder::Count CountsInRuns::count() const {
+  return {sender_->bins.keys_in(), sender_->bins.keys_out()};
 }
 
 void CountsInRuns::correct(Statistics& statistics) const {
@@ -120,52 +120,39 @@ void CountsInRuns::send_runs() {
   if (sender_->watch) sender_->watch->note_wait_for_room();
 }
 
-void CountsInRuns::take_turn(bool is_ending) {
-  if (!is_pending()) return;
+bool CountsInRuns::take_turn(bool is_ending) {
+  if (!is_pending()) return false;
   const std::uint64_t keys = sender_->keys_when_served = sender_->bins.keys_in();
-  // Keys that went into bins have moved no item, but their loop is not idle.
-  if (std::exchange(sender_->keys_by_last_turn, keys) != keys) chute_.note_work();
   if (auto& watch = sender_->watch) {
     if (chute_.is_program_waiting_for_room()) watch->note_wait_for_room();
     if (is_ending || watch->has_ended(StreamWatch::Clock::now(), keys)) stop();
   }
   send_runs();
+  // Keys that went into bins have moved no item, but their loop is not idle.
+  return std::exchange(sender_->keys_by_last_turn, keys) != keys;
 }
 
 void CountsInRuns::sort_out(Records batch) {
+  using enum RunReader::Found;
   while (batch.count > 0) {
-    if (const Records others = read_front(batch, receive_); others.count > 0) pass_on_(others);
-  }
-}
-
-bool CountsInRuns::intercept(Rank from, std::span<const std::byte> item) {
-  std::array<std::byte, KeyRun::most_record_bytes + window_slack_bytes> record{};
-  std::memcpy(record.data(), item.data(), item.size());
-  Records batch{record.data(), 1, item.size(), item.size(), &from};
-  const auto keep = [this, from](const Records& updates) {
-    for (std::size_t index = 0; index < updates.count; ++index) {
-      chute_.keep_aside(from, {updates.first + index * record_bytes_, record_bytes_});
+    const auto [found, records] = receiver_->reader.read(batch);
+    Records front = batch;
+    front.count = records;
+    batch.first += records * batch.record_bytes;
+    batch.count -= records;
+    if (found == other_records) {
+      pass_on_(front);
+      continue;
     }
-  };
-  return read_front(batch, keep).count == 0;
-}
-
-Records CountsInRuns::read_front(Records& batch, const Receive& receive) {
-  const auto [found, records] = receiver_->reader.read(batch);
+    more_received_ -= records;
+    if (found == whole_run) expand_run();
+    if (found == nonsense) chute_.give_up_for_miscount("a run of counts");
+  }
   has_open_runs_ = receiver_->reader.has_open_runs();
-  Records front = batch;
-  front.count = records;
-  batch.first += records * batch.record_bytes;
-  batch.count -= records;
-  if (found == RunReader::Found::other_records) return front;
-  more_received_ -= records;
-  if (found == RunReader::Found::whole_run) expand_run(receive);
-  if (found == RunReader::Found::nonsense) chute_.give_up_for_miscount("a run of counts");
-  return {};
 }
 
 /// Sums come apart, since a table may treat a batch of ones in a faster way.
-void CountsInRuns::expand_run(const Receive& receive) {
+void CountsInRuns::expand_run() {
   static constexpr Rank any_sender = 0;
   const KeyRun& run = receiver_->reader.run();
   std::byte* const updates = receiver_->updates.data();
@@ -174,7 +161,7 @@ void CountsInRuns::expand_run(const Receive& receive) {
       const WordPair update = update_at(index);
       std::memcpy(updates + index * record_bytes, &update, sizeof update);
     }
-    if (count > 0) receive({updates, count, record_bytes, record_bytes, &any_sender});
+    if (count > 0) receive_({updates, count, record_bytes, record_bytes, &any_sender});
   };
   hand_on(run.key_count, [&](std::size_t place) { return WordPair{run.keys[place], 1}; });
   more_received_ += run.key_count;

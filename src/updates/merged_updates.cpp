@@ -5,7 +5,7 @@
 
 namespace relay::detail {
 
-void MergedUpdates::add(std::span<const std::byte> item) {
+bool MergedUpdates::add(std::span<const std::byte> item) {
   Key key{};
   MergeRule::Field field = 0;
   std::memcpy(key.data(), item.data(), rule_.key_bytes);
@@ -13,6 +13,7 @@ void MergedUpdates::add(std::span<const std::byte> item) {
   bool is_first = false;
   auto& merged = merged_.find_or_insert(key, [&](MergeRule::Field /*fresh*/) { is_first = true; });
   merged = is_first ? field : rule_.merge(merged, field);
+  return is_first;
 }
 
 void MergedUpdates::for_each(const std::function<void(std::span<const std::byte>)>& visit) const {

@@ -18,7 +18,8 @@ class MergedUpdates {
  public:
   explicit MergedUpdates(const MergeRule& rule) : rule_(rule) {}
 
-  void add(std::span<const std::byte> item);
+  /// Returns whether its key is new.
+  bool add(std::span<const std::byte> item);
   /// One item for each key.
   void for_each(const std::function<void(std::span<const std::byte>)>& visit) const;
 

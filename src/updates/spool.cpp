@@ -7,6 +7,7 @@
 
 #include "channel/checksum.hpp"
 #include "os/scratch_file.hpp"
+#include "relay/base/window.hpp"
 
 namespace relay::detail {
 namespace {
@@ -20,19 +21,18 @@ constexpr std::size_t block_bytes = std::size_t{1} << 20;
 
 }  // namespace
 
-Spool::Spool(std::size_t memory_bytes) : most_memory_bytes_(memory_bytes) {}
-
+Spool::Spool() = default;
 Spool::~Spool() = default;
 
-bool Spool::push(Rank from, std::span<const std::byte> item) {
+bool Spool::push(Rank from, std::span<const std::byte> item, std::size_t most_memory_bytes) {
   const std::size_t entry_bytes = sizeof(Header) + item.size();
   if (empty() || blocks_.back().bytes.size() + entry_bytes > block_bytes) {
     try {
       Block next;
-      next.bytes.reserve(std::max(block_bytes, entry_bytes));
+      next.bytes.reserve(std::max(block_bytes, entry_bytes + window_slack_bytes));
       blocks_.push_back(std::move(next));
       // The first may be half read.
-      if (blocks_.size() > 2 && memory_bytes() > most_memory_bytes_)
+      if (blocks_.size() > 2 && memory_bytes() > most_memory_bytes)
         try_to_file(*std::prev(blocks_.end(), 2));
     } catch (const std::bad_alloc&) {
       if (!empty() && blocks_.back().bytes.empty()) blocks_.pop_back();
@@ -42,8 +42,10 @@ bool Spool::push(Rank from, std::span<const std::byte> item) {
   const Header header{from, static_cast<std::uint32_t>(item.size())};
   const auto header_bytes = std::as_bytes(std::span{&header, 1});
   std::vector<std::byte>& bytes = blocks_.back().bytes;
+  if (!bytes.empty()) bytes.resize(bytes.size() - window_slack_bytes);
   bytes.insert(bytes.end(), header_bytes.begin(), header_bytes.end());
   bytes.insert(bytes.end(), item.begin(), item.end());
+  bytes.resize(bytes.size() + window_slack_bytes);
   used_bytes_ += entry_bytes;
   return true;
 }
@@ -60,7 +62,7 @@ void Spool::pop() {
   const std::size_t entry_bytes = sizeof(Header) + front().item.size();
   used_bytes_ -= entry_bytes;
   front_ += entry_bytes;
-  if (front_ < blocks_.front().bytes.size()) return;
+  if (front_ + window_slack_bytes < blocks_.front().bytes.size()) return;
   blocks_.pop_front();
   front_ = 0;
 }
@@ -77,7 +79,7 @@ void Spool::try_to_file(Block& block) {
   if (filed_bytes_ == 0 && !offset) file_.reset();
   if (!offset) return;
   block = {{}, *offset, block.bytes.size(), checksum(block.bytes, *offset)};
-  filed_bytes_ += block.size;
+  filed_bytes_ += block.size - window_slack_bytes;
 }
 
 void Spool::read_back(Block& block) {
@@ -87,7 +89,7 @@ void Spool::read_back(Block& block) {
   if (checksum(bytes, block.offset) != block.checksum)
     throw Error("a scratch file came back damaged. Check TMPDIR");
   block.bytes = std::move(bytes);
-  filed_bytes_ -= block.size;
+  filed_bytes_ -= block.size - window_slack_bytes;
   if (filed_bytes_ == 0) file_.reset();
 }
 

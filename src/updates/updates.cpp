@@ -11,13 +11,13 @@
 #include "relay/collectives/collectives.hpp"
 #include "relay/conveyor_base.hpp"
 #include "relay/updates/detail/chute.hpp"
-#include "relay/updates/detail/holder.hpp"
+#include "relay/updates/detail/combiner_base.hpp"
 #include "relay/updates/detail/kept_part.hpp"
-#include "updates/merged_updates.hpp"
 
 namespace relay {
 
 using detail::Chute;
+using detail::CombinerBase;
 using detail::Holder;
 using detail::Reach;
 
@@ -60,7 +60,7 @@ Status Updates::finish() {
                              " is in a call on the same job. Wait for all threads first"));
   }
   reject_if_in_handler("finish");
-  if (std::ranges::any_of(holders_, &Holder::is_letting_go)) {
+  if (std::ranges::any_of(combiners_, &CombinerBase::is_letting_go)) {
     throw MisuseError("finish: a combiner's send function can't call this");
   }
   if (handles_with_updates_ > 0) {
@@ -68,7 +68,7 @@ Status Updates::finish() {
                              " still holds updates. Destroy it or flush() it first"));
   }
   begin_phase_if_needed();
-  release_holders();
+  release_combiners();
   while (take_turn(Turn::in_finish)) {
   }
   end_phase();
@@ -110,15 +110,15 @@ void Updates::serve_while_blocked() {
 std::size_t Updates::memory_bound_bytes() const {
   std::size_t bytes = family_.spares ? family_.spares->memory_bound_bytes() : 0;
   for (const Chute* const chute : chutes_) bytes += chute->memory_bound_bytes();
-  for (const Holder* const holder : holders_) bytes += holder->memory_bound_bytes();
+  for (const CombinerBase* const combiner : combiners_) bytes += combiner->memory_bound_bytes();
   return bytes;
 }
 
 std::size_t Updates::backlog_bytes() const {
   std::size_t bytes = 0;
   for (const Chute* const chute : chutes_) {
-    bytes += chute->backlog_.grown_bytes() + chute->set_aside_.used_bytes();
-    if (chute->merged_) bytes += chute->merged_->memory_bytes();
+    bytes += chute->backlog_.grown_bytes() + chute->arrivals_.queued_bytes() +
+             chute->arrivals_.merged_bytes();
   }
   return bytes;
 }
@@ -167,23 +167,23 @@ void Updates::begin_phase_if_needed() {
     chute->status_ = Status::working;
     chute->is_closed_ = false;
     chute->wants_to_close_ = false;
-    if (chute->deferred_work_ != nullptr) chute->deferred_work_->begin_phase();
-    for (detail::Detour* const detour : chute->detours_) detour->begin_phase();
+    for (Holder* const holder : chute->holders_) holder->begin_phase();
   }
   set_handling(nullptr);
 }
 
-/// What one holder lets go of may end up in another, which has already had its turn. That can go on
-/// for ever, as handlers can, so the others are served meanwhile and a failure ends it.
-void Updates::release_holders() {
+/// What one combiner lets go of may end up in another, which has already had its turn. That can go
+/// on for ever, as handlers can, so the others are served meanwhile and a failure ends it.
+void Updates::release_combiners() {
   using Clock = std::chrono::steady_clock;
   // A turn in every round would look like a loop with nothing to do, and take naps.
   constexpr std::chrono::milliseconds turn_interval{1};
   Clock::time_point next_turn;
   while (true) {
-    // By index, since a send function may make or destroy other holders.
-    for (std::size_t index = 0; index < holders_.size(); ++index) holders_[index]->release();
-    if (std::ranges::none_of(holders_, &Holder::holds_updates)) return;
+    // By index, since a send function may make or destroy other combiners.
+    for (std::size_t index = 0; index < combiners_.size(); ++index)
+      combiners_[index]->take_turn(/*is_ending=*/true);
+    if (std::ranges::none_of(combiners_, &CombinerBase::is_pending)) return;
     if (Clock::now() < next_turn) continue;
     take_turn(Turn::single);
     has_given_up_ = has_given_up_ || job_.failure();
@@ -227,8 +227,8 @@ bool Updates::take_turn(Turn turn) {
 
 bool Updates::serve_chutes(Turn turn) {
   // Updates that were absorbed have moved no item, but their loop is not idle.
-  for (Holder* const holder : holders_) {
-    if (holder->has_been_offered_more() && !chutes_.empty()) chutes_.back()->note_work();
+  for (CombinerBase* const combiner : combiners_) {
+    if (combiner->has_been_offered_more() && !chutes_.empty()) chutes_.back()->note_work();
   }
   const bool is_finishing = turn == Turn::in_finish;
   const bool may_skip = std::exchange(has_served_any_, false) && turn != Turn::single;
@@ -259,6 +259,9 @@ bool Updates::serve_chutes(Turn turn) {
 
 bool Updates::serve_chute(Chute& chute, bool may_close, Turn turn) {
   has_served_any_ = true;
+  if (may_close && !has_given_up_ && chute.has_set_aside() && chute.is_walked()) {
+    chute.give_up_for_finish_in_walk();
+  }
   // A phase that was given up in finish() must not open again, which would be misuse.
   if (!has_given_up_) {
     const auto holds_items = [](const Chute* other) {
@@ -269,8 +272,10 @@ bool Updates::serve_chute(Chute& chute, bool may_close, Turn turn) {
     };
     chute.wants_to_close_ = may_close && !holds_items(&chute) &&
                             (&chute != leader_ || std::ranges::none_of(chutes_, holds_mail));
-    chute.is_closed_ = chute.wants_to_close_ && !chute.has_deferred_work();
-    if (chute.is_closed_) check_counts_of(chute);
+    chute.is_closed_ = chute.wants_to_close_ && !chute.holds_updates();
+    if (chute.is_closed_) {
+      for (const Holder* const holder : chute.holders_) check_count_of(*holder);
+    }
   }
   if (turn == Turn::in_finish) chute.notes().caller = detail::CallerKind::awaits_the_end;
   chute.notes().wants_to_close = chute.wants_to_close_;
@@ -288,12 +293,9 @@ bool Updates::serve_chute(Chute& chute, bool may_close, Turn turn) {
   return true;
 }
 
-void Updates::check_counts_of(const Chute& chute) {
-  if (!std::ranges::all_of(chute.detours_, &detail::Detour::is_balanced)) {
-    give_up_for_miscount("the bins or sums of a hash map");
-  } else if (chute.deferred_work_ != nullptr && !chute.deferred_work_->is_balanced()) {
-    give_up_for_miscount("the buffer of a table");
-  }
+void Updates::check_count_of(const Holder& holder) {
+  const Holder::Count count = holder.count();
+  if (count.in != count.out && !has_given_up_) give_up_for_miscount(holder.name());
 }
 
 void Updates::give_up_for_miscount(const char* holder) {
@@ -313,7 +315,8 @@ void Updates::run_handler_of(Chute& chute) {
   set_handling(&chute);
   should_handler_yield_ = has_braked_handler_ = false;
   try {
-    chute.deliver_and_catch_up();
+    chute.deliver();
+    chute.serve_holders(chute.wants_to_close_);
   } catch (...) {
     // The item that a handler throws on is lost, so the phase must not be done, even if the program
     // catches the exception.
@@ -337,7 +340,7 @@ void Updates::enter(State state) {
   const bool was_in_phase = state_ == State::in_phase;
   state_ = state;
   update_clearances();
-  for (Holder* const holder : holders_) holder->update_allowance(was_in_phase);
+  for (CombinerBase* const combiner : combiners_) combiner->update_allowance(was_in_phase);
 }
 
 /// A mailbox's handler may do all that the program may, so most changes of state change nothing.

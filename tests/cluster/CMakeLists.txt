@@ -328,8 +328,7 @@ add_scenarios(light SHAPES 3:2:2 SCENARIOS
   SlowRanks.CombinersAndOverflowMemoryAgreeWithTheModel
   SlowRanks.UpdatesThatAreSetAsideOrWaitForAWalkAgreeWithTheModel
   SlowRanks.ATablesBufferAndThreadHandlesAgreeWithTheModel
-  Miscounts.OfADetourFailThePhase
-  Miscounts.OfATablesBufferFailThePhase)
+  Miscounts.OfAHolderFailThePhase)
 
 add_scenarios(light SHAPES 2:1:1 5:2:2 SCENARIOS
   LargeTables.ApplyEachUpdateOnceAndInOrderWhileTheyGrow

@@ -14,7 +14,7 @@
 #include <functional>
 #include <utility>
 
-#include "relay/updates/detail/holder.hpp"
+#include "relay/updates/detail/combiner_base.hpp"
 #include "relay/updates/detail/hot_keys.hpp"
 #include "relay/updates/detail/survey.hpp"
 #include "relay/updates/key.hpp"
@@ -26,18 +26,18 @@ template <typename Part, typename Operation, Item Argument>
 class Container;
 
 template <KeyType Key, Item Value, OperationOn<Value, Value> Operation = Add>
-class Combiner final : public detail::Holder {
+class Combiner final : public detail::CombinerBase {
  public:
   using Send = std::function<void(const Key&, const Value&)>;
 
   /// What is absorbed goes to `send` later, merged, and at the latest in Updates::finish().
   /// `send` may use any container or combiner. If it or the operation throws, the phase fails.
   Combiner(Updates& updates, Send send, Operation operation = {})
-      : Holder(updates), send_(std::move(send)), operation_(std::move(operation)) {}
+      : CombinerBase(updates), send_(std::move(send)), operation_(std::move(operation)) {}
 
   /// Before finish(), this fails the phase if any update is still held.
   ~Combiner() {
-    if (!holds_updates()) return;
+    if (!is_pending()) return;
     fail_phase(Reason::misuse, "destroyed a combiner that still held updates. Call finish() first");
   }
 
@@ -113,10 +113,10 @@ class Combiner final : public detail::Holder {
       }
       release();
     }
-    ++entries_held_;
+    ++entries_.in;
     survey_.add(key, value, [this](Value& held, const Value& next) {
       merge(held, next);
-      --entries_held_;
+      ++entries_.out;
     });
     if (survey_.is_complete()) start_stretch();
     return true;
@@ -145,24 +145,30 @@ class Combiner final : public detail::Holder {
     allow(watch_updates);
   }
 
-  bool holds_updates() const override { return survey_.updates() > 0 || !hot_keys_.empty(); }
+  bool is_pending() const override { return survey_.updates() > 0 || !hot_keys_.empty(); }
+
+  Count count() const override { return entries_; }
+  bool take_turn(bool is_ending) override {
+    if (is_ending) release();
+    return false;
+  }
 
   /// Sends all that is held. The next update starts a survey.
-  void release() override {
+  void release() {
     idle_left_ = 0;
     allow(0);
     for (const auto& finding : survey_.findings()) let_go(finding.key, finding.value);
     survey_.clear();
     for (const auto& seat : hot_keys_.seats()) let_go(seat.key, seat.value);
     hot_keys_.clear();
-    check_count(entries_held_);
+    check_count();
   }
 
   /// After an exception, what has left is still on the books, and must not be sent again.
   void let_go(const Key& key, const Value& value) {
     if (has_given_up()) return;
     work_flag().raise();
-    --entries_held_;
+    ++entries_.out;
     const LettingGo letting_go{*this};
     try {
       send_(key, value);
@@ -179,7 +185,7 @@ class Combiner final : public detail::Holder {
   std::int64_t merged_in_watch_ = 0;
   /// With fewer in a watch, the hot keys have probably changed.
   std::int64_t fewest_merged_ = 0;
-  std::int64_t entries_held_ = 0;
+  Count entries_;
   detail::HotKeys<Key, Value> hot_keys_;
   detail::Survey<Key, Value> survey_;
   Send send_;

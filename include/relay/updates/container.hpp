@@ -16,14 +16,13 @@
 #include "relay/updates/combiner.hpp"
 #include "relay/updates/detail/counts_in_runs.hpp"
 #include "relay/updates/detail/handle_anchor.hpp"
-#include "relay/updates/detail/held_arrivals.hpp"
 #include "relay/updates/detail/kept_part.hpp"
 #include "relay/updates/detail/label.hpp"
 #include "relay/updates/detail/lookahead.hpp"
+#include "relay/updates/detail/part_chute.hpp"
 #include "relay/updates/detail/registration.hpp"
 #include "relay/updates/detail/replicas.hpp"
 #include "relay/updates/detail/stripes.hpp"
-#include "relay/updates/detail/typed_chute.hpp"
 #include "relay/updates/detail/update_record.hpp"
 #include "relay/updates/operations.hpp"
 
@@ -145,23 +144,17 @@ class Container {
             const detail::InitialValue<Value>& initial, auto... extent)
       : registration_(updates, typeid(Container), options),
         part_(updates.job(), extent..., initial),
-        held_(updates.job(), part_.walk_guard(), options.overflow_bytes,
-              may_defer ? &part_.buffered_table() : nullptr),
+        operation_(std::move(operation)),
         chute_(
-            updates, detail::Reach::nowhere,
-            detail::labelled<Container>(options, {extent..., digest_of(initial)}),
-            detail::Puller{[this, operation](detail::AttachedConveyor<Update>& conveyor) mutable {
-              const detail::Records batch =
-                  conveyor.pull_records(sizeof(Update), held_.most_to_pull(sizeof(Update)));
-              sort_out(batch, operation);
-              return batch.count > 0;
-            }}) {
-    if (const auto rule = detail::merge_rule_of<Update, Value>(operation)) {
+            updates, detail::labelled<Container>(options, {extent..., digest_of(initial)}),
+            part_.walk_guard(), [this](const detail::Records& batch) { sort_out(batch); },
+            [this](Arrivals<Update> batch) { take_in(batch, operation_); }) {
+    if (const auto rule = detail::merge_rule_of<Update, Value>(operation_)) {
       chute_.allow_merging(*rule);
     }
     part_.walk_guard().attach();
-    chute_.set_deferred_work(&held_);
-    chute_.set_held_arrivals(&held_);
+    chute_.add_holder(part_.buffered_table());
+    if constexpr (commutes) chute_.add_holder(*stripe_locks_);
     // A count that has waited starts at 0.
     if (may_defer && !initial.is_given()) {
       part_.buffered_table().allow_log(options.buffer_bytes, chute_.work_flag(), &chute_);
@@ -172,9 +165,9 @@ class Container {
       const auto send_merged = [this](const Key& key, const Value& merged) {
         send(part_.place_of(key), merged);
       };
-      combiner_.emplace(updates, send_merged, operation);
+      combiner_.emplace(updates, send_merged, operation_);
     } else if constexpr (is_counting) {
-      open_detours(options, operation);
+      open_detours(options);
     }
   }
 
@@ -231,23 +224,21 @@ class Container {
     chute_.template send<detail::Target::owner>(place.owner, {place.local_key, argument});
   }
 
-  void open_detours(const UpdateOptions& options, [[maybe_unused]] Operation operation) {
+  void open_detours(const UpdateOptions& options) {
     const bool has_no_cap = options.buffer_bytes == UpdateOptions{}.buffer_bytes;
     const Job& job = chute_.updates().job();
-    replicas_.emplace(job, part_, chute_, has_no_cap);
+    chute_.add_holder(replicas_.emplace(job, part_, chute_, has_no_cap));
     if constexpr (may_send_runs) {
-      const auto receive_run = [this, operation](const detail::Records& updates) mutable {
-        receive(Arrivals<Update>{updates}, operation);
+      const auto receive_run = [this](const detail::Records& updates) {
+        chute_.receive(Arrivals<Update>{updates});
       };
-      const auto pass_on = [this, operation](const detail::Records& others) mutable {
-        sort_out_helped(Arrivals<Update>{others}, operation);
+      const auto pass_on = [this](const detail::Records& others) {
+        sort_out_helped(Arrivals<Update>{others});
       };
       // One record of a run may stand for more updates than a cap on overflow memory has room for.
       sends_runs_ = has_no_cap && !options.overflow_bytes && chute_.updates().are_bytes_dear();
-      // It comes first, since the records of a run may look like anything.
-      chute_.add_detour(runs_.emplace(chute_, sizeof(Update), sends_runs_, receive_run, pass_on));
+      chute_.add_holder(runs_.emplace(chute_, sizeof(Update), sends_runs_, receive_run, pass_on));
     }
-    chute_.add_detour(*replicas_);
   }
 
   /// Sends an addition by the best way. Unless it `MayWait`, false means that it was not taken.
@@ -298,37 +289,20 @@ class Container {
     send(place, argument);
   }
 
-  void sort_out(const detail::Records& records, Operation& operation) {
+  /// Runs come first, since their records may look like anything.
+  void sort_out(const detail::Records& records) {
     const Arrivals<Update> batch{records};
     if constexpr (may_send_runs) {
-      if (!chute_.is_replaying() && !batch.empty()) {
-        if (runs_->has_open_runs() || !replicas_->is_plain(batch)) return runs_->sort_out(records);
-        return receive(batch, operation);
-      }
+      if (runs_->has_open_runs() || !replicas_->is_plain(batch)) return runs_->sort_out(records);
+    } else if constexpr (is_counting) {
+      return sort_out_helped(batch);
     }
-    if constexpr (is_counting) {
-      sort_out_helped(batch, operation);
-    } else {
-      receive(batch, operation);
-    }
+    chute_.receive(batch);
   }
 
-  void sort_out_helped(const Arrivals<Update> batch, Operation& operation) {
-    if (replicas_->is_plain(batch)) return receive(batch, operation);
-    replicas_->sort_out(batch, [&](const Arrivals<Update> own) { receive(own, operation); });
-  }
-
-  void receive(const Arrivals<Update> batch, Operation& operation) {
-    if (part_.walk_guard().is_walked()) [[unlikely]] {
-      if (!batch.empty() && chute_.is_closed()) held_.fail_for_finish_in_walk();
-      held_.hold(batch);
-      if (held_.is_full()) chute_.yield();
-      return;
-    }
-    if (!held_.empty()) [[unlikely]] {
-      held_.release([&](const detail::Records& run) { take_in(Arrivals<Update>{run}, operation); });
-    }
-    if (!batch.empty()) take_in(batch, operation);
+  void sort_out_helped(const Arrivals<Update> batch) {
+    if (replicas_->is_plain(batch)) return chute_.receive(batch);
+    replicas_->sort_out(batch, [&](const Arrivals<Update> own) { chute_.receive(own); });
   }
 
   [[gnu::noinline, gnu::flatten]] void take_in(const Arrivals<Update> batch, Operation& operation) {
@@ -412,8 +386,8 @@ class Container {
 
   detail::Registration registration_;
   Part part_;
-  detail::HeldArrivals held_;
-  detail::TypedChute<Update> chute_;
+  Operation operation_;
+  detail::PartChute<Update> chute_;
   detail::KeptPart kept_ = detail::describe_part<Operation>(part_, chute_);
   typename detail::CombinerFor<Operation, Key, Value>::Type combiner_;
   OnlyIf<is_counting, detail::Replicas<Part>> replicas_;

@@ -38,6 +38,7 @@ namespace detail {
 class Chute;
 class HandleAnchor;
 class Holder;
+class CombinerBase;
 class Registration;
 class ThreadBatch;
 struct KeptPart;
@@ -104,7 +105,7 @@ class Updates {
  private:
   friend class detail::Chute;
   friend class detail::HandleAnchor;
-  friend class detail::Holder;
+  friend class detail::CombinerBase;
   friend class detail::Registration;
   friend class detail::ThreadBatch;
   friend class state::Keeper;
@@ -117,7 +118,7 @@ class Updates {
   void add(detail::Chute& chute);
   void remove(detail::Chute& chute);
   void begin_phase_if_needed();
-  void release_holders();
+  void release_combiners();
   void end_phase();
   void await_the_others();
   void reject_if_in_handler(const char* call) const;
@@ -126,8 +127,8 @@ class Updates {
   void show_life() const {
     if (handling_ == nullptr && !has_returned_failure_) work_flag_.raise();
   }
-  /// The endgame counts only what was pushed, and can't see updates that were lost above it.
-  void check_counts_of(const detail::Chute& chute);
+  /// For one that is not pending.
+  void check_count_of(const detail::Holder& holder);
   void give_up_for_memory(const std::string& cause);
   void give_up_for_miscount(const char* holder);
 
@@ -165,8 +166,8 @@ class Updates {
   std::vector<detail::Chute*> chutes_;
   /// The first mailbox. Its epoch is done once all mailboxes are quiet.
   detail::Chute* leader_ = nullptr;
-  std::vector<detail::Holder*> holders_;
-  int holders_letting_go_ = 0;
+  std::vector<detail::CombinerBase*> combiners_;
+  int combiners_letting_go_ = 0;
   /// Made by the first finish() that has no container, and so no epoch to wait for.
   std::unique_ptr<Collectives> barrier_;
   /// Of the containers that exist. No two have the same.

@@ -28,7 +28,7 @@ class SpoolTest : public testing::Test {
   }
 
   void push(int count) {
-    for (; count > 0; --count, ++pushed) ASSERT_TRUE(spool.push(pushed, item(pushed)));
+    for (; count > 0; --count, ++pushed) ASSERT_TRUE(spool.push(pushed, item(pushed), mebibyte));
   }
 
   void pop(int count) {
@@ -39,7 +39,7 @@ class SpoolTest : public testing::Test {
     }
   }
 
-  Spool spool{mebibyte};
+  Spool spool;
   Rank pushed = 0;
   Rank popped = 0;
 };

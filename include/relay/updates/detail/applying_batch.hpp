@@ -96,10 +96,11 @@ class ApplyingBatch final : public ThreadBatch {
     // A handler may have cleared the part meanwhile.
     if (!may_apply_beside_others()) {
       await_appliers();
-      container_.receive(as_arrivals(arrivals_), operation_);
+      chute.receive(as_arrivals(arrivals_));
       return chute.send_all(own_);
     }
     chute.count_as_delivered(own_.size());
+    locks().taken += own_.size() + arrivals_.size();
     ++locks().users;
     ask_to_apply();
   }
@@ -150,7 +151,9 @@ class ApplyingBatch final : public ThreadBatch {
         std::unique_lock lock{locks().stripes[index].mutex, std::try_to_lock};
         if (!lock && !waits) continue;
         if (!lock) lock.lock();
-        apply(as_arrivals(stripes_[index]), lock);
+        const Arrivals<Update> run = as_arrivals(stripes_[index]);
+        apply(run, lock);
+        locks().applied += run.size();
         stripes_[index].clear();
         container_.chute_.work_flag().raise();
       }
@@ -189,7 +192,7 @@ class ApplyingBatch final : public ThreadBatch {
   // What the last turn has left to apply.
   std::span<const Addressed<Update>> own_;
   std::vector<Update> arrivals_;
-  std::array<std::vector<Update>, StripeLocks::count> stripes_;
+  std::array<std::vector<Update>, StripeLocks::stripe_count> stripes_;
 };
 
 }  // namespace relay::detail

@@ -15,7 +15,7 @@
 #include <utility>
 
 #include "relay/updates/detail/chute.hpp"
-#include "relay/updates/detail/deferred_work.hpp"
+#include "relay/updates/detail/holder.hpp"
 #include "relay/updates/detail/key_log.hpp"
 #include "relay/updates/detail/work_flag.hpp"
 
@@ -23,7 +23,7 @@ namespace relay::detail {
 
 /// `Bulk` says which updates can wait and applies them: BulkCount, BulkAppend, or void for none.
 template <typename Table, typename Bulk>
-class BufferedTable final : public DeferredWork {
+class BufferedTable final : public Holder {
  public:
   static constexpr bool has_log = !std::is_void_v<Bulk>;
 
@@ -80,7 +80,7 @@ class BufferedTable final : public DeferredWork {
     const auto lane_of = Bulk::lanes_in(table_);
     for (std::size_t taken = 0;;) {
       const std::size_t first = std::exchange(taken, append(batch, taken));
-      owed_bytes_ += (taken - first) * Bulk::record_bytes;
+      bytes_.in += (taken - first) * Bulk::record_bytes;
       if (taken == batch.size() || !can_wait(batch[taken].item)) return taken;
       if (!make_room_in(lane_of(batch[taken].item.local_key))) return taken;
     }
@@ -88,9 +88,16 @@ class BufferedTable final : public DeferredWork {
 
   void begin_phase() override { arrivals_ = 0; }
   bool is_pending() const override { return is_pending_.load(std::memory_order_acquire); }
-  bool is_balanced() const override { return owed_bytes_ == 0; }
+  const char* name() const override { return "the buffer of a table"; }
+  Count count() const override { return bytes_; }
+  bool take_turn(bool is_ending) override {
+    if (!is_ending || !is_pending()) return false;
+    catch_up();
+    return true;
+  }
 
-  void catch_up() override {
+  /// Takes a short step, unless more has arrived since the last call.
+  void catch_up() {
     if constexpr (has_log) {
       // While others still send, it pays to go on waiting.
       if (std::exchange(arrivals_at_last_turn_, arrivals_) != arrivals_) return;
@@ -125,7 +132,7 @@ class BufferedTable final : public DeferredWork {
   }
 
   void end_log() const {
-    owed_bytes_ -= log_->popped_bytes();
+    bytes_.out += log_->popped_bytes();
     log_.reset();
     arrivals_ = 0;
     // Its partner is the load in is_pending().
@@ -186,8 +193,8 @@ class BufferedTable final : public DeferredWork {
   mutable std::atomic<bool> is_pending_ = false;
   mutable std::mutex readers_;
   mutable std::size_t arrivals_ = 0;
-  /// What went into logs, less what came out of those that have ended.
-  mutable std::size_t owed_bytes_ = 0;
+  /// What went into logs, and what came out of those that have ended.
+  mutable Count bytes_;
   std::size_t arrivals_at_last_turn_ = 0;
   std::size_t cap_bytes_ = 0;
   std::size_t peak_log_bytes_ = 0;

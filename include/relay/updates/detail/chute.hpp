@@ -6,18 +6,17 @@
 #include <cstddef>
 #include <functional>
 #include <map>
-#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "relay/conveyor_base.hpp"
+#include "relay/updates/detail/arrival_queue.hpp"
 #include "relay/updates/detail/backlog.hpp"
-#include "relay/updates/detail/deferred_work.hpp"
-#include "relay/updates/detail/detour.hpp"
+#include "relay/updates/detail/holder.hpp"
 #include "relay/updates/detail/merge_rule.hpp"
 #include "relay/updates/detail/overflow_stop.hpp"
-#include "relay/updates/detail/spool.hpp"
+#include "relay/updates/detail/walk_guard.hpp"
 #include "relay/updates/options.hpp"
 #include "relay/updates/updates.hpp"
 
@@ -32,9 +31,6 @@ enum class Offer {
 /// Where a chute's handler may send. Mailboxes, which reach anywhere, come to rest together. Then
 /// the others close from the last to the first, and no longer send to a mailbox.
 enum class Reach { nowhere, earlier, anywhere };
-
-class HeldArrivals;
-class MergedUpdates;
 
 class Chute : public ConveyorClient {
  public:
@@ -61,12 +57,8 @@ class Chute : public ConveyorClient {
   /// What a State saves of the container that this chute serves.
   void set_kept_part(const KeptPart* part) { kept_part_ = part; }
 
-  void set_deferred_work(DeferredWork* work) { deferred_work_ = work; }
-  /// Where its arrivals wait while their part is walked.
-  void set_held_arrivals(HeldArrivals* held) { held_ = held; }
-  /// Ends this turn's deliveries.
-  void yield() { updates_.should_handler_yield_ = true; }
-  void add_detour(Detour& detour) { detours_.push_back(&detour); }
+  /// They take their turns in this order.
+  void add_holder(Holder& holder) { holders_.push_back(&holder); }
   /// From then on, whatever is pulled must be applied at once.
   bool is_closed() const { return is_closed_; }
   /// Keeps the next turn from taking this process for idle.
@@ -75,7 +67,7 @@ class Chute : public ConveyorClient {
   bool is_in_handler() const final;
   virtual std::size_t transport_bytes() const = 0;
 
-  // For its detours, which have an Entry.
+  // For its holders, which have an Entry.
 
   /// Whether nothing waits to leave.
   bool may_start_series() const {
@@ -87,10 +79,6 @@ class Chute : public ConveyorClient {
   bool is_in_a_series() const { return !series_.item.empty(); }
   /// In this chute or another.
   bool is_program_waiting_for_room() const { return updates_.sending_ != nullptr; }
-  /// As set_aside(), for an update that no detour needs to see.
-  void keep_aside(Rank from, std::span<const std::byte> item);
-  /// Whether what is pulled now had been set aside.
-  bool is_replaying() const { return is_replaying_; }
   void give_up_for_miscount(const char* holder) { updates_.give_up_for_miscount(holder); }
 
  protected:
@@ -117,15 +105,22 @@ class Chute : public ConveyorClient {
   /// If another thread is in a call, the item is dropped and the phase fails.
   void send_bytes(Rank target, std::span<const std::byte> item);
 
-  /// Ask before each pull for set_aside().
+  /// Ask before each pull for set_aside(), and pull no more than that many items.
   bool may_set_aside() const;
-  /// Keeps an arrival for later, since the program is in no call that may run a handler.
-  void set_aside(Rank from, std::span<const std::byte> item);
+  std::size_t most_to_set_aside(std::size_t item_bytes) const;
+  /// Keeps arrivals for later, since the program is in no call that may run a handler.
+  void set_aside(Backlog::Entry entry);
   /// Hands some of those to `handle`, oldest first, and returns whether newer ones may follow.
   bool deliver_set_aside(const std::function<void(Backlog::Entry)>& handle);
-  /// The same for a handler that pulls them from the conveyor: see ConveyorBase::replay().
-  bool replay_set_aside(const std::function<void(const std::byte* record, Rank from)>& replay);
-  bool has_set_aside() const { return !set_aside_.empty() || merged_; }
+  bool has_set_aside() const { return arrivals_.is_pending(); }
+
+  /// While its part is walked, nothing is delivered.
+  void set_walk_guard(const WalkGuard& guard) { walk_guard_ = &guard; }
+  bool is_walked() const { return walk_guard_ != nullptr && walk_guard_->is_walked(); }
+  /// For a batch in deliver().
+  std::size_t most_to_pull(std::size_t item_bytes) const;
+  /// Fails the phase if there is no room. It may end this turn's deliveries.
+  void set_aside_for_walk(Backlog::Entry entry);
 
  private:
   friend class relay::Updates;
@@ -188,23 +183,23 @@ class Chute : public ConveyorClient {
   /// Raises the stops that wait for this one's items to leave, if they form a circle.
   void break_circle();
   /// Whether only an arrival would give it something to do.
-  bool is_idle() const {
-    return !is_in_a_series() && !waiting_ && backlog_.empty() && !has_set_aside() &&
-           !has_deferred_work();
-  }
+  bool is_idle() const { return !waiting_ && backlog_.empty() && !holds_updates(); }
   /// Fails the phase if there is no room.
   bool add_to_backlog(Rank target, std::span<const std::byte> item);
   /// Whether a handler's item may leave before the one for which the program waits.
   bool may_pass_program(Rank target) const;
-  /// Nothing, and the phase fails, if the scratch file does not give it back.
-  std::optional<Backlog::Entry> oldest_set_aside();
+  std::optional<std::size_t> cap_bytes() const;
+  void enqueue(Backlog::Entry entry, std::size_t most_memory_bytes, const char* meanwhile);
+  /// No more should be pulled while the walk may be waiting for a paused process.
+  bool is_walk_stopped() const;
+  /// The phase can't end before the walk does, nor the walk before the phase.
+  void give_up_for_finish_in_walk();
   /// Returns whether none is left.
   bool continue_series();
   void drain_backlog();
-  bool has_deferred_work() const;
-  void serve_detours();
-  /// Calls deliver(), and takes a step of the deferred work if only that keeps the chute open.
-  void deliver_and_catch_up();
+  /// Whether a series or a holder keeps it open.
+  bool holds_updates() const;
+  void serve_holders(bool is_ending);
   void set_clearance(Clearance clearance);
 
   Updates& updates_;
@@ -217,26 +212,23 @@ class Chute : public ConveyorClient {
   /// What is left of the series that was started last.
   Backlog::Entry series_{};
   Backlog backlog_;
-  /// Its entries name senders. They come before all that the conveyor still has.
-  Spool set_aside_;
-  /// Empty unless its items may be merged.
-  std::optional<MergeRule> merge_rule_;
-  /// What came after those. Null if nothing did.
-  std::unique_ptr<MergedUpdates> merged_;
-  /// Limits set_aside_ if overflow memory has no cap.
+  /// They come before all that the conveyor still has.
+  ArrivalQueue arrivals_;
+  /// How many of them may wait beside a plain conveyor.
   std::size_t allowance_bytes_ = 0;
+  const WalkGuard* walk_guard_ = nullptr;
+  OverflowStop walk_stop_;
+  /// Of those that have waited for a walk.
+  std::size_t largest_entry_bytes_ = 0;
   /// Counts the chutes that were made before this one.
   std::size_t number_ = 0;
   const KeptPart* kept_part_ = nullptr;
-  DeferredWork* deferred_work_ = nullptr;
-  HeldArrivals* held_ = nullptr;
-  std::vector<Detour*> detours_;
+  std::vector<Holder*> holders_{&arrivals_};
   Status status_ = Status::done;
   /// What the last advance() was told.
   bool is_closed_ = true;
-  /// It is closed, or only deferred work keeps it open.
+  /// It is closed, or only a holder keeps it open.
   bool wants_to_close_ = false;
-  bool is_replaying_ = false;
   std::optional<Waiting> waiting_;
   /// Past this much overflow memory without a cap, a handler that can't wait for it slows down.
   std::size_t brake_bytes_ = 0;

@@ -7,18 +7,17 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <span>
 
 #include "relay/base/statistics.hpp"
 #include "relay/base/window.hpp"
 #include "relay/updates/detail/chute.hpp"
-#include "relay/updates/detail/detour.hpp"
+#include "relay/updates/detail/holder.hpp"
 #include "relay/updates/detail/key_intake.hpp"
 
 namespace relay::detail {
 
 /// A record has a key of one word, and right after it an integer of up to one word.
-class CountsInRuns final : public Detour {
+class CountsInRuns final : public Holder {
  public:
   enum class Verdict : std::uint8_t { taken, send_it_alone, serve_first };
   using Receive = std::function<void(const Records&)>;
@@ -52,7 +51,6 @@ class CountsInRuns final : public Detour {
 
   /// If not, only a batch with a RecordKind::run needs sort_out().
   bool has_open_runs() const { return has_open_runs_; }
-  /// Not for records that were set aside, which intercept() has seen.
   void sort_out(Records batch);
   /// Makes the counts of the conveyor's items into counts of updates.
   void correct(Statistics& statistics) const;
@@ -60,9 +58,9 @@ class CountsInRuns final : public Detour {
   std::size_t memory_bound_bytes() const override;
   void begin_phase() override;
   bool is_pending() const override;
-  bool is_balanced() const override;
-  void take_turn(bool is_ending) override;
-  bool intercept(Rank from, std::span<const std::byte> item) override;
+  const char* name() const override { return "the bins of a hash map"; }
+  Count count() const override;
+  bool take_turn(bool is_ending) override;
 
  private:
   struct Sender;
@@ -72,9 +70,7 @@ class CountsInRuns final : public Detour {
   void start();
   void stop();
   void send_runs();
-  /// Reads the front of a batch, and takes it off. Returns that unless it belonged to a run.
-  Records read_front(Records& batch, const Receive& receive);
-  void expand_run(const Receive& receive);
+  void expand_run();
 
   /// Until keys are collected, so that a few never wait.
   std::int64_t singles_left_ = 0;

@@ -17,10 +17,10 @@
 #include <type_traits>
 #include <utility>
 
-#include "relay/updates/detail/detour.hpp"
 #include "relay/updates/detail/hash_table.hpp"
 #include "relay/updates/detail/helper_leases.hpp"
 #include "relay/updates/detail/hold_timer.hpp"
+#include "relay/updates/detail/holder.hpp"
 #include "relay/updates/detail/hot_owners.hpp"
 #include "relay/updates/detail/lookahead.hpp"
 #include "relay/updates/detail/partition_map.hpp"
@@ -31,7 +31,7 @@
 namespace relay::detail {
 
 template <typename Part>
-class Replicas final : public Detour {
+class Replicas final : public Holder {
  public:
   using Key = typename Part::Key;
   using Value = typename Part::Value;
@@ -102,11 +102,14 @@ class Replicas final : public Detour {
   }
 
   bool is_pending() const override { return leases_.is_pending() || merging_ || leaving_; }
-  bool is_balanced() const override { return amount_held_ == 0; }
+  const char* name() const override { return "the sums for a hot owner"; }
+  Count count() const override {
+    return {static_cast<std::uint64_t>(amount_in_), static_cast<std::uint64_t>(amount_out_)};
+  }
 
-  void take_turn(bool is_ending) override {
+  bool take_turn(bool is_ending) override {
     if (is_ending) leases_.release_all();
-    if (chute_.is_in_a_series()) return;
+    if (chute_.is_in_a_series()) return false;
     if (leases_.has_signals()) send_signals();
     if (merging_ && !leaving_ &&
         (!leases_.has_clients() || timer_.is_due(HoldTimer::Clock::now()))) {
@@ -114,21 +117,7 @@ class Replicas final : public Detour {
       next_to_leave_ = leaving_->first_entry();
     }
     if (leaving_) send_sums();
-  }
-
-  bool intercept(Rank from, std::span<const std::byte> item) override {
-    Update update;
-    std::memcpy(&update, item.data(), sizeof update);
-    if ((!is_involved_ && !may_be_message(update.argument)) || !is_foreign(update.local_key))
-      return false;
-    if (may_be_message(update.argument)) {
-      hear(from, update);
-    } else {
-      Run run;
-      run.updates[run.size++] = update;
-      merge(run.arrivals());
-    }
-    return true;
+    return false;
   }
 
  private:
@@ -214,7 +203,7 @@ class Replicas final : public Detour {
     Table& table = merging_ ? *merging_ : merging_.emplace();
     const auto merge_one = [&](const Arrival<Update>& arrival, const auto&... whereabouts) {
       Add{}(table.find_or_insert(arrival.item.local_key, whereabouts...), arrival.item.argument);
-      amount_held_ += static_cast<Bits>(arrival.item.argument);
+      amount_in_ += static_cast<Bits>(arrival.item.argument);
       return true;
     };
     if (table.is_large()) {
@@ -237,7 +226,7 @@ class Replicas final : public Detour {
     for (; next_to_leave_.key != nullptr; next_to_leave_ = leaving_->entry_after(next_to_leave_)) {
       const Update sum{*next_to_leave_.key, *next_to_leave_.value};
       if (!chute_.template push<Target::any>(part_.place_of(sum.local_key).owner, sum)) return;
-      amount_held_ -= static_cast<Bits>(sum.argument);
+      amount_out_ += static_cast<Bits>(sum.argument);
     }
     leaving_.reset();
   }
@@ -261,8 +250,9 @@ class Replicas final : public Detour {
   /// A table that is being sent to the owners. It no longer changes.
   std::optional<Table> leaving_;
   typename Table::Cursor next_to_leave_;
-  /// What both should add up to. It wraps, as they do.
-  Bits amount_held_ = 0;
+  /// They wrap, as the sums do.
+  Bits amount_in_ = 0;
+  Bits amount_out_ = 0;
   Part& part_;
   TypedChute<Update>& chute_;
 };

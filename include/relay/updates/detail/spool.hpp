@@ -19,8 +19,7 @@ namespace relay::detail {
 
 class Spool {
  public:
-  /// Past `memory_bytes`, each block that fills goes to the file. If that fails, it stays.
-  explicit Spool(std::size_t memory_bytes);
+  Spool();
   ~Spool();
 
   bool empty() const { return blocks_.empty(); }
@@ -28,16 +27,18 @@ class Spool {
   std::size_t used_bytes() const { return used_bytes_; }
   std::size_t memory_bytes() const { return used_bytes_ - filed_bytes_; }
 
+  /// Past `most_memory_bytes`, each block that fills goes to the file. If that fails, it stays.
   /// False if the system refuses memory.
-  [[nodiscard]] bool push(Rank from, std::span<const std::byte> item);
-  /// The item stays where it is until the next push() or pop(). Throws Error if the file does not
-  /// give back what was written.
+  [[nodiscard]] bool push(Rank from, std::span<const std::byte> item,
+                          std::size_t most_memory_bytes);
+  /// The item stays where it is until the next push() or pop(), and the slack of a window follows
+  /// it. Throws Error if the file does not give back what was written.
   Backlog::Entry front();
   void pop();
   void clear();
 
  private:
-  /// Whole entries.
+  /// Whole entries, and the slack of a window.
   struct Block {
     /// Empty while they are in the file.
     std::vector<std::byte> bytes;
@@ -49,7 +50,6 @@ class Spool {
   void try_to_file(Block& block);
   void read_back(Block& block);
 
-  std::size_t most_memory_bytes_;
   /// None is empty, and the last is in memory.
   std::list<Block> blocks_;
   /// Where the next entry lies in the first.

@@ -10,22 +10,30 @@
 
 #include "relay/updates/detail/array_table.hpp"
 #include "relay/updates/detail/hash_table.hpp"
+#include "relay/updates/detail/holder.hpp"
 
 namespace relay::detail {
 
-struct StripeLocks {
+/// Threads hold updates here between their turn and the table. No phase ends meanwhile.
+struct StripeLocks final : Holder {
   static constexpr int bits = 4;
-  static constexpr std::size_t count = std::size_t{1} << bits;
+  static constexpr std::size_t stripe_count = std::size_t{1} << bits;
+
+  const char* name() const override { return "the stripes of a ThreadHandle"; }
+  Count count() const override { return {taken, applied}; }
+  bool is_pending() const override { return false; }
 
   struct alignas(64) Stripe {
     std::mutex mutex;
   };
-  std::array<Stripe, count> stripes;
+  std::array<Stripe, stripe_count> stripes;
   /// For adding a segment to a hash table. Take it after a stripe.
   std::mutex growth;
   /// The container's thread handles, and those of them that are at work on the table.
   std::atomic<int> handles = 0;
   std::atomic<int> users = 0;
+  std::atomic<std::uint64_t> taken = 0;
+  std::atomic<std::uint64_t> applied = 0;
 };
 
 /// How a kind of table falls into stripes.
@@ -41,7 +49,7 @@ struct Striping<ArrayTable<Value>> {
 
   static auto stripes_in(const Table& /*table*/) {
     constexpr std::size_t run_values = 512;
-    return [](std::uint64_t index) { return index / run_values % StripeLocks::count; };
+    return [](std::uint64_t index) { return index / run_values % StripeLocks::stripe_count; };
   }
 
   [[gnu::always_inline]] static void make_room(Table& /*table*/, std::uint64_t /*index*/,
@@ -57,8 +65,8 @@ struct Striping<HashTable<Key, Value>> {
 
   /// Whether slots no longer move, and no segment lies in two stripes.
   static bool is_ready(const Table& table) {
-    if (!table.is_large() || table.directory_.size() < StripeLocks::count) return false;
-    for (std::size_t stripe = 0; stripe < StripeLocks::count; ++stripe) {
+    if (!table.is_large() || table.directory_.size() < StripeLocks::stripe_count) return false;
+    for (std::size_t stripe = 0; stripe < StripeLocks::stripe_count; ++stripe) {
       if (table.segments_[table.directory_[stripe]].depth < StripeLocks::bits) return false;
     }
     return true;
@@ -66,7 +74,7 @@ struct Striping<HashTable<Key, Value>> {
 
   static auto stripes_in(const Table& table) {
     return [prefix_of = table.prefixes()](const Key& key) {
-      return prefix_of(key) % StripeLocks::count;
+      return prefix_of(key) % StripeLocks::stripe_count;
     };
   }
 
@@ -98,7 +106,7 @@ struct Striping<HashTable<Key, Value>> {
     // The directory or the list of segments has to move, and every stripe reads those.
     stripe.unlock();
     {
-      std::array<std::unique_lock<std::mutex>, StripeLocks::count> all;
+      std::array<std::unique_lock<std::mutex>, StripeLocks::stripe_count> all;
       for (std::size_t next = 0; next < all.size(); ++next) {
         all[next] = std::unique_lock{locks.stripes[next].mutex};
       }

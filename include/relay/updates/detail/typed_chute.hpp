@@ -30,7 +30,7 @@ struct Addressed {
 };
 
 template <Item T>
-class TypedChute final : public Chute {
+class TypedChute : public Chute {
  public:
   /// The handler's type is erased around the whole loop, so that it is inlined into it.
   template <typename Handler>
@@ -38,6 +38,9 @@ class TypedChute final : public Chute {
       : Chute(updates, reach, options),
         conveyor_(updates.job(), options.conveyor, this),
         deliver_([this, handle = std::move(handler)]() mutable { deliver_to(handle); }) {}
+  TypedChute(const TypedChute&) = delete;
+  TypedChute& operator=(const TypedChute&) = delete;
+  virtual ~TypedChute() = default;
 
   template <Target Kind = Target::any>
   [[gnu::always_inline]] void send(Rank target, const T& item) {
@@ -105,6 +108,13 @@ class TypedChute final : public Chute {
     return conveyor_.push(target, item);
   }
 
+ protected:
+  /// For a class that delivers for itself.
+  TypedChute(Updates& updates, Reach reach, const UpdateOptions& options)
+      : Chute(updates, reach, options), conveyor_(updates.job(), options.conveyor, this) {}
+
+  AttachedConveyor<T>& conveyor() { return conveyor_; }
+
  private:
   /// Two loops, since even a test an item slows the smallest handlers by a tenth.
   void deliver_to(auto& handle) {
@@ -169,10 +179,10 @@ class TypedChute final : public Chute {
   Status advance(bool no_more_pushes) override { return conveyor_.advance(no_more_pushes); }
 
   void deliver() override {
-    const auto replay = [this](const std::byte* record, Rank from) {
-      conveyor_.replay(record, sizeof(T), from, deliver_);
+    const auto replay = [this](Backlog::Entry entry) {
+      conveyor_.replay(entry.item.data(), sizeof(T), entry.target, deliver_);
     };
-    if (!has_set_aside() || replay_set_aside(replay)) deliver_();
+    if (!has_set_aside() || deliver_set_aside(replay)) deliver_();
   }
 
   bool may_have_arrivals() override {
@@ -182,12 +192,10 @@ class TypedChute final : public Chute {
   }
 
   void set_arrivals_aside() override {
-    // Merged updates never run out of room, and the program's call has to return.
-    for (int left = 1 << 19; left > 0 && may_set_aside(); --left) {
-      // As bytes, since a copy of an item need not keep what a detour has put into its padding.
+    while (may_set_aside()) {
       const std::byte* const record = conveyor_.pull_record();
       if (record == nullptr) return;
-      set_aside(conveyor_.sender_of(record, sizeof(T)), {record, sizeof(T)});
+      set_aside({conveyor_.sender_of(record, sizeof(T)), {record, sizeof(T)}});
     }
   }
 

@@ -35,8 +35,7 @@ struct UpdateRecord<Key, Argument, true> {
   Flag erases = 0;
 };
 
-/// Updates that did not arrive as they are. Their senders are forgotten: only a resumable phase
-/// asks for those, and it takes no detour.
+/// Updates that did not arrive as they are. Their senders are forgotten.
 template <typename Update>
 struct UpdateRun {
   static constexpr std::size_t capacity = std::clamp<std::size_t>(8192 / sizeof(Update), 1, 512);
@@ -44,9 +43,9 @@ struct UpdateRun {
   Arrivals<Update> arrivals() const { return view(updates.data(), size); }
 
   /// There must be room for one more after them.
-  static Arrivals<Update> view(const Update* first, std::size_t count) {
+  static Arrivals<Update> view(const void* first, std::size_t count) {
     static constexpr Rank any_sender = 0;
-    return Arrivals<Update>{{.first = reinterpret_cast<const std::byte*>(first),
+    return Arrivals<Update>{{.first = static_cast<const std::byte*>(first),
                              .count = count,
                              .item_bytes = sizeof(Update),
                              .record_bytes = sizeof(Update),

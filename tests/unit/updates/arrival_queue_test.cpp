@@ -21,7 +21,7 @@ bool damage_scratch_file() {
   return false;
 }
 
-TEST(HeldArrivals, BlameTheScratchFileForItsDamageAndNoHandler) {
+TEST(ArrivalQueue, BlameTheScratchFileForItsDamageAndNoHandler) {
   if (!os::ScratchFile::try_make()) GTEST_SKIP() << "no disk has room for scratch files";
   const Job job = Job::join({.may_run_alone = true});
   Updates updates{job};

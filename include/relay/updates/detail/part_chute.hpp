@@ -1,0 +1,94 @@
+// The chute of an array or a hash map. It pulls whole batches, and sets the updates aside while
+// they can't be applied.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstring>
+#include <functional>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "relay/updates/detail/typed_chute.hpp"
+#include "relay/updates/detail/update_record.hpp"
+#include "relay/updates/detail/walk_guard.hpp"
+
+namespace relay::detail {
+
+template <Item Update>
+class PartChute final : public TypedChute<Update> {
+ public:
+  /// `sort_out` gets every batch that is pulled, and runs no code of the program's. It gives
+  /// receive() the updates of this process's own keys, and those go to `apply`, now or later.
+  PartChute(Updates& updates, const UpdateOptions& options, const WalkGuard& guard,
+            std::function<void(const Records&)> sort_out,
+            std::function<void(Arrivals<Update>)> apply)
+      : TypedChute<Update>(updates, Reach::nowhere, options),
+        sort_out_(std::move(sort_out)),
+        apply_(std::move(apply)) {
+    this->set_walk_guard(guard);
+  }
+
+  void receive(const Arrivals<Update> batch) {
+    if (batch.empty()) return;
+    if (is_setting_aside_ || this->is_walked()) [[unlikely]] {
+      return set_batch_aside(batch);
+    }
+    apply_(batch);
+  }
+
+ private:
+  /// Few enough to stay in the cache.
+  static constexpr std::size_t most_in_an_entry = (std::size_t{32} << 10) / sizeof(Update) + 1;
+
+  void deliver() override {
+    const auto apply = [this](Backlog::Entry entry) {
+      apply_(UpdateRun<Update>::view(entry.item.data(), entry.item.size() / sizeof(Update)));
+    };
+    if (this->has_set_aside() && !this->is_walked() && !this->deliver_set_aside(apply)) return;
+    while (pull(this->most_to_pull(sizeof(Update))) > 0 && !this->should_yield()) {
+      this->work_flag().raise();
+    }
+  }
+
+  void set_arrivals_aside() override {
+    // An exception ends the phase, and all deliveries with it.
+    is_setting_aside_ = true;
+    // Merged updates never run out of room, and the program's call has to return.
+    for (std::size_t pulled = 0; pulled < 1 << 19 && this->may_set_aside();) {
+      const std::size_t count = pull(this->most_to_set_aside(sizeof(Update)));
+      if (count == 0) break;
+      pulled += count;
+    }
+    is_setting_aside_ = false;
+  }
+
+  std::size_t pull(std::size_t most) {
+    const Records batch = this->conveyor().pull_records(sizeof(Update), most);
+    if (batch.count > 0) sort_out_(batch);
+    return batch.count;
+  }
+
+  [[gnu::noinline]] void set_batch_aside(const Arrivals<Update> batch) {
+    entry_.resize(most_in_an_entry * sizeof(Update));
+    for (std::size_t next = 0; next < batch.size();) {
+      std::byte* end = entry_.data();
+      for (const std::size_t last = std::min(next + most_in_an_entry, batch.size()); next < last;) {
+        const Update update = batch[next++].item;
+        std::memcpy(end, &update, sizeof update);
+        end += sizeof update;
+      }
+      const Backlog::Entry entry{0, {entry_.data(), end}};
+      is_setting_aside_ ? this->set_aside(entry) : this->set_aside_for_walk(entry);
+    }
+  }
+
+  std::function<void(const Records&)> sort_out_;
+  std::function<void(Arrivals<Update>)> apply_;
+  /// The program waits in a plain conveyor.
+  bool is_setting_aside_ = false;
+  std::vector<std::byte> entry_;
+};
+
+}  // namespace relay::detail

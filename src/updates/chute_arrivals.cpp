@@ -1,0 +1,130 @@
+// A chute's rules for arrivals that can't be handled yet: how many may wait, and what fails if more
+// come.
+#include <algorithm>
+#include <string>
+
+#include "os/text.hpp"
+#include "relay/updates/detail/chute.hpp"
+
+namespace relay::detail {
+namespace {
+
+/// With the block that is being filled, this is less than the first allowance.
+constexpr std::size_t memory_beside_a_conveyor = std::size_t{6} << 20;
+/// An even walk holds about as many arrivals as it sends, and should meet no disk unless they are
+/// millions.
+constexpr std::size_t memory_in_a_walk = std::size_t{64} << 20;
+
+}  // namespace
+
+std::optional<std::size_t> Chute::cap_bytes() const {
+  return backlog_.may_grow() ? std::nullopt : std::optional{backlog_.capacity_bytes()};
+}
+
+void Chute::allow_merging(const MergeRule& rule) {
+  if (!cap_bytes()) arrivals_.allow_merging(rule);
+}
+
+Room Chute::keep_up(std::size_t allowance_bytes) {
+  if (updates_.has_given_up_) return Room::none;
+  allowance_bytes_ = cap_bytes().value_or(allowance_bytes);
+  try {
+    set_arrivals_aside();
+    // An item that is half sent holds room at its target, for which others may wait.
+    drain_backlog();
+    serve_holders(/*is_ending=*/false);
+  } catch (...) {
+    updates_.give_up_for_exception("met an error while it moved updates");
+    throw;
+  }
+  if (may_set_aside()) return Room::left;
+  return cap_bytes() ? Room::none : Room::not_within_the_allowance;
+}
+
+bool Chute::may_set_aside() const {
+  return !updates_.has_given_up_ &&
+         (arrivals_.queued_bytes() < allowance_bytes_ || arrivals_.may_merge());
+}
+
+std::size_t Chute::most_to_set_aside(std::size_t item_bytes) const {
+  if (arrivals_.may_merge()) return SIZE_MAX;
+  return std::max<std::size_t>((allowance_bytes_ - arrivals_.queued_bytes()) / item_bytes, 1);
+}
+
+void Chute::set_aside(Backlog::Entry entry) {
+  if (arrivals_.may_merge() && arrivals_.queued_bytes() >= allowance_bytes_) {
+    arrivals_.start_merging();
+  }
+  enqueue(entry, std::min(cap_bytes().value_or(SIZE_MAX), memory_beside_a_conveyor),
+          "waited for a plain conveyor. Call serve() meanwhile, or finish() first");
+}
+
+void Chute::set_aside_for_walk(Backlog::Entry entry) {
+  if (updates_.has_given_up_) return;
+  if (is_closed_) return give_up_for_finish_in_walk();
+  largest_entry_bytes_ = std::max(largest_entry_bytes_, entry.item.size());
+  if (const auto cap = cap_bytes(); cap && arrivals_.queued_bytes() + entry.item.size() > *cap) {
+    return updates_.give_up(
+        Reason::overflow,
+        concat("was sent more updates of a container, while it walked that, than fit in ", *cap,
+               " bytes. Raise overflow_bytes, or walk a copy of local()"));
+  }
+  enqueue(entry, memory_in_a_walk, "walked their container. Send fewer in one phase");
+  if (is_walk_stopped()) updates_.should_handler_yield_ = true;
+}
+
+void Chute::enqueue(Backlog::Entry entry, std::size_t most_memory_bytes, const char* meanwhile) {
+  if (updates_.has_given_up_ || arrivals_.push(entry, most_memory_bytes)) return;
+  const std::size_t queued_bytes = arrivals_.queued_bytes();
+  // First, since the message takes memory too.
+  arrivals_.clear();
+  updates_.give_up_for_memory(concat("the system refused more than ", queued_bytes,
+                                     " bytes for updates that came while it ", meanwhile));
+}
+
+void Chute::give_up_for_finish_in_walk() {
+  updates_.give_up(Reason::misuse,
+                   "called finish() inside a container's for_each() or while it held an iterator, "
+                   "and that container's updates wait for the end of those. End the walk first");
+}
+
+bool Chute::deliver_set_aside(const std::function<void(Backlog::Entry)>& handle) {
+  constexpr int most_in_a_turn = 16384;
+  notes().has_worked = true;
+  walk_stop_.fall(0);
+  const auto may_go_on = [this] { return !should_yield() && !is_walked(); };
+  for (int count = 0; count < most_in_a_turn && has_set_aside() && may_go_on(); ++count) {
+    const std::optional<Error> error = arrivals_.pop([&](Backlog::Entry entry) {
+      handle(entry);
+      work_flag_.raise();
+    });
+    if (!error) continue;
+    arrivals_.clear();
+    updates_.give_up(Reason::aborted,
+                     concat("lost updates that it had set aside: ", error->what()));
+  }
+  return !has_set_aside() && !should_yield();
+}
+
+bool Chute::is_walk_stopped() const {
+  return is_walked() && walk_stop_.is_passed(arrivals_.queued_bytes());
+}
+
+/// A stop comes only between two batches, so one must not take all the room.
+std::size_t Chute::most_to_pull(std::size_t item_bytes) const {
+  const std::optional<std::size_t> cap = cap_bytes();
+  if (!cap || !is_walked()) return SIZE_MAX;
+  const std::size_t free_bytes = *cap - std::min(*cap, arrivals_.queued_bytes());
+  return std::max<std::size_t>(free_bytes / 2 / item_bytes, 1);
+}
+
+const Chute* Chute::obstacle_to_walk() const {
+  if (!is_walk_stopped()) return nullptr;
+  const std::optional<std::size_t> cap = cap_bytes();
+  // The next batch may be larger than any so far.
+  const bool is_at_cap =
+      cap && arrivals_.queued_bytes() + std::max(2 * largest_entry_bytes_, *cap / 64) > *cap;
+  return updates_.sending_ == nullptr && is_at_cap ? this : updates_.sending_;
+}
+
+}  // namespace relay::detail
