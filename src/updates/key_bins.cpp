@@ -5,6 +5,7 @@
 
 #include "relay/base/window.hpp"
 #include "relay/updates/key.hpp"
+#include "updates/run_kernels.hpp"
 
 namespace relay::detail {
 namespace {
@@ -84,29 +85,10 @@ std::optional<KeyBins::Run> KeyBins::next_run() {
   return take_run();
 }
 
-void KeyBins::hash_intake() {
-  // In locals, since the compiler must assume that each store could change a member.
-  const Word count = count_;
-  const std::size_t capacity = capacity_;
-  const std::uint8_t* const room = room_.data();
-  const Word* const hashes = hashes_.data();
-  for (Word& key : std::span{intake_.keys}.first(intake_.size).subspan(next_hashed_)) {
-    key = hash_key(key);
-    const std::size_t bin = range_of(key, count);
-    const Word* const first = hashes + bin * capacity;
-    __builtin_prefetch(first + room[bin] - 1, /*for writing*/ 1);
-    if (room[bin] != 1) [[likely]] {
-      continue;
-    }
-    for (std::size_t index = 0; index < capacity; index += words_in_a_line) {
-      __builtin_prefetch(first + index, /*for reading*/ 0, /*into the second level*/ 2);
-    }
-  }
-  next_hashed_ = intake_.size;
-}
-
 std::optional<std::size_t> KeyBins::bin_intake() {
-  hash_intake();
+  RunKernels::fastest().hash(intake_.keys.data() + next_hashed_, intake_.size - next_hashed_);
+  next_hashed_ = intake_.size;
+  // In locals, since the compiler must assume that each store could change a member.
   const Word count = count_;
   const std::size_t capacity = capacity_;
   std::uint8_t* const room = room_.data();
@@ -118,12 +100,22 @@ std::optional<std::size_t> KeyBins::bin_intake() {
     const Word hash = keys[next++];
     const std::size_t bin = range_of(hash, count);
     const std::size_t place = --room[bin];
-    hashes[bin * capacity + place] = hash;
-    if (place == 0) [[unlikely]] {
-      full = bin;
-      has_filled_[bin] = true;
-      break;
+    Word* const word = hashes + bin * capacity + place;
+    *word = hash;
+    __builtin_prefetch(word - words_in_a_line, /*for writing*/ 1, /*into the second level*/ 2);
+    if (place > 1) [[likely]] {
+      continue;
     }
+    if (place == 1) {
+      // It is coded when its next key comes.
+      for (std::size_t index = 0; index < capacity; index += words_in_a_line) {
+        __builtin_prefetch(word + index, /*for reading*/ 0, /*into the second level*/ 2);
+      }
+      continue;
+    }
+    full = bin;
+    has_filled_[bin] = true;
+    break;
   }
   keys_binned_ += next - std::exchange(next_binned_, next);
   if (next == intake_.size) intake_.size = next_hashed_ = next_binned_ = 0;

@@ -51,7 +51,6 @@ class KeyBins {
 
  private:
   void allocate();
-  void hash_intake();
   /// Returns the bin at which it stopped, since that is full.
   std::optional<std::size_t> bin_intake();
   std::optional<std::size_t> next_to_sweep();

@@ -3,11 +3,14 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <functional>
+#include <numeric>
 
 #include "relay/base/window.hpp"
 #include "relay/updates/detail/partition_map.hpp"
 #include "relay/updates/detail/record_kind.hpp"
 #include "relay/updates/key.hpp"
+#include "updates/run_kernels.hpp"
 
 namespace relay::detail {
 namespace {
@@ -150,18 +153,17 @@ std::size_t write_plain(const Census& census, const Range& range, std::size_t re
 [[gnu::always_inline]] inline void write_sorted(Census& census, const Layout& layout,
                                                 std::byte* bytes) {
   const int low_bits = layout.low_bits;
-  const Word low_mask = (Word{1} << low_bits) - 1;
   const std::size_t keys = census.keys;
   census.sum_up(layout.buckets);
 
-  std::array<Word, KeyRun::most_keys> lows;
+  std::array<Word, KeyRun::most_keys> sorted;
   std::array<std::uint8_t, most_buckets + KeyRun::most_keys + 1> marks{};
 #pragma GCC unroll 4
   for (std::size_t key = 0; key < keys; ++key) {
     const Word offset = census.offsets[key];
     const std::size_t bucket = offset >> low_bits;
     const std::size_t place = std::size_t{census.in_bucket[bucket]} + census.ranks[key];
-    lows[place] = offset & low_mask;
+    sorted[place] = offset;
     marks[bucket + place] = 1;
   }
 
@@ -170,22 +172,9 @@ std::size_t write_plain(const Census& census, const Range& range, std::size_t re
     *next++ = std::byte(census.in_bucket[census.offsets[key] >> low_bits] + census.ranks[key]);
     *next++ = std::byte{census.more_times[key]};
   }
-  constexpr Word gathers_lowest_bits = 0x0102040810204080;
-  for (std::size_t index = 0, end = layout.mark_bytes(); index < end; ++index) {
-    *next++ = std::byte(read_word(&marks[index * 8]) * gathers_lowest_bits >> 56);
-  }
-
-  Word pending = 0;
-  std::size_t pending_bits = 0;
-#pragma GCC unroll 4
-  for (std::size_t place = 0; place < keys; ++place) {
-    pending |= lows[place] << pending_bits;
-    write_word(next, pending);
-    pending_bits += low_bits;
-    next += pending_bits / 8;
-    pending >>= pending_bits & 56;
-    pending_bits %= 8;
-  }
+  const RunKernels& kernels = RunKernels::fastest();
+  kernels.write_marks(marks.data(), layout.mark_bytes(), next);
+  kernels.pack(sorted.data(), keys, low_bits, next + layout.mark_bytes());
 }
 
 /// A hash has 64 bits however small its key is. If that is the keys' range, they are in `keys`.
@@ -193,8 +182,9 @@ std::size_t write_plain(const Census& census, const Range& range, std::size_t re
                                                     Word* keys) {
   const Range of_hashes = Range::of_hashes(bin);
   if (word_with_hash(hashes.front()) > of_hashes.last_offset) return of_hashes;
-  Word all = 0;
-  for (const Word hash : hashes) all |= * keys++ = word_with_hash(hash);
+  std::ranges::copy(hashes, keys);
+  RunKernels::fastest().unhash(keys, hashes.size());
+  const Word all = std::reduce(keys, keys + hashes.size(), Word{0}, std::bit_or{});
   if (all > of_hashes.last_offset / 2) return of_hashes;
   return Range::of_keys(std::max<int>(std::bit_width(all), Range::least_key_bits));
 }
@@ -216,37 +206,6 @@ std::size_t write_plain(const Census& census, const Range& range, std::size_t re
   write_sorted(census, layout, bytes);
   std::memset(bytes + layout.bytes(), 0, KeyRun::most_record_bytes);
   return records * record_bytes;
-}
-
-/// Leaves each key's bucket in its place.
-[[gnu::always_inline]] inline bool read_marks(const std::byte* marks, const Layout& layout,
-                                              Word* buckets) {
-  const std::size_t bits = layout.mark_bytes() * 8;
-  std::size_t place = 0;
-  for (std::size_t first = 0; first < bits; first += 64) {
-    Word word = read_word(marks + first / 8);
-    if (bits - first < 64) word &= (Word{1} << (bits - first)) - 1;
-    if (place + std::popcount(word) > layout.keys) return false;
-    for (; word != 0; word &= word - 1, ++place) {
-      buckets[place] = first + std::countr_zero(word) - place;
-    }
-  }
-  return place == layout.keys;
-}
-
-[[gnu::always_inline]] inline bool decode_keys(const std::byte* bytes, const Layout layout,
-                                               Word* keys) {
-  if (!read_marks(bytes + layout.marks_at(), layout, keys)) return false;
-  const std::byte* const lows = bytes + layout.lows_at();
-  const Word low_mask = (Word{1} << layout.low_bits) - 1;
-#pragma GCC unroll 4
-  for (std::size_t place = 0, bit = 0; place < layout.keys; ++place, bit += layout.low_bits) {
-    const Word low = read_word(lows + bit / 8) >> bit % 8 & low_mask;
-    keys[place] = layout.range.first + (keys[place] << layout.low_bits | low);
-  }
-  if (!layout.range.has_hashes()) return true;
-  for (Word& key : std::span{keys, layout.keys}) key = word_with_hash(key);
-  return true;
 }
 
 #if defined(__x86_64__)
@@ -290,10 +249,18 @@ bool KeyRun::decode(const Bytes& bytes, Word homes) {
   repeat_count = layout.repeats;
   std::memcpy(repeats.data(), &bytes[header_bytes], repeat_count * sizeof(Repeat));
   const auto is_placed = [&](Repeat repeat) { return repeat.place < key_count; };
-  return std::all_of(repeats.begin(), repeats.begin() + repeat_count, is_placed) &&
-         as_fast_as_possible([&]() __attribute__((always_inline)) {
-           return decode_keys(bytes.data(), layout, keys.data());
-         });
+  if (!std::all_of(repeats.begin(), repeats.begin() + repeat_count, is_placed)) return false;
+
+  const RunKernels& kernels = RunKernels::fastest();
+  std::array<std::uint16_t, most_keys + RunKernels::slack_places> places;
+  if (!kernels.read_marks(&bytes[layout.marks_at()], layout.mark_bytes(), key_count,
+                          places.data())) {
+    return false;
+  }
+  kernels.unpack(&bytes[layout.lows_at()], places.data(), key_count, layout.low_bits,
+                 layout.range.first, keys.data());
+  if (layout.range.has_hashes()) kernels.unhash(keys.data(), key_count);
+  return true;
 }
 
 }  // namespace relay::detail

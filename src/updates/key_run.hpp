@@ -35,7 +35,7 @@ struct KeyRun {
   /// A record has a key and an amount.
   static constexpr std::size_t least_record_bytes = 9;
   static constexpr std::size_t most_record_bytes = 16;
-  /// For any run in whole records, and for the word that is read or written at its last byte.
+  /// For any run in whole records, and for what is read or written past its last byte.
   using Bytes = std::array<std::byte, 1728>;
 
   struct Repeat {

@@ -1,0 +1,204 @@
+#include "updates/run_kernels.hpp"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+#include <span>
+
+#include "relay/base/window.hpp"
+#include "relay/updates/key.hpp"
+
+#if defined(__x86_64__)
+#include <immintrin.h>
+#endif
+
+namespace relay::detail {
+namespace {
+
+using Word = RunKernels::Word;
+
+[[gnu::always_inline]] inline void hash(Word* words, std::size_t count) {
+  for (Word& word : std::span{words, count}) word = hash_key(word);
+}
+
+[[gnu::always_inline]] inline void unhash(Word* words, std::size_t count) {
+  for (Word& word : std::span{words, count}) word = word_with_hash(word);
+}
+
+Word mask_of(int bits) {
+  return (Word{1} << bits) - 1;
+}
+
+/// The 32 bits from that byte on, without any from the byte at `end` on.
+Word marks_at(const std::byte* bits, std::size_t byte, std::size_t end) {
+  return read_word(bits + byte) &
+         mask_of(8 * static_cast<int>(std::min<std::size_t>(end - byte, 4)));
+}
+
+void pack(const Word* words, std::size_t count, int bits, std::byte* packed) {
+  Word pending = 0;
+  std::size_t pending_bits = 0;
+  for (const Word word : std::span{words, count}) {
+    pending |= (word & mask_of(bits)) << pending_bits;
+    std::memcpy(packed, &pending, sizeof pending);
+    pending_bits += bits;
+    packed += pending_bits / 8;
+    pending >>= pending_bits / 8 * 8;
+    pending_bits %= 8;
+  }
+}
+
+void unpack(const std::byte* packed, const std::uint16_t* places, std::size_t count, int bits,
+            Word first, Word* words) {
+  for (std::size_t index = 0, bit = 0; index < count; ++index, bit += bits) {
+    const Word low = read_word(packed + bit / 8) >> bit % 8 & mask_of(bits);
+    words[index] = first + ((places[index] - index) << bits | low);
+  }
+}
+
+void write_marks(const std::uint8_t* marks, std::size_t bytes, std::byte* bits) {
+  constexpr Word gathers_lowest_bits = 0x0102040810204080;
+  for (std::size_t byte = 0; byte < bytes; ++byte) {
+    bits[byte] = static_cast<std::byte>(read_word(marks + byte * 8) * gathers_lowest_bits >> 56);
+  }
+}
+
+bool read_marks(const std::byte* bits, std::size_t bytes, std::size_t count,
+                std::uint16_t* places) {
+  std::size_t found = 0;
+  for (std::size_t byte = 0; byte < bytes && found <= count; byte += 4) {
+    for (Word marks = marks_at(bits, byte, bytes); marks != 0; marks &= marks - 1) {
+      places[found++] = static_cast<std::uint16_t>(byte * 8 + std::countr_zero(marks));
+    }
+  }
+  return found == count;
+}
+
+constexpr RunKernels portable_kernels{hash, unhash, pack, unpack, write_marks, read_marks};
+
+#if defined(__x86_64__)
+#define WITH_AVX512 \
+  [[gnu::target("avx512f,avx512dq,avx512bw,avx512vl,avx512vbmi,avx512vbmi2,popcnt")]]
+
+bool has_avx512() {
+  return __builtin_cpu_supports("avx512dq") != 0 && __builtin_cpu_supports("avx512bw") != 0 &&
+         __builtin_cpu_supports("avx512vl") != 0 && __builtin_cpu_supports("avx512vbmi") != 0 &&
+         __builtin_cpu_supports("avx512vbmi2") != 0;
+}
+
+using Words [[gnu::vector_size(64)]] = Word;
+using Places [[gnu::vector_size(64)]] = std::uint16_t;
+
+/// Eight words take exactly as many bytes as each has bits, so all eights lie alike.
+struct Eight {
+  /// By word, at which bit of its first byte it begins.
+  std::array<Word, 8> shifts{};
+  /// By byte of the words, where it is when packed.
+  std::array<std::uint8_t, 64> sources{};
+  /// The reverse, for the even and the odd words, since neighbours share a byte.
+  std::array<std::array<std::uint8_t, 64>, 2> targets{};
+  std::array<Word, 2> are_targets{};
+};
+
+constexpr std::array<Eight, 57> eights_by_bits = [] {
+  std::array<Eight, 57> all{};
+  for (std::size_t bits = 8; bits < all.size(); ++bits) {
+    Eight& eight = all[bits];
+    for (std::size_t byte = 0; byte < 64; ++byte) {
+      const std::size_t word = byte / 8;
+      const std::size_t place = word * bits / 8 + byte % 8;
+      eight.shifts[word] = word * bits % 8;
+      eight.sources[byte] = static_cast<std::uint8_t>(place);
+      if (place * 8 >= (word + 1) * bits) continue;
+      eight.targets[word % 2][place] = static_cast<std::uint8_t>(byte);
+      eight.are_targets[word % 2] |= Word{1} << place;
+    }
+  }
+  return all;
+}();
+
+WITH_AVX512 __m512i load(const void* bytes) {
+  return _mm512_loadu_si512(bytes);
+}
+
+WITH_AVX512 void hash_with_avx512(Word* words, std::size_t count) {
+  hash(words, count);
+}
+
+WITH_AVX512 void unhash_with_avx512(Word* words, std::size_t count) {
+  unhash(words, count);
+}
+
+WITH_AVX512 void pack_with_avx512(const Word* words, std::size_t count, int bits,
+                                  std::byte* packed) {
+  const Eight eight = eights_by_bits[bits];
+  for (std::size_t index = 0; index < count; index += 8, packed += bits) {
+    const auto present =
+        static_cast<__mmask8>(count - index < 8 ? mask_of(static_cast<int>(count - index)) : 0xff);
+    const Words lows = Words(_mm512_maskz_loadu_epi64(present, words + index)) & mask_of(bits);
+    const auto moved = __m512i(lows << Words(load(&eight.shifts)));
+    _mm512_storeu_si512(
+        packed,
+        _mm512_maskz_permutexvar_epi8(eight.are_targets[0], load(&eight.targets[0]), moved) |
+            _mm512_maskz_permutexvar_epi8(eight.are_targets[1], load(&eight.targets[1]), moved));
+  }
+}
+
+WITH_AVX512 void unpack_with_avx512(const std::byte* packed, const std::uint16_t* places,
+                                    std::size_t count, int bits, Word first, Word* words) {
+  const __m512i sources = load(&eights_by_bits[bits].sources);
+  const auto shifts = Words(load(&eights_by_bits[bits].shifts));
+  Words indices{0, 1, 2, 3, 4, 5, 6, 7};
+  for (std::size_t index = 0; index < count; index += 8, indices += 8, packed += bits) {
+    const Words lows =
+        Words(_mm512_maskz_permutexvar_epi8(~Word{0}, sources, load(packed))) >> shifts &
+        mask_of(bits);
+    const auto marked = Words(_mm512_maskz_cvtepu16_epi64(0xff, _mm_loadu_epi16(places + index)));
+    _mm512_storeu_si512(words + index, __m512i(first + ((marked - indices) << bits | lows)));
+  }
+}
+
+WITH_AVX512 void write_marks_with_avx512(const std::uint8_t* marks, std::size_t bytes,
+                                         std::byte* bits) {
+  for (std::size_t byte = 0; byte < bytes; byte += sizeof(Word)) {
+    const __m512i some = load(marks + byte * 8);
+    const Word word = _mm512_test_epi8_mask(some, some);
+    std::memcpy(bits + byte, &word, sizeof word);
+  }
+}
+
+WITH_AVX512 bool read_marks_with_avx512(const std::byte* bits, std::size_t bytes, std::size_t count,
+                                        std::uint16_t* places) {
+  Places all{0,  1,  2,  3,  4,  5,  6,  7,  8,  9,  10, 11, 12, 13, 14, 15,
+             16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31};
+  std::size_t found = 0;
+  for (std::size_t byte = 0; byte < bytes && found <= count; byte += 4, all += 32) {
+    const auto marks = static_cast<std::uint32_t>(marks_at(bits, byte, bytes));
+    _mm512_storeu_si512(places + found, _mm512_maskz_compress_epi16(marks, __m512i(all)));
+    found += std::popcount(marks);
+  }
+  return found == count;
+}
+
+#undef WITH_AVX512
+#endif
+
+}  // namespace
+
+const RunKernels& RunKernels::portable() {
+  return portable_kernels;
+}
+
+const RunKernels& RunKernels::fastest() {
+#if defined(__x86_64__)
+  static constexpr RunKernels with_avx512{hash_with_avx512,        unhash_with_avx512,
+                                          pack_with_avx512,        unpack_with_avx512,
+                                          write_marks_with_avx512, read_marks_with_avx512};
+  static const bool is_possible = has_avx512();
+  if (is_possible) return with_avx512;
+#endif
+  return portable();
+}
+
+}  // namespace relay::detail

@@ -1,0 +1,67 @@
+// The two ends of a run may have different processors, so all kernels must agree to the bit.
+#include "updates/run_kernels.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <random>
+#include <span>
+#include <vector>
+
+#include "relay/updates/key.hpp"
+
+namespace relay::detail {
+namespace {
+
+using Word = std::uint64_t;
+using Bytes = std::array<std::byte, 2048>;
+
+/// Word i has `bits` random bits, and a bucket that never falls above them.
+void expect_round_trip(const RunKernels& writer, const RunKernels& reader, std::size_t count,
+                       int bits, std::mt19937_64& random) {
+  std::vector<Word> words(count);
+  std::array<std::uint8_t, 768> marks{};
+  Word bucket = 0;
+  for (std::size_t index = 0; index < count; ++index) {
+    bucket = std::min<Word>(bucket + random() % 3, 255);
+    words[index] = bucket << bits | random() >> (64 - bits);
+    marks[bucket + index] = 1;
+  }
+  const std::size_t mark_bytes = (bucket + count + 7) / 8;
+  Bytes bytes;
+  bytes.fill(std::byte{0xff});
+  writer.write_marks(marks.data(), mark_bytes, bytes.data());
+  writer.pack(words.data(), count, bits, &bytes[mark_bytes]);
+
+  std::vector<std::uint16_t> places(count + 1 + RunKernels::slack_places);
+  EXPECT_FALSE(reader.read_marks(bytes.data(), mark_bytes, count - 1, places.data()));
+  EXPECT_FALSE(reader.read_marks(bytes.data(), mark_bytes, count + 1, places.data()));
+  ASSERT_TRUE(reader.read_marks(bytes.data(), mark_bytes, count, places.data()));
+  std::vector<Word> read(count + RunKernels::slack_words);
+  reader.unpack(&bytes[mark_bytes], places.data(), count, bits, 0, read.data());
+  read.resize(count);
+  ASSERT_EQ(read, words) << count << " of " << bits << " bits";
+
+  writer.hash(read.data(), count);
+  EXPECT_EQ(read.back(), hash_key(words.back()));
+  reader.unhash(read.data(), count);
+  EXPECT_EQ(read, words);
+}
+
+TEST(RunKernels, EachReadsWhatEachWrites) {
+  std::mt19937_64 random{1};
+  for (const RunKernels* const writer : {&RunKernels::portable(), &RunKernels::fastest()}) {
+    for (const RunKernels* const reader : {&RunKernels::portable(), &RunKernels::fastest()}) {
+      for (int bits = 8; bits <= 56; ++bits) {
+        for (const std::size_t count : {1, 7, 8, 9, 100, 255}) {
+          expect_round_trip(*writer, *reader, count, bits, random);
+        }
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace relay::detail
