@@ -286,6 +286,10 @@ add_scenarios(light SHAPES 1:1:1 2:2:1 SCENARIOS
   Maps.CountsThatWaitNeitherOvertakeAnEraseNorForgetTheInitialValue
   Maps.AppendsThatWaitKeepTheirOrderThroughReadsAndCaps)
 add_scenarios(light SHAPES 6:3:2 SCENARIOS Maps.AllOfItOutlivesLosses)
+add_scenarios(light SHAPES 1:1:1 SCENARIOS
+  LoggedTables.AnOperationKeepsItsOrderAcrossKeysUnlessTheProgramAsks
+  LoggedTables.AnOperationThatRunsInAReadIsHeldToItsRules)
+add_scenarios(light SHAPES 3:3:1 SCENARIOS LoggedTables.PackedListsAreGatheredAndOutliveALoss)
 add_scenarios(light SHAPES 3:3:1 SCENARIOS
   Resuming.SlicesMayFeedAnyContainersAndHandlers
   Resuming.AWriteThroughAReferenceCountsOnce

@@ -12,7 +12,6 @@
 #include "relay/updates/detail/array_layout.hpp"
 #include "relay/updates/detail/array_table.hpp"
 #include "relay/updates/detail/buffered_table.hpp"
-#include "relay/updates/detail/bulk_append.hpp"
 #include "relay/updates/detail/huge_pages.hpp"
 #include "relay/updates/detail/walk_guard.hpp"
 
@@ -84,9 +83,7 @@ class ArrayPart {
     return static_cast<const Value*>(whereabouts.address);
   }
   detail::WalkGuard& walk_guard() { return walk_guard_; }
-  using Buffered =
-      detail::BufferedTable<detail::ArrayTable<Value>,
-                            detail::BulkAppendFor<detail::ArrayTable<Value>, Key, Value>>;
+  using Buffered = detail::BufferedTable<detail::ArrayTable<Value>>;
   Buffered& buffered_table() { return table_; }
 
   // For a State.
