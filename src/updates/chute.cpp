@@ -5,6 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "os/text.hpp"
+
 namespace relay::detail {
 namespace {
 
@@ -13,6 +15,9 @@ namespace {
 std::size_t default_overflow_bytes(Reach reach) {
   return reach == Reach::anywhere ? std::size_t{4} << 20 : std::size_t{64} << 10;
 }
+
+constexpr const char* misplaced_key_advice =
+    ". Send the work to the key's owner(), or call update()";
 
 }  // namespace
 
@@ -44,6 +49,27 @@ Chute::Terms Chute::terms() const {
     if (other != this && other->is_mailbox()) terms.followers.push_back(other);
   }
   return terms;
+}
+
+bool Chute::admit_updates_in_place() {
+  if (!updates_.may_send_on(*this)) {
+    throw MisuseError("an operation may not update a container. Use a mailbox, whose handler may");
+  }
+  begin_phase_if_needed();
+  show_life();
+  await_appliers();
+  return !updates_.has_given_up_ && !updates_.failure();
+}
+
+void Chute::reject_misplaced_key(Rank owner) const {
+  throw MisuseError(concat("update_here: rank ", updates_.job().rank(), " was given a key of rank ",
+                           owner, misplaced_key_advice));
+}
+
+void Chute::give_up_for_misplaced_key(Rank owner) {
+  if (updates_.has_given_up_) return;
+  updates_.give_up(Reason::misuse,
+                   concat("gave update_here() a key of rank ", owner, misplaced_key_advice));
 }
 
 void Chute::send_bytes(Rank target, std::span<const std::byte> item) {

@@ -91,19 +91,24 @@ void Chute::give_up_for_finish_in_walk() {
 bool Chute::deliver_set_aside(const std::function<void(Backlog::Entry)>& handle) {
   constexpr int most_in_a_turn = 16384;
   notes().has_worked = true;
-  walk_stop_.fall(0);
   const auto may_go_on = [this] { return !should_yield() && !is_walked(); };
   for (int count = 0; count < most_in_a_turn && has_set_aside() && may_go_on(); ++count) {
-    const std::optional<Error> error = arrivals_.pop([&](Backlog::Entry entry) {
-      handle(entry);
-      work_flag_.raise();
-    });
-    if (!error) continue;
-    arrivals_.clear();
-    updates_.give_up(Reason::aborted,
-                     concat("lost updates that it had set aside: ", error->what()));
+    deliver_oldest(handle);
   }
   return !has_set_aside() && !should_yield();
+}
+
+void Chute::deliver_all_set_aside(const std::function<void(Backlog::Entry)>& handle) {
+  while (has_set_aside()) deliver_oldest(handle);
+}
+
+void Chute::deliver_oldest(const std::function<void(Backlog::Entry)>& handle) {
+  walk_stop_.fall(0);
+  const std::optional<Error> error = arrivals_.pop(handle);
+  work_flag_.raise();
+  if (!error) return;
+  arrivals_.clear();
+  updates_.give_up(Reason::aborted, concat("lost updates that it had set aside: ", error->what()));
 }
 
 bool Chute::is_walk_stopped() const {

@@ -327,6 +327,11 @@ add_scenarios(heavy SHAPES 2:2:1 7:3:3 ENVIRONMENT RELAY_RUNS=on SCENARIOS
   CountsInRuns.RandomProgramsWithSlowRanksAgreeWithASerialModel
   CountsInRuns.TheEndOfAStreamArrivesWhileTheProcessesOnlyServe
   CountsInRuns.ARandomKeyTakesUnderSevenBytesAndAFrequentOneNone)
+add_scenarios(light SHAPES 5:2:2 SCENARIOS
+  AtTheOwner.RunsAreExpandedIntoAFilterATableAndLists
+  AtTheOwner.UpdatesKeepTheirOrderThroughAWalk
+  AtTheOwner.AMisplacedKeyIsThrownOrFailsThePhase
+  AtTheOwner.AResumablePhaseIsExactThroughALoss)
 add_scenarios(heavy SHAPES 6:2:2 SCENARIOS SlowRanks.SumsForAHotOwnerAgreeWithTheModel)
 add_scenarios(light SHAPES 3:2:2 SCENARIOS
   SlowRanks.CombinersAndOverflowMemoryAgreeWithTheModel

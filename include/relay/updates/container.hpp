@@ -25,6 +25,7 @@
 #include "relay/updates/detail/replicas.hpp"
 #include "relay/updates/detail/stripes.hpp"
 #include "relay/updates/detail/update_record.hpp"
+#include "relay/updates/detail/updates_in_place.hpp"
 #include "relay/updates/operations.hpp"
 
 namespace relay {
@@ -112,6 +113,17 @@ class Container {
     return chute_.template try_send<detail::Target::owner>(place.owner, erasure_of(place));
   }
 
+  /// For a key that this process owns: applies the update without sending it, so that the next read
+  /// of local() sees it. Only while the part is walked does it wait. Another process's key is
+  /// misuse.
+  void update_here(const Key& key, const Argument& argument) {
+    update_here([&](auto update) { update(key, argument); });
+  }
+
+  /// The same for each update(key, argument) that make(update) calls, and faster. Reads are only
+  /// sure to see them once this has returned.
+  void update_here(auto make) { in_place_.apply(make); }
+
   Rank owner(const Key& key) const { return part_.place_of(key).owner; }
 
   /// This process's part. It changes only inside this process's own calls during a phase.
@@ -150,6 +162,7 @@ class Container {
     }
     part_.walk_guard().attach();
     chute_.add_holder(part_.buffered_table());
+    chute_.add_holder(in_place_);
     if constexpr (commutes) chute_.add_holder(*stripe_locks_);
     part_.buffered_table().allow_log(options.buffer_bytes, chute_.work_flag(), &chute_,
                                      &part_.walk_guard());
@@ -310,6 +323,7 @@ class Container {
   /// Whether the program allows that, or can't tell.
   bool may_reorder_keys_ = false;
   detail::PartChute<Update> chute_;
+  detail::UpdatesInPlace<Part, Update> in_place_{part_, chute_};
   detail::KeptPart kept_ = detail::describe_part<Operation>(part_, chute_);
   typename detail::CombinerFor<Operation, Key, Value>::Type combiner_;
   OnlyIf<is_counting, detail::Replicas<Part>> replicas_;

@@ -21,6 +21,9 @@ class DisjointSets;
 template <Item T>
 class Mailbox {
  public:
+  /// What one call of a handler sends may have to wait in overflow memory.
+  static constexpr std::size_t largest_batch = 256;
+
   /// The handler may use any mailbox or container of the same Updates. It runs inside this
   /// process's own updates, serve() and finish(), and never inside another handler.
   template <std::invocable<const T&, Rank> Handler>
@@ -28,6 +31,19 @@ class Mailbox {
       : registration_(updates, typeid(Mailbox), options),
         chute_(updates, detail::Reach::anywhere, detail::labelled<Mailbox>(options),
                std::move(handler)),
+        anchor_(updates) {}
+
+  /// The same with handler(batch), which gets up to largest_batch items at a time.
+  template <typename Handler>
+  requires(!std::invocable<Handler, const T&, Rank> && std::invocable<Handler&, Arrivals<T>>)
+      Mailbox(Updates& updates, Handler handler, const UpdateOptions& options = {})
+      : registration_(updates, typeid(Mailbox), options),
+        chute_(updates, detail::Reach::anywhere, detail::labelled<Mailbox>(options),
+               detail::Puller{[handle = std::move(handler)](Conveyor<T>& conveyor) mutable {
+                 const Arrivals<T> batch = conveyor.pull_batch(largest_batch);
+                 if (!batch.empty()) handle(batch);
+                 return !batch.empty();
+               }}),
         anchor_(updates) {}
 
   /// Items from one process to one target are handled in the order sent.

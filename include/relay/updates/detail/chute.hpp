@@ -83,6 +83,12 @@ class Chute : public ConveyorClient {
   bool is_program_waiting_for_room() const { return updates_.sending_ != nullptr; }
   void give_up_for_miscount(const char* holder) { updates_.give_up_for_miscount(holder); }
 
+  /// Begins the phase, as a send would. False if that has failed, and the updates are dropped.
+  bool admit_updates_in_place();
+  /// Throws MisuseError.
+  [[noreturn]] void reject_misplaced_key(Rank owner) const;
+  void give_up_for_misplaced_key(Rank owner);
+
  protected:
   Chute(Updates& updates, Reach reach, const UpdateOptions& options);
   ~Chute();
@@ -114,6 +120,7 @@ class Chute : public ConveyorClient {
   void set_aside(Backlog::Entry entry);
   /// Hands some of those to `handle`, oldest first, and returns whether newer ones may follow.
   bool deliver_set_aside(const std::function<void(Backlog::Entry)>& handle);
+  void deliver_all_set_aside(const std::function<void(Backlog::Entry)>& handle);
   bool has_set_aside() const { return arrivals_.is_pending(); }
 
   /// While its part is walked, nothing is delivered.
@@ -191,6 +198,7 @@ class Chute : public ConveyorClient {
   /// Whether a handler's item may leave before the one for which the program waits.
   bool may_pass_program(Rank target) const;
   std::optional<std::size_t> cap_bytes() const;
+  void deliver_oldest(const std::function<void(Backlog::Entry)>& handle);
   void enqueue(Backlog::Entry entry, std::size_t most_memory_bytes, const char* meanwhile);
   /// No more should be pulled while the walk may be waiting for a paused process.
   bool is_walk_stopped() const;

@@ -38,14 +38,27 @@ class PartChute final : public TypedChute<Update> {
     apply_(batch);
   }
 
+  /// For updates of this process's own keys that were never sent, after admit_updates_in_place().
+  void apply_in_place(const Arrivals<Update> batch) {
+    this->count_as_delivered(batch.size());
+    if (this->is_walked()) return set_batch_aside(batch);
+    this->run_as_operation([&] {
+      // Some of those may be earlier updates in place.
+      this->deliver_all_set_aside([this](Backlog::Entry entry) { apply_entry(entry); });
+      apply_(batch);
+    });
+  }
+
  private:
   /// Few enough to stay in the cache.
   static constexpr std::size_t most_in_an_entry = (std::size_t{32} << 10) / sizeof(Update) + 1;
 
+  void apply_entry(Backlog::Entry entry) {
+    apply_(UpdateRun<Update>::view(entry.item.data(), entry.item.size() / sizeof(Update)));
+  }
+
   void deliver() override {
-    const auto apply = [this](Backlog::Entry entry) {
-      apply_(UpdateRun<Update>::view(entry.item.data(), entry.item.size() / sizeof(Update)));
-    };
+    const auto apply = [this](Backlog::Entry entry) { apply_entry(entry); };
     if (this->has_set_aside() && !this->is_walked() && !this->deliver_set_aside(apply)) return;
     while (pull(this->most_to_pull(sizeof(Update))) > 0 && !this->should_yield()) {
       this->work_flag().raise();

@@ -1,0 +1,114 @@
+// Updates that a process makes to its own part without sending them, and the check that their keys
+// are its own.
+//
+// A placed_by() may cost more than the update, as a minimizer does, and a key gets many updates.
+// So once a phase has checked more keys than the part has, the rest go unchecked, and the part is
+// checked whole before the phase may end. See journal/1832-work-at-the-owner.md.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <cstddef>
+#include <utility>
+
+#include "relay/updates/detail/holder.hpp"
+#include "relay/updates/detail/part_chute.hpp"
+#include "relay/updates/detail/update_record.hpp"
+#include "relay/updates/key.hpp"
+
+namespace relay::detail {
+
+template <typename Part, typename Update>
+class UpdatesInPlace final : public Holder {
+ public:
+  using Key = typename Part::Key;
+  using Argument = decltype(Update::argument);
+
+  UpdatesInPlace(Part& part, PartChute<Update>& chute)
+      : part_(part), chute_(chute), self_(chute.updates().job().rank()) {}
+
+  void apply(auto& make) {
+    UpdateRun<Update> run;
+    bool checks = must_check();
+    try {
+      make([&](const Key& key, const Argument& argument) __attribute__((always_inline)) {
+        run.updates[run.size] = {checks ? local_key_of(key) : key, argument};
+        if (++run.size < run.capacity) [[likely]] {
+          return;
+        }
+        apply_run(run, checks);
+        checks = must_check();
+      });
+    } catch (...) {
+      // As with update(), those that were made before it count.
+      apply_run(run, checks);
+      throw;
+    }
+    apply_run(run, checks);
+  }
+
+  const char* name() const override { return "the check of placement"; }
+  Count count() const override { return keys_; }
+  bool is_pending() const override { return keys_.in != keys_.out; }
+  void begin_phase() override {
+    checked_ = 0;
+    is_put_off_ = false;
+  }
+
+  bool take_turn([[maybe_unused]] bool is_ending) override {
+    if constexpr (can_put_off) {
+      if (!is_ending || !is_pending()) return false;
+      std::as_const(part_).for_each([&](const Key& key, const auto& /*value*/) {
+        chute_.work_flag().raise();
+        const Rank owner = part_.place_of(key).owner;
+        if (owner != self_) chute_.give_up_for_misplaced_key(owner);
+      });
+      keys_.out = keys_.in;
+      is_put_off_ = false;
+    }
+    return can_put_off;
+  }
+
+ private:
+  /// A walk would unpack lists.
+  static constexpr bool can_put_off = ChoosesPlace<Key> && Item<typename Part::Value>;
+  /// So that a mistake in a small program is always thrown where it was made.
+  static constexpr std::size_t least_checked = 1 << 16;
+
+  bool must_check() const { return !can_put_off || !is_put_off_.load(std::memory_order_relaxed); }
+
+  [[gnu::always_inline]] Key local_key_of(const Key& key) const {
+    const auto [owner, local_key] = part_.place_of(key);
+    if (owner != self_) [[unlikely]] {
+      chute_.reject_misplaced_key(owner);
+    }
+    return local_key;
+  }
+
+  [[gnu::noinline]] void apply_run(UpdateRun<Update>& run, bool is_checked) {
+    const Arrivals<Update> batch = run.arrivals();
+    run.size = 0;
+    if (batch.empty()) return;
+    const ThreadGuard::Entry entry{chute_.thread_guard()};
+    if (!entry || !chute_.admit_updates_in_place()) return;
+    (is_checked ? checked_ : keys_.in) += batch.size();
+    chute_.apply_in_place(batch);
+    if constexpr (can_put_off) {
+      const std::size_t entries = part_.buffered_table().unsettled().size();
+      if (checked_ > std::max(least_checked, entries))
+        is_put_off_.store(true, std::memory_order_relaxed);
+    }
+  }
+
+  Part& part_;
+  PartChute<Update>& chute_;
+  Rank self_;
+  /// In this phase.
+  std::size_t checked_ = 0;
+  /// It is atomic only so that it needs no Entry: two threads at once are noticed when they apply.
+  std::atomic<bool> is_put_off_ = false;
+  /// Those that went unchecked.
+  Count keys_;
+};
+
+}  // namespace relay::detail
