@@ -69,7 +69,7 @@ void expect_serial_result(Vectors widest, const InitialValue<Value>& initial = {
       entries += found != nullptr ? 1 : 0;
     }
     ASSERT_EQ(table.settled().size(), entries);
-    ASSERT_TRUE(table.is_balanced());
+    ASSERT_EQ(table.count().in, table.count().out);
   }
 }
 
