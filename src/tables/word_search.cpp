@@ -30,6 +30,10 @@ constexpr std::size_t group = line_bytes / word_bytes;
   return word;
 }
 
+[[gnu::always_inline]] inline void put_word(std::byte* bytes, std::uint64_t word) {
+  std::memcpy(bytes, &word, sizeof word);
+}
+
 std::uint64_t number_of(const void* address) {
   return reinterpret_cast<std::uintptr_t>(address);
 }
@@ -47,13 +51,14 @@ std::uint64_t number_of(const void* address) {
 }
 
 // The vectors below repeat what this does, for records of one or two words.
-void find_homes_from(std::size_t index, const WordBatch batch, const WordSegment segment) {
+void find_homes_from(std::size_t index, const WordBatch batch, const WordLane lane) {
   for (; index < batch.count; ++index) {
     const std::uint64_t key = word_at(batch.records + index * batch.record_bytes);
-    const auto hash = static_cast<std::uint32_t>(hash_key_secretly(key, segment.multiplier));
-    const std::uint64_t bucket = std::uint64_t{hash} * segment.home_buckets >> 32;
-    void* const home = segment.slots + bucket * segment.bucket_bytes;
-    batch.places[index] = key == 0 ? segment.nowhere : home;
+    const std::uint64_t hash = hash_key_secretly(key, lane.multiplier);
+    const std::uint64_t bucket = (hash & 0xffffffff) * lane.home_buckets >> 32;
+    void* const slots = lane.segments[hash >> WordLane::first_bit & (lane.segments.size() - 1)];
+    void* const home = static_cast<std::byte*>(slots) + bucket * lane.bucket_bytes;
+    batch.places[index] = key == 0 ? lane.nowhere : home;
   }
 }
 
@@ -69,9 +74,9 @@ std::size_t count_in_vectors(const WordBatch& batch, std::size_t width) {
   return _mm256_add_epi64(_mm256_mul_epu32(words, four_of(factor)), _mm256_slli_epi64(middle, 32));
 }
 
-[[RELAY_AVX2]] void find_homes_with_avx2(const WordBatch& given, const WordSegment& where) {
+[[RELAY_AVX2]] void find_homes_with_avx2(const WordBatch& given, const WordLane& where) {
   const WordBatch batch = given;
-  const WordSegment segment = where;
+  const WordLane lane = where;
   const std::size_t count = count_in_vectors(batch, 4);
   for (std::size_t index = 0; index < count; index += 4) {
     const std::byte* const first = batch.records + index * batch.record_bytes;
@@ -79,21 +84,27 @@ std::size_t count_in_vectors(const WordBatch& batch, std::size_t width) {
     if (batch.record_bytes > word_bytes) {
       keys = _mm256_permute4x64_epi64(_mm256_unpacklo_epi64(keys, load(first + sizeof keys)), 0xd8);
     }
-    __m256i words = multiply(keys, segment.multiplier);
+    __m256i words = multiply(keys, lane.multiplier);
     words = multiply(words ^ _mm256_srli_epi64(words, 32), second_multiplier);
-    words = _mm256_mul_epu32(words ^ _mm256_srli_epi64(words, 32), four_of(segment.home_buckets));
-    words = _mm256_mul_epu32(_mm256_srli_epi64(words, 32), four_of(segment.bucket_bytes));
-    words = _mm256_add_epi64(words, four_of(number_of(segment.slots)));
-    words = _mm256_blendv_epi8(words, four_of(number_of(segment.nowhere)),
+    __m256i slots = four_of(number_of(lane.segments[0]));
+    if (lane.segments.size() > 1) {
+      const __m256i which = _mm256_srli_epi64(words, WordLane::first_bit);
+      slots = _mm256_i64gather_epi64(reinterpret_cast<const long long*>(lane.segments.data()),
+                                     which & four_of(lane.segments.size() - 1), sizeof(void*));
+    }
+    words = _mm256_mul_epu32(words ^ _mm256_srli_epi64(words, 32), four_of(lane.home_buckets));
+    words = _mm256_mul_epu32(_mm256_srli_epi64(words, 32), four_of(lane.bucket_bytes));
+    words = _mm256_add_epi64(words, slots);
+    words = _mm256_blendv_epi8(words, four_of(number_of(lane.nowhere)),
                                _mm256_cmpeq_epi64(keys, _mm256_setzero_si256()));
     std::memcpy(batch.places + index, &words, sizeof words);
   }
-  find_homes_from(count, batch, segment);
+  find_homes_from(count, batch, lane);
 }
 
-[[RELAY_AVX512]] void find_homes_with_avx512(const WordBatch& given, const WordSegment& where) {
+[[RELAY_AVX512]] void find_homes_with_avx512(const WordBatch& given, const WordLane& where) {
   const WordBatch batch = given;
-  const WordSegment segment = where;
+  const WordLane lane = where;
   const std::size_t count = count_in_vectors(batch, 8);
   for (std::size_t index = 0; index < count; index += 8) {
     const std::byte* const first = batch.records + index * batch.record_bytes;
@@ -104,24 +115,30 @@ std::size_t count_in_vectors(const WordBatch& batch, std::size_t width) {
     }
     // Without a mask, some processors make a product wait for its register's last value.
     const __mmask8 used = _mm512_test_epi64_mask(keys, keys);
-    __m512i words = _mm512_maskz_mullo_epi64(used, keys, eight_of(segment.multiplier));
+    __m512i words = _mm512_maskz_mullo_epi64(used, keys, eight_of(lane.multiplier));
     words ^= _mm512_maskz_srli_epi64(used, words, 32);
     words = _mm512_maskz_mullo_epi64(used, words, eight_of(second_multiplier));
+    __m512i slots = eight_of(number_of(lane.segments[0]));
+    if (lane.segments.size() > 1) {
+      const __m512i which = _mm512_maskz_srli_epi64(used, words, WordLane::first_bit);
+      slots = _mm512_mask_i64gather_epi64(slots, used, which & eight_of(lane.segments.size() - 1),
+                                          lane.segments.data(), sizeof(void*));
+    }
     words ^= _mm512_maskz_srli_epi64(used, words, 32);
-    words = _mm512_maskz_mul_epu32(used, words, eight_of(segment.home_buckets));
+    words = _mm512_maskz_mul_epu32(used, words, eight_of(lane.home_buckets));
     words = _mm512_maskz_srli_epi64(used, words, 32);
-    words = _mm512_maskz_mul_epu32(used, words, eight_of(segment.bucket_bytes));
-    _mm512_storeu_si512(batch.places + index,
-                        _mm512_mask_add_epi64(eight_of(number_of(segment.nowhere)), used, words,
-                                              eight_of(number_of(segment.slots))));
+    words = _mm512_maskz_mul_epu32(used, words, eight_of(lane.bucket_bytes));
+    _mm512_storeu_si512(
+        batch.places + index,
+        _mm512_mask_add_epi64(eight_of(number_of(lane.nowhere)), used, words, slots));
   }
-  find_homes_from(count, batch, segment);
+  find_homes_from(count, batch, lane);
 }
 
 /// Calls probe(index, record) for each record, with the prefetches in between.
 template <typename Probe>
 [[gnu::always_inline]] inline void for_each_record(const WordBatch batch, std::size_t record_bytes,
-                                                   Probe& probe) {
+                                                   const Probe probe) {
   std::size_t first = 0;
   for (std::size_t fetched = 0; first + group <= batch.count; first += group) {
     for (; fetched < (first + group) * record_bytes; fetched += line_bytes) {
@@ -141,108 +158,147 @@ template <typename Probe>
   return four_of(word_at(record));
 }
 
-/// Among that many slots from the home on.
-template <std::size_t Slots>
-struct FindSlot {
-  [[RELAY_AVX2]] void operator()(std::size_t index, const std::byte* record) {
+/// A byte for each record, which is quicker to write than a bit.
+struct Marks {
+  static constexpr std::size_t width = sizeof(__m256i);
+
+  /// Those of the first few whose mark is 0.
+  [[RELAY_AVX2]] RecordSet unmarked(std::size_t count) {
+    std::fill_n(&bytes[count], width, 1);
+    RecordSet records;
+    for (std::size_t first = 0; first < count; first += width) {
+      const __m256i zeros = _mm256_cmpeq_epi8(load(&bytes[first]), _mm256_setzero_si256());
+      const std::uint64_t bits = static_cast<std::uint32_t>(_mm256_movemask_epi8(zeros));
+      records.words[first / 64] |= bits << first % 64;
+    }
+    return records;
+  }
+
+  std::array<std::uint8_t, WordBatch::most_records + width> bytes;
+};
+
+struct Findings {
+  [[RELAY_AVX2]] Claims claims(std::size_t count) {
+    Claims claims{.inserted = was_there.unmarked(count), .missed = has_slot.unmarked(count)};
+    for (std::size_t index = 0; index < claims.missed.words.size(); ++index) {
+      claims.inserted.words[index] &= ~claims.missed.words[index];
+    }
+    return claims;
+  }
+
+  Marks was_there;
+  Marks has_slot;
+};
+
+/// Looks at that many slots from the home on. Unless it `Inserts`, it only finds, which is quicker.
+template <std::size_t Slots, bool AddsOne, bool Inserts>
+struct ProbeWithAvx2 {
+  [[RELAY_AVX2]] void operator()(std::size_t index, const std::byte* record) const {
+    if constexpr (AddsOne && !Inserts) return add_to_bucket(index, record);
     auto* const home = static_cast<std::byte*>(places[index]);
     __m256i keys = _mm256_blend_epi32(broadcast(home), broadcast(home + slot_bytes), 0xfc);
     if constexpr (Slots == 4) {
       keys = _mm256_blend_epi32(keys, broadcast(home + 2 * slot_bytes), 0x30);
       keys = _mm256_blend_epi32(keys, broadcast(home + 3 * slot_bytes), 0xc0);
     }
-    const __m256i same = _mm256_cmpeq_epi64(keys, broadcast(record));
-    const auto found = static_cast<unsigned>(_mm256_movemask_pd(_mm256_castsi256_pd(same)));
-    // No bit counts as 32, so a miss stays at home.
-    places[index] = home + _tzcnt_u32(found) % 4 * slot_bytes;
-    *next_miss = static_cast<std::uint32_t>(index);
-    next_miss += found == 0 ? 1 : 0;
+    const unsigned same = equal_words(keys, broadcast(record));
+    const unsigned usable = Inserts ? same | equal_words(keys, _mm256_setzero_si256()) : same;
+    findings->was_there.bytes[index] = static_cast<std::uint8_t>(same);
+    // No bit counts as 32, so a miss stays at home. It writes back what is there.
+    std::byte* const slot = home + _tzcnt_u32(usable) % 4 * slot_bytes;
+    if constexpr (!AddsOne) places[index] = slot;
+    if constexpr (Inserts) {
+      findings->has_slot.bytes[index] = static_cast<std::uint8_t>(usable);
+      const std::uint64_t is_claimed = usable != 0 ? 1 : 0;
+      put_word(slot, word_at(slot) | (word_at(record) & -is_claimed));
+      if constexpr (AddsOne) put_word(slot + word_bytes, word_at(slot + word_bytes) + is_claimed);
+    }
   }
 
-  void** places;
-  std::uint32_t* next_miss;
-  std::size_t slot_bytes;
-};
-
-[[RELAY_AVX2, gnu::flatten]] std::size_t find_slots_with_avx2(const WordBatch& batch,
-                                                              std::size_t slot_bytes,
-                                                              std::size_t slots,
-                                                              std::uint32_t* misses) {
-  if (slots == 2) {
-    FindSlot<2> probe{batch.places, misses, slot_bytes};
-    for_each_record(batch, batch.record_bytes, probe);
-    return probe.next_miss - misses;
-  }
-  FindSlot<4> probe{batch.places, misses, slot_bytes};
-  for_each_record(batch, batch.record_bytes, probe);
-  return probe.next_miss - misses;
-}
-
-// Both store the whole bucket, so that no store's address has to wait for the comparison.
-
-struct AddOneWithAvx2 {
-  [[RELAY_AVX2]] void operator()(std::size_t index, const std::byte* record) {
+  /// It stores the whole bucket, so that no store's address has to wait for the comparison.
+  [[RELAY_AVX2]] void add_to_bucket(std::size_t index, const std::byte* record) const {
     auto* const halves = static_cast<__m256i*>(places[index]);
+    const __m256i key = broadcast(record);
     const __m256i front = load(halves);
     const __m256i back = load(halves + 1);
     // The count behind an equal key gets -1 subtracted.
-    const __m256i in_front = _mm256_slli_si256(_mm256_cmpeq_epi64(front, broadcast(record)), 8);
-    const __m256i in_back = _mm256_slli_si256(_mm256_cmpeq_epi64(back, broadcast(record)), 8);
+    const __m256i in_front = _mm256_slli_si256(_mm256_cmpeq_epi64(front, key), word_bytes);
+    const __m256i in_back = _mm256_slli_si256(_mm256_cmpeq_epi64(back, key), word_bytes);
     _mm256_storeu_si256(halves, _mm256_sub_epi64(front, in_front));
     _mm256_storeu_si256(halves + 1, _mm256_sub_epi64(back, in_back));
-    *next_miss = static_cast<std::uint32_t>(index);
-    next_miss += _mm256_movemask_epi8(_mm256_or_si256(in_front, in_back)) == 0 ? 1 : 0;
+    findings->was_there.bytes[index] =
+        static_cast<std::uint8_t>(_mm256_movemask_pd(_mm256_castsi256_pd(in_front | in_back)));
+  }
+
+  [[RELAY_AVX2]] static unsigned equal_words(__m256i one, __m256i other) {
+    return _mm256_movemask_pd(_mm256_castsi256_pd(_mm256_cmpeq_epi64(one, other)));
   }
 
   void** places;
-  std::uint32_t* next_miss;
+  Findings* findings;
+  std::size_t slot_bytes;
 };
 
-[[RELAY_AVX2, gnu::flatten]] std::size_t add_ones_with_avx2(const WordBatch& batch,
-                                                            std::uint32_t* misses) {
-  AddOneWithAvx2 probe{batch.places, misses};
-  for_each_record(batch, word_bytes, probe);
-  return probe.next_miss - misses;
+template <std::size_t Slots, bool AddsOne>
+[[RELAY_AVX2, gnu::flatten]] Claims claim_with_avx2(const WordBatch& batch,
+                                                    std::size_t slot_bytes) {
+  const std::size_t record_bytes = AddsOne ? word_bytes : batch.record_bytes;
+  Findings findings;
+  const ProbeWithAvx2<Slots, AddsOne, true> insert{batch.places, &findings, slot_bytes};
+  if (batch.has_many_new_keys) {
+    for_each_record(batch, record_bytes, insert);
+    return findings.claims(batch.count);
+  }
+  for_each_record(batch, record_bytes,
+                  ProbeWithAvx2<Slots, AddsOne, false>{batch.places, &findings, slot_bytes});
+  findings.has_slot.bytes.fill(1);
+  const RecordSet left = findings.was_there.unmarked(batch.count);
+  for (std::size_t word = 0; word < left.words.size(); ++word) {
+    for (std::uint64_t bits = left.words[word]; bits != 0; bits &= bits - 1) {
+      const std::size_t index = 64 * word + _tzcnt_u64(bits);
+      insert(index, batch.records + index * record_bytes);
+    }
+  }
+  return findings.claims(batch.count);
 }
 
 struct AddOneWithAvx512 {
   [[RELAY_AVX512]] void operator()(std::size_t index, const std::byte* record) const {
     constexpr __mmask8 keys = 0x55;
     void* const bucket = places[index];
-    const __m512i words = _mm512_loadu_si512(bucket);
     const __m512i key = eight_of(word_at(record));
+    __m512i words = _mm512_loadu_si512(bucket);
     const __mmask8 same = _mm512_mask_cmpeq_epi64_mask(keys, words, key);
-    _mm512_storeu_si512(bucket, _mm512_mask_add_epi64(words, _kshiftli_mask8(same, 1), words,
-                                                      _mm512_set1_epi64(1)));
-    _store_mask8(found + index, same);
+    const __mmask8 free = _mm512_mask_testn_epi64_mask(keys, words, words);
+    const auto slot = static_cast<__mmask8>(_blsi_u32(_kor_mask8(same, free)));
+    words = _mm512_mask_mov_epi64(words, slot, key);
+    words = _mm512_mask_add_epi64(words, _kshiftli_mask8(slot, 1), words, eight_of(1));
+    _mm512_storeu_si512(bucket, words);
+    findings->was_there.bytes[index] = same;
+    findings->has_slot.bytes[index] = slot;
   }
 
   void** places;
-  __mmask8* found;
+  Findings* findings;
 };
 
-[[RELAY_AVX512, gnu::flatten]] std::size_t add_ones_with_avx512(const WordBatch& batch,
-                                                                std::uint32_t* misses) {
-  constexpr std::size_t width = 16;
-  std::array<__mmask8, WordBatch::most_records + width> found;
-  AddOneWithAvx512 probe{batch.places, found.data()};
-  for_each_record(batch, word_bytes, probe);
-  std::fill_n(&found[batch.count], width, 1);
-
-  std::size_t count = 0;
-  __m512i indices = _mm512_set_epi32(15, 14, 13, 12, 11, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1, 0);
-  for (std::size_t first = 0; first < batch.count; first += width) {
-    const __m128i masks = _mm_loadu_si128(reinterpret_cast<const __m128i*>(&found[first]));
-    const __mmask16 missed = _mm_testn_epi8_mask(masks, masks);
-    _mm512_storeu_si512(misses + count, _mm512_maskz_compress_epi32(missed, indices));
-    count += _mm_popcnt_u32(missed);
-    indices = _mm512_add_epi32(indices, _mm512_set1_epi32(width));
-  }
-  return count;
+Claims claim_slots_with_avx2(const WordBatch& batch, std::size_t slot_bytes, std::size_t slots) {
+  return slots == 2 ? claim_with_avx2<2, /*AddsOne=*/false>(batch, slot_bytes)
+                    : claim_with_avx2<4, /*AddsOne=*/false>(batch, slot_bytes);
 }
 
-constexpr WordSearch with_avx2{find_homes_with_avx2, find_slots_with_avx2, add_ones_with_avx2};
-constexpr WordSearch with_avx512{find_homes_with_avx512, find_slots_with_avx2,
+Claims add_ones_with_avx2(const WordBatch& batch) {
+  return claim_with_avx2<4, /*AddsOne=*/true>(batch, 2 * word_bytes);
+}
+
+[[RELAY_AVX512, gnu::flatten]] Claims add_ones_with_avx512(const WordBatch& batch) {
+  Findings findings;
+  for_each_record(batch, word_bytes, AddOneWithAvx512{batch.places, &findings});
+  return findings.claims(batch.count);
+}
+
+constexpr WordSearch with_avx2{find_homes_with_avx2, claim_slots_with_avx2, add_ones_with_avx2};
+constexpr WordSearch with_avx512{find_homes_with_avx512, claim_slots_with_avx2,
                                  add_ones_with_avx512};
 
 }  // namespace

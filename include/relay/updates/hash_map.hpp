@@ -14,7 +14,6 @@
 #include "relay/updates/detail/hash_table.hpp"
 #include "relay/updates/detail/key_owners.hpp"
 #include "relay/updates/detail/list_table.hpp"
-#include "relay/updates/detail/table_packer.hpp"
 #include "relay/updates/detail/walk_guard.hpp"
 #include "relay/updates/key.hpp"
 #include "relay/updates/list_view.hpp"
@@ -188,6 +187,7 @@ class HashMapPart {
 
   // For a State.
   static const Key& key_of(const Key& local) { return local; }
+  Rank ranks() const { return owners_.map()->ranks(); }
   /// An empty table keeps the room that was reserved.
   void drop_entries() {
     if (size() > 0) table_.caught_up() = {};
@@ -196,19 +196,11 @@ class HashMapPart {
     owners_guard_.attach(map);
     owners_ = detail::HashOwners{map};
   }
-  detail::Bytes save(std::size_t shard, std::size_t shards,
-                     const detail::Allocate& allocate) const {
-    return read(
-        [&](auto& runs) { return detail::joined(runs.whole_runs(shard, shards), allocate); },
-        [&](const auto& table) {
-          return detail::TablePacker<Key, Value>::pack(table, shard, shards, allocate);
-        });
-  }
   bool is_packed() const {
     if constexpr (has_lists) return table_.caught_up().is_packed();
     return false;
   }
-  // If is_packed(), these give what save() would, in pieces and without a copy: see PackedLists.
+  // If is_packed(), these give the rows where they lie: see PackedLists.
   std::size_t packed_bytes() const {
     return with_runs([](auto& runs) { return runs.row_bytes(); });
   }

@@ -1,4 +1,4 @@
-// Turns a HashTable's entries into the bytes that a State saves.
+// Turns a HashTable's entries into the shards of a whole piece.
 #pragma once
 
 #include <algorithm>
@@ -7,8 +7,8 @@
 #include <cstring>
 #include <span>
 
-#include "relay/updates/detail/encoding.hpp"
 #include "relay/updates/detail/hash_table.hpp"
+#include "relay/updates/detail/sections.hpp"
 
 namespace relay::detail {
 
@@ -17,51 +17,37 @@ class TablePacker {
   using Table = HashTable<Key, Value>;
 
  public:
-  /// The keys and values, in turn, of one of several equal runs of slots.
-  static Bytes pack(const Table& table, std::size_t run, std::size_t runs,
-                    const Allocate& allocate) {
-    const std::size_t first = table.segments_.size() * table.segment_slots_ * run / runs;
-    const std::size_t end = table.segments_.size() * table.segment_slots_ * (run + 1) / runs;
-    const auto for_each_piece = [&](auto visit) {
-      for (std::size_t next = first, count = 0; next < end; next += count) {
-        const Segment& segment = table.segments_[next / table.segment_slots_];
-        count = std::min(end - next, table.segment_slots_ - next % table.segment_slots_);
-        visit(segment, table.slots_of(segment).subspan(next % table.segment_slots_, count));
-      }
-    };
-    const bool has_free_key = run == 0 && table.value_of_free_key_;
-    std::size_t bytes = has_free_key ? sizeof(Key) + encoded_size(*table.value_of_free_key_) : 0;
-    for_each_piece(
-        [&](const Segment& segment, auto slots) { bytes += packed_size(table, segment, slots); });
+  static std::uint64_t plain_bytes(const Table& table) {
+    if constexpr (Item<Value>) return table.size() * entry_bytes;
+    std::uint64_t bytes = 0;
+    table.for_each(
+        [&](const Key& key, const Value& value) { bytes += sizeof key + encoded_size(value); });
+    return bytes;
+  }
 
-    Bytes packed = allocate(bytes);
-    if (has_free_key) {
-      put(packed, Table::lasting_free_key());
-      put(packed, *table.value_of_free_key_);
+  /// The keys and values, in turn, of one of several equal runs of slots.
+  static void pack(const Table& table, std::size_t run, std::size_t runs, ShardWriter& writer) {
+    if (run == 0 && table.value_of_free_key_) {
+      put_all(writer.records(Section::entries), Table::lasting_free_key(),
+              *table.value_of_free_key_);
     }
-    for_each_piece([&](const Segment& /*segment*/, auto slots) { pack_slots(slots, packed); });
-    return packed;
+    const std::size_t end = table.segments_.size() * table.segment_slots_ * (run + 1) / runs;
+    std::size_t next = table.segments_.size() * table.segment_slots_ * run / runs;
+    for (std::size_t count = 0; next < end; next += count) {
+      const std::size_t first = next % table.segment_slots_;
+      count = std::min(end - next, table.segment_slots_ - first);
+      const Segment& segment = table.segments_[next / table.segment_slots_];
+      pack_slots(table.slots_of(segment).subspan(first, count), writer);
+    }
   }
 
  private:
   using Slot = typename Table::Slot;
   using Segment = typename Table::Segment;
 
-  /// An estimate, if the values are plain and the slots are only some of the segment's.
-  static std::size_t packed_size(const Table& table, const Segment& segment,
-                                 std::span<const Slot> slots) {
-    if constexpr (Item<Value>) {
-      return segment.used * slots.size() / table.segment_slots_ * (sizeof(Key) + sizeof(Value));
-    }
-    std::size_t bytes = 0;
-    for (const Slot& slot : slots) {
-      if (!Table::is_free(slot.key)) bytes += sizeof(Key) + encoded_size(slot.value);
-    }
-    return bytes;
-  }
+  static constexpr std::size_t entry_bytes = sizeof(Key) + sizeof(Value);
 
-  static void pack_slots(std::span<const Slot> slots, Bytes& packed) {
-    constexpr std::size_t entry_bytes = sizeof(Key) + sizeof(Value);
+  static void pack_slots(std::span<const Slot> slots, ShardWriter& writer) {
     if constexpr (Item<Value> && entry_bytes <= Table::line_bytes) {
       // Which slots are free can't be predicted. So each is copied, and a free one is overwritten.
       constexpr std::size_t batch_slots = 256;
@@ -73,13 +59,12 @@ class TablePacker {
           std::memcpy(&batch[bytes + sizeof(Key)], &slot.value, sizeof(Value));
           bytes += entry_bytes * !Table::is_free(slot.key);
         }
-        packed.append(batch.data(), bytes);
+        writer.records(Section::entries).append(batch.data(), bytes);
       }
     } else {
       for (const Slot& slot : slots) {
-        if (Table::is_free(slot.key)) continue;
-        put(packed, slot.key);
-        put(packed, slot.value);
+        if (!Table::is_free(slot.key))
+          put_all(writer.records(Section::entries), slot.key, slot.value);
       }
     }
   }
