@@ -6,7 +6,9 @@
 #include <optional>
 #include <utility>
 
+#include "updates/coding_verdict.hpp"
 #include "updates/key_bins.hpp"
+#include "updates/lost_time.hpp"
 #include "updates/run_reader.hpp"
 #include "updates/stream_watch.hpp"
 
@@ -27,6 +29,13 @@ struct CountsInRuns::Sender {
   std::uint64_t keys_by_last_turn = 0;
   /// As the caller of offer() last saw a turn, or was told to take one.
   std::uint64_t keys_when_served = 0;
+
+  CodingVerdict verdict;
+  /// Set during a trial of runs, or of single updates.
+  std::optional<LostTime> trial;
+  std::uint64_t keys_before_trial = 0;
+  /// Changes with each key that is offered and each batch that is pulled.
+  std::uint64_t work_by_last_turn = 0;
 };
 
 struct CountsInRuns::Receiver {
@@ -56,6 +65,7 @@ void CountsInRuns::begin_phase() {
         std::make_unique<Sender>(Sender{.bins = {intake_, map, self, record_bytes_, bins_bytes_}});
     receiver_ = std::make_unique<Receiver>(Receiver{.reader = {map, self}});
   }
+  sender_->trial.reset();
   const KeyBins& bins = sender_->bins;
   singles_left_ = bins.is_usable() ? singles_for_each_bin * static_cast<std::int64_t>(bins.count())
                                    : std::numeric_limits<std::int64_t>::max();
@@ -84,6 +94,7 @@ CountsInRuns::Verdict CountsInRuns::offer_slowly(std::uint64_t key) {
   const ThreadGuard::Entry entry{chute_.thread_guard()};
   if (!entry) return Verdict::send_it_alone;
   if (!sender_->watch) start();
+  if (!sender_->watch) return Verdict::send_it_alone;
   const std::uint64_t keys = sender_->bins.keys_in();
   if (keys - sender_->keys_when_served >= most_keys_between_turns && !chute_.is_in_handler()) {
     sender_->keys_when_served = keys;
@@ -95,7 +106,22 @@ CountsInRuns::Verdict CountsInRuns::offer_slowly(std::uint64_t key) {
   return Verdict::taken;
 }
 
+void CountsInRuns::begin_trial() {
+  if (chute_.updates().cost_of_bytes() != CostOfBytes::to_be_measured) return;
+  sender_->trial.emplace();
+  sender_->keys_before_trial = sender_->bins.keys_in();
+}
+
+/// Unless single updates have been found to be faster, and still are.
 void CountsInRuns::start() {
+  CodingVerdict& verdict = sender_->verdict;
+  if (const auto& trial = sender_->trial)
+    verdict.judge(CodingVerdict::singles_in_a_trial, trial->total());
+  begin_trial();
+  if (!verdict.pays()) {
+    singles_left_ = CodingVerdict::singles_in_a_trial;
+    return;
+  }
   const KeyBins& bins = sender_->bins;
   intake_.limit = KeyIntake::capacity;
   sender_->watch.emplace(StreamWatch::Clock::now(), bins.keys_in(),
@@ -106,6 +132,7 @@ void CountsInRuns::stop() {
   intake_.limit = 0;
   singles_left_ = singles_for_each_bin * static_cast<std::int64_t>(sender_->bins.count());
   sender_->watch.reset();
+  sender_->trial.reset();
   sender_->bins.sweep();
 }
 
@@ -121,11 +148,21 @@ void CountsInRuns::send_runs() {
 }
 
 bool CountsInRuns::take_turn(bool is_ending) {
-  if (!is_pending()) return false;
+  if (!is_pending() && !sender_->trial) return false;
+  const auto now = StreamWatch::Clock::now();
   const std::uint64_t keys = sender_->keys_when_served = sender_->bins.keys_in();
+  if (auto& trial = sender_->trial) {
+    const std::uint64_t work = keys - singles_left_ + chute_.batches_pulled();
+    trial->note_turn(now, std::exchange(sender_->work_by_last_turn, work) != work);
+    if (const std::uint64_t tried = keys - sender_->keys_before_trial;
+        tried >= CodingVerdict::keys_in_a_trial) {
+      sender_->verdict.judge(tried, trial->total());
+      begin_trial();
+    }
+  }
   if (auto& watch = sender_->watch) {
     if (chute_.is_program_waiting_for_room()) watch->note_wait_for_room();
-    if (is_ending || watch->has_ended(StreamWatch::Clock::now(), keys)) stop();
+    if (is_ending || !sender_->verdict.pays() || watch->has_ended(now, keys)) stop();
   }
   send_runs();
   // Keys that went into bins have moved no item, but their loop is not idle.

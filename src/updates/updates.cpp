@@ -42,11 +42,13 @@ Updates::Updates(const Job& job)
 
 /// Over loopback a byte costs less than its coding. But so many emulated nodes stand for a real
 /// job, and should take its path. See journal/1830-counts-in-runs.md.
-bool Updates::are_bytes_dear_in(const Job& job) {
+detail::CostOfBytes Updates::cost_of_bytes_in(const Job& job) {
+  using enum detail::CostOfBytes;
   constexpr int many_nodes = 64;
   const std::optional<bool> wish = os::switch_from_environment("RELAY_RUNS");
-  return job.node_count() > 1 &&
-         wish.value_or(job.has_several_addresses() || job.node_count() >= many_nodes);
+  if (job.node_count() == 1) return cheap;
+  if (wish) return *wish ? dear : cheap;
+  return job.has_several_addresses() || job.node_count() >= many_nodes ? to_be_measured : cheap;
 }
 
 Updates::~Updates() {

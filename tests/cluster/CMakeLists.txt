@@ -330,6 +330,13 @@ add_scenarios(heavy SHAPES 2:2:1 7:3:3 ENVIRONMENT RELAY_RUNS=on SCENARIOS
   CountsInRuns.RandomProgramsWithSlowRanksAgreeWithASerialModel
   CountsInRuns.TheEndOfAStreamArrivesWhileTheProcessesOnlyServe
   CountsInRuns.ARandomKeyTakesUnderSevenBytesAndAFrequentOneNone)
+# Between machines counts travel in runs, which so few emulated nodes would not choose.
+add_scenarios(heavy SHAPES 8:4:3 ENVIRONMENT RELAY_RUNS=on SCENARIOS
+  SlowRanks.ACountOfSkewedKeysIsExactBesideAPausedRank
+  SlowRanks.ATablesBufferAndThreadHandlesAgreeWithTheModel
+  LargeCounts.AreExactWhereAProcessOnlyFinishesAndWhereAHandlerSendsThem
+  Spreading.IsExactWhereHelpersHaveFinishedAndHandlersSend
+  Spreading.AResumablePhaseIsExactThroughALoss)
 add_scenarios(light SHAPES 5:2:2 SCENARIOS
   AtTheOwner.RunsAreExpandedIntoAFilterATableAndLists
   AtTheOwner.UpdatesKeepTheirOrderThroughAWalk

@@ -15,7 +15,7 @@ PROGRAMS = ["relay run", "relay plan", "relay status", "relay report", "relay-be
             "relay-kmer count", "relay-kmer unitigs"]
 # Public only so that one of Relay's templates can reach another, and what operator() looks like.
 PLUMBING = {"place_of", "value_at", "answer_at", "walk_guard", "whereabouts_of", "is_large",
-            "prefetch", "narrow_down", "follow", "layout", "are_bytes_dear", "partition_map", "ranks", "key_of",
+            "prefetch", "narrow_down", "follow", "layout", "cost_of_bytes", "partition_map", "ranks", "key_of",
             "drop_entries", "buffered_table", "operator", "bool",
             "erase_at", "initial", "reserve_share_of", "settle",
             "is_packed", "packed_bytes", "readable_runs", "runs", "runs_since_seal", "seal_runs",

@@ -240,7 +240,8 @@ class Container {
         sort_out_helped(Arrivals<Update>{others});
       };
       // One record of a run may stand for more updates than a cap on overflow memory has room for.
-      sends_runs_ = has_no_cap && !options.overflow_bytes && chute_.updates().are_bytes_dear();
+      sends_runs_ = has_no_cap && !options.overflow_bytes &&
+                    chute_.updates().cost_of_bytes() != detail::CostOfBytes::cheap;
       chute_.add_holder(runs_.emplace(chute_, sizeof(Update), sends_runs_, receive_run, pass_on));
     }
   }

@@ -42,6 +42,8 @@ class CombinerBase;
 class Registration;
 class ThreadBatch;
 struct KeptPart;
+
+enum class CostOfBytes : std::uint8_t { cheap, to_be_measured, dear };
 }  // namespace detail
 
 namespace state {
@@ -100,7 +102,7 @@ class Updates {
   /// For containers: who owns which keys. Only a State's restore changes it.
   const detail::SharedPartitionMap& partition_map() const { return partition_map_; }
   /// For containers: whether to spend the cores' time on sending fewer bytes.
-  bool are_bytes_dear() const { return are_bytes_dear_; }
+  detail::CostOfBytes cost_of_bytes() const { return cost_of_bytes_; }
 
  private:
   friend class detail::Chute;
@@ -153,10 +155,10 @@ class Updates {
   /// Inside a catch block.
   void give_up_for_exception(const char* what);
 
-  static bool are_bytes_dear_in(const Job& job);
+  static detail::CostOfBytes cost_of_bytes_in(const Job& job);
 
   Job job_;
-  bool are_bytes_dear_ = are_bytes_dear_in(job_);
+  detail::CostOfBytes cost_of_bytes_ = cost_of_bytes_in(job_);
   detail::SharedPartitionMap partition_map_ = detail::fresh_map(job_.size());
   /// A State has restored, and relies on the map.
   bool are_owners_settled_ = false;

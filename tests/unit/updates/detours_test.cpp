@@ -9,6 +9,7 @@
 #include "relay/updates/detail/helper_leases.hpp"
 #include "relay/updates/detail/hold_timer.hpp"
 #include "relay/updates/detail/hot_owners.hpp"
+#include "updates/coding_verdict.hpp"
 #include "updates/stream_watch.hpp"
 
 namespace relay::detail {
@@ -79,6 +80,20 @@ TEST(HotOwners, AnOwnerCoolsOffWithTheNextSurvey) {
       EXPECT_EQ(owners.is_overloaded(rank), is_skewed && rank == 7);
     }
   }
+}
+
+TEST(CodingVerdict, GivesUpRunsOnACheapNetworkAndIsWarierAfterAMistake) {
+  CodingVerdict verdict;
+  const auto pays_after = [&](int lost_ns_a_key) {
+    verdict.judge(1000, 1000 * CodingVerdict::Duration{lost_ns_a_key});
+    return verdict.pays();
+  };
+  EXPECT_TRUE(pays_after(300));
+  EXPECT_FALSE(pays_after(5));
+  EXPECT_FALSE(pays_after(18));
+  EXPECT_TRUE(pays_after(40));
+  for (const int lost : {5, 5, 5, 18, 5, 5, 5}) EXPECT_TRUE(pays_after(lost));
+  EXPECT_FALSE(pays_after(5));
 }
 
 TEST(StreamWatch, ALullNeedsTwoTurnsWithoutKeysOrAWait) {

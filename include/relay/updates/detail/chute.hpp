@@ -78,6 +78,8 @@ class Chute : public ConveyorClient {
   /// Sends items that lie end to end, with no other in between. It never waits: what finds no room
   /// leaves before all else, from where it lies.
   void start_series(Backlog::Entry items);
+  /// Only a part's chute counts them.
+  std::uint64_t batches_pulled() const { return batches_pulled_; }
   bool is_in_a_series() const { return !series_.item.empty(); }
   /// In this chute or another.
   bool is_program_waiting_for_room() const { return updates_.sending_ != nullptr; }
@@ -126,6 +128,7 @@ class Chute : public ConveyorClient {
   /// While its part is walked, nothing is delivered.
   void set_walk_guard(const WalkGuard& guard) { walk_guard_ = &guard; }
   bool is_walked() const { return walk_guard_ != nullptr && walk_guard_->is_walked(); }
+  void note_batch() { ++batches_pulled_; }
   /// For a batch in deliver().
   std::size_t most_to_pull(std::size_t item_bytes) const;
   /// Fails the phase if there is no room. It may end this turn's deliveries.
@@ -230,6 +233,7 @@ class Chute : public ConveyorClient {
   OverflowStop walk_stop_;
   /// Of those that have waited for a walk.
   std::size_t largest_entry_bytes_ = 0;
+  std::uint64_t batches_pulled_ = 0;
   /// Counts the chutes that were made before this one.
   std::size_t number_ = 0;
   const KeptPart* kept_part_ = nullptr;

@@ -67,12 +67,13 @@ class CountsInRuns final : public Holder {
   struct Receiver;
 
   Verdict offer_slowly(std::uint64_t key);
+  void begin_trial();
   void start();
   void stop();
   void send_runs();
   void expand_run();
 
-  /// Until keys are collected, so that a few never wait.
+  /// Until keys are collected, so that a few never wait, or until a trial without runs ends.
   std::int64_t singles_left_ = 0;
   KeyIntake intake_;
   bool has_open_runs_ = false;

@@ -79,7 +79,9 @@ class PartChute final : public TypedChute<Update> {
 
   std::size_t pull(std::size_t most) {
     const Records batch = this->conveyor().pull_records(sizeof(Update), most);
-    if (batch.count > 0) sort_out_(batch);
+    if (batch.count == 0) return 0;
+    this->note_batch();
+    sort_out_(batch);
     return batch.count;
   }
 
