@@ -188,25 +188,34 @@ void CountsInRuns::sort_out(Records batch) {
   has_open_runs_ = receiver_->reader.has_open_runs();
 }
 
-/// Sums come apart, since a table may treat a batch of ones in a faster way.
+/// A table may treat a batch of ones in a faster way. So small sums are taken apart again, and the
+/// others come in a batch of their own.
 void CountsInRuns::expand_run() {
   static constexpr Rank any_sender = 0;
+  constexpr int most_taken_apart = 3;
   const KeyRun& run = receiver_->reader.run();
+  const auto repeats = std::span{run.repeats}.first(run.repeat_count);
   std::byte* const updates = receiver_->updates.data();
-  const auto hand_on = [&, record_bytes = record_bytes_](std::size_t count, auto update_at) {
-    for (std::size_t index = 0; index < count; ++index) {
-      const WordPair update = update_at(index);
-      std::memcpy(updates + index * record_bytes, &update, sizeof update);
-    }
-    if (count > 0) receive_({updates, count, record_bytes, record_bytes, &any_sender});
+  const std::size_t record_bytes = record_bytes_;
+  std::size_t count = 0;
+  const auto add = [&](std::uint64_t key, std::uint64_t amount) {
+    const WordPair update{key, amount};
+    std::memcpy(updates + count++ * record_bytes, &update, sizeof update);
   };
-  hand_on(run.key_count, [&](std::size_t place) { return WordPair{run.keys[place], 1}; });
+
+  for (const std::uint64_t key : std::span{run.keys}.first(run.key_count)) add(key, 1);
   more_received_ += run.key_count;
-  hand_on(run.repeat_count, [&](std::size_t index) {
-    const KeyRun::Repeat repeat = run.repeats[index];
-    more_received_ += repeat.more_times;
-    return WordPair{run.keys[repeat.place], repeat.more_times};
-  });
+  for (const auto [place, more_times] : repeats) {
+    more_received_ += more_times;
+    if (more_times > most_taken_apart) continue;
+    for (int left = more_times; left > 0; --left) add(run.keys[place], 1);
+  }
+  receive_({updates, std::exchange(count, 0), record_bytes, record_bytes, &any_sender});
+
+  for (const auto [place, more_times] : repeats) {
+    if (more_times > most_taken_apart) add(run.keys[place], more_times);
+  }
+  if (count > 0) receive_({updates, count, record_bytes, record_bytes, &any_sender});
 }
 
 }  // namespace relay::detail

@@ -248,8 +248,11 @@ bool KeyRun::decode(const Bytes& bytes, Word homes) {
   key_count = layout.keys;
   repeat_count = layout.repeats;
   std::memcpy(repeats.data(), &bytes[header_bytes], repeat_count * sizeof(Repeat));
-  const auto is_placed = [&](Repeat repeat) { return repeat.place < key_count; };
-  if (!std::all_of(repeats.begin(), repeats.begin() + repeat_count, is_placed)) return false;
+  std::size_t counts = key_count;
+  for (const auto [place, more_times] : std::span{repeats}.first(repeat_count)) {
+    counts += more_times;
+    if (place >= key_count || counts > most_keys) return false;
+  }
 
   const RunKernels& kernels = RunKernels::fastest();
   std::array<std::uint16_t, most_keys + RunKernels::slack_places> places;

@@ -72,22 +72,21 @@ class Container {
   /// Has the key's owner call operation(value, argument). One process's updates of one owner are
   /// applied in the order made, unless the operation is Combining or a hash map adds integers.
   [[gnu::always_inline]] void update(const Key& key, const Argument& argument) {
-    // First, so that a bad key is rejected here and not when the combiner lets go of it.
-    const detail::Place<Key> place = part_.place_of(key);
     if constexpr (detail::is_combining<Operation>) {
-      combine_or_send(key, place, argument);
+      // First, so that a bad key is rejected here and not when the combiner lets go of it.
+      combine_or_send(key, part_.place_of(key), argument);
     } else if constexpr (is_counting) {
-      count</*MayWait=*/true>(key, argument, place.owner);
+      count</*MayWait=*/true>(key, argument);
     } else {
-      send(place, argument);
+      send(part_.place_of(key), argument);
     }
   }
 
   /// The same for a caller that must not be kept waiting, but never combined. False means that the
   /// update was not taken: call Updates::serve(), look at its failure(), and try again.
   [[nodiscard, gnu::always_inline]] bool try_update(const Key& key, const Argument& argument) {
+    if constexpr (is_counting) return count</*MayWait=*/false>(key, argument);
     const detail::Place<Key> place = part_.place_of(key);
-    if constexpr (is_counting) return count</*MayWait=*/false>(key, argument, place.owner);
     return chute_.template try_send<detail::Target::owner>(place.owner,
                                                            {place.local_key, argument});
   }
@@ -248,14 +247,27 @@ class Container {
 
   /// Sends an addition by the best way. Unless it `MayWait`, false means that it was not taken.
   template <bool MayWait>
-  [[gnu::always_inline]] bool count(const Key& key, const Argument& amount, Rank owner) {
-    Rank target = owner;
+  [[gnu::always_inline]] bool count(const Key& key, const Argument& amount) {
     if (!replicas_->goes_to_owner()) [[unlikely]] {
-      target = replicas_->target_of(key, amount, owner);
+      return count_at_any_target<MayWait>(key, amount);
     }
+    return count_at_owner<MayWait>(key, amount);
+  }
+
+  template <bool MayWait>
+  [[gnu::noinline]] bool count_at_any_target(const Key key, const Argument amount) {
+    const Rank its_owner = owner(key);
+    const Rank target = replicas_->target_of(key, amount, its_owner);
+    if (sends_runs_ && target == its_owner) return count_at_owner<MayWait>(key, amount);
+    return count_alone<MayWait>(key, amount, target);
+  }
+
+  /// A key that goes into a run is hashed there, with many others.
+  template <bool MayWait>
+  [[gnu::always_inline]] bool count_at_owner(const Key& key, const Argument& amount) {
     if constexpr (may_send_runs) {
       using Verdict = detail::CountsInRuns::Verdict;
-      if (sends_runs_ && amount == 1 && target == owner) {
+      if (sends_runs_ && amount == 1) {
         const Verdict verdict = runs_->offer(chute_, std::bit_cast<std::uint64_t>(key));
         if (verdict == Verdict::taken) return true;
         if (verdict == Verdict::serve_first) [[unlikely]] {
@@ -264,6 +276,11 @@ class Container {
         }
       }
     }
+    return count_alone<MayWait>(key, amount, owner(key));
+  }
+
+  template <bool MayWait>
+  [[gnu::always_inline]] bool count_alone(const Key& key, const Argument& amount, Rank target) {
     if constexpr (MayWait) {
       send({target, key}, amount);
     } else if (!chute_.template try_send<detail::Target::owner>(target, {key, amount})) {

@@ -59,7 +59,7 @@ class Replicas final : public Holder {
   }
   void skip_sample() { unexamined_.store(sample_interval - 1, std::memory_order_relaxed); }
 
-  [[gnu::noinline]] Rank target_of(const Key key, const Value amount, Rank owner) {
+  [[gnu::always_inline]] Rank target_of(const Key key, const Value amount, Rank owner) {
     const ThreadGuard::Entry entry{chute_.thread_guard()};
     if (!entry) return owner;
     const Rank usual = helper_of(key);
