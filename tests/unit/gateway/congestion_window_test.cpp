@@ -2,73 +2,66 @@
 
 #include <gtest/gtest.h>
 
+#include "gateway/quota.hpp"
+
 namespace relay {
 namespace {
 
-// Those of 256 nodes of 16.
+// About those of 256 nodes of 16.
 constexpr GatewaySizes sizes{.links = 16, .block_bytes = 8 << 10, .standing = 1, .floating = 53};
 constexpr int blocks_in_a_packet = 7;
 constexpr CongestionWindow::Path large_packets{.gateways = 16, .packet_bytes = 60'000};
 
-void move(CongestionWindow& window, int blocks) {
-  for (; blocks > 0; --blocks) window.note_moved(1);
-}
-
 /// Loses a large packet so many times, after so many blocks each.
 void lose_steadily(CongestionWindow& window, int times, int blocks_between) {
   for (; times > 0; --times) {
-    move(window, blocks_between);
+    window.note_moved(blocks_between);
     window.note_lost(blocks_in_a_packet);
   }
-}
-
-TEST(CongestionWindow, LeavesTheLimitToMemoryOnAClearNetwork) {
-  CongestionWindow window{sizes, large_packets};
-  move(window, 2000);
-  EXPECT_GE(window.part(), sizes.link_credit());
 }
 
 TEST(CongestionWindow, IgnoresTheLossOfOnePacketInAThousand) {
   CongestionWindow window{sizes, large_packets};
   lose_steadily(window, 100, 1000 * blocks_in_a_packet);
   EXPECT_FALSE(window.is_congested());
-  EXPECT_GE(window.part(), sizes.link_credit());
+  EXPECT_EQ(window.blocks(), Quota::no_window);
 }
 
-TEST(CongestionWindow, GivesSmallPartsOnceTwoLossesComeCloseTogether) {
+TEST(CongestionWindow, IsCongestedOnceTwoLossesComeCloseTogether) {
   CongestionWindow window{sizes, large_packets};
-  move(window, 2000);
   lose_steadily(window, 2, 100);
   EXPECT_TRUE(window.is_congested());
-  EXPECT_LE(window.part(), blocks_in_a_packet);
-  EXPECT_GE(window.blocks(), 2 * window.part());
+  EXPECT_LT(window.blocks(), sizes.total_credit());
 }
 
-TEST(CongestionWindow, StaysSmallButOpenForAsLongAsLossesGoOn) {
-  CongestionWindow window{sizes, large_packets};
-  lose_steadily(window, 1000, 100 * blocks_in_a_packet);
-  EXPECT_TRUE(window.is_congested());
-  EXPECT_EQ(window.part(), blocks_in_a_packet);
-  EXPECT_GE(window.blocks(), window.part());
-}
-
-TEST(CongestionWindow, OpensNoFurtherThanMemoryWhenAHugeBlockEndsACongestion) {
-  for (std::size_t mebibytes = 16; mebibytes <= 512; mebibytes += 4) {
-    const GatewaySizes huge{.links = 16, .block_bytes = mebibytes << 20};
-    CongestionWindow window{huge, {.gateways = 32, .packet_bytes = 1448}};
-    window.note_lost(1);
-    window.note_moved(1);
-    ASSERT_LE(window.blocks(), 2 * huge.total_credit()) << mebibytes;
-    ASSERT_LE(window.part(), window.blocks()) << mebibytes;
+TEST(CongestionWindow, SettlesWhereAQueueIsJustFull) {
+  for (const int room : {25, 50}) {
+    CongestionWindow window{sizes, large_packets};
+    int lost = 0;
+    int moved = 0;
+    for (int round = 0; round < 1000; ++round) {
+      const int sent = std::min(window.blocks(), sizes.total_credit());
+      window.note_moved(sent);
+      window.note_lost(std::max(sent - room, 0));
+      moved += sent;
+      lost += std::max(sent - room, 0);
+    }
+    EXPECT_NEAR(window.blocks(), room, 2);
+    EXPECT_LT(lost, moved / 50);
   }
+}
+
+TEST(CongestionWindow, StaysOpenForAsLongAsLossesGoOn) {
+  CongestionWindow window{sizes, large_packets};
+  lose_steadily(window, 1000, blocks_in_a_packet);
+  EXPECT_NEAR(window.blocks(), 2 * blocks_in_a_packet, 1);
 }
 
 TEST(CongestionWindow, IsClearAgainOnceLossesHaveLongStopped) {
   CongestionWindow window{sizes, large_packets};
   lose_steadily(window, 10, 10);
-  move(window, 20'000);
+  window.note_moved(20'000);
   EXPECT_FALSE(window.is_congested());
-  EXPECT_GE(window.part(), sizes.link_credit());
 }
 
 TEST(CongestionWindow, GivesANodeAboutTheSameHoweverManyGatewaysItHas) {
@@ -77,22 +70,20 @@ TEST(CongestionWindow, GivesANodeAboutTheSameHoweverManyGatewaysItHas) {
     lose_steadily(window, 1000, 10);
     return gateways * window.blocks();
   };
-  EXPECT_NEAR(blocks_of_node(16), blocks_of_node(4), blocks_of_node(4) / 8);
+  EXPECT_NEAR(blocks_of_node(16), blocks_of_node(4), blocks_of_node(4) / 8.0);
 }
 
 TEST(CongestionWindow, LeavesAFewConnectionsOfSmallPacketsToTcp) {
   CongestionWindow window{sizes, {.gateways = 2, .packet_bytes = 1448}};
-  EXPECT_GE(window.part(), sizes.link_credit());
   lose_steadily(window, 1000, 10);
   EXPECT_TRUE(window.is_congested());
-  EXPECT_GE(window.part(), sizes.link_credit());
+  EXPECT_EQ(window.blocks(), Quota::no_window);
 }
 
 TEST(CongestionWindow, AllowsABlockHoweverLargeThatIs) {
   CongestionWindow window{{.links = 1, .block_bytes = 4 << 20}, large_packets};
   lose_steadily(window, 10, 1);
   EXPECT_EQ(window.blocks(), 1);
-  EXPECT_EQ(window.part(), 1);
 }
 
 }  // namespace
