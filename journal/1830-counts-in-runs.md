@@ -32,3 +32,51 @@ The owner follows from a hash of 64 bits, so the two spare bits of a 31-mer are 
 - The bins never wait. When the conveyor has no room, the key goes alone, by the path that has always waited, or been refused.
 - A bin with several owners, as after a regroup, leaves as a run for each.
 - A gateway [leaves out the tags](../src/link/stretches.hpp) of a block that has long stretches of one tag. That takes no sort, so it is always done.
+- Keys with fewer bits than their hashes would keep, such as 21-mers, are sorted and sent as they are.
+
+## When runs are used
+
+Coding takes time, and saves a third of what the network costs. On real machines of one core, a byte cost 10 to 15 ns of that core, so three bytes pay for the coding several times over, also without a cap.
+
+| Rule | Verdict |
+|---|---|
+| While the gateway sees congestion | Misses a network whose packets fill the core |
+| By the interface's speed | Virtual interfaces have none, or a made-up one |
+| Always, between machines | The first version. Over loopback it took a third more of the cores' time |
+| **Start with runs between machines, and give them up if the process loses under 14 ns a key to waiting and the kernel** | Chosen |
+
+A trial takes 4 million keys, and its verdict outlasts the phase. A process goes back to runs after a million single updates that lost over 22 ns each, and then asks for four times as many cheap trials.
+A process that shares its core loses much time, so it always codes. One node and fewer than 64 emulated ones never do.
+
+Order is no concern: a hash map that adds integers has never promised any, and one with `Erasable` sends no runs.
+
+## What was measured
+
+Bytes written to sockets for each count that leaves its node, with 3 million counts a process. TCP's headers add 4.6% at an MTU of 1,500.
+
+| | Alone | In runs |
+|---|---|---|
+| Random 31-mers, 64 x 4 | 9.02 | 6.02 |
+| Random 21-mers, 64 x 4 | 7.02 | 4.79 |
+| `relay-phase`, whose keys are skewed, 16 x 4 | 9.02 | 5.52 |
+
+The coder alone, in a long stream: 5.80 bytes with 8 MiB of bins, 5.92 with 4, 6.05 with 2 and 6.18 with 1.
+
+Nanoseconds for a key to be made, binned, coded and read in one thread, on a Xeon of 2.5 GHz whose other threads were busy. Making it takes about 2. Three runs in turn.
+
+| | |
+|---|---|
+| Scalar, with each key's place fetched in a pass before | 21.4, 22.7, 22.1 |
+| Hashing, packing and marks with AVX-512, and a bin's next line fetched as a key is stored | 17.1, 15.4, 16.6 |
+| **... and a whole bin fetched one key before it fills** | 13.2, 15.7, 13.6 |
+| ... and each key's place fetched 12 keys ahead | 14.7, 14.7, 14.8 |
+| ... without fetching the next line | 20.1, 20.8, 19.6 |
+
+**A wrong guess** was that runs would cost no time anywhere, since each hop moves a third as many records. A hop takes only 2 or 3 ns for a narrow record.
+
+## What is left
+
+- The goal of 6.1 bytes with TCP's headers needs 5.83 on the socket. Twice the memory would save 0.125, and the key's two spare bits at most 0.16, at four tries to decode each key.
+- A phase of under 4 million keys never ends a trial, so on the fastest networks it pays for the coding.
+- Binning and the counting sort are scalar, and are two thirds of the coder's time.
+- Keys of 16 bytes, other amounts than 1, thread handles, and what goes to a helper all travel alone. Beside runs they take wide records.

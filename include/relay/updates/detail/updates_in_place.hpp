@@ -58,11 +58,13 @@ class UpdatesInPlace final : public Holder {
   bool take_turn([[maybe_unused]] bool is_ending) override {
     if constexpr (can_put_off) {
       if (!is_ending || !is_pending()) return false;
-      std::as_const(part_).for_each([&](const Key& key, const auto& /*value*/) {
-        chute_.work_flag().raise();
-        const Rank owner = part_.place_of(key).owner;
-        if (owner != self_) chute_.give_up_for_misplaced_key(owner);
-      });
+      std::as_const(part_.buffered_table())
+          .settled()
+          .for_each([&](const Key& key, const auto& /*value*/) {
+            chute_.work_flag().raise();
+            const Rank owner = part_.place_of(key).owner;
+            if (owner != self_) chute_.give_up_for_misplaced_key(owner);
+          });
       keys_.out = keys_.in;
       is_put_off_ = false;
     }
