@@ -331,7 +331,7 @@ add_scenarios(heavy SHAPES 2:2:1 7:3:3 ENVIRONMENT RELAY_RUNS=on SCENARIOS
   CountsInRuns.TheEndOfAStreamArrivesWhileTheProcessesOnlyServe
   CountsInRuns.ARandomKeyTakesUnderSevenBytesAndAFrequentOneNone)
 # Between machines counts travel in runs, which so few emulated nodes would not choose.
-add_scenarios(heavy SHAPES 8:4:3 ENVIRONMENT RELAY_RUNS=on SCENARIOS
+add_scenarios(heavy SHAPES 6:3:3 ENVIRONMENT RELAY_RUNS=on SCENARIOS
   SlowRanks.ACountOfSkewedKeysIsExactBesideAPausedRank
   SlowRanks.ATablesBufferAndThreadHandlesAgreeWithTheModel
   LargeCounts.AreExactWhereAProcessOnlyFinishesAndWhereAHandlerSendsThem
