@@ -6,7 +6,9 @@
 #include <optional>
 #include <utility>
 
+#include "updates/coding_verdict.hpp"
 #include "updates/key_bins.hpp"
+#include "updates/lost_time.hpp"
 #include "updates/run_reader.hpp"
 #include "updates/stream_watch.hpp"
 
@@ -27,6 +29,13 @@ struct CountsInRuns::Sender {
   std::uint64_t keys_by_last_turn = 0;
   /// As the caller of offer() last saw a turn, or was told to take one.
   std::uint64_t keys_when_served = 0;
+
+  CodingVerdict verdict;
+  /// Set during a trial of runs, or of single updates.
+  std::optional<LostTime> trial;
+  std::uint64_t keys_before_trial = 0;
+  /// Changes with each key that is offered and each batch that is pulled.
+  std::uint64_t work_by_last_turn = 0;
 };
 
 struct CountsInRuns::Receiver {
@@ -56,6 +65,7 @@ void CountsInRuns::begin_phase() {
         std::make_unique<Sender>(Sender{.bins = {intake_, map, self, record_bytes_, bins_bytes_}});
     receiver_ = std::make_unique<Receiver>(Receiver{.reader = {map, self}});
   }
+  sender_->trial.reset();
   const KeyBins& bins = sender_->bins;
   singles_left_ = bins.is_usable() ? singles_for_each_bin * static_cast<std::int64_t>(bins.count())
                                    : std::numeric_limits<std::int64_t>::max();
@@ -71,8 +81,8 @@ bool CountsInRuns::is_pending() const {
   return sender_->watch || sender_->bins.is_sweeping();
 }
 
-bool CountsInRuns::is_balanced() const {
-  return sender_->bins.keys_in() == sender_->bins.keys_out();
+Holder::Count CountsInRuns::count() const {
+  return {sender_->bins.keys_in(), sender_->bins.keys_out()};
 }
 
 void CountsInRuns::correct(Statistics& statistics) const {
@@ -84,6 +94,7 @@ CountsInRuns::Verdict CountsInRuns::offer_slowly(std::uint64_t key) {
   const ThreadGuard::Entry entry{chute_.thread_guard()};
   if (!entry) return Verdict::send_it_alone;
   if (!sender_->watch) start();
+  if (!sender_->watch) return Verdict::send_it_alone;
   const std::uint64_t keys = sender_->bins.keys_in();
   if (keys - sender_->keys_when_served >= most_keys_between_turns && !chute_.is_in_handler()) {
     sender_->keys_when_served = keys;
@@ -95,7 +106,22 @@ CountsInRuns::Verdict CountsInRuns::offer_slowly(std::uint64_t key) {
   return Verdict::taken;
 }
 
+void CountsInRuns::begin_trial() {
+  if (chute_.updates().cost_of_bytes() != CostOfBytes::to_be_measured) return;
+  sender_->trial.emplace();
+  sender_->keys_before_trial = sender_->bins.keys_in();
+}
+
+/// Unless single updates have been found to be faster, and still are.
 void CountsInRuns::start() {
+  CodingVerdict& verdict = sender_->verdict;
+  if (const auto& trial = sender_->trial)
+    verdict.judge(CodingVerdict::singles_in_a_trial, trial->total());
+  begin_trial();
+  if (!verdict.pays()) {
+    singles_left_ = CodingVerdict::singles_in_a_trial;
+    return;
+  }
   const KeyBins& bins = sender_->bins;
   intake_.limit = KeyIntake::capacity;
   sender_->watch.emplace(StreamWatch::Clock::now(), bins.keys_in(),
@@ -106,6 +132,7 @@ void CountsInRuns::stop() {
   intake_.limit = 0;
   singles_left_ = singles_for_each_bin * static_cast<std::int64_t>(sender_->bins.count());
   sender_->watch.reset();
+  sender_->trial.reset();
   sender_->bins.sweep();
 }
 
@@ -120,69 +147,75 @@ void CountsInRuns::send_runs() {
   if (sender_->watch) sender_->watch->note_wait_for_room();
 }
 
-void CountsInRuns::take_turn(bool is_ending) {
-  if (!is_pending()) return;
+bool CountsInRuns::take_turn(bool is_ending) {
+  if (!is_pending() && !sender_->trial) return false;
+  const auto now = StreamWatch::Clock::now();
   const std::uint64_t keys = sender_->keys_when_served = sender_->bins.keys_in();
-  // Keys that went into bins have moved no item, but their loop is not idle.
-  if (std::exchange(sender_->keys_by_last_turn, keys) != keys) chute_.note_work();
+  if (auto& trial = sender_->trial) {
+    const std::uint64_t work = keys - singles_left_ + chute_.batches_pulled();
+    trial->note_turn(now, std::exchange(sender_->work_by_last_turn, work) != work);
+    if (const std::uint64_t tried = keys - sender_->keys_before_trial;
+        tried >= CodingVerdict::keys_in_a_trial) {
+      sender_->verdict.judge(tried, trial->total());
+      begin_trial();
+    }
+  }
   if (auto& watch = sender_->watch) {
     if (chute_.is_program_waiting_for_room()) watch->note_wait_for_room();
-    if (is_ending || watch->has_ended(StreamWatch::Clock::now(), keys)) stop();
+    if (is_ending || !sender_->verdict.pays() || watch->has_ended(now, keys)) stop();
   }
   send_runs();
+  // Keys that went into bins have moved no item, but their loop is not idle.
+  return std::exchange(sender_->keys_by_last_turn, keys) != keys;
 }
 
 void CountsInRuns::sort_out(Records batch) {
+  using enum RunReader::Found;
   while (batch.count > 0) {
-    if (const Records others = read_front(batch, receive_); others.count > 0) pass_on_(others);
+    const auto [found, records] = receiver_->reader.read(batch);
+    Records front = batch;
+    front.count = records;
+    batch.first += records * batch.record_bytes;
+    batch.count -= records;
+    if (found == other_records) {
+      pass_on_(front);
+      continue;
+    }
+    more_received_ -= records;
+    if (found == whole_run) expand_run();
+    if (found == nonsense) chute_.give_up_for_miscount("a run of counts");
   }
-}
-
-bool CountsInRuns::intercept(Rank from, std::span<const std::byte> item) {
-  std::array<std::byte, KeyRun::most_record_bytes + window_slack_bytes> record{};
-  std::memcpy(record.data(), item.data(), item.size());
-  Records batch{record.data(), 1, item.size(), item.size(), &from};
-  const auto keep = [this, from](const Records& updates) {
-    for (std::size_t index = 0; index < updates.count; ++index) {
-      chute_.keep_aside(from, {updates.first + index * record_bytes_, record_bytes_});
-    }
-  };
-  return read_front(batch, keep).count == 0;
-}
-
-Records CountsInRuns::read_front(Records& batch, const Receive& receive) {
-  const auto [found, records] = receiver_->reader.read(batch);
   has_open_runs_ = receiver_->reader.has_open_runs();
-  Records front = batch;
-  front.count = records;
-  batch.first += records * batch.record_bytes;
-  batch.count -= records;
-  if (found == RunReader::Found::other_records) return front;
-  more_received_ -= records;
-  if (found == RunReader::Found::whole_run) expand_run(receive);
-  if (found == RunReader::Found::nonsense) chute_.give_up_for_miscount("a run of counts");
-  return {};
 }
 
-/// Sums come apart, since a table may treat a batch of ones in a faster way.
-void CountsInRuns::expand_run(const Receive& receive) {
+/// A table may treat a batch of ones in a faster way. So small sums are taken apart again, and the
+/// others come in a batch of their own.
+void CountsInRuns::expand_run() {
   static constexpr Rank any_sender = 0;
+  constexpr int most_taken_apart = 3;
   const KeyRun& run = receiver_->reader.run();
+  const auto repeats = std::span{run.repeats}.first(run.repeat_count);
   std::byte* const updates = receiver_->updates.data();
-  const auto hand_on = [&, record_bytes = record_bytes_](std::size_t count, auto update_at) {
-    for (std::size_t index = 0; index < count; ++index) {
-      const WordPair update = update_at(index);
-      std::memcpy(updates + index * record_bytes, &update, sizeof update);
-    }
-    if (count > 0) receive({updates, count, record_bytes, record_bytes, &any_sender});
+  const std::size_t record_bytes = record_bytes_;
+  std::size_t count = 0;
+  const auto add = [&](std::uint64_t key, std::uint64_t amount) {
+    const WordPair update{key, amount};
+    std::memcpy(updates + count++ * record_bytes, &update, sizeof update);
   };
-  hand_on(run.key_count, [&](std::size_t place) { return WordPair{run.keys[place], 1}; });
+
+  for (const std::uint64_t key : std::span{run.keys}.first(run.key_count)) add(key, 1);
   more_received_ += run.key_count;
-  hand_on(run.repeat_count, [&](std::size_t index) {
-    const KeyRun::Repeat repeat = run.repeats[index];
-    more_received_ += repeat.more_times;
-    return WordPair{run.keys[repeat.place], repeat.more_times};
-  });
+  for (const auto [place, more_times] : repeats) {
+    more_received_ += more_times;
+    if (more_times > most_taken_apart) continue;
+    for (int left = more_times; left > 0; --left) add(run.keys[place], 1);
+  }
+  receive_({updates, std::exchange(count, 0), record_bytes, record_bytes, &any_sender});
+
+  for (const auto [place, more_times] : repeats) {
+    if (more_times > most_taken_apart) add(run.keys[place], more_times);
+  }
+  if (count > 0) receive_({updates, count, record_bytes, record_bytes, &any_sender});
 }
 
 }  // namespace relay::detail

@@ -38,9 +38,12 @@ namespace detail {
 class Chute;
 class HandleAnchor;
 class Holder;
+class CombinerBase;
 class Registration;
 class ThreadBatch;
 struct KeptPart;
+
+enum class CostOfBytes : std::uint8_t { cheap, to_be_measured, dear };
 }  // namespace detail
 
 namespace state {
@@ -99,12 +102,12 @@ class Updates {
   /// For containers: who owns which keys. Only a State's restore changes it.
   const detail::SharedPartitionMap& partition_map() const { return partition_map_; }
   /// For containers: whether to spend the cores' time on sending fewer bytes.
-  bool are_bytes_dear() const { return are_bytes_dear_; }
+  detail::CostOfBytes cost_of_bytes() const { return cost_of_bytes_; }
 
  private:
   friend class detail::Chute;
   friend class detail::HandleAnchor;
-  friend class detail::Holder;
+  friend class detail::CombinerBase;
   friend class detail::Registration;
   friend class detail::ThreadBatch;
   friend class state::Keeper;
@@ -120,7 +123,7 @@ class Updates {
   void add(detail::Chute& chute);
   void remove(detail::Chute& chute);
   void begin_phase_if_needed();
-  void release_holders();
+  void release_combiners();
   void end_phase();
   void await_the_others();
   void reject_if_in_handler(const char* call) const;
@@ -129,8 +132,8 @@ class Updates {
   void show_life() const {
     if (handling_ == nullptr && !has_returned_failure_) work_flag_.raise();
   }
-  /// The endgame counts only what was pushed, and can't see updates that were lost above it.
-  void check_counts_of(const detail::Chute& chute);
+  /// For one that is not pending.
+  void check_count_of(const detail::Holder& holder);
   void give_up_for_memory(const std::string& cause);
   void give_up_for_miscount(const char* holder);
 
@@ -155,10 +158,10 @@ class Updates {
   /// Inside a catch block.
   void give_up_for_exception(const char* what);
 
-  static bool are_bytes_dear_in(const Job& job);
+  static detail::CostOfBytes cost_of_bytes_in(const Job& job);
 
   Job job_;
-  bool are_bytes_dear_ = are_bytes_dear_in(job_);
+  detail::CostOfBytes cost_of_bytes_ = cost_of_bytes_in(job_);
   detail::SharedPartitionMap partition_map_ = detail::fresh_map(job_.size());
   /// A State has restored, and relies on the map.
   bool are_owners_settled_ = false;
@@ -170,8 +173,8 @@ class Updates {
   std::vector<detail::Chute*> chutes_;
   /// The first mailbox. Its epoch is done once all mailboxes are quiet.
   detail::Chute* leader_ = nullptr;
-  std::vector<detail::Holder*> holders_;
-  int holders_letting_go_ = 0;
+  std::vector<detail::CombinerBase*> combiners_;
+  int combiners_letting_go_ = 0;
   /// Made by the first finish() that has no container, and so no epoch to wait for.
   std::unique_ptr<Collectives> barrier_;
   /// Of the containers that exist. No two have the same.
