@@ -13,6 +13,7 @@ Those waited behind items in the host's own queue, so links stood idle while oth
 - **A short queue.** `SO_MEMINFO` tells what a socket has below TCP. The network is the limit if bytes stand there for long enough, or if losses are steady. The queue is then kept to what lasts until the next look.
   That time grows when a look finds it dry, so a program that computes between its calls gets a deeper one.
 - **Two windows,** each by the losses of its own direction. The sender's is for queues that it can't see. The receiver's is only for a hot node.
+- **A hot node ends its shares,** and grants long bursts, when it mostly receives and most of its peers wait.
 - **More credit.** A sender's kernel needs room for only half of what is granted, and the pool and the last hop gave up some. At 256 x 16 it went from 440 to 778 KiB, and at 64 x 4 from 596 to 967.
 - Lone processes cross the network once, on up to 256 hosts in 8 MiB. That undoes [bug 1424](bugs/1424-lone-processes-have-many-neighbours.md).
 
@@ -44,6 +45,40 @@ So the larger credit saves packets, and gains little of the wire. On 64 real mac
 The old window fell to its least on every host alike, and counted losses of both directions. A slow host then had no more in flight than the others, and its uplink idled whenever it stalled.
 The median host had sent 98% of its bytes at 0.7 of the phase. Now a host's window shrinks only by its own losses, so one that never fills its queue keeps all of it.
 
+## The result
+
+In the rig, at an MTU of 1,500. The cores were shared with builds and tests, and no row had them to itself.
+
+| Payload's share | 08f545a7 | Now | In mid-phase | Raw TCP | Floor |
+|---|---|---|---|---|---|
+| 64 x 4, 40 Mbit/s, 9 s | 67.6 | 87.7, 88.3, **84.6** | 91, 92, 90 | 73 | 88 |
+| ... 25 Mbit/s, 30 s | | 88.3 | 90 | | |
+| 128 x 8, 8 Mbit/s; 15, which filled the cores | | **82.9**; 76.5 | 88.5; 83 | | 88 |
+| 128 x 1, 20 Mbit/s | | 83.4 | 88 | | 70 |
+| 32 x 2, 40 Mbit/s | 59.6 | 87.4 | 90.5 | 83 | |
+| 63 x 1 in 6.6 MB, which is a gateway of 1,000 x 16 | 52.3 | 80.4 | 86 | | |
+| 64 x 4, hot; before is with healing links | 88.6 | 89.5 | | | |
+| 8 x 2, with 5% loss at one host; likewise | 43, 38 | 65, 61 | | | |
+
+What is missing at 64 x 4 is 1.5 to 2% of packets that a port drops, and 3 to 5% of start and tail. At 128 x 8 headers and acknowledgements take 2 points more, probably because idle connections' probes count at so low a rate.
+`MPI_Alltoallv` spins, and so had only 37% at 32 x 2 on eight cores, which says nothing about it.
+
+On real machines, in single runs at be654e24, before a hot node ended its shares. Before is with healing links.
+
+| Seconds, and in brackets until the median machine had sent all | Before | Now |
+|---|---|---|
+| 64 x 4 without a cap, with one slow machine | 9.6 (4.6) | 6.8 (3.4) |
+| 64 x 16 | 4.9 (3.2) | 4.6 (2.7) |
+| 256 x 16 | 22.5 (7.0) | 19.8 (6.1) |
+| 64 x 1 | 8.6 (5.9) | **9.6** (4.8) |
+| 64 x 4, hot | 2.7, 2.6 | **3.1, 3.0** |
+| 64 x 16 at 160 Mbit/s, which could carry it in 6.3 | 12.9, 12.5 | 9.2, 9.9 |
+| 64 x 4 likewise, with one very slow machine | did not finish | 20.0 (7.8) |
+| 64 x 1 likewise, in 4.7 | 11.3 (8.8) | **12.1** (8.5) |
+| 64 x 4, hot, likewise | 10.1, 10.1 | 9.9, 9.9 |
+
+The hot row is why a hot node now grants long bursts. On a later set of machines without a slow one, 64 x 4 without a cap took 3.5 s, as 08f545a7 did. **So the floor of 1.25 there is missed,** but for jobs that wait for one machine.
+
 ## What it costs where the cores are the limit
 
 Seconds over loopback on a quiet machine of 32 cores, as medians of three in turn, at 61faa6dc.
@@ -69,3 +104,12 @@ Blocks stay at 16 KiB, and sorting stays off unless the network is the limit.
 - *A hot node needs its window for the rate.* At 32 x 2 it had 90.5 with it and 91.6 without, and 88 before. It drops a quarter as many packets, and is kept for jobs with more peers than a queue holds packets.
 - A slow host could grant only in step with its own sending. That was not built: a process that pushes seldom and receives much would be throttled to its own rate.
 - Inbox pages could be given back while idle, for a third more credit. That was not built either, since credit is no longer what is short.
+
+## What stands in the way now
+
+1. **The slowest machine's core.** It pays for each byte in and out, so only fewer bytes or a smaller part of the keys help it.
+2. **Many links behind a queue that can't be seen.** At 64 x 1, and so at 1,000 x 16, a share would be under 20 KiB, and with packets of 60,000 bytes links still ask for bursts.
+   Nothing is lost there, so nothing tells the gateway that the network is the limit. Such a link has 4 KiB of standing credit as before, and a share of 14 KiB only once that is known.
+   Round trips that grow under load would tell it. Two gateways of a node could also serve one peer between them.
+3. **One process a machine beyond about 256** still crosses twice in 8 MiB. A link costs 18 KiB before it has any credit to spare, of which 7 are its objects and its kernel's.
+4. Drops at a port. Turns of 8 KiB should halve them, but blocks of 16 KiB are what the cores need.

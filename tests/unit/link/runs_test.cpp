@@ -105,6 +105,7 @@ class SortedLink : public testing::Test {
                       .block_bytes = block_bytes,
                       .first_credit = 4,
                       .pool = 8,
+                      .burst = 2,
                       .standing = 4,
                       .floating = 60},
             .path = {.gateways = 16},
@@ -257,7 +258,7 @@ TEST_F(SortedLink, SortsOnlyFromALossUntilTheWindowHasRecovered) {
     cost_of_a_burst();
   }
   EXPECT_LT(cost_of_a_burst(), 16.3);
-  for (int burst = 0; burst < 10000; ++burst) cost_of_a_burst();
+  for (int burst = 0; burst < 3500; ++burst) cost_of_a_burst();
   EXPECT_GT(cost_of_a_burst(), 17);
 }
 
