@@ -77,7 +77,16 @@ On real machines, in single runs at be654e24, before a hot node ended its shares
 | 64 x 1 likewise, in 4.7 | 11.3 (8.8) | **12.1** (8.5) |
 | 64 x 4, hot, likewise | 10.1, 10.1 | 9.9, 9.9 |
 
-The hot row is why a hot node now grants long bursts. On a later set of machines without a slow one, 64 x 4 without a cap took 3.5 s, as 08f545a7 did. **So the floor of 1.25 there is missed,** but for jobs that wait for one machine.
+The hot row is why a hot node now grants long bursts. These runs have that rule, at 254f4923, on another set of 64 machines of 4 processes with no very slow one. They ran in turn.
+
+| | 08f545a7 | Now | Floor |
+|---|---|---|---|
+| Payload's share of 160 Mbit/s | 66, 65, 65, 66 | 85, 77, 83, 84 | 72 |
+| Seconds without a cap | 3.60, 3.50, 4.10, 4.14 | **3.48, 3.49, 3.74, 4.10** | 1.25 times as fast |
+| Hot, at 160 Mbit/s | 10.1, 10.1 | 9.6, 9.6 | Within 5% |
+| Hot, without a cap | 1.82, 2.10 | 1.69, 1.59 | Within 5% |
+
+**The floor without a cap is missed,** at 1.00 to 1.10. The median core is then 70 to 80% busy, of which Relay's own code has a tenth. Shares and long bursts on request both had that result.
 
 ## What it costs where the cores are the limit
 
