@@ -16,6 +16,7 @@
 #include "batches.hpp"
 #include "relay/updates/detail/buffered_table.hpp"
 #include "relay/updates/detail/bulk_append.hpp"
+#include "relay/updates/detail/encoding.hpp"
 
 namespace relay::detail {
 namespace {
