@@ -18,7 +18,7 @@ PLUMBING = {"place_of", "value_at", "answer_at", "walk_guard", "whereabouts_of",
             "prefetch", "narrow_down", "follow", "layout", "are_bytes_dear", "partition_map", "ranks", "key_of",
             "drop_entries", "buffered_table", "operator", "bool",
             "erase_at", "initial", "reserve_share_of", "settle",
-            "is_packed", "packed_bytes", "readable_runs", "runs", "runs_since_seal", "seal_runs",
+            "is_packed", "packed_bytes", "readable_runs", "runs", "seal_runs",
             "has_only_grown",
             "relay_fields", "relay_field_names", "relay_list_every_field"}
 

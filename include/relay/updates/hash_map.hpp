@@ -204,20 +204,17 @@ class HashMapPart {
   std::size_t packed_bytes() const {
     return with_runs([](auto& runs) { return runs.row_bytes(); });
   }
-  std::vector<detail::SharedBytes> runs(std::size_t shard, std::size_t shards) const {
-    return with_runs([=](auto& runs) { return runs.whole_runs(shard, shards); });
+  std::vector<detail::SharedBytes> runs(std::size_t shard, std::size_t shards,
+                                        detail::RunAge age) const {
+    return with_runs([=](auto& runs) { return runs.runs(shard, shards, age); });
   }
   /// Call it when a commit has taken the lists.
   void seal_runs() const {
     with_runs([](auto& runs) { return runs.seal(), true; });
   }
-  /// Whether there has been nothing but appends since then, which runs_since_seal() has.
+  /// Whether there has been nothing but appends since then.
   bool has_only_grown() const {
     return with_runs([](auto& runs) { return runs.is_sealed(); });
-  }
-  /// A key may come in several of them, and its later elements follow.
-  std::vector<detail::SharedBytes> runs_since_seal(std::size_t shard, std::size_t shards) const {
-    return with_runs([=](auto& runs) { return runs.runs_since_seal(shard, shards); });
   }
 
  protected:

@@ -84,6 +84,8 @@ class ListsThroughALoss {
  private:
   static Word each_phase(Word key) { return key >= keys ? 0 : key == 0 ? 20'000 : 1 + key % 3; }
 
+  static bool is_late(Word key) { return key % 16 == 0; }
+
   static bool is_whole(Word key, std::span<const Word> list) {
     Word next = key;
     return list.size() == phases * each_phase(key) &&
@@ -96,13 +98,18 @@ class ListsThroughALoss {
       if (phase == 2 && key > keys / 2 && job_.rank() == 1 && Word(job_.size()) == launched_) {
         static_cast<void>(std::raise(SIGKILL));
       }
-      for (Word step = 0; step < each_phase(key); ++step) {
+      for (Word step = 0; step + (is_late(key) ? 1 : 0) < each_phase(key); ++step) {
         lists_.append(key, key + phase * each_phase(key) + step);
       }
     }
     // Only a process that has not yet called finish() lets appends wait.
     while (lists_.statistics().pulled < pulled + keys / launched_ && !updates_.failure()) {
       updates_.serve();
+    }
+    // What comes after this read is too little to be merged with the rest.
+    static_cast<void>(lists_.local().size());
+    for (Word key = job_.rank(); key < keys; key += job_.size()) {
+      if (is_late(key)) lists_.append(key, key + (phase + 1) * each_phase(key) - 1);
     }
   }
 

@@ -65,18 +65,23 @@ class Program {
   void commit() {
     auto& lists = runs();
     const bool is_whole = !lists.is_sealed() || random_() % 12 == 0;
-    if (is_whole) chain_.clear();
-    for (std::size_t shard = 0; shard < shards; ++shard) {
-      const auto pieces =
-          is_whole ? lists.whole_runs(shard, shards) : lists.runs_since_seal(shard, shards);
-      chain_.insert(chain_.end(), pieces.begin(), pieces.end());
+    const auto add_to_chain = [&](RunAge age) {
+      for (std::size_t shard = 0; shard < shards; ++shard) {
+        std::ranges::copy(lists.runs(shard, shards, age), std::back_inserter(chain_));
+      }
+    };
+    if (is_whole) {
+      chain_.clear();
+      add_to_chain(RunAge::oldest);
+      oldest_ = chain_.size();
     }
+    add_to_chain(is_whole ? RunAge::later : RunAge::since_seal);
     lists.seal();
     Model restored;
     for (const SharedBytes& piece : chain_) {
       for (Reader rows{piece.bytes}; !rows.empty();) {
         List& list = restored[rows.take<Key>()];
-        ASSERT_TRUE(!is_whole || list.empty());
+        ASSERT_TRUE(&piece >= chain_.data() + oldest_ || list.empty());
         std::ranges::copy(rows.take<List>(), std::back_inserter(list));
       }
     }
@@ -130,6 +135,8 @@ class Program {
   BufferedTable<Table> table_;
   Model model_;
   std::vector<SharedBytes> chain_;
+  /// So many of its pieces have each key once.
+  std::size_t oldest_ = 0;
 };
 
 template <typename Key, typename Element>

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "relay/updates/detail/map_shards.hpp"
+#include "relay/updates/detail/packed_lists.hpp"
 #include "relay/updates/detail/shared_bytes.hpp"
 
 namespace relay::detail {
@@ -24,8 +25,12 @@ class ListShards : public MapShards<Part> {
 
   static void save(Part& part, std::size_t shard, std::size_t shards, ShardWriter& writer) {
     if (!part.is_packed()) return Unpacked::save(part, shard, shards, writer);
-    for (const SharedBytes& run : part.runs(shard, shards))
+    for (const SharedBytes& run : part.runs(shard, shards, RunAge::oldest))
       put_rows(run.bytes, Section::entries, writer);
+    // All entries must be written before what is appended to them.
+    writer.finish();
+    for (const SharedBytes& run : part.runs(shard, shards, RunAge::later))
+      put_rows(run.bytes, Section::appended, writer);
   }
 
   /// While the seal holds, every piece after the first has come from here. A key has the same shard
@@ -39,13 +44,13 @@ class ListShards : public MapShards<Part> {
       return chain.most_bytes == 0 ? Unpacked::save_changes(part, chain, shards) : std::nullopt;
     }
     std::uint64_t bytes = chain.replaced_plain_bytes;
-    for (const SharedBytes& run : part.runs_since_seal(0, 1)) bytes += run.bytes.size();
+    for (const SharedBytes& run : part.runs(0, 1, RunAge::since_seal)) bytes += run.bytes.size();
     if (bytes > chain.most_bytes) return std::nullopt;
     for (std::size_t shard = 0; shard < shards.size(); ++shard) {
       for (std::size_t next = shard; next < chain.replaced.size(); next += shards.size())
         shards[shard].append(chain.replaced[next]);
       ShardWriter writer{shards[shard], Unpacked::shape_of(part)};
-      for (const SharedBytes& run : part.runs_since_seal(shard, shards.size()))
+      for (const SharedBytes& run : part.runs(shard, shards.size(), RunAge::since_seal))
         put_rows(run.bytes, Section::appended, writer);
       writer.finish();
     }

@@ -158,7 +158,6 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
       retired_ = std::exchange(runs_, std::make_unique<Packed>(*runs_));
       readable_.store(nullptr, std::memory_order_relaxed);
     }
-    runs_->break_seal();
     vectors().reserve(runs_->size());
     for (std::size_t lane = 0, left = KeyLog::lanes; left > 0; --left) {
       runs_->take_lane(lane, [this](const auto& run) { put_in_front(run); });

@@ -20,6 +20,9 @@
 
 namespace relay::detail {
 
+/// The oldest runs have each key at most once. With the later ones they have all elements.
+enum class RunAge { oldest, later, since_seal };
+
 /// A copy shares the runs. If there is no memory for a change, the lists stay as they were.
 template <KeyType Key, typename Element>
 class PackedLists {
@@ -51,6 +54,7 @@ class PackedLists {
   void take_lane(std::size_t lane_number, auto take) {
     Lane& lane = lanes_[lane_number];
     if (lane.runs.empty()) return;
+    break_seal();
     if (lane.runs.size() > 1) merge(lane, 0, lane.runs.size());
     take(lane.runs.front());
     keys_ -= lane.runs.front().keys();
@@ -105,12 +109,17 @@ class PackedLists {
 
   // For commits. A shard is a range of lanes.
 
-  /// With each key in one row, for which it merges the runs of each lane.
-  std::vector<SharedBytes> whole_runs(std::size_t shard, std::size_t shards) {
+  /// A key's runs are in one shard, the older first.
+  std::vector<SharedBytes> runs(std::size_t shard, std::size_t shards, RunAge age) const {
     std::vector<SharedBytes> pieces;
-    for (Lane& lane : lanes_of(shard, shards)) {
-      if (lane.runs.size() > 1) merge(lane, 0, lane.runs.size());
-      if (!lane.runs.empty()) pieces.push_back(lane.runs.front().bytes());
+    for (std::size_t number = lanes_.size() * shard / shards;
+         number < lanes_.size() * (shard + 1) / shards; ++number) {
+      const Lane& lane = lanes_[number];
+      for (std::size_t index = 0; index < lane.runs.size(); ++index) {
+        const bool is_wanted = age == RunAge::since_seal ? index >= lane.sealed
+                                                         : (index == 0) == (age == RunAge::oldest);
+        if (is_wanted) pieces.push_back(lane.runs[index].bytes());
+      }
     }
     return pieces;
   }
@@ -119,18 +128,9 @@ class PackedLists {
     for (Lane& lane : lanes_) lane.sealed = lane.runs.size();
     is_sealed_ = true;
   }
-  /// Whether runs_since_seal() has all that has changed, and no more.
+  /// Whether the runs since the seal have all that has changed, and no more.
   bool is_sealed() const { return is_sealed_; }
   void break_seal() { is_sealed_ = false; }
-  std::vector<SharedBytes> runs_since_seal(std::size_t shard, std::size_t shards) {
-    std::vector<SharedBytes> pieces;
-    for (const Lane& lane : lanes_of(shard, shards)) {
-      for (const Run& run : std::span{lane.runs}.subspan(lane.sealed)) {
-        pieces.push_back(run.bytes());
-      }
-    }
-    return pieces;
-  }
 
  private:
   struct Lane {
@@ -147,10 +147,6 @@ class PackedLists {
 
   std::uint64_t hash_of(const Key& key) const { return hash_key_secretly(key, multiplier_); }
   const Lane& lane_of(std::uint64_t hash) const { return lanes_[(hash >> 32) % KeyLog::lanes]; }
-  std::span<Lane> lanes_of(std::size_t shard, std::size_t shards) {
-    return {lanes_.data() + lanes_.size() * shard / shards,
-            lanes_.data() + lanes_.size() * (shard + 1) / shards};
-  }
 
   static bool any_has(std::span<const Run> runs, const Key& key, std::uint64_t hash) {
     return std::ranges::any_of(runs, [&](const Run& run) { return !!run.find(key, hash); });
@@ -218,7 +214,6 @@ class PackedLists {
     keys_ += count_new_keys(std::span{lane.runs}.first(first), *old_keys);
 
     const bool has_sealed_rows = first < lane.sealed;
-    if (has_sealed_rows && end > lane.sealed) is_sealed_ = false;
     remove(lane, first, end);
     lane.sealed += has_sealed_rows ? 1 : 0;
     row_bytes_ += merged.row_bytes();
