@@ -51,6 +51,8 @@ The table alone, in CPU nanoseconds an update, on a busy Intel machine. Each lin
 | Fetching an element's place 16 records early | 29.7 | 27.1 |
 | Half as many slots in the builder's table | 27.1 | 29.6. On the AMD machine, 21.8 and 20.6 |
 
+From Python, one process took 1.43 CPU seconds for 2.61 to append 30 million elements to 2 million keys, and 0.17 for 0.47 in `local_entries()`.
+
 **What it costs elsewhere,** in CPU seconds of one process. These are the price of not knowing how a program will read.
 
 | Program | 08f545a7 | Now |
