@@ -26,6 +26,7 @@ An end costs more than any number of others if, with it, more of its partners wo
 
 **An end that would be stranded.** The outside check then found that the end which stayed could depend on a third whose processes had all died. That third leaves at the regroup, so the job lost both ends: in 6 runs of 8 of one case.
 An end now also reports to whom it has needed a third. If that is every host that stays, it costs nothing, like a host without processes. A host that awaits a replacement counts as staying.
+That kept the commit in 7 runs of 8 in which the only third died close to the timeout. In the eighth it died just after the ruling. So of ends that are otherwise alike, the one with more detours now goes, which kept it in 4 runs of 4, two of them with the death after the ruling.
 
 **What stays.** A restore that keeps its commit spreads new copies over all hosts, so until the next commit any host counts as a partner. So it does for an end whose agent is paused.
 The ends of several paths are chosen one after another, with no search. The deaths are still told only with the ruling.

@@ -32,9 +32,10 @@ struct Copies {
 /// nothing, and any number that hold nothing cost less than one that holds state. Among as many,
 /// one with notice goes first, since it would go anyway. Then a suspect, then one that already
 /// counts against the copies, and then one that has not complained, since it is paused or on its
-/// way out. The lowest agent breaks a tie.
+/// way out. Then one with more detours, which the next loss could strand. The lowest agent breaks a
+/// tie.
 struct Cost {
-  std::tuple<bool, bool, int, int, int, int, int, int, int> operator()(
+  std::tuple<bool, bool, int, int, int, int, int, int, int, int> operator()(
       const AgentSet& agents) const {
     return {!heirs.empty() && agents.includes(heirs),
             copies.could_run_out(agents - vacant - holding_nothing, electorate),
@@ -44,7 +45,14 @@ struct Cost {
             (agents - suspect).count() - agents.count(),
             (agents - charged).count() - agents.count(),
             (agents - uncomplaining).count(),
+            -detours_of(agents),
             agents.empty() ? 0 : -agents.ranks().front()};
+  }
+
+  int detours_of(const AgentSet& agents) const {
+    int sum = 0;
+    for (const auto& [agent, count] : detours) sum += agents.contains(agent) ? count : 0;
+    return sum;
   }
 
   const Electorate& electorate;
@@ -57,6 +65,8 @@ struct Cost {
   /// Empty unless a host has notice.
   AgentSet heirs;
   Copies copies;
+  /// How many each end has needed.
+  std::map<int, int> detours;
 };
 
 /// The smaller side of each group of linked agents. Nothing, if a group does not fall into two.
@@ -155,6 +165,7 @@ AgentSet ends_to_drop(const DeadLinks& links, const ReportTable& reports,
     if (reports[agent].has_notice) cost.with_notice.insert(agent);
     if (!reports[agent].has_notice && !cost.vacant.contains(agent)) cost.heirs.insert(agent);
   }
+  for (const auto& [end, other_ends] : links) cost.detours[end] = reports[end].detoured.count();
   if (cost.with_notice.empty()) cost.heirs = {};
   return cover(links, cost);
 }

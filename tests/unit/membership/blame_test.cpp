@@ -124,11 +124,22 @@ TEST(Blame, FallsOnTheEndThatOnlyHostsWithoutProcessesBridgeToTheRest) {
   reports.kill_link(1, 2);
   reports.by_agent[1].detoured = set_of({0, 3, 4});
   reports.by_agent[2].detoured = set_of({5});
+  reports.by_agent[2].is_suspect = true;
   EXPECT_THAT(reports.named_by(3), ElementsAre(2));
   reports.crash(5);
   EXPECT_THAT(reports.named_by(3), ElementsAre(1));
   reports.by_agent[5].expects_applicant = true;
   EXPECT_THAT(reports.named_by(3), ElementsAre(2));
+}
+
+TEST(Blame, OfEndsThatAreOtherwiseAlikeFallsOnTheOneWithMoreDetours) {
+  ReportsWithCopies reports{5};
+  reports.kill_link(1, 4);
+  reports.by_agent[4].unreachable = set_of({1});
+  reports.by_agent[4].detoured = set_of({3});
+  EXPECT_THAT(reports.named_by(0), ElementsAre(4));
+  reports.by_agent[1].detoured = set_of({0, 2});
+  EXPECT_THAT(reports.named_by(0), ElementsAre(1));
 }
 
 TEST(Blame, AComplaintFromOneThatHasGoneCountsForNothing) {
