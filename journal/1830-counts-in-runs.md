@@ -77,6 +77,8 @@ Nanoseconds for a key to be made, binned, coded and read in one thread, on a Xeo
 ## What is left
 
 - The goal of 6.1 bytes with TCP's headers needs 5.83 on the socket. Twice the memory would save 0.125, and the key's two spare bits at most 0.16, at four tries to decode each key.
+- **The rule for giving up runs has not been timed:** its limits come from profiles on a busy machine, where no process had a core to itself. Time `relay-phase` there with `RELAY_RUNS` on, off and unset, with nodes at two addresses.
+- 256 x 16 was not run. It has the bins of 64 x 4, and blocks a quarter as large.
 - A phase of under 4 million keys never ends a trial, so on the fastest networks it pays for the coding.
 - Binning and the counting sort are scalar, and are two thirds of the coder's time.
 - Keys of 16 bytes, other amounts than 1, thread handles, and what goes to a helper all travel alone. Beside runs they take wide records.

@@ -211,7 +211,7 @@ std::size_t write_plain(const Census& census, const Range& range, std::size_t re
 #if defined(__x86_64__)
 // A shift by a variable takes three times as long without BMI2.
 bool has_bmi2() {
-  return __builtin_cpu_supports("bmi2") != 0;
+  return __builtin_cpu_supports("bmi2");
 }
 [[gnu::target("bmi,bmi2,popcnt")]] auto with_bmi2(auto work) {
   return work();

@@ -82,9 +82,9 @@ constexpr RunKernels portable_kernels{hash, unhash, pack, unpack, write_marks, r
   [[gnu::target("avx512f,avx512dq,avx512bw,avx512vl,avx512vbmi,avx512vbmi2,popcnt")]]
 
 bool has_avx512() {
-  return __builtin_cpu_supports("avx512dq") != 0 && __builtin_cpu_supports("avx512bw") != 0 &&
-         __builtin_cpu_supports("avx512vl") != 0 && __builtin_cpu_supports("avx512vbmi") != 0 &&
-         __builtin_cpu_supports("avx512vbmi2") != 0;
+  return __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512bw") &&
+         __builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512vbmi") &&
+         __builtin_cpu_supports("avx512vbmi2");
 }
 
 using Words [[gnu::vector_size(64)]] = Word;
@@ -140,8 +140,9 @@ WITH_AVX512 void pack_with_avx512(const Word* words, std::size_t count, int bits
     const auto moved = __m512i(lows << Words(load(&eight.shifts)));
     _mm512_storeu_si512(
         packed,
-        _mm512_maskz_permutexvar_epi8(eight.are_targets[0], load(&eight.targets[0]), moved) |
-            _mm512_maskz_permutexvar_epi8(eight.are_targets[1], load(&eight.targets[1]), moved));
+        _mm512_maskz_permutexvar_epi8(eight.are_targets[0], load(eight.targets[0].data()), moved) |
+            _mm512_maskz_permutexvar_epi8(eight.are_targets[1], load(eight.targets[1].data()),
+                                          moved));
   }
 }
 

@@ -8,6 +8,7 @@
 #include <functional>
 #include <optional>
 #include <random>
+#include <span>
 #include <thread>
 
 #include "board.hpp"
@@ -127,6 +128,24 @@ TEST_F(CountsInRuns, AWalkUnderASmallCapWaitsForAPausedTarget) {
   expect_each(map, job.rank(), rounds);
 }
 
+/// Stretches of one call each, some in a walk, with rests and barriers between them.
+void make_random_calls(std::span<const std::function<void()>> calls, Counts& map,
+                       relay::Updates& updates, relay::Collectives& all, std::mt19937_64& random) {
+  for (int stretch = 1; stretch <= 12; ++stretch) {
+    std::optional<decltype(map.local().begin())> walk;
+    if (random() % 4 == 0) walk.emplace(map.local().begin());
+    const auto& call = calls[random() % calls.size()];
+    for (Word left = random() % 50'000; left > 0; --left) call();
+    walk.reset();
+    if (random() % 8 == 0) std::this_thread::sleep_for(std::chrono::milliseconds{60});
+    if (random() % 2 == 0) updates.begin_and_serve();
+    // What arrives meanwhile is set aside.
+    if (stretch % 5 == 0) {
+      ASSERT_EQ(all.barrier(), relay::Status::done);
+    }
+  }
+}
+
 /// Each process makes random calls, with counters of one byte beside a key of two halves.
 TEST_F(CountsInRuns, RandomProgramsWithSlowRanksAgreeWithASerialModel) {
   using Key = std::array<std::uint32_t, 2>;
@@ -157,19 +176,7 @@ TEST_F(CountsInRuns, RandomProgramsWithSlowRanksAgreeWithASerialModel) {
       [&] { add(random() % 2 == 0 ? 7 : skewed(), 1); }};
 
   for (int phase = 0; phase < 2; ++phase) {
-    for (int stretch = 1; stretch <= 12; ++stretch) {
-      std::optional<decltype(map.local().begin())> walk;
-      if (random() % 4 == 0) walk.emplace(map.local().begin());
-      const auto& call = calls[random() % calls.size()];
-      for (Word left = random() % 50'000; left > 0; --left) call();
-      walk.reset();
-      if (random() % 8 == 0) std::this_thread::sleep_for(std::chrono::milliseconds{60});
-      if (random() % 2 == 0) updates.begin_and_serve();
-      // What arrives meanwhile is set aside.
-      if (stretch % 5 == 0) {
-        ASSERT_EQ(all.barrier(), relay::Status::done);
-      }
-    }
+    make_random_calls(calls, map, updates, all, random);
     finish();
     for (Word number = 0; number < keys; ++number) {
       model.counters()[number] += std::exchange(made[number], 0);

@@ -129,7 +129,7 @@ class Network {
   std::deque<RunReader> readers_;
   /// By owner and sender.
   std::vector<std::array<std::deque<std::byte>, senders>> queues_;
-  std::mt19937_64 random_{1};
+  std::mt19937_64 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
 };
 
 /// The first ranks are lost, and newcomers join, so that many bins have several owners.
@@ -140,24 +140,28 @@ SharedPartitionMap regrouped_map(Rank ranks, Rank lost, Rank newcomers) {
   return std::make_shared<const PartitionMap>(fresh_map(ranks)->rebalanced(members));
 }
 
+void run_two_phases(Network& network, Rank ranks, std::mt19937_64& random) {
+  for (int step = 1; step <= 240'000; ++step) {
+    const auto sender = static_cast<Rank>(random() % 8 % Network::senders);
+    const Word key = random() >> (random() % 2 == 0 ? 0 : 50 + random() % 14);
+    random() % 1000 == 0 ? network.add_alone(sender, key) : network.add(sender, key);
+    if (random() % 300 == 0) network.send_a_run(sender);
+    if (random() % 50'000 == 0) network.bins[sender].sweep();
+    if (random() % 100 == 0) network.deliver_some(static_cast<Rank>(random() % ranks));
+    if (step % 120'000 == 0) network.end_phase();
+  }
+}
+
 TEST(KeyBins, SkewedKeysArriveOnceThroughSweepsAndCuts) {
   const std::vector<SharedPartitionMap> maps = {
       fresh_map(3), fresh_map(300), regrouped_map(100, 30, 0), regrouped_map(260, 1, 40)};
-  std::mt19937_64 random{1};
+  std::mt19937_64 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   for (const SharedPartitionMap& map : maps) {
     for (const auto& [record_bytes, memory_bytes] :
          {std::pair{16, 1 << 20}, {12, 1 << 18}, {9, 1 << 16}}) {
       Network network{map, std::size_t(record_bytes), std::size_t(memory_bytes)};
       ASSERT_TRUE(network.bins[0].is_usable());
-      for (int step = 1; step <= 240'000; ++step) {
-        const auto sender = static_cast<Rank>(random() % 8 % Network::senders);
-        const Word key = random() >> (random() % 2 == 0 ? 0 : 50 + random() % 14);
-        random() % 1000 == 0 ? network.add_alone(sender, key) : network.add(sender, key);
-        if (random() % 300 == 0) network.send_a_run(sender);
-        if (random() % 50'000 == 0) network.bins[sender].sweep();
-        if (random() % 100 == 0) network.deliver_some(static_cast<Rank>(random() % map->ranks()));
-        if (step % 120'000 == 0) network.end_phase();
-      }
+      run_two_phases(network, map->ranks(), random);
     }
   }
 }

@@ -82,7 +82,7 @@ TEST(KeyRun, KeepsAnyNumberOfRandomRepeatedOrExtremeKeys) {
 }
 
 TEST(KeyRun, SendsSmallKeysInFewerBitsThanTheyHave) {
-  std::mt19937_64 random{1};
+  std::mt19937_64 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   const Bin bin{3, 256};
   for (int bits = 20; bits <= 64; ++bits) {
     const auto in_the_bin = [&] {
@@ -97,14 +97,14 @@ TEST(KeyRun, SendsSmallKeysInFewerBitsThanTheyHave) {
 }
 
 TEST(KeyRun, TakesUnderSixBytesForAKeyAndOneRecordForAHotOne) {
-  std::mt19937_64 random{1};
+  std::mt19937_64 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   const auto in_first_bin = [&] { return random() >> 12; };
   EXPECT_LE(expect_round_trip({0, 4096}, 4096, 254, in_first_bin), 254 * 5.8);
   EXPECT_EQ(expect_round_trip({0, 4096}, 4096, 254, [] { return 7; }), record_bytes);
 }
 
 TEST(KeyRun, RefusesOrReadsRandomBytesWithinItsBounds) {
-  std::mt19937_64 random{1};
+  std::mt19937_64 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   int refused = 0;
   for (int trial = 0; trial < 2000; ++trial) {
     KeyRun::Bytes bytes;

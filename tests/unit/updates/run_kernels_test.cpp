@@ -51,7 +51,7 @@ void expect_round_trip(const RunKernels& writer, const RunKernels& reader, std::
 }
 
 TEST(RunKernels, EachReadsWhatEachWrites) {
-  std::mt19937_64 random{1};
+  std::mt19937_64 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   for (const RunKernels* const writer : {&RunKernels::portable(), &RunKernels::fastest()}) {
     for (const RunKernels* const reader : {&RunKernels::portable(), &RunKernels::fastest()}) {
       for (int bits = 8; bits <= 56; ++bits) {
