@@ -19,9 +19,6 @@ namespace relay::detail {
 
 using Bytes = std::basic_string<char, std::char_traits<char>, HugePageAllocator<char>>;
 
-/// Returns an empty buffer with room for that many bytes.
-using Allocate = std::function<Bytes(std::size_t bytes)>;
-
 template <typename T>
 concept Sequence = std::same_as<T, std::string> || std::same_as<T, Bytes> ||
     std::same_as<T, std::vector<typename T::value_type>>;
@@ -91,6 +88,7 @@ class Reader {
   explicit Reader(std::string_view bytes) : rest_(bytes) {}
 
   bool empty() const { return rest_.empty(); }
+  std::string_view rest() const { return rest_; }
 
   template <typename T>
   T take() {
