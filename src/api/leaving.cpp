@@ -179,6 +179,14 @@ void Job::note_commit() {
   process_->recovery().note_commit();
 }
 
+void state::JobAccess::do_if_there_is_room(const std::function<void()>& work) noexcept {
+  try {
+    job.show_life_during(work);
+  } catch (const std::exception&) {
+    // Even a line in the log would need memory.
+  }
+}
+
 bool state::JobAccess::is_any_host_leaving() const {
   return job.process_->recovery().flags().is_any_host_leaving;
 }

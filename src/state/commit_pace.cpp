@@ -19,6 +19,11 @@ constexpr std::chrono::seconds least_work{1};
 /// A commit has about so many, however little it saves.
 constexpr int epochs_of_a_commit = 3;
 
+/// A little early, or a cost that has risen a little would call for another stop.
+bool is_due(Duration work, Duration between) {
+  return work >= between * 3 / 4;
+}
+
 }  // namespace
 
 void LossRate::note_loss() {
@@ -30,7 +35,7 @@ void LossRate::learn_from(const LossRate& other) {
   if (other.losses_ > losses_) *this = other;
 }
 
-Duration LossRate::work_between_commits(Duration cost) const {
+Duration LossRate::work_between_savings(Duration cost) const {
   const Duration calm = std::max<Duration>(cost * work_per_cost, least_work);
   if (losses_ == 0) return calm;
   const Duration between_losses = std::max(before_last_, since_last_);
@@ -53,6 +58,77 @@ void CommitCost::note_commit(Duration time) {
 
 Duration CommitCost::expected() const {
   return of_commit_ + std::max(by_trial_ - by_trial_at_commit_, Duration{});
+}
+
+CommitPace::CommitPace(const Terms& terms, const LossRate& losses)
+    : terms_(terms),
+      last_{.snapshot_cost = terms.likely_cost / 8, .losses = losses},
+      commit_cost_(terms.likely_cost) {}
+
+/// Beside snapshots, commits get a third of the time that may be spent on both.
+Duration CommitPace::between_commits(Duration waiting) const {
+  if (terms_.fixed_interval) return *terms_.fixed_interval;
+  return last_.losses.work_between_savings((commit_cost_ + waiting) * (takes_snapshots() ? 3 : 1));
+}
+
+Duration CommitPace::between_snapshots(Duration waiting) const {
+  return last_.losses.work_between_savings((last_.snapshot_cost + waiting) * 3 / 2);
+}
+
+/// A snapshot does not spare the making of its slices, so it must be far cheaper than a commit.
+bool CommitPace::takes_snapshots() const {
+  const Duration of_commits_alone = terms_.fixed_interval.value_or(
+      last_.losses.work_between_savings(commit_cost_ + last_.waiting));
+  return terms_.can_take_snapshots && of_commits_alone > between_snapshots(last_.waiting) * 5 / 2;
+}
+
+Duration CommitPace::time_to_next_stop() const {
+  Duration time = between_commits(last_.waiting) - uncommitted_;
+  if (takes_snapshots()) time = std::min(time, between_snapshots(last_.waiting) - unsaved_);
+  return std::max(time, Duration{});
+}
+
+void CommitPace::note_stop(const Stop& stop) {
+  last_ = stop;
+  uncommitted_ += stop.work;
+  unsaved_ += stop.work;
+}
+
+bool CommitPace::wants_a_trial() const {
+  if (terms_.fixed_interval) return false;
+  return last_.has_notice || !has_had_trial_ || on_time() == Saving::commit;
+}
+
+void CommitPace::note_trial(Duration commit_cost) {
+  commit_cost_ = commit_cost;
+  has_had_trial_ = true;
+}
+
+/// All hosts may be leaving, and then only a directory keeps the work.
+CommitPace::Saving CommitPace::on_notice() const {
+  const bool will_do_with_a_snapshot = terms_.can_take_snapshots && !terms_.has_directory;
+  if (terms_.fixed_interval || uncommitted_ > commit_cost_ * (will_do_with_a_snapshot ? 8 : 1))
+    return Saving::commit;
+  return terms_.can_take_snapshots && unsaved_ > last_.snapshot_cost ? Saving::snapshot
+                                                                     : Saving::none;
+}
+
+/// The wait at this stop is over, whatever follows.
+CommitPace::Saving CommitPace::on_time() const {
+  if (is_due(uncommitted_, between_commits({}))) return Saving::commit;
+  return takes_snapshots() && is_due(unsaved_, between_snapshots({})) ? Saving::snapshot
+                                                                      : Saving::none;
+}
+
+CommitPace::Saving CommitPace::choose() {
+  const Saving saving = last_.has_notice ? on_notice() : on_time();
+  if (saving != Saving::none) unsaved_ = {};
+  if (saving == Saving::commit) uncommitted_ = {};
+  return saving;
+}
+
+bool CommitPace::is_commit_worth_guarding() const {
+  return terms_.can_take_snapshots && uncommitted_ >= least_work;
 }
 
 }  // namespace relay::state

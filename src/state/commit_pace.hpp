@@ -1,8 +1,10 @@
-// When a resumable phase stops to commit its finished slices. See
+// When a resumable phase stops, and whether it then commits or takes a snapshot. All processes give
+// it the same figures, and so get the same answers. See
 // journal/1870-a-long-phase-commits-its-slices.md.
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "os/clock.hpp"
 
@@ -15,8 +17,8 @@ class LossRate {
   void note_loss();
   /// Takes that one's experience, if it has more. A newcomer has none.
   void learn_from(const LossRate& other);
-  /// How long to work between two commits that cost so much.
-  Duration work_between_commits(Duration cost) const;
+  /// How long to work between two savings that cost so much.
+  Duration work_between_savings(Duration cost) const;
 
  private:
   Duration since_last_{};
@@ -41,6 +43,57 @@ class CommitCost {
   Duration by_trial_{};
   Duration by_trial_at_commit_{};
   Duration of_commit_{};
+};
+
+class CommitPace {
+ public:
+  enum class Saving : std::uint8_t { none, snapshot, commit };
+
+  struct Terms {
+    std::optional<Duration> fixed_interval = {};
+    /// Until there has been a trial.
+    Duration likely_cost{};
+    bool can_take_snapshots = false;
+    bool has_directory = false;
+  };
+
+  /// The times from one stop to the next.
+  struct Stop {
+    Duration work{};
+    /// What the stop itself has cost.
+    Duration waiting{};
+    Duration snapshot_cost{};
+    LossRate losses{};
+    bool has_notice = false;
+  };
+
+  CommitPace(const Terms& terms, const LossRate& losses);
+
+  Duration time_to_next_stop() const;
+  void note_stop(const Stop& stop);
+  bool wants_a_trial() const;
+  void note_trial(Duration commit_cost);
+  /// What to do at this stop, which it takes to be done.
+  Saving choose();
+
+  Duration uncommitted_work() const { return uncommitted_; }
+  /// Whether a loss in a commit now would cost enough to prepare for it.
+  bool is_commit_worth_guarding() const;
+
+ private:
+  bool takes_snapshots() const;
+  Duration between_commits(Duration waiting) const;
+  Duration between_snapshots(Duration waiting) const;
+  Saving on_notice() const;
+  Saving on_time() const;
+
+  Terms terms_;
+  Stop last_;
+  Duration commit_cost_;
+  bool has_had_trial_ = false;
+  Duration uncommitted_{};
+  /// Of that, what no snapshot has.
+  Duration unsaved_{};
 };
 
 }  // namespace relay::state

@@ -15,6 +15,7 @@ Keeper::Contents::Contents(Store& store, Updates& updates, detail::KeptValues va
       receipts_(makers_) {}
 
 void Keeper::Contents::list_parts() {
+  parts_.clear();
   parts_by_number_ = updates_.kept_parts();
   for (const auto& [number, part] : parts_by_number_) {
     if (!part->save) {
@@ -80,11 +81,17 @@ std::uint64_t Keeper::Contents::digest_of_places() const {
   return digest;
 }
 
-FirstContents Keeper::Contents::sum_up() const {
-  FirstContents own;
+std::uint64_t Keeper::Contents::digest() const {
+  std::uint64_t digest = 0;
   std::uint64_t container = 0;
+  for (const auto& [number, part] : parts_by_number_)
+    digest += part->digest() * (detail::hash_key(++container) | 1);
+  return digest;
+}
+
+FirstContents Keeper::Contents::sum_up() const {
+  FirstContents own{digest()};
   for (const auto& [number, part] : parts_by_number_) {
-    own.digest += part->digest() * (detail::hash_key(++container) | 1);
     own.is_filled = own.is_filled || (!store_.options.directory.empty() && !part->is_as_made());
   }
   return own;

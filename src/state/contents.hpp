@@ -43,6 +43,7 @@ class Keeper::Contents {
   std::size_t index_of(const detail::KeptPart& part) const;
   std::uint64_t digest_of_places() const;
   /// The sum over the job does not depend on who owns which.
+  std::uint64_t digest() const;
   FirstContents sum_up() const;
 
   Updates& updates() const { return updates_; }

@@ -74,6 +74,18 @@ void HalfDone::add_finished(std::span<const std::uint64_t> made_by_place) {
   finished = std::move(merged);
 }
 
+HalfDone HalfDone::only_those_beyond(const HalfDone& earlier) const {
+  std::vector<SliceRange> others = earlier.finished;
+  std::uint64_t end = 0;
+  for (const SliceRange& range : finished)
+    others.push_back({std::exchange(end, range.end), range.first});
+  others.push_back({end, slices});
+  std::ranges::sort(others, {}, &SliceRange::first);
+  HalfDone rest{container, slices};
+  for (const SliceRange& range : others) append(rest.finished, range);
+  return rest;
+}
+
 bool HalfDone::is_sound() const {
   const auto is_wrong = [&](const SliceRange& range) {
     return range.first >= range.end || range.end > slices;

@@ -64,6 +64,8 @@ struct HalfDone {
   /// Those that are left are dealt out in turn, so the process at place p of n makes those at p,
   /// p + n and so on. This notes that each has made so many of its own.
   void add_finished(std::span<const std::uint64_t> made_by_place);
+  /// One in which just those slices are left that this has finished, and `earlier` had not.
+  HalfDone only_those_beyond(const HalfDone& earlier) const;
   /// Whether the ranges are as described above.
   bool is_sound() const;
 };

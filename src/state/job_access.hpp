@@ -28,6 +28,8 @@ struct JobAccess {
   }
   void interrupt(const std::string& message) { job.interrupt(message); }
   void report_mismatch(const std::string& message) { job.report_mismatch(message); }
+  /// For work that only saves time later. It ends in silence if it is refused memory.
+  void do_if_there_is_room(const std::function<void()>& work) noexcept;
   /// See RecoveryFlags for these two.
   bool is_any_host_leaving() const;
   void set_notice_wait(Duration wait);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "job/custody.hpp"
+#include "os/log.hpp"
 #include "state/restorer.hpp"
 #include "state/resumer.hpp"
 
@@ -51,10 +52,28 @@ void Keeper::commit() {
 
 void Keeper::run_feed(const detail::Feed& feed) {
   contents_->require_unchanged();
+  try {
+    resume(feed);
+  } catch (const Snapshotter::ReplayDiffers&) {
+    if (job_.rank() == 0) {
+      os::log(os::LogLevel::warn,
+              "run_resumable: the slices gave another result than before the loss, so the phase "
+              "goes back to its last commit");
+    }
+    store_->has_failed_replay = true;
+    // They have what the program did to them before the call.
+    Bytes values;
+    contents_->values().save(values);
+    restore();
+    contents_->values().load(detail::Reader{values});
+    resume(feed);
+  }
+}
+
+void Keeper::resume(const detail::Feed& feed) {
   Resumer resumer{job_, *store_, exchange_, *contents_, *committer_, feed};
   try {
-    resumer.run_slices(last_cost_);
-    commit_phase();
+    resumer.run(last_cost_, [this] { commit_phase(); });
   } catch (const EpochFailed&) {
     resumer.note_failure();
     throw;

@@ -37,8 +37,10 @@ class Keeper {
   class Committer;
   class Resumer;
   class Restorer;
+  class Snapshotter;
 
   void commit_phase();
+  void resume(const detail::Feed& feed);
 
   std::shared_ptr<Store> store_;
   Job job_;

@@ -1,15 +1,15 @@
 #include "state/resumer.hpp"
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <optional>
 #include <thread>
-#include <tuple>
 #include <utility>
 
 #include "os/log.hpp"
 #include "os/text.hpp"
-#include "state/owners.hpp"
+#include "state/old_attempts.hpp"
 #include "state/straggler_watch.hpp"
 
 namespace relay::state {
@@ -23,48 +23,11 @@ constexpr std::chrono::seconds default_notice_wait{15};
 /// An agent gathers notices for half a second, and may be slow on a busy host.
 constexpr std::chrono::seconds longest_wait_for_a_hand_over{3};
 
+std::int64_t milliseconds_of(Duration time) {
+  return time / std::chrono::milliseconds{1};
+}
+
 }  // namespace
-
-/// What each process tells rank 0, at the start and at each stop.
-struct Keeper::Resumer::Report {
-  std::uint64_t container = 0;
-  std::uint64_t slices = 0;
-  std::uint64_t made = 0;
-  Duration making{};
-  Duration finishing{};
-  Duration likely_cost{};
-  LossRate losses{};
-  bool has_changed_earlier = false;
-  bool has_changed_unkept = false;
-  bool has_seen_notice = false;
-  bool is_far_behind = false;
-
-  static auto fields(auto& self) {
-    return std::tie(self.container, self.slices, self.made, self.making, self.finishing,
-                    self.likely_cost, self.losses, self.has_changed_earlier,
-                    self.has_changed_unkept, self.has_seen_notice, self.is_far_behind);
-  }
-};
-
-/// What all are told.
-struct Keeper::Resumer::Standing {
-  std::vector<SliceRange> finished;
-  /// Ascending.
-  std::vector<Rank> stragglers;
-  /// Since the last stop, and what this one has cost in waiting. Both are means.
-  Duration work{};
-  Duration waiting{};
-  Duration longest_making{};
-  Duration likely_cost = Duration::max();
-  LossRate losses{};
-  bool may_commit = false;
-  bool has_notice = false;
-
-  static auto fields(auto& self) {
-    return std::tie(self.finished, self.stragglers, self.work, self.waiting, self.longest_making,
-                    self.likely_cost, self.losses, self.may_commit, self.has_notice);
-  }
-};
 
 Keeper::Resumer::Resumer(Job& job, Store& store, Exchange& exchange, Contents& contents,
                          Committer& committer, const detail::Feed& feed)
@@ -75,11 +38,18 @@ Keeper::Resumer::Resumer(Job& job, Store& store, Exchange& exchange, Contents& c
       contents_(contents),
       committer_(committer),
       feed_(feed),
+      snapshots_(job, store, exchange, contents, committer, feed),
       makers_(contents.makers().begin(), contents.makers().end()) {}
 
 Keeper::Resumer::~Resumer() {
   job_access_.set_notice_wait({});
   store_.losses.add_work(Clock::now() - counted_until_);
+}
+
+void Keeper::Resumer::tell(const auto&... words) const {
+  if (job_.rank() != 0) return;
+  os::log(os::LogLevel::info, "run_resumable, with ", half_done_.slices - half_done_.slices_left(),
+          " of ", half_done_.slices, " slices finished, ", words...);
 }
 
 void Keeper::Resumer::note_failure() {
@@ -90,34 +60,66 @@ void Keeper::Resumer::note_failure() {
   store_.losses.note_loss();
 }
 
-void Keeper::Resumer::run_slices(Duration likely_cost_of_a_commit) {
+void Keeper::Resumer::run(Duration likely_cost, const std::function<void()>& commit_phase) {
+  Standing standing = begin(likely_cost);
+  if (!half_done_.attempts.empty()) {
+    make_what_attempts_lack(half_done_.attempts, contents_.receipts(), feed_, place(),
+                            contents_.updates(), exchange_);
+    return commit_phase();
+  }
+  CommitPace pace{{store_.options.commit_interval, standing.likely_cost, may_take_snapshots_,
+                   !store_.options.directory.empty()},
+                  standing.losses};
+  heed_notice_after(standing);
+  std::optional<StopReport> after_replay = replay_if_possible(standing);
+  while (half_done_.slices_left() > 0 || after_replay) {
+    const Duration interval = may_commit_ ? pace.time_to_next_stop() : Duration::max();
+    standing = compare_notes(after_replay ? *after_replay : make_slices(interval));
+    after_replay.reset();
+    const bool has_notice = heeds_notice_ && standing.has_notice;
+    pace.note_stop(
+        {standing.work, standing.waiting, standing.snapshot_cost, standing.losses, has_notice});
+    if (half_done_.slices_left() == 0) break;
+    job_.show_life_during([&] {
+      if (may_commit_) save_if_due(pace);
+      if (has_notice) await_hand_over();
+    });
+    heed_notice_after(standing);
+  }
+  commit_by(commit_phase, pace);
+}
+
+Standing Keeper::Resumer::begin(Duration likely_cost) {
   take_up_phase();
-  Report first{.likely_cost = likely_cost_of_a_commit};
+  StopReport first{.likely_cost = likely_cost,
+                   .snapshot = snapshots_.offer(half_done_),
+                   .forbids_snapshots = !feed_.may_be_replayed || store_.has_failed_replay};
   job_.show_life_during([&] {
-    first.has_changed_earlier = find_earlier_changes();
+    first.forbids_commits = find_earlier_changes();
     unkept_at_start_ = digest_of_unkept();
   });
-  Standing standing = compare_notes(first);
-  if (!half_done_.attempts.empty()) return make_what_attempts_lack();
+  return compare_notes(first);
+}
 
-  const Duration notice_wait = store_.options.notice_wait.value_or(default_notice_wait);
-  Duration interval = interval_for(standing.likely_cost, standing);
-  while (half_done_.slices_left() > 0) {
-    // A notice is heeded once. One that outlasts that may never be followed by a hand-over.
-    heeds_notice_ = may_commit_ && !standing.has_notice && notice_wait > Duration{};
-    job_access_.set_notice_wait(heeds_notice_ ? notice_wait : Duration{});
-    standing = compare_notes(make_slices(may_commit_ ? interval : Duration::max()));
-    if (!may_commit_ || half_done_.slices_left() == 0) continue;
-    uncommitted_work_ += standing.work;
-    if (standing.longest_making < interval && !(heeds_notice_ && standing.has_notice)) {
-      interval -= standing.longest_making;
-      continue;
-    }
-    job_.show_life_during([&] {
-      interval = commit_if_due(standing);
-      if (heeds_notice_ && standing.has_notice) await_hand_over();
-    });
+/// A notice is heeded once. One that outlasts that may never be followed by a hand-over.
+void Keeper::Resumer::heed_notice_after(const Standing& standing) {
+  const Duration wait = store_.options.notice_wait.value_or(default_notice_wait);
+  heeds_notice_ = may_commit_ && !standing.has_notice && wait > Duration{};
+  job_access_.set_notice_wait(heeds_notice_ ? wait : Duration{});
+}
+
+std::optional<StopReport> Keeper::Resumer::replay_if_possible(const Standing& standing) {
+  if (!may_take_snapshots_ || standing.snapshot == StopMark::Id{}) {
+    snapshots_.drop();
+    return std::nullopt;
   }
+  const Time began = Clock::now();
+  const StopMark mark = snapshots_.replay(half_done_, standing.snapshot, standing.holder);
+  half_done_ = mark.half_done;
+  tell("is back at its snapshot after ", milliseconds_of(Clock::now() - began), " ms");
+  StopReport report{.making = mark.work};
+  look_back(report);
+  return report;
 }
 
 void Keeper::Resumer::take_up_phase() {
@@ -172,8 +174,8 @@ std::uint64_t Keeper::Resumer::place() const {
   return std::ranges::find(makers_, job_.rank()) - makers_.begin();
 }
 
-Keeper::Resumer::Report Keeper::Resumer::make_slices(Duration interval) {
-  Report report;
+StopReport Keeper::Resumer::make_slices(Duration interval) {
+  StopReport report;
   const Time began = Clock::now();
   const std::uint64_t left = half_done_.slices_left();
   const std::uint64_t places = job_.size();
@@ -193,127 +195,93 @@ Keeper::Resumer::Report Keeper::Resumer::make_slices(Duration interval) {
   if (contents_.updates().finish() == Status::failed) throw EpochFailed{};
   if (watch) watch->finish();
   report.finishing = Clock::now() - began - report.making;
-  if (may_commit_) {
-    job_.show_life_during(
-        [&] { report.has_changed_unkept = digest_of_unkept() != unkept_at_start_; });
-  }
+  look_back(report);
   return report;
 }
 
-Keeper::Resumer::Standing Keeper::Resumer::compare_notes(Report own) {
+void Keeper::Resumer::look_back(StopReport& report) {
+  job_.show_life_during([&] {
+    if (may_commit_) report.forbids_commits = digest_of_unkept() != unkept_at_start_;
+    if (may_take_snapshots_) report.snapshot_cost = snapshots_.try_cost();
+  });
+}
+
+Standing Keeper::Resumer::compare_notes(StopReport own) {
   const Time now = Clock::now();
   store_.losses.add_work(now - std::exchange(counted_until_, now));
   own.container = half_done_.container;
   own.slices = half_done_.slices;
   own.losses = store_.losses;
   own.has_seen_notice = job_access_.is_any_host_leaving();
-  std::vector<Report> by_rank;
-  for (const Bytes& bytes : exchange_.gather(encode(own))) by_rank.push_back(decode<Report>(bytes));
-  const Bytes summed = job_.rank() == 0 ? encode(sum_up(by_rank)) : Bytes{};
+  std::vector<StopReport> by_rank;
+  for (const Bytes& bytes : exchange_.gather(encode(own)))
+    by_rank.push_back(decode<StopReport>(bytes));
+  const Bytes summed = job_.rank() == 0 ? encode(sum_up(by_rank, makers_, half_done_)) : Bytes{};
   const Time sent_at = Clock::now();
   const auto standing = decode<Standing>(exchange_.broadcast(summed));
   latency_ = Clock::now() - sent_at;
+
   half_done_.finished = standing.finished;
-  may_commit_ = standing.may_commit;
   store_.losses.learn_from(standing.losses);
+  if (standing.forbids_commits && std::exchange(may_commit_, false)) {
+    tell(
+        "commits only at its end, since a container has changed before the call, or a value or a "
+        "scratch container in it");
+  }
+  may_take_snapshots_ = may_take_snapshots_ && may_commit_ && !standing.forbids_snapshots;
+  if (!standing.stragglers.empty()) {
+    tell("deals again, since ", standing.stragglers.size(), " process(es) are far behind, as on ",
+         job_.host_of(standing.stragglers.front()));
+  }
   // So they get none of the last few.
   std::ranges::stable_partition(
       makers_, [&](Rank rank) { return !std::ranges::binary_search(standing.stragglers, rank); });
   return standing;
 }
 
-Keeper::Resumer::Standing Keeper::Resumer::sum_up(const std::vector<Report>& by_rank) {
-  Standing all;
-  Report sum;
-  std::vector<std::uint64_t> made_by_place;
-  for (const Rank rank : makers_) {
-    const Report& report = by_rank[rank];
-    if (report.container != half_done_.container || report.slices != half_done_.slices) {
-      throw MisuseError(concat("run_resumable: rank ", rank,
-                               " made another call. All processes must give the same container, "
-                               "and the same number of slices"));
-    }
-    made_by_place.push_back(report.made);
-    sum.made += report.made;
-    sum.making += report.making;
-    sum.finishing += report.finishing;
-    sum.has_changed_earlier |= report.has_changed_earlier;
-    sum.has_changed_unkept |= report.has_changed_unkept;
-    // The last to come to that commit has waited for nobody.
-    all.likely_cost = std::min(all.likely_cost, report.likely_cost);
-    all.losses.learn_from(report.losses);
-    all.longest_making = std::max(all.longest_making, report.making);
-    if (report.is_far_behind) all.stragglers.push_back(rank);
-    all.has_notice |= report.has_seen_notice;
-  }
-  std::ranges::sort(all.stragglers);
-  HalfDone now = half_done_;
-  now.add_finished(made_by_place);
-  all.finished = std::move(now.finished);
-  all.work = (sum.making + sum.finishing) / job_.size();
-  // What is more than a slice is uneven work, for which the phase's end would have waited.
-  const Duration slice = sum.making / std::max<Duration::rep>(Duration::rep(sum.made), 1);
-  all.waiting = std::min(sum.finishing / job_.size(), slice);
-  all.may_commit = may_commit_ && !sum.has_changed_earlier && !sum.has_changed_unkept;
-  if (!all.stragglers.empty()) {
-    os::log(os::LogLevel::info,
-            concat("run_resumable deals the slices again, since ", all.stragglers.size(),
-                   " process(es) are far behind, such as on ", job_.host_of(all.stragglers[0])));
-  }
-  if (may_commit_ && !all.may_commit) {
-    os::log(os::LogLevel::info,
-            concat("run_resumable commits only at the end of this phase, since ",
-                   sum.has_changed_earlier ? "a container has changed since the last commit"
-                                           : "its slices change a value or a scratch container"));
-  }
-  return all;
-}
-
-Duration Keeper::Resumer::interval_for(Duration cost, const Standing& standing) const {
-  if (store_.options.commit_interval) return *store_.options.commit_interval;
-  return standing.losses.work_between_commits(cost);
-}
-
-Duration Keeper::Resumer::commit_if_due(const Standing& standing) {
-  if (!store_.options.commit_interval) try_cost_of_a_commit();
-  const Duration cost = cost_.expected();
-  // A little early, or a trial that is slower than the last would cost another stop.
-  const Duration enough =
-      heeds_notice_ && standing.has_notice ? cost : interval_for(cost, standing) * 3 / 4;
-  struct Plan {
-    std::uint64_t commits;
-    Duration interval;
-  };
-  const bool is_due = store_.options.commit_interval || uncommitted_work_ >= enough;
-  const Duration interval = interval_for(cost + standing.waiting, standing);
-  const auto plan = decode<Plan>(exchange_.broadcast(
-      encode(is_due ? Plan{1, interval} : Plan{0, interval - uncommitted_work_})));
-  if (plan.commits != 0) {
-    const Time began = Clock::now();
-    committer_.commit_slices(half_done_);
+void Keeper::Resumer::save_if_due(CommitPace& pace) {
+  if (pace.wants_a_trial()) pace.note_trial(try_cost_of_a_commit());
+  const CommitPace before = pace;
+  const CommitPace::Saving saving = pace.choose();
+  const Time began = Clock::now();
+  if (saving == CommitPace::Saving::commit) {
+    commit_by([this] { committer_.commit_slices(half_done_); }, before);
     cost_.note_commit(Clock::now() - began);
-    uncommitted_work_ = {};
+  } else if (saving == CommitPace::Saving::snapshot) {
+    snapshots_.take(snapshots_.mark(half_done_, pace.uncommitted_work()));
   }
-  if (job_.rank() == 0) {
-    const auto ms = [](Duration time) { return time / std::chrono::milliseconds{1}; };
-    os::log(
-        os::LogLevel::info,
-        concat("run_resumable has ", plan.commits != 0 ? "committed " : "finished ",
-               half_done_.slices - half_done_.slices_left(), " of ", half_done_.slices,
-               " slices. A commit takes about ", ms(cost_.expected()), " ms, and the stop took ",
-               ms(standing.waiting), " ms. The next is in ", ms(plan.interval), " ms"));
+  constexpr std::array names{"nothing", "a snapshot", "a commit"};
+  tell("saves ", names.at(static_cast<std::size_t>(saving)), " in ",
+       milliseconds_of(Clock::now() - began), " ms. A commit takes about ",
+       milliseconds_of(cost_.expected()), " ms, and the next stop is in ",
+       milliseconds_of(pace.time_to_next_stop()), " ms");
+}
+
+/// A commit needs the snapshot's memory. It leaves the containers as they are, so if it fails,
+/// there is still time to take one.
+void Keeper::Resumer::commit_by(const std::function<void()>& commit, const CommitPace& pace) {
+  std::optional<StopMark> mark;
+  if (may_take_snapshots_ && pace.is_commit_worth_guarding())
+    job_.show_life_during([&] { mark = snapshots_.mark(half_done_, pace.uncommitted_work()); });
+  snapshots_.drop();
+  try {
+    commit();
+  } catch (const EpochFailed&) {
+    if (mark) snapshots_.take(*mark);
+    throw;
   }
-  return plan.interval;
 }
 
 /// A table that grows costs more each time, so the last commit says little.
-void Keeper::Resumer::try_cost_of_a_commit() {
+Duration Keeper::Resumer::try_cost_of_a_commit() {
   const Time began = Clock::now();
   const int copies = copies_in(store_.options);
   exchange_.begin(Exchange::large_cell_bytes, [](Rank, std::uint64_t, const Bytes&) {});
-  for (const detail::KeptPart* const part : contents_.parts()) {
-    const Bytes sample = part->save(job_.rank() % CommitCost::parts, CommitCost::parts,
-                                    [](std::size_t /*bytes*/) { return Bytes{}; });
+  for (std::size_t container = 0; container < contents_.parts().size(); ++container) {
+    Bytes sample;
+    contents_.parts()[container]->save(job_.rank() % CommitCost::parts, CommitCost::parts, sample);
+    sample.resize(
+        static_cast<std::size_t>(static_cast<double>(sample.size()) * share_changed(container)));
     std::vector<Message> messages;
     for (std::int64_t copy = 1; copy <= std::min(copies, job_.size() - 1); ++copy) {
       const std::int64_t distance = std::max(copy, job_.size() * copy / (copies + 1));
@@ -323,6 +291,18 @@ void Keeper::Resumer::try_cost_of_a_commit() {
   }
   exchange_.finish();
   cost_.note_trial(Clock::now() - began, latency_);
+  return decode<Duration>(exchange_.broadcast(encode(cost_.expected())));
+}
+
+/// A guess at how much of a part the next commit has. A process gets about what it sends.
+double Keeper::Resumer::share_changed(std::size_t container) const {
+  const HeldCommit& last = *committer_.last();
+  const detail::KeptPart& part = *contents_.parts()[container];
+  const std::uint64_t entries = part.entries();
+  if (last.manifest.is_sequel() || entries == 0) return 1;
+  const std::uint64_t sent = part.updates_sent() - committer_.sent_at_last_commit(container);
+  const std::uint64_t added = entries - std::min(entries, last.entries[container]);
+  return std::min(static_cast<double>(std::max(sent, added)) / static_cast<double>(entries), 1.0);
 }
 
 /// The hand-over would wait for any slice that was begun now.
@@ -331,47 +311,6 @@ void Keeper::Resumer::await_hand_over() {
   const Time given_up_at = Clock::now() + longest_wait_for_a_hand_over;
   while (!job_.failure() && job_access_.is_any_host_leaving() && Clock::now() < given_up_at)
     std::this_thread::sleep_for(std::chrono::milliseconds{1});
-}
-
-/// Receipts go to a slice's maker by its number alone, so this has no stop.
-void Keeper::Resumer::make_what_attempts_lack() {
-  const std::vector<Attempt>& attempts = half_done_.attempts;
-  const Receipts& receipts = contents_.receipts();
-  std::vector<detail::Skips> skips;
-  for (const Attempt& attempt : attempts) {
-    skips.push_back({decode_owners(attempt.owner_rule, attempt.ranks), attempt.was_lost(),
-                     attempt.attempts_kept});
-  }
-  struct Skipped {
-    std::uint64_t digest = 0;
-    std::uint64_t comparable_bits = 0;
-  } own{0, receipts.comparable_bits(attempts.size())};
-  for (std::uint64_t slice = place(); slice < feed_.slices; slice += job_.size()) {
-    SkipCounts counts = receipts.skips_for(slice, attempts);
-    for (std::size_t attempt = 0; attempt < skips.size(); ++attempt)
-      skips[attempt].left_by_owner = counts[attempt].data();
-    feed_.make_slice(slice, skips);
-    if (job_.failure()) break;
-    if (is_any_left(counts)) {
-      throw MisuseError(
-          concat("run_resumable: slice ", slice, " gave other updates than before the loss"));
-    }
-    own.digest += digest_of_skipped(slice, counts);
-  }
-  if (contents_.updates().finish() == Status::failed) throw EpochFailed{};
-
-  Skipped all;
-  for (const Bytes& bytes : exchange_.gather(encode(own))) {
-    const auto skipped = decode<Skipped>(bytes);
-    all.digest += skipped.digest;
-    all.comparable_bits |= skipped.comparable_bits;
-  }
-  for (const Attempt& attempt : attempts) all.digest -= attempt.digest;
-  if ((all.digest & all.comparable_bits) != 0) {
-    throw MisuseError(
-        "run_resumable: a slice gave other updates than before the loss. Their fields must be the "
-        "same, even the elements of an array that are not in use");
-  }
 }
 
 }  // namespace relay::state

@@ -2,16 +2,19 @@
 //
 // Each process makes its own slices one after the other and waits for nobody, until an agreed time
 // has passed, a host has notice, or it is far behind. Then all stop: they finish the epoch, so that
-// the containers have all of each slice that was begun, and tell rank 0 how far they have got. Rank
-// 0 says whether that is worth a commit, and when to stop next. The slices that are left are dealt
-// out anew.
+// the containers have all of each slice that was begun, and tell rank 0 how far they have got. They
+// may commit that, or take a snapshot. The slices that are left are dealt out anew.
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <optional>
 #include <vector>
 
 #include "state/committer.hpp"
 #include "state/job_access.hpp"
+#include "state/snapshotter.hpp"
+#include "state/stop_reports.hpp"
 
 namespace relay::state {
 
@@ -25,31 +28,35 @@ class Keeper::Resumer {
           const detail::Feed& feed);
   Resumer(const Resumer&) = delete;
   Resumer& operator=(const Resumer&) = delete;
-  /// A host with notice waits until then, so it should outlast the phase's commit.
   ~Resumer();
 
-  /// Returns once all are finished, and leaves the phase's commit to the caller.
-  void run_slices(Duration likely_cost_of_a_commit);
+  /// Makes the slices that are left, and commits the phase by that function.
+  void run(Duration likely_cost_of_a_commit, const std::function<void()>& commit_phase);
   void note_failure();
 
  private:
-  struct Report;
-  struct Standing;
-
+  Standing begin(Duration likely_cost);
   void take_up_phase();
   /// Whether a kept container has changed in this process. Throws MisuseError if it must not have.
   bool find_earlier_changes();
   std::uint64_t digest_of_unkept() const;
+  /// That ends in a stop, as make_slices() does.
+  std::optional<StopReport> replay_if_possible(const Standing& standing);
+
   std::uint64_t place() const;
-  Report make_slices(Duration interval);
-  Standing compare_notes(Report own);
-  Standing sum_up(const std::vector<Report>& by_rank);
-  Duration interval_for(Duration cost, const Standing& standing) const;
-  /// Returns how long to work until the next stop.
-  Duration commit_if_due(const Standing& standing);
-  void try_cost_of_a_commit();
+  StopReport make_slices(Duration interval);
+  /// Adds what can only be seen once the epoch is done.
+  void look_back(StopReport& report);
+  Standing compare_notes(StopReport own);
+
+  void save_if_due(CommitPace& pace);
+  void commit_by(const std::function<void()>& commit, const CommitPace& pace);
+  Duration try_cost_of_a_commit();
+  double share_changed(std::size_t container) const;
+  void heed_notice_after(const Standing& standing);
   void await_hand_over();
-  void make_what_attempts_lack();
+  /// In the log of rank 0.
+  void tell(const auto&... words) const;
 
   JobAccess job_access_;
   Job& job_;
@@ -58,16 +65,17 @@ class Keeper::Resumer {
   Contents& contents_;
   Committer& committer_;
   const detail::Feed& feed_;
+  Snapshotter snapshots_;
   /// The ranks in the order in which slices are dealt out.
   std::vector<Rank> makers_;
   /// What the containers had at the last stop.
   HalfDone half_done_;
   bool may_commit_ = true;
+  bool may_take_snapshots_ = true;
   bool heeds_notice_ = false;
   std::uint64_t unkept_at_start_ = 0;
   Time counted_until_ = Clock::now();
   // Rank 0 goes by its own values of these.
-  Duration uncommitted_work_{};
   Duration latency_{};
   CommitCost cost_;
 };

@@ -45,6 +45,10 @@ Checkpoints::~Checkpoints() {
 
 std::size_t Checkpoints::held_bytes() const {
   std::size_t bytes = store_->bytes_of_commits();
+  for (const auto& [serial, commit] : store_->commits) {
+    if (!commit.snapshot) continue;
+    for (const detail::Bytes& shard : commit.snapshot->shards) bytes += shard.size();
+  }
   for (const auto& [id, shard] : store_->dealt.shards) bytes += shard.size();
   return bytes;
 }

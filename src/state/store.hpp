@@ -21,6 +21,7 @@
 #include "state/commit_pace.hpp"
 #include "state/frozen_bytes.hpp"
 #include "state/half_done.hpp"
+#include "state/snapshot.hpp"
 #include "state/spare_buffers.hpp"
 #include "state/stripe.hpp"
 
@@ -113,6 +114,8 @@ struct HeldCommit {
   std::vector<std::uint64_t> entries = {};
   /// By piece: this process's share of Piece::plain_bytes.
   std::vector<std::uint64_t> plain_bytes = {};
+  /// Of a resumable phase that has gone on from it.
+  std::optional<Snapshot> snapshot = {};
 };
 
 /// Shards of the directory's commit, which a restore has dealt out and cut anew. What it made of
@@ -199,6 +202,8 @@ struct Store {
   std::map<std::size_t, SavedTable> tables;
   SpareBuffers spares;
   LossRate losses;
+  /// A replay of slices has come out otherwise, so snapshots are of no use to this program.
+  bool has_failed_replay = false;
   /// The directory's claim is one of these, unless another job or side has taken it.
   std::vector<Claim> claims;
   /// How many have begun. Only the State of the last may go on, since each frees what is older.

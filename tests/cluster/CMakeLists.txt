@@ -296,6 +296,10 @@ add_scenarios(light SHAPES 3:3:1 SCENARIOS
   Resuming.OrAWriteToScratchValuesThatCannotBeSaved
   Resuming.WithoutANamedContainerAnyEarlierChangeIsRefused
   Resuming.SoIsOneThatWouldUndoFinishedSlices)
+add_scenarios(light SHAPES 5:5:1 SCENARIOS
+  Snapshots.OnlyTheKeysOfTheLostGetTheirUpdatesAgain
+  Snapshots.SlicesThatDifferAfterALossGoBackToTheCommit
+  Snapshots.AndSoDoThoseThatWriteThroughAReference)
 add_scenarios(light SHAPES 6:3:3 SCENARIOS
   Stragglers.OthersMakeTheSlicesOfASlowProcess Stragglers.AlsoIfThatIsRank0)
 add_scenarios(light SHAPES 1:1:1 5:2:2 SCENARIOS

@@ -90,7 +90,8 @@ class State {
       detail::send_slice<Part, Argument>(container, make, slice, attempts,
                                          container.chute_.work_flag(), brake);
     };
-    return run_feed({&container.kept_, !detail::is_combining<Operation>, slices, make_slice});
+    return run_feed({&container.kept_, !detail::is_combining<Operation>,
+                     detail::may_be_replayed<typename Part::Value, Operation>, slices, make_slice});
   }
 
   /// Restores, unless that has been done. Then, until phase() is `end`, it runs a resumable phase

@@ -212,6 +212,85 @@ TEST_F(Resuming, SoIsOneThatWouldUndoFinishedSlices) {
   EXPECT_EQ(job.size(), ranks - 1);
 }
 
+/// Slices are slow until there is a snapshot. Rank 1 dies then, and rank 2 in the replay.
+class Snapshots : public UpdatesScenario {
+ protected:
+  static constexpr Word many_slices = 2000;
+  static constexpr Word keys = 100;
+
+  /// Each slice calls `also`, and adds `amount` to each key. Returns how many updates were sent.
+  Word count(relay::State& state, auto& counts, Word amount, const std::function<void()>& also) {
+    if (state.restore() == Status::failed) return 0;
+    ++calls;
+    const std::size_t held_before = checkpoints.held_bytes();
+    Word made = 0;
+    const auto make = [&](Word /*slice*/, auto update) {
+      also();
+      for (Word key = 0; key < keys; ++key) update(key, amount);
+      if (job.generation() == 1 && self == 2 && ++made == 2) die();
+      if (job.generation() > 0) return;
+      if (self == 1 && checkpoints.held_bytes() > held_before) die();
+      std::this_thread::sleep_for(std::chrono::milliseconds{100});
+    };
+    if (state.run_resumable(counts, many_slices, make) == Status::failed) return 0;
+    return relay::Collectives{job}.all_reduce(counts.statistics().pushed).value_or(0);
+  }
+
+  void run(const std::function<Word(relay::Updates&)>& attempt) {
+    EXPECT_FALSE(job.run_with_recovery([&](relay::Job& now) {
+      relay::Updates phases{now};
+      return attempt(phases) > 0 ? phases.finish() : Status::failed;
+    }));
+    EXPECT_EQ(job.size(), ranks - 2);
+  }
+
+  static void die() { static_cast<void>(std::raise(SIGKILL)); }
+
+  relay::Checkpoints checkpoints{{.commit_interval = std::chrono::hours{1}}};
+  int calls = 0;
+};
+
+TEST_F(Snapshots, OnlyTheKeysOfTheLostGetTheirUpdatesAgain) {
+  run([&](relay::Updates& phases) {
+    relay::Array<Word> counts{phases, keys};
+    relay::Array<int> made{phases, 1};
+    relay::State state{checkpoints, phases};
+    const Word sent = count(state, counts, 1, [&] { made.add(0, 1); });
+    if (sent == 0) return sent;
+    EXPECT_LT(sent, many_slices * keys);
+    EXPECT_THAT(counts.local().values(), Each(many_slices));
+    EXPECT_THAT(made.local().values(), Each(many_slices));
+    return sent;
+  });
+}
+
+TEST_F(Snapshots, SlicesThatDifferAfterALossGoBackToTheCommit) {
+  run([&](relay::Updates& phases) {
+    relay::HashMap<Word, Word> counts{phases};
+    relay::State state{checkpoints, phases, calls};
+    const Word amount = 1 + job.generation();
+    const Word sent = count(state, counts, amount, [] {});
+    if (sent == 0) return sent;
+    counts.local().for_each([&](Word, Word sum) { EXPECT_EQ(sum, amount * many_slices); });
+    EXPECT_EQ(relay::Collectives{job}.all_reduce(counts.local().size()), keys);
+    EXPECT_EQ(calls, 1);
+    return sent;
+  });
+}
+
+TEST_F(Snapshots, AndSoDoThoseThatWriteThroughAReference) {
+  run([&](relay::Updates& phases) {
+    relay::Array<Word> counts{phases, keys};
+    relay::State state{checkpoints, phases};
+    const Word sent = count(state, counts, 1, [&] { ++counts.local().values()[0]; });
+    if (sent == 0) return sent;
+    Word own = 0;
+    for (const Word sum : counts.local().values()) own += sum;
+    EXPECT_EQ(relay::Collectives{job}.all_reduce(own), many_slices * (keys + 1));
+    return sent;
+  });
+}
+
 class Stragglers : public UpdatesScenario {
  protected:
   /// Each slice of that rank takes a second, and a thread makes the updates.

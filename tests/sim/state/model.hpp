@@ -70,6 +70,8 @@ class Process {
   /// It was refused an allocation, and has not been told of an abort since.
   bool has_untold_error = false;
   bool was_refused = false;
+  /// What it does now may be given up in silence.
+  bool can_do_without = false;
   /// How often it has looked whether a host is leaving.
   std::uint64_t looks_for_notice = 0;
   sim::Turn paused_until = 0;

@@ -79,6 +79,16 @@ void Job::note_commit() {}
 void Job::drop_out(const std::string& /*message*/) {}
 void state::JobAccess::set_notice_wait(Duration /*wait*/) {}
 
+void state::JobAccess::do_if_there_is_room(const std::function<void()>& work) noexcept {
+  job.process_->can_do_without = true;
+  try {
+    work();
+  } catch (const std::bad_alloc&) {
+    // The model has refused it.
+  }
+  job.process_->can_do_without = false;
+}
+
 /// Rumours come and go, so that processes stop after different numbers of slices.
 bool state::JobAccess::is_any_host_leaving() const {
   Process& process = *job.process_;

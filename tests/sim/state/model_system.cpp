@@ -104,7 +104,8 @@ std::chrono::steady_clock::time_point __real__ZNSt6chrono3_V212steady_clock3nowE
 /// A resumable phase commits by the clock, and a seed must replay.
 std::chrono::steady_clock::time_point __wrap__ZNSt6chrono3_V212steady_clock3nowEv() {
   if (World::current == nullptr) return __real__ZNSt6chrono3_V212steady_clock3nowEv();
-  return std::chrono::steady_clock::time_point{std::chrono::milliseconds{World::current->now()}};
+  return std::chrono::steady_clock::time_point{
+      std::chrono::milliseconds{50 * World::current->now()}};
 }
 
 /// A number from std::random_device, so that a seed replays.

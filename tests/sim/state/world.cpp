@@ -136,8 +136,8 @@ void World::live() {
   CheckpointOptions options{.copies = scenario_.state.copies,
                             .may_start_afresh = scenario_.state.may_start_afresh};
   options.large_part_bytes = scenario_.large_part_bytes.value_or(options.large_part_bytes);
-  // Most runs commit after each slice, and the others when Relay sees fit.
-  if (scenario_.seed % 3 != 0) options.commit_interval = std::chrono::milliseconds{0};
+  // The others commit or take snapshots when Relay sees fit.
+  if (scenario_.seed % 2 != 0) options.commit_interval = std::chrono::milliseconds{0};
   if (disk_) options.directory = disk_->root() / "not" / "yet";
   // Only a job that follows another may go on from commits that are not its own.
   if (disk_ && self.generation->serial != static_cast<std::uint64_t>(self.generation->number)) {
@@ -236,7 +236,7 @@ bool World::refuses_allocation() {
   const InLibrary in_library{false};
   trace("p{} is refused an allocation", running_->id);
   running_->was_refused = true;
-  running_->has_untold_error = true;
+  running_->has_untold_error = !running_->can_do_without;
   const auto is_another = [&](const Process* member) {
     return member != running_.get() && member->is_running() && !member->is_lost();
   };

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <chrono>
 
 namespace relay::state {
@@ -12,10 +13,10 @@ using namespace std::chrono_literals;
 TEST(CommitPace, OneLossMakesOnlyCheapCommitsFrequent) {
   LossRate losses;
   losses.add_work(6s);
-  EXPECT_EQ(losses.work_between_commits(300ms), 4800ms);
+  EXPECT_EQ(losses.work_between_savings(300ms), 4800ms);
   losses.note_loss();
-  EXPECT_LT(losses.work_between_commits(300ms), 2s);
-  EXPECT_EQ(losses.work_between_commits(5s), 20s);
+  EXPECT_LT(losses.work_between_savings(300ms), 2s);
+  EXPECT_EQ(losses.work_between_savings(5s), 20s);
 }
 
 TEST(CommitPace, ACommitFitsBetweenLossesThatKeepComing) {
@@ -25,9 +26,45 @@ TEST(CommitPace, ACommitFitsBetweenLossesThatKeepComing) {
     losses.note_loss();
   }
   for (const Duration cost : {1ms, 200ms, 3000ms})
-    EXPECT_LT(losses.work_between_commits(cost) + cost, 6s);
+    EXPECT_LT(losses.work_between_savings(cost) + cost, 6s);
   losses.add_work(1h);
-  EXPECT_EQ(losses.work_between_commits(2s), 32s);
+  EXPECT_EQ(losses.work_between_savings(2s), 32s);
+}
+
+struct Savings {
+  int commits = 0;
+  int snapshots = 0;
+  Duration cost{};
+};
+
+Savings savings_in(Duration phase, Duration commit_cost, Duration snapshot_cost) {
+  CommitPace pace{{.can_take_snapshots = true}, {}};
+  Savings savings;
+  for (Duration work = pace.time_to_next_stop(); work < phase; work = pace.time_to_next_stop()) {
+    phase -= work;
+    pace.note_stop({.work = work, .snapshot_cost = snapshot_cost});
+    if (pace.wants_a_trial()) pace.note_trial(commit_cost);
+    const CommitPace::Saving saving = pace.choose();
+    savings.commits += saving == CommitPace::Saving::commit ? 1 : 0;
+    savings.snapshots += saving == CommitPace::Saving::snapshot ? 1 : 0;
+  }
+  savings.cost = savings.commits * commit_cost + savings.snapshots * snapshot_cost;
+  return savings;
+}
+
+TEST(CommitPace, SavingsAddAtMostAFourteenthToACalmPhase) {
+  for (const Duration commit_cost : {1ms, 100ms, 500ms, 2000ms, 60'000ms}) {
+    const Savings savings = savings_in(2h, commit_cost, std::min<Duration>(commit_cost / 2, 100ms));
+    EXPECT_GT(savings.commits, 0);
+    EXPECT_LT(savings.cost, 7200s / 14);
+  }
+}
+
+TEST(CommitPace, APhaseTooShortForACommitTakesSnapshots) {
+  const Savings savings = savings_in(100s, 20s, 200ms);
+  EXPECT_EQ(savings.commits, 0);
+  EXPECT_GT(savings.snapshots, 10);
+  EXPECT_EQ(savings_in(100s, 200ms, 100ms).snapshots, 0);
 }
 
 TEST(CommitPace, TheCostFollowsAGrowingStateAndKeepsWhatNoTrialSees) {

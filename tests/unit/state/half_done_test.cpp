@@ -30,6 +30,16 @@ TEST(HalfDone, EachSliceIsMadeOnceThroughUnevenStopsOfJobsOfAnySize) {
   }
 }
 
+TEST(HalfDone, AReplayHasJustTheSlicesSinceTheCommit) {
+  const HalfDone committed{.slices = 9, .finished = {{0, 2}, {4, 5}}};
+  const HalfDone saved{.slices = 9, .finished = {{0, 3}, {4, 6}, {8, 9}}};
+  const HalfDone rest = saved.only_those_beyond(committed);
+  ASSERT_EQ(rest.slices_left(), 3U);
+  EXPECT_EQ(rest.slice_left_at(0), 2U);
+  EXPECT_EQ(rest.slice_left_at(1), 5U);
+  EXPECT_EQ(rest.slice_left_at(2), 8U);
+}
+
 TEST(HalfDone, AnEvenStopIsOneRangeHoweverManySlicesItHas) {
   HalfDone half_done{.slices = std::uint64_t{1} << 50};
   half_done.add_finished(std::vector<std::uint64_t>(4, std::uint64_t{1} << 40));

@@ -1,6 +1,7 @@
 // A resumable phase's slices, with the types erased around each.
 #pragma once
 
+#include <concepts>
 #include <cstdint>
 #include <functional>
 #include <span>
@@ -11,15 +12,16 @@
 #include "relay/updates/detail/kept_part.hpp"
 #include "relay/updates/detail/tally.hpp"
 #include "relay/updates/detail/work_flag.hpp"
+#include "relay/updates/operations.hpp"
 
 namespace relay::detail {
 
-/// For one slice and one failed attempt in a commit of formats 1 to 4: how many of the slice's next
-/// updates for each owner of that attempt are in the state already.
+/// For one slice and one attempt that failed: how many of the slice's next updates for each owner
+/// of that attempt are in the state already, from a snapshot or a commit of formats 1 to 4.
 struct Skips {
   SharedPartitionMap owners;
   /// By owner. Of its keys, only the work of the first `attempts_kept` attempts outlived it.
-  std::vector<bool> was_lost;
+  std::vector<bool> was_lost = {};
   std::uint64_t attempts_kept = 0;
   Tally* left_by_owner = nullptr;
 };
@@ -58,11 +60,19 @@ struct TypedSkips {
   return !is_applied;
 }
 
+/// A replay is checked, so this only spares those that are bound to fail.
+template <typename Value, typename Operation>
+inline constexpr bool may_be_replayed =
+    Item<Value> && !is_erasable<Operation> && !std::same_as<Plain<Operation>, Assign> &&
+    !(is_addition<Operation> && std::floating_point<Value>);
+
 struct Feed {
   /// Null if the call names no container.
   const KeptPart* part = nullptr;
   /// Whether a change to that container before the call is misuse.
   bool refuses_changes = true;
+  /// Whether its updates may well give the same result in any order: see src/state/snapshot.hpp.
+  bool may_be_replayed = false;
   std::uint64_t slices = 0;
   /// It may throw SliceBrake::Stop.
   std::function<void(std::uint64_t slice, std::span<const Skips> attempts)> make_slice;

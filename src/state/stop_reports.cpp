@@ -1,0 +1,64 @@
+#include "state/stop_reports.hpp"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "os/text.hpp"
+#include "relay/base/error.hpp"
+
+namespace relay::state {
+namespace {
+
+void sum_up_times(std::span<const StopReport> by_rank, Standing& all) {
+  StopReport sum;
+  std::vector<Duration> snapshot_costs;
+  for (const StopReport& report : by_rank) {
+    sum.made += report.made;
+    sum.making += report.making;
+    sum.finishing += report.finishing;
+    // The last to come to that commit has waited for nobody.
+    all.likely_cost = std::min(all.likely_cost, report.likely_cost);
+    snapshot_costs.push_back(report.snapshot_cost);
+  }
+  all.work = (sum.making + sum.finishing) / std::ssize(by_rank);
+  // What is more than a slice is uneven work, for which the phase's end would have waited.
+  const Duration slice =
+      sum.making / std::max(static_cast<Duration::rep>(sum.made), Duration::rep{1});
+  all.waiting = std::min(sum.finishing / std::ssize(by_rank), slice);
+  // A trial is so short that a few are bound to have lost their cores in it.
+  const auto middle = snapshot_costs.begin() + (std::ssize(snapshot_costs) - 1) / 2;
+  std::ranges::nth_element(snapshot_costs, middle);
+  all.snapshot_cost = *middle;
+}
+
+}  // namespace
+
+Standing sum_up(std::span<const StopReport> by_rank, std::span<const Rank> makers,
+                HalfDone at_last_stop) {
+  Standing all;
+  for (Rank rank = 0; rank < std::ssize(by_rank); ++rank) {
+    const StopReport& report = by_rank[rank];
+    if (report.container != at_last_stop.container || report.slices != at_last_stop.slices) {
+      throw MisuseError(concat("run_resumable: rank ", rank,
+                               " made another call. All processes must give the same container, "
+                               "and the same number of slices"));
+    }
+    all.losses.learn_from(report.losses);
+    all.forbids_commits |= report.forbids_commits;
+    all.forbids_snapshots |= report.forbids_snapshots;
+    all.has_notice |= report.has_seen_notice;
+    if (report.is_far_behind) all.stragglers.push_back(rank);
+    if (report.snapshot <= all.snapshot) continue;
+    all.snapshot = report.snapshot;
+    all.holder = rank;
+  }
+  sum_up_times(by_rank, all);
+  std::vector<std::uint64_t> made_by_place;
+  for (const Rank rank : makers) made_by_place.push_back(by_rank[rank].made);
+  at_last_stop.add_finished(made_by_place);
+  all.finished = std::move(at_last_stop.finished);
+  return all;
+}
+
+}  // namespace relay::state

@@ -1,0 +1,68 @@
+// What the processes of a resumable phase tell rank 0 at its start and at each stop, and the
+// answer.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <tuple>
+#include <vector>
+
+#include "state/commit_pace.hpp"
+#include "state/snapshot.hpp"
+
+namespace relay::state {
+
+struct StopReport {
+  std::uint64_t container = 0;
+  std::uint64_t slices = 0;
+  /// Since the last stop.
+  std::uint64_t made = 0;
+  Duration making{};
+  Duration finishing{};
+  Duration likely_cost{};
+  Duration snapshot_cost{};
+  LossRate losses{};
+  StopMark::Id snapshot{};
+  /// It has changed something that a commit of slices would get wrong.
+  bool forbids_commits = false;
+  bool forbids_snapshots = false;
+  bool has_seen_notice = false;
+  bool is_far_behind = false;
+
+  static auto fields(auto& self) {
+    return std::tie(self.container, self.slices, self.made, self.making, self.finishing,
+                    self.likely_cost, self.snapshot_cost, self.losses, self.snapshot,
+                    self.forbids_commits, self.forbids_snapshots, self.has_seen_notice,
+                    self.is_far_behind);
+  }
+};
+
+struct Standing {
+  std::vector<SliceRange> finished = {};
+  /// Ascending.
+  std::vector<Rank> stragglers = {};
+  Duration work{};
+  Duration waiting{};
+  Duration likely_cost = Duration::max();
+  Duration snapshot_cost{};
+  LossRate losses{};
+  /// The latest, and a process that has it.
+  StopMark::Id snapshot{};
+  Rank holder = 0;
+  bool forbids_commits = false;
+  bool forbids_snapshots = false;
+  bool has_notice = false;
+
+  static auto fields(auto& self) {
+    return std::tie(self.finished, self.stragglers, self.work, self.waiting, self.likely_cost,
+                    self.snapshot_cost, self.losses, self.snapshot, self.holder,
+                    self.forbids_commits, self.forbids_snapshots, self.has_notice);
+  }
+};
+
+/// `makers` are in the order in which the slices were dealt out. Throws MisuseError if the
+/// processes have made different calls.
+Standing sum_up(std::span<const StopReport> by_rank, std::span<const Rank> makers,
+                HalfDone at_last_stop);
+
+}  // namespace relay::state
