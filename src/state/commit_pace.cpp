@@ -47,7 +47,13 @@ Duration LossRate::work_between_savings(Duration cost) const {
   return std::max<Duration>({work, cost * work_per_cost_after_one_loss, least_work});
 }
 
-void CommitCost::note_trial(Duration time, Duration latency) {
+/// Too small a sample would pass in one burst, and show nothing of a link's rate.
+int CommitCost::parts_of(std::uint64_t bytes) {
+  constexpr std::uint64_t sample_bytes = 512 << 10;
+  return static_cast<int>(std::clamp<std::uint64_t>(bytes / sample_bytes, 8, 32));
+}
+
+void CommitCost::note_trial(Duration time, Duration latency, int parts) {
   by_trial_ = std::max(time - latency, Duration{}) * parts + latency * epochs_of_a_commit;
 }
 
@@ -65,27 +71,28 @@ CommitPace::CommitPace(const Terms& terms, const LossRate& losses)
       last_{.snapshot_cost = terms.likely_cost / 8, .losses = losses},
       commit_cost_(terms.likely_cost) {}
 
-/// Beside snapshots, commits get a third of the time that may be spent on both.
+/// Beside snapshots, commits are rarer, so that both together add a fourteenth.
 Duration CommitPace::between_commits(Duration waiting) const {
   if (terms_.fixed_interval) return *terms_.fixed_interval;
   return last_.losses.work_between_savings((commit_cost_ + waiting) * (takes_snapshots() ? 3 : 1));
 }
 
 Duration CommitPace::between_snapshots(Duration waiting) const {
-  return last_.losses.work_between_savings((last_.snapshot_cost + waiting) * 3 / 2);
+  return last_.losses.work_between_savings((last_.snapshot_cost + waiting) * 5 / 4);
 }
 
 /// A snapshot does not spare the making of its slices, so it must be far cheaper than a commit.
 bool CommitPace::takes_snapshots() const {
   const Duration of_commits_alone = terms_.fixed_interval.value_or(
       last_.losses.work_between_savings(commit_cost_ + last_.waiting));
-  return terms_.can_take_snapshots && of_commits_alone > between_snapshots(last_.waiting) * 5 / 2;
+  return terms_.can_take_snapshots && of_commits_alone > between_snapshots(last_.waiting) * 2;
 }
 
 Duration CommitPace::time_to_next_stop() const {
   Duration time = between_commits(last_.waiting) - uncommitted_;
   if (takes_snapshots()) time = std::min(time, between_snapshots(last_.waiting) - unsaved_);
-  return std::max(time, Duration{});
+  // It was due, but the end was near.
+  return time > Duration{} || terms_.fixed_interval ? std::max(time, Duration{}) : least_work;
 }
 
 void CommitPace::note_stop(const Stop& stop) {
@@ -113,11 +120,12 @@ CommitPace::Saving CommitPace::on_notice() const {
                                                                      : Saving::none;
 }
 
-/// The wait at this stop is over, whatever follows.
+/// The wait at this stop is over, whatever follows. So a snapshot may pay that was not planned.
 CommitPace::Saving CommitPace::on_time() const {
-  if (is_due(uncommitted_, between_commits({}))) return Saving::commit;
-  return takes_snapshots() && is_due(unsaved_, between_snapshots({})) ? Saving::snapshot
-                                                                      : Saving::none;
+  const bool is_end_near = !terms_.fixed_interval && last_.work_left < commit_cost_;
+  if (is_due(uncommitted_, between_commits({})) && !is_end_near) return Saving::commit;
+  const bool pays = unsaved_ >= between_snapshots({}) / 2 && last_.work_left > last_.snapshot_cost;
+  return terms_.can_take_snapshots && pays ? Saving::snapshot : Saving::none;
 }
 
 CommitPace::Saving CommitPace::choose() {

@@ -30,11 +30,11 @@ class LossRate {
 /// network and the packing take, and the last commit what the rest does, such as a disk.
 class CommitCost {
  public:
-  /// A trial takes one of so many parts.
-  static constexpr int parts = 32;
+  /// A trial takes one of so many parts of a process's bytes.
+  static int parts_of(std::uint64_t bytes);
 
   /// `latency` is the time of an epoch with nothing in it.
-  void note_trial(Duration time, Duration latency);
+  void note_trial(Duration time, Duration latency, int parts);
   /// Of the commit that has followed the last trial.
   void note_commit(Duration time);
   Duration expected() const;
@@ -63,6 +63,7 @@ class CommitPace {
     /// What the stop itself has cost.
     Duration waiting{};
     Duration snapshot_cost{};
+    Duration work_left = Duration::max();
     LossRate losses{};
     bool has_notice = false;
   };

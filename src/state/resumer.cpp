@@ -77,11 +77,11 @@ void Keeper::Resumer::run(Duration likely_cost, const std::function<void()>& com
     standing = compare_notes(after_replay ? *after_replay : make_slices(interval));
     after_replay.reset();
     const bool has_notice = heeds_notice_ && standing.has_notice;
-    pace.note_stop(
-        {standing.work, standing.waiting, standing.snapshot_cost, standing.losses, has_notice});
+    pace.note_stop({standing.work, standing.waiting, standing.snapshot_cost, standing.work_left,
+                    standing.losses, has_notice});
     if (half_done_.slices_left() == 0) break;
     job_.show_life_during([&] {
-      if (may_commit_) save_if_due(pace);
+      if (may_commit_) save_if_due(pace, CommitCost::parts_of(standing.bytes));
       if (has_notice) await_hand_over();
     });
     heed_notice_after(standing);
@@ -202,6 +202,9 @@ StopReport Keeper::Resumer::make_slices(Duration interval) {
 void Keeper::Resumer::look_back(StopReport& report) {
   job_.show_life_during([&] {
     if (may_commit_) report.forbids_commits = digest_of_unkept() != unkept_at_start_;
+    // The receipts come last.
+    for (const detail::KeptPart* const part : contents_.parts().first(contents_.parts().size() - 1))
+      report.bytes += part->plain_bytes();
     if (may_take_snapshots_) report.snapshot_cost = snapshots_.try_cost();
   });
 }
@@ -239,8 +242,8 @@ Standing Keeper::Resumer::compare_notes(StopReport own) {
   return standing;
 }
 
-void Keeper::Resumer::save_if_due(CommitPace& pace) {
-  if (pace.wants_a_trial()) pace.note_trial(try_cost_of_a_commit());
+void Keeper::Resumer::save_if_due(CommitPace& pace, int trial_parts) {
+  if (pace.wants_a_trial()) pace.note_trial(try_cost_of_a_commit(trial_parts));
   const CommitPace before = pace;
   const CommitPace::Saving saving = pace.choose();
   const Time began = Clock::now();
@@ -273,13 +276,13 @@ void Keeper::Resumer::commit_by(const std::function<void()>& commit, const Commi
 }
 
 /// A table that grows costs more each time, so the last commit says little.
-Duration Keeper::Resumer::try_cost_of_a_commit() {
+Duration Keeper::Resumer::try_cost_of_a_commit(int parts) {
   const Time began = Clock::now();
   const int copies = copies_in(store_.options);
   exchange_.begin(Exchange::large_cell_bytes, [](Rank, std::uint64_t, const Bytes&) {});
   for (std::size_t container = 0; container < contents_.parts().size(); ++container) {
     Bytes sample;
-    contents_.parts()[container]->save(job_.rank() % CommitCost::parts, CommitCost::parts, sample);
+    contents_.parts()[container]->save(job_.rank() % parts, parts, sample);
     sample.resize(
         static_cast<std::size_t>(static_cast<double>(sample.size()) * share_changed(container)));
     std::vector<Message> messages;
@@ -290,7 +293,7 @@ Duration Keeper::Resumer::try_cost_of_a_commit() {
     exchange_.send_sparse(messages);
   }
   exchange_.finish();
-  cost_.note_trial(Clock::now() - began, latency_);
+  cost_.note_trial(Clock::now() - began, latency_, parts);
   return decode<Duration>(exchange_.broadcast(encode(cost_.expected())));
 }
 

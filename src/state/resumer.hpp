@@ -49,9 +49,9 @@ class Keeper::Resumer {
   void look_back(StopReport& report);
   Standing compare_notes(StopReport own);
 
-  void save_if_due(CommitPace& pace);
+  void save_if_due(CommitPace& pace, int trial_parts);
   void commit_by(const std::function<void()>& commit, const CommitPace& pace);
-  Duration try_cost_of_a_commit();
+  Duration try_cost_of_a_commit(int parts);
   double share_changed(std::size_t container) const;
   void heed_notice_after(const Standing& standing);
   void await_hand_over();

@@ -74,13 +74,14 @@ Snapshot* Keeper::Snapshotter::own() const {
 }
 
 Duration Keeper::Snapshotter::try_cost() const {
+  constexpr int parts = 32;
   // The first look at a table may have it apply what waits, which any commit would too.
   static_cast<void>(feed_.part->entries());
   const Time began = Clock::now();
   Bytes sample;
-  feed_.part->save(job_.rank() % CommitCost::parts, CommitCost::parts, sample);
+  feed_.part->save(job_.rank() % parts, parts, sample);
   // The digest takes up to a third as long again.
-  return (Clock::now() - began) * CommitCost::parts * 4 / 3;
+  return (Clock::now() - began) * parts * 4 / 3;
 }
 
 std::uint64_t Keeper::Snapshotter::digest_of_all() {

@@ -1,6 +1,7 @@
 #include "state/stop_reports.hpp"
 
 #include <algorithm>
+#include <chrono>
 #include <iterator>
 #include <utility>
 
@@ -10,7 +11,7 @@
 namespace relay::state {
 namespace {
 
-void sum_up_times(std::span<const StopReport> by_rank, Standing& all) {
+void sum_up_times(std::span<const StopReport> by_rank, std::uint64_t slices_left, Standing& all) {
   StopReport sum;
   std::vector<Duration> snapshot_costs;
   for (const StopReport& report : by_rank) {
@@ -22,6 +23,11 @@ void sum_up_times(std::span<const StopReport> by_rank, Standing& all) {
     snapshot_costs.push_back(report.snapshot_cost);
   }
   all.work = (sum.making + sum.finishing) / std::ssize(by_rank);
+  if (sum.made > 0) {
+    const double share = static_cast<double>(slices_left) / static_cast<double>(sum.made);
+    // It only matters if it is short, and must not overflow.
+    all.work_left = std::chrono::duration_cast<Duration>(all.work * std::min(share, 100.0));
+  }
   // What is more than a slice is uneven work, for which the phase's end would have waited.
   const Duration slice =
       sum.making / std::max(static_cast<Duration::rep>(sum.made), Duration::rep{1});
@@ -45,6 +51,7 @@ Standing sum_up(std::span<const StopReport> by_rank, std::span<const Rank> maker
                                "and the same number of slices"));
     }
     all.losses.learn_from(report.losses);
+    all.bytes = std::max(all.bytes, report.bytes);
     all.forbids_commits |= report.forbids_commits;
     all.forbids_snapshots |= report.forbids_snapshots;
     all.has_notice |= report.has_seen_notice;
@@ -53,10 +60,10 @@ Standing sum_up(std::span<const StopReport> by_rank, std::span<const Rank> maker
     all.snapshot = report.snapshot;
     all.holder = rank;
   }
-  sum_up_times(by_rank, all);
   std::vector<std::uint64_t> made_by_place;
   for (const Rank rank : makers) made_by_place.push_back(by_rank[rank].made);
   at_last_stop.add_finished(made_by_place);
+  sum_up_times(by_rank, at_last_stop.slices_left(), all);
   all.finished = std::move(at_last_stop.finished);
   return all;
 }

@@ -17,6 +17,8 @@ struct StopReport {
   std::uint64_t slices = 0;
   /// Since the last stop.
   std::uint64_t made = 0;
+  /// Of its kept parts.
+  std::uint64_t bytes = 0;
   Duration making{};
   Duration finishing{};
   Duration likely_cost{};
@@ -30,7 +32,7 @@ struct StopReport {
   bool is_far_behind = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.container, self.slices, self.made, self.making, self.finishing,
+    return std::tie(self.container, self.slices, self.made, self.bytes, self.making, self.finishing,
                     self.likely_cost, self.snapshot_cost, self.losses, self.snapshot,
                     self.forbids_commits, self.forbids_snapshots, self.has_seen_notice,
                     self.is_far_behind);
@@ -43,6 +45,9 @@ struct Standing {
   std::vector<Rank> stragglers = {};
   Duration work{};
   Duration waiting{};
+  Duration work_left = Duration::max();
+  /// The most of any process.
+  std::uint64_t bytes = 0;
   Duration likely_cost = Duration::max();
   Duration snapshot_cost{};
   LossRate losses{};
@@ -54,9 +59,9 @@ struct Standing {
   bool has_notice = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.finished, self.stragglers, self.work, self.waiting, self.likely_cost,
-                    self.snapshot_cost, self.losses, self.snapshot, self.holder,
-                    self.forbids_commits, self.forbids_snapshots, self.has_notice);
+    return std::tie(self.finished, self.stragglers, self.work, self.waiting, self.work_left,
+                    self.bytes, self.likely_cost, self.snapshot_cost, self.losses, self.snapshot,
+                    self.holder, self.forbids_commits, self.forbids_snapshots, self.has_notice);
   }
 };
 
