@@ -15,7 +15,7 @@ constexpr int work_per_cost = 16;
 /// One loss says little about the next, so after that they may add only a quarter.
 constexpr int work_per_cost_after_one_loss = 4;
 /// A regroup takes about as long, so there is no use in saving less.
-constexpr std::chrono::seconds least_work{1};
+constexpr Duration least_work = std::chrono::seconds{1};
 /// A commit has about so many, however little it saves.
 constexpr int epochs_of_a_commit = 3;
 
@@ -124,7 +124,8 @@ CommitPace::Saving CommitPace::on_notice() const {
 CommitPace::Saving CommitPace::on_time() const {
   const bool is_end_near = !terms_.fixed_interval && last_.work_left < commit_cost_;
   if (is_due(uncommitted_, between_commits({})) && !is_end_near) return Saving::commit;
-  const bool pays = unsaved_ >= between_snapshots({}) / 2 && last_.work_left > last_.snapshot_cost;
+  const bool pays = unsaved_ >= std::max<Duration>(last_.snapshot_cost * 8, least_work * 3 / 4) &&
+                    last_.work_left > last_.snapshot_cost;
   return terms_.can_take_snapshots && pays ? Saving::snapshot : Saving::none;
 }
 

@@ -78,6 +78,7 @@ class CommitPace {
   Saving choose();
 
   Duration uncommitted_work() const { return uncommitted_; }
+  Duration last_waiting() const { return last_.waiting; }
   /// Whether a loss in a commit now would cost enough to prepare for it.
   bool is_commit_worth_guarding() const;
 

@@ -117,7 +117,7 @@ std::optional<StopReport> Keeper::Resumer::replay_if_possible(const Standing& st
   const StopMark mark = snapshots_.replay(half_done_, standing.snapshot, standing.holder);
   half_done_ = mark.half_done;
   tell("is back at its snapshot after ", milliseconds_of(Clock::now() - began), " ms");
-  StopReport report{.making = mark.work};
+  StopReport report{.making = mark.work, .finishing = mark.waiting};
   look_back(report);
   return report;
 }
@@ -214,6 +214,7 @@ Standing Keeper::Resumer::compare_notes(StopReport own) {
   store_.losses.add_work(now - std::exchange(counted_until_, now));
   own.container = half_done_.container;
   own.slices = half_done_.slices;
+  own.latency = latency_;
   own.losses = store_.losses;
   own.has_seen_notice = job_access_.is_any_host_leaving();
   std::vector<StopReport> by_rank;
@@ -251,7 +252,7 @@ void Keeper::Resumer::save_if_due(CommitPace& pace, int trial_parts) {
     commit_by([this] { committer_.commit_slices(half_done_); }, before);
     cost_.note_commit(Clock::now() - began);
   } else if (saving == CommitPace::Saving::snapshot) {
-    snapshots_.take(snapshots_.mark(half_done_, pace.uncommitted_work()));
+    snapshots_.take(snapshots_.mark(half_done_, pace));
   }
   constexpr std::array names{"nothing", "a snapshot", "a commit"};
   tell("saves ", names.at(static_cast<std::size_t>(saving)), " in ",
@@ -265,7 +266,7 @@ void Keeper::Resumer::save_if_due(CommitPace& pace, int trial_parts) {
 void Keeper::Resumer::commit_by(const std::function<void()>& commit, const CommitPace& pace) {
   std::optional<StopMark> mark;
   if (may_take_snapshots_ && pace.is_commit_worth_guarding())
-    job_.show_life_during([&] { mark = snapshots_.mark(half_done_, pace.uncommitted_work()); });
+    job_.show_life_during([&] { mark = snapshots_.mark(half_done_, pace); });
   snapshots_.drop();
   try {
     commit();

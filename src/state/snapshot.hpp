@@ -34,11 +34,13 @@ struct StopMark {
   detail::Bytes owner_rule = {};
   /// Of all kept containers, in all processes.
   std::uint64_t digest = 0;
-  /// Since the commit.
+  /// Since the commit, and what that stop cost.
   Duration work{};
+  Duration waiting{};
 
   static auto fields(auto& self) {
-    return std::tie(self.id, self.half_done, self.ranks, self.owner_rule, self.digest, self.work);
+    return std::tie(self.id, self.half_done, self.ranks, self.owner_rule, self.digest, self.work,
+                    self.waiting);
   }
 };
 

@@ -90,10 +90,15 @@ std::uint64_t Keeper::Snapshotter::digest_of_all() {
   return sum;
 }
 
-StopMark Keeper::Snapshotter::mark(const HalfDone& half_done, Duration work) {
+StopMark Keeper::Snapshotter::mark(const HalfDone& half_done, const CommitPace& pace) {
   const Manifest& last = committer_.last()->manifest;
-  return {{last.serial, half_done.slices - half_done.slices_left()}, half_done,       job_.size(),
-          feed_.part->follows_map ? last.owners : Bytes{},           digest_of_all(), work};
+  return {{last.serial, half_done.slices - half_done.slices_left()},
+          half_done,
+          job_.size(),
+          feed_.part->follows_map ? last.owners : Bytes{},
+          digest_of_all(),
+          pace.uncommitted_work(),
+          pace.last_waiting()};
 }
 
 void Keeper::Snapshotter::take(const StopMark& mark) noexcept {

@@ -19,7 +19,7 @@ class Keeper::Snapshotter {
   /// About what take() would cost in this process.
   Duration try_cost() const;
   /// All call it at a stop.
-  StopMark mark(const HalfDone& half_done, Duration work);
+  StopMark mark(const HalfDone& half_done, const CommitPace& pace);
   /// While the containers are as at that stop. It takes none if there is no room.
   void take(const StopMark& mark) noexcept;
   void drop();

@@ -32,6 +32,8 @@ void sum_up_times(std::span<const StopReport> by_rank, std::uint64_t slices_left
   const Duration slice =
       sum.making / std::max(static_cast<Duration::rep>(sum.made), Duration::rep{1});
   all.waiting = std::min(sum.finishing / std::ssize(by_rank), slice);
+  constexpr int epochs_of_a_stop = 3;
+  all.waiting += by_rank.front().latency * epochs_of_a_stop;
   // A trial is so short that a few are bound to have lost their cores in it.
   const auto middle = snapshot_costs.begin() + (std::ssize(snapshot_costs) - 1) / 2;
   std::ranges::nth_element(snapshot_costs, middle);

@@ -21,6 +21,8 @@ struct StopReport {
   std::uint64_t bytes = 0;
   Duration making{};
   Duration finishing{};
+  /// Of the last epoch with next to nothing in it.
+  Duration latency{};
   Duration likely_cost{};
   Duration snapshot_cost{};
   LossRate losses{};
@@ -33,7 +35,7 @@ struct StopReport {
 
   static auto fields(auto& self) {
     return std::tie(self.container, self.slices, self.made, self.bytes, self.making, self.finishing,
-                    self.likely_cost, self.snapshot_cost, self.losses, self.snapshot,
+                    self.latency, self.likely_cost, self.snapshot_cost, self.losses, self.snapshot,
                     self.forbids_commits, self.forbids_snapshots, self.has_seen_notice,
                     self.is_far_behind);
   }
