@@ -279,10 +279,8 @@ class Pipeline {
           fmt::format("with {} from before the loss",
                       counted(resumed_items, settings_.sends_updates ? "counter" : "super-k-mer")));
     }
-    // A resumed count has the readers of each attempt.
-    const std::uint64_t readers_left = std::min<std::uint64_t>(readers, team_.size());
     summary_.add("input", fmt::format("{}, {}, read by {}{}", counted(all.records, "record"),
-                                      counted(all.bases, "base"), counted(readers_left, "process"),
+                                      counted(all.bases, "base"), counted(readers, "process"),
                                       passes > 1 ? fmt::format(" in {} passes", passes) : ""));
     summary_.add(
         fmt::format("{}-mers", settings_.k),

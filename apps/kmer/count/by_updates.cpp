@@ -100,8 +100,8 @@ std::optional<Intake> count_resumably(Team& team, Reads& reads, relay::Checkpoin
       team.abort_on_error([&] {
         reads.scan_slice(static_cast<int>(slice), slices, add_block);
         for (const auto& [input, totals] : std::exchange(reads.totals_by_input(), {})) {
-          const bool is_new_reader = totals.bases > 0 && !std::exchange(has_read, true);
-          intake.add(input, {.totals = totals, .readers = is_new_reader ? 1U : 0U});
+          has_read = has_read || totals.bases > 0;
+          intake.add(input, {.totals = totals});
         }
       });
     } catch (const JobFailed&) {
@@ -112,7 +112,8 @@ std::optional<Intake> count_resumably(Team& team, Reads& reads, relay::Checkpoin
     team.run_state_call([&] { return state->run_resumable(counters, slices, make); });
   }
 
-  Intake own{.resumed_items = resumed_items};
+  // Who has read is not committed, since a slice must have the same effect in any process.
+  Intake own{.readers = has_read || resumed_items > 0 ? 1U : 0U, .resumed_items = resumed_items};
   intake.local().for_each([&](std::uint64_t input, const Intake& all) {
     own += all;
     reads.totals_by_input()[input] = all.totals;
