@@ -67,7 +67,7 @@ void Keeper::Resumer::run(Duration likely_cost, const std::function<void()>& com
                             contents_.updates(), exchange_);
     return commit_phase();
   }
-  CommitPace pace{{store_.options.commit_interval, standing.likely_cost, may_take_snapshots_,
+  CommitPace pace{{standing.commit_interval, standing.likely_cost, may_take_snapshots_,
                    !store_.options.directory.empty()},
                   standing.losses};
   heed_notice_after(standing);
@@ -103,7 +103,7 @@ Standing Keeper::Resumer::begin(Duration likely_cost) {
 
 /// A notice is heeded once. One that outlasts that may never be followed by a hand-over.
 void Keeper::Resumer::heed_notice_after(const Standing& standing) {
-  const Duration wait = store_.options.notice_wait.value_or(default_notice_wait);
+  const Duration wait = standing.notice_wait;
   heeds_notice_ = may_commit_ && !standing.has_notice && wait > Duration{};
   job_access_.set_notice_wait(heeds_notice_ ? wait : Duration{});
 }
@@ -157,17 +157,12 @@ bool Keeper::Resumer::find_earlier_changes() {
   return has_any;
 }
 
-/// A commit of slices has neither the scratch containers nor what the phase does to the values. So
-/// a slice that changes one must be made again after a loss.
+/// A commit of slices has none of this, nor what the phase does to the values. So a slice that
+/// changes any must be made again after a loss.
 std::uint64_t Keeper::Resumer::digest_of_unkept() const {
   Bytes values;
   contents_.values().save(values);
-  std::uint64_t digest = checksum_of(values);
-  for (const auto& [number, part] : contents_.updates().kept_parts(/*is_scratch=*/true)) {
-    detail::digest_word(digest, part->updates_sent());
-    detail::digest_word(digest, part->digest());
-  }
-  return digest;
+  return checksum_of(values) + contents_.updates().digest_of_unkept();
 }
 
 std::uint64_t Keeper::Resumer::place() const {
@@ -214,6 +209,8 @@ Standing Keeper::Resumer::compare_notes(StopReport own) {
   store_.losses.add_work(now - std::exchange(counted_until_, now));
   own.container = half_done_.container;
   own.slices = half_done_.slices;
+  own.commit_interval = store_.options.commit_interval;
+  own.notice_wait = store_.options.notice_wait.value_or(default_notice_wait);
   own.latency = latency_;
   own.losses = store_.losses;
   own.has_seen_notice = job_access_.is_any_host_leaving();
@@ -229,8 +226,8 @@ Standing Keeper::Resumer::compare_notes(StopReport own) {
   store_.losses.learn_from(standing.losses);
   if (standing.forbids_commits && std::exchange(may_commit_, false)) {
     tell(
-        "commits only at its end, since a container has changed before the call, or a value or a "
-        "scratch container in it");
+        "commits only at its end, since a container has changed before the call, or in it "
+        "something that the State does not keep");
   }
   may_take_snapshots_ = may_take_snapshots_ && may_commit_ && !standing.forbids_snapshots;
   if (!standing.stragglers.empty()) {

@@ -44,7 +44,7 @@ void sum_up_times(std::span<const StopReport> by_rank, std::uint64_t slices_left
 
 Standing sum_up(std::span<const StopReport> by_rank, std::span<const Rank> makers,
                 HalfDone at_last_stop) {
-  Standing all;
+  Standing all{by_rank.front().commit_interval, by_rank.front().notice_wait};
   for (Rank rank = 0; rank < std::ssize(by_rank); ++rank) {
     const StopReport& report = by_rank[rank];
     if (report.container != at_last_stop.container || report.slices != at_last_stop.slices) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <tuple>
 #include <vector>
@@ -15,6 +16,8 @@ namespace relay::state {
 struct StopReport {
   std::uint64_t container = 0;
   std::uint64_t slices = 0;
+  std::optional<Duration> commit_interval = {};
+  Duration notice_wait{};
   /// Since the last stop.
   std::uint64_t made = 0;
   /// Of its kept parts.
@@ -34,14 +37,17 @@ struct StopReport {
   bool is_far_behind = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.container, self.slices, self.made, self.bytes, self.making, self.finishing,
-                    self.latency, self.likely_cost, self.snapshot_cost, self.losses, self.snapshot,
-                    self.forbids_commits, self.forbids_snapshots, self.has_seen_notice,
-                    self.is_far_behind);
+    return std::tie(self.container, self.slices, self.commit_interval, self.notice_wait, self.made,
+                    self.bytes, self.making, self.finishing, self.latency, self.likely_cost,
+                    self.snapshot_cost, self.losses, self.snapshot, self.forbids_commits,
+                    self.forbids_snapshots, self.has_seen_notice, self.is_far_behind);
   }
 };
 
 struct Standing {
+  /// Those of rank 0, since all must act alike, and their environments may differ.
+  std::optional<Duration> commit_interval = {};
+  Duration notice_wait{};
   std::vector<SliceRange> finished = {};
   /// Ascending.
   std::vector<Rank> stragglers = {};
@@ -61,9 +67,10 @@ struct Standing {
   bool has_notice = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.finished, self.stragglers, self.work, self.waiting, self.work_left,
-                    self.bytes, self.likely_cost, self.snapshot_cost, self.losses, self.snapshot,
-                    self.holder, self.forbids_commits, self.forbids_snapshots, self.has_notice);
+    return std::tie(self.commit_interval, self.notice_wait, self.finished, self.stragglers,
+                    self.work, self.waiting, self.work_left, self.bytes, self.likely_cost,
+                    self.snapshot_cost, self.losses, self.snapshot, self.holder,
+                    self.forbids_commits, self.forbids_snapshots, self.has_notice);
   }
 };
 

@@ -95,6 +95,12 @@ std::size_t FakeStream::unacknowledged_bytes() {
   return unacknowledged_bytes_;
 }
 
+/// On some hosts all that is under way seems to wait at the interface, and with much bookkeeping.
+std::size_t FakeStream::queued_bytes() {
+  constexpr std::size_t overhead = 64;
+  return self_.host % 2 == 1 ? overhead * unacknowledged_bytes() : 0;
+}
+
 std::uint64_t FakeStream::lost_bytes() {
   take_acknowledgements();
   return lost_bytes_;

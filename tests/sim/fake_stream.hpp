@@ -56,6 +56,7 @@ class FakeStream final : public Stream {
   bool is_readable() const override { return has_arrivals() || stage_.now() >= in_.ends_at; }
   std::size_t read(std::span<const std::span<std::byte>> parts) override;
   std::size_t unacknowledged_bytes() override;
+  std::size_t queued_bytes() override;
   std::uint64_t lost_bytes() override;
   Health examine(Duration patience) override;
 
