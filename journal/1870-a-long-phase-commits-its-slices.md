@@ -18,7 +18,7 @@ Each process makes its share without waiting for anybody, and stops after a slic
 Processes may have made different numbers, so what is left is dealt out anew. That also makes the job's size irrelevant.
 
 **When.** A commit is due after 16 times its cost, which adds 6% at most. The cost of the last commit is no guide, since a map starts empty: the first commit of slices would have cost 0.3 to 0.7 of the phase.
-So at each stop all pack and send a 32nd of their parts as a trial. For an array on capped links that gave 7.2 to 7.8 s, and the commit then took 7.1 s.
+So at each stop all pack and send a 32nd of their parts as a trial, or up to an eighth of small ones. For an array on capped links that gave 7.2 to 7.8 s, and the commit then took 7.1 s.
 Young's rule needs a time between losses, which is unknown until there are some. It applies once there are.
 
 **On notice.** Every agent already knew of every notice, and now shows that to its processes. They stop after their slices, and commit if that is quicker than to do the work again. The leaver's agent waits for that, for 15 s at most.
@@ -32,14 +32,21 @@ Formats 1 to 4 store attempts and receipts, so the makers' half of the tallies s
 |---|---|
 | Stop after an agreed number of rounds | It needs a first stop to learn a round's time, even in a phase that is too short for any commit. Stopping by the clock can leave some a slice ahead, but that costs as much on average as the wait at a barrier |
 | Stage a round's arrivals, and apply them when it is done | It keeps the epoch for each round, and the replay of all input |
-| Keep a local snapshot at each stop, and replay only the lost keys | It would be as cheap through a loss as tallies, on any route. But it needs a packed part more in memory, no handlers, and all of the sequels' code |
 
 ## Measurements
 
-Tallies are commit 08f545a7 with that day's other changes. Eight hosts of two processes are network namespaces with links of 25 Mbit/s, on a busy machine. The faults strike 4.5 s into the phase. One run each.
+Tallies were last in commit c37f2550. Eight hosts of two processes are network namespaces with links of 25 Mbit/s, on a busy machine. The faults strike 4.5 s into the phase. One run each.
 
 | Seconds for a phase and its commit | Tallies | Commits of slices |
 |---|---|---|
 | Random sums into an array as large as the traffic; a plain phase takes 15.8 | 16.2 | 16.1 |
 | The same with a killed host | 29.4 | 30.8 |
 | The same with a drain | 35.4 | 37.2 |
+
+That array's commit costs 0.7 of its updates, so it commits no slices, and the repair dominates. For counts, tallies were clearly cheaper through a loss, which led to [snapshots](1872-snapshots-between-commits.md).
+
+With costly input, 64 slices of half a second on four processes, a calm phase takes 10.2 s with either design. With a kill every 6 s, tallies never end. Commits of slices ended after one kill.
+The first rule heeded losses only from the second on, and needed three kills, or five on an overloaded machine. So one loss now makes cheap commits frequent, though never more than a quarter of the work.
+
+**What slipped through.** The first version looked only at scratch containers for effects that no commit has. Review found three more, each a wrong answer after a loss: the `State`'s values, the answers of a `Gather`, and the containers of another `Updates`.
+The program's own memory remains, which nothing can see. Nor is a slice compared with its earlier self any more, so slices that depend on the job's size go unnoticed.

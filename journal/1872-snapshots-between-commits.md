@@ -3,7 +3,7 @@
 ## The problem
 
 [Commits of slices](1870-a-long-phase-commits-its-slices.md) come after 16 times their cost. A count whose commit costs a tenth of its phase or more makes none, so a loss costs all the work before it.
-On eight capped hosts a kill at 90% made such a phase 1.83 times as long, and 1.37 times with the old tallies. The floor is 1.35.
+On eight capped hosts a late kill made such a phase 1.83 times as long, and 1.37 times with the old tallies. The floor is 1.35.
 
 ## The design
 
@@ -26,3 +26,30 @@ A stop for any other reason takes one too, if eight times its cost has passed. A
 | A checksum of each update, in place of the digest | It holds only for sums, and costs time for each update |
 | Commit more often | A commit in the middle of the phase already adds more than 8% |
 
+## Measurements
+
+`relay-phase --keep resume` counts k-mers on eight network namespaces with capped links. The machine was overloaded, and each figure is one run, so differences of a twentieth mean nothing.
+The faults strike one host. Since the rest then has seven eighths of the links, a fault at half time costs at least 1.07.
+
+| Seconds, with the commit | Plain | Resumable | A kill at half time | A late kill | A drain at half time |
+|---|---|---|---|---|---|
+| *Two processes a host, 25 Mbit/s, 3 million updates each* | | | at 9 s | at 16 s | at 9 s |
+| Tallies | | 22.0 | 28.5 | 30.1 | 27.6 |
+| Commits of slices alone, before runs and chains | | 22.1 | 33.1 | 40.3 | 30.2 |
+| *One process a host, 6 Mbit/s, 2 million updates* | | | | | |
+| Tallies; faults at 15 and 26 s | 30.1 | 32.8 | 42.3 | 44.3 | 39.2 |
+| With snapshots, runs and chains; faults at 13 s | 19.1 | 20.8, 21.9 | 26.9 | not measured | 24.5 |
+
+So a kill costs 1.29 times a calm resumable phase with either design, and a drain 1.18. The new one is 1.6 times as fast throughout, since its counts may travel in runs.
+
+A calm phase misses the aim of 1.08 times a plain one here: 1.09 and 1.14, and 1.09 with tallies. It made two stops, and each cost 0.8 s or more where Relay reckoned 0.4 s.
+The first stop, after a second, is a fixed cost, so longer phases should do better. Before snapshots, it was 1.02 to 1.04 with one stop.
+
+**A wrong guess.** The first version took no snapshot at a stop unless one was planned, and then lost all to a kill that followed. The wait is most of a stop's cost, and has been paid by then.
+
+## What is left
+
+- None of this has run on 32 hosts or on real machines. Do that first, with `RELAY_LOG=info`, which shows each stop and what Relay reckons.
+- A stop's cost is taken from the wait in `finish()`, at most one slice's time. It leaves out that the links fill slowly afterwards. Comparing the rates of two stretches would measure it.
+- A leaver's snapshot is not handed over, so a drain replays as a loss does.
+- Lists get no snapshots, since their order differs from one attempt to the next. A digest that ignores the order of slices would allow them.
