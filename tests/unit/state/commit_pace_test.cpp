@@ -64,7 +64,8 @@ TEST(CommitPace, APhaseTooShortForACommitTakesSnapshots) {
   const Savings savings = savings_in(100s, 20s, 200ms);
   EXPECT_EQ(savings.commits, 0);
   EXPECT_GT(savings.snapshots, 10);
-  EXPECT_EQ(savings_in(100s, 200ms, 100ms).snapshots, 0);
+  // Beside cheap commits, only the first stop takes one, since it has been paid for.
+  EXPECT_EQ(savings_in(100s, 200ms, 100ms).snapshots, 1);
 }
 
 TEST(CommitPace, TheCostFollowsAGrowingStateAndKeepsWhatNoTrialSees) {
