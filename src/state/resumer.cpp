@@ -219,7 +219,7 @@ Standing Keeper::Resumer::compare_notes(StopReport own) {
     by_rank.push_back(decode<StopReport>(bytes));
   const Bytes summed = job_.rank() == 0 ? encode(sum_up(by_rank, makers_, half_done_)) : Bytes{};
   const Time sent_at = Clock::now();
-  const auto standing = decode<Standing>(exchange_.broadcast(summed));
+  auto standing = decode<Standing>(exchange_.broadcast(summed));
   latency_ = Clock::now() - sent_at;
 
   half_done_.finished = standing.finished;
@@ -235,8 +235,9 @@ Standing Keeper::Resumer::compare_notes(StopReport own) {
          job_.host_of(standing.stragglers.front()));
   }
   // So they get none of the last few.
-  std::ranges::stable_partition(
-      makers_, [&](Rank rank) { return !std::ranges::binary_search(standing.stragglers, rank); });
+  std::stable_partition(makers_.begin(), makers_.end(), [&](Rank rank) {
+    return !std::ranges::binary_search(standing.stragglers, rank);
+  });
   return standing;
 }
 

@@ -137,13 +137,14 @@ StopMark Keeper::Snapshotter::replay(const HalfDone& committed, StopMark::Id id,
   if (snapshot != nullptr) testimony.origin = snapshot->origin;
   if (job_.rank() == holder) testimony.mark = snapshot->mark;
   const std::vector<Bytes> all = exchange_.gather(encode(testimony));
-  const auto [mark, lost] =
+  auto verdict =
       decode<Verdict>(exchange_.broadcast(job_.rank() == 0 ? encode(weigh(all, holder)) : Bytes{}));
+  const StopMark& mark = verdict.mark;
   if (snapshot != nullptr) ++snapshot->replays;
 
   job_.show_life_during([&] { load(snapshot); });
   make_again(committed, mark.half_done,
-             {.ranks = mark.ranks, .lost = lost, .owner_rule = mark.owner_rule});
+             {.ranks = mark.ranks, .lost = verdict.lost, .owner_rule = mark.owner_rule});
   bool is_same = false;
   job_.show_life_during([&] { is_same = digest_of_all() == mark.digest; });
   if (!is_same) {
@@ -151,7 +152,7 @@ StopMark Keeper::Snapshotter::replay(const HalfDone& committed, StopMark::Id id,
     throw ReplayDiffers{};
   }
   if (snapshot != nullptr) snapshot->replays = 0;
-  return mark;
+  return std::move(verdict.mark);
 }
 
 /// Its entries replace those of the commit. Few have other owners now, unless the job has grown.
