@@ -9,7 +9,7 @@ namespace relay::state {
 namespace {
 
 TEST(HalfDone, EachSliceIsMadeOnceThroughUnevenStopsOfJobsOfAnySize) {
-  std::mt19937_64 random{1};
+  std::mt19937_64 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   for (int phase = 0; phase < 2000; ++phase) {
     HalfDone half_done{.slices = random() % 60};
     std::vector<int> times_made(half_done.slices);
