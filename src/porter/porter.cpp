@@ -35,7 +35,6 @@ Porter::Porter(HopRoutes routes, LinkSet links, const FlushPolicy& policy)
       intake_(std::move(links.intake)),
       links_(std::move(links.links)),
       policy_(policy),
-      may_narrow_(links.may_narrow),
       windows_(links_.size()),
       origins_(links_.size()),
       outgoing_(links_.size()),
@@ -142,7 +141,7 @@ void Porter::note_opened(std::size_t link) {
 }
 
 void Porter::write_pair(detail::Turn turn, detail::WordPair item) {
-  if (may_narrow_ && is_packing_ && filled_bytes(turn.link) == 0) chooser_.note_sample(item.second);
+  if (is_packing_ && filled_bytes(turn.link) == 0) chooser_.note_sample(item.second);
   detail::WriteWindow& window = windows_[turn.link];
   if (detail::try_write(window, &item, sizeof item, turn.tag, cargo_.record_bytes)) return;
   write_escape(window, item, turn.tag, cargo_.record_bytes - detail::word_bytes);
@@ -314,10 +313,11 @@ std::span<const std::byte> Porter::find_arrivals() {
   if (!is_time_to_read()) return {};
   if (pulled_in_turn_bytes_ < turn_pulling_bytes * links_.size()) {
     for (std::size_t visited = 0; visited < links_.size(); ++visited) {
-      if (!std::exchange(keeps_its_turn_, false)) reading_link_ = link_after(reading_link_);
+      const bool goes_on = std::exchange(keeps_its_turn_, false);
+      if (!goes_on) reading_link_ = link_after(reading_link_);
       const std::span<const std::byte> records = peek(reading_link_);
       if (records.empty()) continue;
-      read_ahead(records);
+      if (!goes_on) read_ahead(records);
       return links_[reading_link_]->peeked_form().is_narrow ? take_widened(records) : records;
     }
     is_reading_ = false;

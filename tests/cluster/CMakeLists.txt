@@ -336,13 +336,24 @@ add_scenarios(heavy SHAPES 2:2:1 7:3:3 ENVIRONMENT RELAY_RUNS=on SCENARIOS
   CountsInRuns.RandomProgramsWithSlowRanksAgreeWithASerialModel
   CountsInRuns.TheEndOfAStreamArrivesWhileTheProcessesOnlyServe
   CountsInRuns.ARandomKeyTakesUnderSevenBytesAndAFrequentOneNone)
+# Between machines counts travel in runs, which so few emulated nodes would not choose.
+add_scenarios(heavy SHAPES 6:3:3 ENVIRONMENT RELAY_RUNS=on SCENARIOS
+  SlowRanks.ACountOfSkewedKeysIsExactBesideAPausedRank
+  SlowRanks.ATablesBufferAndThreadHandlesAgreeWithTheModel
+  LargeCounts.AreExactWhereAProcessOnlyFinishesAndWhereAHandlerSendsThem
+  Spreading.IsExactWhereHelpersHaveFinishedAndHandlersSend
+  Spreading.AResumablePhaseIsExactThroughALoss)
+add_scenarios(light SHAPES 5:2:2 SCENARIOS
+  AtTheOwner.RunsAreExpandedIntoAFilterATableAndLists
+  AtTheOwner.UpdatesKeepTheirOrderThroughAWalk
+  AtTheOwner.AMisplacedKeyIsThrownOrFailsThePhase
+  AtTheOwner.AResumablePhaseIsExactThroughALoss)
 add_scenarios(heavy SHAPES 6:2:2 SCENARIOS SlowRanks.SumsForAHotOwnerAgreeWithTheModel)
 add_scenarios(light SHAPES 3:2:2 SCENARIOS
   SlowRanks.CombinersAndOverflowMemoryAgreeWithTheModel
   SlowRanks.UpdatesThatAreSetAsideOrWaitForAWalkAgreeWithTheModel
   SlowRanks.ATablesBufferAndThreadHandlesAgreeWithTheModel
-  Miscounts.OfADetourFailThePhase
-  Miscounts.OfATablesBufferFailThePhase)
+  Miscounts.OfAHolderFailThePhase)
 
 add_scenarios(light SHAPES 2:1:1 5:2:2 SCENARIOS
   LargeTables.ApplyEachUpdateOnceAndInOrderWhileTheyGrow

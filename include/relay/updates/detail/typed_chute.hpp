@@ -30,7 +30,7 @@ struct Addressed {
 };
 
 template <Item T>
-class TypedChute final : public Chute {
+class TypedChute : public Chute {
  public:
   /// The handler's type is erased around the whole loop, so that it is inlined into it.
   template <typename Handler>
@@ -38,6 +38,9 @@ class TypedChute final : public Chute {
       : Chute(updates, reach, options),
         conveyor_(updates.job(), options.conveyor, this),
         deliver_([this, handle = std::move(handler)]() mutable { deliver_to(handle); }) {}
+  TypedChute(const TypedChute&) = delete;
+  TypedChute& operator=(const TypedChute&) = delete;
+  virtual ~TypedChute() = default;
 
   template <Target Kind = Target::any>
   [[gnu::always_inline]] void send(Rank target, const T& item) {
@@ -105,6 +108,13 @@ class TypedChute final : public Chute {
     return conveyor_.push(target, item);
   }
 
+ protected:
+  /// For a class that delivers for itself.
+  TypedChute(Updates& updates, Reach reach, const UpdateOptions& options)
+      : Chute(updates, reach, options), conveyor_(updates.job(), options.conveyor, this) {}
+
+  AttachedConveyor<T>& conveyor() { return conveyor_; }
+
  private:
   /// Two loops, since even a test an item slows the smallest handlers by a tenth.
   void deliver_to(auto& handle) {
@@ -112,14 +122,12 @@ class TypedChute final : public Chute {
     deliver_each(handle, [flag = work_flag()] { flag.raise(); });
   }
 
-  [[gnu::noinline, gnu::flatten]] void deliver_each(auto& handle, auto after_each) {
-    while (const auto arrival = conveyor_.pull()) {
-      handle(arrival->item, arrival->from);
+  void deliver_each(auto& handle, auto after_each) {
+    conveyor_.pull_items([this, &handle, after_each](const Arrival<T>& arrival) {
+      handle(arrival.item, arrival.from);
       after_each();
-      if (should_yield()) [[unlikely]] {
-        break;
-      }
-    }
+      return !should_yield();
+    });
   }
 
   template <typename Function>
@@ -157,22 +165,17 @@ class TypedChute final : public Chute {
   }
 
   [[gnu::flatten]] std::size_t offer_series(Backlog::Entry items) override {
-    const auto target = static_cast<unsigned>(items.target);
-    std::size_t taken = 0;
-    while (taken < items.item.size() &&
-           conveyor_.push_admitted(target, &items.item[taken], sizeof(T))) {
-      taken += sizeof(T);
-    }
-    return taken;
+    const std::size_t count = items.item.size() / sizeof(T);
+    return conveyor_.push_series(items.item.data(), sizeof(T), count, items.target) * sizeof(T);
   }
 
   Status advance(bool no_more_pushes) override { return conveyor_.advance(no_more_pushes); }
 
   void deliver() override {
-    const auto replay = [this](const std::byte* record, Rank from) {
-      conveyor_.replay(record, sizeof(T), from, deliver_);
+    const auto replay = [this](Backlog::Entry entry) {
+      conveyor_.replay(entry.item.data(), sizeof(T), entry.target, deliver_);
     };
-    if (!has_set_aside() || replay_set_aside(replay)) deliver_();
+    if (!has_set_aside() || deliver_set_aside(replay)) deliver_();
   }
 
   bool may_have_arrivals() override {
@@ -182,12 +185,10 @@ class TypedChute final : public Chute {
   }
 
   void set_arrivals_aside() override {
-    // Merged updates never run out of room, and the program's call has to return.
-    for (int left = 1 << 19; left > 0 && may_set_aside(); --left) {
-      // As bytes, since a copy of an item need not keep what a detour has put into its padding.
+    while (may_set_aside()) {
       const std::byte* const record = conveyor_.pull_record();
       if (record == nullptr) return;
-      set_aside(conveyor_.sender_of(record, sizeof(T)), {record, sizeof(T)});
+      set_aside({conveyor_.sender_of(record, sizeof(T)), {record, sizeof(T)}});
     }
   }
 
