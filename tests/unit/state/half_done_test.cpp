@@ -9,7 +9,7 @@ namespace relay::state {
 namespace {
 
 TEST(HalfDone, EachSliceIsMadeOnceThroughUnevenStopsOfJobsOfAnySize) {
-  std::mt19937_64 random{1};
+  std::mt19937_64 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   for (int phase = 0; phase < 2000; ++phase) {
     HalfDone half_done{.slices = random() % 60};
     std::vector<int> times_made(half_done.slices);
@@ -28,6 +28,16 @@ TEST(HalfDone, EachSliceIsMadeOnceThroughUnevenStopsOfJobsOfAnySize) {
     }
     ASSERT_EQ(times_made, std::vector<int>(half_done.slices, 1));
   }
+}
+
+TEST(HalfDone, AReplayHasJustTheSlicesSinceTheCommit) {
+  const HalfDone committed{.slices = 9, .finished = {{0, 2}, {4, 5}}};
+  const HalfDone saved{.slices = 9, .finished = {{0, 3}, {4, 6}, {8, 9}}};
+  const HalfDone rest = saved.only_those_beyond(committed);
+  ASSERT_EQ(rest.slices_left(), 3U);
+  EXPECT_EQ(rest.slice_left_at(0), 2U);
+  EXPECT_EQ(rest.slice_left_at(1), 5U);
+  EXPECT_EQ(rest.slice_left_at(2), 8U);
 }
 
 TEST(HalfDone, AnEvenStopIsOneRangeHoweverManySlicesItHas) {
