@@ -48,5 +48,8 @@ That array's commit costs 0.7 of its updates, so it commits no slices, and the r
 With costly input, 64 slices of half a second on four processes, a calm phase takes 10.2 s with either design. With a kill every 6 s, tallies never end. Commits of slices ended after one kill.
 The first rule heeded losses only from the second on, and needed three kills, or five on an overloaded machine. So one loss now makes cheap commits frequent, though never more than a quarter of the work.
 
+On 256 real machines of 16 processes, with 4 million counts each and before snapshots, a resumable phase took 28.0 s, a plain one 25.8 s (1.085), and 08f545a7's resumable one 40.7 s.
+With links of 160 Mbit/s it took 39.1 s, against 110.7 s. Those are single runs, and the gain is that of all the day's changes. Since stops are that dear, none is planned shortly before a phase's end.
+
 **What slipped through.** The first version looked only at scratch containers for effects that no commit has. Review found three more, each a wrong answer after a loss: the `State`'s values, the answers of a `Gather`, and the containers of another `Updates`.
 The program's own memory remains, which nothing can see. Nor is a slice compared with its earlier self any more, so slices that depend on the job's size go unnoticed.

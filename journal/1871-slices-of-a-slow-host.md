@@ -30,7 +30,7 @@ The hints only say when to stop, so a late or wrong one can't change a result. T
 | And with the hints | 30.5 |
 
 Half of the hosts of the plain phase had pushed all after 20.2 s, so that and the commit are the roofline: 28.8 s.
-With a host that ran a tenth of the time, on a machine that was itself overloaded, nobody was far behind, and nothing changed. It has not run on many machines yet.
+With a host that ran a tenth of the time, on a machine that was itself overloaded, nobody was far behind, and nothing changed. What it gains on many machines has not been measured by itself.
 
 ## What is left
 

@@ -49,7 +49,7 @@ The first stop, after a second, is a fixed cost, so longer phases should do bett
 
 ## What is left
 
-- None of this has run on 32 hosts or on real machines. Do that first, with `RELAY_LOG=info`, which shows each stop and what Relay reckons.
+- Snapshots have not run on 32 hosts or on real machines. Do that first, with `RELAY_LOG=info`, which shows each stop and what Relay reckons.
 - A stop's cost is taken from the wait in `finish()`, at most one slice's time. It leaves out that the links fill slowly afterwards. Comparing the rates of two stretches would measure it.
 - A leaver's snapshot is not handed over, so a drain replays as a loss does.
 - Lists get no snapshots, since their order differs from one attempt to the next. A digest that ignores the order of slices would allow them.

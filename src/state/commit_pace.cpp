@@ -91,6 +91,8 @@ bool CommitPace::takes_snapshots() const {
 Duration CommitPace::time_to_next_stop() const {
   Duration time = between_commits(last_.waiting) - uncommitted_;
   if (takes_snapshots()) time = std::min(time, between_snapshots(last_.waiting) - unsaved_);
+  // A stop shortly before the phase's own commit would save little. The estimate may be wrong.
+  if (!terms_.fixed_interval && last_.work_left < time * 3 / 2) time *= 3;
   // It was due, but the end was near.
   return time > Duration{} || terms_.fixed_interval ? std::max(time, Duration{}) : least_work;
 }

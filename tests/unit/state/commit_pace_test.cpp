@@ -68,6 +68,16 @@ TEST(CommitPace, APhaseTooShortForACommitTakesSnapshots) {
   EXPECT_EQ(savings_in(100s, 200ms, 100ms).snapshots, 1);
 }
 
+TEST(CommitPace, NoStopIsPlannedShortlyBeforeTheEnd) {
+  const auto next_stop = [](Duration work_left) {
+    CommitPace pace{{.likely_cost = 1s}, {}};
+    pace.note_stop({.work_left = work_left});
+    return pace.time_to_next_stop();
+  };
+  EXPECT_EQ(next_stop(60s), 16s);
+  EXPECT_GT(next_stop(20s), 20s);
+}
+
 TEST(CommitPace, TheCostFollowsAGrowingStateAndKeepsWhatNoTrialSees) {
   CommitCost cost;
   cost.note_trial(10ms, 0ms, 32);
