@@ -28,6 +28,14 @@ Bytes copy_of(std::span<const std::byte> bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
+std::vector<Bytes> split(const collectives::Bytes& gathered, Rank ranks) {
+  std::vector<Bytes> by_rank;
+  for (const auto part : detail::split_by_rank(gathered, ranks, /*sizes_may_differ=*/true)) {
+    by_rank.push_back(restore_zero_bytes(copy_of(part)));
+  }
+  return by_rank;
+}
+
 }  // namespace
 
 Exchange::Exchange(const Job& job, const ConveyorOptions& options, SpareBuffers& spares)
@@ -107,12 +115,22 @@ collectives::Bytes Exchange::run(detail::CollectiveKind kind, std::string_view o
 }
 
 std::vector<Bytes> Exchange::gather(std::string_view bytes) {
-  const collectives::Bytes all = run(detail::CollectiveKind::gather, drop_zero_bytes(bytes));
-  std::vector<Bytes> by_rank;
-  for (const auto part : detail::split_by_rank(all, job().size(), /*sizes_may_differ=*/true)) {
-    by_rank.push_back(restore_zero_bytes(copy_of(part)));
-  }
-  return by_rank;
+  return split(run(detail::CollectiveKind::gather, drop_zero_bytes(bytes)), job().size());
+}
+
+Bytes Exchange::consult(std::string_view bytes,
+                        const std::function<Bytes(std::vector<Bytes>)>& answer) {
+  const Bytes own = drop_zero_bytes(bytes);
+  const detail::CollectiveCall call{.kind = detail::CollectiveKind::all_gather,
+                                    .sizes_may_differ = true,
+                                    .own = std::as_bytes(std::span{own})};
+  const auto answer_all = [&](const collectives::Bytes& gathered) {
+    const Bytes answered = answer(split(gathered, job().size()));
+    const auto raw = std::as_bytes(std::span{answered});
+    return collectives::Bytes(raw.begin(), raw.end());
+  };
+  collectives_.begin(call);
+  return copy_of(collectives::complete_with_answer(collectives_, call, answer_all));
 }
 
 Bytes Exchange::broadcast(std::string_view bytes) {

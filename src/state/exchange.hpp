@@ -55,6 +55,9 @@ class Exchange {
   // Each of these is a whole epoch.
   /// Returns everyone's bytes in rank 0, and nothing elsewhere.
   std::vector<detail::Bytes> gather(std::string_view bytes);
+  /// Returns what rank 0 makes of everyone's bytes. That is before the epoch is done for anyone.
+  detail::Bytes consult(std::string_view bytes,
+                        const std::function<detail::Bytes(std::vector<detail::Bytes>)>& answer);
   /// Returns rank 0's bytes.
   detail::Bytes broadcast(std::string_view bytes);
   void barrier();

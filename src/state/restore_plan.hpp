@@ -61,6 +61,9 @@ struct RestorePlan {
     /// The containers stay as they were made, so only another restore can heed the weights.
     bool must_weigh_again = false;
 
+    /// Otherwise the containers stay as they were made.
+    bool has_shards() const { return source != Source::nothing && source != Source::first_values; }
+
     static auto fields(auto& self) {
       return std::tie(self.source, self.manifest, self.half_done, self.owners, self.entries,
                       self.writer, self.next_serial, self.first_state, self.goes_back,

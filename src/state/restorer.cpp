@@ -120,9 +120,10 @@ void Keeper::Restorer::agree_on_store() {
   if (store_.lineage == 0) store_.is_new = first_generation > 0;
   const Testimony own{identify(custody, store_, first_generation, made), own_setup(),
                       report_stores(custody, first_generation, made)};
-  const std::vector<Bytes> all = exchange_.gather(encode(own));
-  const auto agreed = decode<Agreement>(
-      exchange_.broadcast(job_.rank() == 0 ? encode(weigh(all, job_.lacks_quorum())) : Bytes{}));
+  const auto agreed =
+      decode<Agreement>(exchange_.consult(encode(own), [&](const std::vector<Bytes>& all) {
+        return encode(weigh(all, job_.lacks_quorum()));
+      }));
   // Differences among the job's first processes are for rank 0 to tell.
   if (store_.is_new) {
     drop_out_on_error([&] {
@@ -147,40 +148,49 @@ Inventory Keeper::Restorer::own_inventory() {
   return own;
 }
 
+RestorePlan Keeper::Restorer::make_plan(std::span<const Inventory> inventories) {
+  if (directory_) disk_.discard_stale_first_state(inventories);
+  const FailureDomains domains = choose_domains(sites_of(job_), copies_in(store_.options));
+  const Circumstances job{domains.wide, store_.options, encode_owners(*updates_.partition_map()),
+                          domains.narrow};
+  RestorePlan plan = plan_restore(inventories, directory_, job);
+  // Another job may have published it just before the claim was replaced.
+  if (plan.choice.source == Source::disk)
+    disk_.require_own_or_resumed({plan.choice.manifest, plan.choice.writer, {}, {}, plan.name});
+  // After the choice, which may be a commit whose publisher did not live to sync its name.
+  if (directory_) directory_->make_durable();
+  return plan;
+}
+
 std::pair<RestorePlan::Choice, RestorePlan::Orders> Keeper::Restorer::agree_on_plan() {
   Inventory own = own_inventory();
   leave_out_known_manifests(exchange_, {&own, 1});
+  // Only rank 0 has these two.
   std::vector<Inventory> inventories;
-  for (const Bytes& bytes : exchange_.gather(encode(own))) {
-    inventories.push_back(decode<Inventory>(bytes));
-  }
-  // The next epoch is a broadcast with or without a directory, so all hear of a difference there.
-  if (job_.rank() == 0) {
+  RestorePlan plan;
+  // This epoch is the same with or without a directory, so all hear of a difference in it.
+  Bytes answer = exchange_.consult(encode(own), [&](const std::vector<Bytes>& all) {
+    for (const Bytes& bytes : all) inventories.push_back(decode<Inventory>(bytes));
     require_same_setup(inventories);
-    if (directory_) disk_.require_proof(inventories);
+    if (directory_) {
+      disk_.require_proof(inventories);
+      return Bytes{};
+    }
+    plan = make_plan(inventories);
+    return encode(plan.choice);
+  });
+  if (directory_) {
+    // Its host may have an old or empty disk in place of the shared one.
+    drop_out_on_error([&] { disk_.claim_directory(inventories); });
+    if (job_.rank() == 0) plan = make_plan(inventories);
+    answer = exchange_.broadcast(job_.rank() == 0 ? encode(plan.choice) : Bytes{});
   }
-  // Its host may have an old or empty disk in place of the shared one.
-  if (directory_) drop_out_on_error([&] { disk_.claim_directory(inventories); });
 
-  Bytes choice;
+  auto choice = decode<RestorePlan::Choice>(answer);
+  if (!choice.has_shards()) return {std::move(choice), {}};
   std::vector<Bytes> orders_by_rank;
-  if (job_.rank() == 0) {
-    if (directory_) disk_.discard_stale_first_state(inventories);
-    const FailureDomains domains = choose_domains(sites_of(job_), copies_in(store_.options));
-    const Circumstances job{domains.wide, store_.options, encode_owners(*updates_.partition_map()),
-                            domains.narrow};
-    RestorePlan plan = plan_restore(inventories, directory_, job);
-    // Another job may have published it just before the claim was replaced.
-    if (plan.choice.source == Source::disk)
-      disk_.require_own_or_resumed({plan.choice.manifest, plan.choice.writer, {}, {}, plan.name});
-    // After the choice, which may be a commit whose publisher did not live to sync its name.
-    if (directory_) directory_->make_durable();
-    choice = encode(plan.choice);
-    for (const auto& orders : plan.by_rank) orders_by_rank.push_back(encode(orders));
-  }
-  choice = exchange_.broadcast(choice);
-  return {decode<RestorePlan::Choice>(choice),
-          decode<RestorePlan::Orders>(exchange_.scatter(orders_by_rank))};
+  for (const auto& orders : plan.by_rank) orders_by_rank.push_back(encode(orders));
+  return {std::move(choice), decode<RestorePlan::Orders>(exchange_.scatter(orders_by_rank))};
 }
 
 /// A first state that is not whole is no loss if the program has made the very same again.
@@ -190,19 +200,22 @@ FirstContents Keeper::Restorer::agree_on_first_contents(const RestorePlan::Choic
     const bool is_on_disk = choice.source != Source::memory;
     return {choice.manifest.first_digest, choice.manifest.was_filled || is_on_disk};
   }
-  FirstContents all;
-  for (const Bytes& bytes : exchange_.gather(encode(contents_.sum_up()))) {
-    const auto part = decode<FirstContents>(bytes);
-    all.digest += part.digest;
-    all.is_filled |= part.is_filled;
-  }
-  if (job_.rank() == 0 && is_made_again && all.digest != choice.manifest.first_digest &&
-      !store_.options.may_start_afresh) {
-    throw Error(
-        "the committed state is gone: every copy of some of what the first restore had saved was "
-        "lost, and the containers have other contents now. Start the job again");
-  }
-  return decode<FirstContents>(exchange_.broadcast(encode(all)));
+  const auto sum_up = [&](const std::vector<Bytes>& by_rank) {
+    FirstContents all;
+    for (const Bytes& bytes : by_rank) {
+      const auto part = decode<FirstContents>(bytes);
+      all.digest += part.digest;
+      all.is_filled |= part.is_filled;
+    }
+    if (is_made_again && all.digest != choice.manifest.first_digest &&
+        !store_.options.may_start_afresh) {
+      throw Error(
+          "the committed state is gone: every copy of some of what the first restore had saved was "
+          "lost, and the containers have other contents now. Start the job again");
+    }
+    return encode(all);
+  };
+  return decode<FirstContents>(exchange_.consult(encode(contents_.sum_up()), sum_up));
 }
 
 void Keeper::Restorer::adopt(const RestorePlan::Choice& choice) {
@@ -238,7 +251,7 @@ bool Keeper::Restorer::restore_once() {
     contents_.require_same_order(choice.manifest.names);
     contents_.values().load(Reader{choice.manifest.values});
   }
-  if (choice.source != Source::nothing && choice.source != Source::first_values) {
+  if (choice.has_shards()) {
     empty_containers(choice);
     if (choice.source != Source::disk) repair(exchange_, store_, choice.manifest, orders.repair);
     times_.note("repairing");

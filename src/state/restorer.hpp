@@ -26,6 +26,7 @@ class Keeper::Restorer {
   Setup own_setup() const;
   void agree_on_store();
   Inventory own_inventory();
+  RestorePlan make_plan(std::span<const Inventory> inventories);
   std::pair<RestorePlan::Choice, RestorePlan::Orders> agree_on_plan();
   void adopt(const RestorePlan::Choice& choice);
   FirstContents agree_on_first_contents(const RestorePlan::Choice& choice);
