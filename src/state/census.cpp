@@ -70,6 +70,7 @@ void require_same_setup(const Setup& own, const Setup& other, Rank rank_of_other
   require_same(&Setup::name, "the name of its Checkpoints");
   require_same(&Setup::has_directory, "the option directory");
   require_same(&Setup::copies, "the option copies");
+  require_same(&Setup::large_part_bytes, "the option large_part_bytes");
   require_same(&Setup::may_start_afresh, "the option may_start_afresh");
   require_same(&Setup::places, "which containers are scratch");
   require_same(&Setup::label, "its types or sizes");

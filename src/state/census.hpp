@@ -23,6 +23,7 @@ struct Setup {
   std::uint16_t may_start_afresh = 0;
   /// Stands for CheckpointOptions::name.
   std::uint64_t name = 0;
+  std::uint64_t large_part_bytes = 0;
 };
 
 /// A Store without the bytes.

@@ -109,7 +109,8 @@ Setup Keeper::Restorer::own_setup() const {
           copies_in(store_.options),
           static_cast<std::uint16_t>(directory_.has_value()),
           static_cast<std::uint16_t>(store_.options.may_start_afresh),
-          checksum_of(store_.options.name)};
+          checksum_of(store_.options.name),
+          store_.options.large_part_bytes};
 }
 
 void Keeper::Restorer::agree_on_store() {

@@ -628,7 +628,7 @@ class DifferingCalls(CaseTest):
     def test_all_are_told_of_each_difference(self):
         self.assertEqual(lines_of(4, "differ", self.directory, "nothing"), [])
         for what in ["fewer-slices", "container", "scratch", "copies", "afresh", "commit",
-                     "more-slices", "directory"]:
+                     "more-slices", "directory", "large"]:
             with self.subTest(what):
                 lines = lines_of(4, "differ", self.folder / what, what)
                 words = "(epoch|collective)" if what == "commit" else "All processes must"

@@ -260,7 +260,8 @@ int differ(const Arguments& arguments) {
   const std::string what = is_odd ? arguments.at(1) : "";
   relay::Checkpoints checkpoints{{.copies = what == "copies" ? 0 : 1,
                                   .directory = what == "directory" ? "" : arguments.at(0),
-                                  .may_start_afresh = what == "afresh"}};
+                                  .may_start_afresh = what == "afresh",
+                                  .large_part_bytes = what == "large" ? 0U : 1U << 20}};
   return recover([&](relay::Job& job) {
     relay::Updates updates{job};
     relay::Array<int> first{updates, 1};
