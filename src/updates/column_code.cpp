@@ -47,6 +47,17 @@ void store(char* place, Word word) {
   std::memcpy(place, &word, sizeof word);
 }
 
+/// Of fewer bytes than a word.
+void store_part(char* place, Word word, std::size_t bytes) {
+#pragma GCC unroll 3
+  for (std::size_t size = 4; size > 0; size /= 2) {
+    if ((bytes & size) == 0) continue;
+    std::memcpy(place, &word, size);
+    place += size;
+    word >>= 8 * size;
+  }
+}
+
 constexpr Word lowest(std::size_t bits) {
   return bits >= word_bits ? ~Word{0} : (Word{1} << bits) - 1;
 }
@@ -144,8 +155,15 @@ bool take_group(std::string_view& coded, Group& group, std::size_t count) {
 
   const char* const bits = coded.data();
   const Word low = lowest(width);
-  for (std::size_t index = 0, bit = 0; index < count; ++index, bit += width) {
-    group[index] = load(bits + bit / 8) >> bit % 8 & low;
+  if (count == group_words) [[likely]] {
+    // Eight words fill whole bytes, so four that are eight apart have the same shift.
+    for (std::size_t index = 0, bit = 0; index < 8; ++index, bit += width) {
+      for (std::size_t eight = 0; eight < group_words / 8; ++eight)
+        group[8 * eight + index] = load(bits + eight * width + bit / 8) >> bit % 8 & low;
+    }
+  } else {
+    for (std::size_t index = 0, bit = 0; index < count; ++index, bit += width)
+      group[index] = load(bits + bit / 8) >> bit % 8 & low;
   }
   if (is_masked) move_bits<false>(group, mask);
   coded.remove_prefix(bytes);
@@ -286,11 +304,7 @@ bool expand_records(std::string_view coded, const RecordShape& shape, std::span<
       });
     }
     return take_column(coded, count, [=](std::size_t record, Word word) mutable {
-      const Word whole = word_of(word);
-      char* const place = first + record * record_bytes;
-      for (std::size_t byte = 0; byte < sizeof(Word) - 1; ++byte) {
-        if (byte < bytes) place[byte] = static_cast<char>(whole >> 8 * byte);
-      }
+      store_part(first + record * record_bytes, word_of(word), bytes);
     });
   };
 
@@ -351,15 +365,33 @@ bool expand_lists(Reader coded, const RecordShape& shape, std::span<char> lists)
   return elements.empty();
 }
 
+#ifdef __x86_64__
+/// The same code, of which the compiler makes wider vectors and cheaper shifts.
+[[gnu::target("avx2,bmi,bmi2,popcnt"), gnu::flatten]] auto with_avx2(auto work) {
+  return work();
+}
+#endif
+
+auto with_best_instructions(auto work) {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2")) return with_avx2(work);
+#endif
+  return work();
+}
+
 }  // namespace
 
 void append_columns(Bytes& coded, std::string_view records, const RecordShape& shape) {
-  shape.has_lists ? append_lists(coded, records, shape) : append_records(coded, records, shape);
+  with_best_instructions([&] {
+    shape.has_lists ? append_lists(coded, records, shape) : append_records(coded, records, shape);
+  });
 }
 
 bool expand_columns(std::string_view coded, const RecordShape& shape, std::span<char> records) {
-  return shape.has_lists ? expand_lists(Reader{coded}, shape, records)
-                         : expand_records(coded, shape, records);
+  return with_best_instructions([&] {
+    return shape.has_lists ? expand_lists(Reader{coded}, shape, records)
+                           : expand_records(coded, shape, records);
+  });
 }
 
 }  // namespace relay::detail
