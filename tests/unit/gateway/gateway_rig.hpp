@@ -23,15 +23,28 @@ inline constexpr int items_per_block = 4;
 inline constexpr std::size_t rig_item_bytes = rig_block_bytes / items_per_block;
 inline constexpr std::uint64_t endless = UINT64_MAX;
 
+/// A host's own link, which sends one packet after another.
+struct Uplink {
+  Duration time_per_block{};
+  Time free_at{};
+};
+
 /// One direction of a connection. It reads the headers that pass.
 class Path {
  public:
   explicit Path(const Time& now) : now_(now) {}
 
   void put(std::span<const std::byte> bytes) {
-    packets_.push_back({now_ + latency, {bytes.begin(), bytes.end()}});
+    Time departure = now_;
+    if (uplink != nullptr) {
+      departure = uplink->free_at = std::max(uplink->free_at, now_) + uplink->time_per_block *
+                                                                          std::ssize(bytes) /
+                                                                          long{rig_block_bytes};
+      queued_.emplace_back(departure, bytes.size());
+    }
+    packets_.push_back({departure + latency, {bytes.begin(), bytes.end()}});
     originals_.emplace_back();
-    unacknowledged_.emplace_back(now_ + round_trip + acknowledgement_delay, bytes.size());
+    unacknowledged_.emplace_back(departure + round_trip + acknowledgement_delay, bytes.size());
     while (!bytes.empty()) {
       const std::size_t heard = overhear(bytes);
       bytes = bytes.subspan(heard);
@@ -89,6 +102,13 @@ class Path {
     return bytes;
   }
 
+  std::size_t queued_bytes() {
+    while (!queued_.empty() && queued_.front().first <= now_) queued_.pop_front();
+    std::size_t bytes = 0;
+    for (const auto& packet : queued_) bytes += packet.second;
+    return bytes;
+  }
+
   /// Of all that has arrived.
   void acknowledge() {
     for (auto& [due, bytes] : unacknowledged_) {
@@ -98,6 +118,7 @@ class Path {
 
   bool has_room() { return most_unacknowledged_bytes > unacknowledged_bytes(); }
 
+  Uplink* uplink = nullptr;
   Duration acknowledgement_delay{};
   bool is_acknowledged_by_replies = false;
   std::size_t most_unacknowledged_bytes = SIZE_MAX;
@@ -108,13 +129,12 @@ class Path {
   std::uint64_t lost_bytes = 0;
   std::size_t packet_bytes = 0;
   std::size_t lent_bytes = 0;
-  bool is_paced = false;
-  bool can_retry_sooner = false;
   bool retries_sooner = false;
   // Sums over all headers.
   long blocks = 0;
   long credit = 0;
   long returned_credit = 0;
+  long empty_frames = 0;
   long writes = 0;
 
  private:
@@ -129,6 +149,7 @@ class Path {
     if (header_.size() == frame_header_bytes) {
       const FrameHeader header = header_of(std::exchange(header_, {}));
       blocks += header.blocks;
+      empty_frames += header.blocks == 0 ? 1 : 0;
       if (header.is_greeting) {
         greeting_ = header.confirmed;
       } else {
@@ -149,6 +170,7 @@ class Path {
   /// By packet: where its bytes lie, if they were lent.
   std::deque<std::span<const std::byte>> originals_;
   std::deque<std::pair<Time, std::size_t>> unacknowledged_;
+  std::deque<std::pair<Time, std::size_t>> queued_;
   std::size_t put_bytes_ = 0;
   std::size_t taken_bytes_ = 0;
   // Both by their place in the stream.
@@ -181,9 +203,8 @@ class MemoryStream final : public Stream {
     for (const std::span<std::byte> part : parts) out_.lend(part);
     return out_.lent_bytes - before;
   }
-  void start_pacing() override { out_.is_paced = true; }
-  void retry_sooner() override { out_.retries_sooner = out_.can_retry_sooner; }
-  bool can_retry_sooner() const override { return out_.can_retry_sooner; }
+  void retry_sooner() override { out_.retries_sooner = true; }
+  std::size_t queued_bytes() override { return out_.queued_bytes(); }
   bool is_readable() const override { return in_.has_arrivals(); }
   std::size_t read(std::span<const std::span<std::byte>> parts) override {
     std::size_t bytes = 0;
@@ -273,6 +294,7 @@ class Node {
   }
 
   void wake() { deadline_ = {}; }
+  const Gateway& gateway() const { return gateway_; }
 
   void take_turn_if_due(Time now) {
     const auto stirs = [](const End& end) {
