@@ -188,7 +188,7 @@ std::pair<RestorePlan::Choice, RestorePlan::Orders> Keeper::Restorer::agree_on_p
   }
 
   auto choice = decode<RestorePlan::Choice>(answer);
-  if (!choice.has_shards()) return {std::move(choice), {}};
+  if (!choice.has_shards()) return {std::move(choice), RestorePlan::Orders{}};
   std::vector<Bytes> orders_by_rank;
   for (const auto& orders : plan.by_rank) orders_by_rank.push_back(encode(orders));
   return {std::move(choice), decode<RestorePlan::Orders>(exchange_.scatter(orders_by_rank))};
