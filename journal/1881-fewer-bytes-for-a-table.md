@@ -20,3 +20,16 @@ record is cut into words, and each group of 32 words keeps only the bits that an
 | The least for 250,000 keys of 62 bits, with the benchmark's counts | 4.8 | Calculated |
 
 Parity now starts at 2 MiB, since it no longer costs two more epochs. A commit then sends 1.17 times its size in place of 2.
+
+## What it gains and costs
+
+In `relay-phase` on 16 nodes, a full commit sends 0.43 of its earlier bytes for counts, 0.42 for a struct and 0.48 for lists, and holds as much less
+([1880](1880-a-commit-is-a-chain.md) has the table). On 256 machines the code alone would have given 0.36, and parity alone 0.58: together, 28 MB a node for 128.
+
+Packing a count takes about 40 ns on a busy Intel core, of which the sort is 16. Over loopback that uses up what the fewer bytes save, and a full commit takes as long as before.
+On a link of 160 Mbit/s, the ten bytes that are saved are 500 ns.
+
+Sending in batches of 256 KiB in place of 2 MiB, so that packing overlaps with sending, changed nothing on capped links.
+
+Not built, since together they would save about 6% of a commit's bytes: unary codes for the gaps (1 bit), and a mask for the counts that are 1 (2 bits).
+Cutting shards by the placing hash would save 4 more bits, but a comparison would then visit the whole table at random.
