@@ -60,6 +60,17 @@ Bytes written to sockets for each count that leaves its node, with 3 million cou
 | Random 21-mers, 64 x 4 | 7.02 | 4.79 |
 | `relay-phase`, whose keys are skewed, 16 x 4 | 9.02 | 5.52 |
 
+On real machines of one core, with `relay-phase` and the scalar coder. These are single runs, and the bytes are for each update, whether it leaves its node or not.
+
+| | 08f545a7 | The new links, `RELAY_RUNS=off` | With runs |
+|---|---|---|---|
+| 64 x 4 at 160 Mbit/s | 7.24 s, 6.55 bytes | 8.09 s, 8.12 | 4.37 s, 5.67 |
+| 64 x 4 without a cap | 3.64 s, 6.57 | 3.84 s, 8.89 | 3.11 s, 5.67 |
+| 256 x 16, resumable, at 160 Mbit/s, with its commit | 110.7 s, 10.2 | | 39.1 s, 6.65 |
+| ... without a cap | 40.7 s, 11.0 | | 28.0 s, 6.35 |
+
+The last two rows also have the new links, tables and commits.
+
 The coder alone, in a long stream: 5.80 bytes with 8 MiB of bins, 5.92 with 4, 6.05 with 2 and 6.18 with 1.
 
 Nanoseconds for a key to be made, binned, coded and read in one thread, on a Xeon of 2.5 GHz whose other threads were busy. Making it takes about 2. Three runs in turn.
@@ -74,11 +85,16 @@ Nanoseconds for a key to be made, binned, coded and read in one thread, on a Xeo
 
 **A wrong guess** was that runs would cost no time anywhere, since each hop moves a third as many records. A hop takes only 2 or 3 ns for a narrow record.
 
+## What the tests catch
+
+Random programs with slow ranks, walks, handlers and barriers are checked against a serial model. A reader that mixes up senders fails them at once.
+A sender that lets an update into a half-sent run **passed** with the usual buffers, since room seldom appears within one call. It fails with buffers of a few KiB, so that is a test too.
+
 ## What is left
 
 - The goal of 6.1 bytes with TCP's headers needs 5.83 on the socket. Twice the memory would save 0.125, and the key's two spare bits at most 0.16, at four tries to decode each key.
 - **The rule for giving up runs has not been timed:** its limits come from profiles on a busy machine, where no process had a core to itself. Time `relay-phase` there with `RELAY_RUNS` on, off and unset, with nodes at two addresses.
-- 256 x 16 was not run. It has the bins of 64 x 4, and blocks a quarter as large.
+- Random keys without a commit were not counted at 256 x 16. It has the bins of 64 x 4, and blocks a quarter as large.
 - A phase of under 4 million keys never ends a trial, so on the fastest networks it pays for the coding.
 - Binning and the counting sort are scalar, and are two thirds of the coder's time.
 - Keys of 16 bytes, other amounts than 1, thread handles, and what goes to a helper all travel alone. Beside runs they take wide records.

@@ -332,6 +332,11 @@ add_scenarios(heavy SHAPES 2:2:1 7:3:3 ENVIRONMENT RELAY_RUNS=on SCENARIOS
   CountsInRuns.RandomProgramsWithSlowRanksAgreeWithASerialModel
   CountsInRuns.TheEndOfAStreamArrivesWhileTheProcessesOnlyServe
   CountsInRuns.ARandomKeyTakesUnderSevenBytesAndAFrequentOneNone)
+# Only in such small buffers does room appear while a run is half sent.
+add_scenarios(heavy SHAPES 8:3:3
+  ENVIRONMENT RELAY_RUNS=on RELAY_RING_BYTES=4096 RELAY_BLOCK_BYTES=1024 RELAY_FRAME_BYTES=1024
+              RELAY_SOCKET_BYTES=4096
+  SCENARIOS CountsInRuns.RandomProgramsWithSlowRanksAgreeWithASerialModel)
 # Between machines counts travel in runs, which so few emulated nodes would not choose.
 add_scenarios(heavy SHAPES 6:3:3 ENVIRONMENT RELAY_RUNS=on SCENARIOS
   SlowRanks.ACountOfSkewedKeysIsExactBesideAPausedRank
