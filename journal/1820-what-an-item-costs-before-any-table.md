@@ -21,7 +21,7 @@ Items are {key, 1}, so they travel narrow. The last column counts instructions a
 | Turns, polling and waiting | 1.1 | 1.1 | 0 |
 | **In all** | **19.1** | **13.9** | **10.3** |
 
-**So the goal of 10 is this design's limit on that machine, and more than half of it is not Relay's code.**
+**So the goal of 10 is this design's limit on that machine, and almost half of it is not Relay's code.**
 
 ## What each change gains
 
@@ -50,15 +50,15 @@ The first two rows are the prototype of `relay-phase`, whose keys take 5.1 ns to
 | 16 x 16 | 752 (742 to 774) | 734 (704 to 749) |
 | ... Zipf | 530 (517 to 568) | 520 (492 to 540) |
 
-The second column also has the links that heal, which 08f545a7 lacks. Against the commit just before these changes, five runs in turn on the Intel machine gave medians of 110 and 114 for a hot target at 4 x 4, and 87 and 100 at 16 x 16, with ranges that overlap.
+The second column also has the links that heal, which 08f545a7 lacks, but not yet [turns and shares](1800-turns-and-shares.md). Its hot case is 9% slower, with ranges that overlap. Against the commit just before these changes, five runs in turn on the Intel machine gave medians of 110 and 114 for a hot target at 4 x 4, and 87 and 100 at 16 x 16, with ranges that overlap.
 
-**The floor is met on the Intel machine at 4 x 1, and missed on Zen 3 at 16 x 1,** where the job gains only 12%. About 7 of its 24 ns are spent waiting: in `sched_yield`, and in
+**The floor is met on the Intel machine at 4 x 1, and missed on Zen 3 at 16 x 1,** where the job gains only 12%. By our estimate from the profile, about 7 of its 24 ns are spent waiting: in `sched_yield`, and in
 turns that find nothing. The same processes as 4 x 4 take 17. What they wait for was not traced. It may be credit, or the processes that share a core's two threads.
 
 ## The check for two threads
 
 It is a load, a comparison and two stores, in each `push` and each `pull`. At 1 x 32 it cost 15%, and now costs 9%. It is unchanged, and so as sound as it was: the gain comes from the instructions around it.
-Calls of many items pay it once, and are now as fast as single items were before the check had come. Two cheaper checks look sound, and neither was built.
+Calls of many items pay it once, and reach 0.93 of the rate of single items without it. Two cheaper checks look sound, and neither was built.
 
 - **One store.** The mark could be the address of the record, so that moving the cursor ends the call. A second thread would then have to search every window.
 - **No store, for `pull`.** A thread reads the item and moves a cursor of its own, and only then tests that it is still favoured. That does not work for `push`, whose late store could land in a block of the next epoch.

@@ -42,6 +42,6 @@ Neither touches the endgame, its messages or its model. **They have not been tim
 
 ## What stands in the way
 
-1. The agents' probes are what still grows with the job: 1,300 packets a second on each of 1,000 machines. They could be spread over their 3 s, and a pair of hosts could share one probe.
+1. The agents' probes are what still grows with the job: by calculation, 1,300 packets a second on each of 1,000 machines. They could be spread over their 3 s, and a pair of hosts could share one probe.
 2. Two levels up to 1,000 nodes, with up to 63 children for each witness, would expose fewer machines. It needs room in the plan, and was not timed.
 3. Compare only runs that were made in turn on the same machines, and give the median and the least beside the mean.
