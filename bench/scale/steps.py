@@ -55,7 +55,7 @@ def parse_step(text):
     step = Step(text, kind, dict(SETTINGS), [], {})
     for option in filter(None, options.split(",")):
         name, _, value = option.partition("=")
-        if name in SETTINGS:
+        if name in SETTINGS and (kind, name) != ("phase", "kill"):
             step.settings[name] = parse_count(value)
         elif name.isupper():
             step.environment[name] = value
