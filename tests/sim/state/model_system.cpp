@@ -99,17 +99,20 @@ int __wrap_fsync(int descriptor) {
   return 0;
 }
 
-std::chrono::steady_clock::time_point __real__ZNSt6chrono3_V212steady_clock3nowEv();
-
-/// A resumable phase commits by the clock, and a seed must replay.
-std::chrono::steady_clock::time_point __wrap__ZNSt6chrono3_V212steady_clock3nowEv() {
-  if (World::current == nullptr) return __real__ZNSt6chrono3_V212steady_clock3nowEv();
-  return std::chrono::steady_clock::time_point{
-      std::chrono::milliseconds{50 * World::current->now()}};
-}
-
 /// A number from std::random_device, so that a seed replays.
 unsigned __wrap__ZNSt13random_device9_M_getvalEv(void* /*device*/) {
   return static_cast<unsigned>(World::current->random().next());
 }
+}
+
+// C linkage would not allow their type, so the linker's names are given as labels.
+std::chrono::steady_clock::time_point real_now() asm("__real__ZNSt6chrono3_V212steady_clock3nowEv");
+std::chrono::steady_clock::time_point model_now() asm(
+    "__wrap__ZNSt6chrono3_V212steady_clock3nowEv");
+
+/// A resumable phase commits by the clock, and a seed must replay.
+std::chrono::steady_clock::time_point model_now() {
+  if (World::current == nullptr) return real_now();
+  return std::chrono::steady_clock::time_point{
+      std::chrono::milliseconds{50 * World::current->now()}};
 }
