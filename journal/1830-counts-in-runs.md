@@ -83,6 +83,17 @@ Nanoseconds for a key to be made, binned, coded and read in one thread, on a Xeo
 | ... and each key's place fetched 12 keys ahead | 14.7, 14.7, 14.8 |
 | ... without fetching the next line | 20.1, 20.8, 19.6 |
 
+Where the cores are the limit: `relay-phase` with 80 million updates a process, on a quiet EPYC of 32 threads, with the nodes at two loopback addresses. Nanoseconds an update, three runs in turn, all verified.
+
+| | `RELAY_RUNS=off` | `on` | By the rule |
+|---|---|---|---|
+| 16 x 1 | 40.2, 38.7, 38.1 | 56.0, 61.5, 57.7 | 43.4, 50.5, 45.8 |
+| ... bytes an update | 7.52 | 5.22 | 6.97, 6.70, 7.18 |
+| 2 x 8 | 34.5, 33.3, 34.6 | 53.6, 56.8, 55.1 | 40.3, 39.7, 38.5 |
+| ... bytes an update | 4.01 | 2.79 | 3.90, 3.91, 3.95 |
+
+So runs cost about 20 ns a key there, more than the coder takes alone.
+
 **A wrong guess** was that runs would cost no time anywhere, since each hop moves a third as many records. A hop takes only 2 or 3 ns for a narrow record.
 
 ## What the tests catch
@@ -93,7 +104,9 @@ A sender that lets an update into a half-sent run **passed** with the usual buff
 ## What is left
 
 - The goal of 6.1 bytes with TCP's headers needs 5.83 on the socket. Twice the memory would save 0.125, and the key's two spare bits at most 0.16, at four tries to decode each key.
-- **The rule for giving up runs has not been timed:** its limits come from profiles on a busy machine, where no process had a core to itself. Time `relay-phase` there with `RELAY_RUNS` on, off and unset, with nodes at two addresses.
+- **Where the cores are the limit, the rule still costs 15 to 18%, and the aim was 5.** The first trial explains about 3. At 2 x 8 the bytes show that runs are given up early,
+  so the rest is probably `offer()`, which each single update still passes through with a gate of its own. Have the verdict close that way, and count the trial's keys elsewhere.
+  At 16 x 1 the bytes show that some processes also go back to runs, so the limits of 14 and 22 ns need tuning.
 - Random keys without a commit were not counted at 256 x 16. It has the bins of 64 x 4, and blocks a quarter as large.
 - A phase of under 4 million keys never ends a trial, so on the fastest networks it pays for the coding.
 - Binning and the counting sort are scalar, and are two thirds of the coder's time.
