@@ -34,3 +34,12 @@ and each slice counts exactly once.
 5. **Half a phase is not compared with anything** in the chaos client, as before. It could be now, since it must be just the finished slices.
 
 `DifferingCalls` accepts a vaguer message where some processes commit and others call `run_resumable`. The reason is still `misuse`.
+
+By commit 39ec3ac4 the first gap was mended, and the next three had tests.
+
+## The tests of turns and shares
+
+The tests of pacing and of offers went with those mechanisms, and the simulator draws more cases than before.
+**One limit was loosened:** `test_many_processes` lets 101 lone processes have 100 neighbours, and no longer 64. That undoes the fix of
+[bug 1424](../bugs/1424-lone-processes-have-many-neighbours.md) on purpose. The limit for 4,096 processes on 256 nodes is tested as before.
+The test that a huge block opens the window no further than memory has no successor.
