@@ -47,6 +47,9 @@ A figure for each peer would be tighter, but a dead path gives none, and a detou
 
 The simulator could not have found it, since it has a stand-in for the processes' calls. `cluster.healing.SlowNetwork` has the real ones.
 
+That stand-in had a fault of its own, which seed 644 showed at `--scale mixed --round-trip 0.1`. It called every connection across a bridged cut stalled at its first look, so both ends replaced each
+after 0.4 to 0.6 s, before a block could be confirmed, and the link gave up. The real `StallDetector` needs 1.4 s in which nothing is delivered. Such a connection now gets three round trips, which changes nothing on a fast network.
+
 ## What stays
 
 - **The wrong end.** By reading, if only one link still has items when all of a host's paths go bad, only that one is reported. Nothing then says which end is at fault.

@@ -6,5 +6,4 @@
 | Behind a wrapper that hides the launcher, each copy of `relay run` or `relay-kmer` runs a whole job | It sees just what a command at a prompt sees. The only plain rule is to refuse both without a flag, which breaks every documented use. [Each copy's answer is right.](1731-relay-kmer-behind-a-hidden-launcher.md) |
 | [Bug 211](bugs/211-rare-wrong-names-and-refusals.md)'s other causes | They have no rule in common, and none was tried. Each takes three or more faults at once, or a firewall that refuses calls beside a long cut. |
 | With `--rejoin` on node rank 0, a first start of 256 hosts [waits 17 s](bugs/1562-first-hosts-all-return-at-once.md) | Launchers call a lost rendezvous more seldom in a large job. If their first calls were spread from the moment of the loss, 3.3 s would do at any size. |
-| A link in the simulator gives up at `--round-trip 0.1`, seed 18933031100000469 | By reading, the stand-in for a stream calls a bridged link stalled every second, which leaves a slow one no time to gain anything. Real links [get through](1901-a-call-proves-its-route.md#on-a-slow-network). |
 | 17 of the 31 seeds in `tests/known_bugs` no longer show their bugs | Any change to a gateway moves every later draw: one such change ended seven. The cases that run a story many times outlive that, and three have been mended so. The rest show about once in 20,000 runs, and need stories, not new seeds. |

@@ -156,7 +156,10 @@ Stream::Health FakeStream::examine(Duration /*patience*/) {
   // A probe would be answered with a reset.
   if (connection_.is_half_open) fault_ = LinkFault::reset;
   // Also where a third bridges the cut, so such a link must bear a new connection every second.
-  const bool is_cut = !stage_.paths.is_open(self_.host, peer_.host, stage_.now());
+  // A real one is kept while it delivers, so on a slow network this gets the time to resume, send
+  // a block and have that confirmed.
+  const bool is_cut = !stage_.paths.is_open(self_.host, peer_.host, stage_.now()) &&
+                      stage_.now() >= opened_at_ + 3 * stage_.scenario.round_trip;
   return out_.is_silent || is_cut ? Health::stalled : Health::sound;
 }
 

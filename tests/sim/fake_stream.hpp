@@ -86,6 +86,7 @@ class FakeStream final : public Stream {
   Wire& in_;
   Use use_;
   std::function<void()> call_anyway_;
+  const Time opened_at_ = stage_.now();
   Time writable_at_{};
   std::list<Acknowledgement> acknowledgements_;
   std::size_t unacknowledged_bytes_ = 0;
