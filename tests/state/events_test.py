@@ -268,9 +268,16 @@ class CountOfRegroups(EventTest):
         events = [f"kill committed {phase} {phase}" for phase in range(1, 6)]
         self.assert_ends(self.run_job(6, 1, 6, *events, MAX_REGROUPS="1"), 1, restored=range(6))
 
-    def test_so_does_a_resumable_phase_that_gets_further(self):
+    def test_so_does_a_commit_of_finished_slices(self):
         events = [f"kill slice {12 * victim} {victim}" for victim in range(1, 4)]
-        self.assert_ends(self.run_job(6, 1, 1, *events, MAX_REGROUPS="1"), 3, restored=[0])
+        result = self.run_job(6, 1, 1, *events, MAX_REGROUPS="1", RELAY_COMMIT_INTERVAL_S="0")
+        self.assert_ends(result, 3, restored=[0])
+
+    def test_slices_that_were_made_and_not_kept_do_not(self):
+        result = self.run_job(6, 1, 1, "kill slice 12 1", "kill restored 1 2", MAX_REGROUPS="1",
+                              RELAY_COMMIT_INTERVAL_S="3600")
+        self.assertIn("without progress", result.stdout)
+        self.assertNotIn("ended with", result.stdout)
 
     def test_a_newcomer_that_has_seen_no_progress_goes_on_with_the_rest(self):
         events = [f"kill committed {phase} {phase}" for phase in range(1, 4)]
