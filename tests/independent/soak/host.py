@@ -39,6 +39,7 @@ class Host:
         first_line = self.news.readline()
         self.news.seek(0, os.SEEK_END)
         self.began = float(first_line.split()[0]) if first_line else clock.now()
+        self.is_back = bool(first_line)
         self.until = self.began + options.seconds
         self.random = random.Random(f"{options.seed} {options.index} {self.news.tell()}")
         self.unread = b""
@@ -74,8 +75,10 @@ class Host:
         # It forgets the name, so that the soak goes on with a new job if the whole job is lost.
         join_folder = options.folder / f"host{options.index}.join"
         shutil.rmtree(join_folder, ignore_errors=True)
+        # The first host's first start would otherwise wait for word of a running job.
+        rejoins = options.index != 0 or self.is_back or self.launcher is not None
         environment = {"RELAY_SECRET": f"the secret of soak {options.seed}",
-                       "RELAY_JOB_NAME": f"soak {options.seed}", "RELAY_REJOIN": "1",
+                       "RELAY_JOB_NAME": f"soak {options.seed}", "RELAY_REJOIN": str(int(rejoins)),
                        "RELAY_COMMANDS_DIFFER": "1", **os.environ,
                        "RELAY_JOIN_DIR": str(join_folder)}
         self.note(0, "launched")
