@@ -119,8 +119,8 @@ struct RegroupOptions {
 };
 
 struct RecoveryOptions {
-  /// Gives up on a failure once the job has regrouped this often without progress: a commit, a
-  /// resumable phase that gets further than before, a hand-over, or a phase that returns `done`.
+  /// Gives up on a failure once the job has regrouped this often without progress: a commit, of a
+  /// phase or of finished slices, a hand-over, or a phase that returns `done`.
   /// The count is the job's, so newcomers stop with the rest. It must be the same in every process.
   /// RELAY_MAX_REGROUPS; default 20.
   std::optional<int> max_regroups = {};
