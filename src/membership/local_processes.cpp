@@ -25,11 +25,7 @@ void LocalProcesses::hear(LocalProcess& process, const FromProcess& message, Tim
     if (!has_told_ruling_)
       raise_alarm(request->news.asks_for_hand_over ? hand_over : regroup_cause());
   } else if (const auto* const shortage = std::get_if<Shortage>(&message)) {
-    if (!process.rank) return;
-    Report& report = membership_->own_report();
-    if (report.starved.empty()) report.shortage = *shortage;
-    report.starved.insert(*process.rank);
-    raise_alarm(shortage->cause);
+    if (process.rank) hear_shortage(*process.rank, *shortage);
   } else if (const auto* const partners = std::get_if<Partners>(&message)) {
     if (process.rank) process.partners = agents_of(partners->ranks);
   } else if (std::holds_alternative<FailureSeen>(message)) {
@@ -48,6 +44,13 @@ void LocalProcesses::hear_abort(Rank rank, const Cause& cause) {
   keep_least(abort_, cause);
   if (cause.reason == Reason::misuse) membership_->own_report().erring.insert(rank);
   if (!has_told_ruling_) raise_alarm(cause);
+}
+
+void LocalProcesses::hear_shortage(Rank rank, const Shortage& shortage) {
+  Report& report = membership_->own_report();
+  if (report.starved.empty()) report.shortage = shortage;
+  report.starved.insert(rank);
+  raise_alarm(shortage.cause);
 }
 
 AgentSet LocalProcesses::agents_of(const RankSet& ranks) const {

@@ -127,6 +127,7 @@ class LocalProcesses {
   bool is_stateless() const;
   const Roster& roster() const { return membership_->known().roster; }
   void hear_abort(Rank rank, const Cause& cause);
+  void hear_shortage(Rank rank, const Shortage& shortage);
   AgentSet agents_of(const RankSet& ranks) const;
   void report_exit(const LocalProcess& process);
   void tell_members(ToProcess message);

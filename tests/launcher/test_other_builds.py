@@ -92,7 +92,8 @@ class OtherLibraries(JoiningTest):
         maps = Path("/proc/self/maps").read_text().split()
         self.library = Path(next(word for word in maps if "/libm.so" in word)).read_bytes()
         folder = f"{self.folder}/host$RELAY_NODE_RANK"
-        self.command = ["sh", "-c", f'LD_PRELOAD="$(echo {folder}/*)" exec "$@"', "-", *self.command]
+        preload = f'LD_PRELOAD="$(echo {folder}/*)" exec "$@"'
+        self.command = ["sh", "-c", preload, "-", *self.command]
 
     def install(self, host, name, edited=False):
         library = bytearray(self.library)

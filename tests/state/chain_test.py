@@ -33,7 +33,8 @@ class Chains(unittest.TestCase):
     def test_the_folder_of_each_commit_restores_by_itself(self) -> None:
         for number, copy in enumerate(self.copies_of_commits(16), start=1):
             size = 1 + number % 4
-            self.assert_restored(self.run_job(size, 0, DIRECTORY=copy, RELAY_RESUME=1), number, size)
+            result = self.run_job(size, 0, DIRECTORY=copy, RELAY_RESUME=1)
+            self.assert_restored(result, number, size)
 
     def test_so_does_a_chain_that_format_5_first_wrote(self) -> None:
         lines = self.run_job(2, 0, DIRECTORY=unpack(self, 5, "chain") / "saved", RELAY_RESUME=1,

@@ -245,5 +245,8 @@ int main(int argc, char** argv) {
   } catch (const std::exception& error) {
     std::printf("threw: %s\n", error.what());
     return 2;
+  } catch (...) {
+    std::printf("threw: something that is no std::exception\n");
+    return 2;
   }
 }
