@@ -26,3 +26,30 @@ Over the whole run the median machine computed for 9% of the time, was in the jo
 It waited for one machine, of which 68% was stolen and only 7% idle. That one was the last both in pushing and in the commit. In the longer run another was the slowest every half minute.
 
 So it is the tail first: half of the pushing's time is one machine's. Slices that any process can make would spare it its sending. Then come the commit's 16 s for a quarter of the bytes, and then bytes and packets, which are what the slow machine pays for.
+
+## After: the resumable count at a twentieth of the size
+
+These are 256 machines of one core and 16 processes, with 4 million updates each. The versions ran in turn, and every run verified.
+
+| Seconds, with the commit | 08f545a7 | Now | Gain |
+|---|---|---|---|
+| 160 Mbit/s, calm machines, at 254f4923 | 110.7 | 39.1 | 2.8 |
+| 160 Mbit/s, other machines, of which some had no idle time, at 72acf60f | 142.4, 156.4, 159.4 | 58.7, 75.3, 79.5 | 2.4, 2.1, 2.0 |
+| ... with one machine's processes killed halfway | | 116.5 | |
+| No cap, the calm machines, at 254f4923 | 40.7 | 28.0; not resumable, 25.8 | 1.45 |
+
+**The limit** under the cap is 20.5 s, for the 410 MB that a node sends. So the calm machines were within twice the limit, and the others took three to four times as long.
+The two sets differ in their code too: only the later one takes snapshots, which stopped a phase once or twice. We did not time the two codes on the same machines, so **that the snapshots' stops cost part of the difference is not ruled out.**
+The older version also took 1.3 to 1.4 times as long on the second set.
+
+| The plain phase without a cap | Half of the machines had ended, s | 90% | The last | MB from a node |
+|---|---|---|---|---|
+| Pushing | 13.4 | 15.9 | 21.5 | 306 |
+| Finishing | 23.2 | 23.2 | 23.2 | 62 |
+| The commit | 25.8 | 25.8 | 25.8 | 28 |
+
+- **The commit is no longer the trouble.** It went from 128 MB a node to 28, and takes 2.6 s.
+- **Relay's own code now counts.** On the calm machines it has 20% of the median core, which is 80 to 120 ns an update, where one process alone takes 40. Sixteen processes share one cache there.
+- **A kill costs 1.5 to 2 times a calm phase,** where the floor is 1.35. The sixteen processes died a few seconds apart, so there were two regroups. Those and the restore took 12 s, the replay 5 s, and the rest of the phase stopped three more times.
+- **A cap slows the start,** from 3 s to 17 s, and from 7 s to between 15 and 69 s with a `State`. It is outside the timed part, and was not traced. What the first machine tells all others is the first suspect.
+- **The warning that a host sets the job's pace** named a dozen healthy hosts in one phase.
