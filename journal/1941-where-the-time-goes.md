@@ -53,3 +53,34 @@ The older version also took 1.3 to 1.4 times as long on the second set.
 - **A kill costs 1.5 to 2 times a calm phase,** where the floor is 1.35. The sixteen processes died a few seconds apart, so there were two regroups. Those and the restore took 12 s, the replay 5 s, and the rest of the phase stopped three more times.
 - **A cap slows the start,** from 3 s to 17 s, and from 7 s to between 15 and 69 s with a `State`. It is outside the timed part, and was not traced. What the first machine tells all others is the first suspect.
 - **The warning that a host sets the job's pace** named a dozen healthy hosts in one phase.
+
+## After: the full size
+
+80 million updates in each of 4,096 processes, resumable, into tables of 20 billion keys, with the commit. The 256 machines had two cores and no cap. There is one run of each version, the newer first, and both verified.
+
+| | 08f545a7, 4 slices a process | 72acf60f, 32 slices |
+|---|---|---|
+| **Seconds** | **421** | **159** |
+| Over the limit of 85 to 112 s | 3.8 to 5.0 | 1.4 to 1.9 |
+| Half of the machines had sent 98% of their bytes at, s | 401 | 153 |
+| 90%; the last | 405; 411 | 154; 156 |
+| The call had returned everywhere | 421 | 159 |
+| The median machine computed for | 14% of the time | 24% |
+| ... was in the job's system calls | 9% | 11% |
+| ... in the tunnel and interrupts | 21% | 30% |
+| ... had stolen | 6% | 11% |
+| ... was on disk | 0 | 0 |
+| ... waited | 49% | 23% |
+| The busiest machine waited | 9% | 7% |
+| Bytes on the wire for an update | 10.2 | 6.06 |
+| The job's processor time for an update, ns | 152 | 87 |
+| The fullest process's peak, MB | 531 | 424 |
+
+**The limit** is 7.6 GB from each node, which is 5.5 bytes for a count and about 7 for a key's parity, at the 68 and 89 MB/s that raw TCP had just before and after the newer run.
+The shares are for the whole run, of which the tail is only 3%.
+
+**Why the last were last.** The tail is now 5 s. Of the three last senders one had 39% stolen, and the two others 16 to 17%, where the median had 11%. At the end 154 processes were far behind, and the last 329 of 131,072 slices were dealt again.
+The older version has a short tail too, but only since all wait for the slowest after each round of slices, and again in the commit. What the waiting is for was not measured apart; we read it from the busiest machine, and from the shorter runs above.
+
+**What stands in the way.** The machines are now busy, so each must be given less to do. Two fifths of their time go to moving packets, which only fewer bytes cut: runs of k-mers need a fifth as many. A quarter goes to the program and Relay,
+of which making and reading runs is about a third, going by [its cost on one machine](1830-counts-in-runs.md). The two stops for snapshots cost at least 4 s.
