@@ -112,3 +112,11 @@ At 51334fec, 2 of 300,000 fresh mixed seeds broke a rule: 200,000 at 30 s and si
 | 9503029834 | The first of two hosts decides a succession alone, and dies as a cut heals. The second would win the tie in the new generation, and is refused | It never hears the decision, and in the old one it is a minority. It has accepted the proposal, so it could have known |
 | 9400127350 | An evicted host names those that have finished | [Bug 1340](1340-evicted-host-misses-the-farewell.md) |
 | 9501099012 | News is 0.1 s late beside three pauses | Leaders outbid each other: [bug 142](142-rare-late-news.md) |
+
+## A minority names one that has just gone home
+
+`fault.partition-among-128-nodes` failed in 4 of about 110 runs on real processes. Each time rank 127, on the smaller side, was told first and left, and most of that side were then told that it was lost.
+We read that as the race of seed 9400041398: a third's word that it has gone comes before its farewell. No agent's log confirms it.
+
+**Fix.** An agent without a quorum now waits for the farewell of any that others report as gone and not dead, or for its own connection to that one to end or time out.
+The test then passed in 41 of 41 runs, which at that rate does not prove the cause. It failed in none of 14 runs at cd9029cf, so the bug may have become more likely since.

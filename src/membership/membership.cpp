@@ -275,6 +275,15 @@ bool Membership::has_settled(Time now) {
       electorate_.is_quorum(known_.staying,
                             known_.left | (known_.gone - known_.own.gone - known_.timed_out)))
     return false;
+  // Without a quorum each goes home as soon as it has ruled, and only its farewell says that it is
+  // no loss. Another's word that it has gone may come first.
+  const auto is_farewell_due = [&](int agent) {
+    return agent != self_ && !known_.reports[agent].has_left;
+  };
+  if (!known_.is_quorum(known_.staying) &&
+      std::ranges::any_of((known_.gone - known_.dead - known_.own.gone - known_.timed_out).ranks(),
+                          is_farewell_due))
+    return false;
   // The list must be whole, so every agent that stays has to answer or time out. One with doubts
   // will know within the timeout, unless it has been paused, and may yet clear itself or another.
   // But its pauses stop its clock, which must not keep the others from naming whom they accuse.
