@@ -7,12 +7,13 @@
 
 #include "os/text.hpp"
 #include "relay/base/error.hpp"
+#include "relay/updates/detail/label.hpp"
 
 namespace relay::detail {
 
 Registration::Registration(Updates& updates, const std::type_info& type,
                            const UpdateOptions& options)
-    : updates_(updates), type_and_label_(type.name(), options.conveyor.label) {
+    : updates_(updates), type_and_label_(type.name(), own_label(options)) {
   if (updates_.types_and_labels_.insert(type_and_label_).second) return;
   const Job& job = updates.job();
   throw MisuseError(concat("rank ", job.rank(), " (on ", job.host_of(job.rank()),

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <limits>
 #include <optional>
+#include <string>
 
 #include "relay/base/options.hpp"
 
@@ -43,6 +44,9 @@ struct UpdateOptions {
   /// it on if the program learns its indices from owner(), for_each() and fill(). See
   /// journal/132-moving-only-what-was-lost.md.
   bool keeps_owners = false;
+  /// Commits record it, so that a reader of results can ask for the container by it. Like a label,
+  /// it tells containers of the same types apart. A State's containers can't share one.
+  std::string name = {};
 };
 
 }  // namespace relay

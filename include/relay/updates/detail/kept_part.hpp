@@ -10,12 +10,14 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
 #include <utility>
 #include <vector>
 
 #include "relay/updates/detail/array_shards.hpp"
 #include "relay/updates/detail/dealing.hpp"
 #include "relay/updates/detail/encoding.hpp"
+#include "relay/updates/detail/label.hpp"
 #include "relay/updates/detail/list_shards.hpp"
 #include "relay/updates/detail/map_shards.hpp"
 #include "relay/updates/detail/stored_type.hpp"
@@ -28,7 +30,8 @@ namespace relay::detail {
 struct KeptPart {
   /// Takes the container's options, and places its keys as those of the others of its Updates are.
   void enter(const UpdateOptions& options, const SharedPartitionMap& map) {
-    name = options.conveyor.label;
+    name = own_label(options);
+    given_name = options.name;
     is_scratch = options.is_scratch;
     follows_map = follows_map || options.keeps_owners;
     if (follows_map) follow(map);
@@ -68,6 +71,8 @@ struct KeptPart {
   std::function<StoredType()> stored_type;
   /// The program's own label for the container, or 0.
   std::uint64_t name = 0;
+  /// UpdateOptions::name.
+  std::string given_name;
   bool is_scratch = false;
   /// Otherwise its owners follow from the job's size alone.
   bool follows_map = false;

@@ -12,10 +12,15 @@
 
 namespace relay::detail {
 
+/// What the program has given to tell a container from others: its label and its name. It is the
+/// label itself if there is no name. Commits record it.
+std::uint64_t own_label(const UpdateOptions& options);
+
 /// Types count by their names, which GCC and Clang spell alike.
 template <typename... Types>
 UpdateOptions labelled(UpdateOptions options, std::initializer_list<std::uint64_t> numbers = {}) {
   std::uint64_t& label = options.conveyor.label;
+  label = own_label(options);
   const auto mix_in = [&](std::uint64_t fact) { label = hash_key(label + 1) ^ fact; };
   for (const std::string_view name : {typeid(Types).name()...}) {
     for (const char letter : name) mix_in(static_cast<unsigned char>(letter));
