@@ -209,6 +209,7 @@ WrittenCommit Keeper::DiskWriter::gather_written(const HeldCommit& commit,
     std::ranges::copy(decode<std::vector<Extent>>(bytes), std::back_inserter(written.extents));
   }
   written.descriptions = contents_.types().descriptions();
+  written.container_names = contents_.types().container_names();
   if (!store_.options.subfolder.empty()) written.name = store_.options.name;
   return written;
 }

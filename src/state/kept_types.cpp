@@ -30,6 +30,18 @@ void require_told_apart(const detail::KeptValues& values) {
   }
 }
 
+/// One may gain a name. It can do without one only while no other has its type.
+void require_same_names(const char* kind, std::span<const std::string> before,
+                        std::span<const std::string> now) {
+  for (std::size_t index = 0; index < std::min(before.size(), now.size()); ++index) {
+    if (before[index] == now[index] || before[index].empty() || now[index].empty()) continue;
+    throw MisuseError(concat("the last commit has the ", kind, " ", before[index],
+                             " where this State has ", now[index],
+                             ". Give it the same names in the same order, or use another "
+                             "directory"));
+  }
+}
+
 /// By the place of a field, or a version, as description_of() writes them.
 bool has_struct(const detail::StoredType& type) {
   return type.description.find(" @") != std::string::npos ||
@@ -44,6 +56,10 @@ KeptTypes::KeptTypes(const detail::KeptValues& values,
   require_told_apart(values);
   std::set<std::pair<std::string, std::uint64_t>> types_and_labels;
   for (const detail::KeptPart* const part : containers) {
+    const std::string& name = part->given_name;
+    if (!name.empty() && std::ranges::count(container_names_, name) > 0)
+      throw MisuseError(concat("a State keeps two containers with the name ", name));
+    container_names_.push_back(name);
     const detail::StoredType& type = types_.emplace_back(part->stored_type());
     if (types_and_labels.emplace(type.description, part->name).second) continue;
     throw MisuseError(concat("a State keeps two containers with one label that are both ",
@@ -104,21 +120,7 @@ void KeptTypes::require_label_of(const Manifest& manifest) const {
                              " with the operation ", before, ", where this State has ", now,
                              ". Give it the same operation, or use another directory"));
   }
-  require_value_names_of(manifest);
-}
-
-/// A value may gain a name. It can do without one only while no other has its type.
-void KeptTypes::require_value_names_of(const Manifest& manifest) const {
-  for (std::size_t index = 0; index < std::min(value_names_.size(), manifest.value_names.size());
-       ++index) {
-    const std::string& before = manifest.value_names[index];
-    const std::string& now = value_names_[index];
-    if (before == now || before.empty() || now.empty()) continue;
-    throw MisuseError(concat("the last commit has the value ", before, " where this State has ",
-                             now,
-                             ". Give it the same names in the same order, or use another "
-                             "directory"));
-  }
+  require_same_names("value", manifest.value_names, value_names_);
 }
 
 void KeptTypes::require_structs_recorded(const Manifest& manifest) const {
@@ -140,6 +142,7 @@ void KeptTypes::require_same_as(const WrittenCommit& written) const {
                              " where this has ", types_[index].description));
   }
   require_label_of(written.manifest);
+  require_same_names("container", written.container_names, container_names_);
   for (std::size_t index = 0; index < std::min(types_.size() - 1, written.outlines.size());
        ++index) {
     if (types_[index + 1].old().outline.contradicts(written.outlines[index])) {

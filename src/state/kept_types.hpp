@@ -26,6 +26,7 @@ class KeptTypes {
   std::vector<std::string> descriptions() const;
   std::vector<std::string> operations() const;
   const std::vector<std::string>& value_names() const { return value_names_; }
+  const std::vector<std::string>& container_names() const { return container_names_; }
 
   /// Only such types may go to a directory.
   void require_listed_fields() const;
@@ -38,12 +39,12 @@ class KeptTypes {
   void require_structs_recorded(const Manifest& manifest) const;
 
  private:
-  void require_value_names_of(const Manifest& manifest) const;
   bool has_old_label(std::uint64_t label) const;
 
   /// Of the values, and then of each container.
   std::vector<detail::StoredType> types_;
   std::vector<std::string> value_names_;
+  std::vector<std::string> container_names_;
   std::uint64_t label_ = 0;
 };
 

@@ -79,6 +79,7 @@ WrittenCommit take_commit(Reader reader, int format) {
   if (format >= 4 && !reader.empty()) take_all(reader, manifest.operations);
   if (format >= 4 && !reader.empty()) take_all(reader, manifest.value_names);
   if (format >= 4 && !reader.empty()) take_all(reader, commit.name);
+  if (format >= 5 && !reader.empty()) take_all(reader, commit.container_names);
   return commit;
 }
 
@@ -132,7 +133,7 @@ Bytes encode_manifest_file(const WrittenCommit& commit) {
   for (const Piece& piece : manifest.pieces)
     put_all(body, piece.container, piece.depth, piece.serial, piece.plain_bytes);
   put_all(body, commit.extents, commit.descriptions, manifest.names, manifest.operations,
-          manifest.value_names, commit.name);
+          manifest.value_names, commit.name, commit.container_names);
   return first_line(current_format) + detail::encode(checksum_of(body)) + body;
 }
 

@@ -8,6 +8,7 @@
 //             array's shard may have several runs: see array_shards.hpp. Operations may follow,
 //             then the names of the values, and then that of the Checkpoints.
 //   Format 5  A half-done phase has its finished slices, and attempts only if it had them before.
+//             The names of the containers may follow.
 //
 // Only format 5 is written. tests/state/formats/ has a directory of each, which must always open.
 #pragma once
@@ -45,6 +46,8 @@ struct WrittenCommit {
   std::vector<std::string> descriptions{};
   /// Of its Checkpoints, if that has a `subfolder`. Any other folder shows the name by itself.
   std::string name{};
+  /// By container of the program's: UpdateOptions::name. A file may lack them.
+  std::vector<std::string> container_names{};
   /// Only in format 2: by container.
   std::vector<detail::Outline> outlines{};
 };
