@@ -21,6 +21,8 @@ constexpr const char* manifest_name = "manifest";
 constexpr const char* spare_manifest_name = "manifest-copy";
 /// Inside the commit's folder, so that it is copied and removed with that.
 constexpr const char* mark_of_incomplete = "incomplete";
+/// Inside it too. Its file has the name of the Checkpoints that has taken a commit without one.
+constexpr const char* taker_folder = "taken-by";
 constexpr const char* unfinished_suffix = ".partial";
 constexpr const char* discarded_suffix = ".discarded";
 
@@ -133,6 +135,13 @@ WrittenCommit read_either_manifest(const fs::path& folder) {
     }
   }
   std::rethrow_exception(error);
+}
+
+/// Empty if there is none.
+std::string read_taker(const fs::path& folder) {
+  const fs::path path = folder / taker_folder / "name";
+  const std::optional<std::uint64_t> size = os::size_of_file(path);
+  return size ? std::string{read_bytes(path, 0, *size)} : std::string{};
 }
 
 void remove_if_possible(const fs::path& folder) {
@@ -295,6 +304,24 @@ void Directory::require_complete(const WrittenCommit& commit) const {
                            "afresh, or remove that folder to go on all the same"));
 }
 
+std::string Directory::give_name(std::uint64_t serial, Claim writer, Claim claim,
+                                 const std::string& name) const {
+  if (claim == no_claim) {
+    throw Error(concat(path_.string(), " is read-only, so it can't record that its commit is now ",
+                       name, "'s. Make it writable, or use a copy"));
+  }
+  const fs::path folder = path_ / folder_name(serial, writer);
+  const fs::path draft = path_ / (folder_name(0, claim) + unfinished_suffix);
+  os::make_folder(draft);
+  os::write_synced_file(draft / "name", std::vector<std::string_view>{name});
+  // It fails if another name is there.
+  if (!os::try_rename(draft, folder / taker_folder)) remove_if_possible(draft);
+  os::sync_folder(folder);
+  std::string taker = read_taker(folder);
+  if (taker.empty()) report_taken();
+  return taker;
+}
+
 std::uint64_t Directory::highest_serial() const {
   return newest_among(list_folders(path_)).value_or(Folder{}).serial;
 }
@@ -302,7 +329,9 @@ std::uint64_t Directory::highest_serial() const {
 std::optional<WrittenCommit> Directory::newest() const {
   while (const std::optional<Folder> folder = newest_among(list_folders(path_))) {
     try {
-      return read_either_manifest(folder->path);
+      WrittenCommit commit = read_either_manifest(folder->path);
+      if (commit.name.empty()) commit.name = read_taker(folder->path);
+      return commit;
     } catch (const Error&) {
       // Until the claim has been replaced, its holder may go on, and remove this one.
       if (highest_serial() <= folder->serial) throw;

@@ -80,6 +80,11 @@ class Directory {
   /// commit lacks work of a phase that it counts as done.
   void require_complete(const WrittenCommit& commit) const;
 
+  /// Records for good that a commit without a name is now of that one, unless another came first.
+  /// Returns the name that it has.
+  std::string give_name(std::uint64_t serial, Claim writer, Claim claim,
+                        const std::string& name) const;
+
   /// Of the newest commit, or 0.
   std::uint64_t highest_serial() const;
   /// If that one is damaged, no older one will do, since it may have been confirmed.

@@ -47,6 +47,15 @@ void Keeper::DiskWriter::require_own_or_resumed(const WrittenCommit& written) co
   require_told_to_resume(store_, written);
 }
 
+void Keeper::DiskWriter::take_up(WrittenCommit written) const {
+  require_own_or_resumed(written);
+  const CheckpointOptions& options = store_.options;
+  if (!written.name.empty() || options.name.empty() || options.subfolder.empty()) return;
+  written.name =
+      directory_->give_name(written.manifest.serial, written.writer, claim_, options.name);
+  require_told_to_resume(store_, written);
+}
+
 bool Keeper::DiskWriter::is_left_behind() const {
   if (!directory_ || store_.is_new || store_.claims.empty()) return false;
   try {

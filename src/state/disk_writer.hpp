@@ -28,6 +28,8 @@ class Keeper::DiskWriter {
   void discard_stale_first_state(std::span<const Inventory> by_rank) const;
   /// Throws MisuseError if the commit is another job's, and this one was not told to go on from it.
   void require_own_or_resumed(const WrittenCommit& written) const;
+  /// The same for one that the job is about to read. One without a name gets that of the Store.
+  void take_up(WrittenCommit written) const;
   /// Whether the rest of this job has gone on without this process, as the claim shows.
   bool is_left_behind() const;
   /// It does nothing without a directory.

@@ -157,7 +157,7 @@ RestorePlan Keeper::Restorer::make_plan(std::span<const Inventory> inventories) 
   RestorePlan plan = plan_restore(inventories, directory_, job);
   // Another job may have published it just before the claim was replaced.
   if (plan.choice.source == Source::disk)
-    disk_.require_own_or_resumed({plan.choice.manifest, plan.choice.writer, {}, {}, plan.name});
+    disk_.take_up({plan.choice.manifest, plan.choice.writer, {}, {}, plan.name});
   // After the choice, which may be a commit whose publisher did not live to sync its name.
   if (directory_) directory_->make_durable();
   return plan;

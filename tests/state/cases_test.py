@@ -570,6 +570,13 @@ class EarlierJobs(CaseTest):
         self.assert_refused("a commit of the name a", 2, RELAY_RESUME="1")
         self.assertEqual(self.stages(2, "a:.", RELAY_RESUME="any"), ["restored 2"])
 
+    def test_it_belongs_to_the_first_name_that_reads_it_even_if_that_commits_nothing(self):
+        self.stages(1)
+        self.assertEqual(self.stages(1, "a:.", RELAY_RESUME="any"), ["restored 1"])
+        self.assert_refused("a commit of the name a", 2, "b:.", RELAY_RESUME="any")
+        self.assert_refused("a commit of the name a", 2, RELAY_RESUME="1")
+        self.assertEqual(self.stages(2, "a:.", RELAY_RESUME="any"), ["restored 1"])
+
     def test_a_commit_that_an_earlier_release_marked_as_incomplete_is_refused(self):
         self.stages(1)
         mark = self.commits()[0] / "incomplete"
