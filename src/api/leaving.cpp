@@ -5,9 +5,9 @@
 #include <utility>
 
 #include "job/process.hpp"
+#include "leaving/hand_over.hpp"
 #include "os/text.hpp"
 #include "relay/job.hpp"
-#include "state/hand_over.hpp"
 #include "state/job_access.hpp"
 #include "state/store.hpp"
 

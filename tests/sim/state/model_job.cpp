@@ -1,8 +1,8 @@
 // The members of Job that a State and its containers use, on the model.
 #include <algorithm>
 
+#include "leaving/hand_over.hpp"
 #include "relay/job.hpp"
-#include "state/hand_over.hpp"
 #include "state/job_access.hpp"
 #include "world.hpp"
 

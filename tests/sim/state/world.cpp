@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "state/hand_over.hpp"
+#include "leaving/hand_over.hpp"
 #include "state/store.hpp"
 
 namespace relay::sim {

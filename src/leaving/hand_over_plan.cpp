@@ -1,4 +1,4 @@
-#include "state/hand_over_plan.hpp"
+#include "leaving/hand_over_plan.hpp"
 
 #include <algorithm>
 #include <set>

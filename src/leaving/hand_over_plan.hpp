@@ -10,7 +10,7 @@
 #include <tuple>
 #include <vector>
 
-#include "state/hand_over.hpp"
+#include "leaving/hand_over.hpp"
 #include "state/identity.hpp"
 #include "state/placement.hpp"
 #include "state/repair_plan.hpp"

@@ -1,4 +1,4 @@
-#include "state/hand_over.hpp"
+#include "leaving/hand_over.hpp"
 
 #include <algorithm>
 #include <exception>
@@ -6,12 +6,12 @@
 #include <optional>
 #include <utility>
 
+#include "leaving/hand_over_plan.hpp"
 #include "os/log.hpp"
 #include "os/text.hpp"
 #include "state/directory.hpp"
 #include "state/exchange.hpp"
 #include "state/failing.hpp"
-#include "state/hand_over_plan.hpp"
 #include "state/job_access.hpp"
 #include "state/known_manifests.hpp"
 #include "state/placement.hpp"
