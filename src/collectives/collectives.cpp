@@ -115,15 +115,6 @@ Bytes collectives::complete(TreeExchange& exchange, const CollectiveCall& call) 
   return result;
 }
 
-Bytes collectives::complete_with_answer(TreeExchange& exchange, const CollectiveCall& call,
-                                        const std::function<Bytes(const Bytes& gathered)>& answer) {
-  Bytes bytes = gather_up(exchange, call);
-  if (!exchange.tree().parent) bytes = answer(bytes);
-  bytes = pass_down(exchange, std::move(bytes));
-  exchange.finish();
-  return bytes;
-}
-
 std::vector<std::span<const std::byte>> detail::split_by_rank(std::span<const std::byte> gathered,
                                                               int ranks, bool sizes_may_differ) {
   std::vector<std::span<const std::byte>> by_rank;

@@ -5,7 +5,6 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
-#include <functional>
 #include <span>
 #include <vector>
 
@@ -81,8 +80,5 @@ class TreeExchange : private ByteConveyor {
 
 /// The rest of a collective after begin(). If it throws, the caller must see that the job fails.
 Bytes complete(TreeExchange& exchange, const detail::CollectiveCall& call);
-/// The same for a gather, after which all get what rank 0 makes of it.
-Bytes complete_with_answer(TreeExchange& exchange, const detail::CollectiveCall& call,
-                           const std::function<Bytes(const Bytes& gathered)>& answer);
 
 }  // namespace relay::collectives

@@ -13,7 +13,6 @@
 #include "state/exchange.hpp"
 #include "state/failing.hpp"
 #include "state/job_access.hpp"
-#include "state/known_manifests.hpp"
 #include "state/placement.hpp"
 #include "state/repair.hpp"
 #include "state/step_times.hpp"
@@ -56,10 +55,13 @@ bool is_needed(const Store& store) {
          !store.has_run_to_the_end && std::ranges::any_of(store.commits, has_phases);
 }
 
-void carry_out(Exchange& exchange, const Estate& estate, const Bequest& bequest, Store& store) {
-  repair(exchange, store, estate.manifest, bequest.repair);
+void carry_out(Exchange& exchange, const Estate& estate, const Censuses& censuses, Store& store) {
+  const RepairOrders orders =
+      agree_on_repair(exchange, censuses, estate.lineage, estate.manifest, estate.repair);
+  repair(exchange, store, estate.manifest, orders);
   // A leaver may yet have to stay.
-  if (bequest.is_heir) drop_surplus(store, estate.manifest, bequest.repair);
+  if (!std::ranges::binary_search(estate.repair.non_heirs, exchange.job().rank()))
+    drop_surplus(store, estate.manifest, orders);
   if (estate.is_confirmed) store.hold(estate.manifest).is_confirmed = true;
 }
 
@@ -98,7 +100,14 @@ DirectoryProof proof_of(const Job& job, const Store& store) {
   return store.directory_proof;
 }
 
-Holdings list_holdings(const Job& job, const Custody& custody, const Stores& stores) {
+Censuses take_census_of(Exchange& exchange, const Stores& stores) {
+  std::vector<const Store*> all;
+  for (const auto& [lineage, store] : stores) all.push_back(store.get());
+  return take_census(exchange, all);
+}
+
+Holdings list_holdings(const Job& job, const Custody& custody, const Stores& stores,
+                       MergedReports& reports) {
   const bool has_made_more =
       custody.made_at_first > 0 && checkpoints_made() > custody.made_at_first;
   Holdings own{report_stores(custody, JobAccess{job}.first_generation(), checkpoints_made()),
@@ -108,7 +117,7 @@ Holdings list_holdings(const Job& job, const Custody& custody, const Stores& sto
   own.labels.assign(custody.labels.begin(), custody.labels.end());
   for (const auto& [lineage, store] : stores) {
     const CheckpointOptions& options = store->options;
-    own.inventories.push_back(take_inventory(*store, {}));
+    own.inventories.push_back(take_inventory(*store, {}, job.rank(), reports));
     own.standings.push_back({{store->number, copies_in(options), options.may_start_afresh,
                               store->has_run_to_the_end, options.directory.string(), options.name},
                              is_needed(*store),
@@ -117,10 +126,9 @@ Holdings list_holdings(const Job& job, const Custody& custody, const Stores& sto
   return own;
 }
 
-HandOverPlan make_plan(const Job& job, std::span<const Bytes> gathered) {
-  std::vector<Holdings> by_rank;
-  for (const Bytes& bytes : gathered) by_rank.push_back(decode<Holdings>(bytes));
-  HandOverPlan plan = plan_hand_over(by_rank, sites_of(job));
+HandOverPlan make_plan(const Job& job, const MergedReports& reports) {
+  const std::vector<Holdings> by_rank = reports.by_rank<Holdings>();
+  HandOverPlan plan = plan_hand_over(by_rank, reports, sites_of(job));
   for (Estate& estate : plan.will.estates) {
     if (estate.claimer != nobody) estate.fresh_claim = draw_claim(JobAccess{job}.run_key());
   }
@@ -146,14 +154,15 @@ void renew_claim(Exchange& exchange, const Estate& estate, Store& store) {
 
 HandOver run_epochs(const Job& job, Exchange& exchange, Custody& custody, bool is_leaving) {
   Stores stores = list_stores(custody);
-  Holdings own = list_holdings(job, custody, stores);
+  const Censuses censuses = take_census_of(exchange, stores);
+  MergedReports reports;
+  report_census(censuses, reports);
+  Holdings own = list_holdings(job, custody, stores, reports);
   own.report.is_leaving = is_leaving;
-  leave_out_known_manifests(exchange, own.inventories);
-  const std::vector<Bytes> gathered = exchange.gather(encode(own));
-  const HandOverPlan plan = job.rank() == 0 ? make_plan(job, gathered) : HandOverPlan{};
-  std::vector<Bytes> bequests_by_rank;
-  for (const auto& bequests : plan.by_rank) bequests_by_rank.push_back(encode(bequests));
-  const auto will = decode<HandOverPlan::Will>(exchange.broadcast(encode(plan.will)));
+  reports.set_own(encode(own));
+  const auto will = decode<HandOverPlan::Will>(
+      exchange.consult(std::move(reports),
+                       [&](const MergedReports& all) { return encode(make_plan(job, all).will); }));
   for (const Estate& estate : will.estates) {
     std::shared_ptr<Store>& store = stores[estate.lineage];
     if (!store) store = inherit(custody, estate);
@@ -164,12 +173,10 @@ HandOver run_epochs(const Job& job, Exchange& exchange, Custody& custody, bool i
   take_news(custody, will.news);
   for (const std::uint64_t label : will.labels) custody.note_label(label);
 
-  const auto bequests = decode<std::vector<Bequest>>(exchange.scatter(bequests_by_rank));
-  for (std::size_t index = 0; index < will.estates.size(); ++index) {
-    const Estate& estate = will.estates[index];
+  for (const Estate& estate : will.estates) {
     Store& store = *stores.at(estate.lineage);
     if (estate.claimer != nobody) renew_claim(exchange, estate, store);
-    if (estate.manifest.serial != 0) carry_out(exchange, estate, bequests[index], store);
+    if (estate.manifest.serial != 0) carry_out(exchange, estate, censuses, store);
   }
   // Once this is done for a leaver, every heir has put its shards into its Store.
   exchange.barrier();

@@ -111,9 +111,9 @@ HandOver::Outcome judge(std::span<const Holdings> by_rank, std::span<const int> 
              : HandOver::Outcome::no_heir;
 }
 
-/// Fills in the estate, which has only its lineage, and returns the bequests by rank.
-std::vector<Bequest> plan_for(Estate& estate, std::span<const Holdings> by_rank, const Sites& sites,
-                              const std::vector<bool>& is_heir) {
+/// Fills in the estate, which has only its lineage.
+void plan_for(Estate& estate, std::span<const Holdings> by_rank, const MergedReports& reports,
+              const std::vector<bool>& is_heir) {
   std::vector<Inventory> inventories(by_rank.size());
   std::set<Claim> claims;
   std::size_t proven = 0;
@@ -131,30 +131,24 @@ std::vector<Bequest> plan_for(Estate& estate, std::span<const Holdings> by_rank,
   }
   estate.claims.assign(claims.begin(), claims.end());
   if (proven == by_rank.size() || claims.empty()) estate.claimer = nobody;
-  const int copies = estate.terms.copies;
-  estate.confirmed_phases = most_confirmed(inventories);
-  estate.first_state = latest_first_state(inventories);
-  const Censuses censuses = take_census(inventories);
-  const Census* const commit = newest_whole(censuses, estate.confirmed_phases);
-  std::vector<Bequest> bequests(by_rank.size());
-  const FailureDomains domains = choose_domains(sites, copies);
-  Heirs heirs{domains.wide, domains.narrow, is_heir};
-  if (commit == nullptr || heirs.empty()) return bequests;
+  const StoreSummary held = summarize(inventories, reports);
+  estate.confirmed_phases = held.confirmed_phases;
+  estate.first_state = held.first_state;
+  const CommitSummary* const commit = held.newest_whole();
+  if (commit == nullptr || std::ranges::count(is_heir, true) == 0) return;
 
   estate.manifest = commit->manifest;
   estate.is_confirmed = commit->is_confirmed;
-  RepairPlan repair = plan_repair(*commit, heirs, copies);
-  for (std::size_t rank = 0; rank < bequests.size(); ++rank) {
-    Bequest& bequest = bequests[rank];
-    bequest.is_heir = is_heir[rank];
-    bequest.repair = std::move(repair.by_rank[rank]);
+  estate.repair = {/*restores_redundancy=*/true, estate.terms.copies, commit->ranks_without_blocks};
+  for (Rank rank = 0; rank < std::ssize(by_rank); ++rank) {
+    if (!is_heir[rank]) estate.repair.non_heirs.push_back(rank);
   }
-  return bequests;
 }
 
 }  // namespace
 
-HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, const Sites& sites) {
+HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, const MergedReports& merged,
+                            const Sites& sites) {
   std::set<std::uint64_t> lineages;
   std::vector<StoreReport> reports;
   for (const Holdings& holdings : by_rank) {
@@ -164,15 +158,11 @@ HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, const Sites& site
   HandOverPlan plan;
   plan.will.news = merge_reports(reports);
   for (const std::uint64_t lineage : plan.will.news.retired) lineages.erase(lineage);
-  plan.by_rank.resize(by_rank.size());
   const std::vector<bool> could_inherit = find_heirs(by_rank, sites.nodes);
   const std::vector<bool> is_heir = prefer_tried_heirs(by_rank, sites.nodes, could_inherit);
   for (const std::uint64_t lineage : lineages) {
     Estate& estate = plan.will.estates.emplace_back(Estate{.lineage = lineage});
-    std::vector<Bequest> bequests = plan_for(estate, by_rank, sites, is_heir);
-    for (std::size_t rank = 0; rank < by_rank.size(); ++rank) {
-      plan.by_rank[rank].push_back(std::move(bequests[rank]));
-    }
+    plan_for(estate, by_rank, merged, is_heir);
   }
   plan.will.has_any_declined = std::ranges::any_of(by_rank, &Holdings::has_no_room);
   const auto count_labels = [](const Holdings& holdings) { return holdings.labels.size(); };

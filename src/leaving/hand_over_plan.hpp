@@ -12,6 +12,7 @@
 
 #include "leaving/hand_over.hpp"
 #include "state/identity.hpp"
+#include "state/inventory.hpp"
 #include "state/placement.hpp"
 #include "state/repair_plan.hpp"
 #include "state/store.hpp"
@@ -77,19 +78,13 @@ struct Estate {
   /// Of the commit that is handed over, if any is whole.
   Manifest manifest = {};
   bool is_confirmed = false;
+  RepairTerms repair = {};
 
   static auto fields(auto& self) {
     return std::tie(self.lineage, self.terms, self.claimer, self.fresh_claim, self.claims,
-                    self.confirmed_phases, self.first_state, self.manifest, self.is_confirmed);
+                    self.confirmed_phases, self.first_state, self.manifest, self.is_confirmed,
+                    self.repair);
   }
-};
-
-/// What one process is told about one Store.
-struct Bequest {
-  bool is_heir = false;
-  RepairOrders repair = {};
-
-  static auto fields(auto& self) { return std::tie(self.is_heir, self.repair); }
 };
 
 struct HandOverPlan {
@@ -111,11 +106,10 @@ struct HandOverPlan {
   };
 
   Will will;
-  /// Each has one for each estate.
-  std::vector<std::vector<Bequest>> by_rank;
 };
 
 /// The caller draws the fresh claims.
-HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, const Sites& sites);
+HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, const MergedReports& merged,
+                            const Sites& sites);
 
 }  // namespace relay::state

@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <map>
 #include <span>
-#include <tuple>
 #include <vector>
 
 #include "state/keeper.hpp"
@@ -13,15 +12,6 @@
 #include "state/saver.hpp"
 
 namespace relay::state {
-
-/// What the containers held in the first state: see Manifest.
-struct FirstContents {
-  std::uint64_t digest = 0;
-  /// Only a job with a directory looks.
-  bool is_filled = false;
-
-  static auto fields(auto& self) { return std::tie(self.digest, self.is_filled); }
-};
 
 class Keeper::Contents {
  public:

@@ -10,7 +10,6 @@ namespace relay::state {
 
 using detail::Reader;
 using detail::Section;
-using From = RestorePlan::Task::From;
 
 namespace {
 
@@ -35,13 +34,12 @@ bool Dealer::has_receipts_of_attempts(const Task& task) const {
 
 std::string_view Dealer::bytes_of(const Task& task, const std::optional<Directory>& directory) {
   const Manifest& manifest = choice_.manifest;
-  if (task.from == From::commit)
-    return store_.commits.at(manifest.serial).shards.at(task.shard).view();
+  if (!task.extent) return store_.commits.at(manifest.serial).shards.at(task.shard).view();
   std::map<ShardId, FrozenBytes>& read = store_.dealt.shards;
   if (!read.contains(task.shard)) {
     read.emplace(task.shard,
                  directory.value().read_shard(manifest.serial, choice_.writer,
-                                              manifest.origin_of(task.shard), task.extent));
+                                              manifest.origin_of(task.shard), *task.extent));
   }
   return read.at(task.shard).view();
 }
@@ -65,7 +63,7 @@ void Dealer::deal_out(Exchange& exchange, const std::optional<Directory>& direct
   if (choice_.source != Source::memory && !is_known) store_.dealt = {serial, choice_.writer};
 
   // A later piece overrides an earlier one, which another process may deal.
-  std::size_t depths = 1;
+  std::size_t depths = 0;
   for (const Piece& piece : choice_.manifest.pieces) depths = std::max(depths, piece.depth + 1);
   std::size_t all_bytes = 0;
   for (std::size_t depth = 0; depth < depths; ++depth)
@@ -130,7 +128,7 @@ void Dealer::deal_receipts(Exchange& exchange, const std::optional<Directory>& d
 
 void Dealer::keep_dealt() {
   for (const Task& task : tasks_) {
-    if (task.from != From::commit) continue;
+    if (task.extent) continue;
     store_.dealt.shards.insert(
         store_.commits.at(choice_.manifest.serial).shards.extract(task.shard));
   }

@@ -16,7 +16,11 @@ namespace relay::state {
 
 class Dealer {
  public:
-  using Task = RestorePlan::Task;
+  struct Task {
+    ShardId shard = 0;
+    /// If it is on disk. It may then be among the DealtShards.
+    std::optional<Extent> extent = {};
+  };
 
   /// The last of the parts has the receipts.
   Dealer(const Job& job, Store& store, std::span<const detail::KeptPart* const> parts,

@@ -47,7 +47,7 @@ void Keeper::DiskWriter::require_own_or_resumed(const WrittenCommit& written) co
   require_told_to_resume(store_, written);
 }
 
-void Keeper::DiskWriter::take_up(WrittenCommit written) const {
+void Keeper::DiskWriter::take_up(WrittenCommit& written) const {
   require_own_or_resumed(written);
   const CheckpointOptions& options = store_.options;
   if (!written.name.empty() || options.name.empty() || options.subfolder.empty()) return;
@@ -116,10 +116,10 @@ void Keeper::DiskWriter::claim_directory(std::span<const Inventory> by_rank) {
   if (is_lead) directory_->discard_unfinished(claim_);
 }
 
-void Keeper::DiskWriter::discard_stale_first_state(std::span<const Inventory> by_rank) const {
-  if (latest_first_state(by_rank).serial != 0) return;
+void Keeper::DiskWriter::discard_stale_first_state(const StoreSummary& held) const {
+  if (held.first_state.serial != 0) return;
   // Newcomers that never caught up can tell only by the writer's claim.
-  const auto written = most_confirmed(by_rank) ? std::nullopt : directory_->newest();
+  const auto written = held.confirmed_phases ? std::nullopt : directory_->newest();
   if (written && written->manifest.is_untouched()) {
     if (is_of_run(written->writer, job_.run_key())) return;
     if (job_.run_key() == 0) {

@@ -5,9 +5,9 @@
 #include <span>
 #include <vector>
 
-#include "state/census.hpp"
 #include "state/contents.hpp"
 #include "state/directory.hpp"
+#include "state/inventory.hpp"
 #include "state/own_files.hpp"
 
 namespace relay::state {
@@ -25,11 +25,11 @@ class Keeper::DiskWriter {
   /// Only rank 0 has the inventories.
   void claim_directory(std::span<const Inventory> by_rank);
   /// Leaves a first state in the directory only if this Store has written it.
-  void discard_stale_first_state(std::span<const Inventory> by_rank) const;
+  void discard_stale_first_state(const StoreSummary& held) const;
   /// Throws MisuseError if the commit is another job's, and this one was not told to go on from it.
   void require_own_or_resumed(const WrittenCommit& written) const;
   /// The same for one that the job is about to read. One without a name gets that of the Store.
-  void take_up(WrittenCommit written) const;
+  void take_up(WrittenCommit& written) const;
   /// Whether the rest of this job has gone on without this process, as the claim shows.
   bool is_left_behind() const;
   /// It does nothing without a directory.

@@ -118,19 +118,25 @@ std::vector<Bytes> Exchange::gather(std::string_view bytes) {
   return split(run(detail::CollectiveKind::gather, drop_zero_bytes(bytes)), job().size());
 }
 
-Bytes Exchange::consult(std::string_view bytes,
-                        const std::function<Bytes(std::vector<Bytes>)>& answer) {
-  const Bytes own = drop_zero_bytes(bytes);
-  const detail::CollectiveCall call{.kind = detail::CollectiveKind::all_gather,
-                                    .sizes_may_differ = true,
-                                    .own = std::as_bytes(std::span{own})};
-  const auto answer_all = [&](const collectives::Bytes& gathered) {
-    const Bytes answered = answer(split(gathered, job().size()));
-    const auto raw = std::as_bytes(std::span{answered});
-    return collectives::Bytes(raw.begin(), raw.end());
-  };
-  collectives_.begin(call);
-  return copy_of(collectives::complete_with_answer(collectives_, call, answer_all));
+Bytes Exchange::consult(MergedReports own,
+                        const std::function<Bytes(const MergedReports&)>& answer) {
+  const collectives::RankTree& tree = collectives_.tree();
+  collectives_.begin({.kind = detail::CollectiveKind::all_gather, .sizes_may_differ = true});
+  for (const Rank child : tree.children) own.append(copy_of(collectives_.receive(child)));
+  Bytes packed;
+  if (tree.parent) {
+    const Bytes merged = own.encode();
+    collectives_.send({&*tree.parent, 1}, std::as_bytes(std::span{merged}));
+    packed = copy_of(collectives_.receive(*tree.parent));
+  } else {
+    packed = drop_zero_bytes(answer(own));
+  }
+  const Time answered_at = Clock::now();
+  collectives_.send(tree.children, std::as_bytes(std::span{packed}));
+  collectives_.finish();
+  const Duration time = Clock::now() - answered_at;
+  latency_ = latency_ == Duration{} ? time : (latency_ + time) / 2;
+  return restore_zero_bytes(packed);
 }
 
 Bytes Exchange::broadcast(std::string_view bytes) {

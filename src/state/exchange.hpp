@@ -10,7 +10,9 @@
 #include <vector>
 
 #include "collectives/tree_exchange.hpp"
+#include "os/clock.hpp"
 #include "relay/updates/detail/encoding.hpp"
+#include "state/merged_reports.hpp"
 #include "state/spare_buffers.hpp"
 
 namespace relay::state {
@@ -37,6 +39,9 @@ class Exchange {
   /// Within a host, to send all takes less time than to find what need not be sent.
   bool spans_hosts() const { return spans_hosts_; }
 
+  /// In rank 0: about how long an epoch takes that has next to nothing in it.
+  Duration latency() const { return latency_; }
+
   /// A message is padded to whole cells, and each cell costs a push and a pull.
   static constexpr std::size_t small_cell_bytes = 128;
   static constexpr std::size_t large_cell_bytes = 512;
@@ -55,9 +60,9 @@ class Exchange {
   // Each of these is a whole epoch.
   /// Returns everyone's bytes in rank 0, and nothing elsewhere.
   std::vector<detail::Bytes> gather(std::string_view bytes);
-  /// Returns what rank 0 makes of everyone's bytes. That is before the epoch is done for anyone.
-  detail::Bytes consult(std::string_view bytes,
-                        const std::function<detail::Bytes(std::vector<detail::Bytes>)>& answer);
+  /// Returns what rank 0 makes of everyone's reports. That is before the epoch is done for anyone.
+  detail::Bytes consult(MergedReports own,
+                        const std::function<detail::Bytes(const MergedReports&)>& answer);
   /// Returns rank 0's bytes.
   detail::Bytes broadcast(std::string_view bytes);
   void barrier();
@@ -104,6 +109,7 @@ class Exchange {
   Receive receive_;
   std::vector<Incoming> by_sender_;
   bool spans_hosts_ = false;
+  Duration latency_{};
 };
 
 }  // namespace relay::state

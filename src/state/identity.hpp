@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "job/custody.hpp"
-#include "state/census.hpp"
+#include "state/store.hpp"
 
 namespace relay::state {
 

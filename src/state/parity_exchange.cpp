@@ -69,6 +69,7 @@ void ParityExchange::send(std::span<const Member> members) {
   std::vector<Message> messages;
   for (const auto& [id, bytes] : members) {
     const StripeSeat& seat = places_.seats[id % shards_per_part];
+    commit_.stripe_of[id] = stripe_of(id);
     announced.push_back(
         detail::encode(Stripe::Member{id, seat.column, bytes.size(), checksum_of(bytes)}));
     const Tag tag{Tag::Kind::member, stripe_of(id)};

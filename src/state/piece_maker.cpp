@@ -55,6 +55,9 @@ void share_pieces(HeldCommit& commit, const HeldCommit& last,
   for (const auto& [id, shard] : last.shards) {
     if (is_shared(id)) commit.shards.emplace(renumbered(id), shard);
   }
+  for (const auto& [id, stripe] : last.stripe_of) {
+    if (is_shared(id)) commit.stripe_of.emplace(renumbered(id), renumbered(stripe));
+  }
   for (const auto& [id, held] : last.parities) {
     if (!is_shared(id.shard)) continue;
     Parity parity = held;

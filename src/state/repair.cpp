@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "state/manifest_file.hpp"
+#include "state/zero_bytes.hpp"
 
 namespace relay::state {
 namespace {
@@ -14,7 +15,7 @@ struct Tag {
   enum class Kind : std::uint8_t { whole_block, input_chunk, output_chunk };
 
   Kind kind = Kind::whole_block;
-  /// Among the target's arrivals or rebuilds.
+  /// Of an arrival or a rebuild.
   std::uint64_t number = 0;
   std::uint64_t input = 0;
 
@@ -83,12 +84,12 @@ class Rebuilder {
 class Repair {
  public:
   Repair(Exchange& exchange, Store& store, const Manifest& manifest, const RepairOrders& orders)
-      : exchange_(exchange),
-        store_(store),
-        manifest_(manifest),
-        orders_(orders),
-        rebuilders_(orders.rebuilds.begin(), orders.rebuilds.end()),
-        arriving_(orders.arrivals.size()) {}
+      : exchange_(exchange), store_(store), manifest_(manifest), orders_(orders) {
+    for (const RepairOrders::Rebuild& rebuild : orders.rebuilds)
+      rebuilders_.emplace(rebuild.number, rebuild);
+    for (const RepairOrders::Arrival& arrival : orders.arrivals)
+      arriving_[arrival.number].arrival = &arrival;
+  }
 
   void run() {
     exchange_.begin(Exchange::large_cell_bytes,
@@ -102,7 +103,8 @@ class Repair {
       messages.push_back({static_cast<Rank>(holder), tag.packed(), bytes_of(block)});
     }
     exchange_.send_sparse(messages);
-    while (!std::ranges::all_of(rebuilders_, &Rebuilder::is_done)) {
+    const auto is_done = [](const auto& numbered) { return numbered.second.is_done(); };
+    while (!std::ranges::all_of(rebuilders_, is_done)) {
       exchange_.poll();
       send_finished();
     }
@@ -111,6 +113,7 @@ class Repair {
 
  private:
   struct Arriving {
+    const RepairOrders::Arrival* arrival = nullptr;
     Bytes bytes;
     bool is_whole = false;
   };
@@ -135,20 +138,20 @@ class Repair {
   }
 
   void send_finished() {
-    const auto keep = [this](std::size_t arrival, Bytes bytes) {
-      enter_rebuilt(orders_.arrivals.at(arrival), std::move(bytes));
+    const auto keep = [this](std::uint64_t arrival, Bytes bytes) {
+      enter_rebuilt(*arriving_.at(arrival).arrival, std::move(bytes));
     };
-    for (Rebuilder& rebuilder : rebuilders_) rebuilder.send_finished(exchange_, keep);
+    for (auto& [number, rebuilder] : rebuilders_) rebuilder.send_finished(exchange_, keep);
   }
 
   void receive(const Tag& tag, Bytes bytes) {
     switch (tag.kind) {
       case Tag::Kind::whole_block:
-        return enter(orders_.arrivals.at(tag.number), std::move(bytes));
+        return enter(*arriving_.at(tag.number).arrival, std::move(bytes));
       case Tag::Kind::input_chunk:
         return rebuilders_.at(tag.number).add(tag.input, bytes);
       case Tag::Kind::output_chunk:
-        return add_chunk(orders_.arrivals.at(tag.number), arriving_[tag.number], bytes);
+        return add_chunk(arriving_.at(tag.number), bytes);
     }
   }
 
@@ -161,8 +164,9 @@ class Repair {
     return arrival.block.is_parity() ? arrival.stripe.parity_bytes() : member_of(arrival).bytes;
   }
 
-  void add_chunk(const RepairOrders::Arrival& arrival, Arriving& arriving, std::string_view chunk) {
+  void add_chunk(Arriving& arriving, std::string_view chunk) {
     if (arriving.is_whole) return;
+    const RepairOrders::Arrival& arrival = *arriving.arrival;
     const std::size_t size = size_of(arrival);
     arriving.bytes.reserve(size);
     arriving.bytes.append(chunk.substr(0, size - arriving.bytes.size()));
@@ -184,6 +188,8 @@ class Repair {
     if (arrival.block.is_parity()) {
       commit.parities.emplace(arrival.block, Parity{arrival.stripe, FrozenBytes{std::move(bytes)}});
     } else {
+      if (arrival.stripe.name != no_stripe)
+        commit.stripe_of[arrival.block.shard] = arrival.stripe.name;
       commit.shards.emplace(arrival.block.shard, std::move(bytes));
     }
   }
@@ -192,8 +198,9 @@ class Repair {
   Store& store_;
   const Manifest& manifest_;
   const RepairOrders& orders_;
-  std::vector<Rebuilder> rebuilders_;
-  std::vector<Arriving> arriving_;
+  /// Both are by number.
+  std::map<std::uint64_t, Rebuilder> rebuilders_;
+  std::map<std::uint64_t, Arriving> arriving_;
 };
 
 void drop(Store& store, const Manifest& manifest, const BlockId& block) {
@@ -204,11 +211,35 @@ void drop(Store& store, const Manifest& manifest, const BlockId& block) {
 
 }  // namespace
 
+RepairOrders agree_on_repair(Exchange& exchange, const Censuses& censuses, std::uint64_t lineage,
+                             const Manifest& manifest, const RepairTerms& terms) {
+  if (manifest.pieces.empty()) return {};
+  const Job& job = exchange.job();
+  std::map<Rank, Bytes> by_rank;
+  if (const auto own = censuses.find({lineage, manifest.serial}); own != censuses.end()) {
+    const FailureDomains domains = choose_domains(sites_of(job), terms.copies);
+    for (const auto& [rank, orders] : plan_repair(own->second, terms, domains, job.rank()))
+      by_rank[rank] = drop_zero_bytes(detail::encode(orders));
+  }
+  std::vector<Message> messages;
+  messages.reserve(by_rank.size());
+  for (const auto& [rank, bytes] : by_rank) messages.push_back({rank, 0, bytes});
+
+  RepairOrders own;
+  exchange.begin(Exchange::small_cell_bytes,
+                 [&](Rank /*from*/, std::uint64_t /*tag*/, const Bytes& bytes) {
+                   own.append(detail::decode<RepairOrders>(restore_zero_bytes(bytes)));
+                 });
+  exchange.send(messages);
+  exchange.finish();
+  return own;
+}
+
 void repair(Exchange& exchange, Store& store, const Manifest& manifest,
             const RepairOrders& orders) {
   store.spares.clear();
   // With no shard to come along with, its manifest is all there is to it.
-  if (manifest.pieces.empty()) store.hold(manifest);
+  if (manifest.pieces.empty()) return void(store.hold(manifest));
   try {
     Repair{exchange, store, manifest, orders}.run();
   } catch (const std::bad_alloc&) {

@@ -1,41 +1,22 @@
 #include "state/restore_plan.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "os/text.hpp"
-#include "relay/updates/key.hpp"
 #include "state/owners.hpp"
 
 namespace relay::state {
 namespace {
 
-using From = RestorePlan::Task::From;
-
-/// Each deals its own, and those of the lost are shared.
-Rank choose_dealer(std::span<const Rank> holders, Rank survivor, ShardId shard) {
-  if (std::ranges::count(holders, survivor) > 0) return survivor;
-  return holders[detail::hash_key(shard + 1) % holders.size()];
-}
-
-void take_from_memory(RestorePlan& plan, const Census& commit, RepairPlan repair) {
-  plan.choice.source = Source::memory;
-  plan.choice.manifest = commit.manifest;
-  plan.choice.half_done = commit.manifest.half_done;
-  for (ShardId shard = 0; shard < commit.manifest.shard_count(); ++shard) {
-    if (!commit.has(shard)) continue;
-    const std::vector<Rank>& holders = commit.shard_holders[shard];
-    const Rank survivor = commit.survivors[commit.manifest.origin_of(shard)];
-    const Rank dealer =
-        holders.empty() ? repair.rebuilders.at(shard) : choose_dealer(holders, survivor, shard);
-    plan.by_rank[dealer].tasks.push_back({shard, From::commit});
-  }
-  for (std::size_t rank = 0; rank < plan.by_rank.size(); ++rank) {
-    plan.by_rank[rank].repair = std::move(repair.by_rank[rank]);
-  }
+void take_manifest(RestorePlan::Choice& choice, Source source, const Manifest& manifest) {
+  choice.source = source;
+  choice.manifest = manifest;
+  choice.half_done = manifest.half_done;
 }
 
 /// By container, going by the parts of those that are left.
-std::vector<std::uint64_t> estimate_entries(const Census& commit) {
+std::vector<std::uint64_t> estimate_entries(const CommitSummary& commit) {
   const std::size_t origins =
       commit.survivors.size() - std::ranges::count(commit.survivors, nobody);
   std::vector<std::uint64_t> entries;
@@ -45,16 +26,16 @@ std::vector<std::uint64_t> estimate_entries(const Census& commit) {
 }
 
 /// The one with the owners that the program saw last. For that, it need not be whole.
-const Census* last_seen(const Censuses& censuses, const Census* commit) {
-  for (const auto& [serial, census] : censuses) {
-    if (census.is_confirmed || &census == commit) return &census;
+const CommitSummary* last_seen(const StoreSummary& store, const CommitSummary* commit) {
+  for (const auto& [serial, held] : store.commits) {
+    if (held.is_confirmed || &held == commit) return &held;
   }
   return nullptr;
 }
 
 /// `latest` is null unless a commit in memory says who had which keys.
 void choose_owners(RestorePlan::Choice& choice, std::span<const Inventory> by_rank,
-                   const Census* latest, const Circumstances& job) {
+                   const CommitSummary* latest, const Circumstances& job) {
   choice.owners = job.owners;
   if (std::ranges::any_of(by_rank, &Inventory::needs_same_owners)) return;
   const auto size = static_cast<Rank>(by_rank.size());
@@ -77,26 +58,15 @@ void choose_owners(RestorePlan::Choice& choice, std::span<const Inventory> by_ra
   choice.owners = encode_owners(before->rebalanced(members));
 }
 
-void take_first_values(RestorePlan& plan, const Censuses& censuses) {
+void take_first_values(RestorePlan& plan, const StoreSummary& store) {
   const auto is_first = [](const auto& numbered) {
     return numbered.second.is_confirmed && numbered.second.manifest.phases == 0;
   };
-  const auto first = std::ranges::find_if(censuses, is_first);
-  if (first == censuses.end() && plan.choice.first_state.serial == 0) return;
+  const auto first = std::ranges::find_if(store.commits, is_first);
+  if (first == store.commits.end() && plan.choice.first_state.serial == 0) return;
   plan.choice.source = Source::first_values;
-  plan.choice.manifest = first != censuses.end() ? first->second.manifest : plan.choice.first_state;
-}
-
-/// By shard: who has kept it from an earlier restore of the same commit, or nobody.
-std::vector<Rank> find_earlier_dealers(std::span<const Inventory> by_rank,
-                                       const WrittenCommit& commit) {
-  std::vector<Rank> dealers(commit.extents.size(), nobody);
-  for (Rank rank = 0; rank < std::ssize(by_rank); ++rank) {
-    const Inventory& held = by_rank[rank];
-    if (held.dealt_serial != commit.manifest.serial || held.dealt_writer != commit.writer) continue;
-    for (const ShardId shard : held.dealt_shards) dealers.at(shard) = rank;
-  }
-  return dealers;
+  plan.choice.manifest =
+      first != store.commits.end() ? first->second.manifest : plan.choice.first_state;
 }
 
 /// In runs, so that a file has few readers. Containers differ in size, so each is shared out.
@@ -105,29 +75,18 @@ std::size_t choose_reader(const Manifest& manifest, ShardId shard, std::size_t r
   return place * readers / (manifest.ranks * shards_per_part);
 }
 
-/// A shard on disk is what its copies were. Only those that nobody holds are read, so that damage
-/// to the others costs nothing.
 /// Returns what last_seen() does, if any of the commit is in memory.
-const Census* take_from_disk(RestorePlan& plan, std::span<const Inventory> by_rank,
-                             const WrittenCommit& commit, const Censuses& censuses) {
-  const auto found = censuses.find(commit.manifest.serial);
-  const bool is_held = found != censuses.end() && found->second.writer == commit.writer;
-  plan.choice.manifest = commit.manifest;
-  plan.choice.half_done = commit.manifest.half_done;
-  if (is_held)
-    take_from_memory(plan, found->second, plan_rebuilding(found->second, by_rank.size()));
-  plan.choice.source = is_held ? Source::both : Source::disk;
+const CommitSummary* take_from_disk(RestorePlan& plan, std::span<const Inventory> by_rank,
+                                    const StoreSummary& store) {
+  const WrittenCommit& commit = plan.written;
+  const auto found = store.commits.find(commit.manifest.serial);
+  const bool is_held = found != store.commits.end() && found->second.writer == commit.writer;
+  take_manifest(plan.choice, is_held ? Source::both : Source::disk,
+                is_held ? found->second.manifest : commit.manifest);
   plan.choice.writer = commit.writer;
-  plan.name = commit.name;
-  const std::vector<Rank> earlier = find_earlier_dealers(by_rank, commit);
-  for (ShardId shard = 0; shard < commit.extents.size(); ++shard) {
-    if (is_held && found->second.has(shard)) continue;
-    const std::size_t rank = earlier[shard] != nobody
-                                 ? earlier[shard]
-                                 : choose_reader(commit.manifest, shard, by_rank.size());
-    plan.by_rank[rank].tasks.push_back({shard, From::disk, commit.extents[shard]});
-  }
-  return is_held ? last_seen(censuses, &found->second) : nullptr;
+  plan.choice.is_partly_held =
+      is_held || std::ranges::any_of(by_rank, &Inventory::has_dealt_shards);
+  return is_held ? last_seen(store, &found->second) : nullptr;
 }
 
 bool has_phases_of(const Directory& directory, const Manifest& manifest) {
@@ -144,46 +103,42 @@ bool has_phases_of(const Directory& directory, const Manifest& manifest) {
               ". Start the job again, with more copies or a directory for its checkpoints");
 }
 
-void keep_or_replace(RestorePlan& plan, const Census& commit,
-                     const std::optional<Directory>& directory, const Circumstances& job) {
-  RestorePlan::Choice& choice = plan.choice;
-  const std::size_t size = plan.by_rank.size();
+void take_from_memory(RestorePlan::Choice& choice, const CommitSummary& commit,
+                      const std::optional<Directory>& directory) {
+  take_manifest(choice, Source::memory, commit.manifest);
   choice.is_written = directory && has_phases_of(*directory, commit.manifest);
   choice.entries = estimate_entries(commit);
   const bool must_be_written =
       directory && !choice.is_written && commit.manifest.is_worth_writing();
   // Without copies, a sequel would not outlive the next loss.
-  choice.keeps_commit = copies_in(job.options) > 0 && !must_be_written;
-  Heirs heirs{job.node_of_rank, job.launcher_of_rank, std::vector<bool>(size, true)};
-  take_from_memory(plan, commit,
-                   choice.keeps_commit ? plan_repair(commit, heirs, copies_in(job.options))
-                                       : plan_rebuilding(commit, size));
+  choice.repair.restores_redundancy = choice.repair.copies > 0 && !must_be_written;
+  choice.repair.ranks_without_blocks = commit.ranks_without_blocks;
 }
 
 }  // namespace
 
-RestorePlan plan_restore(std::span<const Inventory> by_rank,
+RestorePlan plan_restore(std::span<const Inventory> by_rank, const StoreSummary& store,
                          const std::optional<Directory>& directory, const Circumstances& job) {
-  const Censuses censuses = take_census(by_rank);
   RestorePlan plan;
-  plan.by_rank.resize(by_rank.size());
+  plan.choice.repair.copies = copies_in(job.options);
   const std::uint64_t serial_on_disk = directory ? directory->highest_serial() : 0;
   plan.choice.next_serial =
-      1 + std::max(censuses.empty() ? 0 : censuses.begin()->first, serial_on_disk);
-  plan.choice.first_state = latest_first_state(by_rank);
-  const std::optional<std::uint64_t> confirmed = most_confirmed(by_rank);
+      1 + std::max(store.commits.empty() ? 0 : store.commits.begin()->first, serial_on_disk);
+  plan.choice.first_state = store.first_state;
+  const std::optional<std::uint64_t> confirmed = store.confirmed_phases;
 
-  const Census* const newest = newest_whole(censuses, confirmed);
+  const CommitSummary* const newest = store.newest_whole();
   if (newest != nullptr && newest->manifest.serial >= serial_on_disk) {
-    keep_or_replace(plan, *newest, directory, job);
-    choose_owners(plan.choice, by_rank, last_seen(censuses, newest), job);
+    take_from_memory(plan.choice, *newest, directory);
+    choose_owners(plan.choice, by_rank, last_seen(store, newest), job);
     return plan;
   }
-  const Census* latest = nullptr;
-  if (const auto written = directory ? directory->newest() : std::nullopt) {
-    latest = take_from_disk(plan, by_rank, *written, censuses);
+  const CommitSummary* latest = nullptr;
+  if (auto written = directory ? directory->newest() : std::nullopt) {
+    plan.written = std::move(*written);
+    latest = take_from_disk(plan, by_rank, store);
   } else {
-    take_first_values(plan, censuses);
+    take_first_values(plan, store);
   }
   choose_owners(plan.choice, by_rank, latest, job);
 
@@ -200,10 +155,29 @@ RestorePlan plan_restore(std::span<const Inventory> by_rank,
   }
   // It may have been done for a process that is lost. In a directory, it would then be there.
   const auto has_phases = [](const auto& numbered) { return numbered.second.manifest.phases > 0; };
-  if (!directory && std::ranges::any_of(censuses, has_phases)) {
+  if (!directory && std::ranges::any_of(store.commits, has_phases)) {
     report_gone("every copy of some of its first commit was lost");
   }
   return plan;
+}
+
+std::vector<std::vector<Reading>> plan_readings(const WrittenCommit& commit,
+                                                std::span<const ShardsAtHand> by_rank) {
+  std::vector<Rank> readers(commit.extents.size());
+  for (ShardId shard = 0; shard < readers.size(); ++shard)
+    readers[shard] = static_cast<Rank>(choose_reader(commit.manifest, shard, by_rank.size()));
+  for (Rank rank = 0; rank < std::ssize(by_rank); ++rank) {
+    for (const ShardId shard : by_rank[rank].dealt) readers.at(shard) = rank;
+  }
+  for (const ShardsAtHand& known : by_rank) {
+    for (const ShardId shard : known.in_memory) readers.at(shard) = nobody;
+  }
+  std::vector<std::vector<Reading>> readings(by_rank.size());
+  for (ShardId shard = 0; shard < readers.size(); ++shard) {
+    if (readers[shard] != nobody)
+      readings[readers[shard]].push_back({shard, commit.extents[shard]});
+  }
+  return readings;
 }
 
 }  // namespace relay::state

@@ -1,16 +1,15 @@
-// Which commit a restore brings back, who owns which keys from then on, and who deals out each
-// shard. Rank 0 decides, from what every process says that it holds.
+// Which commit a restore brings back, and who owns which keys from then on. Rank 0 decides, from a
+// summary of what the processes hold.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 #include <span>
-#include <string>
 #include <tuple>
 #include <vector>
 
-#include "state/census.hpp"
 #include "state/directory.hpp"
+#include "state/inventory.hpp"
 #include "state/repair_plan.hpp"
 #include "state/store.hpp"
 
@@ -28,15 +27,6 @@ enum class Source : std::uint8_t {
 };
 
 struct RestorePlan {
-  struct Task {
-    /// What is on `disk` may be among the DealtShards.
-    enum class From : std::uint64_t { commit, disk };
-
-    ShardId shard = 0;
-    From from = From::commit;
-    Extent extent = {};  ///< If it is on disk.
-  };
-
   /// What all are told.
   struct Choice {
     Source source = Source::nothing;
@@ -52,51 +42,69 @@ struct RestorePlan {
     std::uint64_t next_serial = 0;
     /// Passed on, since the processes that saw it may all be replaced.
     Manifest first_state = {};
+    /// If there is nothing to restore, and all have told what their containers hold.
+    std::optional<FirstContents> first_contents = {};
     /// Committed phases are gone, and the program may start afresh.
     bool goes_back = false;
     /// Of a commit from memory: the directory has its phases, so it need not be written again.
     bool is_written = false;
-    /// The commit is repaired and gets a sequel. Otherwise all is committed anew.
-    bool keeps_commit = false;
+    /// If it restores redundancy, the commit gets a sequel. Otherwise all is committed anew.
+    RepairTerms repair = {};
+    /// Of a commit on disk: some process may hold shards of it, which need not be read.
+    bool is_partly_held = false;
     /// The containers stay as they were made, so only another restore can heed the weights.
     bool must_weigh_again = false;
 
+    bool keeps_commit() const { return repair.restores_redundancy; }
+    bool uses_memory() const { return source == Source::memory || source == Source::both; }
+    bool uses_disk() const { return source == Source::disk || source == Source::both; }
     /// Otherwise the containers stay as they were made.
     bool has_shards() const { return source != Source::nothing && source != Source::first_values; }
 
     static auto fields(auto& self) {
       return std::tie(self.source, self.manifest, self.half_done, self.owners, self.entries,
-                      self.writer, self.next_serial, self.first_state, self.goes_back,
-                      self.is_written, self.keeps_commit, self.must_weigh_again);
+                      self.writer, self.next_serial, self.first_state, self.first_contents,
+                      self.goes_back, self.is_written, self.repair, self.is_partly_held,
+                      self.must_weigh_again);
     }
   };
 
-  /// What one process is told.
-  struct Orders {
-    std::vector<Task> tasks;
-    RepairOrders repair;
-
-    static auto fields(auto& self) { return std::tie(self.tasks, self.repair); }
-  };
-
   Choice choice;
-  /// WrittenCommit::name, if the choice is on disk.
-  std::string name;
-  std::vector<Orders> by_rank;
+  /// If the choice uses the disk.
+  WrittenCommit written = {};
 };
 
 /// What rank 0 knows by itself.
 struct Circumstances {
-  std::vector<int> node_of_rank;
   CheckpointOptions options = {};
   /// By which the containers were made, as Manifest::owners.
   Bytes owners = {};
-  std::vector<int> launcher_of_rank = node_of_rank;
 };
 
 /// Takes the newest commit that is whole, in memory or in the directory. Throws Error if that
 /// would undo a phase that has been confirmed, unless the program may start afresh.
-RestorePlan plan_restore(std::span<const Inventory> by_rank,
+RestorePlan plan_restore(std::span<const Inventory> by_rank, const StoreSummary& store,
                          const std::optional<Directory>& directory, const Circumstances& job);
+
+/// A shard that a process deals out from the directory, or from its DealtShards.
+struct Reading {
+  ShardId shard = 0;
+  Extent extent = {};
+};
+
+/// What one process knows of the shards of a commit on disk.
+struct ShardsAtHand {
+  /// Those in its share of the census.
+  std::vector<ShardId> in_memory;
+  /// Among its DealtShards.
+  std::vector<ShardId> dealt;
+
+  static auto fields(auto& self) { return std::tie(self.in_memory, self.dealt); }
+};
+
+/// By rank. A shard on disk is what its copies were. Only those that nobody holds are read, so that
+/// damage to the others costs nothing.
+std::vector<std::vector<Reading>> plan_readings(const WrittenCommit& commit,
+                                                std::span<const ShardsAtHand> by_rank);
 
 }  // namespace relay::state

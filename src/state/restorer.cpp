@@ -1,14 +1,14 @@
 #include "state/restorer.hpp"
 
 #include <algorithm>
+#include <array>
 #include <exception>
+#include <utility>
 
 #include "job/custody.hpp"
 #include "state/earlier_jobs.hpp"
 #include "state/identity.hpp"
-#include "state/known_manifests.hpp"
 #include "state/owners.hpp"
-#include "state/placement.hpp"
 #include "state/repair.hpp"
 #include "state/unique_names.hpp"
 
@@ -19,6 +19,32 @@ using detail::encode;
 using detail::Reader;
 
 namespace {
+
+// No Store has the lineage 0.
+constexpr MergedReports::Key holders_key{.topic = 0};
+/// The sums of FirstContents, and of the processes that have added to them.
+constexpr MergedReports::Key digest_key{.topic = 1};
+constexpr MergedReports::Key filled_key{.topic = 2};
+constexpr MergedReports::Key digested_key{.topic = 3};
+
+void report_contents(const FirstContents& own, MergedReports& reports) {
+  reports.add_to_sum(digest_key, own.digest);
+  reports.add_to_sum(filled_key, own.is_filled ? 1 : 0);
+  reports.add_to_sum(digested_key, 1);
+}
+
+FirstContents contents_in(const MergedReports& reports) {
+  return {reports.sum(digest_key), reports.sum(filled_key) > 0};
+}
+
+bool holds_blocks(const Custody& custody) {
+  return std::ranges::any_of(custody.stores, [](const std::weak_ptr<Store>& known) {
+    const std::shared_ptr<const Store> store = known.lock();
+    return store && std::ranges::any_of(store->commits, [](const auto& numbered) {
+             return numbered.second.has_blocks();
+           });
+  });
+}
 
 /// What each process says first in a restore.
 struct Testimony {
@@ -35,18 +61,18 @@ struct Agreement {
   Identity identity = {};
   Setup setup = {};
   StoreNews news = {};
+  bool are_blocks_held = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.witness, self.identity, self.setup, self.news);
+    return std::tie(self.witness, self.identity, self.setup, self.news, self.are_blocks_held);
   }
 };
 
-Agreement weigh(std::span<const Bytes> testimonies, bool lacks_quorum) {
+Agreement weigh(const MergedReports& testimonies, bool lacks_quorum) {
   std::vector<Identity> identities;
   std::vector<Setup> setups;
   std::vector<StoreReport> reports;
-  for (const Bytes& bytes : testimonies) {
-    auto testimony = decode<Testimony>(bytes);
+  for (Testimony& testimony : testimonies.by_rank<Testimony>()) {
     identities.push_back(testimony.identity);
     setups.push_back(testimony.setup);
     reports.push_back(std::move(testimony.report));
@@ -60,7 +86,8 @@ Agreement weigh(std::span<const Bytes> testimonies, bool lacks_quorum) {
   Identity identity = identities[witness];
   // At random, since a Checkpoints may meet those of another job.
   if (identity.lineage == 0) identity.lineage = draw_claim(/*run_key=*/0);
-  return {witness, identity, setups[witness], merge_reports(reports)};
+  return {witness, identity, setups[witness], merge_reports(reports),
+          testimonies.sum(holders_key) > 0};
 }
 
 }  // namespace
@@ -88,8 +115,8 @@ void Keeper::Restorer::run() {
     require_told_to_resume(store_);
   take_name(job_.custody(), store_);
   contents_.list_parts();
-  agree_on_store();
-  if (restore_once()) restore_once();
+  const bool are_blocks_held = agree_on_store();
+  if (restore_once(are_blocks_held)) restore_once(/*may_hold_blocks=*/true);
   updates_.are_owners_settled_ = true;
   times_.report(job_, "the restore");
 }
@@ -113,7 +140,7 @@ Setup Keeper::Restorer::own_setup() const {
           store_.options.large_part_bytes};
 }
 
-void Keeper::Restorer::agree_on_store() {
+bool Keeper::Restorer::agree_on_store() {
   Custody& custody = job_.custody();
   const int first_generation = job_.first_generation();
   const std::int64_t made = checkpoints_made();
@@ -121,8 +148,10 @@ void Keeper::Restorer::agree_on_store() {
   if (store_.lineage == 0) store_.is_new = first_generation > 0;
   const Testimony own{identify(custody, store_, first_generation, made), own_setup(),
                       report_stores(custody, first_generation, made)};
+  MergedReports reports{encode(own)};
+  reports.add_to_sum(holders_key, holds_blocks(custody) ? 1 : 0);
   const auto agreed =
-      decode<Agreement>(exchange_.consult(encode(own), [&](const std::vector<Bytes>& all) {
+      decode<Agreement>(exchange_.consult(std::move(reports), [&](const MergedReports& all) {
         return encode(weigh(all, job_.lacks_quorum()));
       }));
   // Differences among the job's first processes are for rank 0 to tell.
@@ -134,10 +163,16 @@ void Keeper::Restorer::agree_on_store() {
   }
   take_news(custody, agreed.news);
   match(custody, shared_store_, agreed.identity);
+  return agreed.are_blocks_held;
 }
 
-Inventory Keeper::Restorer::own_inventory() {
-  Inventory own = take_inventory(store_, own_setup());
+MergedReports Keeper::Restorer::own_reports(const Censuses& censuses) {
+  MergedReports reports;
+  report_census(censuses, reports);
+  // A job's first restore needs this, and so saves an epoch.
+  if (store_.commits.empty() && job_.generation() == 0)
+    report_contents(contents_.sum_up(), reports);
+  Inventory own = take_inventory(store_, own_setup(), job_.rank(), reports);
   own.first_generation = job_.first_generation();
   if (directory_) drop_out_on_error([&] { disk_.describe_directory(own); });
   own.knows_all_claims = own.commits.empty() && job_.first_generation() == 0;
@@ -146,52 +181,90 @@ Inventory Keeper::Restorer::own_inventory() {
   for (const auto& [number, part] : updates_.kept_parts(/*is_scratch=*/true)) {
     own.needs_same_owners |= part->follows_map && !part->is_as_made();
   }
-  return own;
+  reports.set_own(encode(own));
+  return reports;
 }
 
-RestorePlan Keeper::Restorer::make_plan(std::span<const Inventory> inventories) {
-  if (directory_) disk_.discard_stale_first_state(inventories);
-  const FailureDomains domains = choose_domains(sites_of(job_), copies_in(store_.options));
-  const Circumstances job{domains.wide, store_.options, encode_owners(*updates_.partition_map()),
-                          domains.narrow};
-  RestorePlan plan = plan_restore(inventories, directory_, job);
+RestorePlan Keeper::Restorer::make_plan(std::span<const Inventory> inventories,
+                                        const MergedReports& reports) {
+  const StoreSummary held = summarize(inventories, reports);
+  if (directory_) disk_.discard_stale_first_state(held);
+  RestorePlan plan = plan_restore(inventories, held, directory_,
+                                  {store_.options, encode_owners(*updates_.partition_map())});
   // Another job may have published it just before the claim was replaced.
-  if (plan.choice.source == Source::disk)
-    disk_.take_up({plan.choice.manifest, plan.choice.writer, {}, {}, plan.name});
+  if (plan.choice.source == Source::disk) disk_.take_up(plan.written);
   // After the choice, which may be a commit whose publisher did not live to sync its name.
   if (directory_) directory_->make_durable();
+  if (plan.choice.source == Source::nothing && reports.sum(digested_key) == inventories.size())
+    plan.choice.first_contents = contents_in(reports);
   return plan;
 }
 
-std::pair<RestorePlan::Choice, RestorePlan::Orders> Keeper::Restorer::agree_on_plan() {
-  Inventory own = own_inventory();
-  leave_out_known_manifests(exchange_, {&own, 1});
+RestorePlan Keeper::Restorer::agree_on_plan(const Censuses& censuses) {
   // Only rank 0 has these two.
   std::vector<Inventory> inventories;
+  MergedReports reports;
   RestorePlan plan;
   // This epoch is the same with or without a directory, so all hear of a difference in it.
-  Bytes answer = exchange_.consult(encode(own), [&](const std::vector<Bytes>& all) {
-    for (const Bytes& bytes : all) inventories.push_back(decode<Inventory>(bytes));
+  Bytes answer = exchange_.consult(own_reports(censuses), [&](const MergedReports& all) {
+    inventories = all.by_rank<Inventory>();
     require_same_setup(inventories);
     if (directory_) {
       disk_.require_proof(inventories);
+      reports = all;
       return Bytes{};
     }
-    plan = make_plan(inventories);
-    return encode(plan.choice);
+    return encode(make_plan(inventories, all).choice);
   });
   if (directory_) {
     // Its host may have an old or empty disk in place of the shared one.
     drop_out_on_error([&] { disk_.claim_directory(inventories); });
-    if (job_.rank() == 0) plan = make_plan(inventories);
+    if (job_.rank() == 0) plan = make_plan(inventories, reports);
     answer = exchange_.broadcast(job_.rank() == 0 ? encode(plan.choice) : Bytes{});
   }
+  plan.choice = decode<RestorePlan::Choice>(answer);
+  return plan;
+}
 
-  auto choice = decode<RestorePlan::Choice>(answer);
-  if (!choice.has_shards()) return {std::move(choice), RestorePlan::Orders{}};
-  std::vector<Bytes> orders_by_rank;
-  for (const auto& orders : plan.by_rank) orders_by_rank.push_back(encode(orders));
-  return {std::move(choice), decode<RestorePlan::Orders>(exchange_.scatter(orders_by_rank))};
+/// Call it before the repair, which may give an origin a shard that another deals out.
+std::vector<Dealer::Task> Keeper::Restorer::agree_on_tasks(const RestorePlan& plan,
+                                                           const Censuses& censuses,
+                                                           const RepairOrders& orders) {
+  const Manifest& manifest = plan.choice.manifest;
+  std::vector<Dealer::Task> tasks;
+  const auto held = store_.commits.find(manifest.serial);
+  if (plan.choice.uses_memory() && held != store_.commits.end()) {
+    for (const auto& [shard, bytes] : held->second.shards) {
+      if (manifest.origin_of(shard) == held->second.origin) tasks.push_back({shard});
+    }
+  }
+  for (const ShardId shard : orders.orphans) tasks.push_back({shard});
+  if (plan.choice.uses_disk()) {
+    for (const auto& [shard, extent] : agree_on_readings(plan, censuses))
+      tasks.push_back({shard, extent});
+  }
+  return tasks;
+}
+
+std::vector<Reading> Keeper::Restorer::agree_on_readings(const RestorePlan& plan,
+                                                         const Censuses& censuses) {
+  const RestorePlan::Choice& choice = plan.choice;
+  std::vector<ShardsAtHand> at_hand(job_.rank() == 0 ? job_.size() : 0);
+  if (choice.is_partly_held) {
+    ShardsAtHand own;
+    const auto census = censuses.find({store_.lineage, choice.manifest.serial});
+    if (choice.uses_memory() && census != censuses.end()) own.in_memory = census->second.shards();
+    if (store_.dealt.serial == choice.manifest.serial && store_.dealt.writer == choice.writer) {
+      for (const auto& [shard, bytes] : store_.dealt.shards) own.dealt.push_back(shard);
+    }
+    std::ranges::transform(exchange_.gather(encode(own)), at_hand.begin(), decode<ShardsAtHand>);
+  }
+  std::vector<Bytes> by_rank;
+  if (job_.rank() == 0) {
+    for (const std::vector<Reading>& readings : plan_readings(plan.written, at_hand))
+      by_rank.push_back(encode(readings));
+  }
+  return decode<std::vector<Reading>>(exchange_.scatter(by_rank));
 }
 
 /// A first state that is not whole is no loss if the program has made the very same again.
@@ -201,13 +274,9 @@ FirstContents Keeper::Restorer::agree_on_first_contents(const RestorePlan::Choic
     const bool is_on_disk = choice.source != Source::memory;
     return {choice.manifest.first_digest, choice.manifest.was_filled || is_on_disk};
   }
-  const auto sum_up = [&](const std::vector<Bytes>& by_rank) {
-    FirstContents all;
-    for (const Bytes& bytes : by_rank) {
-      const auto part = decode<FirstContents>(bytes);
-      all.digest += part.digest;
-      all.is_filled |= part.is_filled;
-    }
+  if (choice.first_contents) return *choice.first_contents;
+  const auto sum_up = [&](const MergedReports& reports) {
+    const FirstContents all = contents_in(reports);
     if (is_made_again && all.digest != choice.manifest.first_digest &&
         !store_.options.may_start_afresh) {
       throw Error(
@@ -216,7 +285,9 @@ FirstContents Keeper::Restorer::agree_on_first_contents(const RestorePlan::Choic
     }
     return encode(all);
   };
-  return decode<FirstContents>(exchange_.consult(encode(contents_.sum_up()), sum_up));
+  MergedReports own;
+  report_contents(contents_.sum_up(), own);
+  return decode<FirstContents>(exchange_.consult(std::move(own), sum_up));
 }
 
 void Keeper::Restorer::adopt(const RestorePlan::Choice& choice) {
@@ -236,17 +307,25 @@ void Keeper::Restorer::adopt(const RestorePlan::Choice& choice) {
   const std::uint64_t newest = choice.manifest.serial;
   std::erase_if(store_.commits, [&](const auto& numbered) {
     return numbered.first > newest &&
-           !(choice.keeps_commit && numbered.second.manifest.is_sequel());
+           !(choice.keeps_commit() && numbered.second.manifest.is_sequel());
   });
 }
 
-bool Keeper::Restorer::restore_once() {
-  const auto [choice, orders] = agree_on_plan();
+bool Keeper::Restorer::restore_once(bool may_hold_blocks) {
+  Censuses censuses;
+  if (may_hold_blocks) censuses = take_census(exchange_, std::array<const Store*, 1>{&store_});
+  const RestorePlan plan = agree_on_plan(censuses);
+  const RestorePlan::Choice& choice = plan.choice;
+  RepairOrders orders;
+  if (choice.uses_memory())
+    orders = agree_on_repair(exchange_, censuses, store_.lineage, choice.manifest, choice.repair);
+  const std::vector<Dealer::Task> tasks = agree_on_tasks(plan, censuses, orders);
+  censuses.clear();
   contents_.align_values(exchange_);
   adopt(choice);
   times_.note("planning");
 
-  Dealer dealer{job_, store_, contents_.parts(), choice, orders.tasks};
+  Dealer dealer{job_, store_, contents_.parts(), choice, tasks};
   if (choice.source != Source::nothing) {
     contents_.types().require_label_of(choice.manifest);
     contents_.require_same_order(choice.manifest.names);
@@ -254,7 +333,7 @@ bool Keeper::Restorer::restore_once() {
   }
   if (choice.has_shards()) {
     empty_containers(choice);
-    if (choice.source != Source::disk) repair(exchange_, store_, choice.manifest, orders.repair);
+    if (choice.uses_memory()) repair(exchange_, store_, choice.manifest, orders);
     times_.note("repairing");
     dealer.deal_out(exchange_, directory_);
     times_.note("dealing");
@@ -262,8 +341,8 @@ bool Keeper::Restorer::restore_once() {
   // A job that was killed may have left two commits, and there may be no room for a third.
   if (directory_ && job_.rank() == 0) directory_->remove_older(disk_.claim());
 
-  if (choice.keeps_commit) {
-    drop_surplus(store_, choice.manifest, orders.repair);
+  if (choice.keeps_commit()) {
+    drop_surplus(store_, choice.manifest, orders);
     add_sequel(choice);
   } else {
     commit_anew(choice, dealer);
@@ -308,8 +387,7 @@ void Keeper::Restorer::commit_anew(const RestorePlan::Choice& choice, Dealer& de
   HeldCommit& commit =
       committer_.saver().save(committer_.start(choice.manifest.phases, choice.half_done),
                               contents_.parts(), nullptr, [] {});
-  const bool was_read = choice.source == Source::disk || choice.source == Source::both;
-  if (directory_ && !was_read && commit.manifest.is_worth_writing()) {
+  if (directory_ && !choice.uses_disk() && commit.manifest.is_worth_writing()) {
     if (choice.is_written || commit.manifest.is_untouched()) {
       disk_.try_to_replace(commit);
     } else {

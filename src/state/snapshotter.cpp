@@ -22,11 +22,15 @@ namespace {
 constexpr int most_replays = 2;
 
 struct Testimony {
-  std::optional<Rank> origin;
+  bool has_snapshot = false;
+  /// By how much its origin is above its rank.
+  Rank origin_offset = 0;
   /// Only of one that has it.
   StopMark mark = {};
 
-  static auto fields(auto& self) { return std::tie(self.origin, self.mark); }
+  static auto fields(auto& self) {
+    return std::tie(self.has_snapshot, self.origin_offset, self.mark);
+  }
 };
 
 struct Verdict {
@@ -37,11 +41,11 @@ struct Verdict {
   static auto fields(auto& self) { return std::tie(self.mark, self.lost); }
 };
 
-Verdict weigh(std::span<const Bytes> testimonies, Rank holder) {
-  Verdict verdict{decode<Testimony>(testimonies[holder]).mark};
+Verdict weigh(std::span<const Testimony> by_rank, Rank holder) {
+  Verdict verdict{by_rank[holder].mark};
   std::vector<bool> is_held(verdict.mark.ranks);
-  for (const Bytes& bytes : testimonies) {
-    if (const auto origin = decode<Testimony>(bytes).origin) is_held.at(*origin) = true;
+  for (Rank rank = 0; rank < std::ssize(by_rank); ++rank) {
+    if (by_rank[rank].has_snapshot) is_held.at(rank + by_rank[rank].origin_offset) = true;
   }
   for (Rank origin = 0; origin < verdict.mark.ranks; ++origin) {
     if (!is_held[origin]) verdict.lost.push_back(origin);
@@ -134,11 +138,11 @@ StopMark Keeper::Snapshotter::replay(const HalfDone& committed, StopMark::Id id,
   if (own() != nullptr && own()->mark.id != id) drop();
   Snapshot* const snapshot = own();
   Testimony testimony;
-  if (snapshot != nullptr) testimony.origin = snapshot->origin;
+  if (snapshot != nullptr) testimony = {true, snapshot->origin - job_.rank()};
   if (job_.rank() == holder) testimony.mark = snapshot->mark;
-  const std::vector<Bytes> all = exchange_.gather(encode(testimony));
-  auto verdict =
-      decode<Verdict>(exchange_.broadcast(job_.rank() == 0 ? encode(weigh(all, holder)) : Bytes{}));
+  auto verdict = decode<Verdict>(exchange_.consult(
+      MergedReports{encode(testimony)},
+      [&](const MergedReports& all) { return encode(weigh(all.by_rank<Testimony>(), holder)); }));
   const StopMark& mark = verdict.mark;
   if (snapshot != nullptr) ++snapshot->replays;
 

@@ -92,6 +92,15 @@ struct Manifest {
   }
 };
 
+/// What the containers held in the first state: see Manifest.
+struct FirstContents {
+  std::uint64_t digest = 0;
+  /// Only a job with a directory looks.
+  bool is_filled = false;
+
+  static auto fields(auto& self) { return std::tie(self.digest, self.is_filled); }
+};
+
 struct Parity {
   Stripe stripe;
   FrozenBytes bytes;
@@ -116,6 +125,11 @@ struct HeldCommit {
   std::vector<std::uint64_t> plain_bytes = {};
   /// Of a resumable phase that has gone on from it.
   std::optional<Snapshot> snapshot = {};
+  /// By shard: the name of the stripe that it was sent to. All its holders know that, even if the
+  /// stripe is gone, since it says who counts the shard: see census.hpp.
+  std::map<ShardId, ShardId> stripe_of = {};
+
+  bool has_blocks() const { return !shards.empty() || !parities.empty(); }
 };
 
 /// Shards of the directory's commit, which a restore has dealt out and cut anew. What it made of

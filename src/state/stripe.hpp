@@ -16,6 +16,8 @@ namespace relay::state {
 /// Shards are numbered by the rank that saved them, which is their origin, and then by piece.
 using ShardId = std::uint64_t;
 
+constexpr ShardId no_stripe = ~ShardId{0};
+
 /// Shards and parity are sent and worked on in chunks of this size, which stay in the cache.
 constexpr std::size_t chunk_bytes = std::size_t{64} << 10;
 

@@ -1,4 +1,4 @@
-// Shortens the inventories and orders that all pass through rank 0's link. They are mostly small
+// Shortens the reports and orders of a restore. They are mostly small
 // numbers in wide words. See journal/355-what-a-restore-sends.md.
 #pragma once
 
