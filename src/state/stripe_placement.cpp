@@ -1,8 +1,8 @@
 #include "state/stripe_placement.hpp"
 
 #include <algorithm>
+#include <array>
 #include <functional>
-#include <numeric>
 
 #include "relay/updates/key.hpp"
 #include "state/store.hpp"
@@ -10,11 +10,22 @@
 namespace relay::state {
 namespace {
 
-/// More would save little memory, and a lost shard is rebuilt from as many others.
-constexpr std::size_t most_members = 12;
 /// With two rows, these keep a commit under three times the table.
 constexpr std::size_t enough_members = 5;
 constexpr int most_copies = 8;
+
+/// A lost node's blocks are rebuilt by its whole group, so a larger group repairs sooner. But more
+/// sets of nodes then share a stripe, and so it needs more rows for the same odds.
+/// See journal/2022-wider-groups.md.
+struct Shape {
+  std::size_t least_nodes_in_job = 0;
+  std::size_t least_nodes_in_group = 0;
+  std::size_t rows_beyond_copies = 0;
+  /// More would save little memory, and a lost shard is rebuilt from as many others.
+  std::size_t most_members = 0;
+};
+
+constexpr std::array shapes{Shape{240, 60, 3, 16}, Shape{30, 30, 2, 13}, Shape{0, 30, 0, 12}};
 
 /// Its ranks.
 using Node = std::vector<Rank>;
@@ -33,7 +44,7 @@ std::vector<Node> list_nodes(std::span<const int> node_of_rank) {
 }
 
 /// Small nodes count for less, or they would have to hold the parity of most stripes.
-std::size_t members_in(const Group& group, std::size_t rows) {
+std::size_t members_in(const Group& group, std::size_t rows, std::size_t most_members) {
   std::size_t processes = 0;
   for (const Node& node : group) processes += node.size();
   const std::size_t largest = group.front().size();
@@ -59,27 +70,31 @@ class Seating {
   /// No node may have more shards left than there are stripes, this one included.
   void start_stripe(std::size_t stripes_left) {
     stripes_left_ = stripes_left;
-    free_nodes_.resize(group_.size());
-    std::iota(free_nodes_.begin(), free_nodes_.end(), 0);
-    std::ranges::stable_sort(free_nodes_, {}, [&](std::size_t node) {
-      return detail::hash_key(stripes_left * group_.size() + node);
-    });
+    free_nodes_.clear();
+    for (std::size_t node = 0; node < group_.size(); ++node)
+      free_nodes_.push_back({0, detail::hash_key(stripes_left * group_.size() + node), node});
   }
 
-  Member add_member() {
-    const std::size_t node = take_least([&](std::size_t candidate) {
-      const std::size_t left =
-          group_[candidate].size() * shards_per_part - shards_seated_[candidate];
-      return left == stripes_left_ ? -1 : per_process(shards_seated_[candidate], candidate);
+  std::vector<Member> add_members(std::size_t count) {
+    const auto measure = [&](std::size_t node) {
+      const std::size_t left = group_[node].size() * shards_per_part - shards_seated_[node];
+      return left == stripes_left_ ? -1 : per_process(shards_seated_[node], node);
+    };
+    std::vector<Member> members;
+    take_least(count, measure, [&](std::size_t node) {
+      const std::size_t turn = shards_seated_[node]++;
+      members.push_back({group_[node][turn % group_[node].size()], turn / group_[node].size()});
     });
-    const std::size_t turn = shards_seated_[node]++;
-    return {group_[node][turn % group_[node].size()], turn / group_[node].size()};
+    return members;
   }
 
-  Rank add_holder() {
-    const std::size_t node = take_least(
-        [&](std::size_t candidate) { return per_process(rows_held_[candidate] + 1, candidate); });
-    return group_[node][rows_held_[node]++ % group_[node].size()];
+  std::vector<Rank> add_holders(std::size_t count) {
+    const auto measure = [&](std::size_t node) { return per_process(rows_held_[node] + 1, node); };
+    std::vector<Rank> holders;
+    take_least(count, measure, [&](std::size_t node) {
+      holders.push_back(group_[node][rows_held_[node]++ % group_[node].size()]);
+    });
+    return holders;
   }
 
   double most_rows() const {
@@ -91,21 +106,30 @@ class Seating {
   }
 
  private:
+  struct Candidate {
+    double measure = 0;
+    std::uint64_t lot = 0;
+    std::size_t node = 0;
+
+    auto operator<=>(const Candidate&) const = default;
+  };
+
   double per_process(std::size_t count, std::size_t node) const {
     return static_cast<double>(count) / static_cast<double>(group_[node].size());
   }
 
-  std::size_t take_least(const auto& measure) {
-    const auto least = std::ranges::min_element(free_nodes_, {}, measure);
-    const std::size_t node = *least;
-    free_nodes_.erase(least);
-    return node;
+  void take_least(std::size_t count, const auto& measure, const auto& take) {
+    for (Candidate& free : free_nodes_) free.measure = measure(free.node);
+    const auto end = free_nodes_.begin() + static_cast<std::ptrdiff_t>(count);
+    std::partial_sort(free_nodes_.begin(), end, free_nodes_.end());
+    std::for_each(free_nodes_.begin(), end, [&](const Candidate& least) { take(least.node); });
+    free_nodes_.erase(free_nodes_.begin(), end);
   }
 
   const Group& group_;
   std::vector<std::size_t> shards_seated_;
   std::vector<std::size_t> rows_held_;
-  std::vector<std::size_t> free_nodes_;
+  std::vector<Candidate> free_nodes_;
   std::size_t stripes_left_ = 0;
 };
 
@@ -125,11 +149,9 @@ GroupPlacement place_in(const Group& group, Rank origin, std::size_t rows,
   StripePlaces places{std::vector<StripeSeat>(shards_per_part), {}};
   for (std::size_t stripes_left = stripes; stripes_left > 0; --stripes_left) {
     seating.start_stripe(stripes_left);
-    std::vector<Seating::Member> members((shards_left - 1) / stripes_left + 1);
-    std::ranges::generate(members, [&] { return seating.add_member(); });
+    const auto members = seating.add_members((shards_left - 1) / stripes_left + 1);
     shards_left -= members.size();
-    std::vector<Rank> holders(rows);
-    std::ranges::generate(holders, [&] { return seating.add_holder(); });
+    const std::vector<Rank> holders = seating.add_holders(rows);
     for (std::size_t column = 0; column < members.size(); ++column) {
       if (members[column].origin != origin) continue;
       places.seats[members[column].shard] = {members[0].origin, members[0].shard, column, holders};
@@ -147,21 +169,25 @@ GroupPlacement place_in(const Group& group, Rank origin, std::size_t rows,
 StripePlaces place_stripes(std::span<const int> node_of_rank, Rank origin, int copies) {
   if (copies == 0 || copies > most_copies) return {};
   const std::vector<Node> nodes = list_nodes(node_of_rank);
+  const Shape& shape = *std::ranges::find_if(
+      shapes, [&](const Shape& each) { return nodes.size() >= each.least_nodes_in_job; });
   // Nodes are dealt to the groups in turn, since neighbours share racks.
-  std::vector<Group> groups(std::max<std::size_t>(1, nodes.size() / (most_members + copies + 1)));
+  std::vector<Group> groups(std::max<std::size_t>(1, nodes.size() / shape.least_nodes_in_group));
   std::size_t own = 0;
   for (std::size_t place = 0; place < nodes.size(); ++place) {
     groups[place % groups.size()].push_back(nodes[place]);
     if (std::ranges::binary_search(nodes[place], origin)) own = place % groups.size();
   }
-  // A large job loses many nodes at once, and far more sets of them share a stripe than a copy.
-  const std::size_t rows = copies + (groups.size() > 1 ? 1 : 0);
-  const auto is_lopsided = [&](const Group& group) { return members_in(group, rows) < 2; };
+  const std::size_t rows = copies + shape.rows_beyond_copies;
+  const auto members = [&](const Group& group) {
+    return members_in(group, rows, shape.most_members);
+  };
+  const auto is_lopsided = [&](const Group& group) { return members(group) < 2; };
   const auto place = [&](const Group& group) {
     // A node that is much larger than the rest then has a member in each of many narrow stripes.
     return place_in(
         group, origin, rows,
-        is_lopsided(group) ? std::min(most_members, group.size() - rows) : members_in(group, rows));
+        is_lopsided(group) ? std::min(shape.most_members, group.size() - rows) : members(group));
   };
   const auto is_no_better_than_copies = [&](const Group& group) {
     if (group.size() < rows + 2) return true;
