@@ -1,4 +1,5 @@
 // Where a Job's generations meet the hand-over of committed state, and a host's notice.
+#include <algorithm>
 #include <chrono>
 #include <exception>
 #include <thread>
@@ -36,6 +37,30 @@ void fail_once_left(Ledger& ledger) {
     if (ledger.has_leavers()) return ledger.raise_alarm(leaving_cause());
     std::this_thread::sleep_for(std::chrono::milliseconds{5});
   }
+}
+
+void take_terms_of_notice(state::Custody& custody, const RecoveryFlags& flags) {
+  custody.may_stay = flags.may_stay;
+  custody.is_slow = flags.is_slow;
+}
+
+/// If anything has gone wrong since, the heirs may need the leavers after all.
+bool has_handed_over(const Generation& generation) {
+  const std::optional<Verdict> verdict = generation.ledger.verdict();
+  return std::ranges::binary_search(generation.handed_over, generation.self) && verdict &&
+         verdict->cause.reason == Reason::regrouping && verdict->lost.empty();
+}
+
+/// Returns what to tell the program.
+Failure leave_on_notice(Process& process, const Generation& generation) {
+  const bool is_sent_away = process.recovery().flags().is_sent_away;
+  if (!is_sent_away) process.note_drained();
+  process.leave();
+  return {
+      Reason::excluded,
+      {generation.self},
+      concat(name_ranks(generation.roster, {generation.self}), " has handed over and left, since ",
+             is_sent_away ? "its program may not fit the job" : "its host had notice")};
 }
 
 int spare_nodes(const state::Store& store, int copies) {
@@ -81,6 +106,13 @@ std::optional<Failure> Job::regroup_or_leave(const RegroupOptions& options) {
   const Regrouping regrouping{*process_};
   const SharedFlag& has_notice = process_->recovery().flags().has_notice;
   const bool is_leaving = has_notice;
+  const auto find_objection = [&](const Job& job, const std::vector<Rank>& leavers) {
+    return options.objection_to_drain ? options.objection_to_drain(job, leavers) : std::nullopt;
+  };
+  if (is_leaving && has_handed_over(*generation_) && process_->latest_generation() == generation_ &&
+      !find_objection(*this, generation_->handed_over))
+    return leave_on_notice(*process_, *generation_);
+
   const RegroupNews news{.asks_for_hand_over = is_leaving,
                          .is_unaware = !generation_->has_told_failure,
                          .has_notice = is_leaving};
@@ -92,27 +124,19 @@ std::optional<Failure> Job::regroup_or_leave(const RegroupOptions& options) {
 
   Job next{process_, generation};
   RecoveryFlags& flags = process_->recovery().flags();
-  custody().may_stay = flags.may_stay;
+  take_terms_of_notice(custody(), flags);
   const state::HandOver hand_over =
       state::take_part_in_hand_over(next, custody(), /*is_leaving=*/true);
   const bool is_done = hand_over.outcome == state::HandOver::Outcome::done;
   std::optional<std::string> objection;
-  if (is_done && options.objection_to_drain)
-    objection = options.objection_to_drain(next, hand_over.leavers);
+  if (is_done) objection = find_objection(next, hand_over.leavers);
   if (!is_done) {
     flags.tries_its_heirs = hand_over.outcome == state::HandOver::Outcome::untried_heirs;
     // An interim has failed before it begins, and so is no try.
     if (generation->roster.interim_seats().empty())
       process_->report_failed_hand_over(hand_over.why_not);
   } else if (has_notice && !objection) {
-    if (!flags.is_sent_away) process_->note_drained();
-    const char* const why =
-        flags.is_sent_away ? "its program may not fit the job" : "its host had notice";
-    process_->leave();
-    return Failure{Reason::excluded,
-                   {rank()},
-                   concat(name_ranks(generation_->roster, {rank()}),
-                          " has handed over and left, since ", why)};
+    return leave_on_notice(*process_, *generation_);
   } else {
     // The program objects, or the agent has taken the notice back for lack of heirs.
     next.note_progress();
@@ -191,8 +215,23 @@ bool state::JobAccess::is_any_host_leaving() const {
   return job.process_->recovery().flags().is_any_host_leaving;
 }
 
-void state::JobAccess::set_notice_wait(Duration wait) {
-  job.process_->recovery().flags().notice_wait = wait;
+bool state::JobAccess::leaves_at_commit() const {
+  return job.process_->recovery().flags().leaves_at_commit;
+}
+
+void state::JobAccess::expect_commit(Duration notice_wait, Time due, Time overdue) {
+  RecoveryFlags& flags = job.process_->recovery().flags();
+  flags.commit_overdue = overdue;
+  flags.commit_due = due;
+  flags.notice_wait = notice_wait;
+}
+
+void state::JobAccess::see_leavers_off(Exchange& exchange) {
+  const RecoveryFlags& flags = job.process_->recovery().flags();
+  take_terms_of_notice(custody(), flags);
+  const HandOver hand_over = hand_over_in_place(exchange, custody(), flags.has_notice);
+  if (hand_over.outcome == HandOver::Outcome::done)
+    job.generation_->handed_over = hand_over.leavers;
 }
 
 state::Custody& Job::custody() {

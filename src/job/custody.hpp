@@ -73,6 +73,8 @@ struct Custody {
   bool was_left_behind = false;
   /// It is leaving for its host's notice, and its program has time to restore once more.
   bool may_stay = false;
+  /// It is leaving because it holds the job back.
+  bool is_slow = false;
   /// How many Checkpoints it had made when its first restore began.
   std::int64_t made_at_first = 0;
   /// Its host has joined or come back since the start, perhaps with an old or empty disk.

@@ -51,6 +51,8 @@ class Generation {
   std::shared_ptr<Lookout> lookout;
   /// As the agent was last told.
   RankSet partners;
+  /// Ascending: those that have handed over at a commit, and need only leave.
+  std::vector<Rank> handed_over;
   /// See RegroupNews::has_progressed.
   bool has_progressed = false;
   /// This process has reported a shortage, and its later errors only follow from that.

@@ -63,6 +63,7 @@ void RecoveryTracker::count_checkpoints(int change) {
 void RecoveryTracker::enter(std::shared_ptr<Generation> generation) {
   if (generation->roster.generation == 0) custody_.is_new = false;
   flags_.tries_its_heirs = false;
+  flags_.notice_wait = Duration{};
   if (generation_ && !budgets_.empty()) {
     const RankSet dropped = dropped_between(generation_->roster, generation->roster);
     for (auto& [store, budget] : budgets_) budget.note_losses(generation_->roster, dropped);

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "leaving/hand_over_plan.hpp"
-#include "os/log.hpp"
 #include "os/text.hpp"
 #include "state/directory.hpp"
 #include "state/exchange.hpp"
@@ -177,33 +176,16 @@ HandOver run_epochs(const Job& job, Exchange& exchange, Custody& custody, bool i
   return {.outcome = will.outcome, .leavers = will.leavers};
 }
 
-/// The first refusal costs a regroup. One that comes although the process takes nothing is its end.
-void decline(const Job& job, Custody& custody) {
-  const Failure error = describe_exception();
-  if (std::exchange(custody.has_no_room, true)) {
-    abort_for(job, error);
-    return;
-  }
-  const std::string message = concat("rank ", job.rank(), " (on ", job.host_of(job.rank()),
-                                     ") declines its share in a hand-over: ", error.message);
-  // The rank that speaks for the job may be a leaver, which reports no failure.
-  os::log(os::LogLevel::warn, message);
-  JobAccess{job}.interrupt(message);
-  await_failure(job);
-}
-
-/// Any error in this process fails the generation.
-HandOver try_epochs(const Job& job, Custody& custody, bool is_leaving) {
+/// Any error in this process fails the generation. The Exchange that `connect` returns must outlive
+/// that failure, or all would be told of an abandoned epoch instead.
+HandOver try_epochs(const Job& job, Custody& custody, bool is_leaving, const auto& connect) {
   StepTimes times;
-  SpareBuffers spares;
-  // It outlives the failure, or all would be told of an abandoned epoch instead.
-  std::optional<Exchange> exchange;
   HandOver outcome{HandOver::Outcome::interrupted};
   try {
-    exchange.emplace(job, ConveyorOptions{}, spares);
+    Exchange& exchange = connect();
     times.note("connecting");
     JobAccess{job}.show_life_during(
-        [&] { outcome = run_epochs(job, *exchange, custody, is_leaving); });
+        [&] { outcome = run_epochs(job, exchange, custody, is_leaving); });
     custody.awaits_catch_up = false;
     custody.has_no_room = false;
     times.note("moving");
@@ -212,7 +194,7 @@ HandOver try_epochs(const Job& job, Custody& custody, bool is_leaving) {
   } catch (const EpochFailed&) {
     // The job knows why.
   } catch (const std::bad_alloc&) {
-    decline(job, custody);
+    decline_share(job);
   } catch (const std::exception&) {
     abort_for(job, describe_exception());
   }
@@ -247,7 +229,11 @@ std::optional<std::string> try_until_settled(Custody& custody,
 
 HandOver take_part_in_hand_over(const Job& job, Custody& custody, bool is_leaving) {
   using enum HandOver::Outcome;
-  HandOver tried = try_epochs(job, custody, is_leaving);
+  SpareBuffers spares;
+  std::optional<Exchange> exchange;
+  HandOver tried = try_epochs(job, custody, is_leaving, [&]() -> Exchange& {
+    return exchange.emplace(job, ConveyorOptions{}, spares);
+  });
   const HandOver::Outcome outcome = tried.outcome;
   if (outcome == done || !is_leaving) return tried;
   if (outcome == interrupted) return {outcome, await_failure(job).message};
@@ -258,6 +244,19 @@ HandOver take_part_in_hand_over(const Job& job, Custody& custody, bool is_leavin
           "no process stays in the job that could take it. Give the Checkpoints a directory, so "
           "that a new job can go on. If the work is finished, end without leave(), or destroy the "
           "Checkpoints first"};
+}
+
+HandOver hand_over_in_place(Exchange& exchange, Custody& custody, bool is_leaving) {
+  const Job& job = exchange.job();
+  HandOver tried = try_epochs(job, custody, is_leaving, [&]() -> Exchange& { return exchange; });
+  if (tried.outcome != HandOver::Outcome::interrupted) {
+    JobAccess{job}.interrupt(tried.leavers.empty()
+                                 ? "a host has had notice"
+                                 : concat(job.host_of(tried.leavers.front()),
+                                          " has notice, and hands over before it leaves"));
+  }
+  await_failure(job);
+  return tried;
 }
 
 bool must_hand_over(const Job& job, const Custody& custody, bool has_finished) {

@@ -1,8 +1,11 @@
 // How a process that leaves gives the commits it holds to those that stay.
 //
-// It regroups with them, and the new generation begins with a hand-over, in which every member
-// takes part before its program goes on. The leavers then go, so that generation fails like any
-// other that has lost a member. See journal/96-leaving-with-a-commit.md.
+// Every member takes part in a hand-over, so it needs a moment at which all are in Relay. For a
+// host with notice that is the next commit, which leaves it little or nothing to give. The
+// generation then fails, and the rest regroup once. See journal/2040-leaving-at-a-commit.md.
+//
+// A leaver that can't wait makes such a moment. It regroups with the others, and the new generation
+// begins with the hand-over. See journal/96-leaving-with-a-commit.md.
 //
 // A generation that admits newcomers begins in the same way, so that they catch up: they learn of
 // every Store, and get whatever copies it lacks. See journal/800-which-store-is-it.md.
@@ -17,6 +20,8 @@
 #include "relay/job.hpp"
 
 namespace relay::state {
+
+class Exchange;
 
 /// How one try has ended, which is the same in all processes that stay in the job.
 struct HandOver {
@@ -41,6 +46,10 @@ struct HandOver {
 
 /// Every member calls it first in a generation that begins with a hand-over or a catch-up.
 HandOver take_part_in_hand_over(const Job& job, Custody& custody, bool is_leaving);
+
+/// Every member calls it at the same step of a State, with that one's Exchange. The generation has
+/// failed when it returns, whatever the outcome.
+HandOver hand_over_in_place(Exchange& exchange, Custody& custody, bool is_leaving);
 
 /// False if this process holds nothing that others would miss. One that has not finished hands over
 /// even if a directory has its commits, since only that shows whether the job goes on.

@@ -66,24 +66,33 @@ void Drain::hear(const Presence& presence, Time now) {
     trial_due_ = std::max(trial_due_, now + trial_of_a_slow_heir);
 }
 
-void Drain::tell_of_any_notice() {
-  const bool is_any_leaving =
+bool Drain::are_notices_gathered(Time now) {
+  gathered_due_ = {};
+  const bool is_any =
       std::ranges::any_of(context_.membership->known().reports.all(), &Report::has_notice);
+  any_notice_at_ = is_any ? std::min(any_notice_at_, now) : never;
+  return is_any && gathered_due_.has_come(any_notice_at_ + time_to_gather_notices, now);
+}
+
+void Drain::tell_of_any_notice(bool is_any_leaving) {
   bool has_asked = false;
   for (auto& [incarnation, process] : context_.processes) {
     if (!process.is_member()) continue;
     const bool was_told = process.flags().is_any_host_leaving.exchange(is_any_leaving);
     has_asked |= is_any_leaving && !was_told && process.flags().notice_wait.load() > Duration{};
   }
-  if (has_asked)
-    os::log(os::LogLevel::info, "a host has notice, so the slices are to be committed");
+  if (has_asked) os::log(os::LogLevel::info, "a host has notice, and waits for the next commit");
 }
 
 bool Drain::awaits_commit(Time now) {
   const auto will_commit = [&](const auto& entry) {
-    return entry.second.is_member() && now < notice_at_ + entry.second.flags().notice_wait.load();
+    const RecoveryFlags& flags = entry.second.flags();
+    const Time limit = notice_at_ + flags.notice_wait.load();
+    return entry.second.is_member() && flags.commit_due.load() <= limit &&
+           now < std::min(limit, flags.commit_overdue.load());
   };
-  const bool awaits = !context_.membership->own_report().cause &&
+  const bool has_tried = failed_tries_ > 0 || !tried_.empty();
+  const bool awaits = !is_slow_ && !has_tried && !context_.membership->own_report().cause &&
                       std::ranges::any_of(context_.processes, will_commit);
   if (awaits) commit_due_ = now + time_between_looks_for_a_commit;
   return awaits;
@@ -126,6 +135,7 @@ bool Drain::has_heir(const std::set<AgentId>& companions, Time now,
 
 void Drain::give_up(const std::string& why) {
   notice_due_ = trial_due_ = query_due_ = never;
+  is_slow_ = false;
   tell_processes(/*is_leaving=*/false);
   for (const auto& [id, process] : std::exchange(orders_, {}))
     context_.processes.tell({{process}, OrderReply{id, why}});
@@ -139,12 +149,14 @@ void Drain::give_up(const std::string& why) {
   keep_applicants_out();
 }
 
-void Drain::tell_processes(bool is_leaving) {
+void Drain::tell_processes(bool is_leaving, bool at_commit) {
   for (auto& [incarnation, process] : context_.processes) {
     if (!process.is_member()) continue;
     process.flags().may_stay = may_try_heirs();
     process.flags().is_sent_away = is_misfit_;
+    process.flags().is_slow = is_slow_;
     process.flags().has_notice = is_leaving;
+    process.flags().leaves_at_commit = is_leaving && at_commit;
   }
 }
 
@@ -161,15 +173,23 @@ void Drain::step(Time now) {
     give_notice(now);
   }
   if (is_misfit_ && failure_) report.has_notice = true;
-  tell_of_any_notice();
   commit_due_ = never;
-  if (!has_notice() || failure_) return;
+  const bool is_gathered = are_notices_gathered(now);
+  if (has_notice() && !failure_) pursue_own_notice(is_gathered, now);
+  // Last, so that a process that stops for the notice knows whether it is its own.
+  tell_of_any_notice(is_gathered);
+}
+
+void Drain::pursue_own_notice(bool is_gathered, Time now) {
+  Report& report = context_.membership->own_report();
   report.may_stay = !must_go_ && !is_over();
   // Each generation must hear afresh who else has notice.
   if (!std::exchange(report.has_notice, true)) notice_due_ = now + time_to_gather_notices;
   if (now >= notice_due_) notice_due_ = never;
   time_the_trial(now);
-  if (is_over() || awaits_commit(now)) return;
+  if (is_over()) return;
+  if (awaits_commit(now))
+    return tell_processes(is_gathered && has_heir(companions_, now), /*at_commit=*/true);
   // One that must go waits for the others to call off their orders.
   if (!has_heir(companions_, now, /*counts_those_that_may_stay=*/must_go_))
     return give_up(lack_of_an_heir);

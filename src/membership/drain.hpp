@@ -1,9 +1,10 @@
-// A host's notice to leave: when it fails the generation, when the processes hand over, and when it
-// is given up. See journal/190-notice.md and
+// A host's notice to leave: how long it waits for a commit, when it fails the generation instead,
+// and when it is given up. See journal/2040-leaving-at-a-commit.md and
 // journal/830-a-leaver-stays-until-it-has-handed-over.md.
 #pragma once
 
 #include "membership/admissions.hpp"
+#include "membership/deadline.hpp"
 
 namespace relay {
 
@@ -20,6 +21,8 @@ class Drain {
   /// The host goes only if it can hand over, to others than its `companions`. Returns why not, if
   /// that is plain already.
   std::optional<std::string> order(Time now, const std::vector<AgentId>& companions = {});
+  /// If the host has notice, it waits for no commit, and its heirs spare its link.
+  void note_slowness() { is_slow_ = has_notice(); }
   /// If the order is called off, that process is told why.
   void reply_through(std::uint64_t process, const Order& order) { orders_[order.id] = process; }
   void hear(const FailedHandOver& failure, Time now);
@@ -36,9 +39,12 @@ class Drain {
   void keep_applicants_out();
   /// While the agent has members.
   void step(Time now);
-  Time deadline() const { return std::min({notice_due_, trial_due_, query_due_, commit_due_}); }
+  Time deadline() const {
+    return std::min({notice_due_, trial_due_, query_due_, commit_due_, gathered_due_.time()});
+  }
   void close_generation() {
-    notice_due_ = trial_due_ = query_due_ = commit_due_ = never;
+    notice_due_ = trial_due_ = query_due_ = commit_due_ = any_notice_at_ = never;
+    gathered_due_ = {};
     has_failed_in_generation_ = was_on_trial_ = false;
   }
 
@@ -47,12 +53,15 @@ class Drain {
   bool has_heir(const std::set<AgentId>& companions, Time now,
                 bool counts_those_that_may_stay = false) const;
   bool may_try_heirs() const { return !is_misfit_ && (!must_go_ || !has_overlong_trial_); }
-  void tell_of_any_notice();
-  /// Whether the processes are about to commit the slices that they have finished.
+  /// Whether some host has had notice for so long that those of its group have theirs too.
+  bool are_notices_gathered(Time now);
+  void tell_of_any_notice(bool is_any_leaving);
+  void pursue_own_notice(bool is_gathered, Time now);
+  /// Whether the processes will come to a commit in time, at which they can hand over.
   bool awaits_commit(Time now);
   void time_the_trial(Time now);
   void give_up(const std::string& why);
-  void tell_processes(bool is_leaving);
+  void tell_processes(bool is_leaving, bool at_commit = false);
 
   AgentContext context_;
   const Admissions& admissions_;
@@ -66,6 +75,10 @@ class Drain {
   Time query_due_ = never;
   /// When to look again whether the processes have committed.
   Time commit_due_ = never;
+  /// Since when this agent has known of some host's notice, in this generation.
+  Time any_notice_at_ = never;
+  Deadline gathered_due_;
+  bool is_slow_ = false;
   bool was_on_trial_ = false;
   bool has_overlong_trial_ = false;
   bool must_go_ = false;

@@ -49,9 +49,9 @@ bool SlowHostWatch::spare(int agent) {
 }
 
 void SlowHostWatch::hear_too_slow(Time now) {
-  if (!drains_if_slow_) return;
   // A drain that is called off must not be begun again and again.
-  if (!drain_.order(now)) drains_if_slow_ = false;
+  if (drains_if_slow_ && !drain_.order(now)) drains_if_slow_ = false;
+  drain_.note_slowness();
 }
 
 }  // namespace relay

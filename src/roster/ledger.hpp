@@ -105,15 +105,21 @@ struct RecoveryFlags {
   std::atomic<Misfit> misfit = Misfit::nothing;
   /// What a silent host gets while the job can do without it. Zero for the whole timeout.
   std::atomic<Duration> short_timeout{};
-  /// It is in a resumable phase, and commits the finished slices once `is_any_host_leaving` is set.
-  /// A host with notice waits so long for that. Otherwise this is zero.
+  /// How long a host with notice waits for the next commit. Zero if none is in sight.
   std::atomic<Duration> notice_wait{};
+  /// That commit is expected between these two.
+  std::atomic<Time> commit_due{};
+  std::atomic<Time> commit_overdue{never};
 
   // The agent writes these.
-  /// Some host of the job has notice.
+  /// Some host of the job has notice, so a resumable phase is to stop.
   SharedFlag is_any_host_leaving;
   /// The host is leaving, so the process is to hand over and leave instead of regrouping.
   SharedFlag has_notice;
+  /// It has notice, and the job runs on until it can hand over at a commit.
+  SharedFlag leaves_at_commit;
+  /// It has notice, and holds the job back. So the others take from it only what they must.
+  SharedFlag is_slow;
   /// The host has time to stay until its heirs have been through a restore.
   SharedFlag may_stay;
   /// Its notice is for a program that may not fit the job, so its leaving is no success.

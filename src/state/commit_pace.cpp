@@ -14,6 +14,8 @@ using Seconds = std::chrono::duration<double>;
 constexpr int work_per_cost = 16;
 /// One loss says little about the next, so after that they may add only a quarter.
 constexpr int work_per_cost_after_one_loss = 4;
+/// To spare the job one commit, a leaver waits so many times as long at most.
+constexpr int longest_wait_per_cost = 4;
 /// A regroup takes about as long, so there is no use in saving less.
 constexpr Duration least_work = std::chrono::seconds{1};
 /// A commit has about so many, however little it saves.
@@ -103,6 +105,12 @@ void CommitPace::note_stop(const Stop& stop) {
   unsaved_ += stop.work;
 }
 
+bool CommitPace::is_end_worth_awaiting(Duration work) const {
+  if (terms_.fixed_interval || terms_.has_directory) return false;
+  const Duration left = last_.work_left - work;
+  return left < commit_cost_ * longest_wait_per_cost && left + commit_cost_ < terms_.notice_wait;
+}
+
 bool CommitPace::wants_a_trial() const {
   if (terms_.fixed_interval) return false;
   return last_.has_notice || !has_had_trial_ || on_time() == Saving::commit;
@@ -132,7 +140,7 @@ CommitPace::Saving CommitPace::on_time() const {
 }
 
 CommitPace::Saving CommitPace::choose() {
-  const Saving saving = last_.has_notice ? on_notice() : on_time();
+  const Saving saving = last_.has_notice && !is_end_worth_awaiting() ? on_notice() : on_time();
   if (saving != Saving::none) unsaved_ = {};
   if (saving == Saving::commit) uncommitted_ = {};
   return saving;

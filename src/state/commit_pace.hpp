@@ -55,6 +55,7 @@ class CommitPace {
     Duration likely_cost{};
     bool can_take_snapshots = false;
     bool has_directory = false;
+    Duration notice_wait{};
   };
 
   /// The times from one stop to the next.
@@ -72,6 +73,8 @@ class CommitPace {
 
   Duration time_to_next_stop() const;
   void note_stop(const Stop& stop);
+  /// Whether a leaver had better wait for the phase's own commit, so long after the last stop.
+  bool is_end_worth_awaiting(Duration work = {}) const;
   bool wants_a_trial() const;
   void note_trial(Duration commit_cost);
   /// What to do at this stop, which it takes to be done.

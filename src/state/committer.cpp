@@ -3,17 +3,19 @@
 #include <utility>
 
 #include "job/custody.hpp"
+#include "state/failing.hpp"
 #include "state/owners.hpp"
 
 namespace relay::state {
 
 Keeper::Committer::Committer(Job& job, Store& store, Exchange& exchange, Contents& contents,
-                             DiskWriter& disk)
+                             DiskWriter& disk, CommitForecast& forecast)
     : job_(job),
       store_(store),
       exchange_(exchange),
       contents_(contents),
       disk_(disk),
+      forecast_(forecast),
       saver_(job, store, exchange) {}
 
 void Keeper::Committer::go_on_with(std::uint64_t next_serial, bool goes_back,
@@ -40,12 +42,30 @@ void Keeper::Committer::commit_slices(HalfDone half_done) {
   job_.note_commit();
 }
 
-void Keeper::Committer::complete(HeldCommit started) {
+void Keeper::Committer::see_leavers_off() {
+  forecast_.hold_leavers();
+  JobAccess{job_}.see_leavers_off(exchange_);
+}
+
+HeldCommit& Keeper::Committer::save(HeldCommit started) {
   const std::uint64_t serial = started.manifest.serial;
   // What a sequel follows was cut for other owners.
   const HeldCommit* const last = last_commit_->manifest.is_sequel() ? nullptr : last_commit_;
-  HeldCommit& commit =
-      saver_.save(std::move(started), contents_.parts(), last, [&] { free_all_but(serial); });
+  const bool is_leaving = JobAccess{job_}.leaves_at_commit();
+  if (is_leaving) forecast_.hold_leavers();
+  const auto free_older = [&] { free_all_but(serial); };
+  try {
+    return saver_.save(std::move(started), contents_.parts(), last, free_older, is_leaving);
+  } catch (const std::bad_alloc&) {
+    // Another's notice must not cost this process its place.
+    if (last_commit_ == nullptr || !saver_.drop_shards_of_leavers(serial)) throw;
+    decline_share(job_);
+    throw EpochFailed{};
+  }
+}
+
+void Keeper::Committer::complete(HeldCommit started) {
+  HeldCommit& commit = save(std::move(started));
   disk_.write(commit);
   confirm(commit);
   // A job that has started afresh only does again what it had done, and might for ever.

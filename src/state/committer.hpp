@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "state/commit_forecast.hpp"
 #include "state/contents.hpp"
 #include "state/disk_writer.hpp"
 #include "state/saver.hpp"
@@ -14,7 +15,8 @@ namespace relay::state {
 
 class Keeper::Committer {
  public:
-  Committer(Job& job, Store& store, Exchange& exchange, Contents& contents, DiskWriter& disk);
+  Committer(Job& job, Store& store, Exchange& exchange, Contents& contents, DiskWriter& disk,
+            CommitForecast& forecast);
 
   /// Takes what a restore has chosen.
   void go_on_with(std::uint64_t next_serial, bool goes_back, const FirstContents& first);
@@ -23,6 +25,11 @@ class Keeper::Committer {
   /// A commit in the middle of a resumable phase. The values stay as the last commit has them,
   /// since a program that resumes does again what it did to them before the call.
   void commit_slices(HalfDone half_done);
+
+  /// Whether the last of those two has found that some process is leaving. All must then see it
+  /// off.
+  bool has_leavers() const { return saver_.has_leavers(); }
+  void see_leavers_off();
 
   // The single steps, for a restore.
   HeldCommit start(std::uint64_t phases, HalfDone half_done);
@@ -43,6 +50,7 @@ class Keeper::Committer {
   }
 
  private:
+  HeldCommit& save(HeldCommit started);
   /// Saves, writes and confirms it.
   void complete(HeldCommit started);
   /// Frees every commit but that one, and the one of which it is a sequel.
@@ -53,6 +61,7 @@ class Keeper::Committer {
   Exchange& exchange_;
   Contents& contents_;
   DiskWriter& disk_;
+  CommitForecast& forecast_;
   Saver saver_;
   HeldCommit* last_commit_ = nullptr;
   /// By container.

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "os/lack.hpp"
+#include "os/log.hpp"
 #include "os/text.hpp"
 #include "state/job_access.hpp"
 
@@ -66,6 +67,20 @@ bool abort_for(Job job, const Failure& error) {
   }
   const Reason verdict = await_failure(job).reason;
   return verdict == Reason::aborted || verdict == Reason::misuse;
+}
+
+void decline_share(const Job& job) {
+  const Failure error = describe_exception();
+  if (std::exchange(JobAccess{job}.custody().has_no_room, true)) {
+    abort_for(job, error);
+    return;
+  }
+  const std::string message = concat("rank ", job.rank(), " (on ", job.host_of(job.rank()),
+                                     ") declines its share in a hand-over: ", error.message);
+  // The rank that speaks for the job may be a leaver, which reports no failure.
+  os::log(os::LogLevel::warn, message);
+  JobAccess{job}.interrupt(message);
+  await_failure(job);
 }
 
 }  // namespace relay::state

@@ -20,4 +20,8 @@ constexpr bool is_cured_by_regroup(Reason reason) {
   return reason == Reason::lost || reason == Reason::regrouping || reason == Reason::broken_link;
 }
 
+/// Call it in a handler, in a process that was refused memory for what leavers hold. The first
+/// refusal costs a regroup. One that comes although the process takes nothing is its end.
+void decline_share(const Job& job);
+
 }  // namespace relay::state

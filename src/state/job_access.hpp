@@ -7,6 +7,8 @@
 
 namespace relay::state {
 
+class Exchange;
+
 struct JobAccess {
   Custody& custody() { return job.custody(); }
   int first_generation() const { return job.first_generation(); }
@@ -30,9 +32,12 @@ struct JobAccess {
   void report_mismatch(const std::string& message) { job.report_mismatch(message); }
   /// For work that only saves time later. It ends in silence if it is refused memory.
   void do_if_there_is_room(const std::function<void()>& work) noexcept;
-  /// See RecoveryFlags for these two.
+  /// See RecoveryFlags for these three.
   bool is_any_host_leaving() const;
-  void set_notice_wait(Duration wait);
+  bool leaves_at_commit() const;
+  void expect_commit(Duration notice_wait, Time due, Time overdue);
+  /// Every process calls it, between epochs. Those with notice hand over, and the generation fails.
+  void see_leavers_off(Exchange& exchange);
 
   Job job;
 };

@@ -23,9 +23,11 @@ Keeper::Keeper(const std::shared_ptr<Store>& store, Updates& updates, detail::Ke
     : store_(store),
       job_(updates.job()),
       exchange_(job_, store->options.conveyor, store->spares),
+      forecast_(job_, *store),
       contents_(std::make_unique<Contents>(*store, updates, std::move(values))),
       disk_(std::make_unique<DiskWriter>(job_, *store, exchange_, *contents_)),
-      committer_(std::make_unique<Committer>(job_, *store, exchange_, *contents_, *disk_)) {
+      committer_(
+          std::make_unique<Committer>(job_, *store, exchange_, *contents_, *disk_, forecast_)) {
   times_.note("connecting");
   enter_into(job_.custody(), store);
 }
@@ -41,13 +43,16 @@ void Keeper::restore() {
   });
   // It has moved about what a commit does, and planned for as long.
   last_cost_ = (Clock::now() - began) / 2;
+  forecast_.begin_phase();
 }
 
 void Keeper::commit() {
   contents_->require_unchanged();
   if (!committer_->last()->manifest.half_done.empty())
     throw MisuseError(Resumer::must_resume_alike);
+  forecast_.end_phase();
   commit_phase();
+  follow_commit();
 }
 
 void Keeper::run_feed(const detail::Feed& feed) {
@@ -71,19 +76,27 @@ void Keeper::run_feed(const detail::Feed& feed) {
 }
 
 void Keeper::resume(const detail::Feed& feed) {
-  Resumer resumer{job_, *store_, exchange_, *contents_, *committer_, feed};
+  Resumer resumer{job_,        *store_,   exchange_,        *contents_,
+                  *committer_, forecast_, is_notice_stale_, feed};
   try {
     resumer.run(last_cost_, [this] { commit_phase(); });
   } catch (const EpochFailed&) {
     resumer.note_failure();
     throw;
   }
+  follow_commit();
 }
 
 void Keeper::commit_phase() {
   const Time began = Clock::now();
   committer_->commit_phase();
   last_cost_ = Clock::now() - began;
+}
+
+/// The commit is done, even if the generation fails here.
+void Keeper::follow_commit() {
+  if (committer_->has_leavers()) committer_->see_leavers_off();
+  forecast_.begin_phase();
 }
 
 bool Keeper::finds_itself_left_behind() {

@@ -7,6 +7,7 @@
 #include "relay/state/detail/feed.hpp"
 #include "relay/state/detail/kept_values.hpp"
 #include "relay/updates/updates.hpp"
+#include "state/commit_forecast.hpp"
 #include "state/exchange.hpp"
 #include "state/step_times.hpp"
 #include "state/store.hpp"
@@ -26,6 +27,9 @@ class Keeper {
   /// Runs a resumable phase and commits it.
   void run_feed(const detail::Feed& feed);
 
+  /// The program has no phase left.
+  void expect_no_commit() { forecast_.expect_none(); }
+
   std::uint64_t phases() const;
   /// See DiskWriter::is_left_behind(). It is true only once, so that no job regroups for ever.
   bool finds_itself_left_behind();
@@ -40,17 +44,21 @@ class Keeper {
   class Snapshotter;
 
   void commit_phase();
+  void follow_commit();
   void resume(const detail::Feed& feed);
 
   std::shared_ptr<Store> store_;
   Job job_;
   StepTimes times_;
   Exchange exchange_;
+  CommitForecast forecast_;
   std::unique_ptr<Contents> contents_;
   std::unique_ptr<DiskWriter> disk_;
   std::unique_ptr<Committer> committer_;
   /// The best guess at what a commit costs, before any trial.
   Duration last_cost_{};
+  /// The slices have stopped for a notice that still stands, and no hand-over has followed.
+  bool is_notice_stale_ = false;
 };
 
 }  // namespace relay::state

@@ -116,7 +116,7 @@ PieceMaker::Findings PieceMaker::look_at(const detail::KeptPart& part, std::size
 }
 
 std::vector<NewPiece> PieceMaker::agree(Exchange& exchange, HeldCommit& commit, Parts parts,
-                                        const HeldCommit* last) {
+                                        const HeldCommit* last, std::uint64_t& rider) {
   notes_.resize(parts.size());
   std::vector<Findings> by_container;
   std::vector<Survey> surveys;
@@ -125,7 +125,9 @@ std::vector<NewPiece> PieceMaker::agree(Exchange& exchange, HeldCommit& commit, 
     surveys.push_back(by_container.back().own);
   }
   static_assert(std::has_unique_object_representations_v<Survey>);
+  surveys.push_back({.processes = rider});
   exchange.add_up_words(std::as_writable_bytes(std::span{surveys}));
+  rider = surveys.back().processes;
 
   std::vector<Piece>& pieces = commit.manifest.pieces;
   std::vector<NewPiece> added;

@@ -28,9 +28,9 @@ class PieceMaker {
  public:
   /// An epoch. It lists the commit's pieces in its manifest, and gives it all that this process
   /// holds of those that it shares with `last`. That is null in all processes, or in all the commit
-  /// that this has made last.
+  /// that this has made last. The same epoch turns `rider` into its sum over the job.
   std::vector<NewPiece> agree(Exchange& exchange, HeldCommit& commit, Parts parts,
-                              const HeldCommit* last);
+                              const HeldCommit* last, std::uint64_t& rider);
   /// Call it when all of that commit has been packed.
   void seal(Parts parts);
 

@@ -19,7 +19,6 @@ using detail::encode;
 
 namespace {
 
-constexpr std::chrono::seconds default_notice_wait{15};
 /// An agent gathers notices for half a second, and may be slow on a busy host.
 constexpr std::chrono::seconds longest_wait_for_a_hand_over{3};
 
@@ -30,19 +29,21 @@ std::int64_t milliseconds_of(Duration time) {
 }  // namespace
 
 Keeper::Resumer::Resumer(Job& job, Store& store, Exchange& exchange, Contents& contents,
-                         Committer& committer, const detail::Feed& feed)
+                         Committer& committer, CommitForecast& forecast, bool& is_notice_stale,
+                         const detail::Feed& feed)
     : job_access_{job},
       job_(job),
       store_(store),
       exchange_(exchange),
       contents_(contents),
       committer_(committer),
+      forecast_(forecast),
+      is_notice_stale_(is_notice_stale),
       feed_(feed),
       snapshots_(job, store, exchange, contents, committer, feed),
       makers_(contents.makers().begin(), contents.makers().end()) {}
 
 Keeper::Resumer::~Resumer() {
-  job_access_.set_notice_wait({});
   store_.losses.add_work(Clock::now() - counted_until_);
 }
 
@@ -68,13 +69,12 @@ void Keeper::Resumer::run(Duration likely_cost, const std::function<void()>& com
     return commit_phase();
   }
   CommitPace pace{{standing.commit_interval, standing.likely_cost, may_take_snapshots_,
-                   !store_.options.directory.empty()},
+                   !store_.options.directory.empty(), standing.notice_wait},
                   standing.losses};
   heed_notice_after(standing);
   std::optional<StopReport> after_replay = replay_if_possible(standing);
   while (half_done_.slices_left() > 0 || after_replay) {
-    const Duration interval = may_commit_ ? pace.time_to_next_stop() : Duration::max();
-    standing = compare_notes(after_replay ? *after_replay : make_slices(interval));
+    standing = compare_notes(after_replay ? *after_replay : make_slices(pace));
     after_replay.reset();
     const bool has_notice = heeds_notice_ && standing.has_notice;
     pace.note_stop({standing.work, standing.waiting, standing.snapshot_cost, standing.work_left,
@@ -82,7 +82,8 @@ void Keeper::Resumer::run(Duration likely_cost, const std::function<void()>& com
     if (half_done_.slices_left() == 0) break;
     job_.show_life_during([&] {
       if (may_commit_) save_if_due(pace, CommitCost::parts_of(standing.bytes));
-      if (has_notice) await_hand_over();
+      if (committer_.has_leavers() || (has_notice && !pace.is_end_worth_awaiting()))
+        let_leavers_go(committer_.has_leavers() || standing.has_leavers);
     });
     heed_notice_after(standing);
   }
@@ -103,9 +104,10 @@ Standing Keeper::Resumer::begin(Duration likely_cost) {
 
 /// A notice is heeded once. One that outlasts that may never be followed by a hand-over.
 void Keeper::Resumer::heed_notice_after(const Standing& standing) {
-  const Duration wait = standing.notice_wait;
-  heeds_notice_ = may_commit_ && !standing.has_notice && wait > Duration{};
-  job_access_.set_notice_wait(heeds_notice_ ? wait : Duration{});
+  is_notice_stale_ = is_notice_stale_ && standing.has_notice;
+  heeds_notice_ = may_commit_ && !is_notice_stale_ && standing.notice_wait > Duration{};
+  if (!is_notice_stale_)
+    heeds_notice_ ? forecast_.expect_soon() : forecast_.expect_at_end_of_phase();
 }
 
 std::optional<StopReport> Keeper::Resumer::replay_if_possible(const Standing& standing) {
@@ -169,7 +171,8 @@ std::uint64_t Keeper::Resumer::place() const {
   return std::ranges::find(makers_, job_.rank()) - makers_.begin();
 }
 
-StopReport Keeper::Resumer::make_slices(Duration interval) {
+StopReport Keeper::Resumer::make_slices(const CommitPace& pace) {
+  const Duration interval = may_commit_ ? pace.time_to_next_stop() : Duration::max();
   StopReport report;
   const Time began = Clock::now();
   const std::uint64_t left = half_done_.slices_left();
@@ -184,7 +187,9 @@ StopReport Keeper::Resumer::make_slices(Duration interval) {
     if (++report.made == share) break;
     report.is_far_behind = watch && watch->should_give_up(report.made, share);
     if (report.is_far_behind || report.making >= interval) break;
-    if (heeds_notice_ && job_access_.is_any_host_leaving()) break;
+    if (heeds_notice_ && job_access_.is_any_host_leaving() &&
+        !pace.is_end_worth_awaiting(report.making))
+      break;
   }
   if (watch && report.made == share) watch->note_share_made();
   if (contents_.updates().finish() == Status::failed) throw EpochFailed{};
@@ -210,10 +215,11 @@ Standing Keeper::Resumer::compare_notes(StopReport own) {
   own.container = half_done_.container;
   own.slices = half_done_.slices;
   own.commit_interval = store_.options.commit_interval;
-  own.notice_wait = store_.options.notice_wait.value_or(default_notice_wait);
+  own.notice_wait = forecast_.notice_wait();
   own.latency = latency_;
   own.losses = store_.losses;
   own.has_seen_notice = job_access_.is_any_host_leaving();
+  own.is_leaving = job_access_.leaves_at_commit();
   std::vector<StopReport> by_rank;
   for (const Bytes& bytes : exchange_.gather(encode(own)))
     by_rank.push_back(decode<StopReport>(bytes));
@@ -307,9 +313,14 @@ double Keeper::Resumer::share_changed(std::size_t container) const {
   return std::min(static_cast<double>(std::max(sent, added)) / static_cast<double>(entries), 1.0);
 }
 
-/// The hand-over would wait for any slice that was begun now.
-void Keeper::Resumer::await_hand_over() {
-  job_access_.set_notice_wait({});
+void Keeper::Resumer::let_leavers_go(bool has_leavers) {
+  if (has_leavers) {
+    committer_.see_leavers_off();
+    throw EpochFailed{};
+  }
+  // The agent now fails the generation, or gives the notice up. A slice would only delay that.
+  is_notice_stale_ = true;
+  forecast_.expect_none();
   const Time given_up_at = Clock::now() + longest_wait_for_a_hand_over;
   while (!job_.failure() && job_access_.is_any_host_leaving() && Clock::now() < given_up_at)
     std::this_thread::sleep_for(std::chrono::milliseconds{1});

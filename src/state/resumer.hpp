@@ -25,7 +25,7 @@ class Keeper::Resumer {
       "slices";
 
   Resumer(Job& job, Store& store, Exchange& exchange, Contents& contents, Committer& committer,
-          const detail::Feed& feed);
+          CommitForecast& forecast, bool& is_notice_stale, const detail::Feed& feed);
   Resumer(const Resumer&) = delete;
   Resumer& operator=(const Resumer&) = delete;
   ~Resumer();
@@ -44,7 +44,7 @@ class Keeper::Resumer {
   std::optional<StopReport> replay_if_possible(const Standing& standing);
 
   std::uint64_t place() const;
-  StopReport make_slices(Duration interval);
+  StopReport make_slices(const CommitPace& pace);
   /// Adds what can only be seen once the epoch is done.
   void look_back(StopReport& report);
   Standing compare_notes(StopReport own);
@@ -54,7 +54,7 @@ class Keeper::Resumer {
   Duration try_cost_of_a_commit(int parts);
   double share_changed(std::size_t container) const;
   void heed_notice_after(const Standing& standing);
-  void await_hand_over();
+  void let_leavers_go(bool has_leavers);
   /// In the log of rank 0.
   void tell(const auto&... words) const;
 
@@ -64,6 +64,9 @@ class Keeper::Resumer {
   Exchange& exchange_;
   Contents& contents_;
   Committer& committer_;
+  CommitForecast& forecast_;
+  /// As in the Keeper.
+  bool& is_notice_stale_;
   const detail::Feed& feed_;
   Snapshotter snapshots_;
   /// The ranks in the order in which slices are dealt out.

@@ -1,10 +1,10 @@
 #include "state/saver.hpp"
 
+#include <algorithm>
 #include <limits>
 #include <utility>
 
 #include "os/text.hpp"
-#include "state/placement.hpp"
 
 namespace relay::state {
 namespace {
@@ -28,19 +28,23 @@ std::size_t room_for(const HeldCommit& commit) {
 }  // namespace
 
 Saver::Saver(const Job& job, Store& store, Exchange& exchange)
-    : job_(job), store_(store), exchange_(exchange) {
-  const int copies = copies_in(store.options);
-  const FailureDomains domains = choose_domains(sites_of(job), copies);
-  holders_by_shard_ = place_copies(domains.wide, job.rank(), copies, domains.narrow);
-  places_ = place_stripes(domains.wide, job.rank(), copies);
+    : job_(job),
+      store_(store),
+      exchange_(exchange),
+      places_(place_commit(sites_of(job), job.rank(), copies_in(store.options), {})) {
   store.partners = {};
 }
 
 HeldCommit& Saver::save(HeldCommit started, Parts parts, const HeldCommit* last,
-                        const std::function<void()>& free_older) {
+                        const std::function<void()>& free_older, bool is_leaving) {
+  std::uint64_t leavers = is_leaving ? 1 : 0;
+  std::vector<NewPiece> new_pieces = pieces_.agree(exchange_, started, parts, last, leavers);
+  has_leavers_ = leavers > 0;
+  if (has_leavers_) place_around_leavers(is_leaving);
+
   std::vector<std::size_t> copied;
   std::vector<std::size_t> coded;
-  for (NewPiece& added : pieces_.agree(exchange_, started, parts, last)) {
+  for (NewPiece& added : new_pieces) {
     const bool has_parity = is_coded(started.manifest, added);
     (has_parity ? coded : copied).push_back(added.piece);
     if (!has_parity || !added.changes.empty()) add_own_shards(started, parts, added);
@@ -49,11 +53,13 @@ HeldCommit& Saver::save(HeldCommit started, Parts parts, const HeldCommit* last,
   const std::uint64_t serial = started.manifest.serial;
   HeldCommit& commit = store_.commits.insert_or_assign(serial, std::move(started)).first->second;
 
-  ParityExchange parity{exchange_, store_.spares, commit, places_, coded};
+  ParityExchange parity{exchange_, store_.spares, commit, places_.stripes, coded};
   begin_epoch(commit, parity);
   send_copies(commit, copied);
-  const std::vector<ShardId> dropped = send_members(parity, commit, parts, coded);
+  const std::vector<ShardId> dropped = send_large(parity, commit, parts, coded);
   parity.finish_rows();
+  pass_on_adopted(commit, copied);
+  pass_on_adopted(commit, coded);
 
   const auto pack_again = [&] {
     for (const ShardId id : dropped) {
@@ -72,13 +78,41 @@ HeldCommit& Saver::save(HeldCommit started, Parts parts, const HeldCommit* last,
   if (!dropped.empty()) free_older();
   pack_again();
   pieces_.seal(parts);
-  store_.partners = partners_in(commit);
+  // Older pieces are not where these places say.
+  store_.partners = places_.leavers.empty() ? partners_in(commit) : RankSet{};
   return commit;
+}
+
+/// The generation ends after this commit, so no other needs the usual places.
+void Saver::place_around_leavers(bool is_leaving) {
+  const auto list_leavers = [](const std::vector<Bytes>& by_rank) {
+    std::vector<Rank> leavers;
+    for (Rank rank = 0; rank < std::ssize(by_rank); ++rank) {
+      if (detail::decode<bool>(by_rank[rank])) leavers.push_back(rank);
+    }
+    return detail::encode(leavers);
+  };
+  const auto leavers = detail::decode<std::vector<Rank>>(
+      exchange_.consult(detail::encode(is_leaving), list_leavers));
+  places_ = place_commit(sites_of(job_), job_.rank(), copies_in(store_.options), leavers);
+}
+
+bool Saver::drop_shards_of_leavers(std::uint64_t serial) {
+  if (places_.leavers.empty() || places_.is_leaver) return false;
+  const auto held = store_.commits.find(serial);
+  if (held == store_.commits.end()) return true;
+  const Manifest& manifest = held->second.manifest;
+  std::erase_if(held->second.shards, [&](const auto& numbered) {
+    return manifest.pieces[manifest.piece_of(numbered.first)].serial == serial &&
+           std::ranges::binary_search(places_.leavers, manifest.origin_of(numbered.first));
+  });
+  return true;
 }
 
 bool Saver::is_coded(const Manifest& manifest, const NewPiece& added) const {
   const std::size_t large_bytes = store_.options.large_part_bytes;
-  return !places_.seats.empty() && added.plain_bytes_of_container / manifest.ranks >= large_bytes &&
+  return (places_.is_leaver || !places_.stripes.seats.empty()) &&
+         added.plain_bytes_of_container / manifest.ranks >= large_bytes &&
          manifest.pieces[added.piece].plain_bytes / manifest.ranks >=
              large_bytes / least_coded_changes;
 }
@@ -138,15 +172,23 @@ void Saver::send_copies(const HeldCommit& commit, std::span<const std::size_t> p
   for (const std::size_t piece : pieces) {
     const ShardId first = commit.manifest.first_shard(commit.origin, piece);
     for (ShardId id = first; id < first + shards_per_part; ++id) {
-      for (const Rank holder : holders_by_shard_[id - first])
+      for (const Rank holder : places_.holders_by_shard[id - first])
         messages.push_back({holder, id, commit.shards.at(id).view()});
     }
   }
   exchange_.send_sparse(messages);
 }
 
-std::vector<ShardId> Saver::send_members(ParityExchange& parity, HeldCommit& commit, Parts parts,
-                                         std::span<const std::size_t> pieces) {
+void Saver::send_members(ParityExchange& parity, std::span<const ParityExchange::Member> batch) {
+  if (!places_.is_leaver) return parity.send(batch);
+  std::vector<Message> messages;
+  for (const auto& [id, bytes] : batch)
+    messages.push_back({places_.holders_by_shard[id % shards_per_part].front(), id, bytes});
+  exchange_.send_sparse(messages);
+}
+
+std::vector<ShardId> Saver::send_large(ParityExchange& parity, HeldCommit& commit, Parts parts,
+                                       std::span<const std::size_t> pieces) {
   const std::size_t room = room_for(commit);
   std::size_t held_bytes = store_.bytes_of_commits();
   std::vector<ShardId> dropped;
@@ -163,21 +205,41 @@ std::vector<ShardId> Saver::send_members(ParityExchange& parity, HeldCommit& com
       batch.push_back({id, shard});
       batched_bytes += shard.size();
       if (!is_dropped && batched_bytes < batch_bytes) continue;
-      parity.send(std::exchange(batch, {}));
+      send_members(parity, std::exchange(batch, {}));
       batched_bytes = 0;
     }
   }
-  parity.send(batch);
+  send_members(parity, batch);
   return dropped;
+}
+
+void Saver::pass_on_adopted(const HeldCommit& commit, std::span<const std::size_t> pieces) {
+  std::vector<ShardId> awaited;
+  for (const std::size_t piece : pieces) {
+    for (const auto& [origin, shard] : places_.adoptions)
+      awaited.push_back(commit.manifest.first_shard(origin, piece) + shard);
+  }
+  while (!awaited.empty()) {
+    exchange_.poll();
+    std::vector<Message> messages;
+    std::erase_if(awaited, [&](ShardId id) {
+      const auto come = commit.shards.find(id);
+      if (come == commit.shards.end()) return false;
+      for (const Rank holder : places_.holders_by_shard[id % shards_per_part])
+        messages.push_back({holder, id, come->second.view()});
+      return true;
+    });
+    exchange_.send_sparse(messages);
+  }
 }
 
 RankSet Saver::partners_in(const HeldCommit& commit) const {
   RankSet partners;
-  for (const std::vector<Rank>& holders : holders_by_shard_) {
+  for (const std::vector<Rank>& holders : places_.holders_by_shard) {
     for (const Rank holder : holders) partners.insert(holder);
   }
   if (has_made_parity_) {
-    for (const StripeSeat& seat : places_.seats) {
+    for (const StripeSeat& seat : places_.stripes.seats) {
       for (const Rank holder : seat.holders) partners.insert(holder);
     }
   }

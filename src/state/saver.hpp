@@ -11,9 +11,9 @@
 #include <span>
 #include <vector>
 
+#include "state/commit_places.hpp"
 #include "state/parity_exchange.hpp"
 #include "state/piece_maker.hpp"
-#include "state/stripe_placement.hpp"
 
 namespace relay::state {
 
@@ -23,13 +23,18 @@ class Saver {
 
   /// Fills the commit, puts it into the Store, and returns once it outlives `copies` losses. For
   /// `last`, see PieceMaker::agree(). It may call `free_older` at a time when every process has all
-  /// that it needs of this one.
+  /// that it needs of this one. Those that say that they are leaving get nothing new to hold.
   HeldCommit& save(HeldCommit started, Parts parts, const HeldCommit* last,
-                   const std::function<void()>& free_older);
+                   const std::function<void()>& free_older, bool is_leaving = false);
+  /// Whether any process has said so in the last save().
+  bool has_leavers() const { return has_leavers_; }
+  /// Returns whether this process was to hold anything of the leavers'. They still have it.
+  bool drop_shards_of_leavers(std::uint64_t serial);
 
   PieceMaker& pieces() { return pieces_; }
 
  private:
+  void place_around_leavers(bool is_leaving);
   bool is_coded(const Manifest& manifest, const NewPiece& added) const;
   /// It is valid until the next call.
   std::string_view pack(const HeldCommit& commit, Parts parts, ShardId id);
@@ -39,18 +44,20 @@ class Saver {
 
   void begin_epoch(HeldCommit& commit, ParityExchange& parity);
   void send_copies(const HeldCommit& commit, std::span<const std::size_t> pieces);
+  void send_members(ParityExchange& parity, std::span<const ParityExchange::Member> batch);
   /// Returns the shards that it has dropped.
-  std::vector<ShardId> send_members(ParityExchange& parity, HeldCommit& commit, Parts parts,
-                                    std::span<const std::size_t> pieces);
+  std::vector<ShardId> send_large(ParityExchange& parity, HeldCommit& commit, Parts parts,
+                                  std::span<const std::size_t> pieces);
+  void pass_on_adopted(const HeldCommit& commit, std::span<const std::size_t> pieces);
   RankSet partners_in(const HeldCommit& commit) const;
 
   Job job_;
   Store& store_;
   Exchange& exchange_;
-  std::vector<std::vector<Rank>> holders_by_shard_;
-  StripePlaces places_;
+  CommitPlaces places_;
   PieceMaker pieces_;
   bool has_made_parity_ = false;
+  bool has_leavers_ = false;
   Bytes packed_;
 };
 

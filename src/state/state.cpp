@@ -116,8 +116,11 @@ Status State::repeat_until(const char* call, std::uint64_t end,
   if (!was_restored_ && restore() == Status::failed) return Status::failed;
   while (!has_failed_ && phase() < end) {
     state::JobAccess{updates_.job()}.note_phases_left(true);
-    if (run_phase(phase()) == Status::failed) break;
+    // Leavers end the generation at a commit, and wait until all have returned.
+    has_failed_ = updates_.job().failure() && updates_.finish() == Status::failed;
+    if (has_failed_ || run_phase(phase()) == Status::failed) break;
   }
+  keeper_->expect_no_commit();
   store_.has_run_to_the_end = !has_failed_;
   if (!has_failed_)
     state::JobAccess{updates_.job()}.note_phases_left(may_have_phases_left(updates_.job()));

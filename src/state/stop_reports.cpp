@@ -57,6 +57,7 @@ Standing sum_up(std::span<const StopReport> by_rank, std::span<const Rank> maker
     all.forbids_commits |= report.forbids_commits;
     all.forbids_snapshots |= report.forbids_snapshots;
     all.has_notice |= report.has_seen_notice;
+    all.has_leavers |= report.is_leaving;
     if (report.is_far_behind) all.stragglers.push_back(rank);
     if (report.snapshot <= all.snapshot) continue;
     all.snapshot = report.snapshot;

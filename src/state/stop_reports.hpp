@@ -34,13 +34,15 @@ struct StopReport {
   bool forbids_commits = false;
   bool forbids_snapshots = false;
   bool has_seen_notice = false;
+  bool is_leaving = false;
   bool is_far_behind = false;
 
   static auto fields(auto& self) {
     return std::tie(self.container, self.slices, self.commit_interval, self.notice_wait, self.made,
                     self.bytes, self.making, self.finishing, self.latency, self.likely_cost,
                     self.snapshot_cost, self.losses, self.snapshot, self.forbids_commits,
-                    self.forbids_snapshots, self.has_seen_notice, self.is_far_behind);
+                    self.forbids_snapshots, self.has_seen_notice, self.is_leaving,
+                    self.is_far_behind);
   }
 };
 
@@ -65,12 +67,15 @@ struct Standing {
   bool forbids_commits = false;
   bool forbids_snapshots = false;
   bool has_notice = false;
+  /// Some process is ready to hand over. None is if all hosts have notice.
+  bool has_leavers = false;
 
   static auto fields(auto& self) {
     return std::tie(self.commit_interval, self.notice_wait, self.finished, self.stragglers,
                     self.work, self.waiting, self.work_left, self.bytes, self.likely_cost,
                     self.snapshot_cost, self.losses, self.snapshot, self.holder,
-                    self.forbids_commits, self.forbids_snapshots, self.has_notice);
+                    self.forbids_commits, self.forbids_snapshots, self.has_notice,
+                    self.has_leavers);
   }
 };
 

@@ -202,6 +202,8 @@ struct Store {
   std::map<std::size_t, SavedTable> tables;
   SpareBuffers spares;
   LossRate losses;
+  /// Of the last phase that has ended in commit(), without that.
+  std::optional<Duration> last_phase_time;
   /// A replay of slices has come out otherwise, so snapshots are of no use to this program.
   bool has_failed_replay = false;
   /// The directory's claim is one of these, unless another job or side has taken it.

@@ -117,7 +117,7 @@ class GatedTest(LauncherTest):
     def await_wish_to_commit(self):
         """Every process will stop after the slice in which it is held."""
         for host in range(self.count):
-            self.hosts[host].wait_for_error("the slices are to be committed")
+            self.hosts[host].wait_for_error("waits for the next commit")
 
     def finish(self):
         """Returns the exit codes, by host."""

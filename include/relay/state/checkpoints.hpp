@@ -80,9 +80,9 @@ struct CheckpointOptions {
   /// RELAY_COMMIT_INTERVAL_S counts, or else Relay goes by what a commit costs and how often losses
   /// come. See journal/1870-a-long-phase-commits-its-slices.md.
   std::optional<std::chrono::milliseconds> commit_interval = {};
-  /// How long a host with notice waits for a resumable phase to commit its finished slices. The
-  /// hand-over must fit into the rest of its time. Without it, RELAY_NOTICE_WAIT_S counts, or else
-  /// 15 s, which is half of what Kubernetes gives.
+  /// How long a host with notice waits for the next commit to begin. That commit and the hand-over
+  /// must fit into the rest of its time. Without it, RELAY_NOTICE_WAIT_S counts, or else 15 s,
+  /// which is half of what Kubernetes gives.
   std::optional<std::chrono::milliseconds> notice_wait = {};
 };
 

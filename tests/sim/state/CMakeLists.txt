@@ -29,6 +29,10 @@ foreach(kind crash node-crash cut notice)
                      --at-every-step ${kind})
 endforeach()
 
+add_state_sim_test(leavers_at_commits --leavers --at-commits --seed 1 --runs 300)
+add_state_sim_test(leavers_at_commits_with_parity --leavers --at-commits --parity --seed 1 --runs 60)
+add_state_sim_test(leavers_at_commits_with_chains --leavers --at-commits --parity --chains --seed 1 --runs 10)
+
 add_state_sim_test(parity --parity --seed 1 --runs 300)
 add_state_sim_test(parity_and_leavers --parity --leavers --seed 1001 --runs 150)
 add_state_sim_test(parity_and_node-crash_at_every_step --parity --small --seed 1 --runs 1

@@ -32,6 +32,8 @@ struct Settings {
   bool has_directory = false;
   /// --leavers: nodes leave in good order too. Use it after a change to the hand-over.
   bool has_leavers = false;
+  /// --at-commits: they wait for a commit, and hand over there.
+  bool leaves_at_commits = false;
   /// --parity: parts count as large, and the job may grow or have weights. Use it after a change
   /// to stripes, repairs or owners.
   bool has_parity = false;
@@ -70,6 +72,7 @@ class Sweep {
     Scenario scenario = draw_scenario(seed, settings_.is_small);
     if (settings_.has_parity) add_parity(scenario);
     if (settings_.has_leavers) add_leavers(scenario);
+    scenario.leaves_at_commits = settings_.leaves_at_commits;
     if (settings_.has_chains) add_chains(scenario);
     scenario.plant = settings_.plant;
     scenario.state.has_directory |=
@@ -124,6 +127,7 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_flag("--small", settings.is_small, "Up to 3 processes, 3 phases and 2 faults");
   app.add_flag("--directory", settings.has_directory, "Give every job one");
   app.add_flag("--leavers", settings.has_leavers, "Have several nodes leave in good order");
+  app.add_flag("--at-commits", settings.leaves_at_commits, "Have leavers wait for a commit");
   app.add_flag("--parity", settings.has_parity,
                "Code the parts, and let jobs grow and have weights");
   app.add_flag("--chains", settings.has_chains, "Add containers that change little");

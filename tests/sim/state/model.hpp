@@ -58,8 +58,10 @@ class Process {
   std::vector<std::uint64_t> claims_heard;
   state::Custody custody;
   std::int64_t checkpoints_made = 0;
-  /// It will leave after its next commit, restore or failure.
+  /// It will leave after its next commit or failure, or in some scenarios its next restore.
   bool has_notice = false;
+  /// At a commit, so that it need not regroup.
+  bool has_handed_over = false;
   bool asks_for_hand_over = false;
   bool has_left = false;
   bool is_killed = false;

@@ -77,7 +77,17 @@ void Job::note_secured(const state::Store& /*store*/) {}
 void Job::note_hand_over(const std::vector<Rank>& /*leavers*/, bool /*has_any_declined*/) {}
 void Job::note_commit() {}
 void Job::drop_out(const std::string& /*message*/) {}
-void state::JobAccess::set_notice_wait(Duration /*wait*/) {}
+void state::JobAccess::expect_commit(Duration /*notice_wait*/, Time /*due*/, Time /*overdue*/) {}
+
+bool state::JobAccess::leaves_at_commit() const {
+  return job.process_->has_notice && World::current->scenario().leaves_at_commits;
+}
+
+void state::JobAccess::see_leavers_off(Exchange& exchange) {
+  const bool is_leaving = leaves_at_commit();
+  const HandOver::Outcome outcome = hand_over_in_place(exchange, custody(), is_leaving).outcome;
+  job.process_->has_handed_over = is_leaving && outcome == HandOver::Outcome::done;
+}
 
 void state::JobAccess::do_if_there_is_room(const std::function<void()>& work) noexcept {
   job.process_->can_do_without = true;
