@@ -17,5 +17,5 @@ and travels with the layout. A process is refused if it has another file under a
 **Cost.** Hosts with different versions of NumPy in their environments, or with libraries built for each kind of processor, need `--commands-differ`.
 With NumPy outside the system's folders, 106 modules are read, and a join takes 4 to 10 ms longer from a warm local disk. A shared file system was not timed.
 
-**What stays.** A file that is loaded after `Job::join` is not compared. By then a newcomer is a member, so it would have to be made a loss, and the lists would have to go to every agent as they grow.
+**What stays.** A file that is loaded after `Job::join` was not compared, [and now is](1950-files-that-are-loaded-late.md). By then a newcomer is a member, so it would have to be made a loss, and the lists would have to go to every agent as they grow.
 A module is read again at the join, so an edit between its import and then goes unseen in that process. Nor are modules in a zip file compared. Other launchers bring no newcomers, and compare nothing.

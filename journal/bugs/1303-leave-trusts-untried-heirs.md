@@ -26,3 +26,5 @@ That takes `leave()` by all, or SIGTERM and a program that works for 10 s withou
 **Narrowed.** A process with another executable or main script [is refused before it applies](../1741-one-build-in-a-job.md), as `launcher.test_other_builds` and `python.test_builds` show.
 So is one with [another library or module](../1900-files-of-one-name-are-alike.md). All of the above remains for those that are loaded after the join or from the system's folders, and for `--commands-differ`, so `known_bugs.1303-leave_trusts_unfit_heirs` is still expected to fail.
 An independent check also got a total of 4,666 for 4,000, by editing a module before `--restart` replaced a rank. `python.test_builds` now has that case.
+
+**Narrowed again.** A newcomer [looks at the files that the job has loaded since its start](../1950-files-that-are-loaded-late.md).

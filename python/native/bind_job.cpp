@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "bindings.hpp"
+#include "bootstrap/late_files.hpp"
 #include "bootstrap/program_build.hpp"
 #include "session.hpp"
 
@@ -83,6 +84,7 @@ void bind_options(py::module_& module) {
   module.def("set_own_script", [](std::string digest, std::map<std::string, std::string> modules) {
     bootstrap::set_own_script({std::move(digest), std::move(modules)});
   });
+  module.def("note_late_module", bootstrap::note_late_module);
   py::class_<PortRange>(module, "PortRange").def(py::init<std::uint16_t, std::uint16_t>());
   py::class_<JobOptions>(module, "JobOptions")
       .def(py::init())

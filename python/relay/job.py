@@ -8,6 +8,8 @@ import hashlib
 import os
 import sys
 import types
+from collections.abc import Sequence
+from importlib.machinery import ModuleSpec
 
 from relay import _native
 from relay._arguments import duration
@@ -47,6 +49,10 @@ def _is_pythons_own(path: str) -> bool:
     return path.startswith(library + "/") and "-packages/" not in path.removeprefix(library)
 
 
+def _is_exempt(name: str, path: str) -> bool:
+    return name.split(".")[0] in ("relay", "__main__") or _is_pythons_own(path)
+
+
 def _names_of_modules() -> dict[bytes, bytes]:
     """By path, as in src/bootstrap/program_build.hpp."""
     names = {}
@@ -56,9 +62,23 @@ def _names_of_modules() -> dict[bytes, bytes]:
         # A plain look at any attribute would have a lazy module load itself.
         path = object.__getattribute__(module, "__dict__").get("__file__")
         if isinstance(name, str) and isinstance(path, str):
-            is_exempt = name.split(".")[0] in ("relay", "__main__") or _is_pythons_own(path)
-            names.setdefault(os.fsencode(path), b"" if is_exempt else os.fsencode(name))
+            names.setdefault(os.fsencode(path), b"" if _is_exempt(name, path) else os.fsencode(name))
     return names
+
+
+class _LateImports:
+    """Finds nothing itself, but has Relay read each module that the other finders find."""
+
+    @classmethod
+    def find_spec(cls, name: str, path: Sequence[str] | None = None,
+                  target: types.ModuleType | None = None) -> ModuleSpec | None:
+        for finder in sys.meta_path[sys.meta_path.index(cls) + 1:]:
+            spec: ModuleSpec | None = getattr(finder, "find_spec", lambda *_: None)(name, path, target)
+            if spec is not None:
+                if spec.has_location and spec.origin and not _is_exempt(name, spec.origin):
+                    _native.note_late_module(os.fsencode(spec.origin))
+                return spec
+        return None
 
 
 # As early as can be, since the file may be edited while the script runs. But under `python -m`, a
@@ -93,7 +113,10 @@ class Job:
         options.may_run_alone = may_run_alone
         _native.set_own_script(_DIGEST_AT_IMPORT or _digest_of_the_script(), _names_of_modules())
         _leave_when_the_script_ends()
-        return cls(_native.Job.join(options))
+        job = cls(_native.Job.join(options))
+        if _LateImports not in sys.meta_path:
+            sys.meta_path.insert(0, _LateImports)
+        return job
 
     @property
     def rank(self):

@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "bootstrap/late_files.hpp"
 #include "bootstrap/program_build.hpp"
 #include "channel/secret.hpp"
 #include "os/environment.hpp"
@@ -35,7 +36,9 @@ std::string fingerprint_of_own_program() {
 }
 
 LoadedFiles files_of_own_program() {
-  return is_switched_on("RELAY_COMMANDS_DIFFER") ? LoadedFiles{} : own_loaded_files();
+  if (is_switched_on("RELAY_COMMANDS_DIFFER")) return {};
+  begin_late_files();
+  return own_loaded_files();
 }
 
 const char* what_differs(const std::string& program, const std::string& other_program) {

@@ -24,7 +24,7 @@ std::string fingerprint_of_own_command();
 /// The same and that of its build, for `relay run`, whose jobs take newcomers. One of another build
 /// may make other calls, and that may show only once it alone holds the state.
 std::string fingerprint_of_own_program();
-/// Those to compare beside it. With RELAY_COMMANDS_DIFFER, none.
+/// Those to compare beside it. Any that follow are late. With RELAY_COMMANDS_DIFFER, none.
 LoadedFiles files_of_own_program();
 /// For two fingerprints that differ: "another command or RELAY_JOB_NAME", or "another build ...".
 const char* what_differs(const std::string& program, const std::string& other_program);

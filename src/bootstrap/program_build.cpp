@@ -90,15 +90,36 @@ std::uint64_t checksum_of_file(const std::string& path) {
   return sum;
 }
 
-bool starts_with_any(std::string_view text, std::initializer_list<std::string_view> starts) {
-  return std::ranges::any_of(starts, [&](auto start) { return text.starts_with(start); });
+/// Empty if it is no library, or has none.
+std::string build_id_in_file(const std::string& path) {
+  std::ifstream file{path, std::ios::binary};
+  const auto read = [&](std::uint64_t offset, void* into, std::size_t bytes) {
+    return static_cast<bool>(
+        file.seekg(static_cast<std::streamoff>(offset))
+            .read(static_cast<char*>(into), static_cast<std::streamsize>(bytes)));
+  };
+  ElfW(Ehdr) header{};
+  if (!read(0, &header, sizeof header) || std::memcmp(header.e_ident, ELFMAG, SELFMAG) != 0)
+    return {};
+  for (std::size_t index = 0; index < header.e_phnum; ++index) {
+    ElfW(Phdr) segment{};
+    if (!read(header.e_phoff + index * sizeof segment, &segment, sizeof segment)) break;
+    if (segment.p_type != PT_NOTE) continue;
+    std::string notes(std::min<std::size_t>(segment.p_filesz, 1 << 16), '\0');
+    if (!read(segment.p_offset, notes.data(), notes.size())) break;
+    const auto id = build_id_among(notes, segment.p_align == 8 ? 8 : 4);
+    if (!id.empty()) return std::string{id};
+  }
+  return {};
 }
 
-bool is_the_systems(const fs::path& path) {
-  // The executable and the kernel's own object have no folder.
-  return !path.has_parent_path() ||
-         starts_with_any(path.lexically_normal().native(),
-                         {"/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/"});
+std::uint64_t digest_of(const std::string& path, const std::string& build_id) {
+  return build_id.empty() ? checksum_of_file(path)
+                          : checksum(std::as_bytes(std::span{build_id}), 0);
+}
+
+bool starts_with_any(std::string_view text, std::initializer_list<std::string_view> starts) {
+  return std::ranges::any_of(starts, [&](auto start) { return text.starts_with(start); });
 }
 
 /// Empty if it is Relay's or an interpreter's.
@@ -110,6 +131,26 @@ std::string name_of_library(const fs::path& path) {
 }
 
 }  // namespace
+
+bool is_the_systems(const fs::path& path) {
+  // The executable and the kernel's own object have no folder.
+  return !path.has_parent_path() ||
+         starts_with_any(path.lexically_normal().native(),
+                         {"/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/"});
+}
+
+std::uint64_t digest_of_file(const std::string& path) {
+  return digest_of(path, build_id_in_file(path));
+}
+
+std::map<std::string, std::uint64_t> own_libraries_except(const std::set<std::string>& paths) {
+  std::map<std::string, std::uint64_t> digests;
+  for (const auto& [path, build_id] : loaded_objects()) {
+    if (!paths.contains(path) && !is_the_systems(path) && !name_of_library(path).empty())
+      digests[path] = digest_of(path, build_id);
+  }
+  return digests;
+}
 
 std::string own_build() {
   if (const std::optional<Script> script = own_script()) return script->digest;
@@ -128,9 +169,7 @@ LoadedFiles own_loaded_files() {
   std::map<std::string, std::uint64_t> digests;
   for (const auto& [path, name] : names) {
     if (name.empty() || is_the_systems(path)) continue;
-    const std::string& id = build_ids[path];
-    digests[name] +=
-        id.empty() ? checksum_of_file(path) : checksum(std::as_bytes(std::span{id}), 0);
+    digests[name] += digest_of(path, build_ids[path]);
   }
   LoadedFiles files;
   for (const auto& [name, digest] : digests) files.push_back({name, digest});

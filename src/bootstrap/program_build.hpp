@@ -1,7 +1,10 @@
 // What tells one build of the user's program from another.
 #pragma once
 
+#include <cstdint>
+#include <filesystem>
 #include <map>
+#include <set>
 #include <string>
 
 #include "bootstrap/loaded_files.hpp"
@@ -14,6 +17,12 @@ std::string own_build();
 /// The shared libraries and modules that this process has loaded so far. Those of the system, of an
 /// interpreter and of Relay are left out, since hosts rightly differ in them.
 LoadedFiles own_loaded_files();
+
+bool is_the_systems(const std::filesystem::path& path);
+/// Of its build id if it is a library with one, and otherwise of its bytes.
+std::uint64_t digest_of_file(const std::string& path);
+/// Their digests as they were loaded, by path. The same are left out as above.
+std::map<std::string, std::uint64_t> own_libraries_except(const std::set<std::string>& paths);
 
 /// For an interpreter, whose own executable is not the program.
 struct Script {

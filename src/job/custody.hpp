@@ -64,6 +64,8 @@ struct Custody {
   std::string first_launch_directory;
   /// This generation begins with a catch-up, which has not been done.
   bool awaits_catch_up = false;
+  /// A catch-up has found that its host has the files that the job had loaded by then.
+  bool has_the_jobs_files = false;
   /// It was refused memory in a hand-over, so it takes nothing in the next try.
   bool has_no_room = false;
   /// It was admitted at a regroup, and has yet to get through a restore. So its program may not fit

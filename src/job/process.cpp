@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "bootstrap/late_files.hpp"
 #include "bootstrap/listening.hpp"
 #include "job/exit_witness.hpp"
 #include "job/signs_of_life.hpp"
@@ -116,6 +117,7 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation, const Regro
   news.has_progressed = generation.has_progressed;
   news.goes_on = !news.asks_for_hand_over;
   news.has_checkpoints = custody_.knows_of_checkpoints();
+  news.has_late_files = !bootstrap::known_late_files().empty();
   news.awaits_catch_up = custody_.awaits_catch_up;
   const RegroupRequest request{static_cast<std::uint64_t>(std::max<Duration>(wait, 0s) / 1ms),
                                options.allow_minority, news,

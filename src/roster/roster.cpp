@@ -165,7 +165,8 @@ Roster Roster::after(const Succession& succession) const {
   next.has_only_leavers = succession.news.ends_the_job();
   const bool has_newcomers = std::ranges::count(next.previous_ranks, newcomer) > 0;
   next.begins_with_catch_up =
-      succession.news.awaits_catch_up || (succession.news.has_checkpoints && has_newcomers);
+      succession.news.awaits_catch_up ||
+      ((succession.news.has_checkpoints || succession.news.has_late_files) && has_newcomers);
   next.late_abort = succession.news.late_abort;
   next.lacks_quorum = lacks_quorum || !succession.minority.empty();
   next.has_had_checkpoints = has_had_checkpoints || succession.news.has_checkpoints;

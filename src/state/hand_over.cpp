@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "leaving/same_files.hpp"
 #include "os/log.hpp"
 #include "os/text.hpp"
 #include "state/directory.hpp"
@@ -202,8 +203,10 @@ HandOver try_epochs(const Job& job, Custody& custody, bool is_leaving) {
   try {
     exchange.emplace(job, ConveyorOptions{}, spares);
     times.note("connecting");
-    JobAccess{job}.show_life_during(
-        [&] { outcome = run_epochs(job, *exchange, custody, is_leaving); });
+    JobAccess{job}.show_life_during([&] {
+      if (custody.awaits_catch_up) require_same_files(*exchange, custody);
+      outcome = run_epochs(job, *exchange, custody, is_leaving);
+    });
     custody.awaits_catch_up = false;
     custody.has_no_room = false;
     times.note("moving");

@@ -27,6 +27,7 @@ struct JobAccess {
     job.report_lack_in(work, /*spares_a_sound_job=*/false);
   }
   void interrupt(const std::string& message) { job.interrupt(message); }
+  void drop_out(const std::string& message) { job.drop_out(message); }
   void report_mismatch(const std::string& message) { job.report_mismatch(message); }
   /// For work that only saves time later. It ends in silence if it is refused memory.
   void do_if_there_is_room(const std::function<void()>& work) noexcept;

@@ -1,9 +1,13 @@
 """The build of a Python program is its main script, and the modules that it has imported."""
 
+import struct
 import sys
 import unittest
+from pathlib import Path
 
 import programs
+
+BUILD_ID_NOTE = struct.pack("=I", 3) + b"GNU\0"
 
 # One write, so that the ranks' lines do not mix.
 SCRIPT = "import os, relay\nos.write(1, b'%d\\n' % relay.Job.join().size)\n"
@@ -20,6 +24,22 @@ def attempt(job):
     if job.rank == 0:
         print(total)
 relay.Job.join().run_with_recovery(attempt)
+"""
+
+# Rank 1 comes back. By then the file `next` has taken the place of the one that has `step`.
+LOADS_LATE = """
+import ctypes, os, relay
+job = relay.Job.join()
+step = {load}
+def attempt(job):
+    relay.Collectives(job).barrier()
+    if job.generation == 0 and job.rank == 1:
+        os.replace("next", "{file}")
+        os.kill(os.getpid(), 9)
+    total = relay.Collectives(job).all_reduce(step)
+    if job.rank == 0:
+        print(total)
+job.run_with_recovery(attempt)
 """
 
 
@@ -85,6 +105,34 @@ class Builds(unittest.TestCase):
                             sys.executable, "-B", "script.py"], cwd=folder)
         self.assertEqual(ran.stdout.split(), ["1"], ran.stderr)
         self.assertIn("another build of helper", ran.stderr)
+
+    def restart_with_late(self, load, file, first, second):
+        folder = programs.temporary_folder(self)
+        (folder / file).write_bytes(first)
+        (folder / "next").write_bytes(second)
+        (folder / "script.py").write_text(LOADS_LATE.format(load=load, file=file))
+        return programs.run([*programs.launcher(2, 1), "--restart", "--max-restarts", 1,
+                             sys.executable, "-B", "script.py"], cwd=folder)
+
+    def assert_only_the_same_comes_back(self, load, file, content, edited):
+        refused = self.restart_with_late(load, file, content, edited)
+        self.assertEqual(refused.stdout.split(), ["1"], refused.stderr)
+        self.assertRegex(refused.stderr, f"another build of .*/{file}")
+        admitted = self.restart_with_late(load, file, content, content)
+        self.assertEqual(admitted.stdout.split(), ["2"], admitted.stderr)
+
+    def test_also_if_it_is_imported_after_the_join(self):
+        self.assert_only_the_same_comes_back("__import__('helper').step", "helper.py",
+                                             b"step = 1\n", b"step = 20\n")
+
+    def test_or_a_library_that_is_opened_then(self):
+        # Any library will do that has a build id, and runs no code of its own.
+        maps = Path("/proc/self/maps").read_text().split()
+        library = Path(next(word for word in maps if "/libm.so" in word)).read_bytes()
+        edited = bytearray(library)
+        edited[library.index(BUILD_ID_NOTE) + len(BUILD_ID_NOTE)] ^= 1
+        self.assert_only_the_same_comes_back("ctypes.CDLL('./libstep.so').abs(-1)", "libstep.so",
+                                             library, edited)
 
 
 if __name__ == "__main__":
