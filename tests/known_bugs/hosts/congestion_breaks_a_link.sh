@@ -12,7 +12,7 @@ import socket, time
 with socket.socket(type=socket.SOCK_DGRAM) as other:
     for _ in range(35_000):
         for _ in range(4):
-            other.sendto(bytes(300), ("10.77.0.11", 9))
+            other.sendto(bytes(300), ("10.61.0.11", 9))
         time.sleep(0.002)
 END
 goes_on 30 && { echo "ok: no epoch failed"; exit 0; }

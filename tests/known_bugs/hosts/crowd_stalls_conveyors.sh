@@ -11,7 +11,7 @@ start 3 --timeout 4
 process=$(tr -d ' ' </proc/${launcher[2]}/task/${launcher[2]}/children)
 port=$(ip netns exec h2 ss -Htlnp | awk -v p="pid=$process," '$0 ~ p { sub(/.*:/, "", $4); print $4 }')
 for _ in 1 2 3; do
-  [ "$CONTROL" ] || { ip netns exec h2 ./crowd 10.77.0.12 "$port" & disown; }
+  [ "$CONTROL" ] || { ip netns exec h2 ./crowd 10.61.0.12 "$port" & disown; }
 done
 sleep 3
 goes_on 20 && { echo "ok: conveyors were made"; exit 0; }

@@ -10,7 +10,7 @@ start 2 --timeout 4
 read -ra ranks < "/proc/${launcher[1]}/task/${launcher[1]}/children"
 kill -STOP "${launcher[1]}" "${ranks[@]}"
 for port in $(ip netns exec h1 ss -Htln | awk '{ sub(/.*:/, "", $4); print $4 }'); do
-  for _ in {1..4}; do ip netns exec h0 timeout 0.3 bash -c ": >/dev/tcp/10.77.0.11/$port" 2>/dev/null; done
+  for _ in {1..4}; do ip netns exec h0 timeout 0.3 bash -c ": >/dev/tcp/10.61.0.11/$port" 2>/dev/null; done
 done
 touch go
 for _ in {1..8}; do

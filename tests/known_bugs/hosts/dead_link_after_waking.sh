@@ -7,7 +7,7 @@ export REGROUPS=1
 start 4 --timeout 4
 [ "$CONTROL" ] || kill -STOP ${launcher[@]}
 sleep 4.8
-rule ip saddr '{ 10.77.0.11, 10.77.0.13 }' ip daddr 10.77.0.12 drop
+rule ip saddr '{ 10.61.0.11, 10.61.0.13 }' ip daddr 10.61.0.12 drop
 sleep 4.5; begun=$(date +%s.%N); kill -CONT ${launcher[@]}
 took=$(told 1 20)
 [ "$took" ] && awk "BEGIN { exit !($took < 3.5) }" && { echo "ok: told $took s after the waking"; exit 0; }

@@ -20,7 +20,7 @@ while frame := wire.recv(70000):
 END
 
 start 2 --timeout 4 --port-range "7100-$([ "$CONTROL" ] && echo 7102 || echo 7101)"
-ip -n h0 neigh replace 10.77.0.11 dev eth0 lladdr "$(ip netns exec h1 cat /sys/class/net/eth0/address)"
+ip -n h0 neigh replace 10.61.0.11 dev eth0 lladdr "$(ip netns exec h1 cat /sys/class/net/eth0/address)"
 ip netns exec h1 python3 forge.py & disown
 ip -n h1 addr flush dev eth0; kill -KILL ${launcher[1]}
 begun=$(date +%s.%N)

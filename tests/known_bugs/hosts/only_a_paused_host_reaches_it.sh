@@ -7,8 +7,8 @@ source "$(dirname "$0")/common.bash"
 start 5 --timeout 4
 [ "$CONTROL" ] || kill -STOP "${launcher[3]}"
 for host in 0 1 2; do
-  rule ip saddr 10.77.0.14 ip daddr "10.77.0.1$host" drop
-  rule ip saddr "10.77.0.1$host" ip daddr 10.77.0.14 drop
+  rule ip saddr 10.61.0.14 ip daddr "10.61.0.1$host" drop
+  rule ip saddr "10.61.0.1$host" ip daddr 10.61.0.14 drop
 done
 sleep 9
 kill -CONT "${launcher[3]}"

@@ -4,7 +4,7 @@
 source "$(dirname "$0")/common.bash"
 
 start 3 --timeout 20
-for side in saddr daddr; do rule ip $side 10.77.0.12 $([ "$CONTROL" ] || echo "ip length > 80") drop; done
+for side in saddr daddr; do rule ip $side 10.61.0.12 $([ "$CONTROL" ] || echo "ip length > 80") drop; done
 begun=$(date +%s.%N)
 took=$(told 0 45)
 [ "$took" ] && ((${took%.*} < 22)) && { echo "ok: told after $took s"; exit 0; }

@@ -4,7 +4,7 @@
 # shellcheck disable=SC1091,SC2154
 source "$(dirname "$0")/common.bash"
 
-kill_path() { rule ip saddr 10.77.0.13 ip daddr 10.77.0.14 drop; rule ip saddr 10.77.0.14 ip daddr 10.77.0.13 drop; }
+kill_path() { rule ip saddr 10.61.0.13 ip daddr 10.61.0.14 drop; rule ip saddr 10.61.0.14 ip daddr 10.61.0.13 drop; }
 # signal NAME HOSTS...: to all that runs on them.
 signal() { for host in "${@:2}"; do ip netns pids "h$host" | xargs kill "-$1"; done; }
 
