@@ -21,9 +21,11 @@ import meetings
 import records
 import resuming
 import steps
+import striking
 
 JOBS = {"kmer": jobs.KmerCount, "kill": faults.Kill, "pause": faults.Pause,
-        "split": faults.Split, "destroy": faults.Destroy, "resume": resuming.Resume}
+        "split": faults.Split, "destroy": faults.Destroy, "resume": resuming.Resume,
+        "phase": striking.Phase}
 # So that the first machine's echo is not queued behind a thousand others.
 CLOCK_STAGGER_S = 0.003
 PREPARATION_S = 120

@@ -25,7 +25,9 @@ COMMANDS = {
 }
 
 SETTINGS = {"nodes": None, "launchers": 1, "per": 16, "limit": 120, "memory": 0,
-            "genome": 2_000_000, "after": 8, "then": 5, "at": None, "kill": None, "drain": 0}
+            "genome": 2_000_000, "after": 8, "then": 5, "at": None, "kill": None, "drain": 0,
+            "strike": None, "sent": 150_000_000}
+STRIKES = ("process", "processes", "resets", "drain", "other", "destroy")
 
 
 @dataclasses.dataclass
@@ -55,7 +57,11 @@ def parse_step(text):
     step = Step(text, kind, dict(SETTINGS), [], {})
     for option in filter(None, options.split(",")):
         name, _, value = option.partition("=")
-        if name in SETTINGS and (kind, name) != ("phase", "kill"):
+        if name == "strike":
+            if value not in STRIKES:
+                raise ValueError(f"{value} is no kind of strike. These are: {', '.join(STRIKES)}")
+            step.settings[name] = value
+        elif name in SETTINGS and (kind, name) != ("phase", "kill"):
             step.settings[name] = parse_count(value)
         elif name.isupper():
             step.environment[name] = value
