@@ -35,9 +35,9 @@ int uninterrupted(auto call) {
   }
 }
 
-/// Whatever the umask, nobody else may change what is made here.
-constexpr mode_t file_mode = 0644;
-constexpr mode_t folder_mode = 0755;
+/// Whatever the umask, nobody else may read or change what is made here.
+constexpr mode_t file_mode = S_IRUSR | S_IWUSR;
+constexpr mode_t folder_mode = S_IRWXU;
 
 /// Believes that the path is missing only if it hears so twice.
 int with_a_second_look(const fs::path& path, auto call) {

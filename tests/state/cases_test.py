@@ -259,9 +259,9 @@ class Strangers(CaseTest):
                                  "aborted: .*another user")
             self.assertEqual(list(target.iterdir()), [])
 
-    def test_nobody_else_may_change_a_commit(self):
+    def test_nobody_else_may_read_or_change_a_commit(self):
         run(command(1, "phases", self.directory, 1), preexec_fn=lambda: os.umask(0))
-        self.assertEqual({path.stat().st_mode & 0o022 for path in self.contents()}, {0})
+        self.assertEqual({path.stat().st_mode & 0o077 for path in self.contents()}, {0})
 
     def test_a_huge_serial_undoes_nothing(self):
         (self.directory / f"commit-{2**64 - 2}-1.partial").mkdir(parents=True)
