@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "leaving/hand_over_plan.hpp"
+#include "leaving/same_files.hpp"
 #include "os/text.hpp"
 #include "state/directory.hpp"
 #include "state/exchange.hpp"
@@ -184,8 +185,10 @@ HandOver try_epochs(const Job& job, Custody& custody, bool is_leaving, const aut
   try {
     Exchange& exchange = connect();
     times.note("connecting");
-    JobAccess{job}.show_life_during(
-        [&] { outcome = run_epochs(job, exchange, custody, is_leaving); });
+    JobAccess{job}.show_life_during([&] {
+      if (custody.awaits_catch_up) require_same_files(exchange, custody);
+      outcome = run_epochs(job, exchange, custody, is_leaving);
+    });
     custody.awaits_catch_up = false;
     custody.has_no_room = false;
     times.note("moving");
