@@ -114,6 +114,7 @@ Holdings list_holdings(const Job& job, const Custody& custody, const Stores& sto
                custody.has_no_room, custody.may_stay,
                has_made_more || JobAccess{job}.lacks_quorum()};
   if (const auto furthest = custody.furthest.lock()) own.furthest = furthest->lineage;
+  own.is_slow = custody.is_slow;
   own.labels.assign(custody.labels.begin(), custody.labels.end());
   for (const auto& [lineage, store] : stores) {
     const CheckpointOptions& options = store->options;

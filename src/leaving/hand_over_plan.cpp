@@ -142,6 +142,7 @@ void plan_for(Estate& estate, std::span<const Holdings> by_rank, const MergedRep
   estate.repair = {/*restores_redundancy=*/true, estate.terms.copies, commit->ranks_without_blocks};
   for (Rank rank = 0; rank < std::ssize(by_rank); ++rank) {
     if (!is_heir[rank]) estate.repair.non_heirs.push_back(rank);
+    if (by_rank[rank].is_slow) estate.repair.slow_ranks.push_back(rank);
   }
 }
 

@@ -57,9 +57,10 @@ struct Holdings {
   std::vector<Standing> standings = {};
   /// As in Custody.
   std::vector<std::uint64_t> labels = {};
+  bool is_slow = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.report, self.has_no_room, self.may_stay, self.needs_a_veteran,
+    return std::tie(self.is_slow, self.report, self.has_no_room, self.may_stay, self.needs_a_veteran,
                     self.furthest, self.inventories, self.standings, self.labels);
   }
 };

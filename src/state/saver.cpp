@@ -85,15 +85,16 @@ HeldCommit& Saver::save(HeldCommit started, Parts parts, const HeldCommit* last,
 
 /// The generation ends after this commit, so no other needs the usual places.
 void Saver::place_around_leavers(bool is_leaving) {
-  const auto list_leavers = [](const std::vector<Bytes>& by_rank) {
+  const auto list_leavers = [](const MergedReports& reports) {
+    const std::vector<bool> by_rank = reports.by_rank<bool>();
     std::vector<Rank> leavers;
     for (Rank rank = 0; rank < std::ssize(by_rank); ++rank) {
-      if (detail::decode<bool>(by_rank[rank])) leavers.push_back(rank);
+      if (by_rank[rank]) leavers.push_back(rank);
     }
     return detail::encode(leavers);
   };
   const auto leavers = detail::decode<std::vector<Rank>>(
-      exchange_.consult(detail::encode(is_leaving), list_leavers));
+      exchange_.consult(MergedReports{detail::encode(is_leaving)}, list_leavers));
   places_ = place_commit(sites_of(job_), job_.rank(), copies_in(store_.options), leavers);
 }
 
