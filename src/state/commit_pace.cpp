@@ -12,12 +12,14 @@ using Seconds = std::chrono::duration<double>;
 
 /// Commits then add a sixteenth to a phase in which nothing fails.
 constexpr int work_per_cost = 16;
-/// One loss says little about the next, so after that they may add only a quarter.
-constexpr int work_per_cost_after_one_loss = 4;
+/// One loss says little about the next, so after that they may add only a twelfth.
+constexpr int work_per_cost_after_one_loss = 12;
 /// To spare the job one commit, a leaver waits so many times as long at most.
 constexpr int longest_wait_per_cost = 4;
 /// A regroup takes about as long, so there is no use in saving less.
 constexpr Duration least_work = std::chrono::seconds{1};
+/// A stop that waits for a third of a slice then adds a twentieth.
+constexpr std::uint64_t slices_before_first_stop = 6;
 /// A commit has about so many, however little it saves.
 constexpr int epochs_of_a_commit = 3;
 
@@ -29,8 +31,10 @@ bool is_due(Duration work, Duration between) {
 }  // namespace
 
 void LossRate::note_loss() {
+  // The processes of a host or a rack seldom all go at the same moment.
+  const bool follows_closely = losses_ > 0 && since_last_ < before_last_ / 4;
   before_last_ = std::exchange(since_last_, {});
-  ++losses_;
+  if (!follows_closely) ++losses_;
 }
 
 void LossRate::learn_from(const LossRate& other) {
@@ -45,7 +49,7 @@ Duration LossRate::work_between_savings(Duration cost) const {
   const Seconds by_young{std::sqrt(2 * Seconds{cost}.count() * Seconds{between_losses}.count())};
   const Duration work =
       std::min({calm, std::chrono::duration_cast<Duration>(by_young), between_losses / 3});
-  if (losses_ > 1) return work;
+  if (keep_coming()) return work;
   return std::max<Duration>({work, cost * work_per_cost_after_one_loss, least_work});
 }
 
@@ -70,8 +74,21 @@ Duration CommitCost::expected() const {
 
 CommitPace::CommitPace(const Terms& terms, const LossRate& losses)
     : terms_(terms),
-      last_{.snapshot_cost = terms.likely_cost / 8, .losses = losses},
+      last_{.waiting = terms.likely_waiting,
+            .snapshot_cost = terms.likely_cost / 8,
+            .losses = losses},
       commit_cost_(terms.likely_cost) {}
+
+CommitPace::Figures CommitPace::figures() const {
+  return {uncommitted_, commit_cost_, last_.waiting, last_.snapshot_cost, last_.work_left};
+}
+
+void CommitPace::go_on_from(const Figures& figures) {
+  uncommitted_ = figures.uncommitted;
+  commit_cost_ = figures.commit_cost;
+  last_ = {{}, figures.waiting, figures.snapshot_cost, figures.work_left, last_.losses};
+  has_stopped_ = true;
+}
 
 /// Beside snapshots, commits are rarer, so that both together add a fourteenth.
 Duration CommitPace::between_commits(Duration waiting) const {
@@ -90,17 +107,39 @@ bool CommitPace::takes_snapshots() const {
   return terms_.can_take_snapshots && of_commits_alone > between_snapshots(last_.waiting) * 2;
 }
 
+/// A stop shortly before the phase's own commit would save little. The estimate may be wrong.
+Duration CommitPace::time_to_next_commit() const {
+  const Duration time = between_commits(last_.waiting) - uncommitted_;
+  return !terms_.fixed_interval && last_.work_left < time * 3 / 2 ? time * 3 : time;
+}
+
+/// As many as the rest of the phase pays for cut it into equal parts.
+Duration CommitPace::time_to_next_snapshot() const {
+  const Duration between = between_snapshots(last_.waiting);
+  if (last_.work_left == Duration::max()) return between - unsaved_;
+  const Duration rest = unsaved_ + last_.work_left;
+  const Duration::rep stops = rest / std::max(between, Duration{1});
+  // The end may be further off than it seems.
+  if (stops == 0) return between * 2 - unsaved_;
+  return std::max(rest / (stops + 1), std::min(between, least_work)) - unsaved_;
+}
+
 Duration CommitPace::time_to_next_stop() const {
-  Duration time = between_commits(last_.waiting) - uncommitted_;
-  if (takes_snapshots()) time = std::min(time, between_snapshots(last_.waiting) - unsaved_);
-  // A stop shortly before the phase's own commit would save little. The estimate may be wrong.
-  if (!terms_.fixed_interval && last_.work_left < time * 3 / 2) time *= 3;
+  Duration time = time_to_next_commit();
+  if (takes_snapshots()) time = std::min(time, time_to_next_snapshot());
   // It was due, but the end was near.
   return time > Duration{} || terms_.fixed_interval ? std::max(time, Duration{}) : least_work;
 }
 
+/// Before the first, nobody knows what a stop costs, except that it waits for part of a slice.
+std::uint64_t CommitPace::slices_before_next_stop(std::uint64_t share) const {
+  if (has_stopped_ || terms_.fixed_interval || last_.losses.keep_coming()) return 0;
+  return std::min(share / 2, slices_before_first_stop);
+}
+
 void CommitPace::note_stop(const Stop& stop) {
   last_ = stop;
+  has_stopped_ = true;
   uncommitted_ += stop.work;
   unsaved_ += stop.work;
 }

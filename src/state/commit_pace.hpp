@@ -1,6 +1,6 @@
 // When a resumable phase stops, and whether it then commits or takes a snapshot. All processes give
 // it the same figures, and so get the same answers. See
-// journal/1870-a-long-phase-commits-its-slices.md.
+// journal/1870-a-long-phase-commits-its-slices.md and journal/2023-the-pace-of-stops.md.
 #pragma once
 
 #include <cstdint>
@@ -17,6 +17,7 @@ class LossRate {
   void note_loss();
   /// Takes that one's experience, if it has more. A newcomer has none.
   void learn_from(const LossRate& other);
+  bool keep_coming() const { return losses_ > 1; }
   /// How long to work between two savings that cost so much.
   Duration work_between_savings(Duration cost) const;
 
@@ -56,6 +57,8 @@ class CommitPace {
     bool can_take_snapshots = false;
     bool has_directory = false;
     Duration notice_wait{};
+    /// Until there has been a stop.
+    Duration likely_waiting{};
   };
 
   /// The times from one stop to the next.
@@ -69,9 +72,24 @@ class CommitPace {
     bool has_notice = false;
   };
 
+  /// What it has learnt by a stop.
+  struct Figures {
+    Duration uncommitted{};
+    Duration commit_cost{};
+    Duration waiting{};
+    Duration snapshot_cost{};
+    Duration work_left{};
+  };
+
   CommitPace(const Terms& terms, const LossRate& losses);
 
+  Figures figures() const;
+  /// For an attempt that is back at the snapshot of that stop.
+  void go_on_from(const Figures& figures);
+
+  /// A process stops once that time has passed, and it has made so many of a share of slices.
   Duration time_to_next_stop() const;
+  std::uint64_t slices_before_next_stop(std::uint64_t share) const;
   void note_stop(const Stop& stop);
   /// Whether a leaver had better wait for the phase's own commit, so long after the last stop.
   bool is_end_worth_awaiting(Duration work = {}) const;
@@ -80,8 +98,6 @@ class CommitPace {
   /// What to do at this stop, which it takes to be done.
   Saving choose();
 
-  Duration uncommitted_work() const { return uncommitted_; }
-  Duration last_waiting() const { return last_.waiting; }
   /// Whether a loss in a commit now would cost enough to prepare for it.
   bool is_commit_worth_guarding() const;
 
@@ -89,12 +105,15 @@ class CommitPace {
   bool takes_snapshots() const;
   Duration between_commits(Duration waiting) const;
   Duration between_snapshots(Duration waiting) const;
+  Duration time_to_next_commit() const;
+  Duration time_to_next_snapshot() const;
   Saving on_notice() const;
   Saving on_time() const;
 
   Terms terms_;
   Stop last_;
   Duration commit_cost_;
+  bool has_stopped_ = false;
   bool has_had_trial_ = false;
   Duration uncommitted_{};
   /// Of that, what no snapshot has.

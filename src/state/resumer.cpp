@@ -69,13 +69,12 @@ void Keeper::Resumer::run(Duration likely_cost, const std::function<void()>& com
     return commit_phase();
   }
   CommitPace pace{{standing.commit_interval, standing.likely_cost, may_take_snapshots_,
-                   !store_.options.directory.empty(), standing.notice_wait},
+                   !store_.options.directory.empty(), standing.notice_wait, standing.waiting},
                   standing.losses};
   heed_notice_after(standing);
-  std::optional<StopReport> after_replay = replay_if_possible(standing);
-  while (half_done_.slices_left() > 0 || after_replay) {
-    standing = compare_notes(after_replay ? *after_replay : make_slices(pace));
-    after_replay.reset();
+  replay_if_possible(standing, pace);
+  while (half_done_.slices_left() > 0) {
+    standing = compare_notes(make_slices(pace));
     const bool has_notice = heeds_notice_ && standing.has_notice;
     pace.note_stop({standing.work, standing.waiting, standing.snapshot_cost, standing.work_left,
                     standing.losses, has_notice});
@@ -110,18 +109,13 @@ void Keeper::Resumer::heed_notice_after(const Standing& standing) {
     heeds_notice_ ? forecast_.expect_soon() : forecast_.expect_at_end_of_phase();
 }
 
-std::optional<StopReport> Keeper::Resumer::replay_if_possible(const Standing& standing) {
-  if (!may_take_snapshots_ || standing.snapshot == StopMark::Id{}) {
-    snapshots_.drop();
-    return std::nullopt;
-  }
+void Keeper::Resumer::replay_if_possible(const Standing& standing, CommitPace& pace) {
+  if (!may_take_snapshots_ || standing.snapshot == StopMark::Id{}) return snapshots_.drop();
   const Time began = Clock::now();
   const StopMark mark = snapshots_.replay(half_done_, standing.snapshot, standing.holder);
   half_done_ = mark.half_done;
   tell("is back at its snapshot after ", milliseconds_of(Clock::now() - began), " ms");
-  StopReport report{.making = mark.work, .finishing = mark.waiting};
-  look_back(report);
-  return report;
+  pace.go_on_from(mark.pace);
 }
 
 void Keeper::Resumer::take_up_phase() {
@@ -179,6 +173,7 @@ StopReport Keeper::Resumer::make_slices(const CommitPace& pace) {
   const std::uint64_t places = job_.size();
   const std::uint64_t first = place();
   const std::uint64_t share = left / places + (first < left % places ? 1 : 0);
+  const std::uint64_t least = pace.slices_before_next_stop(left / places);
   std::optional<StragglerWatch> watch;
   if (left > places && places > 1) watch.emplace(exchange_, contents_.updates().each_turn_);
   while (report.made < share && !job_.failure()) {
@@ -186,12 +181,14 @@ StopReport Keeper::Resumer::make_slices(const CommitPace& pace) {
     report.making = Clock::now() - began;
     if (++report.made == share) break;
     report.is_far_behind = watch && watch->should_give_up(report.made, share);
-    if (report.is_far_behind || report.making >= interval) break;
+    const bool has_made_enough = report.made >= least || (watch && watch->have_half_stopped());
+    if (report.is_far_behind || (report.making >= interval && has_made_enough)) break;
     if (heeds_notice_ && job_access_.is_any_host_leaving() &&
         !pace.is_end_worth_awaiting(report.making))
       break;
   }
-  if (watch && report.made == share) watch->note_share_made();
+  if (watch && (report.made == share || (least > 0 && report.making >= interval)))
+    watch->note_stop();
   if (contents_.updates().finish() == Status::failed) throw EpochFailed{};
   if (watch) watch->finish();
   report.finishing = Clock::now() - began - report.making;
@@ -216,17 +213,14 @@ Standing Keeper::Resumer::compare_notes(StopReport own) {
   own.slices = half_done_.slices;
   own.commit_interval = store_.options.commit_interval;
   own.notice_wait = forecast_.notice_wait();
-  own.latency = latency_;
+  own.latency = exchange_.latency();
   own.losses = store_.losses;
   own.has_seen_notice = job_access_.is_any_host_leaving();
   own.is_leaving = job_access_.leaves_at_commit();
-  std::vector<StopReport> by_rank;
-  for (const Bytes& bytes : exchange_.gather(encode(own)))
-    by_rank.push_back(decode<StopReport>(bytes));
-  const Bytes summed = job_.rank() == 0 ? encode(sum_up(by_rank, makers_, half_done_)) : Bytes{};
-  const Time sent_at = Clock::now();
-  auto standing = decode<Standing>(exchange_.broadcast(summed));
-  latency_ = Clock::now() - sent_at;
+  auto standing = decode<Standing>(
+      exchange_.consult(MergedReports{encode(own)}, [this](const MergedReports& all) {
+        return encode(sum_up(all.by_rank<StopReport>(), makers_, half_done_));
+      }));
 
   half_done_.finished = standing.finished;
   store_.losses.learn_from(standing.losses);
@@ -298,7 +292,7 @@ Duration Keeper::Resumer::try_cost_of_a_commit(int parts) {
     exchange_.send_sparse(messages);
   }
   exchange_.finish();
-  cost_.note_trial(Clock::now() - began, latency_, parts);
+  cost_.note_trial(Clock::now() - began, exchange_.latency(), parts);
   return decode<Duration>(exchange_.broadcast(encode(cost_.expected())));
 }
 

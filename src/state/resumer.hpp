@@ -8,7 +8,6 @@
 
 #include <cstdint>
 #include <functional>
-#include <optional>
 #include <vector>
 
 #include "state/committer.hpp"
@@ -40,8 +39,8 @@ class Keeper::Resumer {
   /// Whether a kept container has changed in this process. Throws MisuseError if it must not have.
   bool find_earlier_changes();
   std::uint64_t digest_of_unkept() const;
-  /// That ends in a stop, as make_slices() does.
-  std::optional<StopReport> replay_if_possible(const Standing& standing);
+  /// The snapshot stays good for a further loss.
+  void replay_if_possible(const Standing& standing, CommitPace& pace);
 
   std::uint64_t place() const;
   StopReport make_slices(const CommitPace& pace);
@@ -78,8 +77,7 @@ class Keeper::Resumer {
   bool heeds_notice_ = false;
   std::uint64_t unkept_at_start_ = 0;
   Time counted_until_ = Clock::now();
-  // Rank 0 goes by its own values of these.
-  Duration latency_{};
+  /// Rank 0 goes by its own.
   CommitCost cost_;
 };
 

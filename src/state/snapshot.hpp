@@ -11,7 +11,7 @@
 #include <tuple>
 #include <vector>
 
-#include "os/clock.hpp"
+#include "state/commit_pace.hpp"
 #include "state/half_done.hpp"
 
 namespace relay::state {
@@ -34,13 +34,10 @@ struct StopMark {
   detail::Bytes owner_rule = {};
   /// Of all kept containers, in all processes.
   std::uint64_t digest = 0;
-  /// Since the commit, and what that stop cost.
-  Duration work{};
-  Duration waiting{};
+  CommitPace::Figures pace = {};
 
   static auto fields(auto& self) {
-    return std::tie(self.id, self.half_done, self.ranks, self.owner_rule, self.digest, self.work,
-                    self.waiting);
+    return std::tie(self.id, self.half_done, self.ranks, self.owner_rule, self.digest, self.pace);
   }
 };
 

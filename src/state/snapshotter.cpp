@@ -96,13 +96,9 @@ std::uint64_t Keeper::Snapshotter::digest_of_all() {
 
 StopMark Keeper::Snapshotter::mark(const HalfDone& half_done, const CommitPace& pace) {
   const Manifest& last = committer_.last()->manifest;
-  return {{last.serial, half_done.slices - half_done.slices_left()},
-          half_done,
-          job_.size(),
-          feed_.part->follows_map ? last.owners : Bytes{},
-          digest_of_all(),
-          pace.uncommitted_work(),
-          pace.last_waiting()};
+  return {
+      {last.serial, half_done.slices - half_done.slices_left()}, half_done,       job_.size(),
+      feed_.part->follows_map ? last.owners : Bytes{},           digest_of_all(), pace.figures()};
 }
 
 void Keeper::Snapshotter::take(const StopMark& mark) noexcept {

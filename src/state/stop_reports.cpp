@@ -14,10 +14,13 @@ namespace {
 void sum_up_times(std::span<const StopReport> by_rank, std::uint64_t slices_left, Standing& all) {
   StopReport sum;
   std::vector<Duration> snapshot_costs;
+  // The last to stop has waited only for the links to drain.
+  Duration draining = Duration::max();
   for (const StopReport& report : by_rank) {
     sum.made += report.made;
     sum.making += report.making;
     sum.finishing += report.finishing;
+    draining = std::min(draining, report.finishing);
     // The last to come to that commit has waited for nobody.
     all.likely_cost = std::min(all.likely_cost, report.likely_cost);
     snapshot_costs.push_back(report.snapshot_cost);
@@ -31,8 +34,9 @@ void sum_up_times(std::span<const StopReport> by_rank, std::uint64_t slices_left
   // What is more than a slice is uneven work, for which the phase's end would have waited.
   const Duration slice =
       sum.making / std::max(static_cast<Duration::rep>(sum.made), Duration::rep{1});
-  all.waiting = std::min(sum.finishing / std::ssize(by_rank), slice);
-  constexpr int epochs_of_a_stop = 3;
+  all.waiting = std::min(sum.finishing / std::ssize(by_rank), draining + slice);
+  // Before any slice, those that finish the phase's epoch count too.
+  const int epochs_of_a_stop = sum.made > 0 ? 3 : 5;
   all.waiting += by_rank.front().latency * epochs_of_a_stop;
   // A trial is so short that a few are bound to have lost their cores in it.
   const auto middle = snapshot_costs.begin() + (std::ssize(snapshot_costs) - 1) / 2;

@@ -54,7 +54,7 @@ bool StragglerWatch::should_give_up(std::uint64_t made, std::uint64_t share) {
   return usual_time_ && is_far_behind(made, share, Clock::now() - began_, *usual_time_);
 }
 
-void StragglerWatch::note_share_made() {
+void StragglerWatch::note_stop() {
   exchange_.send({0, share_is_made, {}});
   polled_at_ = {};
 }

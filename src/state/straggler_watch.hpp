@@ -1,8 +1,9 @@
 // Tells a process that is far behind with its slices to leave the rest to others.
 //
-// Each process tells rank 0 when it has made its share. Once half have, rank 0 tells the others.
-// These are only hints on when to stop, so no result depends on them. They travel in an epoch of
-// the Exchange, which the turns of the Updates advance. See journal/1871-slices-of-a-slow-host.md.
+// Each process tells rank 0 when it has made its share, or as many as it must before a first stop.
+// Once half have, rank 0 tells the others. These are only hints on when to stop, so no result
+// depends on them. They travel in an epoch of the Exchange, which the turns of the Updates advance.
+// See journal/1871-slices-of-a-slow-host.md.
 #pragma once
 
 #include <cstdint>
@@ -25,7 +26,8 @@ class StragglerWatch {
 
   /// Call between two slices, with the count of this process's share and of those that it has made.
   bool should_give_up(std::uint64_t made, std::uint64_t share);
-  void note_share_made();
+  bool have_half_stopped() const { return usual_time_.has_value(); }
+  void note_stop();
   /// Ends the epoch. Throws EpochFailed.
   void finish();
 

@@ -13,10 +13,22 @@ using namespace std::chrono_literals;
 TEST(CommitPace, OneLossMakesOnlyCheapCommitsFrequent) {
   LossRate losses;
   losses.add_work(6s);
-  EXPECT_EQ(losses.work_between_savings(300ms), 4800ms);
+  EXPECT_EQ(losses.work_between_savings(150ms), 2400ms);
   losses.note_loss();
-  EXPECT_LT(losses.work_between_savings(300ms), 2s);
-  EXPECT_EQ(losses.work_between_savings(5s), 20s);
+  EXPECT_LT(losses.work_between_savings(150ms), 2s);
+  EXPECT_EQ(losses.work_between_savings(5s), 60s);
+}
+
+TEST(CommitPace, TwoLossesInQuickSuccessionCountAsOne) {
+  LossRate losses;
+  for (const Duration work : {20s, 2s}) {
+    losses.add_work(work);
+    losses.note_loss();
+  }
+  EXPECT_EQ(losses.work_between_savings(2s), 24s);
+  losses.add_work(2s);
+  losses.note_loss();
+  EXPECT_LT(losses.work_between_savings(2s), 2s);
 }
 
 TEST(CommitPace, ACommitFitsBetweenLossesThatKeepComing) {
@@ -76,6 +88,36 @@ TEST(CommitPace, NoStopIsPlannedShortlyBeforeTheEnd) {
   };
   EXPECT_EQ(next_stop(60s), 16s);
   EXPECT_GT(next_stop(20s), 20s);
+}
+
+TEST(CommitPace, TheSnapshotsThatAPhasePaysForAreEvenlySpread) {
+  const auto next_stop = [](Duration work_left) {
+    CommitPace pace{{.likely_cost = 100s, .can_take_snapshots = true}, {}};
+    pace.note_stop({.waiting = 500ms, .snapshot_cost = 500ms, .work_left = work_left});
+    return pace.time_to_next_stop();
+  };
+  EXPECT_GT(next_stop(19s), 19s);
+  EXPECT_EQ(next_stop(22s), 11s);
+  EXPECT_EQ(next_stop(45s), 15s);
+}
+
+TEST(CommitPace, TheFirstStopWaitsForSomeSlicesAndForSlowEpochs) {
+  CommitPace pace{{.can_take_snapshots = true, .likely_waiting = 500ms}, {}};
+  EXPECT_GE(pace.time_to_next_stop(), 8s);
+  EXPECT_EQ(pace.slices_before_next_stop(32), 6U);
+  EXPECT_EQ(pace.slices_before_next_stop(4), 2U);
+  pace.note_stop({});
+  EXPECT_EQ(pace.slices_before_next_stop(32), 0U);
+}
+
+TEST(CommitPace, AReplayGoesOnAtThePaceOfItsSnapshot) {
+  CommitPace before{{.can_take_snapshots = true}, {}};
+  before.note_stop({.work = 30s, .waiting = 1s, .snapshot_cost = 1s, .work_left = 90s});
+  before.note_trial(20s);
+  ASSERT_EQ(before.choose(), CommitPace::Saving::snapshot);
+  CommitPace after{{.can_take_snapshots = true}, {}};
+  after.go_on_from(before.figures());
+  EXPECT_EQ(after.time_to_next_stop(), before.time_to_next_stop());
 }
 
 TEST(CommitPace, TheCostFollowsAGrowingStateAndKeepsWhatNoTrialSees) {
