@@ -207,6 +207,7 @@ void bind_state(py::module_& module) {
   py::class_<StateHandle>(module, "State")
       .def(py::init<const std::shared_ptr<Checkpoints>&, const UpdatesHandle&>())
       .def("restore", &StateHandle::run<&State::restore>)
+      .def("keep_new_containers", &StateHandle::run<&State::keep_new_containers>)
       .def("commit", &StateHandle::run<&State::commit>)
       .def("end_body", &StateHandle::run<&state::StateAccess::end_body>)
       .def("refuse_inner_loop", &StateHandle::run<&run_no_phases>)

@@ -110,6 +110,13 @@ class State:
         self.values = _refill(self.values, saved)
         self._was_restored = True
 
+    def keep_new_containers(self) -> None:
+        """Keeps the containers that have been made since the restore too, and fills those that the
+        last commit has. Every attempt must make the same ones in the same order.
+        """
+        self._report_a_left_body()
+        self._native.keep_new_containers(*self._encoded_values())
+
     def commit(self):
         """Finishes the phase, and saves all."""
         self._report_a_left_body()

@@ -54,6 +54,7 @@ HeldCommit& Keeper::Committer::save(HeldCommit started) {
   const bool is_leaving = JobAccess{job_}.leaves_at_commit();
   if (is_leaving) forecast_.hold_leavers();
   const auto free_older = [&] { free_all_but(serial); };
+  saver_.pieces().carry(contents_.later().carry(exchange_));
   try {
     return saver_.save(std::move(started), contents_.parts(), last, free_older, is_leaving);
   } catch (const std::bad_alloc&) {
@@ -62,6 +63,11 @@ HeldCommit& Keeper::Committer::save(HeldCommit started) {
     decline_share(job_);
     throw EpochFailed{};
   }
+}
+
+HeldCommit& Keeper::Committer::save_anew(HeldCommit started) {
+  saver_.pieces().carry(contents_.later().carry(exchange_));
+  return saver_.save(std::move(started), contents_.parts(), nullptr, [] {});
 }
 
 void Keeper::Committer::complete(HeldCommit started) {
@@ -86,10 +92,12 @@ HeldCommit Keeper::Committer::start(std::uint64_t phases, HalfDone half_done) {
   commit.manifest.was_filled = first_.is_filled;
   commit.manifest.operations = contents_.types().operations();
   commit.manifest.value_names = contents_.types().value_names();
+  commit.manifest.later = contents_.later().records();
   commit.writer = disk_.claim();
   contents_.receipts().save_only_from(phases);
   for (const detail::KeptPart* const part : contents_.parts()) {
-    store_.tables[commit.manifest.names.size()] = {part->entries(), part->slot_order()};
+    if (part != &LaterContainers::stand_in())
+      store_.tables[commit.manifest.names.size()] = {part->entries(), part->slot_order()};
     commit.manifest.names.push_back(part->name);
     commit.entries.push_back(part->entries());
   }
@@ -100,6 +108,8 @@ HeldCommit Keeper::Committer::start(std::uint64_t phases, HalfDone half_done) {
 void Keeper::Committer::confirm(HeldCommit& commit) {
   last_commit_ = &commit;
   commit.is_confirmed = true;
+  digests_.clear();
+  if (!commit.manifest.is_sequel()) contents_.later().note_commit();
   sent_at_last_commit_.clear();
   for (const auto* part : contents_.parts()) sent_at_last_commit_.push_back(part->updates_sent());
   store_.confirmed_phases = phases_ = commit.manifest.phases;
@@ -126,19 +136,23 @@ void Keeper::Committer::free_all_but(std::uint64_t serial) {
 
 void Keeper::Committer::note_restored_contents() {
   if (!last_commit_->manifest.is_sequel()) return;
-  // The receipts come last.
-  std::vector<std::uint64_t> digests(contents_.parts().size() - 1);
-  for (std::size_t container = 0; container < digests.size(); ++container)
-    digests[container] = contents_.parts()[container]->digest();
-  digests_at_restore_ = std::move(digests);
+  for (const std::size_t container : contents_.containers())
+    digests_[container] = contents_.parts()[container]->digest();
+}
+
+void Keeper::Committer::note_added(std::size_t container) {
+  const detail::KeptPart& part = *contents_.parts()[container];
+  digests_[container] = part.digest();
+  sent_at_last_commit_.resize(contents_.parts().size());
+  sent_at_last_commit_[container] = part.updates_sent();
+  saver_.pieces().disown_chain(container);
 }
 
 bool Keeper::Committer::is_as_committed(std::size_t container) {
   const detail::KeptPart& part = *contents_.parts()[container];
-  if (!last_commit_->manifest.is_sequel())
-    return saver_.pieces().is_as_in(*last_commit_, container, part);
-  // Until the restore has ended, the program has had no turn.
-  return digests_at_restore_.empty() || part.digest() == digests_at_restore_[container];
+  const auto digest = digests_.find(container);
+  if (digest != digests_.end()) return part.digest() == digest->second;
+  return saver_.pieces().is_as_in(*last_commit_, container, part);
 }
 
 }  // namespace relay::state

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <span>
 #include <vector>
@@ -33,11 +34,13 @@ class Keeper::Committer {
 
   // The single steps, for a restore.
   HeldCommit start(std::uint64_t phases, HalfDone half_done);
-  Saver& saver() { return saver_; }
+  HeldCommit& save_anew(HeldCommit started);
   void confirm(HeldCommit& commit);
 
   /// Call it at the end of a restore. A sequel has no shards to compare the containers with.
   void note_restored_contents();
+  /// The same for a container that is kept from now on.
+  void note_added(std::size_t container);
   /// Whether this process's part holds what the last commit or restore left in it. A write through
   /// a reference leaves no other trace.
   bool is_as_committed(std::size_t container);
@@ -66,8 +69,8 @@ class Keeper::Committer {
   HeldCommit* last_commit_ = nullptr;
   /// By container.
   std::vector<std::uint64_t> sent_at_last_commit_;
-  /// By container, if the restore ended with a sequel.
-  std::vector<std::uint64_t> digests_at_restore_;
+  /// By container, for those that the last commit has no chain of their own for.
+  std::map<std::size_t, std::uint64_t> digests_;
   std::uint64_t phases_ = 0;
   std::uint64_t next_serial_ = 0;
   FirstContents first_;

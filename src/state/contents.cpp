@@ -6,6 +6,21 @@
 #include "state/placement.hpp"
 
 namespace relay::state {
+namespace {
+
+constexpr const char* has_other_containers =
+    "a container has been made or destroyed since the restore, and is not scratch. Make it before, "
+    "or call keep_new_containers() once it is made, or give it the option is_scratch. One that was "
+    "made before the restore must stay";
+
+void require_savable(const detail::KeptPart& part) {
+  if (part.save) return;
+  throw MisuseError(
+      "a State can keep only plain values, strings, and vectors of those. Give the container "
+      "that has others the option is_scratch");
+}
+
+}  // namespace
 
 Keeper::Contents::Contents(Store& store, Updates& updates, detail::KeptValues values)
     : store_(store),
@@ -15,19 +30,53 @@ Keeper::Contents::Contents(Store& store, Updates& updates, detail::KeptValues va
       receipts_(makers_) {}
 
 void Keeper::Contents::list_parts() {
-  parts_.clear();
+  // A State restores a second time if a replay has failed.
+  if (!parts_.empty()) return;
   parts_by_number_ = updates_.kept_parts();
   for (const auto& [number, part] : parts_by_number_) {
-    if (!part->save) {
-      throw MisuseError(
-          "a State can keep only plain values, strings, and vectors of those. Give the container "
-          "that has others the option is_scratch");
-    }
+    require_savable(*part);
     parts_.push_back(part);
   }
   types_ = KeptTypes{values_, parts_};
   if (!store_.options.directory.empty()) types_.require_listed_fields();
   parts_.push_back(&receipts_.part());
+  later_.set_place(parts_.size());
+}
+
+void Keeper::Contents::list_later_parts() {
+  parts_.resize(parts_by_number_.size() + 1);
+  later_.append_parts(parts_);
+}
+
+std::vector<std::size_t> Keeper::Contents::containers() const {
+  std::vector<std::size_t> places;
+  for (std::size_t place = 0; place < parts_.size(); ++place) {
+    if (parts_[place] != &receipts_.part() && parts_[place] != &LaterContainers::stand_in())
+      places.push_back(place);
+  }
+  return places;
+}
+
+void Keeper::Contents::take_up(const RestorePlan::Choice& choice) {
+  later_.take_up(choice);
+  list_later_parts();
+}
+
+std::vector<std::size_t> Keeper::Contents::add_new(Exchange& exchange) {
+  const LaterContainers::PartsByNumber added = find_new_parts();
+  std::vector<const detail::KeptPart*> all;
+  for (const auto& [number, part] : updates_.kept_parts()) {
+    require_savable(*part);
+    all.push_back(part);
+  }
+  const KeptTypes types{values_, all};
+  if (!store_.options.directory.empty()) types.require_listed_fields();
+
+  std::vector<std::size_t> places;
+  for (const auto& [number, part] : added) places.push_back(later_.add(number, *part));
+  list_later_parts();
+  later_.fill(exchange, store_, parts_, *updates_.partition_map());
+  return places;
 }
 
 void Keeper::Contents::align_values(Exchange& exchange) const {
@@ -35,16 +84,22 @@ void Keeper::Contents::align_values(Exchange& exchange) const {
   values_.align([&](const Bytes& bytes) { return exchange.broadcast(bytes); });
 }
 
-void Keeper::Contents::require_unchanged() const {
+LaterContainers::PartsByNumber Keeper::Contents::find_new_parts() {
   if (!is_of_last_restore()) {
     throw MisuseError(
         "another State has restored from the same Checkpoints since this one did. Go on with the "
         "newer State, or give each its own Checkpoints");
   }
-  if (updates_.kept_parts() == parts_by_number_) return;
-  throw MisuseError(
-      "a container has been made or destroyed since the restore, and is not scratch. Make it "
-      "before, or give it the option is_scratch");
+  LaterContainers::PartsByNumber others = later_.find_others(updates_.kept_parts());
+  list_later_parts();
+  for (const auto& [number, part] : parts_by_number_) {
+    if (others.erase(number) == 0) throw MisuseError(has_other_containers);
+  }
+  return others;
+}
+
+void Keeper::Contents::require_unchanged() {
+  if (!find_new_parts().empty()) throw MisuseError(has_other_containers);
 }
 
 void Keeper::Contents::require_types_of(const WrittenCommit& written) const {
@@ -55,12 +110,13 @@ void Keeper::Contents::require_types_of(const WrittenCommit& written) const {
 
 /// A label may be added or changed between two jobs, but not leave its container for another.
 void Keeper::Contents::require_same_order(std::span<const std::uint64_t> saved_names) const {
-  if (saved_names.size() != parts_.size()) return;
+  const std::size_t count = parts_by_number_.size();
+  if (saved_names.size() <= count) return;
   bool has_moved = false;
-  for (std::size_t index = 0; index < parts_.size(); ++index) {
+  for (std::size_t index = 0; index < count; ++index) {
     const std::uint64_t left = saved_names[index];
     if (left == 0 || left == parts_[index]->name) continue;
-    for (std::size_t other = 0; other < parts_.size(); ++other)
+    for (std::size_t other = 0; other < count; ++other)
       has_moved |= parts_[other]->name == left && saved_names[other] != left;
   }
   if (!has_moved) return;
@@ -83,9 +139,8 @@ std::uint64_t Keeper::Contents::digest_of_places() const {
 
 std::uint64_t Keeper::Contents::digest() const {
   std::uint64_t digest = 0;
-  std::uint64_t container = 0;
-  for (const auto& [number, part] : parts_by_number_)
-    digest += part->digest() * (detail::hash_key(++container) | 1);
+  for (const std::size_t container : containers())
+    digest += parts_[container]->digest() * (detail::hash_key(container + 1) | 1);
   return digest;
 }
 

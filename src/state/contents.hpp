@@ -8,6 +8,7 @@
 
 #include "state/keeper.hpp"
 #include "state/kept_types.hpp"
+#include "state/later_containers.hpp"
 #include "state/receipts.hpp"
 #include "state/saver.hpp"
 
@@ -23,12 +24,21 @@ class Keeper::Contents {
   void list_parts();
   void align_values(Exchange& exchange) const;
 
-  void require_unchanged() const;
+  /// For a restore: makes places for the commit's later containers.
+  void take_up(const RestorePlan::Choice& choice);
+  /// Keeps and fills the containers that are new, and returns their places.
+  std::vector<std::size_t> add_new(Exchange& exchange);
+
+  /// Later containers may have been destroyed.
+  void require_unchanged();
   void require_types_of(const WrittenCommit& written) const;
   void require_same_order(std::span<const std::uint64_t> saved_names) const;
 
-  /// The program's containers and then the receipts, in a commit's order.
+  /// In a commit's order: the program's first containers, the receipts, and its later ones.
   Parts parts() const { return parts_; }
+  /// The places of the program's containers that exist.
+  std::vector<std::size_t> containers() const;
+  LaterContainers& later() { return later_; }
   /// The number of parts, if it is none of them.
   std::size_t index_of(const detail::KeptPart& part) const;
   std::uint64_t digest_of_places() const;
@@ -44,6 +54,10 @@ class Keeper::Contents {
   std::span<const Rank> makers() const { return makers_; }
 
  private:
+  /// Returns the parts that are not kept yet.
+  LaterContainers::PartsByNumber find_new_parts();
+  void list_later_parts();
+
   Store& store_;
   Updates& updates_;
   detail::KeptValues values_;
@@ -53,6 +67,7 @@ class Keeper::Contents {
   KeptTypes types_;
   std::vector<Rank> makers_;
   Receipts receipts_;
+  LaterContainers later_;
   /// Of those that the Store has seen.
   std::uint64_t restore_number_ = 0;
 };

@@ -19,9 +19,32 @@ constexpr std::size_t batch_bytes = 1 << 20;
 }  // namespace
 
 Dealer::Dealer(const Job& job, Store& store, std::span<const detail::KeptPart* const> parts,
-               const RestorePlan::Choice& choice, std::span<const Task> tasks)
-    : rank_(job.rank()), store_(store), parts_(parts), choice_(choice), tasks_(tasks) {
+               std::vector<bool> is_dealt, const RestorePlan::Choice& choice,
+               std::span<const Task> tasks)
+    : rank_(job.rank()),
+      store_(store),
+      parts_(parts),
+      is_dealt_(std::move(is_dealt)),
+      choice_(choice),
+      tasks_(tasks) {
   dealt_.fill(std::vector<Bytes>(job.size()));
+  const std::uint64_t serial = choice.manifest.serial;
+  const bool is_known = store.dealt.serial == serial && store.dealt.writer == choice.writer;
+  if (choice.uses_disk() && !is_known) store.dealt = {serial, choice.writer};
+}
+
+void Dealer::make_room(const detail::PartitionMap& owners) {
+  // A little less, or a table that was nearly full would come back twice as large.
+  const double share = owners.share_of(rank_) * 7 / 8;
+  for (std::size_t container = 0; container < parts_.size(); ++container) {
+    if (!is_dealt_[container]) continue;
+    const auto entries =
+        static_cast<double>(container < choice_.entries.size() ? choice_.entries[container] : 0);
+    const auto room = static_cast<std::uint64_t>(entries * share);
+    const SavedTable& saved = store_.tables[container];
+    const bool has_room = saved.entries <= room + room / 5;
+    parts_[container]->clear(room, has_room ? saved.slot_order : 0);
+  }
 }
 
 std::size_t Dealer::container_of(const Task& task) const {
@@ -29,19 +52,20 @@ std::size_t Dealer::container_of(const Task& task) const {
 }
 
 bool Dealer::has_receipts_of_attempts(const Task& task) const {
-  return !choice_.half_done.attempts.empty() && container_of(task) + 1 == parts_.size();
+  return !choice_.half_done.attempts.empty() && container_of(task) == choice_.manifest.receipts();
 }
 
-std::string_view Dealer::bytes_of(const Task& task, const std::optional<Directory>& directory) {
+const FrozenBytes& Dealer::bytes_of(const Task& task, const std::optional<Directory>& directory) {
   const Manifest& manifest = choice_.manifest;
-  if (!task.extent) return store_.commits.at(manifest.serial).shards.at(task.shard).view();
+  if (task.bytes) return *task.bytes;
+  if (!task.extent) return store_.commits.at(manifest.serial).shards.at(task.shard);
   std::map<ShardId, FrozenBytes>& read = store_.dealt.shards;
   if (!read.contains(task.shard)) {
     read.emplace(task.shard,
                  directory.value().read_shard(manifest.serial, choice_.writer,
                                               manifest.origin_of(task.shard), *task.extent));
   }
-  return read.at(task.shard).view();
+  return read.at(task.shard);
 }
 
 void Dealer::deal(const Task& task, const std::optional<Directory>& directory,
@@ -52,19 +76,17 @@ void Dealer::deal(const Task& task, const std::optional<Directory>& directory,
     dealt(plain.size());
     return true;
   };
-  const std::string_view shard = bytes_of(task, directory);
+  const std::string_view shard = bytes_of(task, directory).view();
   choice_.manifest.is_plain ? deal_section(Section::entries, shard)
                             : detail::for_each_section(shard, deal_section);
 }
 
 void Dealer::deal_out(Exchange& exchange, const std::optional<Directory>& directory) {
-  const std::uint64_t serial = choice_.manifest.serial;
-  const bool is_known = store_.dealt.serial == serial && store_.dealt.writer == choice_.writer;
-  if (choice_.source != Source::memory && !is_known) store_.dealt = {serial, choice_.writer};
-
   // A later piece overrides an earlier one, which another process may deal.
   std::size_t depths = 0;
-  for (const Piece& piece : choice_.manifest.pieces) depths = std::max(depths, piece.depth + 1);
+  for (const Piece& piece : choice_.manifest.pieces) {
+    if (is_dealt_[piece.container]) depths = std::max(depths, piece.depth + 1);
+  }
   std::size_t all_bytes = 0;
   for (std::size_t depth = 0; depth < depths; ++depth)
     all_bytes += deal_pieces_at(depth, exchange, directory);
@@ -83,7 +105,8 @@ std::size_t Dealer::deal_pieces_at(std::size_t depth, Exchange& exchange,
   const Manifest& manifest = choice_.manifest;
   std::size_t all_bytes = 0;
   for (std::size_t piece = 0; piece < manifest.pieces.size(); ++piece) {
-    if (manifest.pieces[piece].depth != depth) continue;
+    if (manifest.pieces[piece].depth != depth || !is_dealt_[manifest.pieces[piece].container])
+      continue;
     std::size_t sent_at = all_bytes;
     const auto send_if_due = [&](std::size_t plain_bytes) {
       all_bytes += plain_bytes;
@@ -121,7 +144,7 @@ void Dealer::deal_receipts(Exchange& exchange, const std::optional<Directory>& d
   }
   std::vector<Bytes>& by_owner = dealt_[static_cast<std::size_t>(Section::entries)];
   exchange.all_to_all(by_owner, Receipts::receipt_bytes, [&](std::string_view receipt) {
-    parts_.back()->load(Section::entries, Reader{receipt});
+    parts_[choice_.manifest.receipts()]->load(Section::entries, Reader{receipt});
   });
   for (Bytes& entries : by_owner) Bytes{}.swap(entries);
 }

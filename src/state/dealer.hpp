@@ -20,12 +20,18 @@ class Dealer {
     ShardId shard = 0;
     /// If it is on disk. It may then be among the DealtShards.
     std::optional<Extent> extent = {};
+    /// If it has been set aside.
+    std::optional<FrozenBytes> bytes = {};
   };
 
-  /// The last of the parts has the receipts.
+  /// It passes over the containers that are not dealt.
   Dealer(const Job& job, Store& store, std::span<const detail::KeptPart* const> parts,
-         const RestorePlan::Choice& choice, std::span<const Task> tasks);
+         std::vector<bool> is_dealt, const RestorePlan::Choice& choice,
+         std::span<const Task> tasks);
 
+  /// Empties the containers.
+  void make_room(const detail::PartitionMap& owners);
+  const FrozenBytes& bytes_of(const Task& task, const std::optional<Directory>& directory);
   /// The epochs in which entries go to their owners.
   void deal_out(Exchange& exchange, const std::optional<Directory>& directory);
   /// Moves the shards that were dealt out of memory to the Store's DealtShards.
@@ -34,7 +40,6 @@ class Dealer {
  private:
   std::size_t container_of(const Task& task) const;
   bool has_receipts_of_attempts(const Task& task) const;
-  std::string_view bytes_of(const Task& task, const std::optional<Directory>& directory);
   /// Calls dealt() after each section.
   void deal(const Task& task, const std::optional<Directory>& directory,
             const std::function<void(std::size_t plain_bytes)>& dealt);
@@ -47,6 +52,7 @@ class Dealer {
   Rank rank_;
   Store& store_;
   std::span<const detail::KeptPart* const> parts_;
+  std::vector<bool> is_dealt_;
   const RestorePlan::Choice& choice_;
   std::span<const Task> tasks_;
   /// By kind of section, and then by owner.

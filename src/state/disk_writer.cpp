@@ -219,6 +219,14 @@ WrittenCommit Keeper::DiskWriter::gather_written(const HeldCommit& commit,
   }
   written.descriptions = contents_.types().descriptions();
   written.container_names = contents_.types().container_names();
+  if (!commit.manifest.later.empty()) {
+    written.descriptions.emplace_back();
+    written.container_names.emplace_back();
+  }
+  for (const LaterContainer& later : commit.manifest.later) {
+    written.descriptions.push_back(later.is_destroyed ? "" : later.description);
+    written.container_names.push_back(later.is_destroyed ? "" : later.given_name);
+  }
   if (!store_.options.subfolder.empty()) written.name = store_.options.name;
   return written;
 }

@@ -46,6 +46,13 @@ void Keeper::restore() {
   forecast_.begin_phase();
 }
 
+void Keeper::keep_new_containers() {
+  job_.show_life_during([this] {
+    for (const std::size_t container : contents_->add_new(exchange_))
+      committer_->note_added(container);
+  });
+}
+
 void Keeper::commit() {
   contents_->require_unchanged();
   if (!committer_->last()->manifest.half_done.empty())

@@ -23,6 +23,7 @@ class Keeper {
   ~Keeper();
 
   void restore();
+  void keep_new_containers();
   void commit();
   /// Runs a resumable phase and commits it.
   void run_feed(const detail::Feed& feed);

@@ -108,7 +108,7 @@ bool KeptTypes::has_old_label(std::uint64_t label) const {
 
 void KeptTypes::require_label_of(const Manifest& manifest) const {
   // A commit has the receipts as one more container, and types_ has the values.
-  if (manifest.containers != types_.size() ||
+  if (manifest.receipts() + 1 != types_.size() ||
       (manifest.label != label_ && !has_old_label(manifest.label)))
     throw MisuseError(has_other_types);
   for (std::size_t index = 0; index < std::min(types_.size(), manifest.operations.size());
@@ -138,6 +138,7 @@ void KeptTypes::require_same_as(const WrittenCommit& written) const {
   for (std::size_t index = 0; index < std::min(types_.size(), written.descriptions.size());
        ++index) {
     if (written.descriptions[index] == types_[index].description) continue;
+    if (index > written.manifest.receipts()) break;
     throw MisuseError(concat(has_other_types, ". It has ", written.descriptions[index],
                              " where this has ", types_[index].description));
   }

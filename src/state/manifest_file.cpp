@@ -61,6 +61,14 @@ void take_pieces(Reader& reader, WrittenCommit& commit) {
   take_all(reader, commit.extents);
 }
 
+void take_later_containers(Reader& reader, Manifest& manifest) {
+  for (auto left = reader.take<std::uint64_t>(); left > 0; --left) {
+    LaterContainer& later = manifest.later.emplace_back();
+    take_all(reader, later.description, later.operation, later.given_name, later.label);
+    later.is_destroyed = reader.take<std::uint8_t>() != 0;
+  }
+}
+
 WrittenCommit take_commit(Reader reader, int format) {
   WrittenCommit commit;
   Manifest& manifest = commit.manifest;
@@ -80,6 +88,7 @@ WrittenCommit take_commit(Reader reader, int format) {
   if (format >= 4 && !reader.empty()) take_all(reader, manifest.value_names);
   if (format >= 4 && !reader.empty()) take_all(reader, commit.name);
   if (format >= 5 && !reader.empty()) take_all(reader, commit.container_names);
+  if (format >= 5 && !reader.empty()) take_later_containers(reader, manifest);
   return commit;
 }
 
@@ -105,7 +114,8 @@ bool has_sound_chains(const Manifest& manifest) {
 bool is_sound(const WrittenCommit& commit) {
   const Manifest& manifest = commit.manifest;
   const auto fits = [&](const Attempt& attempt) { return is_sound(attempt, manifest); };
-  return manifest.ranks > 0 && manifest.containers > 0 && has_sound_chains(manifest) &&
+  return manifest.ranks > 0 && manifest.containers > manifest.later.size() &&
+         has_sound_chains(manifest) &&
          (manifest.is_plain || manifest.containers == manifest.names.size()) &&
          manifest.pieces.size() <= commit.extents.size() / manifest.ranks &&
          manifest.shard_count() == commit.extents.size() && manifest.half_done.is_sound() &&
@@ -134,6 +144,11 @@ Bytes encode_manifest_file(const WrittenCommit& commit) {
     put_all(body, piece.container, piece.depth, piece.serial, piece.plain_bytes);
   put_all(body, commit.extents, commit.descriptions, manifest.names, manifest.operations,
           manifest.value_names, commit.name, commit.container_names);
+  put_all(body, std::uint64_t{manifest.later.size()});
+  for (const LaterContainer& later : manifest.later) {
+    put_all(body, later.description, later.operation, later.given_name, later.label,
+            later.is_destroyed);
+  }
   return first_line(current_format) + detail::encode(checksum_of(body)) + body;
 }
 

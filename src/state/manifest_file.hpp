@@ -8,7 +8,8 @@
 //             array's shard may have several runs: see array_shards.hpp. Operations may follow,
 //             then the names of the values, and then that of the Checkpoints.
 //   Format 5  A half-done phase has its finished slices, and attempts only if it had them before.
-//             The names of the containers may follow.
+//             The names of the containers may follow, and then the containers that were made
+//             after a restore. A release that does not know of those refuses their number.
 //
 // Only format 5 is written. tests/state/formats/ has a directory of each, which must always open.
 #pragma once
@@ -42,7 +43,8 @@ struct WrittenCommit {
   Claim writer = 0;
   /// By shard.
   std::vector<Extent> extents;
-  /// From format 3 on: of the program's values, and then of each of its containers.
+  /// From format 3 on: of the program's values, and then of each of its containers. If later
+  /// ones follow the receipts, those have an empty one, and so has any that has been destroyed.
   std::vector<std::string> descriptions{};
   /// Of its Checkpoints, if that has a `subfolder`. Any other folder shows the name by itself.
   std::string name{};

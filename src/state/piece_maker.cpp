@@ -67,6 +67,17 @@ void share_pieces(HeldCommit& commit, const HeldCommit& last,
   }
 }
 
+void add_carried(HeldCommit& commit, std::size_t container, std::vector<CarriedPiece> chain,
+                 std::vector<NewPiece>& added) {
+  std::vector<Piece>& pieces = commit.manifest.pieces;
+  for (std::size_t depth = 0; depth < chain.size(); ++depth) {
+    std::uint64_t& own_bytes = commit.plain_bytes.emplace_back();
+    for (const Bytes& shard : chain[depth].shards) own_bytes += shard.size();
+    added.push_back({pieces.size(), chain.front().plain_bytes, std::move(chain[depth].shards)});
+    pieces.push_back({container, depth, commit.manifest.serial, chain[depth].plain_bytes});
+  }
+}
+
 }  // namespace
 
 /// In one container of this process.
@@ -87,7 +98,7 @@ detail::Chain PieceMaker::chain_for(const detail::KeptPart& part, std::size_t co
 PieceMaker::Findings PieceMaker::look_at(const detail::KeptPart& part, std::size_t container,
                                          const HeldCommit* last) {
   Findings found{.own = {.plain_bytes = part.plain_bytes()}};
-  if (last == nullptr) return found;
+  if (last == nullptr || notes_[container].is_chain_disowned) return found;
   const PieceRange all = chain_of(last->manifest, container);
   found.kept = {all.first,
                 pieces_to_keep(std::span{last->manifest.pieces}.subspan(all.first, all.count))};
@@ -148,6 +159,10 @@ std::vector<NewPiece> PieceMaker::agree(Exchange& exchange, HeldCommit& commit, 
       pieces.push_back(last->manifest.pieces[old]);
       commit.plain_bytes.push_back(last->plain_bytes[old]);
     }
+    if (auto carried = carried_.extract(container)) {
+      add_carried(commit, container, std::move(carried.mapped()), added);
+      disown_chain(container);
+    }
     if (addition == Addition::nothing || addition == Addition::emptiness) continue;
 
     const bool is_whole = addition == Addition::whole;
@@ -161,8 +176,14 @@ std::vector<NewPiece> PieceMaker::agree(Exchange& exchange, HeldCommit& commit, 
   return added;
 }
 
+void PieceMaker::disown_chain(std::size_t container) {
+  notes_.resize(std::max(notes_.size(), container + 1));
+  notes_[container].is_chain_disowned = true;
+}
+
 void PieceMaker::seal(Parts parts) {
   for (std::size_t container = 0; container < parts.size(); ++container) {
+    if (!parts[container]->save_changes) continue;
     parts[container]->seal();
     notes_[container].seal = ++parts[container]->seals;
   }

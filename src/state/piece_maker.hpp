@@ -3,7 +3,9 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "relay/updates/detail/kept_part.hpp"
@@ -24,6 +26,13 @@ struct NewPiece {
   std::vector<Bytes> changes;
 };
 
+/// One that no container in this job holds: see later_containers.hpp.
+struct CarriedPiece {
+  /// In the whole job.
+  std::uint64_t plain_bytes = 0;
+  std::vector<Bytes> shards;
+};
+
 class PieceMaker {
  public:
   /// An epoch. It lists the commit's pieces in its manifest, and gives it all that this process
@@ -31,6 +40,12 @@ class PieceMaker {
   /// that this has made last. The same epoch turns `rider` into its sum over the job.
   std::vector<NewPiece> agree(Exchange& exchange, HeldCommit& commit, Parts parts,
                               const HeldCommit* last, std::uint64_t& rider);
+  /// By container, whose part must be empty: the chain that the next commit has for it.
+  void carry(std::map<std::size_t, std::vector<CarriedPiece>> chains) {
+    carried_ = std::move(chains);
+  }
+  /// The last commit's chain was not cut from that container's parts.
+  void disown_chain(std::size_t container);
   /// Call it when all of that commit has been packed.
   void seal(Parts parts);
 
@@ -44,6 +59,7 @@ class PieceMaker {
   struct Notes {
     std::uint64_t seal = 0;
     bool may_have_hints = false;
+    bool is_chain_disowned = false;
     std::vector<detail::SectionHints> hints;
   };
 
@@ -53,6 +69,7 @@ class PieceMaker {
 
   /// By container.
   std::vector<Notes> notes_;
+  std::map<std::size_t, std::vector<CarriedPiece>> carried_;
 };
 
 }  // namespace relay::state

@@ -296,7 +296,7 @@ void Keeper::Restorer::adopt(const RestorePlan::Choice& choice) {
   // A job that goes on from a directory makes no commit of no phases. Its values are still the
   // first ones, since a process that had loaded others would have passed those on.
   if (choice.source == Source::disk && store_.first_state.serial == 0) {
-    Manifest first{choice.manifest.serial,    0,  job_.size(), contents_.parts().size(),
+    Manifest first{choice.manifest.serial,    0,  job_.size(), choice.manifest.receipts() + 1,
                    contents_.types().label(), {}, {}};
     contents_.values().save(first.values);
     store_.first_state = std::move(first);
@@ -325,16 +325,26 @@ bool Keeper::Restorer::restore_once(bool may_hold_blocks) {
   adopt(choice);
   times_.note("planning");
 
-  Dealer dealer{job_, store_, contents_.parts(), choice, tasks};
   if (choice.source != Source::nothing) {
     contents_.types().require_label_of(choice.manifest);
     contents_.require_same_order(choice.manifest.names);
     contents_.values().load(Reader{choice.manifest.values});
   }
+  if (choice.has_shards()) contents_.take_up(choice);
+  std::vector<bool> is_dealt;
+  for (const detail::KeptPart* const part : contents_.parts())
+    is_dealt.push_back(part != &LaterContainers::stand_in());
+  Dealer dealer{job_, store_, contents_.parts(), std::move(is_dealt), choice, tasks};
   if (choice.has_shards()) {
-    empty_containers(choice);
+    follow_owners(choice);
+    dealer.make_room(*updates_.partition_map());
     if (choice.uses_memory()) repair(exchange_, store_, choice.manifest, orders);
     times_.note("repairing");
+    for (const Dealer::Task& task : tasks) {
+      if (contents_.later().is_unmade(choice.manifest.container_of(task.shard)))
+        contents_.later().set_aside(
+            {.shard = task.shard, .bytes = dealer.bytes_of(task, directory_)});
+    }
     dealer.deal_out(exchange_, directory_);
     times_.note("dealing");
   }
@@ -351,7 +361,7 @@ bool Keeper::Restorer::restore_once(bool may_hold_blocks) {
   return choice.must_weigh_again;
 }
 
-void Keeper::Restorer::empty_containers(const RestorePlan::Choice& choice) {
+void Keeper::Restorer::follow_owners(const RestorePlan::Choice& choice) {
   store_.spares.clear();
   const detail::SharedPartitionMap map = decode_owners(choice.owners, job_.size());
   updates_.partition_map_ = map;
@@ -359,16 +369,6 @@ void Keeper::Restorer::empty_containers(const RestorePlan::Choice& choice) {
     for (const auto& [number, part] : updates_.kept_parts(is_scratch)) {
       if (part->follows_map) part->follow(map);
     }
-  }
-  // A little less, or a table that was nearly full would come back twice as large.
-  const double share = map->share_of(job_.rank()) * 7 / 8;
-  for (std::size_t container = 0; container < contents_.parts().size(); ++container) {
-    const auto entries =
-        static_cast<double>(choice.entries.empty() ? 0 : choice.entries[container]);
-    const auto room = static_cast<std::uint64_t>(entries * share);
-    const SavedTable& saved = store_.tables[container];
-    const bool has_room = saved.entries <= room + room / 5;
-    contents_.parts()[container]->clear(room, has_room ? saved.slot_order : 0);
   }
 }
 
@@ -385,8 +385,7 @@ void Keeper::Restorer::add_sequel(const RestorePlan::Choice& choice) {
 void Keeper::Restorer::commit_anew(const RestorePlan::Choice& choice, Dealer& dealer) {
   // What has been dealt out is not freed before the disk has had its turn.
   HeldCommit& commit =
-      committer_.saver().save(committer_.start(choice.manifest.phases, choice.half_done),
-                              contents_.parts(), nullptr, [] {});
+      committer_.save_anew(committer_.start(choice.manifest.phases, choice.half_done));
   if (directory_ && !choice.uses_disk() && commit.manifest.is_worth_writing()) {
     if (choice.is_written || commit.manifest.is_untouched()) {
       disk_.try_to_replace(commit);

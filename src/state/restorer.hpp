@@ -35,7 +35,7 @@ class Keeper::Restorer {
   std::vector<Dealer::Task> agree_on_tasks(const RestorePlan& plan, const Censuses& censuses,
                                            const RepairOrders& orders);
   std::vector<Reading> agree_on_readings(const RestorePlan& plan, const Censuses& censuses);
-  void empty_containers(const RestorePlan::Choice& choice);
+  void follow_owners(const RestorePlan::Choice& choice);
   void add_sequel(const RestorePlan::Choice& choice);
   void commit_anew(const RestorePlan::Choice& choice, Dealer& dealer);
 

@@ -93,7 +93,8 @@ Standing Keeper::Resumer::begin(Duration likely_cost) {
   take_up_phase();
   StopReport first{.likely_cost = likely_cost,
                    .snapshot = snapshots_.offer(half_done_),
-                   .forbids_snapshots = !feed_.may_be_replayed || store_.has_failed_replay};
+                   .forbids_snapshots = !feed_.may_be_replayed || store_.has_failed_replay ||
+                                        !contents_.later().can_be_restored()};
   job_.show_life_during([&] {
     first.forbids_commits = find_earlier_changes();
     unkept_at_start_ = digest_of_unkept();
@@ -134,8 +135,7 @@ void Keeper::Resumer::take_up_phase() {
 /// A commit of slices would keep such a change, and a program that resumes would make it again.
 bool Keeper::Resumer::find_earlier_changes() {
   bool has_any = false;
-  // The receipts come last.
-  for (std::size_t container = 0; container + 1 < contents_.parts().size(); ++container) {
+  for (const std::size_t container : contents_.containers()) {
     const detail::KeptPart& part = *contents_.parts()[container];
     const bool is_same = part.updates_sent() == committer_.sent_at_last_commit(container) &&
                          committer_.is_as_committed(container);
@@ -199,9 +199,8 @@ StopReport Keeper::Resumer::make_slices(const CommitPace& pace) {
 void Keeper::Resumer::look_back(StopReport& report) {
   job_.show_life_during([&] {
     if (may_commit_) report.forbids_commits = digest_of_unkept() != unkept_at_start_;
-    // The receipts come last.
-    for (const detail::KeptPart* const part : contents_.parts().first(contents_.parts().size() - 1))
-      report.bytes += part->plain_bytes();
+    for (const std::size_t container : contents_.containers())
+      report.bytes += contents_.parts()[container]->plain_bytes();
     if (may_take_snapshots_) report.snapshot_cost = snapshots_.try_cost();
   });
 }
@@ -301,7 +300,7 @@ double Keeper::Resumer::share_changed(std::size_t container) const {
   const HeldCommit& last = *committer_.last();
   const detail::KeptPart& part = *contents_.parts()[container];
   const std::uint64_t entries = part.entries();
-  if (last.manifest.is_sequel() || entries == 0) return 1;
+  if (last.manifest.is_sequel() || entries == 0 || container >= last.entries.size()) return 1;
   const std::uint64_t sent = part.updates_sent() - committer_.sent_at_last_commit(container);
   const std::uint64_t added = entries - std::min(entries, last.entries[container]);
   return std::min(static_cast<double>(std::max(sent, added)) / static_cast<double>(entries), 1.0);

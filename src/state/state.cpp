@@ -88,6 +88,12 @@ Status State::restore() {
   return status;
 }
 
+Status State::keep_new_containers() {
+  require_restore("keep_new_containers");
+  if (is_in_slice_) throw MisuseError("keep_new_containers: call this before run_resumable");
+  return finish_phase_and([this] { keeper_->keep_new_containers(); });
+}
+
 Status State::commit() {
   return commit_by("commit", [this] { keeper_->commit(); });
 }

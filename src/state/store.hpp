@@ -37,6 +37,21 @@ using detail::Bytes;
 /// processes. So a commit uses all of a node's gateways, and many serve a loss.
 constexpr std::size_t shards_per_part = 16;
 
+/// One that was made after the restore: see later_containers.hpp.
+struct LaterContainer {
+  /// As in its StoredType, and its KeptPart.
+  std::string description;
+  std::string operation;
+  std::string given_name;
+  std::uint64_t label = 0;
+  bool is_destroyed = false;
+
+  static auto fields(auto& self) {
+    return std::tie(self.description, self.operation, self.given_name, self.label,
+                    self.is_destroyed);
+  }
+};
+
 /// The same in every process.
 struct Manifest {
   /// Later commits have higher ones, whether or not the earlier were done.
@@ -69,13 +84,18 @@ struct Manifest {
   std::vector<Piece> pieces = {};
   /// It is of formats 1 to 4, whose shards are plain bytes and not sections.
   bool is_plain = false;
+  /// The last of the containers. The label does not stand for these.
+  std::vector<LaterContainer> later = {};
 
   static auto fields(auto& self) {
     return std::tie(self.serial, self.phases, self.ranks, self.containers, self.label, self.values,
                     self.half_done, self.owners, self.sequel_of, self.first_digest, self.was_filled,
-                    self.names, self.operations, self.value_names, self.pieces, self.is_plain);
+                    self.names, self.operations, self.value_names, self.pieces, self.is_plain,
+                    self.later);
   }
 
+  /// Its place among the containers.
+  std::uint64_t receipts() const { return containers - later.size() - 1; }
   bool is_sequel() const { return sequel_of != 0; }
 
   /// The state as the program made it. A new job makes its own, and discards any on disk.

@@ -56,6 +56,12 @@ class State {
   /// Checkpoints can't commit after this.
   [[nodiscard]] Status restore();
 
+  /// Keeps the containers that have been made since the restore too, and fills those that the last
+  /// commit has. Call it before they are used. Every attempt must make the same ones in the same
+  /// order, also for the phases that it skips. One that is destroyed is left out of the next
+  /// commit.
+  [[nodiscard]] Status keep_new_containers();
+
   /// Finishes the phase, and saves all. After `failed`, restore() finds this commit or the last.
   [[nodiscard]] Status commit();
 

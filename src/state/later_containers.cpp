@@ -1,0 +1,138 @@
+#include "state/later_containers.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "os/text.hpp"
+#include "relay/updates/detail/registration.hpp"
+
+namespace relay::state {
+namespace {
+
+bool is_same_container(const LaterContainer& one, const LaterContainer& other) {
+  return one.description == other.description && one.label == other.label;
+}
+
+void require_same(const LaterContainer& saved, const LaterContainer& made) {
+  const bool has_other_operation =
+      saved.operation != made.operation && !saved.operation.empty() && !made.operation.empty();
+  if (is_same_container(saved, made) && !has_other_operation) return;
+  const std::string difference = saved.description != made.description ? made.description
+                                 : has_other_operation ? "one with another operation"
+                                                       : "one with another name or label";
+  throw MisuseError(concat("keep_new_containers: the last commit has ", saved.description,
+                           " next, where the program has made ", difference,
+                           ". Make the same containers in the same order in every attempt, also "
+                           "for the phases that it skips"));
+}
+
+}  // namespace
+
+const detail::KeptPart& LaterContainers::stand_in() {
+  static const detail::KeptPart part = [] {
+    detail::KeptPart empty;
+    empty.plain_bytes = [] { return 0; };
+    empty.save = [](std::size_t /*shard*/, std::size_t /*shards*/, Bytes& /*bytes*/) {};
+    return empty;
+  }();
+  return part;
+}
+
+std::vector<LaterContainer> LaterContainers::records() const {
+  std::vector<LaterContainer> records(slots_.size());
+  std::ranges::transform(slots_, records.begin(), &Slot::record);
+  return records;
+}
+
+void LaterContainers::append_parts(std::vector<const detail::KeptPart*>& parts) const {
+  for (const Slot& slot : slots_) parts.push_back(slot.part != nullptr ? slot.part : &stand_in());
+}
+
+void LaterContainers::take_up(const RestorePlan::Choice& choice) {
+  const std::vector<LaterContainer>& saved = choice.manifest.later;
+  if (saved.empty()) return;
+  // A State restores a second time if a replay has failed.
+  slots_.resize(made_);
+  for (std::size_t index = made_; index < saved.size(); ++index)
+    slots_.push_back({.record = saved[index], .awaits_filling = !saved[index].is_destroyed});
+  choice_ = {.source = Source::memory, .manifest = choice.manifest, .entries = choice.entries};
+  waiting_.clear();
+}
+
+bool LaterContainers::is_unmade(std::size_t container) const {
+  return container >= first_place_ + made_;
+}
+
+LaterContainers::PartsByNumber LaterContainers::find_others(PartsByNumber existing) {
+  for (Slot& slot : slots_) {
+    if (slot.part == nullptr || existing.erase(slot.number) > 0) continue;
+    slot = {.record = slot.record};
+    slot.record.is_destroyed = true;
+  }
+  return existing;
+}
+
+std::size_t LaterContainers::add(std::size_t number, const detail::KeptPart& part) {
+  const detail::StoredType type = part.stored_type();
+  const LaterContainer record{type.description, type.operation, part.given_name, part.name};
+  for (const Slot& earlier : std::span{slots_}.first(made_)) {
+    if (!is_same_container(earlier.record, record)) continue;
+    throw MisuseError(concat("keep_new_containers: the State has kept another ", type.description,
+                             " with that label, so a restore could mix them up. ",
+                             detail::advice_on_labels));
+  }
+  if (made_ == slots_.size()) slots_.push_back({.record = record});
+  Slot& slot = slots_[made_];
+  require_same(slot.record, record);
+  slot = {record, &part, number, slot.awaits_filling,
+          !slot.awaits_filling && part.plain_bytes() > 0};
+  return first_place_ + made_++;
+}
+
+void LaterContainers::fill(Exchange& exchange, Store& store, Parts parts,
+                           const detail::PartitionMap& owners) {
+  std::vector<bool> is_dealt(parts.size());
+  for (std::size_t index = 0; index < made_; ++index)
+    is_dealt[first_place_ + index] = std::exchange(slots_[index].awaits_filling, false);
+  Dealer dealer{exchange.job(), store, parts, is_dealt, choice_, waiting_};
+  dealer.make_room(owners);
+  dealer.deal_out(exchange, std::nullopt);
+  std::erase_if(waiting_, [this](const Dealer::Task& task) {
+    return !is_unmade(choice_.manifest.container_of(task.shard));
+  });
+}
+
+/// All shards of one origin go to one process, so that each chain has its own keys, as ever.
+std::map<std::size_t, std::vector<CarriedPiece>> LaterContainers::carry(Exchange& exchange) const {
+  const Manifest& manifest = choice_.manifest;
+  std::map<std::size_t, std::vector<CarriedPiece>> chains;
+  for (const Piece& piece : manifest.pieces) {
+    if (is_unmade(piece.container))
+      chains[piece.container].push_back({piece.plain_bytes, std::vector<Bytes>(shards_per_part)});
+  }
+  if (chains.empty()) return chains;
+
+  std::vector<Message> messages;
+  for (const Dealer::Task& task : waiting_) {
+    const std::int64_t origin = manifest.origin_of(task.shard);
+    const auto carrier = static_cast<Rank>(origin * exchange.job().size() / manifest.ranks);
+    messages.push_back({carrier, task.shard, task.bytes->view()});
+  }
+  exchange.begin(Exchange::large_cell_bytes, [&](Rank /*from*/, ShardId id, const Bytes& shard) {
+    const Piece& piece = manifest.pieces[manifest.piece_of(id)];
+    chains.at(piece.container).at(piece.depth).shards[id % shards_per_part] += shard;
+  });
+  exchange.send_sparse(messages);
+  exchange.finish();
+  return chains;
+}
+
+void LaterContainers::note_commit() {
+  for (Slot& slot : slots_) slot.has_uncommitted_start = false;
+}
+
+bool LaterContainers::can_be_restored() const {
+  return std::ranges::none_of(slots_, &Slot::has_uncommitted_start);
+}
+
+}  // namespace relay::state
