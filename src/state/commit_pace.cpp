@@ -18,8 +18,6 @@ constexpr int work_per_cost_after_one_loss = 12;
 constexpr int longest_wait_per_cost = 4;
 /// A regroup takes about as long, so there is no use in saving less.
 constexpr Duration least_work = std::chrono::seconds{1};
-/// A stop that waits for a third of a slice then adds a twentieth.
-constexpr std::uint64_t slices_before_first_stop = 6;
 /// A commit has about so many, however little it saves.
 constexpr int epochs_of_a_commit = 3;
 
@@ -131,10 +129,23 @@ Duration CommitPace::time_to_next_stop() const {
   return time > Duration{} || terms_.fixed_interval ? std::max(time, Duration{}) : least_work;
 }
 
-/// Before the first, nobody knows what a stop costs, except that it waits for part of a slice.
-std::uint64_t CommitPace::slices_before_next_stop(std::uint64_t share) const {
-  if (has_stopped_ || terms_.fixed_interval || last_.losses.keep_coming()) return 0;
-  return std::min(share / 2, slices_before_first_stop);
+bool CommitPace::needs_a_forecast() const {
+  return !has_stopped_ && !terms_.fixed_interval && !last_.losses.keep_coming();
+}
+
+/// What it will save is not known yet, so it is placed as a snapshot that costs just the stop.
+Duration CommitPace::time_to_first_stop(Duration slice, std::uint64_t share) const {
+  CommitPace forecast = *this;
+  // Processes that began together end their slices less than half of one apart.
+  forecast.last_.waiting += slice / 3;
+  forecast.last_.work_left = slice * static_cast<Duration::rep>(share);
+  if (!terms_.can_take_snapshots) forecast.last_.snapshot_cost = commit_cost_;
+  return forecast.time_to_next_snapshot();
+}
+
+/// The links also run dry, and fill again.
+Duration CommitPace::cost_of_dealing_again() const {
+  return std::max(last_.waiting * 2, least_work);
 }
 
 void CommitPace::note_stop(const Stop& stop) {
@@ -152,7 +163,8 @@ bool CommitPace::is_end_worth_awaiting(Duration work) const {
 
 bool CommitPace::wants_a_trial() const {
   if (terms_.fixed_interval) return false;
-  return last_.has_notice || !has_had_trial_ || on_time() == Saving::commit;
+  const bool may_stop_again = last_.work_left > last_.losses.work_between_savings(last_.waiting);
+  return last_.has_notice || (!has_had_trial_ && may_stop_again) || on_time() == Saving::commit;
 }
 
 void CommitPace::note_trial(Duration commit_cost) {

@@ -87,9 +87,11 @@ class CommitPace {
   /// For an attempt that is back at the snapshot of that stop.
   void go_on_from(const Figures& figures);
 
-  /// A process stops once that time has passed, and it has made so many of a share of slices.
   Duration time_to_next_stop() const;
-  std::uint64_t slices_before_next_stop(std::uint64_t share) const;
+  /// If so, that would be a mere guess. Ask the next call instead, once a slice's time is known.
+  bool needs_a_forecast() const;
+  Duration time_to_first_stop(Duration slice, std::uint64_t share) const;
+  Duration cost_of_dealing_again() const;
   void note_stop(const Stop& stop);
   /// Whether a leaver had better wait for the phase's own commit, so long after the last stop.
   bool is_end_worth_awaiting(Duration work = {}) const;

@@ -120,6 +120,7 @@ std::vector<Bytes> Exchange::gather(std::string_view bytes) {
 
 Bytes Exchange::consult(MergedReports own,
                         const std::function<Bytes(const MergedReports&)>& answer) {
+  const Time began = Clock::now();
   const collectives::RankTree& tree = collectives_.tree();
   collectives_.begin({.kind = detail::CollectiveKind::all_gather, .sizes_may_differ = true});
   for (const Rank child : tree.children) own.append(copy_of(collectives_.receive(child)));
@@ -131,11 +132,11 @@ Bytes Exchange::consult(MergedReports own,
   } else {
     packed = drop_zero_bytes(answer(own));
   }
-  const Time answered_at = Clock::now();
   collectives_.send(tree.children, std::as_bytes(std::span{packed}));
   collectives_.finish();
-  const Duration time = Clock::now() - answered_at;
-  latency_ = latency_ == Duration{} ? time : (latency_ + time) / 2;
+  // One may have waited for a process that was busy with something else.
+  const Duration time = Clock::now() - began;
+  latency_ = std::min(time, std::exchange(last_consulting_, time));
   return restore_zero_bytes(packed);
 }
 

@@ -39,7 +39,7 @@ class Exchange {
   /// Within a host, to send all takes less time than to find what need not be sent.
   bool spans_hosts() const { return spans_hosts_; }
 
-  /// In rank 0: about how long an epoch takes that has next to nothing in it.
+  /// In rank 0: about how long consult() takes.
   Duration latency() const { return latency_; }
 
   /// A message is padded to whole cells, and each cell costs a push and a pull.
@@ -110,6 +110,7 @@ class Exchange {
   std::vector<Incoming> by_sender_;
   bool spans_hosts_ = false;
   Duration latency_{};
+  Duration last_consulting_ = Duration::max();
 };
 
 }  // namespace relay::state

@@ -10,7 +10,7 @@
 #include "os/log.hpp"
 #include "os/text.hpp"
 #include "state/old_attempts.hpp"
-#include "state/straggler_watch.hpp"
+#include "state/progress_watch.hpp"
 
 namespace relay::state {
 
@@ -21,6 +21,8 @@ namespace {
 
 /// An agent gathers notices for half a second, and may be slow on a busy host.
 constexpr std::chrono::seconds longest_wait_for_a_hand_over{3};
+
+constexpr std::chrono::milliseconds least_work_for_a_digest{500};
 
 std::int64_t milliseconds_of(Duration time) {
   return time / std::chrono::milliseconds{1};
@@ -166,29 +168,29 @@ std::uint64_t Keeper::Resumer::place() const {
 }
 
 StopReport Keeper::Resumer::make_slices(const CommitPace& pace) {
-  const Duration interval = may_commit_ ? pace.time_to_next_stop() : Duration::max();
   StopReport report;
   const Time began = Clock::now();
   const std::uint64_t left = half_done_.slices_left();
   const std::uint64_t places = job_.size();
   const std::uint64_t first = place();
   const std::uint64_t share = left / places + (first < left % places ? 1 : 0);
-  const std::uint64_t least = pace.slices_before_next_stop(left / places);
-  std::optional<StragglerWatch> watch;
-  if (left > places && places > 1) watch.emplace(exchange_, contents_.updates().each_turn_);
+  // Without it, no process has a second slice.
+  std::optional<ProgressWatch> watch;
+  if (left > places)
+    watch.emplace(exchange_, contents_.updates().each_turn_, pace, left / places, may_commit_);
   while (report.made < share && !job_.failure()) {
     feed_.make_slice(half_done_.slice_left_at(first + report.made * places), {});
     report.making = Clock::now() - began;
-    if (++report.made == share) break;
-    report.is_far_behind = watch && watch->should_give_up(report.made, share);
-    const bool has_made_enough = report.made >= least || (watch && watch->have_half_stopped());
-    if (report.is_far_behind || (report.making >= interval && has_made_enough)) break;
+    ++report.made;
+    if (!watch) break;
+    watch->note_progress(report.made, report.made == share);
+    if (report.made == share) break;
+    report.is_far_behind = watch->is_far_behind(report.made, share);
+    if (report.is_far_behind || watch->is_time_to_stop()) break;
     if (heeds_notice_ && job_access_.is_any_host_leaving() &&
         !pace.is_end_worth_awaiting(report.making))
       break;
   }
-  if (watch && (report.made == share || (least > 0 && report.making >= interval)))
-    watch->note_stop();
   if (contents_.updates().finish() == Status::failed) throw EpochFailed{};
   if (watch) watch->finish();
   report.finishing = Clock::now() - began - report.making;
@@ -201,7 +203,11 @@ void Keeper::Resumer::look_back(StopReport& report) {
     if (may_commit_) report.forbids_commits = digest_of_unkept() != unkept_at_start_;
     for (const std::size_t container : contents_.containers())
       report.bytes += contents_.parts()[container]->plain_bytes();
-    if (may_take_snapshots_) report.snapshot_cost = snapshots_.try_cost();
+    if (!may_take_snapshots_) return;
+    report.snapshot_cost = snapshots_.try_cost();
+    // So much work will be guarded by a snapshot, which then needs no epoch of its own.
+    report.has_digest = report.making + report.finishing >= least_work_for_a_digest;
+    if (report.has_digest) report.digest = contents_.digest();
   });
 }
 
@@ -222,7 +228,12 @@ Standing Keeper::Resumer::compare_notes(StopReport own) {
       }));
 
   half_done_.finished = standing.finished;
+  snapshots_.note_stop(standing.digest);
   store_.losses.learn_from(standing.losses);
+  if (own.made > 0) {
+    tell("stops after ", milliseconds_of(standing.work), " ms, which costs about ",
+         milliseconds_of(standing.waiting), " ms");
+  }
   if (standing.forbids_commits && std::exchange(may_commit_, false)) {
     tell(
         "commits only at its end, since a container has changed before the call, or in it "

@@ -96,9 +96,12 @@ std::uint64_t Keeper::Snapshotter::digest_of_all() {
 
 StopMark Keeper::Snapshotter::mark(const HalfDone& half_done, const CommitPace& pace) {
   const Manifest& last = committer_.last()->manifest;
-  return {
-      {last.serial, half_done.slices - half_done.slices_left()}, half_done,       job_.size(),
-      feed_.part->follows_map ? last.owners : Bytes{},           digest_of_all(), pace.figures()};
+  return {{last.serial, half_done.slices - half_done.slices_left()},
+          half_done,
+          job_.size(),
+          feed_.part->follows_map ? last.owners : Bytes{},
+          digest_ ? *digest_ : digest_of_all(),
+          pace.figures()};
 }
 
 void Keeper::Snapshotter::take(const StopMark& mark) noexcept {
@@ -152,6 +155,7 @@ StopMark Keeper::Snapshotter::replay(const HalfDone& committed, StopMark::Id id,
     throw ReplayDiffers{};
   }
   if (snapshot != nullptr) snapshot->replays = 0;
+  digest_ = mark.digest;
   return std::move(verdict.mark);
 }
 

@@ -18,6 +18,8 @@ class Keeper::Snapshotter {
 
   /// About what take() would cost in this process.
   Duration try_cost() const;
+  /// With the digest of all containers, if the stop has brought it.
+  void note_stop(std::optional<std::uint64_t> digest) { digest_ = digest; }
   /// All call it at a stop.
   StopMark mark(const HalfDone& half_done, const CommitPace& pace);
   /// While the containers are as at that stop. It takes none if there is no room.
@@ -44,6 +46,7 @@ class Keeper::Snapshotter {
   Contents& contents_;
   Committer& committer_;
   const detail::Feed& feed_;
+  std::optional<std::uint64_t> digest_;
 };
 
 }  // namespace relay::state

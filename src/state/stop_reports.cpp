@@ -67,6 +67,10 @@ Standing sum_up(std::span<const StopReport> by_rank, std::span<const Rank> maker
     all.snapshot = report.snapshot;
     all.holder = rank;
   }
+  if (std::ranges::all_of(by_rank, &StopReport::has_digest)) {
+    all.digest = 0;
+    for (const StopReport& report : by_rank) *all.digest += report.digest;
+  }
   std::vector<std::uint64_t> made_by_place;
   for (const Rank rank : makers) made_by_place.push_back(by_rank[rank].made);
   at_last_stop.add_finished(made_by_place);

@@ -36,13 +36,16 @@ struct StopReport {
   bool has_seen_notice = false;
   bool is_leaving = false;
   bool is_far_behind = false;
+  bool has_digest = false;
+  /// Of its kept parts.
+  std::uint64_t digest = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.container, self.slices, self.commit_interval, self.notice_wait, self.made,
                     self.bytes, self.making, self.finishing, self.latency, self.likely_cost,
                     self.snapshot_cost, self.losses, self.snapshot, self.forbids_commits,
                     self.forbids_snapshots, self.has_seen_notice, self.is_leaving,
-                    self.is_far_behind);
+                    self.is_far_behind, self.has_digest, self.digest);
   }
 };
 
@@ -69,13 +72,15 @@ struct Standing {
   bool has_notice = false;
   /// Some process is ready to hand over. None is if all hosts have notice.
   bool has_leavers = false;
+  /// The sum, if all have given theirs.
+  std::optional<std::uint64_t> digest = {};
 
   static auto fields(auto& self) {
     return std::tie(self.commit_interval, self.notice_wait, self.finished, self.stragglers,
                     self.work, self.waiting, self.work_left, self.bytes, self.likely_cost,
                     self.snapshot_cost, self.losses, self.snapshot, self.holder,
-                    self.forbids_commits, self.forbids_snapshots, self.has_notice,
-                    self.has_leavers);
+                    self.forbids_commits, self.forbids_snapshots, self.has_notice, self.has_leavers,
+                    self.digest);
   }
 };
 

@@ -34,6 +34,7 @@ add_state_tests(events TwoLosses DamagedFile Leaving LeaversExitCode CopiesOfCha
 add_state_tests(resume Resuming OnlyWhatIsMissing Misuse)
 add_state_tests(directory NewJobs BadFiles FullDisk)
 add_state_tests(cases Fence Strangers Restores EarlierJobs Bodies DifferingCalls Slices)
+add_state_tests(cases LaterContainers)
 add_state_tests(chain Chains)
 add_state_tests(formats EveryFormat)
 if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)

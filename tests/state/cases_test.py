@@ -597,6 +597,40 @@ class EarlierJobs(CaseTest):
                              "misuse: .*the value reads where this State has errors")
 
 
+class LaterContainers(CaseTest):
+    LISTED = 2 * sum(range(500))
+
+    def until(self, end, processes=3, quirk="plain", **variables):
+        flags = ["--checkpoint-dir", self.directory] + ["--resume"] * self.directory.exists()
+        return lines_of(processes, "later", end, quirk, flags=flags, **variables)
+
+    def test_they_outlive_a_loss_in_any_stage(self):
+        for stage in range(6):
+            with self.subTest(stage):
+                lines = lines_of(4, "later", 6, "plain", LOSE_IN_STAGE=str(stage),
+                                 RELAY_COMMIT_INTERVAL_S="0")
+                self.assertEqual(lines, [f"sum {self.LISTED + 60}"])
+
+    def test_jobs_of_any_size_go_on_from_each_stage(self):
+        for end, processes in [(1, 2), (2, 3), (3, 1), (4, 4), (5, 2)]:
+            lines = self.until(end, processes)
+        self.assertEqual(lines, [f"sum {self.LISTED + 30}"])
+        self.assertEqual(self.until(6), [f"sum {self.LISTED + 60}"])
+
+    def test_a_program_that_never_makes_them_passes_them_on(self):
+        self.until(4)
+        self.assertEqual(self.until(5, 2, "first-only"), [])
+        self.assertEqual(self.until(6, 4), [f"sum {self.LISTED + 30}"])
+
+    def test_another_container_in_the_place_of_one_is_refused(self):
+        self.until(3)
+        self.assert_all_fail(self.until(3, 2, "no-lists"), 2, "misuse: .*same order")
+
+    def test_so_is_one_that_the_state_is_not_told_of_or_that_is_like_an_earlier_one(self):
+        self.assert_all_fail(lines_of(2, "later", 6, "untold"), 2, "misuse: .*keep_new_containers")
+        self.assert_all_fail(lines_of(2, "later", 6, "twice"), 2, "misuse: .*mix them up")
+
+
 class Bodies(CaseTest):
     def test_a_body_that_commits_is_refused_before_it_has(self):
         for call in ["commit", "run", "resumable", "rounds", "second-state"]:

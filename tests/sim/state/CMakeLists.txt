@@ -40,6 +40,7 @@ add_state_sim_test(parity_and_node-crash_at_every_step --parity --small --seed 1
 
 add_state_sim_test(chains --chains --seed 1 --runs 100)
 add_state_sim_test(chains_with_parity_and_leavers --chains --parity --leavers --seed 1 --runs 20)
+add_state_sim_test(later_containers --chains --later --parity --leavers --seed 1 --runs 15)
 
 # Seed 38 has a loss in a resumable phase.
 set(refusals --small --refuse-each-allocation)

@@ -40,6 +40,8 @@ struct Settings {
   /// --chains: many phases, in which some containers change little. Use it after a change to
   /// pieces.
   bool has_chains = false;
+  /// --later: those containers are made after the restore. Use it after a change to that.
+  bool has_later_containers = false;
   /// --at-every-step: one more fault at each step. Use it after a change to a commit or a restore.
   std::vector<Fault::Kind> at_every_step;
   /// Zero for all.
@@ -74,6 +76,7 @@ class Sweep {
     if (settings_.has_leavers) add_leavers(scenario);
     scenario.leaves_at_commits = settings_.leaves_at_commits;
     if (settings_.has_chains) add_chains(scenario);
+    scenario.are_slow_changes_late = settings_.has_later_containers;
     scenario.plant = settings_.plant;
     scenario.state.has_directory |=
         settings_.has_directory || std::ranges::any_of(settings_.at_every_step, needs_directory);
@@ -130,7 +133,10 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_flag("--at-commits", settings.leaves_at_commits, "Have leavers wait for a commit");
   app.add_flag("--parity", settings.has_parity,
                "Code the parts, and let jobs grow and have weights");
-  app.add_flag("--chains", settings.has_chains, "Add containers that change little");
+  auto* const chains =
+      app.add_flag("--chains", settings.has_chains, "Add containers that change little");
+  app.add_flag("--later", settings.has_later_containers, "Make those after the restore")
+      ->needs(chains);
   app.add_flag("--trace", settings.is_traced, "Print what happens. Best with one run");
 
   std::map<std::string, Fault::Kind> kinds;

@@ -68,6 +68,7 @@ struct Scenario {
   std::optional<std::size_t> large_part_bytes = {};
   bool keeps_owners = false;
   bool has_slow_changes = false;
+  bool are_slow_changes_late = false;
   /// As on notice. Otherwise they regroup at once, as in leave().
   bool leaves_at_commits = false;
   /// Each process draws one before each restore.

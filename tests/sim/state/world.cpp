@@ -24,6 +24,7 @@ World::World(const Scenario& scenario, bool is_traced)
   if (scenario.state.has_directory) disk_.emplace();
   plan_.keeps_owners = scenario.keeps_owners;
   plan_.has_slow_changes = scenario.has_slow_changes;
+  plan_.are_slow_changes_late = scenario.are_slow_changes_late;
   current = this;
 }
 

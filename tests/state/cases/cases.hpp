@@ -44,6 +44,8 @@ int commit_in_a_body(const Arguments& arguments);
 /// Arguments: whether all Checkpoints are made "at-once" or "in-turn", the phases of each stage,
 /// and for each its NAME or NAME:SUBFOLDER. Rank 1 dies in the phase LOSE_IN_PHASE, if that is set.
 int run_stages(const Arguments& arguments);
+/// Arguments: how many phases, and "plain" or a quirk. Rank 1 dies in the stage LOSE_IN_STAGE.
+int make_containers_later(const Arguments& arguments);
 /// Two jobs in turn commit a phase each to one Checkpoints.
 int share_between_jobs(const Arguments& arguments);
 /// Arguments: DIRECTORY, and the names of two values that a commit records as one type.

@@ -410,6 +410,7 @@ int main(int argc, char** argv) {
       {"throw-in-a-body", throw_in_a_body},
       {"commit-in-a-body", commit_in_a_body},
       {"two-jobs", share_between_jobs},
+      {"later", make_containers_later},
       {"stages", run_stages},
       {"named-values", keep_named_values},
       {"touch", touch_before_resuming},

@@ -101,13 +101,12 @@ TEST(CommitPace, TheSnapshotsThatAPhasePaysForAreEvenlySpread) {
   EXPECT_EQ(next_stop(45s), 15s);
 }
 
-TEST(CommitPace, TheFirstStopWaitsForSomeSlicesAndForSlowEpochs) {
-  CommitPace pace{{.can_take_snapshots = true, .likely_waiting = 500ms}, {}};
-  EXPECT_GE(pace.time_to_next_stop(), 8s);
-  EXPECT_EQ(pace.slices_before_next_stop(32), 6U);
-  EXPECT_EQ(pace.slices_before_next_stop(4), 2U);
-  pace.note_stop({});
-  EXPECT_EQ(pace.slices_before_next_stop(32), 0U);
+TEST(CommitPace, APhaseThatCannotPayForAStopMakesNone) {
+  const CommitPace pace{{.can_take_snapshots = true, .likely_waiting = 2s}, {}};
+  ASSERT_TRUE(pace.needs_a_forecast());
+  EXPECT_GT(pace.time_to_first_stop(1s, 40), 80s);
+  EXPECT_EQ(pace.time_to_first_stop(1s, 60), 30s);
+  EXPECT_LT(pace.time_to_first_stop(1s, 6000), 47s);
 }
 
 TEST(CommitPace, AReplayGoesOnAtThePaceOfItsSnapshot) {

@@ -88,12 +88,17 @@ Phases::Phases(const relay::Job& job, relay::Checkpoints& checkpoints, const Pha
       lists_(updates_),
       state_(checkpoints, updates_, tally_) {
   array_.local().fill(first_value);
-  if (plan.has_slow_changes) slow_.emplace(updates_, plan.keeps_owners);
+  if (plan.has_slow_changes && !plan.are_slow_changes_late)
+    slow_.emplace(updates_, plan.keeps_owners);
 }
 
 std::optional<CommitSeen> Phases::restore() {
   enter(Moment::restoring);
   if (state_.restore() == Status::failed) return std::nullopt;
+  if (plan_.are_slow_changes_late) {
+    slow_.emplace(updates_, plan_.keeps_owners);
+    if (state_.keep_new_containers() == Status::failed) return std::nullopt;
+  }
   return look(/*is_restore=*/true);
 }
 

@@ -30,6 +30,8 @@ struct PhasePlan {
   bool keeps_owners = false;
   /// Most phases are plain then, and each of those also takes a step of SlowChanges.
   bool has_slow_changes = false;
+  /// Their containers are made after the restore.
+  bool are_slow_changes_late = false;
 };
 
 /// One process's share of the program, in one generation. Its calls return nothing if they fail.

@@ -1,0 +1,66 @@
+// What the processes of a resumable phase learn of each other's progress without a stop.
+//
+// Some tell rank 0 early how long their shares will take, and that tells all when to stop first.
+// Each tells it when it has made its share. Once half have, rank 0 tells the others, and one that
+// is far behind leaves its rest to them. These are only hints on when to stop, so no result depends
+// on them. They travel in an epoch of the Exchange, which the turns of the Updates advance. See
+// journal/1871-slices-of-a-slow-host.md and journal/2023-the-pace-of-stops.md.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "os/clock.hpp"
+#include "state/commit_pace.hpp"
+#include "state/exchange.hpp"
+
+namespace relay::state {
+
+class ProgressWatch {
+ public:
+  /// Begins the epoch. `each_turn` is the hook of the Updates, which this holds until finish().
+  /// Each process has about `share` slices to make.
+  ProgressWatch(Exchange& exchange, std::function<void()>& each_turn, const CommitPace& pace,
+                std::uint64_t share, bool may_stop_on_time);
+  ProgressWatch(const ProgressWatch&) = delete;
+  ProgressWatch& operator=(const ProgressWatch&) = delete;
+  ~ProgressWatch();
+
+  /// Call it after each slice, with how many this process has made.
+  void note_progress(std::uint64_t made, bool is_share_made);
+  bool is_time_to_stop() const;
+  /// With the count of this process's own share.
+  bool is_far_behind(std::uint64_t made, std::uint64_t share) const;
+  /// Ends the epoch. Throws EpochFailed.
+  void finish();
+
+ private:
+  void receive(Rank from, std::uint64_t tag, const detail::Bytes& bytes);
+  void poll();
+  void tell_first_stop();
+  void tell_stragglers();
+
+  Exchange& exchange_;
+  std::function<void()>& each_turn_;
+  const CommitPace& pace_;
+  std::uint64_t share_;
+  const Time began_ = Clock::now();
+  Time polled_at_ = began_;
+  /// From the beginning. Nothing until it is known.
+  std::optional<Duration> stop_after_;
+  /// Every so many ranks, one tells how long a slice takes.
+  Rank sample_step_;
+  bool owes_sample_ = false;
+  /// How long half of the job took for its shares, once this process has been told.
+  std::optional<Duration> usual_time_;
+  // In rank 0.
+  std::vector<Duration> slice_times_;
+  std::vector<bool> has_made_share_;
+  int shares_made_ = 0;
+  bool has_told_first_stop_ = false;
+  bool has_told_stragglers_ = false;
+};
+
+}  // namespace relay::state
