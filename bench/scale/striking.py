@@ -70,8 +70,9 @@ class Phase(Job):
                 os.kill(pid, signal.SIGKILL)
         elif kind == "drain":
             first_rank = self.nodes_on(self.victim())[-1] * self.step.settings["per"]
-            command = [(self.step.other_bin or self.site.bin) / "relay", "drain", f"--pid={launcher}",
-                       f"--rank={first_rank}", f"--wait={self.step.settings['limit']}"]
+            relay = (self.step.other_bin or self.site.bin) / "relay"
+            command = [relay, "drain", f"--pid={launcher}", f"--rank={first_rank}",
+                       f"--wait={self.step.settings['limit']}"]
             self.drain = subprocess.Popen(command, env=self.environment())
 
     def own_figures(self) -> dict[str, float]:
