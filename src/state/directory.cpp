@@ -325,6 +325,14 @@ Bytes Directory::read_shard(std::uint64_t serial, Claim writer, Rank origin,
   }
 }
 
+void Directory::require_both_manifests(const WrittenCommit& commit) const {
+  const fs::path folder = path_ / folder_name(commit.manifest.serial, commit.writer);
+  read_manifest(folder, manifest_name);
+  // Earlier formats may have no copy.
+  if (commit.format >= 5 || fs::exists(folder / spare_manifest_name))
+    read_manifest(folder, spare_manifest_name);
+}
+
 void Directory::require_claim(Claim claim) const {
   if (claim == no_claim) {
     throw Error(concat(

@@ -85,6 +85,8 @@ class Directory {
   /// If that one is damaged, no older one will do, since it may have been confirmed.
   std::optional<WrittenCommit> newest() const;
   Bytes read_shard(std::uint64_t serial, Claim writer, Rank origin, const Extent& extent) const;
+  /// Throws if either copy is damaged, although one is enough for newest().
+  void require_both_manifests(const WrittenCommit& commit) const;
 
   [[noreturn]] void report_taken() const;
 

@@ -63,6 +63,7 @@ void take_pieces(Reader& reader, WrittenCommit& commit) {
 
 WrittenCommit take_commit(Reader reader, int format) {
   WrittenCommit commit;
+  commit.format = format;
   Manifest& manifest = commit.manifest;
   take_all(reader, manifest.serial, manifest.phases, manifest.ranks, manifest.containers,
            manifest.label, manifest.values);

@@ -47,6 +47,8 @@ struct WrittenCommit {
   std::string name{};
   /// Only in format 2: by container.
   std::vector<detail::Outline> outlines{};
+  /// Of the file that it was read from.
+  int format = current_format;
 };
 
 std::uint64_t checksum_of(std::string_view bytes);
