@@ -1,7 +1,6 @@
 #include "state/stripe_placement.hpp"
 
 #include <algorithm>
-#include <array>
 #include <functional>
 
 #include "relay/updates/key.hpp"
@@ -18,14 +17,11 @@ constexpr int most_copies = 8;
 /// sets of nodes then share a stripe, and so it needs more rows for the same odds.
 /// See journal/2022-wider-groups.md.
 struct Shape {
-  std::size_t least_nodes_in_job = 0;
   std::size_t least_nodes_in_group = 0;
-  std::size_t rows_beyond_copies = 0;
+  std::size_t rows = 0;
   /// More would save little memory, and a lost shard is rebuilt from as many others.
   std::size_t most_members = 0;
 };
-
-constexpr std::array shapes{Shape{240, 60, 3, 16}, Shape{30, 30, 2, 13}, Shape{0, 30, 0, 12}};
 
 /// Its ranks.
 using Node = std::vector<Rank>;
@@ -41,6 +37,15 @@ std::vector<Node> list_nodes(std::span<const int> node_of_rank) {
   }
   std::ranges::stable_sort(nodes, std::greater{}, &Node::size);
   return nodes;
+}
+
+Shape choose_shape(std::span<const Node> nodes, std::size_t processes, std::size_t copies) {
+  // Beside a large node, the small ones would have to hold too many rows.
+  const std::size_t of_full_size = processes / nodes.front().size();
+  if (of_full_size >= 240) return {60, copies + 3, 16};
+  if (of_full_size >= 30) return {30, copies + 2, 13};
+  const std::size_t width = 12 + copies + 1;
+  return {width, nodes.size() >= 2 * width ? copies + 1 : copies, 12};
 }
 
 /// Small nodes count for less, or they would have to hold the parity of most stripes.
@@ -169,8 +174,7 @@ GroupPlacement place_in(const Group& group, Rank origin, std::size_t rows,
 StripePlaces place_stripes(std::span<const int> node_of_rank, Rank origin, int copies) {
   if (copies == 0 || copies > most_copies) return {};
   const std::vector<Node> nodes = list_nodes(node_of_rank);
-  const Shape& shape = *std::ranges::find_if(
-      shapes, [&](const Shape& each) { return nodes.size() >= each.least_nodes_in_job; });
+  const Shape shape = choose_shape(nodes, node_of_rank.size(), copies);
   // Nodes are dealt to the groups in turn, since neighbours share racks.
   std::vector<Group> groups(std::max<std::size_t>(1, nodes.size() / shape.least_nodes_in_group));
   std::size_t own = 0;
@@ -178,7 +182,7 @@ StripePlaces place_stripes(std::span<const int> node_of_rank, Rank origin, int c
     groups[place % groups.size()].push_back(nodes[place]);
     if (std::ranges::binary_search(nodes[place], origin)) own = place % groups.size();
   }
-  const std::size_t rows = copies + shape.rows_beyond_copies;
+  const std::size_t rows = shape.rows;
   const auto members = [&](const Group& group) {
     return members_in(group, rows, shape.most_members);
   };

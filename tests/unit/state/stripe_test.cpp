@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <limits>
 #include <map>
 #include <random>
 #include <set>
@@ -136,11 +137,15 @@ TEST(StripePlacement, AJobWithTooFewNodesHasNone) {
 TEST(StripePlacement, TwentyNodesOfAThousandRarelyTakeAShardAlong) {
   const std::vector<int> node_of = nodes_of_sizes(std::vector(1000, 1));
   std::set<std::set<int>> stripes;
-  for (const Placed& stripe : stripes_of(node_of)) stripes.insert(nodes_in(stripe, node_of));
+  auto rows = std::numeric_limits<std::ptrdiff_t>::max();
+  for (const Placed& stripe : stripes_of(node_of)) {
+    stripes.insert(nodes_in(stripe, node_of));
+    rows = std::min(rows, std::ssize(stripe.holders));
+  }
   std::vector<char> is_lost(1000);
   const auto is_fatal = [&] {
     return std::ranges::any_of(stripes, [&](const std::set<int>& nodes) {
-      return std::ranges::count_if(nodes, [&](int node) { return is_lost[node] != 0; }) > 3;
+      return std::ranges::count_if(nodes, [&](int node) { return is_lost[node] != 0; }) > rows;
     });
   };
   std::fill_n(is_lost.begin(), 20, 1);
