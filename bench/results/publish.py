@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Puts the runs of current.txt into the README and docs/performance.md, and draws their plot."""
+"""Puts the runs of current.txt into docs/performance.md, and draws their plot."""
 
 import argparse
 import dataclasses
@@ -66,13 +66,10 @@ def table(titles: list[str], rows: list[list[str]]) -> str:
 def figures_by_page(facts: dict[str, str], cases: list[Case]) -> dict[str, str]:
     source = f"These are medians of verified runs at commit {facts['commit']},\n" \
              f"on {facts['machine']}.\n"
-    short = table(["Processes", "Random 16-byte updates"],
-                  [[case.shape(), case.median()] for case in cases if not case.traffic])
     full = table(["Processes", "Traffic", "Median", "Range"],
                  [[case.shape(), TRAFFIC[case.traffic], case.median(), case.spread()]
                   for case in cases])
-    return {"README.md": f"\n{short}\n{source}\n",
-            "docs/performance.md": f"\n{full}\n{source}`{facts['command']}` repeats them.\n\n"}
+    return {"docs/performance.md": f"\n{full}\n{source}`{facts['command']}` repeats them.\n\n"}
 
 
 def draw(facts: dict[str, str], cases: list[Case], path: pathlib.Path) -> None:
