@@ -33,7 +33,7 @@
 namespace relay {
 
 /// The digits are the version of everything on the wire.
-inline constexpr std::string_view protocol_name = "RELAY025";
+inline constexpr std::string_view protocol_name = "RELAY026";
 
 class Handshake {
  public:
