@@ -116,11 +116,13 @@ Roster Roster::first(std::uint64_t id, std::vector<Member> members,
 Shape Roster::shape() const {
   std::unordered_map<std::uint64_t, int> node_of_key;
   std::vector<int> node_of_rank;
+  std::vector<Rank> launch_ranks;
   for (const Member& member : members) {
+    launch_ranks.push_back(member.launch_rank);
     const int next_node = static_cast<int>(node_of_key.size());
     node_of_rank.push_back(node_of_key.try_emplace(member.node_key, next_node).first->second);
   }
-  return Shape{std::move(node_of_rank)};
+  return Shape{std::move(node_of_rank), launch_ranks};
 }
 
 Rank Roster::rank_of(std::uint64_t incarnation) const {

@@ -138,7 +138,9 @@ bool SharedRoster::read(std::span<const std::byte> image) {
 Shape SharedRoster::shape() const {
   std::vector<int> node_of_rank(members.rows_.size());
   std::ranges::transform(members.rows_, node_of_rank.begin(), &MemberTable::Row::node);
-  return Shape{std::move(node_of_rank)};
+  std::vector<Rank> launch_ranks(members.rows_.size());
+  std::ranges::transform(members.rows_, launch_ranks.begin(), &MemberTable::Row::launch_rank);
+  return Shape{std::move(node_of_rank), launch_ranks};
 }
 
 Rank SharedRoster::rank_of(std::uint64_t incarnation) const {

@@ -18,6 +18,34 @@ void pool_up_to(int end, int min_width, Borders& borders) {
   if (width > 0) cut_up_to(end, std::max(1, width / min_width), borders);
 }
 
+/// Puts each node where it stood at the launch, if the row is still that long. The rest fill the
+/// gaps. A node's position decides which gateways it is linked by, so if all moved up after a loss,
+/// few pairs of processes would have a use for the connections that they have kept.
+void restore_positions(const Shape& shape, std::span<int> nodes) {
+  if (nodes.size() < 2) return;
+  std::vector<Rank> steps;
+  for (std::size_t index = 1; index < nodes.size(); ++index) {
+    steps.push_back(shape.launch_rank_of(nodes[index]) - shape.launch_rank_of(nodes[index - 1]));
+  }
+  const auto usual_step = steps.begin() + (std::ssize(steps) - 1) / 2;
+  std::ranges::nth_element(steps, usual_step);
+
+  constexpr int gap = -1;
+  std::vector<int> row(nodes.size(), gap);
+  std::vector<int> rest;
+  for (const int node : nodes) {
+    const std::size_t position = shape.launch_rank_of(node) / std::max(*usual_step, 1);
+    if (position < row.size() && row[position] == gap) {
+      row[position] = node;
+    } else {
+      rest.push_back(node);
+    }
+  }
+  auto next = rest.begin();
+  std::ranges::transform(row, nodes.begin(),
+                         [&](int node) { return node != gap ? node : *next++; });
+}
+
 }  // namespace
 
 Lineup::Lineup(const Shape& shape) : place_of_(shape.size()) {
@@ -27,6 +55,9 @@ Lineup::Lineup(const Shape& shape) : place_of_(shape.size()) {
     return shape.ranks_on(one).size() > shape.ranks_on(other).size();
   };
   std::stable_sort(nodes.begin(), nodes.end(), is_wider);
+  const auto narrower =
+      std::ranges::find_if(nodes, [&](int node) { return is_wider(nodes[0], node); });
+  restore_positions(shape, {nodes.begin(), narrower});
 
   rank_at_.reserve(shape.size());
   node_at_.reserve(shape.size());

@@ -5,10 +5,14 @@
 
 namespace relay {
 
-Shape::Shape(std::vector<int> node_of_rank) : node_of_rank_(std::move(node_of_rank)) {
+Shape::Shape(std::vector<int> node_of_rank, std::span<const Rank> launch_ranks)
+    : node_of_rank_(std::move(node_of_rank)) {
   for (Rank rank = 0; rank < size(); ++rank) {
     if (node_of(rank) >= node_count()) ranks_on_node_.resize(node_of(rank) + 1);
     ranks_on_node_[node_of(rank)].push_back(rank);
+  }
+  for (const std::vector<Rank>& ranks : ranks_on_node_) {
+    launch_rank_of_node_.push_back(launch_ranks.empty() ? ranks[0] : launch_ranks[ranks[0]]);
   }
 }
 

@@ -10,8 +10,8 @@ namespace relay {
 
 class Shape {
  public:
-  /// Nodes are numbered from 0, without gaps.
-  explicit Shape(std::vector<int> node_of_rank);
+  /// Nodes are numbered from 0, without gaps. By default no rank has changed since the launch.
+  explicit Shape(std::vector<int> node_of_rank, std::span<const Rank> launch_ranks = {});
 
   /// Consecutive ranks share a node.
   static Shape of_widths(std::span<const int> widths);
@@ -26,10 +26,13 @@ class Shape {
   std::span<const Rank> ranks_on(int node) const { return ranks_on_node_[node]; }
   /// The rank's position in ranks_on(node_of(rank)).
   int local_index(Rank rank) const;
+  /// That of the node's first rank. It stays as other nodes come and go.
+  Rank launch_rank_of(int node) const { return launch_rank_of_node_[node]; }
 
  private:
   std::vector<int> node_of_rank_;
   std::vector<std::vector<Rank>> ranks_on_node_;
+  std::vector<Rank> launch_rank_of_node_;
 };
 
 }  // namespace relay
