@@ -27,6 +27,7 @@ class Secret {
     acceptors_message_key = 'a',
     frame_keys = 'K',
     link_keys = 'L',
+    handover_key = 'H',
     packet_key = 'P',
     narrowing = 'N',
     fingerprint = 'F',
