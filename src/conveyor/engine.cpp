@@ -62,6 +62,7 @@ Engine::Engine(Ledger& ledger, ConveyorId conveyor, Rank self, Routes routes,
       endgame_(ledger, conveyor, tree) {}
 
 Engine::~Engine() {
+  part_with_connections();
   if (!is_running() || ledger_.is_halted()) return;
   const Cause cause = abandonment_cause(self_);
   if (!ledger_.withhold(cause)) ledger_.raise_alarm(cause);
@@ -425,6 +426,13 @@ void Engine::mend_links(Time now) {
   }
   waves_.mend(now);
   for (Porter& porter : porters_) deadline_ = std::min(deadline_, porter.mend(now));
+}
+
+/// The tree's are never parted with. Their end is what tells a peer that this process has let go.
+void Engine::part_with_connections() {
+  for (const Porter& porter : porters_) {
+    for (const auto& link : porter.links()) link->part_with_connection();
+  }
 }
 
 void Engine::report_faults() {

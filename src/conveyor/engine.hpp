@@ -58,6 +58,8 @@ class Engine {
   /// Gets links through the loss of their connections. Both advance() and pass_on() do it, and it
   /// may be done at any other time, for a conveyor that the program is neglecting.
   void mend_links(Time now);
+  /// See Link::part_with_connection(). The destructor does it too.
+  void part_with_connections();
 
   bool has_failed() const { return phase_ == Phase::failed; }
   bool has_voted() const { return endgame_.has_voted(); }

@@ -29,6 +29,12 @@ class TcpSource final : public StreamSource {
     taken.stream = sockets_.make_stream(std::move(connection->socket));
     return taken;
   }
+  void give_back(std::unique_ptr<Stream> stream) override {
+    // A link with this source has no other kind.
+    std::unique_ptr<TcpStream> tcp{static_cast<TcpStream*>(stream.release())};
+    os::Socket socket = TcpStream::dismantle(std::move(tcp));
+    redialer_->give_back(std::move(socket));
+  }
 
  private:
   std::unique_ptr<Redialer> redialer_;

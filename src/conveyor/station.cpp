@@ -42,7 +42,14 @@ Station::Station(std::shared_ptr<Process> process, std::shared_ptr<Generation> g
       kind_(Kind::of(max_item_bytes, options)),
       client_(client) {
   if (max_item_bytes == 0) throw MisuseError("a conveyor's items must have at least one byte");
-  if (!generation_->lookout) generation_->lookout = std::make_shared<Lookout>(*generation_);
+  if (!generation_->lookout) {
+    generation_->lookout = std::make_shared<Lookout>(*generation_);
+    generation_->part_with_connections = [&generation = *generation_] {
+      const detail::ThreadGuard::Entry entry{generation.thread_guard};
+      if (!entry) return;
+      for (Station* const station : generation.stations) station->engine().part_with_connections();
+    };
+  }
   connect(with_environment(options));
   generation_->stations.push_back(this);
   process_->waiter().add(*this);

@@ -34,6 +34,7 @@ class NetworkLink final : public LaneExit {
   bool has_more() const override { return peer_has_more_; }
   void release(std::size_t bytes) override;
   void report_if_dead(Time now) override { reconnector_.report_if_dead(now); }
+  void part_with_connection() override { reconnector_.part_with_connection(); }
   Transit transit() override;
 
  private:

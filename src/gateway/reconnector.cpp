@@ -78,6 +78,12 @@ void Reconnector::report_if_dead(Time now) {
   }
 }
 
+void Reconnector::part_with_connection() {
+  // A stream must be offered the rest of what it has taken in part, and nothing else.
+  if (!has_source() || is_in_trouble() || is_stalled_ || transport_.is_writing()) return;
+  source_->give_back(transport_.take_stream());
+}
+
 void Reconnector::forget_failures() {
   failures_ = 0;
   failing_for_ = longest_life_ = {};

@@ -29,6 +29,8 @@ class Reconnector {
   bool step(bool is_needed, Time now);
   /// See Link::report_if_dead().
   void report_if_dead(Time now);
+  /// See Link::part_with_connection().
+  void part_with_connection();
 
  private:
   bool has_gained() const;

@@ -39,11 +39,14 @@ Transport::Transport(std::unique_ptr<Stream> stream, const FrameSequences& seque
 }
 
 void Transport::hang_up() {
-  if (stage_ == Stage::hung_up) return;
-  breakage_ = breakage();
-  stream_ = std::make_unique<NoStream>();
+  if (stage_ != Stage::hung_up) take_stream();
+}
+
+std::unique_ptr<Stream> Transport::take_stream() {
+  breakage_ = breakage() != LinkFault::none ? breakage() : LinkFault::closed;
   stage_ = Stage::hung_up;
   abandon_frames();
+  return std::exchange(stream_, std::make_unique<NoStream>());
 }
 
 void Transport::switch_to(std::unique_ptr<Stream> stream, const FrameSequences& sequences) {

@@ -46,6 +46,8 @@ class Transport {
   bool is_damaged() const { return breakage_ == LinkFault::damaged; }
   /// Closes a broken connection, so that the peer learns of it.
   void hang_up();
+  /// Goes on as if the connection had broken and been closed.
+  std::unique_ptr<Stream> take_stream();
   void switch_to(std::unique_ptr<Stream> stream, const FrameSequences& sequences);
   /// Whether the peer has been heard to go on since the last switch.
   bool has_peer_resumed() const { return has_peer_resumed_; }

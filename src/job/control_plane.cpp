@@ -37,6 +37,7 @@ void ControlPlane::step(Time now) {
   if (leave_by_) {
     switchboard_.wake_by(now < *leave_by_ ? *leave_by_ : never);
   } else {
+    switchboard_.wake_by(switchboard_.kept.step(now));
     if (generation_) {
       try {
         link_broker_->step(now);
@@ -51,6 +52,7 @@ void ControlPlane::step(Time now) {
       switchboard_.wake_by(switchboard_.thirds.step(now, switchboard_.round_trip()));
       if (auto gauges = link_broker_->take_gauges(); !gauges.empty())
         parts_.observer.watch_connections(std::move(gauges));
+      switchboard_.relieve_shortage();
       report_trouble();
       for (const Rank peer : refusal_watch_->step(now))
         tell_agent(DeadLink{peer, /*is_refused=*/true});
@@ -58,6 +60,7 @@ void ControlPlane::step(Time now) {
       if (generation_->ledger.has_news()) parts_.doorbell.ring();
     }
     answer_callers(now);
+    switchboard_.relieve_shortage();
   }
   switchboard_.continue_hanging_up(now);
 }
@@ -145,6 +148,7 @@ void ControlPlane::enter(SharedRoster roster) {
   const int ranks_here = generation_->roster.ranks_of(parts_.self.agent).count();
   next_pace_ = ranks_here < generation_->roster.size() ? Clock::now() + Pace::interval / 4 : never;
   switchboard_.thirds.enter(generation_->roster, rank);
+  switchboard_.kept.enter(generation_->roster);
   link_broker_.emplace(switchboard_, *generation_, parts_.doorbell);
   presence_check_.emplace(switchboard_, *generation_, parts_.ledger_memory->header().attendance,
                           parts_.observer, *link_broker_);
@@ -238,6 +242,7 @@ void ControlPlane::leave(Time now, Leave notice) {
   presence_check_.reset();
   deadlock_watch_.reset();
   link_broker_.reset();
+  switchboard_.kept.close_all();
   receptions_.clear();
   early_callers_.clear();
 }

@@ -49,6 +49,8 @@ class Generation {
   std::vector<Station*> stations;
   /// Made with the first conveyor.
   std::shared_ptr<Lookout> lookout;
+  /// Has the stations leave their connections to the next generation.
+  std::function<void()> part_with_connections = [] {};
   /// As the agent was last told.
   RankSet partners;
   /// See RegroupNews::has_progressed.

@@ -12,6 +12,16 @@ namespace relay {
 namespace {
 
 constexpr int most_slow_calls_put_off = 2;
+/// The peer's old link may still have the connection, or the path may have died.
+constexpr Duration head_start_of_an_offer = 250ms;
+/// For one that has reached the peer's control thread, as a call would. That may be very busy.
+constexpr Duration head_start_of_a_delivered_offer = 2s;
+
+/// The same at both ends of a link. No other link of any job has it, since incarnations are random.
+wire::Bytes name_of_link(Hello hello, bool is_dialler) {
+  if (!is_dialler) std::swap(hello.from, hello.to);
+  return wire::encode(hello);
+}
 
 /// Within a node, each end sends its doorbell's two descriptors, and its pool.
 LinkParts parts_from(std::vector<os::Descriptor> descriptors) {
@@ -19,6 +29,10 @@ LinkParts parts_from(std::vector<os::Descriptor> descriptors) {
   return {.pool = std::move(descriptors[2]),
           .doorbell_memory = std::move(descriptors[0]),
           .doorbell_bell = std::move(descriptors[1])};
+}
+
+LinkParts parts_of(KeptConnection& connection) {
+  return {.kept_connection = TcpStream::dismantle(std::move(connection.stream))};
 }
 
 }  // namespace
@@ -37,19 +51,95 @@ void LinkBroker::order(ConveyorId conveyor, std::uint64_t plan, const std::vecto
   plan_ = plan;
   ordered_ = links;
   for (const LinkOrder& link : links) {
-    if (link.id.peer < generation_.self) continue;
-    Dialer::Request request = request_to(generation_, link.id.peer);
-    request.message = [hello = hello_for(link.id)](const Attempt& attempt) mutable {
-      hello.is_detour = attempt.third() != nullptr;
-      return hello;
-    };
-    request.descriptors = descriptors_for(link);
-    if (!link.can_resume) request.routes = Dialer::Routes::direct_only;
-    request.is_essential = true;
-    request.may_repeat = link.can_resume;
-    calls_.try_emplace(link.id, switchboard_, generation_, context_.for_agent, std::move(request),
-                       now);
+    if (link.id.peer > generation_.self && !begin_offer(link, now)) begin_call(link, now);
   }
+  switchboard_.wake_by(now);
+}
+
+void LinkBroker::begin_call(const LinkOrder& link, Time now) {
+  Dialer::Request request = request_to(generation_, link.id.peer);
+  request.message = [hello = hello_for(link.id)](const Attempt& attempt) mutable {
+    hello.is_detour = attempt.third() != nullptr;
+    return hello;
+  };
+  request.descriptors = descriptors_for(link);
+  if (!link.can_resume) request.routes = Dialer::Routes::direct_only;
+  request.is_essential = true;
+  request.may_repeat = link.can_resume;
+  calls_.try_emplace(link.id, switchboard_, generation_, context_.for_agent, std::move(request),
+                     now);
+}
+
+/// A link of the tree must be able to close in good order, which a kept connection no longer does.
+bool LinkBroker::begin_offer(const LinkOrder& link, Time now) {
+  if (link.pool || !link.can_resume || link.id.hop == LinkId::tree ||
+      switchboard_.thirds.detoured_since(link.id.peer))
+    return false;
+  auto connection = switchboard_.kept.take_for(hello_for(link.id).to);
+  if (!connection) return false;
+  connection->handover.make({.roster_id = generation_.roster.id,
+                             .plan = plan_,
+                             .conveyor = *conveyor_,
+                             .hop = link.id.hop});
+  switchboard_.note_round_trip(connection->stream->socket());
+  offers_.try_emplace(link.id, Offer{link, std::move(connection), now});
+  return true;
+}
+
+bool LinkBroker::continue_offer(Offer& offer, Time now) {
+  const LinkId id = offer.link.id;
+  const auto call = calls_.find(id);
+  const bool is_calling = call != calls_.end();
+  // The peer makes its link of whichever it hears of last.
+  if (finished_.contains(id) || (is_calling && call->second.has_spoken())) return true;
+  const Handover::State state = offer.connection->handover.step();
+  if (state == Handover::State::agreed) {
+    calls_.erase(id);
+    finished_[id] = parts_of(*offer.connection);
+    return true;
+  }
+  const bool is_broken = state == Handover::State::broken;
+  if (is_calling) return is_broken;
+  if (const Time due = call_due(offer, now); is_broken || now >= due) {
+    begin_call(offer.link, now);
+  } else {
+    switchboard_.wake_by(due);
+  }
+  return is_broken;
+}
+
+Time LinkBroker::call_due(const Offer& offer, Time now) const {
+  const Time start = offer.since + 2 * switchboard_.round_trip();
+  // Every process has parted with its connections before it has asked for this generation.
+  const bool is_delivered = now >= start + head_start_of_an_offer &&
+                            offer.connection->roster_id != generation_.roster.id &&
+                            offer.connection->stream->socket().is_acknowledged();
+  return start + (is_delivered ? head_start_of_a_delivered_offer : head_start_of_an_offer);
+}
+
+void LinkBroker::accept_offers() {
+  for (const auto& connection : switchboard_.kept.accept_offers(generation_.roster.id)) {
+    const Handover::Offer offer = connection->handover.offer();
+    const LinkId id{static_cast<int>(offer.hop), generation_.roster.rank_of(connection->peer)};
+    switchboard_.note_round_trip(connection->stream->socket());
+    // A call for the same link was made later, and the peer has then given this offer up.
+    visits_.try_emplace(
+        {static_cast<ConveyorId>(offer.conveyor), id},
+        Visit{.plan = offer.plan, .is_answered = true, .parts = parts_of(*connection)});
+  }
+}
+
+void LinkBroker::keep_connection(Rank peer, const Hello& hello, os::Socket socket, Time now) {
+  const bool is_dialler = generation_.self < peer;
+  const Secret::Digest key =
+      switchboard_.secret.sign(Secret::Use::handover_key, name_of_link(hello, is_dialler));
+  using enum Handover::Role;
+  switchboard_.kept.keep(std::move(socket),
+                         {.peer = hello.to,
+                          .roster_id = hello.roster_id,
+                          .key = Secret::with_key(key),
+                          .role = is_dialler ? dialler : acceptor},
+                         now);
   switchboard_.wake_by(now);
 }
 
@@ -69,13 +159,10 @@ std::vector<int> LinkBroker::descriptors_for(const LinkOrder& link) const {
   return descriptors;
 }
 
-/// No other link of any job has the same Hello, since incarnations are random.
 FrameSequences LinkBroker::sequences_for(LinkId id) const {
-  Hello hello = hello_for(id);
   const bool is_dialler = generation_.self < id.peer;
-  if (!is_dialler) std::swap(hello.from, hello.to);
   const auto keys = std::bit_cast<std::array<std::uint64_t, 4>>(
-      switchboard_.secret.sign(Secret::Use::link_keys, wire::encode(hello)));
+      switchboard_.secret.sign(Secret::Use::link_keys, name_of_link(hello_for(id), is_dialler)));
   FrameSequences sequences{.sending = FrameSequence{keys[0], keys[1]},
                            .receiving = FrameSequence{keys[2], keys[3]}};
   if (!is_dialler) std::swap(sequences.sending, sequences.receiving);
@@ -87,13 +174,14 @@ std::optional<std::map<LinkId, LinkParts>> LinkBroker::collect(Time now) {
   if (!std::ranges::all_of(ordered_, is_finished)) return std::nullopt;
   for (const LinkOrder& link : ordered_) {
     LinkParts& parts = finished_.at(link.id);
-    if (!parts.connection) continue;
+    if (!parts.is_remote()) continue;
     parts.sequences = sequences_for(link.id);
     if (link.can_resume) keep(link.id, parts, now);
   }
   if (conveyor_) conveyors_made_ = *conveyor_ + 1;
   conveyor_.reset();
   ordered_.clear();
+  offers_.clear();
   thirds_.clear();
   return std::exchange(finished_, {});
 }
@@ -192,7 +280,11 @@ void LinkBroker::step(Time now) {
     visits_.clear();
     finished_.clear();
     ordered_.clear();
+    offers_.clear();
+  } else {
+    accept_offers();
   }
+  sweep(offers_, [&](auto& entry) { return continue_offer(entry.second, now); });
   sweep(calls_, [&](auto& entry) { return continue_call(entry.first, entry.second, now); });
   sweep(visits_, [&](auto& entry) {
     return continue_visit(entry.first.first, entry.first.second, entry.second, now);
@@ -219,7 +311,11 @@ void LinkBroker::continue_keeping(Time now) {
   sweep(keepers_, [&](auto& entry) {
     const auto& [conveyor, id] = entry.first;
     LinkKeeper& keeper = entry.second;
-    if (keeper.is_abandoned()) {
+    // In this order, since a link gives its connection back before it ends.
+    const bool is_abandoned = keeper.is_abandoned();
+    if (std::optional<os::Socket> socket = keeper.take_given_back())
+      keep_connection(id.peer, keeper.hello(), std::move(*socket), now);
+    if (is_abandoned) {
       if (keeper.leads_to_parent()) done_queries_.erase(conveyor);
       return true;
     }

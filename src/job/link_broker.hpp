@@ -1,6 +1,9 @@
 // Makes the connections for conveyors' links. Of two peers the lower rank dials, and the other
 // keeps the connection until its own application gets round to making that conveyor. A link
 // to another node then gets a LinkKeeper, which sees to its later connections.
+//
+// If a connection to that peer has been kept from an earlier link, the lower rank offers that. It
+// dials only if the offer is not accepted soon.
 #pragma once
 
 #include <map>
@@ -24,7 +27,15 @@ struct LinkOrder {
 
 /// What a link is built from: a connection and what gets it the next, or else the other three.
 struct LinkParts {
+  bool is_remote() const { return connection || kept_connection; }
+  os::Socket& socket() { return connection ? connection->socket() : kept_connection.value(); }
+  const os::Socket& socket() const {
+    return connection ? connection->socket() : kept_connection.value();
+  }
+
+  /// It has at most one of these two.
   std::unique_ptr<Channel> connection;
+  std::optional<os::Socket> kept_connection;
   std::unique_ptr<Redialer> redialer;
   /// Of that first connection. See NewConnection.
   bool is_detour = false;
@@ -71,6 +82,19 @@ class LinkBroker {
     LinkParts parts;
   };
 
+  struct Offer {
+    LinkOrder link;
+    std::unique_ptr<KeptConnection> connection;
+    Time since;
+  };
+
+  /// Returns false if no connection has been kept for it.
+  bool begin_offer(const LinkOrder& link, Time now);
+  void begin_call(const LinkOrder& link, Time now);
+  /// When a call is to be made beside it.
+  Time call_due(const Offer& offer, Time now) const;
+  void accept_offers();
+  void keep_connection(Rank peer, const Hello& hello, os::Socket socket, Time now);
   Hello hello_for(LinkId id) const;
   std::vector<int> descriptors_for(const LinkOrder& link) const;
   FrameSequences sequences_for(LinkId id) const;
@@ -81,7 +105,8 @@ class LinkBroker {
                      Time now);
   bool is_too_slow(LinkId id, const os::Socket& socket);
   void answer_and_hang_up(std::unique_ptr<Channel> channel, const Message& answer, Time now);
-  /// Both return whether they have ended.
+  /// These three return whether they have ended.
+  bool continue_offer(Offer& offer, Time now);
   bool continue_call(LinkId id, LinkCall& call, Time now);
   bool continue_visit(ConveyorId conveyor, LinkId id, Visit& visit, Time now);
   void continue_keeping(Time now);
@@ -94,6 +119,7 @@ class LinkBroker {
   ConveyorId conveyors_made_ = 0;
   std::uint64_t plan_ = 0;
   std::vector<LinkOrder> ordered_;
+  std::map<LinkId, Offer> offers_;
   std::map<LinkId, LinkCall> calls_;
   std::map<Key, Visit> visits_;
   std::map<LinkId, LinkParts> finished_;

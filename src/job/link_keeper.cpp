@@ -31,6 +31,12 @@ LinkKeeper::LinkKeeper(Context& context, Rank peer, const Hello& hello, Route ro
       stood_at_(now),
       has_had_trouble_(route.is_detour) {}
 
+std::optional<os::Socket> LinkKeeper::take_given_back() {
+  std::optional<os::Socket> socket = box_->take_given_back();
+  if (route_.is_detour) socket.reset();
+  return socket;
+}
+
 bool LinkKeeper::leads_to_parent() const {
   return hello_.hop == LinkId::tree && peer_ == context_.parent;
 }

@@ -48,6 +48,9 @@ class LinkKeeper {
   std::unique_ptr<Redialer> make_redialer() { return RedialBox::redialer_of(box_); }
   bool is_abandoned() const { return box_->is_abandoned(); }
   bool is_on_detour() const { return route_.is_detour; }
+  /// The connection that the link is done with, if that is worth keeping.
+  std::optional<os::Socket> take_given_back();
+  const Hello& hello() const { return hello_; }
   bool leads_to_parent() const;
   bool has_had_trouble() const { return has_had_trouble_; }
   /// The last time at which nothing that is known here held the link up.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <set>
 #include <utility>
 
 #include "job/messages.hpp"
@@ -86,8 +87,12 @@ void Observer::enter(std::shared_ptr<const Generation> next) {
 
 void Observer::watch_connections(std::vector<std::pair<Rank, os::SocketGauge>> connections) {
   const std::scoped_lock lock{mutex_};
-  std::ranges::copy_if(connections_, std::back_inserter(connections),
-                       [](const auto& entry) { return entry.second.is_open(); });
+  // A connection may have served an earlier link, when its peer had another rank.
+  std::set<std::uint64_t> cookies;
+  for (const auto& [peer, gauge] : connections) cookies.insert(gauge.cookie());
+  std::ranges::copy_if(connections_, std::back_inserter(connections), [&](const auto& entry) {
+    return !cookies.contains(entry.second.cookie()) && entry.second.is_open();
+  });
   connections_ = std::move(connections);
 }
 

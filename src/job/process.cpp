@@ -120,6 +120,7 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation, const Regro
   const RegroupRequest request{static_cast<std::uint64_t>(std::max<Duration>(wait, 0s) / 1ms),
                                options.allow_minority, news,
                                /*waits_only_for_expected=*/!chosen};
+  generation.part_with_connections();
   control_->run([&](ControlPlane& plane, Time) {
     if (plane.generation().get() != &generation) {
       throw MisuseError("regroup: this job has been regrouped. Use the job that was returned then");
@@ -204,9 +205,9 @@ std::optional<std::map<LinkId, LinkParts>> Process::connect_links(
   if (!parts) return parts;
   std::vector<std::pair<Rank, os::SocketGauge>> connections;
   for (const auto& [link, own] : *parts) {
-    if (own.connection &&
+    if (own.is_remote() &&
         generation.roster.members[link.peer].agent != generation.own_entry().agent)
-      connections.emplace_back(link.peer, own.connection->socket().descriptor());
+      connections.emplace_back(link.peer, own.socket().descriptor());
   }
   observer_.watch_connections(std::move(connections));
   return parts;

@@ -38,6 +38,14 @@ class RedialBox::LinksEnd final : public Redialer {
 
   bool has_peer_let_go() const override { return box_->has_peer_let_go_; }
 
+  void give_back(os::Socket socket) override {
+    const std::scoped_lock lock{box_->mutex_};
+    if (box_->has_news_) return;
+    box_->given_back_ = std::move(socket);
+    box_->has_given_back_ = true;
+    box_->wake_();
+  }
+
  private:
   std::shared_ptr<RedialBox> box_;
 };
@@ -46,8 +54,17 @@ std::unique_ptr<Redialer> RedialBox::redialer_of(std::shared_ptr<RedialBox> box)
   return std::make_unique<LinksEnd>(std::move(box));
 }
 
+std::optional<os::Socket> RedialBox::take_given_back() {
+  if (!has_given_back_) return std::nullopt;
+  const std::scoped_lock lock{mutex_};
+  has_given_back_ = false;
+  return std::exchange(given_back_, std::nullopt);
+}
+
 void RedialBox::put(NewConnection connection) {
   const std::scoped_lock lock{mutex_};
+  // The peer is giving that one up.
+  given_back_.reset();
   if (is_abandoned_) return;
   if (connection_) connection_->socket.reset_on_close();
   connection_ = std::move(connection);

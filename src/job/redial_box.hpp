@@ -25,6 +25,7 @@ class RedialBox {
   bool is_abandoned() const { return is_abandoned_; }
   bool has_untaken_news() const { return has_news_; }
   bool take_giving_up() { return has_given_up_ && has_given_up_.exchange(false); }
+  std::optional<os::Socket> take_given_back();
   /// Both answer what was asked, and must be followed by a ring of the doorbell.
   void put(NewConnection connection);
   void note_let_go();
@@ -35,12 +36,14 @@ class RedialBox {
   std::function<void()> wake_;
   std::mutex mutex_;
   std::optional<NewConnection> connection_;
+  std::optional<os::Socket> given_back_;
   // Written under the lock. Sequentially consistent, as the doorbell requires.
   std::atomic<bool> has_news_ = false;
   std::atomic<bool> has_peer_let_go_ = false;
   std::atomic<bool> is_asked_ = false;
   std::atomic<bool> is_abandoned_ = false;
   std::atomic<bool> has_given_up_ = false;
+  std::atomic<bool> has_given_back_ = false;
 };
 
 }  // namespace relay

@@ -1,5 +1,5 @@
 // What every part of the control thread shares: its poller, the job's secret and timeouts, the
-// hosts that can carry its calls, and the connections that are on their way out.
+// hosts that can carry its calls, and the connections that are kept or on their way out.
 #pragma once
 
 #include <list>
@@ -8,6 +8,7 @@
 #include <string>
 
 #include "channel/channel.hpp"
+#include "job/kept_connections.hpp"
 #include "job/thirds.hpp"
 #include "os/lack.hpp"
 #include "roster/timeouts.hpp"
@@ -40,11 +41,16 @@ class Switchboard {
     shortage = error.what();
     lacking = os::lack_behind(error);
   }
+  /// Closes the kept connections if there is a shortage, which counts only if it then comes back.
+  void relieve_shortage() {
+    if (shortage && kept.close_all()) shortage.reset();
+  }
 
   os::Poller poller;
   const Secret secret;
   const Timeouts timeouts;
   Thirds thirds{poller, secret};
+  KeptConnections kept{poller};
   /// What note_shortage() was last told, and what is lacking.
   std::optional<std::string> shortage;
   const char* lacking = nullptr;

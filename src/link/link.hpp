@@ -144,6 +144,10 @@ class Link {
   /// the timeout, or they might blame the wrong ends.
   virtual void report_if_dead(Time /*now*/) {}
 
+  /// For a conveyor that will hardly be used again: its connection may go on to serve another link.
+  /// This link takes that for a breakage, and its peer is told nothing.
+  virtual void part_with_connection() {}
+
   /// May cost a system call.
   virtual Transit transit() { return {}; }
 

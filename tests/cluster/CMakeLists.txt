@@ -85,6 +85,9 @@ add_scenarios(light SHAPES 2:2:1 SCENARIOS
   Lifetime.DestroyedConveyorHoldsNoPort
   Sleep.WithNoBoundOnNaps)
 
+add_scenarios(light SHAPES 5:5:1 SCENARIOS
+  Lifetime.ConnectionsOutliveAFailedGenerationAndNothingOnThemDoes)
+
 add_scenarios(light SHAPES 3:1:1 3:3:1 5:2:1 4:2:2 6:2:2 8:4:3 8:4:3:lanes SCENARIOS
   Progress.FlushedItemsArriveWhileTheirSenderStaysAway)
 

@@ -1,5 +1,5 @@
-# The Spin models of an epoch's end, a regroup, a link's resumption and the naming of hosts. They need
-# spin and gcc.
+# The Spin models of an epoch's end, a regroup, a link's resumption, a connection's handover and the
+# naming of hosts. They need spin and gcc.
 function(add_model_test name)
   add_test(NAME model.${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check ${ARGN})
   set_tests_properties(model.${name} PROPERTIES LABELS model TIMEOUT 900)
@@ -28,6 +28,7 @@ add_model_test(regroup_without_the_lowest ${regroup} -DNAMED=1)
 add_model_test(regroup_without_a_half ${regroup} -DNAMED=12)
 add_model_test(resumption_with_more_frames resumption -DFRAMES=2 -DFAULTS=1)
 add_model_test(resumption_with_two_faults resumption -DFRAMES=1 -DFAULTS=2)
+add_model_test(handover handover -DLINKS=2 -DFRAMES=2)
 add_model_test(naming naming -DCHANGES=8)
 
 # Each planted bug must break the promise that it is aimed at.
@@ -64,6 +65,11 @@ add_model_bug(latest_connection_wins retention ${resumption})
 add_model_bug(old_connection_read order ${resumption})
 add_model_bug(own_call_given_up calm ${resumption})
 add_model_bug(only_one_end_dials delivery ${resumption})
+
+add_model_bug(old_frame_answers freshness handover -DLINKS=2 -DFRAMES=2)
+add_model_bug(reads_past_the_answer order handover -DLINKS=2 -DFRAMES=2)
+add_model_bug(offer_left_open pairing handover -DLINKS=2 -DFRAMES=1)
+add_model_bug(offer_awaited_for_ever progress handover -DLINKS=2 -DFRAMES=1)
 
 foreach(bug hearsay_counts detours_acknowledgement_counts any_pause_waited_for)
   add_model_bug(${bug} P4 naming -DCHANGES=8)

@@ -55,6 +55,7 @@ add_sim_test(lanes_in_batches sim --seed 1 --runs 4000 --scale mixed --lanes --b
 add_sim_test(flooded_lanes sim --seed 1 --runs 2000 --scale flood --lanes --batches --sorted)
 add_sim_test(lanes_at_every_step sim --seed 1 --runs 150 --scale small --lanes --exhaustive)
 add_sim_test(few_lanes "sim;sanitize" --seed 1 --runs 100 --scale flood --lanes --batches)
+add_sim_test(kept_connections sim --seed 1 --runs 3000 --scale mixed --kept-connections)
 add_sim_test(large_jobs sim --seed 1 --runs 40 --scale large)
 add_sim_test(full_jobs sim --seed 1 --runs 8 --scale full)
 add_sim_test(wide_jobs sim --seed 1 --runs 10 --scale wide)

@@ -26,6 +26,9 @@ class FakeLine::Source final : public StreamSource {
     line_.stage_.report("Accuracy", "process {} gives up on a link that works", side_.body->id);
   }
   bool has_peer_let_go() const override { return side_.is_told_of_letting_go; }
+  void give_back(std::unique_ptr<Stream> stream) override {
+    line_.give_back(end_, static_cast<FakeStream&>(*stream));
+  }
 
   /// This is called in every turn.
   bool has_news() const override {
@@ -56,8 +59,25 @@ class FakeLine::Source final : public StreamSource {
   Side& side_;
 };
 
-FakeLine::FakeLine(Stage& stage, std::array<Body*, 2> bodies) : stage_(stage), connections_(1) {
+FakeLine::FakeLine(Stage& stage, std::array<Body*, 2> bodies, bool takes_kept)
+    : stage_(stage), connections_(1) {
   for (const int end : {0, 1}) sides_[end].body = bodies[end];
+  const auto kept = stage.kept_connections.find({bodies[0]->id, bodies[1]->id});
+  if (!takes_kept || kept == stage.kept_connections.end()) return;
+  connections_.front() = std::move(*stage.kept_connections.extract(kept).mapped());
+  handover_ = std::make_unique<FakeHandover>(stage, bodies, connections_.front());
+}
+
+void FakeLine::give_back(int end, FakeStream& stream) {
+  Side& side = sides_[end];
+  const bool was_the_links = !handover_ || handover_->is_over_at(end);
+  if (!stage_.scenario.keeps_connections || !side.body->is_alive() || !was_the_links) return;
+  stream.leave_open();
+  side.has_given_back = true;
+  if (const Side& peer = sides_[1 - end]; peer.has_given_back && peer.taken == side.taken) {
+    stage_.kept_connections.emplace(std::pair{sides_[0].body->id, sides_[1].body->id},
+                                    &connections_[side.taken]);
+  }
 }
 
 std::unique_ptr<Stream> FakeLine::open(int end, End details) {

@@ -7,6 +7,7 @@
 #include <deque>
 #include <functional>
 
+#include "fake_handover.hpp"
 #include "fake_stream.hpp"
 #include "link/stream_source.hpp"
 #include "roster/ledger.hpp"
@@ -25,12 +26,15 @@ class FakeLine {
     std::function<Epoch()> done;
   };
 
-  FakeLine(Stage& stage, std::array<Body*, 2> bodies);
+  /// If `takes_kept`, its first connection is one that has been kept, if there is any.
+  FakeLine(Stage& stage, std::array<Body*, 2> bodies, bool takes_kept);
 
   /// The link's first stream, which is also its last unless make_source() follows.
   std::unique_ptr<Stream> open(int end, End details);
   std::unique_ptr<StreamSource> make_source(int end);
   const bool& is_opened_by(int end) const { return sides_[end].is_opened; }
+  /// Null unless it has taken a kept connection.
+  const FakeHandover* handover() const { return handover_.get(); }
 
  private:
   class Source;
@@ -45,6 +49,7 @@ class FakeLine {
     std::size_t offered = 0;
     std::size_t taken = 0;
     bool is_polling = false;
+    bool has_given_back = false;
   };
 
   std::unique_ptr<Stream> make_stream(int end);
@@ -56,10 +61,12 @@ class FakeLine {
   void offer(int end, std::size_t connection);
   /// For an end that may have missed `done`.
   void poll_for_done(int end, Duration wait);
+  void give_back(int end, FakeStream& stream);
 
   Stage& stage_;
   std::array<Side, 2> sides_;
   std::deque<FakeConnection> connections_;
+  std::unique_ptr<FakeHandover> handover_;
 };
 
 }  // namespace relay::sim

@@ -28,6 +28,7 @@ FakeStream::FakeStream(Stage& stage, Body& self, Body& peer, FakeConnection& con
 }
 
 FakeStream::~FakeStream() {
+  if (is_left_open_) return;
   const Duration delay = self_.has_crashed ? stage_.scenario.longest_exit : Duration{};
   end(use_ == Use::to_child ? LinkFault::closed : LinkFault::reset,
       stage_.now() + stage_.random.skewed_up_to(delay));
@@ -83,6 +84,7 @@ std::size_t FakeStream::read(std::span<const std::span<std::byte>> parts) {
       room = room.subspan(bytes);
       moved += bytes;
       packet.read_bytes += bytes;
+      in_.read_bytes += bytes;
       if (bytes == unread.size()) in_.packets.pop_front();
       if (bytes < most) return moved;
     }
@@ -179,6 +181,7 @@ void FakeStream::transmit(std::vector<std::byte> bytes, Time departure) {
   }
   acknowledgements_.push_back({acknowledged_at, bytes.size(), random.one_in(16)});
   unacknowledged_bytes_ += bytes.size();
+  out_.sent_bytes += bytes.size();
   out_.packets.push_back({out_.last_arrival, std::move(bytes)});
 }
 

@@ -23,6 +23,8 @@ struct Wire {
   };
 
   std::list<Packet> packets;
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t read_bytes = 0;
   Time last_arrival{};
   /// How and when the reader finds it ended.
   LinkFault ending = LinkFault::none;
@@ -34,6 +36,9 @@ struct Wire {
 struct FakeConnection {
   /// Whether that end can find out only by an examination that it has failed.
   bool is_in_trouble(int end) const { return is_half_open || from[end].is_silent; }
+  bool has_ended() const {
+    return from[0].ending != LinkFault::none || from[1].ending != LinkFault::none;
+  }
 
   /// By end.
   std::array<Wire, 2> from;
@@ -51,6 +56,8 @@ class FakeStream final : public Stream {
   FakeStream(Stage& stage, Body& self, Body& peer, FakeConnection& connection, int end, Use use,
              std::function<void()> call_anyway);
   ~FakeStream() override;
+  /// Its connection is to outlast it.
+  void leave_open() { is_left_open_ = true; }
 
   std::size_t write(std::span<const std::span<std::byte>> parts) override;
   bool is_readable() const override { return has_arrivals() || stage_.now() >= in_.ends_at; }
@@ -87,6 +94,7 @@ class FakeStream final : public Stream {
   Use use_;
   std::function<void()> call_anyway_;
   const Time opened_at_ = stage_.now();
+  bool is_left_open_ = false;
   Time writable_at_{};
   std::list<Acknowledgement> acknowledgements_;
   std::size_t unacknowledged_bytes_ = 0;

@@ -195,10 +195,12 @@ std::unique_ptr<Link> Lane::make_network_link(LinkId id, Gateway& gateway) {
   const auto [lower, higher] = std::minmax(post_.rank, id.peer);
   FakeLine& line = cohort.lines
                        .try_emplace({epoch_.conveyor, id.hop, lower, higher}, post_.stage,
-                                    std::array{&cohort.body_of(lower), &cohort.body_of(higher)})
+                                    std::array{&cohort.body_of(lower), &cohort.body_of(higher)},
+                                    /*takes_kept=*/id.hop != LinkId::tree)
                        .first->second;
   const int end = post_.rank == lower ? 0 : 1;
   far_ends_.push_back(&line.is_opened_by(1 - end));
+  if (line.handover() != nullptr) far_ends_.push_back(&line.handover()->is_over_at(end));
   FakeStream::Use use = items;
   if (id.hop == LinkId::tree) {
     use = id.peer == tree_position(cohort.shape, post_.rank).parent ? to_parent : to_child;

@@ -50,6 +50,10 @@ struct Settings {
   /// --lanes: three hops, and lanes wherever the grid suits them. Use it after a change to what
   /// journal/120-lanes.md describes.
   bool has_lanes = false;
+  /// --kept-connections: they serve later generations too, as real ones do. It is off so that known
+  /// seeds keep their draws. Use it after a change to what journal/2000-connections-are-kept.md
+  /// describes.
+  bool keeps_connections = false;
   /// --no-early-votes: all of the light program's faults strike the full waves. Use it after a
   /// change to the endgame. See journal/verification/the-ten-rules-again.md.
   bool has_no_early_votes = false;
@@ -164,6 +168,7 @@ class Sweep {
     if (settings_.has_batches) scenario.crowding = Random{seed}.pick({1, 2, 16});
     scenario.always_sorts = settings_.always_sorts;
     scenario.has_no_early_votes = settings_.has_no_early_votes;
+    scenario.keeps_connections = settings_.keeps_connections;
     scenario.has_lanes = settings_.has_lanes;
     if (settings_.has_lanes) scenario.hops = 3;
     if (settings_.has_taken_ports) add_taken_ports(scenario);
@@ -209,6 +214,8 @@ void add_options(CLI::App& app, Settings& settings) {
                "Full buffers promise more, and in two runs of three the cores are shared");
   app.add_flag("--sorted", settings.always_sorts,
                "Gateways sort their blocks even if the network is not congested");
+  app.add_flag("--kept-connections", settings.keeps_connections,
+               "Hand connections on to the next generation's links");
   app.add_flag("--lanes", settings.has_lanes,
                "Three hops, with lanes wherever the grid suits them");
   app.add_flag("--no-early-votes", settings.has_no_early_votes,

@@ -211,6 +211,8 @@ struct Scenario {
   bool has_least_gateways = false;
   /// In every generation whose grid suits them.
   bool has_lanes = false;
+  /// Connections serve the links of later generations too. See FakeHandover.
+  bool keeps_connections = false;
   /// They only delay. See FakeStream::strike().
   int most_connection_faults = 0;
   int writes_per_connection_fault = 1;

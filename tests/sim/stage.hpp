@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <functional>
+#include <map>
 #include <string>
 #include <utility>
 #include <vector>
@@ -14,6 +15,8 @@
 #include "timeline.hpp"
 
 namespace relay::sim {
+
+struct FakeConnection;
 
 struct Violation {
   /// "P1" to "P8", or the name of one of the rules for failures.
@@ -59,6 +62,9 @@ struct Stage {
   /// Of every kind, between all agents, so far.
   std::uint64_t messages = 0;
   int connection_faults = 0;
+  /// By the ids of the dialler and the acceptor. Both have given them back.
+  std::multimap<std::pair<int, int>, FakeConnection*> kept_connections;
+  int offers = 0;
   bool has_plant_sprung = false;
 };
 

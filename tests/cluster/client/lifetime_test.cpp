@@ -1,9 +1,13 @@
 // A conveyor that has been destroyed leaves nothing behind that later ones would run short of, and
 // a forked child's copy of one takes nothing with it.
 #include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <map>
@@ -12,6 +16,8 @@
 #include <sstream>
 #include <string>
 #include <thread>
+#include <utility>
+#include <vector>
 
 #include "audited_conveyor.hpp"
 #include "relay/relay.hpp"
@@ -83,6 +89,70 @@ TEST(Lifetime, DestroyedConveyorHoldsNoPort) {
     EXPECT_FALSE(connections.contains(ends) && socket.state == time_wait) << ends;
   }
   wait_for_all(job);
+}
+
+/// The ports at both ends of each. Unlike the host's table, this misses none while others change.
+std::set<std::pair<int, int>> own_ports() {
+  std::set<std::pair<int, int>> ports;
+  for (const auto& descriptor : std::filesystem::directory_iterator{"/proc/self/fd"}) {
+    const int number = std::stoi(descriptor.path().filename());
+    sockaddr_in near_end{};
+    sockaddr_in far_end{};
+    socklen_t length = sizeof(sockaddr_in);
+    if (::getsockname(number, reinterpret_cast<sockaddr*>(&near_end), &length) == 0 &&
+        near_end.sin_family == AF_INET &&
+        ::getpeername(number, reinterpret_cast<sockaddr*>(&far_end), &length) == 0)
+      ports.emplace(near_end.sin_port, far_end.sin_port);
+  }
+  return ports;
+}
+
+struct Stamp {
+  int generation = 0;
+  int number = 0;
+};
+
+/// Sends so many to each rank, and checks all that comes.
+void exchange_stamps(const relay::Job& job, relay::Conveyor<Stamp>& conveyor, int each) {
+  std::vector<int> pulled(job.size());
+  const int total = each * job.size();
+  int pushed = 0;
+  conveyor.begin();
+  while (still_working(conveyor, pushed == total)) {
+    while (pushed < total &&
+           conveyor.push(pushed % job.size(), {job.generation(), pushed / job.size()}))
+      ++pushed;
+    while (const auto arrival = conveyor.pull()) {
+      ASSERT_EQ(arrival->item.generation, job.generation());
+      ASSERT_EQ(arrival->item.number, pulled[arrival->from]++);
+    }
+  }
+  EXPECT_EQ(pulled, std::vector(job.size(), each));
+}
+
+// Each process is alone on its node, and has a link to every other.
+TEST(Lifetime, ConnectionsOutliveAFailedGenerationAndNothingOnThemDoes) {
+  const relay::Job job = relay::Job::join();
+  relay::Conveyor<Stamp> old{job};
+  exchange_stamps(job, old, 1);
+  const auto first_ports = own_ports();
+
+  // Nobody pulls. The odd ranks do not even read, so their kernels are left with frames.
+  old.begin();
+  for (relay::Rank target = 0; target < job.size(); ++target) {
+    for (int number = 0; number < 100 && old.push(target, {job.generation(), number});) ++number;
+  }
+  old.flush();
+  if (job.rank() == 2) std::raise(SIGKILL);
+  while (job.rank() % 2 == 0 && old.advance(false) == relay::Status::working) continue;
+
+  const relay::Job next = relay::Job{job}.regroup();
+  relay::Conveyor<Stamp> conveyor{next};
+  exchange_stamps(next, conveyor, 10'000);
+  // The old conveyor still has the connections of its tree.
+  old = std::move(conveyor);
+  const auto is_from_before = [&](const auto& ports) { return first_ports.contains(ports); };
+  EXPECT_EQ(std::ranges::count_if(own_ports(), is_from_before), next.size() - 1);
 }
 
 /// As a child does that returns from main().

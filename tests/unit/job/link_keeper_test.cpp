@@ -225,6 +225,148 @@ class LinkKeeperTest : public testing::Test {
   Duration time_skipped{};
 };
 
+/// The link that it makes carries items, and so its connection may be kept.
+class KeptConnectionTest : public LinkKeeperTest {
+ protected:
+  KeptConnectionTest() {
+    make_next_link();
+    first_port = port();
+  }
+
+  void order_next_link(Process& end, std::uint64_t plan = 0) {
+    const ConveyorId conveyor = end.ledger().add_conveyor();
+    end.plane->link_broker().order(conveyor, plan, {{.id = {0, &end == &parent ? 1 : 0}}},
+                                   Clock::now() + time_skipped);
+  }
+
+  void make_next_link() {
+    for (Process& end : ends) order_next_link(end);
+    await_link();
+  }
+
+  /// Without `is_linking`, since that takes whatever there is, even if nothing was ordered.
+  void await_link() {
+    ASSERT_TRUE(comes_true([&] {
+      for (Process& end : ends) {
+        if (end.link) continue;
+        if (auto parts = end.plane->link_broker().collect(Clock::now() + time_skipped))
+          end.link = std::move(parts->begin()->second);
+      }
+      return parent.link && child.link;
+    }));
+  }
+
+  /// It leaves some bytes on their way.
+  void end_link(Process& end) {
+    const std::array<std::byte, 1000> old_frames{};
+    end.link->socket().send(old_frames);
+    end.link->redialer->give_back(std::move(end.link->socket()));
+    end.link.reset();
+    step();
+  }
+
+  std::uint16_t port() { return parent.link->socket().own_address().port(); }
+
+  void expect_a_clean_connection() {
+    for (int from = 0; from < 2; ++from) {
+      std::array<std::byte, 2> bytes{std::byte{7}};
+      ends[from].link->socket().send(std::span{bytes}.first(1));
+      bytes = {};
+      EXPECT_TRUE(
+          comes_true([&] { return ends[1 - from].link->socket().receive(bytes).bytes > 0; }));
+      EXPECT_EQ(bytes, (std::array{std::byte{7}, std::byte{}}));
+    }
+  }
+
+  std::uint16_t first_port = 0;
+};
+
+TEST_F(KeptConnectionTest, ServesLinkAfterLinkUnderNewKeysWithoutACall) {
+  child.cut_off();
+  const int descriptor = child.link->socket().descriptor().number();
+  for (int round = 0; round < 3; ++round) {
+    FrameHeader old_header;
+    parent.link->sequences.sending.seal(old_header, {});
+    for (Process& end : ends) end_link(end);
+    make_next_link();
+    EXPECT_EQ(port(), first_port);
+    EXPECT_EQ(child.link->socket().descriptor().number(), descriptor);
+    EXPECT_FALSE(child.link->sequences.receiving.check_header(old_header));
+    expect_a_clean_connection();
+  }
+}
+
+TEST_F(KeptConnectionTest, ServesTheNextGenerationOnlyOnceBothEndsAreInIt) {
+  for (Process& end : ends) end_link(end);
+  const PackedRoster next{parent.plane->generation()->roster.to_roster().after({})};
+  const auto enter = [&](Process& end) {
+    end.hear(next);
+    ASSERT_TRUE(comes_true([&] { return end.plane->generation()->roster.generation == 1; }));
+    order_next_link(end);
+  };
+  enter(parent);
+  let_pass(100ms);
+  EXPECT_FALSE(parent.plane->link_broker().collect(Clock::now()));
+  enter(child);
+  await_link();
+  EXPECT_EQ(port(), first_port);
+  expect_a_clean_connection();
+}
+
+TEST_F(KeptConnectionTest, ACallFollowsIfThePeerHasClosedIt) {
+  end_link(parent);
+  child.link.reset();
+  make_next_link();
+  EXPECT_NE(port(), first_port);
+  expect_a_clean_connection();
+}
+
+TEST_F(KeptConnectionTest, ACallFollowsIfThePeersOldLinkStillHasIt) {
+  end_link(parent);
+  const std::optional<LinkParts> old_link = std::exchange(child.link, std::nullopt);
+  make_next_link();
+  EXPECT_NE(port(), first_port);
+  expect_a_clean_connection();
+}
+
+TEST_F(KeptConnectionTest, ACallFollowsIfItHasFallenSilent) {
+  test::hear_only(child.link->socket().descriptor().number(), test::no_port);
+  for (Process& end : ends) end_link(end);
+  make_next_link();
+  EXPECT_NE(port(), first_port);
+  expect_a_clean_connection();
+}
+
+TEST_F(KeptConnectionTest, APausedPeerIsNeverReportedAndThenAcceptsIt) {
+  for (Process& end : ends) end_link(end);
+  child.is_paused = true;
+  for (Process& end : ends) order_next_link(end);
+  let_pass(5 * timeout);
+  EXPECT_TRUE(parent.dead_links.empty());
+  child.is_paused = false;
+  await_link();
+  EXPECT_EQ(port(), first_port);
+  expect_a_clean_connection();
+}
+
+TEST_F(KeptConnectionTest, IsClosedOnceItHasLongBeenIdle) {
+  end_link(parent);
+  time_skipped += KeptConnections::longest_idleness;
+  EXPECT_TRUE(comes_true([&] {
+    std::array<std::byte, 1000> room{};
+    const os::Transfer::Result result = child.link->socket().receive(room).result;
+    return result == os::Transfer::Result::finished || result == os::Transfer::Result::broken;
+  }));
+}
+
+TEST_F(KeptConnectionTest, PlansThatDifferAreStillMisuse) {
+  for (Process& end : ends) end_link(end);
+  child.cut_off();
+  order_next_link(parent, /*plan=*/1);
+  order_next_link(child, /*plan=*/2);
+  EXPECT_TRUE(comes_true([&] { return child.ledger().is_halted(); }));
+}
+
 TEST_F(LinkKeeperTest, EitherEndGetsBothANewConnection) {
   make_link();
   for (int round = 1; round <= 2; ++round) {
