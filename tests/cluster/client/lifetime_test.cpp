@@ -146,7 +146,9 @@ TEST(Lifetime, ConnectionsOutliveAFailedGenerationAndNothingOnThemDoes) {
   if (job.rank() == 2) std::raise(SIGKILL);
   while (job.rank() % 2 == 0 && old.advance(false) == relay::Status::working) continue;
 
-  const relay::Job next = relay::Job{job}.regroup();
+  // A regroup that is asked for before the death is known leads to an interim first.
+  relay::Job next = job;
+  while (next.size() == job.size()) next = next.regroup();
   relay::Conveyor<Stamp> conveyor{next};
   exchange_stamps(next, conveyor, 10'000);
   // The old conveyor still has the connections of its tree.
