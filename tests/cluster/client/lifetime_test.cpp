@@ -133,28 +133,28 @@ void exchange_stamps(const relay::Job& job, relay::Conveyor<Stamp>& conveyor, in
 // Each process is alone on its node, and has a link to every other.
 TEST(Lifetime, ConnectionsOutliveAFailedGenerationAndNothingOnThemDoes) {
   const relay::Job job = relay::Job::join();
-  relay::Conveyor<Stamp> old{job};
-  exchange_stamps(job, old, 1);
+  relay::Conveyor<Stamp> conveyor{job};
+  exchange_stamps(job, conveyor, 1);
   const auto first_ports = own_ports();
 
   // Nobody pulls. The odd ranks do not even read, so their kernels are left with frames.
-  old.begin();
+  conveyor.begin();
   for (relay::Rank target = 0; target < job.size(); ++target) {
-    for (int number = 0; number < 100 && old.push(target, {job.generation(), number});) ++number;
+    for (int number = 0; number < 100 && conveyor.push(target, {job.generation(), number});)
+      ++number;
   }
-  old.flush();
+  conveyor.flush();
   if (job.rank() == 2) std::raise(SIGKILL);
-  while (job.rank() % 2 == 0 && old.advance(false) == relay::Status::working) continue;
+  while (job.rank() % 2 == 0 && conveyor.advance(false) == relay::Status::working) continue;
 
   // A regroup that is asked for before the death is known leads to an interim first.
   relay::Job next = job;
   while (next.size() == job.size()) next = next.regroup();
-  relay::Conveyor<Stamp> conveyor{next};
-  exchange_stamps(next, conveyor, 10'000);
-  // The old conveyor still has the connections of its tree.
-  old = std::move(conveyor);
+  // The old conveyor lasts until the new one stands, and then closes the connections of its tree.
+  conveyor = relay::Conveyor<Stamp>{next};
   const auto is_from_before = [&](const auto& ports) { return first_ports.contains(ports); };
   EXPECT_EQ(std::ranges::count_if(own_ports(), is_from_before), next.size() - 1);
+  exchange_stamps(next, conveyor, 10'000);
 }
 
 /// As a child does that returns from main().
