@@ -17,6 +17,19 @@ bool contains(const std::vector<Rank>& ranks, Rank rank) {
   return std::ranges::find(ranks, rank) != ranks.end();
 }
 
+/// Before any process runs, so that hosts with disks of their own take the directory from nobody.
+std::optional<StartFailure> objection_to_rerun(const std::vector<Seat>& seats) {
+  const auto rerun = std::ranges::find_if(
+      seats, [](const Seat& seat) { return seat.channel && seat.node.is_rerun; });
+  const auto other = std::ranges::find_if(
+      seats, [](const Seat& seat) { return seat.channel && !seat.node.is_rerun; });
+  if (rerun == seats.end() || other == seats.end()) return std::nullopt;
+  return StartFailure{concat("node rank ", rerun->node.node_rank, " on ", rerun->node.host,
+                             " is to start the job of this name again, but node rank ",
+                             other->node.node_rank, " on ", other->node.host,
+                             " sees no sign of that job. ", advice_on_reruns)};
+}
+
 }  // namespace
 
 void broadcast(std::vector<Seat>& seats, const FromServer& message) {
@@ -291,8 +304,9 @@ std::optional<StartFailure> Formation::objection_to_starting() const {
     return StartFailure{concat("there is no job to rejoin: the launcher on ", seat.node.host,
                                " knows that this name has started one, and none of its launchers "
                                "is left. ",
-                               advice_on_spent_names)};
+                               advice_on_spent_names, ". ", advice_on_reruns)};
   }
+  if (auto objection = objection_to_rerun(seats_)) return objection;
   const auto hosts =
       std::ranges::count_if(seats_, [](const Seat& seat) { return !seat.ranks.empty(); });
   if (takes_arrivals_ && min_nodes_ > 0 && (min_nodes_ <= hosts / 2 || min_nodes_ > hosts)) {

@@ -70,13 +70,17 @@ struct Announcement {
   /// These two are as in RankLayout.
   std::vector<std::string> settings{};
   std::string rendezvous{};
+  /// Its directory of commits shows that the name has started no job. See DirectoryRecord.
+  bool is_first_start = false;
+  /// That shows that it has. If the job is over, this launcher may help to start the next.
+  bool is_rerun = false;
 
   RankLayout::Share share() const { return {process_count, spare_count, cores_key, kernel_key}; }
   static auto fields(auto& self) {
     return std::tie(self.node_rank, self.node_count, self.process_count, self.spare_count,
                     self.host, self.cores_key, self.job, self.identity, self.may_rejoin,
                     self.is_name_spent, self.kernel_key, self.min_nodes, self.is_joining,
-                    self.settings, self.rendezvous);
+                    self.settings, self.rendezvous, self.is_first_start, self.is_rerun);
   }
 };
 
@@ -156,6 +160,10 @@ inline constexpr const char* advice_to_name_the_job =
     "If they are meant to be one job, give all its launchers the same --name or RELAY_JOB_NAME";
 inline constexpr const char* advice_on_spent_names =
     "A name starts one job, once: give each job its own --name or RELAY_JOB_NAME";
+
+inline constexpr const char* advice_on_reruns =
+    "To start it again under that name, every launcher needs --resume=any, the same command, and "
+    "the shared --checkpoint-dir that it had";
 
 struct StartFailure {
   std::string message;

@@ -50,6 +50,10 @@ void RendezvousServer::step(Time now) {
 
   if (witnesses_due_ == never) witnesses_due_ = now + patience_for_witnesses_;
   is_awaiting_witnesses_ = awaits_witnesses(now);
+  if (is_awaiting_witnesses_ && seats_.front().channel && !std::exchange(has_told_of_wait_, true)) {
+    os::log(os::LogLevel::info, "node rank 0 is listening for a running job of this name, for ",
+            to_seconds(patience_for_witnesses_), " s");
+  }
   if (has_formed_ || is_awaiting_witnesses_) return;
   formation_.step(now);
   if (formation_.phase() != Phase::formed) return;
@@ -268,11 +272,14 @@ void RendezvousServer::vacate(Seat& seat) {
 }
 
 /// Hosts that have joined hold no seat, so all seats can be taken while their job still runs. And
-/// launchers that return with empty disks can't tell that from a first start.
+/// launchers that return with empty disks can tell that from a first start only by a directory.
 bool RendezvousServer::awaits_witnesses(Time now) const {
+  const auto knows_of_a_job = [](const Seat& seat) {
+    return seat.node.is_name_spent || seat.node.is_rerun;
+  };
   return phase() == Phase::announcing && now < witnesses_due_ &&
-         (may_be_returning_ ||
-          std::ranges::any_of(seats_, [](const Seat& seat) { return seat.node.is_name_spent; }));
+         ((may_be_returning_ && !seats_.front().node.is_first_start) ||
+          std::ranges::any_of(seats_, knows_of_a_job));
 }
 
 /// Those who were waiting for a new job claim their seats again, this time in the running one.

@@ -103,6 +103,7 @@ class RendezvousServer {
   /// That long after the first step.
   Time witnesses_due_ = never;
   bool is_awaiting_witnesses_ = false;
+  bool has_told_of_wait_ = false;
   bool has_formed_ = false;
   bool takes_calls_ = true;
   std::list<Claim> claims_;

@@ -7,12 +7,14 @@
 //   making     It begins a slice of that phase, after a round of it is done.
 //   failed     That generation has failed, and the process has not regrouped.
 //   restoring  It is about to restore in that generation.
-// One that finds a file leave-LAUNCH_RANK after a restore leaves at once.
+// One that finds a file leave-LAUNCH_RANK after a restore leaves at once. The variable WORK names its
+// Checkpoints.
 #include <fmt/format.h>
 
 #include <charconv>
 #include <chrono>
 #include <cstdio>
+#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <string>
@@ -47,6 +49,11 @@ struct CountedAdd {
     ++tally->applied;
   }
 };
+
+std::string name_of_work() {
+  const char* const name = std::getenv("WORK");
+  return name == nullptr ? "" : name;
+}
 
 class Program {
  public:
@@ -112,7 +119,7 @@ class Program {
   std::uint64_t phases_;
   relay::Job job_ = relay::Job::join();
   relay::Rank launch_rank_ = job_.launch_rank(job_.rank());
-  relay::Checkpoints checkpoints_;
+  relay::Checkpoints checkpoints_{{.name = name_of_work()}};
   Tally tally_;
 };
 

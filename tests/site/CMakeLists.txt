@@ -2,7 +2,8 @@
 find_package(PkgConfig REQUIRED)
 
 set(programs $<TARGET_FILE:relay-bench> $<TARGET_FILE:relay-launcher> $<TARGET_FILE:relay-kmer>
-             $<TARGET_FILE:launcher-puppet> ${PROJECT_SOURCE_DIR}/examples/relay.sbatch)
+             $<TARGET_FILE:launcher-puppet> $<TARGET_FILE:launcher-gated-phases>
+             ${PROJECT_SOURCE_DIR}/examples/relay.sbatch)
 # FindMPI finds only one, and the same library must work with both.
 foreach(mpi ompi-c mpich)
   pkg_check_modules(site_${mpi} REQUIRED IMPORTED_TARGET ${mpi})
@@ -18,7 +19,7 @@ if(RELAY_BUILD_C)
 endif()
 list(JOIN programs ":" programs)
 
-foreach(name slurm slurm_losses mpi mpi_losses start_faults ipv6 names batch)
+foreach(name slurm slurm_losses mpi mpi_losses start_faults ipv6 names batch requeue)
   add_python_test(site.${name} ${name}_test.py LABELS site TIMEOUT 900 PROCESSORS 4
                   ENVIRONMENT SITE_PROGRAMS=${programs})
 endforeach()

@@ -4,10 +4,28 @@
 #include "channel/secret.hpp"
 #include "os/address.hpp"
 #include "os/environment.hpp"
+#include "os/log.hpp"
 #include "os/text.hpp"
 #include "relay/base/error.hpp"
 
 namespace relay::tool {
+namespace {
+
+void consult_directory(JobNaming& naming, const std::string& key) {
+  using Finding = bootstrap::DirectoryRecord::Finding;
+  const auto directory = os::text_from_environment("RELAY_CHECKPOINT_DIR");
+  if (!directory) return;
+  const Finding finding =
+      naming.directory_record.emplace(*directory, concat(key, '\n', naming.identity.command))
+          .look();
+  naming.is_first_start = finding == Finding::no_job_yet;
+  if (os::text_from_environment("RELAY_RESUME") != "any") return;
+  naming.may_rejoin = true;
+  naming.is_rerun = finding == Finding::has_had_a_job;
+  naming.is_spent &= !naming.is_rerun;
+}
+
+}  // namespace
 
 JobNaming JobNaming::settle(const std::vector<std::string>& command, const std::string& secret,
                             int node_rank) {
@@ -36,6 +54,8 @@ JobNaming JobNaming::settle(const std::vector<std::string>& command, const std::
       .may_rejoin = bootstrap::is_switched_on("RELAY_REJOIN"),
       .is_spent = record.is_spent(),
       .record = record};
+  // After that record, which a job spends only once the directory has its own.
+  consult_directory(naming, key);
   const std::string subject = name ? concat("the name \"", *name, '"') : "this step";
   if (naming.is_spent && !naming.may_rejoin) {
     throw MisuseError(concat(subject, " has already started a job, as the launcher on ",
@@ -58,7 +78,19 @@ void JobNaming::apply_to(bootstrap::RendezvousClient::Config& config) const {
   config.node.identity = identity;
   config.node.may_rejoin = may_rejoin;
   config.node.is_name_spent = is_spent;
+  config.node.is_first_start = is_first_start;
+  config.node.is_rerun = is_rerun;
   config.name_record = record;
+}
+
+void JobNaming::record_in_directory() const {
+  try {
+    if (directory_record) directory_record->write();
+  } catch (const Error& error) {
+    // A job may only read its directory. If it must write, its State says what is wrong.
+    os::log(may_rejoin ? os::LogLevel::warn : os::LogLevel::info,
+            "this job can't be started again under its name: ", error.what());
+  }
 }
 
 }  // namespace relay::tool

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "bootstrap/directory_record.hpp"
 #include "bootstrap/job_identity.hpp"
 #include "bootstrap/name_record.hpp"
 #include "bootstrap/rendezvous_client.hpp"
@@ -15,16 +16,25 @@ struct JobNaming {
   bootstrap::JobIdentity identity;
   /// --rejoin: a launcher that was lost gets its ranks back. It is off because a loop's next sample
   /// would look the same. Give it to a restart, or in a supervisor from the first start, with a
-  /// name that no other job has. See journal/90-a-name-starts-one-job.md.
+  /// name that no other job has. See journal/90-a-name-starts-one-job.md. --resume=any with a
+  /// directory turns it on.
   bool may_rejoin = false;
+  /// The name has started a job, and this launcher may start no other.
   bool is_spent = false;
+  /// These two are as in an Announcement.
+  bool is_first_start = false;
+  bool is_rerun = false;
   std::optional<bootstrap::NameRecord> record;
+  /// With --checkpoint-dir.
+  std::optional<bootstrap::DirectoryRecord> directory_record;
 
   /// From the environment. Throws MisuseError without a name, or if that has had its job and this
   /// launcher may not rejoin.
   static JobNaming settle(const std::vector<std::string>& command, const std::string& secret,
                           int node_rank);
   void apply_to(bootstrap::RendezvousClient::Config& config) const;
+  /// For node rank 0 of a new job, before that can form and so spend the name.
+  void record_in_directory() const;
 };
 
 }  // namespace relay::tool

@@ -52,6 +52,9 @@ Launcher::Launcher(RunOptions options)
 int Launcher::run() {
   while (!agent_.placement() && !agent_.failure() && !ending_signal_) wait_and_step(never);
   if (!agent_.failure() && !ending_signal_) start_children();
+  // The children start meanwhile, and can't enrol until the next step.
+  if (options_.node_rank == 0 && !children_.is_empty() && !agent_.placement()->is_late)
+    record_new_job();
   if (options_.is_joining && !children_.is_empty()) {
     os::write_log_line(concat(os::host_name(),
                               " has found the job, and applies for its next commit or regroup, "
@@ -173,6 +176,13 @@ void Launcher::start_children() {
     post.cores = bindings[index];
     spawn(post, is_spare || placement.is_late);
   }
+}
+
+void Launcher::record_new_job() const {
+  options_.naming.record_in_directory();
+  if (!options_.naming.is_rerun) return;
+  os::write_log_line(concat("no job of this name is running, so a new one goes on from ",
+                            options_.naming.directory_record->directory().string()));
 }
 
 void Launcher::spawn(const Post& post, bool is_applicant) {

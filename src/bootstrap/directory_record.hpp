@@ -1,0 +1,35 @@
+// The file in a directory of commits which says that a name has started a job there. Only node rank
+// 0 writes it, so a host that sees it shares the directory. And unlike a NameRecord it outlives the
+// hosts' own disks, so its absence shows a first start.
+// See journal/2100-the-same-command-starts-again.md.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+namespace relay::bootstrap {
+
+class DirectoryRecord {
+ public:
+  /// The `key` stands for the job's secret, name and command.
+  DirectoryRecord(std::filesystem::path directory, const std::string& key);
+
+  const std::filesystem::path& directory() const { return directory_; }
+
+  enum class Finding {
+    /// Nothing is there, but a job could not have written it either.
+    unknown,
+    no_job_yet,
+    has_had_a_job
+  };
+  Finding look() const;
+
+  /// It then outlasts a power cut. Throws Error if the directory does not take it.
+  void write() const;
+
+ private:
+  std::filesystem::path directory_;
+  std::filesystem::path path_;
+};
+
+}  // namespace relay::bootstrap
