@@ -3,6 +3,7 @@
 import os
 import re
 import shutil
+import time
 
 from site_harness import SiteTest, main, wait_until
 from slurm import SRUN, AsSlurmUser, start_slurm
@@ -28,6 +29,8 @@ class Requeue(AsSlurmUser, SiteTest):
                    "the job is queued again")
         for gate in gates:
             gate.unlink()
+        # Slurm would wait two minutes. Its nodes refuse a job only in the second that it was ended.
+        time.sleep(2)
         self.succeed(self.start("scontrol", "release", job))
         self.succeed(self.start("scontrol", "update", f"JobId={job}", "StartTime=now"))
         wait_until(lambda: "done\n" in self.output(), "the script has ended well")
