@@ -27,9 +27,16 @@ class DirectoryRecord {
   /// It then outlasts a power cut. Throws Error if the directory does not take it.
   void write() const;
 
+  /// For a host that has been added to the job, and so is none of its --nodes. From now until this
+  /// process ends, a thread keeps touching a file beside the record. It throws Error if it can't.
+  void show_life(int node_rank) const;
+  /// How many do so. If any ever has, this takes a few seconds. It throws Error if it can't tell.
+  int count_added_hosts() const;
+
  private:
   std::filesystem::path directory_;
   std::filesystem::path path_;
+  std::filesystem::path folder_of_added_;
 };
 
 }  // namespace relay::bootstrap

@@ -17,8 +17,16 @@ bool contains(const std::vector<Rank>& ranks, Rank rank) {
   return std::ranges::find(ranks, rank) != ranks.end();
 }
 
-/// Before any process runs, so that hosts with disks of their own take the directory from nobody.
+/// Before any process runs, so that the directory is taken from nobody.
 std::optional<StartFailure> objection_to_rerun(const std::vector<Seat>& seats) {
+  const auto present =
+      std::ranges::count_if(seats, [](const Seat& seat) { return !!seat.channel; });
+  const int added = seats.front().node.added_hosts;
+  if (added > 0 && 2 * present <= std::ssize(seats) + added) {
+    return StartFailure{concat("the job of this name is still running on ", added,
+                               " hosts that were added to it, and can't be reached. These ",
+                               present, " are too few to start it again")};
+  }
   const auto rerun = std::ranges::find_if(
       seats, [](const Seat& seat) { return seat.channel && seat.node.is_rerun; });
   const auto other = std::ranges::find_if(

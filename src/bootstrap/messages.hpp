@@ -74,13 +74,16 @@ struct Announcement {
   bool is_first_start = false;
   /// That shows that it has. If the job is over, this launcher may help to start the next.
   bool is_rerun = false;
+  /// From node rank 0 of a rerun: the hosts beyond --nodes that are still in the earlier job.
+  int added_hosts = 0;
 
   RankLayout::Share share() const { return {process_count, spare_count, cores_key, kernel_key}; }
   static auto fields(auto& self) {
     return std::tie(self.node_rank, self.node_count, self.process_count, self.spare_count,
                     self.host, self.cores_key, self.job, self.identity, self.may_rejoin,
                     self.is_name_spent, self.kernel_key, self.min_nodes, self.is_joining,
-                    self.settings, self.rendezvous, self.is_first_start, self.is_rerun);
+                    self.settings, self.rendezvous, self.is_first_start, self.is_rerun,
+                    self.added_hosts);
   }
 };
 

@@ -7,8 +7,8 @@
 //   making     It begins a slice of that phase, after a round of it is done.
 //   failed     That generation has failed, and the process has not regrouped.
 //   restoring  It is about to restore in that generation.
-// One that finds a file leave-LAUNCH_RANK after a restore leaves at once. The variable WORK names its
-// Checkpoints.
+// One that finds a file leave-LAUNCH_RANK after a restore leaves at once. The variable WORK names
+// its Checkpoints.
 #include <fmt/format.h>
 
 #include <charconv>

@@ -4,7 +4,7 @@ import shutil
 import signal
 import unittest
 
-from gated import EACH, GatedTest, needs_namespaces
+from gated import EACH, GatedTest, address, needs_namespaces
 from programs import new_job, wait_until
 from test_joining import JoiningTest
 
@@ -151,6 +151,29 @@ class Partitions(RerunTest):
         self.assertIn("has been taken over by another job", self.log)
         self.assertEqual(self.numbers_after("restored"), [(2, 4)], self.log)
         self.assertEqual(self.numbers_after("ended"), [(4,)], self.log)
+
+
+@needs_namespaces
+class AGrownJob(RerunTest, JoiningTest):
+    def test_its_first_hosts_can_start_it_again_only_once_the_added_ones_have_gone(self):
+        self.make_machines(5)
+        self.start_job(2)
+        self.hold("making", 2, range(5))
+        for host in 2, 3, 4:
+            self.join(host, f"{address(0)}:{self.port}", prefix=self.machines.on(host),
+                      WORK="sample", RELAY_COMMIT_INTERVAL_S="3600")
+        self.release()
+        wait_until(lambda: (2, "held making 2") in self.said, "phase 1 is committed")
+        self.machines.partition([0, 1], [2, 3, 4], one_way=False)
+        self.crash([0, 1])
+        self.launch_all()
+        self.assertEqual([self.hosts[host].finish() for host in (0, 1)], [1, 1])
+        self.assertIn("still running on 3 hosts", self.hosts[0].errors)
+
+        self.crash([2, 3, 4])
+        self.release("making", 2)
+        self.launch_all()
+        self.assert_ends(4, failing=[2, 3, 4])
 
 
 if __name__ == "__main__":

@@ -15,12 +15,12 @@ class Requeue(AsSlurmUser, SiteTest):
     def output(self):
         return (self.home / "out").read_text() if (self.home / "out").exists() else ""
 
-    def assert_goes_on(self, script):
+    def assert_goes_on(self, shape, script):
         gates = [self.home / f"making-1-{rank}" for rank in range(6)]
         for gate in gates:
             gate.write_text("hold")
         (self.home / "batch").write_text(f"#!/bin/sh -e\nexport WORK=sample\n{script}\necho done\n")
-        job = self.succeed(self.start("sbatch", "--parsable", "--requeue", *SRUN[1:],
+        job = self.succeed(self.start("sbatch", "--parsable", "--requeue", *shape,
                                       "--open-mode=append", "--output=out", "batch")).output.strip()
         wait_until(lambda: self.output().count("held making 1") == 6, "all are in phase 1")
 
@@ -41,7 +41,7 @@ class Requeue(AsSlurmUser, SiteTest):
         (self.home / "job.secret").touch(0o600)
         (self.home / "job.secret").write_text(os.urandom(24).hex())
         shutil.chown(self.home / "job.secret", self.user)
-        self.assert_goes_on(f"""first=$(scontrol show hostnames | head -n 1)
+        self.assert_goes_on(["--nodes=3", "--exclusive"], f"""first=$(scontrol show hostnames | head -n 1)
             srun --ntasks-per-node=1 --no-kill --kill-on-bad-exit=0 --wait=0 \\
               sh -c 'exec relay run --nodes $SLURM_NNODES --node-rank $SLURM_NODEID "$@"' - \\
               -n 2 --name job$SLURM_JOB_ID --checkpoint-dir saved --resume=any \\
@@ -49,7 +49,7 @@ class Requeue(AsSlurmUser, SiteTest):
         self.assertIn("a new one goes on from", self.output())
 
     def test_under_srun_alone(self):
-        self.assert_goes_on(f"RELAY_CHECKPOINT_DIR=saved RELAY_RESUME=any srun {PROGRAM}")
+        self.assert_goes_on(SRUN[1:], f"RELAY_CHECKPOINT_DIR=saved RELAY_RESUME=any srun {PROGRAM}")
 
 
 main(start_slurm)

@@ -1,5 +1,6 @@
 #include "run/job_naming.hpp"
 
+#include "bootstrap/directory_record.hpp"
 #include "bootstrap/launch.hpp"
 #include "channel/secret.hpp"
 #include "os/address.hpp"
@@ -11,18 +12,28 @@
 namespace relay::tool {
 namespace {
 
-void consult_directory(JobNaming& naming, const std::string& key) {
-  using Finding = bootstrap::DirectoryRecord::Finding;
+using bootstrap::DirectoryRecord;
+
+std::optional<DirectoryRecord> directory_record_of(const JobNaming& naming) {
   const auto directory = os::text_from_environment("RELAY_CHECKPOINT_DIR");
-  if (!directory) return;
-  const Finding finding =
-      naming.directory_record.emplace(*directory, concat(key, '\n', naming.identity.command))
-          .look();
-  naming.is_first_start = finding == Finding::no_job_yet;
-  if (os::text_from_environment("RELAY_RESUME") != "any") return;
+  if (!directory || naming.key_in_directory.empty()) return std::nullopt;
+  return DirectoryRecord{*directory, naming.key_in_directory};
+}
+
+bool may_start_again() {
+  return os::text_from_environment("RELAY_RESUME") == "any";
+}
+
+void consult_directory(JobNaming& naming, int node_rank) {
+  const auto record = directory_record_of(naming);
+  if (!record) return;
+  const DirectoryRecord::Finding finding = record->look();
+  naming.is_first_start = finding == DirectoryRecord::Finding::no_job_yet;
+  if (!may_start_again()) return;
   naming.may_rejoin = true;
-  naming.is_rerun = finding == Finding::has_had_a_job;
+  naming.is_rerun = finding == DirectoryRecord::Finding::has_had_a_job;
   naming.is_spent &= !naming.is_rerun;
+  if (naming.is_rerun && node_rank == 0) naming.added_hosts = record->count_added_hosts();
 }
 
 }  // namespace
@@ -55,7 +66,8 @@ JobNaming JobNaming::settle(const std::vector<std::string>& command, const std::
       .is_spent = record.is_spent(),
       .record = record};
   // After that record, which a job spends only once the directory has its own.
-  consult_directory(naming, key);
+  naming.key_in_directory = concat(key, '\n', naming.identity.command);
+  consult_directory(naming, node_rank);
   const std::string subject = name ? concat("the name \"", *name, '"') : "this step";
   if (naming.is_spent && !naming.may_rejoin) {
     throw MisuseError(concat(subject, " has already started a job, as the launcher on ",
@@ -80,16 +92,33 @@ void JobNaming::apply_to(bootstrap::RendezvousClient::Config& config) const {
   config.node.is_name_spent = is_spent;
   config.node.is_first_start = is_first_start;
   config.node.is_rerun = is_rerun;
+  config.node.added_hosts = added_hosts;
   config.name_record = record;
 }
 
-void JobNaming::record_in_directory() const {
+void JobNaming::record_new_job() const {
+  const auto record_in_directory = directory_record_of(*this);
+  if (!record_in_directory) return;
+  if (is_rerun) {
+    return os::write_log_line(concat("no job of this name is running, so a new one goes on from ",
+                                     record_in_directory->directory().string()));
+  }
   try {
-    if (directory_record) directory_record->write();
+    record_in_directory->write();
   } catch (const Error& error) {
     // A job may only read its directory. If it must write, its State says what is wrong.
-    os::log(may_rejoin ? os::LogLevel::warn : os::LogLevel::info,
+    os::log(may_start_again() ? os::LogLevel::warn : os::LogLevel::info,
             "this job can't be started again under its name: ", error.what());
+  }
+}
+
+void JobNaming::record_added_host(int node_rank) const {
+  const auto record_in_directory = directory_record_of(*this);
+  if (!record_in_directory || !may_start_again()) return;
+  try {
+    record_in_directory->show_life(node_rank);
+  } catch (const std::exception& error) {
+    os::log(os::LogLevel::warn, "a rerun of the job will not count this host: ", error.what());
   }
 }
 

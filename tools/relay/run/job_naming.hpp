@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "bootstrap/directory_record.hpp"
 #include "bootstrap/job_identity.hpp"
 #include "bootstrap/name_record.hpp"
 #include "bootstrap/rendezvous_client.hpp"
@@ -21,12 +20,13 @@ struct JobNaming {
   bool may_rejoin = false;
   /// The name has started a job, and this launcher may start no other.
   bool is_spent = false;
-  /// These two are as in an Announcement.
+  /// These three are as in an Announcement.
   bool is_first_start = false;
   bool is_rerun = false;
+  int added_hosts = 0;
   std::optional<bootstrap::NameRecord> record;
-  /// With --checkpoint-dir.
-  std::optional<bootstrap::DirectoryRecord> directory_record;
+  /// For a DirectoryRecord.
+  std::string key_in_directory{};
 
   /// From the environment. Throws MisuseError without a name, or if that has had its job and this
   /// launcher may not rejoin.
@@ -34,7 +34,9 @@ struct JobNaming {
                           int node_rank);
   void apply_to(bootstrap::RendezvousClient::Config& config) const;
   /// For node rank 0 of a new job, before that can form and so spend the name.
-  void record_in_directory() const;
+  void record_new_job() const;
+  /// For a launcher with a node rank beyond --nodes, once it has the job's settings.
+  void record_added_host(int node_rank) const;
 };
 
 }  // namespace relay::tool

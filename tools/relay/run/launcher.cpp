@@ -53,8 +53,7 @@ int Launcher::run() {
   while (!agent_.placement() && !agent_.failure() && !ending_signal_) wait_and_step(never);
   if (!agent_.failure() && !ending_signal_) start_children();
   // The children start meanwhile, and can't enrol until the next step.
-  if (options_.node_rank == 0 && !children_.is_empty() && !agent_.placement()->is_late)
-    record_new_job();
+  if (!children_.is_empty()) leave_records();
   if (options_.is_joining && !children_.is_empty()) {
     os::write_log_line(concat(os::host_name(),
                               " has found the job, and applies for its next commit or regroup, "
@@ -178,11 +177,12 @@ void Launcher::start_children() {
   }
 }
 
-void Launcher::record_new_job() const {
-  options_.naming.record_in_directory();
-  if (!options_.naming.is_rerun) return;
-  os::write_log_line(concat("no job of this name is running, so a new one goes on from ",
-                            options_.naming.directory_record->directory().string()));
+void Launcher::leave_records() const {
+  if (options_.node_rank >= options_.node_count) {
+    options_.naming.record_added_host(options_.node_rank);
+  } else if (options_.node_rank == 0 && !agent_.placement()->is_late) {
+    options_.naming.record_new_job();
+  }
 }
 
 void Launcher::spawn(const Post& post, bool is_applicant) {

@@ -47,7 +47,7 @@ class Launcher {
   void pass_on(int signal);
 
   void start_children();
-  void record_new_job() const;
+  void leave_records() const;
   void spawn(const Post& post, bool is_applicant);
   void reap_children();
   void note_orphans_exit(const Exit& exit);

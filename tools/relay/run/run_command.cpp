@@ -147,7 +147,8 @@ CLI::Option* add_resume_flag(CLI::App& command) {
   return command.add_flag("--resume{1}")
       ->description(
           "RELAY_RESUME: go on from an earlier job's commits. --resume=N demands N phases, and "
-          "--resume=any takes whatever is there, needs named Checkpoints, and lets the same command "
+          "--resume=any takes whatever is there, needs named Checkpoints, and lets the same "
+          "command "
           "rejoin its job or start it again")
       ->each(set);
 }
@@ -312,7 +313,8 @@ int run(RunOptions options) {
   os::raise_descriptor_limit();
   ::setenv("RELAY_NODE_RANK", concat(options.node_rank).c_str(), 1);
   // One that may enter a running job must not retire that job's run.
-  if (!options.is_joining && !options.naming.is_spent && !options.naming.is_rerun) insight::retire_earlier_stats();
+  if (!options.is_joining && !options.naming.is_spent && !options.naming.is_rerun)
+    insight::retire_earlier_stats();
   try {
     return Launcher{std::move(options)}.run();
   } catch (const CannotRun& error) {
