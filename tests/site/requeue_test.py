@@ -41,7 +41,8 @@ class Requeue(AsSlurmUser, SiteTest):
         (self.home / "job.secret").touch(0o600)
         (self.home / "job.secret").write_text(os.urandom(24).hex())
         shutil.chown(self.home / "job.secret", self.user)
-        self.assert_goes_on(["--nodes=3", "--exclusive"], f"""first=$(scontrol show hostnames | head -n 1)
+        shape = ["--nodes=3", "--exclusive"]
+        self.assert_goes_on(shape, f"""first=$(scontrol show hostnames | head -n 1)
             srun --ntasks-per-node=1 --no-kill --kill-on-bad-exit=0 --wait=0 \\
               sh -c 'exec relay run --nodes $SLURM_NNODES --node-rank $SLURM_NODEID "$@"' - \\
               -n 2 --name job$SLURM_JOB_ID --checkpoint-dir saved --resume=any \\
