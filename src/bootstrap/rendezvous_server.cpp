@@ -97,6 +97,8 @@ void RendezvousServer::greet(Caller caller, Time now) {
   if (node != nullptr && node->is_joining) return joiners_.push_back(std::move(caller));
   if (node == nullptr || !is_well_formed(*node)) return;
   caller.channel->socket().keep_alive(probe_interval);
+  // The job's descriptor goes to all at once, which a shallow queue drops in part.
+  caller.channel->socket().retry_steadily();
   if (!takes_arrivals_) {
     Claim claim{std::move(caller.channel), *node, now};
     if (is_for_this_job(claim)) claims_.push_back(std::move(claim));
