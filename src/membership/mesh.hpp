@@ -62,6 +62,8 @@ class Mesh {
   const PeerStatus& status_at(int member) const { return *statuses_[member]; }
   /// Messages to it go through a third.
   bool is_detoured(AgentId peer) const { return detours_.has_route(peer); }
+  /// Those whose messages to each other have passed through this agent within the timeout.
+  std::set<AgentId> ends_served(Time now) const { return detours_.ends_served(now - timeout()); }
   /// They are connected, or it has gone.
   bool has_met(AgentId peer) const;
   const AgentAddress& address_of(AgentId peer) const { return direct_.peers.at(peer).address(); }

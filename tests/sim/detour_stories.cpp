@@ -128,6 +128,19 @@ Scenario bad_paths_keep_moving(std::uint64_t seed) {
   return scenario;
 }
 
+/// Two hosts have notice, and one of them bridges the other's dead path to the heir.
+Scenario leaver_bridges_for_a_leaver(std::uint64_t seed) {
+  Random random{seed + 1};
+  Scenario scenario = job_on({0, 1, 2}, seed);
+  const std::vector<int> hosts = shuffled_hosts(scenario.host_count, random);
+  const Duration noticed_after = timeout / 2 + random.up_to(timeout);
+  scenario.faults = {after_first_epoch(Kind::stall, 0, noticed_after + 1s),
+                     dead_path(scenario, hosts[0], hosts[2], random),
+                     later(Kind::notice, hosts[0], noticed_after),
+                     later(Kind::notice, hosts[1], noticed_after)};
+  return scenario;
+}
+
 }  // namespace
 
 std::map<std::string, Story> detour_stories() {
@@ -135,7 +148,8 @@ std::map<std::string, Story> detour_stories() {
           {"every-third-is-paused", every_third_is_paused},
           {"no-third-reaches-both", no_third_reaches_both},
           {"crash-behind-a-detour", crash_behind_a_detour},
-          {"bad-paths-keep-moving", bad_paths_keep_moving}};
+          {"bad-paths-keep-moving", bad_paths_keep_moving},
+          {"leaver-bridges-for-a-leaver", leaver_bridges_for_a_leaver}};
 }
 
 }  // namespace relay::sim

@@ -32,6 +32,7 @@ class Detours {
   /// Whether any peer's status has moved to another place since the last call.
   bool have_moved() { return std::exchange(have_moved_, false); }
 
+  std::set<AgentId> ends_served(Time since) const { return third_.ends_served(since); }
   void note_own_pause(Time now) { third_.note_own_pause(now); }
   void note_new_members() { search_.note_new_members(); }
   void write_off(AgentId third) { search_.write_off(third); }

@@ -28,6 +28,7 @@ void Third::answer(AgentId asker, const RelayRequest& request, const wire::Bytes
   if (detector::Peer* const peer = paths_.find(request.peer)) {
     Route& route = routes_[request.peer][asker];
     if (route.first != request.route) route = {request.route, request.route, request.route};
+    route.used_at = now;
     route.is_broken |= request.first_number != route.passed_until;
     if (!route.is_broken && !route.has_missed && peer->status().is_told)
       route.told_until = route.passed_until;
@@ -69,6 +70,16 @@ Sighting Third::sight(AgentId id, const wire::Bytes& ping, Time now) {
           .worked_ms_ago = age_of(status.worked_at, now),
           .troubled_ms_ago = in_ms(now - status.troubled_at),
           .latency_ms = in_ms(status.latency)};
+}
+
+std::set<AgentId> Third::ends_served(Time since) const {
+  std::set<AgentId> ends;
+  for (const auto& [receiver, by_sender] : routes_) {
+    for (const auto& [sender, route] : by_sender) {
+      if (route.used_at >= since) ends.insert({sender, receiver});
+    }
+  }
+  return ends;
 }
 
 void Third::note_loss(AgentId peer) {

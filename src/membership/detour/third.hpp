@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "membership/detour/direct_paths.hpp"
 
@@ -24,6 +25,8 @@ class Third {
   void note_loss(AgentId peer);
   /// One that asks gets it, since the leaver may never have known that their path was dead.
   void note_farewell(AgentId peer, wire::Bytes farewell) { farewells_[peer] = std::move(farewell); }
+  /// Both ends of each route that has been used since then.
+  std::set<AgentId> ends_served(Time since) const;
   void note_own_pause(Time now) { woken_at_ = now; }
   void forget(AgentId peer);
 
@@ -39,6 +42,7 @@ class Third {
     bool is_broken = false;
     std::uint64_t pause_question = 0;
     Time pause_asked_at{};
+    Time used_at{};
   };
 
   Sighting sight(AgentId id, const wire::Bytes& ping, Time now);
