@@ -63,6 +63,8 @@ struct Settings {
   bool has_departures = false;
   /// --state: commits, with their copies and newcomers on probation. Use it with --departures.
   bool keeps_state = false;
+  /// --at-commits: hosts with notice leave at a commit. Use it with --departures and --state.
+  bool leaves_at_commits = false;
   /// --blocked-ports: one-way firewalls. Use it after a change to the detector. See
   /// journal/bugs/61-one-way-firewall.md.
   bool blocks_ports = false;
@@ -157,6 +159,7 @@ class Sweep {
     scenario.has_firewalls = !settings_.has_silent_cuts;
     scenario.blocks_ports = settings_.blocks_ports;
     scenario.keeps_state = settings_.keeps_state;
+    scenario.leaves_at_commits = settings_.leaves_at_commits;
     scenario.signing = settings_.signing;
     scenario.traffic_limits = settings_.traffic_limits;
     scenario.round_trip = std::chrono::duration_cast<Duration>(settings_.round_trip * timeout);
@@ -219,6 +222,7 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_flag("--taken-ports", settings.has_taken_ports,
                "Others take the ports of the dead, and each seed gets one fault more");
   app.add_flag("--state", settings.keeps_state, "Each epoch that is done stands for a commit");
+  app.add_flag("--at-commits", settings.leaves_at_commits, "Hosts with notice wait for a commit");
   app.add_flag("--blocked-ports", settings.blocks_ports,
                "Every cut is a firewall that closes ports in one direction");
   app.add_option("--most-to-broadcast", settings.traffic_limits.most_to_broadcast,

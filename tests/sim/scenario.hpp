@@ -204,6 +204,8 @@ struct Scenario {
   bool adds_the_spares = false;
   /// Processes take each epoch that is done for a commit, and tell their agents what real ones do.
   bool keeps_state = false;
+  /// A host with notice waits for one, hands over there, and leaves in place of regrouping.
+  bool leaves_at_commits = false;
 
   /// Of the links between hosts.
   std::size_t block_bytes = 64;
