@@ -156,7 +156,8 @@ Reading Observer::read(Time now) {
   reading.detours = detours_;
   for (const auto& [peer, gauge] : connections_) {
     if (const auto time = gauge.time_in_transit())
-      reading.transits.push_back({gauge.cookie(), peer, in_microseconds(*time)});
+      reading.transits.push_back(
+          {gauge.cookie(), peer, in_microseconds(*time), gauge.bytes_carried()});
   }
   return reading;
 }

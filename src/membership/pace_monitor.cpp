@@ -1,5 +1,6 @@
 #include "membership/pace_monitor.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace relay {
@@ -20,6 +21,12 @@ std::optional<Pace> PaceMonitor::hear_process(const Pace& pace, Time now) {
 }
 
 std::vector<SlowHost> PaceMonitor::hear_host(AgentId agent, Pace pace, int host_count, Time now) {
+  // A link that carries nothing is cut, and what came before was the onset of that.
+  if (!pace.paths.empty() && pace.carried_bytes == 0) {
+    hosts_.erase(agent);
+    strikes_.erase(agent);
+    return {};
+  }
   hosts_[agent] = {std::move(pace), now};
   if (now < review_due_) return {};
   review_due_ = now + shortest_round;
@@ -29,7 +36,10 @@ std::vector<SlowHost> PaceMonitor::hear_host(AgentId agent, Pace pace, int host_
     if (now - entry.heard_at < 2 * Pace::interval) recent[host] = entry.pace;
   }
   std::vector<SlowHost> slow;
-  if (2 * std::ssize(recent) > host_count) slow = find_slow_hosts(recent);
+  if (2 * std::ssize(recent) > host_count) {
+    best_throughput_ = std::max(best_throughput_, usual_throughput(recent));
+    slow = find_slow_hosts(recent, best_throughput_);
+  }
   for (const SlowHost& host : slow) strikes_[host.agent] += 2;
   for (auto& [host, strikes] : strikes_) --strikes;
   std::erase_if(strikes_, [](const auto& entry) { return entry.second == 0; });

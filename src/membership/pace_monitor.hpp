@@ -29,6 +29,8 @@ class PaceMonitor {
   Time own_due_{};
   std::map<AgentId, Entry> hosts_;
   Time review_due_{};
+  /// Of any review: see usual_throughput().
+  double best_throughput_ = 0;
   /// Up by one for each review that finds a host slow, and down for each that does not.
   std::map<AgentId, int> strikes_;
   std::set<AgentId> named_;

@@ -17,10 +17,18 @@ constexpr double most_served = 1.0 / 3;
 /// The same for a slow link.
 constexpr double least_in_transit = 0.75;
 constexpr double longer_in_transit_by = 1.5;
+/// While the others still have work for their links, one that is never idle is slow if it carries
+/// at most this much of what theirs do.
+constexpr double never_idle = 0.95;
+constexpr double most_carried = 1.0 / 3;
+/// A link that carries so many times what the others do is working off a backlog. It is sound if it
+/// gets this share of their best.
+constexpr double backlog_carried = 1.25;
+constexpr double sound_share_of_best = 0.5;
 /// With more than so many times the usual deliveries or pushes, a host is hot and not slow.
 constexpr double most_work = 1.5;
 
-/// Shares of the time, but for the last four.
+/// Shares of the time, but for the last five.
 struct Figures {
   double busy = 0;
   /// Of the time in which a process wanted a processor.
@@ -33,6 +41,7 @@ struct Figures {
   double deliveries_ever = 0;
   double pushes = 0;
   double pushes_ever = 0;
+  double throughput = 0;
 };
 
 double ratio(std::uint64_t part, std::uint64_t whole) {
@@ -51,7 +60,8 @@ std::map<AgentId, Figures> figures_of(const std::map<AgentId, Pace>& paces) {
                     .deliveries = ratio(pace.delivered, pace.elapsed_us),
                     .deliveries_ever = ratio(pace.delivered_ever, pace.age_us),
                     .pushes = ratio(pace.pushed, pace.elapsed_us),
-                    .pushes_ever = ratio(pace.pushed_ever, pace.age_us)};
+                    .pushes_ever = ratio(pace.pushed_ever, pace.age_us),
+                    .throughput = ratio(pace.carried_bytes, pace.elapsed_us)};
   }
   const std::size_t peers = paces.size() - 1;
   for (const auto& [agent, pace] : paces) {
@@ -80,7 +90,8 @@ Figures usual_among(const std::map<AgentId, Figures>& hosts) {
           .deliveries = median(&Figures::deliveries, true),
           .deliveries_ever = median(&Figures::deliveries_ever, true),
           .pushes = median(&Figures::pushes, true),
-          .pushes_ever = median(&Figures::pushes_ever, true)};
+          .pushes_ever = median(&Figures::pushes_ever, true),
+          .throughput = median(&Figures::throughput, true)};
 }
 
 /// Of three hosts, the others have half their paths through a slow one. On the rest, the last word
@@ -92,9 +103,32 @@ double usual_transit_without(AgentId suspect, std::map<AgentId, Pace> paces) {
   return usual_among(figures_of(paces)).in_transit;
 }
 
+/// Nothing if the link is not slow.
+std::optional<std::string> evidence_against_link(const Figures& host, const Figures& usual,
+                                                 std::optional<double> best_throughput) {
+  if (host.pushes > most_work * std::max(usual.pushes, usual.pushes_ever)) return std::nullopt;
+  if (host.in_transit >= never_idle && host.throughput < most_carried * usual.throughput) {
+    return concat("It is never idle, and carries ", percent(host.throughput / usual.throughput),
+                  " of what others do");
+  }
+  const bool is_catching_up = best_throughput &&
+                              host.throughput > backlog_carried * usual.throughput &&
+                              host.throughput > sound_share_of_best * *best_throughput;
+  if (is_catching_up ||
+      host.in_transit < std::max(least_in_transit, longer_in_transit_by * usual.in_transit))
+    return std::nullopt;
+  return concat("Its connections wait for the network for ", percent(host.in_transit),
+                " of the time, and others for ", percent(usual.in_transit));
+}
+
 }  // namespace
 
-std::vector<SlowHost> find_slow_hosts(const std::map<AgentId, Pace>& paces) {
+double usual_throughput(const std::map<AgentId, Pace>& paces) {
+  return paces.empty() ? 0 : usual_among(figures_of(paces)).throughput;
+}
+
+std::vector<SlowHost> find_slow_hosts(const std::map<AgentId, Pace>& paces,
+                                      std::optional<double> best_throughput) {
   if (paces.size() < 2) return {};
   const std::map<AgentId, Figures> hosts = figures_of(paces);
   Figures usual = usual_among(hosts);
@@ -118,14 +152,9 @@ std::vector<SlowHost> find_slow_hosts(const std::map<AgentId, Pace>& paces) {
           {agent, SlowHost::Cause::processor,
            concat("its processor is the cause. Its processes run for ", percent(host.served),
                   " of the time in which they have work, and others for ", percent(usual.served))});
-    } else if (hosts.size() > 2 &&
-               host.pushes <= most_work * std::max(usual.pushes, usual.pushes_ever) &&
-               host.in_transit >=
-                   std::max(least_in_transit, longer_in_transit_by * usual.in_transit)) {
-      slow.push_back({agent, SlowHost::Cause::link,
-                      concat("its link is the cause. Its connections wait for the network for ",
-                             percent(host.in_transit), " of the time, and others for ",
-                             percent(usual.in_transit))});
+    } else if (const auto evidence = evidence_against_link(host, usual, best_throughput);
+               evidence && hosts.size() > 2) {
+      slow.push_back({agent, SlowHost::Cause::link, "its link is the cause. " + *evidence});
     }
   }
   return slow;

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,7 +21,12 @@ struct SlowHost {
   std::string evidence;
 };
 
-/// None while no items move, and none that is only behind because it has more work.
-std::vector<SlowHost> find_slow_hosts(const std::map<AgentId, Pace>& paces);
+/// The bytes that the median host's link carries for each process in a microsecond.
+double usual_throughput(const std::map<AgentId, Pace>& paces);
+
+/// None while no items move, and none that is only behind because it has more work. Nor one that is
+/// catching up at full speed, if the best usual_throughput() so far is given.
+std::vector<SlowHost> find_slow_hosts(const std::map<AgentId, Pace>& paces,
+                                      std::optional<double> best_throughput = {});
 
 }  // namespace relay

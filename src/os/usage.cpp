@@ -111,6 +111,11 @@ std::optional<microseconds> SocketGauge::time_in_transit() const {
   return microseconds{info.tcpi_busy_time - info.tcpi_rwnd_limited};
 }
 
+std::uint64_t SocketGauge::bytes_carried() const {
+  tcp_info info{};
+  return read(info) ? info.tcpi_bytes_acked + info.tcpi_bytes_received : 0;
+}
+
 bool SocketGauge::is_unanswered() const {
   // Linux may put an acknowledgement off for 40 ms.
   constexpr unsigned patience_ms = 50;

@@ -52,6 +52,8 @@ class SocketGauge {
   /// For how long it has had data that the network had yet to carry. Nothing once it is closed, or
   /// if it is not TCP's.
   std::optional<std::chrono::microseconds> time_in_transit() const;
+  /// Those that have arrived, in either direction. Zero once it is closed.
+  std::uint64_t bytes_carried() const;
   /// The peer's kernel is overdue with its answer to what was sent last.
   bool is_unanswered() const;
 

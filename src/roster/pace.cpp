@@ -15,6 +15,7 @@ void Pace::add(const Pace& other) {
   age_us += other.age_us;
   delivered_ever += other.delivered_ever;
   pushed += other.pushed;
+  carried_bytes += other.carried_bytes;
   pushed_ever += other.pushed_ever;
   paths.insert(paths.end(), other.paths.begin(), other.paths.end());
   std::ranges::stable_sort(paths, std::greater{}, &Path::busy_permille);

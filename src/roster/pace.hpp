@@ -33,6 +33,8 @@ struct Pace {
   std::uint64_t processor_us = 0;
   std::uint64_t delivered = 0;
   std::uint64_t pushed = 0;
+  /// By their connections with other hosts, in either direction.
+  std::uint64_t carried_bytes = 0;
   /// Since they joined.
   std::uint64_t age_us = 0;
   std::uint64_t delivered_ever = 0;
@@ -44,7 +46,7 @@ struct Pace {
   static auto fields(auto& self) {
     return std::tie(self.processes, self.elapsed_us, self.busy_us, self.processor_us,
                     self.delivered, self.age_us, self.delivered_ever, self.pushed, self.pushed_ever,
-                    self.paths);
+                    self.carried_bytes, self.paths);
   }
 };
 

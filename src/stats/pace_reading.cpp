@@ -32,14 +32,16 @@ Pace pace_between(const Reading& before, const Reading& after, const AnyRoster& 
            .delivered_ever = after.counts.delivered,
            .pushed_ever = after.counts.pushed};
 
-  std::map<std::uint64_t, Microseconds> earlier;
-  for (const Transit& transit : before.transits) earlier[transit.connection] = transit.time;
+  std::map<std::uint64_t, Transit> earlier;
+  for (const Transit& transit : before.transits) earlier[transit.connection] = transit;
   for (const Transit& transit : after.transits) {
     if (transit.peer < 0 || transit.peer >= roster.size()) continue;
     const AgentId to = roster.members[transit.peer].agent;
-    const Microseconds busy = std::min(elapsed, growth(earlier[transit.connection], transit.time));
-    if (busy == 0 || to == roster.members[rank].agent) continue;
-    own.paths.push_back({to, static_cast<std::uint32_t>(1000 * busy / elapsed)});
+    if (to == roster.members[rank].agent) continue;
+    const Transit& then = earlier[transit.connection];
+    own.carried_bytes += growth(then.bytes, transit.bytes);
+    const Microseconds busy = std::min(elapsed, growth(then.time, transit.time));
+    if (busy > 0) own.paths.push_back({to, static_cast<std::uint32_t>(1000 * busy / elapsed)});
   }
   Pace tidy;
   tidy.add(own);

@@ -79,8 +79,12 @@ struct Transit {
   Rank peer = 0;
   /// For how long it has had data on its way.
   Microseconds time = 0;
+  /// That have arrived, in either direction.
+  std::uint64_t bytes = 0;
 
-  static auto fields(auto& self) { return std::tie(self.connection, self.peer, self.time); }
+  static auto fields(auto& self) {
+    return std::tie(self.connection, self.peer, self.time, self.bytes);
+  }
 };
 
 struct Reading {
