@@ -168,17 +168,7 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
   }
   for (const AgentId peer : admissions_.drop_absent_outsiders()) forget_early_words_of(peer);
   admissions_.apply(now);
-  bridges_for_a_leaver_ = bridges_for_a_leaver(now);
   return processes_.take_notices();
-}
-
-bool AgentCore::bridges_for_a_leaver(Time now) const {
-  if (!membership_) return false;
-  return std::ranges::any_of(mesh_.ends_served(now), [&](AgentId end) {
-    const std::optional<int> agent = electorate().number_of(end);
-    return agent &&
-           (roster()->begins_with_hand_over || membership_->known().reports[*agent].has_notice);
-  });
 }
 
 void AgentCore::describe_this_end(Report& report) const {
@@ -387,9 +377,8 @@ bool AgentCore::is_needed(bool can_be_replaced) const {
     return process.rank && !process.is_present &&
            (!process.has_left || (process.has_left_excluded && electorate().size() > 2));
   };
-  if (!membership_ || leaving_.has_begun() || !has_members_left()) return false;
-  if (bridges_for_a_leaver_ && !membership_->minority()) return true;
-  return std::ranges::any_of(processes_, was_lost) && membership_->needs_own_vote(can_be_replaced);
+  return membership_ && !leaving_.has_begun() && std::ranges::any_of(processes_, was_lost) &&
+         membership_->needs_own_vote(can_be_replaced) && has_members_left();
 }
 
 bool AgentCore::is_vacated() const {

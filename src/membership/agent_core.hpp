@@ -77,8 +77,6 @@ class AgentCore {
   Time deadline() const;
 
   /// An agent whose processes have been lost still has a vote, which the survivors may need.
-  /// One that bridges a leaver's dead path is needed until the regroup, which the farewell must
-  /// reach.
   bool is_needed(bool can_be_replaced = true) const;
   /// Whether all its members have left in good order, and nobody here waits to be admitted. It
   /// should then say farewell, so that whatever becomes of it later costs the others no vote.
@@ -96,7 +94,6 @@ class AgentCore {
   void report_dead_link(Rank rank, const DeadLink& link);
   /// For the choice between the ends of a dead link.
   void describe_this_end(Report& report) const;
-  bool bridges_for_a_leaver(Time now) const;
   void watch_for_pauses(Time now);
 
   void hear(AgentId from, const PeerMessage& message, Time now);
@@ -123,8 +120,6 @@ class AgentCore {
   int most_to_broadcast_;
   bool has_own_timeouts_ = false;
   bool expects_applicant_ = false;
-  /// As of the last step.
-  bool bridges_for_a_leaver_ = false;
 
   Leaving leaving_{context_};
   Admissions admissions_{context_};

@@ -17,6 +17,8 @@ constexpr Duration time_between_tries = 1s;
 constexpr Duration longest_trial = 10s;
 /// Or for so long after a slow one has come, since no hand-over could have begun without it.
 constexpr Duration trial_of_a_slow_heir = 4s;
+/// For another leaver to go first. That one may have given up, and still have notice.
+constexpr Duration longest_wait_as_a_bridge = 20s;
 constexpr Duration time_between_queries = 1s;
 constexpr Duration time_between_looks_for_a_commit = 10ms;
 constexpr const char* lack_of_an_heir = "no other host stays in the job that could take over";
@@ -67,11 +69,10 @@ void Drain::hear(const Presence& presence, Time now) {
 }
 
 bool Drain::are_notices_gathered(Time now) {
-  gathered_due_ = {};
   const bool is_any =
       std::ranges::any_of(context_.membership->known().reports.all(), &Report::has_notice);
   any_notice_at_ = is_any ? std::min(any_notice_at_, now) : never;
-  return is_any && gathered_due_.has_come(any_notice_at_ + time_to_gather_notices, now);
+  return is_any && next_look_.has_come(any_notice_at_ + time_to_gather_notices, now);
 }
 
 void Drain::tell_of_any_notice(bool is_any_leaving) {
@@ -133,6 +134,27 @@ bool Drain::has_heir(const std::set<AgentId>& companions, Time now,
          });
 }
 
+bool Drain::bridges_for_a_leaver(Time now) {
+  const Electorate& electorate = context_.electorate();
+  const Findings& known = context_.membership->known();
+  AgentSet ends;
+  for (const AgentId id : context_.mesh.ends_served(now)) {
+    const std::optional<int> end = electorate.number_of(id);
+    if (end && known.reports[*end].has_notice && !known.gone.contains(*end)) ends.insert(*end);
+  }
+  ends = ends - known.left;
+  if (ends.empty()) return false;
+  AgentSet leavers = known.left;
+  leavers.insert(known.self);
+  for (const int agent : electorate.everyone().ranks()) {
+    // Those that bridge for each other must not wait for each other.
+    if (context_.mesh.is_detoured(electorate.id_of(agent))) return false;
+    if (known.reports[agent].has_notice) leavers.insert(agent);
+  }
+  return !electorate.is_quorum(electorate.everyone() - leavers - known.gone, leavers - ends) &&
+         !next_look_.has_come(notice_at_ + longest_wait_as_a_bridge, now);
+}
+
 void Drain::give_up(const std::string& why) {
   notice_due_ = trial_due_ = query_due_ = never;
   is_slow_ = false;
@@ -174,6 +196,7 @@ void Drain::step(Time now) {
   }
   if (is_misfit_ && failure_) report.has_notice = true;
   commit_due_ = never;
+  next_look_ = {};
   const bool is_gathered = are_notices_gathered(now);
   if (has_notice() && !failure_) pursue_own_notice(is_gathered, now);
   // Last, so that a process that stops for the notice knows whether it is its own.
@@ -188,8 +211,8 @@ void Drain::pursue_own_notice(bool is_gathered, Time now) {
   if (now >= notice_due_) notice_due_ = never;
   time_the_trial(now);
   if (is_over()) return;
-  if (awaits_commit(now))
-    return tell_processes(is_gathered && has_heir(companions_, now), /*at_commit=*/true);
+  const bool may_go = has_heir(companions_, now) && !bridges_for_a_leaver(now);
+  if (awaits_commit(now)) return tell_processes(is_gathered && may_go, /*at_commit=*/true);
   // One that must go waits for the others to call off their orders.
   if (!has_heir(companions_, now, /*counts_those_that_may_stay=*/must_go_))
     return give_up(lack_of_an_heir);
@@ -201,7 +224,7 @@ void Drain::pursue_own_notice(bool is_gathered, Time now) {
   };
   const bool is_due = report.cause || now >= notice_at_ + time_to_gather_notices ||
                       std::ranges::any_of(context_.processes, was_told);
-  const bool is_leaving = is_due && has_heir(companions_, now);
+  const bool is_leaving = is_due && may_go;
   tell_processes(is_leaving);
   if (!is_leaving || report.cause || notice_due_ != never) return;
   for (auto& [incarnation, process] : context_.processes) {

@@ -40,11 +40,11 @@ class Drain {
   /// While the agent has members.
   void step(Time now);
   Time deadline() const {
-    return std::min({notice_due_, trial_due_, query_due_, commit_due_, gathered_due_.time()});
+    return std::min({notice_due_, trial_due_, query_due_, commit_due_, next_look_.time()});
   }
   void close_generation() {
     notice_due_ = trial_due_ = query_due_ = commit_due_ = any_notice_at_ = never;
-    gathered_due_ = {};
+    next_look_ = {};
     has_failed_in_generation_ = was_on_trial_ = false;
   }
 
@@ -52,6 +52,8 @@ class Drain {
   /// Whether another host could take over that has no notice, or else one that `may_stay`.
   bool has_heir(const std::set<AgentId>& companions, Time now,
                 bool counts_those_that_may_stay = false) const;
+  /// Whether the heirs' quorum hangs on a farewell that only this host may be able to pass on.
+  bool bridges_for_a_leaver(Time now);
   bool may_try_heirs() const { return !is_misfit_ && (!must_go_ || !has_overlong_trial_); }
   /// Whether some host has had notice for so long that those of its group have theirs too.
   bool are_notices_gathered(Time now);
@@ -77,7 +79,7 @@ class Drain {
   Time commit_due_ = never;
   /// Since when this agent has known of some host's notice, in this generation.
   Time any_notice_at_ = never;
-  Deadline gathered_due_;
+  Deadline next_look_;
   bool is_slow_ = false;
   bool was_on_trial_ = false;
   bool has_overlong_trial_ = false;
