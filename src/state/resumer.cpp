@@ -69,13 +69,12 @@ void Keeper::Resumer::run(Duration likely_cost, const std::function<void()>& com
     return commit_phase();
   }
   CommitPace pace{{standing.commit_interval, standing.likely_cost, may_take_snapshots_,
-                   !store_.options.directory.empty(), standing.notice_wait},
+                   !store_.options.directory.empty(), standing.notice_wait, standing.waiting},
                   standing.losses};
   heed_notice_after(standing);
-  std::optional<StopReport> after_replay = replay_if_possible(standing);
-  while (half_done_.slices_left() > 0 || after_replay) {
-    standing = compare_notes(after_replay ? *after_replay : make_slices(pace));
-    after_replay.reset();
+  replay_if_possible(standing, pace);
+  while (half_done_.slices_left() > 0) {
+    standing = compare_notes(make_slices(pace));
     const bool has_notice = heeds_notice_ && standing.has_notice;
     pace.note_stop({standing.work, standing.waiting, standing.snapshot_cost, standing.work_left,
                     standing.losses, has_notice});
@@ -94,7 +93,8 @@ Standing Keeper::Resumer::begin(Duration likely_cost) {
   take_up_phase();
   StopReport first{.likely_cost = likely_cost,
                    .snapshot = snapshots_.offer(half_done_),
-                   .forbids_snapshots = !feed_.may_be_replayed || store_.has_failed_replay};
+                   .forbids_snapshots = !feed_.may_be_replayed || store_.has_failed_replay ||
+                                        !contents_.later().can_be_restored()};
   job_.show_life_during([&] {
     first.forbids_commits = find_earlier_changes();
     unkept_at_start_ = digest_of_unkept();
@@ -110,18 +110,13 @@ void Keeper::Resumer::heed_notice_after(const Standing& standing) {
     heeds_notice_ ? forecast_.expect_soon() : forecast_.expect_at_end_of_phase();
 }
 
-std::optional<StopReport> Keeper::Resumer::replay_if_possible(const Standing& standing) {
-  if (!may_take_snapshots_ || standing.snapshot == StopMark::Id{}) {
-    snapshots_.drop();
-    return std::nullopt;
-  }
+void Keeper::Resumer::replay_if_possible(const Standing& standing, CommitPace& pace) {
+  if (!may_take_snapshots_ || standing.snapshot == StopMark::Id{}) return snapshots_.drop();
   const Time began = Clock::now();
   const StopMark mark = snapshots_.replay(half_done_, standing.snapshot, standing.holder);
   half_done_ = mark.half_done;
   tell("is back at its snapshot after ", milliseconds_of(Clock::now() - began), " ms");
-  StopReport report{.making = mark.work, .finishing = mark.waiting};
-  look_back(report);
-  return report;
+  pace.go_on_from(mark.pace);
 }
 
 void Keeper::Resumer::take_up_phase() {
@@ -140,8 +135,7 @@ void Keeper::Resumer::take_up_phase() {
 /// A commit of slices would keep such a change, and a program that resumes would make it again.
 bool Keeper::Resumer::find_earlier_changes() {
   bool has_any = false;
-  // The receipts come last.
-  for (std::size_t container = 0; container + 1 < contents_.parts().size(); ++container) {
+  for (const std::size_t container : contents_.containers()) {
     const detail::KeptPart& part = *contents_.parts()[container];
     const bool is_same = part.updates_sent() == committer_.sent_at_last_commit(container) &&
                          committer_.is_as_committed(container);
@@ -179,6 +173,7 @@ StopReport Keeper::Resumer::make_slices(const CommitPace& pace) {
   const std::uint64_t places = job_.size();
   const std::uint64_t first = place();
   const std::uint64_t share = left / places + (first < left % places ? 1 : 0);
+  const std::uint64_t least = pace.slices_before_next_stop(left / places);
   std::optional<StragglerWatch> watch;
   if (left > places && places > 1) watch.emplace(exchange_, contents_.updates().each_turn_);
   while (report.made < share && !job_.failure()) {
@@ -186,12 +181,14 @@ StopReport Keeper::Resumer::make_slices(const CommitPace& pace) {
     report.making = Clock::now() - began;
     if (++report.made == share) break;
     report.is_far_behind = watch && watch->should_give_up(report.made, share);
-    if (report.is_far_behind || report.making >= interval) break;
+    const bool has_made_enough = report.made >= least || (watch && watch->have_half_stopped());
+    if (report.is_far_behind || (report.making >= interval && has_made_enough)) break;
     if (heeds_notice_ && job_access_.is_any_host_leaving() &&
         !pace.is_end_worth_awaiting(report.making))
       break;
   }
-  if (watch && report.made == share) watch->note_share_made();
+  if (watch && (report.made == share || (least > 0 && report.making >= interval)))
+    watch->note_stop();
   if (contents_.updates().finish() == Status::failed) throw EpochFailed{};
   if (watch) watch->finish();
   report.finishing = Clock::now() - began - report.making;
@@ -202,9 +199,8 @@ StopReport Keeper::Resumer::make_slices(const CommitPace& pace) {
 void Keeper::Resumer::look_back(StopReport& report) {
   job_.show_life_during([&] {
     if (may_commit_) report.forbids_commits = digest_of_unkept() != unkept_at_start_;
-    // The receipts come last.
-    for (const detail::KeptPart* const part : contents_.parts().first(contents_.parts().size() - 1))
-      report.bytes += part->plain_bytes();
+    for (const std::size_t container : contents_.containers())
+      report.bytes += contents_.parts()[container]->plain_bytes();
     if (may_take_snapshots_) report.snapshot_cost = snapshots_.try_cost();
   });
 }
@@ -216,17 +212,14 @@ Standing Keeper::Resumer::compare_notes(StopReport own) {
   own.slices = half_done_.slices;
   own.commit_interval = store_.options.commit_interval;
   own.notice_wait = forecast_.notice_wait();
-  own.latency = latency_;
+  own.latency = exchange_.latency();
   own.losses = store_.losses;
   own.has_seen_notice = job_access_.is_any_host_leaving();
   own.is_leaving = job_access_.leaves_at_commit();
-  std::vector<StopReport> by_rank;
-  for (const Bytes& bytes : exchange_.gather(encode(own)))
-    by_rank.push_back(decode<StopReport>(bytes));
-  const Bytes summed = job_.rank() == 0 ? encode(sum_up(by_rank, makers_, half_done_)) : Bytes{};
-  const Time sent_at = Clock::now();
-  auto standing = decode<Standing>(exchange_.broadcast(summed));
-  latency_ = Clock::now() - sent_at;
+  auto standing = decode<Standing>(
+      exchange_.consult(MergedReports{encode(own)}, [this](const MergedReports& all) {
+        return encode(sum_up(all.by_rank<StopReport>(), makers_, half_done_));
+      }));
 
   half_done_.finished = standing.finished;
   store_.losses.learn_from(standing.losses);
@@ -298,7 +291,7 @@ Duration Keeper::Resumer::try_cost_of_a_commit(int parts) {
     exchange_.send_sparse(messages);
   }
   exchange_.finish();
-  cost_.note_trial(Clock::now() - began, latency_, parts);
+  cost_.note_trial(Clock::now() - began, exchange_.latency(), parts);
   return decode<Duration>(exchange_.broadcast(encode(cost_.expected())));
 }
 
@@ -307,7 +300,7 @@ double Keeper::Resumer::share_changed(std::size_t container) const {
   const HeldCommit& last = *committer_.last();
   const detail::KeptPart& part = *contents_.parts()[container];
   const std::uint64_t entries = part.entries();
-  if (last.manifest.is_sequel() || entries == 0) return 1;
+  if (last.manifest.is_sequel() || entries == 0 || container >= last.entries.size()) return 1;
   const std::uint64_t sent = part.updates_sent() - committer_.sent_at_last_commit(container);
   const std::uint64_t added = entries - std::min(entries, last.entries[container]);
   return std::min(static_cast<double>(std::max(sent, added)) / static_cast<double>(entries), 1.0);
