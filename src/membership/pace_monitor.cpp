@@ -6,7 +6,8 @@
 namespace relay {
 namespace {
 
-/// A few seconds of slowness cost less than a regroup.
+/// A few seconds of slowness cost less than a regroup. It is so many for each host that is slow
+/// just then, since the job gains nothing by losing one of a crowd that keeps changing.
 constexpr int strikes_to_name = 3;
 /// A little under the interval, so that whoever ended one round ends the next.
 constexpr Duration shortest_round = Pace::interval - 100ms;
@@ -43,8 +44,9 @@ std::vector<SlowHost> PaceMonitor::hear_host(AgentId agent, Pace pace, int host_
   for (const SlowHost& host : slow) strikes_[host.agent] += 2;
   for (auto& [host, strikes] : strikes_) --strikes;
   std::erase_if(strikes_, [](const auto& entry) { return entry.second == 0; });
+  const auto needed = strikes_to_name * std::ssize(slow);
   std::erase_if(slow, [&](const SlowHost& host) {
-    return strikes_.at(host.agent) < strikes_to_name || !named_.insert(host.agent).second;
+    return strikes_.at(host.agent) < needed || !named_.insert(host.agent).second;
   });
   return slow;
 }

@@ -14,8 +14,6 @@ using Seconds = std::chrono::duration<double>;
 constexpr int work_per_cost = 16;
 /// One loss says little about the next, so after that they may add only a twelfth.
 constexpr int work_per_cost_after_one_loss = 12;
-/// To spare the job one commit, a leaver waits so many times as long at most.
-constexpr int longest_wait_per_cost = 4;
 /// A regroup takes about as long, so there is no use in saving less.
 constexpr Duration least_work = std::chrono::seconds{1};
 /// A stop that waits for a third of a slice then adds a twentieth.
@@ -147,7 +145,7 @@ void CommitPace::note_stop(const Stop& stop) {
 bool CommitPace::is_end_worth_awaiting(Duration work) const {
   if (terms_.fixed_interval || terms_.has_directory) return false;
   const Duration left = last_.work_left - work;
-  return left < commit_cost_ * longest_wait_per_cost && left + commit_cost_ < terms_.notice_wait;
+  return left < commit_cost_ * work_per_cost && left + commit_cost_ < terms_.notice_wait;
 }
 
 bool CommitPace::wants_a_trial() const {
