@@ -7,6 +7,7 @@
 //   making     It begins a slice of that phase, after a round of it is done.
 //   failed     That generation has failed, and the process has not regrouped.
 //   restoring  It is about to restore in that generation.
+// If there is a file named plain, the phases are not resumable.
 // One that finds a file leave-LAUNCH_RANK after a restore leaves at once.
 #include <fmt/format.h>
 
@@ -97,7 +98,15 @@ class Program {
         for (std::uint64_t place = 0; place < slice_updates; ++place)
           update((slice * slice_updates + place) % entries, phase + 1);
       };
-      if (state.run_resumable(table, slices, make) == Status::failed) return Status::failed;
+      const auto run_plain_phase = [&] {
+        for (std::uint64_t slice = job_.rank(); slice < slices; slice += job_.size())
+          make(slice, [&](std::uint64_t index, std::uint64_t sum) { table.update(index, sum); });
+        return state.commit();
+      };
+      const bool is_plain = std::filesystem::exists(gates_ / "plain");
+      if ((is_plain ? run_plain_phase() : state.run_resumable(table, slices, make)) ==
+          Status::failed)
+        return Status::failed;
     }
     const std::uint64_t expected = slices * slice_updates / entries * phases_ * (phases_ + 1) / 2;
     table.local().for_each([&](std::uint64_t index, std::uint64_t value) {

@@ -77,6 +77,49 @@ class Sigterm(NoticeTest):
         self.assert_ends(4, failing=[1])
 
 
+class AtACommit(NoticeTest):
+    def give_notice_and_release(self, hosts):
+        self.send(signal.SIGTERM, hosts)
+        self.await_wish_to_commit()
+        self.release()
+
+    def assert_one_regroup(self, size):
+        self.assert_ends(size)
+        self.assert_nothing_was_redone()
+        self.assertIn("the hand-over in generation 0", self.log)
+        self.assertNotIn("generation 2 has formed", self.log)
+
+    def test_a_resumable_phase_costs_one_regroup(self):
+        self.start_job(5, **WAITS_FOR_A_COMMIT)
+        self.give_notice_and_release([0])
+        self.assert_one_regroup(8)
+
+    def test_a_plain_phase_runs_to_its_commit(self):
+        (self.folder / "plain").touch()
+        self.start_job(5, **WAITS_FOR_A_COMMIT)
+        self.give_notice_and_release([3])
+        self.assert_one_regroup(8)
+        self.assertIn((2, 8), self.numbers_after("restored"))
+
+    def test_two_more_hosts_may_be_lost_before_the_restore(self):
+        self.start_job(6, **WAITS_FOR_A_COMMIT)
+        self.hold("restoring", 1, [0, 1, 3, 4, 5])
+        self.give_notice_and_release([2])
+        self.wait_for("held restoring 1", [0, 1, 3, 4, 5])
+        self.crash([0, 1])
+        self.release("restoring", 1)
+        self.assert_ends(6, failing=[0, 1])
+
+    def test_or_with_the_leaver_before_it_has_gone(self):
+        self.start_job(7, **WAITS_FOR_A_COMMIT)
+        self.hold("failed", 0, range(7))
+        self.give_notice_and_release([2])
+        self.wait_for("held failed 0", range(7))
+        self.crash([2, 3, 4])
+        self.release("failed", 0)
+        self.assert_ends(8, failing=[2, 3, 4])
+
+
 class Heirs(NoticeTest):
     def test_the_replacements_of_the_only_heir_take_over(self):
         self.start_job(3, "--restart")

@@ -38,10 +38,9 @@ class AgentWithNotice : public AgentAmongPeers {
     return objection;
   }
 
-  RecoveryFlags& flags = ledger.header().recovery;
-
- private:
   bool is_halted() { return ledger.header().is_halted; }
+
+  RecoveryFlags& flags = ledger.header().recovery;
 };
 
 TEST_F(AgentWithNotice, CallsAnOrderOffAfterAFewFailedHandOvers) {
@@ -72,6 +71,45 @@ TEST_F(AgentWithNotice, ThatMustGoWaitsForAnotherToCallOffItsOrder) {
   say(3, Report{.version = 2});
   run_for(1s);
   EXPECT_TRUE(flags.has_notice);
+}
+
+TEST_F(AgentWithNotice, WaitsForACommitUntilItsTimeIsUp) {
+  flags.notice_wait = 15s;
+  flags.commit_due = now + 10s;
+  core.give_notice(now);
+  run_for(14s);
+  EXPECT_TRUE(flags.leaves_at_commit);
+  EXPECT_FALSE(is_halted());
+  run_for(2s);
+  EXPECT_TRUE(is_halted());
+  EXPECT_TRUE(flags.has_notice);
+}
+
+TEST_F(AgentWithNotice, WaitsForNoCommitThatWouldComeTooLate) {
+  flags.notice_wait = 15s;
+  flags.commit_due = now + 20s;
+  core.give_notice(now);
+  run_for(1s);
+  EXPECT_TRUE(is_halted());
+}
+
+TEST_F(AgentWithNotice, NorForOneThatIsOverdue) {
+  flags.notice_wait = 15s;
+  flags.commit_overdue = now + 3s;
+  core.give_notice(now);
+  run_for(2s);
+  EXPECT_FALSE(is_halted());
+  run_for(2s);
+  EXPECT_TRUE(is_halted());
+}
+
+TEST_F(AgentWithNotice, NorIfItHoldsTheJobBack) {
+  flags.notice_wait = 15s;
+  core.give_notice(now);
+  say(1, TooSlow{});
+  run_for(1s);
+  EXPECT_TRUE(is_halted());
+  EXPECT_TRUE(flags.is_slow);
 }
 
 TEST_F(AgentWithNotice, KeepsItsSpareForAnOrderThatIsCalledOff) {

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "agent_among_peers.hpp"
+#include "membership/pace_monitor.hpp"
 
 namespace relay::test {
 namespace {
@@ -38,6 +39,63 @@ TEST(SlowHosts, ASlowLinkIsComparedWithThePathsThatDoNotCrossIt) {
   paces[1].paths = {{3, 700}, {2, 700}};
   paces[2].paths = {{3, 700}, {1, 700}};
   EXPECT_TRUE(find_slow_hosts(paces).empty());
+}
+
+/// Of eight hosts. Host 1 speaks last in each round.
+class Rounds : public testing::Test {
+ protected:
+  struct Link {
+    std::uint32_t busy_permille = 0;
+    std::uint64_t bytes = 0;
+  };
+  static constexpr Link calm{600, 1000};
+  static constexpr Link waiting{30, 80};
+
+  /// The first so many hosts have the `odd` link. Returns how many are named.
+  std::size_t run(int rounds, Link odd, Link usual, AgentId odd_hosts = 1) {
+    std::size_t named = 0;
+    for (int round = 0; round < rounds; ++round, now_ += Pace::interval) {
+      for (AgentId host = hosts; host > 0; --host) {
+        const Link link = host <= odd_hosts ? odd : usual;
+        Pace pace = easy_pace();
+        pace.carried_bytes = link.bytes;
+        for (AgentId to = 1; to <= hosts; ++to) {
+          if (to != host) pace.paths.push_back({to, link.busy_permille});
+        }
+        named += monitor_.hear_host(host, pace, hosts, now_).size();
+      }
+    }
+    return named;
+  }
+
+ private:
+  static constexpr AgentId hosts = 8;
+
+  PaceMonitor monitor_;
+  Time now_{};
+};
+
+TEST_F(Rounds, ASlowLinkIsNamedWhileTheOthersAreStillBusy) {
+  EXPECT_EQ(run(4, {1000, 150}, {950, 1000}), 1U);
+}
+
+TEST_F(Rounds, AndOnceTheyWaitForIt) {
+  EXPECT_EQ(run(2, calm, calm) + run(4, {1000, 150}, waiting), 1U);
+}
+
+TEST_F(Rounds, ALinkThatCatchesUpAtFullSpeedIsNot) {
+  EXPECT_EQ(run(2, calm, calm) + run(10, {1000, 950}, waiting), 0U);
+}
+
+TEST_F(Rounds, TheOnsetOfACutAndItsEndDoNotAddUp) {
+  const auto run_part_rounds = [this] { return run(2, {1000, 150}, calm); };
+  EXPECT_EQ(run_part_rounds() + run(1, {1000, 0}, calm) + run_part_rounds() + run(5, calm, calm),
+            0U);
+}
+
+TEST_F(Rounds, SeveralThatAreSlowAtOnceMustStaySoForLonger) {
+  EXPECT_EQ(run(8, {1000, 150}, calm, /*odd_hosts=*/3), 0U);
+  EXPECT_EQ(run(3, {1000, 150}, calm, /*odd_hosts=*/3), 3U);
 }
 
 TEST_F(AgentAmongPeers, SlowHostsAndThoseWithNoticeTogetherLeaveHalfOfTheProcesses) {
