@@ -14,6 +14,7 @@ add_sim_test(batches sim --seed 1 --runs 6000 --scale mixed --batches)
 add_sim_test(taken_ports sim --seed 1 --runs 6000 --scale mixed --taken-ports)
 add_sim_test(departures sim --seed 1 --runs 2500 --scale mixed --departures)
 add_sim_test(departures_with_state sim --seed 1 --runs 2500 --scale mixed --departures --state)
+add_sim_test(departures_at_commits sim --seed 1 --runs 1000 --scale mixed --departures --state --at-commits)
 foreach(story choices-between-commits only-replacements-are-left)
   add_sim_test(${story} sim --seed 1 --runs 1500 --story ${story} --state)
 endforeach()
@@ -267,6 +268,10 @@ foreach(story thirds-come-and-go every-third-is-paused no-third-reaches-both cra
   add_sim_test(${story}_4 sim --seed 1 --runs 500 --story ${story})
   add_sim_test(${story}_30 sim --seed 1 --runs 150 --story ${story} --timeout 30 --signing all)
 endforeach()
+add_sim_test(leaver-bridges-for-a-leaver sim --seed 1 --runs 300 --story leaver-bridges-for-a-leaver --state)
+# The checkers excuse a refusal behind a path that nobody bridges any more.
+set_tests_properties(sim.leaver-bridges-for-a-leaver PROPERTIES
+                     PASS_REGULAR_EXPRESSION " 0 broke a promise[^\n]*, 0 refused")
 add_sim_test(bad-paths-keep-moving sim --seed 1 --runs 10 --story bad-paths-keep-moving)
 add_sim_test(stalled_peer_behind_a_detour sim --seed 2569620658 --scale mixed --timeout 30 --signing all)
 add_sim_test(reset_in_a_greeting sim --seed 3001628170 --scale mixed)
