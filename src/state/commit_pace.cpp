@@ -132,7 +132,7 @@ bool CommitPace::needs_a_forecast() const {
 }
 
 /// What it will save is not known yet, so it is placed as a snapshot that costs just the stop.
-Duration CommitPace::time_to_first_stop(Duration slice, std::uint64_t share) const {
+Duration CommitPace::work_before_first_stop(Duration slice, std::uint64_t share) const {
   CommitPace forecast = *this;
   // Processes that began together end their slices less than half of one apart.
   forecast.last_.waiting += slice / 3;
@@ -184,7 +184,7 @@ CommitPace::Saving CommitPace::on_time() const {
   const bool is_end_near = !terms_.fixed_interval && last_.work_left < commit_cost_;
   if (is_due(uncommitted_, between_commits({})) && !is_end_near) return Saving::commit;
   const bool pays = unsaved_ >= std::max<Duration>(last_.snapshot_cost * 8, least_work * 3 / 4) &&
-                    last_.work_left > last_.snapshot_cost;
+                    last_.work_left > last_.snapshot_cost * 8;
   return terms_.can_take_snapshots && pays ? Saving::snapshot : Saving::none;
 }
 

@@ -90,7 +90,7 @@ class CommitPace {
   Duration time_to_next_stop() const;
   /// If so, that would be a mere guess. Ask the next call instead, once a slice's time is known.
   bool needs_a_forecast() const;
-  Duration time_to_first_stop(Duration slice, std::uint64_t share) const;
+  Duration work_before_first_stop(Duration slice, std::uint64_t share) const;
   Duration cost_of_dealing_again() const;
   void note_stop(const Stop& stop);
   /// Whether a leaver had better wait for the phase's own commit, so long after the last stop.

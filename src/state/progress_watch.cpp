@@ -1,6 +1,7 @@
 #include "state/progress_watch.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <chrono>
 #include <utility>
 
@@ -14,10 +15,10 @@ using detail::encode;
 /// A look takes microseconds, and a hint is worth seconds.
 constexpr Duration poll_interval = 5ms;
 constexpr Rank most_samples = 128;
-/// The first slices only fill the buffers, so a sample waits for this part of a share.
+/// A sample follows each of these.
 constexpr std::uint64_t parts_of_a_share = 8;
 
-enum Tag : std::uint64_t { slice_time, first_stop, share_is_made, half_have_made_theirs };
+enum Tag : std::uint64_t { sample_of_pace, first_stop, share_is_made, half_have_made_theirs };
 
 }  // namespace
 
@@ -34,7 +35,6 @@ ProgressWatch::ProgressWatch(Exchange& exchange, std::function<void()>& each_tur
   } else if (!pace.needs_a_forecast()) {
     stop_after_ = pace.time_to_next_stop();
   }
-  owes_sample_ = !stop_after_ && exchange.job().rank() % sample_step_ == 0;
   exchange_.begin(Exchange::small_cell_bytes,
                   [this](Rank from, std::uint64_t tag, const detail::Bytes& bytes) {
                     receive(from, tag, bytes);
@@ -47,8 +47,13 @@ ProgressWatch::~ProgressWatch() {
 }
 
 void ProgressWatch::receive(Rank from, std::uint64_t tag, const detail::Bytes& bytes) {
-  if (tag == slice_time) {
-    slice_times_.push_back(decode<Duration>(bytes));
+  if (tag == sample_of_pace) {
+    const auto sample = decode<Sample>(bytes);
+    std::vector<Sample>& alike = samples_[sample.number];
+    alike.push_back(sample);
+    if (std::ssize(alike) != (exchange_.job().size() - 1) / sample_step_ / 2 + 1) return;
+    std::ranges::sort(alike, {}, &Sample::slice_time);
+    median_ = alike[alike.size() / 2];
   } else if (tag == first_stop) {
     stop_after_ = decode<Duration>(bytes);
   } else if (tag == half_have_made_theirs) {
@@ -60,18 +65,29 @@ void ProgressWatch::receive(Rank from, std::uint64_t tag, const detail::Bytes& b
 }
 
 void ProgressWatch::note_progress(std::uint64_t made, bool is_share_made) {
-  const Duration time = Clock::now() - began_;
-  if (owes_sample_ &&
-      (made * parts_of_a_share >= share_ || time >= pace_.time_to_next_stop() / 2)) {
-    owes_sample_ = false;
-    exchange_.send({0, slice_time, encode(time / static_cast<Duration::rep>(made))});
-    polled_at_ = {};
-  }
+  now_ = {made, Clock::now() - began_};
+  if (std::has_single_bit(made)) marks_ = {marks_[1], now_};
+  send_sample_if_due();
   if (is_share_made) {
     exchange_.send({0, share_is_made, {}});
     polled_at_ = {};
   }
   poll();
+}
+
+Duration ProgressWatch::slice_time() const {
+  const Progress& since = marks_[0];
+  return (now_.time - since.time) /
+         std::max<Duration::rep>(static_cast<Duration::rep>(now_.made - since.made), 1);
+}
+
+void ProgressWatch::send_sample_if_due() {
+  if (stop_after_ || exchange_.job().rank() % sample_step_ != 0) return;
+  // In a long phase, the first stop comes before the first of those parts has ended.
+  const bool is_late = samples_sent_ == 0 && now_.time >= pace_.time_to_next_stop() / 2;
+  if (now_.made * parts_of_a_share < share_ * (samples_sent_ + 1) && !is_late) return;
+  exchange_.send({0, sample_of_pace, encode(Sample{samples_sent_++, now_.made, slice_time()})});
+  polled_at_ = {};
 }
 
 bool ProgressWatch::is_time_to_stop() const {
@@ -97,18 +113,25 @@ void ProgressWatch::poll() {
   const Rank size = exchange_.job().size();
   try {
     exchange_.poll();
-    if (2 * std::ssize(slice_times_) * sample_step_ >= size &&
-        !std::exchange(has_told_first_stop_, true))
-      tell_first_stop();
+    if (const auto median = std::exchange(median_, {}); median && !stop_after_)
+      plan_first_stop(*median);
     if (2 * shares_made_ >= size && !std::exchange(has_told_stragglers_, true)) tell_stragglers();
   } catch (const EpochFailed&) {
     // The Updates hear of that by themselves.
   }
 }
 
-void ProgressWatch::tell_first_stop() {
-  // These are the quicker half.
-  stop_after_ = pace_.time_to_first_stop(std::ranges::max(slice_times_), share_);
+void ProgressWatch::plan_first_stop(const Sample& sample) {
+  const auto slices = [&](std::uint64_t count) {
+    return sample.slice_time * static_cast<Duration::rep>(count);
+  };
+  const std::uint64_t left = share_ - std::min(share_, sample.made);
+  const Duration wait =
+      pace_.work_before_first_stop(sample.slice_time, share_) - slices(sample.made);
+  // The word needs some slices to get round. Or the next sample will know better.
+  if (wait > slices(share_ / parts_of_a_share + 2)) return;
+  stop_after_ = Clock::now() - began_ + std::max(wait, Duration{});
+  if (left * 3 < share_) stop_after_ = Duration::max();
   const detail::Bytes time = encode(*stop_after_);
   std::vector<Message> messages;
   for (Rank rank = 1; rank < exchange_.job().size(); ++rank)

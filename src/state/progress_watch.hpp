@@ -1,14 +1,16 @@
 // What the processes of a resumable phase learn of each other's progress without a stop.
 //
-// Some tell rank 0 early how long their shares will take, and that tells all when to stop first.
-// Each tells it when it has made its share. Once half have, rank 0 tells the others, and one that
-// is far behind leaves its rest to them. These are only hints on when to stop, so no result depends
-// on them. They travel in an epoch of the Exchange, which the turns of the Updates advance. See
-// journal/1871-slices-of-a-slow-host.md and journal/2023-the-pace-of-stops.md.
+// Some tell rank 0 now and then how long their slices take, until that tells all when to stop
+// first. Each tells it when it has made its share. Once half have, rank 0 tells the others, and one
+// that is far behind leaves its rest to them. These are only hints on when to stop, so no result
+// depends on them. They travel in an epoch of the Exchange, which the turns of the Updates advance.
+// See journal/1871-slices-of-a-slow-host.md and journal/2023-the-pace-of-stops.md.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -30,6 +32,8 @@ class ProgressWatch {
 
   /// Call it after each slice, with how many this process has made.
   void note_progress(std::uint64_t made, bool is_share_made);
+  /// The first slices only fill the buffers, so it goes by the later ones.
+  Duration slice_time() const;
   bool is_time_to_stop() const;
   /// With the count of this process's own share.
   bool is_far_behind(std::uint64_t made, std::uint64_t share) const;
@@ -37,9 +41,21 @@ class ProgressWatch {
   void finish();
 
  private:
+  struct Progress {
+    std::uint64_t made = 0;
+    Duration time{};
+  };
+
+  struct Sample {
+    std::uint64_t number = 0;
+    std::uint64_t made = 0;
+    Duration slice_time{};
+  };
+
+  void send_sample_if_due();
   void receive(Rank from, std::uint64_t tag, const detail::Bytes& bytes);
   void poll();
-  void tell_first_stop();
+  void plan_first_stop(const Sample& sample);
   void tell_stragglers();
 
   Exchange& exchange_;
@@ -52,14 +68,18 @@ class ProgressWatch {
   std::optional<Duration> stop_after_;
   /// Every so many ranks, one tells how long a slice takes.
   Rank sample_step_;
-  bool owes_sample_ = false;
+  std::uint64_t samples_sent_ = 0;
+  Progress now_;
+  /// At the last two counts that were powers of two.
+  std::array<Progress, 2> marks_{};
   /// How long half of the job took for its shares, once this process has been told.
   std::optional<Duration> usual_time_;
   // In rank 0.
-  std::vector<Duration> slice_times_;
+  /// By number.
+  std::map<std::uint64_t, std::vector<Sample>> samples_;
+  std::optional<Sample> median_;
   std::vector<bool> has_made_share_;
   int shares_made_ = 0;
-  bool has_told_first_stop_ = false;
   bool has_told_stragglers_ = false;
 };
 

@@ -193,6 +193,8 @@ StopReport Keeper::Resumer::make_slices(const CommitPace& pace) {
   }
   if (contents_.updates().finish() == Status::failed) throw EpochFailed{};
   if (watch) watch->finish();
+  report.steady_work =
+      watch ? watch->slice_time() * static_cast<Duration::rep>(report.made) : report.making;
   report.finishing = Clock::now() - began - report.making;
   look_back(report);
   return report;

@@ -20,6 +20,7 @@ void sum_up_times(std::span<const StopReport> by_rank, std::uint64_t slices_left
     sum.made += report.made;
     sum.making += report.making;
     sum.finishing += report.finishing;
+    sum.steady_work += report.steady_work;
     draining = std::min(draining, report.finishing);
     // The last to come to that commit has waited for nobody.
     all.likely_cost = std::min(all.likely_cost, report.likely_cost);
@@ -34,7 +35,10 @@ void sum_up_times(std::span<const StopReport> by_rank, std::uint64_t slices_left
   // What is more than a slice is uneven work, for which the phase's end would have waited.
   const Duration slice =
       sum.making / std::max(static_cast<Duration::rep>(sum.made), Duration::rep{1});
-  all.waiting = std::min(sum.finishing / std::ssize(by_rank), draining + slice);
+  const Duration finishing = sum.finishing / std::ssize(by_rank);
+  // While full buffers drain at the links' rate, no time is lost.
+  all.waiting = std::clamp(all.work - sum.steady_work / std::ssize(by_rank),
+                           std::min(finishing, slice), std::min(finishing, draining + slice));
   // Before any slice, those that finish the phase's epoch count too.
   const int epochs_of_a_stop = sum.made > 0 ? 3 : 5;
   all.waiting += by_rank.front().latency * epochs_of_a_stop;

@@ -24,6 +24,8 @@ struct StopReport {
   std::uint64_t bytes = 0;
   Duration making{};
   Duration finishing{};
+  /// What its slices would have taken in the middle of a longer stretch.
+  Duration steady_work{};
   /// Of the last epoch with next to nothing in it.
   Duration latency{};
   Duration likely_cost{};
@@ -42,10 +44,10 @@ struct StopReport {
 
   static auto fields(auto& self) {
     return std::tie(self.container, self.slices, self.commit_interval, self.notice_wait, self.made,
-                    self.bytes, self.making, self.finishing, self.latency, self.likely_cost,
-                    self.snapshot_cost, self.losses, self.snapshot, self.forbids_commits,
-                    self.forbids_snapshots, self.has_seen_notice, self.is_leaving,
-                    self.is_far_behind, self.has_digest, self.digest);
+                    self.bytes, self.making, self.finishing, self.steady_work, self.latency,
+                    self.likely_cost, self.snapshot_cost, self.losses, self.snapshot,
+                    self.forbids_commits, self.forbids_snapshots, self.has_seen_notice,
+                    self.is_leaving, self.is_far_behind, self.has_digest, self.digest);
   }
 };
 

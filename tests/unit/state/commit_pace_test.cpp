@@ -104,9 +104,9 @@ TEST(CommitPace, TheSnapshotsThatAPhasePaysForAreEvenlySpread) {
 TEST(CommitPace, APhaseThatCannotPayForAStopMakesNone) {
   const CommitPace pace{{.can_take_snapshots = true, .likely_waiting = 2s}, {}};
   ASSERT_TRUE(pace.needs_a_forecast());
-  EXPECT_GT(pace.time_to_first_stop(1s, 40), 80s);
-  EXPECT_EQ(pace.time_to_first_stop(1s, 60), 30s);
-  EXPECT_LT(pace.time_to_first_stop(1s, 6000), 47s);
+  EXPECT_GT(pace.work_before_first_stop(1s, 40), 80s);
+  EXPECT_EQ(pace.work_before_first_stop(1s, 60), 30s);
+  EXPECT_LT(pace.work_before_first_stop(1s, 6000), 47s);
 }
 
 TEST(CommitPace, AReplayGoesOnAtThePaceOfItsSnapshot) {
