@@ -1,0 +1,3 @@
+# A larger job has wider groups, and more rows of parity
+
+Placeholder
