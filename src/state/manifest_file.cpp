@@ -71,6 +71,7 @@ void take_later_containers(Reader& reader, Manifest& manifest) {
 
 WrittenCommit take_commit(Reader reader, int format) {
   WrittenCommit commit;
+  commit.format = format;
   Manifest& manifest = commit.manifest;
   take_all(reader, manifest.serial, manifest.phases, manifest.ranks, manifest.containers,
            manifest.label, manifest.values);

@@ -8,12 +8,14 @@
 //   failed     That generation has failed, and the process has not regrouped.
 //   restoring  It is about to restore in that generation.
 // If there is a file named plain, the phases are not resumable.
-// One that finds a file leave-LAUNCH_RANK after a restore leaves at once.
+// One that finds a file leave-LAUNCH_RANK after a restore leaves at once. The variable WORK names
+// its Checkpoints.
 #include <fmt/format.h>
 
 #include <charconv>
 #include <chrono>
 #include <cstdio>
+#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <string>
@@ -48,6 +50,11 @@ struct CountedAdd {
     ++tally->applied;
   }
 };
+
+std::string name_of_work() {
+  const char* const name = std::getenv("WORK");
+  return name == nullptr ? "" : name;
+}
 
 class Program {
  public:
@@ -121,7 +128,7 @@ class Program {
   std::uint64_t phases_;
   relay::Job job_ = relay::Job::join();
   relay::Rank launch_rank_ = job_.launch_rank(job_.rank());
-  relay::Checkpoints checkpoints_;
+  relay::Checkpoints checkpoints_{{.name = name_of_work()}};
   Tally tally_;
 };
 
