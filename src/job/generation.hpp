@@ -6,6 +6,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -53,8 +54,8 @@ class Generation {
   std::function<void()> part_with_connections = [] {};
   /// As the agent was last told.
   RankSet partners;
-  /// Ascending: those that have handed over at a commit, and need only leave.
-  std::vector<Rank> handed_over;
+  /// Set if this process has handed over at a commit and left: what to tell the program.
+  std::optional<Failure> departure;
   /// See RegroupNews::has_progressed.
   bool has_progressed = false;
   /// This process has reported a shortage, and its later errors only follow from that.

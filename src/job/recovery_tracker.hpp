@@ -5,9 +5,11 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "job/custody.hpp"
 #include "job/generation.hpp"
+#include "relay/base/options.hpp"
 #include "roster/loss_budget.hpp"
 
 namespace relay {
@@ -28,6 +30,12 @@ class RecoveryTracker {
   void enter(std::shared_ptr<Generation> generation);
   /// Nothing outside run_with_recovery(). Returns what it was before.
   std::optional<int> set_max_regroups(std::optional<int> max_regroups);
+  bool is_in_recovery() const { return max_regroups_.has_value(); }
+  /// Those of run_with_recovery(), or null. Returns what they were before.
+  const RegroupOptions* set_options(const RegroupOptions* options) {
+    return std::exchange(options_, options);
+  }
+  const RegroupOptions* options() const { return options_; }
   /// That Store's last commit now outlives so many nodes.
   void note_secured(const std::weak_ptr<const void>& store, int spare_nodes);
   /// The same once those have left, since a hand-over has given the rest all copies.
@@ -60,6 +68,7 @@ class RecoveryTracker {
   bool has_seen_progress_ = false;
   bool is_last_conveyor_strange_ = false;
   std::optional<int> max_regroups_;
+  const RegroupOptions* options_ = nullptr;
   Budgets budgets_;
   /// They count if just the leavers of this generation's hand-over are missing from the next.
   Budgets budgets_of_heirs_;

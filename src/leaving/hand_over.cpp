@@ -258,16 +258,7 @@ HandOver take_part_in_hand_over(const Job& job, Custody& custody, bool is_leavin
 }
 
 HandOver hand_over_in_place(Exchange& exchange, Custody& custody, bool is_leaving) {
-  const Job& job = exchange.job();
-  HandOver tried = try_epochs(job, custody, is_leaving, [&]() -> Exchange& { return exchange; });
-  if (tried.outcome != HandOver::Outcome::interrupted) {
-    JobAccess{job}.interrupt(tried.leavers.empty()
-                                 ? "a host has had notice"
-                                 : concat(job.host_of(tried.leavers.front()),
-                                          " has notice, and hands over before it leaves"));
-  }
-  await_failure(job);
-  return tried;
+  return try_epochs(exchange.job(), custody, is_leaving, [&]() -> Exchange& { return exchange; });
 }
 
 bool must_hand_over(const Job& job, const Custody& custody, bool has_finished) {

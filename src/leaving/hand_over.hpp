@@ -1,8 +1,8 @@
 // How a process that leaves gives the commits it holds to those that stay.
 //
 // Every member takes part in a hand-over, so it needs a moment at which all are in Relay. For a
-// host with notice that is the next commit, which leaves it little or nothing to give. The
-// generation then fails, and the rest regroup once. See journal/2040-leaving-at-a-commit.md.
+// host with notice that is the next commit, which leaves it little or nothing to give. It then
+// goes, and the rest regroup once. See journal/2040-leaving-at-a-commit.md.
 //
 // A leaver that can't wait makes such a moment. It regroups with the others, and the new generation
 // begins with the hand-over. See journal/96-leaving-with-a-commit.md.
@@ -47,8 +47,8 @@ struct HandOver {
 /// Every member calls it first in a generation that begins with a hand-over or a catch-up.
 HandOver take_part_in_hand_over(const Job& job, Custody& custody, bool is_leaving);
 
-/// Every member calls it at the same step of a State, with that one's Exchange. The generation has
-/// failed when it returns, whatever the outcome.
+/// Every member calls it at the same step of a State, with that one's Exchange. The generation must
+/// fail afterwards, whatever the outcome, since blocks have moved under that State.
 HandOver hand_over_in_place(Exchange& exchange, Custody& custody, bool is_leaving);
 
 /// False if this process holds nothing that others would miss. One that has not finished hands over

@@ -9,6 +9,7 @@
 #include "leaving/hand_over.hpp"
 #include "os/text.hpp"
 #include "relay/job.hpp"
+#include "state/failing.hpp"
 #include "state/job_access.hpp"
 #include "state/store.hpp"
 
@@ -31,10 +32,10 @@ class Regrouping {
 
 /// Fails the generation of a hand-over as soon as a leaver has gone, so that the program sets up no
 /// conveyors in it. If that takes long, the program's next epoch will find out.
-void fail_once_left(Ledger& ledger) {
+void fail_once_left(Ledger& ledger, const Cause& cause = leaving_cause()) {
   const Time given_up_at = Clock::now() + std::chrono::seconds{1};
   while (!ledger.is_halted() && Clock::now() < given_up_at) {
-    if (ledger.has_leavers()) return ledger.raise_alarm(leaving_cause());
+    if (ledger.has_leavers()) return ledger.raise_alarm(cause);
     std::this_thread::sleep_for(std::chrono::milliseconds{5});
   }
 }
@@ -44,23 +45,25 @@ void take_terms_of_notice(state::Custody& custody, const RecoveryFlags& flags) {
   custody.is_slow = flags.is_slow;
 }
 
-/// If anything has gone wrong since, the heirs may need the leavers after all.
-bool has_handed_over(const Generation& generation) {
-  const std::optional<Verdict> verdict = generation.ledger.verdict();
-  return std::ranges::binary_search(generation.handed_over, generation.self) && verdict &&
-         verdict->cause.reason == Reason::regrouping && verdict->lost.empty();
+std::optional<std::string> find_objection(const RegroupOptions* options, const Job& job,
+                                          std::span<const Rank> leavers) {
+  if (options == nullptr || !options->objection_to_drain) return std::nullopt;
+  return options->objection_to_drain(job, leavers);
 }
 
 /// Returns what to tell the program.
-Failure leave_on_notice(Process& process, const Generation& generation) {
+Failure leave_on_notice(Process& process, Generation& generation) {
   const bool is_sent_away = process.recovery().flags().is_sent_away;
   if (!is_sent_away) process.note_drained();
-  process.leave();
-  return {
-      Reason::excluded,
-      {generation.self},
+  const std::string message =
       concat(name_ranks(generation.roster, {generation.self}), " has handed over and left, since ",
-             is_sent_away ? "its program may not fit the job" : "its host had notice")};
+             is_sent_away ? "its program may not fit the job" : "its host had notice");
+  RankSet self;
+  self.insert(generation.self);
+  // For a program that is still in its phase. Otherwise that would find its own calls misuse.
+  generation.ledger.rule({{Reason::excluded, message}, self, self}, {});
+  process.leave();
+  return {Reason::excluded, {generation.self}, message};
 }
 
 int spare_nodes(const state::Store& store, int copies) {
@@ -106,13 +109,6 @@ std::optional<Failure> Job::regroup_or_leave(const RegroupOptions& options) {
   const Regrouping regrouping{*process_};
   const SharedFlag& has_notice = process_->recovery().flags().has_notice;
   const bool is_leaving = has_notice;
-  const auto find_objection = [&](const Job& job, const std::vector<Rank>& leavers) {
-    return options.objection_to_drain ? options.objection_to_drain(job, leavers) : std::nullopt;
-  };
-  if (is_leaving && has_handed_over(*generation_) && process_->latest_generation() == generation_ &&
-      !find_objection(*this, generation_->handed_over))
-    return leave_on_notice(*process_, *generation_);
-
   const RegroupNews news{.asks_for_hand_over = is_leaving,
                          .is_unaware = !generation_->has_told_failure,
                          .has_notice = is_leaving};
@@ -129,7 +125,7 @@ std::optional<Failure> Job::regroup_or_leave(const RegroupOptions& options) {
       state::take_part_in_hand_over(next, custody(), /*is_leaving=*/true);
   const bool is_done = hand_over.outcome == state::HandOver::Outcome::done;
   std::optional<std::string> objection;
-  if (is_done) objection = find_objection(next, hand_over.leavers);
+  if (is_done) objection = find_objection(&options, next, hand_over.leavers);
   if (!is_done) {
     flags.tries_its_heirs = hand_over.outcome == state::HandOver::Outcome::untried_heirs;
     // An interim has failed before it begins, and so is no try.
@@ -226,12 +222,26 @@ void state::JobAccess::expect_commit(Duration notice_wait, Time due, Time overdu
   flags.notice_wait = notice_wait;
 }
 
+/// Outside run_with_recovery() the leaver regroups after all, since only that call has its
+/// objection.
 void state::JobAccess::see_leavers_off(Exchange& exchange) {
-  const RecoveryFlags& flags = job.process_->recovery().flags();
+  RecoveryTracker& recovery = job.process_->recovery();
+  const RecoveryFlags& flags = recovery.flags();
+  Generation& generation = *job.generation_;
   take_terms_of_notice(custody(), flags);
   const HandOver hand_over = hand_over_in_place(exchange, custody(), flags.has_notice);
-  if (hand_over.outcome == HandOver::Outcome::done)
-    job.generation_->handed_over = hand_over.leavers;
+  if (hand_over.outcome == HandOver::Outcome::done && !hand_over.leavers.empty()) {
+    if (!std::ranges::binary_search(hand_over.leavers, job.rank())) {
+      show_life_during([&] { fail_once_left(generation.ledger, drain_cause()); });
+    } else if (flags.has_notice && recovery.is_in_recovery() &&
+               !find_objection(recovery.options(), job, hand_over.leavers)) {
+      generation.departure = leave_on_notice(*job.process_, generation);
+      return;
+    }
+  }
+  if (!generation.ledger.is_halted())
+    interrupt("a host has notice, and hands over before it leaves");
+  await_failure(job);
 }
 
 state::Custody& Job::custody() {

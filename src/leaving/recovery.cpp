@@ -57,9 +57,14 @@ std::optional<Failure> Job::run_with_recovery(const std::function<Status(Job&)>&
   struct Scope {
     Job& job;
     std::optional<int> outer_limit;
-    ~Scope() { job.restore_max_regroups(outer_limit); }
+    const RegroupOptions* outer_options;
+    ~Scope() {
+      job.restore_max_regroups(outer_limit);
+      job.process_->recovery().set_options(outer_options);
+    }
   };
-  const Scope scope{*this, set_max_regroups(options.max_regroups)};
+  const Scope scope{*this, set_max_regroups(options.max_regroups),
+                    process_->recovery().set_options(&options.regrouping)};
   const auto attempt = [&] {
     Status status = Status::failed;
     try {
@@ -72,6 +77,7 @@ std::optional<Failure> Job::run_with_recovery(const std::function<Status(Job&)>&
     return status;
   };
   while (attempt() != Status::done) {
+    if (generation_->departure) return generation_->departure;
     Failure failure = await_failure();
     const bool speaks = speaks_of(failure, rank());
     const Verdict verdict = generation_->ledger.verdict().value();

@@ -31,15 +31,21 @@ void Drain::give_notice(Time now) {
   companions_.clear();
 }
 
-std::optional<std::string> Drain::order(Time now, const std::vector<AgentId>& companions) {
+std::optional<std::string> Drain::objection_to_order(const std::set<AgentId>& companions,
+                                                     Time now) const {
   const auto regroups = [](const auto& entry) {
     const LocalProcess& process = entry.second;
     return process.is_member() && (process.flags().has_checkpoints || process.flags().will_recover);
   };
   if (std::ranges::none_of(context_.processes, regroups))
     return "the program has no Checkpoints and is not in run_with_recovery(), so the job would end";
+  if (!has_heir(companions, now)) return lack_of_an_heir;
+  return std::nullopt;
+}
+
+std::optional<std::string> Drain::order(Time now, const std::vector<AgentId>& companions) {
   std::set<AgentId> leavers{companions.begin(), companions.end()};
-  if (!has_heir(leavers, now)) return lack_of_an_heir;
+  if (auto objection = objection_to_order(leavers, now)) return objection;
   if (!has_notice()) companions_ = std::move(leavers);
   notice_at_ = std::min(notice_at_, now);
   return failure_;

@@ -21,6 +21,8 @@ class Drain {
   /// The host goes only if it can hand over, to others than its `companions`. Returns why not, if
   /// that is plain already.
   std::optional<std::string> order(Time now, const std::vector<AgentId>& companions = {});
+  std::optional<std::string> objection_to_order(const std::set<AgentId>& companions,
+                                                Time now) const;
   /// If the host has notice, it waits for no commit, and its heirs spare its link.
   void note_slowness() { is_slow_ = has_notice(); }
   /// If the order is called off, that process is told why.

@@ -66,8 +66,7 @@ void LocalProcesses::note_exit(std::uint64_t incarnation, bool is_orderly) {
   if (!std::exchange(process.is_present, false)) return;
   process.has_exited_in_order = is_orderly;
   if (process.rank && process.standing.has_failed && !process.request &&
-      process.ledger->header().conduct.has_chosen_to_end &&
-      !process.ledger->header().conduct.is_drained)
+      process.ledger->header().conduct.has_chosen_to_end)
     membership_->own_report().has_quitter = true;
   if (process.rank && process.ledger->header().conduct.unfinished > 0) {
     Epoch& most = membership_->own_report().epochs_begun;

@@ -18,6 +18,7 @@ class PaceMonitor {
   std::optional<Pace> hear_process(const Pace& pace, Time now);
   /// Returns each slow host once.
   std::vector<SlowHost> hear_host(AgentId agent, Pace pace, int host_count, Time now);
+  bool would_drain(AgentId slow) const { return hosts_.at(slow).pace.would_drain; }
 
  private:
   struct Entry {

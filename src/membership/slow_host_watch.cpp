@@ -8,8 +8,10 @@
 namespace relay {
 
 void SlowHostWatch::hear_process(const Pace& pace, Time now) {
-  if (auto own = paces_.hear_process(pace, now))
-    hear_pace(context_.mesh.self().id, std::move(*own), now);
+  std::optional<Pace> own = paces_.hear_process(pace, now);
+  if (!own) return;
+  own->would_drain = drains_if_slow_ && !drain_.objection_to_order({}, now);
+  hear_pace(context_.mesh.self().id, std::move(*own), now);
 }
 
 void SlowHostWatch::hear_pace(AgentId from, Pace pace, Time now) {
@@ -32,7 +34,18 @@ void SlowHostWatch::hear_pace(AgentId from, Pace pace, Time now) {
     if (!spare(context_.electorate().number_of(slow.agent).value())) continue;
     slow.agent == context_.mesh.self().id ? hear_too_slow(now)
                                           : context_.lineage.send(slow.agent, TooSlow{}, now);
+    // Its own alarm would wait in its queues, which stay full for as long as the job runs.
+    if (paces_.would_drain(slow.agent) && !is_a_hand_over_due()) {
+      context_.processes.raise_alarm(
+          {Reason::regrouping, concat("the host of ", name_ranks(context_.roster(), ranks.ranks()),
+                                      " is slow, and hands over before it leaves")});
+    }
   }
+}
+
+bool SlowHostWatch::is_a_hand_over_due() const {
+  return context_.roster().begins_with_hand_over ||
+         std::ranges::any_of(context_.membership->known().reports.all(), &Report::has_notice);
 }
 
 bool SlowHostWatch::spare(int agent) {

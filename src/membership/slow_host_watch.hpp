@@ -25,6 +25,7 @@ class SlowHostWatch {
  private:
   /// Counts that one as leaving, unless fewer than half of the processes would then stay.
   bool spare(int agent);
+  bool is_a_hand_over_due() const;
 
   AgentContext context_;
   Drain& drain_;

@@ -39,6 +39,8 @@ struct Pace {
   std::uint64_t age_us = 0;
   std::uint64_t delivered_ever = 0;
   std::uint64_t pushed_ever = 0;
+  /// Only an agent says this: its host would leave if it were found slow.
+  bool would_drain = false;
   /// The busiest, in descending order.
   std::vector<Path> paths;
 
@@ -46,7 +48,7 @@ struct Pace {
   static auto fields(auto& self) {
     return std::tie(self.processes, self.elapsed_us, self.busy_us, self.processor_us,
                     self.delivered, self.age_us, self.delivered_ever, self.pushed, self.pushed_ever,
-                    self.carried_bytes, self.paths);
+                    self.carried_bytes, self.would_drain, self.paths);
   }
 };
 

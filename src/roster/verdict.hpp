@@ -15,6 +15,11 @@ inline Cause leaving_cause() {
   return {Reason::lost, "left the job while others still needed it"};
 }
 
+/// It comes last among the causes of a loss, so that any other shows.
+inline Cause drain_cause() {
+  return {Reason::lost, "went on notice, and handed over first"};
+}
+
 inline Cause crash_cause() {
   return {Reason::lost, "exited without leaving the job"};
 }
@@ -49,7 +54,7 @@ inline Cause regroup_cause() {
 /// Whether Relay itself has ended the generation, only so that processes can come or go.
 inline bool is_orderly(const Cause& cause, bool began_with_hand_over) {
   if (cause.reason == Reason::regrouping) return cause != regroup_cause();
-  return began_with_hand_over && cause == leaving_cause();
+  return cause == drain_cause() || (began_with_hand_over && cause == leaving_cause());
 }
 
 struct Verdict {

@@ -44,6 +44,7 @@ void Keeper::Committer::commit_slices(HalfDone half_done) {
 
 void Keeper::Committer::see_leavers_off() {
   forecast_.hold_leavers();
+  has_seen_leavers_off_ = true;
   JobAccess{job_}.see_leavers_off(exchange_);
 }
 

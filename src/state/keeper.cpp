@@ -110,6 +110,10 @@ bool Keeper::finds_itself_left_behind() {
   return disk_->is_left_behind() && !std::exchange(job_.custody().was_left_behind, true);
 }
 
+bool Keeper::has_seen_leavers_off() const {
+  return committer_->has_seen_leavers_off();
+}
+
 std::uint64_t Keeper::phases() const {
   return committer_->phases();
 }

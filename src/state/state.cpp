@@ -122,9 +122,8 @@ Status State::repeat_until(const char* call, std::uint64_t end,
   if (!was_restored_ && restore() == Status::failed) return Status::failed;
   while (!has_failed_ && phase() < end) {
     state::JobAccess{updates_.job()}.note_phases_left(true);
-    // Leavers end the generation at a commit, and wait until all have returned.
-    has_failed_ = updates_.job().failure() && updates_.finish() == Status::failed;
-    if (has_failed_ || run_phase(phase()) == Status::failed) break;
+    if (run_phase(phase()) == Status::failed) break;
+    if (keeper_->has_seen_leavers_off()) has_failed_ = updates_.finish() == Status::failed;
   }
   keeper_->expect_no_commit();
   store_.has_run_to_the_end = !has_failed_;

@@ -88,6 +88,7 @@ class AtACommit(NoticeTest):
         self.assert_nothing_was_redone()
         self.assertIn("the hand-over in generation 0", self.log)
         self.assertNotIn("generation 2 has formed", self.log)
+        self.assertRegex(self.log, r"lost ranks \d-\d .*: went on notice")
 
     def test_a_resumable_phase_costs_one_regroup(self):
         self.start_job(5, **WAITS_FOR_A_COMMIT)
@@ -110,14 +111,20 @@ class AtACommit(NoticeTest):
         self.release("restoring", 1)
         self.assert_ends(6, failing=[0, 1])
 
-    def test_or_with_the_leaver_before_it_has_gone(self):
-        self.start_job(7, **WAITS_FOR_A_COMMIT)
-        self.hold("failed", 0, range(7))
+    def test_or_before_the_regroup(self):
+        stayers = [0, 1, 3, 4, 5]
+        self.start_job(6, **WAITS_FOR_A_COMMIT)
+        self.hold("failed", 0, stayers)
         self.give_notice_and_release([2])
-        self.wait_for("held failed 0", range(7))
-        self.crash([2, 3, 4])
+        self.wait_for("held failed 0", stayers)
+        self.crash([3, 4])
         self.release("failed", 0)
-        self.assert_ends(8, failing=[2, 3, 4])
+        self.assert_ends(6, failing=[3, 4])
+
+    def test_it_needs_no_regroups_to_spare(self):
+        self.start_job(3, "--max-regroups", 0, **WAITS_FOR_A_COMMIT)
+        self.give_notice_and_release([1])
+        self.assert_one_regroup(4)
 
 
 class Heirs(NoticeTest):

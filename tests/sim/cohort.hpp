@@ -48,7 +48,7 @@ struct MemberRecord {
   /// When it ended its last epoch before the others' last.
   Time quit_at = never;
   bool has_called_leave = false;
-  bool has_handed_over_at_commit = false;
+  bool has_left_at_commit = false;
   /// All its epochs were done.
   bool has_finished = false;
   Time asked_to_regroup_at = never;

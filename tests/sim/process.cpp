@@ -66,8 +66,8 @@ void Process::step_application() {
     generation_->post.cohort.was_failed_to_admit = true;
     generation_->ledger.raise_alarm({Reason::regrouping, "somebody waits"});
   }
+  if (stage_.scenario.leaves_at_commits) heed_notice_at_commit();
   const Status status = generation_->program->step();
-  if (stage_.scenario.leaves_at_commits) hand_over_at_commit();
   if (stage_.scenario.keeps_state && generation_->post.record().has_committed()) {
     budget_.emplace(stage_.scenario.spare_nodes);
     publish_budget();
@@ -77,14 +77,11 @@ void Process::step_application() {
 }
 
 /// The next epoch that ends stands for the commit and the hand-over.
-void Process::hand_over_at_commit() {
+void Process::heed_notice_at_commit() {
   flags().notice_wait = timeout;
-  const MemberRecord& record = generation_->post.record();
-  if (!flags().leaves_at_commit || generation_->ledger.is_halted()) return;
-  if (!generation_->outcomes_at_notice) generation_->outcomes_at_notice = record.outcomes.size();
-  if (record.outcomes.size() < *generation_->outcomes_at_notice + 1) return;
-  generation_->has_handed_over = true;
-  generation_->ledger.raise_alarm({Reason::regrouping, "a host has handed over"});
+  if (!flags().leaves_at_commit || body_.must_leave) return;
+  is_handing_over_ = body_.must_leave = true;
+  generation_->post.record().has_left_at_commit = true;
 }
 
 bool Process::stops_for_an_applicant() {
@@ -120,7 +117,7 @@ void Process::count_losses(const Cohort& next) {
 }
 
 bool Process::connect() {
-  auto& [ledger, post, link_due, outcomes_at_notice, has_handed_over, program] = *generation_;
+  auto& [ledger, post, link_due, program] = *generation_;
   if (!program) {
     if (stage_.scenario.is_light) {
       program = std::make_unique<LightProgram>(post);
@@ -151,12 +148,7 @@ void Process::end_program(Status outcome) {
   } else if (std::cmp_less(record.outcomes.rbegin()->first.epoch, scenario.epochs)) {
     record.quit_at = stage_.now();
   }
-  const std::optional<Verdict> verdict = generation_->ledger.verdict();
-  if (generation_->has_handed_over && flags().has_notice && verdict && verdict->lost.empty() &&
-      verdict->cause.reason == Reason::regrouping) {
-    record.has_handed_over_at_commit = body_.must_leave = true;
-    ledger_memory_.header().conduct.is_drained = true;
-  }
+  record.has_left_at_commit &= outcome == Status::done;
   const bool regroups = outcome == Status::failed && (!body_.must_leave || is_handing_over_) &&
                         !has_lost_agent_ && stage_.random.below(100) < scenario.regrouping_percent;
   phase_ = regroups ? Phase::regrouping : Phase::leaving;

@@ -47,16 +47,13 @@ class Process {
     Post post;
     /// When it gives up on a link that it can't make.
     Time link_due = never;
-    /// How many epochs had ended when it saw that it was to leave at a commit.
-    std::optional<std::size_t> outcomes_at_notice;
-    bool has_handed_over = false;
     /// Last, because it uses the ledger until it goes.
     std::unique_ptr<Application> program;
   };
 
   RecoveryFlags& flags() { return ledger_memory_.header().recovery; }
   void step_application();
-  void hand_over_at_commit();
+  void heed_notice_at_commit();
   bool stops_for_an_applicant();
   Partners partners() const;
   bool connect();

@@ -87,6 +87,9 @@ void state::JobAccess::see_leavers_off(Exchange& exchange) {
   const bool is_leaving = leaves_at_commit();
   const HandOver::Outcome outcome = hand_over_in_place(exchange, custody(), is_leaving).outcome;
   job.process_->has_handed_over = is_leaving && outcome == HandOver::Outcome::done;
+  if (outcome != HandOver::Outcome::interrupted) interrupt({});
+  const sim::InLibrary in_library{false};
+  while (!job.failure()) World::current->wait();
 }
 
 void state::JobAccess::do_if_there_is_room(const std::function<void()>& work) noexcept {

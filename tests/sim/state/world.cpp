@@ -216,12 +216,11 @@ void World::leave(Job job, bool holds_phases) {
     self.asks_for_hand_over = true;
     return job = job.regroup();
   };
-  const bool has_handed_over = self.has_handed_over && job.failure().value().lost.empty();
-  if (has_handed_over) ++report_.state_counts["leavers at a commit"];
+  if (self.has_handed_over) ++report_.state_counts["leavers at a commit"];
   bool was_refused = false;
   try {
     const InLibrary in_library{true};
-    if (!has_plant(Plant::no_hand_over) && !has_handed_over)
+    if (!has_plant(Plant::no_hand_over) && !self.has_handed_over)
       state::hand_over(first, self.custody, /*has_finished=*/true, regroup);
   } catch (const std::exception& error) {
     trace("p{} was told: {}", self.id, error.what());
