@@ -38,7 +38,7 @@ class Checkpoints:
     second. With `may_start_afresh`, a commit that is gone is no error, and the phases start again.
     A resumable phase commits its finished slices every `commit_interval` seconds: by default
     RELAY_COMMIT_INTERVAL_S, or else as often as pays. A host with notice waits `notice_wait`
-    seconds for that: by default RELAY_NOTICE_WAIT_S, or else 15. The other options are those of
+    seconds for a commit: by default RELAY_NOTICE_WAIT_S, or else 15. The other options are those of
     Conveyor.
     """
 

@@ -21,10 +21,9 @@ constexpr double longer_in_transit_by = 1.5;
 /// at most this much of what theirs do.
 constexpr double never_idle = 0.95;
 constexpr double most_carried = 1.0 / 3;
-/// A link that carries so many times what the others do is working off a backlog. It is sound if it
-/// gets this share of their best.
+/// A link that carries so many times what the others do is working off a backlog, so it is compared
+/// with their best. If that backlog is in one direction, a sound link gets only half of that.
 constexpr double backlog_carried = 1.25;
-constexpr double sound_share_of_best = 0.5;
 /// With more than so many times the usual deliveries or pushes, a host is hot and not slow.
 constexpr double most_work = 1.5;
 
@@ -113,7 +112,7 @@ std::optional<std::string> evidence_against_link(const Figures& host, const Figu
   }
   const bool is_catching_up = best_throughput &&
                               host.throughput > backlog_carried * usual.throughput &&
-                              host.throughput > sound_share_of_best * *best_throughput;
+                              host.throughput > most_carried * *best_throughput * host.in_transit;
   if (is_catching_up ||
       host.in_transit < std::max(least_in_transit, longer_in_transit_by * usual.in_transit))
     return std::nullopt;

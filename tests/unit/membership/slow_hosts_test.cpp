@@ -85,6 +85,7 @@ TEST_F(Rounds, AndOnceTheyWaitForIt) {
 
 TEST_F(Rounds, ALinkThatCatchesUpAtFullSpeedIsNot) {
   EXPECT_EQ(run(2, calm, calm) + run(10, {1000, 950}, waiting), 0U);
+  EXPECT_EQ(run(10, {1000, 450}, waiting), 0U) << "in one direction";
 }
 
 TEST_F(Rounds, TheOnsetOfACutAndItsEndDoNotAddUp) {
