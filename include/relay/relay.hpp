@@ -5,6 +5,7 @@
 #include "relay/collectives/collectives.hpp"
 #include "relay/conveyor.hpp"
 #include "relay/job.hpp"
+#include "relay/results.hpp"
 #include "relay/state/state.hpp"
 #include "relay/updates/array.hpp"
 #include "relay/updates/byte_mailbox.hpp"

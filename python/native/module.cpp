@@ -56,4 +56,5 @@ PYBIND11_MODULE(_native, module) {
   bind_collectives(module);
   bind_counters(module);
   bind_state(module);
+  bind_commit_reader(module);
 }

@@ -15,6 +15,7 @@ from relay.errors import Error, JobFailed, MisuseError, NotAdmitted, RegroupRefu
 from relay.gather import Answers, Gather, ListAnswers
 from relay.job import Job
 from relay.lists import KeyedLists, ListEntries, Lists
+from relay.results import ContainerInfo, Results, SavedContainer
 from relay.state import Checkpoints, State
 
 __all__ = [
@@ -23,4 +24,5 @@ __all__ = [
     "JobFailed", "MisuseError", "NotAdmitted", "RegroupRefused", "StartupError", "State",
     "Statistics", "Updates", "__version__",
     "Collectives",
+    "ContainerInfo", "Results", "SavedContainer",
 ]

@@ -10,7 +10,7 @@ from markdown import Page
 from programs import SOURCE
 from user import BUILD
 
-PROGRAMS = ["relay run", "relay plan", "relay status", "relay report", "relay-bench",
+PROGRAMS = ["relay run", "relay plan", "relay status", "relay report", "relay inspect", "relay-bench",
             "relay-chaos run", "relay-chaos client", "relay-chaos check",
             "relay-kmer count", "relay-kmer unitigs"]
 # Public only so that one of Relay's templates can reach another, and what operator() looks like.

@@ -10,6 +10,7 @@
 #include "agent/side_process.hpp"
 #include "channel/handshake.hpp"
 #include "command_line.hpp"
+#include "inspect/inspect_command.hpp"
 #include "order/order_commands.hpp"
 #include "os/descriptor.hpp"
 #include "plan/plan_command.hpp"
@@ -28,6 +29,7 @@ int main(int argc, char** argv) {
   relay::tool::add_status_command(app);
   relay::tool::add_order_commands(app);
   relay::tool::add_report_command(app);
+  relay::tool::add_inspect_command(app);
   // Not for people: see RELAY_AGENT in docs/launchers.md.
   app.add_subcommand("agent")->group("")->callback([&] { exit_code = relay::run_side_process(); });
 

@@ -1,0 +1,73 @@
+"""NumPy's dtype for a type as a commit records it: see description_of() in the C++ library."""
+
+import re
+from typing import Any, Iterator, Optional
+from urllib.parse import unquote
+
+import numpy as np
+
+_PLAIN = {"bool": "?", "char": "S1",
+          "St7complexIfE{64 bits}": "c8", "St7complexIdE{128 bits}": "c16"}
+# Stands for the field without a name, in which a container of Python's has a value that it pads.
+_PADDED = " "
+
+
+def array_of(buffer: Any, dtype: np.dtype) -> np.ndarray:
+    """Without a copy, unless there is padding to drop."""
+    array = np.frombuffer(buffer, dtype)
+    return np.ascontiguousarray(array[_PADDED]) if dtype.names == (_PADDED,) else array
+
+
+def dtype_of(text: str) -> Optional[np.dtype]:
+    """What NumPy has no type for becomes plain bytes. None if the text does not tell the size."""
+    if text in _PLAIN:
+        return np.dtype(_PLAIN[text])
+    if re.fullmatch(r"(u?int|float)\d+", text):
+        return np.dtype(text)
+    if row := re.fullmatch(r"(.*)\[(\d+)\]", text):
+        return _row_of(row[1], int(row[2]))
+    if own := re.fullmatch(r"(%(?:3C|3E|7C)[^{]+)\{\d+ bits\}", text):
+        return np.dtype(unquote(own[1]))  # Python has written NumPy's own name, such as "<f2".
+    if struct := re.fullmatch(r"\w*\{(.*?)(\d+) bits\}", text):
+        return _struct_of(struct[1], int(struct[2]) // 8)
+    if enum := re.fullmatch(r"\w*\{(\w+)\}", text):
+        return dtype_of(enum[1])
+    return None
+
+
+def _row_of(element: str, count: int) -> Optional[np.dtype]:
+    if element == "char":
+        return np.dtype(f"S{count}")
+    dtype = dtype_of(element)
+    return None if dtype is None else np.dtype((dtype.base, (count, *dtype.shape)))
+
+
+def _struct_of(fields: str, size: int) -> np.dtype:
+    plain_bytes = np.dtype(f"V{size}")
+    names, formats, offsets = [], [], []
+    for text in _split(fields):
+        field = re.fullmatch(r"([^ :]*): (.*) @(\d+)\+(\d+)", text)
+        if field is None:
+            return plain_bytes
+        first_bit, bits = int(field[3]), int(field[4])
+        dtype = dtype_of(field[2])
+        if dtype is None:
+            dtype = np.dtype(f"V{bits // 8}")
+        if first_bit % 8 != 0 or bits != 8 * dtype.itemsize:
+            return plain_bytes  # NumPy has no bit-fields.
+        names.append(unquote(field[1]) or _PADDED)
+        formats.append(dtype)
+        offsets.append(first_bit // 8)
+    if not names:
+        return plain_bytes
+    return np.dtype({"names": names, "formats": formats, "offsets": offsets, "itemsize": size})
+
+
+def _split(fields: str) -> Iterator[str]:
+    """At each semicolon that is outside all brackets."""
+    depth = start = 0
+    for place, letter in enumerate(fields):
+        depth += (letter in "{<") - (letter in "}>")
+        if letter == ";" and depth == 0:
+            yield fields[start:place].strip()
+            start = place + 1

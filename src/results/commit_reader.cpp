@@ -1,0 +1,181 @@
+#include "results/commit_reader.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "os/file.hpp"
+#include "os/text.hpp"
+#include "os/url.hpp"
+#include "results/part_builder.hpp"
+#include "state/launch_settings.hpp"
+
+namespace relay::results {
+namespace {
+
+namespace fs = std::filesystem;
+
+using state::Directory;
+using state::Manifest;
+using state::WrittenCommit;
+
+/// More is not taken on a manifest's word.
+constexpr std::uint64_t most_reserved_per_stored_byte = 16;
+
+WrittenCommit newest_in(const Directory& directory) {
+  directory.require_own();
+  std::optional<WrittenCommit> written = directory.newest();
+  if (!written) throw Error(concat(directory.path().string(), " has no commit any more"));
+  return std::move(*written);
+}
+
+std::string at_or_empty(const std::vector<std::string>& texts, std::size_t index) {
+  return index < texts.size() ? texts[index] : "";
+}
+
+/// Without the receipts, which have no description. In formats 1 and 2 they come last.
+std::vector<ContainerInfo> list_containers(const WrittenCommit& written) {
+  const Manifest& manifest = written.manifest;
+  std::vector<std::uint64_t> bytes(manifest.containers);
+  for (state::ShardId shard = 0; shard < manifest.shard_count(); ++shard)
+    bytes[manifest.container_of(shard)] += written.extents[shard].size;
+
+  std::vector<ContainerInfo> containers;
+  for (std::size_t number = 0; number < manifest.containers; ++number) {
+    // Those of the State's values come first.
+    ContainerInfo container{number, at_or_empty(written.container_names, number),
+                            at_or_empty(written.descriptions, number + 1),
+                            at_or_empty(manifest.operations, number + 1), bytes[number]};
+    if (written.descriptions.empty() ? number + 1 < manifest.containers : !container.type.empty())
+      containers.push_back(std::move(container));
+  }
+  return containers;
+}
+
+std::string counted(std::uint64_t count, const char* noun) {
+  return concat(count, ' ', noun, count == 1 ? "" : "s");
+}
+
+}  // namespace
+
+std::vector<fs::path> folders_with_commits(const fs::path& directory) {
+  os::refuse_url_for_commits(directory.native());
+  if (std::error_code unknown; !fs::is_directory(directory, unknown))
+    throw Error(concat(directory.string(), " is no directory"));
+  std::vector<fs::path> folders{directory};
+  for (const std::string& name : os::list_folder(directory)) {
+    if (name.starts_with(Directory::prefix_of_named) || state::is_subfolder_of_unnamed(name))
+      folders.push_back(directory / name);
+  }
+  std::erase_if(folders, [](const fs::path& one) { return Directory{one}.highest_serial() == 0; });
+  std::ranges::sort(folders);
+  if (!folders.empty()) return folders;
+  throw Error(concat(directory.string(),
+                     " has no commit. Give the directory that has the folders commit-*, and not "
+                     "one of those"));
+}
+
+CommitReader::CommitReader(const fs::path& folder)
+    // The program may change its working directory.
+    : directory_(fs::absolute(folder)),
+      written_(newest_in(directory_)),
+      containers_(list_containers(written_)) {}
+
+CommitReader CommitReader::of_results(const fs::path& directory, bool allows_half_a_phase) {
+  const std::vector<fs::path> folders = folders_with_commits(directory);
+  if (folders.size() > 1 && folders.front() != directory) {
+    std::string names;
+    for (const fs::path& folder : folders)
+      names += concat(names.empty() ? "" : ", ", folder.string());
+    throw MisuseError(
+        concat(directory.string(), " has the commits of several Checkpoints. Give one of ", names));
+  }
+  CommitReader commit{folders.front()};
+  commit.directory_.require_complete(commit.written_);
+  if (commit.has_half_a_phase() && !allows_half_a_phase) {
+    throw MisuseError(concat("the commit in ", folders.front().string(),
+                             " has half a phase: ", commit.progress(),
+                             ". Resume the job to finish that. To read it as it is, set the option "
+                             "allows_half_a_phase"));
+  }
+  return commit;
+}
+
+std::string CommitReader::progress() const {
+  const std::string whole = counted(written_.manifest.phases, "whole phase");
+  const state::HalfDone& half = written_.manifest.half_done;
+  if (half.empty()) return whole;
+  if (half.finished.empty()) return whole + ", and some of the updates of the next";
+  return concat(whole, ", and ", half.slices - half.slices_left(), " of the ",
+                counted(half.slices, "slice"), " of the next");
+}
+
+const ContainerInfo& CommitReader::find(const ContainerId& id) const {
+  const auto* const name = std::get_if<std::string>(&id);
+  std::string titles;
+  for (const ContainerInfo& container : containers_) {
+    if (name != nullptr ? !name->empty() && container.name == *name
+                        : std::cmp_equal(container.number, std::get<int>(id)))
+      return container;
+    titles += concat(titles.empty() ? "" : ", ", title_of(container));
+  }
+  throw MisuseError(
+      concat("the commit in ", directory_.path().string(), " has no container ",
+             name != nullptr ? concat('"', *name, '"') : concat("number ", std::get<int>(id)),
+             ". It has ", titles.empty() ? "none" : titles));
+}
+
+detail::Bytes CommitReader::read_shard(state::ShardId shard) const {
+  const Manifest& manifest = written_.manifest;
+  try {
+    return directory_.read_shard(manifest.serial, written_.writer, manifest.origin_of(shard),
+                                 written_.extents[shard]);
+  } catch (const Error&) {
+    if (directory_.highest_serial() <= manifest.serial) throw;
+    throw Error(concat("a job has made a newer commit in ", directory_.path().string(),
+                       ", and removed this one. Open the directory again, or read a copy"));
+  }
+}
+
+void CommitReader::for_each_section(std::size_t container, std::size_t part,
+                                    const SectionVisitor& visit) const {
+  if (part >= parts())
+    throw MisuseError(concat("there is no part ", part, ": the commit has ", parts()));
+  const Manifest& manifest = written_.manifest;
+  for (std::size_t piece = 0; piece < manifest.pieces.size(); ++piece) {
+    if (manifest.pieces[piece].container != container) continue;
+    const auto pass_on = [&](Section kind, std::string_view plain) {
+      visit(manifest.pieces[piece].depth == 0, kind, plain);
+      return true;
+    };
+    const state::ShardId first = manifest.first_shard(static_cast<Rank>(part), piece);
+    for (state::ShardId shard = first; shard < first + state::shards_per_part; ++shard) {
+      const detail::Bytes bytes = read_shard(shard);
+      manifest.is_plain ? pass_on(Section::entries, bytes)
+                        : detail::for_each_section(bytes, pass_on);
+    }
+  }
+}
+
+detail::Columns CommitReader::read(std::size_t container, const RecordLayout& layout,
+                                   std::size_t part) const {
+  const std::vector<state::Piece>& pieces = written_.manifest.pieces;
+  const auto first = std::ranges::find(pieces, container, &state::Piece::container);
+  const std::uint64_t stored = find(static_cast<int>(container)).bytes;
+  const std::uint64_t plain =
+      written_.manifest.is_plain || first == pieces.end()
+          ? stored
+          : std::min(first->plain_bytes, most_reserved_per_stored_byte * stored);
+  PartBuilder builder{layout, plain / parts() * 9 / 8};
+  for_each_section(container, part,
+                   [&](bool is_of_first_piece, Section kind, std::string_view bytes) {
+                     builder.add(is_of_first_piece, kind, bytes);
+                   });
+  return std::move(builder).finish();
+}
+
+std::string title_of(const ContainerInfo& container) {
+  return container.name.empty() ? concat("number ", container.number)
+                                : concat('"', container.name, '"');
+}
+
+}  // namespace relay::results

@@ -1,0 +1,27 @@
+// Takes apart what a commit records of a container's types. stored_type_of() and description_of()
+// write that text, and it is a part of the stored format.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "relay/results.hpp"
+
+namespace relay::results {
+
+struct ContainerType {
+  /// Nothing for a text of another form.
+  static std::optional<ContainerType> parse(std::string_view description);
+
+  /// Nothing if the text does not tell a size, as for an optional that is in no struct.
+  std::optional<detail::RecordLayout> layout() const;
+
+  /// Nothing for a hash map.
+  std::optional<std::uint64_t> array_size;
+  std::string key;
+  std::string value;
+};
+
+}  // namespace relay::results

@@ -1,0 +1,6 @@
+# Reading commits without a job, from C++ and by `relay inspect`.
+
+add_executable(results-program program.cpp)
+target_link_libraries(results-program PRIVATE relay_program)
+
+add_python_test(results.reading results_test.py TIMEOUT 600 PROCESSORS 3 LABELS state sanitize)
