@@ -32,7 +32,18 @@ std::string at_or_empty(const std::vector<std::string>& texts, std::size_t index
   return index < texts.size() ? texts[index] : "";
 }
 
-/// Without the receipts, which have no description. In formats 1 and 2 they come last.
+/// The receipts are the first container without a description, or in formats 1 and 2 the last. They
+/// get the last number, so that those of later stages follow the program's first ones.
+std::size_t place_of(const WrittenCommit& written, std::size_t number) {
+  const std::size_t last = written.manifest.containers - 1;
+  std::size_t receipts = written.descriptions.empty() ? last : 0;
+  // Those of the State's values come first.
+  while (receipts < last && !at_or_empty(written.descriptions, receipts + 1).empty()) ++receipts;
+  if (number == last) return receipts;
+  return number < receipts ? number : number + 1;
+}
+
+/// Without those that the program has destroyed.
 std::vector<ContainerInfo> list_containers(const WrittenCommit& written) {
   const Manifest& manifest = written.manifest;
   std::vector<std::uint64_t> bytes(manifest.containers);
@@ -40,12 +51,12 @@ std::vector<ContainerInfo> list_containers(const WrittenCommit& written) {
     bytes[manifest.container_of(shard)] += written.extents[shard].size;
 
   std::vector<ContainerInfo> containers;
-  for (std::size_t number = 0; number < manifest.containers; ++number) {
-    // Those of the State's values come first.
-    ContainerInfo container{number, at_or_empty(written.container_names, number),
-                            at_or_empty(written.descriptions, number + 1),
-                            at_or_empty(manifest.operations, number + 1), bytes[number]};
-    if (written.descriptions.empty() ? number + 1 < manifest.containers : !container.type.empty())
+  for (std::size_t number = 0; number + 1 < manifest.containers; ++number) {
+    const std::size_t place = place_of(written, number);
+    ContainerInfo container{number, at_or_empty(written.container_names, place),
+                            at_or_empty(written.descriptions, place + 1),
+                            at_or_empty(manifest.operations, place + 1), bytes[place]};
+    if (written.descriptions.empty() || !container.type.empty())
       containers.push_back(std::move(container));
   }
   return containers;
@@ -141,8 +152,9 @@ void CommitReader::for_each_section(std::size_t container, std::size_t part,
   if (part >= parts())
     throw MisuseError(concat("there is no part ", part, ": the commit has ", parts()));
   const Manifest& manifest = written_.manifest;
+  const std::size_t place = place_of(written_, container);
   for (std::size_t piece = 0; piece < manifest.pieces.size(); ++piece) {
-    if (manifest.pieces[piece].container != container) continue;
+    if (manifest.pieces[piece].container != place) continue;
     const auto pass_on = [&](Section kind, std::string_view plain) {
       visit(manifest.pieces[piece].depth == 0, kind, plain);
       return true;
@@ -159,7 +171,8 @@ void CommitReader::for_each_section(std::size_t container, std::size_t part,
 detail::Columns CommitReader::read(std::size_t container, const RecordLayout& layout,
                                    std::size_t part) const {
   const std::vector<state::Piece>& pieces = written_.manifest.pieces;
-  const auto first = std::ranges::find(pieces, container, &state::Piece::container);
+  const auto first =
+      std::ranges::find(pieces, place_of(written_, container), &state::Piece::container);
   const std::uint64_t stored = find(static_cast<int>(container)).bytes;
   const std::uint64_t plain =
       written_.manifest.is_plain || first == pieces.end()

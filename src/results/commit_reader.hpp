@@ -40,7 +40,7 @@ class CommitReader {
 
   using SectionVisitor =
       std::function<void(bool is_of_first_piece, Section kind, std::string_view plain)>;
-  /// In the order of the chain. It also takes the number of a container of Relay's own.
+  /// In the order of the chain. It takes any number below Manifest::containers.
   void for_each_section(std::size_t container, std::size_t part, const SectionVisitor& visit) const;
   detail::Columns read(std::size_t container, const RecordLayout& layout, std::size_t part) const;
 
