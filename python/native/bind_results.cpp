@@ -19,7 +19,6 @@ namespace {
 namespace py = pybind11;
 
 using detail::Bytes;
-using detail::RecordLayout;
 using results::CommitReader;
 
 Elements elements_of_bytes(Bytes bytes) {

@@ -112,7 +112,7 @@ CommitReader CommitReader::of_results(const fs::path& directory, bool allows_hal
 }
 
 std::string CommitReader::progress() const {
-  const std::string whole = counted(written_.manifest.phases, "whole phase");
+  std::string whole = counted(written_.manifest.phases, "whole phase");
   const state::HalfDone& half = written_.manifest.half_done;
   if (half.empty()) return whole;
   if (half.finished.empty()) return whole + ", and some of the updates of the next";

@@ -36,7 +36,7 @@ namespace {
 
 struct AddWord {
   void operator()(std::vector<std::string>& words, Word number) const {
-    words.push_back(std::string(number % 4, 'w'));
+    words.emplace_back(number % 4, 'w');
   }
 };
 

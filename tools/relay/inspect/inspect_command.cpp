@@ -127,7 +127,8 @@ void inspect_all(const Request& request) {
     }
   }
   if (faulty == 0) return;
-  std::fflush(stdout);
+  // So that the error comes last.
+  static_cast<void>(std::fflush(stdout));
   throw Error(fmt::format("{} in {} did not pass", counted(faulty, "commit", "commits"),
                           request.directory.string()));
 }
