@@ -201,12 +201,22 @@ StopReport Keeper::Resumer::make_slices(const CommitPace& pace) {
   return report;
 }
 
+/// A replay makes the slices in another order, so its digest would differ.
+bool Keeper::Resumer::has_order_dependent_updates() const {
+  return std::ranges::any_of(contents_.containers(), [this](std::size_t container) {
+    const detail::KeptPart& part = *contents_.parts()[container];
+    return part.updates_sent() != committer_.sent_at_last_commit(container) &&
+           part.stored_type().operation == detail::stored_name_of<Append>();
+  });
+}
+
 void Keeper::Resumer::look_back(StopReport& report) {
   job_.show_life_during([&] {
     if (may_commit_) report.forbids_commits = digest_of_unkept() != unkept_at_start_;
     for (const std::size_t container : contents_.containers())
       report.bytes += contents_.parts()[container]->plain_bytes();
-    if (!may_take_snapshots_) return;
+    report.forbids_snapshots = may_take_snapshots_ && has_order_dependent_updates();
+    if (!may_take_snapshots_ || report.forbids_snapshots) return;
     report.snapshot_cost = snapshots_.try_cost();
     // So much work will be guarded by a snapshot, which then needs no epoch of its own.
     report.has_digest = report.making + report.finishing >= least_work_for_a_digest;
