@@ -48,11 +48,11 @@ ProgressWatch::~ProgressWatch() {
 
 void ProgressWatch::receive(Rank from, std::uint64_t tag, const detail::Bytes& bytes) {
   if (tag == sample_of_pace) {
-    const auto sample = decode<Sample>(bytes);
-    std::vector<Sample>& alike = samples_[sample.number];
+    const auto sample = decode<PaceSample>(bytes);
+    std::vector<PaceSample>& alike = samples_[sample.number];
     alike.push_back(sample);
     if (std::ssize(alike) != (exchange_.job().size() - 1) / sample_step_ / 2 + 1) return;
-    std::ranges::sort(alike, {}, &Sample::slice_time);
+    std::ranges::sort(alike, {}, &PaceSample::slice_time);
     median_ = alike[alike.size() / 2];
   } else if (tag == first_stop) {
     stop_after_ = decode<Duration>(bytes);
@@ -86,7 +86,7 @@ void ProgressWatch::send_sample_if_due() {
   // In a long phase, the first stop comes before the first of those parts has ended.
   const bool is_late = samples_sent_ == 0 && now_.time >= pace_.time_to_next_stop() / 2;
   if (now_.made * parts_of_a_share < share_ * (samples_sent_ + 1) && !is_late) return;
-  exchange_.send({0, sample_of_pace, encode(Sample{samples_sent_++, now_.made, slice_time()})});
+  exchange_.send({0, sample_of_pace, encode(PaceSample{samples_sent_++, now_.made, slice_time()})});
   polled_at_ = {};
 }
 
@@ -121,7 +121,7 @@ void ProgressWatch::poll() {
   }
 }
 
-void ProgressWatch::plan_first_stop(const Sample& sample) {
+void ProgressWatch::plan_first_stop(const PaceSample& sample) {
   const auto slices = [&](std::uint64_t count) {
     return sample.slice_time * static_cast<Duration::rep>(count);
   };

@@ -20,6 +20,12 @@
 
 namespace relay::state {
 
+struct PaceSample {
+  std::uint64_t number = 0;
+  std::uint64_t made = 0;
+  Duration slice_time{};
+};
+
 class ProgressWatch {
  public:
   /// Begins the epoch. `each_turn` is the hook of the Updates, which this holds until finish().
@@ -46,16 +52,10 @@ class ProgressWatch {
     Duration time{};
   };
 
-  struct Sample {
-    std::uint64_t number = 0;
-    std::uint64_t made = 0;
-    Duration slice_time{};
-  };
-
   void send_sample_if_due();
   void receive(Rank from, std::uint64_t tag, const detail::Bytes& bytes);
   void poll();
-  void plan_first_stop(const Sample& sample);
+  void plan_first_stop(const PaceSample& sample);
   void tell_stragglers();
 
   Exchange& exchange_;
@@ -76,8 +76,8 @@ class ProgressWatch {
   std::optional<Duration> usual_time_;
   // In rank 0.
   /// By number.
-  std::map<std::uint64_t, std::vector<Sample>> samples_;
-  std::optional<Sample> median_;
+  std::map<std::uint64_t, std::vector<PaceSample>> samples_;
+  std::optional<PaceSample> median_;
   std::vector<bool> has_made_share_;
   int shares_made_ = 0;
   bool has_told_stragglers_ = false;
