@@ -32,7 +32,7 @@ class Pipe final : public Stream {
     in_.erase(in_.begin(), in_.begin() + static_cast<std::ptrdiff_t>(bytes));
     return bytes;
   }
-  void reset() { fault_ = LinkFault::reset; }
+  void break_off() { fault_ = LinkFault::reset; }
 
   std::size_t room = SIZE_MAX;
   std::size_t longest_read = SIZE_MAX;
@@ -142,7 +142,7 @@ TEST(Handover, BreaksWithItsStreamOrOnBytesBehindAnOffer) {
   EXPECT_EQ(ends.acceptor.step(), offered);
   ends.to_acceptor.emplace_back();
   EXPECT_EQ(ends.acceptor.step(), broken);
-  ends.diallers_stream.reset();
+  ends.diallers_stream.break_off();
   EXPECT_EQ(ends.dialler.step(), broken);
 }
 
