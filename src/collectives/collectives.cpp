@@ -6,6 +6,7 @@
 
 #include "collectives/tree_exchange.hpp"
 #include "os/text.hpp"
+#include "plan/reach.hpp"
 
 namespace relay {
 namespace {
@@ -64,7 +65,7 @@ Bytes all_reduce(TreeExchange& exchange, const CollectiveCall& call) {
 }
 
 Bytes prefix_sum(TreeExchange& exchange, const CollectiveCall& call) {
-  const collectives::RankTree& tree = exchange.tree();
+  const RankTree& tree = exchange.tree();
   // For each child, the sum from this process up to just before that child.
   std::vector<Bytes> partial_sums;
   Bytes sum(call.own.begin(), call.own.end());
@@ -139,8 +140,10 @@ std::vector<std::span<const std::byte>> detail::split_by_rank(std::span<const st
   return by_rank;
 }
 
-Collectives::Collectives(const Job& job, const ConveyorOptions& options)
-    : exchange_(std::make_unique<TreeExchange>(job, options)) {}
+Collectives::Collectives(const Job& job, const ConveyorOptions& options) {
+  const ReachesAlongTheTree reach;
+  exchange_ = std::make_unique<TreeExchange>(job, options);
+}
 
 Collectives::Collectives(Collectives&& other) noexcept = default;
 Collectives& Collectives::operator=(Collectives&& other) noexcept = default;

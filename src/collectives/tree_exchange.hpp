@@ -10,9 +10,9 @@
 #include <vector>
 
 #include "collectives/code_location.hpp"
-#include "collectives/rank_tree.hpp"
 #include "relay/byte_conveyor.hpp"
 #include "relay/collectives/detail/call.hpp"
+#include "route/rank_tree.hpp"
 
 namespace relay::collectives {
 

@@ -14,6 +14,7 @@
 #include "plan/tuning.hpp"
 #include "relay/base/error.hpp"
 #include "route/tables.hpp"
+#include "route/tree_grid.hpp"
 
 namespace relay {
 namespace {
@@ -81,6 +82,15 @@ class Search {
     return best;
   }
 
+  std::optional<Choice> tree_within(std::size_t bound_bytes) {
+    auto grid = std::make_unique<TreeGrid>(Groups{lineup_, lineup_->cut_evenly(lineup_->size())});
+    auto choice = weigh(std::move(grid), {bound_bytes, most_neighbours_ever});
+    if (!choice) return std::nullopt;
+    choice->network_crossings = node_count_ > 1 ? 1 : 0;
+    choice->reach = Reach::along_the_tree;
+    return choice;
+  }
+
   /// After a search that found nothing: the smallest bound that would do, if any would.
   std::optional<std::size_t> least_bytes() const { return least_bytes_; }
 
@@ -127,7 +137,8 @@ class Search {
     std::optional<Choice> best;
     for (Candidate& candidate : tier.candidates) {
       if (best && is_comfortable(*best) && candidate.hops > best->grid->hops()) break;
-      auto choice = weigh(std::move(candidate), limits);
+      auto choice =
+          weigh(make_grid(candidate.hops, Groups{lineup_, std::move(candidate.borders)}), limits);
       if (choice && (!best || is_better(*choice, *best))) best = std::move(choice);
     }
     if (best) best->network_crossings = tier.network_crossings;
@@ -141,9 +152,8 @@ class Search {
     return peak.memory_bytes(buffers, /*bound_bytes=*/0);
   }
 
-  std::optional<Choice> weigh(Candidate candidate, const Limits& limits) {
+  std::optional<Choice> weigh(std::unique_ptr<Grid> grid, const Limits& limits) {
     const std::size_t bound_bytes = limits.bound_bytes;
-    auto grid = make_grid(candidate.hops, Groups{lineup_, std::move(candidate.borders)});
     if (!tags_fit(*grid)) return std::nullopt;
     PeakDemand peak{*grid, tree_bytes_, options_.fabric.value_or(Fabric::tcp)};
     if (peak.neighbours() > limits.neighbours) return std::nullopt;
@@ -212,11 +222,15 @@ std::string describe(const Shape& shape, std::size_t max_item_bytes,
 }  // namespace
 
 Choice choose_grid(const Shape& shape, std::span<const std::size_t> tree_bytes,
-                   std::size_t max_item_bytes, const ConveyorOptions& options, Occasion occasion) {
+                   std::size_t max_item_bytes, const ConveyorOptions& options, Occasion occasion,
+                   Reach reach) {
   check_ranges(max_item_bytes, options);
   Search search{shape, tree_bytes, max_item_bytes, options};
   const std::size_t bound_bytes =
       options.memory_bytes.value_or(tuning::default_bound_bytes(shape.size()));
+  if (reach == Reach::along_the_tree && !options.hops) {
+    if (auto choice = search.tree_within(bound_bytes)) return std::move(*choice);
+  }
   if (auto choice = search.best_within(bound_bytes)) return std::move(*choice);
 
   const auto least_bytes = search.least_bytes();

@@ -10,6 +10,7 @@
 #include <span>
 
 #include "plan/demand.hpp"
+#include "plan/reach.hpp"
 #include "relay/base/options.hpp"
 #include "route/grid.hpp"
 #include "route/shape.hpp"
@@ -23,6 +24,7 @@ struct Choice {
   std::size_t bound_bytes = 0;
   std::size_t unit_bytes = 0;
   BufferSizes buffers;
+  Reach reach = Reach::everyone;
 };
 
 /// A shape that a loss has left ragged may need more memory than the one that it came from. So
@@ -30,8 +32,10 @@ struct Choice {
 /// while. If that is not enough, the bound grows, even one that was given.
 enum class Occasion { launch, regroup };
 
-/// Throws MisuseError if an option is out of range, or if nothing fits the bound.
+/// The grid reaches everyone all the same if hops are forced, or if the tree does not fit the
+/// bound. Throws MisuseError if an option is out of range, or if nothing fits the bound.
 Choice choose_grid(const Shape& shape, std::span<const std::size_t> tree_bytes,
-                   std::size_t max_item_bytes, const ConveyorOptions& options, Occasion occasion);
+                   std::size_t max_item_bytes, const ConveyorOptions& options, Occasion occasion,
+                   Reach reach);
 
 }  // namespace relay

@@ -40,9 +40,9 @@ std::optional<bool> lanes_from_environment() {
 }
 
 Plan::Plan(const Shape& shape, std::size_t max_item_bytes, const ConveyorOptions& options,
-           Occasion occasion, std::optional<bool> may_have_lanes)
+           Occasion occasion, std::optional<bool> may_have_lanes, Reach reach)
     : tree_bytes_(tree_bytes_by_rank(shape)),
-      choice_(choose_grid(shape, tree_bytes_, max_item_bytes, options, occasion)),
+      choice_(choose_grid(shape, tree_bytes_, max_item_bytes, options, occasion, reach)),
       lanes_(may_have_lanes.value_or(!options.hops)
                  ? LanePlan::choose(choice_, tree_bytes_, max_item_bytes, options)
                  : std::nullopt),
@@ -60,7 +60,8 @@ std::uint64_t Plan::fingerprint() const {
                                    sizes.socket_bytes,
                                    static_cast<std::uint64_t>(fabric_),
                                    label_,
-                                   static_cast<std::uint64_t>(has_lanes())};
+                                   static_cast<std::uint64_t>(has_lanes()),
+                                   static_cast<std::uint64_t>(choice_.reach)};
   const Groups& groups = grid().groups();
   constexpr std::size_t most_facts = 1024;
   for (Rank rank = 0; rank < groups.job_size(); ++rank) {

@@ -29,7 +29,8 @@ class Plan {
   /// Throws MisuseError if nothing fits the bound, saying how much would do.
   Plan(const Shape& shape, std::size_t max_item_bytes, const ConveyorOptions& options,
        Occasion occasion = Occasion::launch,
-       std::optional<bool> may_have_lanes = lanes_from_environment());
+       std::optional<bool> may_have_lanes = lanes_from_environment(),
+       Reach reach = ReachesAlongTheTree::current());
 
   int hops() const { return choice_.grid->hops(); }
   /// None is zero. A block and a frame hold at least one record of the largest item.

@@ -215,6 +215,16 @@ add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Collectives.AnOperationThatThrowsFailsAll
   Collectives.SurvivorsAgreeOnWhichCallALossFailed)
 
+# With the hops left to Relay, their links lie only along their tree.
+foreach(scenario AgreeWithSerialAnswers CarryValuesLargerThanTheBuffers)
+  add_cluster_test(Collectives.${scenario}/along_the_tree light
+    ${bin}/relay run -n 19 --emulate-nodes 4 ${bin}/cluster-client Collectives.${scenario})
+endforeach()
+foreach(scenario AFirstContainerInOneProcessIsMisuse SurvivorsAgreeOnWhichCallALossFailed)
+  add_cluster_test(Collectives.${scenario}/along_the_tree light
+    ${bin}/relay run -n 4 --emulate-nodes 2 ${bin}/cluster-client Collectives.${scenario})
+endforeach()
+
 # The updates layer.
 set(container_scenarios
   Containers.ArrayIsExactAfterEachPhase

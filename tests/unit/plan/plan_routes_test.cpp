@@ -15,6 +15,7 @@
 #include "link/footprint.hpp"
 #include "plan/plan.hpp"
 #include "plan/tuning.hpp"
+#include "route/rank_tree.hpp"
 #include "route/tree.hpp"
 
 namespace relay {
@@ -55,6 +56,20 @@ class PlanChecker {
     for (const Rank rank : ranks) ASSERT_NO_FATAL_FAILURE(check_peers_agree(rank));
     ASSERT_EQ(plan_.max_neighbours(), most_neighbours_);
     ASSERT_EQ(plan_.max_memory_bytes(), most_bytes_);
+  }
+
+  /// For a plan that reaches only along the tree.
+  void check_tree() {
+    for (Rank rank = 0; rank < shape_.size(); ++rank) {
+      ASSERT_NO_FATAL_FAILURE(check({rank}));
+      ASSERT_NO_FATAL_FAILURE(check_peers_agree(rank));
+      const RankTree tree{rank, shape_.size()};
+      ASSERT_EQ(plan_.neighbours_of(rank), std::ssize(tree.children) + (tree.parent ? 1 : 0));
+      if (!tree.parent) continue;
+      ASSERT_NO_FATAL_FAILURE(walk(rank, *tree.parent));
+      ASSERT_NO_FATAL_FAILURE(walk(*tree.parent, rank));
+    }
+    ASSERT_LE(most_bytes_, plan_.bound_bytes());
   }
 
   int most_crossings() const { return most_crossings_; }
@@ -306,6 +321,25 @@ TEST(PlanRoutes, HoldWithLanesSwitchedOff) {
           << samples::describe(shape);
     }
   }
+}
+
+TEST(PlanRoutes, AlongTheTreeJoinOnlyItsNeighbours) {
+  const ReachesAlongTheTree reach;
+  std::vector<Shape> shapes = samples::small_shapes();
+  shapes.push_back(samples::uniform(256, 16));
+  shapes.push_back(samples::two_widths(40, 7, 3, 2));
+  for (const Shape& shape : shapes) {
+    ASSERT_NO_FATAL_FAILURE(PlanChecker(shape, {}).check_tree()) << samples::describe(shape);
+  }
+}
+
+TEST(PlanRoutes, ReachEveryoneAllTheSameIfHopsAreForced) {
+  const Shape shape = samples::uniform(5, 4);
+  const Plan usual{shape, item_bytes, {.hops = 1}};
+  const ReachesAlongTheTree reach;
+  PlanChecker{shape, {.hops = 1}}.check_all();
+  EXPECT_EQ((Plan{shape, item_bytes, {.hops = 1}}.fingerprint()), usual.fingerprint());
+  EXPECT_NE((Plan{shape, item_bytes, {}}.fingerprint()), usual.fingerprint());
 }
 
 // With little memory, plans turn to groups that split and mix nodes.

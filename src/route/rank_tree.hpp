@@ -8,7 +8,7 @@
 
 #include "relay/base/rank.hpp"
 
-namespace relay::collectives {
+namespace relay {
 
 struct RankTree {
   /// Four levels reach 65,536 processes. With 16 on a node, the lowest level stays within it.
@@ -32,4 +32,4 @@ struct RankTree {
   std::vector<Rank> children;
 };
 
-}  // namespace relay::collectives
+}  // namespace relay

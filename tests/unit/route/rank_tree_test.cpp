@@ -1,11 +1,11 @@
-#include "collectives/rank_tree.hpp"
+#include "route/rank_tree.hpp"
 
 #include <gtest/gtest.h>
 
 #include <utility>
 #include <vector>
 
-namespace relay::collectives {
+namespace relay {
 namespace {
 
 TEST(RankTree, VisitsTheRanksInOrderOverFewLevelsAndChildren) {
@@ -30,4 +30,4 @@ TEST(RankTree, VisitsTheRanksInOrderOverFewLevelsAndChildren) {
 }
 
 }  // namespace
-}  // namespace relay::collectives
+}  // namespace relay
