@@ -12,7 +12,7 @@
 #include <optional>
 
 #include "job/generation.hpp"
-#include "relay/conveyor_base.hpp"
+#include "relay/base/detail/conveyor_client.hpp"
 
 namespace relay {
 
