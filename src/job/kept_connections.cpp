@@ -19,6 +19,7 @@ KeptConnection::KeptConnection(os::Socket socket, os::Poller& poller, const Orig
 
 void KeptConnections::keep(os::Socket socket, const KeptConnection::Origin& origin, Time now) {
   socket.stop_keeping_alive();
+  socket.reset_on_close();
   try {
     connections_.push_back(
         std::make_unique<KeptConnection>(std::move(socket), poller_, origin, now));

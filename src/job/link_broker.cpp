@@ -143,13 +143,23 @@ void LinkBroker::keep_connection(Rank peer, const Hello& hello, os::Socket socke
   switchboard_.wake_by(now);
 }
 
-Hello LinkBroker::hello_for(LinkId id) const {
+void LinkBroker::keep_unused_connections(Time now) {
+  const auto keep_that_of = [&](const Key& key, std::uint64_t plan, LinkParts& parts) {
+    if (!parts.is_remote() || parts.is_detour || key.second.hop == LinkId::tree) return;
+    keep_connection(key.second.peer, hello_for(key, plan), std::move(parts.socket()), now);
+  };
+  for (auto& [key, visit] : visits_) keep_that_of(key, visit.plan, visit.parts);
+  for (auto& [id, parts] : finished_) keep_that_of({*conveyor_, id}, plan_, parts);
+}
+
+Hello LinkBroker::hello_for(const Key& key, std::uint64_t plan) const {
+  const auto& [conveyor, id] = key;
   return {.from = generation_.own_entry().incarnation,
           .to = generation_.roster.members[id.peer].incarnation,
           .roster_id = generation_.roster.id,
-          .conveyor = *conveyor_,
+          .conveyor = conveyor,
           .hop = id.hop,
-          .plan = plan_};
+          .plan = plan};
 }
 
 std::vector<int> LinkBroker::descriptors_for(const LinkOrder& link) const {
@@ -169,9 +179,13 @@ FrameSequences LinkBroker::sequences_for(LinkId id) const {
   return sequences;
 }
 
+bool LinkBroker::is_ready() const {
+  return std::ranges::all_of(ordered_,
+                             [&](const LinkOrder& link) { return finished_.contains(link.id); });
+}
+
 std::optional<std::map<LinkId, LinkParts>> LinkBroker::collect(Time now) {
-  const auto is_finished = [&](const LinkOrder& link) { return finished_.contains(link.id); };
-  if (!std::ranges::all_of(ordered_, is_finished)) return std::nullopt;
+  if (!is_ready()) return std::nullopt;
   for (const LinkOrder& link : ordered_) {
     LinkParts& parts = finished_.at(link.id);
     if (!parts.is_remote()) continue;
@@ -277,6 +291,7 @@ void LinkBroker::step(Time now) {
     std::erase_if(calls_, [&](const auto& entry) {
       return is_ruled || !(entry.second.is_overdue() || entry.second.is_refused());
     });
+    keep_unused_connections(now);
     visits_.clear();
     finished_.clear();
     ordered_.clear();

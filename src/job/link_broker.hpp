@@ -53,7 +53,9 @@ class LinkBroker {
   /// One conveyor at a time. `plan` is the fingerprint that its peers must share.
   void order(ConveyorId conveyor, std::uint64_t plan, const std::vector<LinkOrder>& links,
              Time now);
-  /// All that was ordered, once it is there.
+  /// Whether all that was ordered is there.
+  bool is_ready() const;
+  /// All of it, once it is.
   std::optional<std::map<LinkId, LinkParts>> collect(Time now);
   /// The peers whose links can't be finished until they make the conveyor too.
   std::vector<Rank> awaited_peers() const;
@@ -95,7 +97,10 @@ class LinkBroker {
   Time call_due(const Offer& offer, Time now) const;
   void accept_offers();
   void keep_connection(Rank peer, const Hello& hello, os::Socket socket, Time now);
-  Hello hello_for(LinkId id) const;
+  /// Of the links that a halt has kept from being made.
+  void keep_unused_connections(Time now);
+  Hello hello_for(LinkId id) const { return hello_for({*conveyor_, id}, plan_); }
+  Hello hello_for(const Key& key, std::uint64_t plan) const;
   std::vector<int> descriptors_for(const LinkOrder& link) const;
   FrameSequences sequences_for(LinkId id) const;
   void keep(LinkId id, LinkParts& parts, Time now);

@@ -313,6 +313,24 @@ TEST_F(KeptConnectionTest, ServesTheNextGenerationOnlyOnceBothEndsAreInIt) {
   expect_a_clean_connection();
 }
 
+TEST_F(KeptConnectionTest, OutlastsAGenerationThatFailsBeforeItsLinkIsMade) {
+  for (Process& end : ends) end_link(end);
+  child.cut_off();
+  order_next_link(parent);
+  ASSERT_TRUE(comes_true([&] { return parent.plane->link_broker().is_ready(); }));
+  for (Process& end : ends) end.ledger().raise_alarm({Reason::regrouping, ""});
+  step();
+  const PackedRoster next{parent.plane->generation()->roster.to_roster().after({})};
+  for (const Process& end : ends) end.hear(next);
+  ASSERT_TRUE(comes_true([&] {
+    return parent.plane->generation()->roster.generation == 1 &&
+           child.plane->generation()->roster.generation == 1;
+  }));
+  make_next_link();
+  EXPECT_EQ(port(), first_port);
+  expect_a_clean_connection();
+}
+
 TEST_F(KeptConnectionTest, ACallFollowsIfThePeerHasClosedIt) {
   end_link(parent);
   child.link.reset();
