@@ -19,6 +19,7 @@ A loss also moved every later node up by one place in the grid, and a node's pla
 ## The design
 
 - A link gives its socket back when its conveyor is destroyed, or its process asks to regroup. It does so only if the connection is direct and sound, and no write is half done.
+- A conveyor that a second failure cuts short while it connects keeps what it had got, since the processes of a machine often die seconds apart.
 - The lower rank sends a signed offer that names the new link. It sends nothing after that, so the acceptor only has to check the last 64 bytes that have come.
 - Frames may follow the answer at once. So the dialler never reads more bytes than the answer still lacks.
 - The new link's frames have keys of their own, as before. An old byte that got past the handover would fail its checksum.
@@ -39,4 +40,4 @@ The figures are from the regroup until all conveyors stand and a barrier has pas
 | TCP packets, with the barrier's | 70,000 to 75,000 | 25,000 to 31,000 |
 | Seconds | 1.7 to 2.6 | 1.8 to 2.8 |
 
-**Over loopback the time does not change.** A call costs little there, and the time goes to shared memory and to the links within a node.
+**Over loopback the time does not change.** A call costs little there, and the time goes to shared memory and to the links within a node. [The next entry](2001-collectives-need-no-mesh.md) has that profile.
