@@ -34,6 +34,11 @@ if(RELAY_BUILD_PROGRAMS)
   install(TARGETS relay-launcher EXPORT Relay)
   set_target_properties(relay-launcher PROPERTIES EXPORT_NAME launcher)
   install(TARGETS relay-bench relay-kmer relay-chaos)
+  install(TARGETS relay_reads relay_paths EXPORT Relay)
+  get_directory_property(reads_link_flags DIRECTORY libs DEFINITION reads_link_flags)
+  install_pkg_config(relay-reads "Files of sequencing reads, as slices"
+                     REQUIRES relay LIBS "-lrelay-reads ${reads_link_flags}")
+  install_pkg_config(relay-paths "The paths of a graph" REQUIRES relay LIBS -lrelay-paths)
 endif()
 
 install(EXPORT Relay NAMESPACE Relay:: FILE RelayTargets.cmake DESTINATION ${package_folder})

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "count/counting.hpp"
+#include "crew/collectives.hpp"
 #include "defaults.hpp"
 #include "dna/hash.hpp"
 #include "graph/cleaning.hpp"
@@ -21,9 +22,8 @@
 #include "output/names.hpp"
 #include "output/outputs.hpp"
 #include "output/wording.hpp"
-#include "system/host.hpp"
+#include "reads/host.hpp"
 #include "system/memory.hpp"
-#include "team/collectives.hpp"
 
 namespace kmer {
 namespace {

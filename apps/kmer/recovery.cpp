@@ -10,10 +10,11 @@
 #include <set>
 #include <string_view>
 
+#include "crew/collectives.hpp"
+#include "libraries.hpp"
 #include "output/wording.hpp"
 #include "pipeline.hpp"
 #include "system/memory_gate.hpp"
-#include "team/collectives.hpp"
 
 namespace kmer {
 namespace {

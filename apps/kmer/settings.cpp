@@ -15,8 +15,9 @@
 #include "command_line.hpp"
 #include "dna/hash.hpp"
 #include "dna/kmer.hpp"
-#include "input/line_reader.hpp"
+#include "libraries.hpp"
 #include "output/names.hpp"
+#include "reads/line_reader.hpp"
 
 namespace kmer {
 namespace {

@@ -7,7 +7,7 @@ target_link_libraries(kmer-faults PRIVATE ${CMAKE_DL_LIBS})
 
 add_executable(kmer-partition-test partition_test.cpp ${PROJECT_SOURCE_DIR}/apps/kmer/count/partition.cpp)
 target_include_directories(kmer-partition-test PRIVATE ${PROJECT_SOURCE_DIR}/apps/kmer)
-target_link_libraries(kmer-partition-test PRIVATE relay GTest::gtest_main)
+target_link_libraries(kmer-partition-test PRIVATE relay relay_libs_internals GTest::gtest_main)
 add_test(NAME kmer.partition COMMAND kmer-partition-test)
 set_tests_properties(kmer.partition PROPERTIES LABELS kmer TIMEOUT 600)
 

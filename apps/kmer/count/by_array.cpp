@@ -6,8 +6,9 @@
 
 #include "count/counting.hpp"
 #include "count/scanner.hpp"
+#include "crew/epoch.hpp"
+#include "libraries.hpp"
 #include "system/pages.hpp"
-#include "team/epoch.hpp"
 
 namespace kmer {
 namespace {

@@ -12,8 +12,9 @@
 #include "count/counting.hpp"
 #include "count/repeat_filter.hpp"
 #include "count/scanner.hpp"
-#include "team/collectives.hpp"
-#include "team/epoch.hpp"
+#include "crew/collectives.hpp"
+#include "crew/epoch.hpp"
+#include "libraries.hpp"
 
 namespace kmer {
 namespace {

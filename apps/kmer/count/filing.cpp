@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "team/collectives.hpp"
+#include "crew/collectives.hpp"
+#include "libraries.hpp"
 
 namespace kmer {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "team/epoch.hpp"
+#include "crew/epoch.hpp"
 
 namespace kmer {
 

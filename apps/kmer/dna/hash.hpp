@@ -2,16 +2,14 @@
 #pragma once
 
 #include <cstdint>
-#include <string_view>
 
+#include "crew/hash.hpp"
 #include "dna/kmer.hpp"
 
 namespace kmer {
 
-/// The high bits are the best.
-constexpr std::uint64_t hash_of(Narrow word) {
-  return (word ^ word >> 31) * 0x9e3779b97f4a7c15;
-}
+using relay::crew::hash_of;
+using relay::crew::hash_text;
 
 constexpr std::uint64_t hash_of(Wide word) {
   return hash_of(hash_of(static_cast<Narrow>(word >> 64)) + static_cast<Narrow>(word));
@@ -19,12 +17,6 @@ constexpr std::uint64_t hash_of(Wide word) {
 
 constexpr std::uint64_t hash_of(Huge word) {
   return hash_of(hash_of(word[3]) + word[2]) + 5 * hash_of(hash_of(word[1]) + word[0]);
-}
-
-constexpr std::uint64_t hash_text(std::string_view text) {
-  std::uint64_t hash = text.size();
-  for (const char character : text) hash = hash_of(hash + static_cast<std::uint8_t>(character));
-  return hash;
 }
 
 /// Independent of hash_of(), so that the words of one rank still fill a table evenly.

@@ -4,10 +4,10 @@
 #include <cmath>
 #include <utility>
 
+#include "crew/collectives.hpp"
 #include "graph/compaction.hpp"
 #include "graph/meeting.hpp"
 #include "system/memory_gate.hpp"
-#include "team/collectives.hpp"
 
 namespace kmer {
 namespace {

@@ -5,9 +5,9 @@
 #include <variant>
 
 #include "dna/hash.hpp"
-#include "graph/chains.hpp"
 #include "graph/meeting.hpp"
 #include "graph/shipping.hpp"
+#include "paths/chains.hpp"
 #include "system/memory_gate.hpp"
 
 namespace kmer {

@@ -3,7 +3,7 @@
 #include <numeric>
 #include <utility>
 
-#include "team/collectives.hpp"
+#include "crew/collectives.hpp"
 
 namespace kmer {
 

@@ -8,10 +8,10 @@
 #include <limits>
 #include <string>
 
+#include "crew/epoch.hpp"
 #include "dna/hash.hpp"
 #include "graph/crowded_buckets.hpp"
 #include "graph/junction.hpp"
-#include "team/epoch.hpp"
 
 namespace kmer {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "team/epoch.hpp"
+#include "crew/epoch.hpp"
 
 namespace kmer {
 

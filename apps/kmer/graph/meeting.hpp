@@ -7,9 +7,10 @@
 #include <utility>
 #include <vector>
 
+#include "crew/collectives.hpp"
 #include "dna/hash.hpp"
 #include "graph/junction.hpp"
-#include "team/collectives.hpp"
+#include "team/team.hpp"
 
 namespace kmer {
 

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "crew/collectives.hpp"
 #include "dna/hash.hpp"
 #include "graph/meeting.hpp"
 #include "graph/shipping.hpp"
-#include "team/collectives.hpp"
 
 namespace kmer {
 namespace {

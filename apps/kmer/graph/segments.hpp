@@ -3,14 +3,14 @@
 #pragma once
 
 #include <algorithm>
-#include <compare>
 #include <cstdint>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "dna/kmer.hpp"
-#include "relay/base/rank.hpp"
+#include "libraries.hpp"
+#include "paths/port.hpp"
 
 namespace kmer {
 
@@ -100,33 +100,6 @@ class Segments {
   std::size_t size_ = 0;
   std::uint64_t kmers_ = 0;
   std::vector<Block> blocks_;
-};
-
-/// The ends of a segment, by number.
-inline constexpr int front = 0;
-inline constexpr int back = 1;
-
-/// Names one end of one segment, anywhere in the job.
-class Port {
- public:
-  Port() = default;
-  Port(relay::Rank rank, std::size_t index, int end)
-      : bits_(static_cast<std::uint64_t>(rank) << rank_shift | index << 1 | end) {}
-
-  relay::Rank rank() const { return static_cast<relay::Rank>(bits_ >> rank_shift); }
-  std::size_t index() const { return (bits_ & ((std::uint64_t{1} << rank_shift) - 1)) >> 1; }
-  int end() const { return static_cast<int>(bits_ & 1); }
-  /// False if it was made without arguments.
-  bool exists() const { return *this != Port{}; }
-  Port opposite() const { return {rank(), index(), 1 - end()}; }
-
-  std::strong_ordering operator<=>(const Port&) const = default;
-  bool operator==(const Port&) const = default;
-
- private:
-  static constexpr int rank_shift = 40;
-
-  std::uint64_t bits_ = ~std::uint64_t{0};
 };
 
 /// Replaces the text with that of the other strand.

@@ -7,9 +7,10 @@
 #include <string>
 #include <vector>
 
+#include "crew/epoch.hpp"
 #include "graph/segments.hpp"
 #include "system/memory_gate.hpp"
-#include "team/epoch.hpp"
+#include "team/team.hpp"
 
 namespace kmer {
 

@@ -3,26 +3,16 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <bit>
 #include <map>
 #include <stdexcept>
 #include <vector>
 
+#include "crew/collectives.hpp"
 #include "dna/hash.hpp"
 #include "input/repeats.hpp"
-#include "team/collectives.hpp"
 
 namespace kmer {
 namespace {
-
-/// A process reads whole blocks, so they are small. It also has the digests of all, so there are
-/// not too many: up to a terabyte of input, those take 2 MiB.
-std::uint64_t choose_block_bytes(std::span<const InputFile> inputs) {
-  constexpr std::uint64_t wanted_blocks = 1 << 18;
-  std::uint64_t bytes = 0;
-  for (const InputFile& input : inputs) bytes += input.bytes;
-  return std::clamp<std::uint64_t>(std::bit_ceil(bytes / wanted_blocks), 64 << 10, 4 << 20);
-}
 
 struct BlockDigest {
   std::uint64_t input = 0;
@@ -139,7 +129,9 @@ std::optional<std::uint64_t> pin_content(Team& team, std::span<InputFile> inputs
   }
 
   team.move_to(Step::indexing);
-  const std::uint64_t block_bytes = choose_block_bytes(inputs);
+  std::uint64_t all_bytes = 0;
+  for (const InputFile& input : inputs) all_bytes += input.bytes;
+  const std::uint64_t block_bytes = choose_block_bytes(all_bytes);
   std::vector<PinnedContent> contents;
   for (const InputFile& input : inputs) {
     const std::uint64_t blocks = (input.bytes + block_bytes - 1) / block_bytes;

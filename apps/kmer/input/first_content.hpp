@@ -5,7 +5,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "team/collectives.hpp"
+#include "crew/collectives.hpp"
+#include "team/team.hpp"
 
 namespace kmer {
 

@@ -1,16 +1,10 @@
 // Lets many processes read one ordinary gzipped file, which has no index.
-//
-// A block may copy from the 32 KiB of text before it, which a process that starts in the middle
-// does not know. So it first inflates its range twice, with two made-up windows that differ in
-// every byte. Where the two results agree, the byte is real. Where they differ, the pair says from
-// which byte of the window it was copied. Each process can then turn its predecessor's real window
-// into its successor's at once, and all inflate for a third time, for real.
 #pragma once
 
 #include <optional>
 
-#include "input/inflater.hpp"
 #include "input/shares.hpp"
+#include "reads/inflater.hpp"
 #include "team/team.hpp"
 
 namespace kmer {

@@ -8,8 +8,8 @@
 #include <numeric>
 #include <stdexcept>
 
+#include "crew/collectives.hpp"
 #include "dna/hash.hpp"
-#include "team/collectives.hpp"
 
 namespace kmer {
 namespace {

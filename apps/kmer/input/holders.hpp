@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "input/input_file.hpp"
+#include "reads/input_file.hpp"
 #include "team/team.hpp"
 
 namespace kmer {

@@ -4,7 +4,8 @@
 #include <set>
 #include <vector>
 
-#include "team/collectives.hpp"
+#include "crew/collectives.hpp"
+#include "libraries.hpp"
 
 namespace kmer {
 

@@ -13,8 +13,8 @@
 #include <stdexcept>
 #include <vector>
 
-#include "system/host.hpp"
-#include "team/collectives.hpp"
+#include "crew/collectives.hpp"
+#include "reads/host.hpp"
 
 namespace kmer {
 namespace {

@@ -6,7 +6,7 @@
 #include <list>
 #include <span>
 
-#include "input/input_file.hpp"
+#include "reads/input_file.hpp"
 #include "team/team.hpp"
 
 namespace kmer {

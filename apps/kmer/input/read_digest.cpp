@@ -10,11 +10,6 @@
 namespace kmer {
 namespace {
 
-char usual_letter(char letter) {
-  const auto upper = static_cast<char>(letter >= 'a' ? letter - 'a' + 'A' : letter);
-  return upper == 'U' ? 'T' : upper;
-}
-
 /// The sum of a digest of each read. A read may be a chromosome, so it is taken in blocks.
 class SumOfReads {
  public:

@@ -3,7 +3,8 @@
 
 #include <cstdint>
 
-#include "input/input_file.hpp"
+#include "reads/input_file.hpp"
+#include "team/team.hpp"
 
 namespace kmer {
 

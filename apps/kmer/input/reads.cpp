@@ -6,17 +6,14 @@
 #include <set>
 #include <utility>
 
+#include "crew/collectives.hpp"
 #include "dna/hash.hpp"
 #include "dna/kmer.hpp"
 #include "input/copies.hpp"
 #include "input/gzip_split.hpp"
-#include "team/collectives.hpp"
 
 namespace kmer {
 namespace {
-
-/// There may be more inputs than a process can have descriptors.
-constexpr std::size_t most_held_inputs = 32;
 
 /// Of which inputs are read by the same processes.
 std::uint64_t hash_of_pools(const Holders& holders) {

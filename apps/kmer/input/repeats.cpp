@@ -8,8 +8,8 @@
 #include <string_view>
 #include <vector>
 
+#include "crew/collectives.hpp"
 #include "input/read_digest.hpp"
-#include "team/collectives.hpp"
 
 namespace kmer {
 namespace {

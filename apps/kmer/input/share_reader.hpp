@@ -7,8 +7,8 @@
 #include <optional>
 
 #include "dna/text_block.hpp"
-#include "input/inflater.hpp"
 #include "input/shares.hpp"
+#include "reads/share_parser.hpp"
 #include "team/team.hpp"
 
 namespace kmer {
@@ -45,9 +45,5 @@ struct ShareResult {
 /// The blocks hold every k-mer that starts in the share, once. An error names the file and its
 /// first bad record, whichever share finds a fault.
 ShareResult read_share(Team& team, const Share& share, int k, const BlockHandler& handle);
-
-/// For a file in which some part has a fault. Only a reader that starts at the top can number the
-/// records, and only one that goes on to the end can tell a truncated file from a bad seam.
-[[noreturn]] void report_first_fault(Team& team, const InputFile& input);
 
 }  // namespace kmer

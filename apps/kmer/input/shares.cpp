@@ -6,9 +6,6 @@
 namespace kmer {
 namespace {
 
-/// A range must hold several blocks.
-constexpr std::uint64_t min_range_bytes = 256 * 1024;
-
 /// The fair part of the ranks for so many of all bytes, rounded to the nearest.
 std::uint64_t part_of(std::uint64_t ranks, std::uint64_t bytes, std::uint64_t all_bytes) {
   return (ranks * bytes + all_bytes / 2) / all_bytes;

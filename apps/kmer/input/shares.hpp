@@ -6,7 +6,8 @@
 #include <span>
 #include <vector>
 
-#include "input/input_file.hpp"
+#include "libraries.hpp"
+#include "reads/share.hpp"
 #include "relay/base/rank.hpp"
 
 namespace kmer {
@@ -18,25 +19,6 @@ struct Pool {
   int own_place = 0;
 
   int size() const { return static_cast<int>(ranks.size()); }
-};
-
-/// The text between the seams that follow two entries. By default, a whole file.
-struct Share {
-  InputFile input;
-  Entry begin;
-  std::optional<Entry> end;
-  /// From `begin` to `end`.
-  std::uint64_t text_bytes = 0;
-
-  bool is_whole_file() const { return begin.bit == 0 && !end; }
-  std::uint64_t file_bytes() const { return (end ? end->byte() : input.bytes) - begin.byte(); }
-};
-
-/// Bytes of gzip or BAM, in which entries have yet to be found.
-struct Range {
-  InputFile input;
-  std::uint64_t begin = 0;
-  std::uint64_t end = 0;
 };
 
 std::uint64_t total_bytes(std::span<const InputFile> inputs, bool is_plain);

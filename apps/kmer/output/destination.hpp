@@ -4,7 +4,8 @@
 #include <filesystem>
 #include <string>
 
-#include "system/file.hpp"
+#include "libraries.hpp"
+#include "reads/file.hpp"
 
 namespace kmer {
 

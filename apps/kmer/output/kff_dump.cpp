@@ -11,11 +11,12 @@
 #include <stdexcept>
 #include <vector>
 
+#include "crew/epoch.hpp"
+#include "libraries.hpp"
 #include "output/dump.hpp"
 #include "output/kff_file.hpp"
 #include "output/run_sorter.hpp"
 #include "output/write_buffers.hpp"
-#include "team/epoch.hpp"
 
 namespace kmer {
 namespace {

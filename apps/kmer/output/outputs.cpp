@@ -2,11 +2,12 @@
 
 #include <algorithm>
 
+#include "crew/collectives.hpp"
+#include "libraries.hpp"
 #include "output/gzip.hpp"
 #include "output/names.hpp"
 #include "output/plot.hpp"
 #include "output/staged_file.hpp"
-#include "team/collectives.hpp"
 
 namespace kmer {
 namespace {

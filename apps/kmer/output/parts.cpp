@@ -11,11 +11,12 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 
+#include "crew/collectives.hpp"
+#include "libraries.hpp"
 #include "output/destination.hpp"
 #include "output/joint_output.hpp"
 #include "output/part_names.hpp"
 #include "output/staged_file.hpp"
-#include "team/collectives.hpp"
 
 namespace kmer {
 namespace {

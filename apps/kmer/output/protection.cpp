@@ -12,9 +12,10 @@
 #include <stdexcept>
 #include <string_view>
 
-#include "input/alignments.hpp"
-#include "system/file.hpp"
-#include "system/host.hpp"
+#include "libraries.hpp"
+#include "reads/alignments.hpp"
+#include "reads/file.hpp"
+#include "reads/host.hpp"
 
 namespace kmer {
 namespace {

@@ -4,9 +4,10 @@
 #include <limits>
 #include <optional>
 
+#include "crew/collectives.hpp"
+#include "libraries.hpp"
 #include "output/joint_output.hpp"
 #include "output/write_buffers.hpp"
-#include "team/collectives.hpp"
 
 namespace kmer {
 namespace {

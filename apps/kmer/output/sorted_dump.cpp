@@ -7,11 +7,12 @@
 #include <optional>
 #include <vector>
 
+#include "crew/collectives.hpp"
 #include "dna/hash.hpp"
+#include "libraries.hpp"
 #include "output/dump.hpp"
 #include "output/run_sorter.hpp"
-#include "system/file.hpp"
-#include "team/collectives.hpp"
+#include "reads/file.hpp"
 
 namespace kmer {
 namespace {

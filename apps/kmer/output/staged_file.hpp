@@ -11,10 +11,11 @@
 #include <string_view>
 #include <vector>
 
+#include "libraries.hpp"
 #include "output/output_file.hpp"
 #include "output/protection.hpp"
 #include "output/writer_notes.hpp"
-#include "system/file.hpp"
+#include "reads/file.hpp"
 
 namespace kmer {
 

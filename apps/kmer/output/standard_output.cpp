@@ -8,7 +8,7 @@
 #include <stdexcept>
 #include <string>
 
-#include "team/collectives.hpp"
+#include "crew/collectives.hpp"
 
 namespace kmer {
 namespace {

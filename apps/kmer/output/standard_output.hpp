@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "output/output_file.hpp"
-#include "system/file.hpp"
+#include "reads/file.hpp"
 #include "team/team.hpp"
 
 namespace kmer {

@@ -8,7 +8,8 @@
 
 #include <cerrno>
 
-#include "system/file.hpp"
+#include "libraries.hpp"
+#include "reads/file.hpp"
 
 namespace kmer {
 

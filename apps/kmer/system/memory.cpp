@@ -9,8 +9,10 @@
 #include <limits>
 #include <stdexcept>
 
+#include "libraries.hpp"
+#include "reads/host.hpp"
+#include "reads/kernel_figures.hpp"
 #include "system/control_groups.hpp"
-#include "system/host.hpp"
 
 namespace kmer {
 
@@ -29,18 +31,6 @@ namespace fs = std::filesystem;
 constexpr std::uint64_t kib = 1024;
 constexpr std::uint64_t mib = 1024 * kib;
 constexpr std::uint64_t gib = 1024 * mib;
-
-/// From a file with lines of "KEY NUMBER".
-std::optional<std::uint64_t> read_figure(const fs::path& path, std::string_view key) {
-  std::ifstream file{path};
-  std::string word;
-  while (file >> word) {
-    std::uint64_t figure = 0;
-    if (word == key && file >> figure) return figure;
-    file.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
-  }
-  return std::nullopt;
-}
 
 std::uint64_t status_bytes(std::string_view key) {
   return read_figure("/proc/self/status", key).value_or(0) * kib;
@@ -102,11 +92,6 @@ std::string with_advice(const std::string& cause) {
 std::string need_beyond(std::uint64_t limit_bytes) {
   return fmt::format("a process needs more than the {} of --max-memory",
                      describe_bytes(limit_bytes));
-}
-
-std::optional<std::uint64_t> mapped_private_bytes() {
-  const auto data_kib = read_figure("/proc/self/status", "VmData:");
-  return data_kib ? std::optional{*data_kib * kib} : std::nullopt;
 }
 
 void return_freed_memory() {

@@ -21,9 +21,6 @@ std::string with_advice(const std::string& cause);
 /// The cause for a process that passes --max-memory.
 std::string need_beyond(std::uint64_t limit_bytes);
 
-/// What RLIMIT_DATA counts, touched or not.
-std::optional<std::uint64_t> mapped_private_bytes();
-
 /// Once a failed attempt has freed large tables, glibc would grow the next ones in its heap, where
 /// each size that they outgrow stays resident. This has it unmap large blocks from now on.
 void return_freed_memory();

@@ -6,6 +6,9 @@
 #include <chrono>
 #include <future>
 
+#include "libraries.hpp"
+#include "reads/kernel_figures.hpp"
+
 namespace kmer {
 namespace {
 

@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "crew/large_vector.hpp"
+#include "libraries.hpp"
 #include "system/memory.hpp"
 
 namespace kmer {
@@ -49,12 +51,7 @@ class MemoryGate {
 /// Use it in place of the constructor that takes a size, of whose memory the gate sees only half.
 template <typename T>
 std::vector<T> gated_vector(std::size_t size) {
-  MemoryGate::admit(size * sizeof(T));
-  std::vector<T> values;
-  values.reserve(size);
-  MemoryGate::take(values.data(), size * sizeof(T));
-  values.resize(size);
-  return values;
+  return make_large_vector<T>(size, MemoryGate::admit, MemoryGate::take);
 }
 
 }  // namespace kmer

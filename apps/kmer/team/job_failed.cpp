@@ -5,7 +5,7 @@
 #include <system_error>
 #include <thread>
 
-#include "system/file.hpp"
+#include "reads/file.hpp"
 #include "system/memory_gate.hpp"
 
 namespace kmer {

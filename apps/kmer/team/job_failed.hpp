@@ -6,14 +6,11 @@
 #include <string>
 #include <utility>
 
+#include "crew/crew.hpp"
+#include "libraries.hpp"
 #include "relay/job.hpp"
 
 namespace kmer {
-
-/// Not an error of this process, so not a std::exception.
-struct JobFailed {
-  relay::Failure failure;
-};
 
 /// Turns an error of this process into the end of the job. It lasts through all attempts: an abort
 /// counts for nothing if a loss was settled first, and what the process held may be half changed.

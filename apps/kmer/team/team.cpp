@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "system/memory_brake.hpp"
+#include "system/memory_gate.hpp"
 
 namespace kmer {
 namespace {
@@ -26,12 +27,8 @@ int count_processes_on_host(const relay::Job& job) {
 
 Team::Team(const relay::Job& job, const MemoryGuard& memory, ErrorGuard& errors,
            std::optional<Step> fatal_step, bool is_quiet)
-    : job_(job),
-      rank_(job.rank()),
-      size_(job.size()),
+    : Crew(job),
       processes_on_host_(count_processes_on_host(job)),
-      conveyor_(job),
-      collectives_(job),
       memory_(memory),
       errors_(errors),
       fatal_step_(fatal_step),
@@ -52,7 +49,7 @@ void Team::report(std::uint64_t done, std::uint64_t total) {
 
 void Team::attend() {
   if (!is_check_due()) return;
-  if (const auto failure = job_.failure()) throw JobFailed{*failure};
+  if (const auto failure = job().failure()) throw JobFailed{*failure};
   if (pulse_ && pulse_->advance(/*no_more_pushes=*/false) == relay::Status::failed) {
     throw JobFailed{*pulse_->failure()};
   }
@@ -80,12 +77,12 @@ void Team::attend_during(const std::function<void()>& call,
 void Team::run_state_call(const std::function<relay::Status()>& call) {
   relay::Status status = relay::Status::failed;
   abort_on_error([&] { run_with_memory_brake(memory_, [&] { status = call(); }); });
-  if (status == relay::Status::failed) throw JobFailed{job_.failure().value()};
+  if (status == relay::Status::failed) throw JobFailed{job().failure().value()};
 }
 
 void Team::start_pulse(Seconds pause_limit) {
   pause_limit_ = pause_limit;
-  pulse_.emplace(job_);
+  pulse_.emplace(job());
   pulse_->begin(1);
 }
 
@@ -94,6 +91,14 @@ void Team::stop_pulse() {
   while (pulse_->advance(/*no_more_pushes=*/true) == relay::Status::working) attend_in_epoch();
   if (const auto failure = pulse_->failure()) throw JobFailed{*failure};
   pulse_.reset();
+}
+
+void Team::admit_memory(std::size_t bytes) const {
+  MemoryGate::admit(bytes);
+}
+
+void Team::take_memory(void* memory, std::size_t bytes) const {
+  MemoryGate::take(memory, bytes);
 }
 
 bool Team::is_check_due() {

@@ -8,7 +8,8 @@
 #include <optional>
 #include <vector>
 
-#include "relay/collectives/collectives.hpp"
+#include "crew/crew.hpp"
+#include "libraries.hpp"
 #include "relay/relay.hpp"
 #include "system/memory.hpp"
 #include "team/job_failed.hpp"
@@ -16,43 +17,24 @@
 
 namespace kmer {
 
-/// The rank that collects results and speaks for the job. After a regroup it may be another
-/// process.
-inline constexpr relay::Rank lead = 0;
-
-class Team {
+class Team final : public Crew {
  public:
   Team(const relay::Job& job, const MemoryGuard& memory, ErrorGuard& errors,
        std::optional<Step> fatal_step, bool is_quiet);
 
-  const relay::Job& job() const { return job_; }
-  relay::Rank rank() const { return rank_; }
-  int size() const { return size_; }
-  bool is_lead() const { return rank_ == lead; }
-
-  /// Carries one epoch after another.
-  relay::ByteConveyor& conveyor() { return conveyor_; }
-  relay::Collectives& collectives() { return collectives_; }
-
   /// Ends the current step, and begins the next if there is one.
   void move_to(std::optional<Step> next);
   /// How much of this step this process has done. Also does attend().
-  void report(std::uint64_t done, std::uint64_t total);
+  void report(std::uint64_t done, std::uint64_t total) override;
   /// Call it often; it is cheap. Throws if the job has failed or memory is short.
-  void attend();
-  /// For every turn of a tight loop. Now and then it does attend().
-  void tick() {
-    if (++ticks_ % ticks_per_look == 0) attend();
-  }
-  /// As attend(), within an epoch, whose conveyor must be the one to tell of a failure: the epoch
-  /// may be done for all though the job has failed since.
-  void attend_in_epoch();
+  void attend() override;
+  void attend_in_epoch() override;
 
   /// Attends while `call`, which must not use the team, waits for a disk. After some pause
   /// limits it stops, so that a disk that never answers counts as a pause. Those start again
   /// whenever the call changes `progress`.
   void attend_during(const std::function<void()>& call,
-                     const std::atomic<std::uint64_t>& progress = {});
+                     const std::atomic<std::uint64_t>& progress = {}) override;
 
   /// Both are collective. Between them, attend() shows Relay that this process is at work, which a
   /// pause limit would otherwise take for a pause. It does so by advancing an empty epoch.
@@ -64,7 +46,7 @@ class Team {
   void run_state_call(const std::function<relay::Status()>& call);
 
   /// See ErrorGuard::run().
-  void abort_on_error(const std::function<void()>& work) { errors_.run(job_, work); }
+  void abort_on_error(const std::function<void()>& work) { errors_.run(job(), work); }
 
   const std::vector<Progress::Timing>& timings() const { return progress_.timings(); }
 
@@ -72,24 +54,19 @@ class Team {
   int processes_on_host() const { return processes_on_host_; }
   /// How much more memory this process may take.
   std::uint64_t room_bytes() const { return memory_.room_bytes(processes_on_host_); }
-  /// Call it after a step that has freed many small pieces, which --max-memory would still count.
-  void return_freed_memory_if_limited() const {
+  /// --max-memory would still count the freed pieces.
+  void return_freed_memory_if_limited() const override {
     if (memory_.limit_bytes()) return_freed_memory();
   }
 
  private:
-  static constexpr std::uint32_t ticks_per_look = 4096;
-
+  void admit_memory(std::size_t bytes) const override;
+  void take_memory(void* memory, std::size_t bytes) const override;
   bool is_check_due();
   void check_self();
   void die_if_drilled() const;
 
-  relay::Job job_;
-  relay::Rank rank_;
-  int size_;
   int processes_on_host_;
-  relay::ByteConveyor conveyor_;
-  relay::Collectives collectives_;
   std::optional<relay::ByteConveyor> pulse_;
   Seconds pause_limit_{};
   const MemoryGuard& memory_;
@@ -97,7 +74,6 @@ class Team {
   std::optional<Step> fatal_step_;
   Progress progress_;
   Clock::time_point next_check_;
-  std::uint32_t ticks_ = 0;
 };
 
 /// As std::ranges::sort(), and it attends meanwhile.
