@@ -20,3 +20,6 @@ if(RELAY_BUILD_C)
   add_executable(convey-gather convey_gather.c)
   target_link_libraries(convey-gather PRIVATE Relay::convey)
 endif()
+
+add_executable(assemble assembly/main.cpp)
+target_link_libraries(assemble PRIVATE Relay::reads Relay::paths)

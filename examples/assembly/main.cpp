@@ -1,0 +1,51 @@
+// A small assembler, which goes on when processes are lost. docs/pipeline.md describes it.
+//
+//   relay run -n 8 --emulate-nodes 4 assemble contigs.fa reads.fastq.gz
+#include <fstream>
+#include <iostream>
+
+#include "assembly.hpp"
+
+namespace {
+
+/// Rank 0 writes them all. The barrier keeps the others in the job until it has.
+relay::Status write_contigs(relay::Job& job, const Assembly& assembly, const std::string& path) {
+  std::string own;
+  assembly.contigs().for_each_list([&](std::uint64_t first, std::span<const char> bases) {
+    own += ">contig-" + std::to_string(first) + "\n";
+    own.append(bases.begin(), bases.end()) += '\n';
+  });
+  relay::Collectives all{job};
+  const auto parts = all.gather(own);
+  if (parts && job.rank() == 0) {
+    std::ofstream file{path};
+    for (const std::string& part : *parts) file << part;
+    file.close();
+    if (!file) job.abort("cannot write " + path);
+  }
+  return all.barrier();
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const std::vector<std::string> names{argv + 1, argv + argc};
+  if (names.size() < 2 || !names[0].ends_with(".fa")) {
+    std::cerr << "usage: assemble CONTIGS.fa READS...\n";
+    return 2;
+  }
+  relay::ReadSlices reads{{names.begin() + 1, names.end()}};
+  relay::Job first = relay::Job::join();
+  relay::Checkpoints checkpoints{{.name = "assembly"}};
+  const auto failure = first.run_with_recovery([&](relay::Job& job) {
+    const auto announce = [&](std::string_view stage) {
+      if (job.rank() == 0) std::cout << stage << std::endl;
+    };
+    Assembly assembly{job};
+    if (assembly.run(reads, checkpoints, announce) == relay::Status::failed) {
+      return relay::Status::failed;
+    }
+    return write_contigs(job, assembly, names[0]);
+  });
+  return failure ? 1 : 0;
+}

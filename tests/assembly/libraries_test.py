@@ -1,0 +1,123 @@
+"""relay::ReadSlices and relay::Paths, on real processes."""
+
+import gzip
+import random
+import shutil
+import subprocess
+import unittest
+
+import programs
+
+
+def draw_reads(count, longest, seed=1):
+    draw = random.Random(seed)
+    return ["".join(draw.choices("ACGTN", [9, 9, 9, 9, 1], k=draw.randrange(longest)))
+            for _ in range(count)]
+
+
+def fasta(reads, width=60):
+    lines = []
+    for number, read in enumerate(reads):
+        lines += [f">{number}", *(read[at:at + width] for at in range(0, len(read), width))]
+    return "".join(line + "\n" for line in lines).encode()
+
+
+def fastq(reads):
+    """Its qualities may begin as a record does."""
+    draw = random.Random(2)
+    return "".join(f"@{number}\n{read}\n+\n{''.join(draw.choices('@+I#5', k=len(read)))}\n"
+                   for number, read in enumerate(reads)).encode()
+
+
+class Slices(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.many = [read for read in draw_reads(16000, 200) if read]
+        cls.gzipped = gzip.compress(fastq(cls.many), 4)
+
+    def setUp(self):
+        self.folder = programs.temporary_folder(self)
+
+    def attempt(self, files, slice_bytes, processes=3, flags=(), **variables):
+        for name, content in files.items():
+            if content is not None:
+                (self.folder / name).write_bytes(content)
+        command = [*programs.launcher(processes, processes), *flags,
+                   programs.program("print-slices"), slice_bytes, *files]
+        return programs.run(command, variables, cwd=self.folder)
+
+    def check(self, result, reads, least_slices):
+        self.assertEqual(result.returncode, 0, result.stderr)
+        head, *lines = [line.split(" ") for line in result.stdout.splitlines()]
+        self.assertEqual(int(head[1]), len(reads))
+        self.assertTrue([line[1:] for line in lines] ==
+                        [[str(number), read] for number, read in enumerate(reads)])
+        self.assertGreaterEqual(len({line[0] for line in lines}), least_slices)
+
+    def test_each_read_is_whole_in_one_slice_whatever_the_size_of_the_job(self):
+        long, short = draw_reads(40, 3000), draw_reads(300, 100)
+        files = {"a.fa": fasta(long).lower().replace(b"t", b"u"), "empty": b"",
+                 "b.fq.gz": self.gzipped, "c.fq": fastq(short).replace(b"\n", b"\r\n")}
+        results = [self.attempt(files, 700, processes) for processes in (1, 3)]
+        self.check(results[0], long + self.many + short, 60)
+        self.assertTrue(results[0].stdout == results[1].stdout)
+
+    def test_one_gzipped_file_is_cut(self):
+        self.check(self.attempt({"a.gz": self.gzipped}, 1), self.many, 4)
+
+    def test_gzip_that_cannot_be_entered_is_one_slice(self):
+        self.check(self.attempt({"a.gz": gzip.compress(fastq(self.many), 0)}, 1), self.many, 1)
+
+    def test_bam_is_cut(self):
+        if not shutil.which("samtools"):
+            programs.skip_case(self, "needs samtools")
+        bam = subprocess.run(["samtools", "import", "-0", "-", "-O", "bam"], check=True,
+                             input=fastq(self.many), capture_output=True).stdout
+        result = self.attempt({"a.bam": bam}, 1)
+        if "need a build with htslib" in result.stderr:
+            programs.skip_case(self, "needs htslib")
+        self.check(result, self.many, 4)
+
+    def test_a_bad_file_aborts_the_job_and_is_named(self):
+        text = fastq(self.many[:500])
+        wrong_checksum = self.gzipped[:-8] + bytes(4) + self.gzipped[-4:]
+        cases = [(None, "cannot open bad"), (text[:-9], "bad, record 500: "),
+                 (text.replace(b"@250\n", b"@250\n7"), "bad, record 251: its sequence holds '7'"),
+                 (self.gzipped[:-20000], "truncated"), (wrong_checksum, "incorrect data check")]
+        for content, message in cases:
+            with self.subTest(message):
+                result = self.attempt({"good": text, "bad": content}, 5000)
+                self.assertEqual((result.returncode, result.stdout), (1, ""))
+                self.assertIn(message, result.stderr)
+
+    def test_a_file_that_changes_after_it_was_opened_is_an_error(self):
+        result = self.attempt({"a.fa": b">0\nACGT\n"}, 5000, 1, AFTER_OPEN="echo '>0\nACGA' >a.fa")
+        self.assertEqual((result.returncode, result.stdout), (1, ""))
+        self.assertIn("changed during the run", result.stderr)
+
+    def test_a_replacement_is_told_the_index(self):
+        result = self.attempt({"a.gz": self.gzipped}, 1, flags=["--restart"],
+                              AFTER_OPEN="kill -9 $PPID")
+        self.check(result, self.many, 4)
+
+    def test_a_replacement_that_lacks_the_files_costs_only_itself(self):
+        result = self.attempt({"a.gz": self.gzipped}, 1, flags=["--restart"],
+                              AFTER_OPEN="rm a.gz; kill -9 $PPID")
+        self.assertIn("cannot open a.gz", result.stderr)
+        self.assertEqual(len(result.stdout.splitlines()), 1 + len(self.many))
+
+
+class Paths(unittest.TestCase):
+    def test_scattered_paths_and_cycles_are_found_in_a_job_of_any_size(self):
+        for shape in [(1, 1), (2, 2), (7, 3)]:
+            with self.subTest(shape):
+                result = programs.run([*programs.launcher(*shape), programs.program("random-paths")])
+                self.assertEqual(result.returncode, 0, result.stderr)
+
+    def test_a_node_that_is_added_twice_fails_the_job(self):
+        result = programs.run([*programs.launcher(2), programs.program("random-paths"), "twice"])
+        self.assertEqual(result.stderr.count("node 7 was added to Paths twice"), 2, result.stderr)
+
+
+if __name__ == "__main__":
+    unittest.main()
