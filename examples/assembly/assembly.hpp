@@ -85,14 +85,14 @@ class Assembly {
   void count_and_drop_errors() {
     graph_.update_here([&](auto assign) {
       for_each_solid_kmer([&](Kmer kmer, std::span<const Sighting> sightings) {
-        std::array<std::array<int, 8>, 2> counts{};
+        // The edges that have been seen at least once, twice and so on.
+        std::array<Edges, least_count> seen{};
         for (const Sighting& sighting : sightings) {
-          for (const int side : {0, 1}) ++counts[side][sighting.next_bases[side]];
+          for (int times = least_count - 1; times > 0; --times)
+            seen[times] |= seen[times - 1] & sighting.edges;
+          seen[0] |= sighting.edges;
         }
-        Edges edges = 0;
-        for (int bit = 0; bit < 8; ++bit)
-          edges |= counts[bit / 4][bit % 4] >= least_count ? 1 << bit : 0;
-        assign(kmer, edges);
+        assign(kmer, seen.back());
       });
     });
   }

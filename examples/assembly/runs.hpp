@@ -16,11 +16,11 @@ struct Minimizer {
   std::uint32_t placed_by() const { return score; }
 };
 
-/// A k-mer in one read, with the base that follows its name, and that which follows its other
-/// strand.
+/// A k-mer in one read.
 struct Sighting {
   std::uint32_t read = 0;
-  std::array<std::uint8_t, 2> next_bases{};
+  /// Its Edges to its neighbours there.
+  std::uint32_t edges = 0;
 };
 
 struct Run {
@@ -40,10 +40,10 @@ struct Run {
     unsigned before = rest >> 4 & 7;
     for (unsigned left = kmers(), bases = rest >> 10; left > 0; --left, bases >>= 2) {
       const unsigned after = left > 1 ? bases & 3 : rest >> 7 & 7;
-      Sighting sighting{read};
-      sighting.next_bases[strand.is_flipped() ? 1 : 0] = after;
-      sighting.next_bases[strand.is_flipped() ? 0 : 1] = before ^ 3;
-      visit(strand.name(), sighting);
+      const unsigned of_forward = 1 << after & 15;
+      const unsigned of_reverse = 1 << (before ^ 3) & 15;
+      const unsigned shift = strand.is_flipped() ? 4 : 0;
+      visit(strand.name(), Sighting{read, of_forward << shift | of_reverse << (4 - shift)});
       before = strand.first_base();
       strand = strand.followed_by(after & 3);
     }

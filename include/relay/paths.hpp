@@ -12,9 +12,9 @@
 #include <functional>
 #include <optional>
 #include <span>
-#include <vector>
 
 #include "relay/job.hpp"
+#include "relay/updates/detail/huge_pages.hpp"
 
 namespace relay {
 
@@ -47,10 +47,10 @@ class Paths {
   [[nodiscard]] Status contract(const Job& job, const std::function<void(const Path&)>& visit);
 
  private:
-  std::vector<std::uint64_t> nodes_;
+  detail::LargeVector<std::uint64_t> nodes_;
   /// These have two entries for each node.
-  std::vector<std::uint64_t> neighbours_;
-  std::vector<std::uint8_t> neighbours_ends_;
+  detail::LargeVector<std::uint64_t> neighbours_;
+  detail::LargeVector<std::uint8_t> neighbours_ends_;
 };
 
 }  // namespace relay

@@ -121,9 +121,12 @@ Delivery deliver(Crew& crew, const OwnNodes& nodes, const Stretches& stretches,
   auto steps = begin_epoch<PathStep>(crew, [&](const PathStep& step, Rank from) {
     delivery.steps_by_sender[from].push_back(step);
   });
+  std::size_t ahead = 16;
   for (std::size_t index = 0; index < places.size(); ++index) {
     const Rank home = home_of(places[index]);
     for (const std::uint32_t entry : stretches.entries_of(stretches.all[index])) {
+      if (++ahead < stretches.entries.size())
+        __builtin_prefetch(&nodes.ids[stretches.entries[ahead] / 2]);
       steps.send(home, {nodes.ids[entry / 2], entry % 2 == back});
     }
   }

@@ -4,12 +4,12 @@
 
 #include <array>
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <vector>
 
 #include "crew/attendant.hpp"
 #include "relay/paths.hpp"
+#include "relay/updates/detail/huge_pages.hpp"
 
 namespace relay::paths {
 
@@ -18,10 +18,10 @@ inline constexpr std::uint8_t no_end = 2;
 
 /// The end `end` of node `index` has the place 2 * index + end.
 struct OwnNodes {
-  std::vector<std::uint64_t> ids;
+  detail::LargeVector<std::uint64_t> ids;
   /// By place: the end that it names.
-  std::vector<std::uint64_t> neighbours;
-  std::vector<std::uint8_t> neighbours_ends;
+  detail::LargeVector<std::uint64_t> neighbours;
+  detail::LargeVector<std::uint8_t> neighbours_ends;
 };
 
 inline constexpr std::size_t most_own_nodes = (std::size_t{1} << 31) - 2;
@@ -37,7 +37,7 @@ struct Stretch {
 
 struct Stretches {
   /// For each step of each stretch, the place by which it enters its node.
-  std::vector<std::uint32_t> entries;
+  detail::LargeVector<std::uint32_t> entries;
   std::vector<Stretch> all;
 
   std::span<const std::uint32_t> entries_of(const Stretch& stretch) const {
