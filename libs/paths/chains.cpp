@@ -171,7 +171,7 @@ class Chains {
     for (const auto& [creditor, own] : debts) {
       const auto [place, cycle_length] = known_[own.index()].placing;
       epoch.send(creditor.rank(), {creditor, place.head, place.position, cycle_length,
-                                   place.is_flipped == (own.end() == front)});
+                                   static_cast<bool>(place.is_flipped) == (own.end() == front)});
     }
     epoch.finish();
   }

@@ -24,8 +24,10 @@ void refuse_carriage_return(std::string_view text) {
   throw Malformed("a line ends in a carriage return alone. Convert the ends to LF or CRLF");
 }
 
+// NOLINTBEGIN(bugprone-string-constructor): refill() moves from its place.
 LineReader::LineReader(ByteSource& source)
     : source_(source), buffer_(buffer_bytes), unread_(buffer_.data(), 0) {}
+// NOLINTEND(bugprone-string-constructor)
 
 std::optional<LinePiece> LineReader::next() {
   do {

@@ -115,8 +115,8 @@ class RealReads(AssemblyTest):
     def test_gzipped_illumina_reads_through_a_kill_in_each_stage(self):
         with gzip.open(REAL_READS, "rt") as file:
             reads = file.read().splitlines()[1::4]
-        output = self.drill((4, 4), REAL_READS, self.modelled(reads), [10] * 5, ["--restart"]).stdout
-        self.assertIn("begun: checking: in generation 5", output)
+        result = self.drill((4, 4), REAL_READS, self.modelled(reads), [10] * 5, ["--restart"])
+        self.assertIn("begun: checking: in generation 5", result.stdout)
 
 
 if __name__ == "__main__":

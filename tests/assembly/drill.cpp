@@ -4,7 +4,8 @@
 //
 // With five numbers, one process is killed in each stage: at that allocation of its own in the
 // stage, or else at the stage's end. It prints each stage, with rank 0's allocations and seconds.
-#include <atomic>
+#include <unistd.h>
+
 #include <chrono>
 #include <csignal>
 #include <cstdlib>
@@ -39,7 +40,7 @@ class Drill {
   Drill(const relay::Job& job, std::span<const std::uint64_t> kills) : job_(job), kills_(kills) {}
 
   void begin(std::string_view stage) {
-    if (fatal_allocation > 0) std::raise(SIGKILL);
+    if (fatal_allocation > 0) ::kill(::getpid(), SIGKILL);
     const auto now = std::chrono::steady_clock::now();
     if (job_.rank() == 0) {
       std::cout << "ended: " << stage_ << ": " << allocations << " allocations, "
@@ -66,7 +67,7 @@ class Drill {
 }  // namespace
 
 [[gnu::noinline]] void* operator new(std::size_t bytes) {
-  if (++allocations == fatal_allocation) std::raise(SIGKILL);
+  if (++allocations == fatal_allocation) ::kill(::getpid(), SIGKILL);
   void* const memory = std::malloc(bytes);
   if (memory == nullptr) throw std::bad_alloc{};
   return memory;

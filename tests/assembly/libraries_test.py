@@ -111,7 +111,8 @@ class Paths(unittest.TestCase):
     def test_scattered_paths_and_cycles_are_found_in_a_job_of_any_size(self):
         for shape in [(1, 1), (2, 2), (7, 3)]:
             with self.subTest(shape):
-                result = programs.run([*programs.launcher(*shape), programs.program("random-paths")])
+                result = programs.run([*programs.launcher(*shape),
+                                       programs.program("random-paths")])
                 self.assertEqual(result.returncode, 0, result.stderr)
 
     def test_a_node_that_is_added_twice_fails_the_job(self):

@@ -14,6 +14,7 @@ namespace {
 relay::Status print(relay::Job& job, relay::ReadSlices& reads) {
   if (reads.open(job) == relay::Status::failed) return relay::Status::failed;
   const char* const command = std::getenv("AFTER_OPEN");
+  // NOLINTNEXTLINE(cert-env33-c): the test gives the command.
   if (command != nullptr && job.rank() == 0 && job.generation() == 0 && std::system(command) != 0) {
     job.abort("AFTER_OPEN has failed");
   }
