@@ -15,5 +15,6 @@
 #include "relay/updates/hash_map.hpp"
 #include "relay/updates/hash_set.hpp"
 #include "relay/updates/mailbox.hpp"
+#include "relay/updates/message_map.hpp"
 #include "relay/updates/thread_handle.hpp"
 #include "relay/updates/updates.hpp"

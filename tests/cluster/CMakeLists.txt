@@ -352,7 +352,11 @@ add_scenarios(light SHAPES 5:2:2 SCENARIOS
   AtTheOwner.RunsAreExpandedIntoAFilterATableAndLists
   AtTheOwner.UpdatesKeepTheirOrderThroughAWalk
   AtTheOwner.AMisplacedKeyIsThrownOrFailsThePhase
-  AtTheOwner.AResumablePhaseIsExactThroughALoss)
+  AtTheOwner.AResumablePhaseIsExactThroughALoss
+  Messages.ArriveWholeAndInOrderWhileHandlersSendMore
+  Messages.OneThatIsTooLargeIsRejectedAndThePhaseGoesOn
+  Messages.UpdatesOfAMapKeepTheirOrderThroughAWalk
+  Messages.AMapOfStringsIsExactThroughALoss)
 add_scenarios(heavy SHAPES 6:2:2 SCENARIOS SlowRanks.SumsForAHotOwnerAgreeWithTheModel)
 add_scenarios(light SHAPES 3:2:2 SCENARIOS
   SlowRanks.CombinersAndOverflowMemoryAgreeWithTheModel

@@ -17,6 +17,7 @@
 #include "relay/updates/detail/walk_guard.hpp"
 #include "relay/updates/key.hpp"
 #include "relay/updates/list_view.hpp"
+#include "relay/updates/message.hpp"
 
 namespace relay {
 namespace detail {
@@ -250,7 +251,8 @@ class HashMapPart {
   Buffered table_;
 };
 
-template <KeyType Key, typename Value, typename Operation = Add, Item Argument = Value>
+/// message_map.hpp has the one whose argument is a Message.
+template <KeyType Key, typename Value, typename Operation = Add, ItemOrMessage Argument = Value>
 class HashMap : public Container<HashMapPart<Key, Value>, Operation, Argument> {
  public:
   explicit HashMap(Updates& updates, const UpdateOptions& options = {}, Operation operation = {})

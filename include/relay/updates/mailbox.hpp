@@ -5,20 +5,27 @@
 //   }};
 #pragma once
 
+#include <algorithm>
 #include <concepts>
 #include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
 #include <utility>
 
+#include "relay/updates/byte_mailbox.hpp"
 #include "relay/updates/detail/handle_anchor.hpp"
 #include "relay/updates/detail/label.hpp"
 #include "relay/updates/detail/registration.hpp"
 #include "relay/updates/detail/typed_chute.hpp"
+#include "relay/updates/message.hpp"
 
 namespace relay {
 
 class DisjointSets;
 
-template <Item T>
+template <ItemOrMessage T>
 class Mailbox {
  public:
   /// What one call of a handler sends may have to wait in overflow memory.
@@ -61,6 +68,54 @@ class Mailbox {
   detail::Registration registration_;
   detail::TypedChute<T> chute_;
   detail::HandleAnchor anchor_;
+};
+
+/// For strings and the like, which travel as the items of a ByteMailbox.
+template <ItemOrMessage T>
+requires Message<T>
+class Mailbox<T> {
+ public:
+  /// The rules for the handler are the same. A message may take half of options.assembly_bytes.
+  template <std::invocable<const T&, Rank> Handler>
+  Mailbox(Updates& updates, Handler handler, const UpdateOptions& options = {})
+      : most_bytes_(std::min<std::size_t>(options.assembly_bytes / 2, UINT32_MAX)),
+        bytes_(
+            updates, most_bytes_,
+            // A std::function must be able to copy it.
+            [this, handle = std::make_shared<Handler>(std::move(handler))](
+                std::span<const std::byte> bytes, Rank from) {
+              detail::Reader reader{{reinterpret_cast<const char*>(bytes.data()), bytes.size()}};
+              detail::take_message(reader, arrived_);
+              (*handle)(std::as_const(arrived_), from);
+            },
+            detail::labelled<Mailbox>(options)) {}
+
+  /// Messages from one process to one target are handled in the order sent.
+  void send(Rank target, const T& message) { send_parts(target, message); }
+
+  std::size_t memory_bound_bytes() const { return bytes_.memory_bound_bytes(); }
+
+ private:
+  template <KeyType, typename Value, typename, ItemOrMessage>
+  friend class HashMap;
+
+  /// Sends the pair or the tuple of those, without making it.
+  void send_parts(Rank target, const auto&... parts) {
+    // It is the call's own, since a handler may send while this one waits.
+    detail::Bytes bytes;
+    (detail::put_message(bytes, parts), ...);
+    if (bytes.size() > most_bytes_) {
+      throw MisuseError("a message takes " + std::to_string(bytes.size()) + " bytes, but only " +
+                        std::to_string(most_bytes_) +
+                        " may travel at once. Raise assembly_bytes to twice its size");
+    }
+    bytes_.send(target, std::as_bytes(std::span{bytes}));
+  }
+
+  std::size_t most_bytes_;
+  /// Handlers never nest, so one serves all arrivals.
+  T arrived_{};
+  ByteMailbox bytes_;
 };
 
 }  // namespace relay
