@@ -19,8 +19,6 @@ namespace {
 
 constexpr std::size_t word_bytes = sizeof(std::uint64_t);
 constexpr std::size_t line_bytes = 64;
-/// That of hash_key().
-constexpr std::uint64_t second_multiplier = 0xd6e8feb86659fd93;
 /// Records between two rounds of prefetches. That many bare keys fill a line.
 constexpr std::size_t group = line_bytes / word_bytes;
 

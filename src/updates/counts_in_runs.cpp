@@ -1,5 +1,6 @@
 #include "relay/updates/detail/counts_in_runs.hpp"
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <limits>
@@ -9,12 +10,15 @@
 #include "updates/coding_verdict.hpp"
 #include "updates/key_bins.hpp"
 #include "updates/lost_time.hpp"
+#include "updates/run_kernels.hpp"
 #include "updates/run_reader.hpp"
 #include "updates/stream_watch.hpp"
 
 namespace relay::detail {
 namespace {
 
+/// The first keys of a phase go alone, so that a few never wait for a turn.
+constexpr std::int64_t keys_alone = 128;
 /// With fewer keys for each bin, runs would save nothing.
 constexpr std::int64_t singles_for_each_bin = 4;
 /// Keys that go into bins are never refused, and a process serves the others only in a turn.
@@ -24,7 +28,16 @@ constexpr std::uint64_t most_keys_between_turns = 1 << 16;
 
 struct CountsInRuns::Sender {
   KeyBins bins;
-  /// Set while keys are collected.
+  /// Whether the keys of the intake are for the bins. They are until the last has left those.
+  bool uses_bins = false;
+  /// Otherwise the first `routed` of them have their owners here.
+  std::array<Rank, KeyIntake::capacity> owners{};
+  std::size_t routed = 0;
+  /// Keys of this phase that went into no bin, and at how many of those runs are considered again.
+  std::int64_t singles = 0;
+  std::int64_t singles_before_runs = 0;
+
+  /// Set while keys go into bins.
   std::optional<StreamWatch> watch;
   std::uint64_t keys_by_last_turn = 0;
   /// As the caller of offer() last saw a turn, or was told to take one.
@@ -44,11 +57,12 @@ struct CountsInRuns::Receiver {
   std::array<std::byte, (KeyRun::most_keys + 2) * KeyRun::most_record_bytes> updates{};
 };
 
-CountsInRuns::CountsInRuns(Chute& chute, std::size_t record_bytes, bool sends, Receive receive,
-                           Receive pass_on)
+CountsInRuns::CountsInRuns(Chute& chute, std::size_t record_bytes, bool sends_runs,
+                           PushOnes push_ones, Receive receive, Receive pass_on)
     : chute_(chute),
       record_bytes_(record_bytes),
-      bins_bytes_(sends ? chute.transport_bytes() : 0),
+      bins_bytes_(sends_runs ? chute.transport_bytes() : 0),
+      push_ones_(std::move(push_ones)),
       receive_(std::move(receive)),
       pass_on_(std::move(pass_on)) {
   begin_phase();
@@ -67,7 +81,9 @@ void CountsInRuns::begin_phase() {
   }
   sender_->trial.reset();
   const KeyBins& bins = sender_->bins;
-  singles_left_ = bins.is_usable() ? singles_for_each_bin * static_cast<std::int64_t>(bins.count())
+  intake_.limit = 0;
+  sender_->singles = 0;
+  sender_->singles_before_runs = bins.is_usable() ? singles_for_each_bin * static_cast<std::int64_t>(bins.count())
                                    : std::numeric_limits<std::int64_t>::max();
 }
 
@@ -78,7 +94,7 @@ std::size_t CountsInRuns::memory_bound_bytes() const {
 }
 
 bool CountsInRuns::is_pending() const {
-  return sender_->watch || sender_->bins.is_sweeping();
+  return sender_->uses_bins || intake_.size > 0;
 }
 
 Holder::Count CountsInRuns::count() const {
@@ -90,20 +106,63 @@ void CountsInRuns::correct(Statistics& statistics) const {
   statistics.pulled += more_received_;
 }
 
-CountsInRuns::Verdict CountsInRuns::offer_slowly(std::uint64_t key) {
+CountsInRuns::Verdict CountsInRuns::offer(std::uint64_t& key, std::int64_t& allowance,
+                                          bool may_trade) {
   const ThreadGuard::Entry entry{chute_.thread_guard()};
-  if (!entry) return Verdict::send_it_alone;
-  if (!sender_->watch) start();
-  if (!sender_->watch) return Verdict::send_it_alone;
+  if (!entry || (!chute_.is_clear() && !chute_.is_clear_with_flag())) return Verdict::send_it_alone;
+  Sender& sender = *sender_;
+  if (!sender.watch && sender.singles >= sender.singles_before_runs) start();
+  const bool is_open = sender.watch || (!sender.uses_bins && sender.singles >= keys_alone && allowance > 0);
+  if (!is_open) {
+    ++sender.singles;
+    return Verdict::send_it_alone;
+  }
+  const Verdict verdict = sender.watch ? offer_to_bins(key) : offer_as_single(key, may_trade);
+  const auto let_in = std::clamp<std::int64_t>(allowance, 0, KeyIntake::capacity - intake_.size);
+  intake_.limit = intake_.size + static_cast<std::uint32_t>(let_in);
+  allowance -= let_in;
+  if (verdict == Verdict::taken) chute_.show_life();
+  return verdict;
+}
+
+CountsInRuns::Verdict CountsInRuns::offer_to_bins(std::uint64_t key) {
   const std::uint64_t keys = sender_->bins.keys_in();
   if (keys - sender_->keys_when_served >= most_keys_between_turns && !chute_.is_in_handler()) {
     sender_->keys_when_served = keys;
     return Verdict::serve_first;
   }
-  send_runs();
-  if (!intake_.try_add(key)) return Verdict::send_it_alone;
-  chute_.show_life();
+  if (intake_.size >= KeyIntake::capacity / 2) send_runs();
+  if (intake_.size == KeyIntake::capacity) return Verdict::send_it_alone;
+  intake_.keys[intake_.size++] = key;
   return Verdict::taken;
+}
+
+/// The key for which there is no room is the one that should wait.
+CountsInRuns::Verdict CountsInRuns::offer_as_single(std::uint64_t& key, bool may_trade) {
+  send_singles();
+  if (intake_.size == 0) {
+    intake_.keys[intake_.size++] = key;
+    return Verdict::taken;
+  }
+  if (may_trade) std::swap(key, intake_.keys[--sender_->routed]);
+  ++sender_->singles;
+  return Verdict::send_it_alone;
+}
+
+void CountsInRuns::send_singles() {
+  if (intake_.size == 0 || chute_.is_in_a_series()) return;
+  Sender& sender = *sender_;
+  const PartitionMap& map = *sender.bins.map();
+  const auto owners = std::span{sender.owners}.first(intake_.size).subspan(sender.routed);
+  RunKernels::fastest().find_ranges(
+      intake_.keys.data() + sender.routed, owners.size(),
+      static_cast<std::uint32_t>(map.is_fresh() ? map.homes() : map.partitions()), owners.data());
+  if (!map.is_fresh()) {
+    for (Rank& owner : owners) owner = map.owner_of_partition(owner);
+  }
+  sender.routed = push_ones_(intake_.keys.data(), sender.owners.data(), intake_.size);
+  sender.singles += static_cast<std::int64_t>(intake_.size - sender.routed);
+  intake_.size = static_cast<std::uint32_t>(sender.routed);
 }
 
 void CountsInRuns::begin_trial() {
@@ -119,18 +178,19 @@ void CountsInRuns::start() {
     verdict.judge(CodingVerdict::singles_in_a_trial, trial->total());
   begin_trial();
   if (!verdict.pays()) {
-    singles_left_ = CodingVerdict::singles_in_a_trial;
+    sender_->singles_before_runs = sender_->singles + static_cast<std::int64_t>(CodingVerdict::singles_in_a_trial);
     return;
   }
   const KeyBins& bins = sender_->bins;
-  intake_.limit = KeyIntake::capacity;
+  sender_->uses_bins = true;
+  sender_->routed = 0;
   sender_->watch.emplace(StreamWatch::Clock::now(), bins.keys_in(),
                          bins.count() * bins.capacity() / 8);
 }
 
 void CountsInRuns::stop() {
   intake_.limit = 0;
-  singles_left_ = singles_for_each_bin * static_cast<std::int64_t>(sender_->bins.count());
+  sender_->singles_before_runs = sender_->singles + singles_for_each_bin * static_cast<std::int64_t>(sender_->bins.count());
   sender_->watch.reset();
   sender_->trial.reset();
   sender_->bins.sweep();
@@ -140,7 +200,10 @@ void CountsInRuns::send_runs() {
   KeyBins& bins = sender_->bins;
   while (chute_.may_start_series()) {
     const std::optional<KeyBins::Run> run = bins.next_run();
-    if (!run) return;
+    if (!run) {
+      sender_->uses_bins = sender_->watch.has_value();
+      return;
+    }
     more_sent_ += run->updates - run->records.size() / record_bytes_;
     chute_.start_series({run->owner, run->records});
   }
@@ -152,7 +215,7 @@ bool CountsInRuns::take_turn(bool is_ending) {
   const auto now = StreamWatch::Clock::now();
   const std::uint64_t keys = sender_->keys_when_served = sender_->bins.keys_in();
   if (auto& trial = sender_->trial) {
-    const std::uint64_t work = keys - singles_left_ + chute_.batches_pulled();
+    const std::uint64_t work = keys + sender_->singles + chute_.batches_pulled();
     trial->note_turn(now, std::exchange(sender_->work_by_last_turn, work) != work);
     if (const std::uint64_t tried = keys - sender_->keys_before_trial;
         tried >= CodingVerdict::keys_in_a_trial) {
@@ -164,7 +227,10 @@ bool CountsInRuns::take_turn(bool is_ending) {
     if (chute_.is_program_waiting_for_room()) watch->note_wait_for_room();
     if (is_ending || !sender_->verdict.pays() || watch->has_ended(now, keys)) stop();
   }
-  send_runs();
+  // What try_add() may still take stays the same, however often there is a turn.
+  const std::uint32_t let_in = intake_.limit - std::min(intake_.limit, intake_.size);
+  sender_->uses_bins ? send_runs() : send_singles();
+  intake_.limit = intake_.size + let_in;
   // Keys that went into bins have moved no item, but their loop is not idle.
   return std::exchange(sender_->keys_by_last_turn, keys) != keys;
 }
@@ -193,6 +259,7 @@ void CountsInRuns::sort_out(Records batch) {
 void CountsInRuns::expand_run() {
   static constexpr Rank any_sender = 0;
   constexpr int most_taken_apart = 3;
+  constexpr std::uint64_t one = 1;
   const KeyRun& run = receiver_->reader.run();
   const auto repeats = std::span{run.repeats}.first(run.repeat_count);
   std::byte* const updates = receiver_->updates.data();
@@ -203,7 +270,16 @@ void CountsInRuns::expand_run() {
     std::memcpy(updates + count++ * record_bytes, &update, sizeof update);
   };
 
-  for (const std::uint64_t key : std::span{run.keys}.first(run.key_count)) add(key, 1);
+  const auto keys = std::span{run.keys}.first(run.key_count);
+  if (record_bytes == sizeof(WordPair)) {
+    // With a size that it knows, the compiler makes vectors.
+    for (const std::uint64_t key : keys) {
+      std::memcpy(updates + count * sizeof(WordPair), &key, sizeof key);
+      std::memcpy(updates + count++ * sizeof(WordPair) + word_bytes, &one, sizeof one);
+    }
+  } else {
+    for (const std::uint64_t key : keys) add(key, 1);
+  }
   more_received_ += run.key_count;
   for (const auto [place, more_times] : repeats) {
     more_received_ += more_times;

@@ -79,13 +79,15 @@ std::optional<KeyBins::Run> KeyBins::next_run() {
     if (intake_.size == 0) return std::nullopt;
     allocate();
   }
-  if (!leaving_) leaving_ = bin_intake();
+  if (!leaving_) bin_intake();
   if (!leaving_) leaving_ = next_to_sweep();
   if (!leaving_) return std::nullopt;
   return take_run();
 }
 
-std::optional<std::size_t> KeyBins::bin_intake() {
+/// A store that misses the cache holds up all later ones, and a prefetch does not. So the keys first
+/// get their places, and are stored when those have been fetched.
+void KeyBins::bin_intake() {
   RunKernels::fastest().hash(intake_.keys.data() + next_hashed_, intake_.size - next_hashed_);
   next_hashed_ = intake_.size;
   // In locals, since the compiler must assume that each store could change a member.
@@ -94,32 +96,32 @@ std::optional<std::size_t> KeyBins::bin_intake() {
   std::uint8_t* const room = room_.data();
   Word* const hashes = hashes_.data();
   const Word* const keys = intake_.keys.data();
-  std::optional<std::size_t> full;
-  std::uint32_t next = next_binned_;
-  for (const std::uint32_t end = intake_.size; next < end;) {
-    const Word hash = keys[next++];
-    const std::size_t bin = range_of(hash, count);
+  std::array<Word*, KeyIntake::capacity> words;
+  const std::size_t first = next_binned_;
+  std::size_t next = first;
+  for (const std::size_t end = intake_.size; next < end;) {
+    const std::size_t bin = range_of(keys[next], count);
     const std::size_t place = --room[bin];
-    Word* const word = hashes + bin * capacity + place;
-    *word = hash;
-    __builtin_prefetch(word - words_in_a_line, /*for writing*/ 1, /*into the second level*/ 2);
+    Word* const word = words[next++] = hashes + bin * capacity + place;
+    __builtin_prefetch(word, /*for writing*/ 1);
     if (place > 1) [[likely]] {
       continue;
     }
-    if (place == 1) {
-      // It is coded when its next key comes.
-      for (std::size_t index = 0; index < capacity; index += words_in_a_line) {
-        __builtin_prefetch(word + index, /*for reading*/ 0, /*into the second level*/ 2);
-      }
-      continue;
+    if (place == 0) {
+      leaving_ = bin;
+      has_filled_[bin] = true;
+      break;
     }
-    full = bin;
-    has_filled_[bin] = true;
-    break;
+    // It is coded when its next key comes.
+    for (std::size_t index = 0; index < capacity; index += words_in_a_line) {
+      __builtin_prefetch(word + index, /*for reading*/ 0, /*into the second level*/ 2);
+    }
   }
-  keys_binned_ += next - std::exchange(next_binned_, next);
+#pragma GCC unroll 8
+  for (std::size_t index = first; index < next; ++index) *words[index] = keys[index];
+  keys_binned_ += next - first;
+  next_binned_ = static_cast<std::uint32_t>(next);
   if (next == intake_.size) intake_.size = next_hashed_ = next_binned_ = 0;
-  return full;
 }
 
 std::optional<std::size_t> KeyBins::next_to_sweep() {

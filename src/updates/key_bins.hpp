@@ -51,8 +51,8 @@ class KeyBins {
 
  private:
   void allocate();
-  /// Returns the bin at which it stopped, since that is full.
-  std::optional<std::size_t> bin_intake();
+  /// Stops at a bin that is full, which becomes leaving_.
+  void bin_intake();
   std::optional<std::size_t> next_to_sweep();
   /// Takes the keys of one owner out of leaving_.
   Run take_run();

@@ -19,7 +19,6 @@ using Word = std::uint64_t;
 
 constexpr std::size_t header_bytes = word_bytes + sizeof(RecordKind);
 constexpr std::size_t most_buckets = 512;
-constexpr Word one_in_each_byte = 0x0101010101010101;
 
 void write_word(void* bytes, Word word) {
   std::memcpy(bytes, &word, sizeof word);
@@ -86,95 +85,62 @@ struct Layout {
   std::size_t buckets = 0;
 };
 
-/// The different numbers of a run, less their range's first, in the order in which they came.
+/// The different numbers of a run, less their range's first, in the order of their buckets.
 struct Census {
-  /// A key is found again if it is the newest of its bucket. Else it is just sent twice.
-  [[gnu::always_inline]] Census(std::span<const Word> numbers, const Layout& layout) {
-    constexpr std::uint8_t nobody = KeyRun::most_keys;
-    std::array<std::uint8_t, most_buckets> newest;
-    newest.fill(nobody);
-    offsets[nobody] = ~Word{0};
-    const Word first = layout.range.first;
-    const int low_bits = layout.low_bits;
+  /// Equal keys end up side by side, unless another has their upper bits. Then one is sent twice.
+  [[gnu::always_inline]] Census(std::span<const Word> numbers, const Range& range) {
+    RunKernels::fastest().sort(numbers.data(), numbers.size(), range.first,
+                               std::bit_width(range.last_offset), offsets.data());
+    const std::size_t count = numbers.size();
+    // No offset has all bits.
+    offsets[count] = ~Word{0};
+    std::size_t kept = 0;
     std::size_t found = 0;
-    for (const Word number : numbers) {
-      const Word offset = number - first;
-      const std::size_t bucket = offset >> low_bits;
-      if (const std::size_t known = newest[bucket]; offsets[known] == offset) [[unlikely]] {
-        if (more_times[known]++ == 0) repeated[repeats++] = static_cast<std::uint8_t>(known);
+    for (std::size_t next = 0; next < count; ++kept) {
+      const Word offset = offsets[kept] = offsets[next++];
+      if (offsets[next] != offset) [[likely]] {
         continue;
       }
-      offsets[found] = offset;
-      ranks[found] = in_bucket[bucket]++;
-      newest[bucket] = static_cast<std::uint8_t>(found++);
+      const std::size_t second = next;
+      while (offsets[next] == offset) ++next;
+      repeated[found++] = {static_cast<std::uint8_t>(kept), static_cast<std::uint8_t>(next - second)};
     }
-    keys = found;
-  }
-
-  /// Fewer keys than were expected may want fewer buckets.
-  void recount(int low_bits) {
-    in_bucket.fill(0);
-    for (std::size_t key = 0; key < keys; ++key) ranks[key] = in_bucket[offsets[key] >> low_bits]++;
-  }
-
-  /// Turns each bucket's count into the sum of those before it. A multiplication adds up eight at
-  /// once, since no sum exceeds a byte.
-  void sum_up(std::size_t buckets) {
-    Word before = 0;
-    for (std::size_t bucket = 0; bucket < buckets; bucket += word_bytes) {
-      const Word counts = read_word(&in_bucket[bucket]);
-      const Word ends = (counts + before) * one_in_each_byte;
-      before = ends >> 56;
-      write_word(&in_bucket[bucket], ends - counts);
-    }
+    keys = kept;
+    repeats = found;
   }
 
   std::size_t keys = 0;
   std::size_t repeats = 0;
-  std::array<Word, KeyRun::most_keys + 1> offsets;
-  /// Among the keys of its bucket.
-  std::array<std::uint8_t, KeyRun::most_keys + 1> ranks;
-  std::array<std::uint8_t, KeyRun::most_keys + 1> more_times{};
-  std::array<std::uint8_t, KeyRun::most_keys / 2> repeated;
-  std::array<std::uint8_t, most_buckets> in_bucket{};
+  std::array<Word, KeyRun::most_keys + RunKernels::slack_words> offsets;
+  std::array<KeyRun::Repeat, KeyRun::most_keys / 2> repeated;
 };
 
 std::size_t write_plain(const Census& census, const Range& range, std::size_t record_bytes,
-                        std::byte* record) {
-  for (std::size_t key = 0; key < census.keys; ++key, record += record_bytes) {
+                        std::byte* records) {
+  std::size_t repeat = 0;
+  for (std::size_t key = 0; key < census.keys; ++key) {
     const Word number = range.first + census.offsets[key];
+    const bool is_repeated = repeat < census.repeats && census.repeated[repeat].place == key;
+    std::byte* const record = records + key * record_bytes;
     write_word(record, range.has_hashes() ? word_with_hash(number) : number);
-    write_word(record + word_bytes, census.more_times[key] + 1);
+    write_word(record + word_bytes, 1 + (is_repeated ? census.repeated[repeat++].more_times : 0));
   }
   return census.keys * record_bytes;
 }
 
-/// A counting sort. The marks are bytes at first, so that no store waits for another.
-[[gnu::always_inline]] inline void write_sorted(Census& census, const Layout& layout,
+/// The marks are bytes at first, so that no store waits for another.
+[[gnu::always_inline]] inline void write_sorted(const Census& census, const Layout& layout,
                                                 std::byte* bytes) {
   const int low_bits = layout.low_bits;
   const std::size_t keys = census.keys;
-  census.sum_up(layout.buckets);
-
-  std::array<Word, KeyRun::most_keys> sorted;
   std::array<std::uint8_t, most_buckets + KeyRun::most_keys + 1> marks{};
-#pragma GCC unroll 4
-  for (std::size_t key = 0; key < keys; ++key) {
-    const Word offset = census.offsets[key];
-    const std::size_t bucket = offset >> low_bits;
-    const std::size_t place = std::size_t{census.in_bucket[bucket]} + census.ranks[key];
-    sorted[place] = offset;
-    marks[bucket + place] = 1;
-  }
+#pragma GCC unroll 8
+  for (std::size_t key = 0; key < keys; ++key) marks[(census.offsets[key] >> low_bits) + key] = 1;
 
-  std::byte* next = bytes + header_bytes;
-  for (const std::size_t key : std::span{census.repeated}.first(census.repeats)) {
-    *next++ = std::byte(census.in_bucket[census.offsets[key] >> low_bits] + census.ranks[key]);
-    *next++ = std::byte{census.more_times[key]};
-  }
+  std::memcpy(bytes + header_bytes, census.repeated.data(), census.repeats * sizeof(KeyRun::Repeat));
   const RunKernels& kernels = RunKernels::fastest();
-  kernels.write_marks(marks.data(), layout.mark_bytes(), next);
-  kernels.pack(sorted.data(), keys, low_bits, next + layout.mark_bytes());
+  kernels.write_marks(marks.data(), layout.mark_bytes(), bytes + layout.marks_at());
+  kernels.pack(census.offsets.data(), keys, low_bits, bytes + layout.lows_at());
 }
 
 /// A hash has 64 bits however small its key is. If that is the keys' range, they are in `keys`.
@@ -194,12 +160,10 @@ std::size_t write_plain(const Census& census, const Range& range, std::size_t re
                                                      std::byte* bytes) {
   std::array<Word, KeyRun::most_keys> keys;
   const Range range = narrowest_range(hashes, bin, keys.data());
-  const Layout expected{range, hashes.size(), 0};
-  Census census{range.has_hashes() ? hashes : std::span{keys}.first(hashes.size()), expected};
+  const Census census{range.has_hashes() ? hashes : std::span{keys}.first(hashes.size()), range};
   const Layout layout{range, census.keys, census.repeats};
   const std::size_t records = (layout.bytes() + record_bytes - 1) / record_bytes;
   if (census.keys <= records) return write_plain(census, range, record_bytes, bytes);
-  if (layout.low_bits != expected.low_bits) census.recount(layout.low_bits);
 
   write_word(bytes, word_with_hash(foreign_hash >> 32 << 32 | layout.header()));
   bytes[word_bytes] = static_cast<std::byte>(RecordKind::run);

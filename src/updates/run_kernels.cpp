@@ -7,7 +7,9 @@
 #include <span>
 
 #include "relay/base/window.hpp"
+#include "relay/updates/detail/partition_map.hpp"
 #include "relay/updates/key.hpp"
+#include "updates/sorting_network.hpp"
 
 #if defined(__x86_64__)
 #include <immintrin.h>
@@ -24,6 +26,44 @@ using Word = RunKernels::Word;
 
 [[gnu::always_inline]] inline void unhash(Word* words, std::size_t count) {
   for (Word& word : std::span{words, count}) word = word_with_hash(word);
+}
+
+void find_ranges(const Word* keys, std::size_t count, std::uint32_t range_count,
+                 std::int32_t* ranges) {
+#pragma GCC unroll 4
+  for (std::size_t index = 0; index < count; ++index) {
+    ranges[index] = static_cast<std::int32_t>(range_of(hash_key(keys[index]), range_count));
+  }
+}
+
+/// What is sorted is each number's upper 24 bits, and below them its index.
+template <typename Row>
+[[gnu::always_inline]] inline void sort_in(const Word* numbers, std::size_t count, Word first,
+                                           int bits, Word* sorted) {
+  constexpr std::size_t most = 256;
+  constexpr std::size_t few = 64;
+  constexpr std::size_t lanes = sizeof(Row) / sizeof(std::uint32_t);
+  alignas(sizeof(Row)) std::array<std::uint32_t, most> order;
+  order.fill(UINT32_MAX);
+  for (std::uint32_t index = 0; index < count; ++index) {
+    order[index] = static_cast<std::uint32_t>((numbers[index] - first) << (64 - bits) >> 40) << 8 | index;
+  }
+  if (count <= few) {
+    SortingNetwork<Row, few / lanes>::sort(order.data());
+  } else {
+    SortingNetwork<Row, most / lanes>::sort(order.data());
+  }
+#pragma GCC unroll 8
+  for (std::size_t place = 0; place < count; ++place) {
+    sorted[place] = numbers[static_cast<std::uint8_t>(order[place])] - first;
+  }
+}
+
+using FourHalves [[gnu::vector_size(16)]] = std::uint32_t;
+
+[[gnu::flatten]] void sort(const Word* numbers, std::size_t count, Word first, int bits,
+                           Word* sorted) {
+  sort_in<FourHalves>(numbers, count, first, bits, sorted);
 }
 
 Word mask_of(int bits) {
@@ -75,11 +115,11 @@ bool read_marks(const std::byte* bits, std::size_t bytes, std::size_t count,
   return found == count;
 }
 
-constexpr RunKernels portable_kernels{hash, unhash, pack, unpack, write_marks, read_marks};
+constexpr RunKernels portable_kernels{hash, unhash, find_ranges, sort, pack, unpack, write_marks, read_marks};
 
 #if defined(__x86_64__)
 #define WITH_AVX512 \
-  [[gnu::target("avx512f,avx512dq,avx512bw,avx512vl,avx512vbmi,avx512vbmi2,popcnt")]]
+  [[gnu::target("avx512f,avx512dq,avx512bw,avx512vl,avx512vbmi,avx512vbmi2,bmi2,popcnt")]]
 
 bool has_avx512() {
   return __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512bw") &&
@@ -122,20 +162,68 @@ WITH_AVX512 __m512i load(const void* bytes) {
   return _mm512_loadu_si512(bytes);
 }
 
+WITH_AVX512 inline __mmask8 first_lanes(std::size_t count) {
+  return static_cast<__mmask8>(_bzhi_u32(0xff, std::min<std::size_t>(count, 8)));
+}
+
+/// Without a mask, some processors make a product wait for its register's last value.
+WITH_AVX512 inline Words times(Words words, Word factor, __mmask8 present) {
+  return Words(_mm512_maskz_mullo_epi64(present, __m512i(words), __m512i(Words{} + factor)));
+}
+
+WITH_AVX512 inline Words folded(Words words) {
+  return words ^ words >> 32;
+}
+
+/// As hash_key(), but for the last fold, which changes only the lower half.
+WITH_AVX512 inline Words mixed(const Word* keys, __mmask8 present) {
+  const auto words = Words(_mm512_maskz_loadu_epi64(present, keys));
+  return times(folded(times(words, first_multiplier, present)), second_multiplier, present);
+}
+
 WITH_AVX512 void hash_with_avx512(Word* words, std::size_t count) {
-  hash(words, count);
+  for (std::size_t index = 0; index < count; index += 8) {
+    const __mmask8 present = first_lanes(count - index);
+    _mm512_mask_storeu_epi64(words + index, present, __m512i(folded(mixed(words + index, present))));
+  }
 }
 
 WITH_AVX512 void unhash_with_avx512(Word* words, std::size_t count) {
-  unhash(words, count);
+  for (std::size_t index = 0; index < count; index += 8) {
+    const __mmask8 present = first_lanes(count - index);
+    auto eight = Words(_mm512_maskz_loadu_epi64(present, words + index));
+    eight = times(folded(eight), inverse_of_second_multiplier, present);
+    eight = times(folded(eight), inverse_of_first_multiplier, present);
+    _mm512_mask_storeu_epi64(words + index, present, __m512i(eight));
+  }
+}
+
+WITH_AVX512 void find_ranges_with_avx512(const Word* keys, std::size_t count,
+                                         std::uint32_t range_count, std::int32_t* ranges) {
+  for (std::size_t index = 0; index < count; index += 8) {
+    const __mmask8 present = first_lanes(count - index);
+    const auto scaled = Words(_mm512_maskz_mul_epu32(
+        present, __m512i(mixed(keys + index, present) >> 32), __m512i(Words{} + range_count)));
+    _mm512_mask_cvtepi64_storeu_epi32(ranges + index, present, __m512i(scaled >> 32));
+  }
+}
+
+using EightHalves [[gnu::vector_size(32)]] = std::uint32_t;
+using SixteenHalves [[gnu::vector_size(64)]] = std::uint32_t;
+
+[[gnu::target("avx2,bmi2"), gnu::flatten]] void sort_with_avx2(const Word* numbers, std::size_t count, Word first, int bits, Word* sorted) {
+  sort_in<EightHalves>(numbers, count, first, bits, sorted);
+}
+
+WITH_AVX512 [[gnu::flatten]] void sort_with_avx512(const Word* numbers, std::size_t count, Word first, int bits, Word* sorted) {
+  sort_in<SixteenHalves>(numbers, count, first, bits, sorted);
 }
 
 WITH_AVX512 void pack_with_avx512(const Word* words, std::size_t count, int bits,
                                   std::byte* packed) {
   const Eight eight = eights_by_bits[bits];
   for (std::size_t index = 0; index < count; index += 8, packed += bits) {
-    const auto present =
-        static_cast<__mmask8>(count - index < 8 ? mask_of(static_cast<int>(count - index)) : 0xff);
+    const __mmask8 present = first_lanes(count - index);
     const Words lows = Words(_mm512_maskz_loadu_epi64(present, words + index)) & mask_of(bits);
     const auto moved = __m512i(lows << Words(load(&eight.shifts)));
     _mm512_storeu_si512(
@@ -182,24 +270,29 @@ WITH_AVX512 bool read_marks_with_avx512(const std::byte* bits, std::size_t bytes
   return found == count;
 }
 
+constexpr RunKernels with_avx2{hash, unhash, find_ranges, sort_with_avx2, pack, unpack, write_marks, read_marks};
+constexpr RunKernels with_avx512{hash_with_avx512,        unhash_with_avx512, find_ranges_with_avx512, sort_with_avx512,
+                                          pack_with_avx512,        unpack_with_avx512,
+                                          write_marks_with_avx512, read_marks_with_avx512};
+
 #undef WITH_AVX512
 #endif
 
 }  // namespace
 
-const RunKernels& RunKernels::portable() {
-  return portable_kernels;
+std::vector<const RunKernels*> RunKernels::possible() {
+  std::vector<const RunKernels*> all{&portable_kernels};
+#if defined(__x86_64__)
+  if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("bmi2")) return all;
+  all.push_back(&with_avx2);
+  if (has_avx512()) all.push_back(&with_avx512);
+#endif
+  return all;
 }
 
 const RunKernels& RunKernels::fastest() {
-#if defined(__x86_64__)
-  static constexpr RunKernels with_avx512{hash_with_avx512,        unhash_with_avx512,
-                                          pack_with_avx512,        unpack_with_avx512,
-                                          write_marks_with_avx512, read_marks_with_avx512};
-  static const bool is_possible = has_avx512();
-  if (is_possible) return with_avx512;
-#endif
-  return portable();
+  static const RunKernels& chosen = *possible().back();
+  return chosen;
 }
 
 }  // namespace relay::detail

@@ -1,9 +1,10 @@
-// The loops of a KeyRun that treat all keys alike, for any processor and for one with AVX-512.
+// The loops of a KeyRun that treat all keys alike, for any processor and for those with vectors.
 // They may touch up to slack_words past the last word, and up to 64 bytes past the last byte.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
+#include <vector>
 
 namespace relay::detail {
 
@@ -14,12 +15,21 @@ struct RunKernels {
   /// Of read_marks(), which writes 32 places at a time.
   static constexpr std::size_t slack_places = 32;
 
-  static const RunKernels& portable();
+  /// Those that this processor can run, from the slowest on.
+  static std::vector<const RunKernels*> possible();
   static const RunKernels& fastest();
 
   /// In place: hash_key(), and word_with_hash(). These two touch nothing past the last.
   void (*hash)(Word* words, std::size_t count);
   void (*unhash)(Word* words, std::size_t count);
+
+  /// Sets ranges[i] to range_of(hash_key(keys[i]), range_count), and touches nothing past the last.
+  void (*find_ranges)(const Word* keys, std::size_t count, std::uint32_t range_count,
+                      std::int32_t* ranges);
+
+  /// Writes the numbers less `first`, which then have at most that many bits, in the order of their
+  /// upper 24 bits. There are 1 to 255.
+  void (*sort)(const Word* numbers, std::size_t count, Word first, int bits, Word* sorted);
 
   /// Writes the lowest 8 to 56 bits of each word, without gaps.
   void (*pack)(const Word* words, std::size_t count, int bits, std::byte* packed);

@@ -236,47 +236,62 @@ class Container {
         chute_.receive(Arrivals<Update>{updates});
       };
       const auto pass_on = [this](const detail::Records& others) {
-        sort_out_helped(Arrivals<Update>{others});
+        sort_out_helped(others);
+      };
+      const auto push_ones = [this](const std::uint64_t* keys, const Rank* owners,
+                                    std::size_t count) {
+        return chute_.push_ones(keys, owners, count);
       };
       // One record of a run may stand for more updates than a cap on overflow memory has room for.
-      sends_runs_ = has_no_cap && !options.overflow_bytes &&
-                    chute_.updates().cost_of_bytes() != detail::CostOfBytes::cheap;
-      chute_.add_holder(runs_.emplace(chute_, sizeof(Update), sends_runs_, receive_run, pass_on));
+      collects_ = has_no_cap && !options.overflow_bytes;
+      sends_runs_ = collects_ && chute_.updates().cost_of_bytes() != detail::CostOfBytes::cheap;
+      chute_.add_holder(
+          runs_.emplace(chute_, sizeof(Update), sends_runs_, push_ones, receive_run, pass_on));
     }
   }
 
   /// Sends an addition by the best way. Unless it `MayWait`, false means that it was not taken.
   template <bool MayWait>
-  [[gnu::always_inline]] bool count(const Key& key, const Argument& amount) {
+  [[gnu::always_inline]] bool count(const Key& key, const Argument amount) {
+    if constexpr (may_send_runs) {
+      // A test that can't be predicted costs more than the intake saves, unless that makes runs.
+      if ((__builtin_constant_p(amount) || sends_runs_) && amount == 1) {
+        return runs_->try_add(chute_, std::bit_cast<std::uint64_t>(key)) ||
+               count_one_slowly<MayWait>(key);
+      }
+    }
     if (!replicas_->goes_to_owner()) [[unlikely]] {
       return count_at_any_target<MayWait>(key, amount);
     }
-    return count_at_owner<MayWait>(key, amount);
+    return count_alone<MayWait>(key, amount, owner(key));
   }
 
   template <bool MayWait>
   [[gnu::noinline]] bool count_at_any_target(const Key key, const Argument amount) {
-    const Rank its_owner = owner(key);
-    const Rank target = replicas_->target_of(key, amount, its_owner);
-    if (sends_runs_ && target == its_owner) return count_at_owner<MayWait>(key, amount);
-    return count_alone<MayWait>(key, amount, target);
+    return count_alone<MayWait>(key, amount, replicas_->target_of(key, amount, owner(key)));
   }
 
-  /// A key that goes into a run is hashed there, with many others.
+  /// The intake lets in only as many keys as may go to their owners unseen.
   template <bool MayWait>
-  [[gnu::always_inline]] bool count_at_owner(const Key& key, const Argument& amount) {
-    if constexpr (may_send_runs) {
-      using Verdict = detail::CountsInRuns::Verdict;
-      if (sends_runs_ && amount == 1) {
-        const Verdict verdict = runs_->offer(chute_, std::bit_cast<std::uint64_t>(key));
-        if (verdict == Verdict::taken) return true;
-        if (verdict == Verdict::serve_first) [[unlikely]] {
-          if (!MayWait) return false;
-          chute_.updates().serve();
-        }
-      }
+  [[gnu::noinline]] bool count_one_slowly(const Key key) {
+    using Verdict = detail::CountsInRuns::Verdict;
+    const Rank its_owner = owner(key);
+    const Rank target =
+        replicas_->goes_to_owner() ? its_owner : replicas_->target_of(key, 1, its_owner);
+    std::int64_t unexamined = replicas_->unexamined();
+    if (!collects_ || target != its_owner || (!sends_runs_ && unexamined <= 0)) {
+      return count_alone<MayWait>(key, 1, target);
     }
-    return count_alone<MayWait>(key, amount, owner(key));
+    auto word = std::bit_cast<std::uint64_t>(key);
+    const Verdict verdict = runs_->offer(word, unexamined, /*may_trade=*/MayWait);
+    replicas_->set_unexamined(unexamined);
+    if (verdict == Verdict::taken) return true;
+    if (verdict == Verdict::serve_first) {
+      if (!MayWait) return false;
+      chute_.updates().serve();
+    }
+    const auto alone = std::bit_cast<Key>(word);
+    return count_alone<MayWait>(alone, 1, owner(alone));
   }
 
   template <bool MayWait>
@@ -312,18 +327,18 @@ class Container {
   }
 
   /// Runs come first, since their records may look like anything.
-  void sort_out(const detail::Records& records) {
-    const Arrivals<Update> batch{records};
+  void sort_out(const detail::Records& batch) {
     if constexpr (may_send_runs) {
-      if (runs_->has_open_runs() || !replicas_->is_plain(batch)) return runs_->sort_out(records);
+      if (runs_->has_open_runs() || !replicas_->is_plain(batch)) return runs_->sort_out(batch);
     } else if constexpr (is_counting) {
       return sort_out_helped(batch);
     }
-    chute_.receive(batch);
+    chute_.receive(Arrivals<Update>{batch});
   }
 
-  void sort_out_helped(const Arrivals<Update> batch) {
-    if (replicas_->is_plain(batch)) return chute_.receive(batch);
+  void sort_out_helped(const detail::Records& records) {
+    const Arrivals<Update> batch{records};
+    if (replicas_->is_plain(records)) return chute_.receive(batch);
     replicas_->sort_out(batch, [&](const Arrivals<Update> own) { chute_.receive(own); });
   }
 
@@ -345,6 +360,8 @@ class Container {
   detail::KeptPart kept_ = detail::describe_part<Operation>(part_, chute_);
   typename detail::CombinerFor<Operation, Key, Value>::Type combiner_;
   OnlyIf<is_counting, detail::Replicas<Part>> replicas_;
+  /// Whether keys that get 1 may wait in the intake.
+  bool collects_ = false;
   /// Any process reads them, whatever it sends itself.
   bool sends_runs_ = false;
   OnlyIf<may_send_runs, detail::CountsInRuns> runs_;

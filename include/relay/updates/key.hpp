@@ -17,6 +17,12 @@ concept KeyType = Item<T> && std::has_unique_object_representations_v<T>;
 
 namespace detail {
 
+// Those of hash_key(), and the numbers that undo them.
+inline constexpr std::uint64_t first_multiplier = 0x9e3779b97f4a7c15;
+inline constexpr std::uint64_t second_multiplier = 0xd6e8feb86659fd93;
+inline constexpr std::uint64_t inverse_of_first_multiplier = 0xf1de83e19937733d;
+inline constexpr std::uint64_t inverse_of_second_multiplier = 0xcfee444d8b59a89b;
+
 /// The last word is filled up with zeros.
 template <KeyType Key>
 [[gnu::always_inline]] inline std::uint64_t word_of(const Key& key, std::size_t offset) {
@@ -51,9 +57,9 @@ template <KeyType Key>
 /// Every bit depends on all of the key. Each odd multiplier gives another hash.
 template <KeyType Key>
 [[gnu::always_inline]] inline std::uint64_t hash_key(
-    const Key& key, std::uint64_t multiplier = 0x9e3779b97f4a7c15) {
+    const Key& key, std::uint64_t multiplier = first_multiplier) {
   std::uint64_t hash = fold_key(key, multiplier);
-  hash = (hash ^ (hash >> 32)) * 0xd6e8feb86659fd93;
+  hash = (hash ^ (hash >> 32)) * second_multiplier;
   // By halves, so that the compiler drops the work for one that the caller does not use.
   return (hash & 0xffffffff00000000) | static_cast<std::uint32_t>(hash ^ (hash >> 32));
 }
@@ -75,8 +81,8 @@ template <KeyType Key>
 
 /// Undoes hash_key() with its default multiplier, for a key of one word at most.
 constexpr std::uint64_t word_with_hash(std::uint64_t hash) {
-  const std::uint64_t folded = (hash ^ (hash >> 32)) * 0xcfee444d8b59a89b;
-  return (folded ^ (folded >> 32)) * 0xf1de83e19937733d;
+  const std::uint64_t folded = (hash ^ (hash >> 32)) * inverse_of_second_multiplier;
+  return (folded ^ (folded >> 32)) * inverse_of_first_multiplier;
 }
 
 /// As hash_key(), for a multiplier that is kept from whoever chooses the keys. fold_key() won't do
@@ -92,7 +98,7 @@ template <KeyType Key>
     const __uint128_t product = __uint128_t{folded ^ word_of(key, offset)} * multiplier;
     folded = static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
   }
-  folded = (folded ^ (folded >> 32)) * 0xd6e8feb86659fd93;
+  folded = (folded ^ (folded >> 32)) * second_multiplier;
   return folded ^ (folded >> 32);
 }
 

@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "relay/updates/detail/partition_map.hpp"
 #include "relay/updates/key.hpp"
 
 namespace relay::detail {
@@ -52,12 +53,39 @@ void expect_round_trip(const RunKernels& writer, const RunKernels& reader, std::
 
 TEST(RunKernels, EachReadsWhatEachWrites) {
   std::mt19937_64 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
-  for (const RunKernels* const writer : {&RunKernels::portable(), &RunKernels::fastest()}) {
-    for (const RunKernels* const reader : {&RunKernels::portable(), &RunKernels::fastest()}) {
+  for (const RunKernels* const writer : RunKernels::possible()) {
+    for (const RunKernels* const reader : RunKernels::possible()) {
       for (int bits = 8; bits <= 56; ++bits) {
         for (const std::size_t count : {1, 7, 8, 9, 100, 255}) {
           expect_round_trip(*writer, *reader, count, bits, random);
         }
+      }
+    }
+  }
+}
+
+TEST(RunKernels, EachSortsAndFindsRangesForAnyCount) {
+  std::mt19937_64 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  for (const RunKernels* const kernels : RunKernels::possible()) {
+    for (std::size_t count = 1; count <= 255; ++count) {
+      const int bits = 16 + static_cast<int>(random() % 41);
+      const Word first = random() >> 1;
+      std::vector<Word> expected(count);
+      std::ranges::generate(expected, [&] { return random() >> (64 - bits); });
+      expected.front() = (Word{1} << bits) - 1;
+      std::vector<Word> numbers = expected;
+      for (Word& number : numbers) number += first;
+      std::ranges::stable_sort(expected, {}, [&](Word word) { return word << (64 - bits) >> 40; });
+      std::vector<Word> sorted(count + RunKernels::slack_words);
+      kernels->sort(numbers.data(), count, first, bits, sorted.data());
+      sorted.resize(count);
+      ASSERT_EQ(sorted, expected) << count << " of " << bits << " bits";
+
+      const auto range_count = static_cast<std::uint32_t>(1 + random() % (1 << 26));
+      std::vector<std::int32_t> ranges(count);
+      kernels->find_ranges(numbers.data(), count, range_count, ranges.data());
+      for (std::size_t index = 0; index < count; ++index) {
+        ASSERT_EQ(ranges[index], range_of(hash_key(numbers[index]), range_count));
       }
     }
   }

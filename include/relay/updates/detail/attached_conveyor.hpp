@@ -24,6 +24,7 @@ class AttachedConveyor : public Conveyor<T> {
   using ConveyorBase::pull_records;
   using ConveyorBase::pull_state;
   using ConveyorBase::push_admitted;
+  using ConveyorBase::push_item;
   using ConveyorBase::push_series;
   using ConveyorBase::push_state;
   using ConveyorBase::push_without_call;

@@ -167,23 +167,37 @@ class BufferedTable final : public Holder {
   }
 
   /// Stops at an update that can't wait or whose lane has no room, and returns its index.
+  /// A store that misses the cache holds up all later ones, and a prefetch does not. So some updates
+  /// first get their places, and are stored when those have been fetched.
   template <typename Bulk>
-  [[gnu::noinline]] std::size_t append(const auto& arrivals, std::size_t index) {
+  [[gnu::noinline]] std::size_t append(const auto& arrivals, std::size_t first) {
     // A copy, which the stores below can't alias.
     const auto batch = arrivals;
     const auto lane_of = Bulk::lanes_in(table_);
     std::byte** const ends = log_->ends();
-    for (; index < batch.size(); ++index) {
-      const auto update = batch[index].item;
-      std::byte*& end = ends[lane_of(update.local_key)];
-      std::byte* const place = end;
-      if (!can_wait<Bulk>(update) || !KeyLog::has_room(place)) [[unlikely]]
-        break;
-      end = place + Bulk::record_bytes;
-      Bulk::write(place, update.local_key, update.argument);
-      __builtin_prefetch(place + 64, /*for writing*/ 0, 2);
+    std::array<std::byte*, 128> places;
+    while (first < batch.size()) {
+      const std::size_t most = std::min(places.size(), batch.size() - first);
+      std::size_t count = 0;
+      for (; count < most; ++count) {
+        const auto update = batch[first + count].item;
+        std::byte*& end = ends[lane_of(update.local_key)];
+        std::byte* const place = end;
+        if (!can_wait<Bulk>(update) || !KeyLog::has_room(place)) [[unlikely]]
+          break;
+        __builtin_prefetch(place, /*for writing*/ 1);
+        end = place + Bulk::record_bytes;
+        places[count] = place;
+      }
+#pragma GCC unroll 4
+      for (std::size_t index = 0; index < count; ++index) {
+        const auto update = batch[first + index].item;
+        Bulk::write(places[index], update.local_key, update.argument);
+      }
+      first += count;
+      if (count < most) break;
     }
-    return index;
+    return first;
   }
 
   template <typename Bulk>

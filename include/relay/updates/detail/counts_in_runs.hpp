@@ -1,6 +1,7 @@
-// Between nodes, a stream of keys that get 1 travels in runs, which take a third less than single
-// updates, and in which a frequent key is only once. This is both ends of that, for one hash map.
-// See journal/1830-counts-in-runs.md.
+// Both ends of a hash map's stream of keys that get 1. The keys are collected, so that many are hashed
+// at once. Between nodes they then travel in runs, which take a third less than single updates, and
+// in which a frequent key is only once. See journal/1830-counts-in-runs.md and
+// journal/2060-counts-pass-through-one-intake.md.
 #pragma once
 
 #include <cstddef>
@@ -21,33 +22,33 @@ class CountsInRuns final : public Holder {
  public:
   enum class Verdict : std::uint8_t { taken, send_it_alone, serve_first };
   using Receive = std::function<void(const Records&)>;
+  /// As PartChute::push_ones().
+  using PushOnes = std::function<std::size_t(const std::uint64_t*, const Rank*, std::size_t)>;
 
   /// `receive` gets the updates of runs, and `pass_on` the records that belong to none.
-  /// Unless it `sends`, it only reads runs, and offer() must not be called.
-  CountsInRuns(Chute& chute, std::size_t record_bytes, bool sends, Receive receive,
-               Receive pass_on);
+  /// Unless it `sends_runs`, it only reads them.
+  CountsInRuns(Chute& chute, std::size_t record_bytes, bool sends_runs, PushOnes push_ones,
+               Receive receive, Receive pass_on);
   CountsInRuns(const CountsInRuns&) = delete;
   CountsInRuns& operator=(const CountsInRuns&) = delete;
   ~CountsInRuns();
 
-  /// For a key that gets 1. It never waits: where there is no room, the key goes alone, and waits.
-  [[gnu::always_inline]] Verdict offer(Chute& chute, std::uint64_t key) {
-    {
-      const ThreadGuard::Gate::Pass pass{chute.gate()};
-      if (chute.is_clear()) [[likely]] {
-        if (intake_.try_add(key)) [[likely]] {
-          return Verdict::taken;
-        }
-      } else if (!chute.is_clear_with_flag()) {
-        return Verdict::send_it_alone;
-      } else if (intake_.try_add(key)) {
-        chute.work_flag().raise();
-        return Verdict::taken;
-      }
-      if (intake_.limit == 0 && --singles_left_ > 0) return Verdict::send_it_alone;
+  /// For a key that gets 1. After false, offer() it or send it alone.
+  [[gnu::always_inline]] bool try_add(Chute& chute, std::uint64_t key) {
+    const ThreadGuard::Gate::Pass pass{chute.gate()};
+    if (chute.is_clear()) [[likely]] {
+      return intake_.try_add(key);
     }
-    return offer_slowly(key);
+    if (!chute.is_clear_with_flag() || !intake_.try_add(key)) return false;
+    // Only now, since a loop that does nothing but be refused is stuck.
+    chute.work_flag().raise();
+    return true;
   }
+
+  /// It never waits: where there is no room, the key goes alone, and waits. If it `may_trade`, that
+  /// may be an earlier key, in whose place this one stays. It lowers `allowance` by as many keys as
+  /// try_add() may take from now on.
+  Verdict offer(std::uint64_t& key, std::int64_t& allowance, bool may_trade);
 
   /// If not, only a batch with a RecordKind::run needs sort_out().
   bool has_open_runs() const { return has_open_runs_; }
@@ -66,21 +67,22 @@ class CountsInRuns final : public Holder {
   struct Sender;
   struct Receiver;
 
-  Verdict offer_slowly(std::uint64_t key);
+  Verdict offer_to_bins(std::uint64_t key);
+  Verdict offer_as_single(std::uint64_t& key, bool may_trade);
+  void send_singles();
   void begin_trial();
   void start();
   void stop();
   void send_runs();
   void expand_run();
 
-  /// Until keys are collected, so that a few never wait, or until a trial without runs ends.
-  std::int64_t singles_left_ = 0;
   KeyIntake intake_;
   bool has_open_runs_ = false;
   Chute& chute_;
   std::size_t record_bytes_;
   /// The bins take as much as the conveyor.
   std::size_t bins_bytes_;
+  PushOnes push_ones_;
   Receive receive_;
   Receive pass_on_;
   std::unique_ptr<Sender> sender_;

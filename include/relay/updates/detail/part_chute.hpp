@@ -49,6 +49,26 @@ class PartChute final : public TypedChute<Update> {
     });
   }
 
+  /// For keys of one word and integers: pushes a 1 for each key, from the last on, until one is
+  /// refused. Returns how many are left.
+  [[gnu::flatten]] std::size_t push_ones(const std::uint64_t* keys, const Rank* owners,
+                                         std::size_t left) {
+    auto& conveyor = this->conveyor();
+    for (; left > 0; --left) {
+      // A copy stays in registers, whereas every byte written might change the original.
+      const PushState push = conveyor.push_state();
+      WordPair update{keys[left - 1], 1};
+      while (try_push(push, static_cast<unsigned>(owners[left - 1]), &update, sizeof(Update)))
+        [[likely]] {
+          if (--left == 0) return 0;
+          update = {keys[left - 1], 1};
+        }
+      const WordPair refused{keys[left - 1], 1};
+      if (!conveyor.push_item(owners[left - 1], &refused, sizeof(Update))) break;
+    }
+    return left;
+  }
+
  private:
   /// Few enough to stay in the cache.
   static constexpr std::size_t most_in_an_entry = (std::size_t{32} << 10) / sizeof(Update) + 1;

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <concepts>
+#include <cstddef>
 #include <cstdint>
 
 namespace relay::detail {
@@ -18,6 +19,8 @@ enum class RecordKind : std::uint8_t {
   /// The first record of a KeyRun.
   run,
 };
+
+inline constexpr std::byte bit_of_every_kind{0x80};
 
 [[gnu::always_inline]] constexpr RecordKind kind_in(std::integral auto amount) {
   return static_cast<RecordKind>(static_cast<std::uint8_t>(amount));

@@ -53,6 +53,9 @@ class Replicas final : public Holder {
     unexamined_.store(left, std::memory_order_relaxed);
     return left >= 0;
   }
+  /// How many more updates need not ask. The caller sets what it leaves of those.
+  std::int64_t unexamined() const { return unexamined_.load(std::memory_order_relaxed); }
+  void set_unexamined(std::int64_t left) { unexamined_.store(left, std::memory_order_relaxed); }
   /// An update that is tried again and again would make a slow owner look hot.
   void note_refusal() {
     unexamined_.store(unexamined_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
@@ -75,8 +78,9 @@ class Replicas final : public Holder {
   }
 
   /// Whether a batch has nothing but updates of this process's own keys, as far as runs allow.
-  bool is_plain(const Arrivals<Update> batch) const {
-    return batch.empty() || (!is_involved_ && !has_message(batch));
+  bool is_plain(const Records& batch) const {
+    if (batch.count == 0) return true;
+    return !is_involved_ && !(may_have_message(batch) && has_message(Arrivals<Update>{batch}));
   }
 
   /// Takes what is for a helper out of a batch without runs, and gives receive() the rest.
@@ -129,6 +133,9 @@ class Replicas final : public Holder {
   /// A prime, so that a loop over the ranks is seldom met at the same one each time.
   static constexpr int sample_interval = 251;
 
+  static constexpr std::size_t amount_offset =
+      (sizeof(Key) + alignof(Value) - 1) / alignof(Value) * alignof(Value);
+
   static Rank mask(bool condition) { return -static_cast<Rank>(condition); }
   static Rank pick(bool condition, Rank if_so, Rank if_not) {
     return if_not ^ ((if_so ^ if_not) & mask(condition));
@@ -152,6 +159,17 @@ class Replicas final : public Holder {
     signal_keys_[self_] = key;
     is_involved_ = true;
     leases_.ask_all_but(sample.owner);
+  }
+
+  /// Every kind of message has a bit that small amounts lack.
+  static bool may_have_message(const Records& batch) {
+    const std::byte* amount = batch.first + amount_offset;
+    std::byte bits{};
+#pragma GCC unroll 8
+    for (std::size_t left = batch.count; left > 0; --left, amount += batch.record_bytes) {
+      bits |= *amount;
+    }
+    return (bits & bit_of_every_kind) != std::byte{};
   }
 
   /// No update for a helper comes before it has accepted, so until then only what may be a message
