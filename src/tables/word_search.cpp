@@ -9,6 +9,7 @@
 #include <array>
 #include <cstring>
 
+#include "relay/base/window.hpp"
 #include "relay/updates/key.hpp"
 
 #define RELAY_AVX2 gnu::target("avx2,bmi,bmi2,popcnt")
@@ -17,7 +18,6 @@
 namespace relay::detail {
 namespace {
 
-constexpr std::size_t word_bytes = sizeof(std::uint64_t);
 constexpr std::size_t line_bytes = 64;
 /// Records between two rounds of prefetches. That many bare keys fill a line.
 constexpr std::size_t group = line_bytes / word_bytes;
@@ -51,6 +51,7 @@ std::uint64_t number_of(const void* address) {
 // The vectors below repeat what this does, for records of one or two words.
 void find_homes_from(std::size_t index, const WordBatch batch, const WordLane lane) {
   for (; index < batch.count; ++index) {
+    __builtin_prefetch(batch.upcoming_records + index * batch.record_bytes, /*for writing*/ 0, 2);
     const std::uint64_t key = word_at(batch.records + index * batch.record_bytes);
     const std::uint64_t hash = hash_key_secretly(key, lane.multiplier);
     const std::uint64_t bucket = (hash & 0xffffffff) * lane.home_buckets >> 32;
@@ -78,6 +79,7 @@ std::size_t count_in_vectors(const WordBatch& batch, std::size_t width) {
   const std::size_t count = count_in_vectors(batch, 4);
   for (std::size_t index = 0; index < count; index += 4) {
     const std::byte* const first = batch.records + index * batch.record_bytes;
+    __builtin_prefetch(batch.upcoming_records + index * batch.record_bytes, /*for writing*/ 0, 2);
     __m256i keys = load(first);
     if (batch.record_bytes > word_bytes) {
       keys = _mm256_permute4x64_epi64(_mm256_unpacklo_epi64(keys, load(first + sizeof keys)), 0xd8);
@@ -100,22 +102,30 @@ std::size_t count_in_vectors(const WordBatch& batch, std::size_t width) {
   find_homes_from(count, batch, lane);
 }
 
+/// As hash_key(), but for the last fold. Without a mask, some processors make a product wait for its
+/// register's last value.
+[[RELAY_AVX512]] inline __m512i mixed(__m512i keys, std::uint64_t multiplier, __mmask8 used) {
+  __m512i words = _mm512_maskz_mullo_epi64(used, keys, eight_of(multiplier));
+  words ^= _mm512_maskz_srli_epi64(used, words, 32);
+  return _mm512_maskz_mullo_epi64(used, words, eight_of(second_multiplier));
+}
+
 [[RELAY_AVX512]] void find_homes_with_avx512(const WordBatch& given, const WordLane& where) {
   const WordBatch batch = given;
   const WordLane lane = where;
   const std::size_t count = count_in_vectors(batch, 8);
   for (std::size_t index = 0; index < count; index += 8) {
     const std::byte* const first = batch.records + index * batch.record_bytes;
+    const std::byte* const upcoming = batch.upcoming_records + index * batch.record_bytes;
+    __builtin_prefetch(upcoming, /*for writing*/ 0, 2);
     __m512i keys = _mm512_loadu_si512(first);
     if (batch.record_bytes > word_bytes) {
+      __builtin_prefetch(upcoming + line_bytes, /*for writing*/ 0, 2);
       keys = _mm512_permutex2var_epi64(keys, _mm512_set_epi64(14, 12, 10, 8, 6, 4, 2, 0),
                                        _mm512_loadu_si512(first + sizeof keys));
     }
-    // Without a mask, some processors make a product wait for its register's last value.
     const __mmask8 used = _mm512_test_epi64_mask(keys, keys);
-    __m512i words = _mm512_maskz_mullo_epi64(used, keys, eight_of(lane.multiplier));
-    words ^= _mm512_maskz_srli_epi64(used, words, 32);
-    words = _mm512_maskz_mullo_epi64(used, words, eight_of(second_multiplier));
+    __m512i words = mixed(keys, lane.multiplier, used);
     __m512i slots = eight_of(number_of(lane.segments[0]));
     if (lane.segments.size() > 1) {
       const __m512i which = _mm512_maskz_srli_epi64(used, words, WordLane::first_bit);
@@ -134,13 +144,12 @@ std::size_t count_in_vectors(const WordBatch& batch, std::size_t width) {
 }
 
 /// Calls probe(index, record) for each record, with the prefetches in between.
-template <typename Probe>
+template <bool ChangesValues, typename Probe>
 [[gnu::always_inline]] inline void for_each_record(const WordBatch batch, std::size_t record_bytes,
                                                    const Probe probe) {
   std::size_t first = 0;
   for (std::size_t fetched = 0; first + group <= batch.count; first += group) {
-    for (; fetched < (first + group) * record_bytes; fetched += line_bytes) {
-      __builtin_prefetch(batch.upcoming_records + fetched, /*for writing*/ 0, 2);
+    for (; ChangesValues && fetched < (first + group) * record_bytes; fetched += line_bytes) {
       __builtin_prefetch(batch.upcoming_slots + fetched, /*for writing*/ 0, 2);
     }
 #pragma GCC unroll 8
@@ -237,6 +246,21 @@ struct ProbeWithAvx2 {
   std::size_t slot_bytes;
 };
 
+/// Most keys are in the first two slots from their home, and the next would take another line.
+struct FindInTwo {
+  void operator()(std::size_t index, const std::byte* record) const {
+    auto* const home = static_cast<std::byte*>(places[index]);
+    const std::uint64_t key = word_at(record);
+    std::byte* const slot = word_at(home + slot_bytes) == key ? home + slot_bytes : home;
+    places[index] = slot;
+    findings->was_there.bytes[index] = word_at(slot) == key ? 1 : 0;
+  }
+
+  void** places;
+  Findings* findings;
+  std::size_t slot_bytes;
+};
+
 template <std::size_t Slots, bool AddsOne>
 [[RELAY_AVX2, gnu::flatten]] Claims claim_with_avx2(const WordBatch& batch,
                                                     std::size_t slot_bytes) {
@@ -244,18 +268,25 @@ template <std::size_t Slots, bool AddsOne>
   Findings findings;
   const ProbeWithAvx2<Slots, AddsOne, true> insert{batch.places, &findings, slot_bytes};
   if (batch.has_many_new_keys) {
-    for_each_record(batch, record_bytes, insert);
+    for_each_record<AddsOne>(batch, record_bytes, insert);
     return findings.claims(batch.count);
   }
-  for_each_record(batch, record_bytes,
+  const bool spans_lines = Slots * slot_bytes > line_bytes;
+  if (spans_lines) {
+    for_each_record<AddsOne>(batch, record_bytes, FindInTwo{batch.places, &findings, slot_bytes});
+  } else {
+    for_each_record<AddsOne>(batch, record_bytes,
                   ProbeWithAvx2<Slots, AddsOne, false>{batch.places, &findings, slot_bytes});
+  }
   findings.has_slot.bytes.fill(1);
-  const RecordSet left = findings.was_there.unmarked(batch.count);
-  for (std::size_t word = 0; word < left.words.size(); ++word) {
-    for (std::uint64_t bits = left.words[word]; bits != 0; bits &= bits - 1) {
-      const std::size_t index = 64 * word + _tzcnt_u64(bits);
-      insert(index, batch.records + index * record_bytes);
-    }
+  std::array<std::uint16_t, WordBatch::most_records> left;
+  std::size_t count = 0;
+  findings.was_there.unmarked(batch.count).for_each([&](std::size_t index) {
+    left[count++] = static_cast<std::uint16_t>(index);
+    if (spans_lines) __builtin_prefetch(static_cast<std::byte*>(batch.places[index]) + line_bytes);
+  });
+  for (const std::size_t index : std::span{left}.first(count)) {
+    insert(index, batch.records + index * record_bytes);
   }
   return findings.claims(batch.count);
 }
@@ -291,7 +322,7 @@ Claims add_ones_with_avx2(const WordBatch& batch) {
 
 [[RELAY_AVX512, gnu::flatten]] Claims add_ones_with_avx512(const WordBatch& batch) {
   Findings findings;
-  for_each_record(batch, word_bytes, AddOneWithAvx512{batch.places, &findings});
+  for_each_record</*ChangesValues=*/true>(batch, word_bytes, AddOneWithAvx512{batch.places, &findings});
   return findings.claims(batch.count);
 }
 

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "relay/updates/key.hpp"
+#include "updates/run_kernels.hpp"
 
 namespace relay::detail {
 namespace {
@@ -110,7 +111,7 @@ void move_bits(Group& group, Word mask) {
   group = moved;
 }
 
-/// The words past `count` are zero. It may overwrite a word past the end that it returns.
+/// The words past `count` are zero. It may overwrite 64 bytes past the end that it returns.
 char* put_group(char* out, Group& group, std::size_t count) {
   Word used = 0;
   for (const Word word : group) used |= word;
@@ -129,18 +130,9 @@ char* put_group(char* out, Group& group, std::size_t count) {
   }
   if (width == word_bits) std::memcpy(out, group.data(), count * sizeof(Word));
   if (width == word_bits || width == 0) return out + count * width / 8;
-
-  Word waiting = 0;
-  unsigned bits = 0;
-  for (std::size_t index = 0; index < count; ++index) {
-    waiting |= group[index] << bits;
-    store(out, waiting);
-    bits += width;
-    out += bits / 8;
-    waiting >>= bits / 8 * 8;
-    bits %= 8;
-  }
-  return out + (bits > 0 ? 1 : 0);
+  RunKernels::fastest().pack(group.data(), count, static_cast<int>(width),
+                             reinterpret_cast<std::byte*>(out));
+  return out + (count * width + 7) / 8;
 }
 
 bool take_group(std::string_view& coded, Group& group, std::size_t count) {
@@ -286,7 +278,12 @@ void append_records(Bytes& coded, std::string_view records, const RecordShape& s
     const auto by_key = [column, order = sorted.get()](std::size_t place) {
       return column[order[place].record];
     };
-    out = lead_bytes > 0 ? put_column(out, count, by_key) : put_column(out, count, in_order);
+    const auto end_to_end = [words = records.data()](std::size_t place) {
+      return load(words + place * sizeof(Word));
+    };
+    out = lead_bytes > 0                 ? put_column(out, count, by_key)
+          : record_bytes == sizeof(Word) ? put_column(out, count, end_to_end)
+                                         : put_column(out, count, in_order);
   }
   store(out, 0);
   coded.append(buffer.get(), out + sizeof(Word) - buffer.get());
@@ -326,16 +323,34 @@ bool expand_records(std::string_view coded, const RecordShape& shape, std::span<
   return coded.size() == sizeof(Word);
 }
 
+constexpr std::size_t step_bytes = 64;
+
+/// Returns the copy's end. Whole steps need fewer branches, but touch up to one past both ends.
+char* copy_short(std::string_view bytes, char* to, bool may_overshoot) {
+  if (!may_overshoot) return std::ranges::copy(bytes, to).out;
+  std::size_t offset = 0;
+  do {
+    std::memcpy(to + offset, bytes.data() + offset, step_bytes);
+    offset += step_bytes;
+  } while (offset < bytes.size());
+  return to + bytes.size();
+}
+
 void append_lists(Bytes& coded, std::string_view lists, const RecordShape& shape) {
   const std::size_t head_bytes = shape.key_bytes + sizeof(Word);
-  Bytes heads;
-  Bytes elements;
-  elements.reserve(lists.size());
+  const auto buffer = unset<char>(2 * (lists.size() + step_bytes));
+  char* const first_element = buffer.get() + lists.size() + step_bytes;
+  char* next_head = buffer.get();
+  char* next_element = first_element;
   for (Reader reader{lists}; !reader.empty();) {
     const std::string_view head = reader.take_bytes(head_bytes);
-    heads.append(head);
-    elements.append(reader.take_bytes(load(&head[shape.key_bytes]) * shape.value_bytes));
+    const std::string_view own = reader.take_bytes(load(&head[shape.key_bytes]) * shape.value_bytes);
+    const bool may_overshoot = reader.rest().size() >= step_bytes;
+    next_head = copy_short(head, next_head, may_overshoot);
+    next_element = copy_short(own, next_element, may_overshoot);
   }
+  const std::string_view heads{buffer.get(), next_head};
+  const std::string_view elements{first_element, next_element};
   put_all(coded, Word{heads.size() / head_bytes}, Word{0});
   const std::size_t start = coded.size();
   append_records(coded, heads, {0, head_bytes});

@@ -118,7 +118,10 @@ void KeyBins::bin_intake() {
     }
   }
 #pragma GCC unroll 8
-  for (std::size_t index = first; index < next; ++index) *words[index] = keys[index];
+  for (std::size_t index = first; index < next; ++index) {
+    *words[index] = keys[index];
+    __builtin_prefetch(words[index] - 1, /*for reading*/ 0, /*into the second level*/ 2);
+  }
   keys_binned_ += next - first;
   next_binned_ = static_cast<std::uint32_t>(next);
   if (next == intake_.size) intake_.size = next_hashed_ = next_binned_ = 0;

@@ -89,24 +89,21 @@ struct Layout {
 struct Census {
   /// Equal keys end up side by side, unless another has their upper bits. Then one is sent twice.
   [[gnu::always_inline]] Census(std::span<const Word> numbers, const Range& range) {
-    RunKernels::fastest().sort(numbers.data(), numbers.size(), range.first,
-                               std::bit_width(range.last_offset), offsets.data());
-    const std::size_t count = numbers.size();
-    // No offset has all bits.
-    offsets[count] = ~Word{0};
-    std::size_t kept = 0;
-    std::size_t found = 0;
-    for (std::size_t next = 0; next < count; ++kept) {
-      const Word offset = offsets[kept] = offsets[next++];
-      if (offsets[next] != offset) [[likely]] {
-        continue;
+    const RunKernels::Twins twins = RunKernels::fastest().sort(
+        numbers.data(), numbers.size(), range.first, std::bit_width(range.last_offset), offsets.data());
+    std::size_t merged = 0;
+    for (std::size_t word = 0; word < twins.size(); ++word) {
+      for (Word left = twins[word]; left != 0;) {
+        const int start = std::countr_zero(left);
+        const auto times = static_cast<std::uint8_t>(std::countr_one(left >> start));
+        const auto place = static_cast<std::uint8_t>(64 * word + start - 1 - merged);
+        if (repeats == 0 || repeated[repeats - 1].place != place) repeated[repeats++] = {place, 0};
+        repeated[repeats - 1].more_times += times;
+        merged += times;
+        left &= left + (Word{1} << start);
       }
-      const std::size_t second = next;
-      while (offsets[next] == offset) ++next;
-      repeated[found++] = {static_cast<std::uint8_t>(kept), static_cast<std::uint8_t>(next - second)};
     }
-    keys = kept;
-    repeats = found;
+    keys = numbers.size() - merged;
   }
 
   std::size_t keys = 0;

@@ -36,34 +36,48 @@ void find_ranges(const Word* keys, std::size_t count, std::uint32_t range_count,
   }
 }
 
-/// What is sorted is each number's upper 24 bits, and below them its index.
+using Twins = RunKernels::Twins;
+using Order = std::array<std::uint32_t, 256>;
+
+/// Each entry is a number's upper 24 bits, and below them its index.
 template <typename Row>
-[[gnu::always_inline]] inline void sort_in(const Word* numbers, std::size_t count, Word first,
-                                           int bits, Word* sorted) {
-  constexpr std::size_t most = 256;
+[[gnu::always_inline]] inline void find_order(const Word* numbers, std::size_t count, Word first,
+                                              int bits, Order& order) {
   constexpr std::size_t few = 64;
   constexpr std::size_t lanes = sizeof(Row) / sizeof(std::uint32_t);
-  alignas(sizeof(Row)) std::array<std::uint32_t, most> order;
-  order.fill(UINT32_MAX);
-  for (std::uint32_t index = 0; index < count; ++index) {
-    order[index] = static_cast<std::uint32_t>((numbers[index] - first) << (64 - bits) >> 40) << 8 | index;
+  for (std::size_t index = 0; index < count; ++index) {
+    const auto upper = static_cast<std::uint32_t>((numbers[index] - first) << (64 - bits) >> 32);
+    order[index] = (upper & ~0xffU) | static_cast<std::uint32_t>(index);
   }
-  if (count <= few) {
-    SortingNetwork<Row, few / lanes>::sort(order.data());
-  } else {
-    SortingNetwork<Row, most / lanes>::sort(order.data());
-  }
-#pragma GCC unroll 8
+  std::fill(order.begin() + count, order.end(), UINT32_MAX);
+  if (count <= few) return SortingNetwork<Row, few / lanes>::sort(order.data());
+  SortingNetwork<Row, Order{}.size() / lanes>::sort(order.data());
+}
+
+template <typename Row>
+[[gnu::always_inline]] inline Twins sort_in(const Word* numbers, std::size_t count, Word first,
+                                            int bits, Word* distinct) {
+  alignas(sizeof(Row)) Order order;
+  find_order<Row>(numbers, count, first, bits, order);
+  Twins twins{};
+  Word last = ~Word{0};
+#pragma GCC unroll 4
   for (std::size_t place = 0; place < count; ++place) {
-    sorted[place] = numbers[static_cast<std::uint8_t>(order[place])] - first;
+    const Word offset = numbers[static_cast<std::uint8_t>(order[place])] - first;
+    if (offset == last) [[unlikely]] {
+      twins[place / 64] |= Word{1} << place % 64;
+    } else {
+      *distinct++ = last = offset;
+    }
   }
+  return twins;
 }
 
 using FourHalves [[gnu::vector_size(16)]] = std::uint32_t;
 
-[[gnu::flatten]] void sort(const Word* numbers, std::size_t count, Word first, int bits,
-                           Word* sorted) {
-  sort_in<FourHalves>(numbers, count, first, bits, sorted);
+[[gnu::flatten]] Twins sort(const Word* numbers, std::size_t count, Word first, int bits,
+                            Word* distinct) {
+  return sort_in<FourHalves>(numbers, count, first, bits, distinct);
 }
 
 Word mask_of(int bits) {
@@ -211,16 +225,33 @@ WITH_AVX512 void find_ranges_with_avx512(const Word* keys, std::size_t count,
 using EightHalves [[gnu::vector_size(32)]] = std::uint32_t;
 using SixteenHalves [[gnu::vector_size(64)]] = std::uint32_t;
 
-[[gnu::target("avx2,bmi2"), gnu::flatten]] void sort_with_avx2(const Word* numbers, std::size_t count, Word first, int bits, Word* sorted) {
-  sort_in<EightHalves>(numbers, count, first, bits, sorted);
+[[gnu::target("avx2,bmi2"), gnu::flatten]] Twins sort_with_avx2(const Word* numbers, std::size_t count, Word first, int bits, Word* distinct) {
+  return sort_in<EightHalves>(numbers, count, first, bits, distinct);
 }
 
-WITH_AVX512 [[gnu::flatten]] void sort_with_avx512(const Word* numbers, std::size_t count, Word first, int bits, Word* sorted) {
-  sort_in<SixteenHalves>(numbers, count, first, bits, sorted);
+WITH_AVX512 [[gnu::flatten]] Twins sort_with_avx512(const Word* numbers, std::size_t count, Word first, int bits, Word* distinct) {
+  alignas(sizeof(SixteenHalves)) Order order;
+  find_order<SixteenHalves>(numbers, count, first, bits, order);
+  std::array<__mmask8, sizeof(Twins)> twins{};
+  auto before = __m512i(~Words{});
+  for (std::size_t place = 0; place < count; place += 8) {
+    const __mmask8 present = first_lanes(count - place);
+    const auto indices = __m256i(EightHalves(_mm256_loadu_epi32(&order[place])) & 0xff);
+    const auto offsets = __m512i(
+        Words(_mm512_mask_i32gather_epi64(__m512i{}, present, indices, numbers, sizeof(Word))) - first);
+    const __mmask8 differ = _mm512_mask_cmpneq_epi64_mask(
+        present, offsets, _mm512_maskz_alignr_epi64(present, offsets, before, 7));
+    _mm512_storeu_si512(distinct, _mm512_maskz_compress_epi64(differ, offsets));
+    distinct += std::popcount(differ);
+    twins[place / 8] = present ^ differ;
+    before = offsets;
+  }
+  return std::bit_cast<Twins>(twins);
 }
 
 WITH_AVX512 void pack_with_avx512(const Word* words, std::size_t count, int bits,
                                   std::byte* packed) {
+  if (bits < 8) return pack(words, count, bits, packed);
   const Eight eight = eights_by_bits[bits];
   for (std::size_t index = 0; index < count; index += 8, packed += bits) {
     const __mmask8 present = first_lanes(count - index);

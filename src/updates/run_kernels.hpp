@@ -2,6 +2,7 @@
 // They may touch up to slack_words past the last word, and up to 64 bytes past the last byte.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <vector>
@@ -10,6 +11,8 @@ namespace relay::detail {
 
 struct RunKernels {
   using Word = std::uint64_t;
+  /// A bit for each of 256 places.
+  using Twins = std::array<Word, 4>;
 
   static constexpr std::size_t slack_words = 8;
   /// Of read_marks(), which writes 32 places at a time.
@@ -27,13 +30,13 @@ struct RunKernels {
   void (*find_ranges)(const Word* keys, std::size_t count, std::uint32_t range_count,
                       std::int32_t* ranges);
 
-  /// Writes the numbers less `first`, which then have at most that many bits, in the order of their
-  /// upper 24 bits. There are 1 to 255.
-  void (*sort)(const Word* numbers, std::size_t count, Word first, int bits, Word* sorted);
+  /// Puts 1 to 255 numbers less `first`, which then have at most that many bits, in the order of
+  /// their upper 24 bits. Writes those that differ from the one before, and returns the others' places.
+  Twins (*sort)(const Word* numbers, std::size_t count, Word first, int bits, Word* distinct);
 
-  /// Writes the lowest 8 to 56 bits of each word, without gaps.
+  /// Writes the lowest 1 to 56 bits of each word, without gaps.
   void (*pack)(const Word* words, std::size_t count, int bits, std::byte* packed);
-  /// Word i becomes `first`, plus those bits, plus places[i] - i above them.
+  /// Word i becomes `first`, plus those bits, at least 8, plus places[i] - i above them.
   void (*unpack)(const std::byte* packed, const std::uint16_t* places, std::size_t count, int bits,
                  Word first, Word* words);
 

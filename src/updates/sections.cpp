@@ -31,6 +31,15 @@ constexpr std::size_t most_coded_bytes = 4 * ShardWriter::section_bytes;
 
 }  // namespace
 
+void ShardWriter::add_records(Section kind, std::string_view whole) {
+  if (whole.size() < section_bytes / 8) {
+    records(kind).append(whole);
+    return;
+  }
+  flush(kind);
+  add(kind, {}, whole, shape_of(kind));
+}
+
 void ShardWriter::add_values(std::string_view head, std::string_view values) {
   add(Section::entries, head, values, {0, shape_.value_bytes, 1, shape_.has_lists});
 }
@@ -46,10 +55,13 @@ void ShardWriter::finish() {
 void ShardWriter::flush(Section kind) {
   Bytes& waiting = waiting_[static_cast<std::size_t>(kind)];
   if (waiting.empty()) return;
-  RecordShape shape = shape_.value_bytes > 0 ? shape_ : RecordShape{};
-  if (kind == Section::erased) shape = {shape_.key_bytes, 0, shape_.ranks};
-  add(kind, {}, waiting, shape);
+  add(kind, {}, waiting, shape_of(kind));
   waiting.clear();
+}
+
+RecordShape ShardWriter::shape_of(Section kind) const {
+  if (kind == Section::erased) return {shape_.key_bytes, 0, shape_.ranks};
+  return shape_.value_bytes > 0 ? shape_ : RecordShape{};
 }
 
 void ShardWriter::add(Section kind, std::string_view head, std::string_view records,

@@ -73,13 +73,20 @@ TEST(RunKernels, EachSortsAndFindsRangesForAnyCount) {
       std::vector<Word> expected(count);
       std::ranges::generate(expected, [&] { return random() >> (64 - bits); });
       expected.front() = (Word{1} << bits) - 1;
+      for (Word left = random() % count; left > 0; --left) {
+        expected[random() % count] = expected[random() % count / 8];
+      }
       std::vector<Word> numbers = expected;
       for (Word& number : numbers) number += first;
       std::ranges::stable_sort(expected, {}, [&](Word word) { return word << (64 - bits) >> 40; });
-      std::vector<Word> sorted(count + RunKernels::slack_words);
-      kernels->sort(numbers.data(), count, first, bits, sorted.data());
-      sorted.resize(count);
-      ASSERT_EQ(sorted, expected) << count << " of " << bits << " bits";
+      std::vector<Word> distinct(count + RunKernels::slack_words);
+      const auto twins = kernels->sort(numbers.data(), count, first, bits, distinct.data());
+      for (std::size_t place = 0, kept = 0; place < 64 * twins.size(); ++place) {
+        const bool is_twin = place > 0 && place < count && expected[place] == expected[place - 1];
+        ASSERT_EQ((twins[place / 64] >> place % 64 & 1) != 0, is_twin);
+        if (place >= count || is_twin) continue;
+        ASSERT_EQ(distinct[kept++], expected[place]) << count << " of " << bits << " bits";
+      }
 
       const auto range_count = static_cast<std::uint32_t>(1 + random() % (1 << 26));
       std::vector<std::int32_t> ranges(count);

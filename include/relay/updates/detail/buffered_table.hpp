@@ -193,6 +193,7 @@ class BufferedTable final : public Holder {
       for (std::size_t index = 0; index < count; ++index) {
         const auto update = batch[first + index].item;
         Bulk::write(places[index], update.local_key, update.argument);
+        __builtin_prefetch(places[index] + Bulk::record_bytes, /*for writing*/ 0, 2);
       }
       first += count;
       if (count < most) break;

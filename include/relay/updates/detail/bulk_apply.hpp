@@ -177,6 +177,7 @@ class BulkApply {
                   Table::bucket_slots * sizeof(Slot), batch.nowhere.data()});
     }
     for (std::size_t index = 0, count = batch.count; index < count; ++index) {
+      __builtin_prefetch(batch.upcoming_records + index * record_bytes, /*for writing*/ 0, 2);
       const std::uint64_t hash = table.hash_of(read_unaligned<Key>(batch.record(index)));
       batch.room[index] = static_cast<Slot*>(first_slots_[index_of(hash)]) +
                           Table::first_slot_among(Table::most_slots, hash);
@@ -197,7 +198,6 @@ class BulkApply {
     const WordBatch words = batch;
     for (std::size_t index = 0; index < words.count; ++index) {
       Table::prefetch(words.places[index + lead]);
-      __builtin_prefetch(words.upcoming_records + index * record_bytes, /*for writing*/ 0, 2);
       __builtin_prefetch(words.upcoming_slots + index * record_bytes, /*for writing*/ 0, 2);
       const std::byte* const record = words.records + index * record_bytes;
       const auto key = read_unaligned<Key>(record);
@@ -221,6 +221,9 @@ class BulkApply {
     had_many_new_keys_ = 4 * claims.inserted.size() > batch.count;
     note_insertions<search_adds>(table, batch, claims.inserted);
     claims.missed.for_each([&](std::size_t index) {
+      Table::prefetch(static_cast<Slot*>(batch.room[index]) + slots_in_reach);
+    });
+    claims.missed.for_each([&](std::size_t index) {
       Value& value = claim(table, batch.room[index], read_unaligned<Key>(batch.record(index)));
       if constexpr (search_adds) operate_on(value, batch.record(index), batch.flag);
     });
@@ -228,6 +231,7 @@ class BulkApply {
       const WordBatch words = batch;
       const WorkFlag flag = batch.flag;
       for (std::size_t index = 0; index < words.count; ++index) {
+        __builtin_prefetch(words.upcoming_slots + index * record_bytes, /*for writing*/ 0, 2);
         const bool is_aside = words.places[index] == batch.nowhere.data();
         operate_on(
             is_aside ? *table.value_of_free_key_ : static_cast<Slot*>(words.places[index])->value,

@@ -59,8 +59,21 @@ class ListShards : public MapShards<Part> {
 
  private:
   static void put_rows(std::string_view rows, Section kind, ShardWriter& writer) {
-    for (Reader reader{rows}; !reader.empty();)
-      writer.records(kind).append(Unpacked::take_record(reader, kind));
+    // Each row says where the next is, so the processor does not see far ahead by itself.
+    constexpr std::size_t lead_bytes = 4096;
+    constexpr std::size_t line_bytes = 64;
+    while (!rows.empty()) {
+      Reader reader{rows};
+      std::size_t bytes = 0;
+      for (std::size_t fetched = 0; !reader.empty() && bytes < ShardWriter::section_bytes;) {
+        for (; fetched < bytes + lead_bytes; fetched += line_bytes) {
+          __builtin_prefetch(rows.data() + fetched, /*for writing*/ 0, 2);
+        }
+        bytes += Unpacked::take_record(reader, kind).size();
+      }
+      writer.add_records(kind, rows.substr(0, bytes));
+      rows.remove_prefix(bytes);
+    }
   }
 };
 

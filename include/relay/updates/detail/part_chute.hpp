@@ -57,11 +57,12 @@ class PartChute final : public TypedChute<Update> {
     for (; left > 0; --left) {
       // A copy stays in registers, whereas every byte written might change the original.
       const PushState push = conveyor.push_state();
-      WordPair update{keys[left - 1], 1};
-      while (try_push(push, static_cast<unsigned>(owners[left - 1]), &update, sizeof(Update)))
-        [[likely]] {
+      const auto try_last = [&]() __attribute__((always_inline)) {
+        const WordPair update{keys[left - 1], 1};
+        return try_push(push, static_cast<unsigned>(owners[left - 1]), &update, sizeof(Update));
+      };
+      while (try_last()) [[likely]] {
           if (--left == 0) return 0;
-          update = {keys[left - 1], 1};
         }
       const WordPair refused{keys[left - 1], 1};
       if (!conveyor.push_item(owners[left - 1], &refused, sizeof(Update))) break;

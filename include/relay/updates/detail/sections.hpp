@@ -62,6 +62,8 @@ class ShardWriter {
     if (waiting.size() >= section_bytes) flush(kind);
     return waiting;
   }
+  /// The same for whole records that lie together. Many of them are coded where they lie.
+  void add_records(Section kind, std::string_view whole);
   /// A section of `head` and then values without keys, which keep their order.
   void add_values(std::string_view head, std::string_view values);
   /// A section that is stored as it is.
@@ -70,6 +72,7 @@ class ShardWriter {
 
  private:
   void flush(Section kind);
+  RecordShape shape_of(Section kind) const;
   void add(Section kind, std::string_view head, std::string_view records, const RecordShape& shape);
 
   Bytes& shard_;

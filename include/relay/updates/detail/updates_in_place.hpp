@@ -32,7 +32,8 @@ class UpdatesInPlace final : public Holder {
     bool checks = must_check();
     try {
       make([&](const Key& key, const Argument& argument) __attribute__((always_inline)) {
-        run.updates[run.size] = {checks ? local_key_of(key) : key, argument};
+        Update& next = run.updates[run.size];
+        next = {!checks || repeats_the_last(run, key) ? key : local_key_of(key), argument};
         if (++run.size < run.capacity) [[likely]] {
           return;
         }
@@ -78,6 +79,11 @@ class UpdatesInPlace final : public Holder {
   static constexpr std::size_t least_checked = 1 << 16;
 
   bool must_check() const { return !can_put_off || !is_put_off_.load(std::memory_order_relaxed); }
+
+  /// Only a map's keys choose their places, and those are their own local keys.
+  [[gnu::always_inline]] static bool repeats_the_last(const UpdateRun<Update>& run, const Key& key) {
+    return ChoosesPlace<Key> && run.size > 0 && is_same_key(run.updates[run.size - 1].local_key, key);
+  }
 
   [[gnu::always_inline]] Key local_key_of(const Key& key) const {
     const auto [owner, local_key] = part_.place_of(key);
