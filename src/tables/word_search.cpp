@@ -22,12 +22,6 @@ constexpr std::size_t line_bytes = 64;
 /// Records between two rounds of prefetches. That many bare keys fill a line.
 constexpr std::size_t group = line_bytes / word_bytes;
 
-[[gnu::always_inline]] inline std::uint64_t word_at(const std::byte* bytes) {
-  std::uint64_t word = 0;
-  std::memcpy(&word, bytes, sizeof word);
-  return word;
-}
-
 [[gnu::always_inline]] inline void put_word(std::byte* bytes, std::uint64_t word) {
   std::memcpy(bytes, &word, sizeof word);
 }
@@ -48,22 +42,25 @@ std::uint64_t number_of(const void* address) {
   return _mm512_set1_epi64(static_cast<long long>(word));
 }
 
-// The vectors below repeat what this does, for records of one or two words.
+[[gnu::always_inline]] inline void fetch_upcoming_records(const WordBatch& batch, std::size_t first,
+                                                          std::size_t count) {
+  const std::byte* const records = batch.upcoming_records + first * batch.record_bytes;
+  for (std::size_t offset = 0; offset < count * batch.record_bytes; offset += line_bytes) {
+    __builtin_prefetch(records + offset, /*for writing*/ 0, 2);
+  }
+}
+
+// The vectors below repeat what this does.
 void find_homes_from(std::size_t index, const WordBatch batch, const WordLane lane) {
   for (; index < batch.count; ++index) {
-    __builtin_prefetch(batch.upcoming_records + index * batch.record_bytes, /*for writing*/ 0, 2);
-    const std::uint64_t key = word_at(batch.records + index * batch.record_bytes);
+    fetch_upcoming_records(batch, index, 1);
+    const std::uint64_t key = read_word(batch.records + index * batch.record_bytes);
     const std::uint64_t hash = hash_key_secretly(key, lane.multiplier);
     const std::uint64_t bucket = (hash & 0xffffffff) * lane.home_buckets >> 32;
     void* const slots = lane.segments[hash >> WordLane::first_bit & (lane.segments.size() - 1)];
     void* const home = static_cast<std::byte*>(slots) + bucket * lane.bucket_bytes;
     batch.places[index] = key == 0 ? lane.nowhere : home;
   }
-}
-
-std::size_t count_in_vectors(const WordBatch& batch, std::size_t width) {
-  const bool is_even = batch.record_bytes == word_bytes || batch.record_bytes == 2 * word_bytes;
-  return is_even ? batch.count / width * width : 0;
 }
 
 [[RELAY_AVX2]] inline __m256i multiply(__m256i words, std::uint64_t factor) {
@@ -76,13 +73,15 @@ std::size_t count_in_vectors(const WordBatch& batch, std::size_t width) {
 [[RELAY_AVX2]] void find_homes_with_avx2(const WordBatch& given, const WordLane& where) {
   const WordBatch batch = given;
   const WordLane lane = where;
-  const std::size_t count = count_in_vectors(batch, 4);
+  const std::size_t count = batch.count / 4 * 4;
   for (std::size_t index = 0; index < count; index += 4) {
     const std::byte* const first = batch.records + index * batch.record_bytes;
-    __builtin_prefetch(batch.upcoming_records + index * batch.record_bytes, /*for writing*/ 0, 2);
+    fetch_upcoming_records(batch, index, 4);
     __m256i keys = load(first);
     if (batch.record_bytes > word_bytes) {
-      keys = _mm256_permute4x64_epi64(_mm256_unpacklo_epi64(keys, load(first + sizeof keys)), 0xd8);
+      keys = _mm256_blend_epi32(keys, four_of(read_word(first + batch.record_bytes)), 0x0c);
+      keys = _mm256_blend_epi32(keys, four_of(read_word(first + 2 * batch.record_bytes)), 0x30);
+      keys = _mm256_blend_epi32(keys, four_of(read_word(first + 3 * batch.record_bytes)), 0xc0);
     }
     __m256i words = multiply(keys, lane.multiplier);
     words = multiply(words ^ _mm256_srli_epi64(words, 32), second_multiplier);
@@ -102,8 +101,8 @@ std::size_t count_in_vectors(const WordBatch& batch, std::size_t width) {
   find_homes_from(count, batch, lane);
 }
 
-/// As hash_key(), but for the last fold. Without a mask, some processors make a product wait for its
-/// register's last value.
+/// As hash_key(), but for the last fold. Without a mask, some processors make a product wait for
+/// its register's last value.
 [[RELAY_AVX512]] inline __m512i mixed(__m512i keys, std::uint64_t multiplier, __mmask8 used) {
   __m512i words = _mm512_maskz_mullo_epi64(used, keys, eight_of(multiplier));
   words ^= _mm512_maskz_srli_epi64(used, words, 32);
@@ -113,16 +112,18 @@ std::size_t count_in_vectors(const WordBatch& batch, std::size_t width) {
 [[RELAY_AVX512]] void find_homes_with_avx512(const WordBatch& given, const WordLane& where) {
   const WordBatch batch = given;
   const WordLane lane = where;
-  const std::size_t count = count_in_vectors(batch, 8);
+  const std::size_t count = batch.count / 8 * 8;
+  const __m512i starts = _mm512_maskz_mul_epu32(0xff, _mm512_set_epi64(7, 6, 5, 4, 3, 2, 1, 0),
+                                                eight_of(batch.record_bytes));
   for (std::size_t index = 0; index < count; index += 8) {
     const std::byte* const first = batch.records + index * batch.record_bytes;
-    const std::byte* const upcoming = batch.upcoming_records + index * batch.record_bytes;
-    __builtin_prefetch(upcoming, /*for writing*/ 0, 2);
+    fetch_upcoming_records(batch, index, 8);
     __m512i keys = _mm512_loadu_si512(first);
-    if (batch.record_bytes > word_bytes) {
-      __builtin_prefetch(upcoming + line_bytes, /*for writing*/ 0, 2);
+    if (batch.record_bytes == 2 * word_bytes) {
       keys = _mm512_permutex2var_epi64(keys, _mm512_set_epi64(14, 12, 10, 8, 6, 4, 2, 0),
                                        _mm512_loadu_si512(first + sizeof keys));
+    } else if (batch.record_bytes > word_bytes) {
+      keys = _mm512_mask_i64gather_epi64(keys, 0xff, starts, first, 1);
     }
     const __mmask8 used = _mm512_test_epi64_mask(keys, keys);
     __m512i words = mixed(keys, lane.multiplier, used);
@@ -162,7 +163,7 @@ template <bool ChangesValues, typename Probe>
 }
 
 [[RELAY_AVX2]] inline __m256i broadcast(const std::byte* record) {
-  return four_of(word_at(record));
+  return four_of(read_word(record));
 }
 
 /// A byte for each record, which is quicker to write than a bit.
@@ -217,8 +218,8 @@ struct ProbeWithAvx2 {
     if constexpr (Inserts) {
       findings->has_slot.bytes[index] = static_cast<std::uint8_t>(usable);
       const std::uint64_t is_claimed = usable != 0 ? 1 : 0;
-      put_word(slot, word_at(slot) | (word_at(record) & -is_claimed));
-      if constexpr (AddsOne) put_word(slot + word_bytes, word_at(slot + word_bytes) + is_claimed);
+      put_word(slot, read_word(slot) | (read_word(record) & -is_claimed));
+      if constexpr (AddsOne) put_word(slot + word_bytes, read_word(slot + word_bytes) + is_claimed);
     }
   }
 
@@ -250,10 +251,10 @@ struct ProbeWithAvx2 {
 struct FindInTwo {
   void operator()(std::size_t index, const std::byte* record) const {
     auto* const home = static_cast<std::byte*>(places[index]);
-    const std::uint64_t key = word_at(record);
-    std::byte* const slot = word_at(home + slot_bytes) == key ? home + slot_bytes : home;
+    const std::uint64_t key = read_word(record);
+    std::byte* const slot = read_word(home + slot_bytes) == key ? home + slot_bytes : home;
     places[index] = slot;
-    findings->was_there.bytes[index] = word_at(slot) == key ? 1 : 0;
+    findings->was_there.bytes[index] = read_word(slot) == key ? 1 : 0;
   }
 
   void** places;
@@ -275,8 +276,9 @@ template <std::size_t Slots, bool AddsOne>
   if (spans_lines) {
     for_each_record<AddsOne>(batch, record_bytes, FindInTwo{batch.places, &findings, slot_bytes});
   } else {
-    for_each_record<AddsOne>(batch, record_bytes,
-                  ProbeWithAvx2<Slots, AddsOne, false>{batch.places, &findings, slot_bytes});
+    for_each_record<AddsOne>(
+        batch, record_bytes,
+        ProbeWithAvx2<Slots, AddsOne, false>{batch.places, &findings, slot_bytes});
   }
   findings.has_slot.bytes.fill(1);
   std::array<std::uint16_t, WordBatch::most_records> left;
@@ -295,7 +297,7 @@ struct AddOneWithAvx512 {
   [[RELAY_AVX512]] void operator()(std::size_t index, const std::byte* record) const {
     constexpr __mmask8 keys = 0x55;
     void* const bucket = places[index];
-    const __m512i key = eight_of(word_at(record));
+    const __m512i key = eight_of(read_word(record));
     __m512i words = _mm512_loadu_si512(bucket);
     const __mmask8 same = _mm512_mask_cmpeq_epi64_mask(keys, words, key);
     const __mmask8 free = _mm512_mask_testn_epi64_mask(keys, words, words);
@@ -322,7 +324,8 @@ Claims add_ones_with_avx2(const WordBatch& batch) {
 
 [[RELAY_AVX512, gnu::flatten]] Claims add_ones_with_avx512(const WordBatch& batch) {
   Findings findings;
-  for_each_record</*ChangesValues=*/true>(batch, word_bytes, AddOneWithAvx512{batch.places, &findings});
+  for_each_record</*ChangesValues=*/true>(batch, word_bytes,
+                                          AddOneWithAvx512{batch.places, &findings});
   return findings.claims(batch.count);
 }
 

@@ -202,17 +202,21 @@ void sort_roughly(std::span<Sorted> from, std::span<Sorted> to) {
   const int shift = std::max(0, static_cast<int>(std::bit_width(most - least)) - bucket_bits);
   std::vector<std::uint32_t> places(((most - least) >> shift) + 1);
   for (const Sorted& entry : from) ++places[(entry.word - least) >> shift];
-  std::vector<std::pair<std::size_t, std::size_t>> crowded;
   std::uint32_t start = 0;
+  std::uint32_t fullest = 0;
+#pragma GCC unroll 8
   for (std::uint32_t& place : places) {
-    if (place > few && shift > 0) [[unlikely]]
-      crowded.emplace_back(start, place);
+    fullest = std::max(fullest, place);
     start += std::exchange(place, start);
   }
   for (const Sorted& entry : from) to[places[(entry.word - least) >> shift]++] = entry;
-  for (const auto& [first, size] : crowded) {
-    std::ranges::copy(to.subspan(first, size), from.begin());
-    sort_roughly(from.first(size), to.subspan(first, size));
+  if (fullest <= few || shift == 0) return;
+  for (std::uint32_t first = 0; const std::uint32_t end : places) {
+    if (const std::size_t size = end - first; size > few) {
+      std::ranges::copy(to.subspan(first, size), from.begin());
+      sort_roughly(from.first(size), to.subspan(first, size));
+    }
+    first = end;
   }
 }
 
@@ -344,7 +348,8 @@ void append_lists(Bytes& coded, std::string_view lists, const RecordShape& shape
   char* next_element = first_element;
   for (Reader reader{lists}; !reader.empty();) {
     const std::string_view head = reader.take_bytes(head_bytes);
-    const std::string_view own = reader.take_bytes(load(&head[shape.key_bytes]) * shape.value_bytes);
+    const std::string_view own =
+        reader.take_bytes(load(&head[shape.key_bytes]) * shape.value_bytes);
     const bool may_overshoot = reader.rest().size() >= step_bytes;
     next_head = copy_short(head, next_head, may_overshoot);
     next_element = copy_short(own, next_element, may_overshoot);

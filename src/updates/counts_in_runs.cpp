@@ -83,8 +83,9 @@ void CountsInRuns::begin_phase() {
   const KeyBins& bins = sender_->bins;
   intake_.limit = 0;
   sender_->singles = 0;
-  sender_->singles_before_runs = bins.is_usable() ? singles_for_each_bin * static_cast<std::int64_t>(bins.count())
-                                   : std::numeric_limits<std::int64_t>::max();
+  sender_->singles_before_runs =
+      bins.is_usable() ? singles_for_each_bin * static_cast<std::int64_t>(bins.count())
+                       : std::numeric_limits<std::int64_t>::max();
 }
 
 std::size_t CountsInRuns::memory_bound_bytes() const {
@@ -112,7 +113,8 @@ CountsInRuns::Verdict CountsInRuns::offer(std::uint64_t& key, std::int64_t& allo
   if (!entry || (!chute_.is_clear() && !chute_.is_clear_with_flag())) return Verdict::send_it_alone;
   Sender& sender = *sender_;
   if (!sender.watch && sender.singles >= sender.singles_before_runs) start();
-  const bool is_open = sender.watch || (!sender.uses_bins && sender.singles >= keys_alone && allowance > 0);
+  const bool is_open =
+      sender.watch || (!sender.uses_bins && sender.singles >= keys_alone && allowance > 0);
   if (!is_open) {
     ++sender.singles;
     return Verdict::send_it_alone;
@@ -178,7 +180,8 @@ void CountsInRuns::start() {
     verdict.judge(CodingVerdict::singles_in_a_trial, trial->total());
   begin_trial();
   if (!verdict.pays()) {
-    sender_->singles_before_runs = sender_->singles + static_cast<std::int64_t>(CodingVerdict::singles_in_a_trial);
+    sender_->singles_before_runs =
+        sender_->singles + static_cast<std::int64_t>(CodingVerdict::singles_in_a_trial);
     return;
   }
   const KeyBins& bins = sender_->bins;
@@ -190,7 +193,8 @@ void CountsInRuns::start() {
 
 void CountsInRuns::stop() {
   intake_.limit = 0;
-  sender_->singles_before_runs = sender_->singles + singles_for_each_bin * static_cast<std::int64_t>(sender_->bins.count());
+  sender_->singles_before_runs =
+      sender_->singles + singles_for_each_bin * static_cast<std::int64_t>(sender_->bins.count());
   sender_->watch.reset();
   sender_->trial.reset();
   sender_->bins.sweep();

@@ -85,8 +85,8 @@ std::optional<KeyBins::Run> KeyBins::next_run() {
   return take_run();
 }
 
-/// A store that misses the cache holds up all later ones, and a prefetch does not. So the keys first
-/// get their places, and are stored when those have been fetched.
+/// A store that misses the cache holds up all later ones, and a prefetch does not. So the keys
+/// first get their places, and are stored when those have been fetched.
 void KeyBins::bin_intake() {
   RunKernels::fastest().hash(intake_.keys.data() + next_hashed_, intake_.size - next_hashed_);
   next_hashed_ = intake_.size;

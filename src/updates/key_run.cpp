@@ -89,8 +89,9 @@ struct Layout {
 struct Census {
   /// Equal keys end up side by side, unless another has their upper bits. Then one is sent twice.
   [[gnu::always_inline]] Census(std::span<const Word> numbers, const Range& range) {
-    const RunKernels::Twins twins = RunKernels::fastest().sort(
-        numbers.data(), numbers.size(), range.first, std::bit_width(range.last_offset), offsets.data());
+    const RunKernels::Twins twins =
+        RunKernels::fastest().sort(numbers.data(), numbers.size(), range.first,
+                                   std::bit_width(range.last_offset), offsets.data());
     std::size_t merged = 0;
     for (std::size_t word = 0; word < twins.size(); ++word) {
       for (Word left = twins[word]; left != 0;) {
@@ -134,7 +135,8 @@ std::size_t write_plain(const Census& census, const Range& range, std::size_t re
 #pragma GCC unroll 8
   for (std::size_t key = 0; key < keys; ++key) marks[(census.offsets[key] >> low_bits) + key] = 1;
 
-  std::memcpy(bytes + header_bytes, census.repeated.data(), census.repeats * sizeof(KeyRun::Repeat));
+  std::memcpy(bytes + header_bytes, census.repeated.data(),
+              census.repeats * sizeof(KeyRun::Repeat));
   const RunKernels& kernels = RunKernels::fastest();
   kernels.write_marks(marks.data(), layout.mark_bytes(), bytes + layout.marks_at());
   kernels.pack(census.offsets.data(), keys, low_bits, bytes + layout.lows_at());

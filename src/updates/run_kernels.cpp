@@ -129,7 +129,8 @@ bool read_marks(const std::byte* bits, std::size_t bytes, std::size_t count,
   return found == count;
 }
 
-constexpr RunKernels portable_kernels{hash, unhash, find_ranges, sort, pack, unpack, write_marks, read_marks};
+constexpr RunKernels portable_kernels{hash, unhash, find_ranges, sort,
+                                      pack, unpack, write_marks, read_marks};
 
 #if defined(__x86_64__)
 #define WITH_AVX512 \
@@ -198,7 +199,8 @@ WITH_AVX512 inline Words mixed(const Word* keys, __mmask8 present) {
 WITH_AVX512 void hash_with_avx512(Word* words, std::size_t count) {
   for (std::size_t index = 0; index < count; index += 8) {
     const __mmask8 present = first_lanes(count - index);
-    _mm512_mask_storeu_epi64(words + index, present, __m512i(folded(mixed(words + index, present))));
+    _mm512_mask_storeu_epi64(words + index, present,
+                             __m512i(folded(mixed(words + index, present))));
   }
 }
 
@@ -225,11 +227,14 @@ WITH_AVX512 void find_ranges_with_avx512(const Word* keys, std::size_t count,
 using EightHalves [[gnu::vector_size(32)]] = std::uint32_t;
 using SixteenHalves [[gnu::vector_size(64)]] = std::uint32_t;
 
-[[gnu::target("avx2,bmi2"), gnu::flatten]] Twins sort_with_avx2(const Word* numbers, std::size_t count, Word first, int bits, Word* distinct) {
+[[gnu::target("avx2,bmi2"), gnu::flatten]] Twins sort_with_avx2(const Word* numbers,
+                                                                std::size_t count, Word first,
+                                                                int bits, Word* distinct) {
   return sort_in<EightHalves>(numbers, count, first, bits, distinct);
 }
 
-WITH_AVX512 [[gnu::flatten]] Twins sort_with_avx512(const Word* numbers, std::size_t count, Word first, int bits, Word* distinct) {
+WITH_AVX512 [[gnu::flatten]] Twins sort_with_avx512(const Word* numbers, std::size_t count,
+                                                    Word first, int bits, Word* distinct) {
   alignas(sizeof(SixteenHalves)) Order order;
   find_order<SixteenHalves>(numbers, count, first, bits, order);
   std::array<__mmask8, sizeof(Twins)> twins{};
@@ -238,7 +243,8 @@ WITH_AVX512 [[gnu::flatten]] Twins sort_with_avx512(const Word* numbers, std::si
     const __mmask8 present = first_lanes(count - place);
     const auto indices = __m256i(EightHalves(_mm256_loadu_epi32(&order[place])) & 0xff);
     const auto offsets = __m512i(
-        Words(_mm512_mask_i32gather_epi64(__m512i{}, present, indices, numbers, sizeof(Word))) - first);
+        Words(_mm512_mask_i32gather_epi64(__m512i{}, present, indices, numbers, sizeof(Word))) -
+        first);
     const __mmask8 differ = _mm512_mask_cmpneq_epi64_mask(
         present, offsets, _mm512_maskz_alignr_epi64(present, offsets, before, 7));
     _mm512_storeu_si512(distinct, _mm512_maskz_compress_epi64(differ, offsets));
@@ -301,10 +307,11 @@ WITH_AVX512 bool read_marks_with_avx512(const std::byte* bits, std::size_t bytes
   return found == count;
 }
 
-constexpr RunKernels with_avx2{hash, unhash, find_ranges, sort_with_avx2, pack, unpack, write_marks, read_marks};
-constexpr RunKernels with_avx512{hash_with_avx512,        unhash_with_avx512, find_ranges_with_avx512, sort_with_avx512,
-                                          pack_with_avx512,        unpack_with_avx512,
-                                          write_marks_with_avx512, read_marks_with_avx512};
+constexpr RunKernels with_avx2{hash, unhash, find_ranges, sort_with_avx2,
+                               pack, unpack, write_marks, read_marks};
+constexpr RunKernels with_avx512{
+    hash_with_avx512, unhash_with_avx512, find_ranges_with_avx512, sort_with_avx512,
+    pack_with_avx512, unpack_with_avx512, write_marks_with_avx512, read_marks_with_avx512};
 
 #undef WITH_AVX512
 #endif

@@ -31,7 +31,8 @@ struct RunKernels {
                       std::int32_t* ranges);
 
   /// Puts 1 to 255 numbers less `first`, which then have at most that many bits, in the order of
-  /// their upper 24 bits. Writes those that differ from the one before, and returns the others' places.
+  /// their upper 24 bits. Writes those that differ from the one before, and returns the others'
+  /// places.
   Twins (*sort)(const Word* numbers, std::size_t count, Word first, int bits, Word* distinct);
 
   /// Writes the lowest 1 to 56 bits of each word, without gaps.

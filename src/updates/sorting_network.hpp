@@ -19,10 +19,12 @@ class SortingNetwork {
   /// Of Rows * lanes words.
   [[gnu::always_inline]] static void sort(std::uint32_t* words) {
     SortingNetwork network;
-    each<Rows>([&](auto row) { std::memcpy(&network.rows_[row], words + row * lanes, sizeof(Row)); });
+    each<Rows>(
+        [&](auto row) { std::memcpy(&network.rows_[row], words + row * lanes, sizeof(Row)); });
     network.merge_up_to<Rows * lanes>();
     for_each_halving<Rows / 2>([&](auto /*round*/) { network.interleave(); });
-    each<Rows>([&](auto row) { std::memcpy(words + row * lanes, &network.rows_[row], sizeof(Row)); });
+    each<Rows>(
+        [&](auto row) { std::memcpy(words + row * lanes, &network.rows_[row], sizeof(Row)); });
   }
 
  private:
@@ -65,7 +67,9 @@ class SortingNetwork {
   };
   template <std::size_t First>
   struct InTurn {
-    static constexpr std::size_t of(std::size_t lane) { return First + lane / 2 + lane % 2 * lanes; }
+    static constexpr std::size_t of(std::size_t lane) {
+      return First + lane / 2 + lane % 2 * lanes;
+    }
   };
 
   [[gnu::always_inline]] static void order(Row& low, Row& high) {

@@ -235,9 +235,7 @@ class Container {
       const auto receive_run = [this](const detail::Records& updates) {
         chute_.receive(Arrivals<Update>{updates});
       };
-      const auto pass_on = [this](const detail::Records& others) {
-        sort_out_helped(others);
-      };
+      const auto pass_on = [this](const detail::Records& others) { sort_out_helped(others); };
       const auto push_ones = [this](const std::uint64_t* keys, const Rank* owners,
                                     std::size_t count) {
         return chute_.push_ones(keys, owners, count);

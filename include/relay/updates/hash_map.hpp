@@ -49,6 +49,7 @@ class HashMapPart {
       : walk_guard_(job), owners_(detail::fresh_map(job.size())), initial_(initial) {}
 
   std::size_t size() const {
+    if constexpr (has_lists) table_.caught_up().unpack_if_cheaper();
     const auto size_of = [](const auto& form) { return form.size(); };
     return read(size_of, size_of);
   }

@@ -56,8 +56,8 @@ template <KeyType Key>
 
 /// Every bit depends on all of the key. Each odd multiplier gives another hash.
 template <KeyType Key>
-[[gnu::always_inline]] inline std::uint64_t hash_key(
-    const Key& key, std::uint64_t multiplier = first_multiplier) {
+[[gnu::always_inline]] inline std::uint64_t hash_key(const Key& key,
+                                                     std::uint64_t multiplier = first_multiplier) {
   std::uint64_t hash = fold_key(key, multiplier);
   hash = (hash ^ (hash >> 32)) * second_multiplier;
   // By halves, so that the compiler drops the work for one that the caller does not use.

@@ -1,4 +1,5 @@
-// Messages: values of variable size, such as strings, that a mailbox or a hash map's update carries.
+// Messages: values of variable size, such as strings, that a mailbox or a hash map's update
+// carries.
 #pragma once
 
 #include <cstddef>

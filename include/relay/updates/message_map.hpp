@@ -1,7 +1,7 @@
 // A hash map whose updates carry a Message, such as HashMap<Key, std::string, Assign>.
 //
-// The message travels in a mailbox. At the owner it is held under a ticket, and the ticket takes the
-// path of any update in place, so it waits for a walk and a State keeps the result.
+// The message travels in a mailbox. At the owner it is held under a ticket, and the ticket takes
+// the path of any update in place, so it waits for a walk and a State keeps the result.
 #pragma once
 
 #include <concepts>

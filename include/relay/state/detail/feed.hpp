@@ -83,7 +83,8 @@ template <typename Part, typename Argument>
 void send_slice(auto& container, auto& make, std::uint64_t slice, std::span<const Skips> attempts,
                 WorkFlag flag, SliceBrake& brake) {
   using Key = typename Part::Key;
-  const auto send = [&container, &brake](const Key& key, const Argument& argument) __attribute__((always_inline)) {
+  const auto send = [&container, &brake ](const Key& key, const Argument& argument)
+      __attribute__((always_inline)) {
     container.update(key, argument);
     brake.note_update();
   };

@@ -127,15 +127,17 @@ struct BucketLayout {
     const std::array<Slot*, 2> halves{old.data(), added};
     std::uint32_t moved = 0;
     for (const std::byte* next = entries; next != end; next += sizeof(Slot)) {
-      Slot entry;
-      std::memcpy(&entry, next, sizeof entry);
-      const Hash hash = hash_of(entry.key);
+      // Through a Slot with padding, the copy's loads would straddle its stores, and wait for them.
+      std::array<std::byte, sizeof(Key)> key;
+      std::memcpy(key.data(), next, sizeof key);
+      const Hash hash = hash_of(std::bit_cast<Key>(key));
       const bool moves = ((hash >> 32) & new_bit) != 0;
       std::size_t bucket = first_slot_among(old.size(), hash) / bucket_slots;
       while (taken[2 * bucket + moves] == bucket_slots) {
         bucket = bucket + 1 == buckets ? 0 : bucket + 1;
       }
-      halves[moves][bucket * bucket_slots + taken[2 * bucket + moves]++] = entry;
+      std::memcpy(&halves[moves][bucket * bucket_slots + taken[2 * bucket + moves]++], next,
+                  sizeof(Slot));
       moved += moves;
     }
     return moved;

@@ -167,8 +167,8 @@ class BufferedTable final : public Holder {
   }
 
   /// Stops at an update that can't wait or whose lane has no room, and returns its index.
-  /// A store that misses the cache holds up all later ones, and a prefetch does not. So some updates
-  /// first get their places, and are stored when those have been fetched.
+  /// A store that misses the cache holds up all later ones, and a prefetch does not. So some
+  /// updates first get their places, and are stored when those have been fetched.
   template <typename Bulk>
   [[gnu::noinline]] std::size_t append(const auto& arrivals, std::size_t first) {
     // A copy, which the stores below can't alias.

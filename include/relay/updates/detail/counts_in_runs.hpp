@@ -1,6 +1,6 @@
-// Both ends of a hash map's stream of keys that get 1. The keys are collected, so that many are hashed
-// at once. Between nodes they then travel in runs, which take a third less than single updates, and
-// in which a frequent key is only once. See journal/1830-counts-in-runs.md and
+// Both ends of a hash map's stream of keys that get 1. The keys are collected, so that many are
+// hashed at once. Between nodes they then travel in runs, which take a third less than single
+// updates, and in which a frequent key is only once. See journal/1830-counts-in-runs.md and
 // journal/2060-counts-pass-through-one-intake.md.
 #pragma once
 

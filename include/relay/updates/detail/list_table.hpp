@@ -3,7 +3,8 @@
 // A small table has a std::vector for each list. Once appends wait in a log, the lists are packed
 // into runs, which take no allocation for each and are a commit's pieces as they lie. The vectors
 // then hold only what has been appended since, without the log. Whoever asks for a std::vector, or
-// erases, has all lists unpacked for good. See journal/1850-lists-in-runs.md.
+// erases, has all lists unpacked for good. So does a program that keeps reading after a few
+// appends. See journal/1850-lists-in-runs.md and journal/2062-when-packed-lists-do-not-pay.md.
 #pragma once
 
 #include <atomic>
@@ -64,6 +65,7 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
   /// All the lists, which stay as they are until end_reading(). Null if the vectors have them.
   const Packed* readable_runs() const {
     if (const Packed* const runs = readable_.load(std::memory_order_acquire)) return runs;
+    unpack_if_cheaper();
     return with_runs(
         [this](const Packed& runs) {
           readable_.store(&runs, std::memory_order_release);
@@ -82,6 +84,17 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
       }
     }
     return use_vectors();
+  }
+
+  /// For a read that is no commit's. A few appends are dear to pack, since each lane gets a run.
+  /// Once that has cost as much as unpacking will, the vectors take over. Commits need the runs.
+  void unpack_if_cheaper() const {
+    if (!is_packed()) return;
+    const std::scoped_lock lock{mutex_};
+    if (!runs_ || runs_->has_been_sealed() || Vectors::size() == 0) return;
+    if (packing_cost_ > runs_->size() + runs_->row_bytes() / bytes_like_a_key) {
+      const_cast<ListTable&>(*this).unpack_runs();
+    }
   }
 
   /// From then on the vectors have all the lists. It only adds to those, so no slot is freed.
@@ -109,12 +122,19 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
           visit(read_unaligned<Key>(record), std::span{record + sizeof(Key), sizeof(Element)});
         });
       });
+      packing_cost_ -= std::min(packing_cost_, records / records_like_a_key);
       for (const auto block : blocks) log.pop(lane, block.size());
       flag.raise();
     }
   }
 
  private:
+  // Costs are in what one key takes to unpack.
+  static constexpr std::size_t cost_of_packing_a_vector = 8;
+  static constexpr std::size_t bytes_like_a_key = 512;
+  /// So many appends save that much, if they go from the log into runs.
+  static constexpr std::size_t records_like_a_key = 2;
+
   ListTable(const ListTable& other, std::unique_lock<std::mutex> /*of the other*/)
       : Vectors(other), is_unpacked_(other.is_unpacked_) {
     if (other.runs_) set_runs(std::make_unique<Packed>(*other.runs_));
@@ -125,6 +145,7 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
   /// No commit has seen them in this table.
   void set_runs(std::unique_ptr<Packed> runs) {
     runs_ = std::move(runs);
+    packing_cost_ = 0;
     if (runs_) runs_->break_seal();
     // Its partner is the load in is_packed().
     is_packed_.store(runs_ != nullptr, std::memory_order_release);
@@ -132,6 +153,7 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
 
   void pack_vectors(WorkFlag flag = WorkFlag{nullptr}) {
     if (vectors().size() == 0 && !vectors().is_large()) return;
+    if (runs_->size() > 0) packing_cost_ += cost_of_packing_a_vector * vectors().size();
     std::vector<std::vector<std::pair<const Key*, List*>>> by_lane(KeyLog::lanes);
     vectors().for_each([&, prefix_of = this->prefixes()](const Key& key, List& list) {
       by_lane[prefix_of(key) % KeyLog::lanes].emplace_back(&key, &list);
@@ -194,6 +216,9 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
   /// Whether there are runs, for readers without the lock.
   std::atomic<bool> is_packed_ = false;
   bool is_unpacked_ = false;
+  /// What packing vectors has cost since the lists were first packed, less what the runs have
+  /// saved.
+  std::size_t packing_cost_ = 0;
   /// The runs, once they have all the lists and a reader has been given them.
   mutable std::atomic<const Packed*> readable_ = nullptr;
   /// Runs that were unpacked while a reader may have had them.

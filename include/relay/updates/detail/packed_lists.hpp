@@ -126,10 +126,11 @@ class PackedLists {
   /// From now on, new elements stay apart from those that are there.
   void seal() {
     for (Lane& lane : lanes_) lane.sealed = lane.runs.size();
-    is_sealed_ = true;
+    is_sealed_ = has_been_sealed_ = true;
   }
   /// Whether the runs since the seal have all that has changed, and no more.
   bool is_sealed() const { return is_sealed_; }
+  bool has_been_sealed() const { return has_been_sealed_; }
   void break_seal() { is_sealed_ = false; }
 
  private:
@@ -238,6 +239,7 @@ class PackedLists {
   std::size_t memory_bytes_ = 0;
   std::size_t keys_ = 0;
   bool is_sealed_ = false;
+  bool has_been_sealed_ = false;
 };
 
 }  // namespace relay::detail

@@ -81,8 +81,10 @@ class UpdatesInPlace final : public Holder {
   bool must_check() const { return !can_put_off || !is_put_off_.load(std::memory_order_relaxed); }
 
   /// Only a map's keys choose their places, and those are their own local keys.
-  [[gnu::always_inline]] static bool repeats_the_last(const UpdateRun<Update>& run, const Key& key) {
-    return ChoosesPlace<Key> && run.size > 0 && is_same_key(run.updates[run.size - 1].local_key, key);
+  [[gnu::always_inline]] static bool repeats_the_last(const UpdateRun<Update>& run,
+                                                      const Key& key) {
+    return ChoosesPlace<Key> && run.size > 0 &&
+           is_same_key(run.updates[run.size - 1].local_key, key);
   }
 
   [[gnu::always_inline]] Key local_key_of(const Key& key) const {

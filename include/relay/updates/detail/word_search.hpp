@@ -23,7 +23,8 @@ struct WordBatch {
   /// For each record, at first its key's home bucket.
   void** places;
   /// Two ranges of the records' size, which are fetched meanwhile for later batches: the first by
-  /// find_homes(), and the second by the pass that changes values. The waits then overlap with work.
+  /// find_homes(), and the second by the pass that changes values. The waits then overlap with
+  /// work.
   const std::byte* upcoming_records;
   const std::byte* upcoming_slots;
   /// A guess that only decides the speed.
