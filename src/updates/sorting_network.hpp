@@ -63,7 +63,9 @@ class SortingNetwork {
   };
   template <std::size_t Bit>
   struct OtherWhere {
-    static constexpr std::size_t of(std::size_t lane) { return lane + ((lane & Bit) != 0) * lanes; }
+    static constexpr std::size_t of(std::size_t lane) {
+      return (lane & Bit) != 0 ? lane + lanes : lane;
+    }
   };
   template <std::size_t First>
   struct InTurn {

@@ -4,7 +4,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <functional>
 #include <tuple>
 #include <type_traits>
 #include <utility>
@@ -63,8 +62,9 @@ void put_message(Bytes& bytes, const T& message) {
 /// A struct shows its fields only as constants, and a bit-field only as a copy.
 template <typename Field>
 Field& writable_field(auto& whole, const Field& field) {
-  const std::less<const void*> is_before;
-  if (is_before(&field, &whole) || !is_before(&field, &whole + 1)) {
+  const auto offset =
+      reinterpret_cast<std::uintptr_t>(&field) - reinterpret_cast<std::uintptr_t>(&whole);
+  if (offset >= sizeof whole) {
     throw MisuseError("a struct with a string or a vector can't travel if it has a bit-field too");
   }
   return const_cast<Field&>(field);
