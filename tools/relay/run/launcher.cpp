@@ -52,6 +52,8 @@ Launcher::Launcher(RunOptions options)
 int Launcher::run() {
   while (!agent_.placement() && !agent_.failure() && !ending_signal_) wait_and_step(never);
   if (!agent_.failure() && !ending_signal_) start_children();
+  // The children start meanwhile, and can't enrol until the next step.
+  if (!children_.is_empty()) leave_records();
   if (options_.is_joining && !children_.is_empty()) {
     os::write_log_line(concat(os::host_name(),
                               " has found the job, and applies for its next commit or regroup, "
@@ -172,6 +174,14 @@ void Launcher::start_children() {
         .node_key = node_keys[is_spare ? spare % shape.node_count() : shape.node_of(index)]};
     post.cores = bindings[index];
     spawn(post, is_spare || placement.is_late);
+  }
+}
+
+void Launcher::leave_records() const {
+  if (options_.node_rank >= options_.node_count) {
+    options_.naming.record_added_host(options_.node_rank);
+  } else if (options_.node_rank == 0 && !agent_.placement()->is_late) {
+    options_.naming.record_new_job();
   }
 }
 
