@@ -217,12 +217,14 @@ void CountsInRuns::send_runs() {
 bool CountsInRuns::take_turn(bool is_ending) {
   if (!is_pending() && !sender_->trial) return false;
   const auto now = StreamWatch::Clock::now();
-  const std::uint64_t keys = sender_->keys_when_served = sender_->bins.keys_in();
+  // Single keys leave the intake again, and this count must never fall.
+  const std::uint64_t keys = sender_->keys_when_served =
+      sender_->uses_bins ? sender_->bins.keys_in() : sender_->bins.keys_out();
   if (auto& trial = sender_->trial) {
     const std::uint64_t work = keys + sender_->singles + chute_.batches_pulled();
     trial->note_turn(now, std::exchange(sender_->work_by_last_turn, work) != work);
     if (const std::uint64_t tried = keys - sender_->keys_before_trial;
-        tried >= CodingVerdict::keys_in_a_trial) {
+        sender_->watch && tried >= CodingVerdict::keys_in_a_trial) {
       sender_->verdict.judge(tried, trial->total());
       begin_trial();
     }
