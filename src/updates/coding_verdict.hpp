@@ -30,19 +30,24 @@ class CodingVerdict {
     if (pays_) {
       cheap_trials_ = for_a_key < cheap_in_runs ? cheap_trials_ + 1 : 0;
       pays_ = cheap_trials_ < cheap_trials_needed_;
-    } else if (for_a_key > dear_alone) {
+    } else if (for_a_key <= dear_alone) {
+      dear_trials_ = 0;
+    } else if (++dear_trials_ == dear_trials_needed) {
       // A link near the limit is cheap in runs and dear without, so each mistake makes it warier.
       cheap_trials_needed_ = std::min(4 * cheap_trials_needed_, most_trials_needed);
-      cheap_trials_ = 0;
+      cheap_trials_ = dear_trials_ = 0;
       pays_ = true;
     }
   }
 
  private:
   static constexpr int most_trials_needed = 64;
+  /// In a row, since any process that stands still for a moment makes one trial dear for all.
+  static constexpr int dear_trials_needed = 3;
 
   bool pays_ = true;
   int cheap_trials_ = 0;
+  int dear_trials_ = 0;
   int cheap_trials_needed_ = 1;
 };
 

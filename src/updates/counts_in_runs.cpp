@@ -52,9 +52,19 @@ struct CountsInRuns::Sender {
 };
 
 struct CountsInRuns::Receiver {
-  RunReader reader;
   /// The last record is written as two whole words, and a tag is read past it.
-  std::array<std::byte, (KeyRun::most_keys + 2) * KeyRun::most_record_bytes> updates{};
+  using Updates = std::array<std::byte, (KeyRun::most_keys + 2) * KeyRun::most_record_bytes>;
+
+  Receiver(RunReader its_reader, std::size_t record_bytes) : reader(std::move(its_reader)) {
+    for (std::size_t index = 0; index < KeyRun::most_keys; ++index) {
+      ones[index * record_bytes + word_bytes] = std::byte{1};
+    }
+  }
+
+  RunReader reader;
+  /// Only their keys ever change.
+  Updates ones{};
+  Updates sums{};
 };
 
 CountsInRuns::CountsInRuns(Chute& chute, std::size_t record_bytes, bool sends_runs,
@@ -77,7 +87,7 @@ void CountsInRuns::begin_phase() {
     const Rank self = chute_.updates().job().rank();
     sender_ =
         std::make_unique<Sender>(Sender{.bins = {intake_, map, self, record_bytes_, bins_bytes_}});
-    receiver_ = std::make_unique<Receiver>(Receiver{.reader = {map, self}});
+    receiver_ = std::make_unique<Receiver>(RunReader{map, self}, record_bytes_);
   }
   sender_->trial.reset();
   const KeyBins& bins = sender_->bins;
@@ -265,39 +275,30 @@ void CountsInRuns::sort_out(Records batch) {
 void CountsInRuns::expand_run() {
   static constexpr Rank any_sender = 0;
   constexpr int most_taken_apart = 3;
-  constexpr std::uint64_t one = 1;
   const KeyRun& run = receiver_->reader.run();
-  const auto repeats = std::span{run.repeats}.first(run.repeat_count);
-  std::byte* const updates = receiver_->updates.data();
   const std::size_t record_bytes = record_bytes_;
-  std::size_t count = 0;
-  const auto add = [&](std::uint64_t key, std::uint64_t amount) {
-    const WordPair update{key, amount};
-    std::memcpy(updates + count++ * record_bytes, &update, sizeof update);
-  };
-
-  const auto keys = std::span{run.keys}.first(run.key_count);
-  if (record_bytes == sizeof(WordPair)) {
-    // With a size that it knows, the compiler makes vectors.
-    for (const std::uint64_t key : keys) {
-      std::memcpy(updates + count * sizeof(WordPair), &key, sizeof key);
-      std::memcpy(updates + count++ * sizeof(WordPair) + word_bytes, &one, sizeof one);
-    }
-  } else {
-    for (const std::uint64_t key : keys) add(key, 1);
+  std::byte* const ones = receiver_->ones.data();
+  std::byte* const sums = receiver_->sums.data();
+  std::size_t one_count = run.key_count;
+  std::size_t sum_count = 0;
+#pragma GCC unroll 8
+  for (std::size_t index = 0; index < one_count; ++index) {
+    std::memcpy(ones + index * record_bytes, &run.keys[index], word_bytes);
   }
-  more_received_ += run.key_count;
-  for (const auto [place, more_times] : repeats) {
+  more_received_ += one_count;
+  for (const auto [place, more_times] : std::span{run.repeats}.first(run.repeat_count)) {
+    const WordPair sum{run.keys[place], more_times};
     more_received_ += more_times;
-    if (more_times > most_taken_apart) continue;
-    for (int left = more_times; left > 0; --left) add(run.keys[place], 1);
+    if (more_times > most_taken_apart) {
+      std::memcpy(sums + sum_count++ * record_bytes, &sum, sizeof sum);
+      continue;
+    }
+    for (int left = more_times; left > 0; --left) {
+      std::memcpy(ones + one_count++ * record_bytes, &sum.first, word_bytes);
+    }
   }
-  receive_({updates, std::exchange(count, 0), record_bytes, record_bytes, &any_sender});
-
-  for (const auto [place, more_times] : repeats) {
-    if (more_times > most_taken_apart) add(run.keys[place], more_times);
-  }
-  if (count > 0) receive_({updates, count, record_bytes, record_bytes, &any_sender});
+  receive_({ones, one_count, record_bytes, record_bytes, &any_sender});
+  if (sum_count > 0) receive_({sums, sum_count, record_bytes, record_bytes, &any_sender});
 }
 
 }  // namespace relay::detail

@@ -90,7 +90,7 @@ TEST(CodingVerdict, GivesUpRunsOnACheapNetworkAndIsWarierAfterAMistake) {
   };
   EXPECT_TRUE(pays_after(300));
   EXPECT_FALSE(pays_after(5));
-  EXPECT_FALSE(pays_after(18));
+  for (const int lost : {18, 300, 300, 18, 40, 40}) EXPECT_FALSE(pays_after(lost));
   EXPECT_TRUE(pays_after(40));
   for (const int lost : {5, 5, 5, 18, 5, 5, 5}) EXPECT_TRUE(pays_after(lost));
   EXPECT_FALSE(pays_after(5));
