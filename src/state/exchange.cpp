@@ -121,7 +121,7 @@ std::vector<Bytes> Exchange::gather(std::string_view bytes) {
 Bytes Exchange::consult(MergedReports own,
                         const std::function<Bytes(const MergedReports&)>& answer) {
   const Time began = Clock::now();
-  const collectives::RankTree& tree = collectives_.tree();
+  const RankTree& tree = collectives_.tree();
   collectives_.begin({.kind = detail::CollectiveKind::all_gather, .sizes_may_differ = true});
   for (const Rank child : tree.children) own.append(copy_of(collectives_.receive(child)));
   Bytes packed;
