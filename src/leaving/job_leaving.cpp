@@ -211,6 +211,11 @@ bool state::JobAccess::is_any_host_leaving() const {
   return job.process_->recovery().flags().is_any_host_leaving;
 }
 
+Duration state::JobAccess::age_of_notice() const {
+  const Time now = Clock::now();
+  return now - std::min(now, job.process_->recovery().flags().any_notice_at.load());
+}
+
 bool state::JobAccess::leaves_at_commit() const {
   return job.process_->recovery().flags().leaves_at_commit;
 }

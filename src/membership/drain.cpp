@@ -85,6 +85,7 @@ void Drain::tell_of_any_notice(bool is_any_leaving) {
   bool has_asked = false;
   for (auto& [incarnation, process] : context_.processes) {
     if (!process.is_member()) continue;
+    process.flags().any_notice_at = any_notice_at_;
     const bool was_told = process.flags().is_any_host_leaving.exchange(is_any_leaving);
     has_asked |= is_any_leaving && !was_told && process.flags().notice_wait.load() > Duration{};
   }

@@ -114,6 +114,8 @@ struct RecoveryFlags {
   // The agent writes these.
   /// Some host of the job has notice, so a resumable phase is to stop.
   SharedFlag is_any_host_leaving;
+  /// Since when the agent has known that.
+  std::atomic<Time> any_notice_at{never};
   /// The host is leaving, so the process is to hand over and leave instead of regrouping.
   SharedFlag has_notice;
   /// It has notice, and the job runs on until it can hand over at a commit.

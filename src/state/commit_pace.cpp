@@ -153,10 +153,10 @@ void CommitPace::note_stop(const Stop& stop) {
   unsaved_ += stop.work;
 }
 
-bool CommitPace::is_end_worth_awaiting(Duration work) const {
+bool CommitPace::is_end_worth_awaiting(Duration work, Duration age_of_notice) const {
   if (terms_.fixed_interval || terms_.has_directory) return false;
-  const Duration left = last_.work_left - work;
-  return left < commit_cost_ * work_per_cost && left + commit_cost_ < terms_.notice_wait;
+  const Duration left = std::max(last_.work_left - work, Duration{});
+  return left < commit_cost_ * work_per_cost && age_of_notice + left + commit_cost_ < terms_.notice_wait;
 }
 
 bool CommitPace::wants_a_trial() const {

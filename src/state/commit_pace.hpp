@@ -70,6 +70,7 @@ class CommitPace {
     Duration work_left = Duration::max();
     LossRate losses{};
     bool has_notice = false;
+    Duration age_of_notice{};
   };
 
   /// What it has learnt by a stop.
@@ -94,7 +95,8 @@ class CommitPace {
   Duration cost_of_dealing_again() const;
   void note_stop(const Stop& stop);
   /// Whether a leaver had better wait for the phase's own commit, so long after the last stop.
-  bool is_end_worth_awaiting(Duration work = {}) const;
+  bool is_end_worth_awaiting(Duration work, Duration age_of_notice) const;
+  bool is_end_worth_awaiting() const { return is_end_worth_awaiting({}, last_.age_of_notice); }
   bool wants_a_trial() const;
   void note_trial(Duration commit_cost);
   /// What to do at this stop, which it takes to be done.

@@ -33,8 +33,9 @@ struct JobAccess {
   void report_mismatch(const std::string& message) { job.report_mismatch(message); }
   /// For work that only saves time later. It ends in silence if it is refused memory.
   void do_if_there_is_room(const std::function<void()>& work) noexcept;
-  /// See RecoveryFlags for these three.
+  /// See RecoveryFlags for these four.
   bool is_any_host_leaving() const;
+  Duration age_of_notice() const;
   bool leaves_at_commit() const;
   void expect_commit(Duration notice_wait, Time due, Time overdue);
   /// Every process calls it, between epochs. Those with notice hand over, and the generation fails.

@@ -80,7 +80,7 @@ void Keeper::Resumer::run(Duration likely_cost, const std::function<void()>& com
     standing = compare_notes(make_slices(pace));
     const bool has_notice = heeds_notice_ && standing.has_notice;
     pace.note_stop({standing.work, standing.waiting, standing.snapshot_cost, standing.work_left,
-                    standing.losses, has_notice});
+                    standing.losses, has_notice, standing.age_of_notice});
     if (half_done_.slices_left() == 0) break;
     job_.show_life_during([&] {
       if (may_commit_) save_if_due(pace, CommitCost::parts_of(standing.bytes));
@@ -189,7 +189,7 @@ StopReport Keeper::Resumer::make_slices(const CommitPace& pace) {
     report.is_far_behind = watch->is_far_behind(report.made, share);
     if (report.is_far_behind || watch->is_time_to_stop()) break;
     if (heeds_notice_ && job_access_.is_any_host_leaving() &&
-        !pace.is_end_worth_awaiting(report.making))
+        !pace.is_end_worth_awaiting(report.making, job_access_.age_of_notice()))
       break;
   }
   if (contents_.updates().finish() == Status::failed) throw EpochFailed{};
@@ -224,6 +224,7 @@ Standing Keeper::Resumer::compare_notes(StopReport own) {
   own.latency = exchange_.latency();
   own.losses = store_.losses;
   own.has_seen_notice = job_access_.is_any_host_leaving();
+  own.age_of_notice = job_access_.age_of_notice();
   own.is_leaving = job_access_.leaves_at_commit();
   auto standing = decode<Standing>(
       exchange_.consult(MergedReports{encode(own)}, [this](const MergedReports& all) {

@@ -65,6 +65,7 @@ Standing sum_up(std::span<const StopReport> by_rank, std::span<const Rank> maker
     all.forbids_commits |= report.forbids_commits;
     all.forbids_snapshots |= report.forbids_snapshots;
     all.has_notice |= report.has_seen_notice;
+    all.age_of_notice = std::max(all.age_of_notice, report.age_of_notice);
     all.has_leavers |= report.is_leaving;
     if (report.is_far_behind) all.stragglers.push_back(rank);
     if (report.snapshot <= all.snapshot) continue;

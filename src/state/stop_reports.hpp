@@ -36,6 +36,7 @@ struct StopReport {
   bool forbids_commits = false;
   bool forbids_snapshots = false;
   bool has_seen_notice = false;
+  Duration age_of_notice{};
   bool is_leaving = false;
   bool is_far_behind = false;
   bool has_digest = false;
@@ -46,7 +47,7 @@ struct StopReport {
     return std::tie(self.container, self.slices, self.commit_interval, self.notice_wait, self.made,
                     self.bytes, self.making, self.finishing, self.steady_work, self.latency,
                     self.likely_cost, self.snapshot_cost, self.losses, self.snapshot,
-                    self.forbids_commits, self.forbids_snapshots, self.has_seen_notice,
+                    self.forbids_commits, self.forbids_snapshots, self.has_seen_notice, self.age_of_notice,
                     self.is_leaving, self.is_far_behind, self.has_digest, self.digest);
   }
 };
@@ -72,6 +73,7 @@ struct Standing {
   bool forbids_commits = false;
   bool forbids_snapshots = false;
   bool has_notice = false;
+  Duration age_of_notice{};
   /// Some process is ready to hand over. None is if all hosts have notice.
   bool has_leavers = false;
   /// The sum, if all have given theirs.
@@ -81,7 +83,7 @@ struct Standing {
     return std::tie(self.commit_interval, self.notice_wait, self.finished, self.stragglers,
                     self.work, self.waiting, self.work_left, self.bytes, self.likely_cost,
                     self.snapshot_cost, self.losses, self.snapshot, self.holder,
-                    self.forbids_commits, self.forbids_snapshots, self.has_notice, self.has_leavers,
+                    self.forbids_commits, self.forbids_snapshots, self.has_notice, self.age_of_notice, self.has_leavers,
                     self.digest);
   }
 };

@@ -79,6 +79,10 @@ void Job::note_commit() {}
 void Job::drop_out(const std::string& /*message*/) {}
 void state::JobAccess::expect_commit(Duration /*notice_wait*/, Time /*due*/, Time /*overdue*/) {}
 
+Duration state::JobAccess::age_of_notice() const {
+  return {};
+}
+
 bool state::JobAccess::leaves_at_commit() const {
   return job.process_->has_notice && World::current->scenario().leaves_at_commits;
 }

@@ -10,6 +10,17 @@ namespace {
 
 using namespace std::chrono_literals;
 
+TEST(CommitPace, ALeaverAwaitsTheEndOfAPhaseOnlyWhileThatFitsIntoItsWait) {
+  CommitPace pace{{.likely_cost = 4s, .notice_wait = 15s}, {}};
+  pace.note_stop({.work = 5s, .work_left = 8s, .has_notice = true, .age_of_notice = 1s});
+  EXPECT_TRUE(pace.is_end_worth_awaiting());
+  EXPECT_EQ(pace.choose(), CommitPace::Saving::none);
+  EXPECT_TRUE(pace.is_end_worth_awaiting(/*work=*/9s, /*age_of_notice=*/10s));
+  EXPECT_FALSE(pace.is_end_worth_awaiting(/*work=*/11s, /*age_of_notice=*/12s));
+  pace.note_stop({.work = 11s, .work_left = 1s, .has_notice = true, .age_of_notice = 12s});
+  EXPECT_EQ(pace.choose(), CommitPace::Saving::commit);
+}
+
 TEST(CommitPace, OneLossMakesOnlyCheapCommitsFrequent) {
   LossRate losses;
   losses.add_work(6s);
