@@ -44,6 +44,7 @@ class Keeper::Resumer {
 
   std::uint64_t place() const;
   StopReport make_slices(const CommitPace& pace);
+  bool has_order_dependent_updates() const;
   /// Adds what can only be seen once the epoch is done.
   void look_back(StopReport& report);
   Standing compare_notes(StopReport own);

@@ -1,6 +1,7 @@
 #include "state/stripe_placement.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 
 #include "relay/updates/key.hpp"
@@ -11,6 +12,7 @@ namespace {
 
 /// With two rows, these keep a commit under three times the table.
 constexpr std::size_t enough_members = 5;
+constexpr std::size_t least_wide_group = 30;
 constexpr int most_copies = 8;
 
 /// A lost node's blocks are rebuilt by its whole group, so a larger group repairs sooner. But more
@@ -42,8 +44,8 @@ std::vector<Node> list_nodes(std::span<const int> node_of_rank) {
 Shape choose_shape(std::span<const Node> nodes, std::size_t processes, std::size_t copies) {
   // Beside a large node, the small ones would have to hold too many rows.
   const std::size_t of_full_size = processes / nodes.front().size();
-  if (of_full_size >= 240) return {60, copies + 3, 16};
-  if (of_full_size >= 30) return {30, copies + 2, 13};
+  if (of_full_size >= 240) return {60, copies + 3, 17};
+  if (of_full_size >= 30) return {30, copies + 2, 14};
   const std::size_t width = 12 + copies + 1;
   return {width, nodes.size() >= 2 * width ? copies + 1 : copies, 12};
 }
@@ -61,11 +63,15 @@ std::size_t members_in(const Group& group, std::size_t rows, std::size_t most_me
 
 /// Fills a group's stripes one after the other, each from the nodes that are furthest behind. Ties
 /// are broken by a hash, so that any node shares about as many stripes with each of the others. The
-/// blocks of a lost one are then spread over all.
+/// blocks of a lost one are then spread over all. A wide group is cut into stretches of neighbours,
+/// and a stripe takes at most one node of each if it can, so that it outlives a rack.
 class Seating {
  public:
-  explicit Seating(const Group& group)
-      : group_(group), shards_seated_(group.size()), rows_held_(group.size()) {}
+  Seating(const Group& group, std::size_t stretches)
+      : group_(group),
+        is_stretch_taken_(stretches),
+        shards_seated_(group.size()),
+        rows_held_(group.size()) {}
 
   struct Member {
     Rank origin;
@@ -75,7 +81,9 @@ class Seating {
   /// No node may have more shards left than there are stripes, this one included.
   void start_stripe(std::size_t stripes_left) {
     stripes_left_ = stripes_left;
+    shift_ = detail::hash_key(stripes_left) % group_.size();
     free_nodes_.clear();
+    std::ranges::fill(is_stretch_taken_, 0);
     for (std::size_t node = 0; node < group_.size(); ++node)
       free_nodes_.push_back({0, detail::hash_key(stripes_left * group_.size() + node), node});
   }
@@ -83,22 +91,24 @@ class Seating {
   std::vector<Member> add_members(std::size_t count) {
     const auto measure = [&](std::size_t node) {
       const std::size_t left = group_[node].size() * shards_per_part - shards_seated_[node];
-      return left == stripes_left_ ? -1 : per_process(shards_seated_[node], node);
+      return left == stripes_left_ ? must_be_taken : per_process(shards_seated_[node], node);
     };
     std::vector<Member> members;
-    take_least(count, measure, [&](std::size_t node) {
+    take_least(count, measure, shards_per_part, [&](std::size_t node) {
       const std::size_t turn = shards_seated_[node]++;
       members.push_back({group_[node][turn % group_[node].size()], turn / group_[node].size()});
     });
     return members;
   }
 
-  std::vector<Rank> add_holders(std::size_t count) {
+  /// `fair_rows` is what a process would have at the end, if all had the same.
+  std::vector<Rank> add_holders(std::size_t count, double fair_rows) {
     const auto measure = [&](std::size_t node) { return per_process(rows_held_[node] + 1, node); };
     std::vector<Rank> holders;
-    take_least(count, measure, [&](std::size_t node) {
-      holders.push_back(group_[node][rows_held_[node]++ % group_[node].size()]);
-    });
+    take_least(count, measure, std::nextafter(std::ceil(fair_rows), HUGE_VAL),
+               [&](std::size_t node) {
+                 holders.push_back(group_[node][rows_held_[node]++ % group_[node].size()]);
+               });
     return holders;
   }
 
@@ -111,6 +121,8 @@ class Seating {
   }
 
  private:
+  static constexpr double must_be_taken = -1;
+
   struct Candidate {
     double measure = 0;
     std::uint64_t lot = 0;
@@ -123,19 +135,38 @@ class Seating {
     return static_cast<double>(count) / static_cast<double>(group_[node].size());
   }
 
-  void take_least(std::size_t count, const auto& measure, const auto& take) {
+  std::size_t stretch_of(std::size_t node) const {
+    return (node + shift_) % group_.size() * is_stretch_taken_.size() / group_.size();
+  }
+
+  /// For the sake of its stretch, no node is preferred whose measure has reached `full`.
+  void take_least(std::size_t count, const auto& measure, double full, const auto& take) {
     for (Candidate& free : free_nodes_) free.measure = measure(free.node);
-    const auto end = free_nodes_.begin() + static_cast<std::ptrdiff_t>(count);
-    std::partial_sort(free_nodes_.begin(), end, free_nodes_.end());
-    std::for_each(free_nodes_.begin(), end, [&](const Candidate& least) { take(least.node); });
-    free_nodes_.erase(free_nodes_.begin(), end);
+    std::ranges::sort(free_nodes_);
+    for (const bool is_choosy : {true, false}) {
+      for (auto next = free_nodes_.begin(); count > 0 && next != free_nodes_.end();) {
+        char& is_taken = is_stretch_taken_[stretch_of(next->node)];
+        const bool is_unwelcome = is_taken != 0 || next->measure >= full;
+        if (is_choosy && is_unwelcome && next->measure != must_be_taken) {
+          ++next;
+          continue;
+        }
+        is_taken = 1;
+        take(next->node);
+        next = free_nodes_.erase(next);
+        --count;
+      }
+    }
   }
 
   const Group& group_;
+  std::vector<char> is_stretch_taken_;
   std::vector<std::size_t> shards_seated_;
   std::vector<std::size_t> rows_held_;
   std::vector<Candidate> free_nodes_;
   std::size_t stripes_left_ = 0;
+  /// The borders of the stretches move from stripe to stripe, since some have a node more.
+  std::size_t shift_ = 0;
 };
 
 struct GroupPlacement {
@@ -150,13 +181,18 @@ GroupPlacement place_in(const Group& group, Rank origin, std::size_t rows,
   for (const Node& node : group) shards_left += node.size() * shards_per_part;
   const std::size_t stripes =
       std::max((shards_left - 1) / members_per_stripe + 1, group.front().size() * shards_per_part);
-  Seating seating{group};
+  const double fair_rows =
+      static_cast<double>(stripes * rows * shards_per_part) / static_cast<double>(shards_left);
+  const std::size_t width = members_per_stripe + rows;
+  const bool is_wide =
+      group.size() >= least_wide_group && group.front().size() == group.back().size();
+  Seating seating{group, is_wide ? width : group.size()};
   StripePlaces places{std::vector<StripeSeat>(shards_per_part), {}};
   for (std::size_t stripes_left = stripes; stripes_left > 0; --stripes_left) {
     seating.start_stripe(stripes_left);
     const auto members = seating.add_members((shards_left - 1) / stripes_left + 1);
     shards_left -= members.size();
-    const std::vector<Rank> holders = seating.add_holders(rows);
+    const std::vector<Rank> holders = seating.add_holders(rows, fair_rows);
     for (std::size_t column = 0; column < members.size(); ++column) {
       if (members[column].origin != origin) continue;
       places.seats[members[column].shard] = {members[0].origin, members[0].shard, column, holders};
