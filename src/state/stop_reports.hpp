@@ -47,8 +47,9 @@ struct StopReport {
     return std::tie(self.container, self.slices, self.commit_interval, self.notice_wait, self.made,
                     self.bytes, self.making, self.finishing, self.steady_work, self.latency,
                     self.likely_cost, self.snapshot_cost, self.losses, self.snapshot,
-                    self.forbids_commits, self.forbids_snapshots, self.has_seen_notice, self.age_of_notice,
-                    self.is_leaving, self.is_far_behind, self.has_digest, self.digest);
+                    self.forbids_commits, self.forbids_snapshots, self.has_seen_notice,
+                    self.age_of_notice, self.is_leaving, self.is_far_behind, self.has_digest,
+                    self.digest);
   }
 };
 
@@ -83,8 +84,8 @@ struct Standing {
     return std::tie(self.commit_interval, self.notice_wait, self.finished, self.stragglers,
                     self.work, self.waiting, self.work_left, self.bytes, self.likely_cost,
                     self.snapshot_cost, self.losses, self.snapshot, self.holder,
-                    self.forbids_commits, self.forbids_snapshots, self.has_notice, self.age_of_notice, self.has_leavers,
-                    self.digest);
+                    self.forbids_commits, self.forbids_snapshots, self.has_notice,
+                    self.age_of_notice, self.has_leavers, self.digest);
   }
 };
 
