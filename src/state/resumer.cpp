@@ -10,7 +10,7 @@
 #include "os/log.hpp"
 #include "os/text.hpp"
 #include "state/old_attempts.hpp"
-#include "state/straggler_watch.hpp"
+#include "state/progress_watch.hpp"
 
 namespace relay::state {
 
@@ -19,9 +19,10 @@ using detail::encode;
 
 namespace {
 
-constexpr std::chrono::seconds default_notice_wait{15};
 /// An agent gathers notices for half a second, and may be slow on a busy host.
 constexpr std::chrono::seconds longest_wait_for_a_hand_over{3};
+
+constexpr std::chrono::milliseconds least_work_for_a_digest{500};
 
 std::int64_t milliseconds_of(Duration time) {
   return time / std::chrono::milliseconds{1};
@@ -30,19 +31,21 @@ std::int64_t milliseconds_of(Duration time) {
 }  // namespace
 
 Keeper::Resumer::Resumer(Job& job, Store& store, Exchange& exchange, Contents& contents,
-                         Committer& committer, const detail::Feed& feed)
+                         Committer& committer, CommitForecast& forecast, bool& is_notice_stale,
+                         const detail::Feed& feed)
     : job_access_{job},
       job_(job),
       store_(store),
       exchange_(exchange),
       contents_(contents),
       committer_(committer),
+      forecast_(forecast),
+      is_notice_stale_(is_notice_stale),
       feed_(feed),
       snapshots_(job, store, exchange, contents, committer, feed),
       makers_(contents.makers().begin(), contents.makers().end()) {}
 
 Keeper::Resumer::~Resumer() {
-  job_access_.set_notice_wait({});
   store_.losses.add_work(Clock::now() - counted_until_);
 }
 
@@ -54,7 +57,8 @@ void Keeper::Resumer::tell(const auto&... words) const {
 
 void Keeper::Resumer::note_failure() {
   const std::optional<Failure> failure = job_.failure();
-  if (failure && failure->reason == Reason::regrouping) return;
+  if (committer_.has_seen_leavers_off() || (failure && failure->reason == Reason::regrouping))
+    return;
   const Time now = Clock::now();
   store_.losses.add_work(now - std::exchange(counted_until_, now));
   store_.losses.note_loss();
@@ -68,21 +72,20 @@ void Keeper::Resumer::run(Duration likely_cost, const std::function<void()>& com
     return commit_phase();
   }
   CommitPace pace{{standing.commit_interval, standing.likely_cost, may_take_snapshots_,
-                   !store_.options.directory.empty()},
+                   !store_.options.directory.empty(), standing.notice_wait, standing.waiting},
                   standing.losses};
   heed_notice_after(standing);
-  std::optional<StopReport> after_replay = replay_if_possible(standing);
-  while (half_done_.slices_left() > 0 || after_replay) {
-    const Duration interval = may_commit_ ? pace.time_to_next_stop() : Duration::max();
-    standing = compare_notes(after_replay ? *after_replay : make_slices(interval));
-    after_replay.reset();
+  replay_if_possible(standing, pace);
+  while (half_done_.slices_left() > 0) {
+    standing = compare_notes(make_slices(pace));
     const bool has_notice = heeds_notice_ && standing.has_notice;
     pace.note_stop({standing.work, standing.waiting, standing.snapshot_cost, standing.work_left,
-                    standing.losses, has_notice});
+                    standing.losses, has_notice, standing.age_of_notice});
     if (half_done_.slices_left() == 0) break;
     job_.show_life_during([&] {
       if (may_commit_) save_if_due(pace, CommitCost::parts_of(standing.bytes));
-      if (has_notice) await_hand_over();
+      if (committer_.has_leavers() || (has_notice && !pace.is_end_worth_awaiting()))
+        let_leavers_go(committer_.has_leavers() || standing.has_leavers);
     });
     heed_notice_after(standing);
   }
@@ -93,7 +96,8 @@ Standing Keeper::Resumer::begin(Duration likely_cost) {
   take_up_phase();
   StopReport first{.likely_cost = likely_cost,
                    .snapshot = snapshots_.offer(half_done_),
-                   .forbids_snapshots = !feed_.may_be_replayed || store_.has_failed_replay};
+                   .forbids_snapshots = !feed_.may_be_replayed || store_.has_failed_replay ||
+                                        !contents_.later().can_be_restored()};
   job_.show_life_during([&] {
     first.forbids_commits = find_earlier_changes();
     unkept_at_start_ = digest_of_unkept();
@@ -103,23 +107,19 @@ Standing Keeper::Resumer::begin(Duration likely_cost) {
 
 /// A notice is heeded once. One that outlasts that may never be followed by a hand-over.
 void Keeper::Resumer::heed_notice_after(const Standing& standing) {
-  const Duration wait = standing.notice_wait;
-  heeds_notice_ = may_commit_ && !standing.has_notice && wait > Duration{};
-  job_access_.set_notice_wait(heeds_notice_ ? wait : Duration{});
+  is_notice_stale_ = is_notice_stale_ && standing.has_notice;
+  heeds_notice_ = may_commit_ && !is_notice_stale_ && standing.notice_wait > Duration{};
+  if (!is_notice_stale_)
+    heeds_notice_ ? forecast_.expect_soon() : forecast_.expect_at_end_of_phase();
 }
 
-std::optional<StopReport> Keeper::Resumer::replay_if_possible(const Standing& standing) {
-  if (!may_take_snapshots_ || standing.snapshot == StopMark::Id{}) {
-    snapshots_.drop();
-    return std::nullopt;
-  }
+void Keeper::Resumer::replay_if_possible(const Standing& standing, CommitPace& pace) {
+  if (!may_take_snapshots_ || standing.snapshot == StopMark::Id{}) return snapshots_.drop();
   const Time began = Clock::now();
   const StopMark mark = snapshots_.replay(half_done_, standing.snapshot, standing.holder);
   half_done_ = mark.half_done;
   tell("is back at its snapshot after ", milliseconds_of(Clock::now() - began), " ms");
-  StopReport report{.making = mark.work, .finishing = mark.waiting};
-  look_back(report);
-  return report;
+  pace.go_on_from(mark.pace);
 }
 
 void Keeper::Resumer::take_up_phase() {
@@ -138,8 +138,7 @@ void Keeper::Resumer::take_up_phase() {
 /// A commit of slices would keep such a change, and a program that resumes would make it again.
 bool Keeper::Resumer::find_earlier_changes() {
   bool has_any = false;
-  // The receipts come last.
-  for (std::size_t container = 0; container + 1 < contents_.parts().size(); ++container) {
+  for (const std::size_t container : contents_.containers()) {
     const detail::KeptPart& part = *contents_.parts()[container];
     const bool is_same = part.updates_sent() == committer_.sent_at_last_commit(container) &&
                          committer_.is_as_committed(container);
@@ -169,38 +168,59 @@ std::uint64_t Keeper::Resumer::place() const {
   return std::ranges::find(makers_, job_.rank()) - makers_.begin();
 }
 
-StopReport Keeper::Resumer::make_slices(Duration interval) {
+StopReport Keeper::Resumer::make_slices(const CommitPace& pace) {
   StopReport report;
   const Time began = Clock::now();
   const std::uint64_t left = half_done_.slices_left();
   const std::uint64_t places = job_.size();
   const std::uint64_t first = place();
   const std::uint64_t share = left / places + (first < left % places ? 1 : 0);
-  std::optional<StragglerWatch> watch;
-  if (left > places && places > 1) watch.emplace(exchange_, contents_.updates().each_turn_);
+  // Without it, no process has a second slice.
+  std::optional<ProgressWatch> watch;
+  if (left > places)
+    watch.emplace(exchange_, contents_.updates().each_turn_, pace, left / places, may_commit_);
   while (report.made < share && !job_.failure()) {
     feed_.make_slice(half_done_.slice_left_at(first + report.made * places), {});
     report.making = Clock::now() - began;
-    if (++report.made == share) break;
-    report.is_far_behind = watch && watch->should_give_up(report.made, share);
-    if (report.is_far_behind || report.making >= interval) break;
-    if (heeds_notice_ && job_access_.is_any_host_leaving()) break;
+    ++report.made;
+    if (!watch) break;
+    watch->note_progress(report.made, report.made == share);
+    if (report.made == share) break;
+    report.is_far_behind = watch->is_far_behind(report.made, share);
+    if (report.is_far_behind || watch->is_time_to_stop()) break;
+    if (heeds_notice_ && job_access_.is_any_host_leaving() &&
+        !pace.is_end_worth_awaiting(report.making, job_access_.age_of_notice()))
+      break;
   }
-  if (watch && report.made == share) watch->note_share_made();
   if (contents_.updates().finish() == Status::failed) throw EpochFailed{};
   if (watch) watch->finish();
+  report.steady_work =
+      watch ? watch->slice_time() * static_cast<Duration::rep>(report.made) : report.making;
   report.finishing = Clock::now() - began - report.making;
   look_back(report);
   return report;
 }
 
+/// A replay makes the slices in another order, so its digest would differ.
+bool Keeper::Resumer::has_order_dependent_updates() const {
+  return std::ranges::any_of(contents_.containers(), [this](std::size_t container) {
+    const detail::KeptPart& part = *contents_.parts()[container];
+    return part.updates_sent() != committer_.sent_at_last_commit(container) &&
+           part.stored_type().operation == detail::stored_name_of<Append>();
+  });
+}
+
 void Keeper::Resumer::look_back(StopReport& report) {
   job_.show_life_during([&] {
     if (may_commit_) report.forbids_commits = digest_of_unkept() != unkept_at_start_;
-    // The receipts come last.
-    for (const detail::KeptPart* const part : contents_.parts().first(contents_.parts().size() - 1))
-      report.bytes += part->plain_bytes();
-    if (may_take_snapshots_) report.snapshot_cost = snapshots_.try_cost();
+    for (const std::size_t container : contents_.containers())
+      report.bytes += contents_.parts()[container]->plain_bytes();
+    report.forbids_snapshots = may_take_snapshots_ && has_order_dependent_updates();
+    if (!may_take_snapshots_ || report.forbids_snapshots) return;
+    report.snapshot_cost = snapshots_.try_cost();
+    // So much work will be guarded by a snapshot, which then needs no epoch of its own.
+    report.has_digest = report.making + report.finishing >= least_work_for_a_digest;
+    if (report.has_digest) report.digest = contents_.digest();
   });
 }
 
@@ -210,20 +230,24 @@ Standing Keeper::Resumer::compare_notes(StopReport own) {
   own.container = half_done_.container;
   own.slices = half_done_.slices;
   own.commit_interval = store_.options.commit_interval;
-  own.notice_wait = store_.options.notice_wait.value_or(default_notice_wait);
-  own.latency = latency_;
+  own.notice_wait = forecast_.notice_wait();
+  own.latency = exchange_.latency();
   own.losses = store_.losses;
   own.has_seen_notice = job_access_.is_any_host_leaving();
-  std::vector<StopReport> by_rank;
-  for (const Bytes& bytes : exchange_.gather(encode(own)))
-    by_rank.push_back(decode<StopReport>(bytes));
-  const Bytes summed = job_.rank() == 0 ? encode(sum_up(by_rank, makers_, half_done_)) : Bytes{};
-  const Time sent_at = Clock::now();
-  auto standing = decode<Standing>(exchange_.broadcast(summed));
-  latency_ = Clock::now() - sent_at;
+  own.age_of_notice = job_access_.age_of_notice();
+  own.is_leaving = job_access_.leaves_at_commit();
+  auto standing = decode<Standing>(
+      exchange_.consult(MergedReports{encode(own)}, [this](const MergedReports& all) {
+        return encode(sum_up(all.by_rank<StopReport>(), makers_, half_done_));
+      }));
 
   half_done_.finished = standing.finished;
+  snapshots_.note_stop(standing.digest);
   store_.losses.learn_from(standing.losses);
+  if (own.made > 0) {
+    tell("stops after ", milliseconds_of(standing.work), " ms, which costs about ",
+         milliseconds_of(standing.waiting), " ms");
+  }
   if (standing.forbids_commits && std::exchange(may_commit_, false)) {
     tell(
         "commits only at its end, since a container has changed before the call, or in it "
@@ -292,7 +316,7 @@ Duration Keeper::Resumer::try_cost_of_a_commit(int parts) {
     exchange_.send_sparse(messages);
   }
   exchange_.finish();
-  cost_.note_trial(Clock::now() - began, latency_, parts);
+  cost_.note_trial(Clock::now() - began, exchange_.latency(), parts);
   return decode<Duration>(exchange_.broadcast(encode(cost_.expected())));
 }
 
@@ -301,15 +325,20 @@ double Keeper::Resumer::share_changed(std::size_t container) const {
   const HeldCommit& last = *committer_.last();
   const detail::KeptPart& part = *contents_.parts()[container];
   const std::uint64_t entries = part.entries();
-  if (last.manifest.is_sequel() || entries == 0) return 1;
+  if (last.manifest.is_sequel() || entries == 0 || container >= last.entries.size()) return 1;
   const std::uint64_t sent = part.updates_sent() - committer_.sent_at_last_commit(container);
   const std::uint64_t added = entries - std::min(entries, last.entries[container]);
   return std::min(static_cast<double>(std::max(sent, added)) / static_cast<double>(entries), 1.0);
 }
 
-/// The hand-over would wait for any slice that was begun now.
-void Keeper::Resumer::await_hand_over() {
-  job_access_.set_notice_wait({});
+void Keeper::Resumer::let_leavers_go(bool has_leavers) {
+  if (has_leavers) {
+    committer_.see_leavers_off();
+    throw EpochFailed{};
+  }
+  // The agent now fails the generation, or gives the notice up. A slice would only delay that.
+  is_notice_stale_ = true;
+  forecast_.expect_none();
   const Time given_up_at = Clock::now() + longest_wait_for_a_hand_over;
   while (!job_.failure() && job_access_.is_any_host_leaving() && Clock::now() < given_up_at)
     std::this_thread::sleep_for(std::chrono::milliseconds{1});

@@ -14,10 +14,14 @@ namespace {
 void sum_up_times(std::span<const StopReport> by_rank, std::uint64_t slices_left, Standing& all) {
   StopReport sum;
   std::vector<Duration> snapshot_costs;
+  // The last to stop has waited only for the links to drain.
+  Duration draining = Duration::max();
   for (const StopReport& report : by_rank) {
     sum.made += report.made;
     sum.making += report.making;
     sum.finishing += report.finishing;
+    sum.steady_work += report.steady_work;
+    draining = std::min(draining, report.finishing);
     // The last to come to that commit has waited for nobody.
     all.likely_cost = std::min(all.likely_cost, report.likely_cost);
     snapshot_costs.push_back(report.snapshot_cost);
@@ -31,8 +35,12 @@ void sum_up_times(std::span<const StopReport> by_rank, std::uint64_t slices_left
   // What is more than a slice is uneven work, for which the phase's end would have waited.
   const Duration slice =
       sum.making / std::max(static_cast<Duration::rep>(sum.made), Duration::rep{1});
-  all.waiting = std::min(sum.finishing / std::ssize(by_rank), slice);
-  constexpr int epochs_of_a_stop = 3;
+  const Duration finishing = sum.finishing / std::ssize(by_rank);
+  // While full buffers drain at the links' rate, no time is lost.
+  all.waiting = std::clamp(all.work - sum.steady_work / std::ssize(by_rank),
+                           std::min(finishing, slice), std::min(finishing, draining + slice));
+  // Before any slice, those that finish the phase's epoch count too.
+  const int epochs_of_a_stop = sum.made > 0 ? 3 : 5;
   all.waiting += by_rank.front().latency * epochs_of_a_stop;
   // A trial is so short that a few are bound to have lost their cores in it.
   const auto middle = snapshot_costs.begin() + (std::ssize(snapshot_costs) - 1) / 2;
@@ -57,10 +65,16 @@ Standing sum_up(std::span<const StopReport> by_rank, std::span<const Rank> maker
     all.forbids_commits |= report.forbids_commits;
     all.forbids_snapshots |= report.forbids_snapshots;
     all.has_notice |= report.has_seen_notice;
+    all.age_of_notice = std::max(all.age_of_notice, report.age_of_notice);
+    all.has_leavers |= report.is_leaving;
     if (report.is_far_behind) all.stragglers.push_back(rank);
     if (report.snapshot <= all.snapshot) continue;
     all.snapshot = report.snapshot;
     all.holder = rank;
+  }
+  if (std::ranges::all_of(by_rank, &StopReport::has_digest)) {
+    all.digest = 0;
+    for (const StopReport& report : by_rank) *all.digest += report.digest;
   }
   std::vector<std::uint64_t> made_by_place;
   for (const Rank rank : makers) made_by_place.push_back(by_rank[rank].made);

@@ -24,6 +24,8 @@ struct StopReport {
   std::uint64_t bytes = 0;
   Duration making{};
   Duration finishing{};
+  /// What its slices would have taken in the middle of a longer stretch.
+  Duration steady_work{};
   /// Of the last epoch with next to nothing in it.
   Duration latency{};
   Duration likely_cost{};
@@ -34,13 +36,20 @@ struct StopReport {
   bool forbids_commits = false;
   bool forbids_snapshots = false;
   bool has_seen_notice = false;
+  Duration age_of_notice{};
+  bool is_leaving = false;
   bool is_far_behind = false;
+  bool has_digest = false;
+  /// Of its kept parts.
+  std::uint64_t digest = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.container, self.slices, self.commit_interval, self.notice_wait, self.made,
-                    self.bytes, self.making, self.finishing, self.latency, self.likely_cost,
-                    self.snapshot_cost, self.losses, self.snapshot, self.forbids_commits,
-                    self.forbids_snapshots, self.has_seen_notice, self.is_far_behind);
+                    self.bytes, self.making, self.finishing, self.steady_work, self.latency,
+                    self.likely_cost, self.snapshot_cost, self.losses, self.snapshot,
+                    self.forbids_commits, self.forbids_snapshots, self.has_seen_notice,
+                    self.age_of_notice, self.is_leaving, self.is_far_behind, self.has_digest,
+                    self.digest);
   }
 };
 
@@ -65,12 +74,18 @@ struct Standing {
   bool forbids_commits = false;
   bool forbids_snapshots = false;
   bool has_notice = false;
+  Duration age_of_notice{};
+  /// Some process is ready to hand over. None is if all hosts have notice.
+  bool has_leavers = false;
+  /// The sum, if all have given theirs.
+  std::optional<std::uint64_t> digest = {};
 
   static auto fields(auto& self) {
     return std::tie(self.commit_interval, self.notice_wait, self.finished, self.stragglers,
                     self.work, self.waiting, self.work_left, self.bytes, self.likely_cost,
                     self.snapshot_cost, self.losses, self.snapshot, self.holder,
-                    self.forbids_commits, self.forbids_snapshots, self.has_notice);
+                    self.forbids_commits, self.forbids_snapshots, self.has_notice,
+                    self.age_of_notice, self.has_leavers, self.digest);
   }
 };
 
