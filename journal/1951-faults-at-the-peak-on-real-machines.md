@@ -29,3 +29,9 @@ A watcher on the first machine took some of its core during the second and third
 - **The slow start is the rendezvous' burst.** It sends the job's descriptor of 90 KB to all hosts at once. The cap dropped most, and TCP backed off four times on the last twenty connections.
   So the job formed after 6 to 30 s. Those connections now retry at a steady pace. We had suspected the `State`, since the slowest starts happened to have one.
 - An empty epoch took 46 ms, from 105 on other machines [before two changes](1821-why-an-empty-epoch-is-slow-on-many-machines.md).
+
+## The next questions, written before the runs
+
+4. Do kept connections, the new pace of stops and leaving at a commit cut those costs on the same number of machines? Over loopback, connecting costs little and no machine is slow.
+5. Do appends work at this size? They have never run on more than one machine.
+6. Does a job form, count, and get through a loss on 1,000 machines? Only 500 have been tried, and a link's credit is smallest there.
