@@ -7,7 +7,7 @@ set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
 set(CPACK_DEBIAN_PACKAGE_SECTION science)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-# A program that links the static library links this too.
-set(CPACK_DEBIAN_PACKAGE_RECOMMENDS libsodium-dev)
+# A program that links the static library links libsodium too. One that encrypts loads OpenSSL.
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "libsodium-dev, libssl3 | libssl3t64")
 set(CPACK_STRIP_FILES ON)
 include(CPack)

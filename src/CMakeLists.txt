@@ -19,7 +19,8 @@ add_library(relay_objects OBJECT ${relay_sources})
 # objects, and so takes only those that it needs.
 add_library(relay_archive STATIC $<TARGET_OBJECTS:relay_objects>)
 add_executable(relay-agent agent/main.cpp)
-target_link_libraries(relay-agent PRIVATE relay_archive Threads::Threads ${SODIUM_LIBRARY})
+target_link_libraries(relay-agent PRIVATE relay_archive Threads::Threads ${SODIUM_LIBRARY}
+                                          ${CMAKE_DL_LIBS})
 if(NOT RELAY_SANITIZE)
   target_link_options(relay-agent PRIVATE -s)
 endif()
@@ -56,6 +57,14 @@ if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
 endif()
 
 target_link_libraries(relay PRIVATE ${CMAKE_DL_LIBS})
+
+# OpenSSL is loaded at run time, and only by a process that has an encryption key.
+find_path(OPENSSL_INCLUDE_DIR openssl/ssl.h REQUIRED)
+find_library(OPENSSL_SSL_LIBRARY ssl REQUIRED)
+cmake_path(GET OPENSSL_SSL_LIBRARY PARENT_PATH openssl_folder)
+target_include_directories(relay_objects SYSTEM PRIVATE ${OPENSSL_INCLUDE_DIR})
+set_source_files_properties(os/openssl.cpp PROPERTIES
+                            COMPILE_DEFINITIONS RELAY_OPENSSL_FOLDER="${openssl_folder}")
 
 # UCX is loaded at run time, and only by a program that asks for it.
 if(RELAY_WITH_UCX)

@@ -72,7 +72,7 @@ bool DetourPipe::call_target(Time now) {
   caller_->send(wire::encode(DetourAnswer{is_bridged, outcome == os::Connecting::refused}));
   if (!is_bridged || !caller_->is_flushed()) return false;
   caller_->leave_poller();
-  to_caller_.socket = std::move(*caller_).dismantle();
+  to_caller_.socket = std::move(*caller_).dismantle_to_plain();
   caller_.reset();
   open(to_caller_);
   return true;

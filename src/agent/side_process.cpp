@@ -11,6 +11,7 @@
 
 #include "agent/agent.hpp"
 #include "bootstrap/invitation.hpp"
+#include "os/encryption_key.hpp"
 #include "os/environment.hpp"
 
 namespace relay {
@@ -117,6 +118,7 @@ int run_side_process() {
   const std::optional<int> starter = os::count_from_environment(starter_variable);
   if (!invitation || !starter)
     throw MisuseError("an agent is started by Job::join(), and not by hand");
+  os::own_encryption_key();  // Its path may be relative.
   // As an orphan it leaves the program no zombie, and sends it no signals.
   if (const pid_t child = ::fork(); child != 0) return child > 0 ? 0 : exit_code_without_a_fork;
   const std::optional<int> job_size = os::count_from_environment(job_size_variable);

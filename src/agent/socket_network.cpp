@@ -64,7 +64,7 @@ class SocketConnection final : public Connection {
   }
   void send(std::span<const std::byte> message) override {
     channel_->send(message);
-    sent_bytes_ += message_header_bytes + message.size();
+    sent_bytes_ += channel_->wire_bytes_for(message.size());
     message_ends_.push_back(sent_bytes_);
   }
   void use_small_packets() override { channel_->use_small_packets(); }

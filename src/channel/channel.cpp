@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "os/tls_session.hpp"
+
 namespace relay {
 namespace {
 
@@ -14,8 +16,10 @@ using Result = os::Transfer::Result;
 
 }  // namespace
 
-Channel::Channel(os::Socket socket, Handshake handshake)
-    : socket_(std::move(socket)), handshake_(std::move(handshake)) {}
+Channel::Channel(os::Socket socket, Handshake handshake, const Secret& secret)
+    : socket_(std::move(socket)),
+      handshake_(std::move(handshake)),
+      has_encryption_key_(secret.encryption_key().has_value()) {}
 
 Channel::~Channel() {
   if (readiness_ && !socket_.is_local() && socket_.is_acknowledged()) socket_.reset_on_close();
@@ -30,7 +34,7 @@ std::unique_ptr<Channel> Channel::dial(os::Poller& poller, os::Socket socket,
                                        const os::Address& address, const Secret& secret,
                                        Callee callee) {
   std::unique_ptr<Channel> channel{
-      new Channel{std::move(socket), Handshake::of_dialler(secret, callee, address)}};
+      new Channel{std::move(socket), Handshake::of_dialler(secret, callee, address), secret}};
   channel->address_ = address;
   channel->continue_connecting();
   // Only now, because a socket that is not yet connecting polls as hung up.
@@ -42,7 +46,7 @@ std::unique_ptr<Channel> Channel::dial(os::Poller& poller, os::Socket socket,
 std::unique_ptr<Channel> Channel::accept(os::Poller& poller, os::Socket socket,
                                          const Secret& secret, Callees answers_to) {
   Handshake handshake = Handshake::of_acceptor(secret, std::move(answers_to), socket.own_address());
-  std::unique_ptr<Channel> channel{new Channel{std::move(socket), std::move(handshake)}};
+  std::unique_ptr<Channel> channel{new Channel{std::move(socket), std::move(handshake), secret}};
   channel->readiness_.emplace(poller, channel->socket_.descriptor(),
                               os::Readiness::Interest::reading_and_writing);
   channel->readiness_->writable = true;
@@ -58,6 +62,11 @@ void Channel::send(std::span<const std::byte> message, std::vector<int> descript
   bytes.insert(bytes.end(), message.begin(), message.end());
   unsealed_.push_back({std::move(bytes), std::move(descriptors)});
   flush();
+}
+
+std::size_t Channel::wire_bytes_for(std::size_t message_bytes) const {
+  const std::size_t bytes = message_header_bytes + message_bytes;
+  return should_encrypt() ? os::TlsSession::wire_bytes_for(bytes) : bytes;
 }
 
 std::optional<wire::Bytes> Channel::receive() {
@@ -88,8 +97,8 @@ bool Channel::pad() {
 bool Channel::flush() {
   if (state_ == State::open) {
     for (Outgoing& message : std::exchange(unsealed_, {})) {
-      macs_->sending.seal(message.bytes);
-      outgoing_.push_back(std::move(message));
+      seal(message);
+      if (state_ == State::open) outgoing_.push_back(std::move(message));
     }
   }
   needs_retry_ = false;
@@ -97,7 +106,7 @@ bool Channel::flush() {
     Outgoing& first = outgoing_.front();
     const auto rest = std::span{first.bytes}.subspan(sent_bytes_);
     const os::Transfer transfer =
-        uses_small_packets_
+        uses_small_packets_ || first.needs_small_packets
             ? socket_.send_apart(rest.first(std::min(rest.size(), small_packet_bytes)))
             : socket_.send(rest, first.descriptors);
     if (transfer.result == Result::moved) {
@@ -121,8 +130,17 @@ bool Channel::flush() {
   return is_flushed();
 }
 
+void Channel::seal(Outgoing& message) {
+  macs_->sending.seal(message.bytes);
+  if (!tls_) return;
+  wire::Bytes encrypted;
+  encrypted.reserve(os::TlsSession::wire_bytes_for(message.bytes.size()));
+  if (!tls_->encrypt(message.bytes, encrypted)) state_ = State::broken;
+  message.bytes = std::move(encrypted);
+}
+
 void Channel::put_off() {
-  if (state_ != State::greeting || socket_.is_local()) return;
+  if (state_ != State::greeting || is_proven() || socket_.is_local()) return;
   // These last words are not worth holding a port for.
   if (socket_.is_acknowledged()) socket_.reset_on_close();
   handshake_.put_off();
@@ -134,6 +152,11 @@ void Channel::put_off() {
 void Channel::move_to(os::Poller& poller) {
   readiness_.emplace(poller, socket_.descriptor(), os::Readiness::Interest::reading_and_writing);
   readiness_->readable = readiness_->writable = true;
+}
+
+os::Socket Channel::dismantle() && {
+  if (tls_) socket_.encrypt_with(std::move(tls_));
+  return std::move(socket_);
 }
 
 void Channel::continue_connecting() {
@@ -153,17 +176,38 @@ void Channel::continue_connecting() {
 }
 
 void Channel::continue_greeting() {
-  while (state_ == State::greeting && fill(handshake_.expected_bytes())) {
+  while (state_ == State::greeting && !is_proven() && fill(handshake_.expected_bytes())) {
     handshake_.receive(std::exchange(incoming_, {}));
     queue_handshake_output();
-    if (handshake_.state() == Handshake::State::succeeded) {
-      macs_ = handshake_.message_macs();
-      socket_.allow_descriptors();
-      state_ = State::open;
-    } else if (handshake_.state() != Handshake::State::in_progress) {
+    if (!is_proven() && handshake_.state() != Handshake::State::in_progress) {
       state_ = was_put_off() ? State::broken : State::denied;
+    } else if (should_encrypt() && !tls_ && (is_proven() || handshake_.has_answered())) {
+      begin_tls();
     }
   }
+  if (state_ != State::greeting || !is_proven() || (tls_ && !continue_tls())) return;
+  macs_ = handshake_.message_macs();
+  socket_.allow_descriptors();
+  state_ = State::open;
+}
+
+void Channel::begin_tls() {
+  using Role = os::TlsSession::Role;
+  const Role role = handshake_.has_answered() ? Role::client : Role::server;
+  tls_ = std::make_unique<os::TlsSession>(role, handshake_.tls_key().value());
+  // The verdict comes before the server's answer, so nothing may be read yet.
+  if (role == Role::client && !tls_->say_hello(outgoing_.back().bytes)) state_ = State::broken;
+}
+
+bool Channel::continue_tls() {
+  if (!readiness_->readable) return false;
+  // An acceptor is not told that an agent calls over a path which drops large packets.
+  Outgoing output{.needs_small_packets =
+                      !handshake_.has_answered() && callee().purpose == Purpose::mesh};
+  const os::Transfer transfer = tls_->shake_hands(socket_.descriptor(), output.bytes);
+  if (!output.bytes.empty()) outgoing_.push_back(std::move(output));
+  if (transfer.result != Result::moved) note_obstacle(transfer);
+  return transfer.result == Result::moved;
 }
 
 void Channel::queue_handshake_output() {
@@ -194,24 +238,28 @@ bool Channel::fill(std::size_t bytes) {
     if (!readiness_->readable) return false;
     const auto room = std::span{incoming_}.subspan(received_bytes_);
     const os::Transfer transfer = read_into(room);
-    if (transfer.result == Result::moved) {
-      received_bytes_ += transfer.bytes;
-    } else if (transfer.result == Result::would_block) {
-      readiness_->readable = false;
-    } else {
-      // A failed send has used up the kernel's one report of a reset, which then reads as an end.
-      const bool is_orderly = transfer.result == Result::finished && !is_send_broken_;
-      is_abandoned_ |= transfer.is_abandoned && state_ == State::open;
-      state_ = is_orderly ? State::finished : State::broken;
-      return false;
-    }
+    received_bytes_ += transfer.bytes;
+    if (transfer.result != Result::moved) note_obstacle(transfer);
+    if (is_closed()) return false;
   }
   received_bytes_ = 0;
   return true;
 }
 
+void Channel::note_obstacle(const os::Transfer& transfer) {
+  if (transfer.result == Result::would_block) {
+    readiness_->readable = false;
+    return;
+  }
+  // A failed send has used up the kernel's one report of a reset, which then reads as an end.
+  const bool is_orderly = transfer.result == Result::finished && !is_send_broken_;
+  is_abandoned_ |= transfer.is_abandoned && state_ == State::open;
+  state_ = is_orderly ? State::finished : State::broken;
+}
+
 os::Transfer Channel::read_into(std::span<std::byte> room) {
   if (state_ != State::open) return socket_.receive(room);
+  if (tls_) return tls_->receive(socket_.descriptor(), {&room, 1});
   try {
     return socket_.receive(room, descriptors_);
   } catch (const os::Exhausted&) {

@@ -1,5 +1,7 @@
 // An authenticated connection that carries whole messages, each with a MAC, and never blocks.
 // Every connection in a job starts as one; a data link then takes the socket over.
+// If the secret has an encryption key, a TCP connection is encrypted. That costs no round trip,
+// since the dialler's TLS hello goes with its proof.
 //
 // Its owner waits on the poller, then calls receive() until that returns nothing.
 #pragma once
@@ -27,7 +29,7 @@ class Channel {
     // The rest are closed.
     unreachable,  ///< Connecting failed with no answer from the host.
     refused,      ///< The host says that nobody listens there.
-    denied,       ///< The peer is not the one called, lacks the secret, or is not Relay.
+    denied,       ///< The peer is not the one called, lacks the secret or key, or is not Relay.
     finished,     ///< The peer closed its end, or exited.
     broken,       ///< Reset, or damaged.
   };
@@ -53,6 +55,10 @@ class Channel {
   /// It was denied because the listener at that very address holds the secret, and is not the
   /// callee. No stranger can bring that about at an address of its own.
   bool was_misdirected() const { return handshake_.state() == Handshake::State::misdirected; }
+  /// It was denied for that reason.
+  Disagreement disagreement() const { return handshake_.disagreement(); }
+  /// The peer holds the secret, and is the callee. TLS may still be greeting.
+  bool is_proven() const { return handshake_.state() == Handshake::State::succeeded; }
   /// It is broken because the acceptor called put_off(), and not through any fault on the way.
   bool was_put_off() const { return handshake_.state() == Handshake::State::put_off; }
   /// It was open, and then ended as os::Transfer::is_abandoned says.
@@ -66,6 +72,8 @@ class Channel {
   /// is_flushed(), and an acceptor may send none until it has had a message. On a closed channel it
   /// does nothing.
   void send(std::span<const std::byte> message, std::vector<int> descriptors = {});
+  /// What a message of that size takes in the socket.
+  std::size_t wire_bytes_for(std::size_t message_bytes) const;
   /// Makes what progress it can in both directions, and returns the next message if there is one.
   /// Messages that arrived before the peer closed are all returned before the channel closes.
   /// Descriptors that this process has no room for break the channel, and throw os::Exhausted.
@@ -109,7 +117,10 @@ class Channel {
   /// After this it can only be moved to a poller or dismantled.
   void leave_poller() { readiness_.reset(); }
   void move_to(os::Poller& poller);
-  os::Socket dismantle() && { return std::move(socket_); }
+  /// The socket goes on encrypting, if the channel did.
+  os::Socket dismantle() &&;
+  /// For a detour, whose two ends then encrypt for themselves.
+  os::Socket dismantle_to_plain() && { return std::move(socket_); }
   /// With keys that nothing has used yet.
   FrameSequences frame_sequences() const { return handshake_.frame_sequences(); }
 
@@ -117,13 +128,21 @@ class Channel {
   struct Outgoing {
     wire::Bytes bytes;
     std::vector<int> descriptors;
+    bool needs_small_packets = false;
   };
 
-  Channel(os::Socket socket, Handshake handshake);
+  Channel(os::Socket socket, Handshake handshake, const Secret& secret);
 
   void continue_connecting();
   void continue_greeting();
   void queue_handshake_output();
+  bool should_encrypt() const { return has_encryption_key_ && !socket_.is_local(); }
+  void begin_tls();
+  /// Returns whether its handshake is done.
+  bool continue_tls();
+  void seal(Outgoing& message);
+  /// For a read that has moved too little.
+  void note_obstacle(const os::Transfer& transfer);
   std::optional<wire::Bytes> read_message();
   /// Reads until incoming_ holds `bytes`, and returns whether it does.
   bool fill(std::size_t bytes);
@@ -134,6 +153,8 @@ class Channel {
   os::Address address_;
   State state_ = State::connecting;
   Handshake handshake_;
+  bool has_encryption_key_;
+  std::unique_ptr<os::TlsSession> tls_;
   /// Once it is open.
   std::optional<MessageMacs> macs_;
 

@@ -32,7 +32,7 @@ DetourCall::State DetourCall::step() {
 os::Socket DetourCall::take() && {
   const std::unique_ptr<Channel> channel = std::move(channel_);
   channel->leave_poller();
-  return std::move(*channel).dismantle();
+  return std::move(*channel).dismantle_to_plain();
 }
 
 }  // namespace relay

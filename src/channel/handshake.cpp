@@ -38,7 +38,21 @@ std::string text_of(const os::Address& address) {
   return address.unmapped().to_string();
 }
 
+Disagreement from_the_other_end(Disagreement disagreement) {
+  using enum Disagreement;
+  if (disagreement == peer_has_no_key) return only_peer_has_a_key;
+  return disagreement == only_peer_has_a_key ? peer_has_no_key : disagreement;
+}
+
 }  // namespace
+
+std::string describe(Disagreement disagreement) {
+  using enum Disagreement;
+  const std::string how = disagreement == peer_has_no_key ? "does not encrypt, and this one does"
+                          : disagreement == other_key     ? "has another encryption key"
+                                                          : "encrypts, and this one has no key";
+  return how + ". Give all of a job the same key, in --key-file or RELAY_KEY_FILE, or give none";
+}
 
 Handshake::Handshake(Role role, const Secret& secret, const os::Address& acceptors_address)
     : role_(role), secret_(secret), acceptors_address_(acceptors_address) {}
@@ -46,8 +60,9 @@ Handshake::Handshake(Role role, const Secret& secret, const os::Address& accepto
 Handshake Handshake::of_dialler(const Secret& secret, Callee callee, const os::Address& dialled) {
   Handshake handshake{Role::dialler, secret, dialled};
   Request& request = handshake.transcript_.request;
-  request = {.purpose = static_cast<std::uint64_t>(callee.purpose), .callee_id = callee.id};
+  request = {.purpose = callee.purpose, .callee_id = callee.id};
   fill_randomly(request.nonce);
+  request.key_check = handshake.own_key_check();
   return handshake;
 }
 
@@ -93,7 +108,13 @@ void Handshake::put_off() {
 }
 
 Callee Handshake::callee() const {
-  return {static_cast<Purpose>(transcript_.request.purpose), transcript_.request.callee_id};
+  return {transcript_.request.purpose, transcript_.request.callee_id};
+}
+
+std::optional<Secret::Digest> Handshake::tls_key() const {
+  if (!secret_.encryption_key()) return std::nullopt;
+  return Secret::with_key(*secret_.encryption_key())
+      .sign(Secret::Use::tls_key, secret_.sign(Secret::Use::tls_key, transcript()));
 }
 
 MessageMacs Handshake::message_macs() const {
@@ -145,6 +166,10 @@ void Handshake::judge_answer(std::span<const std::byte> rest) {
   } else if (std::ranges::find(answers_to_, callee()) == answers_to_.end()) {
     state_ = State::misdirected;
     emit(secret_.sign(misdirection, transcript_and_address()));
+  } else if (disagreement_ = compare_keys(); disagreement_ != Disagreement::none) {
+    state_ = State::failed;
+    emit(
+        secret_.sign(Secret::Use::disagreement, transcript_and(from_the_other_end(disagreement_))));
   } else {
     state_ = State::succeeded;
     emit(secret_.sign(acceptors_proof, transcript()));
@@ -160,7 +185,33 @@ void Handshake::judge_verdict(std::span<const std::byte> verdict) {
     state_ = State::put_off;
   } else {
     state_ = State::failed;
+    using enum Disagreement;
+    for (const Disagreement kind : {peer_has_no_key, only_peer_has_a_key, other_key}) {
+      if (secret_.has_signed(Secret::Use::disagreement, transcript_and(kind), verdict))
+        disagreement_ = kind;
+    }
   }
+}
+
+Handshake::KeyCheck Handshake::own_key_check() const {
+  if (!secret_.encryption_key()) return {};
+  auto check = from_front_of<KeyCheck>(Secret::with_key(*secret_.encryption_key())
+                                           .sign(encryption_key_check, transcript_.request.nonce));
+  check[0] |= std::byte{1};
+  return check;
+}
+
+Disagreement Handshake::compare_keys() const {
+  const KeyCheck& of_dialler = transcript_.request.key_check;
+  if (of_dialler == own_key_check()) return Disagreement::none;
+  if (of_dialler == KeyCheck{}) return Disagreement::peer_has_no_key;
+  return secret_.encryption_key() ? Disagreement::other_key : Disagreement::only_peer_has_a_key;
+}
+
+wire::Bytes Handshake::transcript_and(Disagreement of_dialler) const {
+  wire::Bytes bytes(transcript().begin(), transcript().end());
+  bytes.push_back(static_cast<std::byte>(of_dialler));
+  return bytes;
 }
 
 void Handshake::emit(std::span<const std::byte> bytes) {

@@ -6,6 +6,7 @@
 //   acceptor -> dialler   a verdict, which is one of:
 //                           another keyed hash of the transcript, if it is that callee
 //                           one of the transcript and its own address, if it is somebody else
+//                           one of the transcript and how they disagree about encryption
 //                           zeros, for "wrong secret"
 //                           ones, for "call again", which need not wait for the dialler's turn
 //
@@ -14,12 +15,17 @@
 //
 // The dialler proves itself first, so a stranger who connects learns nothing to guess against. The
 // connection's keys are further keyed hashes of the transcript, one for each use and direction.
+//
+// This only decides who gets in. With an encryption key, TLS follows, under a key that is made of
+// both the secret and that one. The request has a hash of the encryption key, so that ends which
+// disagree can say so, and nobody on the path can make them.
 #pragma once
 
 #include <array>
 #include <cstddef>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <utility>
 
@@ -34,6 +40,12 @@ namespace relay {
 
 /// The digits are the version of everything on the wire.
 inline constexpr std::string_view protocol_name = "RELAY025";
+
+/// About encryption, as one end sees it.
+enum class Disagreement : std::uint8_t { none, peer_has_no_key, only_peer_has_a_key, other_key };
+
+/// For a message: it follows the peer's name, and says what to do.
+std::string describe(Disagreement disagreement);
 
 class Handshake {
  public:
@@ -58,6 +70,8 @@ class Handshake {
   void allow_padding() { allows_padding_ = true; }
 
   State state() const { return state_; }
+  /// If so, it has failed, although the peer holds the secret.
+  Disagreement disagreement() const { return disagreement_; }
   /// What to send now. Each call returns only what earlier ones have not.
   wire::Bytes take_output() { return std::exchange(output_, {}); }
   /// How many bytes the next call of receive() must be given.
@@ -70,6 +84,11 @@ class Handshake {
   /// For an acceptor that has given no verdict.
   void put_off();
 
+  /// Whether this is a dialler that has given its proof.
+  bool has_answered() const { return has_answered_; }
+  /// From then on, or once it has succeeded. Nothing without an encryption key.
+  std::optional<Secret::Digest> tls_key() const;
+
   // Once it has succeeded.
   Callee callee() const;
   MessageMacs message_macs() const;
@@ -78,6 +97,8 @@ class Handshake {
  private:
   enum class Role { dialler, acceptor };
   using Nonce = std::array<std::byte, 16>;
+  /// Zeros without an encryption key.
+  using KeyCheck = std::array<std::byte, 7>;
 
   struct Challenge {
     std::array<char, 8> protocol{};
@@ -85,7 +106,8 @@ class Handshake {
   };
   struct Request {
     Nonce nonce{};
-    std::uint64_t purpose = 0;
+    Purpose purpose{};
+    KeyCheck key_check{};
     std::uint64_t callee_id = 0;
   };
   struct Transcript {
@@ -98,6 +120,9 @@ class Handshake {
   void answer_challenge(std::span<const std::byte> challenge);
   void judge_answer(std::span<const std::byte> rest);
   void judge_verdict(std::span<const std::byte> verdict);
+  KeyCheck own_key_check() const;
+  Disagreement compare_keys() const;
+  wire::Bytes transcript_and(Disagreement of_dialler) const;
   void emit(std::span<const std::byte> bytes);
   std::span<const std::byte> transcript() const;
   wire::Bytes transcript_and_address() const;
@@ -108,6 +133,7 @@ class Handshake {
   os::Address acceptors_address_;
   Callees answers_to_;
   State state_ = State::in_progress;
+  Disagreement disagreement_ = Disagreement::none;
   bool has_requested_ = false;
   bool has_answered_ = false;
   bool allows_padding_ = false;

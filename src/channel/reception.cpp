@@ -74,6 +74,11 @@ bool Reception::hear(Stranger& stranger, std::vector<Caller>& callers, Time now)
   }
   if (stranger.channel->was_misdirected()) {
     os::log(os::LogLevel::info, "turned away a call that was meant for somebody else");
+  } else if (stranger.channel->disagreement() != Disagreement::none) {
+    if (!std::exchange(has_warned_of_key_, true)) {
+      os::log(os::LogLevel::warn, "turned away a caller that ",
+              describe(stranger.channel->disagreement()));
+    }
   } else if (stranger.channel->state() == Channel::State::denied) {
     os::log(os::LogLevel::info, "turned away a caller without the job's secret");
   }
@@ -147,7 +152,7 @@ bool Reception::make_way(Time now) {
 Reception::Strangers::iterator Reception::next_to_leave(Strangers::iterator from) {
   const std::size_t share = strangers_.size() / sources_.size();
   const auto is_unproven = [](const Stranger& stranger) {
-    return stranger.channel->state() != Channel::State::open;
+    return stranger.channel->is_closed() || !stranger.channel->is_proven();
   };
   // So that one source displaces only its own.
   const auto has_its_share = [&](const Stranger& stranger) {

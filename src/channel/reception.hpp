@@ -94,6 +94,7 @@ class Reception {
   bool tolerates_shortage_ = false;
   bool allows_padding_ = false;
   bool has_warned_ = false;
+  bool has_warned_of_key_ = false;
 };
 
 }  // namespace relay

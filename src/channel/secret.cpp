@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "os/encryption_key.hpp"
 #include "relay/base/error.hpp"
 
 namespace relay {
@@ -50,18 +51,19 @@ std::string random_secret() {
 Secret::Secret(const std::string& text) {
   start_sodium();
   key_ = hash(std::as_bytes(std::span{text}), {});
+  if (const os::EncryptionKey* const own = os::own_encryption_key())
+    encryption_key_ = own->for_network;
 }
 
-Secret Secret::with_key(const Digest& key) {
+Secret Secret::with_key(const Digest& key, const std::optional<Digest>& encryption_key) {
   Secret secret;
   secret.key_ = key;
+  secret.encryption_key_ = encryption_key;
   return secret;
 }
 
 Secret Secret::narrowed(std::uint64_t context) const {
-  Secret narrower;
-  narrower.key_ = sign(Use::narrowing, std::as_bytes(std::span{&context, 1}));
-  return narrower;
+  return with_key(sign(Use::narrowing, std::as_bytes(std::span{&context, 1})), encryption_key_);
 }
 
 Secret::Digest Secret::sign(Use use, std::span<const std::byte> message) const {

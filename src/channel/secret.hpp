@@ -4,6 +4,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -30,15 +31,21 @@ class Secret {
     packet_key = 'P',
     narrowing = 'N',
     fingerprint = 'F',
+    encryption_key_check = 'C',
+    disagreement = 'X',
+    tls_key = 'T',
   };
 
   static constexpr std::size_t shortest_signature_bytes = 16;
 
+  /// It has this process's encryption key, and throws if that is given and can't be read.
   explicit Secret(const std::string& text);
 
-  /// The inverse of key().
-  static Secret with_key(const Digest& key);
+  /// The inverse of key() and encryption_key().
+  static Secret with_key(const Digest& key, const std::optional<Digest>& encryption_key = {});
   const Digest& key() const { return key_; }
+  /// With one, every TCP connection that this secret opens is encrypted.
+  const std::optional<Digest>& encryption_key() const { return encryption_key_; }
 
   /// A different secret for each context, such as one run of a job.
   Secret narrowed(std::uint64_t context) const;
@@ -53,6 +60,7 @@ class Secret {
   Secret() = default;
 
   Digest key_{};
+  std::optional<Digest> encryption_key_;
 };
 
 }  // namespace relay

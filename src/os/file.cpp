@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
@@ -16,6 +17,7 @@
 #include <system_error>
 
 #include "os/descriptor.hpp"
+#include "os/file_cipher.hpp"
 #include "os/text.hpp"
 
 namespace relay::os {
@@ -108,6 +110,47 @@ bool is_read_only_without_sync(const fs::path& path) {
   return true;
 }
 
+void write_all(const Descriptor& file, const fs::path& path, std::span<const std::byte> rest) {
+  while (!rest.empty()) {
+    const ssize_t written = ::write(file.number(), rest.data(), rest.size());
+    if (written < 0 && errno != EINTR) fail_to("write", path);
+    rest = rest.subspan(std::max<ssize_t>(written, 0));
+  }
+}
+
+std::size_t read_at(const Descriptor& file, const fs::path& path, std::uint64_t offset,
+                    std::span<std::byte> room) {
+  std::size_t filled = 0;
+  while (filled < room.size()) {
+    const ssize_t got = ::pread(file.number(), &room[filled], room.size() - filled,
+                                static_cast<off_t>(offset + filled));
+    if (got == 0) break;
+    if (got < 0 && errno != EINTR) fail_to("read", path);
+    filled += std::max<ssize_t>(got, 0);
+  }
+  return filled;
+}
+
+void require_done(Decryption outcome, const fs::path& path) {
+  const auto refuse = [&](const char* why) { throw Error(concat(path.string(), why)); };
+  switch (outcome) {
+    case Decryption::done:
+      return;
+    case Decryption::not_encrypted:
+      return refuse(
+          " is not encrypted, or is damaged. A process that has a key believes only encrypted "
+          "files. Go on without --key-file and RELAY_KEY_FILE, or use another directory");
+    case Decryption::other_key:
+      return refuse(
+          " was encrypted with another key, or is damaged. Give the key that it was written with, "
+          "in --key-file or RELAY_KEY_FILE");
+    case Decryption::altered:
+      return refuse(
+          " is damaged, cut short or altered, and does not decrypt. Put the right file back, or "
+          "empty the directory to start afresh");
+  }
+}
+
 }  // namespace
 
 void forget_missing_name(const fs::path& path) {
@@ -183,7 +226,8 @@ std::optional<std::uint64_t> size_of_file(const fs::path& path) {
   const Descriptor file = try_open(path, O_RDONLY | O_NONBLOCK);
   if (!file && (errno == ENOENT || errno == ESTALE)) return std::nullopt;
   if (!file) fail_to("open", path);
-  return status_of(file, path).st_size;
+  const std::uint64_t size = status_of(file, path).st_size;
+  return own_encryption_key() != nullptr ? decrypted_size(size) : size;
 }
 
 void make_synced_folders(const fs::path& path) {
@@ -201,18 +245,19 @@ void make_synced_folders(const fs::path& path) {
 void write_synced_file(const fs::path& path, std::span<const std::string_view> pieces) {
   std::uint64_t bytes = 0;
   for (const std::string_view piece : pieces) bytes += piece.size();
+  const EncryptionKey* const key = own_encryption_key();
+  if (key != nullptr) bytes = encrypted_size(bytes);
   // A write past this limit would end the process with SIGXFSZ.
   if (rlimit limit{}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && bytes > limit.rlim_cur) {
     errno = EFBIG;
     fail_to("write", path);
   }
   const Descriptor file = open_path(path, O_WRONLY | O_CREAT | O_EXCL);
-  for (std::string_view rest : pieces) {
-    while (!rest.empty()) {
-      const ssize_t written = ::write(file.number(), rest.data(), rest.size());
-      if (written < 0 && errno != EINTR) fail_to("write", path);
-      rest.remove_prefix(std::max<ssize_t>(written, 0));
-    }
+  const auto write = [&](std::span<const std::byte> part) { write_all(file, path, part); };
+  if (key != nullptr) {
+    encrypt_file(*key, pieces, write);
+  } else {
+    for (const std::string_view piece : pieces) write(std::as_bytes(std::span{piece}));
   }
   sync(file, path);
   sync_folder(path.parent_path());
@@ -220,16 +265,33 @@ void write_synced_file(const fs::path& path, std::span<const std::string_view> p
 
 std::size_t read_own_file(const fs::path& path, std::uint64_t offset, std::span<char> room) {
   const Descriptor file = open_path(path, O_RDONLY | O_NONBLOCK);
-  require_owner(status_of(file, path).st_uid, path);
-  std::size_t filled = 0;
-  while (filled < room.size()) {
-    const ssize_t got = ::pread(file.number(), &room[filled], room.size() - filled,
-                                static_cast<off_t>(offset + filled));
-    if (got == 0) break;
-    if (got < 0 && errno != EINTR) fail_to("read", path);
-    filled += std::max<ssize_t>(got, 0);
+  const struct stat status = status_of(file, path);
+  require_owner(status.st_uid, path);
+  const EncryptionKey* const key = own_encryption_key();
+  if (key == nullptr) return read_at(file, path, offset, std::as_writable_bytes(room));
+
+  const StoredBytes stored{static_cast<std::uint64_t>(status.st_size),
+                           [&](std::uint64_t start, std::span<std::byte> part) {
+                             return read_at(file, path, start, part) == part.size();
+                           }};
+  const std::uint64_t size = decrypted_size(stored.size);
+  offset = std::min(offset, size);
+  room = room.first(std::min<std::uint64_t>(room.size(), size - offset));
+  require_done(decrypt_file(*key, stored, offset, std::as_writable_bytes(room)), path);
+  return room.size();
+}
+
+void refuse_if_key_is_missing(const fs::path& path) {
+  if (own_encryption_key() != nullptr) return;
+  const Descriptor file = try_open(path, O_RDONLY | O_NONBLOCK);
+  std::array<char, mark_of_encrypted_file.size()> mark{};
+  if (!file || ::pread(file.number(), mark.data(), mark.size(), 0) < 0 ||
+      !std::ranges::equal(mark, mark_of_encrypted_file)) {
+    return;
   }
-  return filled;
+  throw Error(concat(path.string(),
+                     " is encrypted. Give the key that it was written with, in --key-file or "
+                     "RELAY_KEY_FILE"));
 }
 
 }  // namespace relay::os

@@ -1,4 +1,7 @@
 // Files that must outlast a power cut. All calls throw Error, with the path, if the system refuses.
+//
+// In a process that has an encryption key, what is written is encrypted and what is read must be.
+// Sizes and offsets are those of the plain contents.
 #pragma once
 
 #include <cstddef>
@@ -52,8 +55,11 @@ void make_synced_folders(const std::filesystem::path& path);
 void write_synced_file(const std::filesystem::path& path, std::span<const std::string_view> pieces);
 
 /// Returns how many bytes it read, which is fewer than there is room for if the file ends first.
-/// Throws if it is another user's.
+/// Throws if it is another user's, or does not decrypt.
 std::size_t read_own_file(const std::filesystem::path& path, std::uint64_t offset,
                           std::span<char> room);
+
+/// For a file that has made no sense: throws if that is because it is encrypted.
+void refuse_if_key_is_missing(const std::filesystem::path& path);
 
 }  // namespace relay::os

@@ -11,6 +11,7 @@
 #include <string>
 
 #include "os/environment.hpp"
+#include "os/file_cipher.hpp"
 
 namespace relay::os {
 namespace {
@@ -51,18 +52,55 @@ bool ScratchFile::has_room_for(std::size_t bytes) const {
 }
 
 std::optional<std::uint64_t> ScratchFile::try_append(std::span<const std::byte> bytes) {
-  if (!has_room_for(bytes.size())) return std::nullopt;
+  const EncryptionKey* const key = own_encryption_key();
+  if (!has_room_for(key != nullptr ? encrypted_size(bytes.size()) : bytes.size()))
+    return std::nullopt;
+  std::uint64_t end = size_;
+  bool has_failed = false;
+  const auto write = [&](std::span<const std::byte> part) {
+    has_failed = has_failed || !try_write(end, part);
+    end += part.size();
+  };
+  if (key != nullptr) {
+    const std::string_view piece{reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+    encrypt_file(*key, {&piece, 1}, write);
+  } else {
+    write(bytes);
+  }
+  if (has_failed) return std::nullopt;
+  return std::exchange(size_, end);
+}
+
+bool ScratchFile::try_write(std::uint64_t offset, std::span<const std::byte> bytes) {
   for (std::size_t done = 0; done < bytes.size();) {
     const ssize_t count = ::pwrite(file_.number(), bytes.data() + done, bytes.size() - done,
-                                   static_cast<off_t>(size_ + done));
+                                   static_cast<off_t>(offset + done));
     if (count < 0 && errno == EINTR) continue;
-    if (count <= 0) return std::nullopt;
+    if (count <= 0) return false;
     done += count;
   }
-  return std::exchange(size_, size_ + bytes.size());
+  return true;
 }
 
 void ScratchFile::take(std::uint64_t offset, std::span<std::byte> room) {
+  std::uint64_t stored_bytes = room.size();
+  if (const EncryptionKey* const key = own_encryption_key()) {
+    stored_bytes = encrypted_size(room.size());
+    const StoredBytes stored{stored_bytes, [&](std::uint64_t start, std::span<std::byte> part) {
+                               read(offset + start, part);
+                               return true;
+                             }};
+    if (decrypt_file(*key, stored, 0, room) != Decryption::done)
+      throw Error("a scratch file came back damaged or altered. Check TMPDIR");
+  } else {
+    read(offset, room);
+  }
+  // Where this fails, the room comes back with the file's end.
+  ::fallocate(file_.number(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+              static_cast<off_t>(offset), static_cast<off_t>(stored_bytes));
+}
+
+void ScratchFile::read(std::uint64_t offset, std::span<std::byte> room) {
   for (std::size_t done = 0; done < room.size();) {
     const ssize_t count = ::pread(file_.number(), room.data() + done, room.size() - done,
                                   static_cast<off_t>(offset + done));
@@ -71,9 +109,6 @@ void ScratchFile::take(std::uint64_t offset, std::span<std::byte> room) {
     if (count <= 0) throw_system_error("read a scratch file back");
     done += count;
   }
-  // Where this fails, the room comes back with the file's end.
-  ::fallocate(file_.number(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-              static_cast<off_t>(offset), std::ssize(room));
 }
 
 }  // namespace relay::os

@@ -1,4 +1,5 @@
 // A file without a name, which goes with the process. It takes what would otherwise be memory.
+// In a process that has an encryption key, each part is encrypted as a file would be.
 #pragma once
 
 #include <cstddef>
@@ -32,11 +33,13 @@ class ScratchFile {
 
   /// Returns the offset, or nothing if the system refuses or the disk can't spare the room.
   std::optional<std::uint64_t> try_append(std::span<const std::byte> bytes);
-  /// Reads those bytes and frees their room. Throws Error if it can't read them.
+  /// Reads all of one part and frees its room. Throws Error if it can't read them.
   void take(std::uint64_t offset, std::span<std::byte> room);
 
  private:
   bool has_room_for(std::size_t bytes) const;
+  bool try_write(std::uint64_t offset, std::span<const std::byte> bytes);
+  void read(std::uint64_t offset, std::span<std::byte> room);
 
   Descriptor file_;
   std::uint64_t size_ = 0;

@@ -15,6 +15,7 @@
 
 #include "os/disposal.hpp"
 #include "os/tcp_loss.hpp"
+#include "os/tls_session.hpp"
 
 namespace relay::os {
 namespace {
@@ -44,19 +45,20 @@ msghdr message_of(std::span<const std::span<std::byte>> parts, Vectors& vectors)
   return {.msg_iov = vectors.data(), .msg_iovlen = count};
 }
 
-Transfer transfer_of(ssize_t count) {
-  using enum Transfer::Result;
-  if (count > 0) return {moved, static_cast<std::size_t>(count)};
-  if (count == 0) return {finished};
-  if (errno == EAGAIN) return {would_block};
-  if (errno == ETOOMANYREFS || errno == ENOBUFS || errno == ENOMEM) return {try_later};
-  // In place of ETIMEDOUT, Linux gives the error that its last try met, if there was any.
-  const bool is_reset_or_old =
-      errno == ECONNRESET || errno == ECONNABORTED || errno == EPIPE || errno == ENOTCONN;
-  return {.result = broken, .is_abandoned = !is_reset_or_old};
+/// A session only reads what it is to send.
+Transfer send_through(TlsSession& tls, const Descriptor& socket, std::span<const std::byte> bytes) {
+  const std::span part{const_cast<std::byte*>(bytes.data()), bytes.size()};
+  return tls.send(socket, {&part, 1});
 }
 
 }  // namespace
+
+Socket::Socket() = default;
+Socket::Socket(Socket&&) noexcept = default;
+
+Socket::~Socket() {
+  close();
+}
 
 Socket::Socket(Descriptor descriptor) : descriptor_(std::move(descriptor)) {
   descriptor_.withhold_from_children();
@@ -68,6 +70,7 @@ Socket& Socket::operator=(Socket&& other) noexcept {
   if (this != &other) {
     close();
     descriptor_ = std::move(other.descriptor_);
+    tls_ = std::move(other.tls_);
     is_local_ = other.is_local_;
     exposure_ = other.exposure_;
   }
@@ -177,8 +180,10 @@ void Socket::stop_listening() {
 }
 
 Transfer Socket::send(std::span<const std::byte> bytes, std::span<const int> descriptors) {
+  if (tls_) return send_through(*tls_, descriptor_, bytes);
   if (descriptors.empty()) {
-    return transfer_of(::send(descriptor_.number(), bytes.data(), bytes.size(), MSG_NOSIGNAL));
+    return Transfer::of_call(
+        ::send(descriptor_.number(), bytes.data(), bytes.size(), MSG_NOSIGNAL));
   }
   descriptors = descriptors.first(std::min(descriptors.size(), max_descriptors));
   iovec part{const_cast<std::byte*>(bytes.data()), bytes.size()};
@@ -192,30 +197,33 @@ Transfer Socket::send(std::span<const std::byte> bytes, std::span<const int> des
   header->cmsg_level = SOL_SOCKET;
   header->cmsg_type = SCM_RIGHTS;
   std::memcpy(CMSG_DATA(header), descriptors.data(), descriptors.size_bytes());
-  return transfer_of(::sendmsg(descriptor_.number(), &message, MSG_NOSIGNAL));
+  return Transfer::of_call(::sendmsg(descriptor_.number(), &message, MSG_NOSIGNAL));
 }
 
 Transfer Socket::send_apart(std::span<const std::byte> bytes) {
-  return transfer_of(
+  if (tls_) return send_through(*tls_, descriptor_, bytes);
+  return Transfer::of_call(
       ::send(descriptor_.number(), bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_EOR));
 }
 
 Transfer Socket::receive(std::span<std::byte> room) {
+  if (tls_) return tls_->receive(descriptor_, {&room, 1});
   if (exposure_ == Exposure::as_connection) return receive_unless_descriptors(room);
-  return transfer_of(::recv(descriptor_.number(), room.data(), room.size(), 0));
+  return Transfer::of_call(::recv(descriptor_.number(), room.data(), room.size(), 0));
 }
 
 /// A peek leaves them in the socket.
 Transfer Socket::receive_unless_descriptors(std::span<std::byte> room) {
   iovec part{room.data(), room.size()};
   msghdr message{.msg_iov = &part, .msg_iovlen = 1};
-  const Transfer peeked = transfer_of(::recvmsg(descriptor_.number(), &message, MSG_PEEK));
+  const Transfer peeked = Transfer::of_call(::recvmsg(descriptor_.number(), &message, MSG_PEEK));
   if (peeked.result != Transfer::Result::moved) return peeked;
   if ((message.msg_flags & MSG_CTRUNC) != 0) return {Transfer::Result::broken};
-  return transfer_of(::recv(descriptor_.number(), room.data(), peeked.bytes, 0));
+  return Transfer::of_call(::recv(descriptor_.number(), room.data(), peeked.bytes, 0));
 }
 
 Transfer Socket::receive(std::span<std::byte> room, std::vector<Descriptor>& descriptors) {
+  if (tls_) return receive(room);
   iovec part{room.data(), room.size()};
   DescriptorSpace space;
   msghdr message{.msg_iov = &part,
@@ -223,7 +231,7 @@ Transfer Socket::receive(std::span<std::byte> room, std::vector<Descriptor>& des
                  .msg_control = space.bytes.data(),
                  .msg_controllen = space.bytes.size()};
   const Transfer transfer =
-      transfer_of(::recvmsg(descriptor_.number(), &message, MSG_CMSG_CLOEXEC));
+      Transfer::of_call(::recvmsg(descriptor_.number(), &message, MSG_CMSG_CLOEXEC));
   if (transfer.result != Transfer::Result::moved) return transfer;
 
   const cmsghdr* const header = CMSG_FIRSTHDR(&message);
@@ -243,15 +251,26 @@ Transfer Socket::receive(std::span<std::byte> room, std::vector<Descriptor>& des
 }
 
 Transfer Socket::send_parts(std::span<const std::span<std::byte>> parts) {
+  if (tls_) return tls_->send(descriptor_, parts);
   Vectors vectors;
   const msghdr message = message_of(parts, vectors);
-  return transfer_of(::sendmsg(descriptor_.number(), &message, MSG_NOSIGNAL));
+  return Transfer::of_call(::sendmsg(descriptor_.number(), &message, MSG_NOSIGNAL));
 }
 
 Transfer Socket::receive_parts(std::span<const std::span<std::byte>> parts) {
+  if (tls_) return tls_->receive(descriptor_, parts);
   Vectors vectors;
   msghdr message = message_of(parts, vectors);
-  return transfer_of(::recvmsg(descriptor_.number(), &message, 0));
+  return Transfer::of_call(::recvmsg(descriptor_.number(), &message, 0));
+}
+
+void Socket::encrypt_with(std::unique_ptr<TlsSession> session) {
+  tls_ = std::move(session);
+  tls_->read_ahead();
+}
+
+std::uint64_t Socket::overhead_balance() const {
+  return tls_ ? tls_->overhead_balance() : 0;
 }
 
 void Socket::allow_descriptors() {

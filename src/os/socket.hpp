@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -11,24 +12,11 @@
 #include "os/address.hpp"
 #include "os/clock.hpp"
 #include "os/descriptor.hpp"
+#include "os/transfer.hpp"
 
 namespace relay::os {
 
-/// The result of one send or receive.
-struct Transfer {
-  enum class Result {
-    moved,
-    would_block,
-    try_later,  ///< The system has no room for descriptors in transit, and won't say when it has.
-    finished,   ///< The peer closed in good order, as its kernel does when it exits.
-    broken,
-  };
-
-  Result result = Result::moved;
-  std::size_t bytes = 0;
-  /// It is broken because this host's kernel has stopped trying, and on no word from the peer.
-  bool is_abandoned = false;
-};
+class TlsSession;
 
 enum class Connecting {
   connected,
@@ -79,11 +67,11 @@ struct PeerSigns {
 
 class Socket {
  public:
-  Socket() = default;
+  Socket();
   explicit Socket(Descriptor descriptor);
-  Socket(Socket&&) noexcept = default;
+  Socket(Socket&&) noexcept;
   Socket& operator=(Socket&& other) noexcept;
-  ~Socket() { close(); }
+  ~Socket();
 
   /// Not yet connected, for an address of this kind.
   static Socket open(const Address& kind);
@@ -106,6 +94,13 @@ class Socket {
   /// Gather and scatter. Each may stop short of the last parts, if there are very many.
   Transfer send_parts(std::span<const std::span<std::byte>> parts);
   Transfer receive_parts(std::span<const std::span<std::byte>> parts);
+  /// From now on all of those go through the session, whose handshake is done. Bytes that a send
+  /// does not take must be the next that are offered, and a poller does not report bytes that were
+  /// left unread. The counts below remain those of the wire.
+  void encrypt_with(std::unique_ptr<TlsSession> session);
+  bool is_encrypted() const { return tls_ != nullptr; }
+  /// See TlsSession. Zero without one.
+  std::uint64_t overhead_balance() const;
   /// Until this is called, a peer's attempt to send any fails, or before Linux 6.16 breaks the
   /// connection. Even to discard a stranger's is not safe: see os/disposal.hpp.
   void allow_descriptors();
@@ -191,6 +186,7 @@ class Socket {
   bool set_option(int level, int name, int value);
 
   Descriptor descriptor_;
+  std::unique_ptr<TlsSession> tls_;
   bool is_local_ = false;
   Exposure exposure_ = Exposure::none;
 };

@@ -25,7 +25,7 @@ Splicer::Splicer() {
 }
 
 std::size_t Splicer::send(const Socket& socket, std::span<const std::span<std::byte>> parts) {
-  if (!inlet_) return 0;
+  if (!inlet_ || socket.is_encrypted()) return 0;
   const MutedSignal muted{SIGPIPE};
   std::size_t sent_bytes = 0;
   std::size_t sent_of_first = 0;

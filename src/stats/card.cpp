@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <filesystem>
 
 #include "os/mapping.hpp"
@@ -42,17 +43,23 @@ std::optional<Card> read_card(const std::filesystem::path& path,
 
 wire::Bytes encode_card(const Card& card) {
   wire::Bytes bytes = wire::encode(card.member);
-  bytes.insert(bytes.begin(), card.secret.key().begin(), card.secret.key().end());
+  // A card without an encryption key has zeros.
+  for (const auto& key :
+       {card.secret.encryption_key().value_or(Secret::Digest{}), card.secret.key()})
+    bytes.insert(bytes.begin(), key.begin(), key.end());
   return bytes;
 }
 
 std::optional<Card> decode_card(std::span<const std::byte> bytes) {
-  Secret::Digest key{};
-  if (bytes.size() < key.size()) return std::nullopt;
-  std::ranges::copy(bytes.first(key.size()), key.begin());
-  auto member = wire::decode<Member>(bytes.subspan(key.size()));
+  std::array<Secret::Digest, 2> keys{};
+  if (bytes.size() < sizeof keys) return std::nullopt;
+  std::memcpy(keys.data(), bytes.data(), sizeof keys);
+  auto member = wire::decode<Member>(bytes.subspan(sizeof keys));
   if (!member) return std::nullopt;
-  return Card{Secret::with_key(key), std::move(*member)};
+  const auto& [key, encryption_key] = keys;
+  return Card{encryption_key == Secret::Digest{} ? Secret::with_key(key)
+                                                 : Secret::with_key(key, encryption_key),
+              std::move(*member)};
 }
 
 os::Descriptor post_card(const Card& card) {

@@ -1,0 +1,42 @@
+// The key that turns encryption on, for the network and for files alike. It is the user's, and
+// outlasts every job, so that a later one can open the commits.
+//
+// Encryption is off unless RELAY_KEY_FILE names a key. It hides a job's data from whoever can read
+// the network or the disks, so turn it on if those are not yours. It is off because somebody must
+// keep the key, and because it takes processor time. docs/security.md has the figures, and
+// journal/2120-encryption.md the design.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <filesystem>
+#include <span>
+#include <string_view>
+
+namespace relay::os {
+
+inline constexpr const char* key_file_variable = "RELAY_KEY_FILE";
+
+using KeyBytes = std::array<std::byte, 32>;
+
+/// HKDF with SHA-256 (RFC 5869).
+KeyBytes derive_key(std::span<const std::byte> key, std::span<const std::byte> salt,
+                    std::string_view purpose);
+
+struct EncryptionKey {
+  /// Blanks and line ends around the key do not count. Throws MisuseError if the file can't be
+  /// read, if others may read it, or if the key is short.
+  static EncryptionKey read(const std::filesystem::path& file);
+  static EncryptionKey from_text(std::string_view text);
+
+  KeyBytes for_network{};
+  KeyBytes for_files{};
+  /// It gives nothing away, and tells a wrong key from damage.
+  std::array<std::byte, 8> fingerprint{};
+};
+
+/// That of RELAY_KEY_FILE, or null. A process that has had a key keeps it, whatever becomes of the
+/// file or the variable. Throws as EncryptionKey::read() does.
+const EncryptionKey* own_encryption_key();
+
+}  // namespace relay::os
