@@ -65,6 +65,7 @@ std::vector<Folder> list_folders(const fs::path& directory) {
 }
 
 [[noreturn]] void reject(const fs::path& path) {
+  os::refuse_if_key_is_missing(path);
   throw Error(concat(path.string(),
                      " is damaged, cut short or from another commit. Put the right file back, or "
                      "empty the directory to start afresh"));
@@ -213,7 +214,7 @@ bool Directory::share_file(std::uint64_t last, std::uint64_t serial, Claim claim
   const fs::path source = path_ / folder_name(last, claim) / file_name(origin, file, last);
   const fs::path folder = path_ / (folder_name(serial, claim) + unfinished_suffix);
   try {
-    if (os::size_of_file(source) != stamp.size || stamp_of(source) != stamp) return false;
+    if (!os::size_of_file(source) || stamp_of(source) != stamp) return false;
     os::make_folder(folder);
   } catch (const Error&) {
     return false;  // If the trouble lasts, write_shards() reports it.
