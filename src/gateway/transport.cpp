@@ -127,7 +127,8 @@ std::size_t Transport::unwritten_bytes() const {
 }
 
 std::uint64_t Transport::balance() const {
-  return written_bytes_ - read_bytes_ - earlier_balance_ - stream_->unread_bytes();
+  return written_bytes_ - read_bytes_ - earlier_balance_ - stream_->unread_bytes() +
+         stream_->overhead_balance();
 }
 
 Transport::Event Transport::read_on() {

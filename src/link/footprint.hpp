@@ -39,6 +39,15 @@ constexpr std::size_t shared_link_footprint(const BufferSizes& sizes, std::size_
          stage_bytes + object_bytes;
 }
 
+/// An encrypted link: its session, a record that is half read, and the handshake of the connection
+/// that replaces it. What TLS keeps for a full socket stands in for what the kernel would hold.
+inline constexpr std::size_t tls_link_bytes = 20 * page_bytes;
+
+/// With the buffer in which a thread encrypts for all of them.
+constexpr std::size_t tls_extra_bytes(std::size_t links) {
+  return links == 0 ? 0 : 40 * page_bytes + links * tls_link_bytes;
+}
+
 // A UCX link spends what the kernel would hold for a TCP link on its inbox and, over UCX's TCP
 // transport, on the kernel's buffers.
 

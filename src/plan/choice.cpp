@@ -57,11 +57,11 @@ enum class Shares { full, least_with_small_packets, least };
 
 class Search {
  public:
-  Search(const Shape& shape, std::span<const std::size_t> tree_bytes, std::size_t max_item_bytes,
+  Search(const Shape& shape, const LinkCosts& costs, std::size_t max_item_bytes,
          const ConveyorOptions& options, Shares shares = Shares::full)
       : lineup_(std::make_shared<Lineup>(shape)),
         node_count_(shape.node_count()),
-        tree_bytes_(tree_bytes),
+        costs_(costs),
         max_item_bytes_(max_item_bytes),
         options_(options),
         shares_(shares) {}
@@ -145,7 +145,7 @@ class Search {
     const std::size_t bound_bytes = limits.bound_bytes;
     auto grid = make_grid(candidate.hops, Groups{lineup_, std::move(candidate.borders)});
     if (!tags_fit(*grid)) return std::nullopt;
-    PeakDemand peak{*grid, tree_bytes_, options_.fabric.value_or(Fabric::tcp)};
+    PeakDemand peak{*grid, costs_, options_.fabric.value_or(Fabric::tcp)};
     if (peak.neighbours() > limits.neighbours) return std::nullopt;
 
     const BufferScale scale{bound_bytes, max_item_bytes_, options_.buffers,
@@ -163,7 +163,7 @@ class Search {
 
   std::shared_ptr<const Lineup> lineup_;
   int node_count_;
-  std::span<const std::size_t> tree_bytes_;
+  const LinkCosts& costs_;
   std::size_t max_item_bytes_;
   const ConveyorOptions& options_;
   Shares shares_;
@@ -172,15 +172,15 @@ class Search {
 
 /// Gives up the full shares, and then halves the rings and frames that were left to Relay.
 std::optional<Choice> squeeze_into(std::size_t bound_bytes, const Shape& shape,
-                                   std::span<const std::size_t> tree_bytes,
-                                   std::size_t max_item_bytes, const ConveyorOptions& options) {
+                                   const LinkCosts& costs, std::size_t max_item_bytes,
+                                   const ConveyorOptions& options) {
   for (const Shares shares : {Shares::least_with_small_packets, Shares::least}) {
     for (std::size_t divisor = 1; divisor <= tuning::tightest_squeeze; divisor *= 2) {
       ConveyorOptions squeezed = options;
       BufferSizes& sizes = squeezed.buffers;
       if (sizes.ring_bytes == 0) sizes.ring_bytes = tuning::min_ring_bytes / divisor;
       if (sizes.frame_bytes == 0) sizes.frame_bytes = tuning::min_frame_bytes / divisor;
-      Search search{shape, tree_bytes, max_item_bytes, squeezed, shares};
+      Search search{shape, costs, max_item_bytes, squeezed, shares};
       if (auto choice = search.best_within(bound_bytes)) return choice;
     }
   }
@@ -211,12 +211,12 @@ std::string describe(const Shape& shape, std::size_t max_item_bytes,
 
 }  // namespace
 
-Choice choose_grid(const Shape& shape, std::span<const std::size_t> tree_bytes,
-                   std::size_t max_item_bytes, const ConveyorOptions& options, Occasion occasion) {
+Choice choose_grid(const Shape& shape, const LinkCosts& costs, std::size_t max_item_bytes,
+                   const ConveyorOptions& options, Occasion occasion) {
   check_ranges(max_item_bytes, options);
-  Search search{shape, tree_bytes, max_item_bytes, options};
+  Search search{shape, costs, max_item_bytes, options};
   const std::size_t bound_bytes =
-      options.memory_bytes.value_or(tuning::default_bound_bytes(shape.size()));
+      options.memory_bytes.value_or(tuning::default_bound_bytes(shape.size(), costs.is_encrypted));
   if (auto choice = search.best_within(bound_bytes)) return std::move(*choice);
 
   const auto least_bytes = search.least_bytes();
@@ -229,7 +229,7 @@ Choice choose_grid(const Shape& shape, std::span<const std::size_t> tree_bytes,
     return search.best_within(round_up(*least_bytes, tuning::default_memory_bytes)).value();
   }
   if (occasion == Occasion::regroup) {
-    if (auto choice = squeeze_into(bound_bytes, shape, tree_bytes, max_item_bytes, options)) {
+    if (auto choice = squeeze_into(bound_bytes, shape, costs, max_item_bytes, options)) {
       return std::move(*choice);
     }
     return search.best_within(round_up(*least_bytes, tuning::mib)).value();

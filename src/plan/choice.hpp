@@ -7,7 +7,6 @@
 
 #include <cstddef>
 #include <memory>
-#include <span>
 
 #include "plan/demand.hpp"
 #include "relay/base/options.hpp"
@@ -31,7 +30,7 @@ struct Choice {
 enum class Occasion { launch, regroup };
 
 /// Throws MisuseError if an option is out of range, or if nothing fits the bound.
-Choice choose_grid(const Shape& shape, std::span<const std::size_t> tree_bytes,
-                   std::size_t max_item_bytes, const ConveyorOptions& options, Occasion occasion);
+Choice choose_grid(const Shape& shape, const LinkCosts& costs, std::size_t max_item_bytes,
+                   const ConveyorOptions& options, Occasion occasion);
 
 }  // namespace relay

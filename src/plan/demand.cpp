@@ -15,8 +15,8 @@ namespace {
 /// Works out once what is the same for all the members of a group.
 class GroupDemand {
  public:
-  GroupDemand(const Grid& grid, std::span<const std::size_t> tree_bytes, Fabric fabric, int group)
-      : grid_(grid), tree_bytes_(tree_bytes), fabric_(fabric), group_(group), hops_(grid.hops()) {
+  GroupDemand(const Grid& grid, const LinkCosts& costs, Fabric fabric, int group)
+      : grid_(grid), costs_(costs), fabric_(fabric), group_(group), hops_(grid.hops()) {
     const Groups& groups = grid.groups();
     widest_pool_ = std::min(groups.node_of({group, 0}).width(),
                             std::max(groups.width_of(group), groups.count()));
@@ -26,7 +26,7 @@ class GroupDemand {
   Demand of_member(int member) const {
     const Seat seat{group_, member};
     Demand demand{.table_bytes = first_turns_bytes(grid_),
-                  .tree_bytes = tree_bytes_[grid_.groups().rank_of(seat)],
+                  .tree_bytes = costs_.tree_bytes[grid_.groups().rank_of(seat)],
                   .job_bytes = tuning::job_allowance_bytes(grid_.groups().job_size())};
     for (int hop = 0; hop < hops_; ++hop) {
       const LinkCount links = grid_.links(hop, seat);
@@ -38,12 +38,13 @@ class GroupDemand {
       demand.table_bytes += links.total * row_bytes_[hop];
     }
     if (fabric_ != Fabric::tcp) demand.fabric_bytes = ucx_extra_bytes(demand.tcp_links);
+    if (costs_.is_encrypted) demand.fabric_bytes = tls_extra_bytes(demand.tcp_links);
     return demand;
   }
 
  private:
   const Grid& grid_;
-  std::span<const std::size_t> tree_bytes_;
+  const LinkCosts& costs_;
   Fabric fabric_;
   int group_;
   int hops_;
@@ -79,32 +80,31 @@ MemoryUse memory_use(const Demand& demand, const BufferSizes& buffers, std::size
   return use;
 }
 
-std::vector<std::size_t> tree_bytes_by_rank(const Shape& shape) {
-  std::vector<std::size_t> bytes(shape.size());
+LinkCosts::LinkCosts(const Shape& shape, bool encrypts)
+    : is_encrypted(encrypts), tree_bytes(shape.size()) {
   for (Rank rank = 0; rank < shape.size(); ++rank) {
     const auto parent = tree_position(shape, rank).parent;
     if (!parent) continue;
     const std::size_t link_bytes =
         shape.share_node(rank, *parent)
             ? shared_link_footprint(tree_link_buffers, 1)
-            : GatewaySizes::for_notes(1, tree_link_buffers.frame_bytes).footprint();
-    bytes[rank] += link_bytes;
-    bytes[*parent] += link_bytes;
+            : GatewaySizes::for_notes(1, tree_link_buffers.frame_bytes).footprint() +
+                  (encrypts ? tls_link_bytes : 0);
+    tree_bytes[rank] += link_bytes;
+    tree_bytes[*parent] += link_bytes;
   }
-  return bytes;
 }
 
-Demand demand_of(const Grid& grid, std::span<const std::size_t> tree_bytes, Fabric fabric,
-                 Rank rank) {
+Demand demand_of(const Grid& grid, const LinkCosts& costs, Fabric fabric, Rank rank) {
   const Seat seat = grid.groups().seat_of(rank);
-  return GroupDemand{grid, tree_bytes, fabric, seat.group}.of_member(seat.member);
+  return GroupDemand{grid, costs, fabric, seat.group}.of_member(seat.member);
 }
 
-PeakDemand::PeakDemand(const Grid& grid, std::span<const std::size_t> tree_bytes, Fabric fabric) {
+PeakDemand::PeakDemand(const Grid& grid, const LinkCosts& costs, Fabric fabric) {
   std::vector<int> tcp_links;
   tcp_links.reserve(grid.groups().job_size());
   for (int group = 0; group < grid.groups().count(); ++group) {
-    const GroupDemand demand{grid, tree_bytes, fabric, group};
+    const GroupDemand demand{grid, costs, fabric, group};
     for (int member = 0; member < grid.groups().width_of(group); ++member) {
       const Demand of_member = demand.of_member(member);
       include(of_member);

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstddef>
-#include <span>
 #include <vector>
 
 #include "relay/base/options.hpp"
@@ -21,7 +20,7 @@ struct Demand {
   std::size_t table_bytes = 0;
   std::size_t tree_bytes = 0;
   std::size_t job_bytes = 0;
-  /// What a fabric other than TCP needs besides.
+  /// What a fabric other than plain TCP needs besides.
   std::size_t fabric_bytes = 0;
 
   /// All that does not depend on the buffer sizes.
@@ -49,16 +48,21 @@ MemoryUse fixed_use(const Demand& demand);
 /// it needs to work at all.
 MemoryUse memory_use(const Demand& demand, const BufferSizes& buffers, std::size_t bound_bytes);
 
-/// By rank: the memory of its links in the endgame's tree, which is the same on any grid.
-std::vector<std::size_t> tree_bytes_by_rank(const Shape& shape);
+/// What is the same on any grid.
+struct LinkCosts {
+  LinkCosts(const Shape& shape, bool encrypts);
 
-Demand demand_of(const Grid& grid, std::span<const std::size_t> tree_bytes, Fabric fabric,
-                 Rank rank);
+  bool is_encrypted;
+  /// By rank: the memory of its links in the endgame's tree.
+  std::vector<std::size_t> tree_bytes;
+};
+
+Demand demand_of(const Grid& grid, const LinkCosts& costs, Fabric fabric, Rank rank);
 
 /// The worst that a grid asks of any process.
 class PeakDemand {
  public:
-  PeakDemand(const Grid& grid, std::span<const std::size_t> tree_bytes, Fabric fabric);
+  PeakDemand(const Grid& grid, const LinkCosts& costs, Fabric fabric);
 
   int neighbours() const { return neighbours_; }
   int tcp_links() const { return tcp_links_; }

@@ -7,7 +7,6 @@
 #include <cstddef>
 #include <memory>
 #include <optional>
-#include <span>
 
 #include "link/lane_pool.hpp"
 #include "plan/choice.hpp"
@@ -18,8 +17,7 @@ class LanePlan {
  public:
   /// There is one where the grid suits lanes, the sizes were left to Relay, and every process has
   /// room for bursts beside its open blocks.
-  static std::optional<LanePlan> choose(const Choice& choice,
-                                        std::span<const std::size_t> tree_bytes,
+  static std::optional<LanePlan> choose(const Choice& choice, const LinkCosts& costs,
                                         std::size_t max_item_bytes, const ConveyorOptions& options);
 
   const Grid& grid() const { return *grid_; }

@@ -40,16 +40,22 @@ std::optional<bool> lanes_from_environment() {
 }
 
 Plan::Plan(const Shape& shape, std::size_t max_item_bytes, const ConveyorOptions& options,
-           Occasion occasion, std::optional<bool> may_have_lanes)
-    : tree_bytes_(tree_bytes_by_rank(shape)),
-      choice_(choose_grid(shape, tree_bytes_, max_item_bytes, options, occasion)),
+           Occasion occasion, std::optional<bool> may_have_lanes, bool encrypts)
+    : costs_(shape, encrypts),
+      choice_(choose_grid(shape, costs_, max_item_bytes, options, occasion)),
       lanes_(may_have_lanes.value_or(!options.hops)
-                 ? LanePlan::choose(choice_, tree_bytes_, max_item_bytes, options)
+                 ? LanePlan::choose(choice_, costs_, max_item_bytes, options)
                  : std::nullopt),
       may_pack_(options.packing.value_or(true)),
       fabric_(options.fabric.value_or(Fabric::tcp)),
       label_(options.label),
-      occasion_(occasion) {}
+      occasion_(occasion) {
+  if (encrypts && fabric_ != Fabric::tcp) {
+    throw MisuseError(
+        "This job encrypts, and links over UCX can't be encrypted. Leave the option fabric "
+        "(RELAY_FABRIC) at tcp, or run without --key-file and RELAY_KEY_FILE");
+  }
+}
 
 std::uint64_t Plan::fingerprint() const {
   const BufferSizes& sizes = buffers();
@@ -74,6 +80,7 @@ std::uint64_t Plan::fingerprint() const {
 }
 
 bool Plan::lends_bursts(Rank rank, bool shares_its_core) const {
+  if (is_encrypted()) return false;
   if (fabric_ != Fabric::tcp || buffers().frame_bytes <= 2 * page_bytes) return false;
   if (has_lanes()) return true;
   const int links = demand_of(rank).tcp_links;
@@ -126,7 +133,7 @@ std::size_t Plan::memory_bytes_of(const Shape& shape, Rank rank, std::size_t pac
 }
 
 Demand Plan::demand_of(Rank rank) const {
-  return relay::demand_of(grid(), tree_bytes_, fabric_, rank);
+  return relay::demand_of(grid(), costs_, fabric_, rank);
 }
 
 void refuse_small_packets(const Plan& plan, const Shape& shape, std::size_t max_item_bytes,

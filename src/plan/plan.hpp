@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "gateway/gateway_sizes.hpp"
+#include "os/encryption_key.hpp"
 #include "plan/choice.hpp"
 #include "plan/demand.hpp"
 #include "plan/lanes.hpp"
@@ -29,7 +30,8 @@ class Plan {
   /// Throws MisuseError if nothing fits the bound, saying how much would do.
   Plan(const Shape& shape, std::size_t max_item_bytes, const ConveyorOptions& options,
        Occasion occasion = Occasion::launch,
-       std::optional<bool> may_have_lanes = lanes_from_environment());
+       std::optional<bool> may_have_lanes = lanes_from_environment(),
+       bool encrypts = os::own_encryption_key() != nullptr);
 
   int hops() const { return choice_.grid->hops(); }
   /// None is zero. A block and a frame hold at least one record of the largest item.
@@ -43,6 +45,7 @@ class Plan {
   bool lends_bursts(Rank rank, bool shares_its_core) const;
   bool may_pack() const { return may_pack_; }
   Fabric fabric() const { return fabric_; }
+  bool is_encrypted() const { return costs_.is_encrypted; }
   std::uint64_t label() const { return label_; }
   Occasion occasion() const { return occasion_; }
   /// Differs between two plans that could not work together.
@@ -77,7 +80,7 @@ class Plan {
   }
 
  private:
-  std::vector<std::size_t> tree_bytes_;
+  LinkCosts costs_;
   Choice choice_;
   std::optional<LanePlan> lanes_;
   bool may_pack_;

@@ -36,9 +36,11 @@ inline int neighbour_limit(int job_size) {
 }
 
 /// Beyond 16,384 processes the default grows with the neighbours, so that bursts stay as long.
-inline std::size_t default_bound_bytes(int job_size) {
+/// With encryption it is half as large again, which leaves them as long beside what TLS holds.
+inline std::size_t default_bound_bytes(int job_size, bool is_encrypted) {
   const int neighbours = neighbour_limit(std::max(job_size, 16384));
-  return round_up(default_memory_bytes * neighbours / neighbour_limit(16384), mib);
+  const std::size_t bytes = default_memory_bytes + (is_encrypted ? default_memory_bytes / 2 : 0);
+  return round_up(bytes * neighbours / neighbour_limit(16384), mib);
 }
 
 /// A burst's request, grant and acknowledgements are taken to cost as much as so many of its bytes.

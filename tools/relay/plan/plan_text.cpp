@@ -112,7 +112,8 @@ void print_memory(const Plan& plan) {
                            blocks_text(gateway.standing), blocks_text(gateway.floating)));
     print_part(gateway.kernel_bytes(), "the most that those grants let the kernel hold, both ways");
   }
-  print_row(use.fabric_bytes, "more for those links, as they go over UCX");
+  print_row(use.fabric_bytes, plan.is_encrypted() ? "more for those links, as they are encrypted"
+                                                  : "more for those links, as they go over UCX");
   print_row(use.tree_bytes, "links of the endgame's tree");
   print_row(use.table_bytes, "route tables");
   print_row(use.other_bytes, "everything else, with an allowance for the job itself");
