@@ -13,6 +13,7 @@
 
 #include "bootstrap/host_selection.hpp"
 #include "bootstrap/launch.hpp"
+#include "os/encryption_key.hpp"
 #include "os/environment.hpp"
 #include "os/log.hpp"
 #include "os/numbers.hpp"
@@ -172,6 +173,9 @@ void add_environment_flags(CLI::App& command) {
   add("--interface", "NAME|SUBNET", "RELAY_INTERFACE", "or on which network, such as ib0");
   add("--port-range", "FIRST-LAST", "RELAY_PORT_RANGE",
       "and on which ports: one each, and one for this launcher");
+  // Off by default: see os/encryption_key.hpp, and journal/2120-encryption.md.
+  add("--key-file", "FILE", os::key_file_variable,
+      "encrypt the network and the commits with this key, at a cost in processor time");
   add("--memory", "BYTES", "RELAY_MEMORY_BYTES", "the bound for each conveyor and process (8M)");
   add("--copies", "N", "RELAY_COPIES", "how many nodes a commit outlives (2)");
   // Off by default: see CheckpointOptions::directory, and journal/68-when-a-commit-counts.md.
@@ -248,7 +252,8 @@ void read_timeouts(RunOptions& options) {
 
 /// The program, or its wrapper, may change the working directory before Relay reads these.
 void make_paths_absolute() {
-  for (const char* const variable : {"RELAY_CHECKPOINT_DIR", "RELAY_STATS"}) {
+  for (const char* const variable :
+       {"RELAY_CHECKPOINT_DIR", "RELAY_STATS", os::key_file_variable}) {
     if (const auto path = os::text_from_environment(variable))
       ::setenv(variable, std::filesystem::absolute(*path).c_str(), 1);
   }
@@ -295,6 +300,7 @@ RunOptions settle(const Flags& flags, bool has_node_rank) {
   os::refuse_url_for_commits(os::text_from_environment("RELAY_CHECKPOINT_DIR").value_or(""));
   make_paths_absolute();
   // Better one error now than one from every process.
+  os::own_encryption_key();
   os::seconds_from_environment("RELAY_PAUSE_LIMIT_S");
   os::seconds_from_environment("RELAY_SHORT_TIMEOUT_S");
   os::count_from_environment("RELAY_COPIES");
