@@ -195,19 +195,26 @@ void Channel::begin_tls() {
   using Role = os::TlsSession::Role;
   const Role role = handshake_.has_answered() ? Role::client : Role::server;
   tls_ = std::make_unique<os::TlsSession>(role, handshake_.tls_key().value());
+  if (role == Role::server) return;
   // The verdict comes before the server's answer, so nothing may be read yet.
-  if (role == Role::client && !tls_->say_hello(outgoing_.back().bytes)) state_ = State::broken;
+  wire::Bytes hello;
+  if (!tls_->say_hello(hello)) state_ = State::broken;
+  queue_tls_output(std::move(hello));
 }
 
 bool Channel::continue_tls() {
   if (!readiness_->readable) return false;
-  // An acceptor is not told that an agent calls over a path which drops large packets.
-  Outgoing output{.needs_small_packets =
-                      !handshake_.has_answered() && callee().purpose == Purpose::mesh};
-  const os::Transfer transfer = tls_->shake_hands(socket_.descriptor(), output.bytes);
-  if (!output.bytes.empty()) outgoing_.push_back(std::move(output));
+  wire::Bytes output;
+  const os::Transfer transfer = tls_->shake_hands(socket_.descriptor(), output);
+  queue_tls_output(std::move(output));
   if (transfer.result != Result::moved) note_obstacle(transfer);
   return transfer.result == Result::moved;
+}
+
+/// A peer that has acknowledged all and does not finish greeting is taken to be paused. So a path
+/// that drops large packets must not stop TLS's handshake where it lets Relay's own through.
+void Channel::queue_tls_output(wire::Bytes output) {
+  if (!output.empty()) outgoing_.push_back({std::move(output), {}, /*needs_small_packets=*/true});
 }
 
 void Channel::queue_handshake_output() {

@@ -138,6 +138,7 @@ class Channel {
   void queue_handshake_output();
   bool should_encrypt() const { return has_encryption_key_ && !socket_.is_local(); }
   void begin_tls();
+  void queue_tls_output(wire::Bytes output);
   /// Returns whether its handshake is done.
   bool continue_tls();
   void seal(Outgoing& message);
