@@ -133,6 +133,9 @@ bool Channel::flush() {
 void Channel::seal(Outgoing& message) {
   macs_->sending.seal(message.bytes);
   if (!tls_) return;
+  // A short answer completes a call, and must get through wherever it would without TLS's bytes.
+  message.needs_small_packets =
+      !std::exchange(has_spoken_, true) && message.bytes.size() <= 2 * small_packet_bytes;
   wire::Bytes encrypted;
   encrypted.reserve(os::TlsSession::wire_bytes_for(message.bytes.size()));
   if (!tls_->encrypt(message.bytes, encrypted)) state_ = State::broken;

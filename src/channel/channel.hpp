@@ -166,6 +166,7 @@ class Channel {
   bool is_send_broken_ = false;
   bool is_abandoned_ = false;
   bool uses_small_packets_ = false;
+  bool has_spoken_ = false;
 
   wire::Bytes incoming_;
   std::size_t received_bytes_ = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "os/encryption_key.hpp"
 #include "roster/shared_roster.hpp"
 
 namespace relay {
@@ -13,6 +14,7 @@ constexpr std::size_t shape_bytes_per_rank = sizeof(int) + 2 * sizeof(Rank);
 constexpr std::size_t bytes_per_node = 512;
 constexpr std::size_t planning_bytes_per_rank = 40;
 constexpr std::size_t fixed_bytes = std::size_t{1} << 20;
+constexpr std::size_t openssl_bytes = std::size_t{1} << 20;
 /// A socket, or the page tables for a neighbour's pool.
 constexpr std::size_t bytes_per_neighbour = std::size_t{8} << 10;
 
@@ -26,7 +28,8 @@ ProcessMemory ProcessMemory::of(const Shape& shape, int neighbours) {
   return {.roster_bytes = ranks * SharedRoster::image_bytes_per_rank / narrowest +
                           ranks * shape_bytes_per_rank + shape.node_count() * bytes_per_node,
           .planning_bytes = ranks * planning_bytes_per_rank,
-          .system_bytes = fixed_bytes + neighbours * bytes_per_neighbour};
+          .system_bytes = fixed_bytes + neighbours * bytes_per_neighbour +
+                          (os::own_encryption_key() != nullptr ? openssl_bytes : 0)};
 }
 
 }  // namespace relay

@@ -7,3 +7,5 @@ foreach(case Secrecy Tampering Disagreement)
   add_python_test(encryption.network.${case} network_test.py ARGS ${case} TIMEOUT 300 PROCESSORS 1
                   LABELS cluster IMPORTS ${PROJECT_SOURCE_DIR}/tests/cluster)
 endforeach()
+add_python_test(encryption.bound bound_test.py ARGS Encrypted.test_where_tls_has_most_of_the_bound
+                TIMEOUT 300 PROCESSORS 4 LABELS cluster IMPORTS ${PROJECT_SOURCE_DIR}/tests/cluster)

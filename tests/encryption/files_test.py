@@ -2,7 +2,7 @@
 
 import unittest
 
-from programs import launcher, program, run, temporary_folder
+from programs import launcher, program, run, skip_case, temporary_folder
 from subject import NOTE, assert_right, new_key
 
 
@@ -62,6 +62,22 @@ class Files(unittest.TestCase):
                       program("encryption-subject"), 1])
         self.assertNotEqual(result.returncode, 0)
         self.assertIn("its launcher encrypts, and this one has no key", result.stderr)
+
+    def test_relay_kmer_puts_no_plain_temporary_file_on_a_disk(self):
+        folder = self.directory.parent
+        if run(["stat", "-f", "-c", "%T", folder]).stdout.strip() in ("tmpfs", "ramfs"):
+            skip_case(self, "this needs a temporary folder on a disk")
+        reads = folder / "reads.fa"
+        reads.write_text(">one\n" + "GATTACA" * 10 + "\n")
+        count = [*launcher(1), "--key-file", self.key, program("relay-kmer"), "count"]
+        for words in [[reads, "--dump", "-"], [reads, "--dump", "counts", "--sorted"],
+                      ["-", "--dump", "counts"]]:
+            for place, is_refused in [(folder, True), ("/dev/shm", False)]:
+                with reads.open() as piped:
+                    result = run(["sh", "-c", 'cat | "$@"', "sh", *count, *words],
+                                 {"TMPDIR": str(place)}, stdin=piped, cwd=folder)
+                self.assertEqual(result.returncode != 0, is_refused, result.stderr)
+                self.assertEqual("would lie unencrypted" in result.stderr, is_refused)
 
 
 if __name__ == "__main__":
