@@ -21,6 +21,7 @@
 #include "output/names.hpp"
 #include "output/outputs.hpp"
 #include "output/wording.hpp"
+#include "system/file.hpp"
 #include "system/host.hpp"
 #include "system/memory.hpp"
 #include "team/collectives.hpp"
@@ -52,6 +53,8 @@ class Pipeline {
         outputs_(team, settings, kept.printing) {}
 
   Summary run() && {
+    // Better now than after the counting.
+    if (settings_.sorts) File::temporary_folder("a file for sorting");
     team_.move_to(Step::reading);
     if (settings_.command == Command::count) {
       count_and_dump();

@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -52,9 +54,21 @@ File File::open_to_read(const std::string& path) {
   return file;
 }
 
-File File::temporary(const std::string& purpose) {
+std::string File::temporary_folder(const std::string& purpose) {
   const char* const given = std::getenv("TMPDIR");
-  const std::string folder = given != nullptr && *given != '\0' ? given : "/tmp";
+  std::string folder = given != nullptr && *given != '\0' ? given : "/tmp";
+  const char* const key = std::getenv("RELAY_KEY_FILE");
+  struct statfs system {};
+  if (key == nullptr || *key == '\0' || ::statfs(folder.c_str(), &system) != 0) return folder;
+  if (system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC) return folder;
+  throw std::runtime_error(
+      fmt::format("this job encrypts, but {} would lie unencrypted in {} on {}. Set TMPDIR to a "
+                  "folder in memory, such as /dev/shm",
+                  purpose, folder, host_name()));
+}
+
+File File::temporary(const std::string& purpose) {
+  const std::string folder = temporary_folder(purpose);
   const std::string name = fmt::format("{} in {} (TMPDIR)", purpose, folder);
   std::string path = folder + "/relay-kmer.XXXXXX";
   const int descriptor = ::mkostemp(path.data(), O_CLOEXEC);

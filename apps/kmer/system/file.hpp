@@ -29,6 +29,8 @@ class File {
  public:
   /// Refuses all but regular files.
   static File open_to_read(const std::string& path);
+  /// TMPDIR. Such files are not encrypted, so this throws if the job is and that is on a disk.
+  static std::string temporary_folder(const std::string& purpose);
   /// In TMPDIR, and without a name. `purpose` is for messages.
   static File temporary(const std::string& purpose);
 
