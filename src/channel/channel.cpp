@@ -105,10 +105,10 @@ bool Channel::flush() {
   while (!outgoing_.empty() && readiness_->writable && !needs_retry_) {
     Outgoing& first = outgoing_.front();
     const auto rest = std::span{first.bytes}.subspan(sent_bytes_);
-    const os::Transfer transfer =
-        uses_small_packets_ || first.needs_small_packets
-            ? socket_.send_apart(rest.first(std::min(rest.size(), small_packet_bytes)))
-            : socket_.send(rest, first.descriptors);
+    const bool is_apart = uses_small_packets_ || first.needs_small_packets;
+    const auto part = is_apart ? rest.first(std::min(rest.size(), small_packet_bytes)) : rest;
+    const os::Transfer transfer = socket_.is_local() ? socket_.send(rest, first.descriptors)
+                                                     : socket_.send_raw(part, is_apart);
     if (transfer.result == Result::moved) {
       first.descriptors.clear();
       sent_bytes_ += transfer.bytes;
@@ -132,13 +132,13 @@ bool Channel::flush() {
 
 void Channel::seal(Outgoing& message) {
   macs_->sending.seal(message.bytes);
-  if (!tls_) return;
+  if (!socket_.is_encrypted()) return;
   // A short answer completes a call, and must get through wherever it would without TLS's bytes.
   message.needs_small_packets =
       !std::exchange(has_spoken_, true) && message.bytes.size() <= 2 * small_packet_bytes;
   wire::Bytes encrypted;
   encrypted.reserve(os::TlsSession::wire_bytes_for(message.bytes.size()));
-  if (!tls_->encrypt(message.bytes, encrypted)) state_ = State::broken;
+  if (!socket_.tls().encrypt(message.bytes, encrypted)) state_ = State::broken;
   message.bytes = std::move(encrypted);
 }
 
@@ -157,8 +157,8 @@ void Channel::move_to(os::Poller& poller) {
   readiness_->readable = readiness_->writable = true;
 }
 
-os::Socket Channel::dismantle() && {
-  if (tls_) socket_.encrypt_with(std::move(tls_));
+os::Socket Channel::dismantle_to_plain() && {
+  socket_.stop_encrypting();
   return std::move(socket_);
 }
 
@@ -189,6 +189,7 @@ void Channel::continue_greeting() {
     }
   }
   if (state_ != State::greeting || !is_proven() || (tls_ && !continue_tls())) return;
+  if (tls_) socket_.encrypt_with(std::move(tls_));
   macs_ = handshake_.message_macs();
   socket_.allow_descriptors();
   state_ = State::open;
@@ -269,7 +270,6 @@ void Channel::note_obstacle(const os::Transfer& transfer) {
 
 os::Transfer Channel::read_into(std::span<std::byte> room) {
   if (state_ != State::open) return socket_.receive(room);
-  if (tls_) return tls_->receive(socket_.descriptor(), {&room, 1});
   try {
     return socket_.receive(room, descriptors_);
   } catch (const os::Exhausted&) {

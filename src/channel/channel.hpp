@@ -117,10 +117,9 @@ class Channel {
   /// After this it can only be moved to a poller or dismantled.
   void leave_poller() { readiness_.reset(); }
   void move_to(os::Poller& poller);
-  /// The socket goes on encrypting, if the channel did.
-  os::Socket dismantle() &&;
+  os::Socket dismantle() && { return std::move(socket_); }
   /// For a detour, whose two ends then encrypt for themselves.
-  os::Socket dismantle_to_plain() && { return std::move(socket_); }
+  os::Socket dismantle_to_plain() &&;
   /// With keys that nothing has used yet.
   FrameSequences frame_sequences() const { return handshake_.frame_sequences(); }
 
@@ -155,6 +154,7 @@ class Channel {
   State state_ = State::connecting;
   Handshake handshake_;
   bool has_encryption_key_;
+  /// Only while it greets. The socket has it then, so that no later owner can send without it.
   std::unique_ptr<os::TlsSession> tls_;
   /// Once it is open.
   std::optional<MessageMacs> macs_;

@@ -45,12 +45,6 @@ msghdr message_of(std::span<const std::span<std::byte>> parts, Vectors& vectors)
   return {.msg_iov = vectors.data(), .msg_iovlen = count};
 }
 
-/// A session only reads what it is to send.
-Transfer send_through(TlsSession& tls, const Descriptor& socket, std::span<const std::byte> bytes) {
-  const std::span part{const_cast<std::byte*>(bytes.data()), bytes.size()};
-  return tls.send(socket, {&part, 1});
-}
-
 }  // namespace
 
 Socket::Socket() = default;
@@ -180,11 +174,12 @@ void Socket::stop_listening() {
 }
 
 Transfer Socket::send(std::span<const std::byte> bytes, std::span<const int> descriptors) {
-  if (tls_) return send_through(*tls_, descriptor_, bytes);
-  if (descriptors.empty()) {
-    return Transfer::of_call(
-        ::send(descriptor_.number(), bytes.data(), bytes.size(), MSG_NOSIGNAL));
+  if (tls_) {
+    // The session only reads them.
+    const std::span part{const_cast<std::byte*>(bytes.data()), bytes.size()};
+    return tls_->send(descriptor_, {&part, 1});
   }
+  if (descriptors.empty()) return send_raw(bytes, /*is_apart=*/false);
   descriptors = descriptors.first(std::min(descriptors.size(), max_descriptors));
   iovec part{const_cast<std::byte*>(bytes.data()), bytes.size()};
   DescriptorSpace space;
@@ -200,10 +195,9 @@ Transfer Socket::send(std::span<const std::byte> bytes, std::span<const int> des
   return Transfer::of_call(::sendmsg(descriptor_.number(), &message, MSG_NOSIGNAL));
 }
 
-Transfer Socket::send_apart(std::span<const std::byte> bytes) {
-  if (tls_) return send_through(*tls_, descriptor_, bytes);
-  return Transfer::of_call(
-      ::send(descriptor_.number(), bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_EOR));
+Transfer Socket::send_raw(std::span<const std::byte> bytes, bool is_apart) {
+  const int flags = MSG_NOSIGNAL | (is_apart ? MSG_EOR : 0);
+  return Transfer::of_call(::send(descriptor_.number(), bytes.data(), bytes.size(), flags));
 }
 
 Transfer Socket::receive(std::span<std::byte> room) {
@@ -258,7 +252,10 @@ Transfer Socket::send_parts(std::span<const std::span<std::byte>> parts) {
 }
 
 Transfer Socket::receive_parts(std::span<const std::span<std::byte>> parts) {
-  if (tls_) return tls_->receive(descriptor_, parts);
+  if (tls_) {
+    tls_->read_ahead();
+    return tls_->receive(descriptor_, parts);
+  }
   Vectors vectors;
   msghdr message = message_of(parts, vectors);
   return Transfer::of_call(::recvmsg(descriptor_.number(), &message, 0));
@@ -266,7 +263,10 @@ Transfer Socket::receive_parts(std::span<const std::span<std::byte>> parts) {
 
 void Socket::encrypt_with(std::unique_ptr<TlsSession> session) {
   tls_ = std::move(session);
-  tls_->read_ahead();
+}
+
+void Socket::stop_encrypting() {
+  tls_.reset();
 }
 
 std::uint64_t Socket::overhead_balance() const {

@@ -87,8 +87,6 @@ class Socket {
 
   /// Descriptors travel only over local sockets, with the first byte.
   Transfer send(std::span<const std::byte> bytes, std::span<const int> descriptors = {});
-  /// In a TCP packet that the kernel joins with no later one, from Linux 4.7.
-  Transfer send_apart(std::span<const std::byte> bytes);
   Transfer receive(std::span<std::byte> room);
   Transfer receive(std::span<std::byte> room, std::vector<Descriptor>& descriptors);
   /// Gather and scatter. Each may stop short of the last parts, if there are very many.
@@ -96,9 +94,15 @@ class Socket {
   Transfer receive_parts(std::span<const std::span<std::byte>> parts);
   /// From now on all of those go through the session, whose handshake is done. Bytes that a send
   /// does not take must be the next that are offered, and a poller does not report bytes that were
-  /// left unread. The counts below remain those of the wire.
+  /// left unread. Only receive_parts() reads past a record. The counts below remain those of the
+  /// wire.
   void encrypt_with(std::unique_ptr<TlsSession> session);
   bool is_encrypted() const { return tls_ != nullptr; }
+  TlsSession& tls() { return *tls_; }
+  void stop_encrypting();
+  /// Sends them as they are, even if it is encrypted: for a handshake, and for what tls() has made.
+  /// If `is_apart`, in a TCP packet that the kernel joins with no later one, from Linux 4.7.
+  Transfer send_raw(std::span<const std::byte> bytes, bool is_apart);
   /// See TlsSession. Zero without one.
   std::uint64_t overhead_balance() const;
   /// Until this is called, a peer's attempt to send any fails, or before Linux 6.16 breaks the

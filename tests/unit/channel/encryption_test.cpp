@@ -94,6 +94,20 @@ TEST(Encryption, HidesMessagesThatAreLegibleWithoutIt) {
   }
 }
 
+TEST(Encryption, GoesWithTheSocketHoweverThatIsTaken) {
+  Call call{secret_with("key"), secret_with("key")};
+  ASSERT_TRUE(call.run());
+  call.dialler->leave_poller();
+  os::Socket taken = std::move(call.dialler->socket());
+  const std::size_t before = call.onward.seen.size();
+  taken.send(call.note);
+  ASSERT_TRUE(eventually(call.poller, [&] {
+    call.onward.pass_on(call.to_dialler, call.to_acceptor);
+    return call.onward.seen.size() >= before + call.note.size();
+  }));
+  EXPECT_FALSE(contains(call.onward.seen, call.note));
+}
+
 TEST(Encryption, AMessageTakesTheBytesThatWereForetold) {
   Call call{secret_with("key"), secret_with("key")};
   ASSERT_TRUE(call.run());
@@ -216,7 +230,7 @@ TEST_F(EncryptedSockets, BalanceWhileAllThatWasSentHasArrivedReadOrNot) {
     EXPECT_EQ(300 + sender.overhead_balance() - read - receiver.unread_bytes() +
                   receiver.overhead_balance(),
               0);
-    ASSERT_EQ(receiver.receive(std::span{bytes}.first(30)).bytes, 30);
+    ASSERT_EQ(receiver.receive_parts(std::array{std::span{bytes}.first(30)}).bytes, 30);
   }
 }
 
