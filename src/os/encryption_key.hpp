@@ -3,8 +3,8 @@
 //
 // Encryption is off unless RELAY_KEY_FILE names a key. It hides a job's data from whoever can read
 // the network or the disks, so turn it on if those are not yours. It is off because somebody must
-// keep the key, and because it takes processor time. docs/security.md has the figures, and
-// journal/2120-encryption.md the design.
+// keep the key, and because it takes processor time: nothing shows where the link is the limit, but
+// a phase takes nearly twice as long where the cores are. See journal/2120-encryption.md.
 #pragma once
 
 #include <array>

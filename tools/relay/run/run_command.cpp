@@ -177,7 +177,8 @@ void add_environment_flags(CLI::App& command) {
       "and on which ports: one each, and one for this launcher");
   // Off by default: see os/encryption_key.hpp, and journal/2120-encryption.md.
   add("--key-file", "FILE", os::key_file_variable,
-      "encrypt the network and the commits with this key, at a cost in processor time");
+      "encrypt the network and the commits with this key. A phase that the cores limit may take "
+      "twice as long");
   add("--memory", "BYTES", "RELAY_MEMORY_BYTES", "the bound for each conveyor and process (8M)");
   add("--copies", "N", "RELAY_COPIES", "how many nodes a commit outlives (2)");
   // Off by default: see CheckpointOptions::directory, and journal/68-when-a-commit-counts.md.
