@@ -24,7 +24,7 @@ Note note_for(std::uint64_t key) {
 
 void wait_at(const char* gate, relay::Updates& updates) {
   fmt::print("waiting\n");
-  std::fflush(stdout);
+  static_cast<void>(std::fflush(stdout));
   while (!std::filesystem::exists(gate) && !updates.failure()) {
     updates.begin_and_serve();
     std::this_thread::sleep_for(std::chrono::milliseconds{5});
@@ -65,6 +65,6 @@ int main(int count, char** arguments) try {
   fmt::print(stderr, "failed: {}\n", failure->message);
   return 1;
 } catch (const std::exception& error) {
-  std::fprintf(stderr, "error: %s\n", error.what());
+  static_cast<void>(std::fputs(error.what(), stderr));
   return 1;
 }

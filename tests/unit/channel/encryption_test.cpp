@@ -195,7 +195,7 @@ class EncryptedSockets : public testing::Test {
   os::Poller poller;
   os::Socket sender;
   os::Socket receiver;
-  std::mt19937_64 random{1};
+  std::mt19937_64 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
 };
 
 TEST_F(EncryptedSockets, CarryAStreamThroughFullBuffersAndChangesOfKey) {
