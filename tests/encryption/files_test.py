@@ -52,6 +52,14 @@ class Files(unittest.TestCase):
         path.write_bytes(data[:1000] + bytes([data[1000] ^ 1]) + data[1001:])
         self.assert_refused(f"{path} is damaged, cut short or altered", self.key, "--resume")
 
+    def test_relay_inspect_verifies_with_the_key_and_asks_for_it(self):
+        self.job(1, self.key)
+        inspect = [program("relay"), "inspect", self.directory]
+        self.assertEqual(run([*inspect, "--key-file", self.key]).returncode, 0)
+        result = run(inspect)
+        self.assertNotEqual(result.returncode, 0)
+        self.assertIn("is encrypted. Give the key", result.stdout + result.stderr)
+
     def test_ucx_is_refused(self):
         result = self.job(1, self.key, RELAY_FABRIC="ucx")
         self.assertNotEqual(result.returncode, 0)

@@ -1,6 +1,7 @@
 """With a key, nothing between hosts can be read or altered. Each host is a network namespace."""
 
 import os
+import re
 import sys
 import unittest
 
@@ -86,8 +87,9 @@ class Secrecy(TappedHosts):
         self.on(0, "nft insert rule ip faults arrivals tcp dport 7000 accept")
         self.on(1, "nft insert rule ip faults arrivals tcp sport 7000 accept")
         self.start_job(key)
-        self.wait_until(lambda: f"{HOST}0 reaches {HOST}1 only through" in self.status(2),
-                        "the detour shows")
+        # Either end may be named first.
+        detour = f"{HOST}0 reaches {HOST}1 only through|{HOST}1 reaches {HOST}0 only through"
+        self.wait_until(lambda: re.search(detour, self.status(2)), "the detour shows")
         self.on(2, f"{programs.program('relay')} drain --pid {self.launchers[2].pid} {HOST}3")
         self.assertEqual(self.launchers[3].wait(programs.PATIENCE_S), 0)
         self.finish_job()

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <filesystem>
 #include <memory>
 #include <nlohmann/json.hpp>
@@ -11,6 +12,7 @@
 
 #include "inspect/verification.hpp"
 #include "os/cores.hpp"
+#include "os/encryption_key.hpp"
 #include "quantities.hpp"
 #include "relay/updates/detail/registration.hpp"
 
@@ -146,6 +148,12 @@ void add_inspect_command(CLI::App& app) {
   command->add_option("--threads", request->threads, "Parts to read at once (the cores, up to 8)")
       ->option_text("N")
       ->check(CLI::Range(1, 1024).description(""));
+  command
+      ->add_option_function<std::string>(
+          "--key-file",
+          [](const std::string& path) { ::setenv(os::key_file_variable, path.c_str(), 1); },
+          "RELAY_KEY_FILE: the key that the commits were encrypted with")
+      ->type_name("FILE");
   command->add_flag("--json", request->json, "Print one line of JSON for each commit");
   command->callback([request] { inspect_all(*request); });
 }
