@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "plan/demand.hpp"
+#include "plan/reach.hpp"
 #include "relay/base/options.hpp"
 #include "route/grid.hpp"
 #include "route/shape.hpp"
@@ -22,6 +23,7 @@ struct Choice {
   std::size_t bound_bytes = 0;
   std::size_t unit_bytes = 0;
   BufferSizes buffers;
+  Reach reach = Reach::everyone;
 };
 
 /// A shape that a loss has left ragged may need more memory than the one that it came from. So
@@ -29,8 +31,9 @@ struct Choice {
 /// while. If that is not enough, the bound grows, even one that was given.
 enum class Occasion { launch, regroup };
 
-/// Throws MisuseError if an option is out of range, or if nothing fits the bound.
+/// The grid reaches everyone all the same if hops are forced, or if the tree does not fit the
+/// bound. Throws MisuseError if an option is out of range, or if nothing fits the bound.
 Choice choose_grid(const Shape& shape, const LinkCosts& costs, std::size_t max_item_bytes,
-                   const ConveyorOptions& options, Occasion occasion);
+                   const ConveyorOptions& options, Occasion occasion, Reach reach);
 
 }  // namespace relay

@@ -31,6 +31,7 @@ class Plan {
   Plan(const Shape& shape, std::size_t max_item_bytes, const ConveyorOptions& options,
        Occasion occasion = Occasion::launch,
        std::optional<bool> may_have_lanes = lanes_from_environment(),
+       Reach reach = ReachesAlongTheTree::current(),
        bool encrypts = os::own_encryption_key() != nullptr);
 
   int hops() const { return choice_.grid->hops(); }
