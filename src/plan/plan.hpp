@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "gateway/gateway_sizes.hpp"
+#include "os/encryption_key.hpp"
 #include "plan/choice.hpp"
 #include "plan/demand.hpp"
 #include "plan/lanes.hpp"
@@ -30,7 +31,8 @@ class Plan {
   Plan(const Shape& shape, std::size_t max_item_bytes, const ConveyorOptions& options,
        Occasion occasion = Occasion::launch,
        std::optional<bool> may_have_lanes = lanes_from_environment(),
-       Reach reach = ReachesAlongTheTree::current());
+       Reach reach = ReachesAlongTheTree::current(),
+       bool encrypts = os::own_encryption_key() != nullptr);
 
   int hops() const { return choice_.grid->hops(); }
   /// None is zero. A block and a frame hold at least one record of the largest item.
@@ -44,6 +46,7 @@ class Plan {
   bool lends_bursts(Rank rank, bool shares_its_core) const;
   bool may_pack() const { return may_pack_; }
   Fabric fabric() const { return fabric_; }
+  bool is_encrypted() const { return costs_.is_encrypted; }
   std::uint64_t label() const { return label_; }
   Occasion occasion() const { return occasion_; }
   /// Differs between two plans that could not work together.
@@ -78,7 +81,7 @@ class Plan {
   }
 
  private:
-  std::vector<std::size_t> tree_bytes_;
+  LinkCosts costs_;
   Choice choice_;
   std::optional<LanePlan> lanes_;
   bool may_pack_;
