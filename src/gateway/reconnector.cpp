@@ -79,9 +79,12 @@ void Reconnector::report_if_dead(Time now) {
 }
 
 void Reconnector::part_with_connection() {
+  if (!has_source()) return;
   // A stream must be offered the rest of what it has taken in part, and nothing else.
-  if (!has_source() || is_in_trouble() || is_stalled_ || transport_.is_writing()) return;
-  source_->give_back(transport_.take_stream());
+  const bool is_worth_keeping = !is_in_trouble() && !is_stalled_ && !transport_.is_writing();
+  // Any other is closed, so that the peer does not make an offer on it that nobody reads.
+  std::unique_ptr<Stream> stream = transport_.take_stream();
+  if (is_worth_keeping) source_->give_back(std::move(stream));
 }
 
 void Reconnector::forget_failures() {

@@ -67,6 +67,7 @@ class FragileLine {
   int asks = 0;
   int calls_off = 0;
   int reports = 0;
+  int streams_given_back = 0;
 
  private:
   struct Side {
@@ -152,6 +153,7 @@ class FragileLine {
       side_.is_asking = false;
     }
     void give_up() override { ++line_.reports; }
+    void give_back(std::unique_ptr<Stream>) override { ++line_.streams_given_back; }
     bool has_news() const override { return has_peer_let_go() || line_.has_news(end_); }
     bool has_peer_let_go() const override { return side_.is_told_to_let_go; }
     std::optional<StreamSource::Connection> take() override {

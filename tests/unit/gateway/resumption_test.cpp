@@ -357,6 +357,31 @@ class FragileMesh : public Lines, public Rig {
   std::vector<std::array<Node*, 2>> owners_;
 };
 
+TEST(Resumption, ALinkThatHasPartedWithItsConnectionGoesOnOverAnother) {
+  for (int moment = 0; moment < 12; ++moment) {
+    Pair pair;
+    pair.near.to_push = pair.far.to_push = 80 * items_per_block + 1;
+    pair.run_for(moment * round_trip / 4);
+    pair.near.link->part_with_connection();
+    EXPECT_EQ(pair.line.streams_given_back, 1);
+    ASSERT_TRUE(pair.delivers_all(timeout)) << moment;
+    EXPECT_EQ(pair.line.connections(), 2);
+  }
+}
+
+TEST(Resumption, AConnectionWithHalfAWriteIsClosedAndNotGivenBack) {
+  Pair pair;
+  pair.line.latest().from[0].path.most_unacknowledged_bytes = rig_block_bytes / 2;
+  pair.line.latest().silence(true);
+  pair.near.to_push = 8 * items_per_block;
+  pair.run_for(round_trip);
+  pair.line.latest().silence(false);
+  pair.near.link->part_with_connection();
+  EXPECT_EQ(pair.line.streams_given_back, 0);
+  EXPECT_NE(pair.line.latest().from[0].ends_at, never);
+  EXPECT_TRUE(pair.delivers_all(timeout));
+}
+
 TEST(Resumption, DeliversAllWhateverHappensToTheConnections) {
   for (unsigned seed = 0; seed < 200; ++seed) {
     FragileMesh mesh{seed};
