@@ -369,13 +369,11 @@ TEST(Resumption, ALinkThatHasPartedWithItsConnectionGoesOnOverAnother) {
   }
 }
 
-TEST(Resumption, AConnectionWithHalfAWriteIsClosedAndNotGivenBack) {
+TEST(Resumption, AConnectionWithAnUnfinishedWriteIsClosedAndNotGivenBack) {
   Pair pair;
-  pair.line.latest().from[0].path.most_unacknowledged_bytes = rig_block_bytes / 2;
-  pair.line.latest().silence(true);
+  pair.line.latest().from[0].path.most_unacknowledged_bytes = 0;
   pair.near.to_push = 8 * items_per_block;
-  pair.run_for(round_trip);
-  pair.line.latest().silence(false);
+  pair.run_for(round_trip / 4);
   pair.near.link->part_with_connection();
   EXPECT_EQ(pair.line.streams_given_back, 0);
   EXPECT_NE(pair.line.latest().from[0].ends_at, never);
