@@ -17,6 +17,8 @@ constexpr Duration time_between_tries = 1s;
 constexpr Duration longest_trial = 10s;
 /// Or for so long after a slow one has come, since no hand-over could have begun without it.
 constexpr Duration trial_of_a_slow_heir = 4s;
+/// For another leaver to go first. That one may have given up, and still have notice.
+constexpr Duration longest_wait_as_a_bridge = 20s;
 constexpr Duration time_between_queries = 1s;
 constexpr Duration time_between_looks_for_a_commit = 10ms;
 constexpr const char* lack_of_an_heir = "no other host stays in the job that could take over";
@@ -29,15 +31,21 @@ void Drain::give_notice(Time now) {
   companions_.clear();
 }
 
-std::optional<std::string> Drain::order(Time now, const std::vector<AgentId>& companions) {
+std::optional<std::string> Drain::objection_to_order(const std::set<AgentId>& companions,
+                                                     Time now) const {
   const auto regroups = [](const auto& entry) {
     const LocalProcess& process = entry.second;
     return process.is_member() && (process.flags().has_checkpoints || process.flags().will_recover);
   };
   if (std::ranges::none_of(context_.processes, regroups))
     return "the program has no Checkpoints and is not in run_with_recovery(), so the job would end";
+  if (!has_heir(companions, now)) return lack_of_an_heir;
+  return std::nullopt;
+}
+
+std::optional<std::string> Drain::order(Time now, const std::vector<AgentId>& companions) {
   std::set<AgentId> leavers{companions.begin(), companions.end()};
-  if (!has_heir(leavers, now)) return lack_of_an_heir;
+  if (auto objection = objection_to_order(leavers, now)) return objection;
   if (!has_notice()) companions_ = std::move(leavers);
   notice_at_ = std::min(notice_at_, now);
   return failure_;
@@ -66,24 +74,33 @@ void Drain::hear(const Presence& presence, Time now) {
     trial_due_ = std::max(trial_due_, now + trial_of_a_slow_heir);
 }
 
-void Drain::tell_of_any_notice() {
-  const bool is_any_leaving =
+bool Drain::are_notices_gathered(Time now) {
+  const bool is_any =
       std::ranges::any_of(context_.membership->known().reports.all(), &Report::has_notice);
+  any_notice_at_ = is_any ? std::min(any_notice_at_, now) : never;
+  return is_any && next_look_.has_come(any_notice_at_ + time_to_gather_notices, now);
+}
+
+void Drain::tell_of_any_notice(bool is_any_leaving) {
   bool has_asked = false;
   for (auto& [incarnation, process] : context_.processes) {
     if (!process.is_member()) continue;
+    process.flags().any_notice_at = any_notice_at_;
     const bool was_told = process.flags().is_any_host_leaving.exchange(is_any_leaving);
     has_asked |= is_any_leaving && !was_told && process.flags().notice_wait.load() > Duration{};
   }
-  if (has_asked)
-    os::log(os::LogLevel::info, "a host has notice, so the slices are to be committed");
+  if (has_asked) os::log(os::LogLevel::info, "a host has notice, and waits for the next commit");
 }
 
 bool Drain::awaits_commit(Time now) {
   const auto will_commit = [&](const auto& entry) {
-    return entry.second.is_member() && now < notice_at_ + entry.second.flags().notice_wait.load();
+    const RecoveryFlags& flags = entry.second.flags();
+    const Time limit = notice_at_ + flags.notice_wait.load();
+    return entry.second.is_member() && flags.commit_due.load() <= limit &&
+           now < std::min(limit, flags.commit_overdue.load());
   };
-  const bool awaits = !context_.membership->own_report().cause &&
+  const bool has_tried = failed_tries_ > 0 || !tried_.empty();
+  const bool awaits = !is_slow_ && !has_tried && !context_.membership->own_report().cause &&
                       std::ranges::any_of(context_.processes, will_commit);
   if (awaits) commit_due_ = now + time_between_looks_for_a_commit;
   return awaits;
@@ -124,8 +141,30 @@ bool Drain::has_heir(const std::set<AgentId>& companions, Time now,
          });
 }
 
+bool Drain::bridges_for_a_leaver(Time now) {
+  const Electorate& electorate = context_.electorate();
+  const Findings& known = context_.membership->known();
+  AgentSet ends;
+  for (const AgentId id : context_.mesh.ends_served(now)) {
+    const std::optional<int> end = electorate.number_of(id);
+    if (end && known.reports[*end].has_notice && !known.gone.contains(*end)) ends.insert(*end);
+  }
+  ends = ends - known.left;
+  if (ends.empty()) return false;
+  AgentSet leavers = known.left;
+  leavers.insert(known.self);
+  for (const int agent : electorate.everyone().ranks()) {
+    // Those that bridge for each other must not wait for each other.
+    if (context_.mesh.is_detoured(electorate.id_of(agent))) return false;
+    if (known.reports[agent].has_notice) leavers.insert(agent);
+  }
+  return !electorate.is_quorum(electorate.everyone() - leavers - known.gone, leavers - ends) &&
+         !next_look_.has_come(notice_at_ + longest_wait_as_a_bridge, now);
+}
+
 void Drain::give_up(const std::string& why) {
   notice_due_ = trial_due_ = query_due_ = never;
+  is_slow_ = false;
   tell_processes(/*is_leaving=*/false);
   for (const auto& [id, process] : std::exchange(orders_, {}))
     context_.processes.tell({{process}, OrderReply{id, why}});
@@ -139,12 +178,14 @@ void Drain::give_up(const std::string& why) {
   keep_applicants_out();
 }
 
-void Drain::tell_processes(bool is_leaving) {
+void Drain::tell_processes(bool is_leaving, bool at_commit) {
   for (auto& [incarnation, process] : context_.processes) {
     if (!process.is_member()) continue;
     process.flags().may_stay = may_try_heirs();
     process.flags().is_sent_away = is_misfit_;
+    process.flags().is_slow = is_slow_;
     process.flags().has_notice = is_leaving;
+    process.flags().leaves_at_commit = is_leaving && at_commit;
   }
 }
 
@@ -161,15 +202,24 @@ void Drain::step(Time now) {
     give_notice(now);
   }
   if (is_misfit_ && failure_) report.has_notice = true;
-  tell_of_any_notice();
   commit_due_ = never;
-  if (!has_notice() || failure_) return;
+  next_look_ = {};
+  const bool is_gathered = are_notices_gathered(now);
+  if (has_notice() && !failure_) pursue_own_notice(is_gathered, now);
+  // Last, so that a process that stops for the notice knows whether it is its own.
+  tell_of_any_notice(is_gathered);
+}
+
+void Drain::pursue_own_notice(bool is_gathered, Time now) {
+  Report& report = context_.membership->own_report();
   report.may_stay = !must_go_ && !is_over();
   // Each generation must hear afresh who else has notice.
   if (!std::exchange(report.has_notice, true)) notice_due_ = now + time_to_gather_notices;
   if (now >= notice_due_) notice_due_ = never;
   time_the_trial(now);
-  if (is_over() || awaits_commit(now)) return;
+  if (is_over()) return;
+  const bool may_go = has_heir(companions_, now) && !bridges_for_a_leaver(now);
+  if (awaits_commit(now)) return tell_processes(is_gathered && may_go, /*at_commit=*/true);
   // One that must go waits for the others to call off their orders.
   if (!has_heir(companions_, now, /*counts_those_that_may_stay=*/must_go_))
     return give_up(lack_of_an_heir);
@@ -181,7 +231,7 @@ void Drain::step(Time now) {
   };
   const bool is_due = report.cause || now >= notice_at_ + time_to_gather_notices ||
                       std::ranges::any_of(context_.processes, was_told);
-  const bool is_leaving = is_due && has_heir(companions_, now);
+  const bool is_leaving = is_due && may_go;
   tell_processes(is_leaving);
   if (!is_leaving || report.cause || notice_due_ != never) return;
   for (auto& [incarnation, process] : context_.processes) {

@@ -18,6 +18,7 @@ class PaceMonitor {
   std::optional<Pace> hear_process(const Pace& pace, Time now);
   /// Returns each slow host once.
   std::vector<SlowHost> hear_host(AgentId agent, Pace pace, int host_count, Time now);
+  bool would_drain(AgentId slow) const { return hosts_.at(slow).pace.would_drain; }
 
  private:
   struct Entry {
@@ -29,6 +30,8 @@ class PaceMonitor {
   Time own_due_{};
   std::map<AgentId, Entry> hosts_;
   Time review_due_{};
+  /// Of any review: see usual_throughput().
+  double best_throughput_ = 0;
   /// Up by one for each review that finds a host slow, and down for each that does not.
   std::map<AgentId, int> strikes_;
   std::set<AgentId> named_;

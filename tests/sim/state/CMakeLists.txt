@@ -29,6 +29,10 @@ foreach(kind crash node-crash cut notice)
                      --at-every-step ${kind})
 endforeach()
 
+add_state_sim_test(leavers_at_commits --leavers --at-commits --seed 1 --runs 300)
+add_state_sim_test(leavers_at_commits_with_parity --leavers --at-commits --parity --seed 1 --runs 60)
+add_state_sim_test(leavers_at_commits_with_chains --leavers --at-commits --parity --chains --seed 1 --runs 10)
+
 add_state_sim_test(parity --parity --seed 1 --runs 300)
 add_state_sim_test(parity_and_leavers --parity --leavers --seed 1001 --runs 150)
 add_state_sim_test(parity_and_node-crash_at_every_step --parity --small --seed 1 --runs 1
@@ -36,6 +40,7 @@ add_state_sim_test(parity_and_node-crash_at_every_step --parity --small --seed 1
 
 add_state_sim_test(chains --chains --seed 1 --runs 100)
 add_state_sim_test(chains_with_parity_and_leavers --chains --parity --leavers --seed 1 --runs 20)
+add_state_sim_test(later_containers --chains --later --parity --leavers --seed 1 --runs 15)
 
 # Seed 38 has a loss in a resumable phase.
 set(refusals --small --refuse-each-allocation)
