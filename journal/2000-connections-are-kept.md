@@ -18,7 +18,7 @@ A loss also moved every later node up by one place in the grid, and a node's pla
 
 ## The design
 
-- A link gives its socket back when its conveyor is destroyed, or its process asks to regroup. It does so only if the connection is direct and sound, and no write is half done.
+- A link gives its socket back when its conveyor is destroyed, or its process asks to regroup. It does so only if the connection is direct and sound, and no write is half done. Any other is closed then. At first it was left to the old conveyor, and if the program held on to that, the peer would have waited 2 s for an answer.
 - A conveyor that a second failure cuts short while it connects keeps what it had got, since the processes of a machine often die seconds apart.
 - The lower rank sends a signed offer that names the new link. It sends nothing after that, so the acceptor only has to check the last 64 bytes that have come.
 - Frames may follow the answer at once. So the dialler never reads more bytes than the answer still lacks.
@@ -40,4 +40,12 @@ The figures are from the regroup until all conveyors stand and a barrier has pas
 | TCP packets, with the barrier's | 70,000 to 75,000 | 25,000 to 31,000 |
 | Seconds | 1.7 to 2.6 | 1.8 to 2.8 |
 
+The calm rate in the rig, at 32 x 2 and 25 Mbit/s, was 87.5 to 89.8% of the link before and 88.9 to 90.5% after, in six runs of each in turn. An item's path is the same, so that is noise.
+
 **Over loopback the time does not change.** A call costs little there, and the time goes to shared memory and to the links within a node. [The next entry](2001-collectives-need-no-mesh.md) has that profile.
+
+## What is left
+
+- A pair of processes still has one connection for each conveyor that exists, so a counting job with a `State` has two meshes. Only the first option would make that one.
+- Each conveyor still shakes hands with every neighbour on its node, and allocates its memory anew.
+- With two widths of node that are both common, a loss among the wider moves all the narrower.

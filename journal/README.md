@@ -10,7 +10,7 @@ The first whole version is commit d4a1f91, tagged `baseline`. Later versions are
 | The conveyor | [an empty epoch on many machines](1821-why-an-empty-epoch-is-slow-on-many-machines.md), [grid](01-grid.md), [links](02-links.md), [flow control](03-flow-control.md), [endgame](04-endgame.md), [an empty epoch](150-an-empty-epoch-takes-one-wave.md), [invitations](253-invitations.md), [start-up](05-start-up.md), [UCX](55-ucx.md), [links that resume](1750-a-link-outlives-its-connection.md), [giving up a link](1751-when-a-link-gives-up.md) |
 | Speed | [what an item costs](1820-what-an-item-costs-before-any-table.md), [sorting or handing over](10-sorting-or-handing-over.md), [epoll or io_uring](11-epoll-or-io-uring.md), [packing](12-packing.md), [buffers and waiting](13-buffers-and-waiting.md), [hot targets](14-hot-targets.md), [rings and memory](15-rings-and-memory.md), [packets and wake-ups](18-packets-and-wake-ups.md), [pools and credit](60-pools-and-credit.md), [how much to grant](61-how-much-to-grant.md), [what credit waits for](70-what-credit-waits-for.md), [tags or runs](62-tags-or-runs.md), [whose pool](71-whose-pool.md), [where to narrow](72-where-to-narrow.md), [flushing on evidence](73-flushing-on-evidence.md), [the hot core](66-the-hot-core.md), [lanes](120-lanes.md), [what a wake-up costs](160-what-a-wake-up-costs.md), [lending](161-lending.md), [pacing](162-pacing.md), [lossy links](375-a-lossy-link-retries-sooner.md), [crossings or neighbours](240-crossings-or-neighbours.md), [lanes at 256 nodes](241-lanes-at-256-nodes.md), [the whole against the last release](152-the-whole-against-the-last-release.md), [against earlier versions and peers](381-against-earlier-versions-and-peers.md), [what a turn costs](170-what-a-turn-costs.md), [yielding or sleeping](171-yielding-or-sleeping.md), [the inner loops](172-the-inner-loops-are-not-the-limit.md), [no call inside the gate](173-no-call-inside-the-gate.md), [sorting in batches](250-sorting-in-batches.md), [where 8 x 4 spends its time](251-where-8-by-4-spends-its-time.md), [lending with a core each](340-lending-with-a-core-each.md), [cells for one target](341-cells-for-one-target.md), [wide blocks](252-wide-blocks-never-joined.md), [does the new path win on real machines](221-does-the-new-path-win-on-real-machines.md), [what is left at 256 x 16](350-what-is-left-at-256-by-16.md), [turns and shares](1800-turns-and-shares.md), [what the rig missed](1801-what-the-rig-missed.md), [lanes stay](1802-lanes-stay.md) |
 | Failures | [notice](190-notice.md), [a leaver stays](830-a-leaver-stays-until-it-has-handed-over.md), [one judge of removals](835-one-judge-of-removals.md), [a full mesh up to 512 hosts](834-a-full-mesh-up-to-512-hosts.md), [not standing idle](191-not-standing-idle.md), [no memory](192-no-memory-is-a-loss.md), [joining](193-joining.md), [slow hosts](194-slow-hosts.md), [who is owed a farewell](260-who-is-owed-a-farewell.md), [a sparse mesh by default](261-a-sparse-mesh-by-default.md), [a second silent host](262-a-second-silent-host.md), [a challenge without a welcome](264-a-challenge-without-a-welcome.md), [splitting the agent](263-one-job-a-file-in-the-agent.md), [one agent a node](80-one-agent-a-node.md), [simulation](07-simulation.md), [fault testing](08-fault-testing.md), [strangers and shortages](09-strangers-and-shortages.md), [review of the fault tests](16-review-of-fault-tests.md), [the end of the window](24-the-end-of-the-window.md), [calls that go unanswered](26-calls-that-go-unanswered.md), [what is retried](59-what-is-retried.md), [who is in a list](100-who-is-in-a-list.md), [one peer, many machines](110-one-peer-many-machines.md), [reports through a leader](111-reports-through-a-leader.md), [letting peers rest](112-letting-peers-rest.md), [a sparse mesh](113-a-sparse-mesh.md), [probation](1000-newcomers-are-on-probation.md), [which excuses stay](1523-which-excuses-stay.md), [leaving at a commit](2040-leaving-at-a-commit.md), [a link is judged by what it carries](2041-a-link-is-judged-by-what-it-carries.md), [deaths seconds apart](2042-deaths-seconds-apart.md) |
-| Links that heal | [a detour is a way to dial](1790-a-detour-is-a-way-to-dial.md), [a link's next connection](1760-how-a-link-gets-its-next-connection.md), [one clock for a call](1761-one-clock-for-a-call.md), [a call proves its route](1901-a-call-proves-its-route.md), [what stays open in membership](1902-what-stays-open-in-membership.md), [agents go round a dead path](1770-agents-go-round-a-dead-path.md), [what is left](1791-what-healing-links-and-plain-rules-leave.md), [connections are kept](2000-connections-are-kept.md), [collectives need no mesh](2001-collectives-need-no-mesh.md) |
+| Links that heal | [a detour is a way to dial](1790-a-detour-is-a-way-to-dial.md), [a link's next connection](1760-how-a-link-gets-its-next-connection.md), [one clock for a call](1761-one-clock-for-a-call.md), [a call proves its route](1901-a-call-proves-its-route.md), [what stays open in membership](1902-what-stays-open-in-membership.md), [agents go round a dead path](1770-agents-go-round-a-dead-path.md), [what is left](1791-what-healing-links-and-plain-rules-leave.md), [connections are kept](2000-connections-are-kept.md), [collectives need no mesh](2001-collectives-need-no-mesh.md), [small shares behind a hidden queue](2002-small-shares-behind-a-hidden-queue.md) |
 | Security | [a relayed handshake](57-a-relayed-handshake.md) |
 | Launchers | [finding each other](50-invitations.md), [keeping survivors alive](51-survivors.md), [faults at real sites](220-faults-at-real-sites.md), [a name starts one job](90-a-name-starts-one-job.md), [the same command starts again](2100-the-same-command-starts-again.md), [a job of one is asked for](1740-a-job-of-one-is-asked-for.md), [one build in a job](1741-one-build-in-a-job.md), [files of one name are alike](1900-files-of-one-name-are-alike.md), [files that are loaded late](1950-files-that-are-loaded-late.md), [which address of the rendezvous](1742-which-address-of-the-rendezvous.md), [what exit code 0 means](91-what-exit-code-0-means.md), [starting without the bad hosts](115-starting-without-the-bad-hosts.md), [one regroup for dead links](116-one-regroup-for-a-conveyors-dead-links.md), [finding node rank 0](117-finding-node-rank-0-after-a-failure.md), [leads that led to no fix](verification/leads-on-launchers.md), [programs of the last release](verification/programs-of-the-last-release.md) |
 | Updates | [the layer](20-updates.md), [collectives](205-a-collective-is-an-epoch.md), [mailboxes that answer each other](206-mailboxes-rest-together.md), [fanning out](207-the-brake-gives-way.md), [small byte items](208-small-byte-items.md), [idle containers](209-idle-containers.md), [thread handles](230-thread-handles.md), [threads side by side](330-threads-apply-side-by-side.md), [graphs against YGM](280-graphs-against-ygm.md), [every container call](281-every-container-call.md), [reusing conveyors](282-reusing-conveyors.md), [growing keyed lists](283-a-lane-tells-how-far-to-grow.md), [sums for a waiting target](284-sums-for-a-waiting-target.md), [merging more than counters](366-more-than-counters-merge.md), [a gather probes once](365-a-gather-probes-once.md), [disjoint sets](367-disjoint-sets.md), [a new container](368-what-a-new-container-costs.md), [combining](21-combining.md), [variable items](22-variable-items.md), [feedback and misuse](58-feedback-and-misuse.md), [a table that grows in steps](63-a-table-that-grows-in-steps.md), [prefetching](64-prefetching.md), [a count to measure](140-a-count-to-measure.md), [keys, partitions and owners](141-keys-partitions-and-owners.md), [counts wait for their segment](142-counts-wait-for-their-segment.md), [erasing and operations](143-erasing-and-operations.md), [walks](144-arrivals-wait-for-a-walk.md), [lists grow once](145-lists-grow-once.md), [lists in runs](1850-lists-in-runs.md), [one path for updates](1851-one-path-for-updates.md), [small counts](146-small-counts-do-not-wait.md), [a hot owner](147-helpers-for-a-hot-owner.md), [bundles](148-counts-in-bundles.md), [helpers without a switch](290-helpers-without-a-switch.md), [bundles without a switch](291-bundles-without-a-switch.md), [counts in runs, which replace bundles](1830-counts-in-runs.md), [one way to hold an update](1831-one-way-to-hold-an-update.md), [work at the owner](1832-work-at-the-owner.md), [two threads at once](98-two-threads-at-once.md), [one intake for counts](2060-counts-pass-through-one-intake.md), [when packed lists do not pay](2062-when-packed-lists-do-not-pay.md), [strings](2063-strings-travel-as-messages.md) |
