@@ -28,6 +28,7 @@ A loss also moved every later node up by one place in the grid, and a node's pla
 - A node stands where its launch rank put it, if the row is still that long, and the rest fill the gaps. That needs no history, so newcomers work it out alike. Only the widest nodes are placed so.
 
 `tests/model/handover.pml` has the model, which also passed with three links. The simulator runs the real handover with `--kept-connections`, and 15,000 seeds broke no promise.
+On real processes, two jobs went through 40 generations each that ended with full buffers, with old conveyors held on to, some kills, and in one job 64 resets. Every item was of its own conveyor and in order.
 
 ## What it gains
 
