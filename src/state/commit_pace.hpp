@@ -1,6 +1,6 @@
 // When a resumable phase stops, and whether it then commits or takes a snapshot. All processes give
 // it the same figures, and so get the same answers. See
-// journal/1870-a-long-phase-commits-its-slices.md.
+// journal/1870-a-long-phase-commits-its-slices.md and journal/2023-the-pace-of-stops.md.
 #pragma once
 
 #include <cstdint>
@@ -17,6 +17,7 @@ class LossRate {
   void note_loss();
   /// Takes that one's experience, if it has more. A newcomer has none.
   void learn_from(const LossRate& other);
+  bool keep_coming() const { return losses_ > 1; }
   /// How long to work between two savings that cost so much.
   Duration work_between_savings(Duration cost) const;
 
@@ -55,6 +56,9 @@ class CommitPace {
     Duration likely_cost{};
     bool can_take_snapshots = false;
     bool has_directory = false;
+    Duration notice_wait{};
+    /// Until there has been a stop.
+    Duration likely_waiting{};
   };
 
   /// The times from one stop to the next.
@@ -66,19 +70,38 @@ class CommitPace {
     Duration work_left = Duration::max();
     LossRate losses{};
     bool has_notice = false;
+    Duration age_of_notice{};
+  };
+
+  /// What it has learnt by a stop.
+  struct Figures {
+    Duration uncommitted{};
+    Duration commit_cost{};
+    Duration waiting{};
+    Duration snapshot_cost{};
+    Duration work_left{};
   };
 
   CommitPace(const Terms& terms, const LossRate& losses);
 
+  Figures figures() const;
+  /// For an attempt that is back at the snapshot of that stop.
+  void go_on_from(const Figures& figures);
+
   Duration time_to_next_stop() const;
+  /// If so, that would be a mere guess. Ask the next call instead, once a slice's time is known.
+  bool needs_a_forecast() const;
+  Duration work_before_first_stop(Duration slice, std::uint64_t share) const;
+  Duration cost_of_dealing_again() const;
   void note_stop(const Stop& stop);
+  /// Whether a leaver had better wait for the phase's own commit, so long after the last stop.
+  bool is_end_worth_awaiting(Duration work, Duration age_of_notice) const;
+  bool is_end_worth_awaiting() const { return is_end_worth_awaiting({}, last_.age_of_notice); }
   bool wants_a_trial() const;
   void note_trial(Duration commit_cost);
   /// What to do at this stop, which it takes to be done.
   Saving choose();
 
-  Duration uncommitted_work() const { return uncommitted_; }
-  Duration last_waiting() const { return last_.waiting; }
   /// Whether a loss in a commit now would cost enough to prepare for it.
   bool is_commit_worth_guarding() const;
 
@@ -86,12 +109,15 @@ class CommitPace {
   bool takes_snapshots() const;
   Duration between_commits(Duration waiting) const;
   Duration between_snapshots(Duration waiting) const;
+  Duration time_to_next_commit() const;
+  Duration time_to_next_snapshot() const;
   Saving on_notice() const;
   Saving on_time() const;
 
   Terms terms_;
   Stop last_;
   Duration commit_cost_;
+  bool has_stopped_ = false;
   bool has_had_trial_ = false;
   Duration uncommitted_{};
   /// Of that, what no snapshot has.

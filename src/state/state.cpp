@@ -88,6 +88,12 @@ Status State::restore() {
   return status;
 }
 
+Status State::keep_new_containers() {
+  require_restore("keep_new_containers");
+  if (is_in_slice_) throw MisuseError("keep_new_containers: call this before run_resumable");
+  return finish_phase_and([this] { keeper_->keep_new_containers(); });
+}
+
 Status State::commit() {
   return commit_by("commit", [this] { keeper_->commit(); });
 }
@@ -117,7 +123,9 @@ Status State::repeat_until(const char* call, std::uint64_t end,
   while (!has_failed_ && phase() < end) {
     state::JobAccess{updates_.job()}.note_phases_left(true);
     if (run_phase(phase()) == Status::failed) break;
+    if (keeper_->has_seen_leavers_off()) has_failed_ = updates_.finish() == Status::failed;
   }
+  keeper_->expect_no_commit();
   store_.has_run_to_the_end = !has_failed_;
   if (!has_failed_)
     state::JobAccess{updates_.job()}.note_phases_left(may_have_phases_left(updates_.job()));

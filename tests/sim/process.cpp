@@ -66,6 +66,7 @@ void Process::step_application() {
     generation_->post.cohort.was_failed_to_admit = true;
     generation_->ledger.raise_alarm({Reason::regrouping, "somebody waits"});
   }
+  if (stage_.scenario.leaves_at_commits) heed_notice_at_commit();
   const Status status = generation_->program->step();
   if (stage_.scenario.keeps_state && generation_->post.record().has_committed()) {
     budget_.emplace(stage_.scenario.spare_nodes);
@@ -73,6 +74,14 @@ void Process::step_application() {
     if (!std::exchange(has_told_partners_, true)) agent_.hear(*this, partners());
   }
   if (status != Status::working && body_.is_alive()) end_program(status);
+}
+
+/// The next epoch that ends stands for the commit and the hand-over.
+void Process::heed_notice_at_commit() {
+  flags().notice_wait = timeout;
+  if (!flags().leaves_at_commit || body_.must_leave) return;
+  is_handing_over_ = body_.must_leave = true;
+  generation_->post.record().has_left_at_commit = true;
 }
 
 bool Process::stops_for_an_applicant() {
@@ -139,6 +148,7 @@ void Process::end_program(Status outcome) {
   } else if (std::cmp_less(record.outcomes.rbegin()->first.epoch, scenario.epochs)) {
     record.quit_at = stage_.now();
   }
+  record.has_left_at_commit &= outcome == Status::done;
   const bool regroups = outcome == Status::failed && (!body_.must_leave || is_handing_over_) &&
                         !has_lost_agent_ && stage_.random.below(100) < scenario.regrouping_percent;
   phase_ = regroups ? Phase::regrouping : Phase::leaving;

@@ -1,13 +1,15 @@
 // Where a Job's generations meet the hand-over of committed state, and a host's notice.
+#include <algorithm>
 #include <chrono>
 #include <exception>
 #include <thread>
 #include <utility>
 
 #include "job/process.hpp"
+#include "leaving/hand_over.hpp"
 #include "os/text.hpp"
 #include "relay/job.hpp"
-#include "state/hand_over.hpp"
+#include "state/failing.hpp"
 #include "state/job_access.hpp"
 #include "state/store.hpp"
 
@@ -30,12 +32,38 @@ class Regrouping {
 
 /// Fails the generation of a hand-over as soon as a leaver has gone, so that the program sets up no
 /// conveyors in it. If that takes long, the program's next epoch will find out.
-void fail_once_left(Ledger& ledger) {
+void fail_once_left(Ledger& ledger, const Cause& cause = leaving_cause()) {
   const Time given_up_at = Clock::now() + std::chrono::seconds{1};
   while (!ledger.is_halted() && Clock::now() < given_up_at) {
-    if (ledger.has_leavers()) return ledger.raise_alarm(leaving_cause());
+    if (ledger.has_leavers()) return ledger.raise_alarm(cause);
     std::this_thread::sleep_for(std::chrono::milliseconds{5});
   }
+}
+
+void take_terms_of_notice(state::Custody& custody, const RecoveryFlags& flags) {
+  custody.may_stay = flags.may_stay;
+  custody.is_slow = flags.is_slow;
+}
+
+std::optional<std::string> find_objection(const RegroupOptions* options, const Job& job,
+                                          std::span<const Rank> leavers) {
+  if (options == nullptr || !options->objection_to_drain) return std::nullopt;
+  return options->objection_to_drain(job, leavers);
+}
+
+/// Returns what to tell the program.
+Failure leave_on_notice(Process& process, Generation& generation) {
+  const bool is_sent_away = process.recovery().flags().is_sent_away;
+  if (!is_sent_away) process.note_drained();
+  const std::string message =
+      concat(name_ranks(generation.roster, {generation.self}), " has handed over and left, since ",
+             is_sent_away ? "its program may not fit the job" : "its host had notice");
+  RankSet self;
+  self.insert(generation.self);
+  // For a program that is still in its phase. Otherwise that would find its own calls misuse.
+  generation.ledger.rule({{Reason::excluded, message}, self, self}, {});
+  process.leave();
+  return {Reason::excluded, {generation.self}, message};
 }
 
 int spare_nodes(const state::Store& store, int copies) {
@@ -92,27 +120,19 @@ std::optional<Failure> Job::regroup_or_leave(const RegroupOptions& options) {
 
   Job next{process_, generation};
   RecoveryFlags& flags = process_->recovery().flags();
-  custody().may_stay = flags.may_stay;
+  take_terms_of_notice(custody(), flags);
   const state::HandOver hand_over =
       state::take_part_in_hand_over(next, custody(), /*is_leaving=*/true);
   const bool is_done = hand_over.outcome == state::HandOver::Outcome::done;
   std::optional<std::string> objection;
-  if (is_done && options.objection_to_drain)
-    objection = options.objection_to_drain(next, hand_over.leavers);
+  if (is_done) objection = find_objection(&options, next, hand_over.leavers);
   if (!is_done) {
     flags.tries_its_heirs = hand_over.outcome == state::HandOver::Outcome::untried_heirs;
     // An interim has failed before it begins, and so is no try.
     if (generation->roster.interim_seats().empty())
       process_->report_failed_hand_over(hand_over.why_not);
   } else if (has_notice && !objection) {
-    if (!flags.is_sent_away) process_->note_drained();
-    const char* const why =
-        flags.is_sent_away ? "its program may not fit the job" : "its host had notice";
-    process_->leave();
-    return Failure{Reason::excluded,
-                   {rank()},
-                   concat(name_ranks(generation_->roster, {rank()}),
-                          " has handed over and left, since ", why)};
+    return leave_on_notice(*process_, *generation_);
   } else {
     // The program objects, or the agent has taken the notice back for lack of heirs.
     next.note_progress();
@@ -191,8 +211,42 @@ bool state::JobAccess::is_any_host_leaving() const {
   return job.process_->recovery().flags().is_any_host_leaving;
 }
 
-void state::JobAccess::set_notice_wait(Duration wait) {
-  job.process_->recovery().flags().notice_wait = wait;
+Duration state::JobAccess::age_of_notice() const {
+  const Time now = Clock::now();
+  return now - std::min(now, job.process_->recovery().flags().any_notice_at.load());
+}
+
+bool state::JobAccess::leaves_at_commit() const {
+  return job.process_->recovery().flags().leaves_at_commit;
+}
+
+void state::JobAccess::expect_commit(Duration notice_wait, Time due, Time overdue) {
+  RecoveryFlags& flags = job.process_->recovery().flags();
+  flags.commit_overdue = overdue;
+  flags.commit_due = due;
+  flags.notice_wait = notice_wait;
+}
+
+/// Outside run_with_recovery() the leaver regroups after all, since only that call has its
+/// objection.
+void state::JobAccess::see_leavers_off(Exchange& exchange) {
+  RecoveryTracker& recovery = job.process_->recovery();
+  const RecoveryFlags& flags = recovery.flags();
+  Generation& generation = *job.generation_;
+  take_terms_of_notice(custody(), flags);
+  const HandOver hand_over = hand_over_in_place(exchange, custody(), flags.has_notice);
+  if (hand_over.outcome == HandOver::Outcome::done && !hand_over.leavers.empty()) {
+    if (!std::ranges::binary_search(hand_over.leavers, job.rank())) {
+      show_life_during([&] { fail_once_left(generation.ledger, drain_cause()); });
+    } else if (flags.has_notice && recovery.is_in_recovery() &&
+               !find_objection(recovery.options(), job, hand_over.leavers)) {
+      generation.departure = leave_on_notice(*job.process_, generation);
+      return;
+    }
+  }
+  if (!generation.ledger.is_halted())
+    interrupt("a host has notice, and hands over before it leaves");
+  await_failure(job);
 }
 
 state::Custody& Job::custody() {
