@@ -44,10 +44,16 @@ All are three runs in turn, on three cores of a Xeon that other jobs were using.
 |---|---|---|---|
 | 32 x 2 at 12 Mbit/s, share of the link | | 0.890, 0.878, 0.886 | 0.880, 0.883, 0.906 |
 | 16 x 2 at 40 Mbit/s, phases of only 5 s | | 0.897, 0.889, 0.868 | 0.855, 0.860, 0.857 |
+| 16 x 2 at 80 Mbit/s and an MTU of 60,000 | | 0.951, 0.956, 0.965 | 0.957, 0.960, 0.965 |
 | 3 on 3 nodes, seconds | 1.84, 1.65, 1.74 | 1.72, 1.82, 1.87 | 3.13, 3.12, 3.07 |
 | The same, processor seconds | 7.2, 6.5, 6.7 | 6.8, 6.8, 6.5 | 11.1, 10.9, 10.8 |
 | 12 on 3 nodes, seconds | 2.20, 1.97, 2.27 | 2.05, 2.17, 1.95 | 3.74, 3.86, 4.04 |
+| Writing and syncing a file of 256 MiB, seconds | | 0.25, 0.29, 0.24 | 0.33, 0.34, 0.36 |
+| Reading it from the cache | | 0.05, 0.04, 0.04 | 0.15, 0.13, 0.14 |
 | A whole job of 12 on 12 nodes that does nothing, seconds | 0.13, 0.15, 0.11 | 0.09, 0.10, 0.13 | 0.22, 0.22, 0.23 |
 
-The 3.2 GB of the third row cost 4.2 processor seconds, or 1.3 ns a byte. `openssl speed` gives 2.2 GB/s for AES-256-GCM here, so 0.9 ns is the cipher, once at each end.
+The 3.2 GB of 3 on 3 nodes cost 4.2 processor seconds, or 1.3 ns a byte. `openssl speed` gives 2.2 GB/s for AES-256-GCM here, so 0.9 ns is the cipher, once at each end.
 The rest is copies, a read for each record, and the loss of lending. AES-128 ran at 2.6 GB/s, which would save a tenth of the cost.
+
+OpenSSL 3.5.9 from conda-forge, put in `LD_LIBRARY_PATH` with no rebuild, passes the unit tests and is faster. In five of six more rounds of 3 on 3 nodes it took 0.4 to 2.7 processor seconds more than no key,
+and 3.0.19 took 3.0 to 4.8 more. In the sixth it took 10.2 more, in a run that was slow in the kernel too, while the machine was busy. That was not traced.

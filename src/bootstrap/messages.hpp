@@ -174,8 +174,12 @@ struct StartFailure {
   std::vector<Rank> missing;
   /// The job starts all the same, without the receiver.
   bool is_left_out = false;
+  /// Rank 0 does not hear of it, and so can't tell the user.
+  bool is_local = false;
 
-  static auto fields(auto& self) { return std::tie(self.message, self.missing, self.is_left_out); }
+  static auto fields(auto& self) {
+    return std::tie(self.message, self.missing, self.is_left_out, self.is_local);
+  }
 };
 
 /// The whole sentence, for people.

@@ -129,8 +129,10 @@ void RendezvousClient::keep_calling(Time now) {
   if (config_.is_invited && was_reached_)
     return blame_node_zero("rank 0 or its agent has gone before the job formed");
   if (channel_->disagreement() != Disagreement::none) {
-    return fail({concat(config_.node.host, " can't join: the host at ", config_.address.to_string(),
-                        " ", describe(channel_->disagreement()))});
+    return fail(
+        {.message = concat(config_.node.host, " can't join: the host at ",
+                           config_.address.to_string(), " ", describe(channel_->disagreement())),
+         .is_local = true});
   }
   if (channel_->state() == Channel::State::denied) {
     was_denied_ = true;

@@ -132,6 +132,24 @@ class Disagreement(TappedHosts):
         self.launchers = [first, self.launch(1, key)]
         self.assertIn("turned away a caller that does not encrypt", self.finish_job())
 
+    def test_under_another_launcher_a_rank_with_another_key_says_so(self):
+        self.boot_with_a_tap(2)
+        key = new_key(self)
+
+        def start_rank(rank, host, its_key):
+            variables = {"OMPI_COMM_WORLD_SIZE": "3", "OMPI_COMM_WORLD_RANK": str(rank),
+                         "RELAY_KEY_FILE": str(its_key), "RELAY_LISTEN_ADDRESS": address_of(host)}
+            return self.enterContext(programs.started(
+                [*self.entering(host), programs.program("relay-bench")],
+                self.variables | variables))
+
+        start_rank(0, 0, key)
+        # One is refused by its own host's agent, and the other's agent by the rendezvous.
+        for rank, host in [(1, 0), (2, 1)]:
+            result = programs.finish(start_rank(rank, host, new_key(self)))
+            self.assertNotEqual(result.returncode, 0)
+            self.assertIn("has another encryption key", result.stderr)
+
 
 if __name__ == "__main__":
     if "HAS_OWN_NETWORK" not in os.environ:
