@@ -139,7 +139,10 @@ std::optional<wire::Bytes> Observer::answer(std::span<const std::byte> bytes, Ti
 Reply Observer::reply_to(const Question& question, Time now) {
   record_failure(now, /*overlooks_exits=*/true);
   if (std::holds_alternative<AskRoster>(question)) return current_->roster.to_roster();
-  return read(now);
+  Reading reading = read(now);
+  reading.progress = logbook_.progress().read(now);
+  reading.resident_bytes = os::resident_bytes();
+  return reading;
 }
 
 std::optional<Pace> Observer::take_pace(Time now) {

@@ -58,6 +58,13 @@ microseconds processor_time() {
   return microseconds{std::clock()};
 }
 
+std::uint64_t resident_bytes() {
+  std::uint64_t mapped_pages = 0;
+  std::uint64_t resident_pages = 0;
+  std::ifstream{"/proc/self/statm"} >> mapped_pages >> resident_pages;
+  return resident_pages * static_cast<std::uint64_t>(::sysconf(_SC_PAGESIZE));
+}
+
 microseconds DeniedTime::look() {
   decltype(by_thread_) latest;
   std::error_code error;

@@ -14,6 +14,9 @@ namespace relay::os {
 /// Of all its threads.
 std::chrono::microseconds processor_time();
 
+/// With all of the memory that it shares. 0 if that can't be read.
+std::uint64_t resident_bytes();
+
 /// For how long this process has been ready to run, and not running. Any thread may do its work, so
 /// between two looks the one counts that has waited longest. A sum would grow with the threads that
 /// wait at once.

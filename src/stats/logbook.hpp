@@ -77,6 +77,7 @@ class Logbook {
   bool keeps_history() const { return keeps_history_; }
   /// For the application's thread alone. Only the history needs it.
   IdleMeter& idle_meter() { return idle_meter_; }
+  ProgressBoard& progress() { return progress_; }
 
   Page& open_page(int generation, ConveyorId conveyor, std::function<void()> catch_up = {});
   /// Has every conveyor record what has moved since its last sample. For the application's thread.
@@ -99,6 +100,7 @@ class Logbook {
   /// The calendar is read once, so that setting the clock can't bend a timeline.
   const Microseconds opening_date_;
   IdleMeter idle_meter_;
+  ProgressBoard progress_;
 
   mutable std::mutex mutex_;
   std::list<Page> pages_;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "roster/ledger.hpp"
+#include "stats/progress.hpp"
 
 namespace relay::insight {
 
@@ -101,10 +102,14 @@ struct Reading {
   std::vector<Transit> transits;
   /// The peers that a link reaches through a third host.
   std::vector<Rank> detours{};
+  /// These two are only in the answer to an enquiry.
+  std::optional<ProgressReading> progress{};
+  std::uint64_t resident_bytes = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.generation, self.age, self.away, self.counts, self.conveyors, self.failure,
-                    self.processor_time, self.denied, self.transits, self.detours);
+                    self.processor_time, self.denied, self.transits, self.detours, self.progress,
+                    self.resident_bytes);
   }
 };
 
