@@ -16,7 +16,7 @@ The first whole version is commit d4a1f91, tagged `baseline`. Later versions are
 | Updates | [the layer](20-updates.md), [collectives](205-a-collective-is-an-epoch.md), [mailboxes that answer each other](206-mailboxes-rest-together.md), [fanning out](207-the-brake-gives-way.md), [small byte items](208-small-byte-items.md), [idle containers](209-idle-containers.md), [thread handles](230-thread-handles.md), [threads side by side](330-threads-apply-side-by-side.md), [graphs against YGM](280-graphs-against-ygm.md), [every container call](281-every-container-call.md), [reusing conveyors](282-reusing-conveyors.md), [growing keyed lists](283-a-lane-tells-how-far-to-grow.md), [sums for a waiting target](284-sums-for-a-waiting-target.md), [merging more than counters](366-more-than-counters-merge.md), [a gather probes once](365-a-gather-probes-once.md), [disjoint sets](367-disjoint-sets.md), [a new container](368-what-a-new-container-costs.md), [combining](21-combining.md), [variable items](22-variable-items.md), [feedback and misuse](58-feedback-and-misuse.md), [a table that grows in steps](63-a-table-that-grows-in-steps.md), [prefetching](64-prefetching.md), [a count to measure](140-a-count-to-measure.md), [keys, partitions and owners](141-keys-partitions-and-owners.md), [counts wait for their segment](142-counts-wait-for-their-segment.md), [erasing and operations](143-erasing-and-operations.md), [walks](144-arrivals-wait-for-a-walk.md), [lists grow once](145-lists-grow-once.md), [lists in runs](1850-lists-in-runs.md), [one path for updates](1851-one-path-for-updates.md), [small counts](146-small-counts-do-not-wait.md), [a hot owner](147-helpers-for-a-hot-owner.md), [bundles](148-counts-in-bundles.md), [helpers without a switch](290-helpers-without-a-switch.md), [bundles without a switch](291-bundles-without-a-switch.md), [counts in runs, which replace bundles](1830-counts-in-runs.md), [one way to hold an update](1831-one-way-to-hold-an-update.md), [work at the owner](1832-work-at-the-owner.md), [two threads at once](98-two-threads-at-once.md) |
 | State | [what a commit is](67-what-a-commit-is.md), [results without a job](2101-results-without-a-job.md), [which store is it](800-which-store-is-it.md), [going on only when told](1700-going-on-only-when-told.md), [a write before a resumable phase](1701-a-write-before-a-resumable-phase.md), [when a commit counts](68-when-a-commit-counts.md), [resuming a phase](69-resuming-a-phase.md) (superseded by 1870), [what a commit costs](74-what-a-commit-costs.md), [resuming the count](75-resuming-the-count.md) (superseded by 1870), [testing a commit](76-testing-a-commit.md), [where copies go](95-where-copies-go.md), [kernels first](1702-kernels-first.md), [leaving with a commit](96-leaving-with-a-commit.md), [whom a regroup waits for](130-whom-a-regroup-waits-for.md), [copies of what changed](131-copies-of-what-changed.md) (superseded by 1880), [moving only what was lost](132-moving-only-what-was-lost.md), [a code for large parts](133-a-code-for-large-parts.md), [what resuming costs a calm phase](134-what-resuming-costs-a-calm-phase.md) (superseded by 1870), [side effects of a resumable phase](1720-side-effects-of-a-resumable-phase.md) (superseded by 1870), [a long phase commits its slices](1870-a-long-phase-commits-its-slices.md), [slices of a slow host](1871-slices-of-a-slow-host.md), [snapshots between commits](1872-snapshots-between-commits.md), [a commit is a chain](1880-a-commit-is-a-chain.md), [fewer bytes for a table](1881-fewer-bytes-for-a-table.md), [what a restore costs a large job](270-a-restore-of-16000-processes.md), [a node to spare](271-a-node-to-spare.md), [carrying on during the timeout](272-carrying-on-during-the-timeout.md), [whom to trust with the state](273-newcomers-and-the-state.md), [what a restore sends](355-what-a-restore-sends.md), [loading a hash map](356-loading-a-hash-map.md), [listed fields and labels](93-listed-fields-and-labels.md), [every format opens](94-every-format-opens.md), [a name for each store](1030-a-name-for-each-store.md) |
 | C and bale | [the C interface](52-c-interface.md), [convey.h](53-convey.md), [convey.h inline](65-convey-inline.md) |
-| Seeing a job | [status and statistics](56-status-and-statistics.md), [each process writes its own](92-each-process-writes-its-own-statistics.md) |
+| Seeing a job | [status and statistics](56-status-and-statistics.md), [progress](2102-progress.md), [each process writes its own](92-each-process-writes-its-own-statistics.md) |
 | K-mers | [counting](30-counting.md), [sharing gzip](31-sharing-gzip.md), [compaction](32-compaction.md), [recovery and output](33-recovery-and-output.md), [what is refused](99-what-relay-kmer-refuses.md), [more passes](210-more-passes.md), [counts to reuse](211-counts-to-reuse.md), [input as it comes](212-input-as-it-comes.md), [against kmc and fastk](213-against-kmc-and-fastk.md), [the lead writes behind](292-the-lead-writes-behind.md), [sharing BAM](293-sharing-bam.md), [the lead only writes](370-the-lead-only-writes.md), [squeezing buckets](371-squeezing-buckets.md), [its checkpoints](1730-checkpoints-of-relay-kmer.md), [behind a hidden launcher](1731-relay-kmer-behind-a-hidden-launcher.md) |
 | Python | [batches, turns and leaving](54-python.md), [rules, not guesses](97-python-takes-rules-not-guesses.md) |
 | Real machines | [toward a thousand](320-a-thousand-real-machines.md), [the whole phase](380-the-whole-phase.md), [why they are half idle](1940-why-real-machines-are-half-idle.md), [where the time goes](1941-where-the-time-goes.md), [faults at the peak](1951-faults-at-the-peak-on-real-machines.md), [what the faster phase leaves](1942-what-the-faster-phase-leaves.md) |

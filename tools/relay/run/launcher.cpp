@@ -60,12 +60,14 @@ int Launcher::run() {
                               "with those ranks of node rank ",
                               options_.node_rank, " that no other launcher has"));
   }
+  show_progress();
   while (!children_.is_empty() || awaits_an_orphan()) {
     wait_and_step(std::min({dismissal_, report_due_, next_spawn_, Clock::now() + hang_poll}));
     if (children_.is_empty() || Clock::now() >= report_due_) report_exits();
     replace_the_dead();
     dismiss_stragglers(Clock::now());
   }
+  progress_line_.reset();
   const Time ranks_ended = Clock::now();
   await_leftovers(ranks_ended + std::min(time_to_clean_up, options_.exit_timeout),
                   /*heeds_signals=*/false);
@@ -144,8 +146,10 @@ void Launcher::wait_and_step(Time limit) {
 void Launcher::pass_on(int signal) {
   children_.signal_all(signal);
   if (signal == SIGTSTP) {
+    progress_line_.reset();
     ::raise(SIGSTOP);
     children_.signal_all(SIGCONT);
+    show_progress();
   } else if (Signals::is_request_to_end(signal)) {
     ending_signal_ = signal;
     // A stopped child would hold the signal, and the launcher with it, for ever.
@@ -175,6 +179,11 @@ void Launcher::start_children() {
     post.cores = bindings[index];
     spawn(post, is_spare || placement.is_late);
   }
+}
+
+void Launcher::show_progress() {
+  if (options_.shows_progress && !children_.is_empty() && ProgressLine::is_possible())
+    progress_line_.emplace();
 }
 
 void Launcher::leave_records() const {

@@ -11,6 +11,7 @@
 #include "os/log.hpp"
 #include "run/children.hpp"
 #include "run/notice.hpp"
+#include "run/progress_line.hpp"
 #include "run/run_options.hpp"
 #include "run/signals.hpp"
 
@@ -47,6 +48,7 @@ class Launcher {
   void pass_on(int signal);
 
   void start_children();
+  void show_progress();
   void leave_records() const;
   void spawn(const Post& post, bool is_applicant);
   void reap_children();
@@ -89,6 +91,7 @@ class Launcher {
   Agent agent_;
   Notice notice_{agent_};
   Children children_;
+  std::optional<ProgressLine> progress_line_;
 
   /// These two are by serial.
   std::vector<Post> posts_;

@@ -66,6 +66,9 @@ void add_host_flags(CLI::App& command, Flags& flags) {
   command.add_flag_function(
       "--pin,!--no-pin", [&options](std::int64_t count) { options.pin = count > 0; },
       "Bind the processes to cores, by NUMA domain (default: if there is one for each core)");
+  command.add_flag_callback(
+      "--no-progress", [&options] { options.shows_progress = false; },
+      "Don't show the phase and the last commit at the foot of a terminal");
   auto* const restart = command.add_flag("--restart", flags.restart,
                                          "Replace a process that dies of a signal or a shortage");
   command

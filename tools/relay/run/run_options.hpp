@@ -36,6 +36,9 @@ struct RunOptions {
   /// docs/reference.md.
   int max_restarts = 0;
 
+  /// On a terminal, unless --no-progress is given.
+  bool shows_progress = true;
+
   int node_count = 1;
   int node_rank = 0;
   /// Zero, for all of them, by default: see bootstrap::min_nodes_from_environment().

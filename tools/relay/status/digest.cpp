@@ -8,6 +8,7 @@
 #include "membership/slow_hosts.hpp"
 #include "quantities.hpp"
 #include "stats/pace_reading.hpp"
+#include "status/progress.hpp"
 
 namespace relay::tool {
 namespace {
@@ -93,6 +94,8 @@ class Digest {
             {"answered", witnesses_.size()},
             {"not_answering", groups(absentees_)},
             {"failure", failure()},
+            {"progress", progress_of_state()},
+            {"fullest_process", fullest_process()},
             {"pushed", total(&Counts::pushed)},
             {"delivered", total(&Counts::delivered)},
             {"pushed_per_s", total_rate(&Counts::pushed)},
@@ -308,6 +311,22 @@ class Digest {
         list.push_back(address->to_string());
     }
     return list;
+  }
+
+  Json progress_of_state() const {
+    std::vector<const Reading*> readings(witnesses_.size());
+    std::ranges::transform(witnesses_, readings.begin(),
+                           [](const Witness& one) { return &one.after; });
+    return sum_up_progress(readings);
+  }
+
+  Json fullest_process() const {
+    const auto fullest = std::ranges::max_element(
+        witnesses_, {}, [](const Witness& one) { return one.after.resident_bytes; });
+    if (fullest == witnesses_.end()) return {};
+    return {{"rank", fullest->rank},
+            {"host", roster_.members[fullest->rank].host},
+            {"resident_bytes", fullest->after.resident_bytes}};
   }
 
   Json slow_hosts() const {

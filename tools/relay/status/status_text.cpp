@@ -7,6 +7,7 @@
 
 #include "os/text.hpp"
 #include "quantities.hpp"
+#include "status/progress.hpp"
 
 namespace relay::tool {
 namespace {
@@ -112,6 +113,10 @@ std::string status_text(const Json& status) {
   if (!status["failure"].is_null()) {
     text += section("failure", {text_of(status["failure"]["message"])});
   }
+  if (const Json& progress = status["progress"]; !progress.is_null()) {
+    text += section("progress", {describe_phase(progress)});
+    text += section("last commit", {describe_last_commit(progress)});
+  }
   text += section("epoch", conveyor_lines(status["conveyors"]));
   text += section("rate", {fmt::format("{} items/s delivered, {} between nodes",
                                        quantity(status["delivered_per_s"]),
@@ -119,6 +124,11 @@ std::string status_text(const Json& status) {
   text +=
       section("so far", {fmt::format("{} items pushed, {} delivered", quantity(status["pushed"]),
                                      quantity(status["delivered"]))});
+  if (const Json& fullest = status["fullest_process"]; !fullest.is_null()) {
+    text += section("most memory", {fmt::format("rank {} (on {}): {}", fullest["rank"].dump(),
+                                                text_of(fullest["host"]),
+                                                quantity(fullest["resident_bytes"], "B"))});
+  }
   const Lines awaited = group_lines(status["waiting_for"]);
   text += section("waiting for", awaited.empty() ? Lines{"nobody"} : awaited);
   Lines slow;
