@@ -9,6 +9,7 @@
 #include <array>
 #include <cstring>
 
+#include "relay/base/window.hpp"
 #include "relay/updates/key.hpp"
 
 #define RELAY_AVX2 gnu::target("avx2,bmi,bmi2,popcnt")
@@ -17,18 +18,9 @@
 namespace relay::detail {
 namespace {
 
-constexpr std::size_t word_bytes = sizeof(std::uint64_t);
 constexpr std::size_t line_bytes = 64;
-/// That of hash_key().
-constexpr std::uint64_t second_multiplier = 0xd6e8feb86659fd93;
 /// Records between two rounds of prefetches. That many bare keys fill a line.
 constexpr std::size_t group = line_bytes / word_bytes;
-
-[[gnu::always_inline]] inline std::uint64_t word_at(const std::byte* bytes) {
-  std::uint64_t word = 0;
-  std::memcpy(&word, bytes, sizeof word);
-  return word;
-}
 
 [[gnu::always_inline]] inline void put_word(std::byte* bytes, std::uint64_t word) {
   std::memcpy(bytes, &word, sizeof word);
@@ -50,21 +42,25 @@ std::uint64_t number_of(const void* address) {
   return _mm512_set1_epi64(static_cast<long long>(word));
 }
 
-// The vectors below repeat what this does, for records of one or two words.
+[[gnu::always_inline]] inline void fetch_upcoming_records(const WordBatch& batch, std::size_t first,
+                                                          std::size_t count) {
+  const std::byte* const records = batch.upcoming_records + first * batch.record_bytes;
+  for (std::size_t offset = 0; offset < count * batch.record_bytes; offset += line_bytes) {
+    __builtin_prefetch(records + offset, /*for writing*/ 0, 2);
+  }
+}
+
+// The vectors below repeat what this does.
 void find_homes_from(std::size_t index, const WordBatch batch, const WordLane lane) {
   for (; index < batch.count; ++index) {
-    const std::uint64_t key = word_at(batch.records + index * batch.record_bytes);
+    fetch_upcoming_records(batch, index, 1);
+    const std::uint64_t key = read_word(batch.records + index * batch.record_bytes);
     const std::uint64_t hash = hash_key_secretly(key, lane.multiplier);
     const std::uint64_t bucket = (hash & 0xffffffff) * lane.home_buckets >> 32;
     void* const slots = lane.segments[hash >> WordLane::first_bit & (lane.segments.size() - 1)];
     void* const home = static_cast<std::byte*>(slots) + bucket * lane.bucket_bytes;
     batch.places[index] = key == 0 ? lane.nowhere : home;
   }
-}
-
-std::size_t count_in_vectors(const WordBatch& batch, std::size_t width) {
-  const bool is_even = batch.record_bytes == word_bytes || batch.record_bytes == 2 * word_bytes;
-  return is_even ? batch.count / width * width : 0;
 }
 
 [[RELAY_AVX2]] inline __m256i multiply(__m256i words, std::uint64_t factor) {
@@ -77,12 +73,15 @@ std::size_t count_in_vectors(const WordBatch& batch, std::size_t width) {
 [[RELAY_AVX2]] void find_homes_with_avx2(const WordBatch& given, const WordLane& where) {
   const WordBatch batch = given;
   const WordLane lane = where;
-  const std::size_t count = count_in_vectors(batch, 4);
+  const std::size_t count = batch.count / 4 * 4;
   for (std::size_t index = 0; index < count; index += 4) {
     const std::byte* const first = batch.records + index * batch.record_bytes;
+    fetch_upcoming_records(batch, index, 4);
     __m256i keys = load(first);
     if (batch.record_bytes > word_bytes) {
-      keys = _mm256_permute4x64_epi64(_mm256_unpacklo_epi64(keys, load(first + sizeof keys)), 0xd8);
+      keys = _mm256_blend_epi32(keys, four_of(read_word(first + batch.record_bytes)), 0x0c);
+      keys = _mm256_blend_epi32(keys, four_of(read_word(first + 2 * batch.record_bytes)), 0x30);
+      keys = _mm256_blend_epi32(keys, four_of(read_word(first + 3 * batch.record_bytes)), 0xc0);
     }
     __m256i words = multiply(keys, lane.multiplier);
     words = multiply(words ^ _mm256_srli_epi64(words, 32), second_multiplier);
@@ -102,22 +101,32 @@ std::size_t count_in_vectors(const WordBatch& batch, std::size_t width) {
   find_homes_from(count, batch, lane);
 }
 
+/// As hash_key(), but for the last fold. Without a mask, some processors make a product wait for
+/// its register's last value.
+[[RELAY_AVX512]] inline __m512i mixed(__m512i keys, std::uint64_t multiplier, __mmask8 used) {
+  __m512i words = _mm512_maskz_mullo_epi64(used, keys, eight_of(multiplier));
+  words ^= _mm512_maskz_srli_epi64(used, words, 32);
+  return _mm512_maskz_mullo_epi64(used, words, eight_of(second_multiplier));
+}
+
 [[RELAY_AVX512]] void find_homes_with_avx512(const WordBatch& given, const WordLane& where) {
   const WordBatch batch = given;
   const WordLane lane = where;
-  const std::size_t count = count_in_vectors(batch, 8);
+  const std::size_t count = batch.count / 8 * 8;
+  const __m512i starts = _mm512_maskz_mul_epu32(0xff, _mm512_set_epi64(7, 6, 5, 4, 3, 2, 1, 0),
+                                                eight_of(batch.record_bytes));
   for (std::size_t index = 0; index < count; index += 8) {
     const std::byte* const first = batch.records + index * batch.record_bytes;
+    fetch_upcoming_records(batch, index, 8);
     __m512i keys = _mm512_loadu_si512(first);
-    if (batch.record_bytes > word_bytes) {
+    if (batch.record_bytes == 2 * word_bytes) {
       keys = _mm512_permutex2var_epi64(keys, _mm512_set_epi64(14, 12, 10, 8, 6, 4, 2, 0),
                                        _mm512_loadu_si512(first + sizeof keys));
+    } else if (batch.record_bytes > word_bytes) {
+      keys = _mm512_mask_i64gather_epi64(keys, 0xff, starts, first, 1);
     }
-    // Without a mask, some processors make a product wait for its register's last value.
     const __mmask8 used = _mm512_test_epi64_mask(keys, keys);
-    __m512i words = _mm512_maskz_mullo_epi64(used, keys, eight_of(lane.multiplier));
-    words ^= _mm512_maskz_srli_epi64(used, words, 32);
-    words = _mm512_maskz_mullo_epi64(used, words, eight_of(second_multiplier));
+    __m512i words = mixed(keys, lane.multiplier, used);
     __m512i slots = eight_of(number_of(lane.segments[0]));
     if (lane.segments.size() > 1) {
       const __m512i which = _mm512_maskz_srli_epi64(used, words, WordLane::first_bit);
@@ -136,13 +145,12 @@ std::size_t count_in_vectors(const WordBatch& batch, std::size_t width) {
 }
 
 /// Calls probe(index, record) for each record, with the prefetches in between.
-template <typename Probe>
+template <bool ChangesValues, typename Probe>
 [[gnu::always_inline]] inline void for_each_record(const WordBatch batch, std::size_t record_bytes,
                                                    const Probe probe) {
   std::size_t first = 0;
   for (std::size_t fetched = 0; first + group <= batch.count; first += group) {
-    for (; fetched < (first + group) * record_bytes; fetched += line_bytes) {
-      __builtin_prefetch(batch.upcoming_records + fetched, /*for writing*/ 0, 2);
+    for (; ChangesValues && fetched < (first + group) * record_bytes; fetched += line_bytes) {
       __builtin_prefetch(batch.upcoming_slots + fetched, /*for writing*/ 0, 2);
     }
 #pragma GCC unroll 8
@@ -155,7 +163,7 @@ template <typename Probe>
 }
 
 [[RELAY_AVX2]] inline __m256i broadcast(const std::byte* record) {
-  return four_of(word_at(record));
+  return four_of(read_word(record));
 }
 
 /// A byte for each record, which is quicker to write than a bit.
@@ -210,8 +218,8 @@ struct ProbeWithAvx2 {
     if constexpr (Inserts) {
       findings->has_slot.bytes[index] = static_cast<std::uint8_t>(usable);
       const std::uint64_t is_claimed = usable != 0 ? 1 : 0;
-      put_word(slot, word_at(slot) | (word_at(record) & -is_claimed));
-      if constexpr (AddsOne) put_word(slot + word_bytes, word_at(slot + word_bytes) + is_claimed);
+      put_word(slot, read_word(slot) | (read_word(record) & -is_claimed));
+      if constexpr (AddsOne) put_word(slot + word_bytes, read_word(slot + word_bytes) + is_claimed);
     }
   }
 
@@ -239,6 +247,21 @@ struct ProbeWithAvx2 {
   std::size_t slot_bytes;
 };
 
+/// Most keys are in the first two slots from their home, and the next would take another line.
+struct FindInTwo {
+  void operator()(std::size_t index, const std::byte* record) const {
+    auto* const home = static_cast<std::byte*>(places[index]);
+    const std::uint64_t key = read_word(record);
+    std::byte* const slot = read_word(home + slot_bytes) == key ? home + slot_bytes : home;
+    places[index] = slot;
+    findings->was_there.bytes[index] = read_word(slot) == key ? 1 : 0;
+  }
+
+  void** places;
+  Findings* findings;
+  std::size_t slot_bytes;
+};
+
 template <std::size_t Slots, bool AddsOne>
 [[RELAY_AVX2, gnu::flatten]] Claims claim_with_avx2(const WordBatch& batch,
                                                     std::size_t slot_bytes) {
@@ -246,18 +269,26 @@ template <std::size_t Slots, bool AddsOne>
   Findings findings;
   const ProbeWithAvx2<Slots, AddsOne, true> insert{batch.places, &findings, slot_bytes};
   if (batch.has_many_new_keys) {
-    for_each_record(batch, record_bytes, insert);
+    for_each_record<AddsOne>(batch, record_bytes, insert);
     return findings.claims(batch.count);
   }
-  for_each_record(batch, record_bytes,
-                  ProbeWithAvx2<Slots, AddsOne, false>{batch.places, &findings, slot_bytes});
+  const bool spans_lines = Slots * slot_bytes > line_bytes;
+  if (spans_lines) {
+    for_each_record<AddsOne>(batch, record_bytes, FindInTwo{batch.places, &findings, slot_bytes});
+  } else {
+    for_each_record<AddsOne>(
+        batch, record_bytes,
+        ProbeWithAvx2<Slots, AddsOne, false>{batch.places, &findings, slot_bytes});
+  }
   findings.has_slot.bytes.fill(1);
-  const RecordSet left = findings.was_there.unmarked(batch.count);
-  for (std::size_t word = 0; word < left.words.size(); ++word) {
-    for (std::uint64_t bits = left.words[word]; bits != 0; bits &= bits - 1) {
-      const std::size_t index = 64 * word + _tzcnt_u64(bits);
-      insert(index, batch.records + index * record_bytes);
-    }
+  std::array<std::uint16_t, WordBatch::most_records> left;
+  std::size_t count = 0;
+  findings.was_there.unmarked(batch.count).for_each([&](std::size_t index) {
+    left[count++] = static_cast<std::uint16_t>(index);
+    if (spans_lines) __builtin_prefetch(static_cast<std::byte*>(batch.places[index]) + line_bytes);
+  });
+  for (const std::size_t index : std::span{left}.first(count)) {
+    insert(index, batch.records + index * record_bytes);
   }
   return findings.claims(batch.count);
 }
@@ -266,7 +297,7 @@ struct AddOneWithAvx512 {
   [[RELAY_AVX512]] void operator()(std::size_t index, const std::byte* record) const {
     constexpr __mmask8 keys = 0x55;
     void* const bucket = places[index];
-    const __m512i key = eight_of(word_at(record));
+    const __m512i key = eight_of(read_word(record));
     __m512i words = _mm512_loadu_si512(bucket);
     const __mmask8 same = _mm512_mask_cmpeq_epi64_mask(keys, words, key);
     const __mmask8 free = _mm512_mask_testn_epi64_mask(keys, words, words);
@@ -293,7 +324,8 @@ Claims add_ones_with_avx2(const WordBatch& batch) {
 
 [[RELAY_AVX512, gnu::flatten]] Claims add_ones_with_avx512(const WordBatch& batch) {
   Findings findings;
-  for_each_record(batch, word_bytes, AddOneWithAvx512{batch.places, &findings});
+  for_each_record</*ChangesValues=*/true>(batch, word_bytes,
+                                          AddOneWithAvx512{batch.places, &findings});
   return findings.claims(batch.count);
 }
 
