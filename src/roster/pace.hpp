@@ -33,10 +33,14 @@ struct Pace {
   std::uint64_t processor_us = 0;
   std::uint64_t delivered = 0;
   std::uint64_t pushed = 0;
+  /// By their connections with other hosts, in either direction.
+  std::uint64_t carried_bytes = 0;
   /// Since they joined.
   std::uint64_t age_us = 0;
   std::uint64_t delivered_ever = 0;
   std::uint64_t pushed_ever = 0;
+  /// Only an agent says this: its host would leave if it were found slow.
+  bool would_drain = false;
   /// The busiest, in descending order.
   std::vector<Path> paths;
 
@@ -44,7 +48,7 @@ struct Pace {
   static auto fields(auto& self) {
     return std::tie(self.processes, self.elapsed_us, self.busy_us, self.processor_us,
                     self.delivered, self.age_us, self.delivered_ever, self.pushed, self.pushed_ever,
-                    self.paths);
+                    self.carried_bytes, self.would_drain, self.paths);
   }
 };
 

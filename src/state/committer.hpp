@@ -2,10 +2,12 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <span>
 #include <vector>
 
+#include "state/commit_forecast.hpp"
 #include "state/contents.hpp"
 #include "state/disk_writer.hpp"
 #include "state/saver.hpp"
@@ -14,7 +16,8 @@ namespace relay::state {
 
 class Keeper::Committer {
  public:
-  Committer(Job& job, Store& store, Exchange& exchange, Contents& contents, DiskWriter& disk);
+  Committer(Job& job, Store& store, Exchange& exchange, Contents& contents, DiskWriter& disk,
+            CommitForecast& forecast);
 
   /// Takes what a restore has chosen.
   void go_on_with(std::uint64_t next_serial, bool goes_back, const FirstContents& first);
@@ -24,13 +27,21 @@ class Keeper::Committer {
   /// since a program that resumes does again what it did to them before the call.
   void commit_slices(HalfDone half_done);
 
+  /// Whether the last of those two has found that some process is leaving. All must then see it
+  /// off.
+  bool has_leavers() const { return saver_.has_leavers(); }
+  void see_leavers_off();
+  bool has_seen_leavers_off() const { return has_seen_leavers_off_; }
+
   // The single steps, for a restore.
   HeldCommit start(std::uint64_t phases, HalfDone half_done);
-  Saver& saver() { return saver_; }
+  HeldCommit& save_anew(HeldCommit started);
   void confirm(HeldCommit& commit);
 
   /// Call it at the end of a restore. A sequel has no shards to compare the containers with.
   void note_restored_contents();
+  /// The same for a container that is kept from now on.
+  void note_added(std::size_t container);
   /// Whether this process's part holds what the last commit or restore left in it. A write through
   /// a reference leaves no other trace.
   bool is_as_committed(std::size_t container);
@@ -43,6 +54,7 @@ class Keeper::Committer {
   }
 
  private:
+  HeldCommit& save(HeldCommit started);
   /// Saves, writes and confirms it.
   void complete(HeldCommit started);
   /// Frees every commit but that one, and the one of which it is a sequel.
@@ -53,16 +65,18 @@ class Keeper::Committer {
   Exchange& exchange_;
   Contents& contents_;
   DiskWriter& disk_;
+  CommitForecast& forecast_;
   Saver saver_;
   HeldCommit* last_commit_ = nullptr;
   /// By container.
   std::vector<std::uint64_t> sent_at_last_commit_;
-  /// By container, if the restore ended with a sequel.
-  std::vector<std::uint64_t> digests_at_restore_;
+  /// By container, for those that the last commit has no chain of their own for.
+  std::map<std::size_t, std::uint64_t> digests_;
   std::uint64_t phases_ = 0;
   std::uint64_t next_serial_ = 0;
   FirstContents first_;
   bool has_gone_back_ = false;
+  bool has_seen_leavers_off_ = false;
 };
 
 }  // namespace relay::state

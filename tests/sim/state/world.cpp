@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "state/hand_over.hpp"
+#include "leaving/hand_over.hpp"
 #include "state/store.hpp"
 
 namespace relay::sim {
@@ -24,6 +24,7 @@ World::World(const Scenario& scenario, bool is_traced)
   if (scenario.state.has_directory) disk_.emplace();
   plan_.keeps_owners = scenario.keeps_owners;
   plan_.has_slow_changes = scenario.has_slow_changes;
+  plan_.are_slow_changes_late = scenario.are_slow_changes_late;
   current = this;
 }
 
@@ -191,7 +192,7 @@ void World::live() {
         has_finished_ = true;
         return;
       }
-      if (self.has_notice) return leave(job, holds_phases);
+      if (self.has_notice && !scenario_.leaves_at_commits) return leave(job, holds_phases);
     }
     const Failure failure = job.failure().value();
     trace("p{} failed when {}: {}", self.id, name_of(phases.step()), failure.message);
@@ -216,10 +217,11 @@ void World::leave(Job job, bool holds_phases) {
     self.asks_for_hand_over = true;
     return job = job.regroup();
   };
+  if (self.has_handed_over) ++report_.state_counts["leavers at a commit"];
   bool was_refused = false;
   try {
     const InLibrary in_library{true};
-    if (!has_plant(Plant::no_hand_over))
+    if (!has_plant(Plant::no_hand_over) && !self.has_handed_over)
       state::hand_over(first, self.custody, /*has_finished=*/true, regroup);
   } catch (const std::exception& error) {
     trace("p{} was told: {}", self.id, error.what());
