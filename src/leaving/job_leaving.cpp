@@ -199,6 +199,10 @@ void Job::note_commit() {
   process_->recovery().note_commit();
 }
 
+insight::ProgressBoard& state::JobAccess::progress() {
+  return job.process_->logbook().progress();
+}
+
 void state::JobAccess::do_if_there_is_room(const std::function<void()>& work) noexcept {
   try {
     job.show_life_during(work);

@@ -114,6 +114,8 @@ void Keeper::Committer::confirm(HeldCommit& commit) {
   sent_at_last_commit_.clear();
   for (const auto* part : contents_.parts()) sent_at_last_commit_.push_back(part->updates_sent());
   store_.confirmed_phases = phases_ = commit.manifest.phases;
+  const HalfDone& half = commit.manifest.half_done;
+  JobAccess{job_}.progress().note_commit(phases_, half.slices - half.slices_left());
   if (phases_ == 0) store_.first_state = commit.manifest;
   contents_.receipts().drop_those_before(phases_);
   free_all_but(commit.manifest.serial);

@@ -4,6 +4,7 @@
 #include "job/custody.hpp"
 #include "os/clock.hpp"
 #include "relay/job.hpp"
+#include "stats/progress.hpp"
 
 namespace relay::state {
 
@@ -40,6 +41,8 @@ struct JobAccess {
   void expect_commit(Duration notice_wait, Time due, Time overdue);
   /// Every process calls it, between epochs. Those with notice hand over, and the generation fails.
   void see_leavers_off(Exchange& exchange);
+  /// For `relay status`.
+  insight::ProgressBoard& progress();
 
   Job job;
 };

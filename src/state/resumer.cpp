@@ -46,6 +46,7 @@ Keeper::Resumer::Resumer(Job& job, Store& store, Exchange& exchange, Contents& c
       makers_(contents.makers().begin(), contents.makers().end()) {}
 
 Keeper::Resumer::~Resumer() {
+  job_access_.progress().end_slices();
   store_.losses.add_work(Clock::now() - counted_until_);
 }
 
@@ -76,6 +77,8 @@ void Keeper::Resumer::run(Duration likely_cost, const std::function<void()>& com
                   standing.losses};
   heed_notice_after(standing);
   replay_if_possible(standing, pace);
+  job_access_.progress().begin_slices(half_done_.slices,
+                                      half_done_.slices - half_done_.slices_left(), job_.size());
   while (half_done_.slices_left() > 0) {
     standing = compare_notes(make_slices(pace));
     const bool has_notice = heeds_notice_ && standing.has_notice;
@@ -183,6 +186,7 @@ StopReport Keeper::Resumer::make_slices(const CommitPace& pace) {
     feed_.make_slice(half_done_.slice_left_at(first + report.made * places), {});
     report.making = Clock::now() - began;
     ++report.made;
+    job_access_.progress().note_slices(half_done_.slices - left, report.made);
     if (!watch) break;
     watch->note_progress(report.made, report.made == share);
     if (report.made == share) break;
@@ -242,6 +246,7 @@ Standing Keeper::Resumer::compare_notes(StopReport own) {
       }));
 
   half_done_.finished = standing.finished;
+  job_access_.progress().note_slices(half_done_.slices - half_done_.slices_left(), 0);
   snapshots_.note_stop(standing.digest);
   store_.losses.learn_from(standing.losses);
   if (own.made > 0) {

@@ -96,6 +96,12 @@ void state::JobAccess::see_leavers_off(Exchange& exchange) {
   while (!job.failure()) World::current->wait();
 }
 
+/// Nobody reads it.
+insight::ProgressBoard& state::JobAccess::progress() {
+  static insight::ProgressBoard board;
+  return board;
+}
+
 void state::JobAccess::do_if_there_is_room(const std::function<void()>& work) noexcept {
   job.process_->can_do_without = true;
   try {
