@@ -32,14 +32,10 @@ std::string at_or_empty(const std::vector<std::string>& texts, std::size_t index
   return index < texts.size() ? texts[index] : "";
 }
 
-/// The receipts are the first container without a description, or in formats 1 and 2 the last. They
-/// get the last number, so that those of later stages follow the program's first ones.
+/// The receipts get the last number, so that the containers of later stages follow the first ones.
 std::size_t place_of(const WrittenCommit& written, std::size_t number) {
-  const std::size_t last = written.manifest.containers - 1;
-  std::size_t receipts = written.descriptions.empty() ? last : 0;
-  // Those of the State's values come first.
-  while (receipts < last && !at_or_empty(written.descriptions, receipts + 1).empty()) ++receipts;
-  if (number == last) return receipts;
+  const std::size_t receipts = written.manifest.receipts();
+  if (number + 1 == written.manifest.containers) return receipts;
   return number < receipts ? number : number + 1;
 }
 
@@ -53,9 +49,12 @@ std::vector<ContainerInfo> list_containers(const WrittenCommit& written) {
   std::vector<ContainerInfo> containers;
   for (std::size_t number = 0; number + 1 < manifest.containers; ++number) {
     const std::size_t place = place_of(written, number);
+    // The types of the State's values come first.
     ContainerInfo container{number, at_or_empty(written.container_names, place),
                             at_or_empty(written.descriptions, place + 1),
                             at_or_empty(manifest.operations, place + 1), bytes[place]};
+    if (place > manifest.receipts())
+      container.operation = manifest.later.at(place - manifest.receipts() - 1).operation;
     if (written.descriptions.empty() || !container.type.empty())
       containers.push_back(std::move(container));
   }

@@ -55,6 +55,22 @@ class Reading(ResultsTest):
         held = self.write(5, processes=2, RELAY_RESUME="2")
         self.assertEqual(lines_of(PROGRAM, "read", self.saved), held)
 
+    def test_containers_of_later_stages_follow_the_first_also_while_a_job_only_carries_them(self):
+        def go_on(processes, end, quirk, **variables):
+            lines_of(*launcher(processes), program("state-cases"), "later", end, quirk,
+                     RELAY_CHECKPOINT_DIR=str(self.saved), **variables)
+            code, (report,) = inspect(self.saved)
+            self.assertEqual((code, report["phases"]), (0, end))
+            return [(one["number"], one["operation"], one["entries"])
+                    for one in report["containers"]]
+
+        with_lists = [(0, "add", 500), (1, "append", 7)]
+        self.assertEqual(go_on(3, 3, "none"), with_lists)
+        self.assertEqual(go_on(2, 4, "first-only", RELAY_RESUME="3"), with_lists)
+        shutil.rmtree(self.saved)
+        self.assertEqual(go_on(3, 6, "none"), [(0, "add", 500), (2, "add", 1)])
+        self.assertEqual(lines_of(PROGRAM, "words", self.saved, 2), [f"words 0 {499 * 500 + 60}"])
+
     def test_reading_changes_nothing(self):
         def contents():
             return {path: path.is_file() and path.read_bytes() for path in self.saved.rglob("*")}

@@ -10,6 +10,7 @@
 #include <system_error>
 #include <vector>
 
+#include "job/messages.hpp"
 #include "os/environment.hpp"
 #include "quantities.hpp"
 #include "stats/canvass.hpp"
