@@ -63,10 +63,11 @@ std::string describe_phase(const Json& progress) {
 }
 
 std::string describe_last_commit(const Json& progress) {
-  if (progress["phase"] == 0 && progress["committed_slices"] == 0) return "none yet";
-  std::string text = counted(progress["phase"], "phase", "phases");
+  std::string text = progress["phase"] > 0 ? counted(progress["phase"], "phase", "phases") : "";
   if (progress["committed_slices"] > 0)
-    text += " and " + counted(progress["committed_slices"], "slice", "slices");
+    text +=
+        (text.empty() ? "" : " and ") + counted(progress["committed_slices"], "slice", "slices");
+  if (text.empty()) return "none yet";
   const Json& age = progress["commit_age_s"];
   return text + (age.is_null() ? ", restored" : fmt::format(", {} ago", length_of_time(age)));
 }
