@@ -180,6 +180,25 @@ void Formation::note_absence(Seat& seat, Trouble trouble, const std::vector<Rank
 }
 
 void Formation::step(Time now) {
+  advance(now);
+  if (broadcast_) broadcast_->step(now);
+  if (has_told_all()) broadcast_.reset();
+}
+
+void Formation::begin_broadcast(const FromServer& message) {
+  for (Seat& seat : seats_) seat.is_owed_a_message = !seat.trouble;
+  wire::Bytes encoded = wire::encode(message);
+  const std::size_t bytes = encoded.size();
+  const auto send_to = [this, encoded = std::move(encoded)](int node) {
+    Seat& seat = seats_[node];
+    if (std::exchange(seat.is_owed_a_message, false) && seat.channel) seat.channel->send(encoded);
+  };
+  const auto is_served = [this](int node) { return seats_[node].is_served(); };
+  broadcast_.emplace(static_cast<int>(seats_.size()), bytes,
+                     PacedBroadcast::Receivers{send_to, is_served});
+}
+
+void Formation::advance(Time now) {
   if (phase_ == Phase::formed || phase_ == Phase::abandoned) return;
   // Under `relay run`, nobody is absent before the nodes are placed.
   if (absences_ && is_awaited_) {
@@ -194,7 +213,8 @@ void Formation::step(Time now) {
 
 Time Formation::deadline() const {
   const bool is_gathering = phase_ == Phase::announcing || phase_ == Phase::enrolling;
-  return is_gathering && min_nodes_ > 0 ? next_look_ : never;
+  return std::min(is_gathering && min_nodes_ > 0 ? next_look_ : never,
+                  broadcast_ ? broadcast_->deadline() : never);
 }
 
 void Formation::await_announcements(Time now) {
@@ -224,10 +244,7 @@ void Formation::await_addresses(Time now) {
   }
   last_call_ = LastCall{patience_};
   next_look_ = now + LastCall::interval;
-  const wire::Bytes encoded = wire::encode(FromServer{directory});
-  for (Seat& seat : seats_) {
-    if (!seat.trouble) seat.channel->send(encoded);
-  }
+  begin_broadcast(directory);
 }
 
 void Formation::await_connections(Time now) {
@@ -408,11 +425,7 @@ void Formation::form_job(const LeftOut& left_out) {
   roster_.launch_size = static_cast<int>(std::exchange(members_, {}).size());
   if (!takes_arrivals_) roster_.first_added_rank = layout_.count_ranks();
   phase_ = Phase::formed;
-  const wire::Bytes encoded =
-      wire::encode(FromServer{JobDescriptor{layout_, PackedRoster{roster_}}});
-  for (Seat& seat : seats_) {
-    if (!seat.trouble) seat.channel->send(encoded);
-  }
+  begin_broadcast(JobDescriptor{layout_, PackedRoster{roster_}});
 }
 
 void Formation::tell_left_out(int node, const std::vector<Candidate>& hosts) {
@@ -480,6 +493,7 @@ void Formation::abandon(const StartFailure& failure) {
   std::ranges::sort(tidy.missing);
   tidy.missing.erase(std::unique(tidy.missing.begin(), tidy.missing.end()), tidy.missing.end());
   phase_ = Phase::abandoned;
+  broadcast_.reset();
   broadcast(seats_, tidy);
 }
 

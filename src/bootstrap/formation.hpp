@@ -12,6 +12,7 @@
 
 #include "bootstrap/host_selection.hpp"
 #include "bootstrap/messages.hpp"
+#include "bootstrap/paced_broadcast.hpp"
 #include "channel/channel.hpp"
 
 namespace relay::bootstrap {
@@ -29,6 +30,14 @@ struct Seat {
   /// Why it is no part of generation 0, once that is certain.
   std::optional<Trouble> trouble;
   bool has_ended_well = false;
+  /// The broadcast that is under way has yet to come to it. One that takes the seat is owed
+  /// nothing.
+  bool is_owed_a_message = false;
+
+  /// Its host's kernel has all that it was sent, or it has gone.
+  bool is_served() const {
+    return !channel || (channel->is_flushed() && channel->socket().is_acknowledged());
+  }
 };
 
 void broadcast(std::vector<Seat>& seats, const FromServer& message);
@@ -47,8 +56,10 @@ class Formation {
   void note_gone(Seat& seat);
   /// A sentence for the error, if this job's launchers never come.
   void note_other_job(std::string call) { other_jobs_call_ = std::move(call); }
+  /// Also once it has formed, until has_told_all().
   void step(Time now);
   Time deadline() const;
+  bool has_told_all() const { return !broadcast_ || broadcast_->is_done(); }
 
   Phase phase() const { return phase_; }
   // Once it has formed.
@@ -66,6 +77,7 @@ class Formation {
   void note_absence(Seat& seat, Trouble trouble, const std::vector<Rank>& ranks,
                     const std::string& explanation);
 
+  void advance(Time now);
   /// Each takes the next step of start-up, once all are ready for it or the rest have had their
   /// time.
   void await_announcements(Time now);
@@ -82,6 +94,8 @@ class Formation {
   std::optional<StartFailure> objection_to_starting() const;
   void place_nodes();
   void form_job(const LeftOut& left_out);
+  /// To those without trouble, from the end of this step on.
+  void begin_broadcast(const FromServer& message);
   void tell_left_out(int node, const std::vector<Candidate>& hosts);
   /// Adds why the job does not start without them either.
   void abandon_for_lack_of(const LeftOut& left_out, StartFailure failure);
@@ -119,6 +133,7 @@ class Formation {
   std::optional<StartFailure> absences_;
   RankLayout layout_;
   Roster roster_;
+  std::optional<PacedBroadcast> broadcast_;
 };
 
 }  // namespace relay::bootstrap

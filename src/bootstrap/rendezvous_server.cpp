@@ -54,9 +54,9 @@ void RendezvousServer::step(Time now) {
     os::log(os::LogLevel::info, "node rank 0 is listening for a running job of this name, for ",
             to_seconds(patience_for_witnesses_), " s");
   }
-  if (has_formed_ || is_awaiting_witnesses_) return;
+  if (is_awaiting_witnesses_ || (has_formed_ && formation_.has_told_all())) return;
   formation_.step(now);
-  if (formation_.phase() != Phase::formed) return;
+  if (has_formed_ || formation_.phase() != Phase::formed) return;
   layout_ = formation_.layout();
   roster_ = formation_.take_roster();
   enter_formed_phase();
@@ -65,7 +65,7 @@ void RendezvousServer::step(Time now) {
 Time RendezvousServer::deadline() const {
   const Time of_formation = is_awaiting_witnesses_ ? witnesses_due_ : formation_.deadline();
   return std::min({takes_calls_ ? reception_.deadline() : never, next_review_,
-                   has_formed_ ? never : of_formation});
+                   has_formed_ && formation_.has_told_all() ? never : of_formation});
 }
 
 void RendezvousServer::note_roster(const Roster& roster) {
@@ -83,10 +83,7 @@ void RendezvousServer::say_ended_well() {
 }
 
 bool RendezvousServer::is_flushed() const {
-  return std::ranges::all_of(seats_, [](const Seat& seat) {
-    return !seat.channel ||
-           (seat.channel->is_flushed() && seat.channel->socket().is_acknowledged());
-  });
+  return formation_.has_told_all() && std::ranges::all_of(seats_, &Seat::is_served);
 }
 
 void RendezvousServer::greet(Caller caller, Time now) {
@@ -97,8 +94,6 @@ void RendezvousServer::greet(Caller caller, Time now) {
   if (node != nullptr && node->is_joining) return joiners_.push_back(std::move(caller));
   if (node == nullptr || !is_well_formed(*node)) return;
   caller.channel->socket().keep_alive(probe_interval);
-  // The job's descriptor goes to all at once, which a shallow queue drops in part.
-  caller.channel->socket().retry_steadily();
   if (!takes_arrivals_) {
     Claim claim{std::move(caller.channel), *node, now};
     if (is_for_this_job(claim)) claims_.push_back(std::move(claim));
@@ -197,6 +192,7 @@ void RendezvousServer::seat_newcomer(Claim claim) {
   if (phase() != Phase::announcing && !is_late) return;
   seat.node = std::move(claim.node);
   seat.channel = std::move(claim.channel);
+  seat.is_owed_a_message = false;
   if (is_late) {
     seat.trouble.reset();
     seat.placement = std::get<Placement>(place_joiner(*layout_, seat.node));
@@ -212,6 +208,7 @@ void RendezvousServer::seat_survivor(Claim claim, Seat& seat) {
   if (phase() != Phase::announcing && !is_of_this_job) return;
   seat.node = std::move(claim.node);
   seat.channel = std::move(claim.channel);
+  seat.is_owed_a_message = false;
   if (!is_of_this_job || job.generation > roster_.generation) {
     seat.channel->send(wire::encode(FromServer{DescriptorWanted{}}));
   }
