@@ -35,3 +35,6 @@ This is the job of entry 2000, on 64 emulated nodes of 4 processes, on four core
 | ... a process's processor time, ms | 14.9 to 15.5 | 10.2 to 10.6 |
 
 The rows of the start are this change by itself. The collectives' own speed hardly moves. At 8 x 4, 200 small sums took 0.45 to 0.50 s before and 0.48 to 0.51 after, and three sums of 2 MB took 0.61 to 0.73 s and 0.48 to 0.72.
+
+On 256 real machines of 16 processes, with both changes, making `relay-phase`'s conveyors took 1.4 to 1.6 s after a middle node was killed, where it had taken 4.0 to 5.7 s.
+At the start it took 2.3 to 2.9 s, and before 2.8 to 5.4. The two versions did not run in turn, and differ in other changes too.

@@ -13,15 +13,15 @@ enum class Reach {
 /// since a program's pushes are not checked against it.
 class ReachesAlongTheTree {
  public:
-  ReachesAlongTheTree() { reach_ = Reach::along_the_tree; }
-  ~ReachesAlongTheTree() { reach_ = Reach::everyone; }
+  ReachesAlongTheTree() { in_force = Reach::along_the_tree; }
+  ~ReachesAlongTheTree() { in_force = Reach::everyone; }
   ReachesAlongTheTree(const ReachesAlongTheTree&) = delete;
   ReachesAlongTheTree& operator=(const ReachesAlongTheTree&) = delete;
 
-  static Reach current() { return reach_; }
+  static Reach current() { return in_force; }
 
  private:
-  static inline thread_local Reach reach_ = Reach::everyone;
+  static inline thread_local Reach in_force = Reach::everyone;
 };
 
 }  // namespace relay
