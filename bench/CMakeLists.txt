@@ -13,4 +13,7 @@ add_bench_program(relay-containers containers)
 add_bench_program(relay-fairness fairness)
 add_bench_program(relay-mixes mixes)
 
+add_executable(records-in-cpp EXCLUDE_FROM_ALL python/records.cpp)
+target_link_libraries(records-in-cpp PRIVATE Relay::relay)
+
 add_subdirectory(yardsticks)

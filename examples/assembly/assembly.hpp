@@ -167,10 +167,10 @@ class Assembly {
   relay::Job& job_;
   relay::Updates updates_{job_};
   relay::KeyedLists<Minimizer, Run> runs_{updates_};
-  relay::HashMap<Kmer, Edges, relay::Assign> graph_{updates_};
-  relay::KeyedLists<Kmer, std::uint32_t> read_numbers_{updates_};
+  relay::HashMap<Kmer, Edges, relay::Assign> graph_{updates_, {.name = "graph"}};
+  relay::KeyedLists<Kmer, std::uint32_t> read_numbers_{updates_, {.name = "read_numbers"}};
   /// By the name of the first k-mer.
-  relay::KeyedLists<std::uint64_t, char> contigs_{updates_};
+  relay::KeyedLists<std::uint64_t, char> contigs_{updates_, {.name = "contigs"}};
   relay::Mailbox<Probe> probes_{updates_,
                                 [this](const Probe& probe, relay::Rank) { look_for_fork(probe); }};
   relay::Mailbox<Erasure> erasures_{

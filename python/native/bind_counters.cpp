@@ -3,6 +3,8 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <tuple>
+#include <vector>
 
 #include "bindings.hpp"
 #include "container_handle.hpp"
@@ -13,23 +15,33 @@ namespace {
 
 namespace py = pybind11;
 
-std::unique_ptr<ContainerHandle> make_container(const UpdatesHandle& updates,
-                                                const ConveyorOptions& conveyor, bool is_scratch,
-                                                std::optional<std::size_t> buffer_bytes, char kind,
-                                                int value_bytes, std::optional<std::uint64_t> size,
-                                                bool has_wide_keys, const std::string& operation,
-                                                bool is_erasable) {
+using FieldTuple = std::tuple<std::size_t, std::size_t, char, std::string>;
+
+std::unique_ptr<ContainerHandle> make_container(
+    const UpdatesHandle& updates, const ConveyorOptions& conveyor, bool is_scratch,
+    std::optional<std::size_t> buffer_bytes, char kind, std::size_t value_bytes,
+    std::optional<std::uint64_t> size, std::size_t key_bytes, const std::string& operation,
+    bool is_erasable, const std::string& description, const std::vector<FieldTuple>& fields,
+    const std::string& name) {
   UpdateOptions options{.conveyor = conveyor, .is_scratch = is_scratch};
+  options.name = name;
   if (buffer_bytes) options.buffer_bytes = *buffer_bytes;
-  Recipe recipe{updates, options, kind, value_bytes, size, has_wide_keys, operation, is_erasable};
-  if (operation == "add" && !has_wide_keys && !is_erasable) return make_counters(recipe);
+  Recipe recipe{updates, options,   kind,        value_bytes, key_bytes,
+                size,    operation, is_erasable, description};
+  for (const auto& [offset, bytes, field_kind, verb] : fields) {
+    recipe.fields.push_back({offset, bytes, field_kind, verb});
+  }
+  if (operation == "add" && !recipe.has_wide_keys() && !is_erasable && description.empty()) {
+    return make_counters(recipe);
+  }
 
   // The others' types say neither the dtype nor the operation, and processes must agree on both.
   constexpr std::uint64_t multiplier = 0x100000001b3;
-  for (const char letter : kind + operation) {
+  for (const char letter : kind + operation + description) {
     recipe.options.conveyor.label = (recipe.options.conveyor.label ^ letter) * multiplier;
   }
-  return operation == "append" ? make_lists(recipe) : make_reduction(recipe);
+  if (operation != "append") return fields.empty() ? make_reduction(recipe) : make_records(recipe);
+  return key_bytes <= 16 && value_bytes <= 8 ? make_lists(recipe) : make_record_lists(recipe);
 }
 
 void bind_results(py::module_& module) {

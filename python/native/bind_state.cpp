@@ -8,6 +8,7 @@
 
 #include "bindings.hpp"
 #include "buffers.hpp"
+#include "padded_rows.hpp"
 #include "phases.hpp"
 #include "relay/state/state.hpp"
 #include "slice_feed.hpp"
@@ -60,15 +61,16 @@ class FeedHandle {
     const Buffer keys{key_array};
     const Buffer amounts{amount_array};
     if (keys.size() != amounts.size()) throw py::value_error("give one amount for each key");
-    const auto give_with = [&](auto column) {
-      if (amounts.item_bytes() == sizeof(std::uint32_t)) {
-        give(target, column, amounts.column<std::uint32_t>(), keys.size());
-      } else {
-        give(target, column, amounts.column<std::uint64_t>(), keys.size());
-      }
-    };
-    if (keys.item_bytes() == sizeof(std::uint64_t)) return give_with(keys.column<std::uint64_t>());
-    give_with(keys.column<std::array<std::uint64_t, 2>>());
+    constexpr std::size_t batch_updates = 1 << 16;
+    const WithoutGil released;
+    for (std::size_t first = 0; first < keys.size(); first += batch_updates) {
+      const std::size_t size = std::min(batch_updates, keys.size() - first);
+      SliceFeed::Batch batch{std::vector<std::byte>(size * target.key_bytes),
+                             std::vector<std::byte>(size * target.amount_bytes), target.send};
+      copy_padded(keys, first, size, target.key_bytes, batch.keys);
+      copy_padded(amounts, first, size, target.amount_bytes, batch.amounts);
+      feed_->give(std::move(batch));
+    }
   }
 
   void end_slice() {
@@ -81,26 +83,6 @@ class FeedHandle {
   }
 
  private:
-  template <typename Key, typename Bits>
-  void give(const ResumablePhase& target, Column<Key> keys, Column<Bits> amounts,
-            std::size_t count) {
-    constexpr std::size_t batch_updates = 1 << 16;
-    constexpr std::size_t key_words = sizeof(Key) / sizeof(std::uint64_t);
-    const WithoutGil released;
-    for (std::size_t first = 0; first < count; first += batch_updates) {
-      const std::size_t size = std::min(batch_updates, count - first);
-      SliceFeed::Batch batch{std::vector<std::uint64_t>(size * key_words),
-                             std::vector<std::uint64_t>(size), target.send};
-      for (std::size_t index = 0; index < size; ++index) {
-        const Key key = keys[first + index];
-        std::memcpy(&batch.keys[index * key_words], &key, sizeof key);
-        const Bits amount = amounts[first + index];
-        std::memcpy(&batch.amounts[index], &amount, sizeof amount);
-      }
-      feed_->give(std::move(batch));
-    }
-  }
-
   std::shared_ptr<SliceFeed> feed_;
 };
 

@@ -46,6 +46,11 @@ class Buffer {
     return {static_cast<const std::byte*>(view_.ptr), view_.strides[0]};
   }
 
+  /// The first byte of each item.
+  Column<std::byte> first_bytes() const {
+    return {static_cast<const std::byte*>(view_.ptr), view_.strides[0]};
+  }
+
   template <typename T>
   std::span<T> span() const {
     require(item_bytes() == sizeof(T) && (size() <= 1 || view_.strides[0] == view_.itemsize));

@@ -69,24 +69,52 @@ class ContainerHandle {
   virtual std::size_t peak_buffer_bytes() const = 0;
 };
 
+/// One number of a record, or bytes that are only assigned.
+struct Field {
+  std::size_t offset = 0;
+  std::size_t bytes = 0;
+  /// NumPy's letter.
+  char kind = 0;
+  std::string operation;
+};
+
+/// What a commit records of a container, where its types in C++ don't say it.
+struct StoredNames {
+  /// NumPy's letter.
+  char kind = 0;
+  std::string operation;
+  /// Empty for keys that are integers with values that are numbers of 32 or 64 bits.
+  std::string description;
+};
+
 /// What the Python half asks for. It has checked all of it.
 struct Recipe {
   UpdatesHandle updates;
   UpdateOptions options;
-  /// NumPy's letter: i, u or f.
+  /// NumPy's letter.
   char kind;
-  int value_bytes;
+  /// These two include any padding.
+  std::size_t value_bytes;
+  std::size_t key_bytes;
   /// That of an array, and nothing for a hash map.
   std::optional<std::uint64_t> size;
-  bool has_wide_keys;
   std::string operation;
   bool is_erasable;
+  std::string description;
+  /// Only for make_records().
+  std::vector<Field> fields;
+
+  bool has_wide_keys() const { return key_bytes > sizeof(std::uint64_t); }
+  StoredNames names() const { return {kind, operation, description}; }
 };
 
 /// Arrays, and maps of 64-bit keys, that only add.
 std::unique_ptr<ContainerHandle> make_counters(const Recipe& recipe);
 /// Any other of numbers.
 std::unique_ptr<ContainerHandle> make_reduction(const Recipe& recipe);
+std::unique_ptr<ContainerHandle> make_records(const Recipe& recipe);
+/// With keys of up to 16 bytes, and elements of up to 8.
 std::unique_ptr<ContainerHandle> make_lists(const Recipe& recipe);
+std::unique_ptr<ContainerHandle> make_record_lists(const Recipe& recipe);
 
 }  // namespace relay::python

@@ -13,16 +13,16 @@ template <typename Key, typename Bits>
 std::unique_ptr<ContainerHandle> make_keyed(const Recipe& recipe) {
   using Map = HashMap<Key, std::vector<Bits>, Erasable<Append>, Bits>;
   return std::make_unique<TypedHandle<OfDtype<Map>, /*IsErasable=*/true>>(
-      recipe, Erasable<Append>{}, recipe.kind, recipe.operation);
+      recipe, Erasable<Append>{}, recipe.names());
 }
 
 template <typename Bits>
 std::unique_ptr<ContainerHandle> make(const Recipe& recipe) {
   if (recipe.size)
-    return std::make_unique<TypedHandle<OfDtype<Lists<Bits>>>>(recipe, Append{}, recipe.kind,
-                                                               recipe.operation, *recipe.size);
-  return recipe.has_wide_keys ? make_keyed<WideKey, Bits>(recipe)
-                              : make_keyed<std::uint64_t, Bits>(recipe);
+    return std::make_unique<TypedHandle<OfDtype<Lists<Bits>>>>(recipe, Append{}, recipe.names(),
+                                                               *recipe.size);
+  return recipe.has_wide_keys() ? make_keyed<WideKey, Bits>(recipe)
+                                : make_keyed<std::uint64_t, Bits>(recipe);
 }
 
 }  // namespace

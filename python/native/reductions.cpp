@@ -10,6 +10,10 @@
 
 namespace relay::python {
 
+struct BitwiseOr {
+  void operator()(auto& bits, auto more) const { bits |= more; }
+};
+
 /// Processes compare its name.
 template <typename Bits>
 class Reduce {
@@ -52,11 +56,12 @@ class Reduce {
   }
 
  private:
-  enum class Verb : std::uint8_t { add, min, max, assign };
+  enum class Verb : std::uint8_t { add, min, max, bitwise_or, assign };
 
   static Verb verb_of(const std::string& name) {
     if (name == "add") return Verb::add;
     if (name == "min") return Verb::min;
+    if (name == "or") return Verb::bitwise_or;
     return name == "max" ? Verb::max : Verb::assign;
   }
 
@@ -70,6 +75,7 @@ class Reduce {
     if (verb_ == Verb::add) return with(Add{});
     if (verb_ == Verb::min) return with(Min{});
     if (verb_ == Verb::max) return with(Max{});
+    if (verb_ == Verb::bitwise_or) return visit(BitwiseOr{}, Bits{});
     visit(Assign{}, Bits{});
   }
 
@@ -91,7 +97,7 @@ template <typename Container, bool IsErasable = false>
 std::unique_ptr<ContainerHandle> make_handle(const Recipe& recipe, auto operation,
                                              auto... arguments) {
   return std::make_unique<TypedHandle<OfDtype<Container>, IsErasable>>(
-      recipe, operation, recipe.kind, recipe.operation, arguments...);
+      recipe, operation, recipe.names(), arguments...);
 }
 
 template <typename Key, typename Bits>
@@ -107,7 +113,7 @@ std::unique_ptr<ContainerHandle> make(const Recipe& recipe) {
   if (recipe.size) {
     return make_handle<Array<Bits, Reduce<Bits>>>(recipe, reduce, *recipe.size, reduce.initial());
   }
-  if (!recipe.has_wide_keys) return make_map<std::uint64_t>(recipe, reduce);
+  if (!recipe.has_wide_keys()) return make_map<std::uint64_t>(recipe, reduce);
   // Counting long k-mers gets the fast path.
   if (recipe.operation == "add" && recipe.kind != 'f' && !recipe.is_erasable) {
     return make_handle<HashMap<WideKey, Bits>>(recipe, Add{});

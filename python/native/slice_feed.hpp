@@ -21,10 +21,9 @@ class SliceFeed {
  public:
   /// A copy, since the phase may outlast the call that was given the arrays.
   struct Batch {
-    /// One or two words each.
-    std::vector<std::uint64_t> keys;
-    /// Each starts with the bytes of an amount.
-    std::vector<std::uint64_t> amounts;
+    /// In the types of the container that it is for.
+    std::vector<std::byte> keys;
+    std::vector<std::byte> amounts;
     /// Updates the container that it is for.
     std::function<void(const Batch&)> send = {};
     bool ends_slice = false;
@@ -78,11 +77,14 @@ struct ResumablePhase {
   template <typename Argument, typename Container>
   static ResumablePhase of(Container& container) {
     using Key = typename Container::Key;
-    ResumablePhase phase{.send = [&container](const Batch& batch) {
-      for_each<Key, Argument>(
-          batch, [&](const Key& key, Argument argument) { container.update(key, argument); });
-    }};
-    if constexpr (Item<typename Container::Value> && std::integral<Key>) {
+    ResumablePhase phase{.key_bytes = sizeof(Key),
+                         .amount_bytes = sizeof(Argument),
+                         .send = [&container](const Batch& batch) {
+                           for_each<Key, Argument>(batch, [&](const Key& key, Argument argument) {
+                             container.update(key, argument);
+                           });
+                         }};
+    if constexpr (std::is_arithmetic_v<typename Container::Value> && std::integral<Key>) {
       phase.run = [&container](State& state, Updates& updates, std::uint64_t slices,
                                SliceFeed& feed) {
         return state.run_resumable(container, slices, [&](std::uint64_t slice, auto update) {
@@ -96,12 +98,11 @@ struct ResumablePhase {
 
   template <typename Key, typename Argument>
   static void for_each(const Batch& batch, auto update) {
-    constexpr std::size_t key_words = sizeof(Key) / sizeof(std::uint64_t);
-    for (std::size_t index = 0; index < batch.amounts.size(); ++index) {
+    for (std::size_t index = 0; index < batch.keys.size() / sizeof(Key); ++index) {
       Key key{};
       Argument amount{};
-      std::memcpy(&key, &batch.keys[index * key_words], sizeof key);
-      std::memcpy(&amount, &batch.amounts[index], sizeof amount);
+      std::memcpy(&key, &batch.keys[index * sizeof key], sizeof key);
+      std::memcpy(&amount, &batch.amounts[index * sizeof amount], sizeof amount);
       update(key, amount);
     }
   }
@@ -113,6 +114,8 @@ struct ResumablePhase {
     });
   }
 
+  std::size_t key_bytes = 0;
+  std::size_t amount_bytes = 0;
   std::function<void(const Batch&)> send;
   /// A phase of this container alone. Only counters are named, as in the commits of format 4.
   std::function<Status(State&, Updates&, std::uint64_t slices, SliceFeed&)> run = run_any;

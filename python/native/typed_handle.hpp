@@ -9,6 +9,7 @@
 
 #include "buffers.hpp"
 #include "container_handle.hpp"
+#include "padded_rows.hpp"
 #include "relay/updates/array.hpp"
 #include "relay/updates/gather.hpp"
 #include "relay/updates/hash_map.hpp"
@@ -48,6 +49,16 @@ void offer_all(const UpdatesHandle& updates, auto try_one, std::size_t count,
     });
     stood_still = std::exchange(next, end) == end;
   }
+}
+
+/// The same for the rows of arrays, whose items may be narrower than those types.
+template <typename... Types>
+void offer_arrays(const UpdatesHandle& updates, auto try_one, std::size_t count,
+                  PaddedRows<Types>... rows) {
+  const auto offer = [&](std::size_t part, Column<Types>... columns) {
+    offer_all(updates, try_one, part, columns...);
+  };
+  for_each_part(count, offer, rows...);
 }
 
 /// Makes something that takes part in every phase, and so lives as long as the Updates.
@@ -106,7 +117,7 @@ class TypedGather final : public GatherHandle {
   void ask(const pybind11::buffer& key_array) override {
     const Buffer keys{key_array};
     const auto try_one = [&gather = gather_](const Key& key) { return gather.try_ask(key); };
-    offer_all(updates_, try_one, keys.size(), keys.column<Key>());
+    offer_arrays(updates_, try_one, keys.size(), PaddedRows<Key>{keys});
   }
 
   Table take_answers() override {
@@ -160,14 +171,15 @@ class TypedHandle final : public ContainerHandle {
         __attribute__((always_inline)) {
       return container.try_update(key, argument);
     };
-    offer_all(updates_, try_one, keys.size(), keys.column<Key>(), arguments.column<Argument>());
+    offer_arrays(updates_, try_one, keys.size(), PaddedRows<Key>{keys},
+                 PaddedRows<Argument>{arguments});
   }
 
   void erase([[maybe_unused]] const pybind11::buffer& key_array) override {
     if constexpr (IsErasable) {
       const Buffer keys{key_array};
       const auto try_one = [&map = container_](const Key& key) { return map.try_erase(key); };
-      offer_all(updates_, try_one, keys.size(), keys.column<Key>());
+      offer_arrays(updates_, try_one, keys.size(), PaddedRows<Key>{keys});
     } else {
       refuse();
     }
@@ -175,7 +187,8 @@ class TypedHandle final : public ContainerHandle {
 
   Elements owners(const pybind11::buffer& key_array) const override {
     const Buffer keys{key_array};
-    const Column<Key> column = keys.column<Key>();
+    PaddedRows<Key> rows{keys};
+    const Column<Key> column = rows.part(0, keys.size());
     std::vector<Rank> ranks(keys.size());
     call([&] {
       for (std::size_t index = 0; index < ranks.size(); ++index) {
@@ -234,7 +247,8 @@ class TypedHandle final : public ContainerHandle {
   std::size_t erase_local([[maybe_unused]] const pybind11::buffer& key_array) override {
     if constexpr (is_map) {
       const Buffer keys{key_array};
-      return call([&, column = keys.column<Key>()] {
+      PaddedRows<Key> rows{keys};
+      return call([&, column = rows.part(0, keys.size())] {
         std::size_t erased = 0;
         for (std::size_t index = 0; index < keys.size(); ++index) {
           erased += container_.local().erase(column[index]) ? 1 : 0;

@@ -237,7 +237,8 @@ def integers(values, what, widths):
     """An array of integers of one of these widths in bytes, copied only if it is of another."""
     array = as_array(values)
     if array.dtype.kind not in "iu" and array.size > 0:
-        raise TypeError(f"{what} must be integers, not {array.dtype}")
+        advice = ". For texts, make a map with key_dtype" if array.dtype.kind in "SU" else ""
+        raise TypeError(f"{what} must be integers, not {array.dtype}{advice}")
     is_usable = array.dtype.kind in "iu" and array.dtype.isnative and array.itemsize in widths
     return array if is_usable else array.astype(np.int64)
 

@@ -6,8 +6,8 @@ from typing import NamedTuple, NoReturn
 
 import numpy as np
 
-from relay import _arguments, _native
-from relay._containers import Container, Keyed, exact_values, view
+from relay import _arguments, _layout, _native
+from relay._containers import Container, Keyed
 from relay.errors import MisuseError
 
 
@@ -53,14 +53,12 @@ class Updates:
 
 
 class _Counters(Container):
-    OPERATIONS = ("add", "min", "max", "assign")
-
     def add(self, keys, amounts=1):
         """Adds amounts[i], or one amount, to the counter of each keys[i]. Raises JobFailed.
 
         A key may come more than once. This may wait for other processes to take their updates.
         """
-        if self.operation != "add":
+        if self._verb != "add":
             raise TypeError(f"this container's operation is {self.operation}. Call update()")
         self._send(keys, self._as_values(amounts), "amounts")
 
@@ -68,17 +66,14 @@ class _Counters(Container):
         """As add(), for whichever operation the container has."""
         self._send(keys, self._as_values(values), "values")
 
-    def _as_values(self, values):
-        convert = _arguments.amounts if self.operation == "add" else exact_values
-        return convert(values, self.dtype)
-
 
 class Array(_Counters):
     """`size` counters. Rank r of n holds those at r, r + n, r + 2n and so on.
 
-    `operation` is "add", "min", "max" or "assign". A value starts at zero, or for "min" and "max"
-    as the number that every other beats.
-    A State keeps them, unless `is_scratch`. The other options are those of Conveyor.
+    `operation` is "add", "min", "max", "or" or "assign". For records it may be a dict with one for
+    each field. A value starts at zero, or for "min" and "max" as the number that every other beats.
+    A State keeps them, unless `is_scratch`, and its commits record their `name`. The other options
+    are those of Conveyor.
     """
 
     # is_scratch: see include/relay/updates/options.hpp and journal/67-what-a-commit-is.md.
@@ -91,7 +86,8 @@ class Array(_Counters):
     @property
     def local(self):
         """This process's counters themselves. They change only inside its own calls."""
-        return view(self._native.local_values(), self.dtype)
+        return _layout.unpadded(np.asarray(self._native.local_values()), self.dtype,
+                                self._widths.value)
 
     @property
     def local_indices(self):
@@ -103,18 +99,20 @@ class Array(_Counters):
 class HashMap(_Counters, Keyed):
     """A counter for each key that has been updated.
 
-    With `key_bits=128`, a key is a row of two 64-bit integers. `is_erasable` allows erase().
+    With `key_bits=128`, a key is a row of two 64-bit integers, and with 256 of four. With a
+    `key_dtype` such as "S20" it is bytes. `is_erasable` allows erase().
     `buffer_bytes` caps the memory in which counts wait in a phase. The other options are Array's.
     """
 
     # is_scratch: see include/relay/updates/options.hpp and journal/67-what-a-commit-is.md.
     # is_erasable: see Erasable in include/relay/updates/operations.hpp.
     def __init__(self, updates, dtype=np.int64, *, operation="add", key_bits=64, is_erasable=False,
-                 is_scratch=False, buffer_bytes=None, **options):
+                 is_scratch=False, buffer_bytes=None, key_dtype=None, **options):
         super().__init__(updates, dtype, operation, options, is_scratch=is_scratch,
-                         buffer_bytes=buffer_bytes, key_bits=key_bits, is_erasable=is_erasable)
+                         buffer_bytes=buffer_bytes, key_bits=key_bits, key_dtype=key_dtype,
+                         is_erasable=is_erasable)
 
     def local_entries(self):
-        """A copy of this process's Entries, in no particular order. The keys are uint64."""
+        """A copy of this process's Entries, in no particular order. Integer keys are uint64."""
         table = self._native.local_entries()
-        return Entries(self._keys_of(table), view(table.values, self.dtype))
+        return Entries(self._keys_of(table), self._values_of(table))

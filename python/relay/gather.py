@@ -52,7 +52,7 @@ class Gather:
     def take_answers(self) -> Union[Answers, ListAnswers]:
         """After finish(): an answer for each key that was asked since the last call of this."""
         table = self._native.take_answers()
-        values, found = view(table.values, self.source.dtype), view(table.found, np.bool_)
+        values, found = self.source._values_of(table), view(table.found, np.bool_)
         if self.source.operation == "append":
             return ListAnswers(view(table.offsets, np.int64), values, found)
         return Answers(values, found)

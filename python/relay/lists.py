@@ -6,7 +6,7 @@ from typing import Any, NamedTuple, Optional
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
-from relay._containers import Container, Keyed, exact_values, view
+from relay._containers import Container, Keyed, view
 from relay.counters import Updates
 
 
@@ -19,20 +19,20 @@ class ListEntries(NamedTuple):
 
 
 class _Lists(Container):
-    OPERATIONS = ("append",)
+    HAS_LISTS = True
 
     def append(self, keys: ArrayLike, elements: ArrayLike) -> None:
         """Appends elements[i], or one element, to the list of each keys[i]. Raises JobFailed.
 
         What one process appends to a list keeps its order.
         """
-        self._send(keys, exact_values(elements, self.dtype), "elements")
+        self._send(keys, self._as_values(elements), "elements")
 
     def local_entries(self) -> ListEntries:
-        """A copy of this process's lists. The keys are uint64."""
+        """A copy of this process's lists. Integer keys are uint64."""
         table = self._native.local_entries()
         return ListEntries(self._keys_of(table), view(table.offsets, np.int64),
-                           view(table.values, self.dtype))
+                           self._values_of(table))
 
 
 class Lists(_Lists):
@@ -50,6 +50,7 @@ class KeyedLists(_Lists, Keyed):
 
     def __init__(self, updates: Updates, dtype: DTypeLike = np.int64, *, key_bits: int = 64,
                  is_scratch: bool = False, buffer_bytes: Optional[int] = None,
-                 **options: Any) -> None:
+                 key_dtype: Optional[DTypeLike] = None, **options: Any) -> None:
         super().__init__(updates, dtype, "append", options, is_scratch=is_scratch,
-                         buffer_bytes=buffer_bytes, key_bits=key_bits, is_erasable=True)
+                         buffer_bytes=buffer_bytes, key_bits=key_bits, key_dtype=key_dtype,
+                         is_erasable=True)

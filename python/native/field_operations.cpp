@@ -1,0 +1,78 @@
+#include "field_operations.hpp"
+
+#include <bit>
+#include <span>
+
+namespace relay::python {
+namespace {
+
+static_assert(std::endian::native == std::endian::little, "a field's top bit is in its last byte");
+
+/// The field may lie at any offset.
+template <typename Operation, typename Number>
+void apply(std::byte* value, const std::byte* argument) {
+  Number held{};
+  Number given{};
+  std::memcpy(&held, value, sizeof held);
+  std::memcpy(&given, argument, sizeof given);
+  Operation{}(held, given);
+  std::memcpy(value, &held, sizeof held);
+}
+
+std::span<std::byte> bytes_of(const Field& field, Words<FieldPlan::most_bytes>& words) {
+  return std::as_writable_bytes(std::span{words}).subspan(field.offset, field.bytes);
+}
+
+void set_all(std::span<std::byte> bytes) {
+  std::memset(bytes.data(), 0xff, bytes.size());
+}
+
+/// Calls visit() with a zero of the field's type.
+void with_number(const Field& field, auto visit) {
+  if (field.kind == 'f') return field.bytes == sizeof(float) ? visit(float{}) : visit(double{});
+  const auto of_sign = [&](auto bits) {
+    return field.kind == 'i' ? visit(std::make_signed_t<decltype(bits)>{}) : visit(bits);
+  };
+  if (field.bytes == 1) return of_sign(std::uint8_t{});
+  if (field.bytes == 2) return of_sign(std::uint16_t{});
+  return field.bytes == 4 ? of_sign(std::uint32_t{}) : of_sign(std::uint64_t{});
+}
+
+template <typename Operation>
+void add_step(const Field& field, FieldPlan& plan) {
+  set_all(bytes_of(field, plan.kept));
+  with_number(field, [&]<typename Number>(Number start) {
+    detail::InitialValue<Number>::template default_for<Operation>().start(start);
+    std::memcpy(bytes_of(field, plan.initial).data(), &start, sizeof start);
+    plan.steps.push_back({apply<Operation, Number>, field.offset});
+  });
+}
+
+bool is_within_a_word(const Field& field) {
+  return field.offset % sizeof(std::uint64_t) + field.bytes <= sizeof(std::uint64_t);
+}
+
+}  // namespace
+
+FieldPlan::FieldPlan(const std::vector<Field>& fields) {
+  for (const Field& field : fields) {
+    if (field.offset + field.bytes > most_bytes)
+      throw pybind11::value_error("a record is too large");
+    if (field.operation == "min") {
+      add_step<Min>(field, *this);
+    } else if (field.operation == "max") {
+      add_step<Max>(field, *this);
+    } else if (field.operation != "add") {
+      set_all(bytes_of(field, taken));
+      if (field.operation == "or") set_all(bytes_of(field, kept));
+    } else if (field.kind == 'f' || !is_within_a_word(field)) {
+      add_step<Add>(field, *this);
+    } else {
+      set_all(bytes_of(field, summed_rest));
+      bytes_of(field, summed_rest).back() = std::byte{0x7f};
+      bytes_of(field, summed_top).back() = std::byte{0x80};
+    }
+  }
+}
+
+}  // namespace relay::python
