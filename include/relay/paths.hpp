@@ -10,11 +10,11 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 
 #include "relay/job.hpp"
-#include "relay/updates/detail/huge_pages.hpp"
 
 namespace relay {
 
@@ -37,6 +37,11 @@ struct Path {
 
 class Paths {
  public:
+  Paths();
+  Paths(Paths&& other) noexcept;
+  Paths& operator=(Paths&& other) noexcept;
+  ~Paths();
+
   /// One process adds each node, and any may. `via_front` is the next step of a path that leaves
   /// the node by its front, and `via_back` by its back. Two ends are joined if each names the
   /// other.
@@ -47,10 +52,9 @@ class Paths {
   [[nodiscard]] Status contract(const Job& job, const std::function<void(const Path&)>& visit);
 
  private:
-  detail::LargeVector<std::uint64_t> nodes_;
-  /// These have two entries for each node.
-  detail::LargeVector<std::uint64_t> neighbours_;
-  detail::LargeVector<std::uint8_t> neighbours_ends_;
+  struct Nodes;
+
+  std::unique_ptr<Nodes> nodes_;
 };
 
 }  // namespace relay

@@ -189,24 +189,31 @@ std::optional<Delivery> collect_paths(const Job& job, const OwnNodes& nodes) {
 }  // namespace
 }  // namespace paths
 
+struct Paths::Nodes : paths::OwnNodes {};
+
+Paths::Paths() = default;
+Paths::Paths(Paths&& other) noexcept = default;
+Paths& Paths::operator=(Paths&& other) noexcept = default;
+Paths::~Paths() = default;
+
 void Paths::add(std::uint64_t node, std::optional<PathStep> via_front,
                 std::optional<PathStep> via_back) {
-  if (nodes_.size() == paths::most_own_nodes) {
+  if (!nodes_) nodes_ = std::make_unique<Nodes>();
+  if (nodes_->ids.size() == paths::most_own_nodes) {
     throw MisuseError("one process can add only about 2^31 nodes to Paths. Use more processes");
   }
-  nodes_.push_back(node);
+  nodes_->ids.push_back(node);
   for (const std::optional<PathStep>& next : {via_front, via_back}) {
     const PathStep step = next.value_or(PathStep{});
     const int end = step.is_reversed ? paths::back : paths::front;
-    neighbours_.push_back(step.node);
-    neighbours_ends_.push_back(next ? end : paths::no_end);
+    nodes_->neighbours.push_back(step.node);
+    nodes_->neighbours_ends.push_back(next ? end : paths::no_end);
   }
 }
 
 Status Paths::contract(const Job& job, const std::function<void(const Path&)>& visit) {
   std::optional<paths::Delivery> delivery =
-      paths::collect_paths(job, {std::exchange(nodes_, {}), std::exchange(neighbours_, {}),
-                                 std::exchange(neighbours_ends_, {})});
+      paths::collect_paths(job, nodes_ ? std::exchange(*nodes_, {}) : Nodes{});
   if (!delivery) return Status::failed;
   paths::visit_paths(*delivery, visit);
   return Status::done;
