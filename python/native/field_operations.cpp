@@ -39,12 +39,17 @@ void with_number(const Field& field, auto visit) {
 }
 
 template <typename Operation>
-void add_step(const Field& field, FieldPlan& plan) {
+void add_step(const Field& field, FieldPlan::Verb verb, FieldPlan& plan) {
   set_all(bytes_of(field, plan.kept));
   with_number(field, [&]<typename Number>(Number start) {
     detail::InitialValue<Number>::template default_for<Operation>().start(start);
     std::memcpy(bytes_of(field, plan.initial).data(), &start, sizeof start);
-    plan.steps.push_back({apply<Operation, Number>, field.offset});
+    if (std::same_as<Number, double> && field.offset % sizeof(double) == 0) {
+      plan.verbs[field.offset / sizeof(double)] = verb;
+      plan.has_verbs = true;
+    } else {
+      plan.steps.push_back({apply<Operation, Number>, field.offset});
+    }
   });
 }
 
@@ -59,14 +64,14 @@ FieldPlan::FieldPlan(const std::vector<Field>& fields) {
     if (field.offset + field.bytes > most_bytes)
       throw pybind11::value_error("a record is too large");
     if (field.operation == "min") {
-      add_step<Min>(field, *this);
+      add_step<Min>(field, Verb::min, *this);
     } else if (field.operation == "max") {
-      add_step<Max>(field, *this);
+      add_step<Max>(field, Verb::max, *this);
     } else if (field.operation != "add") {
       set_all(bytes_of(field, taken));
       if (field.operation == "or") set_all(bytes_of(field, kept));
     } else if (field.kind == 'f' || !is_within_a_word(field)) {
-      add_step<Add>(field, *this);
+      add_step<Add>(field, Verb::add, *this);
     } else {
       set_all(bytes_of(field, summed_rest));
       bytes_of(field, summed_rest).back() = std::byte{0x7f};

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -25,6 +26,9 @@ struct FieldPlan {
     std::size_t offset = 0;
   };
 
+  /// For a word that is one double.
+  enum class Verb : std::uint8_t { none, add, min, max };
+
   explicit FieldPlan(const std::vector<Field>& fields);
 
   /// Of the fields that are summed: the highest bit, whose carry must be lost, and the others.
@@ -33,6 +37,8 @@ struct FieldPlan {
   /// The other bits that come from the value, and from the argument. Padding is in neither.
   Words<most_bytes> kept{};
   Words<most_bytes> taken{};
+  std::array<Verb, most_bytes / sizeof(double)> verbs{};
+  bool has_verbs = false;
   std::vector<Step> steps;
   Words<most_bytes> initial{};
 };
@@ -55,6 +61,12 @@ class FieldOperations {
           ((held ^ given) & plan_.summed_top[at]);
       result[at] = sums | (held & plan_.kept[at]) | (given & plan_.taken[at]);
     }
+    if (plan_.has_verbs) {
+#pragma GCC unroll 8
+      for (std::size_t at = 0; at < result.size(); ++at) {
+        result[at] = combined(plan_.verbs[at], result[at], argument[at]);
+      }
+    }
     value = result;
     for (const FieldPlan::Step& step : plan_.steps) {
       step.apply(reinterpret_cast<std::byte*>(value.data()) + step.offset,
@@ -69,6 +81,16 @@ class FieldOperations {
   }
 
  private:
+  [[gnu::always_inline]] static std::uint64_t combined(FieldPlan::Verb verb, std::uint64_t held,
+                                                       std::uint64_t given) {
+    auto number = std::bit_cast<double>(held);
+    const auto offered = std::bit_cast<double>(given);
+    if (verb == FieldPlan::Verb::add) Add{}(number, offered);
+    if (verb == FieldPlan::Verb::min) Min{}(number, offered);
+    if (verb == FieldPlan::Verb::max) Max{}(number, offered);
+    return std::bit_cast<std::uint64_t>(number);
+  }
+
   FieldPlan plan_;
 };
 

@@ -35,7 +35,7 @@ std::unique_ptr<ContainerHandle> make_one_of(const Recipe& recipe) {
 
 std::unique_ptr<ContainerHandle> make_records(const Recipe& recipe) {
   if (recipe.size) return make_one_of<void, 8, 32, 64>(recipe);
-  if (recipe.key_bytes == 8) return make_one_of<std::uint64_t, 8, 16, 32, 64>(recipe);
+  if (recipe.key_bytes == 8) return make_one_of<std::uint64_t, 8, 16, 24, 32, 64>(recipe);
   if (recipe.key_bytes == 16) return make_one_of<WideKey, 8, 32>(recipe);
   return make_one_of<Words<32>, 8, 32, 64>(recipe);
 }

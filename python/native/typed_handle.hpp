@@ -51,7 +51,8 @@ void offer_all(const UpdatesHandle& updates, auto try_one, std::size_t count,
   }
 }
 
-/// The same for the rows of arrays, whose items may be narrower than those types.
+/// The same for the rows of arrays, whose items may be narrower than those types. try_one() must
+/// put each through a PaddingMask.
 template <typename... Types>
 void offer_arrays(const UpdatesHandle& updates, auto try_one, std::size_t count,
                   PaddedRows<Types>... rows) {
@@ -116,7 +117,9 @@ class TypedGather final : public GatherHandle {
 
   void ask(const pybind11::buffer& key_array) override {
     const Buffer keys{key_array};
-    const auto try_one = [&gather = gather_](const Key& key) { return gather.try_ask(key); };
+    const auto try_one = [&gather = gather_, mask = PaddingMask<Key>{keys}](const Key& key) {
+      return gather.try_ask(mask(key));
+    };
     offer_arrays(updates_, try_one, keys.size(), PaddedRows<Key>{keys});
   }
 
@@ -167,9 +170,9 @@ class TypedHandle final : public ContainerHandle {
     const Buffer keys{key_array};
     const Buffer arguments{argument_array};
     if (keys.size() != arguments.size()) throw pybind11::value_error("give one value for each key");
-    const auto try_one = [&container = container_](const Key& key, Argument argument)
+    const auto try_one = [&container = container_, key_mask = PaddingMask<Key>{keys}, mask = PaddingMask<Argument>{arguments}](const Key& key, Argument argument)
         __attribute__((always_inline)) {
-      return container.try_update(key, argument);
+      return container.try_update(key_mask(key), mask(argument));
     };
     offer_arrays(updates_, try_one, keys.size(), PaddedRows<Key>{keys},
                  PaddedRows<Argument>{arguments});
@@ -178,7 +181,9 @@ class TypedHandle final : public ContainerHandle {
   void erase([[maybe_unused]] const pybind11::buffer& key_array) override {
     if constexpr (IsErasable) {
       const Buffer keys{key_array};
-      const auto try_one = [&map = container_](const Key& key) { return map.try_erase(key); };
+      const auto try_one = [&map = container_, mask = PaddingMask<Key>{keys}](const Key& key) {
+        return map.try_erase(mask(key));
+      };
       offer_arrays(updates_, try_one, keys.size(), PaddedRows<Key>{keys});
     } else {
       refuse();

@@ -52,6 +52,9 @@ class Container:
         # One word, if it is the same for all fields.
         self._verb = verbs[0] if len(set(verbs)) == 1 else ",".join(verbs)
         has_numbers = self.dtype in _layout.NUMBERS and key_bytes <= 16
+        # A map of numbers that does not add carries the flag of an erasure with each update.
+        if self._verb == "or" and self.dtype.itemsize == 8 and not is_erasable:
+            has_numbers = False
         if has_numbers:
             self._widths, fields = _layout.Widths(key_bytes, self.dtype.itemsize), []
         if self.HAS_LISTS:

@@ -33,8 +33,8 @@ class Field(NamedTuple):
 
 # As in python/native/. The first that is wide enough is taken, so a change would alter commits.
 _ARRAYS = [Widths(8, 8), Widths(8, 32), Widths(8, 64)]
-_MAPS = [Widths(8, 8), Widths(8, 16), Widths(8, 32), Widths(8, 64), Widths(16, 8), Widths(16, 32),
-         Widths(32, 8), Widths(32, 32), Widths(32, 64)]
+_MAPS = [Widths(8, 8), Widths(8, 16), Widths(8, 24), Widths(8, 32), Widths(8, 64),
+         Widths(16, 8), Widths(16, 32), Widths(32, 8), Widths(32, 32), Widths(32, 64)]
 _LISTS = [Widths(8, 4), Widths(8, 8), Widths(8, 32)]
 _KEYED_LISTS = [Widths(8, 4), Widths(8, 8), Widths(8, 16), Widths(8, 32), Widths(16, 4),
                 Widths(16, 8), Widths(32, 8), Widths(32, 32)]

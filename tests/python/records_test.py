@@ -18,7 +18,9 @@ def against_numpy(dies):
         ([("n", "u2"), ("left", "u2", 4), ("right", "u2", 4)], "add"),
         (np.dtype([("edges", "u1"), ("sum", "f8"), ("n", "i4"), ("tag", "S3")], align=True),
          {"edges": "or", "sum": "add", "n": "add", "tag": "assign"}),
-        ([("x", "u1"), ("range", inner), ("most", "u8", (2, 3))],
+        ([("sum", "f8"), ("least", "f8"), ("n", "u1"), ("most", "f8"), ("top", "i4")],
+         {"sum": "add", "least": "min", "n": "add", "most": "max", "top": "max"}),
+        (("f8", 2), "max"), ([("x", "u1"), ("range", inner), ("most", "u8", (2, 3))],
          {"x": "min", "range": {"low": "min", "high": "max"}, "most": "max"})]
     elements = ["u1", [("read", "u4"), ("at", "u2")], ("f4", 3), [("a", "u8", 3), ("b", "i1")]]
     key_options = [{}, {"key_bits": 128}, {"key_bits": 256}, {"key_dtype": "S3"},
