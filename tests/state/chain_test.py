@@ -52,6 +52,8 @@ class Chains(unittest.TestCase):
             lines = self.run_job(2, 14, 1, LISTS=unpacked_at, DIRECTORY=folder / "saved",
                                  COPIES=folder)
             self.assert_restored(lines, 14, 1)
+            self.assertEqual([line["is_packed"] for line in lines if line.get("restored") == 14],
+                             [True])
             self.assertEqual([line["is_packed"] for line in lines if "committed" in line],
                              [phase < unpacked_at for phase in range(14)])
             first, *later = (sum(path.stat().st_size for path in folder.glob(f"{number}/*/rank-?"))

@@ -55,7 +55,8 @@ Status attempt(relay::Job& job, relay::Checkpoints& checkpoints, std::uint64_t c
   constant.local().for_each([&](std::uint64_t index, std::uint32_t value) {
     is_right &= value == (state.phase() > 0 ? constant_at(index) : 0);
   });
-  fmt::print("{{\"restored\": {}, \"is_right\": {}}}\n", state.phase(), is_right);
+  fmt::print("{{\"restored\": {}, \"is_right\": {}, \"is_packed\": {}}}\n", state.phase(), is_right,
+             lists && lists->is_packed());
 
   while (state.phase() < commits) {
     if (state.phase() == 0) constant.local().fill(constant_at);

@@ -48,6 +48,25 @@ class Program {
     }
   }
 
+  /// As a restore does, from a chain with every kind of section.
+  void load(std::size_t count) {
+    Table& table = table_.caught_up();
+    table.begin_loading();
+    for (; count > 0; --count) {
+      const auto key = static_cast<Key>(random_() % absent_key);
+      const auto effect = static_cast<RowEffect>(random_() % 3);
+      List elements(random_() % (std::size_t{1} << random_() % 12));
+      for (Element& element : elements) element = static_cast<Element>(random_());
+      Bytes row = encode(key);
+      if (effect != RowEffect::appends) model_.erase(key);
+      if (effect != RowEffect::erases) {
+        put(row, elements);
+        std::ranges::copy(elements, std::back_inserter(model_[key]));
+      }
+      table.load(key, effect, row);
+    }
+  }
+
   void take_a_random_step() {
     const std::size_t count = std::size_t{1} << random_() % 15;
     const Word choice = random_() % 16;
@@ -171,6 +190,23 @@ TEST(ListTable, ManyCommitsOfAFewAppendsEachRestoreTheWhole) {
     program.commit();
   }
   program.expect_spans();
+}
+
+TEST(ListTable, LoadedRowsComeFirstWhateverIsDoneNext) {
+  using Loaded = Program<std::uint16_t, Word>;
+  const std::array<void (*)(Loaded&), 4> next_steps{
+      [](Loaded& program) { program.commit(); },
+      [](Loaded& program) { program.append_later(5000); },
+      [](Loaded& program) { program.append_at_once(5000); },
+      [](Loaded& program) { program.expect_vectors(); }};
+  for (const auto take_next_step : next_steps) {
+    Loaded program{7};
+    program.load(50'000);
+    EXPECT_TRUE(program.is_packed());
+    take_next_step(program);
+    program.expect_spans();
+    program.expect_vectors();
+  }
 }
 
 TEST(ListTable, AHotListMayOutgrowTheLog) {

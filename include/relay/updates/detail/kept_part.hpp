@@ -163,7 +163,11 @@ KeptPart describe_part(Part& part, const auto& chute) {
     kept.load = [&part](Section kind, Reader dealt) { Shards::load(part, kind, dealt); };
     if constexpr (!IsArrayPart<Part>) {
       kept.clear = [&part](std::uint64_t entries, std::uint64_t slot_order) {
-        Shards::clear(part, entries, slot_order);
+        if constexpr (is_appending<Operation> && ListOfItems<typename Part::Value>) {
+          Shards::clear_for_appends(part, entries, slot_order);
+        } else {
+          Shards::clear(part, entries, slot_order);
+        }
       };
       if constexpr (ListOfItems<typename Part::Value>) kept.seal = [&part] { part.seal_runs(); };
       kept.slot_order = [&part] { return part.buffered_table().unsettled().slot_order(); };

@@ -8,6 +8,7 @@
 #include <span>
 #include <string_view>
 
+#include "relay/updates/detail/loaded_rows.hpp"
 #include "relay/updates/detail/map_shards.hpp"
 #include "relay/updates/detail/packed_lists.hpp"
 #include "relay/updates/detail/shared_bytes.hpp"
@@ -57,7 +58,46 @@ class ListShards : public MapShards<Part> {
     return bytes;
   }
 
+  /// As clear(), where the operation only appends, and so works on packed lists too.
+  static void clear_for_appends(Part& part, std::uint64_t entries, std::uint64_t slot_order) {
+    const bool packs = entries >= least_packed_entries;
+    Unpacked::clear(part, packs ? 0 : entries, slot_order);
+    auto& table = part.buffered_table().caught_up();
+    if (packs && table.may_pack()) table.begin_loading();
+  }
+
+  static void deal(Part& part, Reader plain, const Dealing& dealing) {
+    if (!is_loading(part)) return Unpacked::deal(part, plain, dealing);
+    while (!plain.empty()) {
+      const std::string_view row = Unpacked::take_record(plain, dealing.kind);
+      const Rank owner = part.place_of(decode<Key>(row)).owner;
+      if (owner == dealing.self) {
+        load_row(part, dealing.kind, row);
+      } else {
+        dealing.by_owner[owner].append(row);
+      }
+    }
+  }
+
+  static void load(Part& part, Section kind, Reader dealt) {
+    if (!is_loading(part)) return Unpacked::load(part, kind, dealt);
+    while (!dealt.empty()) load_row(part, kind, Unpacked::take_record(dealt, kind));
+  }
+
  private:
+  using Key = typename Part::Key;
+
+  /// Appends have packed a part well before it has so many.
+  static constexpr std::uint64_t least_packed_entries = 1 << 17;
+
+  static bool is_loading(Part& part) { return part.buffered_table().caught_up().is_loading(); }
+
+  static void load_row(Part& part, Section kind, std::string_view row) {
+    RowEffect effect = kind == Section::erased ? RowEffect::erases : RowEffect::replaces;
+    if (kind == Section::appended) effect = RowEffect::appends;
+    part.buffered_table().unsettled().load(decode<Key>(row), effect, row);
+  }
+
   static void put_rows(std::string_view rows, Section kind, ShardWriter& writer) {
     // Each row says where the next is, so the processor does not see far ahead by itself.
     constexpr std::size_t lead_bytes = 4096;

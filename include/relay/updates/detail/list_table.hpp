@@ -11,12 +11,14 @@
 #include <cstddef>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
 
 #include "relay/updates/detail/hash_table.hpp"
 #include "relay/updates/detail/key_log.hpp"
+#include "relay/updates/detail/loaded_rows.hpp"
 #include "relay/updates/detail/packed_lists.hpp"
 #include "relay/updates/detail/work_flag.hpp"
 
@@ -35,6 +37,7 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
   ListTable(ListTable&& other) noexcept
       : Vectors(std::move(other.vectors())), is_unpacked_(other.is_unpacked_) {
     set_runs(std::move(other.runs_));
+    loaded_ = std::exchange(other.loaded_, std::nullopt);
   }
   ListTable& operator=(const ListTable& other) {
     if (this != &other) *this = ListTable{other};
@@ -45,6 +48,7 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
     is_unpacked_ = other.is_unpacked_;
     end_reading();
     set_runs(std::move(other.runs_));
+    loaded_ = std::exchange(other.loaded_, std::nullopt);
     return *this;
   }
   ~ListTable() = default;
@@ -55,6 +59,19 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
   bool may_pack() const { return !is_unpacked_; }
   /// Only for the thread that updates.
   std::size_t packed_bytes() const { return runs_ ? runs_->row_bytes() : 0; }
+
+  /// Only for an empty table that may_pack(). The rows that are loaded until its first use are then
+  /// packed, and never become vectors.
+  void begin_loading() {
+    end_reading();
+    set_runs(std::make_unique<Packed>(this->slot_order()));
+    loaded_.emplace();
+  }
+  bool is_loading() const { return loaded_.has_value() && Vectors::size() == 0; }
+  /// Only if is_loading().
+  void load(const Key& key, RowEffect effect, std::string_view row) {
+    loaded_->add(this->prefixes()(key) % KeyLog::lanes, effect, row);
+  }
 
   /// Call it before any update.
   void end_reading() {
@@ -138,6 +155,7 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
   ListTable(const ListTable& other, std::unique_lock<std::mutex> /*of the other*/)
       : Vectors(other), is_unpacked_(other.is_unpacked_) {
     if (other.runs_) set_runs(std::make_unique<Packed>(*other.runs_));
+    loaded_ = other.loaded_;
   }
 
   Vectors& vectors() { return *this; }
@@ -151,7 +169,14 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
     is_packed_.store(runs_ != nullptr, std::memory_order_release);
   }
 
+  void pack_loaded(WorkFlag flag = WorkFlag{nullptr}) {
+    if (!loaded_) return;
+    loaded_->move_into(*runs_, flag);
+    loaded_.reset();
+  }
+
   void pack_vectors(WorkFlag flag = WorkFlag{nullptr}) {
+    pack_loaded(flag);
     if (vectors().size() == 0 && !vectors().is_large()) return;
     if (runs_->size() > 0) packing_cost_ += cost_of_packing_a_vector * vectors().size();
     std::vector<std::vector<std::pair<const Key*, List*>>> by_lane(KeyLog::lanes);
@@ -176,6 +201,7 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
   }
 
   void unpack_runs() {
+    pack_loaded();
     if (readable_.load(std::memory_order_relaxed) != nullptr) {
       retired_ = std::exchange(runs_, std::make_unique<Packed>(*runs_));
       readable_.store(nullptr, std::memory_order_relaxed);
@@ -213,6 +239,8 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
   }
 
   std::unique_ptr<Packed> runs_;
+  /// They come before all that the vectors have. The runs have none of their lanes.
+  std::optional<LoadedRows<Key, Element>> loaded_;
   /// Whether there are runs, for readers without the lock.
   std::atomic<bool> is_packed_ = false;
   bool is_unpacked_ = false;
