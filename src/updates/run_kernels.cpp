@@ -7,7 +7,9 @@
 #include <span>
 
 #include "relay/base/window.hpp"
+#include "relay/updates/detail/partition_map.hpp"
 #include "relay/updates/key.hpp"
+#include "updates/sorting_network.hpp"
 
 #if defined(__x86_64__)
 #include <immintrin.h>
@@ -24,6 +26,58 @@ using Word = RunKernels::Word;
 
 [[gnu::always_inline]] inline void unhash(Word* words, std::size_t count) {
   for (Word& word : std::span{words, count}) word = word_with_hash(word);
+}
+
+void find_ranges(const Word* keys, std::size_t count, std::uint32_t range_count,
+                 std::int32_t* ranges) {
+#pragma GCC unroll 4
+  for (std::size_t index = 0; index < count; ++index) {
+    ranges[index] = static_cast<std::int32_t>(range_of(hash_key(keys[index]), range_count));
+  }
+}
+
+using Twins = RunKernels::Twins;
+using Order = std::array<std::uint32_t, 256>;
+
+/// Each entry is a number's upper 24 bits, and below them its index.
+template <typename Row>
+[[gnu::always_inline]] inline void find_order(const Word* numbers, std::size_t count, Word first,
+                                              int bits, Order& order) {
+  constexpr std::size_t few = 64;
+  constexpr std::size_t lanes = sizeof(Row) / sizeof(std::uint32_t);
+  for (std::size_t index = 0; index < count; ++index) {
+    const auto upper = static_cast<std::uint32_t>((numbers[index] - first) << (64 - bits) >> 32);
+    order[index] = (upper & ~0xffU) | static_cast<std::uint32_t>(index);
+  }
+  std::fill(order.begin() + count, order.end(), UINT32_MAX);
+  if (count <= few) return SortingNetwork<Row, few / lanes>::sort(order.data());
+  SortingNetwork<Row, Order{}.size() / lanes>::sort(order.data());
+}
+
+template <typename Row>
+[[gnu::always_inline]] inline Twins sort_in(const Word* numbers, std::size_t count, Word first,
+                                            int bits, Word* distinct) {
+  alignas(sizeof(Row)) Order order;
+  find_order<Row>(numbers, count, first, bits, order);
+  Twins twins{};
+  Word last = ~Word{0};
+#pragma GCC unroll 4
+  for (std::size_t place = 0; place < count; ++place) {
+    const Word offset = numbers[static_cast<std::uint8_t>(order[place])] - first;
+    if (offset == last) [[unlikely]] {
+      twins[place / 64] |= Word{1} << place % 64;
+    } else {
+      *distinct++ = last = offset;
+    }
+  }
+  return twins;
+}
+
+using FourHalves [[gnu::vector_size(16)]] = std::uint32_t;
+
+[[gnu::flatten]] Twins sort(const Word* numbers, std::size_t count, Word first, int bits,
+                            Word* distinct) {
+  return sort_in<FourHalves>(numbers, count, first, bits, distinct);
 }
 
 Word mask_of(int bits) {
@@ -75,11 +129,12 @@ bool read_marks(const std::byte* bits, std::size_t bytes, std::size_t count,
   return found == count;
 }
 
-constexpr RunKernels portable_kernels{hash, unhash, pack, unpack, write_marks, read_marks};
+constexpr RunKernels portable_kernels{hash, unhash, find_ranges, sort,
+                                      pack, unpack, write_marks, read_marks};
 
 #if defined(__x86_64__)
 #define WITH_AVX512 \
-  [[gnu::target("avx512f,avx512dq,avx512bw,avx512vl,avx512vbmi,avx512vbmi2,popcnt")]]
+  [[gnu::target("avx512f,avx512dq,avx512bw,avx512vl,avx512vbmi,avx512vbmi2,bmi2,popcnt")]]
 
 bool has_avx512() {
   return __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512bw") &&
@@ -122,20 +177,90 @@ WITH_AVX512 __m512i load(const void* bytes) {
   return _mm512_loadu_si512(bytes);
 }
 
+WITH_AVX512 inline __mmask8 first_lanes(std::size_t count) {
+  return static_cast<__mmask8>(_bzhi_u32(0xff, std::min<std::size_t>(count, 8)));
+}
+
+/// Without a mask, some processors make a product wait for its register's last value.
+WITH_AVX512 inline Words times(Words words, Word factor, __mmask8 present) {
+  return Words(_mm512_maskz_mullo_epi64(present, __m512i(words), __m512i(Words{} + factor)));
+}
+
+WITH_AVX512 inline Words folded(Words words) {
+  return words ^ words >> 32;
+}
+
+/// As hash_key(), but for the last fold, which changes only the lower half.
+WITH_AVX512 inline Words mixed(const Word* keys, __mmask8 present) {
+  const auto words = Words(_mm512_maskz_loadu_epi64(present, keys));
+  return times(folded(times(words, first_multiplier, present)), second_multiplier, present);
+}
+
 WITH_AVX512 void hash_with_avx512(Word* words, std::size_t count) {
-  hash(words, count);
+  for (std::size_t index = 0; index < count; index += 8) {
+    const __mmask8 present = first_lanes(count - index);
+    _mm512_mask_storeu_epi64(words + index, present,
+                             __m512i(folded(mixed(words + index, present))));
+  }
 }
 
 WITH_AVX512 void unhash_with_avx512(Word* words, std::size_t count) {
-  unhash(words, count);
+  for (std::size_t index = 0; index < count; index += 8) {
+    const __mmask8 present = first_lanes(count - index);
+    auto eight = Words(_mm512_maskz_loadu_epi64(present, words + index));
+    eight = times(folded(eight), inverse_of_second_multiplier, present);
+    eight = times(folded(eight), inverse_of_first_multiplier, present);
+    _mm512_mask_storeu_epi64(words + index, present, __m512i(eight));
+  }
+}
+
+WITH_AVX512 void find_ranges_with_avx512(const Word* keys, std::size_t count,
+                                         std::uint32_t range_count, std::int32_t* ranges) {
+  for (std::size_t index = 0; index < count; index += 8) {
+    const __mmask8 present = first_lanes(count - index);
+    const auto scaled = Words(_mm512_maskz_mul_epu32(
+        present, __m512i(mixed(keys + index, present) >> 32), __m512i(Words{} + range_count)));
+    _mm512_mask_cvtepi64_storeu_epi32(ranges + index, present, __m512i(scaled >> 32));
+  }
+}
+
+using EightHalves [[gnu::vector_size(32)]] = std::uint32_t;
+using SixteenHalves [[gnu::vector_size(64)]] = std::uint32_t;
+
+[[gnu::target("avx2,bmi2"), gnu::flatten]] Twins sort_with_avx2(const Word* numbers,
+                                                                std::size_t count, Word first,
+                                                                int bits, Word* distinct) {
+  return sort_in<EightHalves>(numbers, count, first, bits, distinct);
+}
+
+WITH_AVX512 [[gnu::flatten]] Twins sort_with_avx512(const Word* numbers, std::size_t count,
+                                                    Word first, int bits, Word* distinct) {
+  alignas(sizeof(SixteenHalves)) Order order;
+  find_order<SixteenHalves>(numbers, count, first, bits, order);
+  std::array<__mmask8, sizeof(Twins)> twins{};
+  auto before = __m512i(~Words{});
+  for (std::size_t place = 0; place < count; place += 8) {
+    const __mmask8 present = first_lanes(count - place);
+    const auto indices = __m256i(EightHalves(_mm256_loadu_epi32(&order[place])) & 0xff);
+    const auto offsets = __m512i(
+        Words(_mm512_mask_i32gather_epi64(__m512i{}, present, indices, numbers, sizeof(Word))) -
+        first);
+    const __mmask8 differ = _mm512_mask_cmpneq_epi64_mask(
+        present, offsets, _mm512_maskz_alignr_epi64(present, offsets, before, 7));
+    _mm512_storeu_si512(distinct, _mm512_maskz_compress_epi64(differ, offsets));
+    distinct += std::popcount(differ);
+    twins[place / 8] = present ^ differ;
+    before = offsets;
+  }
+  return std::bit_cast<Twins>(twins);
 }
 
 WITH_AVX512 void pack_with_avx512(const Word* words, std::size_t count, int bits,
                                   std::byte* packed) {
+  if (bits < 8) return pack(words, count, bits, packed);
   const Eight eight = eights_by_bits[bits];
   for (std::size_t index = 0; index < count; index += 8, packed += bits) {
-    const auto present =
-        static_cast<__mmask8>(count - index < 8 ? mask_of(static_cast<int>(count - index)) : 0xff);
+    const __mmask8 present = first_lanes(count - index);
     const Words lows = Words(_mm512_maskz_loadu_epi64(present, words + index)) & mask_of(bits);
     const auto moved = __m512i(lows << Words(load(&eight.shifts)));
     _mm512_storeu_si512(
@@ -182,24 +307,30 @@ WITH_AVX512 bool read_marks_with_avx512(const std::byte* bits, std::size_t bytes
   return found == count;
 }
 
+constexpr RunKernels with_avx2{hash, unhash, find_ranges, sort_with_avx2,
+                               pack, unpack, write_marks, read_marks};
+constexpr RunKernels with_avx512{
+    hash_with_avx512, unhash_with_avx512, find_ranges_with_avx512, sort_with_avx512,
+    pack_with_avx512, unpack_with_avx512, write_marks_with_avx512, read_marks_with_avx512};
+
 #undef WITH_AVX512
 #endif
 
 }  // namespace
 
-const RunKernels& RunKernels::portable() {
-  return portable_kernels;
+std::vector<const RunKernels*> RunKernels::possible() {
+  std::vector<const RunKernels*> all{&portable_kernels};
+#if defined(__x86_64__)
+  if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("bmi2")) return all;
+  all.push_back(&with_avx2);
+  if (has_avx512()) all.push_back(&with_avx512);
+#endif
+  return all;
 }
 
 const RunKernels& RunKernels::fastest() {
-#if defined(__x86_64__)
-  static constexpr RunKernels with_avx512{hash_with_avx512,        unhash_with_avx512,
-                                          pack_with_avx512,        unpack_with_avx512,
-                                          write_marks_with_avx512, read_marks_with_avx512};
-  static const bool is_possible = has_avx512();
-  if (is_possible) return with_avx512;
-#endif
-  return portable();
+  static const RunKernels& chosen = *possible().back();
+  return chosen;
 }
 
 }  // namespace relay::detail
