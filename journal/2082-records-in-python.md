@@ -17,6 +17,6 @@ A commit records the dtype in the grammar of C++'s types, with its padding, so t
 | A table whose sizes are known only at run time | A second copy of the table, the log, the runs and the shards |
 | One container for each field | Each would send and hash the key again, and a list's elements could come apart |
 | Every width for every key | 30 more containers to compile |
-| **Thirteen arrays and maps, and five kinds of lists** | Chosen. Lists of up to 8 bytes reuse the containers that were there |
+| **Fourteen arrays and maps, and five kinds of lists** | Chosen. Lists of up to 8 bytes reuse the containers that were there |
 
 The wider containers are not `Erasable`. Its flag would make an update of 40 bytes 48, which no longer waits in a table's buffer.

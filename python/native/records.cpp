@@ -37,6 +37,7 @@ std::unique_ptr<ContainerHandle> make_records(const Recipe& recipe) {
   if (recipe.size) return make_one_of<void, 8, 32, 64>(recipe);
   if (recipe.key_bytes == 8) return make_one_of<std::uint64_t, 8, 16, 24, 32, 64>(recipe);
   if (recipe.key_bytes == 16) return make_one_of<WideKey, 8, 32>(recipe);
+  if (recipe.key_bytes == 24) return make_one_of<Words<24>, 8>(recipe);
   return make_one_of<Words<32>, 8, 32, 64>(recipe);
 }
 

@@ -34,7 +34,8 @@ class Field(NamedTuple):
 # As in python/native/. The first that is wide enough is taken, so a change would alter commits.
 _ARRAYS = [Widths(8, 8), Widths(8, 32), Widths(8, 64)]
 _MAPS = [Widths(8, 8), Widths(8, 16), Widths(8, 24), Widths(8, 32), Widths(8, 64),
-         Widths(16, 8), Widths(16, 32), Widths(32, 8), Widths(32, 32), Widths(32, 64)]
+         Widths(16, 8), Widths(16, 32), Widths(24, 8), Widths(32, 8), Widths(32, 32),
+         Widths(32, 64)]
 _LISTS = [Widths(8, 4), Widths(8, 8), Widths(8, 32)]
 _KEYED_LISTS = [Widths(8, 4), Widths(8, 8), Widths(8, 16), Widths(8, 32), Widths(16, 4),
                 Widths(16, 8), Widths(32, 8), Widths(32, 32)]
@@ -68,8 +69,9 @@ def fields_of(dtype: np.dtype, operation: Operation, offset: int = 0,
     else:
         allowed = _operations_of(dtype)
         if not isinstance(operation, str) or operation not in allowed:
-            raise ValueError(f"there is no operation {operation!r} for {name} of {dtype}. Use one "
-                             f"of {', '.join(allowed)}")
+            kind = TypeError if operation in OPERATIONS else ValueError
+            raise kind(f"there is no operation {operation!r} for {name} of {dtype}. Use one of "
+                       f"{', '.join(allowed)}")
         yield Field(offset, dtype.itemsize, dtype.kind, operation)
 
 

@@ -186,7 +186,7 @@ class Graphs(unittest.TestCase):
         def program():
             updates = relay.Updates(relay.Job.join())
             raises(ValueError, "Use one of add", relay.HashMap, updates, operation="mean")
-            raises(ValueError, "64 or 128", relay.HashMap, updates, key_bits=96)
+            raises(ValueError, "64, 128 or 256", relay.HashMap, updates, key_bits=96)
             least = relay.Array(updates, 2, np.uint32, operation="min")
             wide = relay.HashMap(updates, key_bits=128)
             gather = relay.Gather(updates, least)

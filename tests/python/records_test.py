@@ -70,13 +70,13 @@ def against_numpy(dies):
         else:
             for (found, verb), (leaf, _) in zip(leaves(answers.values, operation),
                                                 leaves(given, operation)):
-                expected = leaf[:, 0] if verb == "assign" else ufuncs[verb].reduce(leaf, 1, leaf.dtype)
+                ufunc = ufuncs.get(verb)
+                expected = ufunc.reduce(leaf, 1, leaf.dtype) if ufunc else leaf[:, 0]
                 assert np.array_equal(found, expected), (container.dtype, options, verb)
         every = keys_of(np.arange(size), options)
         own = container.owners(every) == container.updates.job.rank
         if isinstance(container, relay.Array):
-            assert container.local.tobytes() == answers.values[own].tobytes() or (
-                container.local == answers.values[own]).all()
+            assert (container.local == answers.values[own]).all()
         else:
             assert sorted(container.local_entries().keys.tolist()) == sorted(every[own].tolist())
 
@@ -147,8 +147,8 @@ def odd_arguments():
         (TypeError, "that very dtype", lambda: pairs.update([0], np.zeros(1, "u2,i1"))),
         (ValueError, "each of the fields",
          lambda: relay.HashMap(updates, pair, operation={"n": "add"})),
-        (ValueError, "no operation 'or'", lambda: relay.HashMap(updates, float, operation="or")),
-        (ValueError, "no operation 'add' for field 'tag'",
+        (TypeError, "no operation 'or'", lambda: relay.HashMap(updates, float, operation="or")),
+        (TypeError, "no operation 'add' for field 'tag'",
          lambda: relay.HashMap(updates, [("tag", "S4")])),
         (TypeError, "64 is the most", lambda: relay.HashMap(updates, ("u8", 9))),
         (TypeError, "32 is the most", lambda: relay.KeyedLists(updates, "S33")),
@@ -167,14 +167,21 @@ def odd_arguments():
 def commit_or_open(directory, fields, operation, key_dtype):
     job = relay.Job.join()
     updates = relay.Updates(job)
-    table = relay.HashMap(updates, fields, operation=operation, key_dtype=key_dtype)
+    table = relay.HashMap(updates, fields, operation=operation, key_dtype=key_dtype, name="table")
     try:
-        state = relay.State(relay.Checkpoints(directory=directory, name="one", resume="any"), updates)
+        checkpoints = relay.Checkpoints(directory=directory, name="one", resume="any")
+        state = relay.State(checkpoints, updates)
         for _ in state.phases(1):
             table.update([b"key"], np.ones(1, fields))
     except relay.JobFailed as failure:
         return str(failure)
     return table.local_entries().values.tolist()
+
+
+def read_results(directory):
+    relay.Job.join()
+    parts = relay.Results(directory).open("table")
+    return [(key.decode(), record["n"].item()) for part in parts for key, record in zip(*part)]
 
 
 def differing_records():
@@ -203,6 +210,8 @@ class Records(unittest.TestCase):
 
             run_cleanly(commit_or_open, directory, fields, operation, "S5", processes=2)
             self.assertEqual(opened(fields, operation, "S5"), [[2, 1]])
+            self.assertEqual(run_cleanly(read_results, directory, processes=1, nodes=1),
+                             [[["key", 2]]])
             for other in [(fields[::-1], operation, "S5"), (fields, "add", "S5"),
                           ([("n", "u2"), ("m", "i2")], operation, "S5"), (fields, operation, "S6")]:
                 with self.subTest(other):
