@@ -38,7 +38,7 @@ class Checkpoints:
     second. With `may_start_afresh`, a commit that is gone is no error, and the phases start again.
     A resumable phase commits its finished slices every `commit_interval` seconds: by default
     RELAY_COMMIT_INTERVAL_S, or else as often as pays. A host with notice waits `notice_wait`
-    seconds for that: by default RELAY_NOTICE_WAIT_S, or else 15. The other options are those of
+    seconds for a commit: by default RELAY_NOTICE_WAIT_S, or else 15. The other options are those of
     Conveyor.
     """
 
@@ -109,6 +109,13 @@ class State:
         saved = _decode(self._native.restore(*self._encoded_values()))
         self.values = _refill(self.values, saved)
         self._was_restored = True
+
+    def keep_new_containers(self) -> None:
+        """Keeps the containers that have been made since the restore too, and fills those that the
+        last commit has. Every attempt must make the same ones in the same order.
+        """
+        self._report_a_left_body()
+        self._native.keep_new_containers(*self._encoded_values())
 
     def commit(self):
         """Finishes the phase, and saves all."""
