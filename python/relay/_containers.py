@@ -60,8 +60,8 @@ class Container:
         if self.HAS_LISTS:
             is_erasable = is_erasable and self._widths.key <= 16 and self._widths.value <= 8
         elif is_erasable and not has_numbers:
-            raise ValueError("is_erasable needs keys of up to 16 bytes, and values that are numbers "
-                             "of 32 or 64 bits. Any map has erase_local()")
+            raise ValueError("is_erasable needs keys of up to 16 bytes, and values that are "
+                             "numbers of 32 or 64 bits. Any map has erase_local()")
         self.is_erasable = is_erasable
         name = options.pop("name", "")
         self._native = _native.Container(
@@ -131,7 +131,7 @@ def _type_of_keys(key_bits: int, key_dtype: Optional[np.dtype]) -> np.dtype:
     if key_bits not in (64, 128, 256):
         raise ValueError(f"key_bits must be 64, 128 or 256, not {key_bits!r}")
     if key_dtype is None:
-        return np.dtype(np.uint64 if key_bits == 64 else (np.uint64, key_bits // 64))
+        return np.dtype("u8" if key_bits == 64 else f"({key_bits // 64},)u8")
     if key_bits != 64:
         raise ValueError("give key_bits or key_dtype, and not both")
     is_bytes = key_dtype.kind in "SV" and not key_dtype.names and not key_dtype.subdtype
@@ -169,8 +169,8 @@ class Keyed(Container):
     def erase(self, keys: ArrayLike) -> None:
         """Has each key's owner erase it, in order with this process's updates. Raises JobFailed."""
         if not self.is_erasable:
-            raise TypeError("erase() needs a map that was made with is_erasable=True, or lists with "
-                            "keys of up to 16 bytes and elements of up to 8. Any map has "
+            raise TypeError("erase() needs a map that was made with is_erasable=True, or lists "
+                            "with keys of up to 16 bytes and elements of up to 8. Any map has "
                             "erase_local() for this process's own keys")
         self._native.erase(_arguments.steady(self._as_keys(keys)))
 

@@ -1,10 +1,4 @@
 # The example in examples/assembly/, and the two libraries under it, on real processes.
-add_executable(assembly-drill drill.cpp)
-target_include_directories(assembly-drill PRIVATE ${PROJECT_SOURCE_DIR}/examples)
-target_link_libraries(assembly-drill PRIVATE Relay::reads Relay::paths)
-
-add_executable(assembly-model model.cpp)
-
 add_executable(print-slices print_slices.cpp)
 target_link_libraries(print-slices PRIVATE Relay::reads)
 
@@ -19,4 +13,12 @@ function(add_assembly_tests labels file)
 endfunction()
 
 add_assembly_tests("kmer;sanitize" libraries Slices Paths)
-add_assembly_tests(kmer assembly Shapes Kills RealReads)
+
+# The drill replaces operator new, as the sanitizers do.
+if(NOT RELAY_SANITIZE)
+  add_executable(assembly-drill drill.cpp)
+  target_include_directories(assembly-drill PRIVATE ${PROJECT_SOURCE_DIR}/examples)
+  target_link_libraries(assembly-drill PRIVATE Relay::reads Relay::paths)
+  add_executable(assembly-model model.cpp)
+  add_assembly_tests(kmer assembly Shapes Kills RealReads)
+endif()
