@@ -37,6 +37,8 @@ struct Settings {
   /// --parity: parts count as large, and the job may grow or have weights. Use it after a change
   /// to stripes, repairs or owners.
   bool has_parity = false;
+  /// --wide: 30 nodes or more. Use it after a change to the census or to groups.
+  bool is_wide = false;
   /// --chains: many phases, in which some containers change little. Use it after a change to
   /// pieces.
   bool has_chains = false;
@@ -73,6 +75,7 @@ class Sweep {
   void run_seed(std::uint64_t seed) {
     Scenario scenario = draw_scenario(seed, settings_.is_small);
     if (settings_.has_parity) add_parity(scenario);
+    if (settings_.is_wide) widen(scenario);
     if (settings_.has_leavers) add_leavers(scenario);
     scenario.leaves_at_commits = settings_.leaves_at_commits;
     if (settings_.has_chains) add_chains(scenario);
@@ -131,8 +134,9 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_flag("--directory", settings.has_directory, "Give every job one");
   app.add_flag("--leavers", settings.has_leavers, "Have several nodes leave in good order");
   app.add_flag("--at-commits", settings.leaves_at_commits, "Have leavers wait for a commit");
-  app.add_flag("--parity", settings.has_parity,
+  auto* const parity = app.add_flag("--parity", settings.has_parity,
                "Code the parts, and let jobs grow and have weights");
+  app.add_flag("--wide", settings.is_wide, "Give such jobs 30 nodes or more")->needs(parity);
   auto* const chains =
       app.add_flag("--chains", settings.has_chains, "Add containers that change little");
   app.add_flag("--later", settings.has_later_containers, "Make those after the restore")

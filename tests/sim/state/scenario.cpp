@@ -83,6 +83,14 @@ void add_parity(Scenario& scenario) {
   for (Fault& fault : scenario.faults) fault.step = 3 * fault.step * processes / (2 * before) + 1;
 }
 
+void widen(Scenario& scenario) {
+  Random random{scramble(scenario.seed + 1)};
+  const int before = std::reduce(scenario.nodes.begin(), scenario.nodes.end());
+  scenario.nodes.assign(random.between(30, 36), random.pick({1, 1, 5}));
+  const int processes = std::reduce(scenario.nodes.begin(), scenario.nodes.end());
+  for (Fault& fault : scenario.faults) fault.step = fault.step * processes / before + 1;
+}
+
 void add_chains(Scenario& scenario) {
   scenario.has_slow_changes = true;
   // With more than six, pieces are merged.
