@@ -16,7 +16,7 @@ Rank 0 gathered a list of every shard and every row of parity, planned the whole
 
 | Epochs, without a directory | Before | Now |
 |---|---|---|
-| The first restore, of nothing | 6 | 4 |
+| The first restore, of empty maps; with an array | 6; 6 | 3; 4 |
 | After a loss, of a commit without pieces | 7 | 3 |
 | After a loss, with chains of n pieces | 6 + n | 6 + n |
 | The start of a resumable phase, and a replay's agreement | 2; 2 | 1; 1 |
@@ -45,5 +45,13 @@ Rank 0 gets those from each of its children, of which it has 45 at 256 x 16.
 - Rank 0 expands the merged reports to one for each rank, and works out the map of owners. That is a few milliseconds at 4,096 processes (estimated), and no traffic.
 - A stop's reports differ in their times, so they don't merge. They take about 70 bytes a process.
 - For a commit on disk, rank 0 reads the manifest and sends each reader its extents, which are 32 bytes a shard.
+
+## What was not built
+
+**A chain that outlives a restore.** The first commit after a restore is still whole. The main job would gain nothing, since its phase changes most entries. This is the design that we would try.
+Where no survivor gives up a key, its own old shards are a base to compare with, and the keys that it has inherited simply count as changes. The old pieces are renumbered for the new ranks.
+The lost origins' shards must stay as members of their stripes, with numbers beyond the job's, and never be dealt out. That would serve hash maps. Packed lists need their inherited rows in runs of their own, and an array needs its old layout.
+
+**An interrupted commit** counts if all of it has arrived or can be rebuilt. Otherwise its pieces are dropped, since the next is cut for other owners.
 
 An interrupted repair keeps each block that has arrived whole, as before. But its blocks arrive side by side, so most are whole only near its end. Waves of fewer blocks would leave most links idle in a small job.

@@ -16,6 +16,8 @@ constexpr int work_per_cost = 16;
 constexpr int work_per_cost_after_one_loss = 12;
 /// A regroup takes about as long, so there is no use in saving less.
 constexpr Duration least_work = std::chrono::seconds{1};
+/// Long slices may well end together, and only a stop can show that.
+constexpr Duration most_work_before_first_stop = std::chrono::minutes{5};
 /// A commit has about so many, however little it saves.
 constexpr int epochs_of_a_commit = 3;
 
@@ -138,7 +140,7 @@ Duration CommitPace::work_before_first_stop(Duration slice, std::uint64_t share)
   forecast.last_.waiting += slice / 3;
   forecast.last_.work_left = slice * static_cast<Duration::rep>(share);
   if (!terms_.can_take_snapshots) forecast.last_.snapshot_cost = commit_cost_;
-  return forecast.time_to_next_snapshot();
+  return std::min(forecast.time_to_next_snapshot(), most_work_before_first_stop);
 }
 
 /// The links also run dry, and fill again.

@@ -35,6 +35,7 @@ class Keeper::Committer {
 
   // The single steps, for a restore.
   HeldCommit start(std::uint64_t phases, HalfDone half_done);
+  void expect_no_entries() { saver_.pieces().expect_no_entries(); }
   HeldCommit& save_anew(HeldCommit started);
   void confirm(HeldCommit& commit);
 

@@ -145,7 +145,8 @@ std::uint64_t Keeper::Contents::digest() const {
 }
 
 FirstContents Keeper::Contents::sum_up() const {
-  FirstContents own{digest()};
+  const auto has_entries = [](const detail::KeptPart* part) { return part->plain_bytes() > 0; };
+  FirstContents own{.digest = digest(), .has_entries = std::ranges::any_of(parts_, has_entries)};
   for (const auto& [number, part] : parts_by_number_) {
     own.is_filled = own.is_filled || (!store_.options.directory.empty() && !part->is_as_made());
   }

@@ -44,6 +44,8 @@ class PieceMaker {
   void carry(std::map<std::size_t, std::vector<CarriedPiece>> chains) {
     carried_ = std::move(chains);
   }
+  /// All processes know that all parts are empty, so the next agree() takes no epoch.
+  void expect_no_entries() { is_known_to_be_empty_ = true; }
   /// The last commit's chain was not cut from that container's parts.
   void disown_chain(std::size_t container);
   /// Call it when all of that commit has been packed.
@@ -70,6 +72,7 @@ class PieceMaker {
   /// By container.
   std::vector<Notes> notes_;
   std::map<std::size_t, std::vector<CarriedPiece>> carried_;
+  bool is_known_to_be_empty_ = false;
 };
 
 }  // namespace relay::state

@@ -25,16 +25,18 @@ constexpr MergedReports::Key holders_key{.topic = 0};
 /// The sums of FirstContents, and of the processes that have added to them.
 constexpr MergedReports::Key digest_key{.topic = 1};
 constexpr MergedReports::Key filled_key{.topic = 2};
-constexpr MergedReports::Key digested_key{.topic = 3};
+constexpr MergedReports::Key entries_key{.topic = 3};
+constexpr MergedReports::Key digested_key{.topic = 4};
 
 void report_contents(const FirstContents& own, MergedReports& reports) {
   reports.add_to_sum(digest_key, own.digest);
   reports.add_to_sum(filled_key, own.is_filled ? 1 : 0);
+  reports.add_to_sum(entries_key, own.has_entries ? 1 : 0);
   reports.add_to_sum(digested_key, 1);
 }
 
 FirstContents contents_in(const MergedReports& reports) {
-  return {reports.sum(digest_key), reports.sum(filled_key) > 0};
+  return {reports.sum(digest_key), reports.sum(filled_key) > 0, reports.sum(entries_key) > 0};
 }
 
 bool holds_blocks(const Custody& custody) {
@@ -383,6 +385,7 @@ void Keeper::Restorer::add_sequel(const RestorePlan::Choice& choice) {
 }
 
 void Keeper::Restorer::commit_anew(const RestorePlan::Choice& choice, Dealer& dealer) {
+  if (choice.first_contents && !choice.first_contents->has_entries) committer_.expect_no_entries();
   // What has been dealt out is not freed before the disk has had its turn.
   HeldCommit& commit =
       committer_.save_anew(committer_.start(choice.manifest.phases, choice.half_done));

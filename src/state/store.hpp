@@ -117,8 +117,10 @@ struct FirstContents {
   std::uint64_t digest = 0;
   /// Only a job with a directory looks.
   bool is_filled = false;
+  /// An array always has some.
+  bool has_entries = true;
 
-  static auto fields(auto& self) { return std::tie(self.digest, self.is_filled); }
+  static auto fields(auto& self) { return std::tie(self.digest, self.is_filled, self.has_entries); }
 };
 
 struct Parity {

@@ -119,6 +119,27 @@ class State(unittest.TestCase):
         self.assertEqual(results[3:], [None] * 6)
         self.assertEqual(sum(results[:3], []), [4] * 100)
 
+    def test_a_container_of_a_later_stage_comes_back(self):
+        def program():
+            checkpoints = relay.Checkpoints()
+
+            def attempt(job):
+                updates = relay.Updates(job)
+                state = relay.State(checkpoints, updates)
+                state.restore()
+                sums = relay.Array(updates, 100)
+                state.keep_new_containers()
+                for number in state.phases(3):
+                    if number == 2 and launch_rank == 0:
+                        os.kill(os.getpid(), signal.SIGKILL)
+                    sums.add(np.arange(job.rank, 100, job.size))
+                return sums.local.tolist()
+
+            return relay.Job.join().run_with_recovery(attempt)
+
+        results = run(program, processes=3, nodes=3).results
+        self.assertEqual(sum(results.values(), []), [3] * 100)
+
     def test_a_new_job_of_another_size_goes_on(self):
         directory = str(temporary_folder(self))
         run(count, 4, [0, 1, 2, 3], directory)

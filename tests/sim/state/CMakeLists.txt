@@ -35,6 +35,7 @@ add_state_sim_test(leavers_at_commits_with_chains --leavers --at-commits --parit
 
 add_state_sim_test(parity --parity --seed 1 --runs 300)
 add_state_sim_test(parity_and_leavers --parity --leavers --seed 1001 --runs 150)
+add_state_sim_test(wide_parity --parity --wide --seed 1 --runs 6)
 add_state_sim_test(parity_and_node-crash_at_every_step --parity --small --seed 1 --runs 1
                    --at-every-step node-crash)
 

@@ -118,6 +118,7 @@ TEST(CommitPace, APhaseThatCannotPayForAStopMakesNone) {
   EXPECT_GT(pace.work_before_first_stop(1s, 40), 80s);
   EXPECT_EQ(pace.work_before_first_stop(1s, 60), 30s);
   EXPECT_LT(pace.work_before_first_stop(1s, 6000), 47s);
+  EXPECT_EQ(pace.work_before_first_stop(1h, 4), 5min);
 }
 
 TEST(CommitPace, AReplayGoesOnAtThePaceOfItsSnapshot) {
