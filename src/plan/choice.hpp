@@ -7,7 +7,6 @@
 
 #include <cstddef>
 #include <memory>
-#include <span>
 
 #include "plan/demand.hpp"
 #include "plan/reach.hpp"
@@ -34,8 +33,7 @@ enum class Occasion { launch, regroup };
 
 /// The grid reaches everyone all the same if hops are forced, or if the tree does not fit the
 /// bound. Throws MisuseError if an option is out of range, or if nothing fits the bound.
-Choice choose_grid(const Shape& shape, std::span<const std::size_t> tree_bytes,
-                   std::size_t max_item_bytes, const ConveyorOptions& options, Occasion occasion,
-                   Reach reach);
+Choice choose_grid(const Shape& shape, const LinkCosts& costs, std::size_t max_item_bytes,
+                   const ConveyorOptions& options, Occasion occasion, Reach reach);
 
 }  // namespace relay
