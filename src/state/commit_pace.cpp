@@ -18,6 +18,10 @@ constexpr int work_per_cost_after_one_loss = 12;
 constexpr Duration least_work = std::chrono::seconds{1};
 /// Long slices may well end together, and only a stop can show that.
 constexpr Duration most_work_before_first_stop = std::chrono::minutes{5};
+/// As measured on real machines: see journal/2023-the-pace-of-stops.md.
+constexpr int nodes_that_idle_half_a_drain = 256;
+/// The first stop commits after so many times the cost. Its snapshot may prove dear to replay.
+constexpr int work_per_cost_of_a_first_commit = 10;
 /// A commit has about so many, however little it saves.
 constexpr int epochs_of_a_commit = 3;
 
@@ -81,7 +85,10 @@ CommitPace::Figures CommitPace::figures() const {
   return {uncommitted_, commit_cost_, last_.waiting, last_.snapshot_cost, last_.work_left};
 }
 
-void CommitPace::go_on_from(const Figures& figures) {
+void CommitPace::go_on_from(const Figures& figures, Duration replay_time) {
+  was_replay_dear_ = !terms_.fixed_interval && replay_time > least_work &&
+                     replay_time > figures.uncommitted / 2 && replay_time > figures.commit_cost * 2;
+  terms_.can_take_snapshots = !was_replay_dear_;
   uncommitted_ = figures.uncommitted;
   commit_cost_ = figures.commit_cost;
   last_ = {{}, figures.waiting, figures.snapshot_cost, figures.work_left, last_.losses};
@@ -116,7 +123,9 @@ Duration CommitPace::time_to_next_snapshot() const {
   const Duration between = between_snapshots(last_.waiting);
   if (last_.work_left == Duration::max()) return between - unsaved_;
   const Duration rest = unsaved_ + last_.work_left;
-  const Duration::rep stops = rest / std::max(between, Duration{1});
+  // The first gains the most, and may add a thirteenth.
+  const Duration allowance = has_stopped_ ? Duration{} : between / 3;
+  const Duration::rep stops = (rest + allowance) / std::max(between, Duration{1});
   // The end may be further off than it seems.
   if (stops == 0) return between * 2 - unsaved_;
   return std::max(rest / (stops + 1), std::min(between, least_work)) - unsaved_;
@@ -134,10 +143,14 @@ bool CommitPace::needs_a_forecast() const {
 }
 
 /// What it will save is not known yet, so it is placed as a snapshot that costs just the stop.
-Duration CommitPace::work_before_first_stop(Duration slice, std::uint64_t share) const {
+Duration CommitPace::work_before_first_stop(const Forecast& phase) const {
+  const auto& [slice, share, buffered, nodes] = phase;
   CommitPace forecast = *this;
   // Processes that began together end their slices less than half of one apart.
   forecast.last_.waiting += slice / 3;
+  // The more nodes, the more of what the buffers hold waits for a slow one while the rest are idle.
+  forecast.last_.waiting += buffered * nodes / (nodes + nodes_that_idle_half_a_drain);
+  forecast.last_.losses = {};
   forecast.last_.work_left = slice * static_cast<Duration::rep>(share);
   if (!terms_.can_take_snapshots) forecast.last_.snapshot_cost = commit_cost_;
   return std::min(forecast.time_to_next_snapshot(), most_work_before_first_stop);
@@ -150,7 +163,7 @@ Duration CommitPace::cost_of_dealing_again() const {
 
 void CommitPace::note_stop(const Stop& stop) {
   last_ = stop;
-  has_stopped_ = true;
+  is_first_stop_ = !std::exchange(has_stopped_, true);
   uncommitted_ += stop.work;
   unsaved_ += stop.work;
 }
@@ -185,14 +198,21 @@ CommitPace::Saving CommitPace::on_notice() const {
 /// The wait at this stop is over, whatever follows. So a snapshot may pay that was not planned.
 CommitPace::Saving CommitPace::on_time() const {
   const bool is_end_near = !terms_.fixed_interval && last_.work_left < commit_cost_;
-  if (is_due(uncommitted_, between_commits({})) && !is_end_near) return Saving::commit;
+  const bool is_cheap = is_first_stop_ && !terms_.fixed_interval && uncommitted_ >= least_work &&
+                        uncommitted_ >= commit_cost_ * work_per_cost_of_a_first_commit;
+  if (was_replay_dear_) return Saving::commit;
+  if ((is_cheap || is_due(uncommitted_, between_commits({}))) && !is_end_near)
+    return Saving::commit;
   const bool pays = unsaved_ >= std::max<Duration>(last_.snapshot_cost * 8, least_work * 3 / 4) &&
                     last_.work_left > last_.snapshot_cost * 8;
-  return terms_.can_take_snapshots && pays ? Saving::snapshot : Saving::none;
+  if (!terms_.can_take_snapshots || !pays) return Saving::none;
+  const bool is_nearly_as_dear = has_had_trial_ && commit_cost_ <= last_.snapshot_cost * 2;
+  return is_nearly_as_dear ? Saving::commit : Saving::snapshot;
 }
 
 CommitPace::Saving CommitPace::choose() {
   const Saving saving = last_.has_notice && !is_end_worth_awaiting() ? on_notice() : on_time();
+  was_replay_dear_ = false;
   if (saving != Saving::none) unsaved_ = {};
   if (saving == Saving::commit) uncommitted_ = {};
   return saving;

@@ -82,16 +82,27 @@ class CommitPace {
     Duration work_left{};
   };
 
+  struct Forecast {
+    Duration slice{};
+    /// Of slices, for each process.
+    std::uint64_t share = 0;
+    /// By how much the making is ahead of the links.
+    Duration buffered{};
+    int nodes = 1;
+  };
+
   CommitPace(const Terms& terms, const LossRate& losses);
 
   Figures figures() const;
   /// For an attempt that is back at the snapshot of that stop.
-  void go_on_from(const Figures& figures);
+  void go_on_from(const Figures& figures, Duration replay_time);
+  /// If so, the slices' time is in their making. Stop at once, and commit them.
+  bool was_replay_dear() const { return was_replay_dear_; }
 
   Duration time_to_next_stop() const;
   /// If so, that would be a mere guess. Ask the next call instead, once a slice's time is known.
   bool needs_a_forecast() const;
-  Duration work_before_first_stop(Duration slice, std::uint64_t share) const;
+  Duration work_before_first_stop(const Forecast& phase) const;
   Duration cost_of_dealing_again() const;
   void note_stop(const Stop& stop);
   /// Whether a leaver had better wait for the phase's own commit, so long after the last stop.
@@ -118,6 +129,8 @@ class CommitPace {
   Stop last_;
   Duration commit_cost_;
   bool has_stopped_ = false;
+  bool is_first_stop_ = false;
+  bool was_replay_dear_ = false;
   bool has_had_trial_ = false;
   Duration uncommitted_{};
   /// Of that, what no snapshot has.

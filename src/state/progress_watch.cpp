@@ -86,7 +86,8 @@ void ProgressWatch::send_sample_if_due() {
   // In a long phase, the first stop comes before the first of those parts has ended.
   const bool is_late = samples_sent_ == 0 && now_.time >= pace_.time_to_next_stop() / 2;
   if (now_.made * parts_of_a_share < share_ * (samples_sent_ + 1) && !is_late) return;
-  exchange_.send({0, sample_of_pace, encode(PaceSample{samples_sent_++, now_.made, slice_time()})});
+  exchange_.send(
+      {0, sample_of_pace, encode(PaceSample{samples_sent_++, now_.made, now_.time, slice_time()})});
   polled_at_ = {};
 }
 
@@ -126,8 +127,10 @@ void ProgressWatch::plan_first_stop(const PaceSample& sample) {
     return sample.slice_time * static_cast<Duration::rep>(count);
   };
   const std::uint64_t left = share_ - std::min(share_, sample.made);
-  const Duration wait =
-      pace_.work_before_first_stop(sample.slice_time, share_) - slices(sample.made);
+  const Duration buffered = std::max(slices(sample.made) - sample.time, Duration{});
+  const CommitPace::Forecast phase{sample.slice_time, share_, buffered,
+                                   exchange_.job().node_count()};
+  const Duration wait = pace_.work_before_first_stop(phase) - slices(sample.made);
   // The word needs some slices to get round. Or the next sample will know better.
   if (wait > slices(share_ / parts_of_a_share + 2)) return;
   stop_after_ = Clock::now() - began_ + std::max(wait, Duration{});

@@ -23,6 +23,7 @@ namespace relay::state {
 struct PaceSample {
   std::uint64_t number = 0;
   std::uint64_t made = 0;
+  Duration time{};
   Duration slice_time{};
 };
 

@@ -97,6 +97,7 @@ Standing Keeper::Resumer::begin(Duration likely_cost) {
   StopReport first{.likely_cost = likely_cost,
                    .snapshot = snapshots_.offer(half_done_),
                    .forbids_snapshots = !feed_.may_be_replayed || store_.has_failed_replay ||
+                                        store_.phase_of_dear_replay == committer_.phases() ||
                                         !contents_.later().can_be_restored()};
   job_.show_life_during([&] {
     first.forbids_commits = find_earlier_changes();
@@ -115,11 +116,10 @@ void Keeper::Resumer::heed_notice_after(const Standing& standing) {
 
 void Keeper::Resumer::replay_if_possible(const Standing& standing, CommitPace& pace) {
   if (!may_take_snapshots_ || standing.snapshot == StopMark::Id{}) return snapshots_.drop();
-  const Time began = Clock::now();
-  const StopMark mark = snapshots_.replay(half_done_, standing.snapshot, standing.holder);
+  const auto [mark, time] = snapshots_.replay(half_done_, standing.snapshot, standing.holder);
   half_done_ = mark.half_done;
-  tell("is back at its snapshot after ", milliseconds_of(Clock::now() - began), " ms");
-  pace.go_on_from(mark.pace);
+  tell("is back at its snapshot after ", milliseconds_of(time), " ms");
+  pace.go_on_from(mark.pace, time);
 }
 
 void Keeper::Resumer::take_up_phase() {
@@ -170,6 +170,10 @@ std::uint64_t Keeper::Resumer::place() const {
 
 StopReport Keeper::Resumer::make_slices(const CommitPace& pace) {
   StopReport report;
+  if (pace.was_replay_dear()) {
+    look_back(report);
+    return report;
+  }
   const Time began = Clock::now();
   const std::uint64_t left = half_done_.slices_left();
   const std::uint64_t places = job_.size();
@@ -266,6 +270,7 @@ Standing Keeper::Resumer::compare_notes(StopReport own) {
 }
 
 void Keeper::Resumer::save_if_due(CommitPace& pace, int trial_parts) {
+  const bool follows_dear_replay = pace.was_replay_dear();
   if (pace.wants_a_trial()) pace.note_trial(try_cost_of_a_commit(trial_parts));
   const CommitPace before = pace;
   const CommitPace::Saving saving = pace.choose();
@@ -273,13 +278,14 @@ void Keeper::Resumer::save_if_due(CommitPace& pace, int trial_parts) {
   if (saving == CommitPace::Saving::commit) {
     commit_by([this] { committer_.commit_slices(half_done_); }, before);
     cost_.note_commit(Clock::now() - began);
+    if (follows_dear_replay) store_.phase_of_dear_replay = committer_.phases();
   } else if (saving == CommitPace::Saving::snapshot) {
     snapshots_.take(snapshots_.mark(half_done_, pace));
   }
   constexpr std::array names{"nothing", "a snapshot", "a commit"};
   tell("saves ", names.at(static_cast<std::size_t>(saving)), " in ",
        milliseconds_of(Clock::now() - began), " ms. A commit takes about ",
-       milliseconds_of(cost_.expected()), " ms, and the next stop is in ",
+       milliseconds_of(pace.figures().commit_cost), " ms, and the next stop is in ",
        milliseconds_of(pace.time_to_next_stop()), " ms");
 }
 

@@ -133,7 +133,8 @@ StopMark::Id Keeper::Snapshotter::offer(const HalfDone& committed) const {
   return is_same_call ? snapshot->mark.id : StopMark::Id{};
 }
 
-StopMark Keeper::Snapshotter::replay(const HalfDone& committed, StopMark::Id id, Rank holder) {
+Keeper::Snapshotter::Replay Keeper::Snapshotter::replay(const HalfDone& committed, StopMark::Id id,
+                                                        Rank holder) {
   if (own() != nullptr && own()->mark.id != id) drop();
   Snapshot* const snapshot = own();
   Testimony testimony;
@@ -142,21 +143,28 @@ StopMark Keeper::Snapshotter::replay(const HalfDone& committed, StopMark::Id id,
   auto verdict = decode<Verdict>(exchange_.consult(
       MergedReports{encode(testimony)},
       [&](const MergedReports& all) { return encode(weigh(all.by_rank<Testimony>(), holder)); }));
+  const Time began = Clock::now();
   const StopMark& mark = verdict.mark;
   if (snapshot != nullptr) ++snapshot->replays;
 
   job_.show_life_during([&] { load(snapshot); });
   make_again(committed, mark.half_done,
              {.ranks = mark.ranks, .lost = verdict.lost, .owner_rule = mark.owner_rule});
-  bool is_same = false;
-  job_.show_life_during([&] { is_same = digest_of_all() == mark.digest; });
-  if (!is_same) {
+  struct {
+    std::uint64_t digest;
+    Duration time;
+  } sums{0, Clock::now() - began};
+  job_.show_life_during([&] {
+    sums.digest = contents_.digest();
+    exchange_.add_up_words(std::as_writable_bytes(std::span{&sums, 1}));
+  });
+  if (sums.digest != mark.digest) {
     drop();
     throw ReplayDiffers{};
   }
   if (snapshot != nullptr) snapshot->replays = 0;
   digest_ = mark.digest;
-  return std::move(verdict.mark);
+  return {std::move(verdict.mark), sums.time / job_.size()};
 }
 
 /// Its entries replace those of the commit. Few have other owners now, unless the job has grown.

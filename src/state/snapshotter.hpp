@@ -13,6 +13,12 @@ class Keeper::Snapshotter {
   /// Thrown in all processes if a replay has come out otherwise. The containers must be restored.
   struct ReplayDiffers {};
 
+  /// The same in all processes.
+  struct Replay {
+    StopMark mark;
+    Duration time{};
+  };
+
   Snapshotter(Job& job, Store& store, Exchange& exchange, Contents& contents, Committer& committer,
               const detail::Feed& feed);
 
@@ -30,7 +36,7 @@ class Keeper::Snapshotter {
   StopMark::Id offer(const HalfDone& committed) const;
   /// All call it with the highest offer, and a process that has made that. It brings the
   /// containers from the commit to that stop.
-  StopMark replay(const HalfDone& committed, StopMark::Id id, Rank holder);
+  Replay replay(const HalfDone& committed, StopMark::Id id, Rank holder);
 
  private:
   /// Null if this process has nothing of the commit that the containers go back to.

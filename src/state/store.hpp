@@ -242,6 +242,8 @@ struct Store {
   std::optional<Duration> last_phase_time;
   /// A replay of slices has come out otherwise, so snapshots are of no use to this program.
   bool has_failed_replay = false;
+  /// One has taken most of the time that its slices had, so they are of none to that phase.
+  std::optional<std::uint64_t> phase_of_dear_replay;
   /// The directory's claim is one of these, unless another job or side has taken it.
   std::vector<Claim> claims;
   /// How many have begun. Only the State of the last may go on, since each frees what is older.

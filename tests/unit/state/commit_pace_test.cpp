@@ -87,8 +87,7 @@ TEST(CommitPace, APhaseTooShortForACommitTakesSnapshots) {
   const Savings savings = savings_in(100s, 20s, 200ms);
   EXPECT_EQ(savings.commits, 0);
   EXPECT_GT(savings.snapshots, 10);
-  // Beside cheap commits, only the first stop takes one, since it has been paid for.
-  EXPECT_EQ(savings_in(100s, 200ms, 100ms).snapshots, 1);
+  EXPECT_EQ(savings_in(100s, 200ms, 100ms).snapshots, 0);
 }
 
 TEST(CommitPace, NoStopIsPlannedShortlyBeforeTheEnd) {
@@ -115,10 +114,25 @@ TEST(CommitPace, TheSnapshotsThatAPhasePaysForAreEvenlySpread) {
 TEST(CommitPace, APhaseThatCannotPayForAStopMakesNone) {
   const CommitPace pace{{.can_take_snapshots = true, .likely_waiting = 2s}, {}};
   ASSERT_TRUE(pace.needs_a_forecast());
-  EXPECT_GT(pace.work_before_first_stop(1s, 40), 80s);
-  EXPECT_EQ(pace.work_before_first_stop(1s, 60), 30s);
-  EXPECT_LT(pace.work_before_first_stop(1s, 6000), 47s);
-  EXPECT_EQ(pace.work_before_first_stop(1h, 4), 5min);
+  EXPECT_GT(pace.work_before_first_stop({1s, 30}), 80s);
+  EXPECT_EQ(pace.work_before_first_stop({1s, 60}), 30s);
+  EXPECT_LT(pace.work_before_first_stop({1s, 6000}), 47s);
+  EXPECT_EQ(pace.work_before_first_stop({1h, 4}), 5min);
+}
+
+TEST(CommitPace, FullBuffersMakeAStopDearerAmongManyNodes) {
+  const CommitPace pace{{.can_take_snapshots = true, .likely_waiting = 500ms}, {}};
+  EXPECT_LT(pace.work_before_first_stop({2s, 20, 6s, 8}), 40s);
+  EXPECT_GT(pace.work_before_first_stop({2s, 20, 6s, 256}), 40s);
+}
+
+TEST(CommitPace, SlicesThatWereDearToReplayAreCommittedAtOnce) {
+  CommitPace pace{{.can_take_snapshots = true}, {}};
+  pace.go_on_from({.uncommitted = 5s, .commit_cost = 1s, .work_left = 5s}, 4s);
+  ASSERT_TRUE(pace.was_replay_dear());
+  pace.note_stop({});
+  EXPECT_EQ(pace.choose(), CommitPace::Saving::commit);
+  EXPECT_FALSE(pace.was_replay_dear());
 }
 
 TEST(CommitPace, AReplayGoesOnAtThePaceOfItsSnapshot) {
@@ -127,7 +141,7 @@ TEST(CommitPace, AReplayGoesOnAtThePaceOfItsSnapshot) {
   before.note_trial(20s);
   ASSERT_EQ(before.choose(), CommitPace::Saving::snapshot);
   CommitPace after{{.can_take_snapshots = true}, {}};
-  after.go_on_from(before.figures());
+  after.go_on_from(before.figures(), 5s);
   EXPECT_EQ(after.time_to_next_stop(), before.time_to_next_stop());
 }
 
