@@ -23,6 +23,9 @@ Rank 0 gathered a list of every shard and every row of parity, planned the whole
 | A stop with a snapshot, after the phase's own epoch | 4 | 2 |
 | A commit | 2 | 2 |
 
+On 256 real machines of 16 processes, before the empty first state lost its fourth epoch, a first restore spent 0.6 to 1.1 s planning and 0.5 to 0.9 s saving, after about a second of connecting.
+It had been 0.9 to 2.5 s and 0.6 to 1.4 s, on other machines. 500 were not timed.
+
 A `State` still has one conveyor. These bytes are counted by `tests/unit/state/repair_plan_test.cpp`, on the real placement and plans, for one piece and one lost node:
 
 | Nodes of 16 processes | 16 | 32 | 128 | 256 | 500 |

@@ -28,6 +28,16 @@ The odds are from 100,000 draws on the real placement, with 16 processes a node 
 
 So a few losses are safer than before, and the loss of a twelfth of a job at once is less so.
 
+On 32 namespaces of one process with links of 6 Mbit/s, `relay-phase --updates 6e5 --depth 3 --keep commit --phases 2 --kill 1` ran three times in turn, on a busy machine:
+
+| | Before | Now |
+|---|---|---|
+| The repair, s | 2.8, 3.0, 3.2 | 2.2, 2.3, 2.4 |
+| A full commit, s | 5.2, 5.6, 5.8 | 5.3, 5.4, 5.5 |
+| Its MB | 48.3 | 50.3 |
+
+A host of one process loses only 21 blocks, so some rebuilder takes in 14 blocks where a link sends 9. Cutting a rebuild into ranges of chunks would even that out.
+
 ## What failed
 
 - With any nodes of a group in a stripe, only 20 neighbours of 256 could be lost, which is less than a rack. A stripe now takes at most one node of each short stretch of its group.
