@@ -117,3 +117,6 @@ Both are cases in `tests/known_bugs`.
 
 **A crash beside pauses that follow each other.** Seed 1874 of `faults-beside-a-paused-majority` with `--most-thirds 0` is told 0.7 s later than the checker allows. It has no cut.
 One agent is paused twice, and four ballots are begun before one is accepted, 6.2 s after the first pauses. The cause was not traced further. It is a case too.
+
+**A cut that heals after the job has ended.** In seed 4044344462 of `--scale mixed --timeout 30 --signing all --departures --state`, a short timeout drops a host that is cut off for 29.4 s. The others finish and end.
+That host is told at 53 s, which is 11.5 s late, when their kernels send the ruling again. Why its own timeout had not run out by then was not traced. It is a case too.
