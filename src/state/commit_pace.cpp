@@ -153,9 +153,8 @@ void CommitPace::note_stop(const Stop& stop) {
   unsaved_ += stop.work;
 }
 
-bool CommitPace::is_end_worth_awaiting(Duration work, Duration age_of_notice) const {
+bool CommitPace::is_end_worth_awaiting(Duration left, Duration age_of_notice) const {
   if (terms_.fixed_interval || terms_.has_directory) return false;
-  const Duration left = std::max(last_.work_left - work, Duration{});
   return left < commit_cost_ * work_per_cost &&
          age_of_notice + left + commit_cost_ < terms_.notice_wait;
 }

@@ -94,9 +94,11 @@ class CommitPace {
   Duration work_before_first_stop(Duration slice, std::uint64_t share) const;
   Duration cost_of_dealing_again() const;
   void note_stop(const Stop& stop);
-  /// Whether a leaver had better wait for the phase's own commit, so long after the last stop.
-  bool is_end_worth_awaiting(Duration work, Duration age_of_notice) const;
-  bool is_end_worth_awaiting() const { return is_end_worth_awaiting({}, last_.age_of_notice); }
+  /// Whether a leaver had better wait for the phase's own commit, with so much work left.
+  bool is_end_worth_awaiting(Duration left, Duration age_of_notice) const;
+  bool is_end_worth_awaiting() const {
+    return is_end_worth_awaiting(last_.work_left, last_.age_of_notice);
+  }
   bool wants_a_trial() const;
   void note_trial(Duration commit_cost);
   /// What to do at this stop, which it takes to be done.

@@ -188,9 +188,10 @@ StopReport Keeper::Resumer::make_slices(const CommitPace& pace) {
     if (report.made == share) break;
     report.is_far_behind = watch->is_far_behind(report.made, share);
     if (report.is_far_behind || watch->is_time_to_stop()) break;
-    if (heeds_notice_ && job_access_.is_any_host_leaving() &&
-        !pace.is_end_worth_awaiting(report.making, job_access_.age_of_notice()))
-      break;
+    if (!heeds_notice_ || !job_access_.is_any_host_leaving()) continue;
+    const Duration slice = report.making / static_cast<Duration::rep>(report.made);
+    const Duration own_rest = slice * static_cast<Duration::rep>(share - report.made);
+    if (!pace.is_end_worth_awaiting(own_rest, job_access_.age_of_notice())) break;
   }
   if (contents_.updates().finish() == Status::failed) throw EpochFailed{};
   if (watch) watch->finish();

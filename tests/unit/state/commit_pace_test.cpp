@@ -15,8 +15,8 @@ TEST(CommitPace, ALeaverAwaitsTheEndOfAPhaseOnlyWhileThatFitsIntoItsWait) {
   pace.note_stop({.work = 5s, .work_left = 8s, .has_notice = true, .age_of_notice = 1s});
   EXPECT_TRUE(pace.is_end_worth_awaiting());
   EXPECT_EQ(pace.choose(), CommitPace::Saving::none);
-  EXPECT_TRUE(pace.is_end_worth_awaiting(/*work=*/9s, /*age_of_notice=*/10s));
-  EXPECT_FALSE(pace.is_end_worth_awaiting(/*work=*/11s, /*age_of_notice=*/12s));
+  EXPECT_TRUE(pace.is_end_worth_awaiting(/*left=*/1s, /*age_of_notice=*/9s));
+  EXPECT_FALSE(pace.is_end_worth_awaiting(/*left=*/1s, /*age_of_notice=*/11s));
   pace.note_stop({.work = 11s, .work_left = 1s, .has_notice = true, .age_of_notice = 12s});
   EXPECT_EQ(pace.choose(), CommitPace::Saving::commit);
 }
