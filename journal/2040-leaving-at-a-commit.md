@@ -33,7 +33,30 @@ A process that is refused memory in such a commit declines, as in a hand-over, a
 
 ## Measurements
 
-They follow.
+Hosts are network namespaces with capped links, on four cores of a busy machine. A resumable phase sums 13 million random updates into an array twice as large, and commits.
+The time runs until the rest have restored and checked the result, so it includes the regroup. Each cell has three runs, and "before" is 494bcb61.
+
+| Seconds | Before | Now | Over a calm phase | Floor |
+|---|---|---|---|---|
+| 32 hosts of one process at 8 Mbit/s, calm | 15.9 to 16.6 | 15.6 to 16.1 | | |
+| SIGTERM to one, at 4 s | 25.2 to 25.5 | 18.1 to 18.4 | 1.56, and now 1.16 | 1.25 |
+| SIGKILL to one, at 4 s | 29.1 to 30.5 | 25.7 to 27.1 | 1.8, and now 1.6 | |
+| SIGTERM to six, which get 30 s | 25.7 to 27.3 | 21.4 to 22.2 | 1.65, and now 1.39 | 1.6 |
+| 8 hosts of two at 25 Mbit/s, calm | | 16.4, one run | | |
+| One link at a tenth, with `--drain-slow` | 124 to 128 | 41.2 to 43.1 | 7.7, and now **2.6** | 2.5 |
+| The same with half the updates, where calm is 8.2; one run | 73.1 | 30.0 | 8.9, and now **3.7** | 2.5 |
+
+With eight jobs on those cores and the machine overloaded, the drain took 19.1 to 25.6 s, beside calm phases of 16.2 to 18.3 s. The kill was timed then, and its gain is that of the wider repair.
+That was also before a process near the end of its share made no stop for a notice.
+
+**The slow link misses its floor.** Of its 42 s, 10 pass until it is named, 5 until the failure is settled through its queues, 6 in the rebuild, 1.5 in the regroup and restore, and 19 in the phase on seven hosts.
+With the host's own alarm it took 42.9 s when it was named after 8.9 s. With [the lowest agent's](2041-a-link-is-judged-by-what-it-carries.md) the best run took 38.9 s.
+The host's reports wait in its queue too. To judge it by the bytes that the others count on their paths to it should save about 3 s, and was not built.
+The shorter phase can't meet the floor by any rule that first watches for 6 s: to kill that host at 10 s took 25.0 s.
+
+**On 256 real machines** of 16 processes, a calm phase took 38.1 s, a drain at 9 s took 52.4 s, and a kill 60.0 s, in single runs. That is 1.38, since the phase's end was more than 15 s away.
+The job stopped for a snapshot, handed over in 1.0 s, connected and restored in 2.2 s, and replayed for 4.3 s. A longer `RELAY_NOTICE_WAIT_S` should spare it the stop and the replay, which was not timed.
+`relay drain` has no deadline, and could wait longer by default.
 
 ## What it costs, and what is left
 
