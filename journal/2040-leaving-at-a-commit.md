@@ -42,9 +42,9 @@ The time runs until the rest have restored and checked the result, so it include
 | SIGTERM to one, at 4 s | 25.2 to 25.5 | 18.1 to 18.4 | 1.56, and now 1.16 | 1.25 |
 | SIGKILL to one, at 4 s | 29.1 to 30.5 | 25.7 to 27.1 | 1.8, and now 1.6 | |
 | SIGTERM to six, which get 30 s | 25.7 to 27.3 | 21.4 to 22.2 | 1.65, and now 1.39 | 1.6 |
-| 8 hosts of two at 25 Mbit/s, calm | | 16.4, one run | | |
+| 8 hosts of two at 25 Mbit/s, calm | | 16.4, 16.7 | | |
 | One link at a tenth, with `--drain-slow` | 124 to 128 | 41.2 to 43.1 | 7.7, and now **2.6** | 2.5 |
-| The same with half the updates, where calm is 8.2; one run | 73.1 | 30.0 | 8.9, and now **3.7** | 2.5 |
+| The same with half the updates, where calm is 8.2; one or two runs | 73.1 | 30.0, 30.6 | 8.9, and now **3.7** | 2.5 |
 
 With eight jobs on those cores and the machine overloaded, the drain took 19.1 to 25.6 s, beside calm phases of 16.2 to 18.3 s. The kill was timed then, and its gain is that of the wider repair.
 That was also before a process near the end of its share made no stop for a notice.
@@ -61,7 +61,7 @@ The job stopped for a snapshot, handed over in 1.0 s, connected and restored in 
 ## What it costs, and what is left
 
 - **A host stays longer:** up to 15 s and a commit, where a plain phase let it go after 2 s. Hosts that get under 30 s need a lower `RELAY_NOTICE_WAIT_S`.
-- A SIGTERM during the job's last commit now finds no later one, and is passed on when the program ends. That host's code may then be 143.
+- A SIGTERM during the job's last commit finds no later one, so that host finishes with the rest. The signal was at first passed on as the program ended, which gave 143 in 56 runs of 56. It is now held for `--exit-timeout`.
 - Among 8 hosts a drain still costs 1.4, since the stripes of 7 hosts are narrower, and each adopts more.
 - The trial of a commit's cost is too low where a link allows bursts, 0.4 s for 9 s. A leaver then stayed for 25 s.
 - Old pieces move while the job stands still, and a leaver's snapshot is made again by a replay.

@@ -17,7 +17,7 @@ The kernel also counts the bytes that each connection has carried.
 | Rule | Figures from eight hosts at 25 Mbit/s |
 |---|---|
 | A link that is never idle, and carries under a third of the median's bytes, is slow at once | One at a tenth carried 10 to 14%. It is named after 9 to 12 s |
-| One that carries more than the others is catching up, and is sound if it gets a third of their best | After a cut it had 55 to 69%. None of CUTS cuts of 5 s then cost the host |
+| One that carries more than the others is catching up, and is sound if it gets a third of their best | After a cut it had 55 to 69%. In seven runs with a cut of 5 s, it was then never named |
 | A round without a byte is a cut, and clears the host's record | |
 | Each host that is slow in a round adds 6 s to the time for which all must stay so | Sixteen need 96 s. On 256 machines, two were then named in a phase, and both were starved |
 

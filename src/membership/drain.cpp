@@ -103,6 +103,7 @@ bool Drain::awaits_commit(Time now) {
   const bool awaits = !is_slow_ && !has_tried && !context_.membership->own_report().cause &&
                       std::ranges::any_of(context_.processes, will_commit);
   if (awaits) commit_due_ = now + time_between_looks_for_a_commit;
+  has_awaited_commit_ |= awaits;
   return awaits;
 }
 
@@ -221,8 +222,12 @@ void Drain::pursue_own_notice(bool is_gathered, Time now) {
   const bool may_go = has_heir(companions_, now) && !bridges_for_a_leaver(now);
   if (awaits_commit(now)) return tell_processes(is_gathered && may_go, /*at_commit=*/true);
   // One that must go waits for the others to call off their orders.
-  if (!has_heir(companions_, now, /*counts_those_that_may_stay=*/must_go_))
+  if (!has_heir(companions_, now, /*counts_those_that_may_stay=*/must_go_)) {
+    have_heirs_ended_ = std::ranges::any_of(
+        context_.membership->known().reports.all(),
+        [](const Report& other) { return !other.has_notice && !other.left.empty(); });
     return give_up(lack_of_an_heir);
+  }
 
   // A failure cuts the gathering short for good. A process that has handed over in the next
   // generation would take a lowered flag to mean that it is to stay.

@@ -7,6 +7,8 @@
 //   making     It begins a slice of that phase, after a round of it is done.
 //   failed     That generation has failed, and the process has not regrouped.
 //   restoring  It is about to restore in that generation.
+//   ending     It has committed its last phase in that generation.
+//   writing    That generation has finished, and the program has yet to exit.
 // If there is a file named plain, the phases are not resumable.
 // One that finds a file leave-LAUNCH_RANK after a restore leaves at once. The variable WORK names
 // its Checkpoints.
@@ -69,6 +71,7 @@ class Program {
       fmt::print("regrouping {}\n", job_.generation());
       return status;
     });
+    if (!failure) pass("writing", job_.generation());
     fmt::print("applied {}\n", tally_.applied);
     if (failure) fmt::print("failed: {}\n", failure->message);
     return failure ? 1 : 0;
@@ -115,6 +118,7 @@ class Program {
           Status::failed)
         return Status::failed;
     }
+    pass("ending", job_.generation());
     const std::uint64_t expected = slices * slice_updates / entries * phases_ * (phases_ + 1) / 2;
     table.local().for_each([&](std::uint64_t index, std::uint64_t value) {
       if (value != expected) fmt::print("wrong at {}\n", index);

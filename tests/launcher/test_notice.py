@@ -121,6 +121,21 @@ class AtACommit(NoticeTest):
         self.release("failed", 0)
         self.assert_ends(6, failing=[3, 4])
 
+    def test_a_program_that_comes_to_its_end_instead_may_finish(self):
+        self.hold("ending", 0, range(3))
+        self.hold("writing", 0, [2])
+        self.start_job(3, **WAITS_FOR_A_COMMIT)
+        self.release()
+        self.wait_for("held ending 0", range(3))
+        self.send(signal.SIGTERM, [2])
+        self.await_wish_to_commit()
+        self.release("ending", 0)
+        self.wait_for("held writing 0", [2])
+        self.hosts[2].wait_for_error("its program may finish")
+        self.release("writing", 0)
+        self.assert_ends(6)
+        self.assert_nothing_was_redone()
+
     def test_it_needs_no_regroups_to_spare(self):
         self.start_job(3, "--max-regroups", 0, **WAITS_FOR_A_COMMIT)
         self.give_notice_and_release([1])

@@ -137,7 +137,7 @@ void Launcher::wait_and_step(Time limit) {
   if (has_exits) reap_children();
   children_.forget_empty_groups();
   agent_.step(now);
-  if (!ending_signal_ && notice_.step()) pass_on(SIGTERM);
+  if (!ending_signal_ && notice_.step(now)) pass_on(SIGTERM);
   if (agent_.failure() && !std::exchange(has_reported_failure_, true)) {
     os::write_log_line(agent_.failure()->message);
   }

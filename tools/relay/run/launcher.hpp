@@ -89,7 +89,7 @@ class Launcher {
   os::Poller poller_;
   Signals signals_;
   Agent agent_;
-  Notice notice_{agent_};
+  Notice notice_{agent_, options_.exit_timeout};
   Children children_;
   std::optional<ProgressLine> progress_line_;
 

@@ -15,6 +15,11 @@ bool has_handed_over(const Agent::Program& program) {
   return program.is_drained;
 }
 
+bool has_crashed(const Agent::Program& program) {
+  return program.has_joined && !program.is_present && !program.has_chosen_to_end &&
+         !program.is_drained;
+}
+
 bool is_present(const Agent::Program& program) {
   return program.is_present;
 }
@@ -28,7 +33,7 @@ bool Notice::take_sigterm(Time now) {
   return is_holding_sigterm_;
 }
 
-bool Notice::step() {
+bool Notice::step(Time now) {
   if (!agent_.has_notice() || is_drained()) return false;
   const std::optional<std::string>& failure = agent_.drain().failure();
   if (!failure && !std::exchange(has_announced_, true)) {
@@ -36,13 +41,24 @@ bool Notice::step() {
                               is_holding_sigterm_ ? ". A second signal ends it at once" : ""));
   }
   if (!is_holding_sigterm_) return false;
-  if (has_any(holds_state) || has_any(has_handed_over)) {
-    if (!failure) return false;
+  const bool has_state = has_any(holds_state) || has_any(has_handed_over);
+  if ((has_state && !failure) || lets_it_finish(now)) return false;
+  if (has_state) {
     os::write_log_line(concat("no host stays that could take the state of ", os::host_name(),
                               ", so SIGTERM is passed on: ", *failure));
   }
   is_holding_sigterm_ = false;
   return true;
+}
+
+bool Notice::lets_it_finish(Time now) {
+  if (!agent_.drain().may_have_outlasted_the_job() || has_any(has_crashed)) return false;
+  if (finish_by_ == never) {
+    finish_by_ = now + exit_timeout_;
+    os::write_log_line(
+        concat(os::host_name(), " has come to no further commit, so its program may finish"));
+  }
+  return now < finish_by_;
 }
 
 bool Notice::is_drained() const {
