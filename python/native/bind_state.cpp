@@ -142,7 +142,11 @@ class StateHandle {
 
   /// Python has run the phases itself, so this run has none left.
   void note_the_end() {
-    session_.call([&] { static_cast<void>(run_no_phases(keeping_->state)); });
+    session_.call([&] {
+      // It fails if hosts have left at the last commit.
+      if (run_no_phases(keeping_->state) == Status::failed)
+        throw JobFailed{phases_->updates.job().failure().value()};
+    });
   }
 
   std::uint64_t phase() const {
