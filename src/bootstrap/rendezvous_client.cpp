@@ -243,13 +243,16 @@ void RendezvousClient::watch_the_clock(Time now) {
     return blame_node_zero(concat("timed out with this job's node rank 0 missing: ", other_job_,
                                   ". ", advice_to_name_the_job));
   }
-  const std::string or_over = concat(". Or the job of this name is over. ", advice_on_spent_names);
+  std::string or_over;
+  if (config_.node.is_name_spent)
+    or_over = concat(". Or the job of this name is over. ", advice_on_spent_names);
+  if (config_.node.is_rerun)
+    or_over = ". Or the job has finished, which `relay inspect` on its directory may show";
   const std::string obstacles = channel_ && has_given_up_
                                     ? concat("no answer at ", server_address_.to_string())
                                     : search_.describe();
   blame_node_zero(concat("timed out with node rank 0 missing (", obstacles,
-                         "). Check that its launcher runs, or raise --startup-timeout",
-                         config_.node.is_name_spent ? or_over : ""));
+                         "). Check that its launcher runs, or raise --startup-timeout", or_over));
 }
 
 void RendezvousClient::blame_node_zero(const std::string& explanation) {
