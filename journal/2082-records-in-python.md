@@ -24,15 +24,15 @@ The wider containers are not `Erasable`. Its flag would make an update of 40 byt
 ## What was measured
 
 `bench/python/records.py` against `records.cpp`, on three emulated nodes with a core each. The figures are Python's rate as a share of C++'s, from the medians of three runs in turn.
-The machine was busy, and single runs differed by up to a half.
+The machine was busy, and single runs with the large tables differed by up to a half. An earlier round with the small ones, on a busier machine, had 0.64 to 0.75, and 0.58 for keys padded to 32.
 
 | | 10,000 keys | 4 million keys |
 |---|---|---|
-| Nine counts of 16 bits | 0.67 | 0.89 |
-| A count, and a sum, minimum and maximum of doubles | 0.72 | 0.77 |
-| Or of 8 bits; of 64 | 0.64; 0.73 | 0.75; 0.77 |
-| Lists of 6 bytes; of 16 | 0.68; 0.75 | 0.83; 1.09 |
-| Counts by keys of 20 bytes, padded to 32 | 0.58 | 0.90 |
+| Nine counts of 16 bits | 0.77 | 0.89 |
+| A count, and a sum, minimum and maximum of doubles | 0.69 | 0.77 |
+| Or of 8 bits; of 64 | 0.82; 0.84 | 0.75; 0.77 |
+| Lists of 6 bytes; of 16 | 0.79; 1.00 | 0.83; 1.09 |
+| Counts by keys of 20 bytes | 0.84 | 0.90, when they were still padded to 32 |
 
 A first form copied padded rows to a buffer, had no width of 24, and called a function for each double. It had 0.55 to 0.65 for the nine counts.
 Python's module is a shared library, so each update also pays about 2 ns for the thread guard's variable.
