@@ -252,7 +252,9 @@ struct FindInTwo {
   void operator()(std::size_t index, const std::byte* record) const {
     auto* const home = static_cast<std::byte*>(places[index]);
     const std::uint64_t key = read_word(record);
-    std::byte* const slot = read_word(home + slot_bytes) == key ? home + slot_bytes : home;
+    const std::size_t is_second = read_word(home + slot_bytes) == key ? 1 : 0;
+    // Of a choice between two addresses, the compiler makes a branch.
+    std::byte* const slot = home + (slot_bytes & -is_second);
     places[index] = slot;
     findings->was_there.bytes[index] = read_word(slot) == key ? 1 : 0;
   }

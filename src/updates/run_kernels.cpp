@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <numeric>
 #include <span>
 
 #include "relay/base/window.hpp"
@@ -40,25 +41,39 @@ using Twins = RunKernels::Twins;
 using Order = std::array<std::uint32_t, 256>;
 
 /// Each entry is a number's upper 24 bits, and below them its index.
-template <typename Row>
-[[gnu::always_inline]] inline void find_order(const Word* numbers, std::size_t count, Word first,
-                                              int bits, Order& order) {
-  constexpr std::size_t few = 64;
-  constexpr std::size_t lanes = sizeof(Row) / sizeof(std::uint32_t);
+[[gnu::always_inline]] inline void list_entries(const Word* numbers, std::size_t count, Word first,
+                                                int bits, Order& order) {
   for (std::size_t index = 0; index < count; ++index) {
     const auto upper = static_cast<std::uint32_t>((numbers[index] - first) << (64 - bits) >> 32);
     order[index] = (upper & ~0xffU) | static_cast<std::uint32_t>(index);
   }
-  std::fill(order.begin() + count, order.end(), UINT32_MAX);
-  if (count <= few) return SortingNetwork<Row, few / lanes>::sort(order.data());
-  SortingNetwork<Row, Order{}.size() / lanes>::sort(order.data());
+}
+
+/// By the top byte first, after which few are out of place.
+void sort_by_counting(const Order& entries, std::size_t count, Order& order) {
+  std::array<std::uint8_t, 256> places{};
+  for (const std::uint32_t entry : std::span{entries}.first(count)) ++places[entry >> 24];
+  std::exclusive_scan(places.begin(), places.end(), places.begin(), std::uint8_t{0});
+  for (const std::uint32_t entry : std::span{entries}.first(count)) {
+    order[places[entry >> 24]++] = entry;
+  }
+  for (std::size_t next = 1; next < count; ++next) {
+    for (std::size_t place = next; place > 0 && order[place - 1] > order[place]; --place) {
+      std::swap(order[place - 1], order[place]);
+    }
+  }
 }
 
 template <typename Row>
-[[gnu::always_inline]] inline Twins sort_in(const Word* numbers, std::size_t count, Word first,
-                                            int bits, Word* distinct) {
-  alignas(sizeof(Row)) Order order;
-  find_order<Row>(numbers, count, first, bits, order);
+[[gnu::always_inline]] inline void sort_by_network(Order& order, std::size_t count) {
+  constexpr std::size_t lanes = sizeof(Row) / sizeof(std::uint32_t);
+  std::fill(order.begin() + count, order.end(), UINT32_MAX);
+  if (count <= 64) return SortingNetwork<Row, 64 / lanes>::sort(order.data());
+  SortingNetwork<Row, 256 / lanes>::sort(order.data());
+}
+
+[[gnu::always_inline]] inline Twins write_distinct(const Word* numbers, const Order& order,
+                                                   std::size_t count, Word first, Word* distinct) {
   Twins twins{};
   Word last = ~Word{0};
 #pragma GCC unroll 4
@@ -73,11 +88,12 @@ template <typename Row>
   return twins;
 }
 
-using FourHalves [[gnu::vector_size(16)]] = std::uint32_t;
-
-[[gnu::flatten]] Twins sort(const Word* numbers, std::size_t count, Word first, int bits,
-                            Word* distinct) {
-  return sort_in<FourHalves>(numbers, count, first, bits, distinct);
+Twins sort(const Word* numbers, std::size_t count, Word first, int bits, Word* distinct) {
+  Order entries;
+  list_entries(numbers, count, first, bits, entries);
+  Order order;
+  sort_by_counting(entries, count, order);
+  return write_distinct(numbers, order, count, first, distinct);
 }
 
 Word mask_of(int bits) {
@@ -230,13 +246,17 @@ using SixteenHalves [[gnu::vector_size(64)]] = std::uint32_t;
 [[gnu::target("avx2,bmi2"), gnu::flatten]] Twins sort_with_avx2(const Word* numbers,
                                                                 std::size_t count, Word first,
                                                                 int bits, Word* distinct) {
-  return sort_in<EightHalves>(numbers, count, first, bits, distinct);
+  alignas(sizeof(EightHalves)) Order order;
+  list_entries(numbers, count, first, bits, order);
+  sort_by_network<EightHalves>(order, count);
+  return write_distinct(numbers, order, count, first, distinct);
 }
 
 WITH_AVX512 [[gnu::flatten]] Twins sort_with_avx512(const Word* numbers, std::size_t count,
                                                     Word first, int bits, Word* distinct) {
   alignas(sizeof(SixteenHalves)) Order order;
-  find_order<SixteenHalves>(numbers, count, first, bits, order);
+  list_entries(numbers, count, first, bits, order);
+  sort_by_network<SixteenHalves>(order, count);
   std::array<__mmask8, sizeof(Twins)> twins{};
   auto before = __m512i(~Words{});
   for (std::size_t place = 0; place < count; place += 8) {

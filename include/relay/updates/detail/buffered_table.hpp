@@ -143,10 +143,12 @@ class BufferedTable final : public Holder {
   }
 
   /// Waiting pays only if many more come. So first there must have been some, since the phase began
-  /// or the table was last read.
+  /// or the table was last read. Far fewer do if the last log got many.
   template <typename Bulk>
   bool start_log(const Bulk& bulk, std::size_t arrivals) {
-    if (most_log_bytes<Bulk>() < least_log_bytes || arrivals < Bulk::least_arrivals(table_))
+    const std::size_t least = Bulk::least_arrivals(table_);
+    const bool has_paid = last_log_bytes_ / Bulk::record_bytes >= least;
+    if (most_log_bytes<Bulk>() < least_log_bytes || arrivals < (has_paid ? least / 16 : least))
       return false;
     apply_lane_ = [this, bulk = bulk](std::size_t lane) mutable {
       bulk.apply_lane(table_, *log_, lane, flag_);
@@ -159,7 +161,7 @@ class BufferedTable final : public Holder {
   }
 
   void end_log() const {
-    bytes_.out += log_->popped_bytes();
+    bytes_.out += last_log_bytes_ = log_->popped_bytes();
     log_.reset();
     arrivals_ = {};
     // Its partner is the load in is_pending().
@@ -256,6 +258,7 @@ class BufferedTable final : public Holder {
   mutable std::array<std::size_t, 2> arrivals_{};
   /// What went into logs, and what came out of those that have ended.
   mutable Count bytes_;
+  mutable std::size_t last_log_bytes_ = 0;
   std::array<std::size_t, 2> arrivals_at_last_turn_{};
   std::size_t cap_bytes_ = 0;
   std::size_t peak_log_bytes_ = 0;

@@ -228,15 +228,24 @@ class BulkApply {
       if constexpr (search_adds) operate_on(value, batch.record(index), batch.flag);
     });
     if constexpr (!search_adds) {
-      const WordBatch words = batch;
-      const WorkFlag flag = batch.flag;
-      for (std::size_t index = 0; index < words.count; ++index) {
-        __builtin_prefetch(words.upcoming_slots + index * record_bytes, /*for writing*/ 0, 2);
-        const bool is_aside = words.places[index] == batch.nowhere.data();
-        operate_on(
-            is_aside ? *table.value_of_free_key_ : static_cast<Slot*>(words.places[index])->value,
-            words.records + index * record_bytes, flag);
+      // Two loops, since the usual batch has no free key and needs no sign of life.
+      if (table.value_of_free_key_ || batch.flag.is_watched()) {
+        return operate_on_all(batch, batch.flag, [&table, &batch](void* place) -> Value& {
+          if (place == batch.nowhere.data()) return *table.value_of_free_key_;
+          return static_cast<Slot*>(place)->value;
+        });
       }
+      operate_on_all(batch, WorkFlag{nullptr},
+                     [](void* place) -> Value& { return static_cast<Slot*>(place)->value; });
+    }
+  }
+
+  [[gnu::always_inline]] void operate_on_all(const WordBatch words, WorkFlag flag,
+                                             auto value_at) const {
+#pragma GCC unroll 2
+    for (std::size_t index = 0; index < words.count; ++index) {
+      __builtin_prefetch(words.upcoming_slots + index * record_bytes, /*for writing*/ 0, 2);
+      operate_on(value_at(words.places[index]), words.records + index * record_bytes, flag);
     }
   }
 
