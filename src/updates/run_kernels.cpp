@@ -6,6 +6,7 @@
 #include <cstring>
 #include <numeric>
 #include <span>
+#include <utility>
 
 #include "relay/base/window.hpp"
 #include "relay/updates/detail/partition_map.hpp"
@@ -64,25 +65,24 @@ void sort_by_counting(const Order& entries, std::size_t count, Order& order) {
   }
 }
 
-template <typename Row>
-[[gnu::always_inline]] inline void sort_by_network(Order& order, std::size_t count) {
-  constexpr std::size_t lanes = sizeof(Row) / sizeof(std::uint32_t);
-  std::fill(order.begin() + count, order.end(), UINT32_MAX);
-  if (count <= 64) return SortingNetwork<Row, 64 / lanes>::sort(order.data());
-  SortingNetwork<Row, 256 / lanes>::sort(order.data());
-}
-
+/// The entries lie in that many columns, each of which is read from the top.
+template <std::size_t Columns>
 [[gnu::always_inline]] inline Twins write_distinct(const Word* numbers, const Order& order,
                                                    std::size_t count, Word first, Word* distinct) {
+  constexpr std::size_t rows = Order{}.size() / Columns;
   Twins twins{};
   Word last = ~Word{0};
-#pragma GCC unroll 4
-  for (std::size_t place = 0; place < count; ++place) {
-    const Word offset = numbers[static_cast<std::uint8_t>(order[place])] - first;
-    if (offset == last) [[unlikely]] {
-      twins[place / 64] |= Word{1} << place % 64;
-    } else {
-      *distinct++ = last = offset;
+  for (std::size_t top = 0; top < count; top += rows) {
+    const std::size_t end = std::min(rows, count - top);
+#pragma GCC unroll 8
+    for (std::size_t row = 0; row < end; ++row) {
+      const auto index = static_cast<std::uint8_t>(order[row * Columns + top / rows]);
+      const Word offset = numbers[index] - first;
+      if (offset == last) [[unlikely]] {
+        twins[(top + row) / 64] |= Word{1} << (top + row) % 64;
+      } else {
+        *distinct++ = last = offset;
+      }
     }
   }
   return twins;
@@ -93,17 +93,11 @@ Twins sort(const Word* numbers, std::size_t count, Word first, int bits, Word* d
   list_entries(numbers, count, first, bits, entries);
   Order order;
   sort_by_counting(entries, count, order);
-  return write_distinct(numbers, order, count, first, distinct);
+  return write_distinct<1>(numbers, order, count, first, distinct);
 }
 
 Word mask_of(int bits) {
   return (Word{1} << bits) - 1;
-}
-
-/// The 32 bits from that byte on, without any from the byte at `end` on.
-Word marks_at(const std::byte* bits, std::size_t byte, std::size_t end) {
-  return read_word(bits + byte) &
-         mask_of(8 * static_cast<int>(std::min<std::size_t>(end - byte, 4)));
 }
 
 void pack(const Word* words, std::size_t count, int bits, std::byte* packed) {
@@ -134,13 +128,28 @@ void write_marks(const std::uint8_t* marks, std::size_t bytes, std::byte* bits) 
   }
 }
 
+using EightPlaces [[gnu::vector_size(16)]] = std::uint16_t;
+
+/// By byte: the places of its bits, and how many it has.
+constexpr auto marks_by_byte = [] {
+  std::pair<std::array<std::array<std::uint16_t, 8>, 256>, std::array<std::uint8_t, 256>> all{};
+  for (unsigned byte = 0; byte < 256; ++byte) {
+    for (unsigned left = byte; left != 0; left &= left - 1) {
+      all.first[byte][all.second[byte]++] = static_cast<std::uint16_t>(std::countr_zero(left));
+    }
+  }
+  return all;
+}();
+
 bool read_marks(const std::byte* bits, std::size_t bytes, std::size_t count,
                 std::uint16_t* places) {
   std::size_t found = 0;
-  for (std::size_t byte = 0; byte < bytes && found <= count; byte += 4) {
-    for (Word marks = marks_at(bits, byte, bytes); marks != 0; marks &= marks - 1) {
-      places[found++] = static_cast<std::uint16_t>(byte * 8 + std::countr_zero(marks));
-    }
+  EightPlaces start{};
+  for (std::size_t byte = 0; byte < bytes && found <= count; ++byte, start += 8) {
+    const auto marks = std::to_integer<std::size_t>(bits[byte]);
+    const EightPlaces own = start + std::bit_cast<EightPlaces>(marks_by_byte.first[marks]);
+    std::memcpy(places + found, &own, sizeof own);
+    found += marks_by_byte.second[marks];
   }
   return found == count;
 }
@@ -149,6 +158,7 @@ constexpr RunKernels portable_kernels{hash, unhash, find_ranges, sort,
                                       pack, unpack, write_marks, read_marks};
 
 #if defined(__x86_64__)
+#define WITH_AVX2 [[gnu::target("avx2,bmi2")]]
 #define WITH_AVX512 \
   [[gnu::target("avx512f,avx512dq,avx512bw,avx512vl,avx512vbmi,avx512vbmi2,bmi2,popcnt")]]
 
@@ -240,23 +250,36 @@ WITH_AVX512 void find_ranges_with_avx512(const Word* keys, std::size_t count,
   }
 }
 
+/// So many have a smaller network.
+constexpr std::size_t few_entries = 64;
+
 using EightHalves [[gnu::vector_size(32)]] = std::uint32_t;
 using SixteenHalves [[gnu::vector_size(64)]] = std::uint32_t;
 
-[[gnu::target("avx2,bmi2"), gnu::flatten]] Twins sort_with_avx2(const Word* numbers,
-                                                                std::size_t count, Word first,
-                                                                int bits, Word* distinct) {
+WITH_AVX2 [[gnu::flatten]] Twins sort_with_avx2(const Word* numbers, std::size_t count, Word first,
+                                                int bits, Word* distinct) {
   alignas(sizeof(EightHalves)) Order order;
   list_entries(numbers, count, first, bits, order);
-  sort_by_network<EightHalves>(order, count);
-  return write_distinct(numbers, order, count, first, distinct);
+  std::fill(order.begin() + count, order.end(), UINT32_MAX);
+  using Network = SortingNetwork<EightHalves, few_entries / 8>;
+  if (count <= few_entries) {
+    Network::sort(order.data());
+    return write_distinct<1>(numbers, order, count, first, distinct);
+  }
+  Network::sort_in_blocks<Order{}.size() / few_entries>(order.data());
+  return write_distinct<Network::lanes>(numbers, order, count, first, distinct);
 }
 
 WITH_AVX512 [[gnu::flatten]] Twins sort_with_avx512(const Word* numbers, std::size_t count,
                                                     Word first, int bits, Word* distinct) {
   alignas(sizeof(SixteenHalves)) Order order;
   list_entries(numbers, count, first, bits, order);
-  sort_by_network<SixteenHalves>(order, count);
+  std::fill(order.begin() + count, order.end(), UINT32_MAX);
+  if (count <= few_entries) {
+    SortingNetwork<SixteenHalves, few_entries / 16>::sort(order.data());
+  } else {
+    SortingNetwork<SixteenHalves, Order{}.size() / 16>::sort(order.data());
+  }
   std::array<__mmask8, sizeof(Twins)> twins{};
   auto before = __m512i(~Words{});
   for (std::size_t place = 0; place < count; place += 8) {
@@ -314,6 +337,12 @@ WITH_AVX512 void write_marks_with_avx512(const std::uint8_t* marks, std::size_t 
   }
 }
 
+/// The 32 bits from that byte on, without any from the byte at `end` on.
+Word marks_at(const std::byte* bits, std::size_t byte, std::size_t end) {
+  return read_word(bits + byte) &
+         mask_of(8 * static_cast<int>(std::min<std::size_t>(end - byte, 4)));
+}
+
 WITH_AVX512 bool read_marks_with_avx512(const std::byte* bits, std::size_t bytes, std::size_t count,
                                         std::uint16_t* places) {
   Places all{0,  1,  2,  3,  4,  5,  6,  7,  8,  9,  10, 11, 12, 13, 14, 15,
@@ -327,12 +356,126 @@ WITH_AVX512 bool read_marks_with_avx512(const std::byte* bits, std::size_t bytes
   return found == count;
 }
 
-constexpr RunKernels with_avx2{hash, unhash, find_ranges, sort_with_avx2,
-                               pack, unpack, write_marks, read_marks};
+using FourWords [[gnu::vector_size(32)]] = Word;
+
+WITH_AVX2 inline FourWords four_at(const void* bytes) {
+  return FourWords(_mm256_loadu_si256(static_cast<const __m256i*>(bytes)));
+}
+
+WITH_AVX2 inline FourWords times(FourWords words, Word factor) {
+  const auto low = __m256i(FourWords{} + factor);
+  const auto middle =
+      FourWords(_mm256_mul_epu32(__m256i(words >> 32), low)) +
+      FourWords(_mm256_mul_epu32(__m256i(words), __m256i(FourWords{} + (factor >> 32))));
+  return FourWords(_mm256_mul_epu32(__m256i(words), low)) + (middle << 32);
+}
+
+WITH_AVX2 inline FourWords folded(FourWords words) {
+  return words ^ words >> 32;
+}
+
+WITH_AVX2 inline FourWords mixed(const Word* keys) {
+  return times(folded(times(four_at(keys), first_multiplier)), second_multiplier);
+}
+
+WITH_AVX2 void hash_with_avx2(Word* words, std::size_t count) {
+  for (; count >= 4; count -= 4, words += 4) {
+    const FourWords hashes = folded(mixed(words));
+    std::memcpy(words, &hashes, sizeof hashes);
+  }
+  hash(words, count);
+}
+
+WITH_AVX2 void unhash_with_avx2(Word* words, std::size_t count) {
+  for (; count >= 4; count -= 4, words += 4) {
+    const FourWords half = times(folded(four_at(words)), inverse_of_second_multiplier);
+    const FourWords keys = times(folded(half), inverse_of_first_multiplier);
+    std::memcpy(words, &keys, sizeof keys);
+  }
+  unhash(words, count);
+}
+
+WITH_AVX2 void find_ranges_with_avx2(const Word* keys, std::size_t count, std::uint32_t range_count,
+                                     std::int32_t* ranges) {
+  for (; count >= 4; count -= 4, keys += 4, ranges += 4) {
+    const __m256i scaled =
+        _mm256_mul_epu32(__m256i(mixed(keys) >> 32), __m256i(FourWords{} + range_count));
+    const __m256i uppers =
+        _mm256_permutevar8x32_epi32(scaled, _mm256_set_epi32(0, 0, 0, 0, 7, 5, 3, 1));
+    _mm_storeu_si128(reinterpret_cast<__m128i*>(ranges), _mm256_castsi256_si128(uppers));
+  }
+  find_ranges(keys, count, range_count, ranges);
+}
+
+/// Each word is stored at its first byte, with the bits that the one before has there.
+WITH_AVX2 void pack_with_avx2(const Word* words, std::size_t count, int bits, std::byte* packed) {
+  const std::size_t eights = bits < 8 ? 0 : count / 8;
+  const Eight& eight = eights_by_bits[bits];
+  const std::array shifts{four_at(eight.shifts.data()), four_at(&eight.shifts[4])};
+  const auto width = static_cast<std::size_t>(bits);
+  for (std::size_t left = eights; left > 0; --left, words += 8, packed += width) {
+#pragma GCC unroll 2
+    for (std::size_t half = 0; half < 2; ++half) {
+      const FourWords lows = four_at(words + 4 * half) & mask_of(bits);
+      // The first of eight begins a byte, so whatever stands before it is shifted out.
+      const FourWords before = half == 0 ? FourWords(_mm256_permute4x64_epi64(__m256i(lows), 0x90))
+                                         : four_at(words + 3) & mask_of(bits);
+      const FourWords joined = lows << shifts[half] | before >> (width - shifts[half]);
+#pragma GCC unroll 4
+      for (std::size_t lane = 0; lane < 4; ++lane) {
+        const Word word = joined[lane];
+        std::memcpy(packed + (4 * half + lane) * width / 8, &word, sizeof word);
+      }
+    }
+  }
+  pack(words, count - 8 * eights, bits, packed);
+}
+
+WITH_AVX2 void unpack_with_avx2(const std::byte* packed, const std::uint16_t* places,
+                                std::size_t count, int bits, Word first, Word* words) {
+  const Eight& eight = eights_by_bits[bits];
+  const std::array shifts{four_at(eight.shifts.data()), four_at(&eight.shifts[4])};
+  // Each pair of words is read from its own first byte on.
+  const auto width = static_cast<std::size_t>(bits);
+  std::array<FourWords, 2> sources{};
+  for (std::size_t half = 0; half < 2; ++half) {
+    const auto places_in_all = __m256i(four_at(&eight.sources[32 * half]));
+    sources[half] =
+        FourWords(_mm256_sub_epi8(places_in_all, _mm256_shuffle_epi8(places_in_all, __m256i{})));
+  }
+  FourWords indices{0, 1, 2, 3};
+  for (std::size_t index = 0; index < count; packed += width) {
+#pragma GCC unroll 2
+    for (std::size_t half = 0; half < 2; ++half, index += 4, indices += 4) {
+      const __m256i pairs =
+          _mm256_loadu2_m128i(reinterpret_cast<const __m128i*>(packed + (4 * half + 2) * width / 8),
+                              reinterpret_cast<const __m128i*>(packed + 4 * half * width / 8));
+      const FourWords lows =
+          FourWords(_mm256_shuffle_epi8(pairs, __m256i(sources[half]))) >> shifts[half] &
+          mask_of(bits);
+      const auto marked = FourWords(_mm256_cvtepu16_epi64(_mm_loadu_si64(places + index)));
+      const FourWords whole = first + ((marked - indices) << bits | lows);
+      std::memcpy(words + index, &whole, sizeof whole);
+    }
+  }
+}
+
+WITH_AVX2 void write_marks_with_avx2(const std::uint8_t* marks, std::size_t bytes,
+                                     std::byte* bits) {
+  for (std::size_t byte = 0; byte < bytes; byte += sizeof(int)) {
+    const int some = _mm256_movemask_epi8(__m256i(four_at(marks + byte * 8) << 7));
+    std::memcpy(bits + byte, &some, sizeof some);
+  }
+}
+
+constexpr RunKernels with_avx2{hash_with_avx2,        unhash_with_avx2, find_ranges_with_avx2,
+                               sort_with_avx2,        pack_with_avx2,   unpack_with_avx2,
+                               write_marks_with_avx2, read_marks};
 constexpr RunKernels with_avx512{
     hash_with_avx512, unhash_with_avx512, find_ranges_with_avx512, sort_with_avx512,
     pack_with_avx512, unpack_with_avx512, write_marks_with_avx512, read_marks_with_avx512};
 
+#undef WITH_AVX2
 #undef WITH_AVX512
 #endif
 

@@ -16,18 +16,29 @@ class SortingNetwork {
  public:
   static constexpr std::size_t lanes = sizeof(Row) / sizeof(std::uint32_t);
 
-  /// Of Rows * lanes words.
+  /// Of Rows * lanes words, all of which should fit the registers.
   [[gnu::always_inline]] static void sort(std::uint32_t* words) {
-    SortingNetwork network;
-    each<Rows>(
-        [&](auto row) { std::memcpy(&network.rows_[row], words + row * lanes, sizeof(Row)); });
-    network.merge_up_to<Rows * lanes>();
-    for_each_halving<Rows / 2>([&](auto /*round*/) { network.interleave(); });
-    each<Rows>(
-        [&](auto row) { std::memcpy(words + row * lanes, &network.rows_[row], sizeof(Row)); });
+    on_rows(words, in_order_from(0), [](SortingNetwork& network) {
+      network.merge_up_to<Rows * lanes>();
+      for_each_halving<Rows / 2>([&](auto /*round*/) { network.interleave(); });
+    });
+  }
+
+  /// Of Blocks times as many, which end up in the order of their lanes: word i in lane i / all
+  /// rows. Loops keep the code small enough for the processor's cache of decoded instructions.
+  template <std::size_t Blocks>
+  [[gnu::always_inline]] static void sort_in_blocks(std::uint32_t* words) {
+#pragma GCC unroll 1
+    for (std::size_t first = 0; first < Blocks * Rows; first += Rows) {
+      on_rows(words, in_order_from(first), [](auto& block) { block.template merge_up_to<Rows>(); });
+    }
+    merge_blocks_up_to<Blocks, Blocks * lanes>(words);
   }
 
  private:
+  template <typename, std::size_t>
+  friend class SortingNetwork;
+
   template <std::size_t Number>
   using Constant = std::integral_constant<std::size_t, Number>;
 
@@ -44,6 +55,47 @@ class SortingNetwork {
     if constexpr (From > 0) {
       visit(Constant<From>{});
       for_each_halving<From / 2>(visit);
+    }
+  }
+
+  static auto in_order_from(std::size_t first) {
+    return [first](std::size_t row) { return first + row; };
+  }
+
+  /// Has work(network) change the rows that lie at place_of(0) and so on.
+  [[gnu::always_inline]] static void on_rows(std::uint32_t* words, auto place_of, auto work) {
+    SortingNetwork network;
+    each<Rows>([&](auto row) {
+      std::memcpy(&network.rows_[row], words + place_of(row) * lanes, sizeof(Row));
+    });
+    work(network);
+    each<Rows>([&](auto row) {
+      std::memcpy(words + place_of(row) * lanes, &network.rows_[row], sizeof(Row));
+    });
+  }
+
+  /// Until stretches of Size * Rows words are sorted. The steps between blocks take the same row of
+  /// each, and its mirror image.
+  template <std::size_t Blocks, std::size_t Size>
+  [[gnu::always_inline]] static void merge_blocks_up_to(std::uint32_t* words) {
+    if constexpr (Size > 2) merge_blocks_up_to<Blocks, Size / 2>(words);
+#pragma GCC unroll 1
+    for (std::size_t own = 0; own < Rows / 2; ++own) {
+      const auto place_of = [own](std::size_t row) {
+        return row / 2 * Rows + (row % 2 == 0 ? own : Rows - 1 - own);
+      };
+      SortingNetwork<Row, 2 * Blocks>::on_rows(words, place_of, [](auto& across) {
+        across.template compare<2 * Size - 1, Size>();
+        for_each_halving<Size / 4>(
+            [&](auto blocks) { across.template compare<2 * blocks, 2 * blocks>(); });
+      });
+    }
+#pragma GCC unroll 1
+    for (std::size_t first = 0; first < Blocks * Rows; first += Rows) {
+      on_rows(words, in_order_from(first), [](auto& block) {
+        for_each_halving<Rows / 2>(
+            [&](auto distance) { block.template compare<distance, distance>(); });
+      });
     }
   }
 
