@@ -5,14 +5,13 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
-#include <functional>
 #include <span>
 #include <vector>
 
 #include "collectives/code_location.hpp"
-#include "collectives/rank_tree.hpp"
 #include "relay/byte_conveyor.hpp"
 #include "relay/collectives/detail/call.hpp"
+#include "route/rank_tree.hpp"
 
 namespace relay::collectives {
 
@@ -81,8 +80,5 @@ class TreeExchange : private ByteConveyor {
 
 /// The rest of a collective after begin(). If it throws, the caller must see that the job fails.
 Bytes complete(TreeExchange& exchange, const detail::CollectiveCall& call);
-/// The same for a gather, after which all get what rank 0 makes of it.
-Bytes complete_with_answer(TreeExchange& exchange, const detail::CollectiveCall& call,
-                           const std::function<Bytes(const Bytes& gathered)>& answer);
 
 }  // namespace relay::collectives

@@ -55,12 +55,26 @@ void share_pieces(HeldCommit& commit, const HeldCommit& last,
   for (const auto& [id, shard] : last.shards) {
     if (is_shared(id)) commit.shards.emplace(renumbered(id), shard);
   }
+  for (const auto& [id, stripe] : last.stripe_of) {
+    if (is_shared(id)) commit.stripe_of.emplace(renumbered(id), renumbered(stripe));
+  }
   for (const auto& [id, held] : last.parities) {
     if (!is_shared(id.shard)) continue;
     Parity parity = held;
     parity.stripe.name = renumbered(id.shard);
     for (Stripe::Member& member : parity.stripe.members) member.shard = renumbered(member.shard);
     commit.parities.emplace(BlockId{renumbered(id.shard), id.row}, std::move(parity));
+  }
+}
+
+void add_carried(HeldCommit& commit, std::size_t container, std::vector<CarriedPiece> chain,
+                 std::vector<NewPiece>& added) {
+  std::vector<Piece>& pieces = commit.manifest.pieces;
+  for (std::size_t depth = 0; depth < chain.size(); ++depth) {
+    std::uint64_t& own_bytes = commit.plain_bytes.emplace_back();
+    for (const Bytes& shard : chain[depth].shards) own_bytes += shard.size();
+    added.push_back({pieces.size(), chain.front().plain_bytes, std::move(chain[depth].shards)});
+    pieces.push_back({container, depth, commit.manifest.serial, chain[depth].plain_bytes});
   }
 }
 
@@ -84,7 +98,7 @@ detail::Chain PieceMaker::chain_for(const detail::KeptPart& part, std::size_t co
 PieceMaker::Findings PieceMaker::look_at(const detail::KeptPart& part, std::size_t container,
                                          const HeldCommit* last) {
   Findings found{.own = {.plain_bytes = part.plain_bytes()}};
-  if (last == nullptr) return found;
+  if (last == nullptr || notes_[container].is_chain_disowned) return found;
   const PieceRange all = chain_of(last->manifest, container);
   found.kept = {all.first,
                 pieces_to_keep(std::span{last->manifest.pieces}.subspan(all.first, all.count))};
@@ -116,7 +130,7 @@ PieceMaker::Findings PieceMaker::look_at(const detail::KeptPart& part, std::size
 }
 
 std::vector<NewPiece> PieceMaker::agree(Exchange& exchange, HeldCommit& commit, Parts parts,
-                                        const HeldCommit* last) {
+                                        const HeldCommit* last, std::uint64_t& rider) {
   notes_.resize(parts.size());
   std::vector<Findings> by_container;
   std::vector<Survey> surveys;
@@ -125,7 +139,9 @@ std::vector<NewPiece> PieceMaker::agree(Exchange& exchange, HeldCommit& commit, 
     surveys.push_back(by_container.back().own);
   }
   static_assert(std::has_unique_object_representations_v<Survey>);
+  surveys.push_back({.processes = rider});
   exchange.add_up_words(std::as_writable_bytes(std::span{surveys}));
+  rider = surveys.back().processes;
 
   std::vector<Piece>& pieces = commit.manifest.pieces;
   std::vector<NewPiece> added;
@@ -143,6 +159,10 @@ std::vector<NewPiece> PieceMaker::agree(Exchange& exchange, HeldCommit& commit, 
       pieces.push_back(last->manifest.pieces[old]);
       commit.plain_bytes.push_back(last->plain_bytes[old]);
     }
+    if (auto carried = carried_.extract(container)) {
+      add_carried(commit, container, std::move(carried.mapped()), added);
+      disown_chain(container);
+    }
     if (addition == Addition::nothing || addition == Addition::emptiness) continue;
 
     const bool is_whole = addition == Addition::whole;
@@ -156,8 +176,14 @@ std::vector<NewPiece> PieceMaker::agree(Exchange& exchange, HeldCommit& commit, 
   return added;
 }
 
+void PieceMaker::disown_chain(std::size_t container) {
+  notes_.resize(std::max(notes_.size(), container + 1));
+  notes_[container].is_chain_disowned = true;
+}
+
 void PieceMaker::seal(Parts parts) {
   for (std::size_t container = 0; container < parts.size(); ++container) {
+    if (!parts[container]->save_changes) continue;
     parts[container]->seal();
     notes_[container].seal = ++parts[container]->seals;
   }

@@ -53,6 +53,7 @@ class Process {
 
   RecoveryFlags& flags() { return ledger_memory_.header().recovery; }
   void step_application();
+  void heed_notice_at_commit();
   bool stops_for_an_applicant();
   Partners partners() const;
   bool connect();
