@@ -183,6 +183,20 @@ TEST(ListTable, SoDoThoseWhoseElementsLieUnaligned) {
   run_random_program<std::uint16_t, Word>(3);
 }
 
+TEST(ListTable, ManyReadsAfterAFewAppendsEachUnpackItUnlessItIsCommitted) {
+  for (const bool is_committed : {false, true}) {
+    Program<Word, Word> program{5};
+    program.append_later(100'000);
+    if (is_committed) program.commit();
+    for (int phase = 0; phase < 30; ++phase) {
+      program.append_at_once(500);
+      program.expect_spans();
+      EXPECT_TRUE(phase > 2 || program.is_packed());
+    }
+    EXPECT_EQ(program.is_packed(), is_committed);
+  }
+}
+
 TEST(ListTable, ManyCommitsOfAFewAppendsEachRestoreTheWhole) {
   Program<Word, Word> program{4};
   for (int phase = 0; phase < 40; ++phase) {

@@ -15,7 +15,7 @@ namespace relay::detail {
 struct WordBatch {
   static constexpr std::size_t most_records = 512;
   /// The search prefetches this far ahead, so `places` has that many more valid addresses.
-  static constexpr std::size_t lead = 16;
+  static constexpr std::size_t lead = 32;
 
   const std::byte* records;
   std::size_t record_bytes;
