@@ -354,6 +354,11 @@ add_scenarios(heavy SHAPES 8:3:3
   ENVIRONMENT RELAY_RUNS=on RELAY_RING_BYTES=4096 RELAY_BLOCK_BYTES=1024 RELAY_FRAME_BYTES=1024
               RELAY_SOCKET_BYTES=4096
   SCENARIOS CountsInRuns.RandomProgramsWithSlowRanksAgreeWithASerialModel)
+# Without runs, keys go from the intake straight into buffers that are mostly full.
+add_scenarios(heavy SHAPES 6:3:3
+  ENVIRONMENT RELAY_RING_BYTES=4096 RELAY_BLOCK_BYTES=1024 RELAY_FRAME_BYTES=1024
+              RELAY_SOCKET_BYTES=4096
+  SCENARIOS CountsInRuns.RandomProgramsWithSlowRanksAgreeWithASerialModel)
 # Between machines counts travel in runs, which so few emulated nodes would not choose.
 add_scenarios(heavy SHAPES 6:3:3 ENVIRONMENT RELAY_RUNS=on SCENARIOS
   SlowRanks.ACountOfSkewedKeysIsExactBesideAPausedRank

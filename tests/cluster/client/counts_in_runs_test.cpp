@@ -160,7 +160,13 @@ TEST_F(CountsInRuns, RandomProgramsWithSlowRanksAgreeWithASerialModel) {
     map.add(wide(number), amount);
     small.add(key_of(number), static_cast<std::uint8_t>(amount));
   };
-  relay::Mailbox<Word> add_for_me{updates, [&](Word number, relay::Rank) { add(number, 1); }};
+  // A 1 that the compiler sees goes into the intake even where there are no runs.
+  const auto add_one = [&](Word number) {
+    ++made[number];
+    map.add(wide(number), 1);
+    small.add(key_of(number), 1);
+  };
+  relay::Mailbox<Word> add_for_me{updates, [&](Word number, relay::Rank) { add_one(number); }};
   std::mt19937_64 random{self};
   const auto skewed = [&] { return random() % keys >> (random() % 2 == 0 ? 0 : random() % 16); };
   const auto try_to_add = [&](Word number) {
@@ -169,11 +175,11 @@ TEST_F(CountsInRuns, RandomProgramsWithSlowRanksAgreeWithASerialModel) {
     ++made[number];
   };
   const std::array<std::function<void()>, 6> calls = {
-      [&] { add(skewed(), 1); }, [&] { add(random() % keys, 1); }, [&] { try_to_add(skewed()); },
+      [&] { add_one(skewed()); }, [&] { add_one(random() % keys); }, [&] { try_to_add(skewed()); },
       [&] { add(skewed(), random() % 2 == 0 ? 1 : random() % 512); },
       [&] { add_for_me.send(static_cast<relay::Rank>(random() % ranks), skewed()); },
       // One key is so hot that its owner gets helpers.
-      [&] { add(random() % 2 == 0 ? 7 : skewed(), 1); }};
+      [&] { add_one(random() % 2 == 0 ? 7 : skewed()); }};
 
   for (int phase = 0; phase < 2; ++phase) {
     make_random_calls(calls, map, updates, all, random);
