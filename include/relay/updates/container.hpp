@@ -269,17 +269,23 @@ class Container {
     return count_alone<MayWait>(key, amount, replicas_->target_of(key, amount, owner(key)));
   }
 
-  /// The intake lets in only as many keys as may go to their owners unseen.
   template <bool MayWait>
   [[gnu::noinline]] bool count_one_slowly(const Key key) {
-    using Verdict = detail::CountsInRuns::Verdict;
-    const Rank its_owner = owner(key);
+    const Rank its_owner = part_.place_of(key).owner;
     const Rank target =
         replicas_->goes_to_owner() ? its_owner : replicas_->target_of(key, 1, its_owner);
-    std::int64_t unexamined = replicas_->unexamined();
-    if (!collects_ || target != its_owner || (!sends_runs_ && unexamined <= 0)) {
-      return count_alone<MayWait>(key, 1, target);
+    // The last test can't be predicted while an owner is hot.
+    if (collects_ && (sends_runs_ || replicas_->unexamined() > 0) && target == its_owner) {
+      return offer_to_intake<MayWait>(key);
     }
+    return count_alone<MayWait>(key, 1, target);
+  }
+
+  /// The intake then lets in only as many keys as may go to their owners unseen.
+  template <bool MayWait>
+  [[gnu::noinline]] bool offer_to_intake(const Key key) {
+    using Verdict = detail::CountsInRuns::Verdict;
+    std::int64_t unexamined = replicas_->unexamined();
     auto word = std::bit_cast<std::uint64_t>(key);
     const Verdict verdict = runs_->offer(word, unexamined, /*may_trade=*/MayWait);
     replicas_->set_unexamined(unexamined);
