@@ -18,7 +18,7 @@ class CodingVerdict {
   static constexpr std::uint64_t keys_in_a_trial = 1 << 22;
   /// Single updates are judged sooner, since a mistake there is dearer.
   static constexpr std::uint64_t singles_in_a_trial = 1 << 20;
-  /// A key takes about 8 ns to code and to read, and half as many bytes again without that.
+  /// A key takes about 10 ns to code and to read, and half as many bytes again without that.
   static constexpr Duration cheap_in_runs{14};
   static constexpr Duration dear_alone{22};
 

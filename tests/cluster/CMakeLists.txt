@@ -345,6 +345,8 @@ add_scenarios(heavy SHAPES 64:64:1 SCENARIOS
   CountsInRuns.ATargetThatPollsAddsUpWhatComesInRuns
   CountsInRuns.AWalkUnderASmallCapWaitsForAPausedTarget
   SlowRanks.AHandlersCountsNeedNoRoomForARunUnderACap)
+add_scenarios(heavy SHAPES 80:64:3 SCENARIOS
+  CountsInRuns.RandomProgramsWithSlowRanksAgreeWithASerialModel)
 add_scenarios(heavy SHAPES 2:2:1 7:3:3 ENVIRONMENT RELAY_RUNS=on SCENARIOS
   CountsInRuns.RandomProgramsWithSlowRanksAgreeWithASerialModel
   CountsInRuns.TheEndOfAStreamArrivesWhileTheProcessesOnlyServe
