@@ -13,7 +13,7 @@ The first whole version is commit d4a1f91, tagged `baseline`. Later versions are
 | Links that heal | [a detour is a way to dial](1790-a-detour-is-a-way-to-dial.md), [a link's next connection](1760-how-a-link-gets-its-next-connection.md), [one clock for a call](1761-one-clock-for-a-call.md), [a call proves its route](1901-a-call-proves-its-route.md), [what stays open in membership](1902-what-stays-open-in-membership.md), [agents go round a dead path](1770-agents-go-round-a-dead-path.md), [what is left](1791-what-healing-links-and-plain-rules-leave.md), [connections are kept](2000-connections-are-kept.md), [collectives need no mesh](2001-collectives-need-no-mesh.md) |
 | Security | [a relayed handshake](57-a-relayed-handshake.md), [encryption](2120-encryption.md) |
 | Launchers | [finding each other](50-invitations.md), [keeping survivors alive](51-survivors.md), [faults at real sites](220-faults-at-real-sites.md), [a name starts one job](90-a-name-starts-one-job.md), [the same command starts again](2100-the-same-command-starts-again.md), [a job of one is asked for](1740-a-job-of-one-is-asked-for.md), [one build in a job](1741-one-build-in-a-job.md), [files of one name are alike](1900-files-of-one-name-are-alike.md), [files that are loaded late](1950-files-that-are-loaded-late.md), [which address of the rendezvous](1742-which-address-of-the-rendezvous.md), [what exit code 0 means](91-what-exit-code-0-means.md), [starting without the bad hosts](115-starting-without-the-bad-hosts.md), [one regroup for dead links](116-one-regroup-for-a-conveyors-dead-links.md), [finding node rank 0](117-finding-node-rank-0-after-a-failure.md), [leads that led to no fix](verification/leads-on-launchers.md), [programs of the last release](verification/programs-of-the-last-release.md) |
-| Updates | [the layer](20-updates.md), [collectives](205-a-collective-is-an-epoch.md), [mailboxes that answer each other](206-mailboxes-rest-together.md), [fanning out](207-the-brake-gives-way.md), [small byte items](208-small-byte-items.md), [idle containers](209-idle-containers.md), [thread handles](230-thread-handles.md), [threads side by side](330-threads-apply-side-by-side.md), [graphs against YGM](280-graphs-against-ygm.md), [every container call](281-every-container-call.md), [reusing conveyors](282-reusing-conveyors.md), [growing keyed lists](283-a-lane-tells-how-far-to-grow.md), [sums for a waiting target](284-sums-for-a-waiting-target.md), [merging more than counters](366-more-than-counters-merge.md), [a gather probes once](365-a-gather-probes-once.md), [disjoint sets](367-disjoint-sets.md), [a new container](368-what-a-new-container-costs.md), [combining](21-combining.md), [variable items](22-variable-items.md), [feedback and misuse](58-feedback-and-misuse.md), [a table that grows in steps](63-a-table-that-grows-in-steps.md), [prefetching](64-prefetching.md), [a count to measure](140-a-count-to-measure.md), [keys, partitions and owners](141-keys-partitions-and-owners.md), [counts wait for their segment](142-counts-wait-for-their-segment.md), [erasing and operations](143-erasing-and-operations.md), [walks](144-arrivals-wait-for-a-walk.md), [lists grow once](145-lists-grow-once.md), [lists in runs](1850-lists-in-runs.md), [one path for updates](1851-one-path-for-updates.md), [small counts](146-small-counts-do-not-wait.md), [a hot owner](147-helpers-for-a-hot-owner.md), [bundles](148-counts-in-bundles.md), [helpers without a switch](290-helpers-without-a-switch.md), [bundles without a switch](291-bundles-without-a-switch.md), [counts in runs, which replace bundles](1830-counts-in-runs.md), [one way to hold an update](1831-one-way-to-hold-an-update.md), [work at the owner](1832-work-at-the-owner.md), [two threads at once](98-two-threads-at-once.md), [one intake for counts](2060-counts-pass-through-one-intake.md), [when packed lists do not pay](2062-when-packed-lists-do-not-pay.md), [strings](2063-strings-travel-as-messages.md) |
+| Updates | [the layer](20-updates.md), [collectives](205-a-collective-is-an-epoch.md), [mailboxes that answer each other](206-mailboxes-rest-together.md), [fanning out](207-the-brake-gives-way.md), [small byte items](208-small-byte-items.md), [idle containers](209-idle-containers.md), [thread handles](230-thread-handles.md), [threads side by side](330-threads-apply-side-by-side.md), [graphs against YGM](280-graphs-against-ygm.md), [every container call](281-every-container-call.md), [reusing conveyors](282-reusing-conveyors.md), [growing keyed lists](283-a-lane-tells-how-far-to-grow.md), [sums for a waiting target](284-sums-for-a-waiting-target.md), [merging more than counters](366-more-than-counters-merge.md), [a gather probes once](365-a-gather-probes-once.md), [disjoint sets](367-disjoint-sets.md), [a new container](368-what-a-new-container-costs.md), [combining](21-combining.md), [variable items](22-variable-items.md), [feedback and misuse](58-feedback-and-misuse.md), [a table that grows in steps](63-a-table-that-grows-in-steps.md), [prefetching](64-prefetching.md), [a count to measure](140-a-count-to-measure.md), [keys, partitions and owners](141-keys-partitions-and-owners.md), [counts wait for their segment](142-counts-wait-for-their-segment.md), [erasing and operations](143-erasing-and-operations.md), [walks](144-arrivals-wait-for-a-walk.md), [lists grow once](145-lists-grow-once.md), [lists in runs](1850-lists-in-runs.md), [one path for updates](1851-one-path-for-updates.md), [small counts](146-small-counts-do-not-wait.md), [a hot owner](147-helpers-for-a-hot-owner.md), [bundles](148-counts-in-bundles.md), [helpers without a switch](290-helpers-without-a-switch.md), [bundles without a switch](291-bundles-without-a-switch.md), [counts in runs, which replace bundles](1830-counts-in-runs.md), [one way to hold an update](1831-one-way-to-hold-an-update.md), [work at the owner](1832-work-at-the-owner.md), [two threads at once](98-two-threads-at-once.md), [one intake for counts](2060-counts-pass-through-one-intake.md), [the floors of the tables](2061-the-floors-of-the-tables.md), [when packed lists do not pay](2062-when-packed-lists-do-not-pay.md), [strings](2063-strings-travel-as-messages.md) |
 | State | [what a commit is](67-what-a-commit-is.md), [results without a job](2101-results-without-a-job.md), [which store is it](800-which-store-is-it.md), [going on only when told](1700-going-on-only-when-told.md), [a write before a resumable phase](1701-a-write-before-a-resumable-phase.md), [when a commit counts](68-when-a-commit-counts.md), [resuming a phase](69-resuming-a-phase.md) (superseded by 1870), [what a commit costs](74-what-a-commit-costs.md), [resuming the count](75-resuming-the-count.md) (superseded by 1870), [testing a commit](76-testing-a-commit.md), [where copies go](95-where-copies-go.md), [kernels first](1702-kernels-first.md), [leaving with a commit](96-leaving-with-a-commit.md), [whom a regroup waits for](130-whom-a-regroup-waits-for.md), [copies of what changed](131-copies-of-what-changed.md) (superseded by 1880), [moving only what was lost](132-moving-only-what-was-lost.md), [a code for large parts](133-a-code-for-large-parts.md), [what resuming costs a calm phase](134-what-resuming-costs-a-calm-phase.md) (superseded by 1870), [side effects of a resumable phase](1720-side-effects-of-a-resumable-phase.md) (superseded by 1870), [a long phase commits its slices](1870-a-long-phase-commits-its-slices.md), [slices of a slow host](1871-slices-of-a-slow-host.md), [snapshots between commits](1872-snapshots-between-commits.md), [a commit is a chain](1880-a-commit-is-a-chain.md), [fewer bytes for a table](1881-fewer-bytes-for-a-table.md), [what a restore costs a large job](270-a-restore-of-16000-processes.md), [a node to spare](271-a-node-to-spare.md), [carrying on during the timeout](272-carrying-on-during-the-timeout.md), [whom to trust with the state](273-newcomers-and-the-state.md), [what a restore sends](355-what-a-restore-sends.md), [loading a hash map](356-loading-a-hash-map.md), [listed fields and labels](93-listed-fields-and-labels.md), [every format opens](94-every-format-opens.md), [a name for each store](1030-a-name-for-each-store.md), [the first name takes it](2020-the-first-name-takes-a-commit.md), [a restore without a centre](2021-a-restore-without-a-centre.md), [wider groups](2022-wider-groups.md), [the pace of stops](2023-the-pace-of-stops.md), [containers of later stages](2024-containers-of-later-stages.md) |
 | C and bale | [the C interface](52-c-interface.md), [convey.h](53-convey.md), [convey.h inline](65-convey-inline.md) |
 | Seeing a job | [status and statistics](56-status-and-statistics.md), [each process writes its own](92-each-process-writes-its-own-statistics.md) |

@@ -243,20 +243,12 @@ WITH_AVX2 inline FourWords four_at(const void* bytes) {
   return FourWords(_mm256_loadu_si256(static_cast<const __m256i*>(bytes)));
 }
 
-WITH_AVX2 inline FourWords times(FourWords words, Word factor) {
-  const auto low = __m256i(FourWords{} + factor);
-  const auto middle =
-      FourWords(_mm256_mul_epu32(__m256i(words >> 32), low)) +
-      FourWords(_mm256_mul_epu32(__m256i(words), __m256i(FourWords{} + (factor >> 32))));
-  return FourWords(_mm256_mul_epu32(__m256i(words), low)) + (middle << 32);
-}
-
 WITH_AVX2 inline FourWords folded(FourWords words) {
   return words ^ words >> 32;
 }
 
 WITH_AVX2 inline FourWords mixed(const Word* keys) {
-  return times(folded(times(four_at(keys), first_multiplier)), second_multiplier);
+  return folded(four_at(keys) * first_multiplier) * second_multiplier;
 }
 
 WITH_AVX2 void hash_with_avx2(Word* words, std::size_t count) {
@@ -269,8 +261,8 @@ WITH_AVX2 void hash_with_avx2(Word* words, std::size_t count) {
 
 WITH_AVX2 void unhash_with_avx2(Word* words, std::size_t count) {
   for (; count >= 4; count -= 4, words += 4) {
-    const FourWords half = times(folded(four_at(words)), inverse_of_second_multiplier);
-    const FourWords keys = times(folded(half), inverse_of_first_multiplier);
+    const FourWords half = folded(four_at(words)) * inverse_of_second_multiplier;
+    const FourWords keys = folded(half) * inverse_of_first_multiplier;
     std::memcpy(words, &keys, sizeof keys);
   }
   unhash(words, count);
@@ -279,8 +271,7 @@ WITH_AVX2 void unhash_with_avx2(Word* words, std::size_t count) {
 WITH_AVX2 void find_ranges_with_avx2(const Word* keys, std::size_t count, std::uint32_t range_count,
                                      std::int32_t* ranges) {
   for (; count >= 4; count -= 4, keys += 4, ranges += 4) {
-    const __m256i scaled =
-        _mm256_mul_epu32(__m256i(mixed(keys) >> 32), __m256i(FourWords{} + range_count));
+    const auto scaled = __m256i((mixed(keys) >> 32) * range_count);
     const __m256i uppers =
         _mm256_permutevar8x32_epi32(scaled, _mm256_set_epi32(0, 0, 0, 0, 7, 5, 3, 1));
     _mm_storeu_si128(reinterpret_cast<__m128i*>(ranges), _mm256_castsi256_si128(uppers));
@@ -320,9 +311,9 @@ WITH_AVX2 void unpack_with_avx2(const std::byte* packed, const std::uint16_t* pl
   const auto width = static_cast<std::size_t>(bits);
   std::array<FourWords, 2> sources{};
   for (std::size_t half = 0; half < 2; ++half) {
-    const auto places_in_all = __m256i(four_at(&eight.sources[32 * half]));
-    sources[half] =
-        FourWords(_mm256_sub_epi8(places_in_all, _mm256_shuffle_epi8(places_in_all, __m256i{})));
+    const auto in_all = __m256i(four_at(&eight.sources[32 * half]));
+    // No byte is less than its pair's first, so none borrows.
+    sources[half] = FourWords(in_all) - FourWords(_mm256_shuffle_epi8(in_all, __m256i{}));
   }
   FourWords indices{0, 1, 2, 3};
   for (std::size_t index = 0; index < count; packed += width) {
