@@ -5,15 +5,13 @@
 #include <bit>
 #include <cstring>
 #include <span>
+#include <utility>
 
 #include "relay/base/window.hpp"
 #include "relay/updates/detail/partition_map.hpp"
 #include "relay/updates/key.hpp"
-#include "updates/sorting_network.hpp"
-
-#if defined(__x86_64__)
-#include <immintrin.h>
-#endif
+#include "updates/run_sort.hpp"
+#include "updates/x86_vectors.hpp"
 
 namespace relay::detail {
 namespace {
@@ -36,58 +34,8 @@ void find_ranges(const Word* keys, std::size_t count, std::uint32_t range_count,
   }
 }
 
-using Twins = RunKernels::Twins;
-using Order = std::array<std::uint32_t, 256>;
-
-/// Each entry is a number's upper 24 bits, and below them its index.
-template <typename Row>
-[[gnu::always_inline]] inline void find_order(const Word* numbers, std::size_t count, Word first,
-                                              int bits, Order& order) {
-  constexpr std::size_t few = 64;
-  constexpr std::size_t lanes = sizeof(Row) / sizeof(std::uint32_t);
-  for (std::size_t index = 0; index < count; ++index) {
-    const auto upper = static_cast<std::uint32_t>((numbers[index] - first) << (64 - bits) >> 32);
-    order[index] = (upper & ~0xffU) | static_cast<std::uint32_t>(index);
-  }
-  std::fill(order.begin() + count, order.end(), UINT32_MAX);
-  if (count <= few) return SortingNetwork<Row, few / lanes>::sort(order.data());
-  SortingNetwork<Row, Order{}.size() / lanes>::sort(order.data());
-}
-
-template <typename Row>
-[[gnu::always_inline]] inline Twins sort_in(const Word* numbers, std::size_t count, Word first,
-                                            int bits, Word* distinct) {
-  alignas(sizeof(Row)) Order order;
-  find_order<Row>(numbers, count, first, bits, order);
-  Twins twins{};
-  Word last = ~Word{0};
-#pragma GCC unroll 4
-  for (std::size_t place = 0; place < count; ++place) {
-    const Word offset = numbers[static_cast<std::uint8_t>(order[place])] - first;
-    if (offset == last) [[unlikely]] {
-      twins[place / 64] |= Word{1} << place % 64;
-    } else {
-      *distinct++ = last = offset;
-    }
-  }
-  return twins;
-}
-
-using FourHalves [[gnu::vector_size(16)]] = std::uint32_t;
-
-[[gnu::flatten]] Twins sort(const Word* numbers, std::size_t count, Word first, int bits,
-                            Word* distinct) {
-  return sort_in<FourHalves>(numbers, count, first, bits, distinct);
-}
-
 Word mask_of(int bits) {
   return (Word{1} << bits) - 1;
-}
-
-/// The 32 bits from that byte on, without any from the byte at `end` on.
-Word marks_at(const std::byte* bits, std::size_t byte, std::size_t end) {
-  return read_word(bits + byte) &
-         mask_of(8 * static_cast<int>(std::min<std::size_t>(end - byte, 4)));
 }
 
 void pack(const Word* words, std::size_t count, int bits, std::byte* packed) {
@@ -118,31 +66,42 @@ void write_marks(const std::uint8_t* marks, std::size_t bytes, std::byte* bits) 
   }
 }
 
+using EightPlaces [[gnu::vector_size(16)]] = std::uint16_t;
+
+/// By byte: the places of its bits, and how many it has.
+constexpr auto marks_by_byte = [] {
+  std::pair<std::array<std::array<std::uint16_t, 8>, 256>, std::array<std::uint8_t, 256>> all{};
+  for (unsigned byte = 0; byte < 256; ++byte) {
+    for (unsigned left = byte; left != 0; left &= left - 1) {
+      all.first[byte][all.second[byte]++] = static_cast<std::uint16_t>(std::countr_zero(left));
+    }
+  }
+  return all;
+}();
+
 bool read_marks(const std::byte* bits, std::size_t bytes, std::size_t count,
                 std::uint16_t* places) {
   std::size_t found = 0;
-  for (std::size_t byte = 0; byte < bytes && found <= count; byte += 4) {
-    for (Word marks = marks_at(bits, byte, bytes); marks != 0; marks &= marks - 1) {
-      places[found++] = static_cast<std::uint16_t>(byte * 8 + std::countr_zero(marks));
-    }
+  EightPlaces start{};
+  for (std::size_t byte = 0; byte < bytes && found <= count; ++byte, start += 8) {
+    const auto marks = std::to_integer<std::size_t>(bits[byte]);
+    const EightPlaces own = start + std::bit_cast<EightPlaces>(marks_by_byte.first[marks]);
+    std::memcpy(places + found, &own, sizeof own);
+    found += marks_by_byte.second[marks];
   }
   return found == count;
 }
 
-constexpr RunKernels portable_kernels{hash, unhash, find_ranges, sort,
+constexpr RunKernels portable_kernels{hash, unhash, find_ranges, sort_without_vectors,
                                       pack, unpack, write_marks, read_marks};
 
 #if defined(__x86_64__)
-#define WITH_AVX512 \
-  [[gnu::target("avx512f,avx512dq,avx512bw,avx512vl,avx512vbmi,avx512vbmi2,bmi2,popcnt")]]
-
 bool has_avx512() {
   return __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512bw") &&
          __builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512vbmi") &&
          __builtin_cpu_supports("avx512vbmi2");
 }
 
-using Words [[gnu::vector_size(64)]] = Word;
 using Places [[gnu::vector_size(64)]] = std::uint16_t;
 
 /// Eight words take exactly as many bytes as each has bits, so all eights lie alike.
@@ -175,10 +134,6 @@ constexpr std::array<Eight, 57> eights_by_bits = [] {
 
 WITH_AVX512 __m512i load(const void* bytes) {
   return _mm512_loadu_si512(bytes);
-}
-
-WITH_AVX512 inline __mmask8 first_lanes(std::size_t count) {
-  return static_cast<__mmask8>(_bzhi_u32(0xff, std::min<std::size_t>(count, 8)));
 }
 
 /// Without a mask, some processors make a product wait for its register's last value.
@@ -224,37 +179,6 @@ WITH_AVX512 void find_ranges_with_avx512(const Word* keys, std::size_t count,
   }
 }
 
-using EightHalves [[gnu::vector_size(32)]] = std::uint32_t;
-using SixteenHalves [[gnu::vector_size(64)]] = std::uint32_t;
-
-[[gnu::target("avx2,bmi2"), gnu::flatten]] Twins sort_with_avx2(const Word* numbers,
-                                                                std::size_t count, Word first,
-                                                                int bits, Word* distinct) {
-  return sort_in<EightHalves>(numbers, count, first, bits, distinct);
-}
-
-WITH_AVX512 [[gnu::flatten]] Twins sort_with_avx512(const Word* numbers, std::size_t count,
-                                                    Word first, int bits, Word* distinct) {
-  alignas(sizeof(SixteenHalves)) Order order;
-  find_order<SixteenHalves>(numbers, count, first, bits, order);
-  std::array<__mmask8, sizeof(Twins)> twins{};
-  auto before = __m512i(~Words{});
-  for (std::size_t place = 0; place < count; place += 8) {
-    const __mmask8 present = first_lanes(count - place);
-    const auto indices = __m256i(EightHalves(_mm256_loadu_epi32(&order[place])) & 0xff);
-    const auto offsets = __m512i(
-        Words(_mm512_mask_i32gather_epi64(__m512i{}, present, indices, numbers, sizeof(Word))) -
-        first);
-    const __mmask8 differ = _mm512_mask_cmpneq_epi64_mask(
-        present, offsets, _mm512_maskz_alignr_epi64(present, offsets, before, 7));
-    _mm512_storeu_si512(distinct, _mm512_maskz_compress_epi64(differ, offsets));
-    distinct += std::popcount(differ);
-    twins[place / 8] = present ^ differ;
-    before = offsets;
-  }
-  return std::bit_cast<Twins>(twins);
-}
-
 WITH_AVX512 void pack_with_avx512(const Word* words, std::size_t count, int bits,
                                   std::byte* packed) {
   if (bits < 8) return pack(words, count, bits, packed);
@@ -294,6 +218,12 @@ WITH_AVX512 void write_marks_with_avx512(const std::uint8_t* marks, std::size_t 
   }
 }
 
+/// The 32 bits from that byte on, without any from the byte at `end` on.
+Word marks_at(const std::byte* bits, std::size_t byte, std::size_t end) {
+  return read_word(bits + byte) &
+         mask_of(8 * static_cast<int>(std::min<std::size_t>(end - byte, 4)));
+}
+
 WITH_AVX512 bool read_marks_with_avx512(const std::byte* bits, std::size_t bytes, std::size_t count,
                                         std::uint16_t* places) {
   Places all{0,  1,  2,  3,  4,  5,  6,  7,  8,  9,  10, 11, 12, 13, 14, 15,
@@ -307,13 +237,116 @@ WITH_AVX512 bool read_marks_with_avx512(const std::byte* bits, std::size_t bytes
   return found == count;
 }
 
-constexpr RunKernels with_avx2{hash, unhash, find_ranges, sort_with_avx2,
-                               pack, unpack, write_marks, read_marks};
+using FourWords [[gnu::vector_size(32)]] = Word;
+
+WITH_AVX2 inline FourWords four_at(const void* bytes) {
+  return FourWords(_mm256_loadu_si256(static_cast<const __m256i*>(bytes)));
+}
+
+WITH_AVX2 inline FourWords folded(FourWords words) {
+  return words ^ words >> 32;
+}
+
+WITH_AVX2 inline FourWords mixed(const Word* keys) {
+  return folded(four_at(keys) * first_multiplier) * second_multiplier;
+}
+
+WITH_AVX2 void hash_with_avx2(Word* words, std::size_t count) {
+  for (; count >= 4; count -= 4, words += 4) {
+    const FourWords hashes = folded(mixed(words));
+    std::memcpy(words, &hashes, sizeof hashes);
+  }
+  hash(words, count);
+}
+
+WITH_AVX2 void unhash_with_avx2(Word* words, std::size_t count) {
+  for (; count >= 4; count -= 4, words += 4) {
+    const FourWords half = folded(four_at(words)) * inverse_of_second_multiplier;
+    const FourWords keys = folded(half) * inverse_of_first_multiplier;
+    std::memcpy(words, &keys, sizeof keys);
+  }
+  unhash(words, count);
+}
+
+WITH_AVX2 void find_ranges_with_avx2(const Word* keys, std::size_t count, std::uint32_t range_count,
+                                     std::int32_t* ranges) {
+  for (; count >= 4; count -= 4, keys += 4, ranges += 4) {
+    const auto scaled = __m256i((mixed(keys) >> 32) * range_count);
+    const __m256i uppers =
+        _mm256_permutevar8x32_epi32(scaled, _mm256_set_epi32(0, 0, 0, 0, 7, 5, 3, 1));
+    _mm_storeu_si128(reinterpret_cast<__m128i*>(ranges), _mm256_castsi256_si128(uppers));
+  }
+  find_ranges(keys, count, range_count, ranges);
+}
+
+/// Each word is stored at its first byte, with the bits that the one before has there.
+WITH_AVX2 void pack_with_avx2(const Word* words, std::size_t count, int bits, std::byte* packed) {
+  const std::size_t eights = bits < 8 ? 0 : count / 8;
+  const Eight& eight = eights_by_bits[bits];
+  const std::array shifts{four_at(eight.shifts.data()), four_at(&eight.shifts[4])};
+  const auto width = static_cast<std::size_t>(bits);
+  for (std::size_t left = eights; left > 0; --left, words += 8, packed += width) {
+#pragma GCC unroll 2
+    for (std::size_t half = 0; half < 2; ++half) {
+      const FourWords lows = four_at(words + 4 * half) & mask_of(bits);
+      // The first of eight begins a byte, so whatever stands before it is shifted out.
+      const FourWords before = half == 0 ? FourWords(_mm256_permute4x64_epi64(__m256i(lows), 0x90))
+                                         : four_at(words + 3) & mask_of(bits);
+      const FourWords joined = lows << shifts[half] | before >> (width - shifts[half]);
+#pragma GCC unroll 4
+      for (std::size_t lane = 0; lane < 4; ++lane) {
+        const Word word = joined[lane];
+        std::memcpy(packed + (4 * half + lane) * width / 8, &word, sizeof word);
+      }
+    }
+  }
+  pack(words, count - 8 * eights, bits, packed);
+}
+
+WITH_AVX2 void unpack_with_avx2(const std::byte* packed, const std::uint16_t* places,
+                                std::size_t count, int bits, Word first, Word* words) {
+  const Eight& eight = eights_by_bits[bits];
+  const std::array shifts{four_at(eight.shifts.data()), four_at(&eight.shifts[4])};
+  // Each pair of words is read from its own first byte on.
+  const auto width = static_cast<std::size_t>(bits);
+  std::array<FourWords, 2> sources{};
+  for (std::size_t half = 0; half < 2; ++half) {
+    const auto in_all = __m256i(four_at(&eight.sources[32 * half]));
+    // No byte is less than its pair's first, so none borrows.
+    sources[half] = FourWords(in_all) - FourWords(_mm256_shuffle_epi8(in_all, __m256i{}));
+  }
+  FourWords indices{0, 1, 2, 3};
+  for (std::size_t index = 0; index < count; packed += width) {
+#pragma GCC unroll 2
+    for (std::size_t half = 0; half < 2; ++half, index += 4, indices += 4) {
+      const __m256i pairs =
+          _mm256_loadu2_m128i(reinterpret_cast<const __m128i*>(packed + (4 * half + 2) * width / 8),
+                              reinterpret_cast<const __m128i*>(packed + 4 * half * width / 8));
+      const FourWords lows =
+          FourWords(_mm256_shuffle_epi8(pairs, __m256i(sources[half]))) >> shifts[half] &
+          mask_of(bits);
+      const auto marked = FourWords(_mm256_cvtepu16_epi64(_mm_loadu_si64(places + index)));
+      const FourWords whole = first + ((marked - indices) << bits | lows);
+      std::memcpy(words + index, &whole, sizeof whole);
+    }
+  }
+}
+
+WITH_AVX2 void write_marks_with_avx2(const std::uint8_t* marks, std::size_t bytes,
+                                     std::byte* bits) {
+  for (std::size_t byte = 0; byte < bytes; byte += sizeof(int)) {
+    const int some = _mm256_movemask_epi8(__m256i(four_at(marks + byte * 8) << 7));
+    std::memcpy(bits + byte, &some, sizeof some);
+  }
+}
+
+constexpr RunKernels with_avx2{hash_with_avx2,        unhash_with_avx2, find_ranges_with_avx2,
+                               sort_with_avx2,        pack_with_avx2,   unpack_with_avx2,
+                               write_marks_with_avx2, read_marks};
 constexpr RunKernels with_avx512{
     hash_with_avx512, unhash_with_avx512, find_ranges_with_avx512, sort_with_avx512,
     pack_with_avx512, unpack_with_avx512, write_marks_with_avx512, read_marks_with_avx512};
 
-#undef WITH_AVX512
 #endif
 
 }  // namespace
