@@ -7,10 +7,10 @@
 #include <utility>
 
 #include "api/abort_for_exception.hpp"
+#include "api/job_access.hpp"
 #include "api/two_threads.hpp"
 #include "channel/checksum.hpp"
 #include "os/text.hpp"
-#include "state/job_access.hpp"
 
 namespace relay::collectives {
 namespace {

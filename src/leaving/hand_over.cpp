@@ -6,13 +6,13 @@
 #include <optional>
 #include <utility>
 
+#include "api/job_access.hpp"
 #include "leaving/hand_over_plan.hpp"
 #include "leaving/same_files.hpp"
 #include "os/text.hpp"
 #include "state/directory.hpp"
 #include "state/exchange.hpp"
 #include "state/failing.hpp"
-#include "state/job_access.hpp"
 #include "state/placement.hpp"
 #include "state/repair.hpp"
 #include "state/step_times.hpp"

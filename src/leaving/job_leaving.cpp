@@ -5,12 +5,12 @@
 #include <thread>
 #include <utility>
 
+#include "api/job_access.hpp"
 #include "job/process.hpp"
 #include "leaving/hand_over.hpp"
 #include "os/text.hpp"
 #include "relay/job.hpp"
 #include "state/failing.hpp"
-#include "state/job_access.hpp"
 #include "state/store.hpp"
 
 namespace relay {

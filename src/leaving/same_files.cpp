@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <iterator>
 
+#include "api/job_access.hpp"
 #include "bootstrap/job_identity.hpp"
 #include "bootstrap/late_files.hpp"
 #include "os/text.hpp"
 #include "relay/collectives/collectives.hpp"
 #include "state/failing.hpp"
-#include "state/job_access.hpp"
 
 namespace relay::state {
 namespace {

@@ -2,7 +2,7 @@
 // for it. See journal/2040-leaving-at-a-commit.md.
 #pragma once
 
-#include "state/job_access.hpp"
+#include "api/job_access.hpp"
 #include "state/store.hpp"
 
 namespace relay::state {

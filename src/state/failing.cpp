@@ -9,10 +9,10 @@
 #include <thread>
 #include <utility>
 
+#include "api/job_access.hpp"
 #include "os/lack.hpp"
 #include "os/log.hpp"
 #include "os/text.hpp"
-#include "state/job_access.hpp"
 
 namespace relay::state {
 namespace {

@@ -8,8 +8,8 @@
 #include <string_view>
 #include <utility>
 
+#include "api/job_access.hpp"
 #include "relay/updates/key.hpp"
-#include "state/job_access.hpp"
 #include "state/store.hpp"
 
 namespace relay::state {

@@ -10,8 +10,8 @@
 #include <functional>
 #include <vector>
 
+#include "api/job_access.hpp"
 #include "state/committer.hpp"
-#include "state/job_access.hpp"
 #include "state/snapshotter.hpp"
 #include "state/stop_reports.hpp"
 

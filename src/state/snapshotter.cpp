@@ -6,7 +6,7 @@
 #include <tuple>
 #include <utility>
 
-#include "state/job_access.hpp"
+#include "api/job_access.hpp"
 #include "state/owners.hpp"
 
 namespace relay::state {

@@ -4,11 +4,11 @@
 #include <algorithm>
 #include <exception>
 
+#include "api/job_access.hpp"
 #include "job/checkpoint_numbers.hpp"
 #include "job/recovery_tracker.hpp"
 #include "os/text.hpp"
 #include "state/failing.hpp"
-#include "state/job_access.hpp"
 #include "state/keeper.hpp"
 #include "state/launch_settings.hpp"
 

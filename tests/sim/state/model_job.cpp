@@ -1,9 +1,9 @@
 // The members of Job that a State and its containers use, on the model.
 #include <algorithm>
 
+#include "api/job_access.hpp"
 #include "leaving/hand_over.hpp"
 #include "relay/job.hpp"
-#include "state/job_access.hpp"
 #include "world.hpp"
 
 namespace relay {

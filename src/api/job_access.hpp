@@ -1,4 +1,4 @@
-// The private members of Job that the functions of this folder use outside a Keeper.
+// The private members of Job that the layers above it use outside a Keeper.
 #pragma once
 
 #include "job/custody.hpp"
