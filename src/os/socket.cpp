@@ -430,6 +430,9 @@ std::size_t Socket::full_packet_bytes() const {
   tcp_info info{};
   socklen_t length = sizeof info;
   ::getsockopt(descriptor_.number(), IPPROTO_TCP, TCP_INFO, &info, &length);
+  // While its interface is down, a socket's route leads to a stand-in with the least possible MTU.
+  constexpr std::uint32_t mtu_of_a_dead_route = 68;
+  if (info.tcpi_pmtu <= mtu_of_a_dead_route) return info.tcpi_advmss;
   return std::min(info.tcpi_advmss, info.tcpi_snd_mss);
 }
 

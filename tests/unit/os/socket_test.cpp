@@ -1,11 +1,16 @@
 // A socket never blocks or raises a signal, and its kernel can be made to take a whole burst.
 #include "os/socket.hpp"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sched.h>
+#include <unistd.h>
 
 #include <array>
+#include <cstdlib>
+#include <thread>
 
 #include "../sockets.hpp"
 #include "os/mapping.hpp"
@@ -133,6 +138,40 @@ TEST(Socket, ReportsARefusal) {
   Connecting result = Connecting::in_progress;
   while (result == Connecting::in_progress) result = socket.connect(caller.own_address());
   EXPECT_EQ(result, Connecting::refused);
+}
+
+/// The thread goes through two network namespaces of its own, and ends in the caller's.
+void expect_usual_packets_while_the_interface_is_down() {
+  if (::unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "it takes root to make a network namespace";
+  const auto far_network =
+      Descriptor::checked(::open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC), "open it");
+  const std::string far = concat("/proc/", ::getpid(), "/fd/", far_network.number());
+  const Socket listener = Socket::listen(*Address::parse("0.0.0.0", 7000)).value();
+  ASSERT_EQ(::unshare(CLONE_NEWNET), 0);
+  const std::string wiring = concat(
+      "ip link add near type veth peer name far netns ", far,
+      " && ip address add 10.0.0.1/24 dev near && ip link set near up && nsenter --net=", far,
+      " sh -c 'ip address add 10.0.0.2/24 dev far && ip link set far up'");
+  if (std::system(wiring.c_str()) != 0) GTEST_SKIP() << "it takes iproute2, nsenter and veth";
+
+  Socket socket = test::connect_to(*Address::parse("10.0.0.2", 7000));
+  const std::size_t usual_bytes = socket.full_packet_bytes();
+  ASSERT_GT(usual_bytes, 1400U);
+  ASSERT_EQ(std::system("ip link set near down"), 0);
+  // The kernel swaps the route a little later, and the socket notices that as it sends.
+  Poller poller;
+  ASSERT_TRUE(test::eventually(poller, [&] {
+    int mtu = 0;
+    socklen_t length = sizeof mtu;
+    ::getsockopt(socket.descriptor().number(), IPPROTO_IP, IP_MTU, &mtu, &length);
+    return mtu != 1500;
+  }));
+  socket.send(std::array<std::byte, 1>{});
+  EXPECT_EQ(socket.full_packet_bytes(), usual_bytes);
+}
+
+TEST(TcpSocket, AnInterfaceThatIsDownIsNoNetworkOfSmallPackets) {
+  std::thread{expect_usual_packets_while_the_interface_is_down}.join();
 }
 
 }  // namespace
