@@ -24,3 +24,5 @@ CPU seconds of one process on a busy Xeon. Each is one run.
 |---|---|---|---|
 | 5.6 million appends to 2 million keys, then 1,000 phases of 5,600, each with `size()` | 1.92 | 6.45 | 2.37 |
 | The same, each with a gather of 100 keys | 1.79 | 6.56 | 2.27 |
+
+Three later pairs in turn gave 1.14 to 1.21 times the time of 08f545a7 for the first, and 1.08 to 1.38 for the second.
