@@ -60,8 +60,9 @@ struct Holdings {
   bool is_slow = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.is_slow, self.report, self.has_no_room, self.may_stay, self.needs_a_veteran,
-                    self.furthest, self.inventories, self.standings, self.labels);
+    return std::tie(self.is_slow, self.report, self.has_no_room, self.may_stay,
+                    self.needs_a_veteran, self.furthest, self.inventories, self.standings,
+                    self.labels);
   }
 };
 

@@ -135,7 +135,7 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_flag("--leavers", settings.has_leavers, "Have several nodes leave in good order");
   app.add_flag("--at-commits", settings.leaves_at_commits, "Have leavers wait for a commit");
   auto* const parity = app.add_flag("--parity", settings.has_parity,
-               "Code the parts, and let jobs grow and have weights");
+                                    "Code the parts, and let jobs grow and have weights");
   app.add_flag("--wide", settings.is_wide, "Give such jobs 30 nodes or more")->needs(parity);
   auto* const chains =
       app.add_flag("--chains", settings.has_chains, "Add containers that change little");

@@ -91,7 +91,8 @@ Scenario draw_scenario(std::uint64_t seed, bool is_small);
 void add_leavers(Scenario& scenario);
 /// Gives the job enough nodes for stripes, and has its parts count as large.
 void add_parity(Scenario& scenario);
-/// After add_parity(): gives it enough nodes for wide stripes, and often processes for two planners.
+/// After add_parity(): gives it enough nodes for wide stripes, and often processes for two
+/// planners.
 void widen(Scenario& scenario);
 /// Call it last.
 void add_chains(Scenario& scenario);
