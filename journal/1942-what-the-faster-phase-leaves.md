@@ -1,5 +1,7 @@
 # What do the new link, commits and tables leave open?
 
+[Entry 1952](1952-what-is-open-after-leaving-and-the-pipeline.md) supersedes this one.
+
 [The open bugs](../tests/known_bugs/README.md) have a row and a case each, and [entry 1791](1791-what-healing-links-and-plain-rules-leave.md) has older points. Each entry that is named here ends with what to try next.
 
 ## Wrong answers and lost commits

@@ -19,7 +19,7 @@ The first whole version is commit d4a1f91, tagged `baseline`. Later versions are
 | Seeing a job | [status and statistics](56-status-and-statistics.md), [progress](2102-progress.md), [each process writes its own](92-each-process-writes-its-own-statistics.md) |
 | K-mers | [counting](30-counting.md), [sharing gzip](31-sharing-gzip.md), [compaction](32-compaction.md), [recovery and output](33-recovery-and-output.md), [what is refused](99-what-relay-kmer-refuses.md), [more passes](210-more-passes.md), [counts to reuse](211-counts-to-reuse.md), [input as it comes](212-input-as-it-comes.md), [against kmc and fastk](213-against-kmc-and-fastk.md), [the lead writes behind](292-the-lead-writes-behind.md), [sharing BAM](293-sharing-bam.md), [the lead only writes](370-the-lead-only-writes.md), [squeezing buckets](371-squeezing-buckets.md), [its checkpoints](1730-checkpoints-of-relay-kmer.md), [behind a hidden launcher](1731-relay-kmer-behind-a-hidden-launcher.md), [slices of reads](2080-slices-of-reads.md), [the pipeline files runs](2081-the-pipeline-files-runs.md) |
 | Python | [batches, turns and leaving](54-python.md), [rules, not guesses](97-python-takes-rules-not-guesses.md), [records](2082-records-in-python.md) |
-| Real machines | [toward a thousand](320-a-thousand-real-machines.md), [the whole phase](380-the-whole-phase.md), [why they are half idle](1940-why-real-machines-are-half-idle.md), [where the time goes](1941-where-the-time-goes.md), [faults at the peak](1951-faults-at-the-peak-on-real-machines.md), [what the faster phase leaves](1942-what-the-faster-phase-leaves.md) |
+| Real machines | [toward a thousand](320-a-thousand-real-machines.md), [the whole phase](380-the-whole-phase.md), [why they are half idle](1940-why-real-machines-are-half-idle.md), [where the time goes](1941-where-the-time-goes.md), [faults at the peak](1951-faults-at-the-peak-on-real-machines.md), [what the faster phase leaves](1942-what-the-faster-phase-leaves.md) (superseded by 1952), [what is open](1952-what-is-open-after-leaving-and-the-pipeline.md) |
 | Documents | [a manual, not a record](310-a-manual-not-a-record.md), [limits and contradictions](1201-limits-and-contradictions.md) |
 | Scale | [what broke](40-scale.md), [what a start costs](300-what-a-start-costs.md), [one roster a node](301-one-roster-a-node.md), [domains and interfaces](302-domains-and-interfaces.md), [half the empty job](360-half-the-empty-job.md), [what a regroup costs](361-what-a-regroup-costs.md), [launchers by the hundred](1200-launchers-by-the-hundred.md) |
 
