@@ -88,7 +88,7 @@ The commit took 18.5 s of that. We take it to be that one list's, whose owner pe
 
 - During the empty epochs the median machine handled 2,800 TCP segments a second, and the first 7,500. That one was idle for a third of the time, and one with half of its core stolen for a fifth.
   The waves need a few dozen a second there. So it is probably the agents' probes, which [grow with the job](1821-why-an-empty-epoch-is-slow-on-many-machines.md). They were not counted apart.
-- Each resumable run stopped to deal under 1% of the slices again, and reckoned that stop at 6 to 8 s. That is all of its excess. The stop can't have paid.
+- Each resumable run stopped to deal under 1% of the slices again, after 24 to 25 s, where a plain phase had finished after 21 to 22. The rest and the commit then took 10 to 12 s, where a commit alone took 6.
 - One killed process made its node narrower, which moves it in the grid. Connecting then took 4.6 s, as long as at the start.
 - **With two launchers a machine,** an emulation of 1,000 nodes of 8 processes, the job formed, and its first restore took 32 s. The count did not end within the limit of 150 s, and two machines stopped answering anybody.
   279,000 segments were retransmitted. Each had four times the probes of the runs above, and twice those of a real one among 1,000. We did not trace it further.

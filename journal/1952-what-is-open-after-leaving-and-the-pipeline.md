@@ -30,7 +30,7 @@ Not tried again: an item's 24 ns, the rig's 83 to 88%, the uncapped link, a map'
 ## What to do first
 
 1. The agents' probes, which probably make the empty epoch slow on 500 machines, and stopped the emulation of 1,000.
-2. Dealing slices again when under 1% are left. It cost 6 to 8 s on 500 machines.
+2. Dealing slices again when under 1% are left. It seems to have cost 4 to 6 s on 500 machines.
 3. One very long list, whose owner takes three to six times its size.
 4. Time the last rule for stops on real machines, and the full 80 million again.
 
