@@ -120,3 +120,13 @@ One agent is paused twice, and four ballots are begun before one is accepted, 6.
 
 **A cut that heals after the job has ended.** In seed 4044344462 of `--scale mixed --timeout 30 --signing all --departures --state`, a short timeout drops a host that is cut off for 29.4 s. The others finish and end.
 That host is told at 53 s, which is 11.5 s late, when their kernels send the ruling again. Why its own timeout had not run out by then was not traced. It is a case too.
+
+**Doubts that come and go on a side without a quorum.** At 2502eed7, seed 1733 of `--scale mixed --blocked-ports` tells one host 0.386 s late. A one-way firewall cuts off hosts 1 and 7, while packets are being lost.
+Agent 7 has timed out on the other seven at 6.9 s. But it doubts agent 1 five times between 8.4 and 13.0 s, for up to half a second each. Each doubt starts its wait afresh: 0.6 s in `Membership::has_settled`, and then 1 s for the other side, whose calls still come.
+The last doubt ends at 12.985 s, and it tells at 14.586. The checker allows 3.6 s for losses once, and not for each doubt. Only a host that is excluded waits so. That the doubts come from lost packets is by reading.
+
+The cause is old. The build from before connections were kept has the same trace until 9.6 s, and then its last doubt ends at 10.9 s. Its draws differ since links now end in another order.
+Later commits have moved them again, so the seed is no case. No fix was tried. The wait for the other side could run from the first ruling that was ready, if a doubt has changed nothing in it.
+
+Of seeds 4,001 to 38,000 with those options, that earlier build had none late, and 2502eed7 had two. In both an agent wakes behind the firewall and calls for half a timeout, as in 801001257.
+Seed 5122 is 1.1 s late. Seed 4621 is 0.1 s late, and the earlier build tells it within a millisecond of the same time. Why the checker passes that one was not traced.
