@@ -120,3 +120,6 @@ One agent is paused twice, and four ballots are begun before one is accepted, 6.
 
 **A cut that heals after the job has ended.** In seed 4044344462 of `--scale mixed --timeout 30 --signing all --departures --state`, a short timeout drops a host that is cut off for 29.4 s. The others finish and end.
 That host is told at 53 s, which is 11.5 s late, when their kernels send the ruling again. Why its own timeout had not run out by then was not traced. It is a case too.
+
+**Leaders that take turns.** In seed 61 of `paused-host-under-losses` with `--timeout 3`, two agents overtook each other through six ballots, and the ruling took 10.9 s. Under packet loss a pause takes longer to prove than the other waits, and each ballot starts that proof afresh.
+From the third ballot on, a leader now repeats its proposal meanwhile, as it always does in a large job. That seed then takes 3.6 s. Of 3,000 seeds, 2 are late where 5 were: 1984 and 2430, which were not traced.

@@ -15,6 +15,8 @@ constexpr Duration time_to_clear = 1s;
 constexpr Duration report_interval = 50ms;
 /// Shorter than any agent waits for a ballot that is under way.
 constexpr Duration repeat_interval = 400ms;
+/// Two leaders have been overtaken by then.
+constexpr std::uint32_t first_round_of_a_duel = 3;
 /// What a round of a ballot may take for each agent.
 constexpr Duration turn_per_agent = 300us;
 
@@ -479,9 +481,10 @@ void Membership::pursue(Paxos<Value>& paxos, std::optional<Value> value, Time re
                          colleagues_.are_paused(absent, paxos.proposed_at(), now));
   // It takes seconds to show that one is paused that has no room or no connection. Whoever took
   // over meanwhile would have to start on that afresh, so this agent shows that it is still at
-  // work.
-  const bool are_many = electorate_.size() > most_hosts_of_a_small_job;
-  if (are_many && value && !is_fresh && needed != Voters::all && !paxos.proposal()->value &&
+  // work. In a small job another may well be quicker, until the lead has gone back and forth.
+  const bool keeps_the_lead = electorate_.size() > most_hosts_of_a_small_job ||
+                              paxos.proposal()->ballot.round >= first_round_of_a_duel;
+  if (keeps_the_lead && value && !is_fresh && needed != Voters::all && !paxos.proposal()->value &&
       now < paxos.proposed_at() + mesh_.timing().keepalive + time_to_decide &&
       deadline_.has_come(std::max(repeated_at_, paxos.proposed_at()) + repeat_interval +
                              electorate_.size() * turn_per_agent,

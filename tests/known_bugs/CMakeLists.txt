@@ -92,6 +92,7 @@ add_known_seed(211 Accuracy 1005224656 --story faults-beside-a-paused-majority -
 add_known_seed(142 P4 129689 --story faults-beside-a-paused-majority --timeout 30)
 add_known_seed(211 Accuracy 1 --runs 20 --story cut-beside-refused-calls --timeout 10)
 add_known_seed(142 P4 2569617572 --scale mixed)
+add_known_seed(142 P4 1984 --story paused-host-under-losses --timeout 3)
 add_known_seed(142 P4 4044344462 --scale mixed --timeout 30 --signing all --departures --state)
 add_known_seed(142 P4 13571001830000264 --silent-cuts)
 add_known_seed(142 P4 2569617725 --story thirds-come-and-go)
