@@ -130,3 +130,6 @@ Later commits have moved them again, so the seed is no case. No fix was tried. T
 
 Of seeds 4,001 to 38,000 with those options, that earlier build had none late, and 2502eed7 had two. In both an agent wakes behind the firewall and calls for half a timeout, as in 801001257.
 Seed 5122 is 1.1 s late. Seed 4621 is 0.1 s late, and the earlier build tells it within a millisecond of the same time. Why the checker passes that one was not traced.
+
+**Leaders that take turns.** In seed 61 of `paused-host-under-losses` with `--timeout 3`, two agents overtook each other through six ballots, and the ruling took 10.9 s. Under packet loss a pause takes longer to prove than the other waits, and each ballot starts that proof afresh.
+From the third ballot on, a leader now repeats its proposal meanwhile, as it always does in a large job. That seed then takes 3.6 s. Of 3,000 seeds, 2 are late where 5 were: 1984 and 2430, which were not traced.
