@@ -28,6 +28,13 @@ std::optional<std::string> why_not_retry(Reason reason, int regroups, int max_re
                 ", and the job has regrouped that often without progress");
 }
 
+int regroups_without_progress(const Generation& generation, const Verdict& verdict) {
+  const SharedRoster& roster = generation.roster;
+  const bool starts_afresh =
+      generation.has_progressed || roster.probation().covers(verdict.lost, roster.size());
+  return starts_afresh ? 0 : roster.fruitless_regroups;
+}
+
 /// The lowest survivor speaks for the job, and a process that was left behind for itself.
 bool speaks_of(const Failure& failure, Rank rank) {
   Rank lowest = 0;
@@ -81,9 +88,7 @@ std::optional<Failure> Job::run_with_recovery(const std::function<Status(Job&)>&
     Failure failure = await_failure();
     const bool speaks = speaks_of(failure, rank());
     const Verdict verdict = generation_->ledger.verdict().value();
-    const bool starts_afresh =
-        generation_->has_progressed || generation_->roster.probation().covers(verdict.lost, size());
-    const int regroups = starts_afresh ? 0 : generation_->roster.fruitless_regroups;
+    const int regroups = regroups_without_progress(*generation_, verdict);
     std::optional<std::string> ending;
     if (!is_orderly(verdict.cause, generation_->roster.begins_with_hand_over))
       ending = why_not_retry(failure.reason, regroups, limit_in_force(options.max_regroups));

@@ -34,7 +34,7 @@ class MergedReports {
   /// Neighbours that give the same bytes send them only once.
   void set_own(detail::Bytes report) { runs_ = {{1, std::move(report)}}; }
   /// Of all texts with one key, only that of the lowest rank arrives.
-  void add_text(const Key& key, detail::Bytes text) { texts_.try_emplace(key, std::move(text)); }
+  void add_text(const Key& key, const detail::Bytes& text) { texts_.try_emplace(key, text); }
   void add_to_sum(const Key& key, std::uint64_t number) { sums_[key] += number; }
 
   detail::Bytes encode() const;

@@ -55,14 +55,14 @@ class Rounds : public testing::Test {
   std::size_t run(int rounds, Link odd, Link usual, AgentId odd_hosts = 1) {
     std::size_t named = 0;
     for (int round = 0; round < rounds; ++round, now_ += Pace::interval) {
-      for (AgentId host = hosts; host > 0; --host) {
-        const Link link = host <= odd_hosts ? odd : usual;
+      for (AgentId agent = hosts; agent > 0; --agent) {
+        const Link link = agent <= odd_hosts ? odd : usual;
         Pace pace = easy_pace();
         pace.carried_bytes = link.bytes;
         for (AgentId to = 1; to <= hosts; ++to) {
-          if (to != host) pace.paths.push_back({to, link.busy_permille});
+          if (to != agent) pace.paths.push_back({to, link.busy_permille});
         }
-        named += monitor_.hear_host(host, pace, hosts, now_).size();
+        named += monitor_.hear_host(agent, pace, hosts, now_).size();
       }
     }
     return named;
