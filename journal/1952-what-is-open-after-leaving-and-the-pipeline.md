@@ -44,7 +44,8 @@ Not tried again: an item's 24 ns, the rig's 83 to 88%, the uncapped link, a map'
 
 ## What got slower or weaker
 
-- A host with notice stays for up to 15 s and a commit.
+- A host with notice stays for up to 15 s and a commit. If the job ends meanwhile, its launcher still exited with 143 in 2 of 59 runs, although the results were right. That race is not traced, and has no case.
+- An array of a later stage forbids snapshots until a commit has it.
 - A phase that is under 13 stops long saves nothing in its first five minutes.
 - At 256 nodes any five may be lost, where three could. But [twenty at random](2022-wider-groups.md) now lose a part in 90% of the draws, from 33%.
 - Lists of one element that are read as vectors still take 1.3 to 1.45 times as long as at 08f545a7. Without AVX2, sorting a run takes 9 ns a key for 3.

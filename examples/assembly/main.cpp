@@ -28,7 +28,7 @@ relay::Status write_contigs(relay::Job& job, const Assembly& assembly, const std
 
 }  // namespace
 
-int main(int argc, char** argv) {
+int main(int argc, char** argv) try {
   const std::vector<std::string> names{argv + 1, argv + argc};
   if (names.size() < 2 || !names[0].ends_with(".fa")) {
     std::cerr << "usage: assemble CONTIGS.fa READS...\n";
@@ -48,4 +48,7 @@ int main(int argc, char** argv) {
     return write_contigs(job, assembly, names[0]);
   });
   return failure ? 1 : 0;
+} catch (const relay::Error& error) {
+  std::cerr << "assemble: " << error.what() << '\n';
+  return 1;
 }

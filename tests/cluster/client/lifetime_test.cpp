@@ -155,6 +155,9 @@ TEST(Lifetime, ConnectionsOutliveAFailedGenerationAndNothingOnThemDoes) {
   const auto is_from_before = [&](const auto& ports) { return first_ports.contains(ports); };
   EXPECT_EQ(std::ranges::count_if(own_ports(), is_from_before), next.size() - 1);
   exchange_stamps(next, conveyor, 10'000);
+  // None has broken at its first frame. The last epoch keeps the peers here meanwhile.
+  EXPECT_EQ(std::ranges::count_if(own_ports(), is_from_before), next.size() - 1);
+  exchange_stamps(next, conveyor, 1);
 }
 
 /// As a child does that returns from main().
