@@ -11,7 +11,7 @@ JOB = {"RELAY_SECRET": "open, o sesame", "RELAY_JOB_NAME": "job"}
 
 def launcher(node):
     return ["relay", "run", "-n", 1, "--nodes", 3, "--node-rank", node, "--rejoin",
-            "--rendezvous", "alpha:7000"]
+            "--rendezvous", "node1:7000"]
 
 
 def prepare_names():
@@ -19,18 +19,18 @@ def prepare_names():
         shell(f"ip -n {host} address add fd00:77::{number}/64 dev eth0 nodad")
     Path("/run/nsswitch.conf").write_text("hosts: files\n")
     shell("mount --bind /run/nsswitch.conf /etc/nsswitch.conf")
-    Path("/run/debian-hosts").write_text("127.0.0.1 localhost\n127.0.1.1 alpha\n")
+    Path("/run/debian-hosts").write_text("127.0.0.1 localhost\n127.0.1.1 node1\n")
 
 
 def name_first_host(*addresses):
-    lines = "".join(f"{address} alpha\n" for address in addresses)
+    lines = "".join(f"{address} node1\n" for address in addresses)
     Path("/run/hosts").write_text(f"127.0.0.1 localhost\n{lines}")
 
 
 def with_debians_line(host):
     mount = ["unshare", "--mount", "sh", "-c",
              'mount --bind /run/debian-hosts /etc/hosts && exec "$@"', "-"]
-    return [*on_host(host), *(mount if host == "alpha" else [])]
+    return [*on_host(host), *(mount if host == "node1" else [])]
 
 
 class LoopbackOnIpv6(SiteTest):
@@ -113,15 +113,15 @@ class NewAddress(SiteTest):
         self.rejoin_at("127.0.1.1", "10.1.0.51")
 
     def rejoin_at(self, *addresses):
-        shell("ip -n alpha address add 10.1.0.50/24 dev eth0")
+        shell("ip -n node1 address add 10.1.0.50/24 dev eth0")
         name_first_host("10.1.0.50")
         first, *_ = [self.launch(node) for node in range(3)]
         self.await_events('"must_apply":false', 3)
         first.process.kill()
         first.finish()
-        shell("""ip -n alpha address del 10.1.0.50/24 dev eth0
-                 ip -n alpha address add 10.1.0.51/24 dev eth0""")
-        self.addCleanup(shell, "ip -n alpha address del 10.1.0.51/24 dev eth0")
+        shell("""ip -n node1 address del 10.1.0.50/24 dev eth0
+                 ip -n node1 address add 10.1.0.51/24 dev eth0""")
+        self.addCleanup(shell, "ip -n node1 address del 10.1.0.51/24 dev eth0")
         name_first_host(*addresses)
         self.launch(0)
         self.await_events('"must_apply":true', 1)
