@@ -28,7 +28,8 @@ endforeach()
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 set(tool ${PROJECT_SOURCE_DIR}/tools/relay)
-target_sources(fuzz-status PRIVATE ${tool}/status/digest.cpp ${tool}/status/status_text.cpp)
+target_sources(fuzz-status PRIVATE ${tool}/status/digest.cpp
+  ${tool}/status/progress.cpp ${tool}/status/status_text.cpp)
 target_sources(fuzz-report PRIVATE ${tool}/report/stats.cpp ${tool}/report/stalls.cpp
                ${tool}/report/charts.cpp ${tool}/report/traffic_map.cpp ${tool}/report/page.cpp
                ${tool}/report/records.cpp ${tool}/report/summary.cpp)
