@@ -494,5 +494,6 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1780](1780-short-timeout-as-thirds-wake.md) | With a short timeout, a phase fails when paused thirds wake (open) |
 | [1792](1792-the-chosen-end-holds-the-last-copy.md) | The chosen end of a dead path holds the last copy of a commit |
 | [1793](1793-a-reset-seen-just-before-a-nap.md) | A reset that is seen just before a nap waits for its end |
+| [1953](1953-lent-blocks-pass-for-stalled.md) | A link that has lent blocks stops sending to a paused peer |
 | [2043](2043-a-leaver-bridges-for-a-leaver.md) | A leaver takes away the only path for another leaver's farewell |
 | [2003](2003-a-dead-route-has-small-packets.md) | An interface that is down passes for a network of small packets |
