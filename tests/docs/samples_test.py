@@ -10,7 +10,7 @@ import subprocess
 import sys
 
 from markdown import Page
-from programs import SOURCE, free_port, skip_script
+from programs import SOURCE, port_reservation, skip_script
 from user import BUILD, User
 
 FRAMES = SOURCE / "tests/docs/frames"
@@ -34,6 +34,7 @@ class Reading:
         self.page = page
         self.files = {}
         self.steps = []
+        self.reservations = []
         self.expected = []  # Pairs of a step's number and a block of output.
         for block in page.blocks():
             self.take(block)
@@ -48,7 +49,9 @@ class Reading:
         elif block.is_output:
             self.expected.append((len(self.steps) - 1, block))
         elif block.language == "sh":
-            self.steps.append(block.text.replace(SAMPLE_PORT, f":{free_port()}"))
+            self.reservations.append(port_reservation())
+            port = self.reservations[-1].getsockname()[1]
+            self.steps.append(block.text.replace(SAMPLE_PORT, f":{port}"))
         elif block.language == "python":
             self.files["samples.py"] = self.files.get("samples.py", "") + block.text
         elif block.language not in SHOWN_ONLY:

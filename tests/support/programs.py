@@ -119,12 +119,18 @@ def free_port():
         return listener.getsockname()[1]
 
 
-def reserve_port(test):
-    """Bound but not listening until that test ends: its job can have it, and no other test."""
+def port_reservation():
+    """A socket that is bound but not listening: a job can have its port, and no other test."""
     reservation = socket.socket()
-    test.addCleanup(reservation.close)
     reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     reservation.bind(("0.0.0.0", 0))
+    return reservation
+
+
+def reserve_port(test):
+    """A port that is reserved until that test ends."""
+    reservation = port_reservation()
+    test.addCleanup(reservation.close)
     return reservation.getsockname()[1]
 
 
