@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Rewrites the tables and plots of bench/results/scaling/ from the kept runs."""
+"""Rewrites the tables of bench/results/scaling/ from the kept runs."""
 
 import argparse
 import json
@@ -8,7 +8,6 @@ import re
 import subprocess
 
 import measures
-import plots
 import records
 
 PAGE = measures.RUNS.parent / "README.md"
@@ -100,7 +99,6 @@ def main():
                            lambda mark: f"{mark[1]}\n{tables[mark[2]]}\n{mark[3]}",
                            PAGE.read_text(), flags=re.DOTALL))
     (measures.RUNS.parent / "runs.md").write_text(every_run(runs))
-    plots.draw(runs, measures.RUNS.parent)
 
 
 if __name__ == "__main__":
