@@ -17,6 +17,8 @@ constexpr double short_turn_s = 0.001;
 constexpr std::size_t long_turn_bytes = 64 << 10;
 /// For a turn that has to be asked for, while the network is the limit.
 constexpr std::size_t requested_turn_bytes = 128 << 10;
+/// See journal/2300-shares-on-a-crowded-core.md.
+constexpr int processes_that_crowd_a_core = 32;
 
 /// With its part of the headers.
 std::size_t on_the_wire(std::size_t block_bytes) {
@@ -39,7 +41,9 @@ Turns Turns::choose(const GatewaySizes& sizes, const Conditions& conditions) {
   const std::size_t least_bytes = is_limited
                                       ? std::min(conditions.packet_bytes, sizes.least_share_bytes)
                                       : sizes.least_share_bytes;
-  if (share * sizes.block_bytes < least_bytes || conditions.is_receiver_hot) {
+  const bool is_crowded =
+      !is_limited && conditions.processes_per_core >= processes_that_crowd_a_core;
+  if (share * sizes.block_bytes < least_bytes || conditions.is_receiver_hot || is_crowded) {
     return {.length = whole(is_limited ? in_blocks(requested_turn_bytes) : sizes.burst)};
   }
   const std::size_t bytes =

@@ -2,7 +2,8 @@
 //
 // Wherever memory allows, every busy link has a *share* of the credit, which comes back on the
 // turns that its peer sends anyway. So no packet is spent on a request or a grant, and all of the
-// credit is in use. With too many links for that, each asks for a long burst instead.
+// credit is in use. With too many links for that, each asks for a long burst instead. So it does on
+// a crowded core, where a link could send only one share each time that both its ends get to run.
 //
 // Turns are short while the network is the limit, so that they mix well in a switch's queue. They
 // are long while the cores are, since each costs packets, system calls and wake-ups.
@@ -24,6 +25,7 @@ struct Turns {
     /// All the others wait for its node's link or core. Long bursts from one after another spare
     /// both.
     bool is_receiver_hot = false;
+    int processes_per_core = 1;
   };
 
   static Turns choose(const GatewaySizes& sizes, const Conditions& conditions);

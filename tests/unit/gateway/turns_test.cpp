@@ -147,6 +147,19 @@ TEST(Turns, ManyLinksHaveSharesOnlyWhileTheNetworkIsTheLimit) {
             3);
 }
 
+TEST(Turns, ACrowdedCoreHasSharesOnlyWhileTheNetworkIsTheLimit) {
+  const GatewaySizes sizes{.links = 16, .block_bytes = 4000, .burst = 90, .floating = 400};
+  const auto share = [&](int processes, bool is_limited) {
+    return Turns::choose(sizes, {.packet_bytes = small_packet_bytes,
+                                 .is_network_the_limit = is_limited,
+                                 .processes_per_core = processes})
+        .share;
+  };
+  EXPECT_EQ(share(16, false), 26);
+  EXPECT_EQ(share(128, false), 0);
+  EXPECT_EQ(share(128, true), 26);
+}
+
 TEST(NetworkLink, PartFilledBlocksOfLanesBringNoFloodOfEmptyFrames) {
   const Time now{1h};
   Path out{now};
