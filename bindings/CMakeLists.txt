@@ -2,7 +2,7 @@
 
 # Raise it whenever a struct, a constant or a signature in either header changes, or in
 # relay/base/window.h.
-set(relay_abi_version 1)
+set(relay_abi_version 2)
 
 # Builds the sources in the folder NAME. Only what its exports.map lists can be seen from outside.
 function(add_c_library name output_name)
