@@ -156,9 +156,19 @@ Duration CommitPace::work_before_first_stop(const Forecast& phase) const {
   return std::min(forecast.time_to_next_snapshot(), most_work_before_first_stop);
 }
 
-/// The links also run dry, and fill again.
-Duration CommitPace::cost_of_dealing_again() const {
-  return std::max(last_.waiting * 2, least_work);
+bool CommitPace::pays_to_deal_again(const Lag& lag) const {
+  if (lag.made == 0) return false;
+  // A straggler speeds up as the others fall silent, and a single slice may have waited for a whole
+  // buffer. So it goes by the better of its two paces.
+  const Duration slice = std::min(lag.own_slice, lag.waited / static_cast<Duration::rep>(lag.made));
+  const Seconds rest = Seconds{slice} * static_cast<double>(lag.left);
+  // Another takes a slice's time for one, and may have to wait as long for its turn.
+  const Duration making = lag.usual_slice * 2;
+  if (lag.is_stop_certain) return rest > making;
+  // The links also run dry, and fill again.
+  const Duration price = making + std::max(last_.waiting * 2, least_work);
+  // Among thousands, some pace is bound to be misjudged. So a short watch needs a wide margin.
+  return rest > price + std::max(price - lag.waited, Duration{}) * 2;
 }
 
 void CommitPace::note_stop(const Stop& stop) {

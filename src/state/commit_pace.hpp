@@ -91,6 +91,19 @@ class CommitPace {
     int nodes = 1;
   };
 
+  /// Of a process that was told that half of the job have made their shares.
+  struct Lag {
+    Duration usual_slice{};
+    /// Of all that it has made.
+    Duration own_slice{};
+    /// These two are since it was told.
+    Duration waited{};
+    std::uint64_t made = 0;
+    std::uint64_t left = 0;
+    /// Another has given up its share.
+    bool is_stop_certain = false;
+  };
+
   CommitPace(const Terms& terms, const LossRate& losses);
 
   Figures figures() const;
@@ -103,7 +116,8 @@ class CommitPace {
   /// If so, that would be a mere guess. Ask the next call instead, once a slice's time is known.
   bool needs_a_forecast() const;
   Duration work_before_first_stop(const Forecast& phase) const;
-  Duration cost_of_dealing_again() const;
+  /// Whether the phase ends sooner if the others make the slices that this process has left.
+  bool pays_to_deal_again(const Lag& lag) const;
   void note_stop(const Stop& stop);
   /// Whether a leaver had better wait for the phase's own commit, with so much work left.
   bool is_end_worth_awaiting(Duration left, Duration age_of_notice) const;

@@ -53,6 +53,11 @@ void Exchange::begin(std::size_t cell_bytes, Receive receive) {
   conveyor_.begin(cell_bytes);
 }
 
+void Exchange::begin_in_background(std::size_t cell_bytes, Receive receive) {
+  begin(cell_bytes, std::move(receive));
+  conveyor_.set_in_background(is_in_background_ = true);
+}
+
 void Exchange::send(std::span<const Message> messages) {
   // Each has an order of its own, so that not all crowd the same target or route at once.
   const auto self = static_cast<std::uint64_t>(job().rank());
@@ -103,6 +108,7 @@ void Exchange::send_sparse(std::span<const Message> messages) {
 }
 
 void Exchange::finish() {
+  if (std::exchange(is_in_background_, false)) conveyor_.set_in_background(false);
   while (advance_and_pull(/*no_more_pushes=*/true)) {
   }
 }

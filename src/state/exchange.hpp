@@ -46,7 +46,15 @@ class Exchange {
   static constexpr std::size_t small_cell_bytes = 128;
   static constexpr std::size_t large_cell_bytes = 512;
 
+  /// The largest message of at most that size whose large cells are all full.
+  static constexpr std::size_t size_without_padding(std::size_t most_bytes) {
+    return (most_bytes + sizeof(Header)) / large_cell_bytes * large_cell_bytes - sizeof(Header);
+  }
+
   void begin(std::size_t cell_bytes, Receive receive);
+  /// For an epoch that stays open beside other work. Until finish(), its idle links are not probed,
+  /// so a message may be a minute late if one breaks.
+  void begin_in_background(std::size_t cell_bytes, Receive receive);
   /// Returns once the conveyor has taken them all. It receives meanwhile.
   void send(std::span<const Message> messages);
   void send(const Message& message) { send(std::span{&message, 1}); }
@@ -109,6 +117,7 @@ class Exchange {
   Receive receive_;
   std::vector<Incoming> by_sender_;
   bool spans_hosts_ = false;
+  bool is_in_background_ = false;
   Duration latency_{};
   Duration last_consulting_ = Duration::max();
 };

@@ -18,7 +18,14 @@ constexpr Rank most_samples = 128;
 /// A sample follows each of these.
 constexpr std::uint64_t parts_of_a_share = 8;
 
-enum Tag : std::uint64_t { sample_of_pace, first_stop, share_is_made, half_have_made_theirs };
+enum Tag : std::uint64_t {
+  sample_of_pace,
+  first_stop,
+  share_is_made,
+  half_have_made_theirs,
+  share_is_given_up,
+  stop_is_certain
+};
 
 }  // namespace
 
@@ -29,16 +36,16 @@ ProgressWatch::ProgressWatch(Exchange& exchange, std::function<void()>& each_tur
       pace_(pace),
       share_(share),
       sample_step_((exchange.job().size() / most_samples) | 1),
-      has_made_share_(exchange.job().rank() == 0 ? exchange.job().size() : 0) {
+      has_ended_share_(exchange.job().rank() == 0 ? exchange.job().size() : 0) {
   if (!may_stop_on_time) {
     stop_after_ = Duration::max();
   } else if (!pace.needs_a_forecast()) {
     stop_after_ = pace.time_to_next_stop();
   }
-  exchange_.begin(Exchange::small_cell_bytes,
-                  [this](Rank from, std::uint64_t tag, const detail::Bytes& bytes) {
-                    receive(from, tag, bytes);
-                  });
+  exchange_.begin_in_background(Exchange::small_cell_bytes,
+                                [this](Rank from, std::uint64_t tag, const detail::Bytes& bytes) {
+                                  receive(from, tag, bytes);
+                                });
   each_turn_ = [this] { poll(); };
 }
 
@@ -58,9 +65,12 @@ void ProgressWatch::receive(Rank from, std::uint64_t tag, const detail::Bytes& b
     stop_after_ = decode<Duration>(bytes);
   } else if (tag == half_have_made_theirs) {
     usual_time_ = decode<Duration>(bytes);
+    when_told_ = {now_.made, Clock::now() - began_};
+  } else if (tag == stop_is_certain) {
+    is_stop_certain_ = true;
   } else {
-    has_made_share_.at(from) = true;
-    ++shares_made_;
+    has_ended_share_.at(from) = true;
+    ++(tag == share_is_made ? shares_made_ : shares_given_up_);
   }
 }
 
@@ -95,16 +105,18 @@ bool ProgressWatch::is_time_to_stop() const {
   return stop_after_ && Clock::now() - began_ >= *stop_after_;
 }
 
-/// Whether others would end the rest of the share sooner, although that takes a stop of the whole
-/// job.
-bool ProgressWatch::is_far_behind(std::uint64_t made, std::uint64_t share) const {
+bool ProgressWatch::gives_up_share(std::uint64_t left) {
   if (!usual_time_) return false;
-  const auto times = [](Duration whole, std::uint64_t part, std::uint64_t of) {
-    return whole * (static_cast<double>(part) / static_cast<double>(of));
-  };
-  // Another takes a slice's time for one, and may have to wait as long for its turn.
-  return times(Clock::now() - began_, share - made, made) >
-         times(*usual_time_, 2, share) + pace_.cost_of_dealing_again();
+  const CommitPace::Lag lag{.usual_slice = *usual_time_ / static_cast<Duration::rep>(share_),
+                            .own_slice = now_.time / static_cast<Duration::rep>(now_.made),
+                            .waited = now_.time - when_told_.time,
+                            .made = now_.made - when_told_.made,
+                            .left = left,
+                            .is_stop_certain = is_stop_certain_};
+  if (!pace_.pays_to_deal_again(lag)) return false;
+  exchange_.send({0, share_is_given_up, {}});
+  polled_at_ = {};
+  return true;
 }
 
 void ProgressWatch::poll() {
@@ -116,7 +128,10 @@ void ProgressWatch::poll() {
     exchange_.poll();
     if (const auto median = std::exchange(median_, {}); median && !stop_after_)
       plan_first_stop(*median);
-    if (2 * shares_made_ >= size && !std::exchange(has_told_stragglers_, true)) tell_stragglers();
+    if (2 * shares_made_ >= size && !std::exchange(has_told_stragglers_, true))
+      tell_stragglers(half_have_made_theirs);
+    if (shares_given_up_ > 0 && !std::exchange(has_told_of_stop_, true))
+      tell_stragglers(stop_is_certain);
   } catch (const EpochFailed&) {
     // The Updates hear of that by themselves.
   }
@@ -143,11 +158,11 @@ void ProgressWatch::plan_first_stop(const PaceSample& sample) {
   exchange_.poll();
 }
 
-void ProgressWatch::tell_stragglers() {
+void ProgressWatch::tell_stragglers(std::uint64_t tag) {
   const detail::Bytes time = encode(Clock::now() - began_);
   std::vector<Message> messages;
-  for (Rank rank = 0; rank < std::ssize(has_made_share_); ++rank) {
-    if (!has_made_share_[rank]) messages.push_back({rank, half_have_made_theirs, time});
+  for (Rank rank = 0; rank < std::ssize(has_ended_share_); ++rank) {
+    if (!has_ended_share_[rank]) messages.push_back({rank, tag, time});
   }
   exchange_.send(messages);
 }

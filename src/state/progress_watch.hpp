@@ -2,9 +2,10 @@
 //
 // Some tell rank 0 now and then how long their slices take, until that tells all when to stop
 // first. Each tells it when it has made its share. Once half have, rank 0 tells the others, and one
-// that is far behind leaves its rest to them. These are only hints on when to stop, so no result
-// depends on them. They travel in an epoch of the Exchange, which the turns of the Updates advance.
-// See journal/1871-slices-of-a-slow-host.md and journal/2023-the-pace-of-stops.md.
+// that is far behind leaves its rest to them. The other stragglers hear of that too. These are only
+// hints on when to stop, so no result depends on them. They travel in an epoch of the Exchange,
+// which the turns of the Updates advance.
+// See journal/2023-the-pace-of-stops.md and journal/2241-when-to-deal-slices-again.md.
 #pragma once
 
 #include <array>
@@ -42,8 +43,8 @@ class ProgressWatch {
   /// The first slices only fill the buffers, so it goes by the later ones.
   Duration slice_time() const;
   bool is_time_to_stop() const;
-  /// With the count of this process's own share.
-  bool is_far_behind(std::uint64_t made, std::uint64_t share) const;
+  /// Whether the others are to make the slices that are left of this process's share.
+  bool gives_up_share(std::uint64_t left);
   /// Ends the epoch. Throws EpochFailed.
   void finish();
 
@@ -57,7 +58,7 @@ class ProgressWatch {
   void receive(Rank from, std::uint64_t tag, const detail::Bytes& bytes);
   void poll();
   void plan_first_stop(const PaceSample& sample);
-  void tell_stragglers();
+  void tell_stragglers(std::uint64_t tag);
 
   Exchange& exchange_;
   std::function<void()>& each_turn_;
@@ -75,13 +76,17 @@ class ProgressWatch {
   std::array<Progress, 2> marks_{};
   /// How long half of the job took for its shares, once this process has been told.
   std::optional<Duration> usual_time_;
+  Progress when_told_;
+  bool is_stop_certain_ = false;
   // In rank 0.
   /// By number.
   std::map<std::uint64_t, std::vector<PaceSample>> samples_;
   std::optional<PaceSample> median_;
-  std::vector<bool> has_made_share_;
+  std::vector<bool> has_ended_share_;
   int shares_made_ = 0;
+  int shares_given_up_ = 0;
   bool has_told_stragglers_ = false;
+  bool has_told_of_stop_ = false;
 };
 
 }  // namespace relay::state

@@ -194,7 +194,7 @@ StopReport Keeper::Resumer::make_slices(const CommitPace& pace) {
     if (!watch) break;
     watch->note_progress(report.made, report.made == share);
     if (report.made == share) break;
-    report.is_far_behind = watch->is_far_behind(report.made, share);
+    report.is_far_behind = watch->gives_up_share(share - report.made);
     if (report.is_far_behind || watch->is_time_to_stop()) break;
     if (!heeds_notice_ || !job_access_.is_any_host_leaving()) continue;
     const Duration slice = report.making / static_cast<Duration::rep>(report.made);

@@ -266,6 +266,7 @@ void ConveyorBase::unpull() {
 
 // These serve to find misuse, and to save time.
 void ConveyorBase::note_caller(detail::CallerKind /*kind*/) {}
+void ConveyorBase::set_in_background(bool /*is_in_background*/) {}
 bool detail::ConveyorClient::may_skip_turn() const {
   return false;
 }

@@ -54,6 +54,34 @@ TEST(CommitPace, ACommitFitsBetweenLossesThatKeepComing) {
   EXPECT_EQ(losses.work_between_savings(2s), 32s);
 }
 
+/// Dealing again costs 5 s: two usual slices, and twice a stop.
+bool deals_again(CommitPace::Lag lag) {
+  lag.usual_slice = 1s;
+  return CommitPace{{.likely_waiting = 1500ms}, {}}.pays_to_deal_again(lag);
+}
+
+TEST(CommitPace, AStragglerThatHasSpedUpKeepsItsSlices) {
+  EXPECT_TRUE(deals_again({.own_slice = 2s, .waited = 6s, .made = 3, .left = 4}));
+  EXPECT_FALSE(deals_again({.own_slice = 2s, .waited = 6s, .made = 6, .left = 4}));
+  EXPECT_FALSE(deals_again({.own_slice = 9s, .waited = 0s, .made = 0, .left = 9}));
+}
+
+TEST(CommitPace, OneSliceThatWasHeldUpMakesNoStraggler) {
+  EXPECT_FALSE(deals_again({.own_slice = 1s, .waited = 6s, .made = 1, .left = 4}));
+}
+
+TEST(CommitPace, OnlyAProcessThatIsVeryFarBehindGivesUpAtOnce) {
+  EXPECT_FALSE(deals_again({.own_slice = 2s, .waited = 2s, .made = 1, .left = 4}));
+  EXPECT_TRUE(deals_again({.own_slice = 2s, .waited = 2s, .made = 1, .left = 7}));
+}
+
+TEST(CommitPace, AStopThatAnotherHasCausedIsFree) {
+  CommitPace::Lag lag{.own_slice = 2s, .waited = 6s, .made = 3, .left = 2};
+  EXPECT_FALSE(deals_again(lag));
+  lag.is_stop_certain = true;
+  EXPECT_TRUE(deals_again(lag));
+}
+
 struct Savings {
   int commits = 0;
   int snapshots = 0;
