@@ -12,7 +12,7 @@ namespace {
 struct Tag {
   /// A member is announced to every holder before its first chunk.
   enum class Kind : std::uint8_t { member, chunk, sum };
-  static constexpr int chunk_bits = 22;
+  static constexpr int chunk_bits = 25;
 
   Kind kind = Kind::member;
   ShardId stripe = 0;
@@ -35,13 +35,29 @@ std::size_t collector_of(ShardId stripe, std::size_t chunk, std::size_t rows) {
 
 }  // namespace
 
+std::string_view ParityExchange::Chunks::of(std::string_view block, std::size_t chunk) const {
+  return block.substr(std::min(chunk * bytes, block.size()), bytes);
+}
+
+/// Every holder should collect a few chunks of each shard. If a shard were one, chance would give
+/// some node nearly twice the mean to take in.
+ParityExchange::Chunks ParityExchange::chunks_of(ShardId shard, std::size_t rows) const {
+  constexpr std::size_t plain_chunks_per_row = 4;
+  constexpr std::size_t least_bytes = std::size_t{8} << 10;
+  const Manifest& manifest = commit_.manifest;
+  const std::size_t mean_bytes =
+      manifest.pieces[manifest.piece_of(shard)].plain_bytes / manifest.ranks / shards_per_part;
+  const std::size_t wanted = std::max(mean_bytes / rows / plain_chunks_per_row, least_bytes);
+  return {wanted >= chunk_bytes ? chunk_bytes : Exchange::size_without_padding(wanted)};
+}
+
 std::size_t ParityExchange::Row::chunk_of(std::size_t row, std::size_t round) const {
   return round * stripe.rows + (row + stripe.rows - stripe.name % stripe.rows) % stripe.rows;
 }
 
 bool ParityExchange::Row::is_whole() const {
   return has_all_members() && rounds_swapped == missing.size() &&
-         sums_come == chunks_in(stripe.parity_bytes());
+         sums_come == chunks.count_in(stripe.parity_bytes());
 }
 
 ParityExchange::ParityExchange(Exchange& exchange, SpareBuffers& spares, HeldCommit& commit,
@@ -52,7 +68,8 @@ ParityExchange::ParityExchange(Exchange& exchange, SpareBuffers& spares, HeldCom
     for (const RowPlace& place : places.rows) {
       const ShardId name =
           commit.manifest.first_shard(place.first_origin, piece) + place.first_shard;
-      rows_.emplace(name, Row{&place, {name, static_cast<std::uint32_t>(place.holders.size())}});
+      const auto rows = static_cast<std::uint32_t>(place.holders.size());
+      rows_.emplace(name, Row{&place, {name, rows}, chunks_of(name, rows)});
     }
   }
 }
@@ -81,11 +98,12 @@ void ParityExchange::send(std::span<const Member> members) {
     swap_finished_rounds();
     for (const auto& [id, bytes] : members) {
       const std::vector<Rank>& holders = places_.seats[id % shards_per_part].holders;
-      const std::size_t end = std::min((round + 1) * holders.size(), chunks_in(bytes.size()));
+      const Chunks chunks = chunks_of(id, holders.size());
+      const std::size_t end = std::min((round + 1) * holders.size(), chunks.count_in(bytes.size()));
       for (std::size_t chunk = round * holders.size(); chunk < end; ++chunk) {
         const Tag tag{Tag::Kind::chunk, stripe_of(id), chunk};
         messages.push_back({holders[collector_of(tag.stripe, chunk, holders.size())], tag.packed(),
-                            chunk_of(bytes, chunk)});
+                            chunks.of(bytes, chunk)});
       }
     }
   }
@@ -103,24 +121,24 @@ void ParityExchange::receive(Rank from, std::uint64_t packed_tag, Bytes bytes) {
       --row.missing.at(round);
       std::vector<char*> targets;
       for (std::size_t other = 0; other < rows; ++other) {
-        targets.push_back(&row.bytes[row.chunk_of(other, round) * chunk_bytes]);
+        targets.push_back(&row.bytes[row.chunk_of(other, round) * row.chunks.bytes]);
       }
       return add_multiples(bytes, factors_of_column(row.column_of_rank.at(from), rows), targets);
     }
     case Tag::Kind::sum:
       ++row.sums_come;
       if (round >= row.rounds_swapped) return void(row.early.emplace(tag.chunk, std::move(bytes)));
-      bytes.copy(&row.bytes[tag.chunk * chunk_bytes], bytes.size());
+      bytes.copy(&row.bytes[tag.chunk * row.chunks.bytes], bytes.size());
   }
 }
 
 void ParityExchange::take_member(Row& row, Rank from, const Stripe::Member& member) {
   row.stripe.members.push_back(member);
   row.column_of_rank[from] = member.column;
-  const std::size_t chunks = chunks_in(member.bytes);
+  const std::size_t chunks = row.chunks.count_in(member.bytes);
   const std::size_t rounds = (chunks + row.stripe.rows - 1) / row.stripe.rows;
   if (rounds > row.missing.size()) {
-    const std::size_t bytes = rounds * row.stripe.rows * chunk_bytes;
+    const std::size_t bytes = rounds * row.stripe.rows * row.chunks.bytes;
     if (row.missing.empty()) {
       row.bytes = spares_.take(bytes);
       row.bytes.clear();
@@ -146,13 +164,14 @@ void ParityExchange::swap_finished_rounds() {
 void ParityExchange::swap_round(Row& row) {
   const std::size_t round = row.rounds_swapped;
   const std::size_t own = row.chunk_of(row.place->row, round);
-  const std::size_t length = chunk_of({row.bytes.data(), row.stripe.parity_bytes()}, own).size();
+  const std::size_t length =
+      row.chunks.of({row.bytes.data(), row.stripe.parity_bytes()}, own).size();
   if (length > 0) {
     const Tag tag{Tag::Kind::sum, row.stripe.name, own};
     std::vector<Message> messages;
     for (std::size_t other = 0; other < row.stripe.rows; ++other) {
       if (other == row.place->row) continue;
-      const char* const sum = &row.bytes[row.chunk_of(other, round) * chunk_bytes];
+      const char* const sum = &row.bytes[row.chunk_of(other, round) * row.chunks.bytes];
       messages.push_back({row.place->holders[other], tag.packed(), {sum, length}});
     }
     exchange_.send_sparse(messages);
@@ -161,7 +180,7 @@ void ParityExchange::swap_round(Row& row) {
   ++row.rounds_swapped;
   while (!row.early.empty() && row.early.begin()->first / row.stripe.rows == round) {
     const auto sum = row.early.extract(row.early.begin());
-    sum.mapped().copy(&row.bytes[sum.key() * chunk_bytes], sum.mapped().size());
+    sum.mapped().copy(&row.bytes[sum.key() * row.chunks.bytes], sum.mapped().size());
   }
 }
 

@@ -42,9 +42,19 @@ class ParityExchange {
   void finish_rows();
 
  private:
+  /// How all shards of one piece are cut.
+  struct Chunks {
+    std::size_t bytes = 0;
+
+    std::size_t count_in(std::size_t length) const { return (length + bytes - 1) / bytes; }
+    /// It is empty past the end.
+    std::string_view of(std::string_view block, std::size_t chunk) const;
+  };
+
   struct Row {
     const RowPlace* place = nullptr;
     Stripe stripe;
+    Chunks chunks;
     std::map<Rank, std::uint64_t> column_of_rank = {};
     /// Whole rounds.
     Bytes bytes = {};
@@ -61,6 +71,7 @@ class ParityExchange {
     bool is_whole() const;
   };
 
+  Chunks chunks_of(ShardId shard, std::size_t rows) const;
   ShardId stripe_of(ShardId member) const;
   void take_member(Row& row, Rank from, const Stripe::Member& member);
   void swap_finished_rounds();

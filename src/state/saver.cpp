@@ -112,8 +112,11 @@ bool Saver::drop_shards_of_leavers(std::uint64_t serial) {
 
 bool Saver::is_coded(const Manifest& manifest, const NewPiece& added) const {
   const std::size_t large_bytes = store_.options.large_part_bytes;
+  // All copies from a node take two or three of its links. Among many, each has little credit.
+  const bool counts_by_node = std::cmp_greater_equal(job_.node_count(), least_wide_group);
+  const auto parts = counts_by_node ? job_.node_count() : manifest.ranks;
   return (places_.is_leaver || !places_.stripes.seats.empty()) &&
-         added.plain_bytes_of_container / manifest.ranks >= large_bytes &&
+         added.plain_bytes_of_container / parts >= large_bytes &&
          manifest.pieces[added.piece].plain_bytes / manifest.ranks >=
              large_bytes / least_coded_changes;
 }

@@ -12,7 +12,6 @@ namespace {
 
 /// With two rows, these keep a commit under three times the table.
 constexpr std::size_t enough_members = 5;
-constexpr std::size_t least_wide_group = 30;
 constexpr int most_copies = 8;
 
 /// A lost node's blocks are rebuilt by its whole group, so a larger group repairs sooner. But more
@@ -45,7 +44,7 @@ Shape choose_shape(std::span<const Node> nodes, std::size_t processes, std::size
   // Beside a large node, the small ones would have to hold too many rows.
   const std::size_t of_full_size = processes / nodes.front().size();
   if (of_full_size >= 240) return {60, copies + 3, 17};
-  if (of_full_size >= 30) return {30, copies + 2, 14};
+  if (of_full_size >= least_wide_group) return {least_wide_group, copies + 2, 14};
   const std::size_t width = 12 + copies + 1;
   return {width, nodes.size() >= 2 * width ? copies + 1 : copies, 12};
 }

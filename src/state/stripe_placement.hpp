@@ -10,6 +10,9 @@
 
 namespace relay::state {
 
+/// From so many nodes on, a node shares its stripes with far more others than it would its copies.
+constexpr std::size_t least_wide_group = 30;
+
 /// A shard's place in its stripe.
 struct StripeSeat {
   /// The stripe's first seat is that of this shard of this rank's part.

@@ -135,6 +135,12 @@ class Parity(LargeTest):
                      DIRECTORY=temporary_folder(self), **CODED)
         self.assert_ends(3)
 
+    def test_among_thirty_nodes_the_parts_of_a_node_count_together(self):
+        # A part has 13 KB. These three nodes would hold all of each other's copies.
+        self.run_job(60, 30, "array", 2, "kill committed 60 1 2 3 22 23 42 43",
+                     LARGE_PART_BYTES=20_000)
+        self.assert_ends(54)
+
 
 class Attempts(LargeTest):
     def test_two_hosts_lost_together_cost_only_the_unfinished_slices(self):

@@ -61,7 +61,8 @@ struct CheckpointOptions {
   ConveyorOptions conveyor = {};
   /// A container whose parts have this size on average gets parity instead of copies, if the job
   /// has `copies` + 2 nodes. That takes far less memory and traffic, but a loss takes more to
-  /// repair. See journal/133-a-code-for-large-parts.md.
+  /// repair. From 30 nodes on, the parts of one node count together. See
+  /// journal/133-a-code-for-large-parts.md.
   std::size_t large_part_bytes = std::size_t{2} << 20;
   /// Says whose commits these are, such as a sample's. No restore brings a commit of another name,
   /// and each name has its own subfolder in a directory. A job with more than one Checkpoints
