@@ -305,6 +305,7 @@ add_scenarios(light SHAPES 1:1:1 SCENARIOS
 add_scenarios(light SHAPES 3:3:1 SCENARIOS LoggedTables.PackedListsAreGatheredAndOutliveALoss)
 add_scenarios(light SHAPES 3:3:1 SCENARIOS
   Resuming.SlicesMayFeedAnyContainersAndHandlers
+  Resuming.ATotalInAnArrayHasTheSlicesThatAreNotMadeAgain
   Resuming.AWriteThroughAReferenceCountsOnce
   Resuming.ACommitOfSlicesLeavesThePhaseAndTheValues
   Resuming.AnEarlierChangeToAnotherContainerCostsTheProgress

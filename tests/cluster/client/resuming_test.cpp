@@ -100,6 +100,24 @@ TEST_F(Resuming, SlicesMayFeedAnyContainersAndHandlers) {
   expect_made_again(3);
 }
 
+/// The total's own process is the one that dies.
+TEST_F(Resuming, ATotalInAnArrayHasTheSlicesThatAreNotMadeAgain) {
+  EXPECT_FALSE(run([&](relay::Updates& phases) {
+    relay::Array<Word> counts{phases, size};
+    relay::Array<Word> totals{phases, 2, with_label(1)};
+    relay::State state{checkpoints, phases};
+    if (state.restore() == Status::failed) return Status::failed;
+    EXPECT_TRUE(job.generation() > 0 || totals.owner(1) == 1);
+    if (resume(state, counts, [&](Word slice) { totals.add(1, slice); }) == Status::failed)
+      return Status::failed;
+    const Word* const own = totals.local().find(1);
+    EXPECT_EQ(relay::Collectives{phases.job()}.all_reduce(own != nullptr ? *own : 0),
+              slices * (slices - 1) / 2);
+    return Status::done;
+  }));
+  expect_made_again(3);
+}
+
 TEST_F(Resuming, AWriteThroughAReferenceCountsOnce) {
   EXPECT_FALSE(run([&](relay::Updates& phases) {
     relay::Array<Word> counts{phases, size};
