@@ -1,10 +1,12 @@
 #include "state/saver.hpp"
 
 #include <algorithm>
+#include <chrono>
 #include <limits>
 #include <utility>
 
 #include "os/text.hpp"
+#include "state/step_times.hpp"
 
 namespace relay::state {
 namespace {
@@ -15,6 +17,7 @@ constexpr std::uint64_t comparison_tag = std::numeric_limits<std::uint64_t>::max
 constexpr std::size_t batch_bytes = std::size_t{2} << 20;
 /// Parity pays for the changes to a large part once they are this share of large_part_bytes.
 constexpr std::size_t least_coded_changes = 64;
+constexpr std::chrono::milliseconds least_logged_time{500};
 
 /// What the commits may take without the new parity: as much as a plain one, with the least parity.
 std::size_t room_for(const HeldCommit& commit) {
@@ -37,10 +40,13 @@ Saver::Saver(const Job& job, Store& store, Exchange& exchange)
 
 HeldCommit& Saver::save(HeldCommit started, Parts parts, const HeldCommit* last,
                         const std::function<void()>& free_older, bool is_leaving) {
+  const Time began = Clock::now();
+  StepTimes times;
   std::uint64_t leavers = is_leaving ? 1 : 0;
   std::vector<NewPiece> new_pieces = pieces_.agree(exchange_, started, parts, last, leavers);
   has_leavers_ = leavers > 0;
   if (has_leavers_) place_around_leavers(is_leaving);
+  times.note("comparing");
 
   std::vector<std::size_t> copied;
   std::vector<std::size_t> coded;
@@ -57,6 +63,7 @@ HeldCommit& Saver::save(HeldCommit started, Parts parts, const HeldCommit* last,
   begin_epoch(commit, parity);
   send_copies(commit, copied);
   const std::vector<ShardId> dropped = send_large(parity, commit, parts, coded);
+  times.note(coded.empty() ? "sending copies" : "sending for parity");
   parity.finish_rows();
   pass_on_adopted(commit, copied);
   pass_on_adopted(commit, coded);
@@ -78,6 +85,8 @@ HeldCommit& Saver::save(HeldCommit started, Parts parts, const HeldCommit* last,
   if (!dropped.empty()) free_older();
   pack_again();
   pieces_.seal(parts);
+  times.note("receiving and waiting");
+  if (Clock::now() - began >= least_logged_time) times.report(job_, "the commit");
   // Older pieces are not where these places say.
   store_.partners = places_.leavers.empty() ? partners_in(commit) : RankSet{};
   return commit;

@@ -1,4 +1,4 @@
-// Tells the log where the time of a restore or a hand-over has gone.
+// Tells the log where the time of a restore, a hand-over or a slow commit has gone.
 #pragma once
 
 #include <array>
