@@ -10,14 +10,27 @@
 namespace relay::bootstrap {
 namespace {
 
-constexpr std::chrono::seconds probe_interval = 1s;
+constexpr std::chrono::seconds shortest_probe_interval = 1s;
 /// A launcher whose host has answered no probe for this long gives way to a new one.
 constexpr Duration silence_of_a_dead_host = 5s;
 /// The poller does not report a probe's answer. This also allows for one that was on its way.
 constexpr Duration review_interval = 100ms;
+
 bool is_well_formed(const Announcement& node) {
   return node.node_rank >= 0 && node.node_rank < node.node_count && node.share().is_well_formed() &&
          node.host.size() <= max_text_bytes;
+}
+
+void keep_probing(Channel& channel, int node_count) {
+  channel.socket().keep_alive(std::chrono::ceil<std::chrono::seconds>(draw_interval(node_count)),
+                              shortest_probe_interval);
+}
+
+/// How much longer than in a small job a seat's holder may go without being probed at all.
+Duration longest_rest(int node_count) {
+  const auto interval = std::chrono::ceil<std::chrono::seconds>(longest_interval(node_count));
+  // The kernel's timers may be an eighth late.
+  return Duration{interval - shortest_probe_interval} * 9 / 8;
 }
 
 }  // namespace
@@ -93,7 +106,8 @@ void RendezvousServer::greet(Caller caller, Time now) {
     return take_witness({std::move(caller.channel), *node, now});
   if (node != nullptr && node->is_joining) return joiners_.push_back(std::move(caller));
   if (node == nullptr || !is_well_formed(*node)) return;
-  caller.channel->socket().keep_alive(probe_interval);
+  // Under another launcher, only those that have come show how many there are.
+  keep_probing(*caller.channel, static_cast<int>(seats_.size()));
   if (!takes_arrivals_) {
     Claim claim{std::move(caller.channel), *node, now};
     if (is_for_this_job(claim)) claims_.push_back(std::move(claim));
@@ -123,10 +137,15 @@ bool RendezvousServer::settle(Claim& claim, Time now) {
   }
   Seat& seat = seats_[claim.node.node_rank];
   const Duration silence = seat.channel ? seat.channel->socket().peer_signs().silence : Duration{};
-  if (seat.channel && silence < silence_of_a_dead_host) {
-    // A dead launcher's socket answers keepalives until its FIN gets through, but takes no data.
-    if (!std::exchange(claim.has_probed, true))
+  // Silence counts only from when the holder was asked: by its kernel's probes, or for this claim.
+  const Duration unanswered = std::max(silence - longest_rest(static_cast<int>(seats_.size())),
+                                       std::min(silence, now - claim.arrival));
+  if (seat.channel && unanswered < silence_of_a_dead_host) {
+    if (!std::exchange(claim.has_probed, true)) {
+      seat.channel->socket().keep_alive(shortest_probe_interval);
+      // A dead launcher's socket answers keepalives until its FIN gets through, but takes no data.
       seat.channel->send(wire::encode(FromServer{SeatProbe{}}));
+    }
     // A host that lost power has closed nothing, so only an answer since the claim shows life.
     if (now - silence < claim.arrival + review_interval ||
         !seat.channel->socket().is_acknowledged())
@@ -218,7 +237,7 @@ void RendezvousServer::take_witness(Claim claim) {
   if (takes_arrivals_ || !is_for_this_job(claim) ||
       claim.node.identity.command != identity_.command)
     return;
-  claim.channel->socket().keep_alive(probe_interval);
+  keep_probing(*claim.channel, static_cast<int>(seats_.size()));
   seat_survivor(std::move(claim), witnesses_.emplace_back());
 }
 

@@ -22,9 +22,18 @@ Duration mean_interval(int node_count) {
 
 }  // namespace
 
+Duration longest_interval(int node_count) {
+  return mean_interval(node_count) * 3 / 2;
+}
+
+Duration draw_interval(int node_count) {
+  const Duration mean = mean_interval(node_count);
+  return mean / 2 + Duration{random_number() % static_cast<std::uint64_t>(mean.count())};
+}
+
 Duration round_of_calls(int node_count) {
   // The first turn may go to finding the old connection dead, or to looking up the name.
-  return 2 * (mean_interval(node_count) * 3 / 2 + patience_with_a_silent_host);
+  return 2 * (longest_interval(node_count) + patience_with_a_silent_host);
 }
 
 RendezvousWatch::RendezvousWatch(os::Poller& poller, Config config,
@@ -42,7 +51,7 @@ void RendezvousWatch::step(Time now, const Roster* running) {
   if (running == nullptr || has_ended_well_) {
     deadline_ = never;
   } else if (deadline_ == never) {
-    deadline_ = now + draw_interval();
+    deadline_ = now + draw_interval(config_.node.node_count);
   } else if (now >= deadline_) {
     call(now, *running);
   }
@@ -112,13 +121,8 @@ bool RendezvousWatch::listen(Time now, const Roster* running) {
 
 /// A host that lost power has closed nothing. Once it is back, it answers a probe with a reset.
 void RendezvousWatch::watch_the_host() {
-  channel_->socket().keep_alive(std::chrono::ceil<std::chrono::seconds>(draw_interval()));
-}
-
-/// At random, since all the nodes lose the rendezvous at the same moment.
-Duration RendezvousWatch::draw_interval() const {
-  const Duration mean = mean_interval(config_.node.node_count);
-  return mean / 2 + Duration{random_number() % static_cast<std::uint64_t>(mean.count())};
+  channel_->socket().keep_alive(
+      std::chrono::ceil<std::chrono::seconds>(draw_interval(config_.node.node_count)));
 }
 
 }  // namespace relay::bootstrap

@@ -12,6 +12,10 @@
 
 namespace relay::bootstrap {
 
+/// Between two calls or probes of one launcher, or two probes of it. It grows with the job, so that
+/// the rendezvous' load does not. It is random, or all would come at the same moment.
+Duration draw_interval(int node_count);
+Duration longest_interval(int node_count);
 /// Within this time, every launcher of a running job of that many has called a new rendezvous.
 Duration round_of_calls(int node_count);
 
@@ -43,7 +47,6 @@ class RendezvousWatch {
   std::optional<os::Address> choose_address();
   void look_up_the_name(Time now);
   void watch_the_host();
-  Duration draw_interval() const;
 
   os::Poller& poller_;
   Config config_;

@@ -16,11 +16,11 @@ Member member(Rank rank) {
   return {.incarnation = 7, .launch_rank = rank, .host = "host", .ip = "127.0.0.1", .agent = 1};
 }
 
-/// Two nodes of one process each.
+/// Of nodes of one process each.
 class Meeting {
  public:
-  explicit Meeting(os::Socket listener = test::listen_locally())
-      : server_{poller_, std::move(listener), secret_, {.node_count = 2}} {}
+  explicit Meeting(os::Socket listener = test::listen_locally(), int node_count = 2)
+      : server_{poller_, std::move(listener), secret_, {.node_count = node_count}} {}
 
   std::unique_ptr<Channel> announce(const Announcement& node) {
     auto channel = Channel::dial(poller_, server_.address(), secret_, {Purpose::rendezvous});
@@ -42,6 +42,17 @@ class Meeting {
       return answer || channel.is_closed();
     }));
     return answer;
+  }
+
+  void wait_until_heard(Channel& channel) {
+    EXPECT_TRUE(test::eventually(poller_, [&] {
+      channel.receive();
+      const bool has_arrived = channel.state() == Channel::State::open && channel.is_flushed() &&
+                               channel.socket().is_acknowledged();
+      poller_.wait(0s);
+      server_.step(Clock::now());
+      return has_arrived;
+    }));
   }
 
   /// Takes both nodes as far as the directory, and node 0 to the end.
@@ -143,6 +154,17 @@ TEST(RendezvousServer, KeepsTheSeatOfAPausedLauncher) {
   meeting.outcome_if_node_one_says(Enrolments{{member(1)}});
   EXPECT_TRUE(
       std::holds_alternative<StartFailure>(meeting.answer_to(*meeting.announce(1)).value()));
+}
+
+// Its holder is seldom probed there, so a long silence proves nothing.
+TEST(RendezvousServer, KeepsTheSeatOfALiveLauncherInALargeJob) {
+  constexpr int node_count = 1000;
+  Meeting meeting{test::listen_on_loopback(), node_count};
+  const Announcement node{.node_rank = 1, .node_count = node_count, .host = "host"};
+  const auto holder = meeting.announce(node);
+  meeting.wait_until_heard(*holder);
+  const auto answer = meeting.answer_to(*meeting.announce(node));
+  EXPECT_TRUE(std::holds_alternative<StartFailure>(answer.value()));
 }
 
 }  // namespace
