@@ -24,7 +24,7 @@ class NetworkLink final : public LaneExit {
   NetworkLink(Gateway& gateway, std::unique_ptr<Stream> stream, const FrameSequences& sequences,
               std::unique_ptr<StreamSource> source);
 
-  void begin(const Cargo& cargo) override { cargo_ = cargo; }
+  void begin(const Cargo& cargo) override;
   std::span<std::byte> reserve() override;
   Holding send(std::size_t bytes, SendReason reason) override;
   Holding adopt(Block& block, bool is_full) override;
@@ -162,6 +162,8 @@ class NetworkLink final : public LaneExit {
   /// That has changed since is_pressing() was last asked.
   bool has_news_of_stream_ = false;
   bool has_peer_let_go_ = false;
+  /// An examination has found it needed in this epoch.
+  bool is_epoch_long_ = false;
   // As of the last count_bytes().
   bool was_broken_ = false;
   std::uint64_t counted_bytes_ = 0;

@@ -64,6 +64,8 @@ class FragileLine {
   bool are_detours = false;
   /// Every call is answered with that.
   bool has_let_go = false;
+  /// Each has the kernel probe an idle connection.
+  int examinations = 0;
   int asks = 0;
   int calls_off = 0;
   int reports = 0;
@@ -120,6 +122,7 @@ class FragileLine {
     }
     std::size_t unacknowledged_bytes() override { return memory_.unacknowledged_bytes(); }
     Health examine(Duration) override {
+      ++line_.examinations;
       // A probe would be answered with a reset.
       if (connection_.is_half_open) in_.ends_at = {};
       // On a detour the third acknowledges.

@@ -141,6 +141,18 @@ TEST(Resumption, AnIdleLinkCallsOnlyOnceItIsNeeded) {
   EXPECT_TRUE(pair.delivers_all(1s));
 }
 
+TEST(Resumption, AnIdleLinkIsProbedOnlyInAnEpochThatLasts) {
+  Pair pair;
+  for (std::uint64_t epoch = 2; epoch < 20; ++epoch) {
+    for (End* const end : {&pair.near, &pair.far})
+      end->link->begin({epoch, rig_item_bytes, rig_item_bytes});
+    pair.run_for(examination_interval / 2);
+  }
+  EXPECT_EQ(pair.line.examinations, 0);
+  pair.run_for(2 * examination_interval);
+  EXPECT_GE(pair.line.examinations, 2);
+}
+
 TEST(Resumption, APeerThatHasLetGoClosesTheLink) {
   Pair pair;
   pair.line.has_let_go = true;
