@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "membership/detector/own_message.hpp"
+#include "membership/traffic_limits.hpp"
 
 namespace relay::detector {
 namespace {
@@ -12,6 +13,10 @@ namespace {
 constexpr Duration longest_probing = 10s;
 /// Last probes are further apart among many peers, which may all be silent at once.
 constexpr Duration time_per_probe = 2ms;
+
+bool is_among_many(const PeerState& peer) {
+  return std::cmp_greater_equal(peer.context->peer_count, most_hosts_of_a_small_job);
+}
 
 void call_the_roll(PeerState& peer, Time now) {
   peer.write(own_message(peer.roll_caller.call(peer.path.inbound, now)), now);
@@ -57,6 +62,18 @@ void update_callable(PeerState& peer, Time overdue_at, Time now) {
   }
 }
 
+/// In a large job the pings must not all come in one moment. Nor must the probes, which a ping and
+/// its reply put in step. See journal/2220-what-a-host-sends-in-the-background.md.
+Time fresh_answer_due(const PeerState& peer) {
+  const Duration timeout = peer.path.timing().timeout;
+  const Time latest = peer.path.outbound.moved_at() + timeout;
+  if (!is_among_many(peer)) return latest;
+  // Agents' ids are random.
+  constexpr int steps = 1024;
+  const auto step = static_cast<int>((peer.context->self.id + 3 * peer.address.id) % steps);
+  return rounded_up(latest - timeout / 4 / steps * step - look_interval, look_interval);
+}
+
 bool ping_if_due(PeerState& peer, const wire::Bytes& ping, Time ping_at, Time now) {
   const Timing& timing = peer.path.timing();
   const Outbound& outbound = peer.path.outbound;
@@ -73,8 +90,7 @@ bool ping_if_due(PeerState& peer, const wire::Bytes& ping, Time ping_at, Time no
   const bool may_be_faster =
       peer.path.trips.time_to_mend() > 0s && now >= outbound.received_at() + timing.timeout / 2;
   // The answer to a probe can be recorded and sent again, signed or not. That to a ping can't.
-  const bool may_be_replayed =
-      peer.path.signing.is_on() && now >= outbound.moved_at() + timing.timeout;
+  const bool may_be_replayed = peer.path.signing.is_on() && now >= fresh_answer_due(peer);
   if (is_one_way && (now >= ping_at || now >= peer.roll_caller.called_at() + timing.keepalive)) {
     call_the_roll(peer, now);
   } else if (now >= ping_at || may_be_faster || may_be_replayed || outbound.is_backed_off()) {
@@ -164,6 +180,8 @@ void look_at(PeerState& peer, const wire::Bytes& ping, Time now) {
   } else if (peer.status.is_told && outbound.is_all_acknowledged() &&
              peer.pause_probe.phase() != PauseProbe::Phase::asking) {
     peer.next_look = rounded_up(ping_at, std::min(timing.grace(), timing.timeout / 16));
+    if (const Time due = fresh_answer_due(peer); is_among_many(peer) && due > now)
+      peer.next_look = std::min(peer.next_look, due);
   } else {
     peer.next_look =
         rounded_up(now + 1ns, peer.status.is_unreachable() ? timing.grace() : look_interval);
