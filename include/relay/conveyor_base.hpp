@@ -23,6 +23,9 @@ namespace relay {
 
 class Station;
 class Updates;
+namespace state {
+class Exchange;
+}
 
 class ConveyorBase {
  public:
@@ -260,6 +263,10 @@ class ConveyorBase {
 
  private:
   friend class Updates;
+  friend class state::Exchange;
+
+  /// For a long epoch whose few items nobody waits for. Take it back before the epoch is closed.
+  void set_in_background(bool is_in_background);
 
   static detail::ThreadGuard& thread_guard_of(const Job& job);
   void take_station_of(ConveyorBase& other) noexcept;

@@ -130,6 +130,10 @@ void ConveyorBase::note_caller(detail::CallerKind kind) {
   usable(station_).note_caller(kind);
 }
 
+void ConveyorBase::set_in_background(bool is_in_background) {
+  usable(station_).engine().set_in_background(is_in_background);
+}
+
 detail::ThreadGuard& ConveyorBase::thread_guard_of(const Job& job) {
   return job.generation_->thread_guard;
 }

@@ -77,6 +77,12 @@ void Engine::set_packing(bool is_on) {
   for (Porter& porter : porters_) porter.set_packing(is_on);
 }
 
+void Engine::set_in_background(bool is_in_background) {
+  for (const Porter& porter : porters_) {
+    for (const auto& link : porter.links()) link->set_in_background(is_in_background);
+  }
+}
+
 void Engine::begin(std::size_t item_bytes, Ending ending) {
   if (is_running()) {
     throw MisuseError("begin: the last epoch has not ended. Call advance() until it does");

@@ -30,6 +30,8 @@ class Engine {
   /// Where the inline push and pull keep their state. Call again if that moves.
   void attach(detail::PushState& push, detail::PullState& pull);
   void set_packing(bool is_on);
+  /// See Link::set_in_background().
+  void set_in_background(bool is_in_background);
 
   // The operations of relay/conveyor_base.hpp. Misuse throws MisuseError.
   void begin(std::size_t item_bytes, Ending ending);

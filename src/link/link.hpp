@@ -139,6 +139,8 @@ class Link {
   /// Whether it is to call for another connection if its own has broken. Say no while the peer may
   /// have let go in good order. If it has not, it can call.
   void set_needed(bool is_needed) { is_needed_ = is_needed; }
+  /// Nobody waits for what it may bring, so it is not probed while it has nothing to send.
+  void set_in_background(bool is_in_background) { is_in_background_ = is_in_background; }
 
   /// For a job that has halted. The agents must hear of all the links that have carried nothing for
   /// the timeout, or they might blame the wrong ends.
@@ -163,6 +165,7 @@ class Link {
   Form peeked_form_;
   LinkFault fault_ = LinkFault::none;
   bool is_needed_ = false;
+  bool is_in_background_ = false;
   LinkTraffic traffic_;
 };
 
