@@ -5,17 +5,22 @@
 namespace relay {
 namespace {
 
-// Two levels reach 273 nodes and three reach 4,369, while no process writes to more than 16
-// sockets in a row.
+// So many sockets are written in a row in about the time of one crossing of the network.
 constexpr int fan_out = 16;
+// A branch with so few nodes below its first needs no further level, which each wave would cross
+// twice. So two levels reach 529 nodes. See journal/2221-what-a-restore-waits-for.md.
+constexpr int most_leaves = 2 * fan_out;
 
 /// Nodes from `first` up to `end`. The first is the parent of the rest, which lie in up to
-/// `fan_out` branches of their own. So the witnesses are spread evenly over the job.
+/// `fan_out` branches of their own or are leaves. So the witnesses are spread evenly over the job.
 struct Branch {
   int first = 0;
   int end = 0;
 
-  int child_count() const { return std::min(end - first - 1, fan_out); }
+  int child_count() const {
+    const int rest = end - first - 1;
+    return first > 0 && rest <= most_leaves ? rest : std::min(rest, fan_out);
+  }
   Branch child(int index) const { return {start_of(index), start_of(index + 1)}; }
   int start_of(int index) const { return first + 1 + (end - first - 1) * index / child_count(); }
 };

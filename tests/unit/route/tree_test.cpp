@@ -68,6 +68,15 @@ TEST(Tree, EverySixteenthOfTheNodesHasAWitness) {
   EXPECT_EQ(std::ranges::count(witnesses, 0), 0);
 }
 
+TEST(Tree, FiveHundredNodesAreWithinTwoCrossingsOfTheRoot) {
+  const Shape shape = samples::uniform(500, 1);
+  for (Rank rank = 1; rank < shape.size(); ++rank) {
+    const TreePosition position = tree_position(shape, rank);
+    ASSERT_TRUE(tree_position(shape, position.parent.value()).is_witness) << rank;
+    ASSERT_LE(position.children.size(), 32U);
+  }
+}
+
 TEST(Tree, ListsChildrenOnOtherNodesFirst) {
   const std::vector<Rank> expected{3, 6, 1, 2};
   EXPECT_EQ(tree_position(samples::uniform(3, 3), 0).children, expected);
