@@ -15,6 +15,14 @@ constexpr std::uint64_t comparison_tag = std::numeric_limits<std::uint64_t>::max
 constexpr std::size_t batch_bytes = std::size_t{2} << 20;
 /// Parity pays for the changes to a large part once they are this share of large_part_bytes.
 constexpr std::size_t least_coded_changes = 64;
+/// A shard of this size keeps its spare room, since a copy would raise the process's peak by more
+/// than that costs. One very long list makes such a shard.
+constexpr std::size_t least_uncopied_bytes = std::size_t{32} << 20;
+
+Bytes take_whole(Bytes& shard) {
+  detail::discard_huge_pages(shard.data() + shard.size() + 1, shard.capacity() - shard.size());
+  return std::exchange(shard, {});
+}
 
 /// What the commits may take without the new parity: as much as a plain one, with the least parity.
 std::size_t room_for(const HeldCommit& commit) {
@@ -132,6 +140,8 @@ std::string_view Saver::keep_packed(HeldCommit& commit, ShardId id) {
   Bytes shard;
   if (packed_.size() >= packed_.capacity() / 4 * 3) {
     shard.swap(packed_);
+  } else if (packed_.size() >= least_uncopied_bytes) {
+    shard = take_whole(packed_);
   } else {
     shard = store_.spares.take(packed_.size());
     shard.assign(packed_);
@@ -145,6 +155,8 @@ void Saver::add_own_shards(HeldCommit& commit, Parts parts, NewPiece& added) {
     if (added.changes.empty()) {
       pack(commit, parts, first + shard);
       keep_packed(commit, first + shard);
+    } else if (added.changes[shard].size() >= least_uncopied_bytes) {
+      commit.shards.emplace(first + shard, FrozenBytes{take_whole(added.changes[shard])});
     } else {
       // A copy has no room to spare.
       commit.shards.emplace(first + shard, FrozenBytes{added.changes[shard]});
