@@ -40,6 +40,26 @@ void ShardWriter::add_records(Section kind, std::string_view whole) {
   add(kind, {}, whole, shape_of(kind));
 }
 
+void ShardWriter::add_long_list(Section kind, std::string_view key, std::string_view elements) {
+  flush(kind);
+  reserve(elements.size());
+  const std::size_t step = (section_bytes + shape_.value_bytes - 1) / shape_.value_bytes;
+  Bytes record;
+  for (; !elements.empty(); kind = Section::appended) {
+    const std::string_view some = elements.substr(0, step * shape_.value_bytes);
+    record = key;
+    put(record, std::uint64_t{some.size() / shape_.value_bytes});
+    add(kind, {}, record.append(some), shape_of(kind));
+    elements.remove_prefix(some.size());
+  }
+}
+
+void ShardWriter::reserve(std::size_t plain_bytes) {
+  // With headings, and a code that is tried and turns out larger. Untouched room takes no memory.
+  const std::size_t bytes = shard_.size() + plain_bytes + plain_bytes / 64 + 2 * most_coded_bytes;
+  if (plain_bytes > 0 && bytes > shard_.capacity()) shard_.reserve(bytes);
+}
+
 void ShardWriter::add_values(std::string_view head, std::string_view values) {
   add(Section::entries, head, values, {0, shape_.value_bytes, 1, shape_.has_lists});
 }

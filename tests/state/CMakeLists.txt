@@ -18,6 +18,9 @@ target_link_options(state-large PRIVATE LINKER:--wrap=ec_init_tables)
 add_executable(state-chain chain/main.cpp)
 target_link_libraries(state-chain PRIVATE chaos_checker)
 
+add_executable(state-long-list long_list/main.cpp)
+target_link_libraries(state-long-list PRIVATE chaos_checker)
+
 add_executable(state-formats formats/program.cpp)
 target_link_libraries(state-formats PRIVATE relay_program)
 
@@ -36,6 +39,7 @@ add_state_tests(directory NewJobs BadFiles FullDisk)
 add_state_tests(cases Fence Strangers Restores EarlierJobs Bodies DifferingCalls Slices)
 add_state_tests(cases LaterContainers)
 add_state_tests(chain Chains)
+add_state_tests(long_list Losses)
 add_state_tests(formats EveryFormat)
 if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
   add_executable(state-lambda formats/struct_in_a_lambda.cpp)
@@ -48,7 +52,8 @@ add_state_tests(events NoRoom)
 set_tests_properties(state.events.NoRoom PROPERTIES LABELS state)
 # And it keeps what has been freed.
 add_state_tests(large Costs)
-set_tests_properties(state.large.Costs PROPERTIES LABELS state)
+add_state_tests(long_list Memory)
+set_tests_properties(state.large.Costs state.long_list.Memory PROPERTIES LABELS state)
 
 add_python_test(state.fields.Compiling fields_test.py TIMEOUT 600 PROCESSORS 1 LABELS state
                 ENVIRONMENT CXX=${CMAKE_CXX_COMPILER}

@@ -48,14 +48,19 @@ class Program {
     }
   }
 
+  /// From now on, a few keys get nearly all elements.
+  void favour_keys(Word count) { favoured_keys_ = count; }
+
   /// As a restore does, from a chain with every kind of section.
   void load(std::size_t count) {
     Table& table = table_.caught_up();
     table.begin_loading();
     for (; count > 0; --count) {
-      const auto key = static_cast<Key>(random_() % absent_key);
-      const auto effect = static_cast<RowEffect>(random_() % 3);
-      List elements(random_() % (std::size_t{1} << random_() % 12));
+      const bool is_favoured = favoured_keys_ > 0 && random_() % 16 > 0;
+      const auto key = static_cast<Key>(random_() % (is_favoured ? favoured_keys_ : absent_key));
+      const auto effect =
+          static_cast<RowEffect>(is_favoured && random_() % 100 > 0 ? 0 : random_() % 3);
+      List elements(random_() % (std::size_t{1} << (is_favoured ? 16 : random_() % 12)));
       for (Element& element : elements) element = static_cast<Element>(random_());
       Bytes row = encode(key);
       if (effect != RowEffect::appends) model_.erase(key);
@@ -68,7 +73,7 @@ class Program {
   }
 
   void take_a_random_step() {
-    const std::size_t count = std::size_t{1} << random_() % 15;
+    const std::size_t count = std::size_t{1} << random_() % (favoured_keys_ > 0 ? 20 : 15);
     const Word choice = random_() % 16;
     if (choice < 6) return append_later(count);
     if (choice < 9) return append_at_once(count);
@@ -87,6 +92,12 @@ class Program {
     const auto add_to_chain = [&](RunAge age) {
       for (std::size_t shard = 0; shard < shards; ++shard) {
         std::ranges::copy(lists.runs(shard, shards, age), std::back_inserter(chain_));
+        for (const auto& row : lists.long_rows(shard, shards, age)) {
+          const auto bytes = std::make_shared<Bytes>();
+          put_all(*bytes, row.key, Word{row.elements.size() / sizeof(Element)});
+          put_each(*bytes, row.elements);
+          chain_.push_back({bytes, *bytes});
+        }
       }
     };
     if (is_whole) {
@@ -123,6 +134,8 @@ class Program {
   }
 
   void expect_vectors() const { expect_vectors(table_); }
+  ListView<Element> view_of(Key key) const { return table_.caught_up().readable_runs()->find(key); }
+  std::size_t long_lists() { return runs().long_rows(0, 1, RunAge::later).size(); }
   bool is_packed() const { return table_.caught_up().is_packed(); }
 
  private:
@@ -133,6 +146,7 @@ class Program {
     std::vector<typename Batch<Key, Element>::Update> updates(count);
     for (auto& [key, element] : updates) {
       key = static_cast<Key>(random_() % absent_key >> random_() % 16);
+      if (favoured_keys_ > 0 && random_() % 16 > 0) key = static_cast<Key>(key % favoured_keys_);
       element = static_cast<Element>(random_());
       model_[key].push_back(element);
     }
@@ -156,6 +170,7 @@ class Program {
   std::vector<SharedBytes> chain_;
   /// So many of its pieces have each key once.
   std::size_t oldest_ = 0;
+  Word favoured_keys_ = 0;
 };
 
 template <typename Key, typename Element>
@@ -228,6 +243,50 @@ TEST(ListTable, AHotListMayOutgrowTheLog) {
   program.append_later(1'500'000);
   program.expect_spans();
   program.commit();
+}
+
+template <typename Key>
+void run_program_with_long_lists(Word seed) {
+  Program<Key, Word> program{seed};
+  program.favour_keys(3);
+  program.append_later(1000);
+  for (int step = 0; step < 50 && !testing::Test::HasFailure(); ++step) {
+    program.take_a_random_step();
+  }
+  program.append_later(1'000'000);
+  program.commit();
+  EXPECT_EQ(program.long_lists(), 3U);
+  program.append_at_once(1000);
+  program.expect_vectors();
+}
+
+TEST(ListTable, RandomProgramsWithLongListsAgreeWithAModel) {
+  run_program_with_long_lists<Word>(1);
+  run_program_with_long_lists<std::uint16_t>(2);
+}
+
+TEST(ListTable, LongListsAreLoadedInSteps) {
+  Program<Word, Word> program{8};
+  program.favour_keys(4);
+  program.load(800);
+  program.commit();
+  EXPECT_GT(program.long_lists(), 0U);
+  program.expect_spans();
+}
+
+TEST(ListTable, ALongListIsReadWhereItLiesAndAViewOutlivesItsGrowth) {
+  Program<Word, Word> program{9};
+  program.favour_keys(1);
+  program.append_later(400'000);
+  program.commit();
+  program.append_later(1000);
+  const ListView<Word> view = program.view_of(0);
+  EXPECT_EQ(view.data(), program.view_of(0).data());
+  const std::vector<Word> elements(view.begin(), view.end());
+  program.append_later(1'000'000);
+  program.expect_spans();
+  program.expect_vectors();
+  EXPECT_TRUE(std::ranges::equal(view, elements));
 }
 
 TEST(ListTable, ThreadsMayReadSpansWhileAnotherAsksForVectors) {

@@ -43,6 +43,12 @@ class Chained {
     return bytes;
   }
 
+  std::size_t stored_bytes() const {
+    std::size_t bytes = 0;
+    for (const Bytes& shard : held_) bytes += shard.size();
+    return bytes;
+  }
+
   /// A restore may deal a section, or load one that another process has dealt.
   void restore(Part& fresh) const {
     for (const Bytes& shard : held_) {
@@ -176,6 +182,26 @@ TEST_F(ChangesOfLists, HaveOnlyWhatWasAppended) {
   part.reserve(100'000);
   part.value_at(7).push_back(2);
   EXPECT_EQ(chain.commit(part, 1), sizeof(Key) + sizeof(std::uint64_t) + sizeof(int));
+}
+
+TEST_F(ChangesOfLists, AreCodedHoweverLongTheyAre) {
+  using Part = HashMapPart<Key, std::vector<int>>;
+  Part part{job};
+  Chained<Part> chain;
+  std::uint64_t plain_bytes = 0;
+  for (int commit = 0; commit < 4; ++commit) {
+    for (Key key = 0; key < 3; ++key) {
+      std::vector<int>& list = part.value_at(key);
+      if (commit == 2) list.erase(list.begin());
+      for (int left = 300'001; left > 0; --left) list.push_back(static_cast<int>(random() % 256));
+    }
+    plain_bytes += chain.commit(part, 100);
+    Part fresh{job};
+    chain.restore(fresh);
+    ASSERT_TRUE(contents_of(fresh) == contents_of(part));
+    ASSERT_EQ(chain.commit(part, 100), 0U);
+    EXPECT_LT(chain.stored_bytes(), plain_bytes / 2);
+  }
 }
 
 }  // namespace

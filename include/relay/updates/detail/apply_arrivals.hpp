@@ -50,8 +50,9 @@ class ArrivalApplier {
       if (first == batch.size()) return;
       if constexpr (!adds_integers) part_.buffered_table().caught_up();
     }
-    if (flag_.is_watched()) return apply_and_show_life(batch, first);
-    apply_at_once(batch, first, [] {});
+    flag_.is_watched() ? apply_and_show_life(batch, first) : apply_at_once(batch, first, [] {});
+    if constexpr (HasRuns<Table> && appends)
+      part_.buffered_table().unsettled().pack_if_long(batch[first].item.local_key, flag_);
   }
 
  private:

@@ -38,8 +38,7 @@ class BulkAppend {
     std::size_t bytes = 2 * table.memory_bytes();
     if constexpr (!is_array) {
       bytes = std::max(bytes, table.levelled_bytes());
-      if (table.is_packed())
-        bytes = std::max({bytes, 2 * table.packed_bytes(), 4 * huge_page_bytes});
+      if (table.is_packed()) bytes = std::max({bytes, 2 * table.run_bytes(), 4 * huge_page_bytes});
     }
     return bytes;
   }

@@ -115,11 +115,7 @@ class Likeness {
     const bool has_start = held < unlike;
     if (has_start && held == now.size()) return 0;
     const auto added = std::span{now}.subspan(has_start ? held : 0);
-    Bytes& records = writer.records(has_start ? Section::appended : Section::changed);
-    const std::size_t before = records.size();
-    put_all(records, key, std::uint64_t{added.size()});
-    put_each(records, added);
-    return records.size() - before;
+    return writer.add_list(has_start ? Section::appended : Section::changed, key, added);
   }
 
  private:

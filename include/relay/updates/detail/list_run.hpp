@@ -37,7 +37,7 @@ class ListRun {
     std::span<const std::byte> elements;
   };
 
-  /// Only if is_aligned.
+  /// Of a row, only if is_aligned.
   static std::span<const Element> elements_in(std::span<const std::byte> bytes) {
     return {reinterpret_cast<const Element*>(bytes.data()), bytes.size() / sizeof(Element)};
   }

@@ -7,6 +7,7 @@
 #include <optional>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "relay/updates/detail/loaded_rows.hpp"
 #include "relay/updates/detail/map_shards.hpp"
@@ -32,6 +33,7 @@ class ListShards : public MapShards<Part> {
     writer.finish();
     for (const SharedBytes& run : part.runs(shard, shards, RunAge::later))
       put_rows(run.bytes, Section::appended, writer);
+    put_long_rows(long_rows(part, shard, shards, RunAge::later), writer);
   }
 
   /// While the seal holds, every piece after the first has come from here. A key has the same shard
@@ -46,6 +48,7 @@ class ListShards : public MapShards<Part> {
     }
     std::uint64_t bytes = chain.replaced_plain_bytes;
     for (const SharedBytes& run : part.runs(0, 1, RunAge::since_seal)) bytes += run.bytes.size();
+    bytes += bytes_of(long_rows(part, 0, 1, RunAge::since_seal));
     if (bytes > chain.most_bytes) return std::nullopt;
     for (std::size_t shard = 0; shard < shards.size(); ++shard) {
       for (std::size_t next = shard; next < chain.replaced.size(); next += shards.size())
@@ -53,6 +56,7 @@ class ListShards : public MapShards<Part> {
       ShardWriter writer{shards[shard], Unpacked::shape_of(part)};
       for (const SharedBytes& run : part.runs(shard, shards.size(), RunAge::since_seal))
         put_rows(run.bytes, Section::appended, writer);
+      put_long_rows(long_rows(part, shard, shards.size(), RunAge::since_seal), writer);
       writer.finish();
     }
     return bytes;
@@ -63,11 +67,12 @@ class ListShards : public MapShards<Part> {
     const bool packs = entries >= least_packed_entries;
     Unpacked::clear(part, packs ? 0 : entries, slot_order);
     auto& table = part.buffered_table().caught_up();
+    table.allow_loading();
     if (packs && table.may_pack()) table.begin_loading();
   }
 
   static void deal(Part& part, Reader plain, const Dealing& dealing) {
-    if (!is_loading(part)) return Unpacked::deal(part, plain, dealing);
+    if (!loads_rows(part, dealing.kind, plain)) return Unpacked::deal(part, plain, dealing);
     while (!plain.empty()) {
       const std::string_view row = Unpacked::take_record(plain, dealing.kind);
       const Rank owner = part.place_of(decode<Key>(row)).owner;
@@ -80,22 +85,52 @@ class ListShards : public MapShards<Part> {
   }
 
   static void load(Part& part, Section kind, Reader dealt) {
-    if (!is_loading(part)) return Unpacked::load(part, kind, dealt);
+    if (!loads_rows(part, kind, dealt)) return Unpacked::load(part, kind, dealt);
     while (!dealt.empty()) load_row(part, kind, Unpacked::take_record(dealt, kind));
   }
 
  private:
   using Key = typename Part::Key;
+  using Element = typename Part::Value::value_type;
+  using Run = ListRun<Key, Element>;
+  using Rows = std::vector<typename Run::Row>;
 
   /// Appends have packed a part well before it has so many.
   static constexpr std::uint64_t least_packed_entries = 1 << 17;
 
-  static bool is_loading(Part& part) { return part.buffered_table().caught_up().is_loading(); }
+  /// A part of few keys starts with vectors, until some rows show that one of those is long.
+  static bool loads_rows(Part& part, Section kind, Reader rows) {
+    auto& table = part.buffered_table().caught_up();
+    while (kind == Section::appended && !rows.empty() && table.may_begin_loading()) {
+      const std::string_view row = Unpacked::take_record(rows, kind);
+      if (row.size() >= ShardWriter::section_bytes && table.has_long_vector(decode<Key>(row)))
+        table.begin_loading();
+    }
+    return table.is_loading();
+  }
 
   static void load_row(Part& part, Section kind, std::string_view row) {
     RowEffect effect = kind == Section::erased ? RowEffect::erases : RowEffect::replaces;
     if (kind == Section::appended) effect = RowEffect::appends;
     part.buffered_table().unsettled().load(decode<Key>(row), effect, row);
+  }
+
+  static Rows long_rows(Part& part, std::size_t shard, std::size_t shards, RunAge age) {
+    return part.buffered_table().caught_up().with_runs(
+        [=](const auto& runs) { return runs.long_rows(shard, shards, age); },
+        [] { return Rows{}; });
+  }
+
+  static std::size_t bytes_of(const Rows& rows) {
+    std::size_t bytes = 0;
+    for (const auto& row : rows) bytes += Run::header_bytes + row.elements.size();
+    return bytes;
+  }
+
+  static void put_long_rows(const Rows& rows, ShardWriter& writer) {
+    writer.reserve(bytes_of(rows));
+    for (const auto& row : rows)
+      writer.add_list(Section::appended, row.key, Run::elements_in(row.elements));
   }
 
   static void put_rows(std::string_view rows, Section kind, ShardWriter& writer) {
@@ -105,13 +140,20 @@ class ListShards : public MapShards<Part> {
     while (!rows.empty()) {
       Reader reader{rows};
       std::size_t bytes = 0;
+      std::string_view last;
       for (std::size_t fetched = 0; !reader.empty() && bytes < ShardWriter::section_bytes;) {
         for (; fetched < bytes + lead_bytes; fetched += line_bytes) {
           __builtin_prefetch(rows.data() + fetched, /*for writing*/ 0, 2);
         }
-        bytes += Unpacked::take_record(reader, kind).size();
+        last = Unpacked::take_record(reader, kind);
+        bytes += last.size();
       }
-      writer.add_records(kind, rows.substr(0, bytes));
+      if (last.size() <= Run::header_bytes + ShardWriter::most_uncut_bytes) {
+        writer.add_records(kind, rows.substr(0, bytes));
+      } else {
+        writer.add_records(kind, rows.substr(0, bytes - last.size()));
+        writer.add_long_list(kind, last.substr(0, sizeof(Key)), last.substr(Run::header_bytes));
+      }
       rows.remove_prefix(bytes);
     }
   }

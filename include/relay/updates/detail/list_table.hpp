@@ -16,6 +16,7 @@
 #include <utility>
 #include <vector>
 
+#include "relay/updates/detail/encoding.hpp"
 #include "relay/updates/detail/hash_table.hpp"
 #include "relay/updates/detail/key_log.hpp"
 #include "relay/updates/detail/loaded_rows.hpp"
@@ -58,19 +59,47 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
   bool is_packed() const { return is_packed_.load(std::memory_order_acquire); }
   bool may_pack() const { return !is_unpacked_; }
   /// Only for the thread that updates.
-  std::size_t packed_bytes() const { return runs_ ? runs_->row_bytes() : 0; }
+  std::size_t run_bytes() const { return runs_ ? runs_->run_bytes() : 0; }
 
-  /// Only for an empty table that may_pack(). The rows that are loaded until its first use are then
-  /// packed, and never become vectors.
+  /// Only if it may_pack(), and is empty or not packed. The rows that are loaded until its first
+  /// use are then packed, and never become vectors.
   void begin_loading() {
+    LoadedRows<Key, Element> rows;
+    vectors().for_each([&](const Key& key, const List& list) {
+      Bytes header;
+      put_all(header, key, std::uint64_t{list.size()});
+      rows.add(lane_of(key), RowEffect::replaces, header,
+               {reinterpret_cast<const char*>(list.data()), list.size() * sizeof(Element)});
+    });
+    auto runs = std::make_unique<Packed>(this->slot_order());
+    if (Vectors::size() > 0) drop_vectors();
     end_reading();
-    set_runs(std::make_unique<Packed>(this->slot_order()));
-    loaded_.emplace();
+    set_runs(std::move(runs));
+    loaded_ = std::move(rows);
   }
+  /// Says that its operation only appends, so that a load may begin_loading() later.
+  void allow_loading() { allows_loading_ = true; }
+  bool may_begin_loading() const { return allows_loading_ && may_pack() && !is_packed(); }
   bool is_loading() const { return loaded_.has_value() && Vectors::size() == 0; }
   /// Only if is_loading().
   void load(const Key& key, RowEffect effect, std::string_view row) {
-    loaded_->add(this->prefixes()(key) % KeyLog::lanes, effect, row);
+    loaded_->add(lane_of(key), effect, row);
+  }
+
+  /// A vector is there twice whenever it grows. From this size on, that is worth packing any table.
+  bool has_long_vector(const Key& key) const {
+    constexpr std::size_t least_bytes = 8 * LongList<Key>::least_bytes;
+    const List* const list = Vectors::find(key);
+    return list != nullptr && list->size() * sizeof(Element) >= least_bytes;
+  }
+  /// Call it with some of the keys of appends that did not wait in a log.
+  void pack_if_long(const Key& key, WorkFlag flag) {
+    if (!may_pack() || !has_long_vector(key)) return;
+    if (!runs_) set_runs(std::make_unique<Packed>(this->slot_order()));
+    // No read has asked for this, so it is no reason to unpack.
+    const std::size_t cost = packing_cost_;
+    pack_vectors(flag);
+    packing_cost_ = cost;
   }
 
   /// Call it before any update.
@@ -159,6 +188,13 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
   }
 
   Vectors& vectors() { return *this; }
+  std::size_t lane_of(const Key& key) const { return this->prefixes()(key) % KeyLog::lanes; }
+
+  void drop_vectors() {
+    Vectors empty;
+    empty.adopt_slot_order(this->slot_order());
+    vectors() = std::move(empty);
+  }
 
   /// No commit has seen them in this table.
   void set_runs(std::unique_ptr<Packed> runs) {
@@ -195,9 +231,7 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
       for (const auto& [key, list] : lists) *list = List{};
       flag.raise();
     }
-    Vectors empty;
-    empty.adopt_slot_order(this->slot_order());
-    vectors() = std::move(empty);
+    drop_vectors();
   }
 
   void unpack_runs() {
@@ -208,11 +242,27 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
     }
     vectors().reserve(runs_->size());
     for (std::size_t lane = 0, left = KeyLog::lanes; left > 0; --left) {
-      runs_->take_lane(lane, [this](const auto& run) { put_in_front(run); });
+      runs_->take_lane(
+          lane, [this](const Key& key, GrowingBytes& elements) { move_in_front(key, elements); },
+          [this](const auto& run) { put_in_front(run); });
       lane = KeyLog::lane_after(lane);
     }
     is_unpacked_ = true;
     set_runs(nullptr);
+  }
+
+  /// If there is no memory, the elements stay where they are.
+  void move_in_front(const Key& key, GrowingBytes& elements) {
+    if (elements.size() == 0) return;
+    List& list = vectors().find_or_insert(key);
+    List whole;
+    whole.reserve(elements.size() / sizeof(Element) + list.size());
+    ask_for_huge_pages(whole.data(), elements.size());
+    std::move(elements).drain(sizeof(Element), [&](std::span<const std::byte> step) {
+      Packed::Run::insert(whole, whole.size(), step);
+    });
+    whole.insert(whole.end(), list.begin(), list.end());
+    list = std::move(whole);
   }
 
   /// All memory comes first, so that no element has been copied if there is none.
@@ -244,6 +294,7 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
   /// Whether there are runs, for readers without the lock.
   std::atomic<bool> is_packed_ = false;
   bool is_unpacked_ = false;
+  bool allows_loading_ = false;
   /// What packing vectors has cost since the lists were first packed, less what the runs have
   /// saved.
   std::size_t packing_cost_ = 0;

@@ -7,10 +7,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <string>
 #include <string_view>
 #include <vector>
 
+#include "relay/updates/detail/encoding.hpp"
 #include "relay/updates/detail/hash_table.hpp"
 #include "relay/updates/detail/key_log.hpp"
 #include "relay/updates/detail/packed_lists.hpp"
@@ -24,50 +24,78 @@ enum class RowEffect : char { appends, replaces, erases };
 template <KeyType Key, typename Element>
 class LoadedRows {
  public:
-  /// `row` is as in a ListRun, or only the key if it erases.
-  void add(std::size_t lane, RowEffect effect, std::string_view row) {
-    std::vector<std::string>& blocks = lanes_[lane];
-    if (blocks.empty() || blocks.back().size() + row.size() >= blocks.back().capacity()) {
-      std::string block;
-      block.reserve(std::max(block_bytes, row.size() + 1));
+  /// `row` is as in a ListRun, or only the key if it erases. Its end may be given apart.
+  void add(std::size_t lane_number, RowEffect effect, std::string_view row,
+           std::string_view end = {}) {
+    const std::size_t bytes = 1 + row.size() + end.size();
+    Lane& lane = lanes_[lane_number];
+    std::vector<Bytes>& blocks = lane.blocks;
+    if (blocks.empty() || blocks.back().size() + bytes > blocks.back().capacity()) {
+      Bytes block;
+      block.reserve(std::max(lane.bytes < step_bytes ? block_bytes : step_bytes, bytes));
       blocks.push_back(std::move(block));
     }
-    blocks.back().append(1, static_cast<char>(effect)).append(row);
+    blocks.back().append(1, static_cast<char>(effect)).append(row).append(end);
+    lane.bytes += bytes;
   }
 
-  /// If there is no memory, the lanes that are left stay here.
+  /// If there is no memory, the rows that are left stay here.
   void move_into(PackedLists<Key, Element>& runs, WorkFlag flag) {
     std::vector<Piece> pieces;
     for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
-      if (lanes_[lane].empty()) continue;
-      parse(lanes_[lane], pieces);
+      std::vector<Bytes>& blocks = lanes_[lane].blocks;
+      if (blocks.empty()) continue;
+      parse(blocks, pieces);
       drop_overridden(pieces);
-      std::size_t bytes = 0;
-      for (const Piece& piece : pieces) bytes += piece.elements.size();
-      if (!pieces.empty()) {
-        runs.append(lane, pieces.size(), bytes, [&](auto visit) {
-          for (const Piece& piece : pieces) visit(piece.key, piece.elements);
-        });
+      std::size_t freed = 0;
+      for (std::span<const Piece> rest = pieces; !rest.empty();) {
+        rest = rest.subspan(append_a_step(runs, lane, rest));
+        const std::size_t next = rest.empty() ? blocks.size() : rest.front().block;
+        for (; freed < next; ++freed) Bytes{}.swap(blocks[freed]);
+        flag.raise();
       }
-      lanes_[lane] = std::vector<std::string>{};
-      flag.raise();
+      lanes_[lane] = {};
     }
   }
 
  private:
   /// With one that is part-filled in each lane, these take 8 MiB more than the rows.
   static constexpr std::size_t block_bytes = 8 << 10;
+  /// A lane with more moves in steps, so that a long list is not there twice. Its further blocks
+  /// have this size, and so go back to the system at once.
+  static constexpr std::size_t step_bytes = 4 * huge_page_bytes;
+
+  struct Lane {
+    std::vector<Bytes> blocks;
+    std::size_t bytes = 0;
+  };
 
   struct Piece {
     Key key;
     RowEffect effect;
+    std::uint32_t block;
     std::span<const std::byte> elements;
   };
 
-  static void parse(const std::vector<std::string>& blocks, std::vector<Piece>& pieces) {
+  /// Takes those of whole blocks, and returns how many.
+  static std::size_t append_a_step(PackedLists<Key, Element>& runs, std::size_t lane,
+                                   std::span<const Piece> pieces) {
+    std::size_t count = 0;
+    std::size_t bytes = 0;
+    while (count < pieces.size() &&
+           (bytes < step_bytes || pieces[count].block == pieces[count - 1].block)) {
+      bytes += pieces[count++].elements.size();
+    }
+    runs.append(lane, count, bytes, [&](auto visit) {
+      for (const Piece& piece : pieces.first(count)) visit(piece.key, piece.elements);
+    });
+    return count;
+  }
+
+  static void parse(const std::vector<Bytes>& blocks, std::vector<Piece>& pieces) {
     pieces.clear();
-    for (const std::string& block : blocks) {
-      for (auto rest = std::as_bytes(std::span{block}); !rest.empty();) {
+    for (std::uint32_t block = 0; block < blocks.size(); ++block) {
+      for (auto rest = std::as_bytes(std::span{blocks[block]}); !rest.empty();) {
         const auto effect = static_cast<RowEffect>(rest.front());
         const auto key = read_unaligned<Key>(&rest[1]);
         rest = rest.subspan(1 + sizeof key);
@@ -76,7 +104,7 @@ class LoadedRows {
           count = read_unaligned<std::uint64_t>(rest.data());
           rest = rest.subspan(sizeof count);
         }
-        pieces.push_back({key, effect, rest.first(count * sizeof(Element))});
+        pieces.push_back({key, effect, block, rest.first(count * sizeof(Element))});
         rest = rest.subspan(count * sizeof(Element));
       }
     }
@@ -96,7 +124,7 @@ class LoadedRows {
     pieces.erase(pieces.begin(), kept);
   }
 
-  std::vector<std::vector<std::string>> lanes_{KeyLog::lanes};
+  std::vector<Lane> lanes_ = std::vector<Lane>(KeyLog::lanes);
 };
 
 }  // namespace relay::detail

@@ -7,7 +7,9 @@
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
+#include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "relay/updates/detail/list_run.hpp"
@@ -23,9 +25,15 @@ class RunBuilder {
  public:
   explicit RunBuilder(std::uint64_t multiplier) : multiplier_(multiplier) {}
 
-  /// for_each_piece(visit) calls visit(key, bytes of elements) for that many pieces, alike each
-  /// time.
-  [[gnu::flatten]] Run build(std::size_t pieces, auto for_each_piece, RunArena& arena) {
+  /// The elements of a key that are to go to another place, and not into its row.
+  struct Diversion {
+    std::size_t index;
+    std::byte* place;
+  };
+
+  /// The first pass. for_each_piece(visit) calls visit(key, bytes of elements) for that many
+  /// pieces, alike each time.
+  [[gnu::flatten]] void count(std::size_t pieces, auto for_each_piece) {
     start(pieces);
     std::uint32_t* number = numbers_.data();
     Lookup lookup = this->lookup();
@@ -34,29 +42,45 @@ class RunBuilder {
       lookup.groups[group].bytes += elements.size();
       *number++ = group;
     });
+  }
 
+  /// The second pass. If there is no memory, it has written nothing.
+  [[gnu::flatten]] Run fill(auto for_each_piece, RunArena& arena,
+                            std::span<const Diversion> diversions = {}) {
+    for (const Diversion& diversion : diversions) groups_[diversion.index].bytes = 0;
     Run run = lay_out(arena);
-    std::byte* const rows = run.memory_.get();
-    number = numbers_.data();
+    for (const Diversion& diversion : diversions) groups_[diversion.index].end = diversion.place;
+    const std::uint32_t* number = numbers_.data();
+    Group* const groups = groups_.data();
     for_each_piece([&](const Key& /*key*/, std::span<const std::byte> elements) {
-      __builtin_prefetch(&lookup.groups[number[2 * lead]]);
-      __builtin_prefetch(rows + lookup.groups[number[lead]].bytes, /*for writing*/ 1);
-      std::size_t& end = lookup.groups[*number++].bytes;
-      const std::size_t place = std::exchange(end, end + elements.size());
-      if (!elements.empty()) std::memcpy(rows + place, elements.data(), elements.size());
+      __builtin_prefetch(&groups[number[2 * lead]]);
+      __builtin_prefetch(groups[number[lead]].end, /*for writing*/ 1);
+      std::byte*& end = groups[*number++].end;
+      std::byte* const place = std::exchange(end, end + elements.size());
+      if (!elements.empty()) std::memcpy(place, elements.data(), elements.size());
     });
     return run;
   }
 
-  /// The distinct keys of the last run so far, in the order in which they first came.
+  /// The distinct keys that count() has met so far, in the order in which they first came.
   std::size_t keys() const { return groups_.size(); }
   const Key& key_at(std::size_t index) const { return groups_[index].key; }
+  /// Of that key's elements, until fill().
+  std::size_t bytes_at(std::size_t index) const { return groups_[index].bytes; }
+  std::optional<std::size_t> index_of(const Key& key) {
+    const std::uint32_t group = slots_[slot_of(lookup(), key)];
+    return group == no_group ? std::nullopt : std::optional<std::size_t>{group};
+  }
 
  private:
   struct Group {
     Key key;
-    /// Of its elements. Once the rows are laid out, where its next element goes.
-    std::size_t bytes;
+    union {
+      /// Of its elements, until the rows are laid out.
+      std::size_t bytes;
+      /// From then on, where its next element goes.
+      std::byte* end;
+    };
   };
 
   /// A copy of what a lookup needs, which the stores in between can't alias.
@@ -98,7 +122,7 @@ class RunBuilder {
     const std::size_t slot = slot_of(lookup, key);
     if (lookup.slots[slot] != no_group) return lookup.slots[slot];
     const auto group = static_cast<std::uint32_t>(groups_.size());
-    groups_.push_back({key, 0});
+    groups_.push_back({key, {0}});
     slots_[slot] = group;
     if (slots_a_group * groups_.size() > slots_.size()) [[unlikely]] {
       double_slots();
@@ -140,7 +164,7 @@ class RunBuilder {
       std::size_t place = run.home_of(hash);
       while (index[place] != 0) place = run.place_after(place);
       index[place] = (hash & ~Run::offset_mask) | offset;
-      offset += std::exchange(group.bytes, offset);
+      group.end = rows + std::exchange(offset, offset + group.bytes);
     }
     return run;
   }

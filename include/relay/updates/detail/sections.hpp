@@ -8,6 +8,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <span>
 #include <string_view>
 
 #include "relay/updates/detail/encoding.hpp"
@@ -64,6 +65,29 @@ class ShardWriter {
   }
   /// The same for whole records that lie together. Many of them are coded where they lie.
   void add_records(Section kind, std::string_view whole);
+  /// A longer list would make its section too large to be coded.
+  static constexpr std::size_t most_uncut_bytes = 2 * section_bytes;
+  /// The record of a list of plain elements, cut into one of that kind and appended ones. Each is a
+  /// section.
+  void add_long_list(Section kind, std::string_view key, std::string_view elements);
+  /// The record of a sequence, which is cut if need be. Returns its plain bytes.
+  template <typename Element>
+  std::size_t add_list(Section kind, const auto& key, std::span<const Element> elements) {
+    if constexpr (Item<Element>) {
+      if (elements.size_bytes() > most_uncut_bytes) [[unlikely]] {
+        add_long_list(kind, encode(key),
+                      {reinterpret_cast<const char*>(elements.data()), elements.size_bytes()});
+        return sizeof key + sizeof(std::uint64_t) + elements.size_bytes();
+      }
+    }
+    Bytes& waiting = records(kind);
+    const std::size_t before = waiting.size();
+    put_all(waiting, key, std::uint64_t{elements.size()});
+    put_each(waiting, elements);
+    return waiting.size() - before;
+  }
+  /// So that the shard is not copied while it grows by that many plain bytes.
+  void reserve(std::size_t plain_bytes);
   /// A section of `head` and then values without keys, which keep their order.
   void add_values(std::string_view head, std::string_view values);
   /// A section that is stored as it is.

@@ -27,10 +27,8 @@ class TablePacker {
 
   /// The keys and values, in turn, of one of several equal runs of slots.
   static void pack(const Table& table, std::size_t run, std::size_t runs, ShardWriter& writer) {
-    if (run == 0 && table.value_of_free_key_) {
-      put_all(writer.records(Section::entries), Table::lasting_free_key(),
-              *table.value_of_free_key_);
-    }
+    if (run == 0 && table.value_of_free_key_)
+      pack_entry(Table::lasting_free_key(), *table.value_of_free_key_, writer);
     const std::size_t end = table.segments_.size() * table.segment_slots_ * (run + 1) / runs;
     std::size_t next = table.segments_.size() * table.segment_slots_ * run / runs;
     for (std::size_t count = 0; next < end; next += count) {
@@ -46,6 +44,14 @@ class TablePacker {
   using Segment = typename Table::Segment;
 
   static constexpr std::size_t entry_bytes = sizeof(Key) + sizeof(Value);
+
+  static void pack_entry(const Key& key, const Value& value, ShardWriter& writer) {
+    if constexpr (Item<Value>) {
+      put_all(writer.records(Section::entries), key, value);
+    } else {
+      writer.add_list(Section::entries, key, std::span{value});
+    }
+  }
 
   static void pack_slots(std::span<const Slot> slots, ShardWriter& writer) {
     if constexpr (Item<Value> && entry_bytes <= Table::line_bytes) {
@@ -63,8 +69,7 @@ class TablePacker {
       }
     } else {
       for (const Slot& slot : slots) {
-        if (!Table::is_free(slot.key))
-          put_all(writer.records(Section::entries), slot.key, slot.value);
+        if (!Table::is_free(slot.key)) pack_entry(slot.key, slot.value, writer);
       }
     }
   }
