@@ -39,6 +39,7 @@ Dialer::Dialer(Switchboard& switchboard, Request request, Time now)
     next_detour_ = never;
   } else if ((request_.routes == Routes::detour_first || thirds.detoured_since(request_.peer)) &&
              thirds.count_for(request_.peer) > 0) {
+    request_.is_in_a_rush = false;
     next_detour_ = now;
     next_direct_ = now + head_start_of_detours;
   }
@@ -66,6 +67,8 @@ std::optional<Dialer::Answer> Dialer::step(Time now) {
     switchboard_.wake_by(next_direct_);
   }
   if (!is_held_by(/*is_detour=*/true) && (held_attempt() == nullptr || is_path_bad())) {
+    if (request_.is_in_a_rush)
+      next_detour_ = std::max(next_detour_, began_ + switchboard_.length_of_a_rush());
     if (now >= next_detour_) dial_by_third(now);
     switchboard_.wake_by(next_detour_);
   }

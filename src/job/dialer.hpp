@@ -32,6 +32,8 @@ class Dialer {
     const AgentAddress* failed_third = nullptr;
     /// Items wait for it, so a path that heals must be found soon.
     bool is_urgent = false;
+    /// It is one of the calls that all hosts make at once, for a new conveyor.
+    bool is_in_a_rush = false;
     /// A lack of descriptors fails the job.
     bool is_essential = false;
     /// See Attempt.

@@ -64,7 +64,7 @@ void LinkBroker::begin_call(const LinkOrder& link, Time now) {
   };
   request.descriptors = descriptors_for(link);
   if (!link.can_resume) request.routes = Dialer::Routes::direct_only;
-  request.is_essential = true;
+  request.is_essential = request.is_in_a_rush = true;
   request.may_repeat = link.can_resume;
   calls_.try_emplace(link.id, switchboard_, generation_, context_.for_agent, std::move(request),
                      now);
@@ -114,7 +114,8 @@ Time LinkBroker::call_due(const Offer& offer, Time now) const {
   const bool is_delivered = now >= start + head_start_of_an_offer &&
                             offer.connection->roster_id != generation_.roster.id &&
                             offer.connection->stream->socket().is_acknowledged();
-  return start + (is_delivered ? head_start_of_a_delivered_offer : head_start_of_an_offer);
+  return std::max(start + (is_delivered ? head_start_of_a_delivered_offer : head_start_of_an_offer),
+                  offer.since + switchboard_.length_of_a_rush());
 }
 
 void LinkBroker::accept_offers() {

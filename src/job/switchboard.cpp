@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "membership/traffic_limits.hpp"
 #include "os/sweep.hpp"
 
 namespace relay {
@@ -26,6 +27,13 @@ void Switchboard::note_round_trip(const os::Socket& socket) {
   // No more is promised, and one bad sample must not hold up every later call for long.
   const Duration longest = timeouts.timeout / 4;
   round_trip_ = std::max(round_trip_, std::min(socket.peer_signs().round_trip, longest));
+}
+
+/// If the slowest host were tried in other ways too, its queue would grow until it passed for dead.
+/// See journal/2222-a-slow-host-in-the-rush.md.
+Duration Switchboard::length_of_a_rush() const {
+  if (thirds.host_count() <= most_hosts_of_a_small_job) return {};
+  return std::min<Duration>(timeouts.timeout / 8, 2s) + 2 * round_trip_;
 }
 
 void Switchboard::hang_up(std::unique_ptr<Channel> channel, Time now) {

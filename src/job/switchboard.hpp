@@ -35,6 +35,9 @@ class Switchboard {
   void forget_round_trips() { round_trip_ = {}; }
   /// The slowest since then. Every wait in a call allows for the round trips that it takes.
   Duration round_trip() const { return round_trip_; }
+  /// As a conveyor is made, every host greets every other at once. For so long, an answer that is
+  /// missing may only be waiting in a queue. Zero in a small job.
+  Duration length_of_a_rush() const;
 
   /// For whoever runs out of descriptors or memory, and tries again later.
   void note_shortage(const os::Exhausted& error) {

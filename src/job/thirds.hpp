@@ -22,6 +22,7 @@ class Thirds {
   /// Remembers only which hosts need a detour. The roster must stay until the next call.
   void enter(const SharedRoster& roster, Rank self);
 
+  int host_count() const { return static_cast<int>(agents_.size()); }
   /// How many could lie between this host and that rank's.
   int count_for(Rank peer) const;
   /// They come round in an order that differs from pair to pair, so that the load spreads. The one
