@@ -129,7 +129,7 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
       repeat_to(event.peer, now);
     }
   }
-  leaving_.step();
+  leaving_.step(now);
   if (!roster() || leaving_.has_begun()) return processes_.take_notices();
 
   queues_.answer_for_the_gone();
@@ -180,7 +180,7 @@ void AgentCore::describe_this_end(Report& report) const {
 
 Time AgentCore::deadline() const {
   const Time of_mesh = mesh_.deadline();
-  if (leaving_.has_begun()) return of_mesh;
+  if (leaving_.has_begun()) return std::min(of_mesh, leaving_.deadline());
   if (!membership_) return std::min(of_mesh, admissions_.deadline());
   return std::min({of_mesh, membership_->deadline(), pauses_->deadline(), evictor_.deadline(),
                    drain_.deadline(), admissions_.deadline()});
@@ -189,7 +189,7 @@ Time AgentCore::deadline() const {
 void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
   const PeerMessage::Body& body = message.body;
   if (std::holds_alternative<Ping>(body)) lineage_.send(from, Pong{}, now);
-  if (leaving_.has_begun()) return;
+  if (leaving_.has_begun()) return leaving_.hear(message);
   if (is_from_a_rival(from, message)) return give_up({electorate().number_of(from).value()});
   if (!roster() || message.generation > roster()->generation)
     return hear_too_early(from, message, now);
@@ -320,6 +320,7 @@ void AgentCore::enter(Roster next, Time now, std::optional<Succession> successio
     if (!electorate().number_of(agent.id)) connect_to({agent}, now);
   }
   admissions_.open_generation(now);
+  leaving_.open_generation(now);
   rivals_.clear();
 
   if (electorate().number_of(mesh_.self().id)) {
@@ -342,6 +343,7 @@ void AgentCore::enter(Roster next, Time now, std::optional<Succession> successio
 }
 
 void AgentCore::close_generation(const LocalProcesses::RanksByIncarnation& staying) {
+  leaving_.close_generation();
   processes_.close_generation(staying);
   slow_hosts_.close_generation();
   drain_.close_generation();

@@ -18,12 +18,14 @@ void Leaving::begin(Time now) {
     context_.processes.read_ledgers();
   farewell_ = context_.membership ? context_.membership->farewell() : Farewell{};
   context_.mesh.begin_to_leave();
+  forwarder_.begin(*farewell_, now);
   for (const AgentId peer : context_.mesh.peers()) say_farewell(peer, now);
 }
 
-void Leaving::step() {
-  if (farewell_)
-    context_.processes.refuse_applicants("this node has left the job, as all its members have");
+void Leaving::step(Time now) {
+  if (!farewell_) return;
+  context_.processes.refuse_applicants("this node has left the job, as all its members have");
+  forwarder_.step(now);
 }
 
 void Leaving::repeat_to(AgentId peer, Time now) {
@@ -31,6 +33,7 @@ void Leaving::repeat_to(AgentId peer, Time now) {
   // This agent may be the last that could tell it the ruling.
   if (context_.membership && context_.membership->decision())
     context_.lineage.send(peer, *context_.membership->decision(), now);
+  forwarder_.repeat_to(peer, now);
   say_farewell(peer, now);
 }
 
@@ -57,7 +60,8 @@ bool Leaving::is_over(const std::map<AgentId, Time>& dropped_early) const {
       return true;
     return status.is_told || status.has_closed || status.is_absent();
   };
-  return farewell_ && std::ranges::all_of(context_.mesh.peers(), is_done_with);
+  return farewell_ && forwarder_.is_over() &&
+         std::ranges::all_of(context_.mesh.peers(), is_done_with);
 }
 
 }  // namespace relay

@@ -83,6 +83,11 @@ void Mesh::send(AgentId peer, const wire::Bytes& message, Time now) {
   if (Peer* const found = reach(peer, now)) detours_.send(*found, message, now);
 }
 
+void Mesh::send_to_the_gone(AgentId peer, const wire::Bytes& message, Time now) {
+  Peer* const found = direct_.find(peer);
+  if (found != nullptr && found->is_leaving()) found->send_aside(message, now);
+}
+
 bool Mesh::is_paused(AgentId peer, Time since, Time now) {
   Peer* const found = reach(peer, now);
   if (found == nullptr) return false;

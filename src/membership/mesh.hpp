@@ -64,6 +64,8 @@ class Mesh {
   bool is_detoured(AgentId peer) const { return detours_.has_route(peer); }
   /// Those whose messages to each other have passed through this agent within the timeout.
   std::set<AgentId> ends_served(Time now) const { return detours_.ends_served(now - timeout()); }
+  /// The encoded message, or null if it has said none.
+  const wire::Bytes* farewell_of(AgentId peer) const { return detours_.farewell_of(peer); }
   /// They are connected, or it has gone.
   bool has_met(AgentId peer) const;
   const AgentAddress& address_of(AgentId peer) const { return direct_.peers.at(peer).address(); }
@@ -73,6 +75,8 @@ class Mesh {
   Time deadline() const { return direct_.context.deadline; }
   /// If it can't be sent now, an Event says when to try again.
   void send(AgentId peer, const wire::Bytes& message, Time now);
+  /// For a peer that has said farewell and has yet to hang up. To any other it sends nothing.
+  void send_to_the_gone(AgentId peer, const wire::Bytes& message, Time now);
   /// From now on a connection that works is not replaced by a signed one. A peer that has the
   /// farewell would take the reset for the hang-up, and end before this agent knew that it was
   /// told.

@@ -211,9 +211,12 @@ struct Farewell {
   bool is_out = false;
   /// It may be the only one running that knows this, and its vote may no longer count.
   std::optional<Ruling> decision;
+  /// It serves as a third until it hangs up. See farewell_forwarder.hpp.
+  bool stays_as_third = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.report, self.on_ruling, self.on_succession, self.is_out, self.decision);
+    return std::tie(self.report, self.on_ruling, self.on_succession, self.is_out, self.decision,
+                    self.stays_as_third);
   }
 };
 
@@ -310,7 +313,8 @@ struct PeerMessage {
                    Vote<Succession>, Succession, Farewell, PackedRoster, JoinRequest,
                    OtherApplicants, PresenceQuery, Presence, RollCall, HeldUp, QueueQuery,
                    QueueState, FarewellHeard, Submission, Digest, Receipt, Pace, TooSlow, Parcel,
-                   SightingQuery, Sightings, RelayRequest, RelayReceipt, DecisionQuery, NoDecision>;
+                   SightingQuery, Sightings, RelayRequest, RelayReceipt, DecisionQuery, NoDecision,
+                   ForwardedFarewell>;
 
   /// The generation that it is about.
   std::uint64_t roster_id = 0;

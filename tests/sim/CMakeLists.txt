@@ -269,8 +269,9 @@ foreach(story thirds-come-and-go every-third-is-paused no-third-reaches-both cra
   add_sim_test(${story}_30 sim --seed 1 --runs 150 --story ${story} --timeout 30 --signing all)
 endforeach()
 add_sim_test(leaver-bridges-for-a-leaver sim --seed 1 --runs 300 --story leaver-bridges-for-a-leaver --state)
+add_sim_test(leavers-beside-a-dead-path sim --seed 1 --runs 500 --story leavers-beside-a-dead-path --state)
 # The checkers excuse a refusal behind a path that nobody bridges any more.
-set_tests_properties(sim.leaver-bridges-for-a-leaver PROPERTIES
+set_tests_properties(sim.leaver-bridges-for-a-leaver sim.leavers-beside-a-dead-path PROPERTIES
                      PASS_REGULAR_EXPRESSION " 0 broke a promise[^\n]*, 0 refused")
 add_sim_test(bad-paths-keep-moving sim --seed 1 --runs 10 --story bad-paths-keep-moving)
 add_sim_test(stalled_peer_behind_a_detour sim --seed 2569620658 --scale mixed --timeout 30 --signing all)

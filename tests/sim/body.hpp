@@ -105,6 +105,7 @@ struct Body {
   bool must_leave = false;
   bool must_abort = false;
   bool must_starve = false;
+  bool must_hand_over = false;
   bool must_reset_a_link = false;
   bool must_miss_a_link = false;
 };

@@ -122,7 +122,7 @@ struct Cohort {
   /// The ends of each link that could not be made, and when the caller gave up.
   std::vector<std::tuple<Rank, Rank, Time>> unmade_links;
   bool was_wait_logged = false;
-  bool was_failed_to_admit = false;
+  bool was_failed_for_a_regroup = false;
   /// When each agent first showed that it knew the decision, by its id.
   std::map<int, Time> announcers;
   /// When an agent first asked for an eviction or an early drop.

@@ -141,6 +141,30 @@ Scenario leaver_bridges_for_a_leaver(std::uint64_t seed) {
   return scenario;
 }
 
+/// All but one or two hosts hand over together, on notice or by leave(). The path from one of them
+/// to each heir has long been dead, or dies so late that nobody has asked for a detour yet.
+Scenario leavers_beside_a_dead_path(std::uint64_t seed) {
+  Random random{seed + 1};
+  std::vector<int> host_of_rank(random.between(3, 5));
+  std::iota(host_of_rank.begin(), host_of_rank.end(), 0);
+  Scenario scenario = job_on(std::move(host_of_rank), seed);
+  const std::vector<int> hosts = shuffled_hosts(scenario.host_count, random);
+  const int heirs = scenario.host_count == 3 ? 1 : random.between(1, 2);
+  const Duration leaves_after = timeout / 2 + random.up_to(timeout);
+  scenario.faults = {after_first_epoch(Kind::stall, 0, leaves_after + 1s)};
+  const bool dies_late = random.one_in(2);
+  for (const int heir : std::span{hosts}.first(heirs)) {
+    Fault& path = scenario.faults.emplace_back(dead_path(scenario, hosts.back(), heir, random));
+    if (!dies_late) continue;
+    path.moment = Moment::new_generation;
+    path.victim = hosts.back();
+  }
+  for (const int leaver : std::span{hosts}.subspan(heirs))
+    scenario.faults.push_back(
+        later(random.pick({Kind::notice, Kind::hand_over}), leaver, leaves_after));
+  return scenario;
+}
+
 }  // namespace
 
 std::map<std::string, Story> detour_stories() {
@@ -149,7 +173,8 @@ std::map<std::string, Story> detour_stories() {
           {"no-third-reaches-both", no_third_reaches_both},
           {"crash-behind-a-detour", crash_behind_a_detour},
           {"bad-paths-keep-moving", bad_paths_keep_moving},
-          {"leaver-bridges-for-a-leaver", leaver_bridges_for_a_leaver}};
+          {"leaver-bridges-for-a-leaver", leaver_bridges_for_a_leaver},
+          {"leavers-beside-a-dead-path", leavers_beside_a_dead_path}};
 }
 
 }  // namespace relay::sim

@@ -83,7 +83,7 @@ class OutcomeChecker {
   }
 
   bool was_regroup_wanted(Time time) const {
-    return cohort_.was_failed_to_admit || cohort_.removal_requested_at <= time ||
+    return cohort_.was_failed_for_a_regroup || cohort_.removal_requested_at <= time ||
            std::ranges::any_of(cohort_.agents,
                                [](const AgentRecord& agent) { return agent.body->has_notice; });
   }

@@ -62,8 +62,13 @@ void Process::step_application() {
     agent_.hear(*this, Shortage{shortage_cause(), "it was refused memory"});
     generation_->ledger.raise_alarm(shortage_cause());
   }
+  if (std::exchange(body_.must_hand_over, false)) {
+    is_handing_over_ = has_chosen_to_leave_ = true;
+    generation_->post.cohort.was_failed_for_a_regroup = true;
+    generation_->ledger.raise_alarm({Reason::regrouping, "a process is leaving"});
+  }
   if (stops_for_an_applicant()) {
-    generation_->post.cohort.was_failed_to_admit = true;
+    generation_->post.cohort.was_failed_for_a_regroup = true;
     generation_->ledger.raise_alarm({Reason::regrouping, "somebody waits"});
   }
   if (stage_.scenario.leaves_at_commits) heed_notice_at_commit();
@@ -168,7 +173,7 @@ void Process::end_program(Status outcome) {
                        .asks_for_hand_over = is_handing_over_,
                        .goes_on = !is_handing_over_,
                        .has_checkpoints = scenario.keeps_state,
-                       .has_notice = is_handing_over_}});
+                       .has_notice = is_handing_over_ && !has_chosen_to_leave_}});
   stage_.on_moment(Moment::regroup, body_.id);
 }
 

@@ -87,6 +87,8 @@ class Process {
   bool has_told_partners_ = false;
   /// Its next epoch stands for the hand-over, and it leaves once that is done.
   bool is_handing_over_ = false;
+  /// By leave(), and not for a notice.
+  bool has_chosen_to_leave_ = false;
 };
 
 }  // namespace relay::sim

@@ -281,7 +281,8 @@ class RegroupChecker {
     return {};
   }
 
-  /// Each vote takes an agent that lived to see a request, and could then reach one that goes on.
+  /// Each vote takes an agent that lived to see a request, and could then reach one that goes on,
+  /// directly or by a third.
   void check_quorum(const Cohort& next) {
     Time first_request = std::ranges::min(cohort_.records, {}, &MemberRecord::asked_to_regroup_at)
                              .asked_to_regroup_at;
@@ -292,12 +293,19 @@ class RegroupChecker {
         last_loss = std::max(last_loss, troubles_.nameable_from(rank));
       first_request = std::min(first_request, last_loss);
     }
+    const auto has_path = [&](const AgentBody& from, const AgentBody& to) {
+      return stage_.paths.opens_at(from.host, to.host, first_request) <= next.founded_at;
+    };
     AgentSet voters;
     AgentSet left;
     for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
       const AgentBody& body = *cohort_.agents[agent].body;
       const auto could_reach = [&](const AgentRecord& other) {
-        return stage_.paths.opens_at(body.host, other.body->host, first_request) <= next.founded_at;
+        const auto bridges = [&](const AgentRecord& third) {
+          return stage_.scenario.has_detours() && third.body->ended_at >= first_request &&
+                 has_path(body, *third.body) && has_path(*third.body, *other.body);
+        };
+        return has_path(body, *other.body) || std::ranges::any_of(cohort_.agents, bridges);
       };
       if (body.left_at <= next.founded_at) left.insert(agent);
       if (body.ended_at >= first_request && std::ranges::any_of(next.agents, could_reach)) {

@@ -120,6 +120,9 @@ void Saboteur::strike_process(const Fault& fault, Process& victim) {
     case Kind::starve:
       body.must_starve = true;
       return body.application.wake();
+    case Kind::hand_over:
+      body.must_hand_over = true;
+      return body.application.wake();
     case Kind::leave:
       body.must_leave = true;
       return;

@@ -284,12 +284,13 @@ void add_taken_ports(Scenario& scenario) {
 }
 
 std::string describe(const Fault& fault) {
-  constexpr std::array kinds{
-      "crash",      "crash_node",    "freeze",         "freeze_node",   "stall",
-      "partition",  "dead_link",     "reset_link",     "leave",         "ambush",
-      "power_loss", "moved_address", "kill_agent",     "kill_launcher", "end_launcher",
-      "stop_agent", "stop_launcher", "freeze_machine", "packet_loss",   "unmade_link",
-      "abort",      "notice",        "evict",          "starve",        "evict_command"};
+  constexpr std::array kinds{"crash",         "crash_node",     "freeze",       "freeze_node",
+                             "stall",         "partition",      "dead_link",    "reset_link",
+                             "leave",         "ambush",         "power_loss",   "moved_address",
+                             "kill_agent",    "kill_launcher",  "end_launcher", "stop_agent",
+                             "stop_launcher", "freeze_machine", "packet_loss",  "unmade_link",
+                             "abort",         "notice",         "evict",        "starve",
+                             "evict_command", "hand_over"};
   constexpr std::array moments{"start",   "step",   "vote",     "done",
                                "alarm",   "failed", "regroup",  "new_generation",
                                "message", "ballot", "agent_end"};

@@ -84,6 +84,7 @@ struct Fault {
     starve,  ///< The process is refused memory.
     /// A working host is drained in place of an eviction, which would cost a copy.
     evict_command,
+    hand_over,  ///< The process calls leave() with a commit, so it regroups once and then leaves.
   };
 
   Kind kind = Kind::crash;

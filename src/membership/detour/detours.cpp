@@ -104,7 +104,10 @@ void Detours::hear(AgentId from, const Parcel& parcel, Time now) {
 }
 
 void Detours::deliver(AgentId from, PeerMessage message, Time now) {
-  if (std::holds_alternative<Farewell>(message.body)) {
+  if (const auto* const forwarded = std::get_if<ForwardedFarewell>(&message.body))
+    return hear_of_farewell(forwarded->leaver, forwarded->farewell, now);
+  if (const auto* const farewell = std::get_if<Farewell>(&message.body)) {
+    if (farewell->stays_as_third) paths_.serving_leavers.insert(from);
     third_.note_farewell(from, wire::encode(message));
     paths_.peers.at(from).note_farewell();
   }
@@ -120,7 +123,7 @@ void Detours::hear(AgentId third, const Sightings& answer, Time now) {
   for (const Sighting& sighting : answer.sightings) {
     const auto found = detours_.find(sighting.peer);
     if (found == detours_.end() || sighting.peer == third) continue;
-    hear_of_farewell(sighting, now);
+    if (sighting.farewell) hear_of_farewell(sighting.peer, *sighting.farewell, now);
     if (found->second.hear(third, sighting, asked, paths_, search_, now))
       open_route(found->second, third, sighting, asked, now);
   }
@@ -130,7 +133,7 @@ void Detours::hear(AgentId third, const RelayReceipt& receipt, Time now) {
   const Sighting& sighting = receipt.sighting;
   const auto found = detours_.find(sighting.peer);
   if (found == detours_.end()) return;
-  hear_of_farewell(sighting, now);
+  if (sighting.farewell) hear_of_farewell(sighting.peer, *sighting.farewell, now);
   Detour& detour = found->second;
   Route* const route = detour.route();
   if (route == nullptr || route->third() != third || !route->hear(receipt, now)) return;
@@ -139,11 +142,12 @@ void Detours::hear(AgentId third, const RelayReceipt& receipt, Time now) {
   if (route->is_broken() && sighting.is_sound) open_route(detour, third, sighting, asked, now);
 }
 
-void Detours::hear_of_farewell(const Sighting& sighting, Time now) {
-  if (!sighting.farewell || paths_.peers.at(sighting.peer).status().is_gone) return;
-  auto message = wire::decode<PeerMessage>(*sighting.farewell);
+void Detours::hear_of_farewell(AgentId leaver, const wire::Bytes& farewell, Time now) {
+  const detector::Peer* const peer = paths_.find(leaver);
+  if (peer == nullptr || peer->status().is_gone) return;
+  auto message = wire::decode<PeerMessage>(farewell);
   if (message && std::holds_alternative<Farewell>(message->body))
-    deliver(sighting.peer, std::move(*message), now);
+    deliver(leaver, std::move(*message), now);
 }
 
 void Detours::open_route(Detour& detour, AgentId third, const Sighting& sighting, Time asked_at,
@@ -187,6 +191,7 @@ void Detours::review(Time now) {
 
 void Detours::forget(AgentId peer) {
   detours_.erase(peer);
+  paths_.serving_leavers.erase(peer);
   third_.forget(peer);
 }
 

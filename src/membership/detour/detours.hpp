@@ -33,6 +33,7 @@ class Detours {
   bool have_moved() { return std::exchange(have_moved_, false); }
 
   std::set<AgentId> ends_served(Time since) const { return third_.ends_served(since); }
+  const wire::Bytes* farewell_of(AgentId peer) const { return third_.farewell_of(peer); }
   void note_own_pause(Time now) { third_.note_own_pause(now); }
   void note_new_members() { search_.note_new_members(); }
   void write_off(AgentId third) { search_.write_off(third); }
@@ -45,7 +46,7 @@ class Detours {
   void hear(AgentId from, const Parcel& parcel, Time now);
   void hear(AgentId third, const Sightings& answer, Time now);
   void hear(AgentId third, const RelayReceipt& receipt, Time now);
-  void hear_of_farewell(const Sighting& sighting, Time now);
+  void hear_of_farewell(AgentId leaver, const wire::Bytes& farewell, Time now);
   void deliver(AgentId from, PeerMessage message, Time now);
   void open_route(Detour& detour, AgentId third, const Sighting& sighting, Time asked_at, Time now);
   void review(Time now);

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "membership/agent_list.hpp"
 #include "membership/detector/own_message.hpp"
@@ -15,7 +16,12 @@ struct DirectPaths {
   std::map<AgentId, detector::Peer> peers;
   /// Only these are asked to be thirds.
   std::shared_ptr<const AgentList> members = std::make_shared<const AgentList>();
+  /// Those whose farewells have said that they go on serving as thirds.
+  std::set<AgentId> serving_leavers{};
 
+  bool is_serving_leaver(const detector::Peer& peer) const {
+    return peer.is_leaving() && serving_leavers.contains(peer.address().id);
+  }
   /// Null if it is unknown.
   detector::Peer* find(AgentId id) {
     const auto found = peers.find(id);

@@ -53,6 +53,15 @@ struct Sighting {
   }
 };
 
+/// From one leaver, on behalf of another. See farewell_forwarder.hpp.
+struct ForwardedFarewell {
+  AgentId leaver = 0;
+  /// The encoded message.
+  wire::Bytes farewell;
+
+  static auto fields(auto& self) { return std::tie(self.leaver, self.farewell); }
+};
+
 /// To a possible third: does it reach those?
 struct SightingQuery {
   /// By the asker's clock. The answer repeats it.

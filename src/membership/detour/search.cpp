@@ -55,7 +55,8 @@ bool Search::step(const std::vector<AgentId>& wanted, bool full, Time now) {
 
 bool Search::ask(AgentId third, const std::vector<AgentId>& wanted, Time now) {
   const detector::Peer* const peer = paths_.find(third);
-  if (peer == nullptr || !is_sound(peer->status())) return false;
+  if (peer == nullptr || !(is_sound(peer->status()) || paths_.is_serving_leaver(*peer)))
+    return false;
   const auto [question, is_new] = unanswered_.try_emplace(third, Question{now, now});
   // Questions must not pile up in front of one that is paused.
   if (!is_new && now < question->second.asked_at + paths_.context.timing.timeout / 2) return false;

@@ -82,6 +82,11 @@ std::set<AgentId> Third::ends_served(Time since) const {
   return ends;
 }
 
+const wire::Bytes* Third::farewell_of(AgentId peer) const {
+  const auto found = farewells_.find(peer);
+  return found == farewells_.end() ? nullptr : &found->second;
+}
+
 void Third::note_loss(AgentId peer) {
   const auto found = routes_.find(peer);
   if (found == routes_.end()) return;

@@ -25,6 +25,8 @@ class Third {
   void note_loss(AgentId peer);
   /// One that asks gets it, since the leaver may never have known that their path was dead.
   void note_farewell(AgentId peer, wire::Bytes farewell) { farewells_[peer] = std::move(farewell); }
+  /// Null if it has said none.
+  const wire::Bytes* farewell_of(AgentId peer) const;
   /// Both ends of each route that has been used since then.
   std::set<AgentId> ends_served(Time since) const;
   void note_own_pause(Time now) { woken_at_ = now; }
