@@ -103,7 +103,6 @@ bool Drain::awaits_commit(Time now) {
   const bool awaits = !is_slow_ && !has_tried && !context_.membership->own_report().cause &&
                       std::ranges::any_of(context_.processes, will_commit);
   if (awaits) commit_due_ = now + time_between_looks_for_a_commit;
-  has_awaited_commit_ |= awaits;
   return awaits;
 }
 

@@ -34,10 +34,8 @@ class Drain {
   /// It has notice and no member left, so nothing will keep it in the job.
   bool is_over() const { return has_notice() && !context_.processes.has_member(); }
   bool was_sent_away() const { return is_misfit_; }
-  /// It has waited for a commit, and nothing but the end of the others' work has left it no heir.
-  bool may_have_outlasted_the_job() const {
-    return has_awaited_commit_ && (!failure_ || have_heirs_ended_);
-  }
+  /// It has not given up, or only because the end of the others' work has left it no heir.
+  bool may_have_outlasted_the_job() const { return !failure_ || have_heirs_ended_; }
   /// Set once a host that must go has given up handing over: why.
   const std::optional<std::string>& failure() const { return failure_; }
 
@@ -86,7 +84,6 @@ class Drain {
   /// Since when this agent has known of some host's notice, in this generation.
   Time any_notice_at_ = never;
   Deadline next_look_;
-  bool has_awaited_commit_ = false;
   bool have_heirs_ended_ = false;
   bool is_slow_ = false;
   bool was_on_trial_ = false;

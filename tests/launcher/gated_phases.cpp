@@ -9,6 +9,7 @@
 //   restoring  It is about to restore in that generation.
 //   ending     It has committed its last phase in that generation.
 //   writing    That generation has finished, and the program has yet to exit.
+//   exiting    The same, but it has let go of its Job and its Checkpoints. The number is 0.
 // If there is a file named plain, the phases are not resumable.
 // One that finds a file leave-LAUNCH_RANK after a restore leaves at once. The variable WORK names
 // its Checkpoints.
@@ -20,6 +21,7 @@
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
+#include <optional>
 #include <string>
 #include <system_error>
 #include <thread>
@@ -58,6 +60,11 @@ std::string name_of_work() {
   return name == nullptr ? "" : name;
 }
 
+void wait_at(const std::filesystem::path& gate, const char* moment, std::uint64_t number) {
+  fmt::print("held {} {}\n", moment, number);
+  while (std::filesystem::exists(gate)) std::this_thread::sleep_for(std::chrono::milliseconds{10});
+}
+
 class Program {
  public:
   Program(std::filesystem::path gates, std::uint64_t phases)
@@ -77,17 +84,19 @@ class Program {
     return failure ? 1 : 0;
   }
 
+  std::filesystem::path gate_of(const char* moment, std::uint64_t number) const {
+    return gates_ / fmt::format("{}-{}-{}", moment, number, launch_rank_);
+  }
+
  private:
   void pass(const char* moment, std::uint64_t number) {
-    const auto gate = gates_ / fmt::format("{}-{}-{}", moment, number, launch_rank_);
+    const auto gate = gate_of(moment, number);
     std::string word;
     if (!(std::ifstream{gate} >> word)) return;
     tally_.is_starving = word == "starve";
     std::from_chars(word.data(), word.data() + word.size(), tally_.error_number);
     if (tally_.is_starving || tally_.error_number != 0) return;
-    fmt::print("held {} {}\n", moment, number);
-    while (std::filesystem::exists(gate))
-      std::this_thread::sleep_for(std::chrono::milliseconds{10});
+    wait_at(gate, moment, number);
   }
 
   Status attempt() {
@@ -141,7 +150,12 @@ class Program {
 int main(int /*argc*/, char** argv) {
   static_cast<void>(std::setvbuf(stdout, nullptr, _IOLBF, 0));
   try {
-    return Program{argv[1], std::stoul(argv[2])}.run();
+    std::optional<Program> program{std::in_place, argv[1], std::stoul(argv[2])};
+    const int code = program->run();
+    const auto gate = program->gate_of("exiting", 0);
+    program.reset();
+    if (std::filesystem::exists(gate)) wait_at(gate, "exiting", 0);
+    return code;
   } catch (const std::exception& error) {
     std::printf("threw: %s\n", error.what());
     return 2;

@@ -1,6 +1,7 @@
 """A host that has notice hands over in the middle of a phase, and leaves with 0."""
 
 import os
+import re
 import signal
 import unittest
 from pathlib import Path
@@ -140,6 +141,45 @@ class AtACommit(NoticeTest):
         self.start_job(3, "--max-regroups", 0, **WAITS_FOR_A_COMMIT)
         self.give_notice_and_release([1])
         self.assert_one_regroup(4)
+
+
+class AfterTheLastCommit(NoticeTest):
+    def assert_host_2_finishes(self, generation, size):
+        self.send(signal.SIGTERM, [2])
+        wait_until(lambda: re.search("has notice|may finish|passed on", self.hosts[2].errors),
+                   "the launcher has the signal")
+        self.release("writing", generation)
+        self.wait_for("held exiting 0", [2])
+        self.hosts[2].wait_for_error("its program may finish")
+        self.release("exiting", 0)
+        self.assert_ends(size)
+
+    def hold_at_the_end(self, generation, hosts, *flags):
+        self.hold("writing", generation, hosts)
+        self.hold("exiting", 0, [2])
+        self.start_job(3, *flags)
+
+    def test_a_program_that_ends_before_it_could_hand_over_may_finish(self):
+        self.hold_at_the_end(0, range(3))
+        self.release()
+        self.wait_for("held writing 0", range(3))
+        self.assert_host_2_finishes(0, 6)
+
+    def test_so_may_one_that_outlasts_all_the_others(self):
+        self.hold_at_the_end(0, [2])
+        self.release()
+        self.wait_for("held writing 0", [2])
+        for host in (0, 1):
+            self.hosts[host].finish()
+        self.assert_host_2_finishes(0, 6)
+
+    def test_and_one_whose_host_has_had_a_crash_before(self):
+        self.hold_at_the_end(1, range(3), "--restart")
+        self.kill_processes(2, ranks=[5])
+        self.await_failure()
+        self.release()
+        self.wait_for("held writing 1", range(3))
+        self.assert_host_2_finishes(1, 6)
 
 
 class Heirs(NoticeTest):

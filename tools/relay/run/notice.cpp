@@ -15,11 +15,6 @@ bool has_handed_over(const Agent::Program& program) {
   return program.is_drained;
 }
 
-bool has_crashed(const Agent::Program& program) {
-  return program.has_joined && !program.is_present && !program.has_chosen_to_end &&
-         !program.is_drained;
-}
-
 bool is_present(const Agent::Program& program) {
   return program.is_present;
 }
@@ -52,13 +47,25 @@ bool Notice::step(Time now) {
 }
 
 bool Notice::lets_it_finish(Time now) {
-  if (!agent_.drain().may_have_outlasted_the_job() || has_any(has_crashed)) return false;
+  if (!agent_.drain().may_have_outlasted_the_job() || has_any_just_crashed()) return false;
   if (finish_by_ == never) {
     finish_by_ = now + exit_timeout_;
     os::write_log_line(
         concat(os::host_name(), " has come to no further commit, so its program may finish"));
   }
   return now < finish_by_;
+}
+
+bool Notice::has_any_just_crashed() const {
+  for (int serial = 0; serial < agent_.count_tickets(); ++serial) {
+    const Standing standing = agent_.standing(serial);
+    const Agent::Program program = agent_.program(serial);
+    if (!standing.is_applicant && standing.generation == agent_.roster()->generation &&
+        program.has_joined && !program.is_present && !program.has_chosen_to_end &&
+        !program.is_drained)
+      return true;
+  }
+  return false;
 }
 
 bool Notice::is_drained() const {

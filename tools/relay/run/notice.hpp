@@ -20,8 +20,10 @@ class Notice {
 
  private:
   bool has_any(bool (*is_meant)(const Agent::Program&)) const;
+  /// In this generation. The job has got over any earlier crash.
+  bool has_any_just_crashed() const;
 
-  /// A program that has come to its end while its host waited for a commit has the only copy of its
+  /// A program that has come to its end before its host could hand over has the only copy of its
   /// part of the result. So it gets as long to write that as a drained one does.
   bool lets_it_finish(Time now);
 
