@@ -133,6 +133,7 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
   if (!roster() || leaving_.has_begun()) return processes_.take_notices();
 
   queues_.answer_for_the_gone();
+  third_release_.step(now);
   drain_.keep_applicants_out();
   while (membership_) {
     if (const auto cause = membership_->look_for_trouble(now)) processes_.raise_alarm(*cause);
@@ -190,12 +191,14 @@ void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
   const PeerMessage::Body& body = message.body;
   if (std::holds_alternative<Ping>(body)) lineage_.send(from, Pong{}, now);
   if (leaving_.has_begun()) return leaving_.hear(message);
+  if (std::holds_alternative<Pong>(body)) third_release_.note_pong(from);
   if (is_from_a_rival(from, message)) return give_up({electorate().number_of(from).value()});
   if (!roster() || message.generation > roster()->generation)
     return hear_too_early(from, message, now);
 
   const std::optional<int> agent = electorate().number_of(from);
   admissions_.hear(from, body, now);
+  third_release_.hear(from, message, now);
   if (const auto* const others = std::get_if<OtherApplicants>(&body))
     connect_to(others->agents, now);
   if (std::holds_alternative<Farewell>(body)) {
@@ -320,7 +323,6 @@ void AgentCore::enter(Roster next, Time now, std::optional<Succession> successio
     if (!electorate().number_of(agent.id)) connect_to({agent}, now);
   }
   admissions_.open_generation(now);
-  leaving_.open_generation(now);
   rivals_.clear();
 
   if (electorate().number_of(mesh_.self().id)) {
@@ -344,6 +346,7 @@ void AgentCore::enter(Roster next, Time now, std::optional<Succession> successio
 
 void AgentCore::close_generation(const LocalProcesses::RanksByIncarnation& staying) {
   leaving_.close_generation();
+  third_release_.close_generation();
   processes_.close_generation(staying);
   slow_hosts_.close_generation();
   drain_.close_generation();

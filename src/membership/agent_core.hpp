@@ -11,6 +11,7 @@
 #include "membership/pause_monitor.hpp"
 #include "membership/queue_queries.hpp"
 #include "membership/slow_host_watch.hpp"
+#include "membership/third_release.hpp"
 
 namespace relay {
 
@@ -122,6 +123,7 @@ class AgentCore {
   bool expects_applicant_ = false;
 
   Leaving leaving_{context_};
+  ThirdRelease third_release_{context_};
   Admissions admissions_{context_};
   Drain drain_{context_, admissions_};
   Evictor evictor_{context_};

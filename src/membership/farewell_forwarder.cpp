@@ -16,19 +16,11 @@ constexpr int most_receivers = 8;
 void FarewellForwarder::close_generation() {
   const Findings& known = context_.membership->known();
   const Electorate& electorate = context_.electorate();
-  for (const int agent : leavers().ranks()) {
-    if (known.reports[agent].has_left) have_left_.push_back(electorate.id_of(agent));
-  }
   asked_to_hand_over_.clear();
   for (const int agent : electorate.everyone().ranks()) {
     if (known.report_of(agent).news.is_only_of_leavers())
       asked_to_hand_over_.insert(electorate.id_of(agent));
   }
-}
-
-void FarewellForwarder::open_generation(Time now) {
-  for (const AgentId leaver : std::exchange(have_left_, {}))
-    context_.mesh.send_to_the_gone(leaver, context_.lineage.encode(Ping{}), now);
 }
 
 AgentSet FarewellForwarder::leavers() const {
@@ -54,11 +46,11 @@ void FarewellForwarder::begin(Farewell& own, Time now) {
 
   AgentSet self;
   self.insert(known.self);
-  own.stays_as_third = !others.empty() && !electorate.is_quorum(staying, self);
+  if (!electorate.is_quorum(staying, self)) own.stays_for = others;
   const wire::Bytes farewell = context_.lineage.encode(own);
   for (const int agent : others.ranks())
     context_.mesh.send_to_the_gone(electorate.id_of(agent), farewell, now);
-  if (!own.stays_as_third) return;
+  if (own.stays_for.empty()) return;
   for (const int agent : others.ranks()) awaited_.insert(electorate.id_of(agent));
   choose_receivers(staying);
   given_up_at_ = now + longest_wait;
@@ -76,7 +68,7 @@ void FarewellForwarder::choose_receivers(const AgentSet& staying) {
 }
 
 void FarewellForwarder::hear(const PeerMessage& message) {
-  if (!is_over() && message.generation > context_.roster().generation) awaited_.clear();
+  if (std::holds_alternative<ThirdNotNeeded>(message.body)) awaited_.clear();
 }
 
 void FarewellForwarder::step(Time now) {

@@ -1,6 +1,7 @@
 // A host that has handed over serves as a third until the other leavers have said farewell, and
 // passes those farewells on, if the rest need them for a quorum. It may be the only bridge of
-// another's dead path, whether or not anybody has noticed that path yet.
+// another's dead path, whether or not anybody has noticed that path yet. third_release.hpp lets it
+// go sooner.
 // See journal/2200-leavers-pass-on-farewells.md.
 #pragma once
 
@@ -16,8 +17,6 @@ class FarewellForwarder {
 
   /// Call while the membership of the old generation still stands.
   void close_generation();
-  /// Lets those go that have left, and still wait for a farewell.
-  void open_generation(Time now);
 
   /// Call before this agent sends its `own` farewell, in which this says whether it stays.
   void begin(Farewell& own, Time now);
@@ -35,9 +34,8 @@ class FarewellForwarder {
   void forward(AgentId leaver, AgentId receiver, Time now);
 
   AgentContext context_;
-  /// Both are of the generation before.
+  /// In the generation before.
   std::set<AgentId> asked_to_hand_over_;
-  std::vector<AgentId> have_left_;
 
   std::set<AgentId> awaited_;
   std::vector<AgentId> forwarded_;

@@ -15,7 +15,6 @@ class Leaving {
   /// that it never had a connection with, such as the one that it replaces.
   void note_unmet_members();
   void close_generation() { forwarder_.close_generation(); }
-  void open_generation(Time now) { forwarder_.open_generation(now); }
   /// Any process that is still here is lost.
   void begin(Time now);
   bool has_begun() const { return farewell_.has_value(); }

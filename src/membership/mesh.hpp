@@ -62,6 +62,8 @@ class Mesh {
   const PeerStatus& status_at(int member) const { return *statuses_[member]; }
   /// Messages to it go through a third.
   bool is_detoured(AgentId peer) const { return detours_.has_route(peer); }
+  /// Its path shows no trouble, and nothing from it has lately come by a third.
+  bool is_direct(AgentId peer) const { return detours_.is_direct(peer); }
   /// Those whose messages to each other have passed through this agent within the timeout.
   std::set<AgentId> ends_served(Time now) const { return detours_.ends_served(now - timeout()); }
   /// The encoded message, or null if it has said none.

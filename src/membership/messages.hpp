@@ -211,12 +211,12 @@ struct Farewell {
   bool is_out = false;
   /// It may be the only one running that knows this, and its vote may no longer count.
   std::optional<Ruling> decision;
-  /// It serves as a third until it hangs up. See farewell_forwarder.hpp.
-  bool stays_as_third = false;
+  /// Other leavers, for which it serves as a third until it hangs up. See farewell_forwarder.hpp.
+  AgentSet stays_for{};
 
   static auto fields(auto& self) {
     return std::tie(self.report, self.on_ruling, self.on_succession, self.is_out, self.decision,
-                    self.stays_as_third);
+                    self.stays_for);
   }
 };
 
@@ -305,6 +305,9 @@ using TooSlow = Signal<20>;
 using DecisionQuery = Signal<40>;
 using NoDecision = Signal<41>;
 
+/// To a leaver that stays for others: the sender reaches them all without it.
+using ThirdNotNeeded = Signal<42>;
+
 /// Every connection opens with the dialler's AgentAddress. After that it carries these.
 struct PeerMessage {
   /// A bare Ruling or Succession is a decision. A roster is for an agent that is far behind.
@@ -314,7 +317,7 @@ struct PeerMessage {
                    OtherApplicants, PresenceQuery, Presence, RollCall, HeldUp, QueueQuery,
                    QueueState, FarewellHeard, Submission, Digest, Receipt, Pace, TooSlow, Parcel,
                    SightingQuery, Sightings, RelayRequest, RelayReceipt, DecisionQuery, NoDecision,
-                   ForwardedFarewell>;
+                   ForwardedFarewell, ThirdNotNeeded>;
 
   /// The generation that it is about.
   std::uint64_t roster_id = 0;

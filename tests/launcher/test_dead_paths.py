@@ -32,6 +32,16 @@ class DeadPaths(GatedTest):
         self.release()
         self.assert_ends(6)
 
+    def test_an_end_and_its_only_third_call_leave_together(self):
+        self.make_machines(4)
+        self.start_job(4, "--timeout", 6)
+        self.cut((0, 2))
+        for rank in range(2 * EACH):
+            (self.folder / f"leave-{rank}").touch()
+        self.crash([3])
+        self.release()
+        self.assert_ends(2, failing=[3])
+
     def test_without_a_third_the_end_that_has_notice_goes(self):
         self.make_machines(4)
         self.start_job(4, "--timeout", 4)

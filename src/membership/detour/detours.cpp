@@ -75,7 +75,8 @@ void Detours::hear(AgentId from, PeerMessage message, const wire::Bytes& ping, T
   } else if (const auto* const request = std::get_if<RelayRequest>(&body)) {
     third_.answer(from, *request, ping, now);
   } else if (!received_.contains(from) || std::holds_alternative<Ping>(body) ||
-             std::holds_alternative<Farewell>(body)) {
+             std::holds_alternative<Farewell>(body) ||
+             std::holds_alternative<ThirdNotNeeded>(body)) {
     // Any other has lain in a stalled connection, and a Parcel has overtaken it.
     deliver(from, std::move(message), now);
   }
@@ -107,7 +108,7 @@ void Detours::deliver(AgentId from, PeerMessage message, Time now) {
   if (const auto* const forwarded = std::get_if<ForwardedFarewell>(&message.body))
     return hear_of_farewell(forwarded->leaver, forwarded->farewell, now);
   if (const auto* const farewell = std::get_if<Farewell>(&message.body)) {
-    if (farewell->stays_as_third) paths_.serving_leavers.insert(from);
+    if (!farewell->stays_for.empty()) paths_.serving_leavers.insert(from);
     third_.note_farewell(from, wire::encode(message));
     paths_.peers.at(from).note_farewell();
   }
