@@ -19,6 +19,8 @@ constexpr Duration longest_trial = 10s;
 constexpr Duration trial_of_a_slow_heir = 4s;
 /// For another leaver to go first. That one may have given up, and still have notice.
 constexpr Duration longest_wait_as_a_bridge = 20s;
+/// The ends of a path that is still dead use their route twice a second.
+constexpr Duration life_of_an_idle_route = 3s;
 constexpr Duration time_between_queries = 1s;
 constexpr Duration time_between_looks_for_a_commit = 10ms;
 constexpr const char* lack_of_an_heir = "no other host stays in the job that could take over";
@@ -40,6 +42,34 @@ std::optional<std::string> Drain::objection_to_order(const std::set<AgentId>& co
   if (std::ranges::none_of(context_.processes, regroups))
     return "the program has no Checkpoints and is not in run_with_recovery(), so the job would end";
   if (!has_heir(companions, now)) return lack_of_an_heir;
+  return objection_as_a_bridge(companions, now);
+}
+
+std::optional<std::string> Drain::objection_as_a_bridge(const std::set<AgentId>& companions,
+                                                        Time now) const {
+  const detour::Paths dead = context_.mesh.paths_served(now - life_of_an_idle_route);
+  if (dead.empty()) return std::nullopt;
+  const Electorate& electorate = context_.electorate();
+  const Findings& known = context_.membership->known();
+  std::set<AgentId> staying;
+  for (const int agent : known.possible_heirs().ranks()) {
+    const AgentId id = electorate.id_of(agent);
+    if (!known.reports[agent].has_notice && !companions.contains(id)) staying.insert(id);
+  }
+  for (const auto& path : dead) {
+    const auto could_bridge = [&](AgentId third) {
+      return !dead.contains({path.first, third}) && !dead.contains({third, path.second});
+    };
+    if (!staying.contains(path.first) || !staying.contains(path.second) ||
+        std::ranges::any_of(staying, could_bridge))
+      continue;
+    const auto name = [&](AgentId end) {
+      return name_ranks(context_.roster(), electorate.ranks_of(*electorate.number_of(end)).ranks());
+    };
+    return concat(name(path.first), " and ", name(path.second),
+                  " reach each other only through this host. Mend their path, or drain one of "
+                  "them first");
+  }
   return std::nullopt;
 }
 
@@ -145,7 +175,7 @@ bool Drain::bridges_for_a_leaver(Time now) {
   const Electorate& electorate = context_.electorate();
   const Findings& known = context_.membership->known();
   AgentSet ends;
-  for (const AgentId id : context_.mesh.ends_served(now)) {
+  for (const auto& [id, other_end] : context_.mesh.paths_served(now - context_.mesh.timeout())) {
     const std::optional<int> end = electorate.number_of(id);
     if (end && known.reports[*end].has_notice && !known.gone.contains(*end)) ends.insert(*end);
   }
@@ -218,6 +248,8 @@ void Drain::pursue_own_notice(bool is_gathered, Time now) {
   if (now >= notice_due_) notice_due_ = never;
   time_the_trial(now);
   if (is_over()) return;
+  if (const auto objection = must_go_ ? std::nullopt : objection_as_a_bridge(companions_, now))
+    return give_up(*objection);
   const bool may_go = has_heir(companions_, now) && !bridges_for_a_leaver(now);
   if (awaits_commit(now)) return tell_processes(is_gathered && may_go, /*at_commit=*/true);
   // One that must go waits for the others to call off their orders.

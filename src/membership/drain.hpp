@@ -56,6 +56,9 @@ class Drain {
   /// Whether another host could take over that has no notice, or else one that `may_stay`.
   bool has_heir(const std::set<AgentId>& companions, Time now,
                 bool counts_those_that_may_stay = false) const;
+  /// Set if two hosts that stay have a dead path, and no other that stays is left to bridge it.
+  std::optional<std::string> objection_as_a_bridge(const std::set<AgentId>& companions,
+                                                   Time now) const;
   /// Whether the heirs' quorum hangs on a farewell that only this host may be able to pass on.
   bool bridges_for_a_leaver(Time now);
   bool may_try_heirs() const { return !is_misfit_ && (!must_go_ || !has_overlong_trial_); }

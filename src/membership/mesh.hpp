@@ -64,8 +64,8 @@ class Mesh {
   bool is_detoured(AgentId peer) const { return detours_.has_route(peer); }
   /// Its path shows no trouble, and nothing from it has lately come by a third.
   bool is_direct(AgentId peer) const { return detours_.is_direct(peer); }
-  /// Those whose messages to each other have passed through this agent within the timeout.
-  std::set<AgentId> ends_served(Time now) const { return detours_.ends_served(now - timeout()); }
+  /// The dead paths that this agent has bridged since then.
+  detour::Paths paths_served(Time since) const { return detours_.paths_served(since); }
   /// The encoded message, or null if it has said none.
   const wire::Bytes* farewell_of(AgentId peer) const { return detours_.farewell_of(peer); }
   /// They are connected, or it has gone.

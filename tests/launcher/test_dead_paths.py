@@ -8,7 +8,7 @@ import unittest
 
 from gated import EACH, GatedTest, address, needs_namespaces
 from harness import RELAY, SECRET, TIME_TO_APPLY_S
-from programs import new_job, run, wait_until
+from programs import clean_environment, finish, new_job, run, started, wait_until
 
 
 @needs_namespaces
@@ -41,6 +41,26 @@ class DeadPaths(GatedTest):
         self.crash([3])
         self.release()
         self.assert_ends(2, failing=[3])
+
+    def test_the_only_third_is_not_drained(self):
+        self.make_machines(4)
+        self.cut((1, 2), (1, 3), (2, 3))
+        self.start_job(4, "--timeout", 6)
+        result = self.give_order("drain", [0])
+        self.assertEqual(result.returncode, 1)
+        self.assertIn("reach each other only through this host", result.stderr)
+        self.release()
+        self.assert_ends(8)
+
+    def test_either_of_two_thirds_is(self):
+        self.make_machines(4)
+        self.cut((1, 2))
+        self.start_job(4)
+        with started(self.order_command("drain", [3], 0), env=clean_environment()) as drain:
+            self.await_failure()
+            self.release()
+            self.assertEqual(finish(drain).returncode, 0)
+        self.assert_ends(6)
 
     def test_without_a_third_the_end_that_has_notice_goes(self):
         self.make_machines(4)

@@ -33,7 +33,7 @@ class Detours {
   /// Whether any peer's status has moved to another place since the last call.
   bool have_moved() { return std::exchange(have_moved_, false); }
 
-  std::set<AgentId> ends_served(Time since) const { return third_.ends_served(since); }
+  Paths paths_served(Time since) const { return third_.paths_served(since); }
   const wire::Bytes* farewell_of(AgentId peer) const { return third_.farewell_of(peer); }
   void note_own_pause(Time now) { third_.note_own_pause(now); }
   void note_new_members() { search_.note_new_members(); }

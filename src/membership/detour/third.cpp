@@ -72,14 +72,14 @@ Sighting Third::sight(AgentId id, const wire::Bytes& ping, Time now) {
           .latency_ms = in_ms(status.latency)};
 }
 
-std::set<AgentId> Third::ends_served(Time since) const {
-  std::set<AgentId> ends;
+Paths Third::paths_served(Time since) const {
+  Paths paths;
   for (const auto& [receiver, by_sender] : routes_) {
     for (const auto& [sender, route] : by_sender) {
-      if (route.used_at >= since) ends.insert({sender, receiver});
+      if (route.used_at >= since) paths.insert({{sender, receiver}, {receiver, sender}});
     }
   }
-  return ends;
+  return paths;
 }
 
 const wire::Bytes* Third::farewell_of(AgentId peer) const {

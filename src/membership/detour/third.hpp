@@ -4,10 +4,14 @@
 
 #include <functional>
 #include <set>
+#include <utility>
 
 #include "membership/detour/direct_paths.hpp"
 
 namespace relay::detour {
+
+/// By their ends. Each comes in both directions.
+using Paths = std::set<std::pair<AgentId, AgentId>>;
 
 class Third {
  public:
@@ -27,8 +31,8 @@ class Third {
   void note_farewell(AgentId peer, wire::Bytes farewell) { farewells_[peer] = std::move(farewell); }
   /// Null if it has said none.
   const wire::Bytes* farewell_of(AgentId peer) const;
-  /// Both ends of each route that has been used since then.
-  std::set<AgentId> ends_served(Time since) const;
+  /// Those whose routes have been used since then.
+  Paths paths_served(Time since) const;
   void note_own_pause(Time now) { woken_at_ = now; }
   void forget(AgentId peer);
 
