@@ -400,6 +400,15 @@ void Membership::take_ruling(const Ruling& ruling, Time now) {
   if (!are_alike(*known_.told, ruling)) known_.own.given_up.insert(self_);
 }
 
+bool Membership::has_accepted_the_chosen_succession() const {
+  const Vote<Succession>& vote = regrouping_.vote();
+  if (!decision() || !vote.value || !vote.value->minority.empty()) return false;
+  AgentSet voters;
+  voters.insert(self_);
+  voters.insert(vote.accepted.proposer);
+  return electorate_.is_quorum(voters, decision()->named);
+}
+
 void Membership::seek_succession(const Wishes& wishes, Time now) {
   std::optional<Succession> succession;
   minority_.reset();
@@ -409,6 +418,9 @@ void Membership::seek_succession(const Wishes& wishes, Time now) {
   const RankSet present = electorate_.ranks_of(self_) - known_.own.exited;
   known_.own.expelled.merge(present - (present - known_.lost));
   if (has_settled(now)) {
+    // A refusal can't be taken back, and the next generation may give this agent a quorum.
+    if (!known_.is_quorum(known_.staying) && has_accepted_the_chosen_succession())
+      return regrouping_.learn(*regrouping_.vote().value);
     const std::optional<Ruling>& accepted = judging_.vote().value;
     if (!known_.is_quorum(known_.staying) &&
         (decision() || !accepted || !inquiry_.awaits_answers(*accepted, now)))

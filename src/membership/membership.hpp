@@ -132,6 +132,9 @@ class Membership {
   /// For an agent that stays, while too few run to decide.
   void tell_ahead_of_the_paused(const Ruling& ruling, Time now);
   void take_ruling(const Ruling& ruling, Time now);
+  /// A proposer accepts its value before it asks others to, so the two may be a quorum by
+  /// themselves. tests/model/regroup.pml has the rule.
+  bool has_accepted_the_chosen_succession() const;
   void seek_succession(const Wishes& wishes, Time now);
 
   const Roster& roster_;

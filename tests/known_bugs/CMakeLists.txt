@@ -100,7 +100,6 @@ add_known_seed(142 P4 1874 --story faults-beside-a-paused-majority --most-thirds
 add_known_seed(1521 P4 1 --story death-behind-a-second-cut --timeout 30 --most-thirds 0)
 add_known_seed(211 Accuracy 3001623220 --scale mixed)
 add_known_seed(211 Accuracy 9400041398 --scale mixed --timeout 30 --signing all)
-add_known_seed(211 "Chosen losses" 9503029834 --story troubled-ballots --most-to-broadcast 0)
 add_known_seed(1340 Accuracy 9400127350 --scale mixed --departures --state)
 # The checkers' excuses.
 add_known_seed(69 Accuracy 1 --runs 1500 --story troubled-ballots --deny reset-beside-a-pause

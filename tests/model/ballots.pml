@@ -40,6 +40,10 @@ Acceptor acceptor[N];
 Ballot ballots[BALLOTS + 1];
 #define ballot(number) ballots[(number) - 1]
 
+#ifndef note_proposer
+#define note_proposer(number) skip
+#endif
+
 byte left, decision, know_decision;
 bool one_decision_holds = true;
 hidden byte farewells, own_value, leaver, own;
@@ -139,6 +143,7 @@ inline ask_to_accept() {
 #endif
   ballot(own).value = (ballot(own).latest > 0 -> ballot(own).value : own_value);
   ballot(own).is_accepting = true;
+  note_proposer(own);
   ballot(own).latest = 0;
   ballot(own).voters = 0;
   accept(own)

@@ -235,6 +235,12 @@ foreach(timeout 10 20)
                --seed 1 --runs 300 --story launcher-stops-in-a-cut --timeout ${timeout})
 endforeach()
 add_sim_test(second-silent-host sim --seed 1 --runs 150 --story second-silent-host --timeout 30)
+add_sim_test(leader-is-lost-before-it-tells-the-succession sim
+             --seed 1 --runs 50 --story leader-is-lost-before-it-tells-the-succession)
+# The checkers take the half without the lowest agent for a minority.
+set_tests_properties(sim.leader-is-lost-before-it-tells-the-succession PROPERTIES
+                     PASS_REGULAR_EXPRESSION " 0 broke a promise[^\n]*, 0 refused")
+add_sim_test(vote_by_a_detour sim --seed 659482382349 --scale mixed --departures --signing all)
 add_sim_test(order-lies-with-a-paused-agent sim --seed 1 --runs 200 --story order-lies-with-a-paused-agent)
 add_sim_test(pauses-in-the-ballot-on-a-dead-link sim --seed 1 --runs 2000
              --story pauses-in-the-ballot-on-a-dead-link --timeout 2 --signing all)

@@ -148,6 +148,19 @@ Scenario eviction_before_failures(std::uint64_t seed) {
   return scenario;
 }
 
+/// The first of two hosts loses its lowest rank, and with it the tie of the next generation. It
+/// decides that generation alone, and is lost for good between its proposal and its decision.
+Scenario leader_is_lost_before_it_tells_the_succession(std::uint64_t seed) {
+  Scenario scenario = job_on({0, 1, 0}, seed);
+  constexpr int decision_on_the_succession = 6;
+  scenario.faults = {after_first_epoch(Kind::crash, 0),
+                     {.kind = Kind::kill_launcher,
+                      .moment = Moment::ballot,
+                      .count = decision_on_the_succession,
+                      .victim = 2}};
+  return scenario;
+}
+
 }  // namespace
 
 std::map<std::string, Story> traced_stories() {
@@ -159,7 +172,9 @@ std::map<std::string, Story> traced_stories() {
           {"decision-stops-at-a-dead-link", decision_stops_at_a_dead_link},
           {"decision-lies-with-a-paused-agent", decision_lies_with_a_paused_agent},
           {"cut-beside-refused-calls", cut_beside_refused_calls},
-          {"eviction-before-failures", eviction_before_failures}};
+          {"eviction-before-failures", eviction_before_failures},
+          {"leader-is-lost-before-it-tells-the-succession",
+           leader_is_lost_before_it_tells_the_succession}};
 }
 
 }  // namespace relay::sim

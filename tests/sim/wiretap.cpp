@@ -156,7 +156,12 @@ void Wiretap::examine(const PeerMessage& message) {
   const auto* const submission = std::get_if<Submission>(&message.body);
   const Report* const report =
       submission ? &submission->report : std::get_if<Report>(&message.body);
-  if (report != nullptr && !report->requests.empty()) {
+  const auto* const digest = std::get_if<Digest>(&message.body);
+  const auto has_requests = [](const Digest::Entry& entry) {
+    return !entry.report.requests.empty();
+  };
+  if ((report != nullptr && !report->requests.empty()) ||
+      (digest != nullptr && std::ranges::any_of(digest->entries, has_requests))) {
     Time& requested_at = population_.find_cohort(message.roster_id)->removal_requested_at;
     requested_at = std::min(requested_at, stage.now());
   }
