@@ -43,6 +43,7 @@ void FarewellForwarder::begin(Farewell& own, Time now) {
   const AgentSet staying = electorate.everyone() - others - known.left - known.gone;
   others.erase(known.self);
   if (staying.empty()) return;
+  context_.mesh.insist_on_farewell();
 
   AgentSet self;
   self.insert(known.self);

@@ -83,6 +83,8 @@ class Mesh {
   /// farewell would take the reset for the hang-up, and end before this agent knew that it was
   /// told.
   void begin_to_leave() { direct_.context.is_leaving = true; }
+  /// A peer that has lost its last third no longer passes for told. Its own path may yet work.
+  void insist_on_farewell() { direct_.must_be_heard = true; }
   /// Whether its kernel has taken questions from that time on, and the peer has let them lie. To
   /// ask this is to have it found out.
   bool is_paused(AgentId peer, Time since, Time now);

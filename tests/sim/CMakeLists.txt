@@ -279,6 +279,7 @@ add_sim_test(leavers-beside-a-dead-path sim --seed 1 --runs 500 --story leavers-
 # The checkers excuse a refusal behind a path that nobody bridges any more.
 set_tests_properties(sim.leaver-bridges-for-a-leaver sim.leavers-beside-a-dead-path PROPERTIES
                      PASS_REGULAR_EXPRESSION " 0 broke a promise[^\n]*, 0 refused")
+add_sim_test(leavers-among-lost-packets sim --seed 1 --runs 1200 --story leavers-among-lost-packets --state)
 add_sim_test(bad-paths-keep-moving sim --seed 1 --runs 10 --story bad-paths-keep-moving)
 add_sim_test(stalled_peer_behind_a_detour sim --seed 2569620658 --scale mixed --timeout 30 --signing all)
 add_sim_test(reset_in_a_greeting sim --seed 3001628170 --scale mixed)

@@ -165,6 +165,23 @@ Scenario leavers_beside_a_dead_path(std::uint64_t seed) {
   return scenario;
 }
 
+/// All but one host hand over together while packets are lost, so some have detours round paths
+/// that still work. Those detours end with their thirds.
+Scenario leavers_among_lost_packets(std::uint64_t seed) {
+  Random random{seed + 1};
+  Scenario scenario = job_on({0, 1, 2, 3, 4}, seed);
+  const std::vector<int> hosts = shuffled_hosts(scenario.host_count, random);
+  std::vector<int> sides(scenario.host_count, 1);
+  sides[hosts[0]] = sides[hosts[1]] = -1;
+  Fault losses = cut_between(std::move(sides), Cut::Manner::loses_packets);
+  losses.kind = Kind::packet_loss;
+  losses.length = 10 * timeout;
+  scenario.faults = {after_first_epoch(Kind::stall, 0, 1s), losses};
+  for (const int leaver : std::span{hosts}.subspan(1))
+    scenario.faults.push_back(later(Kind::notice, leaver, 0s));
+  return scenario;
+}
+
 }  // namespace
 
 std::map<std::string, Story> detour_stories() {
@@ -174,7 +191,8 @@ std::map<std::string, Story> detour_stories() {
           {"crash-behind-a-detour", crash_behind_a_detour},
           {"bad-paths-keep-moving", bad_paths_keep_moving},
           {"leaver-bridges-for-a-leaver", leaver_bridges_for_a_leaver},
-          {"leavers-beside-a-dead-path", leavers_beside_a_dead_path}};
+          {"leavers-beside-a-dead-path", leavers_beside_a_dead_path},
+          {"leavers-among-lost-packets", leavers_among_lost_packets}};
 }
 
 }  // namespace relay::sim

@@ -114,8 +114,8 @@ void Detour::judge(const PeerStatus& direct, DirectPaths& paths, Search& search,
   if (!is_ruled_out_) status_.unreachable.reset();
   // The job is ending, and the hosts that bridged this path have left. They had its farewell, or
   // nothing could bring it now.
-  if (paths.context.is_leaving && answered_at_ && !route_ && is_troubled(direct) &&
-      !search.has_possible_third(peer_))
+  if (paths.context.is_leaving && !paths.must_be_heard && answered_at_ && !route_ &&
+      is_troubled(direct) && !search.has_possible_third(peer_))
     status_.is_told = true;
 }
 

@@ -18,6 +18,8 @@ struct DirectPaths {
   std::shared_ptr<const AgentList> members = std::make_shared<const AgentList>();
   /// Those whose farewells have said that they go on serving as thirds.
   std::set<AgentId> serving_leavers{};
+  /// This agent has handed over, and the quorum of the rest may hang on its farewell.
+  bool must_be_heard = false;
 
   bool is_serving_leaver(const detector::Peer& peer) const {
     return peer.is_leaving() && serving_leavers.contains(peer.address().id);
