@@ -65,6 +65,16 @@ void judge_shortages(const ReportTable& reports, const Roster& roster, Verdict& 
   }
 }
 
+void judge_drains(const ReportTable& reports, const Roster& roster, Verdict& verdict) {
+  if (verdict.cause != leaving_cause() || verdict.lost.empty() || roster.begins_with_hand_over)
+    return;
+  RankSet drained;
+  for (const Report& report : reports.all()) {
+    if (report.has_notice) drained.merge(report.withdrawn);
+  }
+  if (drained.includes(verdict.lost)) verdict.cause = drain_cause();
+}
+
 void judge_misuse(const Findings& known, Ruling& ruling) {
   Verdict& verdict = ruling.verdict;
   if (verdict.cause.reason != Reason::misuse || known.roster.interim) return;

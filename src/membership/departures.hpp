@@ -1,5 +1,5 @@
-// What a ruling says of those that have no memory, or don't fit: a pure function of the reports.
-// See journal/192-no-memory-is-a-loss.md.
+// What a ruling says of those that have no memory, have notice, or don't fit: a pure function of
+// the reports. See journal/192-no-memory-is-a-loss.md.
 #pragma once
 
 #include "membership/findings.hpp"
@@ -8,6 +8,10 @@ namespace relay {
 
 /// Adds the starved to the lost. It aborts only if nobody would be left.
 void judge_shortages(const ReportTable& reports, const Roster& roster, Verdict& verdict);
+
+/// A host that leaves at a commit closes its links, which others may notice before they know why.
+/// That is a drain all the same, and so costs none of the job's regroups.
+void judge_drains(const ReportTable& reports, const Roster& roster, Verdict& verdict);
 
 /// Misuse beside hosts on probation may come from another build of the program, unless it is an old
 /// member's own deed. It costs the likeliest of those first, and comes again without them if it is

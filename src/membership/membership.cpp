@@ -319,6 +319,7 @@ Assessment Membership::draw_ruling() const {
   judge_misuse(known_, drawn.ruling);
   judge_shortages(known_.reports, roster_, drawn.ruling.verdict);
   Verdict& verdict = drawn.ruling.verdict;
+  judge_drains(known_.reports, roster_, verdict);
   if (verdict.lost.empty() && verdict.cause.reason == Reason::broken_link) {
     verdict.lost = grant_refusing_ranks(known_);
     if (!verdict.lost.empty()) verdict.cause = {Reason::lost, "refused every call for the timeout"};

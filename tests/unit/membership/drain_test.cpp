@@ -43,6 +43,35 @@ class AgentWithNotice : public AgentAmongPeers {
   RecoveryFlags& flags = ledger.header().recovery;
 };
 
+class AgentBesideALeaver : public AgentAmongPeers {
+ protected:
+  /// The process sees its link with the leaver close before anything else.
+  Cause cause_once_one_has_left(bool has_notice) {
+    const Cause closed{Reason::broken_link, "a link has closed"};
+    core.hear(process, closed, now);
+    for (const int agent : {1, 2}) say(agent, Report{.version = 1, .cause = closed});
+    const RankSet leaver = set_of({3});
+    say(3, Farewell{{.version = 1,
+                     .exited = leaver,
+                     .left = leaver,
+                     .withdrawn = leaver,
+                     .has_left = true,
+                     .has_notice = has_notice}});
+    run_for(400ms);
+    for (const int agent : {1, 2}) say(agent, Vote<Ruling>{.promised = {1, 0}});
+    run_for(100ms);
+    return out[1]->all<Proposal<Ruling>>().at(1).value.value().verdict.cause;
+  }
+};
+
+TEST_F(AgentBesideALeaver, CallsItADrainIfThatHadNotice) {
+  EXPECT_EQ(cause_once_one_has_left(/*has_notice=*/true), drain_cause());
+}
+
+TEST_F(AgentBesideALeaver, AndOtherwiseDoesNot) {
+  EXPECT_EQ(cause_once_one_has_left(/*has_notice=*/false), leaving_cause());
+}
+
 TEST_F(AgentWithNotice, CallsAnOrderOffAfterAFewFailedHandOvers) {
   for (const std::uint64_t id : {1, 2}) {
     core.hear(process, Order{.id = id}, now);
