@@ -12,4 +12,4 @@ It waits 20 s at most, and not at all if it needs a detour itself.
 
 **Test.** The story `leaver-bridges-for-a-leaver` has 43 refusals in 300 seeds without the fix, and none with it. The seed above no longer shows the bug, with or without it, since its draws have moved.
 
-**Left.** A bridge that leaves by `leave()` does not wait, nor one that has yet to be asked for a detour. The path is then one that nobody bridges, and costs an end.
+A bridge that leaves by `leave()`, or has yet to be asked for a detour, [serves on after its farewell](../2200-leavers-pass-on-farewells.md).

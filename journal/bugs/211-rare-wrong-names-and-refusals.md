@@ -1,6 +1,6 @@
 # Bug 211: rare seeds of the simulator have a wrong name or a refused majority (open)
 
-**Found by** the simulator.
+**Found by** the simulator. [Entry 2202](../2202-bug-211-by-likelihood.md) sorts the causes, and says which are open.
 
 **How it shows.** In 4 of 146,000 fresh mixed seeds at timeouts of 2, 10 and 30 s, and in none of 171,000 at 4 s. They have four different causes. The second and the fourth are mended.
 

@@ -970,6 +970,7 @@ std::map<std::string, Story> stories() {
       {"crash-hidden-beside-a-sleeper", crash_hidden_beside_a_sleeper}};
   by_name.merge(traced_stories());
   by_name.merge(detour_stories());
+  by_name.merge(open_bug_stories());
   return by_name;
 }
 

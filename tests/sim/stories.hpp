@@ -17,5 +17,7 @@ std::map<std::string, Story> stories();
 std::map<std::string, Story> traced_stories();
 /// Those about dead paths and their thirds.
 std::map<std::string, Story> detour_stories();
+/// Those that break a rule, for tests/known_bugs.
+std::map<std::string, Story> open_bug_stories();
 
 }  // namespace relay::sim
