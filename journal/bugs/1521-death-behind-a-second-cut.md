@@ -10,3 +10,6 @@
 The regroup does wait for it, so no work is begun with a dead host.
 
 **Tests.** `known_bugs.1521-seed_*` run `death-behind-a-second-cut`, which has those faults, and `second-silent-host` without its excuse. They are expected to fail.
+
+**Seen since, and not traced.** On real processes at a timeout of 4 s, a host rebooted, and 0.1 s later another lost its address for 1.8 s, in which its launcher was killed.
+In 6 runs of 21 the first list lacked that one, and the next had it a second later. At the default timeout that was so in none of 10.
