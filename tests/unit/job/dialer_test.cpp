@@ -129,6 +129,44 @@ TEST(Dialer, MakesFewCallsInATimeout) {
   EXPECT_LE(call.go_unanswered_for(30s).size(), 15U);
 }
 
+/// On the dialer's clock, for the first call of a link that gets no answer.
+Duration time_until_a_third_is_called(int hosts) {
+  const os::Socket peer = test::listen_on_loopback();
+  hear_only(peer, no_port);
+  const os::Socket thirds = test::listen_on_loopback();
+  hear_only(thirds, no_port);
+  std::vector<Member> members;
+  std::vector<AgentAddress> agents;
+  for (Rank rank = 0; rank < hosts; ++rank) {
+    const auto id = static_cast<AgentId>(rank) + 1;
+    members.push_back(
+        {.incarnation = id, .launch_rank = rank, .node_key = id, .ip = "127.0.0.1", .agent = id});
+    agents.push_back({id, "127.0.0.1", thirds.own_address().port()});
+  }
+  const SharedRoster roster{Roster::first(1, members, agents)};
+  Switchboard switchboard{Secret{"sesame"}, {.timeout = 30s}};
+  switchboard.thirds.enter(roster, 0);
+
+  Dialer::Request request = direct_call_to(peer);
+  request.peer = 1;
+  request.routes = Dialer::Routes::direct_first;
+  request.is_in_a_rush = true;
+  const Time began = Time{} + 1h;
+  Dialer dialer{switchboard, std::move(request), began};
+  // Each call to a third holds a ticket.
+  Duration waited{};
+  for (; waited < 10s; waited += 100ms) {
+    dialer.step(began + waited);
+    if (switchboard.thirds.take_ticket().use_count() > 2) break;
+  }
+  return waited;
+}
+
+TEST(Dialer, GivesABusyHostOfALargeJobTimeBeforeItIsCalledThroughThirds) {
+  EXPECT_EQ(time_until_a_third_is_called(/*hosts=*/4), 500ms);
+  EXPECT_EQ(time_until_a_third_is_called(/*hosts=*/101), 2s);
+}
+
 TEST(Dialer, AHandshakeThatHasGoneDeafIsDialledAfresh) {
   StalledCall call{{.timeout = 100ms}};
   ASSERT_TRUE(call.connect());
