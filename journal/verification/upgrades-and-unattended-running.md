@@ -16,7 +16,7 @@ The tests' archives are tiny, and mostly from three processes on one node. So 14
 
 ## Programs of 08f545a7
 
-Its twelve examples print the same with both releases, but for times. The samples of 13 of its 14 pages pass unchanged. The program around those of `state.md` makes several unnamed `Checkpoints`, and is told to name them.
+Its eleven example programs print the same with both releases, but for times. The samples of 13 of its 14 pages pass unchanged. The program around those of `state.md` makes several unnamed `Checkpoints`, and is told to name them.
 The errors for a missing `--resume`, an address as the directory, no launcher, `progress()`, values and `Checkpoints` without names, a name used twice, a commit in a body and a write before `run_resumable` each say what to write.
 
 ## Cases of earlier reviews
