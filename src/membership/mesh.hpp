@@ -62,8 +62,12 @@ class Mesh {
   const PeerStatus& status_at(int member) const { return *statuses_[member]; }
   /// Messages to it go through a third.
   bool is_detoured(AgentId peer) const { return detours_.has_route(peer); }
-  /// Those whose messages to each other have passed through this agent within the timeout.
-  std::set<AgentId> ends_served(Time now) const { return detours_.ends_served(now - timeout()); }
+  /// Its path shows no trouble, and nothing from it has lately come by a third.
+  bool is_direct(AgentId peer) const { return detours_.is_direct(peer); }
+  /// The dead paths that this agent has bridged since then.
+  detour::Paths paths_served(Time since) const { return detours_.paths_served(since); }
+  /// The encoded message, or null if it has said none.
+  const wire::Bytes* farewell_of(AgentId peer) const { return detours_.farewell_of(peer); }
   /// They are connected, or it has gone.
   bool has_met(AgentId peer) const;
   const AgentAddress& address_of(AgentId peer) const { return direct_.peers.at(peer).address(); }
@@ -73,10 +77,14 @@ class Mesh {
   Time deadline() const { return direct_.context.deadline; }
   /// If it can't be sent now, an Event says when to try again.
   void send(AgentId peer, const wire::Bytes& message, Time now);
+  /// For a peer that has said farewell and has yet to hang up. To any other it sends nothing.
+  void send_to_the_gone(AgentId peer, const wire::Bytes& message, Time now);
   /// From now on a connection that works is not replaced by a signed one. A peer that has the
   /// farewell would take the reset for the hang-up, and end before this agent knew that it was
   /// told.
   void begin_to_leave() { direct_.context.is_leaving = true; }
+  /// A peer that has lost its last third no longer passes for told. Its own path may yet work.
+  void insist_on_farewell() { direct_.must_be_heard = true; }
   /// Whether its kernel has taken questions from that time on, and the peer has let them lie. To
   /// ask this is to have it found out.
   bool is_paused(AgentId peer, Time since, Time now);

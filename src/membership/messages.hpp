@@ -211,9 +211,12 @@ struct Farewell {
   bool is_out = false;
   /// It may be the only one running that knows this, and its vote may no longer count.
   std::optional<Ruling> decision;
+  /// Other leavers, for which it serves as a third until it hangs up. See farewell_forwarder.hpp.
+  AgentSet stays_for{};
 
   static auto fields(auto& self) {
-    return std::tie(self.report, self.on_ruling, self.on_succession, self.is_out, self.decision);
+    return std::tie(self.report, self.on_ruling, self.on_succession, self.is_out, self.decision,
+                    self.stays_for);
   }
 };
 
@@ -302,6 +305,9 @@ using TooSlow = Signal<20>;
 using DecisionQuery = Signal<40>;
 using NoDecision = Signal<41>;
 
+/// To a leaver that stays for others: the sender reaches them all without it.
+using ThirdNotNeeded = Signal<42>;
+
 /// Every connection opens with the dialler's AgentAddress. After that it carries these.
 struct PeerMessage {
   /// A bare Ruling or Succession is a decision. A roster is for an agent that is far behind.
@@ -310,7 +316,8 @@ struct PeerMessage {
                    Vote<Succession>, Succession, Farewell, PackedRoster, JoinRequest,
                    OtherApplicants, PresenceQuery, Presence, RollCall, HeldUp, QueueQuery,
                    QueueState, FarewellHeard, Submission, Digest, Receipt, Pace, TooSlow, Parcel,
-                   SightingQuery, Sightings, RelayRequest, RelayReceipt, DecisionQuery, NoDecision>;
+                   SightingQuery, Sightings, RelayRequest, RelayReceipt, DecisionQuery, NoDecision,
+                   ForwardedFarewell, ThirdNotNeeded>;
 
   /// The generation that it is about.
   std::uint64_t roster_id = 0;

@@ -235,6 +235,12 @@ foreach(timeout 10 20)
                --seed 1 --runs 300 --story launcher-stops-in-a-cut --timeout ${timeout})
 endforeach()
 add_sim_test(second-silent-host sim --seed 1 --runs 150 --story second-silent-host --timeout 30)
+add_sim_test(leader-is-lost-before-it-tells-the-succession sim
+             --seed 1 --runs 50 --story leader-is-lost-before-it-tells-the-succession)
+# The checkers take the half without the lowest agent for a minority.
+set_tests_properties(sim.leader-is-lost-before-it-tells-the-succession PROPERTIES
+                     PASS_REGULAR_EXPRESSION " 0 broke a promise[^\n]*, 0 refused")
+add_sim_test(vote_by_a_detour sim --seed 659482382349 --scale mixed --departures --signing all)
 add_sim_test(order-lies-with-a-paused-agent sim --seed 1 --runs 200 --story order-lies-with-a-paused-agent)
 add_sim_test(pauses-in-the-ballot-on-a-dead-link sim --seed 1 --runs 2000
              --story pauses-in-the-ballot-on-a-dead-link --timeout 2 --signing all)
@@ -269,9 +275,11 @@ foreach(story thirds-come-and-go every-third-is-paused no-third-reaches-both cra
   add_sim_test(${story}_30 sim --seed 1 --runs 150 --story ${story} --timeout 30 --signing all)
 endforeach()
 add_sim_test(leaver-bridges-for-a-leaver sim --seed 1 --runs 300 --story leaver-bridges-for-a-leaver --state)
+add_sim_test(leavers-beside-a-dead-path sim --seed 1 --runs 500 --story leavers-beside-a-dead-path --state)
 # The checkers excuse a refusal behind a path that nobody bridges any more.
-set_tests_properties(sim.leaver-bridges-for-a-leaver PROPERTIES
+set_tests_properties(sim.leaver-bridges-for-a-leaver sim.leavers-beside-a-dead-path PROPERTIES
                      PASS_REGULAR_EXPRESSION " 0 broke a promise[^\n]*, 0 refused")
+add_sim_test(leavers-among-lost-packets sim --seed 1 --runs 1200 --story leavers-among-lost-packets --state)
 add_sim_test(bad-paths-keep-moving sim --seed 1 --runs 10 --story bad-paths-keep-moving)
 add_sim_test(stalled_peer_behind_a_detour sim --seed 2569620658 --scale mixed --timeout 30 --signing all)
 add_sim_test(reset_in_a_greeting sim --seed 3001628170 --scale mixed)

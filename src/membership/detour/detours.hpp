@@ -25,6 +25,7 @@ class Detours {
   const PeerStatus& status_of(const detector::Peer& peer) const;
   void send(detector::Peer& peer, const wire::Bytes& message, Time now);
   bool has_route(AgentId peer) const;
+  bool is_direct(AgentId peer) const { return !detours_.contains(peer); }
   /// As Mesh::is_paused(), by the route.
   bool is_paused(AgentId peer, Time since, Time now);
   /// Takes the detector's events, and returns those for the rest of the agent.
@@ -32,7 +33,8 @@ class Detours {
   /// Whether any peer's status has moved to another place since the last call.
   bool have_moved() { return std::exchange(have_moved_, false); }
 
-  std::set<AgentId> ends_served(Time since) const { return third_.ends_served(since); }
+  Paths paths_served(Time since) const { return third_.paths_served(since); }
+  const wire::Bytes* farewell_of(AgentId peer) const { return third_.farewell_of(peer); }
   void note_own_pause(Time now) { third_.note_own_pause(now); }
   void note_new_members() { search_.note_new_members(); }
   void write_off(AgentId third) { search_.write_off(third); }
@@ -45,7 +47,7 @@ class Detours {
   void hear(AgentId from, const Parcel& parcel, Time now);
   void hear(AgentId third, const Sightings& answer, Time now);
   void hear(AgentId third, const RelayReceipt& receipt, Time now);
-  void hear_of_farewell(const Sighting& sighting, Time now);
+  void hear_of_farewell(AgentId leaver, const wire::Bytes& farewell, Time now);
   void deliver(AgentId from, PeerMessage message, Time now);
   void open_route(Detour& detour, AgentId third, const Sighting& sighting, Time asked_at, Time now);
   void review(Time now);

@@ -4,10 +4,14 @@
 
 #include <functional>
 #include <set>
+#include <utility>
 
 #include "membership/detour/direct_paths.hpp"
 
 namespace relay::detour {
+
+/// By their ends. Each comes in both directions.
+using Paths = std::set<std::pair<AgentId, AgentId>>;
 
 class Third {
  public:
@@ -25,8 +29,10 @@ class Third {
   void note_loss(AgentId peer);
   /// One that asks gets it, since the leaver may never have known that their path was dead.
   void note_farewell(AgentId peer, wire::Bytes farewell) { farewells_[peer] = std::move(farewell); }
-  /// Both ends of each route that has been used since then.
-  std::set<AgentId> ends_served(Time since) const;
+  /// Null if it has said none.
+  const wire::Bytes* farewell_of(AgentId peer) const;
+  /// Those whose routes have been used since then.
+  Paths paths_served(Time since) const;
   void note_own_pause(Time now) { woken_at_ = now; }
   void forget(AgentId peer);
 
