@@ -3,6 +3,8 @@
 #include <bit>
 #include <span>
 
+#include "whole_doubles.hpp"
+
 namespace relay::python {
 namespace {
 
@@ -19,7 +21,7 @@ void apply(std::byte* value, const std::byte* argument) {
   std::memcpy(value, &held, sizeof held);
 }
 
-std::span<std::byte> bytes_of(const Field& field, Words<FieldPlan::most_bytes>& words) {
+std::span<std::byte> bytes_of(const Field& field, auto& words) {
   return std::as_writable_bytes(std::span{words}).subspan(field.offset, field.bytes);
 }
 
@@ -39,15 +41,21 @@ void with_number(const Field& field, auto visit) {
 }
 
 template <typename Operation>
-void add_step(const Field& field, FieldPlan::Verb verb, FieldPlan& plan) {
-  set_all(bytes_of(field, plan.kept));
+void add_whole_double(const Field& field, FieldPlan& plan) {
+  set_all(
+      bytes_of(field, std::same_as<Operation, Add> ? plan.added_doubles : plan.ordered_doubles));
+  if (std::same_as<Operation, Max>) bytes_of(field, plan.negated).back() = std::byte{0x80};
+}
+
+template <typename Operation>
+void add_step(const Field& field, FieldPlan& plan) {
   with_number(field, [&]<typename Number>(Number start) {
     detail::InitialValue<Number>::template default_for<Operation>().start(start);
     std::memcpy(bytes_of(field, plan.initial).data(), &start, sizeof start);
     if (std::same_as<Number, double> && field.offset % sizeof(double) == 0) {
-      plan.verbs[field.offset / sizeof(double)] = verb;
-      plan.has_verbs = true;
+      add_whole_double<Operation>(field, plan);
     } else {
+      set_all(bytes_of(field, plan.kept));
       plan.steps.push_back({apply<Operation, Number>, field.offset});
     }
   });
@@ -59,24 +67,27 @@ bool is_within_a_word(const Field& field) {
 
 }  // namespace
 
-FieldPlan::FieldPlan(const std::vector<Field>& fields) {
+FieldPlan::FieldPlan(const std::vector<Field>& fields, std::size_t record_bytes) {
   for (const Field& field : fields) {
     if (field.offset + field.bytes > most_bytes)
       throw pybind11::value_error("a record is too large");
     if (field.operation == "min") {
-      add_step<Min>(field, Verb::min, *this);
+      add_step<Min>(field, *this);
     } else if (field.operation == "max") {
-      add_step<Max>(field, Verb::max, *this);
+      add_step<Max>(field, *this);
     } else if (field.operation != "add") {
       set_all(bytes_of(field, taken));
       if (field.operation == "or") set_all(bytes_of(field, kept));
     } else if (field.kind == 'f' || !is_within_a_word(field)) {
-      add_step<Add>(field, Verb::add, *this);
+      add_step<Add>(field, *this);
     } else {
       set_all(bytes_of(field, summed_rest));
       bytes_of(field, summed_rest).back() = std::byte{0x7f};
       bytes_of(field, summed_top).back() = std::byte{0x80};
     }
+  }
+  if (added_doubles != Mask{} || ordered_doubles != Mask{}) {
+    combine_with_doubles = combiner_of_doubles(record_bytes);
   }
 }
 

@@ -29,6 +29,7 @@ class PaddingMask {
 
   [[gnu::always_inline]] T operator()(T row) const {
     if constexpr (!std::is_arithmetic_v<T>) {
+#pragma GCC unroll 8
       for (std::size_t word = 0; word < row.size(); ++word) row[word] &= mask_[word];
     }
     return row;
@@ -36,6 +37,30 @@ class PaddingMask {
 
  private:
   T mask_{};
+};
+
+/// A column as a function of the index, with each row put through the mask.
+template <typename T>
+struct MaskedColumn {
+  [[gnu::always_inline]] T operator()(std::size_t index) const {
+    // The processor's own prefetching stops at the end of each small page.
+    constexpr std::size_t rows_ahead = 2048 / sizeof(T);
+    __builtin_prefetch(column.from(index + rows_ahead).first);
+    if constexpr (std::is_arithmetic_v<T>) {
+      return column[index];
+    } else {
+      // Word by word, since the compiler would pass a whole row through the stack.
+      const Column<typename T::value_type> words{column.from(index).first,
+                                                 sizeof(typename T::value_type)};
+      T row;
+#pragma GCC unroll 8
+      for (std::size_t word = 0; word < row.size(); ++word) row[word] = words[word];
+      return mask(row);
+    }
+  }
+
+  Column<T> column;
+  PaddingMask<T> mask;
 };
 
 template <typename T>

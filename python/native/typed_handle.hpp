@@ -11,6 +11,7 @@
 #include "container_handle.hpp"
 #include "padded_rows.hpp"
 #include "relay/updates/array.hpp"
+#include "relay/updates/detail/many_updates.hpp"
 #include "relay/updates/gather.hpp"
 #include "relay/updates/hash_map.hpp"
 #include "session.hpp"
@@ -30,9 +31,16 @@ template <typename... Types>
   return count - left;
 }
 
-/// Offers each row of the columns to try_one() until that takes it.
+auto one_by_one(auto try_one) {
+  return [try_one](std::size_t count, auto... columns) {
+    return offer_until_refused(try_one, count, columns...);
+  };
+}
+
+/// Calls try_rows(count, columns...), which returns how many of the first it took, until it has
+/// all.
 template <typename... Types>
-void offer_all(const UpdatesHandle& updates, auto try_one, std::size_t count,
+void offer_all(const UpdatesHandle& updates, auto try_rows, std::size_t count,
                Column<Types>... columns) {
   bool stood_still = false;
   for (std::size_t next = 0; next < count; check_signals()) {
@@ -41,7 +49,7 @@ void offer_all(const UpdatesHandle& updates, auto try_one, std::size_t count,
     const std::size_t end = updates.session->call([&, row = next]() mutable {
       const Stint stint{*updates.session};
       do {
-        row += offer_until_refused(try_one, count - row, columns.from(row)...);
+        row += try_rows(count - row, columns.from(row)...);
         // After the last row too, so that the others have room while this process is in Python.
         updates.phases->begin_and_serve(is_blocked && row == next);
       } while (row < count && !stint.is_over());
@@ -51,13 +59,13 @@ void offer_all(const UpdatesHandle& updates, auto try_one, std::size_t count,
   }
 }
 
-/// The same for the rows of arrays, whose items may be narrower than those types. try_one() must
+/// The same for the rows of arrays, whose items may be narrower than those types. try_rows() must
 /// put each through a PaddingMask.
 template <typename... Types>
-void offer_arrays(const UpdatesHandle& updates, auto try_one, std::size_t count,
+void offer_arrays(const UpdatesHandle& updates, auto try_rows, std::size_t count,
                   PaddedRows<Types>... rows) {
   const auto offer = [&](std::size_t part, Column<Types>... columns) {
-    offer_all(updates, try_one, part, columns...);
+    offer_all(updates, try_rows, part, columns...);
   };
   for_each_part(count, offer, rows...);
 }
@@ -120,7 +128,7 @@ class TypedGather final : public GatherHandle {
     const auto try_one = [&gather = gather_, mask = PaddingMask<Key>{keys}](const Key& key) {
       return gather.try_ask(mask(key));
     };
-    offer_arrays(updates_, try_one, keys.size(), PaddedRows<Key>{keys});
+    offer_arrays(updates_, one_by_one(try_one), keys.size(), PaddedRows<Key>{keys});
   }
 
   Table take_answers() override {
@@ -166,15 +174,18 @@ class TypedHandle final : public ContainerHandle {
             })) {}
 
   void update(const pybind11::buffer& key_array, const pybind11::buffer& argument_array) override {
-    using Argument = typename detail::PayloadOf<Value>::Type;
     const Buffer keys{key_array};
     const Buffer arguments{argument_array};
     if (keys.size() != arguments.size()) throw pybind11::value_error("give one value for each key");
-    const auto try_one = [&container = container_, key_mask = PaddingMask<Key>{keys}, mask = PaddingMask<Argument>{arguments}](const Key& key, Argument argument)
-        __attribute__((always_inline)) {
-      return container.try_update(key_mask(key), mask(argument));
+    // In a shared library the check for two threads takes a call, so many rows share one.
+    const auto try_rows = [&container = container_, key_mask = PaddingMask<Key>{keys},
+                           mask = PaddingMask<Argument>{arguments}](
+                              std::size_t count, Column<Key> key_column, Column<Argument> column) {
+      return detail::ManyUpdates::try_each(container, count,
+                                           MaskedColumn<Key>{key_column, key_mask},
+                                           MaskedColumn<Argument>{column, mask});
     };
-    offer_arrays(updates_, try_one, keys.size(), PaddedRows<Key>{keys},
+    offer_arrays(updates_, try_rows, keys.size(), PaddedRows<Key>{keys},
                  PaddedRows<Argument>{arguments});
   }
 
@@ -184,7 +195,7 @@ class TypedHandle final : public ContainerHandle {
       const auto try_one = [&map = container_, mask = PaddingMask<Key>{keys}](const Key& key) {
         return map.try_erase(mask(key));
       };
-      offer_arrays(updates_, try_one, keys.size(), PaddedRows<Key>{keys});
+      offer_arrays(updates_, one_by_one(try_one), keys.size(), PaddedRows<Key>{keys});
     } else {
       refuse();
     }
@@ -209,7 +220,7 @@ class TypedHandle final : public ContainerHandle {
   }
 
   ResumablePhase resumable_phase() const override {
-    return ResumablePhase::of<typename detail::PayloadOf<Value>::Type>(container_);
+    return ResumablePhase::of<Argument>(container_);
   }
 
   Statistics statistics() const override {
@@ -275,6 +286,7 @@ class TypedHandle final : public ContainerHandle {
 
  private:
   using Part = std::remove_reference_t<decltype(std::declval<Container&>().local())>;
+  using Argument = typename detail::PayloadOf<Value>::Type;
   static constexpr bool is_map = detail::CanErase<Part>;
 
   [[noreturn]] static void refuse() {

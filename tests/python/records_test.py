@@ -119,6 +119,36 @@ def against_numpy(dies):
     return relay.Job.join().run_with_recovery(attempt)
 
 
+def special_doubles():
+    """Every pair of them, in fields that are whole words and in fields that are not."""
+    updates = relay.Updates(relay.Job.join())
+    special = [np.nan, -np.nan, 0.0, -0.0, np.inf, -np.inf, 5e-324, -5e-324, 1.5, -1.5]
+    firsts, seconds = (axis.ravel() for axis in np.meshgrid(special, special))
+
+    def extremes(choose, start):
+        return np.array([choose([start, *(number for number in pair if number == number)],
+                                key=lambda number: (number, np.copysign(1, number)))
+                         for pair in zip(firsts, seconds)])
+
+    verbs = {"n": "add", "least": "min", "sum": "add", "most": "max", "last": "max"}
+    for counter in ("i8", "i1"):
+        dtype = np.dtype([(name, counter if name == "n" else "f8") for name in verbs])
+        array = relay.Array(updates, len(firsts), dtype, operation=verbs)
+        for numbers in (firsts, seconds):
+            given = np.zeros(len(numbers), dtype)
+            for name in verbs:
+                given[name] = -1 if name == "n" else numbers
+            array.update(np.arange(len(numbers)), given)
+        updates.finish()
+        assert (array.local["n"] == -2).all()
+        assert array.local["least"].tobytes() == extremes(min, np.inf).tobytes()
+        for name in ("most", "last"):
+            assert array.local[name].tobytes() == extremes(max, -np.inf).tobytes()
+        with np.errstate(invalid="ignore"):
+            assert np.array_equal(array.local["sum"], firsts + seconds, equal_nan=True)
+    return True
+
+
 def odd_arguments():
     updates = relay.Updates(relay.Job.join())
     pair = np.dtype([("n", "u2"), ("most", "i1")])
@@ -195,6 +225,9 @@ def differing_records():
 class Records(unittest.TestCase):
     def test_every_width_agrees_with_numpy_after_a_loss(self):
         self.assertEqual(run(against_numpy, True, processes=3, nodes=3).results, {0: 2, 2: 2})
+
+    def test_extremes_of_doubles_ignore_nan_and_tell_the_zeros_apart(self):
+        self.assertTrue(run_alone(special_doubles))
 
     def test_odd_arguments_work_or_are_refused(self):
         self.assertTrue(run_alone(odd_arguments))

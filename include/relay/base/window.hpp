@@ -99,6 +99,23 @@ struct Records {
 /// In place of a Tag, where it is known at compile time that records have none.
 struct NoTag {};
 
+/// An item has often just been put together from its fields, and a load that spans two of those
+/// stores would wait until both have reached the cache.
+[[gnu::always_inline]] inline void copy_item(std::byte* record, const void* item,
+                                             std::size_t item_bytes) {
+  constexpr std::size_t most_words = 8;
+  if (!__builtin_constant_p(item_bytes) || item_bytes <= sizeof(WordPair) ||
+      item_bytes % word_bytes != 0 || item_bytes > most_words * word_bytes) {
+    std::memcpy(record, item, item_bytes);
+    return;
+  }
+#pragma GCC unroll 8
+  for (std::size_t offset = 0; offset < item_bytes; offset += word_bytes) {
+    const std::uint64_t word = read_word(static_cast<const std::byte*>(item) + offset);
+    std::memcpy(record + offset, &word, sizeof word);
+  }
+}
+
 /// The window must have room.
 template <typename TagOrNone = Tag>
 [[gnu::always_inline]] inline void write_record(WriteWindow& window, const void* item,
@@ -106,7 +123,7 @@ template <typename TagOrNone = Tag>
                                                 std::size_t record_bytes) {
   std::byte* const record = window.next;
   __builtin_prefetch(record + write_ahead_bytes, /*for writing*/ 1);
-  std::memcpy(record, item, item_bytes);
+  copy_item(record, item, item_bytes);
   if constexpr (!std::is_same_v<TagOrNone, NoTag>) {
     const Tag wide_tag = tag;
     std::memcpy(record + item_bytes, &wide_tag, sizeof wide_tag);

@@ -37,6 +37,7 @@ namespace detail {
 
 template <typename Container, typename Operation>
 class ApplyingBatch;
+struct ManyUpdates;
 
 template <typename Part>
 concept Gatherable = Item<typename Part::Value> || ListOfItems<typename Part::Value>;
@@ -187,6 +188,7 @@ class Container {
   friend class State;
   friend class ThreadHandle<Container>;
   friend class detail::ApplyingBatch<Container, Operation>;
+  friend struct detail::ManyUpdates;
 
   /// Whether its updates give the same result in any order, and run no code of the program's.
   static constexpr bool commutes =

@@ -73,6 +73,27 @@ class TypedChute : public Chute {
     return try_send_copy(target, item);
   }
 
+  /// Sends make(index), which is Addressed to an owner, from `first` on for as long as that takes
+  /// no call. Returns the index of the first that it left, which may be `end`.
+  [[gnu::always_inline]] std::size_t send_while_room(std::size_t first, std::size_t end,
+                                                     auto make) {
+    const ThreadGuard::Gate::Pass pass{gate()};
+    const bool needs_flag = is_clear_with_flag();
+    if (!needs_flag && !is_clear()) return first;
+    // A copy stays in registers, whereas every byte written might change the original.
+    const PushState state = conveyor_.push_state();
+    std::size_t next = first;
+    for (; next < end; ++next) {
+      const Addressed<T> made = make(next);
+      if (!try_push</*IsAdmitted=*/true>(state, static_cast<unsigned>(made.target), &made.item,
+                                         sizeof(T))) [[unlikely]] {
+        break;
+      }
+    }
+    if (needs_flag && next > first) work_flag().raise();
+    return next;
+  }
+
   /// As send() for each. The caller has an Entry, so this is fast in any thread.
   [[gnu::flatten]] void send_all(std::span<const Addressed<T>> batch) {
     work_flag().raise();
