@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "relay/updates/detail/narrow_ones.hpp"
 #include "relay/updates/detail/typed_chute.hpp"
 #include "relay/updates/detail/update_record.hpp"
 #include "relay/updates/detail/walk_guard.hpp"
@@ -55,6 +56,10 @@ class PartChute final : public TypedChute<Update> {
                                          std::size_t left) {
     auto& conveyor = this->conveyor();
     for (; left > 0; --left) {
+      if constexpr (sizeof(Update) == sizeof(WordPair)) {
+        left = push_narrow_ones(conveyor.push_state(), keys, owners, left);
+        if (left == 0) break;
+      }
       // A copy stays in registers, whereas every byte written might change the original.
       const PushState push = conveyor.push_state();
       const auto try_last = [&]() __attribute__((always_inline)) {

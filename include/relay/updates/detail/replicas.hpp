@@ -164,12 +164,16 @@ class Replicas final : public Holder {
   /// Every kind of message has a bit that small amounts lack.
   static bool may_have_message(const Records& batch) {
     const std::byte* amount = batch.first + amount_offset;
-    std::byte bits{};
-#pragma GCC unroll 8
-    for (std::size_t left = batch.count; left > 0; --left, amount += batch.record_bytes) {
-      bits |= *amount;
+    const std::size_t step = batch.record_bytes;
+    // Two, since each takes only one amount a cycle.
+    std::byte bits = batch.count % 2 != 0 ? amount[(batch.count - 1) * step] : std::byte{};
+    std::byte other_bits{};
+#pragma GCC unroll 4
+    for (std::size_t left = batch.count / 2; left > 0; --left, amount += 2 * step) {
+      bits |= amount[0];
+      other_bits |= amount[step];
     }
-    return (bits & bit_of_every_kind) != std::byte{};
+    return ((bits | other_bits) & bit_of_every_kind) != std::byte{};
   }
 
   /// No update for a helper comes before it has accepted, so until then only what may be a message
