@@ -48,9 +48,6 @@ class Arrivals {
     return arrival;
   }
 
-  /// Not for users.
-  const detail::Records& records() const { return records_; }
-
   Iterator begin() const { return Iterator{*this}; }
   std::default_sentinel_t end() const { return {}; }
 

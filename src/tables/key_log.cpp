@@ -11,10 +11,6 @@ std::byte* block_of(std::byte* inside) {
   return inside - reinterpret_cast<std::uintptr_t>(inside) % KeyLog::block_bytes;
 }
 
-bool has_room(const std::byte* end) {
-  return reinterpret_cast<std::uintptr_t>(end) % KeyLog::block_bytes != 0;
-}
-
 std::byte* next_of(const std::byte* block) {
   std::byte* next = nullptr;
   std::memcpy(&next, block, sizeof next);
@@ -28,8 +24,7 @@ void link(std::byte* block, const std::byte* next) {
 }  // namespace
 
 KeyLog::KeyLog(std::size_t key_bytes)
-    : key_bytes_(key_bytes),
-      header_bytes_(block_bytes - (block_bytes - sizeof(std::byte*)) / key_bytes * key_bytes) {}
+    : header_bytes_(block_bytes - (block_bytes - sizeof(std::byte*)) / key_bytes * key_bytes) {}
 
 /// Counts with the bits reversed. A segment of a small table has all lanes with the same low bits,
 /// and this gives them their turns together.
@@ -56,35 +51,6 @@ bool KeyLog::extend(std::size_t lane, std::size_t most_bytes) {
   ends_[lane] = block + header_bytes_;
   ++used_blocks_;
   return true;
-}
-
-std::size_t KeyLog::take_places(std::span<const Lane> wanted, std::byte** places,
-                                std::size_t most_bytes) {
-  std::byte** const ends = ends_.data();
-  const std::size_t key_bytes = key_bytes_;
-  std::size_t count = 0;
-  const auto take = [&](std::size_t lane) __attribute__((always_inline)) {
-    std::byte* place = ends[lane];
-    if (!has_room(place)) [[unlikely]] {
-      if (!extend(lane, most_bytes)) return false;
-      place = ends[lane];
-    }
-    __builtin_prefetch(place, /*for writing*/ 1);
-    ends[lane] = place + key_bytes;
-    places[count++] = place;
-    return true;
-  };
-  // As in_groups().
-  while (count + 4 <= wanted.size()) {
-    const std::size_t first = wanted[count];
-    const std::size_t second = wanted[count + 1];
-    const std::size_t third = wanted[count + 2];
-    const std::size_t fourth = wanted[count + 3];
-    if (!take(first) || !take(second) || !take(third) || !take(fourth)) return count;
-  }
-  while (count < wanted.size() && take(wanted[count])) {
-  }
-  return count;
 }
 
 bool KeyLog::add_page() {

@@ -144,53 +144,6 @@ void find_homes_from(std::size_t index, const WordBatch batch, const WordLane la
   find_homes_from(count, batch, lane);
 }
 
-constexpr std::uint64_t lane_mask = (1 << (WordLane::first_bit - 32)) - 1;
-
-[[RELAY_AVX2]] std::size_t find_lanes_with_avx2(WordPairs updates, std::uint64_t multiplier,
-                                                std::uint16_t* lanes) {
-  const __m256i checked = four_of(updates.must_be_ones ? UINT64_MAX : 0);
-  // Unpacking leaves four keys in the order 0, 2, 1, 3. This takes their lanes out, in order.
-  const __m256i upper_halves = _mm256_setr_epi32(1, 5, 3, 7, 0, 0, 0, 0);
-  std::size_t index = 0;
-  for (; index + 4 <= updates.count; index += 4) {
-    const std::byte* const first = updates.first + index * sizeof(WordPair);
-    __builtin_prefetch(first + read_ahead_bytes);
-    const __m256i front = load(first);
-    const __m256i back = load(first + sizeof front);
-    if (_mm256_testz_si256(_mm256_unpackhi_epi64(front, back) ^ four_of(1), checked) == 0) break;
-    __m256i words = multiply(_mm256_unpacklo_epi64(front, back), multiplier);
-    words = multiply(words ^ _mm256_srli_epi64(words, 32), second_multiplier);
-    const __m128i found = _mm256_castsi256_si128(
-        _mm256_permutevar8x32_epi32(words & four_of(lane_mask << 32), upper_halves));
-    const __m128i packed = _mm_packus_epi32(found, found);
-    std::memcpy(lanes + index, &packed, 4 * sizeof *lanes);
-  }
-  return index;
-}
-
-[[RELAY_AVX512]] std::size_t find_lanes_with_avx512(WordPairs updates, std::uint64_t multiplier,
-                                                    std::uint16_t* lanes) {
-  const __mmask8 checked = updates.must_be_ones ? 0xaa : 0;
-  std::size_t index = 0;
-  for (; index + 8 <= updates.count; index += 8) {
-    const std::byte* const first = updates.first + index * sizeof(WordPair);
-    __builtin_prefetch(first + read_ahead_bytes);
-    __builtin_prefetch(first + read_ahead_bytes + line_bytes);
-    const __m512i front = _mm512_loadu_si512(first);
-    const __m512i back = _mm512_loadu_si512(first + sizeof front);
-    const __m512i others = (front ^ eight_of(1)) | (back ^ eight_of(1));
-    if (_mm512_mask_test_epi64_mask(checked, others, others) != 0) break;
-    const __m512i keys =
-        _mm512_permutex2var_epi64(front, _mm512_set_epi64(14, 12, 10, 8, 6, 4, 2, 0), back);
-    // The key 0 has the hash 0.
-    const __mmask8 used = _mm512_test_epi64_mask(keys, keys);
-    const __m512i words = _mm512_maskz_srli_epi64(used, mixed(keys, multiplier, used), 32);
-    const __m128i packed = _mm512_maskz_cvtepi64_epi16(used, words & eight_of(lane_mask));
-    std::memcpy(lanes + index, &packed, sizeof packed);
-  }
-  return index;
-}
-
 /// Calls probe(index, record) for each record, with the prefetches in between.
 template <bool ChangesValues, typename Probe>
 [[gnu::always_inline]] inline void for_each_record(const WordBatch batch, std::size_t record_bytes,
@@ -378,10 +331,9 @@ Claims add_ones_with_avx2(const WordBatch& batch) {
   return findings.claims(batch.count);
 }
 
-constexpr WordSearch with_avx2{find_lanes_with_avx2, find_homes_with_avx2, claim_slots_with_avx2,
-                               add_ones_with_avx2};
-constexpr WordSearch with_avx512{find_lanes_with_avx512, find_homes_with_avx512,
-                                 claim_slots_with_avx2, add_ones_with_avx512};
+constexpr WordSearch with_avx2{find_homes_with_avx2, claim_slots_with_avx2, add_ones_with_avx2};
+constexpr WordSearch with_avx512{find_homes_with_avx512, claim_slots_with_avx2,
+                                 add_ones_with_avx512};
 
 }  // namespace
 

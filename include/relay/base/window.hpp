@@ -104,7 +104,7 @@ struct NoTag {};
 [[gnu::always_inline]] inline void copy_item(std::byte* record, const void* item,
                                              std::size_t item_bytes) {
   constexpr std::size_t most_words = 8;
-  if (!__builtin_constant_p(item_bytes) || item_bytes <= sizeof(WordPair) ||
+  if (__builtin_constant_p(item_bytes) == 0 || item_bytes <= sizeof(WordPair) ||
       item_bytes % word_bytes != 0 || item_bytes > most_words * word_bytes) {
     std::memcpy(record, item, item_bytes);
     return;

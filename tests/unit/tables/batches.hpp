@@ -19,9 +19,6 @@ struct Batch {
 
   std::size_t size() const { return updates.size(); }
   Arrival<Update> operator[](std::size_t index) const { return {updates[index], 0}; }
-  Records records() const {
-    return {std::as_bytes(updates).data(), updates.size(), sizeof(Update), sizeof(Update)};
-  }
 
   std::span<const Update> updates;
 };

@@ -89,25 +89,6 @@ TEST(BulkApply, CountsWrapAndStartAsTheProgramSays) {
   }
 }
 
-TEST(BulkApply, ALogOfOnesStopsAtAnyOtherAmount) {
-  Add add;
-  const InitialValue<Word> zero;
-  for (const Vectors widest : {Vectors::avx2, Vectors::avx512}) {
-    BufferedTable<HashTable<Word, Word>> table;
-    table.allow_log(std::numeric_limits<std::size_t>::max(), WorkFlag{nullptr});
-    table.unsettled().reserve(300'000);
-    const Eager<BulkApply<Word, Word, Add, Word, /*AddsOne=*/true>> bulk{add, zero, widest};
-    for (const Word other : {Word{0}, Word{3}, (Word{1} << 63) + 1}) {
-      for (std::size_t place = 0; place < 150; ++place) {
-        std::vector<Batch<Word, Word>::Update> updates(150, {1, 1});
-        updates[place].argument = other;
-        ASSERT_EQ(table.defer(Batch<Word, Word>{updates}, bulk), place);
-      }
-    }
-    EXPECT_EQ(*table.settled().find(1), 3 * 149 * 150 / 2);
-  }
-}
-
 TEST(BulkApply, EachKeysUpdatesKeepTheirOrderInSlotsOfAnySize) {
   for (const Vectors widest : {Vectors::avx2, Vectors::avx512}) {
     expect_serial_result<Word, Word, Min, Word>(widest, InitialValue<Word>::default_for<Min>());

@@ -15,10 +15,8 @@
 #include <optional>
 #include <utility>
 
-#include "relay/base/window.hpp"
 #include "relay/updates/detail/chute.hpp"
 #include "relay/updates/detail/holder.hpp"
-#include "relay/updates/detail/in_groups.hpp"
 #include "relay/updates/detail/key_log.hpp"
 #include "relay/updates/detail/walk_guard.hpp"
 #include "relay/updates/detail/work_flag.hpp"
@@ -100,7 +98,7 @@ class BufferedTable final : public Holder {
     if (!log_ && !start_log(bulk, arrivals)) return 0;
     const auto lane_of = Bulk::lanes_in(table_);
     for (std::size_t taken = 0;;) {
-      const std::size_t first = std::exchange(taken, append(batch, taken, bulk));
+      const std::size_t first = std::exchange(taken, append<Bulk>(batch, taken));
       bytes_.in += (taken - first) * Bulk::record_bytes;
       if (taken == batch.size() || !can_wait<Bulk>(batch[taken].item)) return taken;
       if (!make_room_in<Bulk>(lane_of(batch[taken].item.local_key))) return taken;
@@ -170,59 +168,39 @@ class BufferedTable final : public Holder {
     is_pending_.store(false, std::memory_order_release);
   }
 
-  /// Stops at an update that can't wait or for which the log has no room, and returns its index.
+  /// Stops at an update that can't wait or whose lane has no room, and returns its index.
   /// A store that misses the cache holds up all later ones, and a prefetch does not. So some
-  /// updates first get their places, and are stored when those have been fetched. Their lanes come
-  /// before that, since on some machines a load waits for the addresses of all earlier stores.
+  /// updates first get their places, and are stored when those have been fetched.
   template <typename Bulk>
-  [[gnu::noinline]] std::size_t append(const auto& batch, std::size_t first, const Bulk& bulk) {
-    using Update = decltype(batch[0].item);
-    std::array<KeyLog::Lane, KeyLog::most_at_once> lanes;
-    std::array<std::byte*, KeyLog::most_at_once> places;
-    while (first < batch.size()) {
-      Records chunk = batch.records();
-      chunk.first += first * chunk.record_bytes;
-      chunk.count = std::min(places.size(), batch.size() - first);
-      const std::size_t accepted = find_lanes<Update>(chunk, bulk, lanes.data());
-      const std::size_t count =
-          log_->take_places({lanes.data(), accepted}, places.data(), most_log_bytes<Bulk>());
-      const auto read = [&places, chunk ](std::size_t index) __attribute__((always_inline)) {
-        return std::pair{places[index],
-                         read_unaligned<Update>(chunk.first + index * chunk.record_bytes)};
-      };
-      in_groups(
-          count, read, [](const auto& placed) __attribute__((always_inline)) {
-            const auto& [place, update] = placed;
-            Bulk::write(place, update.local_key, update.argument);
-            __builtin_prefetch(place + Bulk::record_bytes, /*for writing*/ 0, 2);
-          });
-      first += count;
-      if (count < chunk.count) break;
-    }
-    peak_log_bytes_ = std::max(peak_log_bytes_, log_->pool_bytes());
-    return first;
-  }
-
-  /// Up to the first update that can't wait. Returns how many.
-  template <typename Update, typename Bulk>
-  [[gnu::always_inline]] std::size_t find_lanes(const Records chunk,
-                                                [[maybe_unused]] const Bulk& bulk,
-                                                KeyLog::Lane* lanes) const {
-    std::size_t count = 0;
-    if constexpr (requires { &Bulk::template find_lanes<Update>; }) {
-      count = bulk.template find_lanes<Update>(table_, chunk, lanes);
-    }
+  [[gnu::noinline]] std::size_t append(const auto& arrivals, std::size_t first) {
+    // A copy, which the stores below can't alias.
+    const auto batch = arrivals;
     const auto lane_of = Bulk::lanes_in(table_);
+    std::byte** const ends = log_->ends();
+    std::array<std::byte*, 128> places;
+    while (first < batch.size()) {
+      const std::size_t most = std::min(places.size(), batch.size() - first);
+      std::size_t count = 0;
+      for (; count < most; ++count) {
+        const auto update = batch[first + count].item;
+        std::byte*& end = ends[lane_of(update.local_key)];
+        std::byte* const place = end;
+        if (!can_wait<Bulk>(update) || !KeyLog::has_room(place)) [[unlikely]]
+          break;
+        __builtin_prefetch(place, /*for writing*/ 1);
+        end = place + Bulk::record_bytes;
+        places[count] = place;
+      }
 #pragma GCC unroll 4
-    for (; count < chunk.count; ++count) {
-      const std::byte* const record = chunk.first + count * chunk.record_bytes;
-      __builtin_prefetch(record + read_ahead_bytes);
-      const auto update = read_unaligned<Update>(record);
-      if (!can_wait<Bulk>(update)) [[unlikely]]
-        break;
-      lanes[count] = static_cast<KeyLog::Lane>(lane_of(update.local_key));
+      for (std::size_t index = 0; index < count; ++index) {
+        const auto update = batch[first + index].item;
+        Bulk::write(places[index], update.local_key, update.argument);
+        __builtin_prefetch(places[index] + Bulk::record_bytes, /*for writing*/ 0, 2);
+      }
+      first += count;
+      if (count < most) break;
     }
-    return count;
+    return first;
   }
 
   template <typename Bulk>

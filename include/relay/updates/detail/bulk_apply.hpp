@@ -14,7 +14,6 @@
 #include <vector>
 
 #include "relay/updates/detail/hash_table.hpp"
-#include "relay/updates/detail/in_groups.hpp"
 #include "relay/updates/detail/key_log.hpp"
 #include "relay/updates/detail/word_search.hpp"
 #include "relay/updates/detail/work_flag.hpp"
@@ -59,16 +58,6 @@ class BulkApply {
   static auto lanes_in(const Table& table) {
     return
         [prefix_of = table.prefixes()](const Key& key) { return prefix_of(key) % KeyLog::lanes; };
-  }
-  /// The same with vectors, for as many of the first updates as that suits. They are accepted.
-  template <typename Update>
-  std::size_t find_lanes(const Table& table, const Records& updates, KeyLog::Lane* lanes) const {
-    constexpr bool is_pair = has_word_keys && sizeof(Update) == sizeof(WordPair) && !requires {
-      &Update::erases;
-    }
-    &&(!AddsOne || sizeof(Argument) == word_bytes);
-    if (!is_pair || search_ == nullptr || updates.record_bytes != sizeof(WordPair)) return 0;
-    return search_->find_lanes({updates.first, updates.count, AddsOne}, table.multiplier_, lanes);
   }
   [[gnu::always_inline]] static void write(std::byte* record, const Key& key,
                                            [[maybe_unused]] const Argument& argument) {
@@ -253,19 +242,18 @@ class BulkApply {
 
   [[gnu::always_inline]] void operate_on_all(const WordBatch words, WorkFlag flag,
                                              auto value_at) const {
-    const auto read = [&](std::size_t index) __attribute__((always_inline)) {
-      // In a group the test is known at compile time.
-      if (record_bytes > 16 || index % 4 == 0) {
-        __builtin_prefetch(words.upcoming_slots + index * record_bytes, /*for writing*/ 0, 2);
-      }
-      std::array<std::byte, record_bytes> record;
-      std::memcpy(record.data(), words.records + index * record_bytes, record_bytes);
-      return std::pair{words.places[index], record};
+    // So many records take no more than a line, and share a prefetch.
+    constexpr std::size_t group = record_bytes <= 16 ? 4 : 1;
+    const auto operate_at = [&](std::size_t index) __attribute__((always_inline)) {
+      operate_on(value_at(words.places[index]), words.records + index * record_bytes, flag);
     };
-    in_groups(
-        words.count, read, [&](const auto& placed) __attribute__((always_inline)) {
-          operate_on(value_at(placed.first), placed.second.data(), flag);
-        });
+    std::size_t first = 0;
+    for (; first + group <= words.count; first += group) {
+      __builtin_prefetch(words.upcoming_slots + first * record_bytes, /*for writing*/ 0, 2);
+#pragma GCC unroll 4
+      for (std::size_t step = 0; step < group; ++step) operate_at(first + step);
+    }
+    for (; first < words.count; ++first) operate_at(first);
   }
 
   template <bool HaveBeenAddedTo>

@@ -22,10 +22,6 @@ class KeyLog {
   static constexpr std::size_t lanes = 1024;
   static constexpr std::size_t block_bytes = 4096;
 
-  /// For take_places(). Their lines stay in the first cache until they are written.
-  static constexpr std::size_t most_at_once = 128;
-
-  using Lane = std::uint16_t;
   using Blocks = std::vector<std::span<const std::byte>>;
 
   explicit KeyLog(std::size_t key_bytes);
@@ -36,12 +32,14 @@ class KeyLog {
   bool empty() const { return used_blocks_ == 0; }
   std::size_t pool_bytes() const { return pages_.size() * huge_page_bytes; }
 
+  /// By lane, where its next key goes. At a multiple of block_bytes, it needs extend() first.
+  std::byte** ends() { return ends_.data(); }
+  [[gnu::always_inline]] static bool has_room(const std::byte* end) {
+    return reinterpret_cast<std::uintptr_t>(end) % block_bytes != 0;
+  }
   /// False if the pool is used up, and can't grow within `most_bytes` or gets no memory.
   /// After true, the lane must get a key.
   bool extend(std::size_t lane, std::size_t most_bytes);
-  /// Finds room for a key in each of those lanes, until extend() fails, and starts to fetch it.
-  /// Returns how many `places` it has set. Each of those must get its key.
-  std::size_t take_places(std::span<const Lane> wanted, std::byte** places, std::size_t most_bytes);
 
   /// The lane whose turn it is. Not if empty().
   std::size_t next_turn();
@@ -69,9 +67,7 @@ class KeyLog {
 
   bool add_page();
 
-  std::size_t key_bytes_;
   std::size_t header_bytes_;
-  /// By lane, where its next key goes. At a multiple of block_bytes, it needs extend() first.
   std::vector<std::byte*> ends_ = std::vector<std::byte*>(lanes);
   std::vector<Chain> chains_ = std::vector<Chain>(lanes);
   std::vector<std::unique_ptr<std::byte, Unmap>> pages_;

@@ -71,18 +71,7 @@ struct Claims {
   RecordSet missed;
 };
 
-/// Updates of two words each, end to end.
-struct WordPairs {
-  const std::byte* first;
-  std::size_t count;
-  /// Whether only those will do whose second word is 1.
-  bool must_be_ones;
-};
-
 struct WordSearch {
-  /// Sets the lanes of the first updates, in a table with that multiplier, and returns of how many.
-  /// It may stop early.
-  std::size_t (*find_lanes)(WordPairs updates, std::uint64_t multiplier, std::uint16_t* lanes);
   /// Sets `places`.
   void (*find_homes)(const WordBatch& batch, const WordLane& lane);
   /// Moves each place on to its key's slot, or to a free one, among the first 2 or 4.
