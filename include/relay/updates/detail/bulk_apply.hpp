@@ -242,11 +242,18 @@ class BulkApply {
 
   [[gnu::always_inline]] void operate_on_all(const WordBatch words, WorkFlag flag,
                                              auto value_at) const {
-#pragma GCC unroll 2
-    for (std::size_t index = 0; index < words.count; ++index) {
-      __builtin_prefetch(words.upcoming_slots + index * record_bytes, /*for writing*/ 0, 2);
+    // So many records take no more than a line, and share a prefetch.
+    constexpr std::size_t group = record_bytes <= 16 ? 4 : 1;
+    const auto operate_at = [&](std::size_t index) __attribute__((always_inline)) {
       operate_on(value_at(words.places[index]), words.records + index * record_bytes, flag);
+    };
+    std::size_t first = 0;
+    for (; first + group <= words.count; first += group) {
+      __builtin_prefetch(words.upcoming_slots + first * record_bytes, /*for writing*/ 0, 2);
+#pragma GCC unroll 4
+      for (std::size_t step = 0; step < group; ++step) operate_at(first + step);
     }
+    for (; first < words.count; ++first) operate_at(first);
   }
 
   template <bool HaveBeenAddedTo>
