@@ -280,7 +280,8 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
       segments = vectors().segment_count();
       lists.clear();
       run.for_each_row([&](const Row& row) {
-        List& list = *lists.emplace_back(&vectors().find_or_insert(row.key));
+        const std::uint64_t hash = vectors().whereabouts_of(row.key).hash;
+        List& list = *lists.emplace_back(&vectors().insert_or_find(row.key, hash));
         list.reserve(list.size() + row.elements.size() / sizeof(Element));
       });
     }

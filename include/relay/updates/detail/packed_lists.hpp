@@ -51,7 +51,8 @@ class PackedLists {
     }
     const std::size_t end = lane.runs.size();
     const std::size_t most_bytes = bytes + pieces * Run::header_bytes;
-    replace(lane, first_to_merge(lane, lane.sealed, end, most_bytes), end, pieces, for_each_piece);
+    replace(lane, first_to_merge(lane, lane.sealed, end, most_bytes), end, pieces, bytes,
+            for_each_piece);
   }
 
   /// Calls take_long(key, elements) for each of the lane's long lists, and then take(run) with all
@@ -247,15 +248,18 @@ class PackedLists {
   }
 
   void merge(Lane& lane, std::size_t first, std::size_t end) {
-    replace(lane, first, end, 0, [](auto /*visit*/) {});
+    replace(lane, first, end, 0, 0, [](auto /*visit*/) {});
   }
 
-  /// Puts one run in place of some, with their rows and then the new pieces.
+  /// Puts one run in place of some, with their rows and then new pieces of that many bytes.
   void replace(Lane& lane, std::size_t first, std::size_t end, std::size_t pieces,
-               auto for_each_new_piece) {
+               std::size_t bytes, auto for_each_new_piece) {
     lane.runs.reserve(lane.runs.size() + 1);
     const std::span<const Run> old = std::span{lane.runs}.subspan(first, end - first);
-    for (const Run& run : old) pieces += run.keys();
+    for (const Run& run : old) {
+      pieces += run.keys();
+      bytes += run.row_bytes();
+    }
     std::optional<std::size_t> old_keys;
     const auto for_each_piece = [&](auto visit) {
       for (const Run& run : old) {
@@ -266,7 +270,7 @@ class PackedLists {
     };
     do {
       builder_.count(pieces, for_each_piece);
-    } while (set_long_lists_apart(lane));
+    } while (bytes >= Long::least_bytes && set_long_lists_apart(lane));
     Run merged = fill(lane, for_each_piece);
     keys_ += count_new_keys(std::span{lane.runs}.first(first), *old_keys);
 

@@ -53,7 +53,6 @@ class RunBuilder {
     const std::uint32_t* number = numbers_.data();
     Group* const groups = groups_.data();
     for_each_piece([&](const Key& /*key*/, std::span<const std::byte> elements) {
-      __builtin_prefetch(&groups[number[2 * lead]]);
       __builtin_prefetch(groups[number[lead]].end, /*for writing*/ 1);
       std::byte*& end = groups[*number++].end;
       std::byte* const place = std::exchange(end, end + elements.size());
@@ -88,6 +87,8 @@ class RunBuilder {
     std::uint64_t multiplier;
     const std::uint32_t* slots;
     std::size_t mask;
+    /// The top of a hash chooses the slot, since that takes the fewest instructions.
+    int shift;
     Group* groups;
   };
 
@@ -97,19 +98,22 @@ class RunBuilder {
   /// At least. With so many free, a lookup seldom goes past its first.
   static constexpr std::size_t slots_a_group = 6;
 
-  Lookup lookup() { return {multiplier_, slots_.data(), slots_.size() - 1, groups_.data()}; }
+  Lookup lookup() {
+    return {multiplier_, slots_.data(), slots_.size() - 1, 32 - std::countr_zero(slots_.size()),
+            groups_.data()};
+  }
 
   /// Lanes are alike, so it expects as many keys as the last run had.
   void start(std::size_t pieces) {
-    if (numbers_.size() < pieces + 2 * lead) numbers_.resize(pieces + 2 * lead);
-    std::fill_n(&numbers_[pieces], 2 * lead, 0);
+    if (numbers_.size() < pieces + lead) numbers_.resize(pieces + lead);
+    std::fill_n(&numbers_[pieces], lead, 0);
     const std::size_t expected = std::min(pieces, groups_.size() + groups_.size() / 8) + 1;
     slots_.assign(std::bit_ceil(slots_a_group * expected), no_group);
     groups_.clear();
   }
 
   [[gnu::always_inline]] static std::size_t slot_of(const Lookup& lookup, const Key& key) {
-    std::size_t slot = hash_key_secretly(key, lookup.multiplier) & lookup.mask;
+    std::size_t slot = hash_key_secretly(key, lookup.multiplier) >> 32 >> lookup.shift;
     while (lookup.slots[slot] != no_group &&
            !is_same_key(lookup.groups[lookup.slots[slot]].key, key))
       [[unlikely]] {
