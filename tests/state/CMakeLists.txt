@@ -39,7 +39,6 @@ add_state_tests(directory NewJobs BadFiles FullDisk)
 add_state_tests(cases Fence Strangers Restores EarlierJobs Bodies DifferingCalls Slices)
 add_state_tests(cases LaterContainers)
 add_state_tests(chain Chains)
-add_state_tests(long_list Losses)
 add_state_tests(formats EveryFormat)
 if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
   add_executable(state-lambda formats/struct_in_a_lambda.cpp)
@@ -52,8 +51,9 @@ add_state_tests(events NoRoom)
 set_tests_properties(state.events.NoRoom PROPERTIES LABELS state)
 # And it keeps what has been freed.
 add_state_tests(large Costs)
-add_state_tests(long_list Memory)
-set_tests_properties(state.large.Costs state.long_list.Memory PROPERTIES LABELS state)
+add_state_tests(long_list Losses Memory)
+set_tests_properties(state.large.Costs state.long_list.Losses state.long_list.Memory
+                     PROPERTIES LABELS state)
 
 add_python_test(state.fields.Compiling fields_test.py TIMEOUT 600 PROCESSORS 1 LABELS state
                 ENVIRONMENT CXX=${CMAKE_CXX_COMPILER}
