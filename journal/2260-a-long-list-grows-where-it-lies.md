@@ -2,7 +2,7 @@
 
 ## The problem
 
-On 4,096 processes one list gets 0.7% of all appends. With 0.9 GB in it, its owner [was killed for memory](1951-faults-on-256-machines.md). Four processes on one machine show the same
+On 4,096 processes one list gets 0.7% of all appends. With 0.9 GB in it, its owner [was killed for memory](1951-faults-at-the-peak-on-real-machines.md). Four processes on one machine show the same
 if 88% of their 128 million appends go to one key: the owner peaks at 3.0 to 3.7 GB. There were five causes.
 
 1. A merge held the old row and the new one.

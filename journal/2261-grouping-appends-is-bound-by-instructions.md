@@ -2,7 +2,7 @@
 
 ## The problem
 
-Two phases of appends with their commits must be 2.5 times as fast as at 08f545a7, and were [2.2 to 2.6 times](2061-the-tables-against-their-floors.md). The table alone, with the benchmark's keys on a busy Xeon, took this.
+Two phases of appends with their commits must be 2.5 times as fast as at 08f545a7, and were [2.2 to 2.6 times](2061-the-floors-of-the-tables.md). The table alone, with the benchmark's keys on a busy Xeon, took this.
 
 | Step | ns an append |
 |---|---|
