@@ -15,9 +15,12 @@ At the default timeout of 30 s, with signed connections. The likeliest come firs
 ## A vote that shows the decision
 
 A proposer accepts its own value before it asks anybody to. So an agent that has accepted it too knows of two votes, and if those are a quorum the value is chosen.
-An agent that is about to be refused as a minority now draws that conclusion, and enters the next generation, where it may be a quorum.
+An agent that is alone, and about to be refused as a minority, now draws that conclusion, and enters the next generation, where it may be a quorum.
 
 It does so only if it knows the ruling, since that fixes who counts. `tests/model/regroup.pml` has the step, with two leavers and each set of named agents, and catches an agent that takes any acceptance for the decision.
 The story `leader-is-lost-before-it-tells-the-succession` was refused in 200 runs of 200, and is in none. Seed 9503029834 passes.
+
+At first any agent of a minority did so. In 2 of 30,000 runs of `troubled-ballots` it then entered the next generation just as the other on its side was refused, and the job ended all the same.
+That one would have to ask before it refuses, as it does for the ruling. It takes the deaths of two leaders in a row, and stays open.
 
 Every acceptor could conclude that at once, which would save a small job half a round trip. That was not built: it changes every regroup of such a job for no gain that a user would see.

@@ -419,8 +419,10 @@ void Membership::seek_succession(const Wishes& wishes, Time now) {
   const RankSet present = electorate_.ranks_of(self_) - known_.own.exited;
   known_.own.expelled.merge(present - (present - known_.lost));
   if (has_settled(now)) {
-    // A refusal can't be taken back, and the next generation may give this agent a quorum.
-    if (!known_.is_quorum(known_.staying) && has_accepted_the_chosen_succession())
+    // A refusal can't be taken back, and the next generation may give this agent a quorum. Any
+    // other on its side would be refusing at this very moment, and could not follow.
+    if (known_.staying.count() == 1 && !known_.is_quorum(known_.staying) &&
+        has_accepted_the_chosen_succession())
       return regrouping_.learn(*regrouping_.vote().value);
     const std::optional<Ruling>& accepted = judging_.vote().value;
     if (!known_.is_quorum(known_.staying) &&
