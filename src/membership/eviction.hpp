@@ -21,6 +21,8 @@ class ShortTimeout {
  public:
   /// Call at every step. A `limit` of zero finds none.
   AgentSet review(const Membership& membership, Duration limit, int spare_nodes, Time now);
+  /// The silence so far does not count.
+  void restart() { late_since_.clear(); }
   Time deadline() const { return deadline_; }
 
  private:

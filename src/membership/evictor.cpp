@@ -155,6 +155,8 @@ std::optional<RemovalRequest> Evictor::apply_short_timeout(Time now) {
         process.flags().has_checkpoints ? process.flags().short_timeout.load() : 0s;
     if (process.is_member()) limit = std::min(own, limit.value_or(own));
   }
+  // No request could be granted before they wake, and they may then bridge the path.
+  if (limit > 0s && context_.mesh.needs_paused_thirds(now)) short_timeout_.restart();
   const AgentSet overdue = short_timeout_.review(*context_.membership, limit.value_or(0s),
                                                  context_.processes.spare_nodes(), now) -
                            context_.membership->known().given_up;

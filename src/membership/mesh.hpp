@@ -62,6 +62,8 @@ class Mesh {
   const PeerStatus& status_at(int member) const { return *statuses_[member]; }
   /// Messages to it go through a third.
   bool is_detoured(AgentId peer) const { return detours_.has_route(peer); }
+  /// Members that were asked to be thirds are mute, and nothing could be decided without them.
+  bool needs_paused_thirds(Time now) const { return detours_.needs_paused_thirds(now); }
   /// Its path shows no trouble, and nothing from it has lately come by a third.
   bool is_direct(AgentId peer) const { return detours_.is_direct(peer); }
   /// The dead paths that this agent has bridged since then.

@@ -280,6 +280,11 @@ add_sim_test(leavers-beside-a-dead-path sim --seed 1 --runs 500 --story leavers-
 set_tests_properties(sim.leaver-bridges-for-a-leaver sim.leavers-beside-a-dead-path PROPERTIES
                      PASS_REGULAR_EXPRESSION " 0 broke a promise[^\n]*, 0 refused")
 add_sim_test(leavers-among-lost-packets sim --seed 1 --runs 1200 --story leavers-among-lost-packets --state)
+add_sim_test(short-timeout-beside-a-paused-third sim
+             --seed 1 --runs 100 --story short-timeout-beside-a-paused-third --state --timeout 30)
+# The checkers excuse any early drop that the job can afford.
+set_tests_properties(sim.short-timeout-beside-a-paused-third PROPERTIES
+                     PASS_REGULAR_EXPRESSION " 0 broke a promise[^\n]*, 0 failed")
 add_sim_test(bad-paths-keep-moving sim --seed 1 --runs 10 --story bad-paths-keep-moving)
 add_sim_test(stalled_peer_behind_a_detour sim --seed 2569620658 --scale mixed --timeout 30 --signing all)
 add_sim_test(reset_in_a_greeting sim --seed 3001628170 --scale mixed)

@@ -182,6 +182,20 @@ Scenario leavers_among_lost_packets(std::uint64_t seed) {
   return scenario;
 }
 
+/// With a short timeout, the only third of a dead path sleeps for longer than that, and wakes.
+Scenario short_timeout_beside_a_paused_third(std::uint64_t seed) {
+  Random random{seed + 1};
+  Scenario scenario = long_job_on(3, seed);
+  scenario.spare_nodes = 2;
+  scenario.short_timeout = timeout / 4;
+  const std::vector<int> hosts = shuffled_hosts(scenario.host_count, random);
+  scenario.faults.push_back(dead_path(scenario, hosts[0], hosts[1], random));
+  scenario.faults.push_back(later(Kind::stop_agent, hosts[2],
+                                  timeout / 2 + random.up_to(timeout / 4),
+                                  timeout / 2 + random.up_to(timeout)));
+  return scenario;
+}
+
 }  // namespace
 
 std::map<std::string, Story> detour_stories() {
@@ -192,7 +206,8 @@ std::map<std::string, Story> detour_stories() {
           {"bad-paths-keep-moving", bad_paths_keep_moving},
           {"leaver-bridges-for-a-leaver", leaver_bridges_for_a_leaver},
           {"leavers-beside-a-dead-path", leavers_beside_a_dead_path},
-          {"leavers-among-lost-packets", leavers_among_lost_packets}};
+          {"leavers-among-lost-packets", leavers_among_lost_packets},
+          {"short-timeout-beside-a-paused-third", short_timeout_beside_a_paused_third}};
 }
 
 }  // namespace relay::sim
