@@ -6,7 +6,7 @@
 | Simulator | Commit | Seeds | Broke a rule | Wrong item, outcome or list | Lost commit |
 |---|---|---|---|---|---|
 | `relay-sim` | 5192013e | 132,000 | 6 | 0 | 0 |
-| `relay-sim` | Four steps in between, from the one that lets a leaver go early | 366,000 | 9 | 0 | 1, [since mended](../2200-leavers-pass-on-farewells.md#a-farewell-that-was-taken-for-told) |
+| `relay-sim` | Four steps in between, from the one that lets a leaver go early | 372,000 | 9 | 0 | 1, [since mended](../2200-leavers-pass-on-farewells.md#a-farewell-that-was-taken-for-told) |
 | `relay-sim` | 86c75a10 | 106,000 | 1 | 0 | 0 |
 | `relay-state-sim` | 5192013e. Its binary has not changed since | 110,830 | 0 | 0 | 0 |
 
