@@ -34,12 +34,19 @@ std::size_t pieces_to_keep(std::span<const Piece> chain) {
   return kept;
 }
 
-std::optional<std::uint64_t> most_changed_bytes(const Survey& own) {
+std::uint64_t likely_changed_bytes(const Activity& before, std::uint64_t updates_sent) {
+  if (before.updates_sent == 0) return 0;
+  const double share = static_cast<double>(std::min(updates_sent, before.updates_sent)) /
+                       static_cast<double>(before.updates_sent);
+  return static_cast<std::uint64_t>(static_cast<double>(before.changed_plain_bytes) * share * 0.9);
+}
+
+std::optional<std::uint64_t> most_changed_bytes(const Survey& own, std::uint64_t likely_bytes) {
   const std::uint64_t room = most_chain_bytes(own) + trifle_bytes;
   if (own.kept_plain_bytes > room) return std::nullopt;
   const std::uint64_t most =
       std::min(room - own.kept_plain_bytes, own.plain_bytes / 2 + trifle_bytes);
-  if (own.plain_bytes > own.kept_plain_bytes + most) return std::nullopt;
+  if (own.plain_bytes > own.kept_plain_bytes + most || likely_bytes > most) return std::nullopt;
   return most;
 }
 

@@ -41,8 +41,18 @@ struct Survey {
   std::uint64_t processes = 1;
 };
 
-/// For one process, before it has looked. Nothing if it should not even look.
-std::optional<std::uint64_t> most_changed_bytes(const Survey& own);
+/// Of one process and one container, from one commit to the next.
+struct Activity {
+  std::uint64_t updates_sent = 0;
+  std::uint64_t changed_plain_bytes = 0;
+};
+
+/// A low guess at what so many updates have changed. A process gets about what it sends.
+std::uint64_t likely_changed_bytes(const Activity& before, std::uint64_t updates_sent);
+
+/// For one process, before it has looked. Nothing if it should not even look, since the changes are
+/// bound or likely to be more. To compare takes nearly as long as to pack all.
+std::optional<std::uint64_t> most_changed_bytes(const Survey& own, std::uint64_t likely_bytes = 0);
 /// If more of the first piece differs, the changes will exceed that.
 double hopeless_share(const Survey& own, std::uint64_t most_changed);
 

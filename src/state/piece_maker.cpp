@@ -112,7 +112,10 @@ PieceMaker::Findings PieceMaker::look_at(const detail::KeptPart& part, std::size
     own.first_stored_bytes += shards[shard].size();
 
   std::optional<std::uint64_t> changed;
-  if (const auto most = most_changed_bytes(own); most && part.save_changes) {
+  Activity& activity = notes_[container].activity;
+  const std::uint64_t sent = part.updates_sent() - notes_[container].updates_sent;
+  const auto most = most_changed_bytes(own, likely_changed_bytes(activity, sent));
+  if (most && part.save_changes) {
     notes_[container].may_have_hints = is_there_room_for_hints(own, last->entries[container]);
     const std::size_t kept_shards = found.kept.count * shards_per_part;
     detail::Chain chain = chain_for(part, container, std::span{shards}.first(kept_shards));
@@ -126,6 +129,7 @@ PieceMaker::Findings PieceMaker::look_at(const detail::KeptPart& part, std::size
   if (!changed) found.changes.clear();
   own.changed_plain_bytes = changed.value_or(0);
   own.given_up = changed ? 0 : 1;
+  activity = {sent, found.kept.count == all.count ? own.changed_plain_bytes : 0};
   return found;
 }
 
@@ -155,6 +159,7 @@ std::vector<NewPiece> PieceMaker::agree(Exchange& exchange, HeldCommit& commit, 
       kept.count = 0;
       notes_[container] = {};
     }
+    notes_[container].updates_sent = parts[container]->updates_sent();
     for (std::size_t old = kept.first; old < kept.first + kept.count; ++old) {
       new_by_old[old] = pieces.size();
       pieces.push_back(last->manifest.pieces[old]);

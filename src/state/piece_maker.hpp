@@ -60,6 +60,10 @@ class PieceMaker {
   /// What is known of a part beside its chain.
   struct Notes {
     std::uint64_t seal = 0;
+    /// Of all time, as of the last commit.
+    std::uint64_t updates_sent = 0;
+    /// What led to the last piece, unless that is whole or has replaced others.
+    Activity activity;
     bool may_have_hints = false;
     bool is_chain_disowned = false;
     std::vector<detail::SectionHints> hints;

@@ -57,6 +57,19 @@ TEST(Chain, AddsLittleForSmallChangesWithItsMergesCountedIn) {
   EXPECT_LT(costs_of(1e-6, 1).written, 0.001);
 }
 
+TEST(Chain, IsNotComparedIfAnotherPieceLikeItsLastWouldNotFit) {
+  const Survey own{.plain_bytes = table_bytes,
+                   .kept_plain_bytes = table_bytes / 10 * 13,
+                   .first_plain_bytes = table_bytes,
+                   .first_stored_bytes = table_bytes / 2};
+  const Activity before{.updates_sent = 1000, .changed_plain_bytes = table_bytes / 10 * 3};
+  EXPECT_FALSE(most_changed_bytes(own, likely_changed_bytes(before, 1000)));
+  EXPECT_TRUE(most_changed_bytes(own, likely_changed_bytes(before, 500)));
+  EXPECT_TRUE(most_changed_bytes(own, likely_changed_bytes({0, table_bytes}, 1000)));
+  const Activity of_few_keys{.updates_sent = 1000, .changed_plain_bytes = table_bytes / 100};
+  EXPECT_TRUE(most_changed_bytes(own, likely_changed_bytes(of_few_keys, 1'000'000)));
+}
+
 TEST(Chain, GetsNoPieceIfNothingHasChangedAndHasNoneIfNothingIsLeft) {
   EXPECT_EQ(choose_addition({.plain_bytes = 9, .kept_plain_bytes = 9}, 1), Addition::nothing);
   EXPECT_EQ(choose_addition({.plain_bytes = 9, .given_up = 1}, 1), Addition::whole);
