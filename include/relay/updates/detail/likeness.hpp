@@ -27,6 +27,8 @@ struct SectionHints {
   std::size_t last_place = 0;
   /// By entry, from the first place.
   std::vector<std::uint16_t> offsets = {};
+  /// So many entries were too far from the first place to have an offset.
+  std::size_t far_entries = 0;
 };
 
 /// What a part's changes are told against, and when to give up.
@@ -45,6 +47,11 @@ struct Chain {
   /// No other commit has taken the part since that one: see KeptPart::seal.
   bool has_last_seal = false;
 };
+
+template <Item T>
+[[gnu::always_inline]] inline bool has_bytes_of(const char* saved, const T& now) {
+  return std::is_empty_v<T> || std::memcmp(saved, &now, sizeof now) == 0;
+}
 
 /// Takes a value, and returns whether it has the bytes of `now`.
 template <typename T>
@@ -71,8 +78,7 @@ bool take_same_elements(Reader& saved, std::uint64_t count, std::span<const T> n
 template <typename T>
 inline bool take_same(Reader& saved, const T& now) {
   if constexpr (Item<T>) {
-    const std::string_view bytes = saved.take_bytes(sizeof now);
-    return std::is_empty_v<T> || std::memcmp(bytes.data(), &now, sizeof now) == 0;
+    return has_bytes_of(saved.take_bytes(sizeof now).data(), now);
   } else {
     const auto count = saved.take<std::uint64_t>();
     return take_same_elements(saved, count, std::span{now}) && count == now.size();
@@ -135,12 +141,25 @@ class Likeness {
 template <Item Value>
 class Likeness<Value> {
  public:
+  /// A view of the bits, which a loop can keep in a register.
+  struct Marks {
+    std::uint64_t* words;
+
+    [[gnu::always_inline]] void note(std::size_t place, bool is_like) const {
+      std::uint64_t& word = words[place / places_in_word];
+      const std::size_t bit = place % places_in_word;
+      word = (word & ~(std::uint64_t{1} << bit)) | static_cast<std::uint64_t>(is_like) << bit;
+    }
+  };
+
   explicit Likeness(std::size_t places) : is_like_(places / places_in_word + 1) {}
+
+  Marks marks() { return {is_like_.data()}; }
 
   [[gnu::always_inline]] bool compare(std::size_t place, Section /*kind*/, const Value& now,
                                       Reader& saved) {
     const bool is_like = take_same(saved, now);
-    note(place, is_like);
+    marks().note(place, is_like);
     return is_like;
   }
   void compare_each(std::size_t first, std::span<const Value> now, Reader& saved) {
@@ -160,7 +179,7 @@ class Likeness<Value> {
       is_like_[place / places_in_word] |= bits << place % places_in_word;
     }
   }
-  void note_erased(std::size_t place) { note(place, false); }
+  void note_erased(std::size_t place) { marks().note(place, false); }
 
   std::uint64_t suspects(std::size_t word) const { return ~is_like_[word]; }
 
@@ -171,12 +190,6 @@ class Likeness<Value> {
   }
 
  private:
-  [[gnu::always_inline]] void note(std::size_t place, bool is_like) {
-    std::uint64_t& word = is_like_[place / places_in_word];
-    const std::size_t bit = place % places_in_word;
-    word = (word & ~(std::uint64_t{1} << bit)) | static_cast<std::uint64_t>(is_like) << bit;
-  }
-
   std::vector<std::uint64_t> is_like_;
 };
 

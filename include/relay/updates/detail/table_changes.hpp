@@ -47,6 +47,9 @@ class TableChanges {
   using Place = std::size_t;
   static constexpr Place nowhere = std::numeric_limits<Place>::max();
 
+  static constexpr std::size_t record_bytes = sizeof(Key) + sizeof(Value);
+  static constexpr bool has_small_records = Item<Value> && record_bytes <= Table::line_bytes;
+
   explicit TableChanges(const Table& table)
       : table_(table),
         index_bits_(std::bit_width(table.segment_slots_ - 1)),
@@ -105,6 +108,7 @@ class TableChanges {
       const bool is_near = place < place_of_free_key_ &&
                            place - hints.first_place <= std::numeric_limits<std::uint16_t>::max();
       hints.offsets.push_back(is_near ? static_cast<std::uint16_t>(place - hints.first_place) : 0);
+      hints.far_entries += !is_near;
       hints.last_place = std::max(hints.last_place, hints.first_place + hints.offsets.back());
     }
     return hints;
@@ -114,8 +118,13 @@ class TableChanges {
   [[gnu::flatten]] bool compare_by(const SectionHints& hints, Reader saved) {
     for (Place place = hints.first_place >> index_bits_; place <= hints.last_place >> index_bits_;)
       scan_once(place++);
-    constexpr std::size_t lead = 16;
     const std::span<const std::uint16_t> offsets = hints.offsets;
+    const std::size_t wrong_at_most = hints.far_entries + offsets.size() / 8;
+    if constexpr (has_small_records) {
+      if (saved.rest().size() == offsets.size() * record_bytes)
+        return compare_small_by(hints, saved.rest().data()) <= wrong_at_most;
+    }
+    constexpr std::size_t lead = 16;
     const Place first = hints.first_place;
     std::size_t unlike = 0;
     std::size_t wrong_hints = 0;
@@ -127,7 +136,52 @@ class TableChanges {
     }
     compared_ += done;
     unlike_ += unlike;
-    return wrong_hints <= done / 4;
+    return wrong_hints <= wrong_at_most;
+  }
+
+  /// There is a record for each hint. Returns how many hints were wrong. Those keys are searched
+  /// together afterwards, and their order does not matter, since a section has each key once.
+  [[gnu::flatten, gnu::noinline]] std::size_t compare_small_by(const SectionHints& hints,
+                                                               const char* record) {
+    // Copies, which no store in the loop can change.
+    const auto* const segments = table_.segments_.data();
+    const unsigned index_bits = index_bits_;
+    const Place first = hints.first_place;
+    const auto marks = likeness_.marks();
+    constexpr std::size_t batch = 64;
+    std::array<const Slot*, batch> slots;
+    std::size_t alike = 0;
+    misplaced_.clear();
+    for (std::span<const std::uint16_t> left = hints.offsets; !left.empty();) {
+      const auto offsets = left.first(std::min(batch, left.size()));
+      left = left.subspan(offsets.size());
+      for (std::size_t index = 0; index < offsets.size(); ++index) {
+        const Place place = first + offsets[index];
+        slots[index] = &segments[place >> index_bits].slots[place & ((Place{1} << index_bits) - 1)];
+        __builtin_prefetch(slots[index]);
+      }
+      for (std::size_t index = 0; index < offsets.size(); ++index) {
+        const Slot& slot = *slots[index];
+        const auto key = decode<Key>({record, sizeof(Key)});
+        if (is_same_key(slot.key, key) && !Table::is_free(key)) [[likely]] {
+          const bool is_like = has_bytes_of(record + sizeof(Key), slot.value);
+          marks.note(first + offsets[index], is_like);
+          alike += is_like;
+        } else {
+          note_misplaced(record);
+        }
+        record += record_bytes;
+      }
+    }
+    const std::size_t wrong_hints = misplaced_.size() / record_bytes;
+    compared_ += hints.offsets.size() - wrong_hints;
+    unlike_ += hints.offsets.size() - wrong_hints - alike;
+    search_and_compare(Section::entries, Reader{misplaced_});
+    return wrong_hints;
+  }
+
+  [[gnu::noinline]] void note_misplaced(const char* record) {
+    misplaced_.append(record, record_bytes);
   }
 
   struct Search {
@@ -272,6 +326,8 @@ class TableChanges {
   std::vector<std::uint8_t> is_scanned_;
   /// The keys that the chain holds, and the table does not.
   std::optional<HashTable<Key, char>> absent_;
+  /// The records of one section whose hints were wrong.
+  Bytes misplaced_;
   /// By the last compare_elsewhere().
   Place found_at_ = nowhere;
   std::size_t compared_ = 0;
