@@ -4,6 +4,7 @@
 
 #include "job/custody.hpp"
 #include "os/log.hpp"
+#include "os/text.hpp"
 #include "state/restorer.hpp"
 #include "state/resumer.hpp"
 
@@ -44,6 +45,34 @@ void Keeper::restore() {
   // It has moved about what a commit does, and planned for as long.
   last_cost_ = (Clock::now() - began) / 2;
   forecast_.begin_phase();
+  guard_half_of_phase();
+}
+
+/// A plain phase would add all of itself to that half, and finish() knows nothing of commits.
+void Keeper::guard_half_of_phase() {
+  const HalfDone& half = committer_->last()->manifest.half_done;
+  if (half.empty()) return;
+  Updates& updates = contents_->updates();
+  if (!guarded_) guarded_ = std::make_shared<SentByNumber>();
+  for (const auto& [number, part] : updates.kept_parts()) {
+    const std::size_t container = contents_->index_of(*part);
+    // The attempts of an earlier release are only in the container that was named.
+    const bool has_half =
+        half.finished.empty() ? container == half.container : container < contents_->parts().size();
+    if (has_half) guarded_->try_emplace(number, part->updates_sent());
+  }
+  updates.each_turn_ = [&updates, weak = std::weak_ptr{guarded_}] {
+    const std::shared_ptr<SentByNumber> guarded = weak.lock();
+    if (!guarded || updates.has_given_up_) return;
+    for (const auto& [number, part] : updates.kept_parts()) {
+      const auto before = guarded->find(number);
+      if (before == guarded->end() || before->second == part->updates_sent()) continue;
+      return updates.give_up(Reason::misuse,
+                             concat("found that a container got other updates since the last "
+                                    "commit, which has half of a phase: ",
+                                    Resumer::must_resume_alike));
+    }
+  };
 }
 
 void Keeper::keep_new_containers() {
@@ -51,6 +80,7 @@ void Keeper::keep_new_containers() {
     for (const std::size_t container : contents_->add_new(exchange_))
       committer_->note_added(container);
   });
+  guard_half_of_phase();
 }
 
 void Keeper::commit() {
@@ -83,6 +113,7 @@ void Keeper::run_feed(const detail::Feed& feed) {
 }
 
 void Keeper::resume(const detail::Feed& feed) {
+  guarded_.reset();
   Resumer resumer{job_,        *store_,   exchange_,        *contents_,
                   *committer_, forecast_, is_notice_stale_, feed};
   try {

@@ -315,7 +315,8 @@ add_scenarios(light SHAPES 3:3:1 SCENARIOS
   Resuming.OrAChangeToAValue
   Resuming.OrAWriteToScratchValuesThatCannotBeSaved
   Resuming.WithoutANamedContainerAnyEarlierChangeIsRefused
-  Resuming.SoIsOneThatWouldUndoFinishedSlices)
+  Resuming.SoIsOneThatWouldUndoFinishedSlices
+  Resuming.AndAPlainPhaseOnTopOfFinishedSlices)
 add_scenarios(light SHAPES 5:5:1 SCENARIOS
   Snapshots.OnlyTheKeysOfTheLostGetTheirUpdatesAgain
   Snapshots.SlicesThatDifferAfterALossGoBackToTheCommit

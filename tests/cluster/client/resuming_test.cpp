@@ -260,6 +260,21 @@ TEST_F(Resuming, SoIsOneThatWouldUndoFinishedSlices) {
   EXPECT_EQ(job.size(), ranks - 1);
 }
 
+TEST_F(Resuming, AndAPlainPhaseOnTopOfFinishedSlices) {
+  expect_refusal([&](relay::Updates& phases) {
+    relay::Array<Word> counts{phases, size};
+    relay::Array<Word> scratch{phases, 1, {.conveyor = {.label = 1}, .is_scratch = true}};
+    relay::State state{checkpoints, phases};
+    if (state.restore() == Status::failed) return Status::failed;
+    if (job.generation() == 0) return resume(state, counts);
+    scratch.add(0, 1);
+    EXPECT_EQ(phases.finish(), Status::done);
+    if (self == 2) counts.add(0, 1);
+    EXPECT_EQ(phases.finish(), Status::failed);
+    return Status::failed;
+  });
+}
+
 /// Slices are slow until there is a snapshot. Rank 1 dies then, and rank 2 in the replay.
 class Snapshots : public UpdatesScenario {
  protected:
