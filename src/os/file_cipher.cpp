@@ -6,6 +6,7 @@
 #include <array>
 #include <cerrno>
 #include <cstring>
+#include <utility>
 #include <vector>
 
 #include "os/descriptor.hpp"
@@ -155,7 +156,9 @@ Decryption decrypt_file(const EncryptionKey& key, const StoredBytes& stored, std
   SegmentCipher cipher{key, header, SegmentCipher::decrypting};
   std::vector<std::byte> buffer(std::min<std::uint64_t>(segment_bytes, stored.size));
   // Places in the contents count the header too, as if it were their beginning.
-  for (std::uint64_t place = header_bytes + offset; !room.empty();) {
+  std::uint64_t place = header_bytes + offset;
+  // An empty file has a tag too.
+  for (bool is_empty = plain_bytes == 0; !room.empty() || std::exchange(is_empty, false);) {
     const std::uint64_t segment = place / plain_segment_bytes;
     const std::uint64_t start = segment * segment_bytes;
     const std::size_t end = std::min<std::uint64_t>(segment_bytes, stored.size - start) - tag_bytes;

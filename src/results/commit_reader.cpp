@@ -140,10 +140,25 @@ detail::Bytes CommitReader::read_shard(state::ShardId shard) const {
     return directory_.read_shard(manifest.serial, written_.writer, manifest.origin_of(shard),
                                  written_.extents[shard]);
   } catch (const Error&) {
-    if (directory_.highest_serial() <= manifest.serial) throw;
-    throw Error(concat("a job has made a newer commit in ", directory_.path().string(),
-                       ", and removed this one. Open the directory again, or read a copy"));
+    require_newest();
+    throw;
   }
+}
+
+void CommitReader::require_both_manifests() const {
+  try {
+    directory_.require_both_manifests(written_);
+  } catch (const Error&) {
+    require_newest();
+    throw;
+  }
+}
+
+/// It is the better reason for any file that is missing.
+void CommitReader::require_newest() const {
+  if (directory_.highest_serial() <= written_.manifest.serial) return;
+  throw Error(concat("a job has made a newer commit in ", directory_.path().string(),
+                     ", and removed this one. Open the directory again, or read a copy"));
 }
 
 void CommitReader::for_each_section(std::size_t container, std::size_t part,

@@ -43,8 +43,10 @@ class CommitReader {
   /// In the order of the chain. It takes any number below Manifest::containers.
   void for_each_section(std::size_t container, std::size_t part, const SectionVisitor& visit) const;
   detail::Columns read(std::size_t container, const RecordLayout& layout, std::size_t part) const;
+  void require_both_manifests() const;
 
  private:
+  void require_newest() const;
   detail::Bytes read_shard(state::ShardId shard) const;
 
   state::Directory directory_;

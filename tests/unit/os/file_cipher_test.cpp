@@ -106,6 +106,15 @@ TEST(FileCipher, TellsAnotherKeyFromAPlainFile) {
   EXPECT_EQ(decrypt_all(notes(100)), not_encrypted);
 }
 
+TEST(FileCipher, NotEvenAnEmptyFileCanBeAltered) {
+  const std::string stored = encrypted("");
+  for (std::size_t at = 0; at < stored.size(); ++at) {
+    std::string other = stored;
+    other[at] ^= 1;
+    EXPECT_NE(decrypt_all(other), done) << at;
+  }
+}
+
 TEST(FileCipher, NoByteCanBeAltered) {
   const std::string stored = encrypted(notes(100));
   for (std::size_t at = 0; at < stored.size(); ++at) {

@@ -9,6 +9,8 @@
 #include <cstdlib>
 #include <functional>
 
+#include "results/commit_reader.hpp"
+
 namespace {
 thread_local std::filesystem::path damaged_inode;
 }
@@ -92,6 +94,16 @@ TEST_F(CommitDirectory, AReaderThatWasOvertakenDoesNotCallTheDirectoryDamaged) {
   directory_.remove_older(second);
   EXPECT_THAT([&] { directory_.read_shard(1, first, 0, chosen.extents[0]); },
               testing::ThrowsMessage<Error>(testing::HasSubstr("has been taken over")));
+}
+
+TEST_F(CommitDirectory, NorDoesOneThatVerifiesItsManifests) {
+  directory_.publish(write(1, first));
+  const results::CommitReader reader{directory_.path()};
+  reader.require_both_manifests();
+  directory_.publish(write(2, first));
+  directory_.remove_older(first);
+  EXPECT_THAT([&] { reader.require_both_manifests(); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("has made a newer commit")));
 }
 
 TEST_F(CommitDirectory, ACommitThatLacksTheFileOfARankIsNotPublished) {

@@ -24,7 +24,7 @@ class Verifier {
   }
 
   Verification run(std::size_t threads) && {
-    note_fault_of([&] { commit_.directory().require_both_manifests(commit_.written()); });
+    note_fault_of([&] { commit_.require_both_manifests(); });
     note_fault_of([&] { commit_.directory().require_complete(commit_.written()); });
     std::vector<std::future<void>> workers(std::min(threads, commit_.parts()));
     for (auto& worker : workers) worker = std::async(std::launch::async, [this] { read_parts(); });
