@@ -108,7 +108,7 @@ class TableChanges {
       const bool is_near = place < place_of_free_key_ &&
                            place - hints.first_place <= std::numeric_limits<std::uint16_t>::max();
       hints.offsets.push_back(is_near ? static_cast<std::uint16_t>(place - hints.first_place) : 0);
-      hints.far_entries += !is_near;
+      hints.far_entries += is_near ? 0 : 1;
       hints.last_place = std::max(hints.last_place, hints.first_place + hints.offsets.back());
     }
     return hints;
@@ -166,7 +166,7 @@ class TableChanges {
         if (is_same_key(slot.key, key) && !Table::is_free(key)) [[likely]] {
           const bool is_like = has_bytes_of(record + sizeof(Key), slot.value);
           marks.note(first + offsets[index], is_like);
-          alike += is_like;
+          alike += is_like ? 1 : 0;
         } else {
           note_misplaced(record);
         }
