@@ -103,7 +103,9 @@ class ConveyorBase {
     for (const Rank* const end = target + targets.size(); target != end;) {
       // A copy stays in registers, whereas every byte written might change the original.
       const detail::PushState push = push_;
-      while (detail::try_push(push, static_cast<unsigned>(*target), item, item_bytes)) [[likely]] {
+      while (detail::try_push</*IsAdmitted=*/false, detail::Origin::array>(
+          push, static_cast<unsigned>(*target), item, item_bytes))
+        [[likely]] {
           if (++target == end) return targets.size();
           item += item_bytes;
         }

@@ -46,14 +46,15 @@ template <std::size_t ItemBytes>
     __builtin_prefetch(record + detail::read_ahead_bytes);
     const Turn turn = turns[detail::read_tag(record, item_bytes, tag_mask)];
     detail::WriteWindow& window = windows[turn.link];
-    if (detail::try_write(window, record, item_bytes, turn.tag, out_bytes)) [[likely]] {
+    if (detail::try_write<detail::Origin::array>(window, record, item_bytes, turn.tag, out_bytes))
+        [[likely]] {
       continue;
     }
     if constexpr (ItemBytes == sizeof(WordPair)) {
       if (!forward_pair(next, turn, detail::read_pair(record))) break;
     } else {
       if (!next.renew_window(turn.link)) break;
-      detail::write_record(window, record, item_bytes, turn.tag, out_bytes);
+      detail::write_record<detail::Origin::array>(window, record, item_bytes, turn.tag, out_bytes);
     }
   }
   const auto bytes = static_cast<std::size_t>(record - records.data());
@@ -183,7 +184,7 @@ Moved sort_stretches(Porter& next, std::span<const std::byte> records, std::uint
           own.next >= own.end || (IsNarrow && detail::read_word(record) == detail::escape_word);
       if (is_turned_down) break;
       __builtin_prefetch(record + detail::read_ahead_bytes);
-      detail::write_record(own, record, ItemBytes, turn.tag, out_bytes);
+      detail::write_record<detail::Origin::array>(own, record, ItemBytes, turn.tag, out_bytes);
       record += in_bytes;
     } while (record != end && tag_of<ItemBytes, TagBytes>(record) == tag);
     window.next = own.next;

@@ -99,13 +99,17 @@ struct Records {
 /// In place of a Tag, where it is known at compile time that records have none.
 struct NoTag {};
 
-/// An item has often just been put together from its fields, and a load that spans two of those
-/// stores would wait until both have reached the cache.
+/// Where an item comes from. A `fresh` one may just have been put together from its fields, and a
+/// load that spans two of those stores would wait until both have reached the cache.
+enum class Origin : bool { fresh, array };
+
+template <Origin From>
 [[gnu::always_inline]] inline void copy_item(std::byte* record, const void* item,
                                              std::size_t item_bytes) {
   constexpr std::size_t most_words = 8;
-  if (__builtin_constant_p(item_bytes) == 0 || item_bytes <= sizeof(WordPair) ||
-      item_bytes % word_bytes != 0 || item_bytes > most_words * word_bytes) {
+  if (From == Origin::array || __builtin_constant_p(item_bytes) == 0 ||
+      item_bytes <= sizeof(WordPair) || item_bytes % word_bytes != 0 ||
+      item_bytes > most_words * word_bytes) {
     std::memcpy(record, item, item_bytes);
     return;
   }
@@ -117,13 +121,13 @@ struct NoTag {};
 }
 
 /// The window must have room.
-template <typename TagOrNone = Tag>
+template <Origin From = Origin::fresh, typename TagOrNone = Tag>
 [[gnu::always_inline]] inline void write_record(WriteWindow& window, const void* item,
                                                 std::size_t item_bytes, TagOrNone tag,
                                                 std::size_t record_bytes) {
   std::byte* const record = window.next;
   __builtin_prefetch(record + write_ahead_bytes, /*for writing*/ 1);
-  copy_item(record, item, item_bytes);
+  copy_item<From>(record, item, item_bytes);
   if constexpr (!std::is_same_v<TagOrNone, NoTag>) {
     const Tag wide_tag = tag;
     std::memcpy(record + item_bytes, &wide_tag, sizeof wide_tag);
@@ -143,6 +147,7 @@ template <typename TagOrNone = Tag>
 }
 
 /// Writes an item in the window's form. False means that its porter has to see to it.
+template <Origin From = Origin::fresh>
 [[gnu::always_inline]] inline bool try_write(WriteWindow& window, const void* item,
                                              std::size_t item_bytes, auto tag,
                                              std::size_t wide_bytes) {
@@ -154,11 +159,11 @@ template <typename TagOrNone = Tag>
       return true;
     }
     if (window.next >= window.end) return false;
-    write_record(window, item, item_bytes, tag, wide_bytes);
+    write_record<From>(window, item, item_bytes, tag, wide_bytes);
     return true;
   }
   if (window.next < window.end) [[likely]] {
-    write_record(window, item, item_bytes, tag, wide_bytes);
+    write_record<From>(window, item, item_bytes, tag, wide_bytes);
     return true;
   }
   return item_bytes == sizeof(WordPair) &&
@@ -167,17 +172,17 @@ template <typename TagOrNone = Tag>
 
 /// Writes an item to a target's window. False means that the conveyor has to see to it.
 /// `IsAdmitted` says that pushes are allowed and the target exists.
-template <bool IsAdmitted = false>
+template <bool IsAdmitted = false, Origin From = Origin::fresh>
 [[gnu::always_inline]] inline bool try_push(const PushState& push, unsigned target,
                                             const void* item, std::size_t item_bytes) {
   if (target < push.direct_targets) {
-    return try_write(push.windows[target], item, item_bytes, NoTag{}, item_bytes);
+    return try_write<From>(push.windows[target], item, item_bytes, NoTag{}, item_bytes);
   }
   if (!IsAdmitted && target >= push.targets) [[unlikely]] {
     return false;
   }
   const Turn turn = push.turns[target];
-  return try_write(push.windows[turn.link], item, item_bytes, turn.tag, push.record_bytes);
+  return try_write<From>(push.windows[turn.link], item, item_bytes, turn.tag, push.record_bytes);
 }
 
 /// Writes items that lie end to end, all with one tag, as far as a wide window has room. Returns
@@ -188,7 +193,7 @@ template <bool IsAdmitted = false>
   WriteWindow own{window.next, window.end};
   std::size_t written = 0;
   for (; written < count && own.next < own.end; ++written, items += item_bytes) {
-    write_record(own, items, item_bytes, tag, record_bytes);
+    write_record<Origin::array>(own, items, item_bytes, tag, record_bytes);
   }
   window.next = own.next;
   return written;

@@ -85,9 +85,15 @@ class TypedChute : public Chute {
     std::size_t next = first;
     for (; next < end; ++next) {
       const Addressed<T> made = make(next);
-      if (!try_push</*IsAdmitted=*/true>(state, static_cast<unsigned>(made.target), &made.item,
-                                         sizeof(T))) [[unlikely]] {
-        break;
+      const auto try_one = [&](const auto item) __attribute__((always_inline)) {
+        return try_push</*IsAdmitted=*/true>(state, static_cast<unsigned>(made.target), &item,
+                                             sizeof item);
+      };
+      // As two words, or the compiler would store those, and wait to load them as one.
+      if constexpr (sizeof(T) == sizeof(WordPair)) {
+        if (!try_one(read_pair(&made.item))) break;
+      } else {
+        if (!try_one(made.item)) break;
       }
     }
     if (needs_flag && next > first) work_flag().raise();
