@@ -54,3 +54,6 @@ With one list it takes 0.73 to 0.77 s for 0.77 to 0.90.
 - A commit is a coded copy beside the list, and a whole commit is made while the last is held. So after a restore there are two.
 - The holders of that shard's copies or parity each hold as much as it has, and all of it leaves over its owner's link.
 - `Lists<T>`, elements of over 64 bytes, and a part that has been unpacked keep their vectors. A whole commit of a `Lists<T>` stores such a list uncoded.
+
+**A view that was merely alive** made each growth copy the whole list: 6 ms a round for 32 MB, where it had been 2 us. An independent check found it.
+Only a copy of the table could write behind the end, so copies are now counted apart from views. A kept view costs a copy only when the room is used up.

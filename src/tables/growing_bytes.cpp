@@ -52,12 +52,15 @@ std::span<const std::byte> GrowingBytes::view() const {
 }
 
 std::byte* GrowingBytes::make_room(std::size_t bytes) {
-  if (pages_.use_count() != 1) {
+  if (right_to_grow_.use_count() == 1 && size_ + bytes <= pages_->room().size())
+    return pages_->room().data() + size_;
+  if (pages_.use_count() == 1) {
+    pages_->widen(capacity_for(size_ + bytes));
+  } else {
     auto own = std::make_shared<Pages>(capacity_for(size_ + bytes));
+    right_to_grow_ = std::make_shared<const char>();
     std::ranges::copy(view(), own->room().begin());
     pages_ = std::move(own);
-  } else if (size_ + bytes > pages_->room().size()) {
-    pages_->widen(capacity_for(size_ + bytes));
   }
   return pages_->room().data() + size_;
 }

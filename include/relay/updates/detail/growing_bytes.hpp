@@ -29,6 +29,8 @@ class GrowingBytes {
   class Pages;
 
   std::shared_ptr<Pages> pages_;
+  /// Copies share this too, and views don't. Only a copy could write behind the end.
+  std::shared_ptr<const char> right_to_grow_;
   std::size_t size_ = 0;
 };
 
