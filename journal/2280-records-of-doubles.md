@@ -33,7 +33,7 @@ The copy by words serves C++ too. Single pushes of 32-byte items in `relay-bench
 | Counts by keys of 20 bytes | 0.85, 0.94 | 0.99, 1.02 | 0.97 | 1.05 |
 
 With 10,000 keys, the doubles took Python 61, 58 and 58 ns in the second round, where they had taken 86, 62 and 81, and C++ takes 52, 53 and 53.
-The first round and the large tables are of 81ab43ee, whose [log](2281-places-before-stores.md) slowed C++ by 6 to 20% in four rows with large tables. So those shares are too kind: against C++ at 5192013e they are 0.85 for the nine counts, 0.84 and 0.78 for the ors, and 0.88 for the lists of 6 bytes.
+The first round and the large tables are of 81ab43ee, where C++ was 5 to 20% slower in four rows with large tables, probably by its [log](2281-places-before-stores.md). So those shares are too kind: against C++ at 5192013e they are 0.85 for the nine counts, 0.84 and 0.78 for the ors, and 0.88 for the lists of 6 bytes.
 The second round is of afbe45ef. Two rounds after the mends below ran on an overloaded machine. Runs of one program then differed twofold, and the shares ranged from 0.59 to 1.5.
 
 ## What failed
