@@ -1,5 +1,7 @@
 # What is open after leaving, the pipeline and unattended running?
 
+[Entry 2303](2303-what-the-release-leaves-open.md) supersedes this one.
+
 [The open bugs](../tests/known_bugs/README.md) have a row and a case each. The entries that are named here end with what to try next.
 
 ## Wrong answers and lost commits

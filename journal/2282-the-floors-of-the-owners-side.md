@@ -37,7 +37,7 @@ The other floors were not timed again here:
 |---|---|
 | Counts | A log that is applied with a vector search, and in it lines that bypass the cache, and other numbers of lanes ([1851](1851-one-path-for-updates.md)). An intake that hashes with vectors ([2060](2060-counts-pass-through-one-intake.md)). Pushes in groups, and a log of three passes (2281). |
 | A struct | The log for any operation, and no log with prefetches further ahead (1851). A search that looks at one line first (2061). The log of three passes (2281). |
-| No table | One design, which was tuned: widening in groups, pushes without a table of routes, and deliveries that keep sums in registers ([1820](1820-what-an-item-costs.md)). [Turns and shares](1800-turns-and-shares.md) replaced requests for credit, and were timed at 16 x 1, but were not built for this floor. |
+| No table | One design, which was tuned: widening in groups, pushes without a table of routes, and deliveries that keep sums in registers ([1820](1820-what-an-item-costs-before-any-table.md)). [Turns and shares](1800-turns-and-shares.md) replaced requests for credit, and were timed at 16 x 1, but were not built for this floor. |
 | Runs of k-mers | A handler that calls `update()`, and one that calls `update_here()` ([1832](1832-work-at-the-owner.md)). Only the second was timed when kept and resumable. The example pipeline keeps the runs themselves, but was not timed against the form by hand. |
 | The pipeline | One design, which files runs in lists (2081), before and after [lists came back packed](2083-lists-come-back-packed.md). |
 

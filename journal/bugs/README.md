@@ -491,9 +491,13 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1721](1721-refused-memory-crashes-recovery.md) | A refusal of memory came out of `run_with_recovery` as an exception |
 | [1752](1752-a-port-that-takes-only-small-packets.md) | A process whose port takes only small packets can be named |
 | [1771](1771-only-a-paused-host-reaches-it.md) | A host that only paused hosts reach is named (open) |
-| [1780](1780-short-timeout-as-thirds-wake.md) | With a short timeout, a phase fails when paused thirds wake (open) |
+| [1780](1780-short-timeout-as-thirds-wake.md) | With a short timeout, a phase fails when paused thirds wake |
 | [1792](1792-the-chosen-end-holds-the-last-copy.md) | The chosen end of a dead path holds the last copy of a commit |
 | [1793](1793-a-reset-seen-just-before-a-nap.md) | A reset that is seen just before a nap waits for its end |
 | [1953](1953-lent-blocks-pass-for-stalled.md) | A link that has lent blocks stops sending to a paused peer |
 | [2043](2043-a-leaver-bridges-for-a-leaver.md) | A leaver takes away the only path for another leaver's farewell |
 | [2003](2003-a-dead-route-has-small-packets.md) | An interface that is down passes for a network of small packets |
+| [2201](2201-the-only-bridge-is-drained.md) | The only bridge between the other hosts leaves (in part, open) |
+| [2203](2203-late-sigterm-ends-with-143.md) | A SIGTERM just before the job's end gives the exit code 143 |
+| [2205](2205-a-drain-counts-as-a-regroup.md) | A drain counts as a regroup |
+| [2302](2302-a-starved-lone-process-is-not-replaced.md) | A host's only process is not replaced after a lack of memory (open) |
