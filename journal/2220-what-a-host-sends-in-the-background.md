@@ -2,7 +2,7 @@
 
 ## The problem
 
-On 500 real machines the median one sent 2,800 TCP segments a second during empty epochs, and the first 7,500 ([1951](1951-faults-on-256-real-machines.md)). We had guessed at the agents' probes, and never counted.
+On 500 real machines the median one sent 2,800 TCP segments a second during empty epochs, and the first 7,500 ([1951](1951-faults-at-the-peak-on-real-machines.md)). We had guessed at the agents' probes, and never counted.
 
 ## The count
 

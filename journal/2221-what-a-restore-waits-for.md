@@ -2,7 +2,7 @@
 
 ## The problem
 
-It took 3.7 to 5.6 s on 500 real machines, where an empty epoch took 0.2 s and a barrier 0.3 to 0.7 s ([1951](1951-faults-on-256-real-machines.md)).
+It took 3.7 to 5.6 s on 500 real machines, where an empty epoch took 0.2 s and a barrier 0.3 to 0.7 s ([1951](1951-faults-at-the-peak-on-real-machines.md)).
 
 ## The count
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-With 1,000 emulated nodes on 500 machines, 279,000 segments were retransmitted and two machines stopped answering ([1951](1951-faults-on-256-real-machines.md)). We looked for anything that sends more when a host is slow.
+With 1,000 emulated nodes on 500 machines, 279,000 segments were retransmitted and two machines stopped answering ([1951](1951-faults-at-the-peak-on-real-machines.md)). We looked for anything that sends more when a host is slow.
 
 As a conveyor is made, every host greets every other at once, so a slow host has a queue of hundreds of packets. A call that had no answer after 0.5 s was then also made through a third host, and through another every 0.2 s.
 Each third that took 0.25 s was called again to see whether it ran. The slow host did all this for each of its own calls, and all others did it for theirs to that host. Its queue then only grew. We can't tell whether that is what happened on the real machines.
