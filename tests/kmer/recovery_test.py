@@ -197,11 +197,13 @@ class Outside(RecoveryTest):
     def wait_for_writer(self, job):
         """Returns the process that has opened the outputs, or None if the job has ended."""
         children = pathlib.Path(f"/proc/{job.pid}/task/{job.pid}/children")
+        # Every process opens the folder itself as it checks the names, before the job has formed.
+        inside = f"{self.directory.resolve()}/"
         while job.poll() is None:
             with contextlib.suppress(OSError):
                 for pid in children.read_text().split():
                     for descriptor in pathlib.Path(f"/proc/{pid}/fd").iterdir():
-                        if os.readlink(descriptor).startswith(str(self.directory.resolve())):
+                        if os.readlink(descriptor).startswith(inside):
                             return int(pid)
             time.sleep(0.001)
         return None

@@ -2,10 +2,19 @@
 
 import os
 import signal
+import socket
 
 from mpi import MPIEXEC, MPIRUN, OVER_TCP, TEAMS, teams_in
 from programs import skip_case
-from site_harness import BIN, BRIEFLY, HOSTS, SiteTest, main, with_last_rank_held
+from site_harness import BIN, BRIEFLY, HOSTS, SiteTest, main, wait_until, with_last_rank_held
+
+
+def can_listen_on(port):
+    try:
+        socket.create_server(("", port)).close()
+    except OSError:
+        return False
+    return True
 
 
 class EitherMpi:
@@ -107,6 +116,8 @@ class Mpich(EitherMpi, SiteTest):
         self.wait_for_invitations(1)
         os.kill(int((self.home / "pid-0").read_text()), signal.SIGKILL)
         killed.finish()
+        # mpiexec can end before all that it has started, and the next can't bind until then.
+        wait_until(lambda: can_listen_on(23457), "the port to be free")
         self.wait_for_invitations(1)
         # The next job has an invitation of the same name, so none is left after it.
         rank_zero_is_late = ["sh", "-c", '[ $PMI_RANK != 0 ] || sleep 1; exec "$@"', "-"]
