@@ -58,3 +58,10 @@ All other changes only add.
 Sanitizers, real networks, UCX, encrypted directories with long lists, thread handles, and more than two nodes lost at once.
 The Python module was not run again after a91dc145, although its loop for 16-byte updates changed. Nothing shows how often slices were really dealt again, or which pieces got parity.
 The product's changes to membership, links and start-up were not reviewed.
+
+## Two tests that failed once in the last whole run
+
+A model that had written neither change reproduced both causes, and found the new tests as strict.
+
+- `kmer.recovery.Outside` took a process that was checking the outputs' names for the writer, and killed it before the job had formed. The job rightly did not start. That showed in 1 of about 1,000 runs, and in 3 of 3 with the process held there. It now waits for a file inside the folder.
+- `site.mpi` started a second `mpiexec` while dying processes of the first still held its port, for up to 54 ms, with or without Relay. It now waits until the port is free.
