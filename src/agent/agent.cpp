@@ -7,6 +7,7 @@
 #include <csignal>
 #include <set>
 
+#include "agent/call_board.hpp"
 #include "bootstrap/invitation.hpp"
 #include "bootstrap/listening.hpp"
 #include "os/environment.hpp"
@@ -111,7 +112,7 @@ void Agent::step(Time now) {
     // `relay drain` takes that to mean that the host may be switched off.
     if (has_notice() && core_->has_left()) network_->close_plain_port();
     if (calls_) call_the_others(now);
-    for (Caller& caller : network_->take_detour_calls()) bridge_.serve(std::move(caller), roster());
+    serve_detours();
   }
   const auto needs_retry = [](const Guest& guest) {
     return guest.channel && guest.channel->needs_retry();
@@ -216,8 +217,7 @@ void Agent::join_the_mesh(Time now) {
   std::optional<os::Socket> listener;
   std::optional<os::Socket> signed_listener;
   if (placement()->agent_count > 1) {
-    // There is a connection each way with every agent, and two until a signed call has opened.
-    const long descriptors = 4L * (placement()->agent_count + count_own_processes()) + 32;
+    const long descriptors = count_needed_descriptors(placement()->agent_count);
     const long limit = ::sysconf(_SC_OPEN_MAX);
     if (limit < 2L * (placement()->agent_count + count_own_processes()) + 8) {
       throw StartupError(concat(os::host_name(), " allows ", limit,
@@ -229,6 +229,7 @@ void Agent::join_the_mesh(Time now) {
     listener = own_port_ == 0 ? listen_at(host, {}) : os::Socket::listen(host.with_port(own_port_));
     if (!listener)
       throw StartupError(concat("--join-port ", own_port_, " is in use on ", os::host_name()));
+    if (count_own_processes() > 1) call_board_ = CallBoard::make_memory();
     const os::Address own = listener->own_address();
     address = {id_, own.is_wildcard() ? client_.own_ip() : own.ip(), own.port()};
     if (descriptors <= limit && placement()->can_afford_signing())
@@ -262,6 +263,20 @@ int Agent::count_own_processes() const {
   const Announcement& node = client_.config().node;
   return is_side_process_ ? static_cast<int>(guests_.size())
                           : node.process_count + node.spare_count;
+}
+
+/// There is a connection each way with every agent, and two until a signed call has opened.
+long Agent::count_needed_descriptors(long agents) const {
+  return 4 * (agents + count_own_processes()) + 32;
+}
+
+void Agent::serve_detours() {
+  for (Caller& caller : network_->take_detour_calls()) {
+    const long agents = roster() != nullptr ? std::ssize(roster()->agents) : 0;
+    bridge_.set_capacity(
+        Bridge::capacity_for(::sysconf(_SC_OPEN_MAX), count_needed_descriptors(agents)));
+    bridge_.serve(std::move(caller), roster());
+  }
 }
 
 int Agent::count_needed_ports() const {
@@ -506,8 +521,8 @@ std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment
 void Agent::answer(int serial) {
   Guest& guest = guests_[serial];
   if (!guest.channel || guest.told == Told::outcome) return;
-  const auto give = [&](Told told, const FromAgent& message) {
-    guest.channel->send(wire::encode(message));
+  const auto give = [&](Told told, const FromAgent& message, std::vector<int> descriptors = {}) {
+    guest.channel->send(wire::encode(message), std::move(descriptors));
     guest.told = told;
   };
   if (failure()) return give(Told::outcome, *failure());
@@ -519,7 +534,8 @@ void Agent::answer(int serial) {
   Enrolled enrolled{guest.member, guest.is_applicant ? generation : std::nullopt};
   if (server_ && guest.member.launch_rank == 0 && !guest.is_applicant)
     enrolled.warning = server_->shortfall();
-  give(Told::outcome, enrolled);
+  give(Told::outcome, enrolled,
+       call_board_ ? std::vector{call_board_->number()} : std::vector<int>{});
 }
 
 void Agent::listen_to(Guest& guest, Time now, bool checks_life) {

@@ -142,11 +142,13 @@ class Agent {
 
   void join_the_mesh(Time now);
   int count_own_processes() const;
+  long count_needed_descriptors(long agents) const;
   /// On this host, leaving out that for this agent's signed calls.
   int count_needed_ports() const;
   void follow_start_up(Time now);
   void watch_the_rendezvous(bootstrap::RendezvousClient::Outcome outcome);
   void call_the_others(Time now);
+  void serve_detours();
   /// Whether a process here goes on with the job, or may yet ask to.
   bool may_carry_on() const;
   void answer_joiners(Time now);
@@ -199,6 +201,8 @@ class Agent {
   /// Once placed.
   std::optional<SocketNetwork> network_;
   std::optional<AgentCore> core_;
+  /// For processes that have neighbours here, and peers elsewhere.
+  std::optional<os::Descriptor> call_board_;
   /// From the directory to the roster.
   std::optional<PacedCalls> calls_;
   Bridge bridge_;

@@ -1,33 +1,36 @@
 #include "agent/bridge.hpp"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <atomic>
 #include <list>
+#include <map>
 #include <mutex>
 #include <thread>
 #include <utility>
 
 #include "agent/detour_pipe.hpp"
 #include "channel/detour.hpp"
+#include "os/address.hpp"
 #include "os/log.hpp"
 #include "os/signals.hpp"
 #include "os/sweep.hpp"
-#include "os/text.hpp"
 
 namespace relay {
 namespace {
 
-/// A detour has two descriptors. So they take at most a quarter of them, and strangers a half.
-constexpr long descriptors_for_each_detour = 8;
+constexpr long descriptors_of_a_detour = 2;
 
-std::optional<os::Address> address_of_target(const Caller& caller, const Roster* roster) {
-  const auto request = wire::decode<DetourRequest>(caller.introduction);
-  if (!request || !request->target || roster == nullptr) return std::nullopt;
-  const auto member = std::ranges::find(roster->members, *request->target, &Member::incarnation);
-  if (member == roster->members.end()) return std::nullopt;
-  return os::Address::parse(member->ip, member->port);
+struct Order {
+  std::unique_ptr<Channel> caller;
+  os::Address target;
+  std::pair<AgentId, AgentId> hosts;
+  long capacity = 0;
+};
+
+const Member* target_of(const DetourRequest& request, const Roster* roster) {
+  if (!request.target || roster == nullptr) return nullptr;
+  const auto member = std::ranges::find(roster->members, *request.target, &Member::incarnation);
+  return member != roster->members.end() ? &*member : nullptr;
 }
 
 }  // namespace
@@ -46,22 +49,39 @@ class Bridge::Worker {
     thread_.join();
   }
 
-  long count() const { return count_; }
-
-  void add(std::unique_ptr<Channel> caller, const os::Address& target) {
-    caller->leave_poller();
+  void add(Order order) {
+    order.caller->leave_poller();
     {
       const std::scoped_lock lock{mutex_};
-      orders_.push_back({std::move(caller), target});
-      ++count_;
+      orders_.push_back(std::move(order));
     }
     bell_.ring();
   }
 
+  Paths paths_served(Time since) {
+    Paths paths;
+    const std::scoped_lock lock{mutex_};
+    for (const auto& [hosts, use] : uses_) {
+      if (use.detours == 0 && use.ended_at < since) continue;
+      paths.insert(hosts);
+      paths.emplace(hosts.second, hosts.first);
+    }
+    return paths;
+  }
+
  private:
-  struct Order {
-    std::unique_ptr<Channel> caller;
-    os::Address target;
+  struct Detour {
+    Detour(os::Poller& poller, Order order, Time now)
+        : hosts(order.hosts), pipe(poller, std::move(order.caller), order.target, now) {}
+
+    std::pair<AgentId, AgentId> hosts;
+    DetourPipe pipe;
+    bool is_counted = false;
+  };
+
+  struct Use {
+    long detours = 0;
+    Time ended_at{};
   };
 
   void run() {
@@ -70,13 +90,21 @@ class Bridge::Worker {
       const Time now = Clock::now();
       take_orders(now);
       deadline = never;
-      sweep(pipes_, [&](DetourPipe& pipe) {
-        const bool has_ended = !pipe.step(now);
-        if (has_ended) --count_;
-        deadline = std::min(deadline, pipe.deadline());
+      sweep(detours_, [&](Detour& detour) {
+        const bool has_ended = !detour.pipe.step(now);
+        count(detour, !has_ended && detour.pipe.is_bridged(), now);
+        deadline = std::min(deadline, detour.pipe.deadline());
         return has_ended;
       });
     }
+  }
+
+  void count(Detour& detour, bool is_in_use, Time now) {
+    if (std::exchange(detour.is_counted, is_in_use) == is_in_use) return;
+    const std::scoped_lock lock{mutex_};
+    Use& use = uses_[detour.hosts];
+    use.detours += is_in_use ? 1 : -1;
+    use.ended_at = now;
   }
 
   void take_orders(Time now) {
@@ -87,44 +115,77 @@ class Bridge::Worker {
     }
     for (Order& order : orders) {
       try {
-        pipes_.emplace_back(poller_, std::move(order.caller), order.target, now);
+        if (std::ssize(detours_) < order.capacity || make_way(now)) {
+          detours_.emplace_back(poller_, std::move(order), now);
+        } else {
+          order.caller->move_to(poller_);
+          order.caller->send(wire::encode(DetourAnswer{.is_full = true}));
+        }
       } catch (const std::exception&) {
         // For want of memory or descriptors. The caller sees its call end, and tries another host.
-        --count_;
       }
     }
+  }
+
+  /// Returns false if every detour has yet to have its turn.
+  bool make_way(Time now) {
+    if (!std::exchange(has_warned_, true)) {
+      os::log(os::LogLevel::warn, os::host_name(), " has descriptors for only ", detours_.size(),
+              " detours, so they take turns, which slows the job. Mend the dead paths that `relay "
+              "status` lists, or raise the limit on open descriptors (ulimit -Hn)");
+    }
+    const auto idle_since = [&](const Detour& detour) {
+      return detour.pipe.has_had_its_turn(now) ? detour.pipe.moved_at() : never;
+    };
+    const auto idlest = std::ranges::min_element(detours_, {}, idle_since);
+    if (idlest == detours_.end() || idle_since(*idlest) == never) return false;
+    count(*idlest, /*is_in_use=*/false, now);
+    detours_.erase(idlest);
+    return true;
   }
 
   os::Poller poller_;
   os::Bell bell_;
   os::Readiness bell_readiness_{poller_, bell_.descriptor(), os::Readiness::Interest::reading};
   std::atomic<bool> is_stopping_ = false;
-  /// Orders and pipes.
-  std::atomic<long> count_ = 0;
   std::mutex mutex_;
   std::vector<Order> orders_;
-  /// The thread's own.
-  std::list<DetourPipe> pipes_;
+  std::map<std::pair<AgentId, AgentId>, Use> uses_;
+  // The thread's own.
+  std::list<Detour> detours_;
+  bool has_warned_ = false;
   std::thread thread_;
 };
+
+/// Strangers may take half, and must find that the rest is enough for the agent's own work.
+long Bridge::capacity_for(long limit, long own_descriptors) {
+  return std::max(limit / 4, limit / 2 - own_descriptors) / descriptors_of_a_detour;
+}
 
 Bridge::Bridge() = default;
 Bridge::~Bridge() = default;
 
 void Bridge::serve(Caller caller, const Roster* roster) {
-  const std::optional<os::Address> target = address_of_target(caller, roster);
-  if (target && has_room()) return worker_->add(std::move(caller.channel), *target);
-  caller.channel->send(wire::encode(DetourAnswer{}));
+  const auto request = wire::decode<DetourRequest>(caller.introduction);
+  const Member* const target = request ? target_of(*request, roster) : nullptr;
+  const auto address =
+      target != nullptr ? os::Address::parse(target->ip, target->port) : std::nullopt;
+  if (!request || !address || !start_worker())
+    return caller.channel->send(wire::encode(DetourAnswer{}));
+  worker_->add({std::move(caller.channel), *address, {request->from, target->agent}, capacity_});
 }
 
-bool Bridge::has_room() {
-  try {
-    if (!worker_) worker_ = std::make_unique<Worker>();
-  } catch (const std::exception& error) {
-    os::log(os::LogLevel::info, concat("declined a detour: ", error.what()));
-    return false;
-  }
-  return worker_->count() < ::sysconf(_SC_OPEN_MAX) / descriptors_for_each_detour;
+Bridge::Paths Bridge::paths_served(Time since) const {
+  return worker_ ? worker_->paths_served(since) : Paths{};
+}
+
+bool Bridge::start_worker() try {
+  if (!worker_) worker_ = std::make_unique<Worker>();
+  return true;
+} catch (const std::exception& error) {
+  if (!std::exchange(has_warned_, true))
+    os::log(os::LogLevel::warn, os::host_name(), " can't carry a detour: ", error.what());
+  return false;
 }
 
 }  // namespace relay

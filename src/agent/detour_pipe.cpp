@@ -16,6 +16,9 @@ constexpr std::size_t buffer_bytes = 32 << 10;
 constexpr int most_transfers_in_a_step = 16;
 constexpr std::chrono::seconds look_interval = 1s;
 constexpr Duration longest_back_off = 4s;
+/// An end may take a second to notice that it has a new connection.
+constexpr Duration shortest_turn = 2s;
+constexpr int round_trips_in_a_turn = 8;
 
 }  // namespace
 
@@ -44,7 +47,8 @@ bool DetourPipe::step(Time now) try {
   next_step_ = next_look_;
   if (caller_) return true;
 
-  const std::array flows{pass_on(to_caller_, to_target_), pass_on(to_target_, to_caller_)};
+  const std::array flows{pass_on(to_caller_, to_target_, now),
+                         pass_on(to_target_, to_caller_, now)};
   if (std::ranges::count(flows, Flow::ended) > 0) return false;
   if (now >= next_look_) {
     if (to_caller_.has_stalled(now) || to_target_.has_stalled(now)) return false;
@@ -75,6 +79,9 @@ bool DetourPipe::call_target(Time now) {
   to_caller_.socket = std::move(*caller_).dismantle_to_plain();
   caller_.reset();
   open(to_caller_);
+  const Duration round_trip =
+      to_caller_.socket.peer_signs().round_trip + to_target_.socket.peer_signs().round_trip;
+  turn_ends_ = now + shortest_turn + round_trips_in_a_turn * round_trip;
   return true;
 }
 
@@ -89,7 +96,7 @@ void DetourPipe::open(Leg& leg) {
   leg.socket.limit_unsent(buffer_bytes);
 }
 
-DetourPipe::Flow DetourPipe::pass_on(Leg& from, Leg& to) {
+DetourPipe::Flow DetourPipe::pass_on(Leg& from, Leg& to, Time now) {
   for (int transfers = 0; transfers < most_transfers_in_a_step; ++transfers) {
     const bool is_reading = from.waiting.empty();
     bool& is_ready = is_reading ? from.readiness->readable : to.readiness->writable;
@@ -102,6 +109,7 @@ DetourPipe::Flow DetourPipe::pass_on(Leg& from, Leg& to) {
       from.has_finished = transfer.result == Result::finished;
       return Flow::ended;
     } else {
+      moved_at_ = now;
       from.waiting = is_reading ? std::span{std::as_const(from.buffer)}.first(transfer.bytes)
                                 : from.waiting.subspan(transfer.bytes);
     }

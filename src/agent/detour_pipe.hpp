@@ -28,6 +28,11 @@ class DetourPipe {
   /// Call after every wait on the poller, until it returns false.
   bool step(Time now);
   Time deadline() const { return next_step_; }
+  bool is_bridged() const { return !caller_; }
+  /// Whether its ends have had the time to shake hands, and to get something across.
+  bool has_had_its_turn(Time now) const { return now >= turn_ends_; }
+  /// When it last passed anything on.
+  Time moved_at() const { return moved_at_; }
 
  private:
   struct Leg {
@@ -49,7 +54,7 @@ class DetourPipe {
   /// Returns false once the caller has been declined, or has gone.
   bool call_target(Time now);
   void open(Leg& leg);
-  static Flow pass_on(Leg& from, Leg& to);
+  Flow pass_on(Leg& from, Leg& to, Time now);
 
   os::Poller& poller_;
   os::Address target_address_;
@@ -59,6 +64,8 @@ class DetourPipe {
   Leg to_target_;
   Time next_look_;
   Time next_step_;
+  Time turn_ends_ = never;
+  Time moved_at_{};
 };
 
 }  // namespace relay

@@ -16,6 +16,7 @@ DetourCall::State DetourCall::step() {
   // Whatever follows the answer is the target's.
   if (!answer_) answer_ = channel_->receive_as<DetourAnswer>();
   if (answer_ && answer_->is_bridged) return State::bridged;
+  if (answer_ && answer_->is_full) return State::full;
   if (answer_) return answer_->is_refused ? State::refused : State::declined;
   switch (channel_->state()) {
     case Channel::State::connecting:

@@ -20,16 +20,22 @@ struct DetourRequest {
   /// The incarnation of a member of the job. Without one, the answer only shows that the third
   /// runs.
   std::optional<std::uint64_t> target;
+  /// The id of the caller's agent.
+  std::uint64_t from = 0;
 
-  static auto fields(auto& self) { return std::tie(self.target); }
+  static auto fields(auto& self) { return std::tie(self.target, self.from); }
 };
 
 struct DetourAnswer {
   bool is_bridged = false;
   /// The target's host says that nobody listens there.
   bool is_refused = false;
+  /// The third has no descriptors for it now, and soon will.
+  bool is_full = false;
 
-  static auto fields(auto& self) { return std::tie(self.is_bridged, self.is_refused); }
+  static auto fields(auto& self) {
+    return std::tie(self.is_bridged, self.is_refused, self.is_full);
+  }
 };
 
 /// One attempt through one third. It has no clock, so its owner decides when to give it up.
@@ -43,6 +49,7 @@ class DetourCall {
     bridged,
     declined,  ///< The agent runs, and has no way to the target.
     refused,   ///< It runs, and the target's host has refused its call.
+    full,      ///< It runs, and is to be asked again.
     failed,    ///< The third is out of reach or gone, or the connection broke.
   };
 

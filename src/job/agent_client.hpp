@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "agent/call_board.hpp"
 #include "bootstrap/invitation.hpp"
 #include "bootstrap/messages.hpp"
 #include "bootstrap/shared_ledger.hpp"
@@ -20,6 +21,7 @@ struct AgentConnection {
   std::unique_ptr<Channel> channel;
   /// The agent ends with its last process, which must give it time to say farewell.
   bool is_side_process = false;
+  std::optional<CallBoard> call_board{};
 };
 
 class AgentClient {
@@ -65,6 +67,7 @@ class AgentClient {
   int min_nodes_ = 0;
   os::Poller poller_;
   std::unique_ptr<Channel> channel_;
+  std::optional<CallBoard> call_board_;
 };
 
 }  // namespace relay

@@ -33,7 +33,7 @@ Attempt::Attempt(Switchboard& switchboard, const os::Address& address, std::uint
       since_(now),
       next_examination_(address.is_local() ? never : now + switchboard.timeouts.timeout) {
   if (third != nullptr) {
-    detour_ = switchboard.thirds.call(*third, {incarnation});
+    detour_ = switchboard.thirds.call(*third, incarnation);
     return;
   }
   os::Socket socket = os::Socket::open(address);
@@ -55,13 +55,20 @@ void Attempt::step(Time now) {
   if (detour_) follow_detour(now);
   if (channel_) follow_channel(now);
   if (third_ == nullptr || has_ended()) return;
-  if (now >= since_ + time_for_a_third) switchboard_.thirds.check(*third_, now);
+  if (may_wait_for_its_third(now)) switchboard_.thirds.check(*third_, now);
   switchboard_.wake_by(now + time_for_a_third);
+}
+
+bool Attempt::may_wait_for_its_third(Time now) const {
+  const Duration its_try =
+      detour_state_ == DetourCall::State::asking ? DetourCall::longest_try : 0s;
+  return detour_state_ != DetourCall::State::connecting &&
+         now >= since_ + time_for_a_third + its_try;
 }
 
 void Attempt::follow_detour(Time now) {
   using enum DetourCall::State;
-  const DetourCall::State state = detour_->step();
+  const DetourCall::State state = detour_state_ = detour_->step();
   if (state == bridged) {
     ticket_.reset();
     return greet(std::move(*std::exchange(detour_, nullptr)).take());
@@ -71,6 +78,8 @@ void Attempt::follow_detour(Time now) {
                                              : time_to_bridge + 5 * switchboard_.round_trip();
   if (state == refused) {
     stage_ = Stage::refused;
+  } else if (state == full) {
+    stage_ = Stage::crowded_out;
   } else if (state == declined || state == failed || now >= since_ + limit) {
     stage_ = Stage::unreachable;
   }

@@ -21,8 +21,9 @@ class Attempt {
     answered,
     unreachable,  ///< Of a local peer, this means that its queue is full.
     refused,
-    put_off,  ///< The peer has asked to be called again.
-    cut_off,  ///< Without a word from the peer.
+    crowded_out,  ///< The third has no room for it yet.
+    put_off,      ///< The peer has asked to be called again.
+    cut_off,      ///< Without a word from the peer.
   };
 
   /// Directly if `third` is null. Throws os::Exhausted without descriptors. With `tests_route`, a
@@ -59,6 +60,8 @@ class Attempt {
 
  private:
   void follow_detour(Time now);
+  /// Whether it has taken so long, and got just so far, that its third may be paused.
+  bool may_wait_for_its_third(Time now) const;
   void follow_channel(Time now);
   void hear(Message answer);
   /// It goes on to the test, if there is one.
@@ -74,6 +77,7 @@ class Attempt {
   /// It has one of the two.
   std::unique_ptr<DetourCall> detour_;
   std::unique_ptr<Channel> channel_;
+  DetourCall::State detour_state_ = DetourCall::State::connecting;
   Message answer_;
   Stage stage_ = Stage::connecting;
   bool must_test_;

@@ -21,6 +21,7 @@ bool is_an_echo(const Caller& caller) {
 
 ControlPlane::ControlPlane(Switchboard& switchboard, Parts parts, std::function<void()> on_cause)
     : switchboard_(switchboard), parts_(std::move(parts)), on_cause_(std::move(on_cause)) {
+  if (parts_.agent.call_board) switchboard.board = std::move(*parts_.agent.call_board);
   for (os::Socket& listener : parts_.listeners) {
     receptions_.emplace_back(switchboard.poller, std::move(listener), switchboard.secret,
                              callees_of_process(parts_.self.incarnation));
@@ -33,7 +34,7 @@ ControlPlane::ControlPlane(Switchboard& switchboard, Parts parts, std::function<
 }
 
 void ControlPlane::step(Time now) {
-  if (parts_.agent.channel) hear_agent();
+  if (parts_.agent.channel) hear_agent(now);
   if (leave_by_) {
     switchboard_.wake_by(now < *leave_by_ ? *leave_by_ : never);
   } else {
@@ -65,11 +66,11 @@ void ControlPlane::step(Time now) {
   switchboard_.continue_hanging_up(now);
 }
 
-void ControlPlane::hear_agent() {
+void ControlPlane::hear_agent(Time now) {
   Channel& channel = *parts_.agent.channel;
   while (const auto message = channel.receive_as<bootstrap::FromAgent>()) {
     const auto* const news = std::get_if<ToProcess>(&*message);
-    if (news != nullptr && !leave_by_) hear(*news);
+    if (news != nullptr && !leave_by_) hear(*news, now);
     if (!std::holds_alternative<bootstrap::RosterImage>(*message)) continue;
     const std::vector<os::Descriptor> memory = channel.take_descriptors();
     if (leave_by_ || memory.size() != 1) continue;
@@ -84,7 +85,7 @@ void ControlPlane::hear_agent() {
   generation_->ledger.rule({{Reason::excluded, *refusal_}, lost}, {});
 }
 
-void ControlPlane::hear(const ToProcess& message) {
+void ControlPlane::hear(const ToProcess& message, Time now) {
   if (const auto* const packed = std::get_if<PackedRoster>(&message)) {
     if (const std::optional<Roster> roster = packed->unpack()) enter(SharedRoster{*roster});
   } else if (const auto* const refusal = std::get_if<Refusal>(&message)) {
@@ -96,7 +97,7 @@ void ControlPlane::hear(const ToProcess& message) {
     if (found == operators_.end()) return;
     if (!found->second.awaits_drain || !reply->objection.empty()) answer_order(*reply);
   } else if (const auto* const queue = std::get_if<QueueState>(&message)) {
-    if (link_broker_) link_broker_->hear(*queue);
+    if (link_broker_) link_broker_->hear(*queue, now);
   } else if (std::holds_alternative<QueueQuery>(message)) {
     is_asked_about_queue_ = true;
     for (Reception& reception : receptions_) reception.recheck();
@@ -137,7 +138,6 @@ void ControlPlane::enter(SharedRoster roster) {
   deadlock_watch_.reset();
   refusal_watch_.reset();
   link_broker_.reset();
-  switchboard_.forget_round_trips();
   is_regrouping_ = false;
   conduct().has_starved = false;
   generation_ =
@@ -147,8 +147,7 @@ void ControlPlane::enter(SharedRoster roster) {
     generation_->ledger.raise_alarm({Reason::regrouping, interim_cause().detail});
   const int ranks_here = generation_->roster.ranks_of(parts_.self.agent).count();
   next_pace_ = ranks_here < generation_->roster.size() ? Clock::now() + Pace::interval / 4 : never;
-  switchboard_.thirds.enter(generation_->roster, rank);
-  switchboard_.kept.enter(generation_->roster);
+  switchboard_.enter(generation_->roster, rank);
   link_broker_.emplace(switchboard_, *generation_, parts_.doorbell);
   presence_check_.emplace(switchboard_, *generation_, parts_.ledger_memory->header().attendance,
                           parts_.observer, *link_broker_);

@@ -69,8 +69,8 @@ class ControlPlane {
     Time until;
   };
 
-  void hear_agent();
-  void hear(const ToProcess& message);
+  void hear_agent(Time now);
+  void hear(const ToProcess& message, Time now);
   /// Does nothing unless this process is a member.
   void enter(SharedRoster roster);
   void take_ruling(Ruling ruling);

@@ -19,11 +19,11 @@ constexpr Duration head_start_of_direct = 500ms;
 constexpr Duration head_start_of_detours = 1500ms;
 /// After so many, a direct attempt that is held no longer keeps detours from being tried.
 constexpr int failures_of_a_bad_path = 2;
-/// So many thirds are tried in quick succession, and must fail before a peer is reported.
-constexpr int first_thirds = 8;
-constexpr Duration gap_between_first_thirds = 200ms;
-constexpr int later_thirds_per_timeout = 30;
 constexpr Duration overdue_test = 1s;
+/// While it waits for the budget.
+constexpr Duration look_interval = 100ms;
+/// An agent that took so long to answer may have been out of reach until now.
+constexpr Duration late_answer = 1s;
 
 }  // namespace
 
@@ -32,25 +32,31 @@ Dialer::Dialer(Switchboard& switchboard, Request request, Time now)
       request_(std::move(request)),
       began_(now),
       next_direct_(now),
-      next_detour_(now + head_start_of_direct) {
+      is_direct_free_(!request_.is_urgent),
+      next_detour_(now + head_start_of_direct),
+      searched_at_(now) {
   if (request_.address.is_local()) request_.routes = Routes::direct_only;
-  const Thirds& thirds = switchboard.thirds;
-  if (request_.routes == Routes::direct_only) {
-    next_detour_ = never;
-  } else if ((request_.routes == Routes::detour_first || thirds.detoured_since(request_.peer)) &&
-             thirds.count_for(request_.peer) > 0) {
-    request_.is_in_a_rush = false;
+  const bool is_detoured = switchboard.detoured_since(request_.host).has_value();
+  if (request_.routes == Routes::back_to_direct) is_direct_free_ = !is_detoured;
+  if (may_detour() && (is_detoured || request_.routes == Routes::detour_first)) {
     next_detour_ = now;
-    next_direct_ = now + head_start_of_detours;
+    // Or calls that are soon over would never find out that the path has healed.
+    is_direct_free_ = request_.routes == Routes::direct_first && path().may_scout(now, now);
+    if (!is_direct_free_) next_direct_ = now + head_start_of_detours;
   }
   switchboard.wake_by(now);
+}
+
+bool Dialer::may_detour() const {
+  return (request_.routes == Routes::direct_first || request_.routes == Routes::detour_first) &&
+         switchboard_.thirds.count_for(request_.host) > 0;
 }
 
 std::optional<Dialer::Answer> Dialer::step(Time now) {
   for (Attempt& attempt : attempts_) {
     attempt.step(now);
     if (attempt.stage() != Stage::answered) continue;
-    switchboard_.thirds.note_route(request_.peer, attempt.third(), now);
+    note_success(attempt, now);
     return Answer{attempt.take_answer(), attempt.take_channel(), attempt.third()};
   }
   sweep(attempts_, [&](const Attempt& attempt) { return judge(attempt, now); });
@@ -60,26 +66,35 @@ std::optional<Dialer::Answer> Dialer::step(Time now) {
     introduce(*open, now);
   }
 
-  if (held_attempt() == nullptr && now >= next_direct_) dial_directly(now);
+  if (held_attempt() == nullptr && now >= next_direct_ && can_afford_direct(now))
+    dial_directly(now);
   if (held_attempt() != nullptr) {
     is_refused_ = was_queue_full_ = false;
   } else {
-    switchboard_.wake_by(next_direct_);
+    const bool is_short = now >= next_direct_ && !is_direct_free_ && !request_.address.is_local();
+    switchboard_.wake_by(is_short ? now + look_interval : next_direct_);
   }
   if (!is_held_by(/*is_detour=*/true) && (held_attempt() == nullptr || is_path_bad())) {
-    if (request_.is_in_a_rush)
-      next_detour_ = std::max(next_detour_, began_ + switchboard_.length_of_a_rush());
     if (now >= next_detour_) dial_by_third(now);
     switchboard_.wake_by(next_detour_);
   }
   return std::nullopt;
 }
 
+void Dialer::note_success(const Attempt& attempt, Time now) {
+  if (has_paid_) switchboard_.budget.reward();
+  if (attempt.third() != nullptr) {
+    path().note_third(*attempt.third(), now);
+  } else if (has_paid_ || switchboard_.detoured_since(request_.host)) {
+    path().note_healed(now);
+  }
+}
+
 bool Dialer::judge(const Attempt& attempt, Time now) {
   const AgentAddress* const third = attempt.third();
   const Stage stage = attempt.stage();
   if (third != nullptr && switchboard_.thirds.is_paused(*third)) {
-    owed_thirds_.insert(third);
+    path().owe(*third);
     return true;
   }
   // Nothing is said before the peer has spoken, so the attempt that loses leaves no trace there.
@@ -88,13 +103,12 @@ bool Dialer::judge(const Attempt& attempt, Time now) {
   if (!attempt.has_ended()) return false;
 
   if (stage == Stage::put_off || stage == Stage::cut_off) ending_ = stage;
-  if (stage != Stage::put_off) note_failure(attempt);
+  if (stage != Stage::put_off && stage != Stage::crowded_out) note_failure(attempt, now);
   if (third != nullptr) {
-    was_third_refused_ |= stage == Stage::refused;
-    // That third has done its part.
-    if (stage == Stage::put_off) turn_ = std::max(turn_ - 1, 0);
+    judge_detour(*third, stage, now);
     return true;
   }
+  is_direct_free_ |= stage == Stage::put_off;
   is_refused_ = stage == Stage::refused;
   was_queue_full_ = request_.address.is_local() && stage == Stage::unreachable;
   if (stage == Stage::put_off) next_detour_ = std::max(next_detour_, now + 2 * longest_back_off);
@@ -104,13 +118,22 @@ bool Dialer::judge(const Attempt& attempt, Time now) {
   return true;
 }
 
-void Dialer::note_failure(const Attempt& attempt) {
-  if (attempt.third() == nullptr) {
-    direct_failures_ = std::min(direct_failures_ + 1, failures_of_a_bad_path);
-    return;
+void Dialer::judge_detour(const AgentAddress& third, Stage stage, Time now) {
+  was_third_refused_ |= stage == Stage::refused;
+  if (stage != Stage::put_off && stage != Stage::crowded_out) return;
+  call_back_ = &third;
+  call_back_at_ = now + longest_back_off;
+  if (stage == Stage::crowded_out) {
+    path().owe(third);
+  } else {
+    // That third has done its part, so there is no other to look for.
+    next_detour_ = call_back_at_;
   }
-  failed_thirds_.insert(attempt.third());
-  owed_thirds_.erase(attempt.third());
+}
+
+void Dialer::note_failure(const Attempt& attempt, Time now) {
+  if (attempt.third() != nullptr) return path().note_failure(*attempt.third(), now);
+  direct_failures_ = std::min(direct_failures_ + 1, failures_of_a_bad_path);
 }
 
 void Dialer::introduce(Attempt& attempt, Time now) {
@@ -122,7 +145,7 @@ void Dialer::introduce(Attempt& attempt, Time now) {
     return;
   }
   if (earlier != attempts_.end()) {
-    note_failure(*earlier);
+    note_failure(*earlier, now);
     if (earlier->third() == nullptr) direct_failures_ = failures_of_a_bad_path;
   }
   // Detours take longer, and a path that passes only handshakes must not keep ending them.
@@ -138,18 +161,34 @@ bool Dialer::is_path_bad() const {
   return direct_failures_ >= failures_of_a_bad_path;
 }
 
+bool Dialer::can_afford_direct(Time now) {
+  if (std::exchange(is_direct_free_, false) || request_.address.is_local()) return true;
+  if (path().healed_at() > dialled_at_.value_or(began_)) return true;
+  if (last_try_since_ && path().answers(began_, now)) return true;
+  const bool can_afford =
+      request_.routes == Routes::back_to_direct
+          ? path().may_scout(next_direct_, now)
+          : switchboard_.budget.pay(path().prospect(began_, now), next_direct_, now);
+  has_paid_ |= can_afford;
+  return can_afford;
+}
+
 void Dialer::dial_directly(Time now) {
+  dialled_at_ = now;
+  // The path may be one that loses only large packets.
+  const bool must_test = request_.tests_routes || switchboard_.detoured_since(request_.host);
   next_direct_ = now + time_to_connect(now);
   make_room_for_direct(now);
   try {
     Attempt& attempt = attempts_.emplace_back(switchboard_, request_.address, request_.incarnation,
-                                              nullptr, nullptr, request_.tests_routes, now);
+                                              nullptr, nullptr, must_test, now);
     // It may have connected or failed at once.
     attempt.step(now);
     if (judge(attempt, now)) attempts_.pop_back();
   } catch (const os::Exhausted& error) {
     if (attempts_.empty() && request_.is_essential) switchboard_.note_shortage(error);
     attempts_.clear();
+    is_direct_free_ = true;
     next_direct_ = now + (request_.is_essential ? shortest_back_off : longest_back_off);
   }
 }
@@ -174,28 +213,25 @@ void Dialer::make_room_for_direct(Time now) {
 /// Each has a new port, and so may be given a different route.
 Duration Dialer::time_to_connect(Time now) const {
   const auto longest = std::clamp<Duration>(switchboard_.timeouts.timeout / 10, 1s, 5s);
-  return request_.is_urgent ? std::clamp((now - began_) / 8, shortest_time_to_connect, longest)
+  return request_.is_urgent ? std::clamp((now - began_) / 2, shortest_time_to_connect, longest)
                             : longest;
 }
 
 void Dialer::dial_by_third(Time now) {
-  next_detour_ = now + gap_between_first_thirds;
-  if (attempts_by(/*is_detour=*/true) >= first_thirds) {
+  next_detour_ = may_detour() ? now + HostPath::shortest_gap : never;
+  if (next_detour_ == never) return;
+  if (attempts_by(/*is_detour=*/true) >= HostPath::first_thirds) {
     const auto stale = std::ranges::find_if(attempts_, [](const Attempt& attempt) {
       return attempt.third() != nullptr && !attempt.has_time_limit();
     });
     if (stale == attempts_.end()) return;
-    note_failure(*stale);
+    note_failure(*stale, now);
     attempts_.erase(stale);
   }
   Thirds::Ticket ticket = switchboard_.thirds.take_ticket();
-  const AgentAddress* const third = ticket ? choose_third() : nullptr;
+  const AgentAddress* const third = ticket ? choose_third(now) : nullptr;
   if (third == nullptr) return;
-  if (has_tried_thirds()) {
-    next_detour_ =
-        now + std::clamp<Duration>(switchboard_.timeouts.timeout / later_thirds_per_timeout,
-                                   gap_between_first_thirds, 1s);
-  }
+  tried_thirds_[third] = now;
   try {
     attempts_.emplace_back(switchboard_, request_.address, request_.incarnation, third,
                            std::move(ticket), request_.tests_routes, now);
@@ -204,45 +240,68 @@ void Dialer::dial_by_third(Time now) {
   }
 }
 
-const AgentAddress* Dialer::choose_third() {
-  Thirds& thirds = switchboard_.thirds;
-  const auto is_in_use = [&](const AgentAddress* third) {
-    return std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
-      return attempt.third() == third && attempt.has_time_limit();
-    });
-  };
-  for (const AgentAddress* const third : owed_thirds_) {
-    if (!thirds.is_paused(*third) && !is_in_use(third)) return third;
-  }
-  const int count = thirds.count_for(request_.peer);
-  if (count == 0) next_detour_ = never;
-  // It may be the only one that can bridge, and have failed only for a short cut.
-  const AgentAddress* const proven = thirds.last_third_to(request_.peer);
-  is_turn_of_the_proven_ = !is_turn_of_the_proven_;
-  if (proven != nullptr && turn_ > 0 && is_turn_of_the_proven_ && !thirds.is_paused(*proven) &&
-      !is_in_use(proven))
-    return proven;
-  for (int tries = 0; tries < count; ++tries) {
-    const AgentAddress* const third = &thirds.candidate(request_.peer, turn_++);
-    if (thirds.is_paused(*third)) {
-      owed_thirds_.insert(third);
-    } else if (count > 1 && third == request_.failed_third) {
-      request_.failed_third = nullptr;
-    } else if (!is_in_use(third)) {
+const AgentAddress* Dialer::choose_third(Time now) {
+  if (call_back_ != nullptr && now >= call_back_at_) return std::exchange(call_back_, nullptr);
+  const AgentAddress* const other = request_.failed_third != nullptr ? search(now) : nullptr;
+  const AgentAddress* const failed = std::exchange(request_.failed_third, nullptr);
+  if (other != nullptr) return other;
+  for (const auto& [third, since] : path().leads(began_, now)) {
+    if (third == nullptr || third == call_back_ || is_in_use(*third)) continue;
+    const auto tried = tried_thirds_.find(third);
+    if (switchboard_.thirds.is_paused(*third)) {
+      path().owe(*third);
+    } else if (tried == tried_thirds_.end() || tried->second < since) {
       return third;
     }
   }
-  return nullptr;
+  return failed == nullptr ? search(now) : nullptr;
 }
 
-void Dialer::distrust() {
+const AgentAddress* Dialer::search(Time now) {
+  const auto excludes = [&](const AgentAddress& third) {
+    return &third == request_.failed_third || &third == call_back_ || is_in_use(third);
+  };
+  const bool is_last_try =
+      last_try_since_ && path().answers(began_, now) && !has_tried_thirds(*last_try_since_, now);
+  const AgentAddress* const third =
+      path().search({began_, searched_at_, excludes, is_last_try}, now);
+  if (third == nullptr) return nullptr;
+  searched_at_ = now;
+  has_paid_ |= !is_last_try;
+  return third;
+}
+
+bool Dialer::is_in_use(const AgentAddress& third) const {
+  return std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
+    return attempt.third() == &third && attempt.has_time_limit();
+  });
+}
+
+void Dialer::distrust(Time now) {
   for (Attempt& attempt : attempts_) {
     if (!attempt.is_held()) continue;
     attempt.distrust();
-    note_failure(attempt);
-    if (attempt.third() == nullptr) next_direct_ = {};
+    note_failure(attempt, now);
+    if (attempt.third() == nullptr) next_direct_ = now;
   }
-  switchboard_.wake_by({});
+  switchboard_.wake_by(now);
+}
+
+void Dialer::note_answer(AgentId third, Time asked_at, Time now) {
+  if (request_.address.is_local()) return;
+  path().note_answer(third, asked_at, now);
+  // No attempt has met the network as it is now.
+  if (now >= asked_at + late_answer || (!dialled_at_ && now >= next_direct_)) {
+    is_direct_free_ = true;
+    next_direct_ = std::min(next_direct_, now);
+  }
+  switchboard_.wake_by(now);
+}
+
+void Dialer::begin_last_try(Time now) {
+  if (last_try_since_) return;
+  last_try_since_ = now;
+  tried_thirds_.clear();
 }
 
 const Attempt* Dialer::held_attempt() const {
@@ -273,20 +332,20 @@ bool Dialer::has_spoken() const {
   });
 }
 
-bool Dialer::is_refused_everywhere() const {
-  return is_refused_ && (was_third_refused_ || has_tried_thirds());
+bool Dialer::is_refused_everywhere(Time now) const {
+  return is_refused_ && (was_third_refused_ || has_tried_thirds(began_, now));
 }
 
-bool Dialer::has_tried_thirds() const {
-  if (request_.routes == Routes::direct_only) return true;
-  const int wanted = std::min(switchboard_.thirds.count_for(request_.peer), first_thirds);
-  return owed_thirds_.empty() && std::ssize(failed_thirds_) >= wanted;
+bool Dialer::has_tried_thirds(Time since, Time now) const {
+  return !may_detour() || path().is_exhausted(since, now);
+}
+
+bool Dialer::has_last_try_failed(Time now) const {
+  return last_try_since_ && has_tried_thirds(*last_try_since_, now);
 }
 
 bool Dialer::awaits_a_paused_third() const {
-  return std::ranges::any_of(owed_thirds_, [&](const AgentAddress* third) {
-    return switchboard_.thirds.is_paused(*third);
-  });
+  return may_detour() && path().awaits_a_paused_third();
 }
 
 }  // namespace relay

@@ -64,7 +64,7 @@ void LinkBroker::begin_call(const LinkOrder& link, Time now) {
   };
   request.descriptors = descriptors_for(link);
   if (!link.can_resume) request.routes = Dialer::Routes::direct_only;
-  request.is_essential = request.is_in_a_rush = true;
+  request.is_essential = true;
   request.may_repeat = link.can_resume;
   calls_.try_emplace(link.id, switchboard_, generation_, context_.for_agent, std::move(request),
                      now);
@@ -73,7 +73,7 @@ void LinkBroker::begin_call(const LinkOrder& link, Time now) {
 /// A link of the tree must be able to close in good order, which a kept connection no longer does.
 bool LinkBroker::begin_offer(const LinkOrder& link, Time now) {
   if (link.pool || !link.can_resume || link.id.hop == LinkId::tree ||
-      switchboard_.thirds.detoured_since(link.id.peer))
+      switchboard_.detoured_since(host_of(link.id.peer)))
     return false;
   auto connection = switchboard_.kept.take_for(hello_for(link.id).to);
   if (!connection) return false;
@@ -114,8 +114,7 @@ Time LinkBroker::call_due(const Offer& offer, Time now) const {
   const bool is_delivered = now >= start + head_start_of_an_offer &&
                             offer.connection->roster_id != generation_.roster.id &&
                             offer.connection->stream->socket().is_acknowledged();
-  return std::max(start + (is_delivered ? head_start_of_a_delivered_offer : head_start_of_an_offer),
-                  offer.since + switchboard_.length_of_a_rush());
+  return start + (is_delivered ? head_start_of_a_delivered_offer : head_start_of_an_offer);
 }
 
 void LinkBroker::accept_offers() {
@@ -236,7 +235,7 @@ Time LinkBroker::were_links_free_at(Time now) const {
 void LinkBroker::welcome(Rank rank, const Hello& hello, std::unique_ptr<Channel> channel,
                          Time now) {
   const Key key{hello.conveyor, {hello.hop, rank}};
-  if (hello.is_detour) switchboard_.thirds.note_detour(rank, now);
+  if (hello.is_detour) switchboard_.path_to(host_of(rank)).note_detour(now);
   const bool is_local = channel->socket().is_local();
   if (!is_local && is_too_slow(key.second, channel->socket()))
     return answer_and_hang_up(std::move(channel), Later{}, now);
@@ -347,9 +346,9 @@ void LinkBroker::continue_keeping(Time now) {
   for (auto& [conveyor, query] : done_queries_) query.step(now);
 }
 
-void LinkBroker::hear(const QueueState& state) {
-  for (auto& [id, call] : calls_) call.hear(state);
-  for (auto& [key, keeper] : keepers_) keeper.hear(state);
+void LinkBroker::hear(const QueueState& state, Time now) {
+  for (auto& [id, call] : calls_) call.hear(state, now);
+  for (auto& [key, keeper] : keepers_) keeper.hear(state, now);
   for (auto& [conveyor, query] : done_queries_) query.hear(state);
 }
 

@@ -64,7 +64,7 @@ class LinkBroker {
   void step(Time now);
   /// For the agent: of calls that go unanswered, and of dead links.
   std::vector<FromProcess> take_messages() { return std::exchange(context_.for_agent, {}); }
-  void hear(const QueueState& state);
+  void hear(const QueueState& state, Time now);
   /// Of the links' later connections.
   auto take_gauges() { return std::exchange(context_.gauges, {}); }
   /// The peers to which a link leads through a third host.
@@ -95,6 +95,7 @@ class LinkBroker {
   void begin_call(const LinkOrder& link, Time now);
   /// When a call is to be made beside it.
   Time call_due(const Offer& offer, Time now) const;
+  AgentId host_of(Rank rank) const { return generation_.roster.members.agent_of(rank); }
   void accept_offers();
   void keep_connection(Rank peer, const Hello& hello, os::Socket socket, Time now);
   /// Of the links that a halt has kept from being made.

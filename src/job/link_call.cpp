@@ -12,6 +12,8 @@ constexpr Duration look_interval = 100ms;
 /// A longer gap between two looks was this process's own pause, in which it tried nothing.
 constexpr Duration longest_gap = 500ms;
 constexpr Duration time_for_a_last_attempt = 1s;
+/// For a round of thirds to fail.
+constexpr Duration length_of_the_last_try = 4s;
 /// The fault may have ended during a longer one, so the count begins again.
 constexpr Duration shortest_pause = 1s;
 /// For a peer that runs to answer its agent.
@@ -28,6 +30,7 @@ constexpr Duration time_to_answer = 250ms;
 Dialer::Request request_to(const Generation& generation, Rank peer) {
   const Member member = generation.roster.members[peer];
   return {.peer = peer,
+          .host = member.agent,
           .incarnation = member.incarnation,
           .address = address_of(member, generation.own_entry())};
 }
@@ -52,8 +55,10 @@ std::optional<Dialer::Answer> LinkCall::step(Time now) {
   // The peer has heard this call, or is a neighbour, to which there is no path to lose.
   if (dialer_.take_ending() == Attempt::Stage::put_off || (is_local_ && dialer_.is_held()))
     restart_clock(now);
-  if (unjudged_ >= query_interval() && !std::exchange(awaits_queue_state_, true))
+  if (unjudged_ >= query_interval() && !asked_at_) {
+    asked_at_ = now;
     for_agent_.emplace_back(QueueQuery{peer_});
+  }
   report(now);
   switchboard_.wake_by(now + (is_local_ ? longest_gap / 2 : look_interval));
   return std::nullopt;
@@ -62,16 +67,30 @@ std::optional<Dialer::Answer> LinkCall::step(Time now) {
 void LinkCall::restart_clock(Time now) {
   counted_ = unjudged_ = unheld_ = refused_ = 0s;
   last_look_ = now;
+  dialer_.end_last_try();
 }
 
 Duration LinkCall::query_interval() const {
-  const bool are_many = generation_.shape.node_count() > most_hosts_of_a_small_job;
+  // The search for a third waits for the first answer.
+  const bool is_pressing = !has_been_answered_ && unheld_ >= shortest_query_interval;
+  const bool are_many = generation_.shape.node_count() > most_hosts_of_a_small_job && !is_pressing;
   return std::clamp(timeout() / 16, shortest_query_interval,
                     are_many ? longest_query_interval_among_many : longest_query_interval);
 }
 
-void LinkCall::hear(const QueueState& state) {
-  if (state.rank != peer_ || !std::exchange(awaits_queue_state_, false)) return;
+void LinkCall::hear(const QueueState& state, Time now) {
+  if (state.rank != peer_ || !asked_at_) return;
+  has_been_answered_ = true;
+  dialer_.note_answer(state.third, *std::exchange(asked_at_, std::nullopt), now);
+  count_time(state, now);
+  if (counted_ > 0s && counted_ >= timeout() - length_of_the_last_try) {
+    dialer_.begin_last_try(now);
+  } else {
+    dialer_.end_last_try();
+  }
+}
+
+void LinkCall::count_time(const QueueState& state, Time now) {
   const Duration span = std::exchange(unjudged_, 0s);
   const std::optional<std::uint64_t> progress = dialer_.held_progress();
   const bool has_stood_still = std::exchange(held_progress_, progress) == progress && progress;
@@ -84,7 +103,7 @@ void LinkCall::hear(const QueueState& state) {
     return;
   }
   explained_ = 0s;
-  if (has_stood_still) dialer_.distrust();
+  if (has_stood_still) dialer_.distrust(now);
   if (span <= 2 * query_interval() + shortest_pause) {
     counted_ += span;
   } else if (!progress) {
@@ -99,16 +118,18 @@ void LinkCall::report(Time now) {
   // The first dead link halts the job, and all that are nearly as old must be known too.
   const Duration limit =
       timeout() + (generation_.ledger.is_halted() ? 0s : time_for_a_last_attempt);
-  if (counted_ >= limit && !is_reported_ && dialer_.has_tried_thirds()) {
+  if (counted_ >= limit && !is_reported_ && dialer_.has_last_try_failed(now)) {
     is_reported_ = true;
     for_agent_.emplace_back(DeadLink{peer_});
   }
-  if (refused_ >= timeout() && !is_refusal_reported_ && dialer_.is_refused_everywhere() &&
+  if (refused_ >= timeout() && !is_refusal_reported_ && dialer_.is_refused_everywhere(now) &&
       generation_.roster.members.agent_of(peer_) != generation_.own_entry().agent) {
     is_refusal_reported_ = true;
     for_agent_.emplace_back(DeadLink{peer_, /*is_refused=*/true});
   }
-  if (is_overdue() && now >= next_mention_) {
+  // It matters only once the job has halted, and only of a host that answers.
+  const bool is_host_silent = asked_at_ && now >= *asked_at_ + shortest_pause;
+  if (now >= next_mention_ && (!is_host_silent || generation_.ledger.is_halted()) && is_overdue()) {
     next_mention_ = now + time_to_answer;
     for_agent_.emplace_back(UnansweredCall{peer_});
   }

@@ -3,7 +3,7 @@
 // The clock runs from the first attempt. The peer's agent is asked again and again, and the time
 // between two of its answers counts unless a pause explains it: the peer's queue of calls is full,
 // or its kernel has held one attempt all that time and the peer has not run. A peer is reported
-// once the count reaches the timeout, and no third is left that might bridge the path.
+// once the count reaches the timeout, and a last try of every route has failed.
 //
 // A paused process's kernel takes or ignores a call. So one that is refused for the timeout is with
 // a process that is dead or behind a firewall, and that is told without a word from its agent.
@@ -27,7 +27,7 @@ class LinkCall {
            std::vector<FromProcess>& for_agent, Dialer::Request request, Time now);
 
   std::optional<Dialer::Answer> step(Time now);
-  void hear(const QueueState& state);
+  void hear(const QueueState& state, Time now);
   /// Nothing has waited for it so far, so that time does not count.
   void restart_clock(Time now);
 
@@ -43,6 +43,7 @@ class LinkCall {
   /// As between agents, a short one must leave time for a second try.
   Duration timeout() const { return std::max<Duration>(switchboard_.timeouts.timeout, 2s); }
   Duration query_interval() const;
+  void count_time(const QueueState& state, Time now);
   void report(Time now);
 
   Switchboard& switchboard_;
@@ -67,7 +68,9 @@ class LinkCall {
   std::optional<std::uint64_t> held_progress_;
   std::uint64_t times_emptied_ = 0;
 
-  bool awaits_queue_state_ = false;
+  /// While the agent has yet to answer.
+  std::optional<Time> asked_at_;
+  bool has_been_answered_ = false;
   bool has_met_a_full_queue_ = false;
   bool is_reported_ = false;
   bool is_refusal_reported_ = false;

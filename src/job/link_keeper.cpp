@@ -95,7 +95,7 @@ bool LinkKeeper::wants_call(Time now) {
   if (route_.third == nullptr) return box_->is_asked();
   // A paused third's kernel goes on acknowledging, so the link notices nothing.
   Thirds& thirds = context_.switchboard.thirds;
-  thirds.check(*route_.third, now);
+  thirds.watch(*route_.third, now);
   context_.switchboard.wake_by(now + look_interval);
   return box_->is_asked() || thirds.is_paused(*route_.third);
 }
@@ -133,7 +133,8 @@ Duration LinkKeeper::time_to_follow() const {
 }
 
 bool LinkKeeper::is_left_behind(Time now) const {
-  const std::optional<Time> since = context_.switchboard.thirds.detoured_since(peer_);
+  const std::optional<Time> since =
+      context_.switchboard.detoured_since(context_.generation.roster.members.agent_of(peer_));
   return since && !route_.is_detour && stood_at_ < *since && now < *since + time_to_follow();
 }
 
@@ -151,7 +152,7 @@ void LinkKeeper::continue_changing_route(Time now) {
     using enum Dialer::Routes;
     spoke_at_ = never;
     const Dialer::Routes routes = calls_back  ? direct_first
-                                  : goes_back ? direct_only
+                                  : goes_back ? back_to_direct
                                               : detour_first;
     change_.emplace(context_.switchboard, request(routes), now);
   }
@@ -179,8 +180,8 @@ Dialer::Request LinkKeeper::request(Dialer::Routes routes) {
   return request;
 }
 
-void LinkKeeper::hear(const QueueState& state) {
-  if (call_) call_->hear(state);
+void LinkKeeper::hear(const QueueState& state, Time now) {
+  if (call_) call_->hear(state, now);
 }
 
 void LinkKeeper::take_answer(Dialer::Answer answer, Time now) {

@@ -57,7 +57,7 @@ class LinkKeeper {
   Time was_free_at(Time now) const;
 
   void step(Time now);
-  void hear(const QueueState& state);
+  void hear(const QueueState& state, Time now);
   /// The peer has called for a later connection.
   void welcome(const Hello& hello, std::unique_ptr<Channel> channel, Time now);
 

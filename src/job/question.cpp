@@ -19,7 +19,7 @@ Question::Question(Switchboard& switchboard, const Generation& generation, Rank 
 
 std::optional<Message> Question::step(Time now) {
   std::optional<Dialer::Answer> answer = dialer_.step(now);
-  is_over_ = answer || dialer_.take_ending() || dialer_.is_refused_everywhere() ||
+  is_over_ = answer || dialer_.take_ending() || dialer_.is_refused_everywhere(now) ||
              dialer_.was_queue_full();
   return answer ? std::optional{std::move(answer->message)} : std::nullopt;
 }

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "membership/traffic_limits.hpp"
 #include "os/sweep.hpp"
 
 namespace relay {
@@ -18,6 +17,23 @@ constexpr int waits_per_hang_up_poll = 4;
 
 }  // namespace
 
+void Switchboard::enter(const SharedRoster& roster, Rank self) {
+  round_trip_ = {};
+  thirds.enter(roster, self);
+  kept.enter(roster);
+  std::erase_if(paths_, [&](const auto& path) { return thirds.find(path.first) == nullptr; });
+  for (auto& [host, path] : paths_) path.enter_generation();
+}
+
+HostPath& Switchboard::path_to(AgentId host) {
+  return paths_.try_emplace(host, thirds, board, budget, host, timeouts.timeout).first->second;
+}
+
+std::optional<Time> Switchboard::detoured_since(AgentId host) const {
+  const auto path = paths_.find(host);
+  return path != paths_.end() ? path->second.detoured_since() : std::nullopt;
+}
+
 void Switchboard::wait() {
   poller.wait_until(std::exchange(deadline_, never));
 }
@@ -27,13 +43,6 @@ void Switchboard::note_round_trip(const os::Socket& socket) {
   // No more is promised, and one bad sample must not hold up every later call for long.
   const Duration longest = timeouts.timeout / 4;
   round_trip_ = std::max(round_trip_, std::min(socket.peer_signs().round_trip, longest));
-}
-
-/// If the slowest host were tried in other ways too, its queue would grow until it passed for dead.
-/// See journal/2222-a-slow-host-in-the-rush.md.
-Duration Switchboard::length_of_a_rush() const {
-  if (thirds.host_count() <= most_hosts_of_a_small_job) return {};
-  return std::min<Duration>(timeouts.timeout / 8, 2s) + 2 * round_trip_;
 }
 
 void Switchboard::hang_up(std::unique_ptr<Channel> channel, Time now) {

@@ -1,15 +1,16 @@
 // What every part of the control thread shares: its poller, the job's secret and timeouts, the
-// hosts that can carry its calls, and the connections that are kept or on their way out.
+// budget and the paths for its calls, and the connections that are kept or on their way out.
 #pragma once
 
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
 
 #include "channel/channel.hpp"
+#include "job/host_path.hpp"
 #include "job/kept_connections.hpp"
-#include "job/thirds.hpp"
 #include "os/lack.hpp"
 #include "roster/timeouts.hpp"
 
@@ -19,6 +20,13 @@ class Switchboard {
  public:
   Switchboard(const Secret& job_secret, const Timeouts& job_timeouts)
       : secret(job_secret), timeouts(job_timeouts) {}
+
+  /// The roster must stay until the next call.
+  void enter(const SharedRoster& roster, Rank self);
+  /// It lasts for as long as that host is in the roster. Only trouble needs one.
+  HostPath& path_to(AgentId host);
+  /// See HostPath.
+  std::optional<Time> detoured_since(AgentId host) const;
 
   /// Asks for the control thread's next step to be no later than this.
   void wake_by(Time time) { deadline_ = std::min(deadline_, time); }
@@ -32,12 +40,8 @@ class Switchboard {
 
   /// Call with each new connection to another host.
   void note_round_trip(const os::Socket& socket);
-  void forget_round_trips() { round_trip_ = {}; }
-  /// The slowest since then. Every wait in a call allows for the round trips that it takes.
+  /// The slowest in this generation. Every wait in a call allows for the round trips that it takes.
   Duration round_trip() const { return round_trip_; }
-  /// As a conveyor is made, every host greets every other at once. For so long, an answer that is
-  /// missing may only be waiting in a queue. Zero in a small job.
-  Duration length_of_a_rush() const;
 
   /// For whoever runs out of descriptors or memory, and tries again later.
   void note_shortage(const os::Exhausted& error) {
@@ -52,7 +56,10 @@ class Switchboard {
   os::Poller poller;
   const Secret secret;
   const Timeouts timeouts;
-  Thirds thirds{poller, secret};
+  /// It may be replaced until the first roster.
+  CallBoard board;
+  CallBudget budget{board, timeouts.timeout};
+  Thirds thirds{poller, secret, board};
   KeptConnections kept{poller};
   /// What note_shortage() was last told, and what is lacking.
   std::optional<std::string> shortage;
@@ -67,6 +74,7 @@ class Switchboard {
 
   Time deadline_{};
   Duration round_trip_{};
+  std::map<AgentId, HostPath> paths_;
   std::list<Closing> closing_;
 };
 

@@ -1,6 +1,7 @@
 #include "job/thirds.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "job/messages.hpp"
 
@@ -14,54 +15,29 @@ constexpr Duration shortest_pause = 1s;
 constexpr Duration time_to_connect = 2s;
 constexpr Duration look_interval = 250ms;
 constexpr std::chrono::seconds keepalive = 1s;
-
-/// The finaliser of SplitMix64.
-std::uint64_t scatter(std::uint64_t value) {
-  value = (value ^ value >> 30) * 0xbf58476d1ce4e5b9;
-  value = (value ^ value >> 27) * 0x94d049bb133111eb;
-  return value ^ value >> 31;
-}
+constexpr Duration gap_between_watches = 100ms;
 
 }  // namespace
 
 void Thirds::enter(const SharedRoster& roster, Rank self) {
-  roster_ = &roster;
   agents_ = roster.agents();
-  self_ = self;
-  last_thirds_.clear();
-  std::erase_if(detoured_hosts_, [&](const auto& host) {
-    return std::ranges::find(agents_, host.first, &AgentAddress::id) == agents_.end();
-  });
+  own_ = roster.members.agent_of(self);
+  by_id_.resize(agents_.size());
+  std::iota(by_id_.begin(), by_id_.end(), 0);
+  std::ranges::sort(by_id_, {}, [&](std::uint32_t place) { return agents_[place].id; });
   checks_.clear();
 }
 
-bool Thirds::is_third_for(Rank peer, const AgentAddress& agent) const {
-  return agent.id != roster_->members.agent_of(self_) &&
-         agent.id != roster_->members.agent_of(peer);
+const AgentAddress* Thirds::find(AgentId agent) const {
+  const auto found = std::ranges::lower_bound(
+      by_id_, agent, {}, [&](std::uint32_t place) { return agents_[place].id; });
+  return found != by_id_.end() && agents_[*found].id == agent ? &agents_[*found] : nullptr;
 }
 
-int Thirds::count_for(Rank peer) const {
-  return static_cast<int>(std::ranges::count_if(
-      agents_, [&](const AgentAddress& agent) { return is_third_for(peer, agent); }));
-}
-
-const AgentAddress& Thirds::candidate(Rank peer, int turn) const {
-  std::vector<const AgentAddress*> thirds;
-  for (const AgentAddress& agent : agents_) {
-    if (is_third_for(peer, agent)) thirds.push_back(&agent);
-  }
-  const auto [low, high] = std::minmax(self_, peer);
-  std::size_t first =
-      scatter(static_cast<std::uint64_t>(low) << 32 | static_cast<std::uint64_t>(high)) %
-      thirds.size();
-  if (const AgentAddress* const last = last_third_to(peer))
-    first = std::ranges::find(thirds, last) - thirds.begin();
-  return *thirds[(first + turn) % thirds.size()];
-}
-
-const AgentAddress* Thirds::last_third_to(Rank peer) const {
-  const auto last = last_thirds_.find(peer);
-  return last != last_thirds_.end() ? last->second : nullptr;
+int Thirds::count_for(AgentId host) const {
+  const int ends =
+      (find(own_) != nullptr ? 1 : 0) + (host != own_ && find(host) != nullptr ? 1 : 0);
+  return static_cast<int>(agents_.size()) - ends;
 }
 
 Thirds::Ticket Thirds::take_ticket() const {
@@ -69,39 +45,34 @@ Thirds::Ticket Thirds::take_ticket() const {
 }
 
 std::unique_ptr<DetourCall> Thirds::call(const AgentAddress& third,
-                                         const DetourRequest& request) const {
+                                         std::optional<std::uint64_t> target) const {
   return std::make_unique<DetourCall>(poller_, secret_, address_at(third.ip, third.port), third.id,
-                                      request);
+                                      DetourRequest{target, own_});
 }
 
-void Thirds::note_route(Rank peer, const AgentAddress* third, Time now) {
-  if (third == nullptr) {
-    if (!detoured_hosts_.empty()) detoured_hosts_.erase(roster_->members.agent_of(peer));
-    return;
-  }
-  last_thirds_[peer] = third;
-  note_detour(peer, now);
-}
-
-void Thirds::note_detour(Rank peer, Time now) {
-  detoured_hosts_.try_emplace(roster_->members.agent_of(peer), now);
-}
-
-std::optional<Time> Thirds::detoured_since(Rank peer) const {
-  if (detoured_hosts_.empty()) return std::nullopt;
-  const auto host = detoured_hosts_.find(roster_->members.agent_of(peer));
-  return host != detoured_hosts_.end() ? std::optional{host->second} : std::nullopt;
+Time Thirds::check_due(const AgentAddress& third) {
+  const Check& check = checks_[third.id];
+  return check.call ? never : std::max(check.since, ran_at(third)) + check_interval;
 }
 
 void Thirds::check(const AgentAddress& third, Time now) {
+  if (now < check_due(third)) return;
   Check& check = checks_[third.id];
-  if (check.call || now < check.since + check_interval) return;
   check.since = now;
   try {
-    check.call = call(third, {});
+    check.call = call(third, std::nullopt);
   } catch (const os::Exhausted&) {
     // The next may have more luck.
   }
+}
+
+void Thirds::watch(const AgentAddress& third, Time now) {
+  std::atomic<Time>& watched_at = board_.totals().watched_at;
+  const Time due = check_due(third);
+  const auto is_free = [&] { return now >= watched_at.load() + gap_between_watches; };
+  if (now < due || !watchers_.serve(due, now, is_free)) return;
+  watched_at = now;
+  check(third, now);
 }
 
 bool Thirds::is_paused(const AgentAddress& third) const {
@@ -113,26 +84,21 @@ bool Thirds::is_any_paused() const {
   return std::ranges::any_of(checks_, [](const auto& entry) { return entry.second.is_paused; });
 }
 
-Time Thirds::ran_at(const AgentAddress& third) const {
-  const auto check = checks_.find(third.id);
-  return check != checks_.end() ? check->second.ran_at : Time{};
-}
-
 Time Thirds::step(Time now, Duration round_trip) {
   Time next_step = never;
   for (auto& [third, check] : checks_) {
     if (!check.call) continue;
-    if (follow(check, now, round_trip)) check = {.since = now, .ran_at = check.ran_at};
+    if (follow(third, check, now, round_trip)) check = {.since = now};
     next_step = now + look_interval;
   }
   return next_step;
 }
 
-bool Thirds::follow(Check& check, Time now, Duration round_trip) {
+bool Thirds::follow(AgentId third, Check& check, Time now, Duration round_trip) {
   using enum DetourCall::State;
   const DetourCall::State state = check.call->step();
   if (state == connecting) return now >= check.since + time_to_connect + round_trip;
-  if (state == declined) check.ran_at = check.since;
+  if (state == declined) board_.entry_of(third).ran_at = check.since;
   if (state != ringing && state != asking) return true;
   if (!std::exchange(check.is_taken, true)) check.since = now;
   // One each for its challenge, its verdict and its answer.

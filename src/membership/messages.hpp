@@ -292,9 +292,11 @@ struct QueueState {
   std::uint64_t times_emptied = 0;
   /// What its ledger has, unless that is halted. See job/done_query.hpp.
   EpochByConveyor done{};
+  /// The asker's agent adds this: the third of its own route to that rank's, or zero.
+  AgentId third = 0;
 
   static auto fields(auto& self) {
-    return std::tie(self.rank, self.is_full, self.times_emptied, self.done);
+    return std::tie(self.rank, self.is_full, self.times_emptied, self.done, self.third);
   }
 };
 

@@ -16,17 +16,21 @@ using Result = os::Transfer::Result;
 using test::eventually;
 
 constexpr std::uint64_t third_id = 11;
+constexpr AgentId callers_agent = 12;
+constexpr AgentId targets_agent = 13;
 constexpr std::uint64_t member_id = test::somebody.id;
 
 class BridgeTest : public testing::Test {
  protected:
   BridgeTest() {
-    roster.members.push_back(
-        {.incarnation = member_id, .ip = "127.0.0.1", .port = target.own_address().port()});
+    roster.members.push_back({.incarnation = member_id,
+                              .ip = "127.0.0.1",
+                              .port = target.own_address().port(),
+                              .agent = targets_agent});
   }
 
   DetourCall call(std::optional<std::uint64_t> incarnation, const char* secret = "sesame") {
-    return {poller, Secret{secret}, third.address(), third_id, {incarnation}};
+    return {poller, Secret{secret}, third.address(), third_id, {incarnation, callers_agent}};
   }
 
   DetourCall::State outcome_of(DetourCall& detour) {
@@ -148,6 +152,28 @@ TEST_F(BridgeTest, AThirdThatEndsResetsBothLegs) {
   bridge.reset();
   EXPECT_EQ(read_to_the_end(near_end), Result::broken);
   EXPECT_EQ(read_to_the_end(far_end), Result::broken);
+}
+
+TEST_F(BridgeTest, ItKnowsTheHostsThatItHasLatelyJoined) {
+  const Bridge::Paths both{{callers_agent, targets_agent}, {targets_agent, callers_agent}};
+  const Time began = Clock::now();
+  EXPECT_TRUE(bridge->paths_served(began).empty());
+  make_detour();
+  EXPECT_TRUE(eventually(poller, [&] { return bridge->paths_served(never) == both; }));
+  near_end = {};
+  EXPECT_TRUE(eventually(poller, [&] { return bridge->paths_served(Clock::now()).empty(); }));
+  EXPECT_EQ(bridge->paths_served(began), both);
+}
+
+TEST_F(BridgeTest, WithoutRoomADetourThatHasHadItsTurnMakesWay) {
+  bridge->set_capacity(1);
+  make_detour();
+  for (DetourCall::State outcome = full; outcome != bridged; poller.wait(100ms)) {
+    DetourCall next = call(member_id);
+    outcome = outcome_of(next);
+    ASSERT_TRUE(outcome == full || outcome == bridged);
+  }
+  EXPECT_EQ(read_to_the_end(near_end), Result::broken);
 }
 
 }  // namespace

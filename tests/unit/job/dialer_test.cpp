@@ -130,7 +130,7 @@ TEST(Dialer, MakesFewCallsInATimeout) {
 }
 
 /// On the dialer's clock, for the first call of a link that gets no answer.
-Duration time_until_a_third_is_called(int hosts) {
+Duration time_until_a_third_is_called(int hosts, bool does_host_answer) {
   const os::Socket peer = test::listen_on_loopback();
   hear_only(peer, no_port);
   const os::Socket thirds = test::listen_on_loopback();
@@ -145,26 +145,46 @@ Duration time_until_a_third_is_called(int hosts) {
   }
   const SharedRoster roster{Roster::first(1, members, agents)};
   Switchboard switchboard{Secret{"sesame"}, {.timeout = 30s}};
-  switchboard.thirds.enter(roster, 0);
+  switchboard.enter(roster, 0);
 
   Dialer::Request request = direct_call_to(peer);
   request.peer = 1;
+  request.host = 2;
   request.routes = Dialer::Routes::direct_first;
-  request.is_in_a_rush = true;
   const Time began = Time{} + 1h;
   Dialer dialer{switchboard, std::move(request), began};
   // Each call to a third holds a ticket.
   Duration waited{};
   for (; waited < 10s; waited += 100ms) {
+    if (does_host_answer) dialer.note_answer(0, began + waited, began + waited);
     dialer.step(began + waited);
     if (switchboard.thirds.take_ticket().use_count() > 2) break;
   }
   return waited;
 }
 
-TEST(Dialer, GivesABusyHostOfALargeJobTimeBeforeItIsCalledThroughThirds) {
-  EXPECT_EQ(time_until_a_third_is_called(/*hosts=*/4), 500ms);
-  EXPECT_EQ(time_until_a_third_is_called(/*hosts=*/101), 2s);
+TEST(Dialer, GivesAHostThatIsSlowToAnswerItsAgentTimeBeforeItIsCalledThroughThirds) {
+  for (const int hosts : {4, 101}) {
+    EXPECT_EQ(time_until_a_third_is_called(hosts, /*does_host_answer=*/true), 500ms);
+    EXPECT_GE(time_until_a_third_is_called(hosts, /*does_host_answer=*/false), 1900ms);
+  }
+}
+
+TEST(Dialer, ManyBrokenLinksTogetherMakeFewCalls) {
+  const os::Socket listener = test::listen_on_loopback();
+  hear_only(listener, no_port);
+  Switchboard switchboard{Secret{"sesame"}, {.timeout = 30s}};
+  const Time began = Time{} + 1h;
+  Dialer::Request request = direct_call_to(listener);
+  request.is_urgent = true;
+  std::list<Dialer> dialers;
+  for (int link = 0; link < 60; ++link) dialers.emplace_back(switchboard, request, began);
+  std::set<std::uint32_t> ports;
+  for (Duration waited{}; waited < 30s; waited += 100ms) {
+    for (Dialer& dialer : dialers) dialer.step(began + waited);
+    if (waited % 1s == 0s) ports.merge(unanswered_callers_of(listener));
+  }
+  EXPECT_LE(ports.size(), CallBudget::burst + 64U);
 }
 
 TEST(Dialer, AHandshakeThatHasGoneDeafIsDialledAfresh) {

@@ -572,6 +572,21 @@ TEST_F(LinkKeeperTest, ADetourStaysUntilThePathHeals) {
   EXPECT_TRUE(child.plane->link_broker().detoured_peers().empty());
 }
 
+TEST_F(KeptConnectionTest, LinksThatAreSoonOverFindOutThatThePathHasHealed) {
+  const auto takes_detour = [&] {
+    for (Process& end : ends) end.link.reset();
+    let_pass(200ms);
+    make_next_link();
+    return parent.link->is_detour;
+  };
+  child.cut_off();
+  ASSERT_TRUE(takes_detour());
+  child.heal();
+  int links = 0;
+  while (links < 100 && takes_detour()) ++links;
+  EXPECT_LT(links, 100);
+}
+
 TEST_F(LinkKeeperTest, APausedThirdIsChangedUnasked) {
   thirds.back().is_paused = true;
   make_detour();
@@ -740,7 +755,7 @@ class AmongManyThirds : public LinkKeeperTest {
 
 TEST_F(AmongManyThirds, TheOnlyOneThatCanBridgeIsTriedAgainBeforeAReport) {
   make_detour();
-  const AgentId proven = child.switchboard.thirds.last_third_to(0)->id;
+  const AgentId proven = child.switchboard.board.totals().third;
   for (const Third& third : thirds) {
     if (third.id != proven) test::hear_only(third.listener_number, test::no_port);
   }
@@ -748,32 +763,6 @@ TEST_F(AmongManyThirds, TheOnlyOneThatCanBridgeIsTriedAgainBeforeAReport) {
   child.link->redialer->ask();
   ASSERT_TRUE(comes_true([&] { return child.taken > taken || !child.dead_links.empty(); }));
   EXPECT_TRUE(child.dead_links.empty());
-}
-
-TEST(Thirds, ShareTheLoadOfManyPairs) {
-  constexpr int hosts = 10;
-  constexpr int width = 16;
-  std::vector<Member> members;
-  std::vector<AgentAddress> agents;
-  for (Rank rank = 0; rank < hosts * width; ++rank) {
-    const AgentId agent = 1 + rank / width;
-    members.push_back(
-        {.incarnation = 1U + rank, .launch_rank = rank, .node_key = agent, .agent = agent});
-    if (rank % width == 0) agents.push_back({agent});
-  }
-  const SharedRoster roster{Roster::first(1, members, agents)};
-  os::Poller poller;
-  Thirds thirds{poller, secret};
-  std::map<AgentId, int> loads;
-  for (Rank self = 0; self < width; ++self) {
-    thirds.enter(roster, self);
-    for (Rank peer = width; peer < 2 * width; ++peer) ++loads[thirds.candidate(peer, 0).id];
-  }
-  ASSERT_EQ(loads.size(), hosts - 2U);
-  for (const auto& [agent, load] : loads) {
-    EXPECT_GT(agent, 2U);
-    EXPECT_LT(load, 2 * width * width / (hosts - 2));
-  }
 }
 
 }  // namespace

@@ -61,5 +61,23 @@ TEST(StallDetector, GivesASlowPathItsRoundTrips) {
             waiting);
 }
 
+/// For a connection that was answered after 3 s, and `later` has waited as long again.
+Stream::Health verdict_after_a_late_answer(bool was_data, Duration later) {
+  StallDetector detector;
+  Time now{1h};
+  detector.look({.is_waiting = true}, now);
+  const std::uint64_t delivered = was_data ? 1000 : 0;
+  detector.look({.delivered_bytes = delivered}, now += 3s);
+  const os::PeerSigns signs{.silence = 1h, .is_waiting = true, .delivered_bytes = delivered};
+  detector.look(signs, now += later);
+  return detector.look(signs, now + 3s);
+}
+
+TEST(StallDetector, TakesAConnectionWhoseDataGotThroughLateForSlow) {
+  EXPECT_EQ(verdict_after_a_late_answer(/*was_data=*/true, 1s), waiting);
+  EXPECT_EQ(verdict_after_a_late_answer(/*was_data=*/false, 1s), stalled);
+  EXPECT_EQ(verdict_after_a_late_answer(/*was_data=*/true, 1min), stalled);
+}
+
 }  // namespace
 }  // namespace relay
