@@ -20,8 +20,6 @@ constexpr Duration head_start_of_detours = 1500ms;
 /// After so many, a direct attempt that is held no longer keeps detours from being tried.
 constexpr int failures_of_a_bad_path = 2;
 constexpr Duration overdue_test = 1s;
-/// While it waits for the budget.
-constexpr Duration look_interval = 100ms;
 /// An agent that took so long to answer may have been out of reach until now.
 constexpr Duration late_answer = 1s;
 
@@ -72,7 +70,7 @@ std::optional<Dialer::Answer> Dialer::step(Time now) {
     is_refused_ = was_queue_full_ = false;
   } else {
     const bool is_short = now >= next_direct_ && !is_direct_free_ && !request_.address.is_local();
-    switchboard_.wake_by(is_short ? now + look_interval : next_direct_);
+    switchboard_.wake_by(is_short ? Switchboard::next_look(now) : next_direct_);
   }
   if (!is_held_by(/*is_detour=*/true) && (held_attempt() == nullptr || is_path_bad())) {
     if (now >= next_detour_) dial_by_third(now);
@@ -230,7 +228,10 @@ void Dialer::dial_by_third(Time now) {
   }
   Thirds::Ticket ticket = switchboard_.thirds.take_ticket();
   const AgentAddress* const third = ticket ? choose_third(now) : nullptr;
-  if (third == nullptr) return;
+  if (third == nullptr) {
+    next_detour_ = Switchboard::next_look(now + HostPath::shortest_gap / 2);
+    return;
+  }
   tried_thirds_[third] = now;
   try {
     attempts_.emplace_back(switchboard_, request_.address, request_.incarnation, third,

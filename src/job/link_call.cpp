@@ -8,7 +8,6 @@
 namespace relay {
 namespace {
 
-constexpr Duration look_interval = 100ms;
 /// A longer gap between two looks was this process's own pause, in which it tried nothing.
 constexpr Duration longest_gap = 500ms;
 constexpr Duration time_for_a_last_attempt = 1s;
@@ -60,7 +59,7 @@ std::optional<Dialer::Answer> LinkCall::step(Time now) {
     for_agent_.emplace_back(QueueQuery{peer_});
   }
   report(now);
-  switchboard_.wake_by(now + (is_local_ ? longest_gap / 2 : look_interval));
+  switchboard_.wake_by(is_local_ ? now + longest_gap / 2 : Switchboard::next_look(now));
   return std::nullopt;
 }
 

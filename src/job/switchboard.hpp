@@ -30,6 +30,8 @@ class Switchboard {
 
   /// Asks for the control thread's next step to be no later than this.
   void wake_by(Time time) { deadline_ = std::min(deadline_, time); }
+  /// Ten a second, so that the many calls of a split share their steps.
+  static Time next_look(Time now) { return now - now.time_since_epoch() % 100ms + 100ms; }
   /// Sleeps until then, or until there is something to read or write.
   void wait();
 
