@@ -24,6 +24,10 @@ class AgentCore {
             QueueGauge is_queue_full = {}, const TrafficLimits& limits = {});
 
   void set_seater(Lineage::Seater seater) { lineage_.set_seater(std::move(seater)); }
+  /// It gives the pairs of hosts whose processes' links this host has carried since a time.
+  void set_bridge_gauge(std::function<detour::Paths(Time since)> gauge) {
+    bridge_gauge_ = std::move(gauge);
+  }
 
   /// The others' addresses are known before the roster is. A job forms only once any two are
   /// connected, directly or by a third, or an agent that was paused before it could be called would
@@ -117,6 +121,7 @@ class AgentCore {
   LocalProcesses processes_{membership_};
   AgentContext context_{mesh_, lineage_, processes_, membership_};
 
+  std::function<detour::Paths(Time since)> bridge_gauge_;
   Timeouts timeouts_;
   int most_to_broadcast_;
   bool has_own_timeouts_ = false;

@@ -28,8 +28,6 @@ std::vector<RankSet> list_suspects(const Findings& known) {
 /// The hosts of those ranks, if the job can't simply do without them, and they have not had their
 /// chance to hand over.
 AgentSet choose_to_send_away(const RankSet& ranks, const Findings& known, const AgentSet& named) {
-  // Either it has had that, or its hand-over would cut short another host's trial of its heirs.
-  if (std::ranges::any_of(known.reports.all(), &Report::has_notice)) return {};
   AgentSet hosts;
   for (const Rank rank : ranks.ranks()) {
     const Member& member = known.roster.members[rank];
@@ -40,6 +38,8 @@ AgentSet choose_to_send_away(const RankSet& ranks, const Findings& known, const 
     if (failures >= Probation::most_failed_admissions) return {};
     hosts.insert(agent);
   }
+  const auto has_had_its_chance = [&](int agent) { return known.reports[agent].was_sent_away; };
+  if (std::ranges::all_of(hosts.ranks(), has_had_its_chance)) return {};
   const bool are_needed =
       known.roster.has_had_checkpoints && objection_to_removing(hosts, named, known);
   return are_needed ? hosts : AgentSet{};

@@ -231,6 +231,7 @@ void Drain::step(Time now) {
     is_misfit_ = true;
     give_notice(now);
   }
+  if (!ruling) report.was_sent_away = is_misfit_;
   if (is_misfit_ && failure_) report.has_notice = true;
   commit_due_ = never;
   next_look_ = {};
@@ -248,6 +249,9 @@ void Drain::pursue_own_notice(bool is_gathered, Time now) {
   if (now >= notice_due_) notice_due_ = never;
   time_the_trial(now);
   if (is_over()) return;
+  // Misfits go first. They can't stay for a trial of the heirs, and would cut this host's short.
+  const std::optional<Ruling>& ruling = context_.membership->ruling();
+  if (ruling && !ruling->sent_away.empty() && !is_misfit_) return tell_processes(false);
   if (const auto objection = must_go_ ? std::nullopt : objection_as_a_bridge(companions_, now))
     return give_up(*objection);
   const bool may_go = has_heir(companions_, now) && !bridges_for_a_leaver(now);

@@ -17,8 +17,8 @@ void Leaving::begin(Time now) {
   if (context_.membership && !context_.membership->own_report().cause)
     context_.processes.read_ledgers();
   farewell_ = context_.membership ? context_.membership->farewell() : Farewell{};
-  context_.mesh.begin_to_leave();
   forwarder_.begin(*farewell_, now);
+  context_.mesh.begin_to_leave(context_.lineage.encode(*farewell_));
   for (const AgentId peer : context_.mesh.peers()) say_farewell(peer, now);
 }
 

@@ -88,6 +88,11 @@ void Mesh::send_to_the_gone(AgentId peer, const wire::Bytes& message, Time now) 
   if (found != nullptr && found->is_leaving()) found->send_aside(message, now);
 }
 
+void Mesh::begin_to_leave(wire::Bytes farewell) {
+  direct_.context.farewell = std::move(farewell);
+  for (auto& [id, peer] : direct_.peers) peer.return_farewell();
+}
+
 bool Mesh::is_paused(AgentId peer, Time since, Time now) {
   Peer* const found = reach(peer, now);
   if (found == nullptr) return false;

@@ -13,7 +13,8 @@
 //
 // So a peer that answers and says nothing is either paused, or held up: running, with its own
 // connection stalled. A roll call tells which. One that is held up says so on the connection that
-// it accepted. Nothing else is written there, but a ping to one that may have died in a cut.
+// it accepted. Nothing else is written there, but a ping to one that may have died in a cut, and a
+// farewell that has no other way.
 //
 // Where the kernels and the path allow it, connections are signed. What the peer's kernel
 // acknowledges on a call is then an answer too, so a paused peer outlasts the loss of its
@@ -61,7 +62,8 @@ class Mesh {
   const PeerStatus& status_of(AgentId peer) const;
   const PeerStatus& status_at(int member) const { return *statuses_[member]; }
   /// Messages to it go through a third.
-  bool is_detoured(AgentId peer) const { return detours_.has_route(peer); }
+  bool is_detoured(AgentId peer) const { return third_to(peer).has_value(); }
+  std::optional<AgentId> third_to(AgentId peer) const { return detours_.third_to(peer); }
   /// Members that were asked to be thirds are mute, and nothing could be decided without them.
   bool needs_paused_thirds(Time now) const { return detours_.needs_paused_thirds(now); }
   /// Its path shows no trouble, and nothing from it has lately come by a third.
@@ -84,7 +86,7 @@ class Mesh {
   /// From now on a connection that works is not replaced by a signed one. A peer that has the
   /// farewell would take the reset for the hang-up, and end before this agent knew that it was
   /// told.
-  void begin_to_leave() { direct_.context.is_leaving = true; }
+  void begin_to_leave(wire::Bytes farewell);
   /// A peer that has lost its last third no longer passes for told. Its own path may yet work.
   void insist_on_farewell() { direct_.must_be_heard = true; }
   /// Whether its kernel has taken questions from that time on, and the peer has let them lie. To

@@ -153,6 +153,8 @@ struct Report {
   bool has_notice = false;
   /// If so, it would rather stay than leave the job without a host.
   bool may_stay = false;
+  /// An earlier ruling has sent it away.
+  bool was_sent_away = false;
   /// Its processes that have a shortage, and what the first of them has said.
   RankSet starved;
   Shortage shortage;
@@ -160,15 +162,16 @@ struct Report {
   bool is_final() const { return cause || has_left; }
   bool operator==(const Report&) const = default;
   static auto fields(auto& self) {
-    return std::tie(
-        self.version, self.cause, self.done, self.possible, self.done_by_leavers, self.exited,
-        self.dismissed, self.expelled, self.gone, self.dead, self.given_up, self.unreachable,
-        self.vouched, self.has_doubts, self.doubts_only_the_accused, self.told, self.is_ready,
-        self.news, self.awaits_replacements, self.applicants, self.has_left, self.made_by_leavers,
-        self.has_quitter, self.epochs_begun, self.is_suspect, self.left, self.withdrawn,
-        self.expects_applicant, self.has_notice, self.may_stay, self.starved, self.shortage,
-        self.requests, self.spare_nodes, self.holds_nothing, self.silent_later, self.voted,
-        self.complete, self.refusing, self.misfit, self.erring, self.partners, self.detoured);
+    return std::tie(self.version, self.cause, self.done, self.possible, self.done_by_leavers,
+                    self.exited, self.dismissed, self.expelled, self.gone, self.dead, self.given_up,
+                    self.unreachable, self.vouched, self.has_doubts, self.doubts_only_the_accused,
+                    self.told, self.is_ready, self.news, self.awaits_replacements, self.applicants,
+                    self.has_left, self.made_by_leavers, self.has_quitter, self.epochs_begun,
+                    self.is_suspect, self.left, self.withdrawn, self.expects_applicant,
+                    self.has_notice, self.may_stay, self.starved, self.shortage, self.requests,
+                    self.spare_nodes, self.holds_nothing, self.silent_later, self.voted,
+                    self.complete, self.refusing, self.misfit, self.erring, self.partners,
+                    self.detoured, self.was_sent_away);
   }
 };
 
@@ -292,9 +295,11 @@ struct QueueState {
   std::uint64_t times_emptied = 0;
   /// What its ledger has, unless that is halted. See job/done_query.hpp.
   EpochByConveyor done{};
+  /// The asker's agent adds this: the third of its own route to that rank's, or zero.
+  AgentId third = 0;
 
   static auto fields(auto& self) {
-    return std::tie(self.rank, self.is_full, self.times_emptied, self.done);
+    return std::tie(self.rank, self.is_full, self.times_emptied, self.done, self.third);
   }
 };
 

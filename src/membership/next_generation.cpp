@@ -26,6 +26,17 @@ int room_for_new_hosts(const Findings& known, const Roster& next) {
   return std::max(holders - (wins_a_tie ? 0 : 1), 1) - newcomers;
 }
 
+/// Whether a host with notice could hand over once the regroup has ended. It may soon be killed.
+bool holds_up_a_hand_over(const Findings& known, const Succession& succession) {
+  bool has_leaver = false;
+  bool has_heir = !succession.applicants.empty();
+  for (const int agent : (known.staying - known.to_remove).ranks()) {
+    if (succession.lost.includes(known.electorate.ranks_of(agent))) continue;
+    (known.report_of(agent).has_notice ? has_leaver : has_heir) = true;
+  }
+  return has_leaver && has_heir;
+}
+
 }  // namespace
 
 void limit_new_hosts(const Findings& known, Succession& succession, bool awaits_any_replacement) {
@@ -135,7 +146,8 @@ bool has_waited_enough(const Findings& known, const Wishes& wishes, const Succes
     });
   };
   return !wishes.replacements_due || deadline.has_come(*wishes.replacements_due, now) ||
-         is_complete() || (deadline.has_come(wishes.unexpected_due, now) && !is_any_expected());
+         holds_up_a_hand_over(known, succession) || is_complete() ||
+         (deadline.has_come(wishes.unexpected_due, now) && !is_any_expected());
 }
 
 }  // namespace relay

@@ -26,7 +26,8 @@ struct Wishes {
 Succession draw_succession(const Findings& known, const Wishes& wishes, const Ruling& ruling,
                            bool is_minority);
 
-/// Whether this agent's processes would go on with that, and wait for no more replacements.
+/// Whether this agent's processes would go on with that, and wait for no more replacements. A host
+/// with notice ends the wait, unless only a replacement could be its heir.
 bool has_waited_enough(const Findings& known, const Wishes& wishes, const Succession& succession,
                        Deadline& deadline, Time now);
 

@@ -50,7 +50,8 @@ QueueState QueueQueries::queue_state(Rank rank) {
   return state;
 }
 
-void QueueQueries::pass_on(const QueueState& state) {
+void QueueQueries::pass_on(QueueState state) {
+  state.third = context_.mesh.third_to(context_.roster().members[state.rank].agent).value_or(0);
   const auto askers = queue_askers_.extract(state.rank);
   if (askers) context_.processes.tell({{askers.mapped().begin(), askers.mapped().end()}, state});
 }

@@ -23,7 +23,7 @@ class QueueQueries {
 
  private:
   QueueState queue_state(Rank rank);
-  void pass_on(const QueueState& state);
+  void pass_on(QueueState state);
 
   AgentContext context_;
   Gauge is_queue_full_;

@@ -50,7 +50,7 @@ void Calling::try_signing(bool with_a_look) const {
   if (!may_come_to_sign()) return;
   Signing& signing = path.signing;
   SigningScouts& scouts = context.scouts;
-  if (context.is_leaving && !needs_call()) return signing.drop_trial();
+  if (context.is_leaving() && !needs_call()) return signing.drop_trial();
   if (auto call = signing.follow_trial(scouts, path.trips, path.woken_at, with_a_look, now))
     return path.dialer.adopt(std::move(*call));
   if (!signing.is_trial_due(now)) return;

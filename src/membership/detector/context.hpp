@@ -13,10 +13,12 @@ struct Context {
   std::size_t peer_count = 0;
   /// The least among the peers.
   Duration latency{};
-  bool is_leaving = false;
+  /// This agent's, once it is leaving.
+  std::optional<wire::Bytes> farewell{};
   /// When the next step is due.
   Time deadline = never;
 
+  bool is_leaving() const { return farewell.has_value(); }
   void step_by(Time time) { deadline = std::min(deadline, time); }
 };
 

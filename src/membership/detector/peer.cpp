@@ -40,9 +40,9 @@ void Peer::step(const wire::Bytes& ping, Duration pause, std::vector<Event>& eve
     return state_.context->step_by(state_.next_look);
   state_.is_stirred = true;
   read(pause, events, now);
-  if (state_.status.is_gone) return;
+  if (state_.status.is_gone) return return_farewell();
   discount(pause, now);
-  read_replies(now);
+  read_replies(events, now);
   if (state_.calling(now).review(now >= state_.next_look)) state_.next_look = now;
   state_.calling(now).try_signing(now >= state_.next_look);
   if (state_.path.dialer.call().is_open()) take_over_call(now);
@@ -83,6 +83,18 @@ void Peer::note_farewell() {
   if (!state_.path.inbound.is_up()) return clear();
   state_.status = {.is_gone = true};
   state_.close_check.disprove();
+  return_farewell();
+}
+
+void Peer::return_farewell() {
+  if (!is_leaving() || !state_.context->is_leaving() || state_.has_returned_farewell) return;
+  if (Connection* const outbound = state_.path.outbound.connection()) {
+    while (outbound->receive()) {
+    }
+    if (!is_closed(*outbound)) return;
+  }
+  state_.path.inbound.connection()->send(*state_.context->farewell);
+  state_.has_returned_farewell = true;
 }
 
 bool Peer::is_paused(Time since, Time now) {
@@ -135,17 +147,19 @@ bool Peer::hear(PeerMessage message, std::vector<Event>& events, Time now) {
     state_.next_look = now;
     message.body = Ping{};
   }
-  if (std::holds_alternative<FarewellHeard>(message.body)) return state_.context->is_leaving;
+  if (std::holds_alternative<FarewellHeard>(message.body)) return state_.context->is_leaving();
   const bool is_farewell = std::holds_alternative<Farewell>(message.body);
   events.push_back({state_.address.id, std::move(message)});
   return is_farewell;
 }
 
-void Peer::read_replies(Time now) {
+void Peer::read_replies(std::vector<Event>& events, Time now) {
   Connection* const outbound = state_.path.outbound.connection();
   if (outbound == nullptr) return;
   while (const auto bytes = outbound->receive()) {
     const auto message = wire::decode<PeerMessage>(*bytes);
+    if (message && std::holds_alternative<Farewell>(message->body))
+      events.push_back({state_.address.id, *message});
     const auto* const held_up = message ? std::get_if<HeldUp>(&message->body) : nullptr;
     if (held_up == nullptr) continue;
     state_.roll_caller.hear(*held_up, now);

@@ -35,6 +35,9 @@ class Peer {
   void ping(const wire::Bytes& ping, Time now);
   /// For one that came by a detour, or in a Parcel.
   void note_farewell();
+  /// If both are leaving, and the peer has no connection of this agent's whose close would show it
+  /// the exit, it gets the farewell on its own.
+  void return_farewell();
   /// As Mesh::is_paused().
   bool is_paused(Time since, Time now);
 
@@ -42,7 +45,7 @@ class Peer {
   void read(Duration pause, std::vector<Event>& events, Time now);
   /// Returns whether the peer has gone by that.
   bool hear(PeerMessage message, std::vector<Event>& events, Time now);
-  void read_replies(Time now);
+  void read_replies(std::vector<Event>& events, Time now);
   void discount(Duration pause, Time now);
   void check_close(Time now);
   /// Forgets all but the address, for a peer that has gone.

@@ -35,6 +35,7 @@ struct PeerState {
   PeerStatus status;
   /// When it was last seen to be jammed.
   Time jammed_at{};
+  bool has_returned_farewell = false;
   Path path;
   Liveness liveness;
   CloseCheck close_check;

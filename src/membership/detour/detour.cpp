@@ -96,7 +96,7 @@ void Detour::weigh_last_round(const DirectPaths& paths, Search& search, Time now
   } else if (last_round_ != never && search.is_round_over(last_round_, now)) {
     // No pause limit runs for a leaver, and it names nobody.
     is_ruled_out_ =
-        (answered_for_ >= last_round_ && !search.needs_the_mute(now)) || paths.context.is_leaving;
+        (answered_for_ >= last_round_ && !search.needs_the_mute(now)) || paths.context.is_leaving();
     last_round_ = never;
   }
 }
@@ -114,7 +114,7 @@ void Detour::judge(const PeerStatus& direct, DirectPaths& paths, Search& search,
   if (!is_ruled_out_) status_.unreachable.reset();
   // The job is ending, and the hosts that bridged this path have left. They had its farewell, or
   // nothing could bring it now.
-  if (paths.context.is_leaving && !paths.must_be_heard && answered_at_ && !route_ &&
+  if (paths.context.is_leaving() && !paths.must_be_heard && answered_at_ && !route_ &&
       is_troubled(direct) && !search.has_possible_third(peer_))
     status_.is_told = true;
 }

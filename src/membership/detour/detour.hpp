@@ -23,6 +23,9 @@ class Detour {
   const PeerStatus& status() const { return status_; }
   Route* route() { return route_ ? &*route_ : nullptr; }
   bool has_route() const { return route_.has_value(); }
+  std::optional<AgentId> third() const {
+    return route_ ? std::optional{route_->third()} : std::nullopt;
+  }
   /// The last answer that came by a route.
   std::optional<Time> answered_at() const { return answered_at_; }
   void send(const wire::Bytes& message, Time now);

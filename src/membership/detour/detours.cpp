@@ -21,9 +21,9 @@ const PeerStatus& Detours::status_of(const detector::Peer& peer) const {
   return found == detours_.end() ? peer.status() : found->second.status();
 }
 
-bool Detours::has_route(AgentId peer) const {
+std::optional<AgentId> Detours::third_to(AgentId peer) const {
   const auto found = detours_.find(peer);
-  return found != detours_.end() && found->second.has_route();
+  return found == detours_.end() ? std::nullopt : found->second.third();
 }
 
 void Detours::send(detector::Peer& peer, const wire::Bytes& message, Time now) {

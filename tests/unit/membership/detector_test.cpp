@@ -254,7 +254,7 @@ TEST(Detector, TellsALeaverWhoseConnectionIsResetThatItsFarewellCame) {
 
 TEST(Detector, AndTheLeaverThenWaitsForItNoLonger) {
   Pair pair{30s};
-  pair.mesh.begin_to_leave();
+  pair.mesh.begin_to_leave(wire::encode(PeerMessage{.body = Farewell{}}));
   pair.incoming->inbox.push_back(wire::encode(PeerMessage{.body = FarewellHeard{}}));
   pair.incoming->state = pair.outgoing->state = failed;
   pair.step();
