@@ -63,11 +63,14 @@ std::vector<Mesh::Event> Mesh::step(const wire::Bytes& ping, Time now) {
   direct_.context.deadline = never;
   direct_.context.peer_count = direct_.peers.size();
   Duration least_latency = Duration::max();
+  int late_peers = 0;
   std::vector<Event> events;
   for (auto& [id, peer] : direct_.peers) {
     peer.step(ping, pause, events, now);
+    late_peers += peer.status().is_late ? 1 : 0;
     if (peer.status().is_connected) least_latency = std::min(least_latency, peer.status().latency);
   }
+  direct_.context.late_peers = late_peers;
   if (least_latency != Duration::max()) direct_.context.latency = least_latency;
   if (pause >= detector::own_pause) detours_.note_own_pause(now);
   // What was missed goes before any answer to what has come.

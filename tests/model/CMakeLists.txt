@@ -77,6 +77,12 @@ endforeach()
 add_model_bug(one_third_only accuracy naming -DCHANGES=8)
 add_model_bug(paused_third_ignored P5 naming -DCHANGES=8)
 
+add_model_test(busy busy)
+add_model_bug(every_pause_earns_a_try P4 busy)
+foreach(bug no_last_tries no_try_after_a_pause unsent_call_counts)
+  add_model_bug(${bug} accuracy busy)
+endforeach()
+
 add_model_test(refusal refusal)
 foreach(bug refusal_unasked any_word_answers)
   add_model_bug(${bug} quorum refusal)

@@ -7,15 +7,31 @@ namespace {
 
 /// On a fast network that passes signed packets, this spares the plain call.
 constexpr Duration head_start = 2ms;
+/// The more peers are late, the further apart are the calls to each.
+constexpr Duration time_per_call = 200ms;
 
 }  // namespace
 
 bool Calling::review(bool with_a_look) const {
   Dialer& dialer = path.dialer;
   const bool has_failed = dialer.collect_answers(path.trips, path.woken_at, now);
-  dialer.give_up_if_unanswered(path.trips, seen_at, liveness.is_urgent(), now);
+  dialer.give_up_if_unanswered(
+      was_seen() || liveness.is_urgent() ? time_between_calls() : path.trips.patience(), now);
   if (dialer.call().is_ringing() && (with_a_look || has_failed)) review_ringing_call();
   return has_failed;
+}
+
+bool Calling::was_seen() const {
+  return seen_at + 2 * path.trips.allowance() > path.dialer.call().made_at;
+}
+
+/// A peer that was seen lately should be within reach any moment now. The kernel's probes bring
+/// such a sign as a cut heals, unless the connection was lost. The last tries are for that case.
+Duration Calling::time_between_calls() const {
+  const Duration least = path.trips.allowance();
+  if (was_seen() || close_check.is_pending() || liveness.is_time_for_last_tries(path, now))
+    return least;
+  return std::clamp(context.late_peers * time_per_call, least, path.trips.patience());
 }
 
 void Calling::review_ringing_call() const {
@@ -67,7 +83,10 @@ void Calling::try_signing(bool with_a_look) const {
 }
 
 bool Calling::is_call_due() const {
-  return path.dialer.may_dial(now) && needs_call() &&
+  const Duration interval = time_between_calls();
+  const bool backs_off =
+      interval > path.trips.allowance() && now < path.dialer.call().made_at + interval;
+  return path.dialer.may_dial(now) && !backs_off && needs_call() &&
          !path.signing.awaits_trial(context.scouts, path.trips, now);
 }
 

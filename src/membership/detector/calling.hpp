@@ -34,6 +34,8 @@ struct Calling {
   bool has_no_room() const;
 
  private:
+  bool was_seen() const;
+  Duration time_between_calls() const;
   void review_ringing_call() const;
   bool is_welcome_overdue() const;
 };

@@ -11,6 +11,8 @@ struct Context {
   Timing timing;
   SigningScouts scouts;
   std::size_t peer_count = 0;
+  /// As of the last step. What is done for each of them backs off with their number.
+  int late_peers = 0;
   /// The least among the peers.
   Duration latency{};
   /// This agent's, once it is leaving.

@@ -16,6 +16,7 @@ void Dialer::adopt(Call call) {
 }
 
 bool Dialer::collect_answers(RoundTrips& trips, Time woken_at, Time now) {
+  if (call_.made_at < now) tried_at_ = call_.made_at;
   bool has_failed = false;
   for (Call* const call : {&call_, &earlier_}) {
     if (!call->connection) continue;
@@ -37,13 +38,9 @@ bool Dialer::collect_answers(RoundTrips& trips, Time woken_at, Time now) {
   return has_failed;
 }
 
-/// The kernel's own retries grow too far apart. A peer that was seen lately should be within reach
-/// any moment now.
-void Dialer::give_up_if_unanswered(const RoundTrips& trips, Time seen_at, bool is_urgent,
-                                   Time now) {
-  if (!call_.is_connecting()) return;
-  const bool was_seen = seen_at + 2 * trips.allowance() > call_.made_at;
-  if (now < call_.made_at + (was_seen || is_urgent ? trips.allowance() : trips.patience())) return;
+/// The kernel's own retries grow too far apart.
+void Dialer::give_up_if_unanswered(Duration patience, Time now) {
+  if (!call_.is_connecting() || now < call_.made_at + patience) return;
   if (!earlier_.connection) earlier_ = {std::move(call_.connection), call_.made_at};
   hang_up();
 }

@@ -19,6 +19,9 @@ class Dialer {
   /// When the last call that was refused had been made.
   Time refused_at() const { return refused_at_; }
 
+  /// When the last call was made that a later step has looked at, and so is sure to have left.
+  Time tried_at() const { return tried_at_; }
+
   Time next_call() const { return next_call_; }
   void schedule(Time next_call) { next_call_ = next_call; }
   bool may_dial(Time now) const { return !call_.connection && now >= next_call_; }
@@ -29,8 +32,7 @@ class Dialer {
 
   /// Returns whether a call has failed. Those made before `woken_at` say nothing of round trips.
   bool collect_answers(RoundTrips& trips, Time woken_at, Time now);
-  /// The peer was last seen at `seen_at`.
-  void give_up_if_unanswered(const RoundTrips& trips, Time seen_at, bool is_urgent, Time now);
+  void give_up_if_unanswered(Duration patience, Time now);
   /// For a ringing call, on which the peer's kernel last answered at that time.
   void give_up_if_dropped(const RoundTrips& trips, std::optional<Time> answer, bool is_signed,
                           Time now);
@@ -42,6 +44,7 @@ class Dialer {
   Call earlier_;
   Time next_call_{};
   Time refused_at_{};
+  Time tried_at_{};
 };
 
 }  // namespace relay::detector

@@ -25,7 +25,10 @@ bool is_shut_out(const Path& path, const RollCaller& roll_caller, Time now) {
 /// nothing to probe, or data came last: only that it had none after that.
 void Liveness::discount(Duration pause, const Path& path, Time now) {
   const Inbound& inbound = path.inbound;
-  callable_at_ = std::min(now, callable_at_ + pause);
+  const Call& call = path.dialer.call();
+  const bool has_kernel_called = call.is_connecting() && path.dialer.tried_at() == call.made_at &&
+                                 now < call.made_at + 2 * path.trips.allowance();
+  if (!has_kernel_called) callable_at_ = std::min(now, callable_at_ + pause);
   if (!inbound.last_answer(now)) {
     const bool was_probed = inbound.is_up() && inbound.accepted_at() < now;
     const Time latest = was_probed ? inbound.connection()->last_data(now) : now;
@@ -35,6 +38,13 @@ void Liveness::discount(Duration pause, const Path& path, Time now) {
         std::clamp(latest, silent_since_, may_hide_answers ? never : silent_since_ + pause);
   }
   if (!inbound.is_up()) broken_since_ = inbound.alive_at();
+  const Time due = std::min(silent_since_, broken_since_) + path.trips.limit();
+  if (path.dialer.tried_at() < due - path.trips.allowance()) retried_at_ = now;
+}
+
+bool Liveness::is_time_for_last_tries(const Path& path, Time now) const {
+  const Time due = std::min({silent_since_, broken_since_, callable_at_}) + path.trips.limit();
+  return !has_verdict_ && now >= due - 2 * path.trips.allowance();
 }
 
 std::optional<Unreachable> Liveness::judge(const Evidence& evidence, Time now) {
@@ -50,6 +60,7 @@ std::optional<Unreachable> Liveness::judge(const Evidence& evidence, Time now) {
   const Time due = silent_since_ + limit;
   const bool is_spared = now >= due && may_have_lost_probes(evidence, now);
   const std::optional<Unreachable> why = find_reason(evidence, is_spared, now);
+  has_verdict_ = why.has_value();
   is_urgent_ = status.is_late && !why &&
                now >= due - std::min(limit - path.timing().timeout / 2, longest_urgency);
   is_last_chance_ = is_urgent_ && now >= due - last_chance && (now < due || is_spared);
@@ -84,7 +95,7 @@ bool Liveness::is_silent(const Evidence& evidence, Time now) const {
   // However old the last answer that this agent saw, a ping must have failed too.
   if (!evidence.status.is_late || now < due) return false;
   // Its connections may have been lost while this agent was paused, and could not call.
-  if (path.signing.is_on() && path.is_just_after_waking(now)) return false;
+  if (path.signing.is_on() && now < retried_at_ + path.time_to_try_again()) return false;
   const Time rung_at = path.dialer.call().made_at;
   const bool is_ringing =
       evidence.status.is_jammed && rung_at < due && now < rung_at + path.trips.patience();
@@ -107,7 +118,7 @@ bool Liveness::is_uncallable(const Evidence& evidence, Time now) const {
 bool Liveness::is_broken(const Evidence& evidence, Time now) const {
   const Path& path = evidence.path;
   return evidence.status.is_late && now - path.trips.limit() >= broken_since_ &&
-         now >= path.woken_at + time_to_call + path.trips.time_to_mend();
+         now >= retried_at_ + time_to_call + path.trips.time_to_mend();
 }
 
 }  // namespace relay::detector

@@ -29,12 +29,16 @@ class Liveness {
   bool is_urgent() const { return is_urgent_; }
   /// The kernel's next probe, and TCP's next try, may both come just too late.
   bool is_last_chance() const { return is_last_chance_; }
+  /// Some clock is within two calls of the timeout, and there is no verdict yet.
+  bool is_time_for_last_tries(const Path& path, Time now) const;
 
   void note_answer(Time time) { silent_since_ = std::max(silent_since_, time); }
   void note_callable(Time time) { callable_at_ = std::max(callable_at_, time); }
   void note_inbound_connection() { broken_since_ = never; }
   void note_new_timeout() { is_urgent_ = false; }
-  /// Stops the clocks for a pause of this agent that has just ended.
+  /// Stops the clocks for a pause of this agent that has just ended, as far as the kernel can't
+  /// speak for that time. A busy agent may be late at every step. tests/model/busy.pml has the
+  /// rule.
   void discount(Duration pause, const Path& path, Time now);
   std::optional<Unreachable> judge(const Evidence& evidence, Time now);
 
@@ -50,6 +54,9 @@ class Liveness {
   /// The last sign of life on the inbound connection, if this agent woke to find none, and has had
   /// no sign of life since.
   Time broken_since_ = never;
+  /// The end of the last pause after which the path was owed another try.
+  Time retried_at_{};
+  bool has_verdict_ = false;
   bool is_urgent_ = false;
   bool is_last_chance_ = false;
 };

@@ -14,6 +14,17 @@ constexpr Duration longest_probing = 10s;
 /// Last probes are further apart among many peers, which may all be silent at once.
 constexpr Duration time_per_probe = 2ms;
 
+/// A look takes several system calls, which many late peers must not multiply.
+Duration time_between_looks(const PeerState& peer) {
+  constexpr int late_peers_per_interval = 8;
+  const Timing& timing = peer.path.timing();
+  if (peer.status.is_unreachable()) return timing.grace();
+  if (!peer.status.is_late || peer.liveness.is_last_chance()) return look_interval;
+  const auto most = static_cast<int>(timing.least_allowance / 4 / look_interval);
+  return look_interval *
+         std::clamp(peer.context->late_peers / late_peers_per_interval, 1, std::min(most, 8));
+}
+
 bool is_among_many(const PeerState& peer) {
   return std::cmp_greater_equal(peer.context->peer_count, most_hosts_of_a_small_job);
 }
@@ -183,8 +194,7 @@ void look_at(PeerState& peer, const wire::Bytes& ping, Time now) {
     if (const Time due = fresh_answer_due(peer); is_among_many(peer) && due > now)
       peer.next_look = std::min(peer.next_look, due);
   } else {
-    peer.next_look =
-        rounded_up(now + 1ns, peer.status.is_unreachable() ? timing.grace() : look_interval);
+    peer.next_look = rounded_up(now + 1ns, time_between_looks(peer));
   }
 }
 

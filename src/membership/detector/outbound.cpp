@@ -29,6 +29,7 @@ void Outbound::write(const wire::Bytes& message, Time answered_at, Time now) {
   is_backed_off_ = false;
   if (writes_.empty()) answered_before_writes_ = answered_at;
   writes_.push_back(now);
+  may_be_unsent_ |= unacknowledged_since_ == never;
   unacknowledged_since_ = std::min(unacknowledged_since_, now);
 }
 
@@ -58,7 +59,8 @@ std::optional<Time> Outbound::collect_acknowledgements(Time now) {
 }
 
 void Outbound::discount(Duration pause, Time now) {
-  if (unacknowledged_since_ <= now - pause) unacknowledged_since_ += pause;
+  if (std::exchange(may_be_unsent_, false) && unacknowledged_since_ <= now - pause)
+    unacknowledged_since_ += pause;
 }
 
 }  // namespace relay::detector

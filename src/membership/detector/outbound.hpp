@@ -46,7 +46,7 @@ class Outbound {
   /// If more has been acknowledged, returns what unacknowledged_since() was until now.
   std::optional<Time> collect_acknowledgements(Time now);
   void set_backed_off(bool is_backed_off) { is_backed_off_ = is_backed_off; }
-  /// This agent may have been stopped just before a write.
+  /// This agent may have been stopped just before a write of its last step. Call once a step.
   void discount(Duration pause, Time now);
 
  private:
@@ -64,6 +64,7 @@ class Outbound {
   Time received_at_{};
   Time moved_at_{};
   Time answered_before_writes_{};
+  bool may_be_unsent_ = false;
   bool is_backed_off_ = false;
   bool is_full_ = false;
   bool has_missed_messages_ = false;

@@ -19,10 +19,9 @@ struct Path {
   Time woken_at{};
 
   const Timing& timing() const { return trips.timing(); }
-  /// Too soon after a pause of this agent for a new call to have been answered.
-  bool is_just_after_waking(Time time) const {
-    return time < woken_at + look_interval + trips.allowance();
-  }
+  /// After a pause of this agent, for a new call to be answered.
+  Duration time_to_try_again() const { return look_interval + trips.allowance(); }
+  bool is_just_after_waking(Time time) const { return time < woken_at + time_to_try_again(); }
 };
 
 }  // namespace relay::detector

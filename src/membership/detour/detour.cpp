@@ -44,8 +44,12 @@ bool Detour::hear(AgentId third, const Sighting& sighting, Time asked_at, Direct
   if (sighting.detoured_ms_ago)
     alive_at_ = std::max(alive_at_, std::optional{seen_at - *sighting.detoured_ms_ago * 1ms});
   if (sighting.is_unsure || now > in_time_until) return false;
-  answered_for_ = std::max(answered_for_, asked_at);
-  if (route_ || !is_wanted_ || !sighting.is_sound) return false;
+  if (asked_at >= last_round_ && answered_round_ == never) answered_round_ = asked_at;
+  if (route_ || !is_wanted_) return false;
+  if (!sighting.is_sound) {
+    search.take_tip(sighting.reached_through);
+    return false;
+  }
   // The third may not have noticed yet that the peer has died.
   if (now - sighting.answered_ms_ago * 1ms >= lost_at_) return true;
   search.suggest(third);
@@ -74,7 +78,7 @@ bool Detour::review(const PeerStatus& direct, DirectPaths& paths, Search& search
   is_due_ = !route_ && direct.is_unreachable() && now >= due;
   if (!route_ && direct.is_unreachable() && !is_due_) paths.context.step_by(due);
   if (!is_due_) {
-    last_round_ = never;
+    last_round_ = answered_round_ = never;
     is_ruled_out_ = false;
   }
 
@@ -93,11 +97,12 @@ void Detour::note_round(Time now) {
 void Detour::weigh_last_round(const DirectPaths& paths, Search& search, Time now) {
   if (!search.has_possible_third(peer_)) {
     is_ruled_out_ = true;
-  } else if (last_round_ != never && search.is_round_over(last_round_, now)) {
+  } else if (paths.context.is_leaving()) {
     // No pause limit runs for a leaver, and it names nobody.
+    is_ruled_out_ = last_round_ != never && search.is_round_over(last_round_, now);
+  } else if (answered_round_ != never) {
     is_ruled_out_ =
-        (answered_for_ >= last_round_ && !search.needs_the_mute(now)) || paths.context.is_leaving();
-    last_round_ = never;
+        search.is_round_over(answered_round_, now) && !search.needs_the_mute(now, answered_round_);
   }
 }
 

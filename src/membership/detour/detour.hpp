@@ -70,10 +70,10 @@ class Detour {
   /// When each third's path to the peer last worked, by its latest word.
   std::map<AgentId, Time> worked_at_;
   bool is_due_ = false;
-  /// The round that is to settle it. Never, until that has begun.
+  /// The first round since then, and the first such that a third has answered in time. Later ones
+  /// don't put off the verdict, or thirds that are always slow would for ever.
   Time last_round_ = never;
-  /// When the last question was put that a third answered in time.
-  Time answered_for_{};
+  Time answered_round_ = never;
   /// When it last answered a third's third.
   std::optional<Time> alive_at_;
   bool is_ruled_out_ = false;

@@ -9,11 +9,7 @@ Detours::Detours(DirectPaths& paths, int most_thirds, Introduce introduce)
     : paths_(paths),
       introduce_(std::move(introduce)),
       search_(paths, most_thirds),
-      third_(paths,
-             [this](AgentId peer) {
-               const auto found = detours_.find(peer);
-               return found == detours_.end() ? std::nullopt : found->second.answered_at();
-             }),
+      third_(paths, detours_),
       is_stopped_(most_thirds == 0) {}
 
 const PeerStatus& Detours::status_of(const detector::Peer& peer) const {
@@ -156,6 +152,7 @@ void Detours::open_route(Detour& detour, AgentId third, const Sighting& sighting
   // One number is left out, so that no two routes have the same first.
   const std::uint64_t first_number = ++sent_[sighting.peer] + 1;
   detour.open({third, first_number, sighting, asked_at, now});
+  search_.note_success(third);
   events_.push_back({sighting.peer});
 }
 

@@ -56,8 +56,8 @@ class Detours {
   DirectPaths& paths_;
   Introduce introduce_;
   Search search_;
-  Third third_;
   std::map<AgentId, Detour> detours_;
+  Third third_;
   bool have_moved_ = false;
   bool is_stopped_;
   Events events_;

@@ -34,6 +34,8 @@ struct Sighting {
   bool is_unsure = false;
   /// When it last answered a third of this third's. That shows only that it lived.
   std::optional<std::uint32_t> detoured_ms_ago;
+  /// The third of the third's own route to it, or zero.
+  AgentId reached_through = 0;
   // The rest are as in PeerStatus.
   bool is_connected = false;
   bool is_jammed = false;
@@ -48,8 +50,9 @@ struct Sighting {
 
   static auto fields(auto& self) {
     return std::tie(self.peer, self.is_sound, self.is_unsure, self.detoured_ms_ago,
-                    self.is_connected, self.is_jammed, self.has_lost_a_write, self.answered_ms_ago,
-                    self.worked_ms_ago, self.troubled_ms_ago, self.latency_ms, self.farewell);
+                    self.reached_through, self.is_connected, self.is_jammed, self.has_lost_a_write,
+                    self.answered_ms_ago, self.worked_ms_ago, self.troubled_ms_ago, self.latency_ms,
+                    self.farewell);
   }
 };
 

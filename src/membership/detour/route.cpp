@@ -11,8 +11,11 @@ constexpr Duration busy_interval = 100ms;
 /// The pause monitor asks less often than the rest, but more often than this.
 constexpr Duration life_of_a_pause_question = 3s;
 
-Duration idle_interval(const detector::Timing& timing) {
-  return std::min<Duration>(500ms, timing.timeout / 8);
+/// Each question costs the third a ping too, so many routes ask less often.
+Duration idle_interval(const detector::Context& context) {
+  const Duration least = std::min<Duration>(500ms, context.timing.timeout / 8);
+  return std::max(least,
+                  std::min<Duration>(context.late_peers * 100ms, context.timing.timeout / 20));
 }
 
 }  // namespace
@@ -70,7 +73,7 @@ void Route::step(DirectPaths& paths, Time now) {
   const bool asks_about_a_pause = now < pause_matters_until_;
   const bool is_busy = (asks_about_a_pause && !(found_paused_at_ > heard_at_)) ||
                        (!untold_.empty() && !sighting_.is_jammed);
-  const Duration interval = is_busy ? busy_interval : idle_interval(paths.context.timing);
+  const Duration interval = is_busy ? busy_interval : idle_interval(paths.context);
   if (!outbox_.empty() || (unanswered_since_ == never && now >= asked_at_ + interval)) {
     if (asks_about_a_pause) pause_asked_at_ = std::min(pause_asked_at_, now);
     const std::uint64_t first = next_number_ - outbox_.size();

@@ -58,11 +58,14 @@ Sighting Third::sight(AgentId id, const wire::Bytes& ping, Time now) {
   // So that the next answer is newer than this question.
   peer->ping(ping, now);
   const PeerStatus& status = peer->status();
+  const auto own = detours_.find(id);
+  const bool has_detour = own != detours_.end();
   return {.peer = id,
           .is_sound = is_sound(status) && status.worked_at,
           .is_unsure = !status.is_unreachable() && status.answered_at < woken_at_ &&
                        now < woken_at_ + detector::time_to_call + 3 * status.latency,
-          .detoured_ms_ago = age_of(detoured_at_(id), now),
+          .detoured_ms_ago = has_detour ? age_of(own->second.answered_at(), now) : std::nullopt,
+          .reached_through = has_detour ? own->second.third().value_or(0) : 0,
           .is_connected = status.is_connected,
           .is_jammed = status.is_jammed,
           .has_lost_a_write = status.has_lost_a_write,

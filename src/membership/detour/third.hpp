@@ -2,11 +2,10 @@
 // tells each what its own connections show of the other. What it has only heard is marked so.
 #pragma once
 
-#include <functional>
 #include <set>
 #include <utility>
 
-#include "membership/detour/direct_paths.hpp"
+#include "membership/detour/detour.hpp"
 
 namespace relay::detour {
 
@@ -15,12 +14,9 @@ using Paths = std::set<std::pair<AgentId, AgentId>>;
 
 class Third {
  public:
-  /// When a peer last answered by a detour of this agent's own, if it has one.
-  using DetouredAt = std::function<std::optional<Time>(AgentId)>;
-
-  /// `paths` must outlive this.
-  Third(DirectPaths& paths, DetouredAt detoured_at)
-      : paths_(paths), detoured_at_(std::move(detoured_at)) {}
+  /// The references must outlive this. The detours are this agent's own.
+  Third(DirectPaths& paths, const std::map<AgentId, Detour>& detours)
+      : paths_(paths), detours_(detours) {}
 
   void answer(AgentId asker, const SightingQuery& query, const wire::Bytes& ping, Time now);
   void answer(AgentId asker, const RelayRequest& request, const wire::Bytes& ping, Time now);
@@ -54,7 +50,7 @@ class Third {
   Sighting sight(AgentId id, const wire::Bytes& ping, Time now);
 
   DirectPaths& paths_;
-  DetouredAt detoured_at_;
+  const std::map<AgentId, Detour>& detours_;
   /// By the peer, and then by the sender.
   std::map<AgentId, std::map<AgentId, Route>> routes_;
   std::map<AgentId, wire::Bytes> farewells_;
