@@ -110,12 +110,15 @@ class Attempt {
   template <typename Work>
   bool run_resumable(typename Work::Map& map, relay::State& state) {
     const std::uint64_t slices = settings_.slices_per_process * run_.launched;
-    const auto make_slice = [&](std::uint64_t slice, auto update) {
-      make(slice, slices, [&update](std::uint64_t key, std::uint64_t index) {
+    const auto make_slice = [](std::uint64_t slice, auto update, std::uint64_t of, auto& self) {
+      self.make(slice, of, [&update](std::uint64_t key, std::uint64_t index) {
         update(key, Work::argument_of(index));
       });
     };
-    return end_step(StepKind::resumable, state.run_resumable(map, slices, make_slice));
+    // A victim counts its updates, to know when to die.
+    return end_step(StepKind::resumable,
+                    state.run_resumable(map, relay::Phase{phase_}, slices, make_slice, slices,
+                                        relay::unsaved(*this)));
   }
 
   /// Calls send(key, index) for one of `parts` equal ranges of this phase's updates.

@@ -72,10 +72,12 @@ TimedRun ResumableRun::run(const relay::Job& job, const auto& slices) {
   relay::State state{checkpoints_, updates};
   require_done(state.restore(), job);
 
-  const auto make = [&](std::uint64_t slice, auto update) { slices.make(slice, update); };
+  const auto make = [](std::uint64_t slice, auto update, const auto& all) {
+    all.make(slice, update);
+  };
   if (state.phase() == 0) {
     if (!first_push_) first_push_ = Clock::now();
-    require_done(state.run_resumable(table, slices.count(), make), job);
+    require_done(state.run_resumable(table, relay::Phase{0}, slices.count(), make, slices), job);
     last_done_ = Clock::now();
   }
   TimedRun result{.first_push = first_push_.value_or(last_done_),

@@ -45,13 +45,10 @@ class Assembly {
       job_.abort("the checkpoint is of other reads");
       return relay::Status::failed;
     }
-    if (state.phase() == 0) {
-      announce(stages[0]);
-      const auto make = [&](std::uint64_t slice) { file_runs(reads, slice); };
-      if (state.run_resumable(reads.slices(), make) == relay::Status::failed) {
-        return relay::Status::failed;
-      }
-    }
+    if (state.phase() == 0) announce(stages[0]);
+    if (state.run_resumable(relay::Phase{0}, reads.slices(), file_runs, reads, runs_) ==
+        relay::Status::failed)
+      return relay::Status::failed;
     return state.run(stages.size(), [&](std::uint64_t stage) {
       announce(stages[stage]);
       if (stage == 1) count_and_drop_errors();
@@ -67,10 +64,11 @@ class Assembly {
   const auto& contigs() const { return contigs_.local(); }
 
  private:
-  void file_runs(const relay::ReadSlices& reads, std::uint64_t slice) {
+  static void file_runs(std::uint64_t slice, const relay::ReadSlices& reads,
+                        relay::KeyedLists<Minimizer, Run>& runs) {
     RunCutter cutter;
     reads.for_each_read(slice, [&](const relay::Read& read) {
-      cutter.cut(read, [&](Minimizer minimizer, const Run& run) { runs_.append(minimizer, run); });
+      cutter.cut(read, [&](Minimizer minimizer, const Run& run) { runs.append(minimizer, run); });
     });
   }
 

@@ -4,9 +4,10 @@
 //   const auto failure = job.run_with_recovery([&](relay::Job& survivors) {
 //     if (reads.open(survivors) == relay::Status::failed) return relay::Status::failed;
 //     ...
-//     return state.run_resumable(reads.slices(), [&](std::uint64_t slice) {
-//       reads.for_each_read(slice, [&](const relay::Read& read) { count(read.bases); });
-//     });
+//     const auto make = [](std::uint64_t slice, const relay::ReadSlices& files, auto& table) {
+//       files.for_each_read(slice, [&](const relay::Read& read) { count(read.bases, table); });
+//     };
+//     return state.run_resumable(relay::Phase{0}, reads.slices(), make, reads, counts);
 //   });
 //
 // docs/pipeline.md has the rest.

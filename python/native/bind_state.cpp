@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 #include <thread>
+#include <tuple>
 
 #include "bindings.hpp"
 #include "buffers.hpp"
@@ -22,38 +23,60 @@ namespace py = pybind11;
 /// A State, and all that must outlive it but the counters.
 struct Keeping {
   Keeping(std::shared_ptr<Checkpoints> held_in, Phases& phases)
-      : checkpoints(std::move(held_in)), state(kept_values(), *checkpoints, phases.updates) {}
+      : checkpoints(std::move(held_in)),
+        updates(phases.updates),
+        state(kept_values(), *checkpoints, phases.updates) {}
 
   /// Equal dicts may differ in their order. Rank 0's is the one that is kept.
   detail::KeptValues kept_values() {
     auto kept = detail::KeptValues::of(values);
+    kept.save = [this, save = kept.save](detail::Bytes& bytes) {
+      catch_up_with_slices();
+      save(bytes);
+    };
+    kept.load = [this, load = kept.load](detail::Reader bytes) {
+      load(bytes);
+      if (const auto running = feed.lock()) running->replace_values(values);
+    };
     kept.align = [this](const detail::KeptValues::Broadcast& broadcast) {
+      catch_up_with_slices();
       const detail::Bytes first = broadcast(detail::Bytes{digest}.append(values));
       if (first.starts_with(digest)) values = std::string_view{first}.substr(digest.size());
     };
     return kept;
   }
 
+  void catch_up_with_slices() {
+    const std::shared_ptr<SliceFeed> running = feed.lock();
+    std::optional<SliceFeed::Values> now = running ? running->fetch_values(updates) : std::nullopt;
+    if (!now) return;
+    values = std::move(now->text);
+    digest = std::move(now->digest);
+  }
+
   std::shared_ptr<Checkpoints> checkpoints;
+  const Updates& updates;
+  /// Of the resumable phase that is running.
+  std::weak_ptr<SliceFeed> feed;
   std::string values;
   /// Of the values, whatever their order.
   std::string digest;
   State state;
 };
 
-/// Inside a body, this fails as any loop of phases does there.
-Status run_no_phases(State& state) {
-  return state.run(0, {});
-}
-
 /// Python's end of a resumable phase that is running.
 class FeedHandle {
  public:
   explicit FeedHandle(std::shared_ptr<SliceFeed> feed) : feed_(std::move(feed)) {}
 
-  std::optional<std::uint64_t> next_slice() {
+  std::tuple<std::optional<std::string>, std::optional<std::uint64_t>, bool> next_request() {
     const WithoutGil released;
-    return feed_->next_slice();
+    SliceFeed::Request request = feed_->next_request();
+    return {std::move(request.new_values), request.slice, request.wants_values};
+  }
+
+  void give_values(const std::string& text, const std::string& digest) {
+    feed_->give_values({text, digest});
   }
 
   void add(const ResumablePhase& target, const py::buffer& key_array,
@@ -102,6 +125,7 @@ class StateHandle {
   template <auto call, typename... Arguments>
   std::string run(const std::string& values, const std::string& digest, Arguments... arguments) {
     return session_.wait_for([phases = phases_, keeping = keeping_, values, digest, arguments...] {
+      keeping->feed.reset();
       keeping->values = values;
       keeping->digest = digest;
       const Status status = std::invoke(call, keeping->state, arguments...);
@@ -113,8 +137,9 @@ class StateHandle {
 
   /// The phase runs on a thread of its own, which owns all that it uses. Call stop_making() after
   /// it.
-  FeedHandle start_resumable(const std::optional<ResumablePhase>& only, std::uint64_t slices,
-                             const std::string& values, const std::string& digest) {
+  FeedHandle start_resumable(const std::optional<ResumablePhase>& only, std::uint64_t number,
+                             std::uint64_t slices, const std::string& values,
+                             const std::string& digest) {
     const ResumablePhase phase = only.value_or(ResumablePhase{});
     const auto feed = std::make_shared<SliceFeed>(session_);
     session_.set_making_slices(true);
@@ -122,8 +147,11 @@ class StateHandle {
         [=, phases = phases_, keeping = keeping_] {
           keeping->values = values;
           keeping->digest = digest;
-          const Status status = phase.run(keeping->state, phases->updates, slices, *feed);
-          phases->is_open = false;
+          keeping->feed = feed;
+          const bool is_skipped = keeping->state.phase() > number;
+          const Status status =
+              phase.run(keeping->state, phases->updates, Phase{number}, slices, *feed);
+          if (!is_skipped) phases->is_open = false;
           if (status == Status::failed) throw JobFailed{phases->updates.job().failure().value()};
         },
         [feed](std::exception_ptr error) { feed->end(std::move(error)); });
@@ -131,6 +159,14 @@ class StateHandle {
   }
 
   void stop_making() { session_.set_making_slices(false); }
+
+  /// Call it after the restore.
+  void begin_loop(std::uint64_t end, bool is_resumable) {
+    session_.wait_for([phases = phases_, keeping = keeping_, end, is_resumable] {
+      if (state::StateAccess::begin_loop(keeping->state, end, is_resumable) == Status::failed)
+        throw JobFailed{phases->updates.job().failure().value()};
+    });
+  }
 
   void begin_body() {
     session_.call([&] { state::StateAccess::begin_body(keeping_->state); });
@@ -141,10 +177,10 @@ class StateHandle {
   }
 
   /// Python has run the phases itself, so this run has none left.
-  void note_the_end() {
+  void note_the_end(std::uint64_t end) {
     session_.call([&] {
       // It fails if hosts have left at the last commit.
-      if (run_no_phases(keeping_->state) == Status::failed)
+      if (keeping_->state.run(end, {}) == Status::failed)
         throw JobFailed{phases_->updates.job().failure().value()};
     });
   }
@@ -186,7 +222,8 @@ void bind_state(py::module_& module) {
       .def("set_weight", &Checkpoints::set_weight);
   const py::class_<ResumablePhase> opaque_phase{module, "ResumablePhase"};
   py::class_<FeedHandle>(module, "SliceFeed")
-      .def("next_slice", &FeedHandle::next_slice)
+      .def("next_request", &FeedHandle::next_request)
+      .def("give_values", &FeedHandle::give_values)
       .def("add", &FeedHandle::add)
       .def("end_slice", &FeedHandle::end_slice)
       .def("give_up", &FeedHandle::give_up);
@@ -196,7 +233,7 @@ void bind_state(py::module_& module) {
       .def("keep_new_containers", &StateHandle::run<&State::keep_new_containers>)
       .def("commit", &StateHandle::run<&State::commit>)
       .def("end_body", &StateHandle::run<&state::StateAccess::end_body>)
-      .def("refuse_inner_loop", &StateHandle::run<&run_no_phases>)
+      .def("begin_loop", &StateHandle::begin_loop)
       .def("start_resumable", &StateHandle::start_resumable)
       .def("stop_making", &StateHandle::stop_making)
       .def("begin_body", &StateHandle::begin_body)

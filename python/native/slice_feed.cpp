@@ -14,7 +14,8 @@ void SliceFeed::make(std::uint64_t slice, Updates& updates,
 
 void SliceFeed::ask_for(std::uint64_t slice) {
   const Lock lock{mutex_};
-  wanted_slice_ = slice;
+  request_.slice = slice;
+  may_values_differ_ = true;
   changed_.notify_all();
 }
 
@@ -31,17 +32,38 @@ SliceFeed::Batch SliceFeed::take(Updates& updates) {
     if (is_serving() || updates.job().failure()) updates.begin_and_serve();
     lock.lock();
   }
-  if (const std::optional<GivingUp> why = why_given_up_) {
-    lock.unlock();
-    if (why->is_own_trouble) {
-      while (!session_.is_wanted()) std::this_thread::sleep_for(signal_interval / 10);
-      session_.spare_the_others(updates.job());
-    }
-    throw Error(why->message);
-  }
+  throw_if_given_up(lock, updates);
   if (updates.failure()) return {.ends_slice = true};
   changed_.notify_all();
   return std::exchange(batch_, std::nullopt).value();
+}
+
+void SliceFeed::throw_if_given_up(Lock& lock, const Updates& updates) {
+  const std::optional<GivingUp> why = why_given_up_;
+  if (!why) return;
+  lock.unlock();
+  if (why->is_own_trouble) {
+    while (!session_.is_wanted()) std::this_thread::sleep_for(signal_interval / 10);
+    session_.spare_the_others(updates.job());
+  }
+  throw Error(why->message);
+}
+
+std::optional<SliceFeed::Values> SliceFeed::fetch_values(const Updates& updates) {
+  Lock lock{mutex_};
+  // After a failure Python may still be in its slice, and nothing more is committed.
+  if (!std::exchange(may_values_differ_, false) || updates.failure()) return std::nullopt;
+  request_.wants_values = true;
+  changed_.notify_all();
+  changed_.wait(lock, [&] { return values_ || why_given_up_; });
+  throw_if_given_up(lock, updates);
+  return std::exchange(values_, std::nullopt);
+}
+
+void SliceFeed::replace_values(std::string text) {
+  const Lock lock{mutex_};
+  request_.new_values = std::move(text);
+  may_values_differ_ = false;
 }
 
 void SliceFeed::end(std::exception_ptr error) {
@@ -62,9 +84,17 @@ SliceFeed::Lock SliceFeed::wait_until(const std::function<bool()>& is_ready) {
   return lock;
 }
 
-std::optional<std::uint64_t> SliceFeed::next_slice() {
-  const Lock lock = wait_until([this] { return wanted_slice_ && !why_given_up_; });
-  return has_ended_ ? std::nullopt : std::exchange(wanted_slice_, std::nullopt);
+SliceFeed::Request SliceFeed::next_request() {
+  const Lock lock =
+      wait_until([this] { return (request_.slice || request_.wants_values) && !why_given_up_; });
+  Request request = std::exchange(request_, {});
+  return has_ended_ ? Request{.new_values = std::move(request.new_values)} : request;
+}
+
+void SliceFeed::give_values(Values values) {
+  const Lock lock{mutex_};
+  values_ = std::move(values);
+  changed_.notify_all();
 }
 
 void SliceFeed::give(Batch batch) {

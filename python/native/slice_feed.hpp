@@ -35,17 +35,35 @@ class SliceFeed {
     bool is_own_trouble = false;
   };
 
+  /// The State's values as JSON, and a digest of them whatever their order.
+  struct Values {
+    std::string text;
+    std::string digest;
+  };
+
+  /// What the phase wants of Python next. With none of these, it has ended.
+  struct Request {
+    /// The State's values are now these. That comes before the rest.
+    std::optional<std::string> new_values;
+    std::optional<std::uint64_t> slice;
+    bool wants_values = false;
+  };
+
   explicit SliceFeed(Session& session) : session_(session) {}
 
   // For the phase's thread.
   /// Has Python make that slice, and passes on each batch of it.
   void make(std::uint64_t slice, Updates& updates, const std::function<void(const Batch&)>& send);
+  /// The values as the slices have left them. Nothing if none has been made since the last time.
+  std::optional<Values> fetch_values(const Updates& updates);
+  void replace_values(std::string text);
   /// With the exception that ended the phase, if any.
   void end(std::exception_ptr error);
 
   // For Python's thread, without the GIL. Those that wait let signals through.
-  /// Nothing once the phase has ended. It then throws what that threw.
-  std::optional<std::uint64_t> next_slice();
+  /// Once the phase has ended, it throws what that threw.
+  Request next_request();
+  void give_values(Values values);
   /// This throws it too.
   void give(Batch batch);
   /// Takes effect at the next batch that the phase wants.
@@ -58,12 +76,15 @@ class SliceFeed {
   /// Serves the other processes for a while as it waits. Ends the slice if the phase has failed,
   /// and throws Error if Python has given up.
   Batch take(Updates& updates);
+  void throw_if_given_up(Lock& lock, const Updates& updates);
   Lock wait_until(const std::function<bool()>& is_ready);
 
   Session& session_;
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::optional<std::uint64_t> wanted_slice_;
+  Request request_;
+  bool may_values_differ_ = false;
+  std::optional<Values> values_;
   std::optional<Batch> batch_;
   std::optional<GivingUp> why_given_up_;
   bool has_ended_ = false;
@@ -85,12 +106,13 @@ struct ResumablePhase {
                            });
                          }};
     if constexpr (std::is_arithmetic_v<typename Container::Value> && std::integral<Key>) {
-      phase.run = [&container](State& state, Updates& updates, std::uint64_t slices,
+      phase.run = [&container](State& state, Updates& updates, Phase chosen, std::uint64_t slices,
                                SliceFeed& feed) {
-        return state.run_resumable(container, slices, [&](std::uint64_t slice, auto update) {
-          feed.make(slice, updates,
+        const auto make = [](std::uint64_t slice, auto update, SliceFeed& from, Updates& served) {
+          from.make(slice, served,
                     [&](const Batch& batch) { for_each<Key, Argument>(batch, update); });
-        });
+        };
+        return state.run_resumable(container, chosen, slices, make, unsaved(feed), updates);
       };
     }
     return phase;
@@ -108,17 +130,19 @@ struct ResumablePhase {
   }
 
   /// A phase that names no container.
-  static Status run_any(State& state, Updates& updates, std::uint64_t slices, SliceFeed& feed) {
-    return state.run_resumable(slices, [&](std::uint64_t slice) {
-      feed.make(slice, updates, [](const Batch& batch) { batch.send(batch); });
-    });
+  static Status run_any(State& state, Updates& updates, Phase chosen, std::uint64_t slices,
+                        SliceFeed& feed) {
+    const auto make = [](std::uint64_t slice, SliceFeed& from, Updates& served) {
+      from.make(slice, served, [](const Batch& batch) { batch.send(batch); });
+    };
+    return state.run_resumable(chosen, slices, make, unsaved(feed), updates);
   }
 
   std::size_t key_bytes = 0;
   std::size_t amount_bytes = 0;
   std::function<void(const Batch&)> send;
   /// A phase of this container alone. Only counters are named, as in the commits of format 4.
-  std::function<Status(State&, Updates&, std::uint64_t slices, SliceFeed&)> run = run_any;
+  std::function<Status(State&, Updates&, Phase, std::uint64_t slices, SliceFeed&)> run = run_any;
 };
 
 }  // namespace relay::python

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import hashlib
 import json
+import math
 import numbers
 import operator
 import os
@@ -14,6 +15,7 @@ import numpy as np
 
 from relay import _arguments, _native
 from relay._containers import Container
+from relay._slice_rules import require_no_outer_assignment
 from relay.errors import JobFailed, MisuseError
 from relay.job import is_lack, is_own_trouble
 
@@ -123,36 +125,47 @@ class State:
         self._native.commit(*self._encoded_values())
 
     def run_resumable(self, containers: Union[Container, Sequence[Container]], slices: int,
-                      make: Callable[..., object], *, rounds: Optional[int] = None) -> None:
-        """Runs a whole phase and commits it. After a loss, it makes only the unfinished slices.
+                      make: Callable[..., object], *, phase: Optional[int] = None,
+                      rounds: Optional[int] = None) -> None:
+        """Restores if need be. Then runs that `phase` and commits it, unless it is committed.
+        After a loss, it makes only the unfinished slices.
 
         For each slice, one process calls make(slice, add). That calls add(keys, amounts=1), which
         updates the container or appends to its lists, and uses the job in no other way. For a list
         of containers, make gets one such function for each. An exception from it aborts the job,
         but Ctrl-C, sys.exit() and MemoryError lose only this process. After a failure, add raises
-        JobFailed.
+        JobFailed. A make that assigns to a global or nonlocal name is refused.
 
-        With `rounds`, it restores if need be, and runs such phases until `phase` is that number.
-        It then calls make(round, slice, add).
+        With `rounds` in place of `phase`, it runs the phases that are left below that number, which
+        counts those of earlier calls too. It then calls make(round, slice, add).
         """
+        if (phase is None) == (rounds is None):
+            raise MisuseError("run_resumable must say which phase it is, or a retry could run it "
+                              "twice. Give phase=number for one phase, or rounds=end for all that "
+                              "are left below end")
+        if phase is not None and operator.index(phase) < 0:
+            raise ValueError(f"there is no phase {phase}. The first is 0")
+        require_no_outer_assignment(make)
         if operator.index(slices) < 0:
             raise ValueError(f"a phase can't have {slices} slices")
         fed = [containers] if isinstance(containers, Container) else list(containers)
         if any(container.updates._native is not self._updates for container in fed):
             raise MisuseError("run_resumable: a container belongs to another Updates")
-        if rounds is None:
-            self._run_slices(fed, slices, make)
-            return
-        for current in self._phases_left(rounds):
-            self._run_slices(fed, slices, functools.partial(make, current))
+        if phase is not None:
+            self._restore_if_need_be()
+            self._run_slices(fed, phase, slices, make)
+        elif rounds is not None:
+            for current in self._phases_left(rounds, is_resumable=True):
+                self._run_slices(fed, current, slices, functools.partial(make, current))
 
-    def _run_slices(self, fed: list[Container], slices: int, make: Callable[..., object]) -> None:
+    def _run_slices(self, fed: list[Container], phase: int, slices: int,
+                    make: Callable[..., object]) -> None:
         self._report_a_left_body()
         only = fed[0]._native.resumable_phase() if len(fed) == 1 else None
-        feed = self._native.start_resumable(only, slices, *self._encoded_values())
+        feed = self._native.start_resumable(only, phase, slices, *self._encoded_values())
         number, own_error = None, None
         try:
-            while (number := feed.next_slice()) is not None:
+            while (number := self._next_slice(feed)) is not None:
                 _make_slice(feed, fed, make, number)
                 number = None
         except BaseException as error:
@@ -164,7 +177,7 @@ class State:
             # The others should hear why before this process ends. Ctrl-C does not wait for that.
             if isinstance(error, Exception) and not is_own_trouble(error):
                 with contextlib.suppress(JobFailed, MisuseError):
-                    feed.next_slice()
+                    feed.next_request()
             raise
         finally:
             self._native.stop_making()
@@ -172,13 +185,25 @@ class State:
             if own_error and (job := self._job).failure:
                 job.abort(f"rank {job.rank} (on {job.host_of(job.rank)}): {own_error}")
 
+    def _next_slice(self, feed: Any) -> Optional[int]:
+        """None once the phase has ended. Meanwhile, the phase reads and replaces the values."""
+        while True:
+            new_values, number, wants_values = feed.next_request()
+            if new_values is not None:
+                self.values = _refill(self.values, _decode(new_values))
+            if not wants_values:
+                return number
+            feed.give_values(*self._encoded_values())
+
     def phases(self, end):
         """Restores if need be. Then yields each phase that is left below `end`, and commits it.
+
+        `end` counts the phases of earlier loops too, so it must be above theirs.
 
         The loop's body must not call commit(), run_resumable() or phases(). It lasts until the next
         turn, or until this generator is closed, as by a break out of `for ... in state.phases()`.
         """
-        for current in self._phases_left(end):
+        for current in self._phases_left(end, is_resumable=False):
             self._in_body.add(self)
             try:
                 yield current
@@ -186,17 +211,21 @@ class State:
                 self._in_body.discard(self)
             self._native.end_body(*self._encoded_values())
 
-    def _phases_left(self, end: int) -> Iterator[int]:
-        if self in self._in_body:
-            self._native.refuse_inner_loop(*self._encoded_values())
-        self._report_a_left_body()
+    def _restore_if_need_be(self) -> None:
         if not self._was_restored:
             self.restore()
+
+    def _phases_left(self, end: int, is_resumable: bool) -> Iterator[int]:
+        self._report_a_left_body()
+        self._restore_if_need_be()
+        # A float is as good an end as in any comparison.
+        whole_end = math.ceil(min(max(end, 0), 2**64 - 1))
+        self._native.begin_loop(whole_end, is_resumable)
         while (current := self.phase) < end:
             # It also tells the job that phases are left. A resumable round leaves it at once.
             self._native.begin_body()
             yield current
-        self._native.note_the_end()
+        self._native.note_the_end(whole_end)
 
     def _report_a_left_body(self) -> None:
         """Not as it is left: that may be by an exception that ends the script, and any native call

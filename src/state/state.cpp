@@ -83,6 +83,7 @@ Status State::restore() {
     return refuse_in_body("restore of another State on the same Checkpoints");
   store_.state = this;
   const Status status = finish_phase_and([this] { keeper_->restore(); });
+  if (status == Status::done) restored_phases_ = phase();
   // Only run() is told where the phases end.
   state::JobAccess{updates_.job()}.note_phases_left(true);
   return status;
@@ -103,7 +104,9 @@ std::uint64_t State::phase() const {
 }
 
 Status State::run(std::uint64_t end, const std::function<void(std::uint64_t)>& body) {
-  return repeat_until("run", end, [&](std::uint64_t current) {
+  // Without a body, the call only tells the job where the phases end.
+  if (begin_call("run", body ? end : 0, false) == Status::failed) return Status::failed;
+  return repeat_until(end, [&](std::uint64_t current) {
     begin_body();
     try {
       state::JobAccess{updates_.job()}.report_lack_in([&] { body(current); });
@@ -115,17 +118,31 @@ Status State::run(std::uint64_t end, const std::function<void(std::uint64_t)>& b
   });
 }
 
-Status State::repeat_until(const char* call, std::uint64_t end,
-                           const std::function<Status(std::uint64_t)>& run_phase) {
+Status State::begin_call(const char* call, std::uint64_t end, bool is_resumable) {
   require_no_slice(call);
   if (is_in_body_) return refuse_in_body(call);
   if (!was_restored_ && restore() == Status::failed) return Status::failed;
+  // A plain loop may follow the program's own commits, to tell the job that none is left.
+  const bool counts_commits = is_resumable && !has_failed_ && phase() > restored_phases_;
+  const std::uint64_t reached = std::max(end_of_calls_, counts_commits ? phase() : 0);
+  if (end == 0 || end > reached) return Status::done;
+  return finish_phase_and([&] {
+    throw MisuseError(
+        concat(call, ": this call ends with phase ", end - 1,
+               ", so it can never run: earlier calls on this State go up to phase ", reached - 1,
+               ". Phases count on from call to call, so one more is phase ", reached,
+               ", with the end ", reached + 1, ". Leave out a call that is to run none"));
+  });
+}
+
+Status State::repeat_until(std::uint64_t end, const PhaseRunner& run_phase) {
   while (!has_failed_ && !keeper_->has_seen_leavers_off() && phase() < end) {
     state::JobAccess{updates_.job()}.note_phases_left(true);
     if (run_phase(phase()) == Status::failed) break;
   }
   // The results are for those that stay to use, even if no phase is left.
   if (keeper_->has_seen_leavers_off() && updates_.finish() == Status::failed) has_failed_ = true;
+  end_of_calls_ = std::max(end_of_calls_, end);
   keeper_->expect_no_commit();
   store_.has_run_to_the_end = !has_failed_;
   if (!has_failed_)
@@ -143,18 +160,23 @@ Status State::end_body() {
   return commit();
 }
 
-Status State::run_resumable(std::uint64_t slices, const std::function<void(std::uint64_t)>& make) {
-  const auto make_slice = [&](std::uint64_t slice, std::span<const detail::Skips> /*none*/) {
-    make(slice);
-  };
-  return run_feed({.slices = slices, .make_slice = make_slice});
+Status State::run_chosen(Phase chosen, const PhaseRunner& run_phase) {
+  const std::uint64_t number = chosen.number;
+  if (begin_call("run_resumable", number + 1, true) == Status::failed || has_failed_)
+    return Status::failed;
+  if (phase() < number) {
+    return finish_phase_and([&] {
+      throw MisuseError(concat("run_resumable: this call is for phase ", number, ", but phase ",
+                               phase(), " comes next. The first is 0, and each commit ends one"));
+    });
+  }
+  end_of_calls_ = number + 1;
+  return phase() == number ? run_phase(number) : Status::done;
 }
 
-Status State::run_resumable(std::uint64_t end, std::uint64_t slices,
-                            const std::function<void(std::uint64_t, std::uint64_t)>& make) {
-  return repeat_until("run_resumable", end, [&](std::uint64_t round) {
-    return run_resumable(slices, [&](std::uint64_t slice) { make(round, slice); });
-  });
+Status State::run_chosen(Until chosen, const PhaseRunner& run_phase) {
+  if (begin_call("run_resumable", chosen.end, true) == Status::failed) return Status::failed;
+  return repeat_until(chosen.end, run_phase);
 }
 
 Status State::run_feed(const detail::Feed& feed) {
@@ -186,7 +208,7 @@ Status State::refuse_in_body(const char* call) {
         call,
         ": a body of run() or phases() can't make its own commit, since a restore would skip the "
         "rest of that body. Leave the commit to the loop. For rounds of run_resumable, give that "
-        "call the number of rounds, and use it in place of the loop"));
+        "call the end, and use it in place of the loop"));
   });
 }
 

@@ -7,6 +7,9 @@
 namespace relay::state {
 
 struct StateAccess {
+  static Status begin_loop(State& state, std::uint64_t end, bool is_resumable) {
+    return state.begin_call(is_resumable ? "run_resumable" : "phases", end, is_resumable);
+  }
   static void begin_body(State& state) { state.begin_body(); }
   /// It commits.
   static Status end_body(State& state) { return state.end_body(); }

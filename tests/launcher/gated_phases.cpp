@@ -27,6 +27,7 @@
 #include <thread>
 #include <utility>
 
+#include "../support/call_closure.hpp"
 #include "relay/relay.hpp"
 
 namespace {
@@ -123,8 +124,9 @@ class Program {
         return state.commit();
       };
       const bool is_plain = std::filesystem::exists(gates_ / "plain");
-      if ((is_plain ? run_plain_phase() : state.run_resumable(table, slices, make)) ==
-          Status::failed)
+      if ((is_plain ? run_plain_phase()
+                    : state.run_resumable(table, relay::Phase{state.phase()}, slices, call_closure,
+                                          make)) == Status::failed)
         return Status::failed;
     }
     pass("ending", job_.generation());

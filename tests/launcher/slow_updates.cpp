@@ -7,6 +7,8 @@
 #include <string>
 #include <thread>
 
+#include "../support/call_closure.hpp"
+
 namespace {
 
 using namespace std::chrono_literals;
@@ -115,16 +117,18 @@ Status replay(relay::Job& job, relay::Checkpoints& checkpoints) {
   relay::Array<long> array{updates, 3};
   relay::State state{checkpoints, updates};
   if (state.restore() == Status::failed) return Status::failed;
-  return state.run_resumable(array, 3, [&](std::uint64_t slice, auto update) {
-    if (slice == 0 && job.generation() > 0) return slowly([&] { update(0, 1); });
-    if (slice == 0) repeat(steps, [&] { update(0, 1); });
-    if (job.rank() != 2) return;
-    repeat(10, [&] {
-      updates.begin_and_serve();
-      take_a_step();
-    });
-    std::raise(SIGKILL);
-  });
+  return state.run_resumable(array, relay::Phase{0}, 3, call_closure,
+                             [&](std::uint64_t slice, auto update) {
+                               if (slice == 0 && job.generation() > 0)
+                                 return slowly([&] { update(0, 1); });
+                               if (slice == 0) repeat(steps, [&] { update(0, 1); });
+                               if (job.rank() != 2) return;
+                               repeat(10, [&] {
+                                 updates.begin_and_serve();
+                                 take_a_step();
+                               });
+                               std::raise(SIGKILL);
+                             });
 }
 
 /// Rank 2 crashes, and rank 1 goes on updating though it has been told. Rank 0 regroups.

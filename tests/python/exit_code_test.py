@@ -56,7 +56,7 @@ def only_restore_after_a_crash(failing_call, then):
             return
         state.commit()
         if failing_call == "run_resumable":
-            state.run_resumable(total, 12, make)
+            state.run_resumable(total, 12, make, phase=state.phase)
         die()
         state.commit() if failing_call == "commit" else relay.Collectives(job).barrier()
 

@@ -139,8 +139,9 @@ class Graphs(unittest.TestCase):
             wide = relay.HashMap(updates, key_bits=128)
             state = relay.State(relay.Checkpoints(), updates)
             state.restore()
-            state.run_resumable(wide, 3, lambda number, add: add([[1, 2]], number))
-            state.run_resumable(least, 3, lambda number, update: update([7], 0.5 - number))
+            state.run_resumable(wide, 3, lambda number, add: add([[1, 2]], number), phase=0)
+            state.run_resumable(least, 3, lambda number, update: update([7], 0.5 - number),
+                                phase=1)
             return [one.local_entries().values.tolist() for one in (least, wide)]
 
         self.assertEqual(run_alone(program), [[-1.5], [3]])

@@ -108,7 +108,7 @@ def against_numpy(dies):
         for _ in state.phases(1):
             for number in range(job.rank, slices // 2, job.size):
                 feed(number, [getattr(one, "append", None) or one.update for one, _ in made])
-        state.run_resumable([container for container, _ in made], slices // 2, make)
+        state.run_resumable([container for container, _ in made], slices // 2, make, phase=1)
         for number, (container, options) in enumerate(made):
             gather = relay.Gather(updates, container, label=number, **memory)
             gather.ask(keys_of(np.arange(size), options))

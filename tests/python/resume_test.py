@@ -44,7 +44,7 @@ def count(kind, dtype, slices, slice_updates, victims, flaw):
         state.restore()
         while state.phase < 1:
             state.values["done"] += 1
-            state.run_resumable(counts, slices, make)
+            state.run_resumable(counts, slices, make, phase=0)
         assert (state.phase, state.values) == (1, {"done": 1})
         serial = np.zeros(size)
         for number in range(slices):
@@ -95,7 +95,7 @@ def write_before_resuming(commits, has_loss):
             counts.local[:] += 100
             if commits:
                 state.commit()
-        state.run_resumable(counts, 6, make)
+        state.run_resumable(counts, 6, make, phase=state.phase)
         return counts.local.tolist()
 
     try:
@@ -120,7 +120,7 @@ def write_through_a_view():
             if launch_rank == 2 and number > 5:
                 os.kill(os.getpid(), signal.SIGKILL)
 
-        state.run_resumable(counts, 12, make)
+        state.run_resumable(counts, 12, make, phase=state.phase)
         return relay.Collectives(job).all_reduce(int(counts.local.sum()))
 
     return relay.Job.join().run_with_recovery(attempt)
@@ -157,15 +157,15 @@ def use_the_job_in_a_slice():
     updates = relay.Updates(job)
     counts = relay.HashMap(updates)
     state = relay.State(relay.Checkpoints(), updates)
-    with raises(relay.MisuseError, "call restore"):
+    with raises(relay.MisuseError, "which phase it is"):
         state.run_resumable(counts, 1, lambda number, add: add(number))
     state.restore()
     kept = []
-    state.run_resumable(counts, 1, lambda number, add: kept.append(add))
+    state.run_resumable(counts, 1, lambda number, add: kept.append(add), phase=0)
     with raises(relay.MisuseError, "has returned"):
         kept[0](1)
     with raises(relay.MisuseError, "only the add"):
-        state.run_resumable(counts, 1, lambda number, add: counts.add(number))
+        state.run_resumable(counts, 1, lambda number, add: counts.add(number), phase=1)
 
 
 class Resuming(unittest.TestCase):

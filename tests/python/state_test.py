@@ -313,7 +313,7 @@ class State(unittest.TestCase):
                 counts = relay.Array(updates, 1)
                 state = relay.State(checkpoints, updates)
                 calls = {"commit": state.commit,
-                         "run_resumable": lambda: state.run_resumable(counts, 4, lambda *_: None),
+                         "run_resumable": lambda: state.run_resumable(counts, 4, print, phase=0),
                          "rounds": lambda: state.run_resumable(counts, 4, print, rounds=0),
                          "phases": lambda: list(state.phases(1))}
                 try:
@@ -351,10 +351,10 @@ class State(unittest.TestCase):
             with contextlib.suppress(KeyError):
                 for _ in state.phases(9):
                     raise KeyError
-            state.run_resumable(counts, 1, lambda _slice, add: add(0))
+            assert not list(state.phases(2))
+            state.run_resumable(counts, 1, lambda _slice, add: add(0), phase=2)
             for _ in state.phases(9):
                 break
-            assert not list(state.phases(3))
             for _ in state.phases(5):
                 counts.local[:] += 1
             return counts.local.tolist()

@@ -72,5 +72,6 @@ relay::Status run(relay::Checkpoints& checkpoints, relay::Updates& updates) {
   relay::State state{checkpoints, updates, value, relay::named("reads", reads),
                      relay::named("errors", errors)};
 #endif
-  return state.run_resumable(lists, 1, [](std::uint64_t, auto update) { update({}, {}); });
+  return state.run_resumable(lists, relay::Phase{0}, 1,
+                             [](std::uint64_t, auto update) { update({}, {}); });
 }

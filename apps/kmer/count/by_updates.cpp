@@ -91,26 +91,29 @@ std::optional<Intake> count_resumably(Team& team, Reads& reads, relay::Checkpoin
   const std::uint64_t resumed_items = counters.local().size();
 
   bool has_read = false;
-  const auto make = [&](std::uint64_t slice, auto update) {
+  const auto make = [](std::uint64_t slice, auto update, int slice_count, relay::Updates& served,
+                       relay::Array<Intake>& by_input, Team& crew, Reads& reader, bool& is_reader) {
     const auto add_block = [&](const TextBlock& block) {
-      add_kmers<Word>(block.text(), reads, update);
-      updates.begin_and_serve();
+      add_kmers<Word>(block.text(), reader, update);
+      served.begin_and_serve();
     };
     try {
-      team.abort_on_error([&] {
-        reads.scan_slice(static_cast<int>(slice), slices, add_block);
-        for (const auto& [input, totals] : std::exchange(reads.totals_by_input(), {})) {
-          has_read = has_read || totals.bases > 0;
-          intake.add(input, {.totals = totals});
+      crew.abort_on_error([&] {
+        reader.scan_slice(static_cast<int>(slice), slice_count, add_block);
+        for (const auto& [input, totals] : std::exchange(reader.totals_by_input(), {})) {
+          is_reader = is_reader || totals.bases > 0;
+          by_input.add(input, {.totals = totals});
         }
       });
     } catch (const JobFailed&) {
       // The State notices too, and would take an exception for an error of this process.
     }
   };
-  if (state->phase() == 0) {
-    team.run_state_call([&] { return state->run_resumable(counters, slices, make); });
-  }
+  team.run_state_call([&] {
+    return state->run_resumable(counters, relay::Phase{0}, slices, make, slices, updates, intake,
+                                relay::unsaved(team), relay::unsaved(reads),
+                                relay::unsaved(has_read));
+  });
 
   // Who has read is not committed, since a slice must have the same effect in any process.
   Intake own{.readers = has_read || resumed_items > 0 ? 1U : 0U, .resumed_items = resumed_items};

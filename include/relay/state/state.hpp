@@ -22,6 +22,8 @@
 #include "relay/state/checkpoints.hpp"
 #include "relay/state/detail/feed.hpp"
 #include "relay/state/detail/kept_values.hpp"
+#include "relay/state/detail/slice_call.hpp"
+#include "relay/state/slices.hpp"
 #include "relay/updates/container.hpp"
 #include "relay/updates/updates.hpp"
 
@@ -70,45 +72,59 @@ class State {
 
   /// Restores, unless that has been done. Then, until phase() is `end`, it calls body(phase()) and
   /// commits. A body must not call commit(), run() or run_resumable() of this State, since a
-  /// restore would skip the rest of it.
+  /// restore would skip the rest of it. An `end` that an earlier call has reached is refused.
   [[nodiscard]] Status run(std::uint64_t end, const std::function<void(std::uint64_t)>& body);
 
-  /// Runs a whole phase and commits it. For each slice, one process calls make(slice), which may
-  /// update any containers and send to any mailboxes. The finished slices are committed now and
-  /// then, and after a loss the same call makes only the others. No container may change between
-  /// the last commit and this call.
-  [[nodiscard]] Status run_resumable(std::uint64_t slices,
-                                     const std::function<void(std::uint64_t)>& make);
-
-  /// Restores, unless that has been done. Then, until phase() is `end`, it runs a resumable phase
-  /// whose slices come from make(phase(), slice).
-  [[nodiscard]] Status run_resumable(std::uint64_t end, std::uint64_t slices,
-                                     const std::function<void(std::uint64_t, std::uint64_t)>& make);
-
-  /// The same with make(slice, update), where update(key, argument) updates that container, and
-  /// ends the slice by an exception some time after a failure. Other containers may have changed
-  /// since the last commit, but the phase then commits only at its end.
-  template <typename Part, typename Operation, typename Argument>
-  [[nodiscard]] Status run_resumable(Container<Part, Operation, Argument>& container,
-                                     std::uint64_t slices, auto make) {
-    const auto make_slice = [&](std::uint64_t slice, std::span<const detail::Skips> attempts) {
-      detail::SliceBrake brake{updates_, halt_flag()};
-      detail::send_slice<Part, Argument>(container, make, slice, attempts,
-                                         container.chute_.work_flag(), brake);
-    };
-    return run_feed({&container.kept_, !detail::is_combining<Operation>,
-                     detail::may_be_replayed<typename Part::Value, Operation>, slices, make_slice});
+  /// Restores, unless that has been done. Then it runs and commits the chosen phases, but for those
+  /// that are committed already. A choice that can never run is refused.
+  ///
+  /// For each slice, one process calls make(slice, arguments...) if the choice is a Phase, or
+  /// make(phase, slice, arguments...) if it is an Until. That may update any containers and send to
+  /// any mailboxes. It captures nothing, and its other arguments are const unless they are
+  /// unsaved(). The finished slices are committed now and then, and after a loss the same call
+  /// makes only the others. No container may change between the last commit and this call.
+  template <detail::PhaseChoice Choice>
+  [[nodiscard]] Status run_resumable(Choice choice, std::uint64_t slices, auto make,
+                                     auto&&... arguments) {
+    const auto bound = detail::bind_slice<Choice>(make, arguments...);
+    return run_chosen(choice, [&](std::uint64_t current) {
+      const auto make_slice = [&](std::uint64_t slice, std::span<const detail::Skips> /*none*/) {
+        bound(current, slice);
+      };
+      return run_feed({.slices = slices, .make_slice = make_slice});
+    });
   }
 
-  /// Restores, unless that has been done. Then, until phase() is `end`, it runs a resumable phase
-  /// whose slices come from make(phase(), slice, update).
-  template <typename Part, typename Operation, typename Argument>
-  [[nodiscard]] Status run_resumable(Container<Part, Operation, Argument>& container,
-                                     std::uint64_t end, std::uint64_t slices, auto make) {
-    return repeat_until("run_resumable", end, [&](std::uint64_t round) {
-      return run_resumable(container, slices,
-                           [&](std::uint64_t slice, auto update) { make(round, slice, update); });
+  /// The same with `update` after `slice`. update(key, argument) updates that container, and ends
+  /// the slice by an exception some time after a failure. Other containers may have changed since
+  /// the last commit, but the phase then commits only at its end.
+  template <typename Part, typename Operation, typename Argument, detail::PhaseChoice Choice>
+  [[nodiscard]] Status run_resumable(Container<Part, Operation, Argument>& container, Choice choice,
+                                     std::uint64_t slices, auto make, auto&&... arguments) {
+    const auto bound = detail::bind_slice<Choice>(make, arguments...);
+    return run_chosen(choice, [&](std::uint64_t current) {
+      const auto make_current = [&](std::uint64_t slice, auto update) {
+        bound(current, slice, update);
+      };
+      const auto make_slice = [&](std::uint64_t slice, std::span<const detail::Skips> attempts) {
+        detail::SliceBrake brake{updates_, halt_flag()};
+        detail::send_slice<Part, Argument>(container, make_current, slice, attempts,
+                                           container.chute_.work_flag(), brake);
+      };
+      return run_feed({&container.kept_, !detail::is_combining<Operation>,
+                       detail::may_be_replayed<typename Part::Value, Operation>, slices,
+                       make_slice});
     });
+  }
+
+  template <typename... Arguments>
+  requires(!(detail::PhaseChoice<std::remove_cvref_t<Arguments>> || ...)) Status
+      run_resumable(Arguments&&... /*arguments*/) {
+    static_assert(sizeof...(Arguments) == 0,
+                  "run_resumable must say which phase it is, or a retry could run it twice. Before "
+                  "the number of slices, write relay::Phase{number} for one phase, or "
+                  "relay::Until{end} for all that are left below end");
+    return Status::failed;
   }
 
   /// For bindings.
@@ -117,11 +133,17 @@ class State {
  private:
   friend struct state::StateAccess;
 
+  /// Each call commits the phase that it is given.
+  using PhaseRunner = std::function<Status(std::uint64_t)>;
+
   void begin_body();
   Status end_body();
-  /// Each call of `run_phase` commits one.
-  Status repeat_until(const char* call, std::uint64_t end,
-                      const std::function<Status(std::uint64_t)>& run_phase);
+  Status run_chosen(Phase chosen, const PhaseRunner& run_phase);
+  Status run_chosen(Until chosen, const PhaseRunner& run_phase);
+  /// Restores if need be, for a call that runs no phase from `end` on. Refuses one that can never
+  /// run any.
+  Status begin_call(const char* call, std::uint64_t end, bool is_resumable);
+  Status repeat_until(std::uint64_t end, const PhaseRunner& run_phase);
   Status commit_by(const char* call, const std::function<void()>& step);
   Status run_feed(const detail::Feed& feed);
   const std::atomic<bool>& halt_flag() const;
@@ -133,6 +155,9 @@ class State {
   state::Store& store_;
   Updates& updates_;
   std::unique_ptr<state::Keeper> keeper_;
+  std::uint64_t restored_phases_ = 0;
+  /// The phases below this belong to earlier calls, whether those ran or skipped them.
+  std::uint64_t end_of_calls_ = 0;
   bool is_in_body_ = false;
   bool is_in_slice_ = false;
   bool was_restored_ = false;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "../../support/call_closure.hpp"
 #include "updates_fixture.hpp"
 
 namespace cluster {
@@ -126,10 +127,12 @@ TEST_F(AtTheOwner, AResumablePhaseIsExactThroughALoss) {
     Counts counts{phases};
     relay::Mailbox<Word> post{phases, expanding_into(counts)};
     relay::State state{checkpoints, phases};
-    const relay::Status status = state.run_resumable(2, slices, [&](Word phase, Word slice) {
-      for (Word run = 0; run < runs; ++run) post.send(counts.owner({run * Key::in_a_run}), run);
-      if (self == 1 && phase == 1 && slice >= slices / 2) static_cast<void>(std::raise(SIGKILL));
-    });
+    const relay::Status status =
+        state.run_resumable(relay::Until{2}, slices, call_closure, [&](Word phase, Word slice) {
+          for (Word run = 0; run < runs; ++run) post.send(counts.owner({run * Key::in_a_run}), run);
+          if (self == 1 && phase == 1 && slice >= slices / 2)
+            static_cast<void>(std::raise(SIGKILL));
+        });
     if (status == relay::Status::done) expect_each_run(counts, now.rank(), 2 * slices);
     return status;
   });

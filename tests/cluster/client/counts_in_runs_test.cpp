@@ -11,6 +11,7 @@
 #include <span>
 #include <thread>
 
+#include "../../support/call_closure.hpp"
 #include "board.hpp"
 #include "updates_fixture.hpp"
 
@@ -251,8 +252,8 @@ TEST_F(CountsInRuns, IsExactThroughLossesInAPlainAndAResumablePhase) {
         make(slice, [&](Word key, std::uint32_t amount) { map.add(key, amount); });
       }
     });
-    if (status == relay::Status::done && state.phase() == 2)
-      status = state.run_resumable(map, slices, make);
+    if (status == relay::Status::done)
+      status = state.run_resumable(map, relay::Phase{2}, slices, call_closure, make);
     if (status == relay::Status::failed) return status;
     expect_each(map, now.rank(), 3 * slices);
     return phases.finish();

@@ -10,6 +10,7 @@
 #include <set>
 #include <vector>
 
+#include "../../support/call_closure.hpp"
 #include "updates_fixture.hpp"
 
 namespace cluster {
@@ -422,7 +423,7 @@ struct ThreeLosses {
     };
     if (state.run(2, [&](Word phase) { run_plain_phase(phase); }) == relay::Status::failed)
       return relay::Status::failed;
-    return state.run_resumable(sums, 3, slices, make);
+    return state.run_resumable(sums, relay::Until{3}, slices, call_closure, make);
   }
 
   const relay::Job& job;
@@ -460,7 +461,8 @@ TEST_F(Maps, AResumablePhaseRefusesAPartThatWasErasedFrom) {
   relay::State state{checkpoints, updates};
   ASSERT_EQ(state.run(1, [&](Word /*phase*/) { map.add(1, 1); }), relay::Status::done);
   map.local().erase(1);
-  EXPECT_EQ(state.run_resumable(map, 4, [](Word slice, auto update) { update(slice, 1); }),
+  EXPECT_EQ(state.run_resumable(map, relay::Phase{1}, 4,
+                                [](Word slice, auto update) { update(slice, 1); }),
             relay::Status::failed);
   expect_failure(relay::Reason::misuse, "since the last commit");
 }

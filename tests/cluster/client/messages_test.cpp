@@ -8,6 +8,7 @@
 #include <tuple>
 #include <vector>
 
+#include "../../support/call_closure.hpp"
 #include "updates_fixture.hpp"
 
 namespace cluster {
@@ -104,10 +105,12 @@ TEST_F(Messages, AMapOfStringsIsExactThroughALoss) {
     relay::Updates phases{now};
     relay::HashMap<Word, std::string> texts{phases};
     relay::State state{checkpoints, phases};
-    const relay::Status status = state.run_resumable(2, keys, [&](Word phase, Word key) {
-      if (phase == 1 && now.generation() == 0 && now.rank() == 1) std::ignore = std::raise(SIGKILL);
-      texts.update(key, text_of(key + phase));
-    });
+    const relay::Status status =
+        state.run_resumable(relay::Until{2}, keys, call_closure, [&](Word phase, Word key) {
+          if (phase == 1 && now.generation() == 0 && now.rank() == 1)
+            std::ignore = std::raise(SIGKILL);
+          texts.update(key, text_of(key + phase));
+        });
     if (status == relay::Status::failed) return status;
     for (Word key = 0; key < keys; ++key) {
       if (texts.owner(key) != now.rank()) continue;

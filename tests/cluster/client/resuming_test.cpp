@@ -8,6 +8,7 @@
 #include <set>
 #include <thread>
 
+#include "../../support/call_closure.hpp"
 #include "updates_fixture.hpp"
 
 namespace cluster {
@@ -41,11 +42,12 @@ class Resuming : public UpdatesScenario {
   /// Each slice adds 1 to each element.
   Status resume(
       relay::State& state, auto& array, const std::function<void(Word)>& also = [](Word) {}) {
-    return state.run_resumable(array, slices, [&](Word slice, auto update) {
-      also(slice);
-      for (Word index = 0; index < size; ++index) update(index, 1);
-      end_slice(slice);
-    });
+    return state.run_resumable(array, relay::Phase{0}, slices, call_closure,
+                               [&](Word slice, auto update) {
+                                 also(slice);
+                                 for (Word index = 0; index < size; ++index) update(index, 1);
+                                 end_slice(slice);
+                               });
   }
 
   std::optional<relay::Failure> run(const std::function<Status(relay::Updates&)>& attempt) {
@@ -89,7 +91,8 @@ TEST_F(Resuming, SlicesMayFeedAnyContainersAndHandlers) {
       sets.join(slice, slice + 1);
       end_slice(slice);
     };
-    if (state.run_resumable(1, slices, make) == Status::failed) return Status::failed;
+    if (state.run_resumable(relay::Until{1}, slices, call_closure, make) == Status::failed)
+      return Status::failed;
     EXPECT_THAT(counts.local().values(), Each(slices));
     EXPECT_THAT(seen.local().values(), Each(slices));
     merged.local().for_each([](Word /*key*/, Word sum) { EXPECT_EQ(sum, slices); });
@@ -243,7 +246,7 @@ TEST_F(Resuming, WithoutANamedContainerAnyEarlierChangeIsRefused) {
     relay::State state{checkpoints, phases};
     if (state.restore() == Status::failed) return Status::failed;
     if (self == 2) counts.add(0, 1);
-    return state.run_resumable(slices, [](Word /*slice*/) {});
+    return state.run_resumable(relay::Phase{0}, slices, [](Word /*slice*/) {});
   });
 }
 
@@ -295,7 +298,9 @@ class Snapshots : public UpdatesScenario {
       if (self == 1 && checkpoints.held_bytes() > held_before) die();
       std::this_thread::sleep_for(std::chrono::milliseconds{100});
     };
-    if (state.run_resumable(counts, many_slices, make) == Status::failed) return 0;
+    if (state.run_resumable(counts, relay::Phase{0}, many_slices, call_closure, make) ==
+        Status::failed)
+      return 0;
     return relay::Collectives{job}.all_reduce(counts.statistics().pushed).value_or(0);
   }
 
@@ -368,7 +373,8 @@ class Stragglers : public UpdatesScenario {
       std::thread{[&] { relay::ThreadHandle{times_made}.add(slice, 1); }}.join();
       ++made;
     };
-    ASSERT_EQ(state.run_resumable(1, share * ranks, make), Status::done);
+    ASSERT_EQ(state.run_resumable(relay::Until{1}, share * ranks, call_closure, make),
+              Status::done);
     EXPECT_THAT(times_made.local().values(), Each(1));
     EXPECT_EQ(made < share, job.rank() == slow) << made;
   }

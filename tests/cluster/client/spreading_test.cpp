@@ -4,6 +4,7 @@
 #include <csignal>
 #include <vector>
 
+#include "../../support/call_closure.hpp"
 #include "updates_fixture.hpp"
 
 namespace cluster {
@@ -155,7 +156,8 @@ TEST_F(Spreading, AResumablePhaseIsExactThroughALoss) {
       for (Word step = 0; step < rounds * keys.size(); ++step) update(keys[step % keys.size()], 1);
       if (self == 1 && slice >= slices / 2) static_cast<void>(std::raise(SIGKILL));
     };
-    if (state.run_resumable(map, 1, slices, make) == relay::Status::failed)
+    if (state.run_resumable(map, relay::Until{1}, slices, call_closure, make) ==
+        relay::Status::failed)
       return relay::Status::failed;
     expect_each(map, keys, slices * rounds, now.rank());
     return phases.finish();

@@ -50,10 +50,15 @@ relay::Status count_down(const relay::Job& job, relay::Checkpoints& checkpoints)
 
 relay::Status count_slices(const relay::Job& job, relay::Checkpoints& checkpoints) {
   constexpr std::uint64_t slices = 5;
-  const auto keys_of = [&](std::uint64_t round, std::uint64_t slice) {
-    if (round == 2 && slice == 3) lose_rank_1(job, 2);
-    return std::vector<std::uint64_t>{slice};
-  };
+  constexpr std::uint64_t end = rounds;
+  const struct {
+    std::vector<std::uint64_t> keys_of(std::uint64_t round, std::uint64_t slice) const {
+      if (round == 2 && slice == 3) lose_rank_1(job, 2);
+      return {slice};
+    }
+
+    const relay::Job& job;
+  } input{job};
   relay::Updates updates{job};
   relay::HashMap<std::uint64_t, int> counts{updates};
 #include "slices.inc"

@@ -8,6 +8,7 @@
 #include <system_error>
 #include <thread>
 
+#include "../../support/call_closure.hpp"
 #include "cases.hpp"
 
 namespace cases {
@@ -33,7 +34,8 @@ void throw_beside_helpers(relay::Updates& updates, const std::string& what, bool
 Status lack_a_thread_in_a_slice(const relay::Job& job, relay::State& state,
                                 relay::Array<int>& counts) {
   return state.run_resumable(
-      counts, 2, 3, [&](std::uint64_t round, auto /*slice*/, auto /*update*/) {
+      counts, relay::Until{2}, 3, call_closure,
+      [&](std::uint64_t round, auto /*slice*/, auto /*update*/) {
         if (round == 1 && job.generation() == 0 && job.rank() == 2)
           throw std::system_error{std::make_error_code(std::errc::resource_unavailable_try_again)};
       });
@@ -94,8 +96,10 @@ int commit_in_a_body(const Arguments& arguments) {
            return relay::State{checkpoints, updates}.run(2, [](std::uint64_t /*phase*/) {});
          }},
         {"run", [&] { return state.run(2, [](std::uint64_t /*phase*/) {}); }},
-        {"resumable", [&] { return state.run_resumable(counts, 4, [](auto, auto) {}); }},
-        {"rounds", [&] { return state.run_resumable(counts, 2, 4, [](auto, auto, auto) {}); }}};
+        {"resumable",
+         [&] { return state.run_resumable(counts, relay::Phase{1}, 4, [](auto, auto) {}); }},
+        {"rounds",
+         [&] { return state.run_resumable(counts, relay::Until{2}, 4, [](auto, auto, auto) {}); }}};
     return state.run(2, [&](std::uint64_t phase) {
       if (phase == 1 && calls.at(arguments.at(0))() == Status::done) say(job, "it has committed");
       for (std::uint64_t& count : counts.local().values()) ++count;
@@ -122,7 +126,8 @@ int dawdle_in_a_replay(const Arguments& arguments) {
       }
       if (dawdles) say(job, "the slice ran to its end");
     };
-    if (state.restore() == Status::failed || state.run_resumable(counts, 8, make) == Status::failed)
+    if (state.restore() == Status::failed ||
+        state.run_resumable(counts, relay::Phase{0}, 8, call_closure, make) == Status::failed)
       return Status::failed;
     say(job, fmt::format("count {}", counts.local().values()[0]));
     return Status::done;

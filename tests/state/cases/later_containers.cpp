@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <optional>
 
+#include "../../support/call_closure.hpp"
 #include "cases.hpp"
 
 namespace cases {
@@ -66,7 +67,8 @@ Status run_stages_until(relay::Job& job, relay::Checkpoints& checkpoints, Word e
     if (slice >= 20) lose_one_in(updates, static_cast<int>(round));
     update(0, 1);
   };
-  if (state.run_resumable(sums, end, 30, make) == Status::failed) return Status::failed;
+  if (state.run_resumable(sums, relay::Until{end}, 30, call_closure, make) == Status::failed)
+    return Status::failed;
   for (const Word sum : sums.local().values()) fmt::print("sum {}\n", sum);
   return updates.finish();
 }

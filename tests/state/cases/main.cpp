@@ -10,6 +10,7 @@
 #include <optional>
 #include <thread>
 
+#include "../../support/call_closure.hpp"
 #include "cases.hpp"
 
 namespace cases {
@@ -225,8 +226,9 @@ int prefill_a_map(const Arguments& arguments) {
     const auto body = [&](std::uint64_t phase) {
       if (phase == 1) kill_in(job, 0, 1);
     };
-    const Status status =
-        arguments.at(0) == "resumable" ? state.run_resumable(map, 2, 6, make) : state.run(2, body);
+    const Status status = arguments.at(0) == "resumable"
+                              ? state.run_resumable(map, relay::Until{2}, 6, call_closure, make)
+                              : state.run(2, body);
     if (status == Status::failed) return status;
     map.local().for_each([](int key, int /*count*/) { fmt::print("key {}\n", key); });
     return updates.finish();
@@ -273,7 +275,7 @@ int differ(const Arguments& arguments) {
     if (state.restore() == Status::failed) return Status::failed;
     if (what == "commit") return state.commit();
     const int slices = what == "fewer-slices" ? 15 : what == "more-slices" ? 20 : 16;
-    return state.run_resumable(what == "container" ? second : first, slices,
+    return state.run_resumable(what == "container" ? second : first, relay::Phase{0}, slices,
                                [](std::uint64_t /*slice*/, auto update) { update(0, 1); });
   });
 }
@@ -325,11 +327,12 @@ int throw_in_a_slice(const Arguments& /*arguments*/) {
     relay::Lists<int> lists{updates, 30};
     relay::State state{checkpoints, updates};
     if (state.restore() == Status::failed) return Status::failed;
-    return state.run_resumable(lists, 9, [&](std::uint64_t slice, auto update) {
-      if (slice >= 6) kill_in(job, 0, 1);
-      if (job.generation() > 0 && slice == 8) throw 42;
-      update(0, 1);
-    });
+    return state.run_resumable(lists, relay::Phase{0}, 9, call_closure,
+                               [&](std::uint64_t slice, auto update) {
+                                 if (slice >= 6) kill_in(job, 0, 1);
+                                 if (job.generation() > 0 && slice == 8) throw 42;
+                                 update(0, 1);
+                               });
   });
 }
 
@@ -343,10 +346,13 @@ int resume_half_a_phase(const Arguments& arguments) {
     relay::State state{checkpoints, updates};
     if (state.restore() == Status::failed) return Status::failed;
     if (is_doomed && job.generation() > 0) std::raise(SIGKILL);
-    return state.run_resumable(lists, 4, [&](std::uint64_t slice, auto update) {
-      if (is_doomed && slice >= 2 && job.rank() == 1) std::raise(SIGKILL);
-      for (int key = 0; key < 2; ++key) update(key, std::array{key, static_cast<int>(slice)});
-    });
+    return state.run_resumable(lists, relay::Phase{0}, 4, call_closure,
+                               [&](std::uint64_t slice, auto update) {
+                                 if (is_doomed && slice >= 2 && job.rank() == 1)
+                                   std::raise(SIGKILL);
+                                 for (int key = 0; key < 2; ++key)
+                                   update(key, std::array{key, static_cast<int>(slice)});
+                               });
   });
 }
 
@@ -384,14 +390,15 @@ int half_apply(const Arguments& arguments) {
     relay::Array<int, AddAndThrow> counts{updates, 1, {}, {throw_after_the_loss}};
     relay::State state{checkpoints, updates};
     if (state.restore() == Status::failed) return Status::failed;
-    const Status status = state.run_resumable(counts, 1, [&](std::uint64_t, auto update) {
-      update(0, 1);
-      try {
-        while (job.generation() == 0 && !updates.failure()) updates.begin_and_serve();
-      } catch (const std::runtime_error&) {
-        // The phase has been given up.
-      }
-    });
+    const Status status = state.run_resumable(
+        counts, relay::Phase{0}, 1, call_closure, [&](std::uint64_t, auto update) {
+          update(0, 1);
+          try {
+            while (job.generation() == 0 && !updates.failure()) updates.begin_and_serve();
+          } catch (const std::runtime_error&) {
+            // The phase has been given up.
+          }
+        });
     if (status == Status::done && job.rank() == 0) {
       fmt::print("count {}\n", counts.local().values()[0]);
     }

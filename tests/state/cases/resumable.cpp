@@ -4,6 +4,7 @@
 #include <csignal>
 #include <map>
 
+#include "../../support/call_closure.hpp"
 #include "cases.hpp"
 
 namespace cases {
@@ -21,7 +22,8 @@ Status count_resumably(const relay::Job& job, relay::State& state, auto& counts,
     for (std::uint64_t key = 0; key < keys; ++key) update(key, 1);
     if (what == "array-commit-in-make") static_cast<void>(state.commit());
   };
-  if (state.run_resumable(counts, 12, make) == Status::failed) return Status::failed;
+  if (state.run_resumable(counts, relay::Phase{1}, 12, call_closure, make) == Status::failed)
+    return Status::failed;
   int own = 0;
   counts.local().for_each([&](auto /*key*/, int count) { own += count; });
   const std::optional<int> total = relay::Collectives{job}.all_reduce(own);
@@ -72,7 +74,8 @@ int resume_in_rounds(const Arguments& arguments) {
         static_cast<void>(std::raise(SIGKILL));
       update(0, static_cast<int>(10 * round + slice));
     };
-    if (state.run_resumable(lists, std::stoul(arguments.at(1)), 6, make) == Status::failed)
+    if (state.run_resumable(lists, relay::Until{std::stoul(arguments.at(1))}, 6, call_closure,
+                            make) == Status::failed)
       return Status::failed;
     lists.local().for_each([](auto /*index*/, const std::vector<int>& list) {
       for (const int entry : list) fmt::print("{}\n", entry);

@@ -5,6 +5,8 @@
 #include <unordered_map>
 #include <vector>
 
+#include "../../support/call_closure.hpp"
+
 namespace client {
 namespace {
 
@@ -110,12 +112,14 @@ relay::Status Program::run_resumable(std::uint64_t phase, relay::State& state,
                                      const std::function<bool()>& before_update) {
   diary += letter_of(phase);
   const auto feed = [&](auto& container, auto update_of) {
-    return state.run_resumable(
-        container, phase + 1, slices, [&](auto /*round*/, std::uint64_t slice, auto update) {
-          for_each_update(phase, slice, [&](std::uint64_t number, std::uint64_t random) {
-            if (before_update()) std::apply(update, update_of(number, random));
-          });
-        });
+    return state.run_resumable(container, relay::Until{phase + 1}, slices, call_closure,
+                               [&](auto /*round*/, std::uint64_t slice, auto update) {
+                                 for_each_update(phase, slice,
+                                                 [&](std::uint64_t number, std::uint64_t random) {
+                                                   if (before_update())
+                                                     std::apply(update, update_of(number, random));
+                                                 });
+                               });
   };
   using Word = std::uint64_t;
   if (phase % turns == of_sums) {

@@ -33,6 +33,7 @@
 #include <string>
 #include <vector>
 
+#include "../../support/call_closure.hpp"
 #include "relay/relay.hpp"
 
 namespace {
@@ -200,7 +201,8 @@ class Program {
       }
     };
     phase_ = phase + 1;
-    const Status status = state.run_resumable(table, slices, make);
+    const Status status =
+        state.run_resumable(table, relay::Phase{phase}, slices, call_closure, make);
     phase_ = state.phase();
     if (status == Status::failed) pass("making");
     return status;

@@ -16,6 +16,7 @@
 #include <string_view>
 #include <vector>
 
+#include "../../support/call_closure.hpp"
 #include "relay/relay.hpp"
 
 // What a program changes when it moves to format 3: lists of fields, and labels for like arrays.
@@ -125,12 +126,13 @@ class Program {
   }
 
   Status add_edges(bool is_doomed, bool is_reordered) {
-    return state_.run_resumable(edges_, slices, [&](Word slice, auto update) {
-      if (is_doomed && slice >= 3 && job_.rank() == 1) die();
-      for (std::uint32_t key = 0; key < keys; ++key) {
-        update(Place{7, is_reordered ? keys - 1 - key : key}, Sample{'e', 1});
-      }
-    });
+    return state_.run_resumable(
+        edges_, relay::Phase{state_.phase()}, slices, call_closure, [&](Word slice, auto update) {
+          if (is_doomed && slice >= 3 && job_.rank() == 1) die();
+          for (std::uint32_t key = 0; key < keys; ++key) {
+            update(Place{7, is_reordered ? keys - 1 - key : key}, Sample{'e', 1});
+          }
+        });
   }
 
   /// Prints how many entries are right here, and each that is wrong.

@@ -36,6 +36,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "../../support/call_closure.hpp"
 #include "relay/relay.hpp"
 
 namespace {
@@ -212,10 +213,11 @@ class Program {
   Status run_phase(relay::State& state, auto& table) {
     kept_phase_ = phase_ + 1;
     multiplications_ = 0;
-    const Status status = state.run_resumable(table, slices, [&](Word slice, auto update) {
-      if (slice >= number_of("STRIKING_SLICE", slices / 2)) pass("making");
-      make(phase_, slice, update);
-    });
+    const Status status = state.run_resumable(
+        table, relay::Phase{state.phase()}, slices, call_closure, [&](Word slice, auto update) {
+          if (slice >= number_of("STRIKING_SLICE", slices / 2)) pass("making");
+          make(phase_, slice, update);
+        });
     if (status == Status::failed) pass("making");
     phase_ = state.phase();
     return status;

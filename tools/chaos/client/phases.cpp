@@ -104,13 +104,15 @@ std::optional<CommitSeen> Phases::restore() {
 
 Status Phases::run_resumable(auto& container, auto update_of) {
   step_ = Moment::resumable;
-  const auto make = [&](std::uint64_t slice, auto update) {
-    for (std::uint64_t place = 0; place < plan_.slice_updates; ++place) {
-      if (slice >= plan_.slices / 2 && place == plan_.slice_updates / 2) pass_(step_);
-      std::apply(update, update_of(slice * plan_.slice_updates + place));
+  const auto make = [](std::uint64_t slice, auto update, const Phases& self, const auto& numbered) {
+    const PhasePlan& plan = self.plan_;
+    for (std::uint64_t place = 0; place < plan.slice_updates; ++place) {
+      if (slice >= plan.slices / 2 && place == plan.slice_updates / 2) self.pass_(self.step_);
+      std::apply(update, numbered(slice * plan.slice_updates + place));
     }
   };
-  const Status status = state_.run_resumable(container, plan_.slices, make);
+  const Status status = state_.run_resumable(container, relay::Phase{state_.phase()}, plan_.slices,
+                                             make, *this, update_of);
   // In a large job, some have made no slice of the second half.
   if (status == Status::done && plan_.slices / 2 + updates_.job().size() > plan_.slices) {
     pass_(step_);
