@@ -46,6 +46,7 @@ void Keeper::Committer::see_leavers_off() {
   forecast_.hold_leavers();
   has_seen_leavers_off_ = true;
   JobAccess{job_}.see_leavers_off(exchange_);
+  throw EpochFailed{};
 }
 
 HeldCommit& Keeper::Committer::save(HeldCommit started) {

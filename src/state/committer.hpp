@@ -30,7 +30,8 @@ class Keeper::Committer {
   /// Whether the last of those two has found that some process is leaving. All must then see it
   /// off.
   bool has_leavers() const { return saver_.has_leavers(); }
-  void see_leavers_off();
+  /// The generation fails, so it throws EpochFailed.
+  [[noreturn]] void see_leavers_off();
   bool has_seen_leavers_off() const { return has_seen_leavers_off_; }
 
   // The single steps, for a restore.

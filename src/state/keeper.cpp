@@ -131,7 +131,8 @@ void Keeper::commit_phase() {
   last_cost_ = Clock::now() - began;
 }
 
-/// The commit is done, even if the generation fails here.
+/// The commit stands, but its call fails if hosts leave here. They take their part of the
+/// containers along, so the rest have a whole result only after a restore.
 void Keeper::follow_commit() {
   if (committer_->has_leavers()) committer_->see_leavers_off();
   forecast_.begin_phase();
@@ -139,10 +140,6 @@ void Keeper::follow_commit() {
 
 bool Keeper::finds_itself_left_behind() {
   return disk_->is_left_behind() && !std::exchange(job_.custody().was_left_behind, true);
-}
-
-bool Keeper::has_seen_leavers_off() const {
-  return committer_->has_seen_leavers_off();
 }
 
 std::uint64_t Keeper::phases() const {

@@ -33,8 +33,6 @@ class Keeper {
   void expect_no_commit() { forecast_.expect_none(); }
 
   std::uint64_t phases() const;
-  /// Then the generation has failed in all processes, though the last commit was done.
-  bool has_seen_leavers_off() const;
   /// See DiskWriter::is_left_behind(). It is true only once, so that no job regroups for ever.
   bool finds_itself_left_behind();
 

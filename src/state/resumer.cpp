@@ -344,10 +344,7 @@ double Keeper::Resumer::share_changed(std::size_t container) const {
 }
 
 void Keeper::Resumer::let_leavers_go(bool has_leavers) {
-  if (has_leavers) {
-    committer_.see_leavers_off();
-    throw EpochFailed{};
-  }
+  if (has_leavers) committer_.see_leavers_off();
   // The agent now fails the generation, or gives the notice up. A slice would only delay that.
   is_notice_stale_ = true;
   forecast_.expect_none();

@@ -120,12 +120,10 @@ Status State::repeat_until(const char* call, std::uint64_t end,
   require_no_slice(call);
   if (is_in_body_) return refuse_in_body(call);
   if (!was_restored_ && restore() == Status::failed) return Status::failed;
-  while (!has_failed_ && !keeper_->has_seen_leavers_off() && phase() < end) {
+  while (!has_failed_ && phase() < end) {
     state::JobAccess{updates_.job()}.note_phases_left(true);
     if (run_phase(phase()) == Status::failed) break;
   }
-  // The results are for those that stay to use, even if no phase is left.
-  if (keeper_->has_seen_leavers_off() && updates_.finish() == Status::failed) has_failed_ = true;
   keeper_->expect_no_commit();
   store_.has_run_to_the_end = !has_failed_;
   if (!has_failed_)
