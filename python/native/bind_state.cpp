@@ -179,7 +179,6 @@ class StateHandle {
   /// Python has run the phases itself, so this run has none left.
   void note_the_end(std::uint64_t end) {
     session_.call([&] {
-      // It fails if hosts have left at the last commit.
       if (keeping_->state.run(end, {}) == Status::failed)
         throw JobFailed{phases_->updates.job().failure().value()};
     });

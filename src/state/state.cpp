@@ -136,12 +136,10 @@ Status State::begin_call(const char* call, std::uint64_t end, bool is_resumable)
 }
 
 Status State::repeat_until(std::uint64_t end, const PhaseRunner& run_phase) {
-  while (!has_failed_ && !keeper_->has_seen_leavers_off() && phase() < end) {
+  while (!has_failed_ && phase() < end) {
     state::JobAccess{updates_.job()}.note_phases_left(true);
     if (run_phase(phase()) == Status::failed) break;
   }
-  // The results are for those that stay to use, even if no phase is left.
-  if (keeper_->has_seen_leavers_off() && updates_.finish() == Status::failed) has_failed_ = true;
   end_of_calls_ = std::max(end_of_calls_, end);
   keeper_->expect_no_commit();
   store_.has_run_to_the_end = !has_failed_;
