@@ -92,7 +92,7 @@ TimedRun ResumableRun::run(const relay::Job& job, const auto& slices) {
       [&](std::uint64_t index, std::uint64_t sum) { note(result.got, index, sum); });
   for (std::uint64_t slice = job.rank(); slice < slices.count(); slice += job.size()) {
     if (auto failure = job.failure()) throw JobFailed(*failure);
-    make(slice, [&](std::uint64_t index, std::uint64_t amount) {
+    slices.make(slice, [&](std::uint64_t index, std::uint64_t amount) {
       note(result.sent[table.owner(index)], index, amount);
     });
   }
