@@ -76,7 +76,7 @@ def catch_trouble(call, aborts):
 
         if call == "run_resumable":
             state.run_resumable(counts, 3, work, rounds=1)
-        for _ in state.phases(1):
+        for _ in () if call == "run_resumable" else state.phases(1):
             if call == "add":
                 work(counts.add(0))
             elif call == "advance":
