@@ -58,3 +58,5 @@ set_tests_properties(state.large.Costs state.long_list.Losses state.long_list.Me
 add_python_test(state.fields.Compiling fields_test.py TIMEOUT 600 PROCESSORS 1 LABELS state
                 ENVIRONMENT CXX=${CMAKE_CXX_COMPILER}
                             RELAY_INCLUDES=${PROJECT_SOURCE_DIR}/include:${PROJECT_BINARY_DIR}/include)
+add_python_test(state.slice_call.Compiling slice_call_test.py TIMEOUT 600 PROCESSORS 1 LABELS state
+                ENVIRONMENT CXX=${CMAKE_CXX_COMPILER} RELAY_INCLUDES=${PROJECT_SOURCE_DIR}/include)

@@ -24,7 +24,7 @@ class Detours {
   /// It lasts until the next step.
   const PeerStatus& status_of(const detector::Peer& peer) const;
   void send(detector::Peer& peer, const wire::Bytes& message, Time now);
-  bool has_route(AgentId peer) const;
+  std::optional<AgentId> third_to(AgentId peer) const;
   bool needs_paused_thirds(Time now) const { return search_.needs_the_mute(now); }
   bool is_direct(AgentId peer) const { return !detours_.contains(peer); }
   /// As Mesh::is_paused(), by the route.
@@ -56,8 +56,8 @@ class Detours {
   DirectPaths& paths_;
   Introduce introduce_;
   Search search_;
-  Third third_;
   std::map<AgentId, Detour> detours_;
+  Third third_;
   bool have_moved_ = false;
   bool is_stopped_;
   Events events_;
