@@ -239,6 +239,7 @@ void Agent::join_the_mesh(Time now) {
   if (signed_listener)
     address.signed_port = network_->take_signed_calls(std::move(*signed_listener));
   core_.emplace(*network_, address, timeouts_from({}), is_queue_full);
+  core_->set_bridge_gauge([this](Time since) { return bridge_.paths_served(since); });
   // Off by default, since a slow host should only delay, and the rest must have room for its state.
   // With it, such a host leaves after about 10 s, where it cost 8 to 12 times a calm phase.
   // Turn it on for a job that can recover, on many or shared machines. See

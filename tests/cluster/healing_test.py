@@ -56,17 +56,18 @@ class Hosts(unittest.TestCase):
     def on(self, host, command):
         return shell(f"{' '.join(self.entering(host))} sh -c '{command}'")
 
-    def start_load(self, timeout_s=TIMEOUT_S):
+    def start_load(self, timeout_s=TIMEOUT_S, processes=1):
         hosts = len(self.holders)
         meeting = pathlib.Path(programs.temporary_folder(self))
         variables = {"MEETING_DIR": str(meeting), "RELAY_SECRET": os.urandom(16).hex(),
                      "RELAY_HOPS": "1", "RELAY_PACKING": "off"} | programs.new_job()
         self.launchers = [self.enterContext(programs.started(
-            [*self.entering(host), programs.program("relay"), "run", "-n", "1", "--nodes", hosts,
-             "--node-rank", host, "--rendezvous", f"{address_of(0)}:7000", "--timeout", timeout_s,
-             programs.program("cluster-client"), "Memory.HotTargetFallsBehind"], variables))
+            [*self.entering(host), programs.program("relay"), "run", "-n", processes, "--nodes",
+             hosts, "--node-rank", host, "--rendezvous", f"{address_of(0)}:7000", "--timeout",
+             timeout_s, programs.program("cluster-client"), "Memory.HotTargetFallsBehind"],
+            variables))
             for host in range(hosts)]
-        self.load = hot_target.Load(self.launchers[0], hosts, meeting)
+        self.load = hot_target.Load(self.launchers[0], hosts * processes, meeting)
         self.pids = self.load.hear("pid")
         self.load.order("start")
         self.load.hear("bound")
@@ -119,9 +120,11 @@ class Hosts(unittest.TestCase):
 
     def assert_finishes(self):
         self.load.order("stop")
+        results = []
         for launcher in self.launchers:
-            result = programs.finish(launcher)
+            results.append(result := programs.finish(launcher))
             self.assertEqual(result.returncode, 0, result.stdout + result.stderr)
+        return results
 
 
 class Connection(Hosts):
