@@ -24,7 +24,7 @@ class WaitingLine {
   }
 
  private:
-  static constexpr Duration longest_silence = 400ms;
+  static constexpr Duration longest_silence = 500ms;
 
   Time first_since_ = never;
   Time first_asked_at_{};

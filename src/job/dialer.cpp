@@ -126,6 +126,7 @@ void Dialer::judge_detour(const AgentAddress& third, Stage stage, Time now) {
   } else {
     // That third has done its part, so there is no other to look for.
     next_detour_ = call_back_at_;
+    awaits_a_third_ = false;
   }
 }
 
@@ -228,8 +229,9 @@ void Dialer::dial_by_third(Time now) {
   }
   Thirds::Ticket ticket = switchboard_.thirds.take_ticket();
   const AgentAddress* const third = ticket ? choose_third(now) : nullptr;
-  if (third == nullptr) {
-    next_detour_ = Switchboard::next_look(now + HostPath::shortest_gap / 2);
+  awaits_a_third_ = third == nullptr;
+  if (awaits_a_third_) {
+    next_detour_ = Switchboard::next_look(now);
     return;
   }
   tried_thirds_[third] = now;
@@ -291,6 +293,7 @@ void Dialer::distrust(Time now) {
 void Dialer::note_answer(AgentId third, Time asked_at, Time now) {
   if (request_.address.is_local()) return;
   path().note_answer(third, asked_at, now);
+  if (std::exchange(awaits_a_third_, false)) next_detour_ = now;
   // No attempt has met the network as it is now.
   if (now >= asked_at + late_answer || (!dialled_at_ && now >= next_direct_)) {
     is_direct_free_ = true;

@@ -134,6 +134,8 @@ class Dialer {
   bool is_refused_ = false;
 
   Time next_detour_;
+  /// It found none to call at its last look.
+  bool awaits_a_third_ = false;
   Time searched_at_;
   /// When it last called through each.
   std::map<const AgentAddress*, Time> tried_thirds_;

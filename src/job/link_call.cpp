@@ -8,6 +8,7 @@
 namespace relay {
 namespace {
 
+constexpr Duration look_interval = 100ms;
 /// A longer gap between two looks was this process's own pause, in which it tried nothing.
 constexpr Duration longest_gap = 500ms;
 constexpr Duration time_for_a_last_attempt = 1s;
@@ -59,7 +60,8 @@ std::optional<Dialer::Answer> LinkCall::step(Time now) {
     for_agent_.emplace_back(QueueQuery{peer_});
   }
   report(now);
-  switchboard_.wake_by(is_local_ ? now + longest_gap / 2 : Switchboard::next_look(now));
+  switchboard_.wake_by(is_local_ || is_host_silent(now) ? Switchboard::next_look(now)
+                                                        : now + look_interval);
   return std::nullopt;
 }
 
@@ -67,6 +69,10 @@ void LinkCall::restart_clock(Time now) {
   counted_ = unjudged_ = unheld_ = refused_ = 0s;
   last_look_ = now;
   dialer_.end_last_try();
+}
+
+bool LinkCall::is_host_silent(Time now) const {
+  return asked_at_ && now >= *asked_at_ + shortest_pause;
 }
 
 Duration LinkCall::query_interval() const {
@@ -127,8 +133,8 @@ void LinkCall::report(Time now) {
     for_agent_.emplace_back(DeadLink{peer_, /*is_refused=*/true});
   }
   // It matters only once the job has halted, and only of a host that answers.
-  const bool is_host_silent = asked_at_ && now >= *asked_at_ + shortest_pause;
-  if (now >= next_mention_ && (!is_host_silent || generation_.ledger.is_halted()) && is_overdue()) {
+  if (now >= next_mention_ && (!is_host_silent(now) || generation_.ledger.is_halted()) &&
+      is_overdue()) {
     next_mention_ = now + time_to_answer;
     for_agent_.emplace_back(UnansweredCall{peer_});
   }

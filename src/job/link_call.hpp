@@ -42,6 +42,7 @@ class LinkCall {
  private:
   /// As between agents, a short one must leave time for a second try.
   Duration timeout() const { return std::max<Duration>(switchboard_.timeouts.timeout, 2s); }
+  bool is_host_silent(Time now) const;
   Duration query_interval() const;
   void count_time(const QueueState& state, Time now);
   void report(Time now);

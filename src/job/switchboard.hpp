@@ -30,8 +30,8 @@ class Switchboard {
 
   /// Asks for the control thread's next step to be no later than this.
   void wake_by(Time time) { deadline_ = std::min(deadline_, time); }
-  /// Ten a second, so that the many calls of a split share their steps.
-  static Time next_look(Time now) { return now - now.time_since_epoch() % 100ms + 100ms; }
+  /// For a call that can only wait. It is the same for all, so that those of a split share steps.
+  static Time next_look(Time now) { return now - now.time_since_epoch() % 250ms + 250ms; }
   /// Sleeps until then, or until there is something to read or write.
   void wait();
 
