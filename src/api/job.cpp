@@ -198,8 +198,8 @@ void Job::interrupt(const std::string& message) {
 }
 
 void Job::report_mismatch(const std::string& message) {
-  if (generation_->roster.probation().ranks.empty()) return abort(message, Reason::misuse);
-  // An abort would outlast their loss. The job's own mismatch comes again without them.
+  if (generation_->roster.generation == 0) return abort(message, Reason::misuse);
+  // An abort would outlast the loss of newcomers. The job's own mismatch comes again without them.
   generation_->ledger.raise_alarm({Reason::misuse, message});
 }
 
