@@ -126,6 +126,13 @@ void Attempt::follow_handshake(Time now) {
   since_ = now;
 }
 
+Hello Attempt::stamp(Hello hello) const {
+  hello.is_detour = third_ != nullptr;
+  hello.round_trip_ms =
+      static_cast<std::uint32_t>(channel_->socket().peer_signs().round_trip / 1ms);
+  return hello;
+}
+
 Duration Attempt::test_delay(Time now) const {
   // A detour has two legs.
   return stage_ == Stage::testing ? now - since_ - 2 * switchboard_.round_trip() : 0s;

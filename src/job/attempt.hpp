@@ -45,6 +45,8 @@ class Attempt {
   const AgentAddress* third() const { return third_; }
   /// When it began, began its test, or was introduced.
   Time since() const { return since_; }
+  /// That Hello, with what it has to say of this route. Only once it is open.
+  Hello stamp(Hello hello) const;
   /// How much longer its test has taken than it should.
   Duration test_delay(Time now) const;
   /// Whether all is as it would be with a paused peer, so that another attempt would be no use.

@@ -58,9 +58,8 @@ void LinkBroker::order(ConveyorId conveyor, std::uint64_t plan, const std::vecto
 
 void LinkBroker::begin_call(const LinkOrder& link, Time now) {
   Dialer::Request request = request_to(generation_, link.id.peer);
-  request.message = [hello = hello_for(link.id)](const Attempt& attempt) mutable {
-    hello.is_detour = attempt.third() != nullptr;
-    return hello;
+  request.message = [hello = hello_for(link.id)](const Attempt& attempt) {
+    return attempt.stamp(hello);
   };
   request.descriptors = descriptors_for(link);
   if (!link.can_resume) request.routes = Dialer::Routes::direct_only;
@@ -237,7 +236,7 @@ void LinkBroker::welcome(Rank rank, const Hello& hello, std::unique_ptr<Channel>
   const Key key{hello.conveyor, {hello.hop, rank}};
   if (hello.is_detour) switchboard_.path_to(host_of(rank)).note_detour(now);
   const bool is_local = channel->socket().is_local();
-  if (!is_local && is_too_slow(key.second, channel->socket()))
+  if (!is_local && is_too_slow(key.second, hello, channel->socket()))
     return answer_and_hang_up(std::move(channel), Later{}, now);
   if (!is_local && (hello.count > 0 || is_made(hello.conveyor)))
     return welcome_again(key, hello, std::move(channel), now);
@@ -269,10 +268,11 @@ void LinkBroker::welcome_again(const Key& key, const Hello& hello, std::unique_p
 }
 
 /// If the last packet of TCP's handshake was lost, the kernel took the wait for the round trip, and
-/// would retry that slowly on this link. A path may really be so slow, so the refusals are few.
-bool LinkBroker::is_too_slow(LinkId id, const os::Socket& socket) {
+/// would retry that slowly on this link. If the dialler sees it too, the path really is so slow.
+bool LinkBroker::is_too_slow(LinkId id, const Hello& hello, const os::Socket& socket) {
   const Duration slowest_retry = std::max<Duration>(switchboard_.timeouts.timeout / 4, 2s);
-  if (socket.peer_signs().first_retry > slowest_retry &&
+  const os::PeerSigns signs = socket.peer_signs();
+  if (signs.first_retry > slowest_retry && signs.round_trip > hello.round_trip_ms * 2ms &&
       ++slow_calls_[id] <= most_slow_calls_put_off)
     return true;
   slow_calls_.erase(id);

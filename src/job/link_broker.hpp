@@ -109,7 +109,7 @@ class LinkBroker {
   bool is_made(ConveyorId conveyor) const { return conveyor < conveyors_made_; }
   void welcome_again(const Key& key, const Hello& hello, std::unique_ptr<Channel> channel,
                      Time now);
-  bool is_too_slow(LinkId id, const os::Socket& socket);
+  bool is_too_slow(LinkId id, const Hello& hello, const os::Socket& socket);
   void answer_and_hang_up(std::unique_ptr<Channel> channel, const Message& answer, Time now);
   /// These three return whether they have ended.
   bool continue_offer(Offer& offer, Time now);

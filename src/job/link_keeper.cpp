@@ -167,8 +167,7 @@ Message LinkKeeper::message_for(const Attempt& attempt) {
   offered_ = {++highest_count_, context_.generation.self};
   Hello hello = hello_;
   hello.count = offered_.count;
-  hello.is_detour = attempt.third() != nullptr;
-  return hello;
+  return attempt.stamp(hello);
 }
 
 Dialer::Request LinkKeeper::request(Dialer::Routes routes) {

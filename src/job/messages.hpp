@@ -31,10 +31,12 @@ struct Hello {
   bool is_detour = false;
   /// This is no connection for the link. The dialler's own calls lose full packets.
   bool asks_for_a_call = false;
+  /// As the dialler's kernel has measured it on this connection.
+  std::uint32_t round_trip_ms = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.from, self.to, self.roster_id, self.conveyor, self.hop, self.plan,
-                    self.count, self.is_detour, self.asks_for_a_call);
+                    self.count, self.is_detour, self.asks_for_a_call, self.round_trip_ms);
   }
 };
 

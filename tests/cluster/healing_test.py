@@ -57,6 +57,10 @@ class Hosts(unittest.TestCase):
         return shell(f"{' '.join(self.entering(host))} sh -c '{command}'")
 
     def start_load(self, timeout_s=TIMEOUT_S, processes=1):
+        self.join(timeout_s, processes)
+        self.connect()
+
+    def join(self, timeout_s=TIMEOUT_S, processes=1):
         hosts = len(self.holders)
         meeting = pathlib.Path(programs.temporary_folder(self))
         variables = {"MEETING_DIR": str(meeting), "RELAY_SECRET": os.urandom(16).hex(),
@@ -69,6 +73,8 @@ class Hosts(unittest.TestCase):
             for host in range(hosts)]
         self.load = hot_target.Load(self.launchers[0], hosts * processes, meeting)
         self.pids = self.load.hear("pid")
+
+    def connect(self):
         self.load.order("start")
         self.load.hear("bound")
 

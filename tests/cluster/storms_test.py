@@ -9,23 +9,26 @@ import unittest
 import programs
 from healing_test import Hosts, address_of
 from jam_test import enter_own_network
+from slow_switch import SlowSwitch
 
 # As in src/job/call_budget.hpp, at the default timeout.
 BURST = 32
 CALLS_A_SECOND = 64 / 30
 
 
-class Split(Hosts):
-    def count_calls(self, host):
+class Calls(Hosts):
+    def count_calls(self, host, match="tcp flags == syn"):
         """From now on. A call that the kernel repeats keeps its port, and so counts once."""
         self.on(host, 'nft add set ip faults ports "{ type inet_service . ipv4_addr; flags dynamic;'
                       ' }" && nft add chain ip faults departures "{ type filter hook output '
-                      'priority 0; }" && nft add rule ip faults departures tcp flags == syn '
+                      f'priority 0; }}" && nft add rule ip faults departures {match} '
                       '"add @ports { tcp sport . ip daddr }"')
 
     def calls(self, host):
         return set(re.findall(r"(\d+) \. ([\d.]+)", self.on(host, "nft list set ip faults ports")))
 
+
+class Split(Calls):
     def test_calls_keep_to_the_budget_and_a_long_cut_only_delays(self):
         hosts, cut_s = 10, 20
         near, far = range(hosts // 2), range(hosts // 2, hosts)
@@ -42,6 +45,25 @@ class Split(Hosts):
         # Only a process calls a host of its own side, for a detour.
         through_thirds = [port for port, address in calls if address in map(address_of, near)]
         self.assertLessEqual(len(through_thirds), BURST + CALLS_A_SECOND * seconds)
+        self.assert_finishes()
+
+
+class LongRoundTrip(Calls):
+    def test_a_call_is_not_put_off_for_it(self):
+        if not os.access("/dev/net/tun", os.W_OK):
+            programs.skip_case(self, "this needs /dev/net/tun")
+        switch = SlowSwitch(round_trip_s=0)
+        self.boot(2, switch)
+        self.addCleanup(switch.close)
+        switch.start()
+        self.join(timeout_s=6)
+        port = re.search(rf":(\d+) .*pid={self.pids[1]},", self.on(1, "ss -tlnpH"))[1]
+        self.count_calls(0, f"tcp dport {port} meta length gt 100")
+        switch.delay_s = 0.6
+        self.connect()
+        switch.delay_s = 0
+        # There are two links, and each that was put off would take three calls.
+        self.assertLessEqual(len(self.calls(0)), 3)
         self.assert_finishes()
 
 
