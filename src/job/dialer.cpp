@@ -121,6 +121,7 @@ void Dialer::judge_detour(const AgentAddress& third, Stage stage, Time now) {
   if (stage != Stage::put_off && stage != Stage::crowded_out) return;
   call_back_ = &third;
   call_back_at_ = now + longest_back_off;
+  is_call_back_free_ = stage == Stage::put_off;
   if (stage == Stage::crowded_out) {
     path().owe(third);
   } else {
@@ -164,12 +165,16 @@ bool Dialer::can_afford_direct(Time now) {
   if (std::exchange(is_direct_free_, false) || request_.address.is_local()) return true;
   if (path().healed_at() > dialled_at_.value_or(began_)) return true;
   if (last_try_since_ && path().answers(began_, now)) return true;
-  const bool can_afford =
-      request_.routes == Routes::back_to_direct
-          ? path().may_scout(next_direct_, now)
-          : switchboard_.budget.pay(path().prospect(began_, now), next_direct_, now);
-  has_paid_ |= can_afford;
-  return can_afford;
+  if (request_.routes != Routes::back_to_direct) return pay(next_direct_, now);
+  const bool may_scout = path().may_scout(next_direct_, now);
+  has_paid_ |= may_scout;
+  return may_scout;
+}
+
+bool Dialer::pay(Time waiting_since, Time now) {
+  const bool is_paid = switchboard_.budget.pay(path().prospect(began_, now), waiting_since, now);
+  has_paid_ |= is_paid;
+  return is_paid;
 }
 
 void Dialer::dial_directly(Time now) {
@@ -244,7 +249,9 @@ void Dialer::dial_by_third(Time now) {
 }
 
 const AgentAddress* Dialer::choose_third(Time now) {
-  if (call_back_ != nullptr && now >= call_back_at_) return std::exchange(call_back_, nullptr);
+  if (call_back_ != nullptr && now >= call_back_at_ &&
+      (is_call_back_free_ || pay(call_back_at_, now)))
+    return std::exchange(call_back_, nullptr);
   const AgentAddress* const other = request_.failed_third != nullptr ? search(now) : nullptr;
   const AgentAddress* const failed = std::exchange(request_.failed_third, nullptr);
   if (other != nullptr) return other;

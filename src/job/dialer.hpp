@@ -107,6 +107,7 @@ class Dialer {
   void note_failure(const Attempt& attempt, Time now);
   void introduce(Attempt& attempt, Time now);
   bool can_afford_direct(Time now);
+  bool pay(Time waiting_since, Time now);
   void dial_directly(Time now);
   void make_room_for_direct(Time now);
   Duration time_to_connect(Time now) const;
@@ -142,6 +143,7 @@ class Dialer {
   /// A third that is to be called again, and when.
   const AgentAddress* call_back_ = nullptr;
   Time call_back_at_{};
+  bool is_call_back_free_ = false;
   bool was_third_refused_ = false;
 };
 
