@@ -105,6 +105,7 @@ void Chute::deliver_all_set_aside(const std::function<void(Backlog::Entry)>& han
 void Chute::deliver_oldest(const std::function<void(Backlog::Entry)>& handle) {
   walk_stop_.fall(0);
   const std::optional<Error> error = arrivals_.pop(handle);
+  has_held_back_ = has_held_back_ && has_set_aside();
   work_flag_.raise();
   if (!error) return;
   arrivals_.clear();

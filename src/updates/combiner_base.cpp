@@ -5,6 +5,8 @@
 namespace relay::detail {
 
 CombinerBase::CombinerBase(Updates& updates) : updates_(updates) {
+  const ThreadGuard::Entry entry{updates_.thread_guard_};
+  updates_.require_admitted(entry);
   updates_.combiners_.push_back(this);
 }
 

@@ -14,6 +14,8 @@ namespace relay::detail {
 Registration::Registration(Updates& updates, const std::type_info& type,
                            const UpdateOptions& options)
     : updates_(updates), type_and_label_(type.name(), own_label(options)) {
+  const ThreadGuard::Entry entry{updates_.thread_guard_};
+  updates_.require_admitted(entry);
   if (updates_.types_and_labels_.insert(type_and_label_).second) return;
   const Job& job = updates.job();
   throw MisuseError(concat("rank ", job.rank(), " (on ", job.host_of(job.rank()),

@@ -6,6 +6,8 @@
 #include <thread>
 
 #include "api/abort_for_exception.hpp"
+#include "api/two_threads.hpp"
+#include "os/broken_invariant.hpp"
 #include "os/environment.hpp"
 #include "os/text.hpp"
 #include "relay/collectives/collectives.hpp"
@@ -168,7 +170,17 @@ std::uint64_t Updates::digest_of_unkept() const {
   return digest;
 }
 
+bool Updates::is_in_phase() const {
+  return owner_of_open_phase == this;
+}
+
+void Updates::require_admitted(const detail::ThreadGuard::Entry& entry) const {
+  if (!entry) throw MisuseError(two_threads_message(job_));
+}
+
 void Updates::add(Chute& chute) {
+  const detail::ThreadGuard::Entry entry{thread_guard_};
+  require_admitted(entry);
   if (is_held_up_by_open_phase(*this)) {
     throw MisuseError("a container can't be made during a phase. Call finish() first");
   }
@@ -336,8 +348,8 @@ void Updates::check_count_of(const Holder& holder) {
 }
 
 void Updates::give_up_for_miscount(const char* holder) {
-  give_up(Reason::aborted, concat("found that other updates came out of ", holder,
-                                  " than went in. That is a bug in Relay, or damaged memory"));
+  give_up(Reason::aborted, broken_invariant("what enters a holder of updates leaves it",
+                                            "other updates came out of ", holder, " than went in"));
 }
 
 void Updates::run_handler_of(Chute& chute) {

@@ -1,14 +1,27 @@
 #include "relay/updates/detail/walk_guard.hpp"
 
+#include "api/two_threads.hpp"
 #include "os/text.hpp"
 #include "relay/base/error.hpp"
+#include "relay/updates/detail/chute.hpp"
 
 namespace relay::detail {
 
+WalkGuard::Change::Change(const WalkGuard& guard, const char* call) {
+  const Chute* const chute = guard.chute_;
+  if (chute != nullptr && chute->updates().is_in_phase() && !chute->thread_guard().is_inherited()) {
+    if (!entry_.emplace(chute->thread_guard()))
+      throw MisuseError(concat(call, ": ", two_threads_message(chute->updates().job())));
+    chute->await_appliers();
+  }
+  if (guard.is_in_use()) guard.reject(call);
+  if (entry_) guard.before_change_();
+}
+
 WalkGuard& WalkGuard::operator=(const WalkGuard& other) {
   if (this == &other) return *this;
-  reject_if_in_use("assigning to local()");
-  if (is_attached_ && other.ranks_ != ranks_) {
+  const Change change{*this, "assigning to local()"};
+  if (chute_ != nullptr && other.ranks_ != ranks_) {
     throw MisuseError(
         "local() was given the part of a job of another size, whose keys have other owners. Send "
         "its entries as updates, or keep them in a State");
@@ -19,11 +32,11 @@ WalkGuard& WalkGuard::operator=(const WalkGuard& other) {
 
 // NOLINTBEGIN(performance-noexcept-move-constructor,bugprone-exception-escape)
 WalkGuard::WalkGuard(WalkGuard&& other) : rank_(other.rank_), ranks_(other.ranks_) {
-  other.reject_if_in_use("moving from local()");
+  const Change change{other, "moving from local()"};
 }
 
 WalkGuard& WalkGuard::operator=(WalkGuard&& other) {
-  other.reject_if_in_use("moving from local()");
+  const Change change{other, "moving from local()"};
   *this = other;
   return *this;
 }

@@ -385,6 +385,16 @@ add_scenarios(light SHAPES 3:2:2 SCENARIOS
   SlowRanks.UpdatesThatAreSetAsideOrWaitForAWalkAgreeWithTheModel
   SlowRanks.ATablesBufferAndThreadHandlesAgreeWithTheModel
   Miscounts.OfAHolderFailThePhase)
+add_scenarios(light SHAPES 2:2:1 SCENARIOS
+  Accessors.AnyOperationSeesPackedListsThatItsPartWasGiven
+  Accessors.AWalkOverPackedListsSeesWhatItsBodyHasChanged
+  Accessors.EachSeesUpdatesInPlaceOnceTheirWalkHasEnded
+  Accessors.SoDoThoseOfListsAndMessages
+  Accessors.AnUpdateInPlaceKeepsItsOrderInsideAnother
+  Accessors.AHandlerSeesItsUpdatesInPlaceBesideThreadHandles
+  Accessors.NoRemovalHidesAMisplacedKey
+  Accessors.NorDoesAnOperationThatDropsIt
+  Accessors.AnErasureOrAConstructorBesideAnotherThreadsCallIsRefused)
 
 add_scenarios(light SHAPES 2:1:1 5:2:2 SCENARIOS
   LargeTables.ApplyEachUpdateOnceAndInOrderWhileTheyGrow

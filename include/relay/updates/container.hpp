@@ -5,7 +5,6 @@
 #include <bit>
 #include <concepts>
 #include <cstddef>
-#include <functional>
 #include <memory>
 #include <optional>
 #include <type_traits>
@@ -114,8 +113,8 @@ class Container {
   }
 
   /// For a key that this process owns: applies the update without sending it, so that the next read
-  /// of local() sees it. Only while the part is walked does it wait. Another process's key is
-  /// misuse.
+  /// of local() sees it. While the part is walked it waits, for the first read after the walk.
+  /// Another process's key is misuse.
   void update_here(const Key& key, const Argument& argument) {
     update_here([&](auto update) { update(key, argument); });
   }
@@ -160,7 +159,7 @@ class Container {
     if (const auto rule = detail::merge_rule_of<Update, Value>(operation_)) {
       chute_.allow_merging(*rule);
     }
-    part_.walk_guard().attach();
+    part_.walk_guard().attach(chute_, [this] { in_place_.check_placement(); });
     chute_.add_holder(part_.buffered_table());
     chute_.add_holder(in_place_);
     if constexpr (commutes) chute_.add_holder(*stripe_locks_);
@@ -349,7 +348,6 @@ class Container {
   }
 
   [[gnu::noinline, gnu::flatten]] void take_in(const Arrivals<Update> batch, Operation& operation) {
-    if (commutes && divert_ && divert_(batch)) return;
     const detail::WalkGuard::Applying applying{part_.walk_guard()};
     chute_.work_flag().raise();
     Applier{part_, operation, chute_.work_flag()}.apply(batch,
@@ -362,7 +360,7 @@ class Container {
   /// Whether the program allows that, or can't tell.
   bool may_reorder_keys_ = false;
   detail::PartChute<Update> chute_;
-  detail::UpdatesInPlace<Part, Update> in_place_{part_, chute_};
+  detail::UpdatesInPlace<Part, Operation, Update> in_place_{part_, chute_};
   detail::KeptPart kept_ = detail::describe_part<Operation>(part_, chute_);
   typename detail::CombinerFor<Operation, Key, Value>::Type combiner_;
   OnlyIf<is_counting, detail::Replicas<Part>> replicas_;
@@ -373,8 +371,6 @@ class Container {
   OnlyIf<may_send_runs, detail::CountsInRuns> runs_;
   std::shared_ptr<detail::StripeLocks> stripe_locks_ =
       commutes ? std::make_shared<detail::StripeLocks>() : nullptr;
-  /// Set in the turn of a thread that applies arrivals afterwards. Returns whether it took them.
-  std::function<bool(Arrivals<Update>)> divert_;
   detail::HandleAnchor anchor_{chute_.updates()};
 };
 

@@ -37,6 +37,8 @@ struct TableFor<Key, List> {
 /// follows from a hash that is the table's own.
 template <KeyType K, typename T>
 class HashMapPart {
+  using Change = detail::WalkGuard::Change;
+
   static constexpr bool has_lists = detail::ListOfItems<T>;
 
  public:
@@ -66,7 +68,7 @@ class HashMapPart {
   /// Makes room for this many entries in this process, so that the table need not grow meanwhile.
   /// It moves the entries, as an update may.
   void reserve(std::size_t entries) {
-    walk_guard_.reject_if_in_use("reserve");
+    const Change change{walk_guard_, "reserve"};
     if (!is_packed()) table_.settled().reserve(entries);
   }
 
@@ -92,22 +94,28 @@ class HashMapPart {
   }
   /// As for_each(), but visit(key, elements) gets a std::span that is valid during the call.
   void for_each_list(auto visit) const requires has_lists {
+    using Elements = std::span<const typename Value::value_type>;
+    const auto* const runs = readable_runs();
+    if (runs == nullptr)
+      return for_each([&](const Key& key, const Value& list) { visit(key, Elements{list}); });
     const auto walk = walk_guard_.walk();
-    if (const auto* const runs = readable_runs()) return runs->for_each(visit);
-    table_.settled().for_each([&](const Key& key, const Value& elements) {
-      visit(key, std::span<const typename Value::value_type>{elements});
+    // Once a visit has had the lists unpacked, it may change them, and the runs have only the keys.
+    runs->for_each([&, &table = table_.unsettled()](const Key& key, const Elements packed) {
+      visit(key, table.is_packed() ? packed : Elements{*table.find(key)});
     });
   }
 
   /// Calls visit(key, value) for each entry, in no particular order. It may change the value, and
   /// update any container. Updates that arrive for this part meanwhile wait for the walk's end.
   void for_each(std::invocable<const Key&, Value&> auto visit) {
+    auto& table = table_.settled();
     const auto walk = walk_guard_.walk();
-    table_.settled().for_each(visit);
+    table.for_each(visit);
   }
   void for_each(auto visit) const {
+    const auto& table = table_.settled();
     const auto walk = walk_guard_.walk();
-    table_.settled().for_each(visit);
+    table.for_each(visit);
   }
 
   /// An entry has a `key` and a `value`. As long as an iterator points at one, the part is walked.
@@ -120,16 +128,18 @@ class HashMapPart {
 
   /// Returns whether this part had the key.
   bool erase(const Key& key) {
-    walk_guard_.reject_if_in_use("erase");
+    const Change change{walk_guard_, "erase"};
     const bool had_key = table_.settled().erase(key);
     if (had_key) walk_guard_.note_erasure();
     return had_key;
   }
   /// A walk that erases each entry for which is_doomed(key, value), and returns how many.
   std::size_t erase_if(std::predicate<const Key&, Value&> auto is_doomed) {
-    walk_guard_.reject_if_in_use("erase_if");
+    // It ends here, since is_doomed() may update through a ThreadHandle.
+    static_cast<void>(Change{walk_guard_, "erase_if"});
+    auto& table = table_.settled();
     const auto walk = walk_guard_.walk();
-    return table_.settled().erase_if([&](const Key& key, Value& value) {
+    return table.erase_if([&](const Key& key, Value& value) {
       const bool erases = is_doomed(key, value);
       if (erases) walk_guard_.note_erasure();
       return erases;
@@ -137,7 +147,7 @@ class HashMapPart {
   }
   /// It frees the table's memory too.
   void clear() {
-    walk_guard_.reject_if_in_use("clear");
+    const Change change{walk_guard_, "clear"};
     if (size() > 0) walk_guard_.note_erasure();
     table_.caught_up() = {};
   }

@@ -99,6 +99,8 @@ class Updates {
 
   const Job& job() const { return job_; }
 
+  /// For containers. Any thread may ask.
+  bool is_in_phase() const;
   /// For containers: who owns which keys. Only a State's restore changes it.
   const detail::SharedPartitionMap& partition_map() const { return partition_map_; }
   /// For containers: whether to spend the cores' time on sending fewer bytes.
@@ -120,6 +122,8 @@ class Updates {
   /// questions of gathers, and the containers of the job's other Updates.
   std::uint64_t digest_of_unkept() const;
 
+  /// For a constructor, which has no way to drop what it was asked for. Throws MisuseError.
+  void require_admitted(const detail::ThreadGuard::Entry& entry) const;
   void add(detail::Chute& chute);
   void remove(detail::Chute& chute);
   void begin_phase_if_needed();

@@ -43,7 +43,12 @@ class ArrivalApplier {
 
   /// The batch is not empty. With `may_wait`, only the updates of each key keep their order.
   void apply(const Arrivals<Update> batch, [[maybe_unused]] bool may_wait) {
-    if constexpr (HasRuns<Table>) part_.buffered_table().unsettled().end_reading();
+    if constexpr (HasRuns<Table>) {
+      Table& table = part_.buffered_table().unsettled();
+      table.end_reading();
+      // The part may have been given another's packed lists. Only an append needn't see its list.
+      if constexpr (!is_appending<Operation>) table.unpack();
+    }
     std::size_t first = 0;
     if constexpr (can_defer) {
       if (may_wait && is_large()) first = defer(batch);

@@ -109,7 +109,7 @@ class ApplyingBatch final : public ThreadBatch {
 
   void divert(std::function<bool(Arrivals<Update>)> taker) {
     set_diverted(taker ? &container_.chute_ : nullptr);
-    container_.divert_ = std::move(taker);
+    container_.chute_.divert(std::move(taker));
   }
 
   /// A turn that waits for one process may get any amount from the others, and applies the excess.

@@ -2,7 +2,8 @@
 //
 // An update of a table far larger than the cache costs a line read and a line written, for a few
 // bytes of use. So updates wait in a log, sorted by their place in the table, and a piece of that
-// then gets many at once. Every read sees them applied. See
+// then gets many at once. Updates in place may also have been held back for a walk. Every read and
+// change of the program's goes through caught_up(), and so sees both kinds applied. See
 // journal/142-counts-wait-for-their-segment.md and journal/1851-one-path-for-updates.md.
 #pragma once
 
@@ -10,6 +11,7 @@
 #include <array>
 #include <atomic>
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <mutex>
 #include <optional>
@@ -46,9 +48,10 @@ class BufferedTable final : public Holder {
   // NOLINTEND(performance-noexcept-move-constructor)
   ~BufferedTable() = default;
 
-  /// With all updates applied. Several threads may call this at once.
+  /// With all updates applied. Several threads may call this at once. A walk must call it before it
+  /// begins, since nothing is applied under one.
   const Table& caught_up() const {
-    if (is_pending()) [[unlikely]] {
+    if (debts_.load(std::memory_order_acquire) != 0) [[unlikely]] {
       settle();
     }
     return table_;
@@ -78,6 +81,8 @@ class BufferedTable final : public Holder {
     cap_bytes_ = cap_bytes;
     flag_ = flag;
   }
+  /// The chute has held updates in place back for a walk.
+  void note_held_back() { debts_.fetch_or(held_back, std::memory_order_relaxed); }
   std::size_t peak_log_bytes() const { return peak_log_bytes_ + peak_held_bytes_; }
   /// Of sums that this process holds for other owners.
   void note_held_bytes(std::size_t bytes) { peak_held_bytes_ = std::max(peak_held_bytes_, bytes); }
@@ -106,7 +111,7 @@ class BufferedTable final : public Holder {
   }
 
   void begin_phase() override { arrivals_ = {}; }
-  bool is_pending() const override { return is_pending_.load(std::memory_order_acquire); }
+  bool is_pending() const override { return has_debt(logged); }
   const char* name() const override { return "the buffer of a table"; }
   Count count() const override { return bytes_; }
   bool take_turn(bool is_ending) override {
@@ -126,6 +131,12 @@ class BufferedTable final : public Holder {
  private:
   /// The lanes' part-filled blocks take this much.
   static constexpr std::size_t least_log_bytes = KeyLog::lanes * KeyLog::block_bytes;
+
+  enum Debt : std::uint8_t { logged = 1, held_back = 2 };
+
+  bool has_debt(Debt debt) const { return (debts_.load(std::memory_order_acquire) & debt) != 0; }
+  /// Its partners are the loads of debts_.
+  void end_debt(Debt debt) const { debts_.fetch_and(~debt, std::memory_order_release); }
 
   template <typename Bulk>
   std::size_t most_log_bytes() const {
@@ -156,7 +167,7 @@ class BufferedTable final : public Holder {
     record_bytes_ = Bulk::record_bytes;
     runs_programs_code_ = Bulk::runs_programs_code;
     log_.emplace(Bulk::record_bytes);
-    is_pending_.store(true, std::memory_order_relaxed);
+    debts_.fetch_or(logged, std::memory_order_relaxed);
     return true;
   }
 
@@ -164,8 +175,7 @@ class BufferedTable final : public Holder {
     bytes_.out += last_log_bytes_ = log_->popped_bytes();
     log_.reset();
     arrivals_ = {};
-    // Its partner is the load in is_pending().
-    is_pending_.store(false, std::memory_order_release);
+    end_debt(logged);
   }
 
   /// Stops at an update that can't wait or whose lane has no room, and returns its index.
@@ -228,7 +238,12 @@ class BufferedTable final : public Holder {
 
   /// This makes a read a write, so it fails the phase if another thread is in a call.
   [[gnu::noinline]] void settle() const {
+    if (!is_pending() && (guard_ == nullptr || guard_->is_walked())) return;
     const std::scoped_lock lock{readers_};
+    if (has_debt(held_back) && !guard_->is_in_use()) {
+      chute_->apply_held_back();
+      end_debt(held_back);
+    }
     if (!is_pending()) return;
     if (chute_ == nullptr) return apply_log();
     const ThreadGuard::Entry entry{chute_->thread_guard()};
@@ -245,8 +260,8 @@ class BufferedTable final : public Holder {
 
   mutable Table table_;
   mutable std::optional<KeyLog> log_;
-  /// Whether there is a log, for readers without the lock.
-  mutable std::atomic<bool> is_pending_ = false;
+  /// The bits of each Debt, for readers without the lock.
+  mutable std::atomic<std::uint8_t> debts_ = 0;
   /// An operation may read its own part.
   mutable std::recursive_mutex readers_;
   mutable bool is_applying_ = false;

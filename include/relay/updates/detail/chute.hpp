@@ -53,6 +53,10 @@ class Chute : public ConveyorClient {
   /// For a read that applies updates: `apply` is held to the rules of the container's operation.
   void run_as_operation(const std::function<void()>& apply);
 
+  /// For a read outside any walk: applies the updates in place that have waited for one, and what
+  /// was set aside among them.
+  virtual void apply_held_back() {}
+
   /// Declares that its items may be merged while they are set aside.
   void allow_merging(const MergeRule& rule);
 
@@ -123,6 +127,9 @@ class Chute : public ConveyorClient {
   /// Hands some of those to `handle`, oldest first, and returns whether newer ones may follow.
   bool deliver_set_aside(const std::function<void(Backlog::Entry)>& handle);
   void deliver_all_set_aside(const std::function<void(Backlog::Entry)>& handle);
+  /// Whether some of those are updates in place, of a phase that may yet be done.
+  bool has_held_back() const { return has_held_back_ && !updates_.has_given_up_; }
+  void note_held_back() { has_held_back_ = has_set_aside(); }
   bool has_set_aside() const { return arrivals_.is_pending(); }
 
   /// While its part is walked, nothing is delivered.
@@ -227,6 +234,7 @@ class Chute : public ConveyorClient {
   Backlog backlog_;
   /// They come before all that the conveyor still has.
   ArrivalQueue arrivals_;
+  bool has_held_back_ = false;
   /// How many of them may wait beside a plain conveyor.
   std::size_t allowance_bytes_ = 0;
   const WalkGuard* walk_guard_ = nullptr;

@@ -36,18 +36,34 @@ class PartChute final : public TypedChute<Update> {
     if (is_setting_aside_ || this->is_walked()) [[unlikely]] {
       return set_batch_aside(batch);
     }
-    apply_(batch);
+    if (!divert_ || !divert_(batch)) apply_(batch);
   }
 
+  /// For the turn of a thread that applies arrivals afterwards. `taker` returns whether it took
+  /// them. It gets only what has just been pulled, since no read is promised to see that.
+  void divert(std::function<bool(Arrivals<Update>)> taker) { divert_ = std::move(taker); }
+
   /// For updates of this process's own keys that were never sent, after admit_updates_in_place().
-  void apply_in_place(const Arrivals<Update> batch) {
+  /// False if they are held back for a walk.
+  [[nodiscard]] bool apply_in_place(const Arrivals<Update> batch) {
     this->count_as_delivered(batch.size());
-    if (this->is_walked()) return set_batch_aside(batch);
+    if (this->is_walked()) {
+      set_batch_aside(batch);
+      this->note_held_back();
+      return false;
+    }
     this->run_as_operation([&] {
       // Some of those may be earlier updates in place.
-      this->deliver_all_set_aside([this](Backlog::Entry entry) { apply_entry(entry); });
+      apply_all_set_aside();
       apply_(batch);
     });
+    return true;
+  }
+
+  void apply_held_back() override {
+    if (!this->has_held_back()) return;
+    const ThreadGuard::Entry entry{this->thread_guard()};
+    if (entry) this->run_as_operation([this] { apply_all_set_aside(); });
   }
 
   /// For keys of one word and integers: pushes a 1 for each key, from the last on, until one is
@@ -79,7 +95,12 @@ class PartChute final : public TypedChute<Update> {
   /// Few enough to stay in the cache.
   static constexpr std::size_t most_in_an_entry = (std::size_t{32} << 10) / sizeof(Update) + 1;
 
+  void apply_all_set_aside() {
+    this->deliver_all_set_aside([this](Backlog::Entry entry) { apply_entry(entry); });
+  }
+
   void apply_entry(Backlog::Entry entry) {
+    this->await_appliers();
     apply_(UpdateRun<Update>::view(entry.item.data(), entry.item.size() / sizeof(Update)));
   }
 
@@ -127,6 +148,7 @@ class PartChute final : public TypedChute<Update> {
 
   std::function<void(const Records&)> sort_out_;
   std::function<void(Arrivals<Update>)> apply_;
+  std::function<bool(Arrivals<Update>)> divert_;
   /// The program waits in a plain conveyor.
   bool is_setting_aside_ = false;
   std::vector<std::byte> entry_;

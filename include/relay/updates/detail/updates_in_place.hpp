@@ -3,7 +3,7 @@
 //
 // A placed_by() may cost more than the update, as a minimizer does, and a key gets many updates.
 // So once a phase has checked more keys than the part has, the rest go unchecked, and the part is
-// checked whole before the phase may end. See journal/1832-work-at-the-owner.md.
+// checked whole before any key leaves it, or the phase ends. See journal/1832-work-at-the-owner.md.
 #pragma once
 
 #include <algorithm>
@@ -15,10 +15,11 @@
 #include "relay/updates/detail/part_chute.hpp"
 #include "relay/updates/detail/update_record.hpp"
 #include "relay/updates/key.hpp"
+#include "relay/updates/operations.hpp"
 
 namespace relay::detail {
 
-template <typename Part, typename Update>
+template <typename Part, typename Operation, typename Update>
 class UpdatesInPlace final : public Holder {
  public:
   using Key = typename Part::Key;
@@ -30,6 +31,7 @@ class UpdatesInPlace final : public Holder {
   void apply(auto& make) {
     UpdateRun<Update> run;
     bool checks = must_check();
+    Making making{*this, run, checks};
     try {
       make([&](const Key& key, const Argument& argument) __attribute__((always_inline)) {
         Update& next = run.updates[run.size];
@@ -56,9 +58,16 @@ class UpdatesInPlace final : public Holder {
     is_put_off_ = false;
   }
 
-  bool take_turn([[maybe_unused]] bool is_ending) override {
+  bool take_turn(bool is_ending) override {
+    if (!is_ending || !is_pending()) return false;
+    check_placement();
+    return true;
+  }
+
+  /// Catches up on the keys that went unchecked. Needs an Entry.
+  void check_placement() {
     if constexpr (can_put_off) {
-      if (!is_ending || !is_pending()) return false;
+      if (!is_pending()) return;
       std::as_const(part_.buffered_table())
           .settled()
           .for_each([&](const Key& key, const auto& /*value*/) {
@@ -67,14 +76,41 @@ class UpdatesInPlace final : public Holder {
             if (owner != self_) chute_.give_up_for_misplaced_key(owner);
           });
       keys_.out = keys_.in;
+      checked_ = 0;
       is_put_off_ = false;
     }
-    return can_put_off;
   }
 
  private:
-  /// A walk would unpack lists.
-  static constexpr bool can_put_off = ChoosesPlace<Key> && Item<typename Part::Value>;
+  using Value = typename Part::Value;
+
+  /// Lasts while a make() gathers updates. Those are older than any of a call within it, so that
+  /// applies them first.
+  class Making {
+   public:
+    Making(UpdatesInPlace& owner, UpdateRun<Update>& run, const bool& checks)
+        : owner_(owner), run_(run), checks_(checks), outer_(innermost) {
+      for (Making* making = outer_; making != nullptr; making = making->outer_) {
+        if (&making->owner_ == &owner) owner.apply_run(making->run_, making->checks_);
+      }
+      innermost = this;
+    }
+    Making(const Making&) = delete;
+    Making& operator=(const Making&) = delete;
+    ~Making() { innermost = outer_; }
+
+   private:
+    static inline constinit thread_local Making* innermost = nullptr;
+
+    UpdatesInPlace& owner_;
+    UpdateRun<Update>& run_;
+    const bool& checks_;
+    Making* outer_;
+  };
+
+  /// A walk would unpack lists, and would miss a key that the operation has dropped.
+  static constexpr bool can_put_off =
+      ChoosesPlace<Key> && Item<Value> && !OperationReturns<Operation, Fate, Key, Value, Argument>;
   /// So that a mistake in a small program is always thrown where it was made.
   static constexpr std::size_t least_checked = 1 << 16;
 
@@ -102,7 +138,7 @@ class UpdatesInPlace final : public Holder {
     const ThreadGuard::Entry entry{chute_.thread_guard()};
     if (!entry || !chute_.admit_updates_in_place()) return;
     (is_checked ? checked_ : keys_.in) += batch.size();
-    chute_.apply_in_place(batch);
+    if (!chute_.apply_in_place(batch)) part_.buffered_table().note_held_back();
     if constexpr (can_put_off) {
       const std::size_t entries = part_.buffered_table().unsettled().size();
       if (checked_ > std::max(least_checked, entries))
@@ -113,7 +149,7 @@ class UpdatesInPlace final : public Holder {
   Part& part_;
   PartChute<Update>& chute_;
   Rank self_;
-  /// In this phase.
+  /// In this phase, and since the part was checked whole.
   std::size_t checked_ = 0;
   /// It is atomic only so that it needs no Entry: two threads at once are noticed when they apply.
   std::atomic<bool> is_put_off_ = false;

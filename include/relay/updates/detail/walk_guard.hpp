@@ -4,12 +4,17 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <utility>
 
+#include "relay/base/detail/thread_guard.hpp"
 #include "relay/job.hpp"
 
 namespace relay::detail {
+
+class Chute;
 
 class WalkGuard {
  public:
@@ -30,6 +35,16 @@ class WalkGuard {
     bool was_applying_;
   };
 
+  /// Every call of the program's that moves or removes entries begins with one. It throws
+  /// MisuseError during a walk or the operation, or if another thread is at work on the phase.
+  class Change {
+   public:
+    Change(const WalkGuard& guard, const char* call);
+
+   private:
+    std::optional<ThreadGuard::Entry> entry_;
+  };
+
   explicit WalkGuard(const Job& job) : rank_(job.rank()), ranks_(job.size()) {}
   WalkGuard(const WalkGuard& other) : rank_(other.rank_), ranks_(other.ranks_) {}
   /// Assign this before the rest of a part.
@@ -41,18 +56,15 @@ class WalkGuard {
   ~WalkGuard() = default;
 
   /// The part is a container's own, and no copy.
-  void attach() { is_attached_ = true; }
+  void attach(const Chute& chute, std::function<void()> before_change) {
+    chute_ = &chute;
+    before_change_ = std::move(before_change);
+  }
 
   /// Several threads may call this at once.
   [[nodiscard]] Walk walk() const { return token_; }
   bool is_walked() const { return token_.use_count() > 1; }
-
-  /// For a call that moves entries. Throws MisuseError during a walk or the operation.
-  void reject_if_in_use(const char* call) const {
-    if (is_walked() || is_applying_) [[unlikely]] {
-      reject(call);
-    }
-  }
+  bool is_in_use() const { return is_walked() || is_applying_; }
 
   /// Counts what the program has erased through local(), which a resumable phase can't make again.
   void note_erasure() { ++erasures_; }
@@ -65,7 +77,8 @@ class WalkGuard {
   std::uint64_t erasures_ = 0;
   Rank rank_;
   Rank ranks_;
-  bool is_attached_ = false;
+  const Chute* chute_ = nullptr;
+  std::function<void()> before_change_;
   bool is_applying_ = false;
 };
 
