@@ -32,7 +32,8 @@ ConveyorBase::Entry::~Entry() = default;
 ConveyorBase::ConveyorBase(const Job& job, std::size_t max_item_bytes,
                            const ConveyorOptions& options, detail::ConveyorClient* client)
     : job_(job) {
-  gate_.guard().reject_if_inherited();
+  const detail::ThreadGuard::Entry entry{gate_.guard()};
+  require(entry, job_);
   SpareStations* const spares = SpareStations::of(client);
   if (spares != nullptr)
     station_ = spares->take(Station::Kind::of(max_item_bytes, options), push_, pull_);

@@ -400,7 +400,9 @@ void Engine::run_endgame(Time now) {
   // Counts run on from epoch to epoch: each earlier one ended with its sums in balance.
   if (endgame_.wants_tally(now) && is_at_rest()) {
     pulled_by_tally_before_last_ = std::exchange(pulled_by_last_tally_, tally().delivered);
-    waves_.send(endgame_.answer(tally(), now));
+    Tally own = tally();
+    if (update_sum_ != nullptr) own.update_sum = *update_sum_;
+    waves_.send(endgame_.answer(own, now));
     if (endgame_.wants_tally(now)) deadline_ = now;
   }
   deadline_ = std::min(deadline_, endgame_.deadline(now));

@@ -44,6 +44,7 @@ class Engine {
   bool next_arrivals();
   void unpull();
   void set_revision(Revision revision) { revision_ = revision; }
+  void set_update_sum(const std::uint64_t* sum) { update_sum_ = sum; }
   void give_notice(Revision revision);
   /// Its epochs count the followers' items as their own. The followers must be open meanwhile.
   void lead(std::vector<const Engine*> followers) { followers_ = std::move(followers); }
@@ -129,6 +130,8 @@ class Engine {
   WaveLinks waves_;
   Endgame endgame_;
   std::vector<const Engine*> followers_;
+  /// The client's, which is sure to exist only during an epoch.
+  const std::uint64_t* update_sum_ = nullptr;
   detail::PushState* push_ = nullptr;
   detail::PullState* pull_ = nullptr;
 

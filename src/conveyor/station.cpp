@@ -142,6 +142,7 @@ void Station::begin(std::size_t item_bytes, Ending ending) {
 void Station::take_terms() {
   const auto terms = client_->terms();
   engine_->set_revision(terms.revision);
+  engine_->set_update_sum(terms.update_sum);
   if (terms.gives_notice) engine_->give_notice(terms.revision);
   std::vector<const Engine*> followers;
   for (const auto* const follower : terms.followers) {

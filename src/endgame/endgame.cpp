@@ -1,9 +1,11 @@
 #include "endgame/endgame.hpp"
 
 #include <algorithm>
+#include <string>
 #include <type_traits>
 #include <utility>
 
+#include "os/broken_invariant.hpp"
 #include "os/text.hpp"
 
 namespace relay {
@@ -104,8 +106,7 @@ void Endgame::hear_child(const WaveMessage& message) {
   } else if (message.kind != Kind::empty_answer) {
     may_be_empty_ = false;
   }
-  sums_.pushed += message.tally.pushed;
-  sums_.delivered += message.tally.delivered;
+  sums_ += message.tally;
 }
 
 bool Endgame::wants_tally(Time now) const {
@@ -130,8 +131,7 @@ Endgame::Output Endgame::answer(Tally own, Time now) {
     has_voted_early_ = ledger_.vote(conveyor_, epoch_);
     if (!has_voted_early_) return {};
   }
-  sums_.pushed += own.pushed;
-  sums_.delivered += own.delivered;
+  sums_ += own;
   if (is_root_) return judge_wave(now);
   wave_.reset();
   if (!may_be_empty_) return {.to_parent = message_of(Kind::answer)};
@@ -183,7 +183,27 @@ Endgame::Output Endgame::start_wave(Kind kind) {
   return {.to_children = message_of(kind)};
 }
 
+/// One wave may see an item delivered and miss its push, if a delivery has caused that. Two equal
+/// waves can't. Only conveyors that close for good have sums of updates, so one wave does for
+/// those.
+bool Endgame::check_sums() {
+  std::string breach;
+  if (sums_.delivered > sums_.pushed && sums_ == previous_sums_) {
+    breach = broken_invariant("no more items are delivered than were pushed", "there are ",
+                              sums_.delivered - sums_.pushed, " too many");
+  } else if (sums_.delivered == sums_.pushed && sums_.update_sum != 0) {
+    breach =
+        broken_invariant("updates made equal updates applied", "their number or their keys differ");
+  } else {
+    return true;
+  }
+  ledger_.raise_alarm({Reason::aborted, concat("conveyor ", conveyor_, ' ', breach)});
+  wave_.reset();
+  return false;
+}
+
 Endgame::Output Endgame::judge_wave(Time now) {
+  if (wave_ != Kind::witnesses_vote && !check_sums()) return {};
   // Only a delivery can reopen a process. So if none had pushed when it answered, none ever will.
   if (may_be_empty_) {
     return acceptances_ < witness_children_ ? start_wave(Kind::witnesses_vote) : finish();

@@ -41,7 +41,15 @@ namespace relay {
 struct Tally {
   std::uint64_t pushed = 0;
   std::uint64_t delivered = 0;
+  /// Modulo 2^64. See include/relay/updates/detail/update_sum.hpp.
+  std::uint64_t update_sum = 0;
 
+  Tally& operator+=(const Tally& other) {
+    pushed += other.pushed;
+    delivered += other.delivered;
+    update_sum += other.update_sum;
+    return *this;
+  }
   bool operator==(const Tally&) const = default;
 };
 
@@ -142,6 +150,8 @@ class Endgame {
   bool would_accept(Time now) const;
   Output start_wave(WaveMessage::Kind kind);
   Output judge_wave(Time now);
+  /// For a wave that has gone to everyone. After false the job fails.
+  bool check_sums();
   Output finish();
   WaveMessage message_of(WaveMessage::Kind kind) const;
 

@@ -43,7 +43,8 @@ bool Chute::is_in_handler() const {
 
 Chute::Terms Chute::terms() const {
   Terms terms{.revision = updates_.family_.revision,
-              .gives_notice = this == updates_.chutes_.back()};
+              .gives_notice = this == updates_.chutes_.back(),
+              .update_sum = &update_sum_};
   if (this != updates_.leader_) return terms;
   for (const Chute* const other : updates_.chutes_) {
     if (other != this && other->is_mailbox()) terms.followers.push_back(other);

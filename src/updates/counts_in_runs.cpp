@@ -129,7 +129,10 @@ CountsInRuns::Verdict CountsInRuns::offer(std::uint64_t& key, std::int64_t& allo
     ++sender.singles;
     return Verdict::send_it_alone;
   }
+  const std::uint64_t offered = term_of_key(key);
   const Verdict verdict = sender.watch ? offer_to_bins(key) : offer_as_single(key, may_trade);
+  // A key that the caller gets back is counted when that sends it.
+  chute_.add_to_update_sum(verdict == Verdict::taken ? offered : offered - term_of_key(key));
   const auto let_in = std::clamp<std::int64_t>(allowance, 0, KeyIntake::capacity - intake_.size);
   intake_.limit = intake_.size + static_cast<std::uint32_t>(let_in);
   allowance -= let_in;

@@ -384,7 +384,10 @@ add_scenarios(light SHAPES 3:2:2 SCENARIOS
   SlowRanks.CombinersAndOverflowMemoryAgreeWithTheModel
   SlowRanks.UpdatesThatAreSetAsideOrWaitForAWalkAgreeWithTheModel
   SlowRanks.ATablesBufferAndThreadHandlesAgreeWithTheModel
-  Miscounts.OfAHolderFailThePhase)
+  Miscounts.OfAHolderFailThePhase
+  PlantedErrors.ALostUpdateFailsThePhase
+  PlantedErrors.ADoubledUpdateFailsThePhase
+  PlantedErrors.AnAlteredKeyFailsThePhase)
 add_scenarios(light SHAPES 2:2:1 SCENARIOS
   Accessors.AnyOperationSeesPackedListsThatItsPartWasGiven
   Accessors.AWalkOverPackedListsSeesWhatItsBodyHasChanged

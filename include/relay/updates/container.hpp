@@ -206,7 +206,7 @@ class Container {
   template <bool IsPossible, typename Member>
   using OnlyIf = std::conditional_t<IsPossible, std::optional<Member>, std::monostate>;
 
-  using Update = detail::UpdateRecord<Key, Argument, detail::is_erasable<Operation>>;
+  using Update = detail::UpdateRecord<Key, Argument, detail::is_erasable<Operation>, is_counting>;
   using Applier = detail::ArrivalApplier<Part, Operation, Update>;
 
   static Update erasure_of(const detail::Place<Key>& place) {
@@ -233,9 +233,7 @@ class Container {
     const Job& job = chute_.updates().job();
     chute_.add_holder(replicas_.emplace(job, part_, chute_, has_no_cap));
     if constexpr (may_send_runs) {
-      const auto receive_run = [this](const detail::Records& updates) {
-        chute_.receive(Arrivals<Update>{updates});
-      };
+      const auto receive_run = [this](const detail::Records& updates) { receive_pulled(updates); };
       const auto pass_on = [this](const detail::Records& others) { sort_out_helped(others); };
       const auto push_ones = [this](const std::uint64_t* keys, const Rank* owners,
                                     std::size_t count) {
@@ -338,13 +336,20 @@ class Container {
     } else if constexpr (is_counting) {
       return sort_out_helped(batch);
     }
-    chute_.receive(Arrivals<Update>{batch});
+    receive_pulled(batch);
+  }
+
+  /// They are counted afterwards, when they are in the cache.
+  void receive_pulled(const detail::Records& records) {
+    chute_.receive(Arrivals<Update>{records});
+    chute_.count_pulled(records);
   }
 
   void sort_out_helped(const detail::Records& records) {
-    const Arrivals<Update> batch{records};
-    if (replicas_->is_plain(records)) return chute_.receive(batch);
-    replicas_->sort_out(batch, [&](const Arrivals<Update> own) { chute_.receive(own); });
+    if (replicas_->is_plain(records)) return receive_pulled(records);
+    replicas_->sort_out(Arrivals<Update>{records},
+                        [&](const Arrivals<Update> own) { chute_.receive(own); });
+    chute_.count_pulled(records);
   }
 
   [[gnu::noinline, gnu::flatten]] void take_in(const Arrivals<Update> batch, Operation& operation) {

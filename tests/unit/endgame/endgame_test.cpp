@@ -1,13 +1,14 @@
 // Which waves end an epoch, and which messages a root and a leaf must ignore.
 #include "endgame/endgame.hpp"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "bootstrap/shared_ledger.hpp"
 
 namespace relay {
 namespace {
 
+using testing::HasSubstr;
 using Kind = WaveMessage::Kind;
 
 constexpr EpochTerms terms{.item_bytes = 16};
@@ -25,6 +26,15 @@ struct InAnEpoch : testing::Test {
   Kind wave(Tally child, Tally own) {
     endgame.hear_child(message(Kind::answer, child));
     return endgame.answer(own, now += 1s).to_children.value().kind;
+  }
+
+  /// The same for a wave after which it must say nothing, and abort the job.
+  std::string breach_in_wave(Tally child, Tally own) {
+    endgame.hear_child(message(Kind::answer, child));
+    EXPECT_FALSE(endgame.answer(own, now += 1s).to_children);
+    const Cause cause = ledger.take_cause().value();
+    EXPECT_EQ(cause.reason, Reason::aborted);
+    return cause.message;
   }
 
   SharedLedger memory;
@@ -51,6 +61,18 @@ TEST_F(EndgameRoot, SumsThatBalanceButHaveMovedAreNotEnough) {
 
 TEST_F(EndgameRoot, EqualWavesWithAnItemOnItsWayAreNotEnough) {
   for (int round = 0; round < 3; ++round) EXPECT_EQ(wave({5, 0}, {0, 4}), Kind::count);
+}
+
+TEST_F(EndgameRoot, ASurplusOfItemsFailsTheJobOnceTwoWavesAgreeOnIt) {
+  EXPECT_EQ(wave({5, 0}, {0, 6}), Kind::count);
+  EXPECT_EQ(wave({6, 0}, {0, 7}), Kind::count);
+  EXPECT_THAT(breach_in_wave({6, 0}, {0, 7}), HasSubstr("there are 1 too many"));
+}
+
+TEST_F(EndgameRoot, UpdatesThatDoNotCancelFailTheJobBeforeAnyVote) {
+  EXPECT_EQ(wave({5, 0, 70}, {0, 4, -60UL}), Kind::count);
+  EXPECT_THAT(breach_in_wave({5, 0, 70}, {0, 5, -71UL}),
+              HasSubstr("updates made equal updates applied"));
 }
 
 TEST_F(EndgameRoot, DoesNotCountAnAnswerFromAnotherEpoch) {

@@ -67,6 +67,8 @@ class ConveyorClient {
     bool gives_notice = false;
     /// The epoch counts their items too. They must stay open until it is done.
     std::vector<const ConveyorClient*> followers;
+    /// Once every item has been pulled, these must add up to 0 over the job, or the epoch fails.
+    const std::uint64_t* update_sum = nullptr;
   };
 
   /// What has happened since the last advance(). The next one reads and clears them.

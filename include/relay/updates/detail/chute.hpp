@@ -63,6 +63,9 @@ class Chute : public ConveyorClient {
   /// What a State saves of the container that this chute serves.
   void set_kept_part(const KeptPart* part) { kept_part_ = part; }
 
+  /// See update_sum.hpp. It needs a Pass or an Entry.
+  [[gnu::always_inline]] void add_to_update_sum(std::uint64_t terms) { update_sum_ += terms; }
+
   /// They take their turns in this order.
   void add_holder(Holder& holder) { holders_.push_back(&holder); }
   /// From then on, whatever is pulled must be applied at once.
@@ -227,6 +230,7 @@ class Chute : public ConveyorClient {
   ThreadGuard::Gate clear_gate_{thread_guard()};
   ThreadGuard::Gate flag_gate_{thread_guard()};
   WorkFlag work_flag_;
+  std::uint64_t update_sum_ = 0;
   Reach reach_;
   std::uint64_t label_;
   /// What is left of the series that was started last.

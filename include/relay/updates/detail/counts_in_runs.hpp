@@ -14,6 +14,7 @@
 #include "relay/updates/detail/chute.hpp"
 #include "relay/updates/detail/holder.hpp"
 #include "relay/updates/detail/key_intake.hpp"
+#include "relay/updates/detail/update_sum.hpp"
 
 namespace relay::detail {
 
@@ -37,9 +38,9 @@ class CountsInRuns final : public Holder {
   [[gnu::always_inline]] bool try_add(Chute& chute, std::uint64_t key) {
     const ThreadGuard::Gate::Pass pass{chute.gate()};
     if (chute.is_clear()) [[likely]] {
-      return intake_.try_add(key);
+      return take(chute, key);
     }
-    if (!chute.is_clear_with_flag() || !intake_.try_add(key)) return false;
+    if (!chute.is_clear_with_flag() || !take(chute, key)) return false;
     // Only now, since a loop that does nothing but be refused is stuck.
     chute.work_flag().raise();
     return true;
@@ -66,6 +67,12 @@ class CountsInRuns final : public Holder {
  private:
   struct Sender;
   struct Receiver;
+
+  [[gnu::always_inline]] bool take(Chute& chute, std::uint64_t key) {
+    if (!intake_.try_add(key)) return false;
+    chute.add_to_update_sum(term_of_key(key));
+    return true;
+  }
 
   Verdict offer_to_bins(std::uint64_t key);
   Verdict offer_as_single(std::uint64_t& key, bool may_trade);

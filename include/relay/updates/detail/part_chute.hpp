@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "relay/updates/detail/key_log.hpp"
 #include "relay/updates/detail/narrow_ones.hpp"
 #include "relay/updates/detail/typed_chute.hpp"
 #include "relay/updates/detail/update_record.hpp"
@@ -39,9 +40,22 @@ class PartChute final : public TypedChute<Update> {
     if (!divert_ || !divert_(batch)) apply_(batch);
   }
 
+  /// Call it once for each update that is pulled, in whatever form it came.
+  [[gnu::noinline]] void count_pulled(const Records& updates) {
+    std::uint64_t sum = 0;
+    const std::byte* record = updates.first;
+#pragma GCC unroll 8
+    for (std::size_t left = updates.count; left > 0; --left, record += updates.record_bytes) {
+      sum += term_of(read_unaligned<Update>(record));
+    }
+    this->add_to_update_sum(-sum);
+  }
+
   /// For the turn of a thread that applies arrivals afterwards. `taker` returns whether it took
   /// them. It gets only what has just been pulled, since no read is promised to see that.
-  void divert(std::function<bool(Arrivals<Update>)> taker) { divert_ = std::move(taker); }
+  void divert(std::function<bool(Arrivals<Update>)> taker) {
+    divert_ = std::move(taker);
+  }
 
   /// For updates of this process's own keys that were never sent, after admit_updates_in_place().
   /// False if they are held back for a walk.

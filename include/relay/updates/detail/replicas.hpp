@@ -35,7 +35,7 @@ class Replicas final : public Holder {
  public:
   using Key = typename Part::Key;
   using Value = typename Part::Value;
-  using Update = UpdateRecord<Key, Value, /*IsErasable=*/false>;
+  using Update = UpdateRecord<Key, Value, /*IsErasable=*/false, /*IsCount=*/true>;
 
   /// Unless `is_allowed`, this process seeks no help.
   Replicas(const Job& job, Part& part, TypedChute<Update>& chute, bool is_allowed)

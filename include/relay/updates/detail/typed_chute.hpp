@@ -8,6 +8,7 @@
 
 #include "relay/updates/detail/attached_conveyor.hpp"
 #include "relay/updates/detail/chute.hpp"
+#include "relay/updates/detail/update_sum.hpp"
 
 namespace relay::detail {
 
@@ -49,7 +50,7 @@ class TypedChute : public Chute {
       const ThreadGuard::Gate::Pass pass{gate()};
       if (may_pass_gate() && conveyor_.template push_without_call<Kind == Target::owner>(
                                  target, &item, sizeof item)) [[likely]] {
-        return;
+        return count_sent(item);
       }
     }
     send_copy(target, item);
@@ -82,6 +83,7 @@ class TypedChute : public Chute {
     if (!needs_flag && !is_clear()) return first;
     // A copy stays in registers, whereas every byte written might change the original.
     const PushState state = conveyor_.push_state();
+    std::uint64_t terms = 0;
     std::size_t next = first;
     for (; next < end; ++next) {
       const Addressed<T> made = make(next);
@@ -95,7 +97,9 @@ class TypedChute : public Chute {
       } else {
         if (!try_one(made.item)) break;
       }
+      terms += term_of(made.item);
     }
+    add_to_update_sum(terms);
     if (needs_flag && next > first) work_flag().raise();
     return next;
   }
@@ -107,6 +111,7 @@ class TypedChute : public Chute {
       if (clearance() == Clearance::none || !conveyor_.push(target, item)) [[unlikely]] {
         send_bytes(target, std::as_bytes(std::span{&item, 1}));
       }
+      count_sent(item);
     }
   }
 
@@ -130,9 +135,12 @@ class TypedChute : public Chute {
   template <Target Kind>
   [[gnu::flatten]] bool push(Rank target, const T& item) {
     // A chute that is clear has an open conveyor, unless its handler may send to it.
-    if constexpr (Kind == Target::owner)
-      return conveyor_.push_admitted(static_cast<unsigned>(target), &item, sizeof item);
-    return conveyor_.push(target, item);
+    const bool is_taken =
+        Kind == Target::owner
+            ? conveyor_.push_admitted(static_cast<unsigned>(target), &item, sizeof item)
+            : conveyor_.push(target, item);
+    if (is_taken) count_sent(item);
+    return is_taken;
   }
 
  protected:
@@ -143,6 +151,10 @@ class TypedChute : public Chute {
   AttachedConveyor<T>& conveyor() { return conveyor_; }
 
  private:
+  [[gnu::always_inline]] void count_sent([[maybe_unused]] const T& item) {
+    if constexpr (HasTerm<T>) add_to_update_sum(term_of(item));
+  }
+
   /// Two loops, since even a test an item slows the smallest handlers by a tenth.
   void deliver_to(auto& handle) {
     if (!work_flag().is_watched()) return deliver_each(handle, [] {});
@@ -168,7 +180,10 @@ class TypedChute : public Chute {
       const ThreadGuard::Gate::Pass pass{gate()};
       if (may_pass_gate() && push<Target::any>(target, item)) return;
     }
+    const ThreadGuard::Entry entry{thread_guard()};
+    if (!entry) return;
     send_bytes(target, std::as_bytes(std::span{&item, 1}));
+    count_sent(item);
   }
 
   [[gnu::noinline]] bool try_send_copy(Rank target, T item) {

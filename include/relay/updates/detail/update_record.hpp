@@ -16,7 +16,8 @@ template <typename T>
 concept ListOfItems = std::same_as<T, std::vector<typename T::value_type>> &&
     Item<typename T::value_type> && !std::same_as<T, std::vector<bool>>;
 
-template <typename Key, typename Argument, bool IsErasable>
+/// With `IsCount`, one record may stand for as many updates as its argument says.
+template <typename Key, typename Argument, bool IsErasable, bool IsCount = false>
 struct UpdateRecord {
   Key local_key;
   Argument argument;
