@@ -26,6 +26,7 @@
 namespace relay::detail {
 
 /// Several threads may call its const functions at once, although those change its form.
+/// What packs or unpacks is never inlined, or each flattened loop that meets a list would hold it.
 template <KeyType Key, typename Element>
 class ListTable : public HashTable<Key, std::vector<Element>> {
  public:
@@ -63,7 +64,7 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
 
   /// Only if it may_pack(), and is empty or not packed. The rows that are loaded until its first
   /// use are then packed, and never become vectors.
-  void begin_loading() {
+  [[gnu::noinline]] void begin_loading() {
     LoadedRows<Key, Element> rows;
     vectors().for_each([&](const Key& key, const List& list) {
       Bytes header;
@@ -153,7 +154,7 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
 
   /// Appends a lane's records, each a key and an element. If there is no memory, the log keeps just
   /// those that were not appended.
-  void pack_lane(KeyLog& log, std::size_t lane, WorkFlag flag) {
+  [[gnu::noinline]] void pack_lane(KeyLog& log, std::size_t lane, WorkFlag flag) {
     constexpr std::size_t record_bytes = sizeof(Key) + sizeof(Element);
     // This bounds the builder's scratch memory, and the time between two signs of life.
     constexpr std::size_t most_blocks = 4096;
@@ -205,13 +206,13 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
     is_packed_.store(runs_ != nullptr, std::memory_order_release);
   }
 
-  void pack_loaded(WorkFlag flag = WorkFlag{nullptr}) {
+  [[gnu::noinline]] void pack_loaded(WorkFlag flag = WorkFlag{nullptr}) {
     if (!loaded_) return;
     loaded_->move_into(*runs_, flag);
     loaded_.reset();
   }
 
-  void pack_vectors(WorkFlag flag = WorkFlag{nullptr}) {
+  [[gnu::noinline]] void pack_vectors(WorkFlag flag = WorkFlag{nullptr}) {
     pack_loaded(flag);
     if (vectors().size() == 0 && !vectors().is_large()) return;
     if (runs_->size() > 0) packing_cost_ += cost_of_packing_a_vector * vectors().size();
@@ -234,7 +235,7 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
     drop_vectors();
   }
 
-  void unpack_runs() {
+  [[gnu::noinline]] void unpack_runs() {
     pack_loaded();
     if (readable_.load(std::memory_order_relaxed) != nullptr) {
       retired_ = std::exchange(runs_, std::make_unique<Packed>(*runs_));
