@@ -51,6 +51,8 @@ template <typename Operation>
 void add_step(const Field& field, FieldPlan& plan) {
   with_number(field, [&]<typename Number>(Number start) {
     detail::InitialValue<Number>::template default_for<Operation>().start(start);
+    // A bool is compared as a byte, but its greatest value is 1.
+    if (field.kind == 'b') start = start != 0 ? 1 : 0;
     std::memcpy(bytes_of(field, plan.initial).data(), &start, sizeof start);
     if (std::same_as<Number, double> && field.offset % sizeof(double) == 0) {
       add_whole_double<Operation>(field, plan);

@@ -7,6 +7,7 @@ from numpy.typing import ArrayLike, DTypeLike
 
 from relay import _arguments, _layout, _native  # type: ignore[attr-defined]
 from relay.conveyor import Statistics
+from relay.errors import MisuseError
 
 
 def view(elements: Any, dtype: DTypeLike) -> np.ndarray:
@@ -89,9 +90,19 @@ class Container:
         return f"a map from {_layout.description_of(self._key, self._widths.key)} to {value}"
 
     def _send(self, keys: ArrayLike, values: np.ndarray, what: str) -> None:
-        column = _arguments.steady(self._as_keys(keys))
+        column = self._keys_to_send(keys)
         values = _arguments.one_for_each(_arguments.steady(values), len(column), what)
         self._native.update(column, values)
+
+    def _keys_to_send(self, keys: ArrayLike) -> np.ndarray:
+        """All are checked before any is sent, so that none of a bad batch counts."""
+        column = _arguments.steady(self._as_keys(keys))
+        if self.size is not None and len(column) > 0:
+            indices = column.view(np.uint64)
+            if int(indices.max()) >= self.size:
+                raise MisuseError(f"rank {self.updates.job.rank} used index "
+                                  f"{column[indices.argmax()]} of an array of {self.size}")
+        return column
 
     def _as_values(self, values: ArrayLike) -> np.ndarray:
         number = self.dtype.base
@@ -172,7 +183,7 @@ class Keyed(Container):
             raise TypeError("erase() needs a map that was made with is_erasable=True, or lists "
                             "with keys of up to 16 bytes and elements of up to 8. Any map has "
                             "erase_local() for this process's own keys")
-        self._native.erase(_arguments.steady(self._as_keys(keys)))
+        self._native.erase(self._keys_to_send(keys))
 
     def erase_local(self, keys: ArrayLike) -> int:
         """Erases those of the keys that this process has, at once, and returns how many."""

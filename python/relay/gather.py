@@ -8,7 +8,6 @@ from numpy.typing import ArrayLike
 from relay import _arguments
 from relay._containers import Container, view
 from relay.counters import Updates
-from relay.errors import MisuseError
 
 
 class Answers(NamedTuple):
@@ -40,14 +39,7 @@ class Gather:
 
     def ask(self, keys: ArrayLike) -> None:
         """An answer may or may not reflect updates of the same phase. Raises JobFailed."""
-        column = _arguments.steady(self.source._as_keys(keys))
-        size = self.source.size
-        # First, so that none of a bad batch counts as asked.
-        if size is not None and len(column) > 0 and int(column.view(np.uint64).max()) >= size:
-            index = column[column.view(np.uint64).argmax()]
-            raise MisuseError(f"rank {self.source.updates.job.rank} asked for index {index} of an "
-                              f"array of {size}")
-        self._native.ask(column)
+        self._native.ask(self.source._keys_to_send(keys))
 
     def take_answers(self) -> Union[Answers, ListAnswers]:
         """After finish(): an answer for each key that was asked since the last call of this."""
