@@ -147,7 +147,8 @@ class SavedContainer {
 class Results {
  public:
   /// If the directory has the commits of several Checkpoints, give the folder of one, such as
-  /// "saved/commit-of-NAME". Throws Error if there is no commit, or it is damaged.
+  /// "saved/commit-of-NAME", or "saved/." for the first without a name. Throws Error if there is no
+  /// commit, or it is damaged.
   explicit Results(const std::filesystem::path& directory, const ResultOptions& options = {});
 
   /// How many whole phases it has.
@@ -156,8 +157,8 @@ class Results {
   bool has_half_a_phase() const;
   const std::vector<ContainerInfo>& containers() const;
 
-  /// These throw MisuseError if there is no such container, or it has other types. The values of
-  /// Lists and KeyedLists are vectors.
+  /// These throw MisuseError if there is no such container, if it has other types, or if it is
+  /// a DisjointSets. The values of Lists and KeyedLists are vectors.
   template <KeyType Key, typename Value>
   SavedContainer<Key, Value> hash_map(const ContainerId& id) const {
     return open<Key, Value>(id, /*is_array=*/false);

@@ -78,8 +78,8 @@ void bind_commit_reader(py::module_& module) {
              for (const ContainerInfo& one : self.containers()) all.push_back(tuple_of(one));
              return all;
            })
-      .def("find",
-           [](const CommitReader& self, const ContainerId& id) { return tuple_of(self.find(id)); })
+      .def("find", [](const CommitReader& self,
+                      const ContainerId& id) { return tuple_of(self.find_result(id)); })
       .def("read", read_part);
 }
 

@@ -68,8 +68,8 @@ class Results:
     """The last commit of a directory. It changes nothing there, and disturbs no job.
 
     If the directory has the commits of several Checkpoints, give the folder of one, such as
-    "saved/commit-of-NAME". A commit in the middle of a resumable phase is refused, unless
-    `allows_half_a_phase`.
+    "saved/commit-of-NAME", or the str "saved/." for the first without a name. A commit in the
+    middle of a resumable phase is refused, unless `allows_half_a_phase`.
     """
 
     # allows_half_a_phase: see ResultOptions in include/relay/results.hpp.

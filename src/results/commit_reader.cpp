@@ -6,8 +6,10 @@
 #include "os/file.hpp"
 #include "os/text.hpp"
 #include "os/url.hpp"
+#include "results/container_type.hpp"
 #include "results/part_builder.hpp"
 #include "state/launch_settings.hpp"
+#include "updates/label_of_sets.hpp"
 
 namespace relay::results {
 namespace {
@@ -39,6 +41,24 @@ std::size_t place_of(const WrittenCommit& written, std::size_t number) {
   return number < receipts ? number : number + 1;
 }
 
+bool has_label_of_sets(const ContainerInfo& container, std::uint64_t label) {
+  const auto type = ContainerType::parse(container.type);
+  const bool has_their_type =
+      container.type.empty() || (type && type->array_size && type->value == type->key);
+  return has_their_type && (container.operation.empty() || container.operation == "add") &&
+         detail::is_label_of_sets(label, container.name);
+}
+
+/// Python once started a bool with "min" as 255, which C++ can't read as one.
+void mend_bools(const ContainerInfo& container, const RecordLayout& layout, detail::Bytes& values) {
+  const auto type = ContainerType::parse(container.type);
+  if (!type || type->layout() != layout) return;
+  for (const std::size_t offset : type->offsets_of_bools()) {
+    for (std::size_t place = offset; place < values.size(); place += layout.element_bytes)
+      values[place] = values[place] != 0 ? 1 : 0;
+  }
+}
+
 /// Without those that the program has destroyed.
 std::vector<ContainerInfo> list_containers(const WrittenCommit& written) {
   const Manifest& manifest = written.manifest;
@@ -55,6 +75,8 @@ std::vector<ContainerInfo> list_containers(const WrittenCommit& written) {
                             at_or_empty(manifest.operations, place + 1), bytes[place]};
     if (place > manifest.receipts())
       container.operation = manifest.later.at(place - manifest.receipts() - 1).operation;
+    if (place < manifest.names.size() && has_label_of_sets(container, manifest.names[place]))
+      container.operation = detail::operation_of_sets;
     if (written.descriptions.empty() || !container.type.empty())
       containers.push_back(std::move(container));
   }
@@ -92,10 +114,12 @@ CommitReader::CommitReader(const fs::path& folder)
 
 CommitReader CommitReader::of_results(const fs::path& directory, bool allows_half_a_phase) {
   const std::vector<fs::path> folders = folders_with_commits(directory);
-  if (folders.size() > 1 && folders.front() != directory) {
+  const bool asks_for_own = directory.filename() == "." && directory.has_parent_path();
+  if (folders.size() > 1 && !(asks_for_own && folders.front() == directory)) {
     std::string names;
     for (const fs::path& folder : folders)
-      names += concat(names.empty() ? "" : ", ", folder.string());
+      names +=
+          concat(names.empty() ? "" : ", ", (folder == directory ? folder / "." : folder).string());
     throw MisuseError(
         concat(directory.string(), " has the commits of several Checkpoints. Give one of ", names));
   }
@@ -132,6 +156,14 @@ const ContainerInfo& CommitReader::find(const ContainerId& id) const {
       concat("the commit in ", directory_.path().string(), " has no container ",
              name != nullptr ? concat('"', *name, '"') : concat("number ", std::get<int>(id)),
              ". It has ", titles.empty() ? "none" : titles));
+}
+
+const ContainerInfo& CommitReader::find_result(const ContainerId& id) const {
+  const ContainerInfo& container = find(id);
+  if (container.operation != detail::operation_of_sets) return container;
+  throw MisuseError(concat("the container ", title_of(container),
+                           " is a DisjointSets, of which a commit has only the joins. Have the job "
+                           "copy its local() into an Array, and read that"));
 }
 
 detail::Bytes CommitReader::read_shard(state::ShardId shard) const {
@@ -187,7 +219,8 @@ detail::Columns CommitReader::read(std::size_t container, const RecordLayout& la
   const std::vector<state::Piece>& pieces = written_.manifest.pieces;
   const auto first =
       std::ranges::find(pieces, place_of(written_, container), &state::Piece::container);
-  const std::uint64_t stored = find(static_cast<int>(container)).bytes;
+  const ContainerInfo& info = find(static_cast<int>(container));
+  const std::uint64_t stored = info.bytes;
   const std::uint64_t plain =
       written_.manifest.is_plain || first == pieces.end()
           ? stored
@@ -197,7 +230,9 @@ detail::Columns CommitReader::read(std::size_t container, const RecordLayout& la
                    [&](bool is_of_first_piece, Section kind, std::string_view bytes) {
                      builder.add(is_of_first_piece, kind, bytes);
                    });
-  return std::move(builder).finish();
+  detail::Columns columns = std::move(builder).finish();
+  mend_bools(info, layout, columns.values);
+  return columns;
 }
 
 std::string title_of(const ContainerInfo& container) {

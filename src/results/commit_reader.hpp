@@ -37,6 +37,8 @@ class CommitReader {
   const std::vector<ContainerInfo>& containers() const { return containers_; }
   /// Throws MisuseError, which lists those that it has.
   const ContainerInfo& find(const ContainerId& id) const;
+  /// It also refuses one whose records are not what its local() showed.
+  const ContainerInfo& find_result(const ContainerId& id) const;
 
   using SectionVisitor =
       std::function<void(bool is_of_first_piece, Section kind, std::string_view plain)>;

@@ -1,6 +1,8 @@
 #include "results/container_type.hpp"
 
+#include <algorithm>
 #include <climits>
+#include <utility>
 
 #include "os/numbers.hpp"
 
@@ -45,6 +47,41 @@ std::size_t bytes_of(std::string_view type) {
   return type == "int" || type == "uint" || type == "float" ? count * (bits / CHAR_BIT) : 0;
 }
 
+/// Takes up to the first semicolon outside all braces, and that too. Empty if there is none.
+std::string_view take_field(std::string_view& fields) {
+  int depth = 0;
+  for (std::size_t end = 0; end < fields.size(); ++end) {
+    depth += (fields[end] == '{' ? 1 : 0) - (fields[end] == '}' ? 1 : 0);
+    if (fields[end] == ';' && depth == 0)
+      return std::exchange(fields, fields.substr(end + 1)).substr(0, end);
+  }
+  return {};
+}
+
+/// Of a type that lies from `first` up to at most `end`.
+void find_bools(std::string_view type, std::size_t first, std::size_t end,
+                std::vector<std::size_t>& offsets) {
+  const std::size_t bytes = bytes_of(type);
+  if (bytes == 0 || first + bytes > end) return;
+  if (type == "bool") return offsets.push_back(first);
+  if (type.ends_with(']')) {
+    const std::string_view element = type.substr(0, type.rfind('['));
+    for (std::size_t next = first; next < first + bytes; next += bytes_of(element))
+      find_bools(element, next, end, offsets);
+  } else if (take_prefix(type, "{")) {
+    // Each reads "name: type @first bit+bits".
+    for (std::string_view field; !(field = take_field(type)).empty();) {
+      const std::size_t bits = take_last_number(field);
+      take_suffix(field, "+");
+      const std::size_t first_bit = take_last_number(field);
+      take_suffix(field, " @");
+      const std::string_view inner = field.substr(std::min(field.find(": ") + 2, field.size()));
+      if (bits == CHAR_BIT * bytes_of(inner))
+        find_bools(inner, first + first_bit / CHAR_BIT, end, offsets);
+    }
+  }
+}
+
 }  // namespace
 
 std::optional<ContainerType> ContainerType::parse(std::string_view description) {
@@ -69,6 +106,13 @@ std::optional<detail::RecordLayout> ContainerType::layout() const {
   layout.element_bytes = bytes_of(element);
   if (layout.key_bytes == 0 || layout.element_bytes == 0) return std::nullopt;
   return layout;
+}
+
+std::vector<std::size_t> ContainerType::offsets_of_bools() const {
+  constexpr std::size_t most_record_bytes = 64;
+  std::vector<std::size_t> offsets;
+  find_bools(value, 0, std::min(bytes_of(value), most_record_bytes), offsets);
+  return offsets;
 }
 
 }  // namespace relay::results

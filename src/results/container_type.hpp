@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "relay/results.hpp"
 
@@ -17,6 +18,8 @@ struct ContainerType {
 
   /// Nothing if the text does not tell a size, as for an optional that is in no struct.
   std::optional<detail::RecordLayout> layout() const;
+  /// In a value that is no list, and that Python could have written.
+  std::vector<std::size_t> offsets_of_bools() const;
 
   /// Nothing for a hash map.
   std::optional<std::uint64_t> array_size;

@@ -36,7 +36,7 @@ std::size_t Results::parts() const {
 
 std::size_t Results::find(const ContainerId& id, bool is_array, const std::string& key_type,
                           const std::string& value_type) const {
-  const ContainerInfo& container = commit_->find(id);
+  const ContainerInfo& container = commit_->find_result(id);
   if (container.type.empty()) {
     if (trusts_old_types_) return container.number;
     throw MisuseError(

@@ -115,7 +115,7 @@ void KeptTypes::require_label_of(const Manifest& manifest) const {
        ++index) {
     const std::string& before = manifest.operations[index];
     const std::string& now = types_[index].operation;
-    if (before == now || before.empty() || now.empty()) continue;
+    if (detail::may_follow_operation(before, now)) continue;
     throw MisuseError(concat("the last commit has ", types_[index].description,
                              " with the operation ", before, ", where this State has ", now,
                              ". Give it the same operation, or use another directory"));

@@ -14,8 +14,7 @@ bool is_same_container(const LaterContainer& one, const LaterContainer& other) {
 }
 
 void require_same(const LaterContainer& saved, const LaterContainer& made) {
-  const bool has_other_operation =
-      saved.operation != made.operation && !saved.operation.empty() && !made.operation.empty();
+  const bool has_other_operation = !detail::may_follow_operation(saved.operation, made.operation);
   if (is_same_container(saved, made) && !has_other_operation) return;
   const std::string difference = saved.description != made.description ? made.description
                                  : has_other_operation ? "one with another operation"

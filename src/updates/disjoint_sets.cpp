@@ -5,16 +5,10 @@
 #include <vector>
 
 #include "os/text.hpp"
+#include "updates/label_of_sets.hpp"
 
 namespace relay {
 namespace {
-
-/// So that the program's own array of words needs no label. Commits record the result.
-UpdateOptions with_own_label(UpdateOptions options) {
-  constexpr std::uint64_t mark = 0x5e75'0000'0000'0000;
-  options.conveyor.label ^= mark;
-  return options;
-}
 
 constexpr std::uint64_t usual_asks = 1024;
 constexpr std::uint64_t short_walk = 16;
@@ -33,13 +27,17 @@ std::uint64_t most_open_asks(const Job& job, const UpdateOptions& options) {
 
 DisjointSets::DisjointSets(Updates& updates, std::uint64_t size, const UpdateOptions& options)
     : updates_(updates),
-      drops_(updates, size, with_own_label(options)),
+      drops_(updates, size, detail::with_label_of_sets(options)),
       parents_drops_(updates, drops_, options),
       links_(
           updates, [this](Link link, Rank /*from*/) { handle(link); }, options),
       all_(updates.job(), options.conveyor),
       most_asks_(most_open_asks(updates.job(), options)),
-      lap_steps_(std::min(64 + 4 * (size / updates.job().size() / most_asks_), longest_lap)) {}
+      lap_steps_(std::min(64 + 4 * (size / updates.job().size() / most_asks_), longest_lap)) {
+  detail::StoredType type = drops_.kept_part().stored_type();
+  type.operation = detail::operation_of_sets;
+  drops_.kept_part().stored_type = [type] { return type; };
+}
 
 void DisjointSets::handle(Link link) {
   switch (link.kind) {

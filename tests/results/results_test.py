@@ -99,6 +99,14 @@ class Reading(ResultsTest):
         self.assertEqual(lines_of(PROGRAM, "read", self.saved / "commit-of-sample"), held)
         self.assertEqual([report["phases"] for report in inspect(self.saved)[1]], [2, 1])
 
+    def test_also_if_one_has_no_name(self):
+        held = self.write(1, WORK="")
+        self.write(2)
+        for spelling in self.saved, f"{self.saved}/":
+            self.assert_refused(r"several Checkpoints.*saved/\., .*commit-of-sample",
+                                "read", spelling)
+        self.assertEqual(lines_of(PROGRAM, "read", f"{self.saved}/."), held)
+
 
 class Names(ResultsTest):
     def test_two_containers_can_not_have_one(self):

@@ -34,7 +34,7 @@ struct InAnEpoch : testing::Test {
     EXPECT_FALSE(endgame.answer(own, now += 1s).to_children);
     const Cause cause = ledger.take_cause().value();
     EXPECT_EQ(cause.reason, Reason::aborted);
-    return cause.message;
+    return cause.detail;
   }
 
   SharedLedger memory;

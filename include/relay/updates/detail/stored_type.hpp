@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <string>
+#include <string_view>
 
 #include "relay/updates/detail/description.hpp"
 #include "relay/updates/detail/old_labels.hpp"
@@ -21,6 +22,15 @@ struct StoredType {
   /// Empty unless it is one of Relay's. Nothing shows whether a program's own has changed.
   std::string operation = {};
 };
+
+/// That of the array in which DisjointSets keeps its trees.
+inline constexpr std::string_view operation_of_sets = "join";
+
+/// Whether a container may go on from a commit. Older ones have "add" for disjoint sets.
+inline bool may_follow_operation(std::string_view saved, std::string_view made) {
+  return saved == made || saved.empty() || made.empty() ||
+         (saved == "add" && made == operation_of_sets);
+}
 
 template <typename Operation>
 constexpr const char* stored_name_of() {
