@@ -317,6 +317,8 @@ add_scenarios(light SHAPES 3:3:1 SCENARIOS
   Resuming.WithoutANamedContainerAnyEarlierChangeIsRefused
   Resuming.SoIsOneThatWouldUndoFinishedSlices
   Resuming.AndAPlainPhaseOnTopOfFinishedSlices)
+add_scenarios(light SHAPES 3:3:1 SCENARIOS
+  ChosenPhases.ARetrySkipsThePhaseThatIsCommitted ChosenPhases.ACallThatCanNeverRunIsRefused)
 add_scenarios(light SHAPES 5:5:1 SCENARIOS
   Snapshots.OnlyTheKeysOfTheLostGetTheirUpdatesAgain
   Snapshots.SlicesThatDifferAfterALossGoBackToTheCommit
