@@ -3,6 +3,7 @@
 #include <string>
 #include <utility>
 
+#include "api/job_access.hpp"
 #include "bindings.hpp"
 #include "bootstrap/late_files.hpp"
 #include "bootstrap/program_build.hpp"
@@ -54,9 +55,11 @@ JobHandle recover(const JobHandle& self, const RegroupOptions& regrouping,
   return next_generation(self, work);
 }
 
-/// The last turn, after a phase that has returned.
+/// The last turn, after a phase that has returned. It may yet count as failed.
 void note_done(JobHandle& self) {
   self.session->call([&] {
+    if (state::JobAccess{self.job}.has_seen_leavers_off())
+      throw JobFailed{self.job.failure().value()};
     static_cast<void>(self.job.run_with_recovery([](const Job&) { return Status::done; }));
   });
 }

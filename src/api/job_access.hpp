@@ -41,6 +41,7 @@ struct JobAccess {
   void expect_commit(Duration notice_wait, Time due, Time overdue);
   /// Every process calls it, between epochs. Those with notice hand over, and the generation fails.
   void see_leavers_off(Exchange& exchange);
+  bool has_seen_leavers_off() { return custody().seen_off_in == job.generation(); }
   /// For `relay status`.
   insight::ProgressBoard& progress();
 

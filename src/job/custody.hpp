@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <tuple>
@@ -64,6 +65,8 @@ struct Custody {
   std::string first_launch_directory;
   /// This generation begins with a catch-up, which has not been done.
   bool awaits_catch_up = false;
+  /// The last generation whose commit has found that some process is leaving.
+  std::optional<int> seen_off_in;
   /// A catch-up has found that its host has the files that the job had loaded by then.
   bool has_the_jobs_files = false;
   /// It was refused memory in a hand-over, so it takes nothing in the next try.

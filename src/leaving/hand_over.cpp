@@ -48,22 +48,56 @@ bool has_commits_only_in_memory(const Store& store) {
   return store.options.directory.empty() && !store.commits.empty();
 }
 
-/// Whether it would be an error to lose what the Store holds.
-bool is_needed(const Store& store) {
-  const auto has_phases = [](const auto& numbered) { return numbered.second.manifest.phases > 0; };
-  return has_commits_only_in_memory(store) && !store.options.may_start_afresh &&
-         !store.has_run_to_the_end && std::ranges::any_of(store.commits, has_phases);
+/// No attempt will restore it again, unless the program comes back to it.
+bool is_finished(const Store& store) {
+  return store.has_run_to_the_end && store.has_outlived_its_attempt;
 }
 
-void carry_out(Exchange& exchange, const Estate& estate, const Censuses& censuses, Store& store) {
-  const RepairOrders orders =
-      agree_on_repair(exchange, censuses, estate.lineage, estate.manifest, estate.repair);
-  repair(exchange, store, estate.manifest, orders);
-  // A leaver may yet have to stay.
-  if (!std::ranges::binary_search(estate.repair.non_heirs, exchange.job().rank()))
-    drop_surplus(store, estate.manifest, orders);
-  if (estate.is_confirmed) store.hold(estate.manifest).is_confirmed = true;
+/// Whether it would be an error to lose what the Store holds, if the job goes on.
+bool is_needed(const Store& store) {
+  const auto has_work = [](const auto& numbered) {
+    return !numbered.second.manifest.is_untouched();
+  };
+  return has_commits_only_in_memory(store) && !store.options.may_start_afresh &&
+         !is_finished(store) && std::ranges::any_of(store.commits, has_work);
 }
+
+/// The repairs of one try. Nothing is freed until all are done, so a try can be undone.
+class Transfers {
+ public:
+  void carry_out(Exchange& exchange, const Estate& estate, const Censuses& censuses,
+                 const std::shared_ptr<Store>& store) {
+    const Transfer& begun = all_.emplace_back(Transfer{
+        store, estate.manifest,
+        agree_on_repair(exchange, censuses, estate.lineage, estate.manifest, estate.repair),
+        !std::ranges::binary_search(estate.repair.non_heirs, exchange.job().rank())});
+    repair(exchange, *store, begun.manifest, begun.orders);
+    if (estate.is_confirmed) store->hold(estate.manifest).is_confirmed = true;
+  }
+
+  void settle() {
+    for (const Transfer& done : all_) {
+      // A leaver may yet have to stay.
+      if (done.is_heir) drop_surplus(*done.store, done.manifest, done.orders);
+    }
+    all_.clear();
+  }
+
+  void undo() {
+    for (const Transfer& begun : all_) drop_arrivals(*begun.store, begun.manifest, begun.orders);
+    all_.clear();
+  }
+
+ private:
+  struct Transfer {
+    std::shared_ptr<Store> store;
+    Manifest manifest;
+    RepairOrders orders;
+    bool is_heir = false;
+  };
+
+  std::vector<Transfer> all_;
+};
 
 void learn_from(const Estate& estate, Store& store) {
   store.confirmed_phases = std::max(store.confirmed_phases, estate.confirmed_phases);
@@ -120,7 +154,7 @@ Holdings list_holdings(const Job& job, const Custody& custody, const Stores& sto
     const CheckpointOptions& options = store->options;
     own.inventories.push_back(take_inventory(*store, {}, job.rank(), reports));
     own.standings.push_back({{store->number, copies_in(options), options.may_start_afresh,
-                              store->has_run_to_the_end, options.directory.string(), options.name},
+                              is_finished(*store), options.directory.string(), options.name},
                              is_needed(*store),
                              proof_of(job, *store)});
   }
@@ -153,7 +187,8 @@ void renew_claim(Exchange& exchange, const Estate& estate, Store& store) {
   }
 }
 
-HandOver run_epochs(const Job& job, Exchange& exchange, Custody& custody, bool is_leaving) {
+HandOver run_epochs(const Job& job, Exchange& exchange, Custody& custody, bool is_leaving,
+                    Transfers& transfers) {
   Stores stores = list_stores(custody);
   const Censuses censuses = take_census_of(exchange, stores);
   MergedReports reports;
@@ -168,17 +203,18 @@ HandOver run_epochs(const Job& job, Exchange& exchange, Custody& custody, bool i
     std::shared_ptr<Store>& store = stores[estate.lineage];
     if (!store) store = inherit(custody, estate);
     if (custody.inherited.contains(estate.lineage))
-      store->has_run_to_the_end = estate.terms.has_run_to_the_end;
+      store->has_run_to_the_end = store->has_outlived_its_attempt = estate.terms.is_finished;
     learn_from(estate, *store);
   }
   take_news(custody, will.news);
   for (const std::uint64_t label : will.labels) custody.note_label(label);
 
   for (const Estate& estate : will.estates) {
-    Store& store = *stores.at(estate.lineage);
-    if (estate.claimer != nobody) renew_claim(exchange, estate, store);
-    if (estate.manifest.serial != 0) carry_out(exchange, estate, censuses, store);
+    const std::shared_ptr<Store>& store = stores.at(estate.lineage);
+    if (estate.claimer != nobody) renew_claim(exchange, estate, *store);
+    if (estate.manifest.serial != 0) transfers.carry_out(exchange, estate, censuses, store);
   }
+  transfers.settle();
   // Once this is done for a leaver, every heir has put its shards into its Store.
   exchange.barrier();
   JobAccess{job}.note_hand_over(will.leavers, will.has_any_declined);
@@ -190,12 +226,13 @@ HandOver run_epochs(const Job& job, Exchange& exchange, Custody& custody, bool i
 HandOver try_epochs(const Job& job, Custody& custody, bool is_leaving, const auto& connect) {
   StepTimes times;
   HandOver outcome{HandOver::Outcome::interrupted};
+  Transfers transfers;
   try {
     Exchange& exchange = connect();
     times.note("connecting");
     JobAccess{job}.show_life_during([&] {
       if (custody.awaits_catch_up) require_same_files(exchange, custody);
-      outcome = run_epochs(job, exchange, custody, is_leaving);
+      outcome = run_epochs(job, exchange, custody, is_leaving, transfers);
     });
     custody.awaits_catch_up = false;
     custody.has_no_room = false;
@@ -209,6 +246,9 @@ HandOver try_epochs(const Job& job, Custody& custody, bool is_leaving, const aut
   } catch (const std::exception&) {
     abort_for(job, describe_exception());
   }
+  // The leavers may stay after all, and the rest then need their room. After a loss, what has
+  // come may be the last copy.
+  if (const auto failure = job.failure(); failure && failure->lost.empty()) transfers.undo();
   return outcome;
 }
 
@@ -218,22 +258,28 @@ bool has_ended(const Job& job) {
   return failure && !is_cured_by_regroup(failure->reason);
 }
 
-/// Returns why not, if the commits could not be handed over. Each try takes a regroup of those that
-/// stay, so their limit on regroups bounds the tries.
-std::optional<std::string> try_until_settled(Custody& custody,
-                                             const std::function<Job()>& regroup) {
+/// Each try takes a regroup of those that stay, so their limit on regroups bounds the tries.
+HandOver try_until_settled(Custody& custody, const std::function<Job()>& regroup) {
   while (true) {
     std::optional<Job> job;
     try {
       job = regroup();
     } catch (const RegroupRefused& refusal) {
-      return refusal.what();
+      return {HandOver::Outcome::no_heir, refusal.what()};
     }
-    const auto [outcome, why_not, leavers] =
-        take_part_in_hand_over(*job, custody, /*is_leaving=*/true);
-    if (outcome == HandOver::Outcome::done) return std::nullopt;
-    if (outcome != HandOver::Outcome::interrupted || has_ended(*job)) return why_not;
+    HandOver tried = take_part_in_hand_over(*job, custody, /*is_leaving=*/true);
+    if (tried.outcome != HandOver::Outcome::interrupted || has_ended(*job)) return tried;
   }
+}
+
+/// Whether it is an error to leave after a hand-over that has ended so.
+bool would_be_missed(const Custody& custody, HandOver::Outcome outcome) {
+  // Only those that lack room are known to go on. Otherwise all may be at the program's end.
+  const bool does_job_go_on = outcome == HandOver::Outcome::no_room;
+  return outcome != HandOver::Outcome::done &&
+         std::ranges::any_of(list_wanted_stores(custody), [&](const auto& entry) {
+           return is_needed(*entry.second) && (does_job_go_on || !entry.second->has_run_to_the_end);
+         });
 }
 
 }  // namespace
@@ -272,19 +318,14 @@ bool must_hand_over(const Job& job, const Custody& custody, bool has_finished) {
          !has_ended(job);
 }
 
-bool would_be_missed(const Custody& custody) {
-  return std::ranges::any_of(list_wanted_stores(custody),
-                             [](const auto& entry) { return is_needed(*entry.second); });
-}
-
 void hand_over(const Job& job, Custody& custody, bool has_finished,
                const std::function<Job()>& regroup) {
   if (!must_hand_over(job, custody, has_finished)) return;
-  const std::optional<std::string> why_not = try_until_settled(custody, regroup);
+  const HandOver tried = try_until_settled(custody, regroup);
   // An abort may have been on its way when this began.
-  if (!why_not || has_ended(job) || !would_be_missed(custody)) return;
+  if (has_ended(job) || !would_be_missed(custody, tried.outcome)) return;
   throw Error(concat("rank ", job.rank(), " (on ", job.host_of(job.rank()),
-                     ") has left without handing over its committed state: ", *why_not));
+                     ") has left without handing over its committed state: ", tried.why_not));
 }
 
 }  // namespace relay::state

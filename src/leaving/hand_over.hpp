@@ -55,9 +55,6 @@ HandOver hand_over_in_place(Exchange& exchange, Custody& custody, bool is_leavin
 /// even if a directory has its commits, since only that shows whether the job goes on.
 bool must_hand_over(const Job& job, const Custody& custody, bool has_finished);
 
-/// Whether it is an error to leave after a hand-over that was not done.
-bool would_be_missed(const Custody& custody);
-
 /// Returns once this process may leave, which is at once if it holds nothing that others would
 /// miss. `regroup` must return the next generation, having asked for a hand-over in it.
 /// Throws Error if nobody can take a commit that the program may still need.

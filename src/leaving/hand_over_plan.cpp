@@ -64,6 +64,12 @@ bool has_any_come_as_far(std::span<const Holdings> by_rank) {
   return furthest.empty();
 }
 
+bool may_all_stay(std::span<const Holdings> by_rank) {
+  return std::ranges::all_of(by_rank, [](const Holdings& holdings) {
+    return !holdings.report.is_leaving || holdings.may_stay;
+  });
+}
+
 HandOver::Outcome judge(std::span<const Holdings> by_rank, std::span<const int> node_of_rank,
                         const std::vector<bool>& is_heir, const HandOverPlan::Will& will) {
   std::set<int> new_nodes;
@@ -72,7 +78,6 @@ HandOver::Outcome judge(std::span<const Holdings> by_rank, std::span<const int> 
   }
   bool is_any_needed = false;
   bool has_veteran = false;
-  bool may_all_stay = true;
   std::ptrdiff_t staying = 0;
   for (const Holdings& holdings : by_rank) {
     if (!holdings.report.is_leaving) {
@@ -80,7 +85,6 @@ HandOver::Outcome judge(std::span<const Holdings> by_rank, std::span<const int> 
       has_veteran |= !holdings.report.is_new;
       continue;
     }
-    may_all_stay &= holdings.may_stay;
     for (std::size_t index = 0; index < holdings.standings.size(); ++index) {
       is_any_needed |=
           holdings.standings[index].is_needed &&
@@ -89,15 +93,15 @@ HandOver::Outcome judge(std::span<const Holdings> by_rank, std::span<const int> 
   }
   if (staying == 0) return HandOver::Outcome::no_heir;
   const auto rests_on_newcomers = [&](const Estate& estate) {
-    return !estate.terms.has_run_to_the_end &&
+    return !estate.terms.is_finished &&
            (!has_veteran || std::ssize(new_nodes) > estate.terms.copies);
   };
   // Most would be lost in the restore, which gives them their shares all the same.
-  const bool has_room = 2 * std::count(is_heir.begin(), is_heir.end(), true) >= staying;
-  if (is_any_needed && !has_room) return HandOver::Outcome::no_room;
+  if (2 * std::count(is_heir.begin(), is_heir.end(), true) < staying)
+    return HandOver::Outcome::no_room;
   const bool are_untried =
       std::ranges::any_of(will.estates, rests_on_newcomers) || !has_any_come_as_far(by_rank);
-  if (are_untried && may_all_stay) return HandOver::Outcome::untried_heirs;
+  if (are_untried && may_all_stay(by_rank)) return HandOver::Outcome::untried_heirs;
   if (!is_any_needed || has_veteran) return HandOver::Outcome::done;
   // By themselves, newcomers match only Checkpoints that all exist at once: see identify().
   const bool can_restore_alone = will.news.used.count() <= std::ssize(will.estates) &&
@@ -169,6 +173,10 @@ HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, const MergedRepor
   const auto count_labels = [](const Holdings& holdings) { return holdings.labels.size(); };
   plan.will.labels = std::ranges::max_element(by_rank, {}, count_labels)->labels;
   plan.will.outcome = judge(by_rank, sites.nodes, could_inherit, plan.will);
+  // The few that have room would get everything, for leavers that then stay.
+  if (plan.will.outcome == HandOver::Outcome::no_room && may_all_stay(by_rank)) {
+    for (Estate& estate : plan.will.estates) estate.manifest = {};
+  }
   return plan;
 }
 

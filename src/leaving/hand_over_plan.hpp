@@ -24,12 +24,12 @@ struct StoreTerms {
   std::int64_t number = 0;
   int copies = 0;
   bool may_start_afresh = false;
-  bool has_run_to_the_end = false;
+  bool is_finished = false;
   std::string directory = {};
   std::string name = {};
 
   static auto fields(auto& self) {
-    return std::tie(self.number, self.copies, self.may_start_afresh, self.has_run_to_the_end,
+    return std::tie(self.number, self.copies, self.may_start_afresh, self.is_finished,
                     self.directory, self.name);
   }
 };

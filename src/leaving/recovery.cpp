@@ -3,6 +3,7 @@
 #include <exception>
 #include <thread>
 
+#include "api/job_access.hpp"
 #include "job/generation.hpp"
 #include "job/process.hpp"
 #include "os/environment.hpp"
@@ -11,6 +12,7 @@
 #include "relay/job.hpp"
 #include "roster/verdict.hpp"
 #include "state/failing.hpp"
+#include "state/store.hpp"
 
 namespace relay {
 namespace {
@@ -81,7 +83,8 @@ std::optional<Failure> Job::run_with_recovery(const std::function<Status(Job&)>&
       // A lack that has been reported is the job's failure, and is told as any other.
       if (os::lack_behind(error) == nullptr || !generation_->ledger.is_halted()) throw;
     }
-    return status;
+    // Its result lacks the leavers' part, even if it has made light of the commit that failed.
+    return state::JobAccess{*this}.has_seen_leavers_off() ? Status::failed : status;
   };
   while (attempt() != Status::done) {
     if (generation_->departure) return generation_->departure;
@@ -116,6 +119,11 @@ std::optional<int> Job::set_max_regroups(std::optional<int> max_regroups) {
 
 void Job::restore_max_regroups(std::optional<int> outer_limit) {
   process_->recovery().set_max_regroups(outer_limit);
+  if (outer_limit) return;
+  for (const std::weak_ptr<state::Store>& known : custody().stores) {
+    if (const std::shared_ptr<state::Store> store = known.lock())
+      store->has_outlived_its_attempt = true;
+  }
 }
 
 void Job::note_progress() {

@@ -44,7 +44,7 @@ void Keeper::Committer::commit_slices(HalfDone half_done) {
 
 void Keeper::Committer::see_leavers_off() {
   forecast_.hold_leavers();
-  has_seen_leavers_off_ = true;
+  job_.custody().seen_off_in = job_.generation();
   JobAccess{job_}.see_leavers_off(exchange_);
   throw EpochFailed{};
 }

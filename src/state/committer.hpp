@@ -32,7 +32,6 @@ class Keeper::Committer {
   bool has_leavers() const { return saver_.has_leavers(); }
   /// The generation fails, so it throws EpochFailed.
   [[noreturn]] void see_leavers_off();
-  bool has_seen_leavers_off() const { return has_seen_leavers_off_; }
 
   // The single steps, for a restore.
   HeldCommit start(std::uint64_t phases, HalfDone half_done);
@@ -78,7 +77,6 @@ class Keeper::Committer {
   std::uint64_t next_serial_ = 0;
   FirstContents first_;
   bool has_gone_back_ = false;
-  bool has_seen_leavers_off_ = false;
 };
 
 }  // namespace relay::state

@@ -244,9 +244,13 @@ void repair(Exchange& exchange, Store& store, const Manifest& manifest,
     Repair{exchange, store, manifest, orders}.run();
   } catch (const std::bad_alloc&) {
     // Nobody relies on them yet, and this process needs room to end in good order.
-    for (const auto& arrival : orders.arrivals) drop(store, manifest, arrival.block);
+    drop_arrivals(store, manifest, orders);
     throw;
   }
+}
+
+void drop_arrivals(Store& store, const Manifest& manifest, const RepairOrders& orders) {
+  for (const auto& arrival : orders.arrivals) drop(store, manifest, arrival.block);
 }
 
 void drop_surplus(Store& store, const Manifest& manifest, const RepairOrders& orders) {

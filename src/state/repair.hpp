@@ -15,6 +15,9 @@ RepairOrders agree_on_repair(Exchange& exchange, const Censuses& censuses, std::
 /// Every process calls it. Each block is added to the Store's commit as soon as it is whole.
 void repair(Exchange& exchange, Store& store, const Manifest& manifest, const RepairOrders& orders);
 
+/// Undoes repair(), as long as no process has dropped its surplus.
+void drop_arrivals(Store& store, const Manifest& manifest, const RepairOrders& orders);
+
 /// Call it only after repair() has returned.
 void drop_surplus(Store& store, const Manifest& manifest, const RepairOrders& orders);
 

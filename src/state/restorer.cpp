@@ -113,6 +113,7 @@ void Keeper::Restorer::run() {
   contents_.count_restore();
   if (store_.untold_error) std::rethrow_exception(store_.untold_error);
   store_.restored_in = job_.generation();
+  store_.has_outlived_its_attempt = false;
   if (store_.lineage != 0 && !job_.custody().names.contains(store_.number))
     require_told_to_resume(store_);
   take_name(job_.custody(), store_);

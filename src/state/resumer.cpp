@@ -58,7 +58,7 @@ void Keeper::Resumer::tell(const auto&... words) const {
 
 void Keeper::Resumer::note_failure() {
   const std::optional<Failure> failure = job_.failure();
-  if (committer_.has_seen_leavers_off() || (failure && failure->reason == Reason::regrouping))
+  if (job_access_.has_seen_leavers_off() || (failure && failure->reason == Reason::regrouping))
     return;
   const Time now = Clock::now();
   store_.losses.add_work(now - std::exchange(counted_until_, now));

@@ -221,6 +221,8 @@ struct Store {
   State* state = nullptr;
   /// State::run() has committed its last phase, so it is no error if all leave.
   bool has_run_to_the_end = false;
+  /// The outermost run_with_recovery() has ended since its last restore, so no retry needs it.
+  bool has_outlived_its_attempt = false;
   /// By serial. One whose epoch failed is kept too, since it may have been done for a lost process.
   std::map<std::uint64_t, HeldCommit> commits;
   /// Of the last commit: see Partners. Empty if a restore has kept that, since a repair puts copies

@@ -21,6 +21,9 @@ target_link_libraries(state-chain PRIVATE chaos_checker)
 add_executable(state-long-list long_list/main.cpp)
 target_link_libraries(state-long-list PRIVATE chaos_checker)
 
+add_executable(state-drains drains/main.cpp)
+target_link_libraries(state-drains PRIVATE relay_program)
+
 add_executable(state-formats formats/program.cpp)
 target_link_libraries(state-formats PRIVATE relay_program)
 
@@ -49,6 +52,8 @@ add_state_tests(large Owners Parity Attempts Newcomers)
 # A sanitizer's own allocator dies under a limit on the address space.
 add_state_tests(events NoRoom)
 set_tests_properties(state.events.NoRoom PROPERTIES LABELS state)
+add_state_tests(drains LastCommit NoRoom)
+set_tests_properties(state.drains.NoRoom PROPERTIES LABELS state)
 # And it keeps what has been freed.
 add_state_tests(large Costs)
 add_state_tests(long_list Losses Memory)

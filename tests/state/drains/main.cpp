@@ -1,0 +1,129 @@
+// state-drains GATES STORY waits for a drain at one moment, as ../../launcher/gated.py holds it.
+//   last-commit   In the last phase of its own loop. It uses its part after the attempt.
+//   careless      The same, but it ignores what that commit returns.
+//   first-phase   In its first phase, of which slices are committed.
+//   between-runs  Between two calls of run().
+// In the last two, hosts 0 to 2 have little room for a hand-over, and host 0 has the least.
+#include <fmt/format.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <chrono>
+#include <cstdio>
+#include <filesystem>
+#include <fstream>
+#include <string>
+#include <thread>
+#include <utility>
+
+#include "relay/relay.hpp"
+
+namespace {
+
+using relay::Status;
+
+constexpr std::uint64_t keys = 1000;
+constexpr std::uint64_t large_entries = 24 << 20;
+constexpr std::uint64_t slices = 96;
+
+void limit_room(rlim_t bytes) {
+  rlim_t pages = 0;
+  std::ifstream{"/proc/self/statm"} >> pages;
+  const rlimit limit{bytes == RLIM_INFINITY ? bytes : pages * ::sysconf(_SC_PAGESIZE) + bytes,
+                     RLIM_INFINITY};
+  ::setrlimit(RLIMIT_AS, &limit);
+}
+
+class Program {
+ public:
+  Program(std::filesystem::path gates, std::string story)
+      : gates_(std::move(gates)), story_(std::move(story)) {}
+
+  int run() {
+    const bool is_small = story_ == "last-commit" || story_ == "careless";
+    const auto failure = job_.run_with_recovery([&](relay::Job& /*job*/) {
+      if (is_small) return count();
+      limit_room(RLIM_INFINITY);
+      if (job_.generation() > 0) fmt::print("holds {} {}\n", launch_rank_, grown_kib());
+      const Status status = fill();
+      if (host_ < 3) limit_room(host_ == 0 ? 12 << 20 : 24 << 20);
+      return status;
+    });
+    limit_room(RLIM_INFINITY);
+    if (failure) fmt::print("failed: {}\n", failure->message);
+    if (!failure) fmt::print("kept {} in generation {}\n", kept_, job_.generation());
+    return failure ? 1 : 0;
+  }
+
+ private:
+  void wait_at_gate() {
+    if (job_.generation() > 0) return;
+    held_at_gate_ = checkpoints_.held_bytes();
+    fmt::print("held making 1\n");
+    while (std::filesystem::exists(gates_ / fmt::format("making-1-{}", launch_rank_)))
+      std::this_thread::sleep_for(std::chrono::milliseconds{10});
+  }
+
+  std::size_t grown_kib() const {
+    return (std::max(checkpoints_.held_bytes(), held_at_gate_) - held_at_gate_) >> 10;
+  }
+
+  Status count() {
+    relay::Updates updates{job_};
+    relay::HashMap<std::uint64_t, int> counts{updates};
+    relay::State state{checkpoints_, updates};
+    if (state.restore() == Status::failed) return Status::failed;
+    while (state.phase() < 2) {
+      if (state.phase() == 1) wait_at_gate();
+      for (std::uint64_t key = job_.rank(); key < keys; key += job_.size()) counts.add(key, 1);
+      if (state.commit() == Status::failed && story_ != "careless") return Status::failed;
+    }
+    kept_ = counts.local().size();
+    return Status::done;
+  }
+
+  Status fill() {
+    if (relay::Collectives{job_}.barrier() == Status::failed) return Status::failed;
+    relay::Updates updates{job_};
+    relay::Array<std::uint64_t> table{updates, large_entries};
+    relay::State state{checkpoints_, updates};
+    const auto noise = [](std::uint64_t index) { return relay::detail::hash_key(index + 1); };
+    if (story_ == "between-runs") {
+      if (state.run(1, [&](std::uint64_t) { table.local().fill(noise); }) == Status::failed)
+        return Status::failed;
+      wait_at_gate();
+      if (job_.failure()) return Status::failed;
+      if (state.run(2, [](std::uint64_t) {}) == Status::failed) return Status::failed;
+    } else {
+      table.local().fill(noise);
+      const auto make = [&](std::uint64_t /*round*/, std::uint64_t slice) {
+        if (slice >= slices / 2) wait_at_gate();
+        table.add(slice, 1);
+      };
+      if (state.run_resumable(1, slices, make) == Status::failed) return Status::failed;
+    }
+    kept_ = table.local().size();
+    return Status::done;
+  }
+
+  std::filesystem::path gates_;
+  std::string story_;
+  relay::Job job_ = relay::Job::join();
+  relay::Rank launch_rank_ = job_.launch_rank(job_.rank());
+  int host_ = job_.node_of(job_.rank());
+  relay::Checkpoints checkpoints_;
+  std::size_t held_at_gate_ = 0;
+  std::uint64_t kept_ = 0;
+};
+
+}  // namespace
+
+int main(int /*argc*/, char** argv) {
+  static_cast<void>(std::setvbuf(stdout, nullptr, _IOLBF, 0));
+  try {
+    return Program{argv[1], argv[2]}.run();
+  } catch (const std::exception& error) {
+    std::printf("threw: %s\n", error.what());
+    return 2;
+  }
+}
