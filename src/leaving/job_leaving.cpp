@@ -113,7 +113,8 @@ std::optional<Failure> Job::regroup_or_leave(const RegroupOptions& options) {
                          .is_unaware = !generation_->has_told_failure,
                          .has_notice = is_leaving};
   const std::shared_ptr<Generation> generation = process_->regroup(*generation_, options, news);
-  if (!is_leaving) {
+  // A host that the leavers would strand gets its notice with the new generation.
+  if (!is_leaving && !(has_notice && generation->roster.begins_with_hand_over)) {
     *this = enter(process_, generation);
     return std::nullopt;
   }
