@@ -29,13 +29,13 @@ void require_same(const LaterContainer& saved, const LaterContainer& made) {
 }  // namespace
 
 const detail::KeptPart& LaterContainers::stand_in() {
-  static const detail::KeptPart part = [] {
+  static const auto* const part = new detail::KeptPart{[] {
     detail::KeptPart empty;
     empty.plain_bytes = [] { return 0; };
     empty.save = [](std::size_t /*shard*/, std::size_t /*shards*/, Bytes& /*bytes*/) {};
     return empty;
-  }();
-  return part;
+  }()};
+  return *part;
 }
 
 std::vector<LaterContainer> LaterContainers::records() const {
