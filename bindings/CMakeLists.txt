@@ -1,4 +1,5 @@
 # The shared libraries for C programs: librelay for relay.h, and librelay-convey for convey.h.
+forbid_exit_time_destructors()
 
 # Raise it whenever a struct, a constant or a signature in either header changes, or in
 # relay/base/window.h.

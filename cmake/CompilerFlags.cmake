@@ -14,3 +14,8 @@ if(RELAY_SANITIZE)
                       -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${RELAY_SANITIZE})
 endif()
+
+# For the folders of libraries: see src/os/lasting.hpp.
+macro(forbid_exit_time_destructors)
+  add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,Clang>:-Wexit-time-destructors>)
+endmacro()

@@ -1,4 +1,5 @@
 # The Python package, put together in python/ of the build folder. pip runs this through setup.py.
+forbid_exit_time_destructors()
 find_package(Python 3.9 REQUIRED COMPONENTS Interpreter Development.Module)
 # Not by way of PATH: with /bin first, Debian's copy is found in /lib, and looks for /include.
 find_package(pybind11 2.10 CONFIG REQUIRED NO_SYSTEM_ENVIRONMENT_PATH)

@@ -1,4 +1,5 @@
 # The C++ library, librelay++.
+forbid_exit_time_destructors()
 find_package(Threads REQUIRED)
 find_path(SODIUM_INCLUDE_DIR sodium.h REQUIRED)
 find_library(SODIUM_LIBRARY sodium REQUIRED)

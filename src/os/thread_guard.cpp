@@ -9,8 +9,10 @@
 #include <algorithm>
 #include <chrono>
 #include <mutex>
+#include <optional>
 #include <thread>
 
+#include "os/lasting.hpp"
 #include "relay/base/error.hpp"
 
 namespace relay::detail {
@@ -61,19 +63,30 @@ struct ThreadGuard::Registry {
   std::vector<ThreadGuard*> guards;
 };
 
-/// Never destroyed, since threads and jobs may outlive main().
 ThreadGuard::Registry& ThreadGuard::registry() {
-  static auto* const instance = new Registry;
-  return *instance;
+  return os::lasting<Registry>();
 }
 
 /// A thread's marks go with it, and a later thread's may get the same address.
 struct ThreadGuard::ThreadExit {
-  ~ThreadExit() {
+  /// Returns whether this thread's exit will be noticed. A thread-local's destructor would never
+  /// run if the thread's first call came from the destructor of one of the program's keys.
+  static bool watch() {
+    static const std::optional<pthread_key_t> key = make_key();
+    return key && !is_exiting && ::pthread_setspecific(*key, &own_marks) == 0;
+  }
+
+  static std::optional<pthread_key_t> make_key() {
+    os::keep_this_code_loaded();
+    pthread_key_t key{};
+    return ::pthread_key_create(&key, notice) == 0 ? std::optional{key} : std::nullopt;
+  }
+
+  static void notice(void* marks) {
     is_exiting = true;
     const std::scoped_lock lock{registry().mutex};
     for (ThreadGuard* const guard : registry().guards) {
-      if (guard->favoured_ == &own_marks) guard->end_favour();
+      if (guard->favoured_ == marks) guard->end_favour();
     }
   }
 };
@@ -145,8 +158,7 @@ void ThreadGuard::count_entry() {
   }
   if (entries_to_favour_ > 0) {
     --entries_to_favour_;
-  } else if (!is_exiting) {
-    static thread_local const ThreadExit at_exit;
+  } else if (ThreadExit::watch()) {
     const std::scoped_lock lock{registry().mutex};
     favoured_ = open_to_ = &own_marks;
   }

@@ -18,6 +18,27 @@ using Result = Transfer::Result;
 constexpr std::string_view identity = "relay";
 constexpr const char* suite_name = "TLS_AES_256_GCM_SHA384";
 constexpr std::array<unsigned char, 2> suite_number{0x13, 0x02};
+constexpr int security_level_of_128_bits = 3;
+
+/// Where one send puts its records. One for each session would pass the bound on memory, so the
+/// process keeps one, and a send that finds it taken makes its own.
+class BorrowedWire {
+ public:
+  BorrowedWire() {
+    if (!wire_) wire_ = std::make_unique<std::vector<std::byte>>();
+    wire_->clear();
+    wire_->reserve(TlsSession::wire_bytes_for(TlsSession::batch_bytes));
+  }
+  BorrowedWire(const BorrowedWire&) = delete;
+  BorrowedWire& operator=(const BorrowedWire&) = delete;
+  ~BorrowedWire() { wire_.reset(spare.exchange(wire_.release())); }
+
+  std::vector<std::byte>& operator*() const { return *wire_; }
+
+ private:
+  static inline std::atomic<std::vector<std::byte>*> spare = nullptr;
+  std::unique_ptr<std::vector<std::byte>> wire_{spare.exchange(nullptr)};
+};
 
 }  // namespace
 
@@ -112,7 +133,11 @@ struct TlsSession::Callbacks {
     set(SSL_CTRL_MODE, SSL_MODE_RELEASE_BUFFERS);
     set(SSL_CTRL_SET_SESS_CACHE_MODE, SSL_SESS_CACHE_OFF);
     ssl.SSL_CTX_set_num_tickets(context, 0);
-    ssl.SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+    // The host's openssl.cnf may have set these, for connections with certificates and strangers.
+    ssl.SSL_CTX_clear_options(context, ~std::uint64_t{0});
+    ssl.SSL_CTX_set_block_padding(context, 0);
+    ssl.SSL_CTX_set_verify(context, SSL_VERIFY_NONE, nullptr);
+    ssl.SSL_CTX_set_security_level(context, security_level_of_128_bits);
     ssl.SSL_CTX_set_psk_use_session_callback(context, offer_key);
     ssl.SSL_CTX_set_psk_find_session_callback(context, find_key);
     return owned.release();
@@ -213,12 +238,10 @@ Transfer TlsSession::send(const Descriptor& socket, Parts parts) {
   Transfer sent;
   try {
     if (owed_bytes_ == 0) {
-      thread_local std::vector<std::byte> wire;
-      wire.clear();
-      wire.reserve(wire_bytes_for(batch_bytes));
-      owed_bytes_ = encrypt_batch(parts, wire);
+      const BorrowedWire wire;
+      owed_bytes_ = encrypt_batch(parts, *wire);
       if (is_broken_) return {Result::broken};
-      if (owed_bytes_ > 0) sent = unsent_.send(socket, wire);
+      if (owed_bytes_ > 0) sent = unsent_.send(socket, *wire);
     }
   } catch (const std::bad_alloc&) {
     is_broken_ = true;
