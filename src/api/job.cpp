@@ -5,6 +5,7 @@
 #include "api/abort_for_exception.hpp"
 #include "bootstrap/launch.hpp"
 #include "job/process.hpp"
+#include "os/encryption_key.hpp"
 #include "os/text.hpp"
 
 namespace relay {
@@ -28,6 +29,7 @@ Job::Job(std::shared_ptr<Process> process, std::shared_ptr<Generation> generatio
 
 Job Job::join(const JobOptions& options) {
   try {
+    const os::KeyFixing key;
     const auto process = std::make_shared<Process>(options);
     Job job = enter(process, process->join());
     process->forget_work();
@@ -45,6 +47,7 @@ Job Job::join(const Group& group, const JobOptions& options) {
                "one. This is rank ",
                group.rank, " of ", group.size));
   }
+  const os::KeyFixing key;
   auto process = std::make_shared<Process>(options, group);
   auto generation = process->join();
   return enter(std::move(process), std::move(generation));

@@ -7,13 +7,15 @@
 #include <algorithm>
 #include <atomic>
 #include <cerrno>
-#include <memory>
+#include <cstdlib>
+#include <map>
+#include <mutex>
 #include <string>
 #include <system_error>
 
 #include "os/address.hpp"
 #include "os/descriptor.hpp"
-#include "os/environment.hpp"
+#include "os/lasting.hpp"
 #include "os/openssl.hpp"
 #include "os/text.hpp"
 
@@ -26,15 +28,6 @@ constexpr std::size_t longest_file_bytes = 4096;
 constexpr const char* how_to_make_one =
     "Make a key with `(umask 077; openssl rand -hex 32 > relay.key)`";
 
-/// An editor may have added these.
-std::string_view trimmed(std::string_view text) {
-  constexpr std::string_view byte_order_mark = "\xef\xbb\xbf";
-  constexpr std::string_view blanks = " \t\r\n";
-  if (text.starts_with(byte_order_mark)) text.remove_prefix(byte_order_mark.size());
-  text = text.substr(0, text.find_last_not_of(blanks) + 1);
-  return text.substr(std::min(text.find_first_not_of(blanks), text.size()));
-}
-
 [[noreturn]] void refuse(const std::filesystem::path& file, const std::string& why) {
   throw MisuseError(concat("the key file ", file.string(), " on ", host_name(), " ", why));
 }
@@ -44,7 +37,41 @@ std::string_view trimmed(std::string_view text) {
                       ". Every host needs it at the path of its --key-file or RELAY_KEY_FILE"));
 }
 
+/// The keys that the variable has named. They stay, whatever becomes of their files.
+struct NamedKeys {
+  /// The caller holds the mutex.
+  const EncryptionKey* named_now() {
+    const char* const file = std::getenv(key_file_variable);
+    if (file == nullptr) return nullptr;
+    if (*file == '\0') {
+      throw MisuseError(
+          concat(key_file_variable, " is empty on ", host_name(),
+                 ". Set it to the key's file, or unset it to run without encryption"));
+    }
+    if (!by_path.contains(file)) by_path.emplace(file, EncryptionKey::read(file));
+    return last = &by_path.at(file);
+  }
+
+  std::mutex mutex;
+  std::map<std::string, EncryptionKey> by_path;
+  const EncryptionKey* last = nullptr;
+};
+
+/// Those that have succeeded or are under way. Both change only under the mutex of NamedKeys.
+std::atomic<int> joins = 0;
+std::atomic<const EncryptionKey*> key_of_jobs = nullptr;
+
+thread_local int readings_of_results = 0;
+
 }  // namespace
+
+std::string_view trimmed(std::string_view text) {
+  constexpr std::string_view byte_order_mark = "\xef\xbb\xbf";
+  constexpr std::string_view blanks = " \t\r\n";
+  if (text.starts_with(byte_order_mark)) text.remove_prefix(byte_order_mark.size());
+  text = text.substr(0, text.find_last_not_of(blanks) + 1);
+  return text.substr(std::min(text.find_first_not_of(blanks), text.size()));
+}
 
 KeyBytes derive_key(std::span<const std::byte> key, std::span<const std::byte> salt,
                     std::string_view purpose) {
@@ -98,13 +125,39 @@ EncryptionKey EncryptionKey::from_text(std::string_view text) {
 }
 
 const EncryptionKey* own_encryption_key() {
-  static std::atomic<const EncryptionKey*> own = nullptr;
-  if (const EncryptionKey* const key = own.load()) return key;
-  const auto file = text_from_environment(key_file_variable);
-  if (!file) return nullptr;
-  auto key = std::make_unique<const EncryptionKey>(EncryptionKey::read(*file));
-  const EncryptionKey* earlier = nullptr;
-  return own.compare_exchange_strong(earlier, key.get()) ? key.release() : earlier;
+  if (joins > 0 && readings_of_results == 0) return key_of_jobs;
+  auto& keys = lasting<NamedKeys>();
+  const std::scoped_lock lock{keys.mutex};
+  keys.named_now();
+  return keys.last;
+}
+
+KeyFixing::KeyFixing() {
+  auto& keys = lasting<NamedKeys>();
+  const std::scoped_lock lock{keys.mutex};
+  const EncryptionKey* const named = keys.named_now();
+  if (joins == 0) key_of_jobs = keys.last = named;
+  if (named != nullptr && (key_of_jobs == nullptr || *named != *key_of_jobs)) {
+    throw MisuseError(concat("join: this process on ", host_name(), " has joined a job with ",
+                             key_of_jobs == nullptr ? "no key" : "another key",
+                             ", and keeps to that. Set ", key_file_variable,
+                             " before its first join, or use a new process"));
+  }
+  ++joins;
+}
+
+KeyFixing::~KeyFixing() {
+  if (std::uncaught_exceptions() == exceptions_) return;
+  const std::scoped_lock lock{lasting<NamedKeys>().mutex};
+  --joins;
+}
+
+ReadingResults::ReadingResults() {
+  ++readings_of_results;
+}
+
+ReadingResults::~ReadingResults() {
+  --readings_of_results;
 }
 
 }  // namespace relay::os

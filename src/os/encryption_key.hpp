@@ -9,6 +9,7 @@
 
 #include <array>
 #include <cstddef>
+#include <exception>
 #include <filesystem>
 #include <span>
 #include <string_view>
@@ -33,10 +34,40 @@ struct EncryptionKey {
   KeyBytes for_files{};
   /// It gives nothing away, and tells a wrong key from damage.
   std::array<std::byte, 8> fingerprint{};
+
+  bool operator==(const EncryptionKey&) const = default;
 };
 
-/// That of RELAY_KEY_FILE, or null. A process that has had a key keeps it, whatever becomes of the
-/// file or the variable. Throws as EncryptionKey::read() does.
+/// The key that this process has joined a job with, or null if it had none then. Before that, it is
+/// the last that RELAY_KEY_FILE has named. Throws as EncryptionKey::read() does, and if the
+/// variable is empty.
 const EncryptionKey* own_encryption_key();
+
+/// For as long as a join takes. It fixes the process's key, or that it has none, for good unless an
+/// exception ends it: a commit that was written with two keys would open with neither.
+class KeyFixing {
+ public:
+  /// Throws MisuseError if the variable names another key than an earlier job's.
+  KeyFixing();
+  KeyFixing(const KeyFixing&) = delete;
+  KeyFixing& operator=(const KeyFixing&) = delete;
+  ~KeyFixing();
+
+ private:
+  int exceptions_ = std::uncaught_exceptions();
+};
+
+/// Meanwhile this thread reads what is no job's of its own, and writes nothing. Its key is the last
+/// that RELAY_KEY_FILE has named, as if it had not joined.
+class ReadingResults {
+ public:
+  ReadingResults();
+  ReadingResults(const ReadingResults&) = delete;
+  ReadingResults& operator=(const ReadingResults&) = delete;
+  ~ReadingResults();
+};
+
+/// Without the blanks, line ends and byte order mark that an editor may have added.
+std::string_view trimmed(std::string_view text);
 
 }  // namespace relay::os

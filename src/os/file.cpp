@@ -291,7 +291,7 @@ void refuse_if_key_is_missing(const fs::path& path) {
   }
   throw Error(concat(path.string(),
                      " is encrypted. Give the key that it was written with, in --key-file or "
-                     "RELAY_KEY_FILE"));
+                     "RELAY_KEY_FILE. A job takes its key as it joins"));
 }
 
 }  // namespace relay::os

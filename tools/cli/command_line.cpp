@@ -32,8 +32,15 @@ void read_as(CLI::Option& option, const char* expected) {
   });
 }
 
-void read_numbers_as_decimal(CLI::App& app) {
+/// In `--key-file "$KEY"`, an empty value is a mistake, and no wish to do without.
+std::string refusal_of_empty(const std::string& text) {
+  return text.empty() ? "is empty. Give it a value, or leave it out" : "";
+}
+
+void check_values(CLI::App& app) {
   for (CLI::Option* const option : app.get_options()) {
+    if (!option->get_positional() && option->get_expected_min() > 0)
+      option->check(refusal_of_empty);
     // Descriptions of checks follow the colon.
     const std::string described = option->get_type_name();
     const std::string type = described.substr(0, described.find(':'));
@@ -42,13 +49,13 @@ void read_numbers_as_decimal(CLI::App& app) {
     if (type == "FLOAT") read_as<double>(*option, "a decimal number");
   }
   const auto all = [](CLI::App*) { return true; };
-  for (CLI::App* const command : app.get_subcommands(all)) read_numbers_as_decimal(*command);
+  for (CLI::App* const command : app.get_subcommands(all)) check_values(*command);
 }
 
 }  // namespace
 
 void parse(CLI::App& app, int argc, char** argv) {
-  read_numbers_as_decimal(app);
+  check_values(app);
   app.parse(argc, argv);
 }
 

@@ -218,10 +218,9 @@ std::string read_private_file(const std::string& path) {
 }
 
 std::string read_secret(const Flags& flags) {
-  std::string secret = flags.secret_file.empty()
-                           ? os::text_from_environment("RELAY_SECRET").value_or("")
-                           : read_private_file(flags.secret_file);
-  secret.erase(secret.find_last_not_of("\r\n") + 1);
+  const std::string secret{os::trimmed(flags.secret_file.empty()
+                                           ? os::text_from_environment("RELAY_SECRET").value_or("")
+                                           : read_private_file(flags.secret_file))};
   if (secret.empty()) {
     throw MisuseError(concat(
         "a job across hosts needs a secret. Give every launcher the same one, in RELAY_SECRET or "
