@@ -11,15 +11,12 @@
 namespace relay::bootstrap {
 namespace {
 
-/// Nothing if the name says nothing of how others reach this host.
-std::optional<os::Address> outward_address_of(const std::string& own_name) {
+bool has_only_ipv6(const std::string& own_name) {
   try {
-    const os::Address address = os::Address::resolve(own_name, 0);
-    if (address.family() == AF_INET && address.is_loopback()) return std::nullopt;
-    return address;
+    return os::Address::resolve(own_name, 0).family() == AF_INET6;
   } catch (const Error&) {
     // A job on one host does not need that host's name to resolve.
-    return std::nullopt;
+    return false;
   }
 }
 
@@ -47,9 +44,8 @@ std::optional<os::Address> chosen_address(const JobOptions& options,
 }
 
 os::Address wildcard_for(const std::string& own_name) {
-  const auto outward = outward_address_of(own_name);
-  const bool may_be_ipv6 = outward ? outward->family() == AF_INET6 : has_outward_ipv6();
-  return os::Address::resolve(may_be_ipv6 ? "::" : "0.0.0.0", 0);
+  // Callers may know the name otherwise than this host does, and "::" takes both kinds of call.
+  return os::Address::resolve(has_outward_ipv6() || has_only_ipv6(own_name) ? "::" : "0.0.0.0", 0);
 }
 
 os::Address address_for_invitations(const JobOptions& options) {

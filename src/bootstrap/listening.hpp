@@ -17,7 +17,7 @@ os::Address wildcard_for(const std::string& own_name);
 /// out by launch rank, and an agent, which has none, takes the first.
 std::optional<os::Address> chosen_address(const JobOptions& options,
                                           std::optional<Rank> launch_rank = std::nullopt);
-/// Where rank 0 listens: the chosen address, or else all of the kind that this host's name has.
+/// Where rank 0 listens: the chosen address, or else all.
 os::Address address_for_invitations(const JobOptions& options);
 
 /// On any free port that the options allow. Throws StartupError if there is none.
